@@ -1,0 +1,56 @@
+// Command wattlease holds a supercomputer under a power cap.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// exitBadInput is the exit code for a command line or a file that cannot be used.
+const exitBadInput = 2
+
+// commands collects the command groups that this package's files add.
+var commands kong.Plugins
+
+func main() { os.Exit(run()) }
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	grammar := struct{ kong.Plugins }{commands}
+	parser := kong.Must(&grammar,
+		kong.Name("wattlease"),
+		kong.Description("Holds a supercomputer under a power cap, and gives busy jobs the watts that idle ones do not need."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err == nil {
+		err = command.Run()
+	}
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "wattlease:", err)
+	if _, usage := errors.AsType[*kong.ParseError](err); !usage {
+		if coded, ok := errors.AsType[exitError](err); ok {
+			return coded.ExitCode()
+		}
+	}
+	return exitBadInput
+}
+
+// exitError is an error that chooses the process's exit code.
+type exitError interface {
+	error
+	ExitCode() int
+}

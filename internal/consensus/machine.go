@@ -1,0 +1,40 @@
+package consensus
+
+// Machine is the replicated state machine that a replica drives. All calls come
+// from the goroutine that drives the replica. A Machine calls its Log only from
+// outside these methods.
+type Machine interface {
+	// Apply is given each committed proposal once, in order. Indexes only rise,
+	// across restarts and leaders too, and may skip.
+	Apply(index uint64, data []byte)
+
+	// Snapshot captures the state. The function it returns encodes that capture,
+	// and may run later on another goroutine.
+	Snapshot() func() []byte
+
+	// Restore replaces the state with a snapshot's.
+	Restore(data []byte) error
+
+	// Lead says that this replica leads, is trusted, and has applied everything
+	// that earlier leaders committed. No other spell of leadership has this index,
+	// and later ones have higher.
+	Lead(index uint64)
+
+	// Follow ends the spell that Lead began. Proposals and barriers that are
+	// still open may or may not take effect.
+	Follow()
+
+	// Confirmed says that a quorum still followed this leader after Barrier(id)
+	// was called, and that all it had committed by then has been applied.
+	Confirmed(id uint64)
+}
+
+// Log is what a Machine may ask of its replica between Lead and Follow.
+type Log interface {
+	// Propose appends data. Unless Follow comes first, it is applied, and in the
+	// order proposed. It is never forwarded to another leader.
+	Propose(data []byte)
+
+	// Barrier starts a read barrier. Its Confirmed may never come.
+	Barrier(id uint64)
+}

@@ -1,0 +1,32 @@
+// Package lease holds the terms that every level of the tree agrees on.
+package lease
+
+import "time"
+
+const (
+	// NodeTerm is how long a grant outlasts the newest reading of the device's
+	// clock that its manager has heard. On a clock 5% slow it is under 3 s.
+	NodeTerm = 2800 * time.Millisecond
+
+	// RootTerm is how long a grant outlasts the newest such reading that the
+	// root has confirmed. On a clock 5% slow it is under 5 s.
+	RootTerm = 4300 * time.Millisecond
+
+	// NodeRenewal is the age at which a node asks for its grant to be renewed.
+	NodeRenewal = 400 * time.Millisecond
+)
+
+// Stretch returns how long a parent whose clock is 5% fast must wait to be sure
+// that term has passed on a device whose clock is 5% slow.
+func Stretch(term time.Duration) time.Duration { return term*105/95 + time.Microsecond }
+
+// Fence orders authority. A higher fence replaces every lower one.
+type Fence struct {
+	Epoch    uint64 // rises when a cluster is created or restored
+	Revision uint64 // of the log entry that gave the authority
+}
+
+// Less reports whether g replaces f.
+func (f Fence) Less(g Fence) bool {
+	return f.Epoch < g.Epoch || f.Epoch == g.Epoch && f.Revision < g.Revision
+}

@@ -1,0 +1,84 @@
+package wire
+
+// Kind is a message's type on the wire.
+type Kind uint8
+
+// The kinds.
+const (
+	KindAnnounce Kind = iota + 1
+	KindCall
+	KindReport
+	KindGrant
+	KindHello
+	KindWelcome
+	KindSummary
+	KindOffer
+	KindRevoke
+	KindRoster
+	KindProgress
+	KindReadings
+)
+
+// Role is a kind of process.
+type Role uint8
+
+// The roles.
+const (
+	RoleNode Role = iota + 1
+	RoleManager
+	RoleRoot
+)
+
+// Route says between whom a message travels. Node is set when either end is a
+// node, and otherwise Manager; that party's key signs the message.
+type Route struct {
+	Kind     Kind
+	From, To Role
+	Node     string
+	Manager  uint32
+}
+
+// Message is a pointer to one of this package's message types.
+type Message interface {
+	Route() Route
+	fields(c *codec)
+}
+
+func (s Session) up(k Kind) Route   { return Route{k, RoleManager, RoleRoot, "", s.Manager} }
+func (s Session) down(k Kind) Route { return Route{k, RoleRoot, RoleManager, "", s.Manager} }
+
+// Route implements Message.
+func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot, m.Node, 0} }
+
+// Route implements Message.
+func (m *Call) Route() Route { return Route{KindCall, RoleManager, RoleNode, m.Node, 0} }
+
+// Route implements Message.
+func (m *Report) Route() Route { return Route{KindReport, RoleNode, RoleManager, m.Node, 0} }
+
+// Route implements Message.
+func (m *Grant) Route() Route { return Route{KindGrant, RoleManager, RoleNode, m.Node, 0} }
+
+// Route implements Message.
+func (m *Hello) Route() Route { return m.up(KindHello) }
+
+// Route implements Message.
+func (m *Welcome) Route() Route { return m.down(KindWelcome) }
+
+// Route implements Message.
+func (m *Summary) Route() Route { return m.up(KindSummary) }
+
+// Route implements Message.
+func (m *Offer) Route() Route { return m.down(KindOffer) }
+
+// Route implements Message.
+func (m *Revoke) Route() Route { return m.down(KindRevoke) }
+
+// Route implements Message.
+func (m *Roster) Route() Route { return m.down(KindRoster) }
+
+// Route implements Message.
+func (m *Progress) Route() Route { return m.up(KindProgress) }
+
+// Route implements Message.
+func (m *Readings) Route() Route { return m.up(KindReadings) }
