@@ -1,0 +1,73 @@
+package hostlist
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// numbered is a name split around its last run of digits.
+type numbered struct {
+	prefix, digits, suffix string
+	number                 uint64
+}
+
+func split(name string) numbered {
+	const digits = "0123456789"
+	end := strings.LastIndexAny(name, digits) + 1
+	start := len(strings.TrimRight(name[:end], digits))
+	if end == 0 || end-start > maxDigits {
+		return numbered{prefix: name}
+	}
+	number, _ := strconv.ParseUint(name[start:end], 10, 64)
+	return numbered{name[:start], name[start:end], name[end:], number}
+}
+
+// Compress writes names as one expression, sorted and without repeats.
+func Compress(names []string) string {
+	all := make([]numbered, len(names))
+	for i, name := range names {
+		all[i] = split(name)
+	}
+	slices.SortFunc(all, func(a, b numbered) int {
+		return cmp.Or(strings.Compare(a.prefix, b.prefix), strings.Compare(a.suffix, b.suffix),
+			cmp.Compare(len(a.digits), len(b.digits)), cmp.Compare(a.number, b.number))
+	})
+	all = slices.Compact(all)
+	var out []byte
+	for len(all) > 0 {
+		first, size := all[0], 1
+		for first.digits != "" && size < len(all) && all[size].prefix == first.prefix && all[size].suffix == first.suffix {
+			size++
+		}
+		if len(out) > 0 {
+			out = append(out, ',')
+		}
+		out = append(out, first.prefix...)
+		if size == 1 {
+			out = append(out, first.digits...)
+		} else {
+			out = appendBracket(out, all[:size])
+		}
+		out, all = append(out, first.suffix...), all[size:]
+	}
+	return string(out)
+}
+
+func appendBracket(out []byte, group []numbered) []byte {
+	var scratch [20]byte
+	separator := byte('[')
+	for len(group) > 0 {
+		first, size := group[0], 1
+		for size < len(group) && group[size].digits == string(appendPadded(scratch[:0], first.number+uint64(size), len(first.digits))) {
+			size++
+		}
+		out = append(append(out, separator), first.digits...)
+		if size > 1 {
+			out = append(append(out, '-'), group[size-1].digits...)
+		}
+		separator, group = ',', group[size:]
+	}
+	return append(out, ']')
+}
