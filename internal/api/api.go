@@ -1,0 +1,82 @@
+// Package api defines what the roots' HTTP API takes and returns. It imports no
+// server code, so any client can use it. Power is in whole watts, in fields whose
+// names end in _w, and a set of nodes is a Slurm hostlist.
+package api
+
+import "time"
+
+// Limits on requests.
+const (
+	MaxBody   = 8 << 20          // bytes; 100,000 names that share no prefix fit
+	MaxReason = 500              // characters
+	MaxWait   = 30 * time.Second // of one long poll
+)
+
+// HeaderDirect, with any value, asks a root that does not lead to answer
+// CodeNotLeader instead of passing the request to the leader.
+const HeaderDirect = "Wattlease-Direct"
+
+// The roles of tokens.
+const (
+	RoleViewer    = "viewer"    // reads
+	RoleScheduler = "scheduler" // job notices and nothing else
+	RoleOperator  = "operator"  // reads, job notices, cap, floors, nodes and enclaves
+	RoleAdmin     = "admin"     // all that, and tokens, roots and backups
+)
+
+// The codes of problems.
+const (
+	CodeInvalid      = "invalid"      // the request makes no sense in any state
+	CodeUnauthorized = "unauthorized" // no token, or an unknown or revoked one
+	CodeForbidden    = "forbidden"    // the token's role may not do this
+	CodeNotFound     = "not_found"
+	CodeRefused      = "refused"      // it does not fit the cluster's state
+	CodeRateLimited  = "rate_limited" // nothing was done; try again
+	CodeNotLeader    = "not_leader"   // nothing was done; try the leader
+	CodeUnknown      = "unknown"      // a change may or may not be saved; repeat it with the same request_id
+)
+
+// Problem is the body of every answer that is not a success.
+type Problem struct {
+	Status   int    `json:"status" doc:"The HTTP status"`
+	Code     string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
+	Message  string `json:"message" doc:"What went wrong and what to do next"`
+	Revision uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
+	Roots    []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
+}
+
+func (p *Problem) Error() string { return p.Message }
+
+// GetStatus returns the HTTP status.
+func (p *Problem) GetStatus() int { return p.Status }
+
+// Health is what a root says of itself. It needs no token.
+type Health struct {
+	Root    int    `json:"root" doc:"This replica's number, from 1"`
+	Ready   bool   `json:"ready" doc:"It has caught up and knows a leader"`
+	Leading bool   `json:"leading"`
+	Roots   []Root `json:"roots"`
+}
+
+// The states of a root replica.
+const (
+	RootLeader     = "leader"
+	RootFollower   = "follower"
+	RootRecovering = "recovering" // running, but not caught up
+	RootMissing    = "missing"
+	RootUnknown    = "unknown" // only a leader hears from every replica
+)
+
+// Root is one replica, as another sees it.
+type Root struct {
+	ID      int    `json:"id"`
+	Address string `json:"address"`
+	State   string `json:"state" enum:"leader,follower,recovering,missing,unknown"`
+}
+
+// Account is a token without its secret.
+type Account struct {
+	Name    string    `json:"name"`
+	Role    string    `json:"role" enum:"viewer,scheduler,operator,admin"`
+	Created time.Time `json:"created,omitzero" required:"false"`
+}

@@ -1,0 +1,152 @@
+package api
+
+import "time"
+
+// Change holds what every request for a change may carry.
+type Change struct {
+	RequestID  string `json:"request_id,omitempty" maxLength:"64" doc:"A change that is repeated with the same id is applied once"`
+	Reason     string `json:"reason,omitempty" maxLength:"500" doc:"Kept in the history"`
+	IfRevision uint64 `json:"if_revision,omitempty" doc:"Refuse if an operator has changed anything after this revision"`
+	DryRun     bool   `json:"dry_run,omitempty" doc:"Check and preview the change, and save nothing"`
+}
+
+// Common returns the part that all changes share.
+func (c *Change) Common() *Change { return c }
+
+// SetCap changes the machine's cap.
+type SetCap struct {
+	Change
+	CapW int64 `json:"cap_w"`
+}
+
+// SetFloor changes the floor of some nodes.
+type SetFloor struct {
+	Change
+	Nodes  string `json:"nodes" example:"n[0001-0064]"`
+	FloorW int64  `json:"floor_w"`
+}
+
+// Move puts nodes in an enclave. A new name makes one, and an emptied one ends.
+type Move struct {
+	Change
+	Nodes string `json:"nodes"`
+	To    string `json:"to"`
+}
+
+// AddNodes registers nodes, at the hardware's lowest floor.
+type AddNodes struct {
+	Change
+	Nodes string `json:"nodes"`
+	To    string `json:"to,omitempty" doc:"Their enclave; by default the root chooses"`
+}
+
+// RemoveNodes gives up nodes and the floors reserved for them.
+type RemoveNodes struct {
+	Change
+	Nodes string `json:"nodes"`
+}
+
+// SplitEnclave moves the second half of an enclave to a new one.
+type SplitEnclave struct {
+	Change
+	Enclave string `json:"enclave"`
+	To      string `json:"to"`
+}
+
+// MergeEnclaves moves all nodes of some enclaves into another.
+type MergeEnclaves struct {
+	Change
+	Enclaves []string `json:"enclaves" minItems:"1"`
+	To       string   `json:"to"`
+}
+
+// EndEnclave spreads an enclave's nodes over the others.
+type EndEnclave struct {
+	Change
+	Enclave string `json:"enclave"`
+}
+
+// JobNotice names a running job.
+type JobNotice struct {
+	ID       string `json:"id" minLength:"1" maxLength:"128"`
+	Name     string `json:"name,omitempty" maxLength:"256"`
+	Nodes    string `json:"nodes"`
+	Priority string `json:"priority,omitempty" enum:"high,normal,low" doc:"normal by default"`
+}
+
+// StartJob announces a job. It takes its nodes from any job that still has them.
+type StartJob struct {
+	Change
+	JobNotice
+}
+
+// EndJob announces a job's end. Ending a job that is not known succeeds.
+type EndJob struct {
+	Change
+	ID string `json:"id" minLength:"1" maxLength:"128"`
+}
+
+// ReconcileJobs replaces the list of running jobs.
+type ReconcileJobs struct {
+	Change
+	Jobs []JobNotice `json:"jobs"`
+	AsOf uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
+}
+
+// CreateToken makes an account.
+type CreateToken struct {
+	Change
+	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Role   string `json:"role" enum:"viewer,scheduler,operator,admin"`
+	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
+}
+
+// RevokeToken ends an account.
+type RevokeToken struct {
+	Change
+	Name string `json:"name"`
+}
+
+// Saved answers a change that a majority of roots has on disk, or a dry run.
+type Saved struct {
+	Revision uint64   `json:"revision" doc:"Of the change; for a dry run, the one to pass as if_revision"`
+	Preview  *Preview `json:"preview,omitempty" doc:"Set for a dry run, which saves nothing"`
+}
+
+// Preview estimates what a change would do if the nodes' wants stayed as they are.
+type Preview struct {
+	Summary     string   `json:"summary"`
+	CapW        int64    `json:"cap_w" doc:"After the change"`
+	FloorsW     int64    `json:"floors_w" doc:"After the change"`
+	DrawBeforeW int64    `json:"draw_before_w"`
+	DrawAfterW  int64    `json:"draw_after_w"`
+	Effects     []Effect `json:"effects" doc:"The largest loss first"`
+}
+
+// Effect is what a change would do to one job.
+type Effect struct {
+	Job      string `json:"job" doc:"Empty for the nodes that have no announced job"`
+	Name     string `json:"name,omitempty"`
+	Priority string `json:"priority"`
+	Nodes    int    `json:"nodes"`
+	BeforeW  int64  `json:"before_w"`
+	AfterW   int64  `json:"after_w"`
+}
+
+// Progress says whether a saved change is in force on every node concerned.
+type Progress struct {
+	Revision   uint64 `json:"revision"`
+	Enforced   bool   `json:"enforced"`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
+}
+
+// Entry is one request in the history.
+type Entry struct {
+	Revision uint64    `json:"revision"`
+	Time     time.Time `json:"time"`
+	Actor    string    `json:"actor"`
+	Action   string    `json:"action" example:"set_cap"`
+	Summary  string    `json:"summary"`
+	Reason   string    `json:"reason,omitempty"`
+	Refusal  string    `json:"refusal,omitempty" doc:"Why it was refused; empty if it was saved"`
+}

@@ -1,0 +1,153 @@
+package api
+
+import "time"
+
+// Cap tells the cap that was asked for apart from the one that is enforced.
+type Cap struct {
+	CapW      int64  `json:"cap_w" doc:"As last saved"`
+	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now; above cap_w while a lowering is under way"`
+	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors fit"`
+	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
+}
+
+// Usage sums the readings of some nodes. Each power includes their floors.
+type Usage struct {
+	Nodes     int   `json:"nodes"`
+	Answering int   `json:"answering" doc:"Nodes that their manager hears"`
+	Throttled int   `json:"throttled" doc:"Nodes that would draw more"`
+	SettingW  int64 `json:"setting_w"`
+	DrawW     int64 `json:"draw_w"`
+	WantW     int64 `json:"want_w"`
+}
+
+// Status describes the whole cluster.
+type Status struct {
+	Time time.Time `json:"time" doc:"When the readings were taken"`
+	Cap
+	Usage
+	FloorsW  int64     `json:"floors_w" doc:"Reserved for floors"`
+	HeldW    int64     `json:"held_w" doc:"The most that the enclaves may have above their floors"`
+	MinW     int64     `json:"min_w" doc:"A node's lowest setting"`
+	MaxW     int64     `json:"max_w" doc:"A node's highest setting"`
+	Enclaves int       `json:"enclaves"`
+	Jobs     int       `json:"jobs"`
+	Roots    []Root    `json:"roots"`
+	Managers []Manager `json:"managers"`
+	Pending  []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// Manager is a manager that the leader hears.
+type Manager struct {
+	ID       int `json:"id"`
+	Enclaves int `json:"enclaves"`
+}
+
+// Pending is a change that is saved but not yet enforced.
+type Pending struct {
+	Entry
+	WaitingFor string `json:"waiting_for" doc:"The nodes that it waits for"`
+}
+
+// Warning is something that an operator should look at. Its code is stable.
+type Warning struct {
+	Code string `json:"code"`
+	Text string `json:"text"`
+}
+
+// Sample is one point of the recent past.
+type Sample struct {
+	UnixMS    int64 `json:"unix_ms"`
+	CapW      int64 `json:"cap_w"`
+	EnforcedW int64 `json:"enforced_w"`
+	SettingW  int64 `json:"setting_w"`
+	DrawW     int64 `json:"draw_w"`
+	WantW     int64 `json:"want_w"`
+}
+
+// Enclave describes one enclave.
+type Enclave struct {
+	Name    string `json:"name"`
+	Members string `json:"members"`
+	Manager int    `json:"manager" doc:"0 while none serves it"`
+	Usage
+	FloorsW int64 `json:"floors_w"`
+	OfferW  int64 `json:"offer_w" doc:"Above the floors"`
+	HeldW   int64 `json:"held_w" doc:"Above the floors"`
+}
+
+// Floor is a set of nodes that have one floor.
+type Floor struct {
+	FloorW     int64  `json:"floor_w"`
+	Count      int    `json:"count"`
+	Nodes      string `json:"nodes"`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"Those on which it is not yet enforced"`
+}
+
+// The states of a node. Readings gives their first letters.
+const (
+	NodeOK        = "ok"
+	NodeThrottled = "throttled"
+	NodeSilent    = "silent" // its manager does not hear it, or it has no manager
+)
+
+// Node describes one node.
+type Node struct {
+	Name     string `json:"name"`
+	Enclave  string `json:"enclave"`
+	MovingTo string `json:"moving_to,omitempty"`
+	Job      string `json:"job,omitempty"`
+	State    string `json:"state" enum:"ok,throttled,silent"`
+	FloorW   int64  `json:"floor_w"`
+	SettingW int64  `json:"setting_w"`
+	DrawW    int64  `json:"draw_w"`
+	WantW    int64  `json:"want_w"`
+}
+
+// Readings holds every node's reading, compactly.
+type Readings struct {
+	Time     time.Time         `json:"time"`
+	Enclaves []EnclaveReadings `json:"enclaves"`
+}
+
+// EnclaveReadings has one item in each list for each member, in the order in
+// which Members expands.
+type EnclaveReadings struct {
+	Name     string  `json:"name"`
+	Members  string  `json:"members"`
+	States   string  `json:"states" doc:"A letter a node: o for ok, t for throttled, s for silent"`
+	SettingW []int64 `json:"setting_w"`
+	DrawW    []int64 `json:"draw_w"`
+}
+
+// Job describes an announced job.
+type Job struct {
+	ID       string    `json:"id"`
+	Name     string    `json:"name,omitempty"`
+	Priority string    `json:"priority" enum:"high,normal,low"`
+	Members  string    `json:"members"`
+	Started  time.Time `json:"started"`
+	Usage
+}
+
+// Jobs lists the announced jobs.
+type Jobs struct {
+	Revision uint64 `json:"revision" doc:"Pass it as as_of when reconciling"`
+	Jobs     []Job  `json:"jobs"`
+}
+
+// Why says what limits a node or a job now.
+type Why struct {
+	Subject string `json:"subject"`
+	Kind    string `json:"kind" enum:"node,job"`
+	Usage
+	Limits []Limit `json:"limits" doc:"The one that touches most nodes first"`
+}
+
+// Limit is one thing that holds some nodes back. Its code is stable.
+type Limit struct {
+	Code  string `json:"code" enum:"none,cap,hardware,catching_up,silent,no_manager,moving,hold_off"`
+	Nodes string `json:"nodes"`
+	Count int    `json:"count"`
+	Text  string `json:"text"`
+}

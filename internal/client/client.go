@@ -1,0 +1,61 @@
+// Package client calls the roots' API. It finds the leader, retries a change
+// under one request id, and says honestly what became of it.
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// DefaultTimeout is how long a call is retried unless Config says otherwise.
+const DefaultTimeout = 10 * time.Second
+
+// Config says how to reach a cluster.
+type Config struct {
+	Roots   []string       // host:port of each root
+	CA      *x509.CertPool // signs the roots' certificates
+	Token   string
+	Timeout time.Duration // for one call with its retries; DefaultTimeout if zero
+}
+
+// Client is safe for concurrent use, and keeps its connections open.
+type Client struct {
+	config Config
+	http   *http.Client
+	leader atomic.Int32 // position in config.Roots of the last root that answered as leader
+	probes singleflight.Group
+}
+
+// New returns a client. It connects on the first call.
+func New(config Config) (*Client, error) {
+	if len(config.Roots) == 0 {
+		return nil, errors.New("no root addresses were given")
+	}
+	if config.Timeout <= 0 {
+		config.Timeout = DefaultTimeout
+	}
+	return &Client{config: config, http: &http.Client{Transport: NewTransport(config.CA)}}, nil
+}
+
+// NewTransport returns a transport to roots. It notices a dead connection by
+// pings, since TCP's own back-off outlasts a network cut by seconds.
+func NewTransport(ca *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: ca, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: 5 * time.Second,
+		ForceAttemptHTTP2:   true,
+		MaxIdleConnsPerHost: 64,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"wattlease/internal/api"
+)
+
+// Outcome is what became of a change.
+type Outcome string
+
+// The outcomes.
+const (
+	OK      Outcome = "ok"      // saved
+	Refused Outcome = "refused" // not saved, and it never will be
+	Unknown Outcome = "unknown" // no leader gave a final answer
+)
+
+// OutcomeOf classifies the error that a change returned.
+func OutcomeOf(err error) Outcome {
+	if err == nil {
+		return OK
+	}
+	if _, ok := errors.AsType[*api.Problem](err); ok {
+		return Refused
+	}
+	return Unknown
+}
+
+// NoAnswerError says that no leader gave a final answer.
+type NoAnswerError struct {
+	MaybeSaved bool   // a try of a change may have reached a leader
+	Cause      string // of the most telling failure; text, so that it cannot pass for a refusal
+}
+
+func (e *NoAnswerError) Error() string {
+	if e.MaybeSaved {
+		return fmt.Sprintf("the change may or may not be saved; `wattlease history` will show (%s)", e.Cause)
+	}
+	return fmt.Sprintf("no leading root answered, and nothing was changed; try `wattlease root list` (%s)", e.Cause)
+}
