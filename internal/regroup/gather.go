@@ -1,6 +1,9 @@
 package regroup
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // share is the part of a job that is in one enclave.
 type share = group[*Enclave]
@@ -16,8 +19,17 @@ func Span(nodes int) int {
 	return (nodes + filled - 1) / filled
 }
 
-// gather moves a job's nodes into Span enclaves, its homes. It returns false
-// if the job must be looked at again, in a later batch.
+// gathering is one job on its way into its homes, the enclaves that it ends up in.
+type gathering struct {
+	*draft
+	homes []*Enclave
+	// strays are the shares outside the homes. They are kept up to date, since
+	// looking up a large job's nodes again costs more than all the rest.
+	strays []share
+}
+
+// gather moves a job's nodes into Span enclaves. It returns false if the job
+// must be looked at again, in a later batch.
 func (d *draft) gather(job string) (done bool) {
 	nodes := d.machine.NodesOf(job)
 	shares := groupBy(nodes, d.enclaveOf)
@@ -28,32 +40,26 @@ func (d *draft) gather(job string) (done bool) {
 	if slices.ContainsFunc(shares, func(s share) bool { return s.key.Busy }) {
 		return false
 	}
-	homes := chooseHomes(shares, len(nodes), span)
-	if len(nodes) < MinSize && len(homes) == 0 {
+	g := gathering{draft: d, homes: chooseHomes(shares, len(nodes), span)}
+	if len(nodes) < MinSize && len(g.homes) == 0 {
 		roomy := d.smallest(func(e *Enclave) bool { return e.Size+len(nodes) <= MaxSize })
 		if roomy == nil {
 			return true
 		}
-		homes = append(homes, roomy)
+		g.homes = append(g.homes, roomy)
 	}
+	g.strays = slices.DeleteFunc(shares, func(s share) bool { return slices.Contains(g.homes, s.key) })
 	// New homes are filled first, while there are enough strays to found them.
-	for len(homes) < span && d.lackRoom(nodes, homes) {
-		if d.full() {
-			return false
-		}
+	existing := g.homes
+	for len(g.homes) < span && g.spareRoom() < 0 && !d.full() {
 		home := d.create()
-		homes = append(homes, home)
-		d.fill(home, nodes, homes)
+		g.homes = append(g.homes, home)
+		g.fill(home)
 	}
-	for _, home := range homes {
-		if d.full() {
-			return false
-		}
-		if home.Size > 0 {
-			d.fill(home, nodes, homes)
-		}
+	for _, home := range existing {
+		g.fill(home)
 	}
-	return true
+	return len(g.strays) == 0 || !d.full()
 }
 
 // chooseHomes picks the enclaves that hold most of the job already, leaving out
@@ -70,60 +76,69 @@ func chooseHomes(shares []share, size, span int) []*Enclave {
 	return homes
 }
 
-// strays returns the job's nodes that are outside its homes, and the room in those homes.
-func (d *draft) strays(nodes []string, homes []*Enclave) (strays []string, room int) {
-	isHome := make(map[*Enclave]bool, len(homes))
-	for _, home := range homes {
-		isHome[home] = true
+// spareRoom is the room that the homes will have left once every stray is in.
+func (g *gathering) spareRoom() (room int) {
+	for _, home := range g.homes {
 		room += MaxSize - home.Size
 	}
-	for _, node := range nodes {
-		if !isHome[d.enclaveOf(node)] {
-			strays = append(strays, node)
-		}
+	for _, s := range g.strays {
+		room -= len(s.nodes)
 	}
-	return strays, room
-}
-
-func (d *draft) lackRoom(nodes []string, homes []*Enclave) bool {
-	strays, room := d.strays(nodes, homes)
-	return len(strays) > room
+	return room
 }
 
 // fill moves strays into one home until it is full. An enclave that would be
 // left too small is merged into another, and gives up the rest from there.
-func (d *draft) fill(home *Enclave, nodes []string, homes []*Enclave) {
-	for home.Size < MaxSize {
-		strays, room := d.strays(nodes, homes)
-		taken, tooSmall := d.take(strays, MaxSize-home.Size, room-len(strays))
+func (g *gathering) fill(home *Enclave) {
+	for home.Size < MaxSize && len(g.strays) > 0 && !g.full() {
+		taken, left, tooSmall := g.take(MaxSize - home.Size)
 		if len(taken) > 0 && home.Size+len(taken) >= MinSize {
-			d.move(taken, home)
+			g.move(taken, home)
+			g.strays = left
 		}
-		if tooSmall == nil || home.Size == MaxSize || !d.merge(tooSmall, homes) {
+		if tooSmall == nil || home.Size == MaxSize || !g.merge(tooSmall, g.homes) {
 			return
 		}
+		g.followMerge(tooSmall)
 	}
 }
 
-// take picks up to room nodes that can leave their enclaves in one move. Up to
-// spare of them may be other nodes, which come along so that their enclave can
-// end. It also returns an enclave whose lower bound held strays back, if any.
-func (d *draft) take(strays []string, room, spare int) (taken []string, tooSmall *Enclave) {
-	for _, s := range groupBy(strays, d.enclaveOf) {
+// take picks up to room nodes that can leave their enclaves in one move, and
+// returns the strays that would be left. Where the homes have room to spare, an
+// enclave's last other nodes come along so that it can end. tooSmall is an
+// enclave whose lower bound held strays back, if any.
+func (g *gathering) take(room int) (taken []string, left []share, tooSmall *Enclave) {
+	spare := g.spareRoom()
+	for _, s := range g.strays {
 		from, count := s.key, min(len(s.nodes), room-len(taken))
 		others := from.Size - len(s.nodes)
 		switch {
 		case from.Size-count >= MinSize || from.Size == count:
-			taken = append(taken, s.nodes[:count]...)
 		case from.Size <= room-len(taken) && others <= spare:
-			taken = append(taken, d.members(from)...)
+			taken = append(taken, g.members(from)...)
 			spare -= others
+			continue
 		default:
-			taken = append(taken, s.nodes[:max(0, from.Size-MinSize)]...)
-			if tooSmall == nil {
-				tooSmall = from
-			}
+			count = max(0, from.Size-MinSize)
+			tooSmall = cmp.Or(tooSmall, from)
+		}
+		taken = append(taken, s.nodes[:count]...)
+		if count < len(s.nodes) {
+			left = append(left, share{from, s.nodes[count:]})
 		}
 	}
-	return taken, tooSmall
+	return taken, left, tooSmall
+}
+
+// followMerge files the strays of an enclave that has ended under the one that took them.
+func (g *gathering) followMerge(ended *Enclave) {
+	i := slices.IndexFunc(g.strays, func(s share) bool { return s.key == ended })
+	nodes := g.strays[i].nodes
+	into := g.enclaveOf(nodes[0])
+	if j := slices.IndexFunc(g.strays, func(s share) bool { return s.key == into }); j >= 0 {
+		g.strays[j].nodes = slices.Concat(g.strays[j].nodes, nodes)
+		g.strays = slices.Delete(g.strays, i, i+1)
+	} else {
+		g.strays[i].key = into
+	}
 }

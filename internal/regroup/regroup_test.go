@@ -46,7 +46,7 @@ func TestEveryBatchIsValidBoundedAndRepeatable(t *testing.T) {
 			if a, b := twins[0].Plan(m), twins[1].Plan(m); !reflect.DeepEqual(a, b) {
 				t.Fatalf("two plans for one machine: %v and %v", a, b)
 			}
-			if moved := len(m.step(t)); moved > 4*batchNodes {
+			if moved := len(m.step(t)); moved > batchNodes+MaxSize+MinSize {
 				t.Fatalf("one batch moved %d nodes", moved)
 			}
 			clear(m.busy)
@@ -68,7 +68,8 @@ func TestJobsAreGatheredAndStaySo(t *testing.T) {
 				if seen && spans[job] > before {
 					t.Fatalf("%s went from %d enclaves to %d", job, before, spans[job])
 				}
-				// A machine of a few nearly full enclaves has no room to manoeuvre.
+				// One enclave may keep strays: it needs them to stay within
+				// bounds, and no other has room to merge with it.
 				if len(m.nodes) >= 4*MaxSize && spans[job] > Span(len(nodes))+1 {
 					t.Fatalf("%s has %d nodes in %d enclaves: %v", job, len(nodes), spans[job], m.Enclaves())
 				}
