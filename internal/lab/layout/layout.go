@@ -1,0 +1,156 @@
+// Package layout says where each part of a lab's cluster runs and listens. It is
+// arithmetic alone, so that every process of every machine agrees on it without
+// holding a table of 100,000 addresses.
+package layout
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sort"
+)
+
+// Endpoint numbers a root, a manager or a node: first the roots, from 0, then
+// the managers, then the nodes.
+type Endpoint int
+
+// Role is the kind of an endpoint.
+type Role string
+
+// The roles.
+const (
+	Root    Role = "root"
+	Manager Role = "manager"
+	Node    Role = "node"
+)
+
+// Layout is a cluster's size and its machines.
+type Layout struct {
+	Roots, Managers, Nodes int
+	NodesPerProcess        int
+
+	// Each machine has a row of slots: its lab's, one for every root and manager,
+	// whether it runs there or not, then one for each of its own nodes. They take
+	// Ports ports from FirstPort on, and then the same ports of the next address.
+	Machines  []netip.Addr // IPv4
+	FirstPort int
+	Ports     int
+}
+
+// Endpoints returns how many there are.
+func (l Layout) Endpoints() int { return l.Roots + l.Managers + l.Nodes }
+
+// Endpoint returns a role's nth endpoint, counted from 1.
+func (l Layout) Endpoint(role Role, n int) Endpoint {
+	switch role {
+	case Root:
+		return Endpoint(n - 1)
+	case Manager:
+		return Endpoint(l.Roots + n - 1)
+	default:
+		return Endpoint(l.Roots + l.Managers + n - 1)
+	}
+}
+
+// Role is the inverse of Endpoint.
+func (l Layout) Role(e Endpoint) (role Role, n int) {
+	switch i := int(e); {
+	case i < l.Roots:
+		return Root, i + 1
+	case i < l.Roots+l.Managers:
+		return Manager, i - l.Roots + 1
+	default:
+		return Node, i - l.Roots - l.Managers + 1
+	}
+}
+
+// Process returns the first and last of the endpoints that share e's process.
+func (l Layout) Process(e Endpoint) (first, last Endpoint) {
+	role, n := l.Role(e)
+	if role != Node {
+		return e, e
+	}
+	first = e - Endpoint((n-1)%l.NodesPerProcess)
+	return first, min(first+Endpoint(l.NodesPerProcess), Endpoint(l.Endpoints())) - 1
+}
+
+// MachineOf returns the index of the machine that runs e.
+func (l Layout) MachineOf(e Endpoint) int {
+	switch role, n := l.Role(e); role {
+	case Root:
+		return (n - 1) % len(l.Machines)
+	case Manager:
+		return l.rootsOnly() + (n-1)%(len(l.Machines)-l.rootsOnly())
+	default:
+		return sort.Search(len(l.Machines), func(m int) bool { return l.nodesBefore(m+1) >= n })
+	}
+}
+
+// rootsOnly is how many machines run nothing but a root. Given enough machines
+// the roots have theirs to themselves, so that a fault there hits nothing else.
+func (l Layout) rootsOnly() int {
+	if len(l.Machines) >= 2*l.Roots {
+		return l.Roots
+	}
+	return 0
+}
+
+// nodesBefore counts the nodes on the machines before m.
+func (l Layout) nodesBefore(m int) int {
+	processes := (l.Nodes + l.NodesPerProcess - 1) / l.NodesPerProcess
+	before := processes * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
+	return min(l.Nodes, before*l.NodesPerProcess)
+}
+
+// Slots returns the length of machine m's row.
+func (l Layout) Slots(m int) int {
+	return 1 + l.Roots + l.Managers + l.nodesBefore(m+1) - l.nodesBefore(m)
+}
+
+// LabAddr returns where machine m's lab answers clock probes.
+func (l Layout) LabAddr(m int) netip.AddrPort { return l.slotAddr(m, 0) }
+
+// Addr returns where e listens.
+func (l Layout) Addr(e Endpoint) netip.AddrPort {
+	m, slot := l.MachineOf(e), 1+int(e)
+	if role, _ := l.Role(e); role == Node {
+		slot -= l.nodesBefore(m)
+	}
+	return l.slotAddr(m, slot)
+}
+
+// RootAddrs returns every root's address, in order.
+func (l Layout) RootAddrs() []netip.AddrPort {
+	addrs := make([]netip.AddrPort, l.Roots)
+	for i := range addrs {
+		addrs[i] = l.Addr(l.Endpoint(Root, i+1))
+	}
+	return addrs
+}
+
+// At is the inverse of Addr.
+func (l Layout) At(addr netip.AddrPort) (Endpoint, bool) {
+	ip, port := addr.Addr().Unmap(), int(addr.Port())-l.FirstPort
+	if !ip.Is4() || port < 0 || port >= l.Ports {
+		return 0, false
+	}
+	for m, first := range l.Machines {
+		slot := (number(ip)-number(first))*l.Ports + port
+		if slot < 1 || slot >= l.Slots(m) {
+			continue
+		}
+		e := Endpoint(slot - 1)
+		if role, _ := l.Role(e); role == Node {
+			e += Endpoint(l.nodesBefore(m))
+		}
+		return e, true
+	}
+	return 0, false
+}
+
+func (l Layout) slotAddr(m, slot int) netip.AddrPort {
+	var ip [4]byte
+	binary.BigEndian.PutUint32(ip[:], uint32(number(l.Machines[m])+slot/l.Ports))
+	return netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(l.FirstPort+slot%l.Ports))
+}
+
+func number(ip netip.Addr) int { return int(binary.BigEndian.Uint32(ip.AsSlice())) }
