@@ -71,7 +71,7 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 		case t := <-tries:
 			problem, answered := errors.AsType[*api.Problem](t.err)
 			if t.err == nil || answered && final(problem) {
-				c.leader.Store(int32(t.root)) //nolint:gosec // a position in a short list
+				c.leader.Store(int32(t.root))
 				if answered && problem.Revision == 0 && r.change && r.open.Load() > 0 {
 					return nil, &NoAnswerError{MaybeSaved: true, Cause: "a retry was refused: " + problem.Message}
 				}
