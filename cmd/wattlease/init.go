@@ -1,0 +1,82 @@
+package main
+
+import (
+	"fmt"
+
+	"wattlease/internal/cluster"
+	"wattlease/internal/power"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Init    initCommand    `cmd:"" help:"Write a new cluster's file, certificates and keys."`
+		NodeKey nodeKeyCommand `cmd:"" help:"Write the keys of nodes that were added after init."`
+	}{})
+}
+
+// clusterFlag is embedded by the commands that read the directory which init wrote.
+type clusterFlag struct {
+	Cluster string `help:"Directory that init wrote, or its cluster file." default:"/etc/wattlease" env:"WATTLEASE_CLUSTER" placeholder:"DIR"`
+}
+
+type initCommand struct {
+	Dir         string      `arg:"" help:"Directory to create. It must be empty or absent."`
+	Nodes       string      `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'." placeholder:"HOSTLIST"`
+	Cap         power.Watts `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
+	Roots       []string    `required:"" help:"Addresses of the 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`
+	Min         power.Watts `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
+	Max         power.Watts `default:"3.1kW" help:"Highest setting that the hardware takes."`
+	EnclaveSize int         `default:"256" help:"Nodes in each of the first enclaves, 64 to 512."`
+	FollowJobs  bool        `help:"Regroup enclaves as jobs start and end."`
+}
+
+const initAdvice = `Created a cluster of %d nodes under a cap of %v in %s.
+
+Copy cluster.yaml to /etc/wattlease on every machine, and beside it:
+  on each root        ca.pem and roots/        then run: wattlease root --id N --create
+  on each manager     managers/                then run: wattlease manager --id N
+  on each node        nodes/NAME.key           then run: wattlease node
+  for the first admin ca.pem and admin.token   then run: wattlease status
+`
+
+func (c *initCommand) Run() error {
+	created, _, err := cluster.Create(cluster.Config{
+		Dir: c.Dir, Roots: c.Roots, Nodes: c.Nodes, Cap: c.Cap, Min: c.Min, Max: c.Max,
+		EnclaveSize: c.EnclaveSize, FollowJobs: c.FollowJobs,
+	})
+	if err != nil {
+		return err
+	}
+	names, err := created.NodeNames()
+	if err != nil {
+		return err
+	}
+	if err := created.WriteNodeKeys(names); err != nil {
+		return err
+	}
+	fmt.Printf(initAdvice, len(names), created.Cap, created.Dir)
+	return nil
+}
+
+type nodeKeyCommand struct {
+	clusterFlag
+	Nodes string `arg:"" help:"The nodes, as a hostlist."`
+}
+
+func (c *nodeKeyCommand) Run() error {
+	config, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
+	names, err := cluster.ExpandNodes(c.Nodes)
+	if err != nil {
+		return err
+	}
+	if err := config.WriteNodeKeys(names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		fmt.Println(config.NodeKeyFile(name))
+	}
+	return nil
+}
