@@ -36,7 +36,8 @@ type Reading struct {
 	At        clock.Time // when it was sampled
 }
 
-// Device is one node's power hardware. One agent at a time has it open.
+// Device is one node's power hardware. One agent at a time has it open, and
+// by then every write of an earlier agent has landed or never will.
 type Device interface {
 	clock.Clock
 

@@ -30,7 +30,7 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	c.watts(&m.Draw)
 	c.watts(&m.Want)
-	c.flags(&m.Throttled, &m.Renew)
+	c.flags(&m.Throttled, &m.Fresh, &m.Renew)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -43,6 +43,7 @@ func (m *Grant) fields(c *codec) {
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
 	c.watts(&m.Headroom)
+	c.watts(&m.Want)
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	c.flags(&m.Ack)

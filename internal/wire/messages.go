@@ -39,8 +39,9 @@ type Report struct {
 	Until        clock.Time  // the deadline in the device
 	FloorVersion uint64      // carried by the grant Acked
 	Draw         power.Watts
-	Want         power.Watts // floor included
+	Want         power.Watts // the last Grant.Want, for a successor
 	Throttled    bool
+	Fresh        bool // Draw and Throttled were sampled just now
 	Renew        bool // answer with a grant
 }
 
@@ -55,6 +56,7 @@ type Grant struct {
 	Floor        power.Watts
 	FloorVersion uint64
 	Headroom     power.Watts // above Floor
+	Want         power.Watts // the manager's estimate, floor included; report what contradicts it
 	Until        clock.Time  // on the device's clock
 	Anchor       clock.Time  // the newest Report.Clock heard
 	Ack          bool        // answer with a report once the device has taken it
