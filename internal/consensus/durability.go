@@ -1,0 +1,190 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	defaultSnapshotAfter = 4 << 20
+	entryOverhead        = 100  // about what an entry costs in memory, beyond its data
+	maxPromises          = 4096 // kept for a stalled disk; older ones count as lost
+)
+
+// durability keeps the disk in step with the log in memory.
+//
+// Raft is told at once that whatever it appends is stable, so that nothing
+// waits for this disk except promises: the votes and acknowledgements that raft
+// asks to have sent after the write, a leader's to itself included. A leader
+// with a slow disk therefore commits at its followers' pace.
+type durability struct {
+	disk     Disk
+	snapshot Snapshot // the newest; raft's storage has only its position
+
+	// What the next write has to cover.
+	unsavedFrom     uint64
+	unsavedSnapshot bool
+	promises        []Message
+
+	// The write under way, or else the last one.
+	write         Write
+	writing       bool
+	writeTicks    int
+	writePromises []Message
+
+	savedTerm, savedIndex uint64
+
+	encoding Position // of the snapshot being encoded, or zero
+	growth   int      // of the log since the last snapshot
+	spread   float64  // keeps the replicas from all taking their snapshots at once
+}
+
+func (r *Replica) load(stored Stored, disk Disk) {
+	r.log = raft.NewMemoryStorage()
+	r.term, r.lineage, r.applied = stored.Term, stored.Lineage, stored.Snapshot.Position
+	r.resetLog(stored.Snapshot)
+	must(r.log.Append(stored.Entries))
+	r.disk, r.spread = disk, r.config.Rand.Float64()
+	r.write = Write{Lineage: r.lineage, Term: r.term}
+	r.savedTerm, r.savedIndex = r.term, r.last().Index
+	r.unsavedFrom = r.savedIndex + 1
+}
+
+func (r *Replica) resetLog(snapshot Snapshot) {
+	voters := new(raftpb.ConfState)
+	for id := range r.config.Replicas {
+		voters.Voters = append(voters.Voters, uint64(id+1))
+	}
+	must(r.log.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		ConfState: voters, Index: new(snapshot.Index), Term: new(snapshot.Term),
+	}}))
+	r.snapshot, r.growth = snapshot, 0
+}
+
+func (r *Replica) restoreMachine() {
+	if err := r.machine.Restore(r.snapshot.Data); err != nil {
+		r.err = fmt.Errorf("cannot read the snapshot at index %d: %w", r.snapshot.Index, err)
+	}
+}
+
+// last returns the end of the log in memory.
+func (r *Replica) last() Position {
+	index, err := r.log.LastIndex()
+	must(err)
+	term, err := r.log.Term(index)
+	must(err)
+	return Position{term, index}
+}
+
+// append carries out raft's request to change the log.
+func (r *Replica) append(m *raftpb.Message) {
+	if s := m.GetSnapshot(); s != nil {
+		r.resetLog(Snapshot{Position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}, s.GetData()})
+		r.unsavedSnapshot, r.unsavedFrom = true, r.snapshot.Index+1
+		r.restoreMachine()
+		r.reach(r.snapshot.Position)
+	}
+	if entries := m.GetEntries(); len(entries) > 0 {
+		must(r.log.Append(entries))
+		r.unsavedFrom = min(r.unsavedFrom, entries[0].GetIndex())
+	}
+	for _, response := range m.GetResponses() {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			r.step(response)
+			continue
+		}
+		promise := Message{To: r.config.ID}
+		if p := r.peer(int(response.GetTo())); p != nil {
+			promise = r.address(p) // now, as the peer may have another run by then
+		}
+		promise.raft = response
+		r.promises = append(r.promises[max(0, len(r.promises)-maxPromises+1):], promise)
+	}
+}
+
+// save starts a write of all that is unsaved, unless one is under way.
+func (r *Replica) save() {
+	r.startSnapshot()
+	for !r.writing {
+		promises, last := r.promises, r.last().Index
+		r.promises = nil
+		if r.unsavedSnapshot || r.unsavedFrom <= last || r.write.Term != r.term || r.write.Lineage != r.lineage {
+			r.writing, r.writePromises = true, promises
+			r.startWrite(last)
+			return
+		}
+		if len(promises) == 0 {
+			return
+		}
+		r.keep(promises)
+		r.drain()
+	}
+}
+
+func (r *Replica) startWrite(last uint64) {
+	r.write = Write{Lineage: r.lineage, Term: r.term, From: r.unsavedFrom}
+	if r.unsavedSnapshot {
+		r.write.Snapshot = new(r.snapshot)
+	}
+	if r.unsavedFrom <= last {
+		entries, err := r.log.Entries(r.unsavedFrom, last+1, math.MaxUint64)
+		must(err)
+		r.write.Entries = entries
+	}
+	r.unsavedSnapshot, r.unsavedFrom = false, last+1
+	r.disk.Write(r.write)
+}
+
+// Written says that the outstanding Write is synced.
+func (r *Replica) Written() {
+	r.savedTerm, r.savedIndex = r.write.Term, r.write.From+uint64(len(r.write.Entries))-1
+	r.keep(r.writePromises)
+	r.writing, r.writeTicks, r.writePromises = false, 0, nil
+}
+
+// keep sends promises that the disk now backs.
+func (r *Replica) keep(promises []Message) {
+	for _, m := range promises {
+		if m.To == r.config.ID {
+			r.step(m.raft)
+		} else {
+			r.network.Send(m)
+		}
+	}
+}
+
+func (r *Replica) stalled() bool { return r.writeTicks >= stalledTicks }
+
+// startSnapshot takes a snapshot once the log has grown by more than the last
+// one's size, so that snapshots never write more than the log does.
+func (r *Replica) startSnapshot() {
+	due := max(cmp.Or(r.config.SnapshotAfter, defaultSnapshotAfter), len(r.snapshot.Data))
+	if r.encoding.Index == 0 && float64(r.growth) >= float64(due)*(1+r.spread/2) {
+		r.encoding, r.growth, r.spread = r.applied, 0, r.config.Rand.Float64()
+		r.disk.Encode(r.machine.Snapshot())
+	}
+}
+
+// Encoded takes the result of the outstanding Encode.
+func (r *Replica) Encoded(data []byte) {
+	r.drain() // raft may be sending the old snapshot, or may have received a newer
+	position, previous := r.encoding, r.snapshot.Index
+	r.encoding = Position{}
+	if position.Index <= previous {
+		return
+	}
+	_, err := r.log.CreateSnapshot(position.Index, nil, nil)
+	must(err)
+	r.snapshot = Snapshot{position, data}
+	r.unsavedSnapshot, r.unsavedFrom = true, max(r.unsavedFrom, position.Index+1)
+	// Memory keeps the entries since the previous snapshot, for followers that lag.
+	first, err := r.log.FirstIndex()
+	must(err)
+	if previous >= first {
+		must(r.log.Compact(previous))
+	}
+}

@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// The first byte of an entry says what it holds. An empty entry holds nothing.
+const (
+	entryProposal = 1 // the Machine's data
+	entryLineage  = 2 // a lineage; the first one applied is the cluster's
+)
+
+type leadership struct {
+	leadTerm  uint64 // the term in which raft has this replica lead, or zero
+	leading   bool   // the Machine has been told
+	proposals []*raftpb.Entry
+	barriers  []byte // ids, 8 bytes each
+	beaten    bool   // a barrier has served as this tick's heartbeat
+}
+
+// Propose implements Log.
+func (r *Replica) Propose(data []byte) {
+	if r.leading {
+		r.proposals = append(r.proposals, &raftpb.Entry{Data: append([]byte{entryProposal}, data...)})
+	}
+}
+
+// Barrier implements Log.
+func (r *Replica) Barrier(id uint64) {
+	if r.leading {
+		r.barriers = binary.BigEndian.AppendUint64(r.barriers, id)
+	}
+}
+
+// submit hands raft all that the Machine has asked for, as one append and one
+// round of heartbeats.
+func (r *Replica) submit() {
+	if len(r.proposals) > 0 {
+		r.propose(r.proposals...)
+	}
+	if len(r.barriers) > 0 {
+		r.node.ReadIndex(r.barriers)
+		r.beaten = true
+	}
+	r.proposals, r.barriers = nil, nil
+}
+
+// propose appends entries. If raft's backlog is full the leader resigns, since
+// it may not skip a proposal and go on.
+func (r *Replica) propose(entries ...*raftpb.Entry) {
+	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.config.ID)), Entries: entries}
+	if r.node.Step(m) != nil {
+		r.Resign()
+	}
+}
+
+func (r *Replica) confirm(reads []raft.ReadState) {
+	for _, read := range reads {
+		for ids := read.RequestCtx; len(ids) > 0 && r.leading; ids = ids[8:] {
+			r.machine.Confirmed(binary.BigEndian.Uint64(ids))
+		}
+	}
+}
+
+// apply carries out raft's request to apply committed entries.
+func (r *Replica) apply(m *raftpb.Message) {
+	for _, e := range m.GetEntries() {
+		r.reach(Position{e.GetTerm(), e.GetIndex()})
+		r.growth += entryOverhead + len(e.GetData())
+		switch data := e.GetData(); {
+		case len(data) == 0:
+		case data[0] == entryProposal:
+			r.machine.Apply(e.GetIndex(), data[1:])
+		case data[0] == entryLineage && r.lineage == 0:
+			r.lineage = binary.BigEndian.Uint64(data[1:])
+		}
+		if e.GetTerm() == r.leadTerm && !r.leading {
+			r.takeOffice()
+		}
+	}
+	for _, done := range m.GetResponses() {
+		r.step(done)
+	}
+}
+
+// reach notes how far the log has been applied.
+func (r *Replica) reach(position Position) {
+	r.applied = position
+	if !r.trusted && !position.before(r.bar) {
+		r.trusted, r.greet = true, true
+	}
+	for _, p := range r.peers {
+		r.greet = r.greet || p.admitAt == position.Index
+	}
+}
+
+// takeOffice is called once an entry of the leader's own term is applied.
+func (r *Replica) takeOffice() {
+	if r.lineage == 0 {
+		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.run)))
+		return
+	}
+	r.leading = true
+	r.machine.Lead(r.applied.Index)
+}
+
+func (r *Replica) leaveOffice() {
+	if r.leading {
+		r.machine.Follow()
+	}
+	r.leadership = leadership{}
+	for _, p := range r.peers {
+		p.unanswered, p.snapshotTicks, p.admitAt = 0, 0, 0
+	}
+	r.resetElection()
+	r.silence = loyalTicks
+}
+
+func (r *Replica) tickLeader() {
+	answering := 1
+	for _, p := range r.peers {
+		if p.unanswered++; p.unanswered < quorumTicks {
+			answering++
+		}
+		if p.snapshotTicks--; p.snapshotTicks == 0 {
+			r.node.ReportSnapshot(uint64(p.id), raft.SnapshotFailure)
+		}
+	}
+	// A stalled disk is a reason to go only if the others commit without it. When
+	// all have stalled, staying keeps read barriers, and so leases, going.
+	if answering <= r.config.Replicas/2 || r.stalled() && r.applied.Index > r.savedIndex {
+		r.Resign()
+		return
+	}
+	if !r.beaten {
+		r.node.Tick()
+	}
+	r.beaten = false
+}
+
+// Resign makes a leader a follower, and asks the follower with the longest log
+// to campaign at once.
+func (r *Replica) Resign() {
+	r.drain()
+	if r.leadTerm == 0 {
+		return
+	}
+	var heir, longest uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := r.peer(int(id)); p != nil && p.quiet < loyalTicks && progress.Match > longest {
+			heir, longest = id, progress.Match
+		}
+	})
+	if heir != raft.None {
+		r.sendRaft(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.config.ID)), To: new(heir), Term: new(r.term),
+		})
+	}
+	r.leaveOffice()
+	r.startRaft() // raft has no call for stepping down
+}

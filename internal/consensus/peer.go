@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"wattlease/internal/clock"
+)
+
+// peer is what a replica knows of another.
+type peer struct {
+	id      int
+	run     uint64 // of its latest hello; zero before the first
+	report  hello  // that hello
+	foreign bool   // its disk is another cluster's
+
+	clock clock.Time // the highest reading that it has sent
+	quiet int        // ticks since that reading
+
+	// The rest matters only while this replica leads.
+	unanswered    int    // ticks since it answered
+	mayHaveGap    bool   // it may have missed an append
+	snapshotTicks int    // left until the snapshot sent to it counts as lost
+	admitAt       uint64 // the index whose commit admits its run
+}
+
+// heard notes a message. Only a clock that has moved is a sign of life.
+func (p *peer) heard(reading clock.Time) {
+	if reading > p.clock {
+		p.clock, p.quiet = reading, 0
+	}
+}
+
+func (r *Replica) peer(id int) *peer {
+	for _, p := range r.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// address returns an empty message for the peer's present run.
+func (r *Replica) address(p *peer) Message {
+	return Message{From: r.config.ID, To: p.id, run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	p := r.peer(int(m.GetTo()))
+	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 {
+		// Raft announces every commit with an empty append, which doubles the
+		// traffic. The next append or heartbeat carries the same news.
+		if !p.mayHaveGap {
+			return
+		}
+		p.mayHaveGap = false
+	}
+	if m.GetType() == raftpb.MsgSnap {
+		m.Snapshot.Data = r.snapshot.Data
+		p.snapshotTicks = snapshotWaitTicks + len(r.snapshot.Data)/snapshotBytesPerTick
+	}
+	out := r.address(p)
+	out.raft = m
+	r.network.Send(out)
+}
