@@ -5,11 +5,15 @@ import (
 	"strings"
 )
 
+// AdminRole is the role that manages accounts.
+const AdminRole = "admin"
+
 // Account is a named token. Only the token's hash is stored.
 type Account struct {
 	Name string
 	Role string
 	Hash [32]byte // SHA-256 of the token
+	At   int64    `cbor:",omitempty"` // when it was made, in Unix milliseconds
 }
 
 func (s *State) findAccount(name string) (int, bool) {
@@ -26,7 +30,10 @@ func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	if found {
 		return nil, refuse(Conflict, "a token named %q exists; revoke it first", a.Name)
 	}
-	return func() { s.Accounts = slices.Insert(s.Accounts, i, *a) }, nil
+	if slices.ContainsFunc(s.Accounts, func(other Account) bool { return other.Hash == a.Hash }) {
+		return nil, refuse(Conflict, "another account has this token; draw a new one")
+	}
+	return func() { s.Accounts = slices.Insert(slices.Clone(s.Accounts), i, *a) }, nil
 }
 
 func (s *State) planRevokeToken(name string) (func(), *Refusal) {
@@ -34,5 +41,10 @@ func (s *State) planRevokeToken(name string) (func(), *Refusal) {
 	if !found {
 		return nil, refuse(NotFound, "no token is named %q", name)
 	}
-	return func() { s.Accounts = slices.Delete(s.Accounts, i, i+1) }, nil
+	rest := slices.Delete(slices.Clone(s.Accounts), i, i+1)
+	isAdmin := func(a Account) bool { return a.Role == AdminRole }
+	if isAdmin(s.Accounts[i]) && !slices.ContainsFunc(rest, isAdmin) {
+		return nil, refuse(Conflict, "%q is the last admin token; create another first", name)
+	}
+	return func() { s.Accounts = rest }, nil
 }

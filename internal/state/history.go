@@ -4,8 +4,15 @@ const (
 	// MaxHistory is how many changes the history keeps.
 	MaxHistory = 20_000
 
+	// maxDenials is kept apart from the history, so that a token that may change
+	// nothing cannot push real changes out of it.
+	maxDenials = 1000
+
 	// maxNotices is how many job notices are remembered, for their retries.
 	maxNotices = 20_000
+
+	// maxRecordedNodes bounds a hostlist in the history, in bytes.
+	maxRecordedNodes = 4096
 )
 
 // Change is one entry of the history.
@@ -18,25 +25,46 @@ type Change struct {
 type notice struct {
 	_      struct{} `cbor:",toarray"`
 	ID     string
+	Ended  string // the job, if this was its end
 	Result Result
 }
 
+// IsNotice reports whether a scheduler sends this kind, rather than an operator.
+func (k Kind) IsNotice() bool { return k == StartJob || k == EndJob || k == ReconcileJobs }
+
 func (s *State) remember(r *Request, result Result) {
-	s.index(r.ID, result)
-	if r.Kind == StartJob || r.Kind == EndJob {
-		if s.notices = append(s.notices, notice{ID: r.ID, Result: result}); len(s.notices) > maxNotices {
+	switch {
+	case r.Denied != "":
+		s.Denials = append(s.Denials[max(0, len(s.Denials)+1-maxDenials):], record(r, result))
+	case r.Kind.IsNotice():
+		s.index(r.ID, result)
+		n := notice{ID: r.ID, Result: result}
+		if r.Kind == EndJob && result.Refusal == nil {
+			n.Ended = r.Name
+		}
+		if s.notices = append(s.notices, n); len(s.notices) > maxNotices {
 			delete(s.results, s.notices[0].ID)
 			s.notices = s.notices[1:]
 		}
-		return
+	default:
+		s.index(r.ID, result)
+		if result.Refusal == nil {
+			s.Changed = s.Revision
+		}
+		if s.History = append(s.History, record(r, result)); len(s.History) > MaxHistory {
+			delete(s.results, s.History[0].Request.ID)
+			s.History = s.History[1:]
+		}
 	}
-	if result.Refusal == nil {
-		s.Changed = s.Revision
+}
+
+func record(r *Request, result Result) Change {
+	c := Change{*r, result}
+	c.Request.Jobs = nil
+	if len(r.Nodes) > maxRecordedNodes {
+		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."
 	}
-	if s.History = append(s.History, Change{*r, result}); len(s.History) > MaxHistory {
-		delete(s.results, s.History[0].Request.ID)
-		s.History = s.History[1:]
-	}
+	return c
 }
 
 func (s *State) index(id string, result Result) {

@@ -11,6 +11,7 @@ import (
 // all of its nodes.
 type Job struct {
 	Name     string
+	Title    string // for people
 	Priority power.Priority
 	Started  uint64 // revision
 	At       int64  // Unix milliseconds
@@ -39,11 +40,34 @@ func (s *State) Job(name string) *Job { return s.jobs[name] }
 // Jobs yields the running jobs in no fixed order.
 func (s *State) Jobs() iter.Seq[*Job] { return maps.Values(s.jobs) }
 
-func (s *State) startJob(r *Request, nodes []*Node) {
-	s.endJob(r.Name)
-	j := &Job{Name: r.Name, Priority: r.Priority, Started: s.Revision, At: r.At, named: nodes}
-	s.jobs[j.Name] = j
-	for _, n := range nodes {
+// jobNodes leaves out nodes that are not registered: a scheduler may have more
+// nodes than are under this cap.
+func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
+	if job == "" {
+		return nil, refuse(Invalid, "a job needs an id")
+	}
+	names, refusal := expand(list)
+	nodes := make([]*Node, 0, len(names))
+	for _, name := range names {
+		if n := s.nodes[name]; n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes, refusal
+}
+
+func (s *State) planStartJob(r *Request) (func(), *Refusal) {
+	nodes, refusal := s.jobNodes(r.Name, r.Nodes)
+	if refusal == nil && len(nodes) == 0 {
+		refusal = refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
+	}
+	return func() { s.startJob(&Job{Name: r.Name, Title: r.Title, Priority: r.Priority, At: r.At, named: nodes}) }, refusal
+}
+
+func (s *State) startJob(j *Job) {
+	s.endJob(j.Name)
+	j.Started, s.jobs[j.Name] = s.Revision, j
+	for _, n := range j.named {
 		s.setJob(n, j)
 		s.touch(n)
 	}

@@ -64,6 +64,10 @@ func (s *State) planMove(kind Kind, nodes []*Node, to string) (func(), *Refusal)
 	for i, n := range nodes {
 		moves[i] = Move{Node: n.Name, To: to}
 	}
+	return s.planMoves(kind, nodes, moves)
+}
+
+func (s *State) planMoves(kind Kind, nodes []*Node, moves []Move) (func(), *Refusal) {
 	return func() {
 		s.move(moves)
 		s.await(kind, nodes)

@@ -17,8 +17,16 @@ const (
 	MoveNodes   Kind = "move"         // Nodes, To
 	AddNodes    Kind = "add_nodes"    // Nodes, and To if wanted
 	RemoveNodes Kind = "remove_nodes" // Nodes
-	StartJob    Kind = "start_job"    // Name, Nodes, Priority
-	EndJob      Kind = "end_job"      // Name
+
+	CreateEnclave Kind = "create_enclave" // Nodes, To
+	SplitEnclave  Kind = "split_enclave"  // Name, To
+	MergeEnclaves Kind = "merge_enclaves" // Names, To
+	EndEnclave    Kind = "end_enclave"    // Name
+
+	StartJob      Kind = "start_job"      // Name, Title, Nodes, Priority
+	EndJob        Kind = "end_job"        // Name
+	ReconcileJobs Kind = "reconcile_jobs" // Jobs, AsOf
+
 	AddToken    Kind = "add_token"    // Account
 	RevokeToken Kind = "revoke_token" // Name
 )
@@ -31,12 +39,17 @@ type Request struct {
 	Reason     string `cbor:",omitempty"`
 	At         int64  `cbor:",omitempty"` // Unix milliseconds, for people only
 	IfRevision uint64 `cbor:",omitempty"` // refuse if an operator has changed anything since
+	Denied     string `cbor:",omitempty"` // why Actor may not ask for this; the request is only recorded
 
 	Watts    power.Watts    `cbor:",omitempty"`
 	Nodes    string         `cbor:",omitempty"` // a hostlist
 	To       string         `cbor:",omitempty"`
 	Name     string         `cbor:",omitempty"`
+	Names    []string       `cbor:",omitempty"`
+	Title    string         `cbor:",omitempty"`
 	Priority power.Priority `cbor:",omitempty"`
+	Jobs     []ListedJob    `cbor:",omitempty"`
+	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 }
 
@@ -63,6 +76,7 @@ const (
 	UnderFloors Code = "under_floors"
 	EnclaveSize Code = "enclave_size"
 	Conflict    Code = "conflict"
+	Denied      Code = "denied"
 )
 
 func refuse(code Code, format string, args ...any) *Refusal {
@@ -90,19 +104,32 @@ func (s *State) request(r *Request) Result {
 
 // plan checks a request and returns the function that carries it out.
 func (s *State) plan(r *Request) (func(), *Refusal) {
+	if r.Denied != "" {
+		return nil, refuse(Denied, "%s", r.Denied)
+	}
 	if r.IfRevision != 0 && s.Changed > r.IfRevision {
 		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
 	}
 	switch r.Kind {
 	case SetCap:
 		return s.planCap(r.Watts)
+	case SplitEnclave:
+		return s.planSplit(r.Name, r.To)
+	case MergeEnclaves:
+		return s.planMerge(r.Names, r.To)
+	case EndEnclave:
+		return s.planEnd(r.Name)
+	case StartJob:
+		return s.planStartJob(r)
+	case ReconcileJobs:
+		return s.planReconcile(r)
 	case EndJob:
 		return func() { s.endJob(r.Name) }, nil
 	case AddToken:
 		return s.planAddToken(r.Account)
 	case RevokeToken:
 		return s.planRevokeToken(r.Name)
-	case SetFloor, MoveNodes, AddNodes, RemoveNodes, StartJob:
+	case SetFloor, MoveNodes, AddNodes, RemoveNodes, CreateEnclave:
 		return s.planForNodes(r)
 	}
 	return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
@@ -110,7 +137,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 
 func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	names, refusal := expand(r.Nodes)
-	if refusal == nil && (r.Kind == MoveNodes || r.To != "") {
+	if refusal == nil && (r.Kind == MoveNodes || r.Kind == CreateEnclave || r.To != "") {
 		refusal = checkEnclaveName(r.To)
 	}
 	if refusal != nil {
@@ -133,7 +160,7 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	case RemoveNodes:
 		return s.planMove(RemoveNodes, nodes, "")
 	default:
-		return func() { s.startJob(r, nodes) }, nil
+		return s.planCreate(nodes, r.To)
 	}
 }
 

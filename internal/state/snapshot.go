@@ -21,13 +21,14 @@ type image struct {
 	Jobs     []Job
 	Pending  []Pending
 	History  []Change
+	Denials  []Change
 	Notices  []notice
 	Accounts []Account
 }
 
 type storedNode struct {
 	Node
-	JobStarted uint64 `cbor:",omitempty"`
+	JobName string `cbor:",omitempty"`
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
@@ -48,15 +49,15 @@ func must[T any](v T, err error) T {
 func (s *State) Snapshot() func() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
-		Pending: slices.Clone(s.Pending), Accounts: slices.Clone(s.Accounts),
-		History: s.History, Notices: s.notices, // only ever appended to
+		Pending: slices.Clone(s.Pending), Accounts: s.Accounts,
+		History: s.History, Denials: s.Denials, Notices: s.notices, // only ever appended to
 	}
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
 		for _, n := range e.Members {
 			stored := storedNode{Node: *n}
 			if n.Job != nil {
-				stored.JobStarted = n.Job.Started
+				stored.JobName = n.Job.Name
 			}
 			img.Nodes = append(img.Nodes, stored)
 		}
@@ -65,7 +66,7 @@ func (s *State) Snapshot() func() []byte {
 		img.Jobs = append(img.Jobs, *j)
 	}
 	return func() []byte {
-		slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Started, b.Started) })
+		slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
 		return encode(img)
 	}
 }
@@ -80,7 +81,8 @@ func Restore(data []byte) (*State, error) {
 		return nil, fmt.Errorf("the snapshot has format %d, and this version reads format %d", img.Format, Format)
 	}
 	s := New()
-	s.Machine, s.Pending, s.History, s.notices, s.Accounts = img.Machine, img.Pending, img.History, img.Notices, img.Accounts
+	s.Machine, s.Pending, s.Accounts = img.Machine, img.Pending, img.Accounts
+	s.History, s.Denials, s.notices = img.History, img.Denials, img.Notices
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)
 	}
@@ -90,12 +92,11 @@ func Restore(data []byte) (*State, error) {
 	for _, e := range img.Enclaves {
 		s.Enclaves = append(s.Enclaves, &e)
 	}
-	started := make(map[uint64]*Job, len(img.Jobs))
 	for _, j := range img.Jobs {
-		s.jobs[j.Name], started[j.Started] = &j, &j
+		s.jobs[j.Name] = &j
 	}
 	for _, stored := range img.Nodes {
-		if err := s.restoreNode(stored.Node, started[stored.JobStarted]); err != nil {
+		if err := s.restoreNode(stored.Node, s.jobs[stored.JobName]); err != nil {
 			return nil, err
 		}
 	}

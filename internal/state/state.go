@@ -19,7 +19,8 @@ type State struct {
 	Enclaves []*Enclave // by name
 	Pending  []Pending  // saved but not yet enforced, oldest first
 	History  []Change   // oldest first
-	Accounts []Account  // by name
+	Denials  []Change   // requests beyond their actors' roles, oldest first
+	Accounts []Account  // by name; replaced whole, so a reader may keep it
 
 	nodes    map[string]*Node
 	jobs     map[string]*Job
