@@ -95,8 +95,8 @@ func (c *Config) check() error {
 	switch {
 	case c.Min <= 0:
 		return faultIn("min", "must be above zero")
-	case c.Max < c.Min:
-		return faultIn("max", "%v is under min, %v", c.Max, c.Min)
+	case c.Max <= c.Min:
+		return faultIn("max", "%v must be above min, %v", c.Max, c.Min)
 	case c.EnclaveSize < minEnclave || c.EnclaveSize > maxEnclave:
 		return faultIn("enclave_size", "an enclave has %d to %d nodes, not %d", minEnclave, maxEnclave, c.EnclaveSize)
 	}

@@ -33,7 +33,7 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	if err := os.MkdirAll(c.Dir, 0o755); err != nil { //nolint:gosec // every user may read the cluster file and the CA
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
 		return nil, "", err
 	}
 	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {

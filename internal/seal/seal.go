@@ -80,7 +80,7 @@ func ForRoot(secret Key) *Sealer { return newSealer(wire.RoleRoot, &secret) }
 func newSealer(role wire.Role, secret *Key) *Sealer {
 	return &Sealer{
 		role: role, secret: secret,
-		run:   rand.Uint64(), //nolint:gosec // must be unique, need not be secret
+		run:   rand.Uint64(),
 		nodes: map[string]*channel{}, managers: map[uint32]*channel{},
 	}
 }
