@@ -29,7 +29,8 @@ func (p Phase) String() string {
 // Status is the cluster as one replica sees it.
 type Status struct {
 	ID       int
-	Leader   int // zero if none has been heard lately
+	Leader   int  // zero if none has been heard lately
+	Leading  bool // this replica's Machine is between Lead and Follow
 	Term     uint64
 	Applied  uint64
 	Stalled  bool     // this replica's disk has been at one write for a second or more
@@ -53,7 +54,7 @@ func (s Status) Phase() Phase { return s.Replicas[s.ID-1].Phase }
 
 // Status describes the cluster.
 func (r *Replica) Status() Status {
-	status := Status{ID: r.config.ID, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
+	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
 		status.Replicas = append(status.Replicas, Member{p.id, p.phase(), p.report.Last.Index})
 	}

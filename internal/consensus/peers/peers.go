@@ -1,0 +1,148 @@
+// Package peers carries replicas' messages over TLS, on the port of the API.
+// Each root dials each other root, and only writes to what it dialled.
+package peers
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+
+	"wattlease/internal/consensus"
+)
+
+const (
+	// protocol is the ALPN name that tells a root from an API client. Its number is
+	// the version of the messages.
+	protocol = "wattlease-root/1"
+
+	// A frame is a message's length in four bytes, then the message.
+	lengthSize = 4
+	maxFrame   = 256 << 20
+	keptBuffer = 2 << 20 // larger buffers are used once
+)
+
+// Config describes one root's links.
+type Config struct {
+	ID    int
+	Addrs []string // of all roots, by id; a name is looked up at every dial
+
+	// Certificate is the roots' own, which CA has signed for ServerName.
+	Certificate tls.Certificate
+	CA          *x509.CertPool
+	ServerName  string
+
+	Log *slog.Logger
+}
+
+// Links implements consensus.Network. It is safe for concurrent use.
+type Links struct {
+	config  Config
+	links   map[int]*link
+	stop    context.CancelFunc
+	writers sync.WaitGroup
+}
+
+// New returns links that dial when there is something to send.
+func New(config Config) *Links {
+	ctx, stop := context.WithCancel(context.Background())
+	l := &Links{config: config, links: map[int]*link{}, stop: stop}
+	client := &tls.Config{
+		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName,
+		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+	}
+	for i, addr := range config.Addrs {
+		if id := i + 1; id != config.ID {
+			link := &link{addr: addr, tls: client, log: config.Log.With("root", id), wake: make(chan struct{}, 1)}
+			l.links[id] = link
+			l.writers.Go(func() { link.run(ctx) })
+		}
+	}
+	return l
+}
+
+// Send queues a message, or drops it if too many are waiting.
+func (l *Links) Send(m consensus.Message) { l.links[m.To].push(m) }
+
+// Close gives queued messages a moment to leave, and hangs up.
+func (l *Links) Close() {
+	l.stop()
+	l.writers.Wait()
+}
+
+// Attach gives server a TLS configuration under which it serves both HTTP and
+// other roots. Only roots are asked for a certificate. Their messages go to
+// deliver, on one goroutine for each connection.
+func (l *Links) Attach(server *http.Server, deliver func(consensus.Message)) {
+	certificates := []tls.Certificate{l.config.Certificate}
+	mutual := &tls.Config{
+		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA,
+		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+	}
+	server.TLSConfig = &tls.Config{
+		Certificates: certificates, MinVersion: tls.VersionTLS12,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
+			if slices.Contains(hello.SupportedProtos, protocol) {
+				config = mutual
+			}
+			return config, nil
+		},
+	}
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			err := l.receive(bufio.NewReader(conn), deliver)
+			l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
+		},
+	}
+}
+
+func (l *Links) receive(from io.Reader, deliver func(consensus.Message)) error {
+	var frame []byte
+	for length := make([]byte, lengthSize); ; {
+		if _, err := io.ReadFull(from, length); err != nil {
+			return err
+		}
+		size := int(binary.BigEndian.Uint32(length))
+		if size > maxFrame {
+			return fmt.Errorf("a message of %d bytes is over the limit of %d", size, maxFrame)
+		}
+		frame = slices.Grow(reuse(frame), size)[:size]
+		if _, err := io.ReadFull(from, frame); err != nil {
+			return err
+		}
+		var m consensus.Message
+		if err := m.UnmarshalBinary(frame); err != nil {
+			return err
+		}
+		if m.To != l.config.ID || l.links[m.From] == nil {
+			return fmt.Errorf("root %d took this root for root %d", m.From, m.To)
+		}
+		deliver(m)
+	}
+}
+
+func appendFrame(b []byte, m consensus.Message) ([]byte, error) {
+	start := len(b)
+	b, err := m.AppendBinary(append(b, make([]byte, lengthSize)...))
+	if err == nil {
+		binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-lengthSize))
+	}
+	return b, err
+}
+
+func reuse(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
