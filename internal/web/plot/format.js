@@ -1,0 +1,37 @@
+// Numbers as people read them.
+
+/** @type {[name: string, size: number, decimals: number][]} */
+const UNITS = [["MW", 1e6, 2], ["kW", 1e3, 2], ["W", 1, 0]];
+
+/** @param {number} w */
+export function unitOf(w) {
+  const [name, size, decimals] = UNITS.find((unit) => Math.abs(w) >= unit[1]) ?? UNITS[2];
+  return { name, size, decimals };
+}
+
+/** A reading, rounded: 23.81 MW. @param {number} w */
+export function watts(w) {
+  const { name, size, decimals } = unitOf(w);
+  return `${(w / size).toFixed(Math.abs(w) >= 100 * size ? Math.min(decimals, 1) : decimals)} ${name}`;
+}
+
+/** A limit, to the watt, since 23.999 MW is not 24 MW. @param {number} w */
+export function exactWatts(w) {
+  const { name, size } = unitOf(w);
+  return `${Math.round(w) / size} ${name}`;
+}
+
+/** @param {number} n */
+export function count(n) {
+  return n.toLocaleString("en-US");
+}
+
+/** @param {number} n @param {string} noun */
+export function counted(n, noun) {
+  return `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+}
+
+/** @param {Date} date */
+export function timeOfDay(date) {
+  return date.toLocaleTimeString("en-GB");
+}
