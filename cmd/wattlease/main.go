@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 )
 
 // exitBadInput is the exit code for a command line or a file that cannot be used.
@@ -29,6 +30,7 @@ func run() int {
 		kong.Description("Holds a supercomputer under a power cap, and gives busy jobs the watts that idle ones do not need."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	kongplete.Complete(parser)
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}

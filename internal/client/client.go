@@ -19,10 +19,11 @@ const DefaultTimeout = 10 * time.Second
 
 // Config says how to reach a cluster.
 type Config struct {
-	Roots   []string       // host:port of each root
-	CA      *x509.CertPool // signs the roots' certificates
-	Token   string
-	Timeout time.Duration // for one call with its retries; DefaultTimeout if zero
+	Roots      []string       // host:port of each root
+	CA         *x509.CertPool // signs the roots' certificates
+	ServerName string         // to verify roots under; by default, each one's host
+	Token      string
+	Timeout    time.Duration // for one call with its retries; DefaultTimeout if zero
 }
 
 // Client is safe for concurrent use, and keeps its connections open.
@@ -41,7 +42,9 @@ func New(config Config) (*Client, error) {
 	if config.Timeout <= 0 {
 		config.Timeout = DefaultTimeout
 	}
-	return &Client{config: config, http: &http.Client{Transport: NewTransport(config.CA)}}, nil
+	transport := NewTransport(config.CA)
+	transport.TLSClientConfig.ServerName = config.ServerName
+	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
 }
 
 // NewTransport returns a transport to roots. It notices a dead connection by

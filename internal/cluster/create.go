@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"os"
@@ -23,8 +21,7 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 	if _, err := c.NodeNames(); err != nil {
 		return nil, "", err
 	}
-	adminToken = "wl_" + rand.Text()
-	c.AdminHash = sha256.Sum256([]byte(adminToken))
+	adminToken, c.AdminHash = NewToken()
 	document, err := c.marshal()
 	if err != nil {
 		return nil, "", err

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf16"
+
+	"wattlease/internal/power"
+	"wattlease/internal/text"
+)
+
+// printer writes for people. Every value passes through text.Printable, so that
+// no name or reason can move the cursor or forge a line.
+type printer struct{ columns *tabwriter.Writer }
+
+func newPrinter(out io.Writer) printer { return printer{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)} }
+
+// row writes cells that line up with those of the rows next to it.
+func (p printer) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = text.Printable(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(p.columns, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+func (p printer) linef(format string, args ...any) { p.row(fmt.Sprintf(format, args...)) }
+
+func (p printer) flush() error { return p.columns.Flush() }
+
+// printJSON writes one line. It escapes the control characters that
+// encoding/json leaves as they are, since JSON is read in terminals too.
+func printJSON(out io.Writer, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	var line strings.Builder
+	for _, r := range string(data) {
+		if strconv.IsGraphic(r) {
+			line.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&line, `\u%04x`, unit)
+		}
+	}
+	_, err = fmt.Fprintln(out, line.String())
+	return err
+}
+
+// exact is for what an operator has set.
+func exact(w int64) power.Watts { return power.Watts(w) }
+
+// about is for readings.
+func about(w int64) power.Watts { return power.Watts(w).Round() }
+
+// brief shortens a hostlist for a table; --json has all of it.
+func brief(nodes string) string {
+	const width = 60
+	if len(nodes) <= width {
+		return nodes
+	}
+	return strings.ToValidUTF8(nodes[:width], "") + "..."
+}
+
+func stamp(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Local().Format(time.DateTime)
+}
+
+func orDash(s string) string {
+	if s == "" {
+		return "-"
+	}
+	return s
+}
