@@ -24,6 +24,7 @@ func main() { os.Exit(run()) }
 func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	labGrammar.Lab.Plugins = labCommands
 	grammar := struct{ kong.Plugins }{commands}
 	parser := kong.Must(&grammar,
 		kong.Name("wattlease"),
