@@ -12,7 +12,7 @@ import (
 	"wattlease/internal/web/plot"
 )
 
-//go:embed page
+//go:embed page/*.html page/*.css page/*.js page/*.svg
 var pageFiles embed.FS
 
 // Handler serves the page on a root, and passes every other path to the API. roots

@@ -1,0 +1,117 @@
+// Calls to the API. Any root passes a call to the leader, so the page stays with
+// one root until that one fails it, and then goes round the others.
+
+/** How long a root has to begin its answer, and then to finish it. */
+const ANSWER_MS = 2000;
+const BODY_MS = 15000;
+
+/** How long a change is retried, as by the command line. */
+const CHANGE_MS = 10000;
+
+/** The codes after which another try may do better. */
+const PASSING = ["not_leader", "unknown", "rate_limited"];
+
+/** A root's final answer that is not a success. */
+export class Problem extends Error {
+  /** @param {{code: string, message: string, revision?: number}} body */
+  constructor(body) {
+    super(body.message);
+    this.code = body.code;
+    this.revision = body.revision;
+  }
+}
+
+/** @param {unknown} error */
+export function messageOf(error) {
+  return error instanceof Error ? error.message : String(error);
+}
+
+/** @param {number} ms */
+export function sleep(ms) {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+export class Client {
+  #bases;
+  #token;
+  #current = 0;
+
+  /** @param {string[]} bases What goes before a path to reach each root. @param {string} token */
+  constructor(bases, token) {
+    this.#bases = bases;
+    this.#token = token;
+  }
+
+  /**
+   * Tries each root once.
+   * @template T
+   * @param {string} path
+   * @param {{body?: object, waitMs?: number, onDoubt?: () => void}} [options] waitMs is how long the root
+   *   was asked to hold its answer. onDoubt hears of each try that may have been acted on unseen.
+   * @returns {Promise<T>}
+   */
+  async call(path, { body, waitMs = 0, onDoubt } = {}) {
+    const first = this.#current;
+    let cause = "";
+    for (let tried = 0; tried < this.#bases.length; tried++) {
+      const root = (first + tried) % this.#bases.length;
+      try {
+        const answer = await this.#send(this.#bases[root] + path, body, waitMs);
+        this.#current = root;
+        return answer;
+      } catch (error) {
+        if (error instanceof Problem && !PASSING.includes(error.code)) throw error;
+        if (!(error instanceof Problem) || error.code === "unknown") onDoubt?.();
+        if (error instanceof Problem || !cause) cause = messageOf(error); // a root's own words say most
+      }
+    }
+    throw new Error(`No leading root answered (${cause}).`);
+  }
+
+  /**
+   * Returns once a change is saved. It throws a Problem only if the change is not saved and never will be.
+   * @param {string} path
+   * @param {{request_id: string}} body The id makes all tries count as one.
+   * @returns {Promise<import("./types").Saved>}
+   */
+  async change(path, body) {
+    const deadline = performance.now() + CHANGE_MS;
+    let doubt = false;
+    for (;;) {
+      try {
+        return await this.call(path, { body, onDoubt: () => { doubt = true; } });
+      } catch (error) {
+        if (error instanceof Problem && (error.revision || !doubt)) throw error;
+        if (error instanceof Problem || performance.now() > deadline) {
+          const outcome = doubt ? "The change may or may not be saved; the history will show." : "Nothing was changed.";
+          throw new Error(`${outcome} ${messageOf(error)}`, { cause: error });
+        }
+      }
+      await sleep(200);
+    }
+  }
+
+  /** @param {string} url @param {object | undefined} body @param {number} waitMs */
+  async #send(url, body, waitMs) {
+    const abort = new AbortController();
+    const giveUp = () => abort.abort(new Error("timed out"));
+    let timer = setTimeout(giveUp, ANSWER_MS + waitMs);
+    try {
+      const response = await fetch(url, {
+        method: body ? "POST" : "GET",
+        headers: { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) },
+        body: JSON.stringify(body),
+        cache: "no-store",
+        signal: abort.signal,
+      });
+      clearTimeout(timer);
+      timer = setTimeout(giveUp, BODY_MS);
+      if (!response.headers.get("Content-Type")?.includes("json")) throw new Error((await response.text()).trim());
+      const answer = await response.json();
+      if (!response.ok) throw new Problem(answer);
+      return answer;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+// The recent past. The page keeps its own samples, since a new leader starts with none.
+import { powerPlot } from "../plot/plot.js";
+import { byId, element } from "./dom.js";
+
+const KEEP_MS = 10 * 60 * 1000;
+
+/** Samples further apart than this are not joined by a line. */
+const GAP_MS = 2000;
+
+/** @type {("cap_w" | "enforced_w" | "setting_w" | "draw_w")[]} */
+const COLUMNS = ["cap_w", "enforced_w", "setting_w", "draw_w"];
+
+export class Chart {
+  /** @type {import("./types").Sample[]} */
+  #samples = [];
+  #span = element("span", HTMLSelectElement);
+  #plot = powerPlot(byId("plot"), { lines: ["cap", "enforced", "settings", "draw"], height: 210, live: true });
+
+  constructor() {
+    this.#span.onchange = () => this.#draw();
+  }
+
+  /** Where to ask from. One sample is asked for again, so that an empty answer shows a leader whose clock is behind. */
+  newestMs = 0;
+
+  /** @param {import("./types").Sample[]} samples They replace any that are not older. */
+  add(samples) {
+    if (!samples.length) {
+      this.newestMs = 0;
+      return;
+    }
+    const newest = samples[samples.length - 1].unix_ms;
+    this.newestMs = newest - 1;
+    this.#samples = this.#samples.filter((s) => s.unix_ms > newest - KEEP_MS && s.unix_ms < samples[0].unix_ms).concat(samples);
+    this.#draw();
+  }
+
+  #draw() {
+    const end = this.#samples.at(-1)?.unix_ms ?? 0;
+    const start = end - 1000 * Number(this.#span.value);
+    /** @type {number[]} */
+    const times = [];
+    /** @type {(number | null)[][]} */
+    const lines = COLUMNS.map(() => []);
+    let last = Infinity;
+    for (const sample of this.#samples.filter((s) => s.unix_ms >= start)) {
+      if (sample.unix_ms - last > GAP_MS) {
+        times.push((last + 1) / 1000);
+        lines.forEach((line) => line.push(null));
+      }
+      last = sample.unix_ms;
+      times.push(last / 1000);
+      COLUMNS.forEach((column, i) => lines[i].push(sample[column]));
+    }
+    this.#plot.setData([times, ...lines]);
+  }
+}

@@ -1,0 +1,71 @@
+// Signing in and out.
+import { Client, messageOf, Problem, sleep } from "./api.js";
+import { startDashboard } from "./dashboard.js";
+import { byId, element, setText } from "./dom.js";
+
+const TOKEN = "token";
+const SIGNED_OUT = "signed-out";
+
+/** Reloading leaves nothing of the last account's data behind. @param {string} why */
+function signOut(why) {
+  sessionStorage.removeItem(TOKEN);
+  sessionStorage.setItem(SIGNED_OUT, why);
+  location.reload();
+}
+
+/** Moves a token from the address to this tab's storage, and reports whether there was one. */
+function takeTokenFromAddress() {
+  const token = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
+  if (token === null) return false;
+  history.replaceState(null, "", location.pathname);
+  sessionStorage.setItem(TOKEN, token);
+  return true;
+}
+
+/** @param {string} problem */
+function askForToken(problem) {
+  const input = element("token", HTMLInputElement);
+  byId("sign-in").hidden = false;
+  byId("sign-in").onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.setItem(TOKEN, input.value.trim());
+    location.reload();
+  };
+  setText(byId("sign-in-problem"), problem);
+  input.focus();
+}
+
+/** Waits out an election or an outage. @param {Client} client @returns {Promise<import("./types").Account>} */
+async function accountOf(client) {
+  for (;;) {
+    try {
+      return await client.call("/v1/whoami");
+    } catch (error) {
+      if (error instanceof Problem) throw error;
+      setText(byId("freshness"), `${messageOf(error)} Still trying.`, "bad");
+    }
+    await sleep(1000);
+  }
+}
+
+/** @param {string} token */
+async function signIn(token) {
+  if (!/^[!-~]+$/.test(token)) return signOut("That is not a token: it has no spaces and only ASCII characters. Paste it again.");
+  const client = new Client(await (await fetch("/page/roots.json")).json(), token);
+  byId("account").hidden = false;
+  byId("sign-out").onclick = () => signOut("");
+  const onError = (/** @type {unknown} */ error) => {
+    if (error instanceof Problem && ["unauthorized", "forbidden"].includes(error.code)) signOut(error.message);
+  };
+  const account = await accountOf(client).catch((error) => signOut(messageOf(error)));
+  if (!account) return;
+  setText(byId("who"), `${account.name} (${account.role})`);
+  startDashboard(client, ["operator", "admin"].includes(account.role), onError);
+}
+
+addEventListener("hashchange", () => takeTokenFromAddress() && location.reload());
+takeTokenFromAddress();
+const [stored, whySignedOut] = [sessionStorage.getItem(TOKEN), sessionStorage.getItem(SIGNED_OUT)];
+sessionStorage.removeItem(SIGNED_OUT);
+if (stored === null) askForToken(whySignedOut ?? "");
+else await signIn(stored);

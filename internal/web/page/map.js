@@ -1,0 +1,179 @@
+// The map of enclaves and nodes. It is one canvas, since a document of 100,000 elements would not keep up.
+import { count, watts } from "../plot/format.js";
+import { colour } from "../plot/plot.js";
+import { byId, element, setText } from "./dom.js";
+import { expand } from "./hostlist.js";
+import { ACROSS, layOut } from "./layout.js";
+
+/** @typedef {import("./types").EnclaveReadings & {names: string[]}} Enclave */
+
+/** By the letters of the API's readings. @type {Record<string, {name: string, colour: string}>} */
+const STATES = { o: { name: "ok", colour: "--blue" }, t: { name: "throttled", colour: "--orange" }, s: { name: "silent", colour: "--ink" } };
+
+/** Steps from the lightest shade to the darkest. */
+const SHADES = 8;
+
+/** @type {Record<string, number | undefined>} */
+const ARROWS = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -ACROSS, ArrowDown: ACROSS };
+
+export class NodeMap {
+  #canvas = element("map", HTMLCanvasElement);
+  #measure = element("measure", HTMLSelectElement);
+  #onSelect;
+  #layout = layOut([], 0, 1);
+  #range = { low: 0, high: 1 };
+  /** @type {Enclave[]} */
+  #enclaves = [];
+  /** The node that is ringed. */
+  #cursor = "";
+  /** If set, all other nodes fade. @type {Set<string> | undefined} */
+  #picked;
+
+  /** @param {(name: string, kind: "node" | "enclave") => void} onSelect */
+  constructor(onSelect) {
+    this.#onSelect = onSelect;
+    this.#measure.onchange = () => this.#draw();
+    this.#canvas.onkeydown = (event) => this.#step(event);
+    this.#canvas.onmousemove = (event) => { this.#canvas.title = this.#describe(event); };
+    this.#canvas.onclick = (event) => {
+      const hit = this.#hit(event);
+      if (hit) this.#onSelect(hit.node < 0 ? hit.enclave.name : hit.enclave.names[hit.node], hit.node < 0 ? "enclave" : "node");
+    };
+    addEventListener("resize", () => this.#draw());
+  }
+
+  /** @param {number} low @param {number} high */
+  setRange(low, high) {
+    this.#range = { low, high };
+    setText(byId("key-range"), `${watts(low)} to ${watts(high)}`);
+  }
+
+  /** @param {import("./types").EnclaveReadings[]} readings */
+  show(readings) {
+    const known = new Map(this.#enclaves.map((enclave) => [enclave.members, enclave.names]));
+    this.#enclaves = readings.map((enclave) => ({ ...enclave, names: known.get(enclave.members) ?? expand(enclave.members) }));
+    this.#draw();
+  }
+
+  /** @param {string} name */
+  hasEnclave(name) {
+    return this.#enclaves.some((enclave) => enclave.name === name);
+  }
+
+  /** @param {{node?: string, members?: string}} marked One node to ring, or a hostlist to pick out. */
+  mark({ node = "", members }) {
+    this.#cursor = node;
+    this.#picked = members === undefined ? undefined : new Set(expand(members));
+    this.#draw();
+  }
+
+  #draw() {
+    const scale = devicePixelRatio;
+    const width = Math.round(this.#canvas.clientWidth * scale);
+    this.#layout = layOut(this.#enclaves.map((enclave) => enclave.names.length), width, scale);
+    this.#canvas.width = width;
+    this.#canvas.height = this.#layout.height + Math.ceil(4 * scale);
+    const ctx = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
+    this.#drawCells(ctx);
+    this.#drawLabels(ctx);
+    const at = this.#find(this.#cursor);
+    if (at) {
+      const { x, y } = this.#corner(at.tile, at.node);
+      const side = this.#layout.cell + 4 * scale;
+      for (const [name, thickness] of /** @type {const} */ ([["--card", 4], ["--ink", 2]])) {
+        ctx.strokeStyle = colour(name);
+        ctx.lineWidth = thickness * scale;
+        ctx.strokeRect(x - 2.5 * scale, y - 2.5 * scale, side, side);
+      }
+    }
+  }
+
+  /** @param {CanvasRenderingContext2D} ctx */
+  #drawCells(ctx) {
+    const { low, high } = this.#range;
+    const measure = /** @type {"draw_w" | "setting_w"} */ (this.#measure.value);
+    const side = this.#layout.cell - (this.#layout.cell >= 4 ? 1 : 0);
+    /** Cells are gathered by paint, since changing it costs more than filling one. @type {Map<string, {x: number, y: number}[]>} */
+    const byPaint = new Map();
+    this.#enclaves.forEach((enclave, tile) => enclave.names.forEach((name, node) => {
+      const state = enclave.states[node];
+      const level = Math.min(Math.max((enclave[measure][node] - low) / (high - low || 1), 0), 1);
+      const lightest = { o: 0.14, t: 0.5 }[state] ?? 1; // a throttled node at its floor must not look idle
+      const strength = (lightest + ((1 - lightest) * Math.round(level * SHADES)) / SHADES) * (this.#picked?.has(name) === false ? 0.2 : 1);
+      const paint = state + Math.round(255 * strength).toString(16).padStart(2, "0");
+      if (!byPaint.has(paint)) byPaint.set(paint, []);
+      byPaint.get(paint)?.push(this.#corner(tile, node));
+    }));
+    for (const [paint, cells] of byPaint) {
+      ctx.fillStyle = colour(STATES[paint[0]].colour) + paint.slice(1);
+      for (const { x, y } of cells) ctx.fillRect(x, y, side, side);
+    }
+  }
+
+  /** One silent node is a speck among thousands, so its enclave's label counts it too. @param {CanvasRenderingContext2D} ctx */
+  #drawLabels(ctx) {
+    const width = this.#layout.cell * ACROSS;
+    const [muted, red] = [colour("--muted"), colour("--red")];
+    ctx.font = `${11 * devicePixelRatio}px ${getComputedStyle(this.#canvas).fontFamily}`;
+    this.#enclaves.forEach((enclave, tile) => {
+      const { x, y } = this.#layout.tiles[tile];
+      const baseline = y - 4 * devicePixelRatio;
+      const roomy = width >= 110 * devicePixelRatio;
+      const [silent, throttled] = ["s", "t"].map((letter) => enclave.states.split(letter).length - 1);
+      let note = "";
+      if (silent) note = `▲ ${count(silent)}${roomy ? " silent" : ""}`;
+      else if (throttled && roomy) note = `${count(throttled)} throttled`;
+      ctx.fillStyle = silent ? red : muted;
+      ctx.textAlign = "right";
+      ctx.fillText(note, x + width, baseline);
+      ctx.textAlign = "left";
+      ctx.fillText(enclave.name, x, baseline, width - ctx.measureText(`${note} `).width);
+    });
+  }
+
+  /** @param {number} tile @param {number} node */
+  #corner(tile, node) {
+    const { cell, tiles } = this.#layout;
+    return { x: tiles[tile].x + (node % ACROSS) * cell, y: tiles[tile].y + Math.floor(node / ACROSS) * cell };
+  }
+
+  /** @param {string} name */
+  #find(name) {
+    const tile = name ? this.#enclaves.findIndex((enclave) => enclave.names.includes(name)) : -1;
+    return tile < 0 ? undefined : { tile, node: this.#enclaves[tile].names.indexOf(name) };
+  }
+
+  /** node is negative on an enclave's label. @param {MouseEvent} event */
+  #hit(event) {
+    const { cell, label, tiles } = this.#layout;
+    for (const [tile, enclave] of this.#enclaves.entries()) {
+      const x = event.offsetX * devicePixelRatio - tiles[tile].x;
+      const y = event.offsetY * devicePixelRatio - tiles[tile].y;
+      const node = Math.floor(y / cell) * ACROSS + Math.floor(x / cell);
+      if (x >= 0 && x < cell * ACROSS && y >= -label && node < enclave.names.length) return { enclave, node };
+    }
+    return undefined;
+  }
+
+  /** @param {MouseEvent} event */
+  #describe(event) {
+    const hit = this.#hit(event);
+    if (!hit || hit.node < 0) return hit?.enclave.name ?? "";
+    const { enclave, node } = hit;
+    return `${enclave.names[node]}: ${STATES[enclave.states[node]].name}, draw ${watts(enclave.draw_w[node])}, setting ${watts(enclave.setting_w[node])}`;
+  }
+
+  /** @param {KeyboardEvent} event */
+  #step(event) {
+    const tiles = { PageUp: -1, PageDown: 1 }[event.key];
+    const nodes = ARROWS[event.key];
+    if (!(tiles ?? nodes) || event.altKey || event.ctrlKey || event.metaKey) return;
+    event.preventDefault();
+    const at = this.#find(this.#cursor);
+    let { tile, node } = at ? { tile: at.tile + (tiles ?? 0), node: tiles ? 0 : at.node + (nodes ?? 0) } : { tile: 0, node: 0 };
+    if (node < 0) node = (this.#enclaves[--tile]?.names.length ?? 0) - 1;
+    else if (node >= this.#enclaves[tile]?.names.length) [tile, node] = [tile + 1, 0];
+    const name = this.#enclaves[tile]?.names[node];
+    if (name) this.#onSelect(name, "node");
+  }
+}

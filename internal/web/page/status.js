@@ -1,0 +1,43 @@
+// The figures at the top, and the cluster's health.
+import { count, counted, exactWatts, watts } from "../plot/format.js";
+import { byId, setItems, setRows, setText, shorten, userText } from "./dom.js";
+
+/** @param {number} part @param {number} whole */
+const percent = (part, whole) => `${whole ? ((100 * part) / whole).toFixed(1) : 0}%`;
+
+/** @param {string} id @param {string} value @param {string} note @param {string} [className] */
+function figure(id, value, note, className) {
+  setText(byId(id), value);
+  setText(byId(`${id}-note`), note, className);
+}
+
+/** @param {import("./types").Status} s */
+export function showStatus(s) {
+  setText(byId("machine"), [counted(s.nodes, "node"), counted(s.enclaves, "enclave"), counted(s.jobs, "job")].join(" · "));
+  figure("cap", exactWatts(s.cap_w), `floors take ${watts(s.floors_w)}`);
+  if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(s.enforced_w), `${watts(s.enforced_w - s.cap_w)} still to cut`, "bad");
+  else figure("enforced", exactWatts(s.enforced_w), "on every node", "good");
+  figure("settings", watts(s.setting_w), `${percent(s.setting_w, s.cap_w)} of the cap`);
+  figure("draw", watts(s.draw_w), `${percent(s.draw_w, s.cap_w)} of the cap`);
+  figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} would draw more`);
+  const silent = s.nodes - s.answering;
+  figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");
+
+  const troubles = [
+    ...s.warnings.map((warning) => warning.text),
+    ...s.pending.map((change) => `Saved, not yet enforced: ${change.summary}. ${waitingFor(change.waiting_for)}`),
+  ];
+  setItems(byId("warnings"), troubles.length
+    ? troubles.map((text) => ({ text, className: "bad" }))
+    : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);
+  setRows(byId("roots"), s.roots.map((root) => ({
+    key: root.id,
+    cells: [`Root ${root.id}`, userText(root.address), { text: root.state, className: ["leader", "follower"].includes(root.state) ? "" : "bad" }],
+  })));
+  setText(byId("managers"), `${counted(s.managers.length, "manager")} answering, for ${counted(s.enclaves, "enclave")}.`);
+}
+
+/** @param {string} [nodes] */
+export function waitingFor(nodes) {
+  return nodes ? `Waiting for ${shorten(nodes)}.` : "";
+}
