@@ -103,6 +103,14 @@ func (a *Account) Offer() power.Watts { return a.offer }
 // Held returns the most that the child may still have. It is never below Offer.
 func (a *Account) Held() power.Watts { return a.held }
 
+// Sent returns the most that the child may have from the leases sent so far.
+func (a *Account) Sent() power.Watts {
+	if len(a.steps) == 0 {
+		return 0
+	}
+	return a.steps[0].watts
+}
+
 // Lower cuts the offer to at most w. Leases already sent stay held.
 func (a *Account) Lower(w power.Watts) {
 	if w < a.offer {
@@ -179,10 +187,7 @@ func (a *Account) drop(oldest int) {
 
 // setOffer also brings held and the ledger's totals up to date.
 func (a *Account) setOffer(offer power.Watts) {
-	held := offer
-	if len(a.steps) > 0 {
-		held = max(held, a.steps[0].watts)
-	}
+	held := max(offer, a.Sent())
 	a.ledger.offered += offer - a.offer
 	a.ledger.held += held - a.held
 	a.offer, a.held = offer, held

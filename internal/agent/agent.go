@@ -1,0 +1,157 @@
+// Package agent is a node's side of the lease protocol, as a state machine that
+// does no I/O but through its device. It keeps nothing on disk.
+package agent
+
+import (
+	"net/netip"
+	"time"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/device"
+	"wattlease/internal/lease"
+	"wattlease/internal/power"
+	"wattlease/internal/wire"
+)
+
+const (
+	// retry spaces reports that get no answer.
+	retry = 100 * time.Millisecond
+	// orphaned is the silence after which a node tells the roots where it is.
+	orphaned = time.Second
+	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
+	maxAnnounceGap = 4 * time.Second
+	// early lets a timer fire at the refresh that is due at about its time.
+	early = device.SensorPeriod / 2
+	// noise is the least change of draw that is worth a report.
+	noise power.Watts = 6
+)
+
+// Config describes one run of one node's agent.
+type Config struct {
+	Node  string
+	Run   uint64 // random, and not 0
+	Roots []netip.AddrPort
+}
+
+// Agent is one run of one node's agent.
+type Agent struct {
+	config Config
+	device device.Device
+	out    wire.Outbox
+
+	manager netip.AddrPort
+	fence   lease.Fence
+	seq     uint64      // of the newest grant under fence
+	anchor  clock.Time  // of that grant
+	want    power.Watts // of that grant
+	writes  writes
+	ackOwed bool
+
+	granted     clock.Time // when the newest grant arrived, or the run began
+	reported    clock.Time
+	unanswered  int // reports since the newest grant
+	announced   clock.Time
+	announceGap time.Duration
+
+	report wire.Report
+}
+
+// New returns an agent that has no manager yet. It leaves the device as it is, so
+// a quick restart costs the node nothing.
+func New(config Config, dev device.Device, out wire.Outbox) *Agent {
+	return &Agent{config: config, device: dev, out: out, granted: dev.Now()}
+}
+
+// Tick must be called after each refresh of the sensor.
+func (a *Agent) Tick() {
+	now := a.device.Now()
+	a.announce(now)
+	if !a.manager.IsValid() {
+		return
+	}
+	setting := a.writes.settle(a.device)
+	due := now.Sub(a.anchor) > lease.NodeRenewal-early || a.news(a.device.Sense(), setting.At(now))
+	renew := due && (a.unanswered < 2 || now.Sub(a.reported) > retry-early)
+	if renew || a.ackOwed && a.writes.acked.seq == a.seq {
+		a.send(true, renew)
+	}
+}
+
+// news reports whether a sample contradicts the manager's estimate. The more
+// spare watts the node has, the less a change of draw matters.
+func (a *Agent) news(r device.Reading, limit power.Watts) bool {
+	if r.Throttled {
+		return r.Draw >= a.want
+	}
+	return max(r.Draw-a.want, a.want-r.Draw) > max(noise, (limit-a.want)/4)
+}
+
+func (a *Agent) announce(now clock.Time) {
+	attached := a.manager.IsValid()
+	if attached && now.Sub(a.granted) < orphaned || a.announceGap > 0 && now.Sub(a.announced) < a.announceGap {
+		return
+	}
+	a.announced, a.announceGap = now, min(max(a.announceGap*3/2, orphaned/2), maxAnnounceGap)
+	for _, root := range a.config.Roots {
+		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: attached})
+	}
+}
+
+// Receive takes in an authenticated message.
+func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Call:
+		if m.Node == a.config.Node && !m.Fence.Less(a.fence) {
+			a.answerCall(from, m.Fence)
+		}
+	case *wire.Grant:
+		// A grant for an earlier run may come from a manager that has been deposed
+		// since, under a fence that this run never learned to refuse.
+		if m.Node == a.config.Node && m.Run == a.config.Run && m.Fence == a.fence && m.Seq > a.seq {
+			a.take(m)
+		}
+	}
+}
+
+// answerCall adopts the fence before it reports, so the report covers all that
+// earlier managers can ever have granted.
+func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
+	if fence != a.fence {
+		a.fence, a.seq, a.ackOwed, a.unanswered = fence, 0, false, 0
+		a.writes.disown()
+	}
+	a.manager = from
+	a.send(false, true)
+}
+
+func (a *Agent) take(g *wire.Grant) {
+	now := a.device.Now()
+	if g.Until <= now {
+		return
+	}
+	a.seq, a.anchor, a.want, a.ackOwed = g.Seq, g.Anchor, g.Want, g.Ack
+	a.granted, a.unanswered, a.announceGap = now, 0, 0
+	a.writes.start(a.device, now, g)
+	if a.ackOwed {
+		if a.writes.settle(a.device); a.writes.acked.seq == a.seq {
+			a.send(false, false)
+		}
+	}
+}
+
+func (a *Agent) send(fresh, renew bool) {
+	setting := a.writes.settle(a.device)
+	now, reading := a.device.Now(), a.device.Sense()
+	a.report = wire.Report{
+		Node: a.config.Node, Run: a.config.Run, Fence: a.fence, Clock: now,
+		Acked: a.writes.acked.seq, FloorVersion: a.writes.acked.floorVersion,
+		Holding: a.writes.holding(setting, now), Until: setting.Until,
+		Draw: max(reading.Draw, 0), Throttled: reading.Throttled, Fresh: fresh, Want: a.want, Renew: renew,
+	}
+	a.ackOwed = a.ackOwed && a.report.Acked != a.seq
+	if renew {
+		a.reported = now
+		a.unanswered++
+	}
+	a.out.Send(a.manager, &a.report)
+}

@@ -1,0 +1,47 @@
+package allocate
+
+import (
+	"math"
+
+	"wattlease/internal/power"
+)
+
+// Enclave is the root's view of one enclave's wants.
+type Enclave struct {
+	Nodes int
+	Fixed power.Watts // out of reach for now, whatever the level
+	Wants *Curve      // nil if it cannot be changed at all
+	Share power.Watts // set by Divide
+}
+
+// Divide finds the machine's water level, starting from the old one, and sets
+// each enclave's share of the budget.
+func Divide(enclaves []Enclave, budget, span power.Watts, old Level) Level {
+	nodes := 0
+	for i := range enclaves {
+		nodes += enclaves[i].Nodes
+	}
+	taken := func(l Level) (total power.Watts) {
+		for i := range enclaves {
+			e := &enclaves[i]
+			e.Share = e.at(l, span, dither(i))
+			total += e.Share
+		}
+		return total
+	}
+	level := fill(old, Top(span), budget, power.Watts(float64(nodes)*RootSlack), taken)
+	taken(level)
+	return level
+}
+
+func (e *Enclave) at(l Level, span power.Watts, dither float64) power.Watts {
+	if e.Wants == nil {
+		return e.Fixed
+	}
+	step := float64(e.Nodes) * EnclaveStep
+	if l > Level(tierSpare*span)+Level(SpareStep) {
+		step *= 8
+	}
+	wanted := float64(e.Wants.At(l, span) + Slack(e.Nodes)/2)
+	return e.Fixed + power.Watts(math.Floor(wanted/max(step, 1)+dither)*max(step, 1))
+}

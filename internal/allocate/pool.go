@@ -1,0 +1,100 @@
+package allocate
+
+import (
+	"math"
+
+	"wattlease/internal/power"
+)
+
+// Pool shares one enclave's watts among the nodes that can be reached.
+type Pool struct {
+	span  power.Watts
+	needs []need
+}
+
+type need struct {
+	want, most int32 // above the floor
+	dither     uint16
+	tier       uint8
+}
+
+// waterline is a level made ready for fast use on many nodes.
+type waterline struct {
+	// In each tier, a node gets base, and a step more if its dither is at least from.
+	base, step [tiers]int32
+	from       [tiers]uint16
+}
+
+// Reset empties the pool.
+func (p *Pool) Reset(span power.Watts) { p.span, p.needs = span, p.needs[:0] }
+
+// Add adds a node that wants want and takes at most most, both above its floor.
+// Its place in the enclave decides when it takes its turn at a step.
+func (p *Pool) Add(place int, priority power.Priority, want, most power.Watts) {
+	const golden = 40503 // 2^16 / phi, as in dither
+	p.needs = append(p.needs, need{int32(min(max(want, 0), most)), int32(most), uint16(place * golden), tierOf(priority)})
+}
+
+// Curve sets c to what the pool takes at each level.
+func (p *Pool) Curve(c *Curve) {
+	var h histogram
+	for _, n := range p.needs {
+		h.add(n.tier, n.want, int32(p.span))
+		h.add(tierSpare, n.most-n.want, int32(p.span))
+	}
+	h.curve(c, p.span)
+}
+
+// Fill returns the level at which the pool takes the budget, starting from the old one.
+func (p *Pool) Fill(old Level, budget power.Watts) Level {
+	return fill(old, Top(p.span)+Level(SpareStep), budget, Slack(len(p.needs)), p.Taken)
+}
+
+// Taken returns the sum of the shares at a level.
+func (p *Pool) Taken(l Level) power.Watts {
+	w := p.waterline(l)
+	var total int64
+	for _, n := range p.needs {
+		total += int64(w.share(n))
+	}
+	return power.Watts(total)
+}
+
+// Shares appends each node's share at a level, in the order added.
+func (p *Pool) Shares(shares []power.Watts, l Level) []power.Watts {
+	w := p.waterline(l)
+	for _, n := range p.needs {
+		shares = append(shares, power.Watts(w.share(n)))
+	}
+	return shares
+}
+
+// Toward moves l towards aim, but not outwards past the band around the root's level.
+func (l Level) Toward(aim, root Level) Level {
+	return max(min(aim, max(l, root+Level(Band))), min(l, root-Level(Band)))
+}
+
+func (p *Pool) waterline(l Level) (w waterline) {
+	for tier := range tiers {
+		step := NodeStep
+		if tier == tierSpare {
+			step = SpareStep
+		}
+		steps, fraction := math.Modf(max(float64(l)-float64(tier)*float64(p.span), 0) / step)
+		w.base[tier], w.step[tier] = int32(steps*step), int32(step)
+		w.from[tier] = uint16((1 - fraction) * math.MaxUint16)
+	}
+	return w
+}
+
+func (w *waterline) share(n need) int32 {
+	return min(min(w.depth(n.tier, n.dither), n.want)+w.depth(tierSpare, n.dither), n.most)
+}
+
+func (w *waterline) depth(tier uint8, dither uint16) int32 {
+	depth := w.base[tier%tiers]
+	if dither > w.from[tier%tiers] {
+		depth += w.step[tier%tiers]
+	}
+	return depth
+}

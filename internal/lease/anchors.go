@@ -1,0 +1,42 @@
+package lease
+
+// Anchors tracks what a parent has heard from a child, and how much of it the
+// parent's own parent has confirmed. A lease may be counted only from something
+// that was heard before a question that the parent's parent then answered: a
+// renewal for a manager, a read barrier for the root. Questions are numbered from 1.
+type Anchors[T any] struct {
+	newest anchor[T]
+	// waiting is the oldest that is not confirmed. It is kept so that a stream of
+	// newer ones cannot outrun the confirmations for ever.
+	waiting   anchor[T]
+	confirmed anchor[T]
+}
+
+type anchor[T any] struct {
+	value    T
+	question uint64 // the first asked after it was heard; 0 if there is none
+}
+
+// Hear records a value. next is the number that the next question will have, and
+// answered that of the newest one answered.
+func (a *Anchors[T]) Hear(value T, next, answered uint64) {
+	a.Confirmed(answered)
+	a.newest = anchor[T]{value, next}
+	if a.waiting.question <= answered || a.waiting.question == next {
+		a.waiting = a.newest
+	}
+}
+
+// Newest returns the last value heard.
+func (a *Anchors[T]) Newest() T { return a.newest.value }
+
+// Confirmed returns the newest value known to have been heard before the answered
+// question was asked.
+func (a *Anchors[T]) Confirmed(answered uint64) (T, bool) {
+	if a.newest.question <= answered {
+		a.confirmed = a.newest
+	} else if a.waiting.question <= answered {
+		a.confirmed = a.waiting
+	}
+	return a.confirmed.value, a.confirmed.question != 0
+}

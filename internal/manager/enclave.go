@@ -1,0 +1,174 @@
+package manager
+
+import (
+	"time"
+
+	"wattlease/internal/allocate"
+	"wattlease/internal/clock"
+	"wattlease/internal/lease"
+	"wattlease/internal/ledger"
+	"wattlease/internal/power"
+	"wattlease/internal/wire"
+)
+
+var (
+	// Coalesce is the least time between two passes over an enclave.
+	Coalesce = 1000 * time.Microsecond
+	// Patience is how long a manager keeps to the root's level when that leaves its
+	// own offer unused or overdrawn. Waiting for the root saves writing each node twice.
+	Patience = 15 * time.Millisecond
+)
+
+// sweep is the longest time between two passes.
+const sweep = 25 * time.Millisecond
+
+// enclave is one tenure: one enclave, served under one fence.
+type enclave struct {
+	manager *Manager
+	tenure  wire.Tenure
+
+	// From the root's newest offer.
+	leader    lease.Fence
+	seen      uint64
+	rootLevel allocate.Level
+	confirmed wire.Renewal
+
+	ledger   ledger.Ledger
+	takeover takeover
+	roster   roster
+	members  []*member
+	jobs     map[uint64]*job
+
+	pool     allocate.Pool
+	sharing  []*member // those in pool
+	shares   []power.Watts
+	stuck    power.Watts
+	level    allocate.Level
+	starved  bool       // a raise waits for room
+	strained clock.Time // since when the root's level has not suited the offer; 0 if it does
+	swinging []*job
+
+	passed clock.Time
+	due    clock.Time
+	dirty  bool // something has happened since the last pass
+
+	summary    wire.Summary // the last one sent
+	counted    power.Watts  // what the root counts as held, as far as this manager knows
+	urgent     bool         // the next one must go at once
+	progressed clock.Time
+}
+
+// job is the part of an announced job that is in the enclave.
+type job struct {
+	estimates []*allocate.Estimate
+	swinging  bool
+}
+
+func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
+	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
+		return
+	}
+	if o.Headroom != e.ledger.Limit() {
+		e.strained = 0
+	}
+	e.leader, e.seen, e.rootLevel, e.dirty = o.Leader, o.Seq, o.Level, true
+	e.counted = o.Held
+	e.ledger.SetLimit(o.Headroom)
+	if o.Confirmed.Number > e.confirmed.Number {
+		e.confirmed = o.Confirmed
+		e.reclaim()
+	}
+	if o.Inspect {
+		e.sendReadings(now)
+	}
+}
+
+// reclaim frees what had lapsed when the root last confirmed this manager. Any
+// later, and a deposed manager could hand out watts that its successor is renewing.
+func (e *enclave) reclaim() {
+	for _, n := range e.members {
+		n.account.Lapse(e.confirmed.Sent)
+	}
+	e.takeover.confirm(e.confirmed)
+}
+
+func (e *enclave) step(now clock.Time) clock.Time {
+	if e.dirty || e.urgent {
+		e.due = min(e.due, e.passed.Add(Coalesce))
+	}
+	if now >= e.due {
+		e.pass(now)
+	}
+	return e.due
+}
+
+// pass shares the offer out again and sends whatever that changes.
+func (e *enclave) pass(now clock.Time) {
+	e.passed, e.due, e.dirty = now, now.Add(sweep), false
+	for _, j := range e.swinging {
+		allocate.FollowSwing(now, j.estimates, e.manager.welcome.Max)
+		j.swinging = false
+	}
+	e.swinging = e.swinging[:0]
+	e.gather(now)
+	e.share(now)
+	e.urgent = e.takeover.advance(&e.ledger, e.manager.renewals+1) || e.urgent
+	// The root goes first: its answer has further to travel than the grants.
+	e.summarize(now)
+	for _, n := range e.members {
+		n.serve(now)
+	}
+	e.reportProgress(now)
+}
+
+// gather sorts the members into those that share the offer and those whose watts
+// are stuck.
+func (e *enclave) gather(now clock.Time) {
+	e.pool.Reset(e.manager.span())
+	e.sharing, e.stuck = e.sharing[:0], e.takeover.reserve.Held()
+	for place, n := range e.members {
+		most := max(e.manager.welcome.Max-n.Floor, 0)
+		if n.Leaving != 0 || now.Sub(n.heard) > lease.Stretch(lease.NodeTerm) {
+			most = 0
+		}
+		n.account.Lower(most)
+		switch {
+		case !n.answering(now):
+			e.stuck += n.account.Held()
+		case n.Leaving == 0:
+			e.pool.Add(place, n.Priority, n.estimate.Want-n.Floor, most)
+			e.sharing = append(e.sharing, n)
+		}
+	}
+}
+
+func (e *enclave) share(now clock.Time) {
+	budget := max(e.ledger.Limit()-e.stuck, 0)
+	own := e.pool.Fill(e.level, budget)
+	near := e.level.Toward(own, e.rootLevel)
+	if e.level = own; near == own || e.pool.Taken(near) == e.pool.Taken(own) {
+		e.level, e.strained = near, 0
+	} else if e.strained == 0 || now.Sub(e.strained) < Patience {
+		if e.strained == 0 {
+			e.strained = now
+		}
+		e.level, e.due = near, min(e.due, e.strained.Add(Patience))
+	}
+	if e.cut(); e.ledger.Offered() > e.ledger.Limit() && e.level > own {
+		e.level = own
+		e.cut()
+	}
+	e.ledger.Fit()
+	e.starved = false
+	for i, n := range e.sharing {
+		n.account.Raise(e.shares[i])
+		e.starved = e.starved || n.account.Offer() < e.shares[i]
+	}
+}
+
+func (e *enclave) cut() {
+	e.shares = e.pool.Shares(e.shares[:0], e.level)
+	for i, n := range e.sharing {
+		n.account.Lower(e.shares[i])
+	}
+}

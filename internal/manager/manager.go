@@ -1,0 +1,173 @@
+// Package manager splits enclaves' leases among their nodes, as a state machine
+// that does no I/O. It keeps nothing on disk: a restarted manager is a new one.
+package manager
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/lease"
+	"wattlease/internal/power"
+	"wattlease/internal/wire"
+)
+
+// heartbeat spaces Hellos. Only a timer sends them, so a manager whose clock has
+// stopped falls silent and is replaced.
+const heartbeat = 40 * time.Millisecond
+
+// Config describes one run of a manager.
+type Config struct {
+	Session wire.Session
+	Roots   []netip.AddrPort
+}
+
+// Stats describes a manager for monitoring.
+type Stats struct {
+	Enclaves, Nodes, Answering int
+	Offer, Held                power.Watts
+	Welcomed                   clock.Time // when a root leader last answered; 0 if none has
+}
+
+// Manager is one run of a manager.
+type Manager struct {
+	config Config
+	out    wire.Outbox
+
+	root      netip.AddrPort // the leader
+	welcome   wire.Welcome   // its newest
+	welcomed  clock.Time
+	nextHello clock.Time
+	// renewals counts the summaries of all enclaves. It never starts again, so an
+	// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
+	renewals uint64
+
+	enclaves []*enclave
+	members  map[string]*member // under its highest fence
+	grant    wire.Grant
+}
+
+// New returns a manager that serves no enclave yet.
+func New(config Config, out wire.Outbox) *Manager {
+	return &Manager{config: config, out: out, members: map[string]*member{}, nextHello: -clock.Never}
+}
+
+// Receive takes in an authenticated message. Call Step after a batch of them.
+func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message) {
+	switch msg := msg.(type) {
+	case *wire.Report:
+		if n := m.members[msg.Node]; n != nil && msg.Fence == n.fence {
+			n.receive(now, from, msg)
+		}
+	case *wire.Welcome:
+		m.receiveWelcome(now, from, msg)
+	case *wire.Offer:
+		if e := m.takeUp(now, msg); e != nil {
+			e.receiveOffer(now, msg)
+		}
+	case *wire.Roster:
+		if e := m.serving(msg.Tenure); e != nil {
+			e.receiveRoster(msg)
+		}
+	case *wire.Revoke:
+		if e := m.serving(msg.Tenure); e != nil {
+			m.drop(e)
+		}
+	}
+}
+
+// Step does what is due, and returns when it must be called next.
+func (m *Manager) Step(now clock.Time) clock.Time {
+	if now >= m.nextHello {
+		m.hello(now)
+	}
+	next := m.nextHello
+	for _, e := range m.enclaves {
+		next = min(next, e.step(now))
+	}
+	return next
+}
+
+// Stats returns the current figures.
+func (m *Manager) Stats() Stats {
+	s := Stats{Enclaves: len(m.enclaves), Welcomed: m.welcomed}
+	for _, e := range m.enclaves {
+		s.Nodes += len(e.members)
+		s.Answering += int(e.summary.Totals.Answering)
+		s.Offer += e.ledger.Limit()
+		s.Held += e.ledger.Held()
+	}
+	return s
+}
+
+func (m *Manager) hello(now clock.Time) {
+	m.nextHello = now.Add(heartbeat)
+	roots := m.config.Roots
+	if m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 {
+		roots = []netip.AddrPort{m.root}
+	}
+	for _, root := range roots {
+		m.out.Send(root, &wire.Hello{Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp})
+	}
+}
+
+func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.Welcome) {
+	if w.Session != m.config.Session || w.Leader.Less(m.welcome.Leader) || w.Max <= w.Min {
+		return
+	}
+	if w.Leader != m.welcome.Leader {
+		m.nextHello = now
+		for _, e := range m.enclaves {
+			e.urgent = true
+		}
+	} else if w.Stamp < m.welcome.Stamp {
+		return
+	}
+	m.root, m.welcome, m.welcomed = from, *w, now
+}
+
+func (m *Manager) serving(t wire.Tenure) *enclave {
+	for _, e := range m.enclaves {
+		if e.tenure == t {
+			return e
+		}
+	}
+	return nil
+}
+
+// takeUp returns the enclave that an offer is for, and starts to serve it if it is new.
+func (m *Manager) takeUp(now clock.Time, o *wire.Offer) *enclave {
+	if e := m.serving(o.Tenure); e != nil {
+		return e
+	}
+	if o.Session != m.config.Session || !m.root.IsValid() {
+		return nil
+	}
+	if i := slices.IndexFunc(m.enclaves, func(e *enclave) bool { return e.tenure.Enclave == o.Enclave }); i >= 0 {
+		if o.Fence.Less(m.enclaves[i].tenure.Fence) {
+			return nil
+		}
+		m.drop(m.enclaves[i])
+	}
+	e := &enclave{manager: m, tenure: o.Tenure, level: o.Level, due: now}
+	e.takeover.begin(&e.ledger, o.Held, now.Add(lease.Stretch(lease.RootTerm)))
+	m.enclaves = append(m.enclaves, e)
+	return e
+}
+
+func (m *Manager) drop(e *enclave) {
+	for _, n := range e.members {
+		m.forget(n)
+	}
+	m.enclaves = slices.DeleteFunc(m.enclaves, func(other *enclave) bool { return other == e })
+}
+
+func (m *Manager) forget(n *member) {
+	if m.members[n.Node] == n {
+		delete(m.members, n.Node)
+	}
+}
+
+// span returns the hardware's range of settings.
+func (m *Manager) span() power.Watts { return m.welcome.Max - m.welcome.Min }

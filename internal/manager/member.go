@@ -1,0 +1,219 @@
+package manager
+
+import (
+	"net/netip"
+	"time"
+
+	"wattlease/internal/allocate"
+	"wattlease/internal/clock"
+	"wattlease/internal/lease"
+	"wattlease/internal/ledger"
+	"wattlease/internal/power"
+	"wattlease/internal/wire"
+)
+
+const (
+	// silence is how long a node may be unheard before it is called.
+	silence = lease.NodeRenewal + 250*time.Millisecond
+	// resend spaces grants that wait for an acknowledgement.
+	resend = 40 * time.Millisecond
+	// overdue is the wait for an acknowledgement after which a node's watts count as stuck.
+	overdue = 150 * time.Millisecond
+	// Calls start at the first gap and back off to the second.
+	minCallGap, maxCallGap = 50 * time.Millisecond, 400 * time.Millisecond
+)
+
+// member is a manager's view of one node.
+type member struct {
+	wire.Member
+	listed    netip.AddrPort // the roster's; Addr follows its reports
+	enclave   *enclave
+	fence     lease.Fence
+	account   *ledger.Account
+	estimate  allocate.Estimate
+	job       *job
+	inherited bool // a predecessor may have granted it watts
+
+	run     uint64 // 0 until it has answered
+	heard   clock.Time
+	anchors lease.Anchors[clock.Time] // readings of its device's clock, in this run
+	claimed clock.Time                // the deadline in its first report
+	called  clock.Time
+	callGap time.Duration
+
+	draw       power.Watts
+	throttled  bool
+	floorAcked uint64
+
+	sent     sentGrant
+	answer   bool       // it has asked for a grant
+	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
+	released bool
+}
+
+type sentGrant struct {
+	seq          uint64
+	at           clock.Time
+	headroom     power.Watts
+	want         power.Watts
+	floorVersion uint64
+	until        clock.Time
+}
+
+func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
+	e := n.enclave
+	if n.released {
+		return
+	}
+	if r.Run != n.run {
+		n.meet(now, r)
+	} else if r.Clock < n.anchors.Newest() {
+		return
+	} else if !n.answering(now) {
+		e.dirty = true
+	}
+	n.Addr, n.heard, n.callGap = from, now, 0
+	n.draw, n.throttled = min(r.Draw, e.manager.welcome.Max), r.Throttled
+	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
+	// A report that acknowledges no grant frees nothing: it may come from an agent
+	// that restarted and forgot that this manager has a successor.
+	if r.Acked != 0 {
+		n.acknowledge(now, r)
+	}
+	if r.Fresh {
+		n.observe(now, r)
+	}
+	if n.answer = n.answer || r.Renew; n.answer && !e.dirty {
+		n.serve(now)
+	}
+}
+
+// meet takes in the first report of a run.
+func (n *member) meet(now clock.Time, r *wire.Report) {
+	e := n.enclave
+	if n.run == 0 {
+		n.claim(now, r)
+	}
+	n.run, n.anchors = r.Run, lease.Anchors[clock.Time]{}
+	e.dirty, e.urgent = true, true
+}
+
+func (n *member) claim(now clock.Time, r *wire.Report) {
+	e := n.enclave
+	holding := min(r.Holding, e.manager.span())
+	if n.inherited {
+		e.takeover.claim(holding)
+	}
+	offer := holding
+	if e.takeover.fitted && !e.ledger.Fits() {
+		offer = 0 // it would be a raise, in an enclave that may only lower
+	}
+	n.account.Inherit(offer, holding, now.Add(lease.Stretch(lease.NodeTerm)))
+	n.claimed = r.Until
+	n.estimate.Limit = n.Floor + holding
+	if r.Throttled && r.Want == 0 {
+		n.estimate.Assume(e.manager.welcome.Max)
+	} else {
+		n.estimate.Assume(max(r.Want, r.Draw))
+	}
+}
+
+func (n *member) acknowledge(now clock.Time, r *wire.Report) {
+	e, held := n.enclave, n.account.Held()
+	n.account.Ack(r.Acked, r.Holding)
+	freed := n.account.Held() < held
+	if freed && (e.starved || n.Leaving != 0 || e.counted > e.ledger.Limit()) || r.FloorVersion > n.floorAcked && n.FloorPending {
+		e.dirty = true
+	}
+	n.floorAcked = max(n.floorAcked, r.FloorVersion)
+	if !n.owesAck() {
+		n.awaited = 0
+	} else if freed {
+		n.awaited = now
+	}
+}
+
+func (n *member) observe(now clock.Time, r *wire.Report) {
+	e, want := n.enclave, n.estimate.Want
+	if n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.welcome.Max) && n.job != nil && !n.job.swinging {
+		n.job.swinging, e.swinging = true, append(e.swinging, n.job)
+	}
+	e.dirty = e.dirty || n.estimate.Want != want
+}
+
+func (n *member) owesAck() bool {
+	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion
+}
+
+func (n *member) heardLately(now clock.Time) bool { return n.run != 0 && now.Sub(n.heard) < silence }
+
+// answering reports whether the node's watts can be moved now.
+func (n *member) answering(now clock.Time) bool {
+	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < overdue)
+}
+
+// serve sends the node whatever is due. The enclave's offers must fit its own.
+func (n *member) serve(now clock.Time) {
+	if n.released {
+		return
+	}
+	if !n.heardLately(now) {
+		n.call(now)
+		return
+	}
+	until, ok := n.deadline()
+	if !ok {
+		return
+	}
+	owed := n.owesAck()
+	if !owed {
+		n.awaited = 0
+	}
+	if n.answer || n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion ||
+		n.estimate.Want > n.sent.want || owed && now.Sub(n.sent.at) > resend || until.Sub(n.sent.until) > silence {
+		n.grant(now, until, owed)
+	}
+}
+
+// deadline returns how far the node's lease may run, on its device's clock.
+func (n *member) deadline() (clock.Time, bool) {
+	e := n.enclave
+	confirmed, ok := n.anchors.Confirmed(e.confirmed.Number)
+	until := min(n.anchors.Newest().Add(lease.NodeTerm), confirmed.Add(lease.RootTerm))
+	if !e.takeover.fitted {
+		until = min(until, n.claimed)
+	}
+	return until, ok && until > n.anchors.Newest()
+}
+
+func (n *member) grant(now, until clock.Time, owed bool) {
+	e, seq := n.enclave, n.sent.seq+1
+	headroom := n.account.Send(seq, n.account.Offer(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
+	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until}
+	n.answer, n.estimate.Limit = false, n.Floor+headroom
+	if owed && n.awaited == 0 {
+		n.awaited = now
+	}
+	g := &e.manager.grant
+	*g = wire.Grant{
+		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
+		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.estimate.Want,
+		Until: until, Anchor: n.anchors.Newest(), Ack: owed,
+	}
+	e.manager.out.Send(n.Addr, g)
+}
+
+func (n *member) call(now clock.Time) {
+	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap) {
+		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
+		n.enclave.manager.out.Send(n.Addr, &wire.Call{Node: n.Node, Fence: n.fence})
+	}
+}
+
+// release reports whether a leaving node is known to hold nothing. From then on
+// it gets no grant, not even of its floor, which its next enclave may change.
+func (n *member) release() bool {
+	known := n.run != 0 || !n.inherited || n.enclave.takeover.over
+	n.released = n.released || n.Leaving != 0 && known && n.account.Held() == 0
+	return n.released
+}

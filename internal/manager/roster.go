@@ -1,0 +1,116 @@
+package manager
+
+import (
+	"slices"
+
+	"wattlease/internal/wire"
+)
+
+// maxRoster is well above what an enclave can have, leaving nodes included.
+const maxRoster = 1 << 18
+
+// roster collects the pages of the newest list of members.
+type roster struct {
+	version uint64 // of the list in use
+	next    uint64 // of the list being collected
+	members []wire.Member
+	missing int
+}
+
+// add reports whether the page completes a list that is newer than the one in use.
+func (r *roster) add(page *wire.Roster) bool {
+	if page.Version <= r.version || page.Version < r.next || page.Total > maxRoster {
+		return false
+	}
+	if page.Version > r.next {
+		r.next, r.missing = page.Version, int(page.Total)
+		r.members = slices.Grow(r.members[:0], r.missing)[:r.missing]
+		clear(r.members)
+	}
+	if int(page.First)+len(page.Members) > len(r.members) {
+		return false
+	}
+	for i, m := range page.Members {
+		if slot := &r.members[int(page.First)+i]; slot.Joined == 0 {
+			*slot = m
+			r.missing--
+		}
+	}
+	if r.missing == 0 {
+		r.version = r.next
+	}
+	return r.missing == 0
+}
+
+func (e *enclave) receiveRoster(page *wire.Roster) {
+	if !e.roster.add(page) {
+		return
+	}
+	// Both lists are in order of joining, so one walk matches them.
+	old, members := e.members, make([]*member, 0, len(e.roster.members))
+	e.jobs = map[uint64]*job{}
+	for _, m := range e.roster.members {
+		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
+			e.dismiss(old[0])
+			old = old[1:]
+		}
+		var n *member
+		if len(old) > 0 {
+			n, old = old[0], old[1:]
+			n.update(m)
+		} else {
+			n = e.admit(m)
+		}
+		e.enlist(n)
+		members = append(members, n)
+	}
+	for _, n := range old {
+		e.dismiss(n)
+	}
+	e.members, e.takeover.counted, e.dirty = members, true, true
+}
+
+func (e *enclave) admit(m wire.Member) *member {
+	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: e.ledger.Open()}
+	n.fence.Revision = max(n.fence.Revision, m.Joined)
+	if n.inherited = m.Joined <= e.tenure.Fence.Revision; n.inherited {
+		e.takeover.unclaimed++
+	}
+	if other := e.manager.members[m.Node]; other == nil || other.fence.Less(n.fence) {
+		e.manager.members[m.Node] = n
+	}
+	return n
+}
+
+// dismiss forgets a node that this manager has released.
+func (e *enclave) dismiss(n *member) {
+	n.account.Close()
+	e.manager.forget(n)
+}
+
+func (e *enclave) enlist(n *member) {
+	if n.job = e.jobs[n.Job]; n.Job == 0 {
+		return
+	}
+	if n.job == nil {
+		n.job = &job{}
+		e.jobs[n.Job] = n.job
+	}
+	n.job.estimates = append(n.job.estimates, &n.estimate)
+}
+
+func (n *member) update(m wire.Member) {
+	switch {
+	case m.Job == n.Job:
+	case m.Job == 0:
+		n.estimate.Assume(m.Floor)
+	default:
+		n.estimate.Assume(n.enclave.manager.welcome.Max)
+	}
+	if m.Addr != n.listed {
+		n.listed, n.callGap = m.Addr, 0
+	} else {
+		m.Addr = n.Addr
+	}
+	n.Member = m
+}

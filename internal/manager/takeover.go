@@ -1,0 +1,54 @@
+package manager
+
+import (
+	"wattlease/internal/clock"
+	"wattlease/internal/ledger"
+	"wattlease/internal/power"
+	"wattlease/internal/wire"
+)
+
+// takeover accounts for the watts that a predecessor left with the nodes.
+type takeover struct {
+	// reserve holds what no node has claimed yet.
+	reserve *ledger.Account
+	expiry  clock.Time // by then, every grant of a predecessor has run out
+	// unclaimed counts the members that a predecessor may have served and that have
+	// not answered. It is known once the roster is.
+	unclaimed int
+	counted   bool
+	complete  uint64 // the first renewal sent with none unclaimed
+	over      bool   // no node has anything from a predecessor that it has not claimed
+	// fitted is set once all that nodes may hold has been within the offer. Before
+	// that, renewing one node could prolong watts that another still holds.
+	fitted bool
+}
+
+func (t *takeover) begin(l *ledger.Ledger, inherited power.Watts, expiry clock.Time) {
+	t.reserve, t.expiry = l.Open(), expiry
+	t.reserve.Inherit(0, inherited, expiry)
+}
+
+// claim takes a node's first report out of the reserve.
+func (t *takeover) claim(holding power.Watts) {
+	t.unclaimed--
+	t.reserve.Ack(0, max(t.reserve.Held()-holding, 0))
+}
+
+// advance reports whether the next renewal, which has that number, is urgent.
+func (t *takeover) advance(l *ledger.Ledger, renewal uint64) bool {
+	t.fitted = t.fitted || l.Fits()
+	if t.counted && t.unclaimed == 0 && t.complete == 0 {
+		t.complete = renewal
+		return true
+	}
+	return false
+}
+
+// confirm ends the takeover only on the root's word that this manager was still
+// in charge afterwards: a restarted agent answers a deposed manager's call too.
+func (t *takeover) confirm(r wire.Renewal) {
+	if t.complete != 0 && r.Number >= t.complete || r.Sent > t.expiry {
+		t.over = true
+		t.reserve.Ack(0, 0)
+	}
+}

@@ -1,0 +1,68 @@
+package root
+
+import (
+	"net/netip"
+	"time"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/state"
+	"wattlease/internal/wire"
+)
+
+const (
+	// lazy is how long cuts may stay out of the log when nothing waits for them.
+	lazy = 200 * time.Millisecond
+	// maxItems bounds each list of an entry. Whoever is left out sends again.
+	maxItems = 1 << 15
+)
+
+// batch gathers the leader's next entry. Only one is under way at a time.
+type batch struct {
+	update   state.Update
+	open     bool
+	proposed clock.Time
+}
+
+func (b *batch) addProgress(s *state.State, m *wire.Progress) {
+	for _, step := range m.Steps {
+		p := state.Progress{Fence: m.Fence.Revision, Step: step}
+		if floor, release := s.Awaits(p); (floor || release) && len(b.update.Progress) < maxItems {
+			b.update.Progress = append(b.update.Progress, p)
+		}
+	}
+}
+
+func (b *batch) addAddress(node string, addr netip.AddrPort) {
+	if len(b.update.Addresses) < maxItems {
+		b.update.Addresses = append(b.update.Addresses, state.Address{Node: node, Addr: addr})
+	}
+}
+
+func (l *leader) propose(now clock.Time) {
+	b := &l.next
+	if b.open {
+		return
+	}
+	u := &b.update
+	u.Assignments, u.Moves = l.assign(now), l.regroup.plan(l, now)
+	differs, raises := false, false
+	for _, e := range l.enclaves {
+		differs = differs || e.uncommitted()
+		raises = raises || e.account.Offer() > e.Offer
+	}
+	awaited := raises || l.state.Held() > l.ledger.Limit() || now.Sub(b.proposed) > lazy
+	if (!differs || !awaited) && len(u.Assignments)+len(u.Progress)+len(u.Addresses)+len(u.Moves) == 0 {
+		return
+	}
+	for _, e := range l.enclaves {
+		if e.proposed = e.account.Offer(); e.uncommitted() {
+			u.Leases = append(u.Leases, state.Lease{Enclave: e.Name, Offer: e.proposed, Held: e.account.Held()})
+		}
+	}
+	l.root.spell.propose(state.Command{Update: u}, nil)
+	*b = batch{update: state.Update{Leases: u.Leases[:0]}, open: true, proposed: now}
+}
+
+func (e *enclave) uncommitted() bool {
+	return e.account.Offer() != e.Offer || e.account.Held() != e.Held
+}

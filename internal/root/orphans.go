@@ -1,0 +1,33 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/clock"
+)
+
+// orphanWindow is how long an orphaned node's announcement counts.
+const orphanWindow = 5 * time.Second
+
+// orphans are the nodes of an enclave that reach the root but get no grants.
+type orphans struct {
+	since clock.Time
+	nodes map[string]struct{}
+}
+
+func (o *orphans) add(now clock.Time, node string) {
+	if o.nodes == nil || now.Sub(o.since) > orphanWindow {
+		o.since, o.nodes = now, map[string]struct{}{}
+	}
+	o.nodes[node] = struct{}{}
+}
+
+// abandoned reports whether the enclave's manager, though the root confirms it,
+// is cut off from a good part of its nodes.
+func (e *enclave) abandoned(now clock.Time) bool {
+	t := &e.tenure
+	if t.since == 0 || now.Sub(t.since) < suspicion {
+		t.orphans = orphans{} // they were waiting for the root, or for this manager to begin
+	}
+	return now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > len(e.Members)/4
+}

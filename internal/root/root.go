@@ -1,0 +1,170 @@
+// Package root is a root replica's side of the lease protocol, as a state machine
+// that does no I/O. Every replica applies the log; the leader also leases
+// headroom to enclaves and decides who serves them.
+package root
+
+import (
+	"errors"
+	"net/netip"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/consensus"
+	"wattlease/internal/state"
+	"wattlease/internal/wire"
+)
+
+var (
+	// ErrNotLeader means that nothing was done, and another replica must be asked.
+	ErrNotLeader = errors.New("this root does not lead")
+
+	// ErrUnknown means that a request may or may not take effect. Sending it again
+	// under the same ID finds out.
+	ErrUnknown = errors.New("the root stopped leading before the outcome was known")
+
+	// ErrBusy means that nothing was done, because too many requests are waiting.
+	ErrBusy = errors.New("too many requests are waiting")
+)
+
+// Config connects a Root to its surroundings.
+type Config struct {
+	// Genesis is asked for the first entry if this replica leads an empty cluster.
+	Genesis func() state.Genesis
+
+	// Applied, if set, is called after each change to the state, before anything
+	// that depends on the change is sent.
+	Applied func(*state.State)
+}
+
+// Root is one replica. It implements consensus.Machine.
+type Root struct {
+	config Config
+	log    consensus.Log
+	out    wire.Outbox
+	state  *state.State
+
+	spell    *spell  // nil unless it leads
+	leader   *leader // nil until its first Step as the leader of a created cluster
+	barriers uint64  // counts those of all spells
+}
+
+// New returns a replica with an empty state.
+func New(config Config, log consensus.Log, out wire.Outbox) *Root {
+	return &Root{config: config, log: log, out: out, state: state.New()}
+}
+
+// State returns the applied state, which may be stale unless a Read has just succeeded.
+func (r *Root) State() *state.State { return r.state }
+
+// Leading reports whether the replica believes that it leads a created cluster.
+func (r *Root) Leading() bool { return r.leader != nil }
+
+// Apply implements consensus.Machine.
+func (r *Root) Apply(index uint64, data []byte) {
+	command, err := state.DecodeCommand(data)
+	if err != nil {
+		// The log is checksummed and its format checked, so this is a bug. Skipping
+		// the entry could lose a saved change.
+		panic(err)
+	}
+	result := r.state.Apply(index, command)
+	r.applied()
+	if r.leader != nil {
+		r.leader.applied(command, result)
+	}
+	if r.spell != nil {
+		r.spell.applied(result)
+	}
+}
+
+// Snapshot implements consensus.Machine.
+func (r *Root) Snapshot() func() []byte { return r.state.Snapshot() }
+
+// Restore implements consensus.Machine.
+func (r *Root) Restore(data []byte) error {
+	s, err := state.Restore(data)
+	if err != nil {
+		return err
+	}
+	r.state = s
+	r.applied()
+	return nil
+}
+
+func (r *Root) applied() {
+	if r.config.Applied != nil && r.state.Created() {
+		r.config.Applied(r.state)
+	}
+}
+
+// Lead implements consensus.Machine.
+func (r *Root) Lead(index uint64) { r.spell = &spell{root: r, index: index} }
+
+// Follow implements consensus.Machine.
+func (r *Root) Follow() {
+	if s := r.spell; s != nil {
+		r.spell, r.leader = nil, nil
+		s.end()
+	}
+}
+
+// Confirmed implements consensus.Machine.
+func (r *Root) Confirmed(id uint64) {
+	if r.spell != nil {
+		r.spell.confirmed(id)
+	}
+}
+
+// Receive takes in an authenticated message.
+func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	if r.leader != nil {
+		r.leader.receive(now, from, m)
+	}
+}
+
+// Step does what is due, and returns when it must be called next. It must also
+// be called after each batch of other calls.
+func (r *Root) Step(now clock.Time) clock.Time {
+	s := r.spell
+	if s == nil {
+		return clock.Never
+	}
+	if !r.state.Created() {
+		s.create()
+		return clock.Never
+	}
+	if r.leader == nil {
+		r.leader = newLeader(r, now)
+	}
+	return min(r.leader.step(now), s.step(now))
+}
+
+// Submit saves a request. done is called once, and must not call the Root.
+func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
+	if err := r.admit(); err != nil {
+		done(state.Result{}, err)
+		return
+	}
+	r.spell.propose(state.Command{Request: &request}, done)
+}
+
+// Read calls done once the state holds every change that was saved before the
+// call. done may read the state, and must not call the Root otherwise.
+func (r *Root) Read(done func(error)) {
+	if err := r.admit(); err != nil {
+		done(err)
+		return
+	}
+	r.spell.reads = append(r.spell.reads, read{barrier: r.barriers + 1, done: done})
+	r.spell.hurry = true
+}
+
+func (r *Root) admit() error {
+	const maxWaiting = 4096
+	switch {
+	case r.leader == nil:
+		return ErrNotLeader
+	case len(r.spell.proposals)+len(r.spell.reads) >= maxWaiting:
+		return ErrBusy
+	}
+	return nil
+}

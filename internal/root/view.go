@@ -1,0 +1,120 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/allocate"
+	"wattlease/internal/clock"
+	"wattlease/internal/power"
+	"wattlease/internal/wire"
+)
+
+const (
+	// inspection is how long managers keep sending readings after Inspect.
+	inspection = 5 * time.Second
+	// inspectionGap spaces each enclave's readings.
+	inspectionGap = time.Second
+)
+
+// View is what the leader knows beyond the replicated state.
+type View struct {
+	Level    allocate.Level
+	Managers []ManagerView
+	Enclaves []EnclaveView // in the state's order
+}
+
+// ManagerView describes one run of a manager.
+type ManagerView struct {
+	wire.Session
+	Addr string
+	Up   bool
+}
+
+// EnclaveView describes an enclave as its manager last reported it.
+type EnclaveView struct {
+	Name      string
+	Answering bool // if not, Totals are old or zero
+	Totals    wire.Totals
+	Stuck     power.Watts
+}
+
+// Readings are an enclave's nodes as its manager last reported them.
+type Readings struct {
+	Names []string
+	Nodes []wire.Reading
+	At    clock.Time
+}
+
+// readings collects the pages of Readings.
+type readings struct {
+	whole    Readings
+	next     Readings
+	version  uint64
+	received int
+}
+
+// View returns the leader's view, or an empty one if this replica does not lead.
+func (r *Root) View(now clock.Time) (v View) {
+	l := r.leader
+	if l == nil {
+		return v
+	}
+	v.Level = l.level
+	for _, m := range l.managers.list {
+		// The managers' time stands still when none is heard.
+		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up})
+	}
+	for _, e := range l.enclaves {
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.tenure.summary.Stuck})
+	}
+	return v
+}
+
+// Inspect makes managers send readings once a second, for the next few seconds.
+// The first arrive within about 200 ms.
+func (r *Root) Inspect(now clock.Time) {
+	if r.leader != nil {
+		r.leader.inspected = now.Add(inspection)
+	}
+}
+
+// Readings returns an enclave's latest readings, which nobody changes afterwards.
+// There are none unless Inspect has been called.
+func (r *Root) Readings(enclave string) Readings {
+	if r.leader == nil || r.leader.byName[enclave] == nil {
+		return Readings{}
+	}
+	return r.leader.byName[enclave].tenure.readings.whole
+}
+
+// inspect reports whether the next offer should ask for readings.
+func (e *enclave) inspect(now clock.Time) bool {
+	t := &e.tenure
+	// A roster that changes under way spoils the answer, so ask until one is whole.
+	if now >= e.leader.inspected || now.Sub(t.inspected) < renewal ||
+		t.readings.whole.Nodes != nil && now.Sub(t.readings.whole.At) < inspectionGap {
+		return false
+	}
+	t.inspected, t.readings.version = now, 0
+	return true
+}
+
+func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
+	r := &e.tenure.readings
+	if page.Version != e.Roster || int(page.Total) != len(e.Members) || int(page.First)+len(page.Nodes) > len(e.Members) {
+		return
+	}
+	if r.version != page.Version {
+		r.version, r.received, r.next = page.Version, 0, Readings{Nodes: make([]wire.Reading, page.Total), At: now}
+		for _, n := range e.Members {
+			r.next.Names = append(r.next.Names, n.Name)
+		}
+	}
+	if len(page.Nodes) > 0 && r.next.Nodes[page.First] == (wire.Reading{}) {
+		r.received += copy(r.next.Nodes[page.First:], page.Nodes)
+	}
+	if r.received == len(r.next.Nodes) {
+		r.whole, r.version = r.next, 0
+	}
+}
