@@ -13,7 +13,8 @@ import (
 
 const (
 	// finestStep is the sensors' period: nothing shorter can be seen.
-	finestStep = 50 * time.Millisecond
+	finestStep  = 50 * time.Millisecond
+	shortestRun = 10 * finestStep
 	// maxSamples bounds a shape once it is resampled, over all nodes and runs.
 	maxSamples = 20_000_000
 )
@@ -64,6 +65,8 @@ func newShape(nodes [][][]reading) (*Shape, error) {
 
 // resample puts every node on one grid, at the usual distance between readings. A gap keeps the last reading.
 func resample(nodes [][]reading, budget int) (step time.Duration, samples [][]float64, err error) {
+	// One reading says nothing of a node's shape, and most likely its name is a slip.
+	nodes = slices.DeleteFunc(nodes, func(readings []reading) bool { return len(readings) == 1 })
 	first, last := math.Inf(1), math.Inf(-1)
 	var distances []float64
 	for _, readings := range nodes {
@@ -77,8 +80,8 @@ func resample(nodes [][]reading, budget int) (step time.Duration, samples [][]fl
 	if len(distances) == 0 {
 		return 0, nil, errors.New("no node has readings at two different times; check that the time column has kept its digits")
 	}
-	if last-first > maxLogTime.Seconds() {
-		return 0, nil, errors.New("its readings are years apart; check the time column's unit")
+	if last-first < shortestRun.Seconds() || last-first > maxLogTime.Seconds() {
+		return 0, nil, fmt.Errorf("it lasts %.3g s; check the unit in the time column's name", last-first)
 	}
 	step = max(finestStep, seconds(quantile(distances, 0.5)).Round(grid))
 	count := int(seconds(last-first)/step) + 1

@@ -161,6 +161,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{sacctLog + "13|a|b|batch|1|None|None\n", Options{}, "line 7 has 7 fields"},
 		{sacctLog + "13|a|batch|1|01/02/2024 10:00|None\n", Options{}, "line 7: Start"},
 		{"time,watts\n1,5\n", Options{}, "does not name its unit"},
+		{"time_ms,watts\n1,5\n3,5\n", Options{}, "check the unit"},
 		{"time_s;watts\n1;5,5\n", Options{}, "has a comma"},
 		{"time_s,watts\n3,5\n2,5\n1,5\n", Options{}, "line 3: the time goes back"},
 		{"time_s,cpu_power,gpu_power\n1,5,5\n", Options{}, "--power-column"},

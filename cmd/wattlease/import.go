@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"wattlease/internal/power"
+	"wattlease/internal/scenario"
+	"wattlease/internal/workload"
+)
+
+func init() {
+	labCommands = append(labCommands, &struct {
+		Import importCommand `cmd:"" help:"Print a scenario made from an SWF log, sacct --parsable2 output or a power CSV."`
+	}{})
+}
+
+type importCommand struct {
+	File        string                    `arg:"" help:"The log or the power CSV."`
+	From        string                    `placeholder:"WHEN" help:"Where the window starts: a date such as 2022-03-01T08:00, or a time since the file's start such as 36h. Default: where most jobs start."`
+	Window      time.Duration             `placeholder:"24h" help:"How much of the file to play. Default: 24h of a log, 1m of a power CSV, or what --speed-up plays in a minute."`
+	SpeedUp     float64                   `placeholder:"N" help:"How many times faster to play it. Default: so that the run takes a minute at most."`
+	Shape       string                    `placeholder:"CSV" help:"Measured power for a log's jobs to follow. Default: steady power."`
+	PowerColumn string                    `placeholder:"NAME" help:"The CSV's column with a whole node's power, if its name does not say so."`
+	Nodes       int                       `placeholder:"N" help:"Scale the jobs to a machine of this size."`
+	Cap         power.Watts               `placeholder:"POWER" help:"The cap. Default: one that the jobs' mean demand just exceeds."`
+	Priority    map[string]power.Priority `placeholder:"PARTITION=high|low" mapsep:"," help:"The priority of a partition's jobs."`
+}
+
+func (c *importCommand) Run() error {
+	file, err := workload.Load(c.File, c.PowerColumn)
+	if err != nil {
+		return err
+	}
+	options := workload.Options{
+		Name: strings.TrimSuffix(filepath.Base(c.File), filepath.Ext(c.File)),
+		From: c.From, Window: c.Window, SpeedUp: c.SpeedUp, Nodes: c.Nodes, Cap: c.Cap, Priorities: c.Priority,
+	}
+	if c.Shape != "" {
+		traced, err := workload.Load(c.Shape, c.PowerColumn)
+		if err != nil {
+			return err
+		}
+		if options.Shape = traced.Shape; options.Shape == nil {
+			return errors.New("--shape takes a power CSV, and that file is a log of jobs")
+		}
+	}
+	imported, notes, err := workload.Import(file, options)
+	if err != nil {
+		return err
+	}
+	document, err := scenario.Marshal(imported)
+	if err != nil {
+		return err
+	}
+	if _, err := scenario.Parse(document); err != nil {
+		return fmt.Errorf("the lab could not run the result: %w; choose a shorter --window", err)
+	}
+	for _, note := range notes {
+		fmt.Fprintln(os.Stderr, note)
+	}
+	_, err = os.Stdout.Write(document)
+	return err
+}
