@@ -29,7 +29,7 @@ type Message struct {
 type hello struct {
 	Runs    [MaxReplicas]uint64 // the run of each replica, as the sender knows it
 	Term    uint64
-	Last    Position // the end of the sender's log, or its bar if that is later
+	Last    Position // the end of the sender's log
 	Admit   Position // from a leader: the bar at which the receiver may start
 	Create  uint64
 	Without replicaSet

@@ -71,6 +71,9 @@ func (r *Replica) sponsor(p *peer) {
 
 // compareLogs admits this run if all the others have reported. Each report must
 // name the same runs, which shows that it was made after all of them had begun.
+//
+// The bar that this gives may be an entry that was never committed, and is then
+// lost with its only holder. So a later comparison may lower it.
 func (r *Replica) compareLogs() {
 	term, bar, create := r.term, r.last(), r.config.Create != 0
 	awaited := r.awaited()
@@ -86,8 +89,12 @@ func (r *Replica) compareLogs() {
 		term, bar = max(term, p.report.Term), later(bar, p.report.Last)
 		create = create && p.report.Create == r.config.Create
 	}
-	if bar.Index > 0 || create && len(awaited) == len(r.peers) {
+	switch {
+	case bar.Index == 0 && (!create || len(awaited) < len(r.peers)):
+	case r.node == nil:
 		r.admit(term, bar)
+	case bar.before(r.bar):
+		r.bar = bar
 	}
 }
 
@@ -123,7 +130,7 @@ func (r *Replica) sendHellos() {
 		return
 	}
 	r.greet = false
-	report := hello{Term: r.term, Last: later(r.last(), r.bar), Create: r.config.Create, Phase: r.phase()}
+	report := hello{Term: r.term, Last: r.last(), Create: r.config.Create, Phase: r.phase()}
 	if !r.trusted {
 		report.Without = setOf(r.config.Without)
 	}

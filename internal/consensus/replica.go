@@ -139,7 +139,7 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 	}
 	r.now = now
 	r.drain()
-	if r.node == nil {
+	if !r.trusted {
 		r.compareLogs()
 	}
 	r.submit()
