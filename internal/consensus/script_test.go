@@ -1,0 +1,311 @@
+package consensus_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/consensus"
+)
+
+// eachSize runs a script on a few seeds, with 3 replicas and with 5.
+func eachSize(t *testing.T, script func(w *world)) {
+	for seed := range uint64(10) {
+		w := newCluster(t, seed, 3+2*int(seed%2))
+		w.run(3 * time.Second)
+		script(w)
+	}
+}
+
+// only returns a route that loses all but the messages that pass.
+func only(pass func(consensus.Message) bool) func(consensus.Message) []time.Duration {
+	return func(m consensus.Message) []time.Duration {
+		if pass(m) {
+			return healthy(m)
+		}
+		return nil
+	}
+}
+
+func among(m consensus.Message, hosts ...*host) bool {
+	has := func(id int) bool { return slices.ContainsFunc(hosts, func(h *host) bool { return h.config.ID == id }) }
+	return has(m.From) && has(m.To)
+}
+
+func is(m consensus.Message, kind string) bool { return strings.Contains(m.String(), " "+kind+" ") }
+
+func (w *world) expectNoCommit(d time.Duration) {
+	w.t.Helper()
+	w.run(50 * ms) // for what is under way
+	newest := w.newest
+	if w.runUntil(d, func() bool { return w.newest != newest }) {
+		w.failf("a change was committed")
+	}
+}
+
+func (w *world) expectWaiting(h *host, text string) {
+	w.t.Helper()
+	if waiting := h.run.Status().Waiting; !strings.Contains(waiting, text) {
+		w.failf("replica %d says %q, not %q", h.config.ID, waiting, text)
+	}
+}
+
+// B votes for C, restarts empty, and rejoins the old leader A. D's vote for C is
+// still to come. If B helps A and E to commit, C wins on B's forgotten vote and
+// overwrites the change.
+func TestForgottenVote(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newCluster(t, seed, 5)
+		a, others := w.roles()
+		b, c, d, e := others[0], others[1], others[2], others[3]
+
+		// A stands still, so that it never learns of the campaign or gives up. D backs
+		// the campaign, but is not yet asked for its vote.
+		var voted bool
+		var late []consensus.Message
+		a.pausedUntil = w.now.Add(time.Second)
+		w.route = only(func(m consensus.Message) bool {
+			voted = voted || is(m, "MsgVoteResp") && m.From == b.config.ID
+			if is(m, "MsgVote") && m.To == d.config.ID {
+				late = append(late, m)
+				return false
+			}
+			return among(m, b, c) && !is(m, "MsgPreVote") || among(m, c, d) && !is(m, "MsgPreVote") || among(m, b, c, d) && m.From == c.config.ID
+		})
+		w.await("vote", time.Second, func() bool { return voted })
+		w.run(ms)
+		c.pausedUntil = w.now.Add(2 * time.Second)
+
+		w.route = only(func(m consensus.Message) bool { return among(m, a, b, e) })
+		b.restartWith(consensus.Stored{})
+		w.expectNoCommit(c.pausedUntil.Sub(w.now) - 100*ms)
+
+		w.route = only(func(m consensus.Message) bool { return among(m, c, d) })
+		w.run(50 * ms)
+		w.Send(late[len(late)-1])
+		w.run(20 * ms)
+		w.route = healthy
+		w.settle()
+	}
+}
+
+// The leader and B hold a change that C lacks. B returns empty, and is admitted
+// just before the leader dies, with nothing in its log.
+func TestEmptyReplicaElectsNoShortLog(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.progress(time.Second)
+
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+	b.restartWith(consensus.Stored{})
+	w.await("admission", time.Second, func() bool { return b.phase() == consensus.CatchingUp })
+	a.crash()
+	w.route = healthy
+	w.expectNoCommit(3 * time.Second)
+	if c.run.spell != 0 {
+		w.failf("a replica leads without the last change")
+	}
+	a.start()
+	w.settle()
+}
+
+func TestReplicaReturnsWhileAnotherIsDown(t *testing.T) {
+	w := newCluster(t, 1, 5)
+	_, others := w.roles()
+	old := others[0].stored
+	others[1].crash()
+	for _, disk := range []consensus.Stored{others[0].stored, old, {}} {
+		w.run(3 * time.Second)
+		others[0].restartWith(disk)
+		w.await("trust", 100*ms, func() bool { return others[0].phase() == consensus.Trusted })
+		w.settle()
+	}
+}
+
+func TestPowerCutWaitsForEveryReplica(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts {
+			h.crash()
+		}
+		w.hosts[0].stored = consensus.Stored{}
+		for _, h := range slices.Delete(slices.Clone(w.hosts), 1, 2) {
+			h.start()
+		}
+		w.expectNoCommit(5 * time.Second)
+		w.expectWaiting(w.hosts[2], "waiting for roots [2]")
+		if phase := w.hosts[0].run.Status().Replicas[1].Phase; phase != consensus.Missing {
+			w.failf("the replica that is down is %v", phase)
+		}
+		w.hosts[1].start()
+		w.progress(time.Second)
+		w.settle()
+	})
+}
+
+func TestGoingOnWithoutAReplica(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts {
+			h.crash()
+		}
+		w.hosts[2].config.Without = []int{1}
+		for _, h := range w.hosts[1:] {
+			h.start()
+		}
+		w.progress(2 * time.Second)
+		w.hosts[0].start()
+		w.settle()
+	})
+}
+
+func TestCreationNeedsEveryReplicaToAgree(t *testing.T) {
+	for _, create := range []uint64{0, 2} {
+		w := newWorld(t, 1, 3)
+		w.hosts[1].config.Create = create
+		w.startAll()
+		w.expectNoCommit(3 * time.Second)
+		w.expectWaiting(w.hosts[0], "--create")
+	}
+}
+
+func TestDiskOfAnotherClusterIsIgnored(t *testing.T) {
+	other := newCluster(t, 99, 3)
+	eachSize(t, func(w *world) {
+		w.hosts[0].restartWith(consensus.Stored{Lineage: other.hosts[0].stored.Lineage, Term: 50})
+		w.run(2 * time.Second)
+		w.progress(100 * ms)
+		w.expectWaiting(w.hosts[0], "another cluster")
+		if status := w.hosts[1].run.Status(); status.Replicas[0].Phase != consensus.Foreign || status.Term >= 50 {
+			w.failf("the foreign disk was heeded: %+v", status)
+		}
+	})
+}
+
+func TestLeaderIsReplaced(t *testing.T) {
+	faults := map[string]struct {
+		within time.Duration
+		strike func(*world, *host)
+	}{
+		"killed":        {600 * ms, func(_ *world, h *host) { h.crash() }},
+		"resigns":       {60 * ms, func(_ *world, h *host) { h.run.input(h.run.Resign) }},
+		"stopped clock": {600 * ms, func(_ *world, h *host) { h.stopClock(time.Hour) }},
+		"stalled disk":  {1200 * ms, func(w *world, h *host) { h.stalledUntil = w.now.Add(time.Hour) }},
+		"mute": {600 * ms, func(w *world, h *host) {
+			w.route = only(func(m consensus.Message) bool { return m.From != h.config.ID })
+		}},
+		"deaf": {1000 * ms, func(w *world, h *host) {
+			w.route = only(func(m consensus.Message) bool { return m.To != h.config.ID })
+		}},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			eachSize(t, func(w *world) {
+				old, _ := w.roles()
+				fault.strike(w, old)
+				w.await("successor", fault.within, func() bool { leader, _ := w.roles(); return leader != nil && leader != old })
+				w.expectOneSpell(5 * time.Second)
+			})
+		})
+	}
+}
+
+func (w *world) expectOneSpell(d time.Duration) {
+	w.t.Helper()
+	spells := len(w.spells)
+	w.run(d)
+	if w.progress(2 * time.Second); len(w.spells) != spells {
+		w.failf("the leader changed %d times", len(w.spells)-spells)
+	}
+}
+
+func TestFollowerThatCannotHearDeposesNoOne(t *testing.T) {
+	eachSize(t, func(w *world) {
+		_, others := w.roles()
+		w.route = only(func(m consensus.Message) bool { return m.To != others[0].config.ID })
+		w.expectOneSpell(5 * time.Second)
+		w.route = healthy
+		w.expectOneSpell(time.Second)
+	})
+}
+
+// A busy machine holds up all its processes. That is not the leader's silence.
+func TestPauseOfAllCausesNoElection(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for range 5 {
+			for _, h := range w.hosts {
+				h.pausedUntil = w.now.Add(time.Second + time.Duration(w.rand.IntN(50))*ms)
+			}
+			w.expectOneSpell(1200 * ms)
+		}
+	})
+}
+
+func TestStalledMajorityCommitsNothingButStillConfirms(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts[:len(w.hosts)/2+1] {
+			h.stalledUntil = w.now.Add(4 * time.Second)
+		}
+		w.expectNoCommit(3 * time.Second)
+		confirmed := w.confirmed
+		w.await("barrier", 100*ms, func() bool { return w.confirmed > confirmed })
+		w.settle()
+	})
+}
+
+func TestElectionOnSlowDisks(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts {
+			h.syncTakes = 500 * ms
+		}
+		leader, _ := w.roles()
+		leader.crash()
+		w.run(ms)
+		w.progress(8 * time.Second)
+		w.expectOneSpell(10 * time.Second)
+	})
+}
+
+func TestLogStaysShort(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	w.runUntil(time.Minute, func() bool {
+		if n := len(w.hosts[0].stored.Entries); n > 60 {
+			w.failf("the disk holds %d entries", n)
+		}
+		return false
+	})
+	if len(w.states) < 1000 {
+		w.failf("only %d changes were made", len(w.states))
+	}
+}
+
+func TestConfigIsChecked(t *testing.T) {
+	for want, config := range map[string]consensus.Config{
+		"odd number":         {ID: 1, Replicas: 4},
+		"no root 4":          {ID: 4, Replicas: 3},
+		"no root 0":          {ID: 1, Replicas: 3, Without: []int{0}},
+		"without itself":     {ID: 1, Replicas: 3, Without: []int{1}},
+		"without a majority": {ID: 1, Replicas: 3, Without: []int{2, 3}},
+	} {
+		if _, err := consensus.New(config, consensus.Stored{}, nil, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: got %v, want %q", config, err, want)
+		}
+	}
+}
+
+// BenchmarkFailover reports simulated time from a leader's death to the next Lead.
+func BenchmarkFailover(b *testing.B) {
+	var took []time.Duration
+	for seed := uint64(0); b.Loop(); seed++ {
+		w := newCluster(b, seed, 5)
+		w.run(3*time.Second + time.Duration(w.rand.Int64N(int64(20*ms))))
+		old, _ := w.roles()
+		old.crash()
+		took = append(took, w.await("leader", 5*time.Second, func() bool { leader, _ := w.roles(); return leader != nil }))
+	}
+	slices.Sort(took)
+	for name, share := range map[string]float64{"p50-ms": 0.5, "p90-ms": 0.9, "p99-ms": 0.99, "max-ms": 1} {
+		b.ReportMetric(float64(took[int(share*float64(len(took)-1))]/ms), name)
+	}
+}
