@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"wattlease/internal/clock"
 	"wattlease/internal/device"
 	"wattlease/internal/power"
@@ -35,6 +37,7 @@ type Config struct {
 type Rack struct {
 	config  Config
 	devices []*Device
+	locks   []int
 	log     *settingsLog // nil outside the lab
 	failure error        // of the log; nothing lands after it
 
@@ -81,6 +84,11 @@ func (r *Rack) open() (err error) {
 			node.Dial = exact{}
 		}
 		path := Path(r.config.Dir, node.Name)
+		held, err := lock(path)
+		if err != nil {
+			return fmt.Errorf("open %s: %w", path, err)
+		}
+		r.locks = append(r.locks, held)
 		registers, err := mapRegisters(path)
 		if err != nil {
 			return fmt.Errorf("open %s: %w", path, err)
@@ -109,7 +117,10 @@ func (r *Rack) Close() {
 	for _, d := range r.devices {
 		d.registers.unmap()
 	}
-	r.devices = nil
+	for _, fd := range r.locks {
+		_ = unix.Close(fd) // nothing was written through it
+	}
+	r.devices, r.locks = nil, nil
 	if r.log != nil {
 		_ = r.log.file.Close() // nothing is buffered
 	}

@@ -84,19 +84,28 @@ func (s *slot) at(t clock.Time) power.Watts {
 	return device.Setting{Cap: s.cap, Floor: s.floor, Until: s.expires}.At(t)
 }
 
-// mapRegisters locks and maps a device's file, which it creates if need be. The
-// lock lasts as long as the mapping, and so ends with the process.
+// lock takes a device's file, which it creates if need be, until the returned
+// descriptor is closed. The mapping is made through another descriptor, because
+// it can outlast a killed process and would keep the lock with it.
+func lock(path string) (fd int, err error) {
+	if fd, err = unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0o644); err != nil {
+		return 0, err
+	}
+	if err = unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		_ = unix.Close(fd)
+	}
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = ErrBusy
+	}
+	return fd, err
+}
+
 func mapRegisters(path string) (*registers, error) {
-	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0o644)
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(fd)
-	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, ErrBusy
-	} else if err != nil {
-		return nil, err
-	}
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return nil, err

@@ -14,7 +14,10 @@ import (
 	"wattlease/internal/text"
 )
 
-const maxTraceRows = 1_000_000
+const (
+	maxTraceRows = 1_000_000
+	maxTraceSpan = 365 * 24 * time.Hour
+)
 
 // Trace is a node's demand as steps, in time order and from 0.
 type Trace []Step
@@ -90,8 +93,8 @@ func (p *traceParser) row(line string) error {
 		p.first = at
 	case at-p.first <= p.trace[len(p.trace)-1].At:
 		return fmt.Errorf("%.40q is not later than the row before", fields[0])
-	case len(p.trace) == maxTraceRows:
-		return fmt.Errorf("a trace has at most %d rows", maxTraceRows)
+	case len(p.trace) == maxTraceRows || at-p.first > maxTraceSpan:
+		return fmt.Errorf("a trace has at most %d rows and spans at most a year", maxTraceRows)
 	}
 	p.trace = append(p.trace, Step{at - p.first, demand})
 	return nil
