@@ -1,0 +1,142 @@
+package allocate
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/power"
+)
+
+const (
+	span    = 1900
+	highest = 3100
+)
+
+func drawPool(t *rapid.T) *Pool {
+	p := &Pool{}
+	p.Reset(span)
+	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
+		most := rapid.IntRange(0, span).Draw(t, "most")
+		p.Add(place, power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most))
+	}
+	return p
+}
+
+func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := drawPool(t)
+		all := p.Taken(2 * Top(span))
+		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
+		level := p.Fill(Level(rapid.IntRange(0, 4*span).Draw(t, "old")), budget)
+		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs))+2*power.Watts(SpareStep) {
+			t.Fatalf("%d W of %d W unused", unused, budget)
+		}
+		short, served := uint8(tiers), uint8(0)
+		for i, share := range p.Shares(nil, level) {
+			n := p.needs[i]
+			if share < power.Watts(n.want)-power.Watts(NodeStep) {
+				short = min(short, n.tier)
+			}
+			if share > power.Watts(n.want) {
+				served = tierSpare
+			} else if share > 0 {
+				served = max(served, n.tier)
+			}
+		}
+		if served > short {
+			t.Fatalf("tier %d is served while tier %d is short", served, short)
+		}
+	})
+}
+
+func TestCurveAgainstAPlainSum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := drawPool(t)
+		var c Curve
+		p.Curve(&c)
+		level := power.Watts(rapid.IntRange(0, 4*span).Draw(t, "level"))
+		var want power.Watts
+		for _, n := range p.needs {
+			want += min(max(level-power.Watts(n.tier)*span, 0), power.Watts(n.want))
+			want += min(max(level-tierSpare*span, 0), power.Watts(n.most-n.want))
+		}
+		// Between knots, a node is wrong by at most a quarter of their distance.
+		if got, bound := c.At(Level(level), span), power.Watts(len(p.needs))*(span/knotsPerTier/4+3); got < want-bound || got > want+bound {
+			t.Fatalf("curve gives %d, the plain sum %d", got, want)
+		}
+	})
+}
+
+func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
+	curve := func(nodes int, want power.Watts) *Curve {
+		var p Pool
+		p.Reset(span)
+		for place := range nodes {
+			p.Add(place, power.Normal, want, span)
+		}
+		c := &Curve{}
+		p.Curve(c)
+		return c
+	}
+	enclaves := []Enclave{
+		{Nodes: 100, Wants: curve(100, span)}, {Nodes: 300, Wants: curve(300, span)},
+		{Nodes: 100, Wants: curve(100, 200)}, {Nodes: 100, Fixed: 80_000},
+	}
+	Divide(enclaves, 500_000, span, 0)
+	for i, each := range []power.Watts{1000, 1000, 200, 800} {
+		if got := enclaves[i].Share / power.Watts(enclaves[i].Nodes); got < each-5 || got > each+5 {
+			t.Errorf("enclave %d: %d W a node, want %d", i, got, each)
+		}
+	}
+}
+
+func TestProbesGrowUntilTheNodeIsNotThrottled(t *testing.T) {
+	var e Estimate
+	e.Observe(0, 1500, false, highest)
+	probes := 0
+	for ; e.Want < 3000; probes++ {
+		e.Observe(0, e.Want, true, highest)
+	}
+	if probes < 2 || probes > 3 {
+		t.Errorf("%d probes from 1500 W to 3000 W", probes)
+	}
+	if e.Observe(0, 2000, true, highest); e.Want < 3000 {
+		t.Error("being throttled lowered the want")
+	}
+	if e.Observe(0, 1<<39, false, highest); e.Want != highest {
+		t.Errorf("an absurd draw gave a want of %d", e.Want)
+	}
+}
+
+// staggered returns a job whose nodes were sampled one a millisecond, all at draw.
+func staggered(draw power.Watts) (job []*Estimate) {
+	for i := range 50 {
+		e := &Estimate{Limit: draw}
+		e.Assume(draw)
+		e.Observe(ms(i), draw, false, highest)
+		job = append(job, e)
+	}
+	return job
+}
+
+func ms(n int) clock.Time { return clock.Time(time.Duration(n) * time.Millisecond) }
+
+func TestTheFirstNodesSampledSpeakForTheirJob(t *testing.T) {
+	rising, falling, noisy := staggered(1500), staggered(2800), staggered(1500)
+	for i := range 8 {
+		rising[i].Observe(ms(100+i), 1500, true, highest)
+		falling[i].Observe(ms(100+i), 1500, false, highest)
+	}
+	for i := 0; i < 48; i += 6 {
+		noisy[i].Observe(ms(100+i), 1500, true, highest)
+	}
+	FollowSwing(ms(107), rising, highest)
+	FollowSwing(ms(107), falling, highest)
+	FollowSwing(ms(147), noisy, highest)
+	if rising[40].Want != highest || falling[40].Want > 1700 || noisy[49].Want != 1500 {
+		t.Fatalf("wants of nodes not yet sampled: %d rising, %d falling, %d noisy", rising[40].Want, falling[40].Want, noisy[49].Want)
+	}
+}
