@@ -92,12 +92,14 @@ func (p *peer) phase() Phase {
 
 func (r *Replica) waiting() string {
 	var missing, foreign []int
-	empty := r.last().Index == 0
+	empty, create := r.last().Index == 0, r.config.Create != 0
 	for _, p := range r.peers {
 		empty = empty && p.report.Last.Index == 0
-		if phase := p.phase(); phase == Missing {
+		create = create && p.report.Create == r.config.Create
+		switch p.phase() {
+		case Missing:
 			missing = append(missing, p.id)
-		} else if phase == Foreign {
+		case Foreign:
 			foreign = append(foreign, p.id)
 		}
 	}
@@ -108,7 +110,7 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("waiting for roots %v: start them", missing)
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if need be, or restart another root with --without", missing)
-	case empty:
+	case empty && !create:
 		return "every root is empty: to make a new cluster, start them all with --create and the same cluster file or backup"
 	default:
 		return "waiting to be admitted by a leader, or for all roots to hear each other"

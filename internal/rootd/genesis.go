@@ -1,0 +1,47 @@
+package rootd
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"wattlease/internal/consensus"
+	"wattlease/internal/state"
+)
+
+// genesis returns the first state of a cluster that is created now.
+func (c Config) genesis() state.Genesis {
+	g := state.Genesis{Epoch: uint64(time.Now().Unix()), Backup: c.Backup}
+	if file := c.Cluster; c.Backup == nil {
+		g.Limits = state.Limits{Min: file.Min, Max: file.Max, EnclaveSize: file.EnclaveSize, FollowJobs: file.FollowJobs}
+		g.Cap, g.Nodes = file.Cap, file.Nodes
+		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: file.AdminHash}}
+	}
+	return g
+}
+
+// creation returns the replica's Config.Create. It is a digest of the first
+// state, because whichever root leads first supplies that.
+func (s *Server) creation(stored consensus.Stored) (uint64, error) {
+	switch {
+	case !s.config.Create:
+		return 0, nil
+	case stored.Lineage != 0 && s.config.Backup != nil:
+		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, leave out --restore", s.config.DataDir)
+	case stored.Lineage != 0:
+		return 0, nil
+	case s.store.WasDamaged():
+		s.config.Log.Warn("not creating a cluster, since the data directory holds a damaged file; move it away to allow that")
+		return 0, nil
+	}
+	g := s.config.genesis()
+	if err := g.Check(); err != nil {
+		return 0, fmt.Errorf("cannot create the cluster: %w", err)
+	}
+	g.Epoch = 0
+	digest := sha256.New()
+	err := json.NewEncoder(digest).Encode(g)
+	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err
+}
