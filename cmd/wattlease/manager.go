@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"wattlease/internal/cluster"
+	"wattlease/internal/managerd"
+)
+
+const mostManagers = 10_000
+
+func init() {
+	commands = append(commands, &struct {
+		Manager managerCommand `cmd:"" help:"Run a manager, which splits enclaves' leases among their nodes."`
+	}{})
+}
+
+type managerCommand struct {
+	clusterFlag
+	ID      uint32 `required:"" help:"A number from 1 that no other running manager has." placeholder:"N"`
+	Listen  string `help:"UDP address. The default port is 7410 + N." placeholder:"[IP]:PORT"`
+	Monitor string `help:"Serve /metrics, /healthz and /readyz here, over plain HTTP and with no token." placeholder:"[IP]:PORT"`
+}
+
+func (c *managerCommand) Run(ctx context.Context) error {
+	runtime.GOMAXPROCS(1) // a manager is one event loop; for more cores, run more managers
+	if c.ID < 1 || c.ID > mostManagers {
+		return fmt.Errorf("--id must be from 1 to %d", mostManagers)
+	}
+	if c.Listen == "" {
+		c.Listen = fmt.Sprint(":", cluster.ManagerPorts+c.ID)
+	}
+	addrs, err := listenAddrs(c.Listen, 1)
+	if err != nil {
+		return err
+	}
+	config, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
+	m := managerd.Config{ID: c.ID, Addr: addrs[0], Monitor: c.Monitor, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	if m.Secret, err = config.ManagerSecret(); err != nil {
+		return err
+	}
+	if m.Roots, err = config.RootAddrs(ctx); err != nil {
+		return err
+	}
+	return adviseOnPort(managerd.Run(ctx, m))
+}
