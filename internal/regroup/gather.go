@@ -30,19 +30,35 @@ type gathering struct {
 
 // gather moves a job's nodes into Span enclaves. It returns false if the job
 // must be looked at again, in a later batch.
-func (d *draft) gather(job string) (done bool) {
-	nodes := d.machine.NodesOf(job)
+func (d *draft) gather(job *waitingJob) (done bool) {
+	nodes := d.machine.NodesOf(job.name)
 	shares := groupBy(nodes, d.enclaveOf)
 	span := Span(len(nodes))
-	if len(shares) <= span {
+	if len(shares) <= span || job.batches > batchesPerHome*span {
 		return true
 	}
-	if slices.ContainsFunc(shares, func(s share) bool { return s.key.Busy }) {
+	// A large job is in nearly every enclave, and one of those is always busy, so
+	// it does not wait for them all. A job that is largely out of reach does wait,
+	// since its best home may be there.
+	reachable := 0
+	shares = slices.DeleteFunc(shares, func(s share) bool { return s.key.Busy })
+	for _, s := range shares {
+		reachable += len(s.nodes)
+	}
+	whole := reachable == len(nodes)
+	if !whole && (job.partlyGathered || len(shares) <= span || 4*reachable < 3*len(nodes)) {
 		return false
 	}
-	g := gathering{draft: d, homes: chooseHomes(shares, len(nodes), span)}
-	if len(nodes) < MinSize && len(g.homes) == 0 {
-		roomy := d.smallest(func(e *Enclave) bool { return e.Size+len(nodes) <= MaxSize })
+	job.batches++
+	job.partlyGathered = d.gatherShares(shares, len(nodes), span)
+	return job.partlyGathered && whole
+}
+
+// gatherShares returns false if the batch filled up first.
+func (d *draft) gatherShares(shares []share, size, span int) bool {
+	g := gathering{draft: d, homes: chooseHomes(shares, size, span)}
+	if size < MinSize && len(g.homes) == 0 {
+		roomy := d.smallest(func(e *Enclave) bool { return e.Size+size <= MaxSize })
 		if roomy == nil {
 			return true
 		}

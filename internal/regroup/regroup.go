@@ -18,6 +18,8 @@ const (
 const (
 	// batchNodes ends a batch. The step that crosses it is finished first.
 	batchNodes = 512
+	// batchesPerHome is when a job that cannot be gathered is given up.
+	batchesPerHome = 8
 	// jobsPerPlan and splitTries bound the work of a Plan that finds little to move.
 	jobsPerPlan = 256
 	splitTries  = 4
@@ -55,14 +57,21 @@ type Move struct {
 
 // Planner remembers the jobs that are still to be gathered. The zero value is ready to use.
 type Planner struct {
-	waiting []string
+	waiting []waitingJob
 	// splitFrom rotates the search for an enclave to split.
 	splitFrom int
 }
 
+type waitingJob struct {
+	name    string
+	batches int // that have worked on it
+	// partlyGathered means that only its nodes in busy enclaves are left to do.
+	partlyGathered bool
+}
+
 // Started queues a job. A new leader calls it for every running job, which
 // moves nothing for those that are gathered already.
-func (p *Planner) Started(job string) { p.waiting = append(p.waiting, job) }
+func (p *Planner) Started(job string) { p.waiting = append(p.waiting, waitingJob{name: job}) }
 
 // Waiting counts the queued jobs.
 func (p *Planner) Waiting() int { return len(p.waiting) }
@@ -78,7 +87,7 @@ func (p *Planner) Plan(machine Machine) []Move {
 		}
 		job := p.waiting[0]
 		p.waiting = p.waiting[1:]
-		if !d.gather(job) {
+		if !d.gather(&job) {
 			p.waiting = append(p.waiting, job)
 		}
 	}

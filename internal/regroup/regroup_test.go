@@ -43,6 +43,7 @@ func TestEveryBatchIsValidBoundedAndRepeatable(t *testing.T) {
 				m.busy[e.Name] = rapid.IntRange(0, 15).Draw(t, "busy") == 15
 			}
 			twins := [2]Planner{m.planner, m.planner}
+			twins[0].waiting, twins[1].waiting = slices.Clone(m.planner.waiting), slices.Clone(m.planner.waiting)
 			if a, b := twins[0].Plan(m), twins[1].Plan(m); !reflect.DeepEqual(a, b) {
 				t.Fatalf("two plans for one machine: %v and %v", a, b)
 			}
@@ -109,6 +110,40 @@ func TestJobWaitsForABusyEnclaveWithoutHoldingUpOthers(t *testing.T) {
 	if m.step(t); m.span("waits") != 1 {
 		t.Fatal("the job was forgotten while its enclave was busy")
 	}
+}
+
+func TestOneStuckEnclaveDoesNotStopALargeJob(t *testing.T) {
+	m := newModel(slices.Repeat([]int{256}, 20)...)
+	m.busy["e007"] = true
+	m.start("j", m.scatteredIdle(1, 4)[:2000])
+	for range 10 {
+		m.step(t)
+	}
+	if moved := m.step(t); m.span("j") != Span(2000)+1 || len(moved) > 0 {
+		t.Fatalf("the job is in %d enclaves, and %d nodes still move", m.span("j"), len(moved))
+	}
+	clear(m.busy)
+	if m.settle(t); m.span("j") != Span(2000) {
+		t.Fatalf("the job is in %d enclaves", m.span("j"))
+	}
+}
+
+func TestStuckEnclavesCauseNoEndlessMoves(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawModel(t)
+		m.busy["e001"] = true
+		for i := range 6 {
+			m.churn(t, fmt.Sprint("j", i))
+		}
+		for range 40 {
+			m.step(t)
+		}
+		for range 5 {
+			if moved := m.step(t); len(moved) > 0 {
+				t.Fatalf("%d nodes still move: %v", len(moved), m.Enclaves())
+			}
+		}
+	})
 }
 
 func TestSplitMovesIdleNodes(t *testing.T) {

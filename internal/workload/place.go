@@ -18,9 +18,9 @@ type request struct {
 // overfill their machine, so a job that does not fit waits until it does, and
 // keeps its length. It returns the jobs that start in time, and how many waited.
 func place(requests []request, nodes int, duration time.Duration) (jobs []scenario.Job, waited int) {
-	free := make([]int, nodes)
-	for i := range free {
-		free[i] = i + 1
+	free := make([]int, 0, nodes)
+	for i := range nodes {
+		free = append(free, i+1)
 	}
 	var queue []request
 	var running []scenario.Job // in order of end
