@@ -8,13 +8,13 @@ const KEEP_MS = 10 * 60 * 1000;
 const GAP_MS = 2000;
 
 /** @type {("cap_w" | "enforced_w" | "setting_w" | "draw_w")[]} */
-const COLUMNS = ["cap_w", "enforced_w", "setting_w", "draw_w"];
+const COLUMNS = ["draw_w", "setting_w", "enforced_w", "cap_w"];
 
 export class Chart {
   /** @type {import("./types").Sample[]} */
   #samples = [];
   #span = element("span", HTMLSelectElement);
-  #plot = powerPlot(byId("plot"), { lines: ["cap", "enforced", "settings", "draw"], height: 210, live: true });
+  #plot = powerPlot(byId("plot"), { lines: ["draw", "settings", "enforced", "cap"], height: 210, live: true });
 
   constructor() {
     this.#span.onchange = () => this.#draw();

@@ -6,16 +6,18 @@ import { exactWatts, timeOfDay, watts } from "./format.js";
  * @property {number} from
  * @property {number} to Equal to from for an instant.
  * @property {string} label
- * @typedef {{label: string, colour: string, width: number, dash?: number[], steps?: boolean, area?: boolean}} Line
+ * @typedef {{label: string, colour: string, width: number, style?: keyof typeof DASHES, steps?: boolean, area?: boolean}} Line
  */
 
-/** Lines differ in dash and width too, so that colour is never the only cue. @satisfies {Record<string, Line>} */
+const DASHES = { dotted: [2, 2], dashed: [7, 3] };
+
+/** Lines differ in dash and width too, so that colour is never the only cue. @type {Record<string, Line>} */
 const LINES = {
   cap: { label: "Cap", colour: "--ink", width: 2, steps: true },
-  enforced: { label: "Enforced", colour: "--red", width: 2, dash: [2, 3], steps: true },
-  settings: { label: "Settings", colour: "--orange", width: 1.5, dash: [7, 3] },
+  enforced: { label: "Enforced", colour: "--red", width: 2, style: "dotted", steps: true },
+  settings: { label: "Settings", colour: "--orange", width: 1.5, style: "dashed" },
   draw: { label: "Draw", colour: "--blue", width: 1.5, area: true },
-  ideal: { label: "Ideal", colour: "--purple", width: 1.5, dash: [2, 2] },
+  ideal: { label: "Ideal", colour: "--purple", width: 1.5, style: "dotted" },
   shortfall: { label: "Shortfall", colour: "--red", width: 1.25, area: true },
 };
 
@@ -31,7 +33,7 @@ function series(line) {
     stroke: () => colour(line.colour),
     fill: line.area ? () => `${colour(line.colour)}1c` : undefined,
     width: line.width,
-    dash: line.dash?.map((length) => length * devicePixelRatio),
+    dash: line.style && DASHES[line.style].map((length) => length * devicePixelRatio),
     paths: line.steps ? uPlot.paths.stepped?.({ align: 1 }) : undefined,
     points: { show: false },
     value: (plot, w, column, index) => {
@@ -73,7 +75,7 @@ function drawMarks(plot, marks) {
  * Makes a plot that follows its element's width. Its data is seconds, then watts for each line.
  * @param {HTMLElement} element
  * @param {object} options
- * @param {(keyof typeof LINES)[]} options.lines
+ * @param {string[]} options.lines Keys of LINES.
  * @param {number} options.height
  * @param {boolean} [options.live] Seconds are Unix time, and the caller chooses the range shown.
  * @param {Mark[]} [options.marks] In order of time.
@@ -91,6 +93,7 @@ export function powerPlot(element, { lines, height, live = false, marks = [] }) 
     width: element.clientWidth,
     height,
     padding: [marks.length ? 18 : 8, 24, 0, 0],
+    legend: { markers: { dash: (_, column) => LINES[lines[column - 1]].style ?? "solid" } },
     scales: { x: { time: live } },
     cursor: { y: false, drag: { x: !live, y: false }, sync: { key: "time" } },
     series: [
