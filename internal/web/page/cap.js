@@ -137,8 +137,8 @@ export class CapDialog {
         say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
       } catch (error) {
         say(`. Whether it is enforced is not known yet. ${messageOf(error)}`);
-        await sleep(PROGRESS_WAIT_MS);
       }
+      await sleep(PROGRESS_WAIT_MS / 4);
     }
   }
 }

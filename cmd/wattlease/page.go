@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"wattlease/internal/cluster"
+	"wattlease/internal/web"
+)
+
+type pageCommand struct {
+	clusterFlag
+	Port int `help:"Port on 127.0.0.1; 0 takes any free one." default:"7480"`
+}
+
+func init() {
+	commands = append(commands, &struct {
+		Page pageCommand `cmd:"" group:"Operating" help:"Serve the live page to a browser on this machine."`
+	}{})
+}
+
+func (c *pageCommand) Run(ctx context.Context) error {
+	config, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
+	ca, err := config.CA()
+	if err != nil {
+		return err
+	}
+	gateway, err := web.StartGateway(c.Port, config.Roots, ca)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Open %s and sign in with your token. Ctrl-C stops serving it.\n", gateway.URL(""))
+	<-ctx.Done()
+	return gateway.Close()
+}
