@@ -1,11 +1,9 @@
 package hardware
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"time"
 	"unsafe"
@@ -17,9 +15,6 @@ import (
 	"wattlease/internal/record"
 )
 
-// longestRow is more than any row of a settings file takes.
-const longestRow = 1024
-
 // settingsLog appends to a settings file of the lab's record.
 type settingsLog struct {
 	file *os.File
@@ -29,9 +24,6 @@ type settingsLog struct {
 }
 
 func openSettingsLog(path string) (*settingsLog, error) {
-	if err := TrimSettings(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	file, err := record.OpenSettings(path)
 	if err != nil {
 		return nil, err
@@ -41,28 +33,6 @@ func openSettingsLog(path string) (*settingsLog, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &settingsLog{file: file, fd: file.Fd(), size: size}, nil
-}
-
-// TrimSettings removes the half of a row that SIGKILL can leave at the end of a
-// settings file. That row's write never landed. No process may be appending.
-func TrimSettings(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
-	tail := make([]byte, min(size, longestRow))
-	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
-		return err
-	}
-	if torn := len(tail) - 1 - bytes.LastIndexByte(tail, '\n'); torn > 0 {
-		return os.Truncate(path, size-int64(torn))
-	}
-	return nil
 }
 
 // add queues a row, and returns what the file's size will be with it.

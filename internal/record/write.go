@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -88,7 +89,11 @@ func appendText(b []byte, s string) []byte {
 	return append(b, s...)
 }
 
+// openToAppend opens a file that no other process is writing to.
 func openToAppend(path string) (*os.File, error) {
+	if err := trim(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 }
 
