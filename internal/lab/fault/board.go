@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/clock"
+	"wattlease/internal/lab/swap"
 )
 
 const (
@@ -105,12 +106,7 @@ func (b *Board) Change(edit func(*Rules)) error {
 	if err != nil {
 		return err
 	}
-	// The board is not worth a sync, which would make the fault late.
-	path := filepath.Join(b.dir, rulesFile)
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-		return err
-	}
-	if err := os.Rename(path+".new", path); err != nil {
+	if err := swap.File(filepath.Join(b.dir, rulesFile), data); err != nil {
 		return err
 	}
 	b.current.Store(&next)

@@ -20,8 +20,8 @@ type Drift struct {
 	Rate     float64 // 0.05 is 5% fast, and -1 stopped
 }
 
-// Dial maps true time to one clock's readings. The empty one is exact.
-type Dial []leg
+// dial maps true time to one clock's readings. The empty one is exact.
+type dial []leg
 
 // leg is a stretch of constant rate, up to the next leg.
 type leg struct {
@@ -33,7 +33,7 @@ func (l leg) at(t clock.Time) clock.Time {
 	return l.reading + t - l.from + clock.Time(l.rate*float64(t-l.from))
 }
 
-func dialOf(drifts []Drift, e layout.Endpoint) Dial {
+func dialOf(drifts []Drift, e layout.Endpoint) dial {
 	var own []Drift
 	var changes []clock.Time
 	for _, d := range drifts {
@@ -42,7 +42,7 @@ func dialOf(drifts []Drift, e layout.Endpoint) Dial {
 		}
 	}
 	slices.Sort(changes)
-	var dial Dial
+	var legs dial
 	for _, t := range slices.Compact(changes) {
 		if t == clock.Never {
 			break
@@ -53,13 +53,12 @@ func dialOf(drifts []Drift, e layout.Endpoint) Dial {
 				ruling = d
 			}
 		}
-		dial = append(dial, leg{t, dial.Reading(t), ruling.Rate})
+		legs = append(legs, leg{t, legs.reading(t), ruling.Rate})
 	}
-	return dial
+	return legs
 }
 
-// Reading returns what the clock shows at true time t.
-func (d Dial) Reading(t clock.Time) clock.Time {
+func (d dial) reading(t clock.Time) clock.Time {
 	for _, l := range slices.Backward(d) {
 		if l.from <= t {
 			return l.at(t)
@@ -68,8 +67,7 @@ func (d Dial) Reading(t clock.Time) clock.Time {
 	return t
 }
 
-// When is the inverse of Reading, for a clock that never stops.
-func (d Dial) When(reading clock.Time) clock.Time {
+func (d dial) when(reading clock.Time) clock.Time {
 	for _, l := range slices.Backward(d) {
 		if l.reading <= reading {
 			return l.from + clock.Time(float64(reading-l.reading)/(1+l.rate))
@@ -85,15 +83,21 @@ type Clock struct {
 
 	mu     sync.Mutex
 	drifts int // how many dial was made from
-	dial   Dial
+	dial   dial
 	latest clock.Time
 }
 
 // Clock returns e's clock.
 func (b *Board) Clock(e layout.Endpoint) *Clock { return &Clock{board: b, self: e} }
 
-// Dial returns the clock's course, as far as the lab has published it.
-func (c *Clock) Dial() Dial {
+// Reading returns what the clock shows at true time t.
+func (c *Clock) Reading(t clock.Time) clock.Time { return c.course().reading(t) }
+
+// When is the inverse of Reading, for a clock that never stops.
+func (c *Clock) When(reading clock.Time) clock.Time { return c.course().when(reading) }
+
+// course returns the dial, as far as the lab has published it.
+func (c *Clock) course() dial {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if drifts := c.board.rules().Drifts; len(drifts) != c.drifts {
@@ -105,7 +109,7 @@ func (c *Clock) Dial() Dial {
 // Now implements clock.Clock. A drift is published just after it begins, and
 // a reading taken in between must not be followed by a lower one.
 func (c *Clock) Now() clock.Time {
-	now := c.Dial().Reading(True.Now())
+	now := c.Reading(True.Now())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest = max(c.latest, now)

@@ -91,13 +91,13 @@ func TestOverlappingDrifts(t *testing.T) {
 	for at, want := range map[clock.Time]clock.Time{
 		500: 500, 2000: 2050, 3000: 3000, 4000: 4050, 6000: 4050, 7000: 5070, 9000: 7170, 10000: 8170,
 	} {
-		if got := dial.Reading(at); got != want {
+		if got := dial.reading(at); got != want {
 			t.Errorf("at %d the clock reads %d, want %d", at, got, want)
 		}
 	}
 	dial = dialOf(drifts, 1)
 	for at := clock.Time(0); at < 20000; at += 77 {
-		if back := dial.When(dial.Reading(at)); back < at-2 || back > at+2 {
+		if back := dial.when(dial.reading(at)); back < at-2 || back > at+2 {
 			t.Errorf("the reading of %d maps back to %d", at, back)
 		}
 	}

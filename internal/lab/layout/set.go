@@ -3,6 +3,8 @@ package layout
 import (
 	"iter"
 	"math/bits"
+
+	"wattlease/internal/scenario"
 )
 
 // Set holds endpoints, one bit each. The zero value is empty.
@@ -41,4 +43,24 @@ func (l Layout) Where(keep func(Endpoint) bool) Set {
 		}
 	}
 	return s
+}
+
+// Spell writes a set as faults.jsonl has it.
+func (l Layout) Spell(m *scenario.Machine, set Set) []string {
+	names := []string{}
+	var nodes []int
+	for e := range set.All() {
+		switch role, n := l.Role(e); role {
+		case Root:
+			names = append(names, m.FormatTarget(scenario.Target{Kind: scenario.TargetRoot, N: n}))
+		case Manager:
+			names = append(names, m.FormatTarget(scenario.Target{Kind: scenario.TargetManager, N: n}))
+		case Node:
+			nodes = append(nodes, n)
+		}
+	}
+	if len(nodes) > 0 {
+		names = append(names, m.Hostlist(nodes))
+	}
+	return names
 }
