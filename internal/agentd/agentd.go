@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"runtime/debug"
 
 	"wattlease/internal/agent"
 	"wattlease/internal/clock"
@@ -50,6 +51,7 @@ func Run(ctx context.Context, config Config) error {
 		h.agents = append(h.agents, agent.New(agent.Config{Node: d.Name(), Run: rand.Uint64() | 1, Roots: config.Roots}, d, loop.Outbox(i)))
 	}
 	config.Log.Info("agent started", "node", h.devices[0].Name(), "address", loop.Addr(0), "nodes", len(h.devices))
+	debug.FreeOSMemory() // an agent allocates so little from here on that start-up garbage would stay
 	return loop.Run(ctx, h)
 }
 

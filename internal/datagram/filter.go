@@ -43,7 +43,7 @@ type delayLine []delayed
 func (d delayLine) Len() int           { return len(d) }
 func (d delayLine) Less(i, j int) bool { return d[i].due < d[j].due }
 func (d delayLine) Swap(i, j int)      { d[i], d[j] = d[j], d[i] }
-func (d *delayLine) Push(x any)        { *d = append(*d, x.(delayed)) } //nolint:errcheck // only hold pushes
+func (d *delayLine) Push(x any)        { *d = append(*d, x.(delayed)) }
 
 func (d *delayLine) Pop() any {
 	last := len(*d) - 1

@@ -31,8 +31,8 @@ func TestTracesAsPeopleSaveThem(t *testing.T) {
 			t.Errorf("%q: %v, %v", content, got, err)
 		}
 	}
-	for at, demand := range map[time.Duration]power.Watts{0: 3100, 1499: 3100, 1500: 1600, 2999: 1600, 3000: 3100} {
-		if got := want.At(at * time.Millisecond); got != demand {
+	for at, demand := range map[int]power.Watts{0: 3100, 1499: 3100, 1500: 1600, 2999: 1600, 3000: 3100} {
+		if got := want.At(time.Duration(at) * time.Millisecond); got != demand {
 			t.Errorf("at %d ms: %v, want %v", at, got, demand)
 		}
 	}
