@@ -1,0 +1,149 @@
+package rootd_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/cluster"
+	"wattlease/internal/consensus"
+	"wattlease/internal/consensus/store"
+	"wattlease/internal/power"
+	"wattlease/internal/root"
+	"wattlease/internal/rootd"
+	"wattlease/internal/state"
+)
+
+// patience only ends a test that would hang.
+const patience = 30 * time.Second
+
+// roots is a cluster of roots in this process, on real sockets and disks.
+type roots struct {
+	t       testing.TB
+	configs map[int]*rootd.Config
+	servers map[int]*rootd.Server // those that run
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// freeAddress holds a port on 127.0.0.1 and returns it on 127.0.0.2, so that it
+// stays free while its root is stopped.
+func freeAddress(t testing.TB) string {
+	for {
+		port := 10_000 + rand.IntN(6000) // below those of labs and of the kernel
+		if held, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			t.Cleanup(func() { held.Close() })
+			return fmt.Sprint("127.0.0.2:", port)
+		}
+	}
+}
+
+func createCluster(t testing.TB, addresses []string) *cluster.Config {
+	file, _, err := cluster.Create(cluster.Config{
+		Dir: t.TempDir(), Roots: addresses, Nodes: "n[001-128]", Cap: 300_000, Min: 1200, Max: 3100, EnclaveSize: 64,
+	})
+	check(t, err)
+	return file
+}
+
+func startRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
+	r := &roots{t: t, configs: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
+	var addresses []string
+	for range count {
+		addresses = append(addresses, freeAddress(t))
+	}
+	file := createCluster(t, addresses)
+	for id := 1; id <= count; id++ {
+		r.configs[id] = &rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true}
+		if adjust != nil {
+			adjust(r.configs[id])
+		}
+		r.start(id)
+	}
+	return r
+}
+
+func (r *roots) start(ids ...int) {
+	for _, id := range ids {
+		server, err := rootd.Start(*r.configs[id])
+		check(r.t, err)
+		r.servers[id] = server
+		r.t.Cleanup(func() { check(r.t, server.Close()) })
+	}
+}
+
+func (r *roots) stop(ids ...int) {
+	for _, id := range ids {
+		if server := r.servers[id]; server != nil {
+			check(r.t, server.Close())
+			delete(r.servers, id)
+		}
+	}
+}
+
+func (r *roots) file(id int) string { return filepath.Join(r.configs[id].DataDir, store.FileName) }
+
+func (r *roots) do(id int, f func(*root.Root)) {
+	check(r.t, r.servers[id].Do(r.t.Context(), func(_ clock.Time, r *root.Root) { f(r) }))
+}
+
+func (r *roots) await(what string, done func() bool) {
+	r.t.Helper()
+	for start := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(start) > patience {
+			for _, server := range r.servers {
+				r.t.Logf("%+v", server.Replicas())
+			}
+			r.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (r *roots) submit(id int, watts power.Watts) error {
+	outcome := make(chan error, 1)
+	r.do(id, func(r *root.Root) {
+		r.Submit(state.Request{Kind: state.SetCap, Watts: watts}, func(_ state.Result, err error) { outcome <- err })
+	})
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(patience):
+		return root.ErrUnknown
+	}
+}
+
+// setCap returns the root that saved the cap.
+func (r *roots) setCap(watts power.Watts) (leader int) {
+	r.t.Helper()
+	r.await("the cap to be saved", func() bool {
+		for leader = range r.servers {
+			if r.submit(leader, watts) == nil {
+				return true
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+// expectCap waits until every running root is trusted, follows a leader and has this cap.
+func (r *roots) expectCap(want power.Watts) {
+	r.t.Helper()
+	for id, server := range r.servers {
+		r.await(fmt.Sprintf("root %d to have a cap of %v", id, want), func() bool {
+			var got power.Watts
+			r.do(id, func(r *root.Root) { got = r.State().Cap })
+			status := server.Replicas()
+			return got == want && status.Phase() == consensus.Trusted && status.Leader != 0
+		})
+	}
+}
