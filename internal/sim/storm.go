@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"wattlease/internal/power"
+	"wattlease/internal/state"
+)
+
+// The hardware of a seed's cluster.
+const (
+	lowest  power.Watts = 1200
+	highest power.Watts = 3100
+)
+
+// Trace says what a run prints as it goes.
+type Trace struct {
+	To       io.Writer // nil for nothing
+	Messages bool      // every message and write, not only faults, entries and changed settings
+}
+
+// storm is one seed's faults, and the operators who work through them.
+type storm struct {
+	*checker
+	healed bool
+	lifts  []func()
+	backup []byte
+	menu   []fault // that this seed draws from
+	acts   []act
+}
+
+// Run plays one seed: a tiny cluster goes through a storm of faults and requests,
+// is healed, and must then use its whole cap again. It returns nil if all held.
+func Run(seed uint64, trace Trace) (failure *Failure) {
+	s := &storm{checker: newChecker(newWorld(seed, drawLayout))}
+	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
+	defer func() {
+		if r := recover(); r != nil {
+			s.fail("panic", "%v\n%s", r, debug.Stack())
+		} else {
+			s.close()
+		}
+		failure = s.failure
+	}()
+	s.setScene()
+	s.startAll()
+	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
+		s.fail("reuse", "a healthy cluster did not start")
+	}
+	s.blow()
+	s.heal()
+	s.demandRecovery()
+	return nil
+}
+
+// tinyLayout is a cluster with enclaves of one size, and one node to spare.
+func tinyLayout(roots, managers, enclaves, size int, limit power.Watts) layout {
+	l := layout{roots: roots, managers: managers}
+	for i := range enclaves*size + 1 {
+		l.nodes = append(l.nodes, fmt.Sprint("n", i+1))
+	}
+	l.genesis = state.Genesis{
+		Epoch: 1, Cap: limit, Nodes: fmt.Sprintf("n[1-%d]", enclaves*size),
+		Limits: state.Limits{Min: lowest, Max: highest, MinEnclave: 1, MaxEnclave: 2 * size, EnclaveSize: size},
+	}
+	return l
+}
+
+func drawLayout(w *world) layout {
+	enclaves, size := pick(w, 2, 2, 2, 3, 4), pick(w, 2, 2, 3)
+	limit := power.Watts(enclaves*size) * w.watts(lowest+300, highest-400)
+	l := tinyLayout(pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, limit)
+	l.genesis.FollowJobs, l.snapshotAfter = w.chance(0.25), pick(w, 0, 2000, 10_000)
+	return l
+}
+
+func (w *world) watts(low, high power.Watts) power.Watts {
+	return low + power.Watts(w.rng.Int64N(int64(max(high-low, 0))+1))
+}
+
+// serving reports whether every registered node has taken a grant.
+func (w *world) serving() bool {
+	s := w.log.state
+	for _, n := range w.nodes {
+		if n.serial == 0 && (!s.Created() || s.Node(n.name) != nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// setScene draws what holds for the whole run. Each seed leaves out most kinds of
+// fault and request, so that the rest meet each other more often.
+func (s *storm) setScene() {
+	s.latency = pick(s.world, 100*time.Microsecond, time.Millisecond, 3*time.Millisecond)
+	syncTime, worstDrift := pick(s.world, time.Millisecond, time.Millisecond, 10*time.Millisecond), s.chance(0.6)
+	for _, r := range s.roots {
+		r.syncTime = syncTime
+	}
+	for _, p := range s.processes {
+		drift := pick(s.world, -maxDrift, 0, maxDrift)
+		if _, isNode := p.program.(*node); worstDrift && isNode {
+			drift = -maxDrift
+		} else if worstDrift {
+			drift = maxDrift
+		}
+		p.setDrift(drift)
+	}
+	s.drawDemands()
+	s.menu, s.acts = some(s.world, faults), some(s.world, acts)
+}
+
+// some draws a subset that is not empty.
+func some[T any](w *world, all []T) (kept []T) {
+	for share := pick(w, 0.2, 0.4, 1); len(kept) == 0; {
+		for _, item := range all {
+			if w.chance(share) {
+				kept = append(kept, item)
+			}
+		}
+	}
+	return kept
+}
+
+func (s *storm) drawDemands() {
+	for _, n := range s.world.nodes {
+		s.setDemand(n, pick(s.world, lowest, highest, highest, s.watts(lowest, highest)))
+	}
+}
+
+func (w *world) setDemand(n *node, demand power.Watts) {
+	w.note("%s demands %d W", n, demand)
+	n.demand = steady(demand)
+}
+
+// blow runs the storm: plots around a few nodes, and other events anywhere.
+func (s *storm) blow() {
+	s.run(s.span(0, 400*time.Millisecond))
+	length := pick(s.world, 2*time.Second, 6*time.Second, 7*time.Second, 11*time.Second)
+	if s.chance(0.3) {
+		s.weather(length)
+	}
+	focus := s.anyNode()
+	for range 1 + s.rng.IntN(2) {
+		s.soon(s.span(0, length/4), func() { s.plot(focus, 1+s.rng.IntN(4)) })
+	}
+	for range pick(s.world, 0, 2, 6, 12) {
+		s.soon(s.span(0, length), func() { pick(s.world, s.acts...)(s, pick(s.world, focus, s.anyNode())) })
+	}
+	for range pick(s.world, 0, 0, 2, 5) {
+		s.soon(s.span(0, length), func() { pick(s.world, s.menu...)(s, pick(s.world, focus, s.anyNode())) })
+	}
+	s.run(length)
+}
+
+func (s *storm) anyNode() *node { return pick(s.world, s.world.nodes[:len(s.nodes)-1]...) }
+
+// soon runs f after a while, unless the storm is over by then.
+func (s *storm) soon(d time.Duration, f func()) {
+	s.after(d, func() {
+		if !s.healed {
+			f()
+		}
+	})
+}
+
+// lasting lifts a fault after a while, or else when the storm ends.
+func (s *storm) lasting(d time.Duration, lift func()) {
+	i := len(s.lifts)
+	s.lifts = append(s.lifts, lift)
+	s.soon(d, func() {
+		s.lifts[i] = func() {}
+		lift()
+	})
+}
+
+func (s *storm) heal() {
+	s.note("all faults end")
+	s.healed = true
+	for _, lift := range s.lifts {
+		lift()
+	}
+	s.drawDemands()
+}
