@@ -1,0 +1,287 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/power"
+	"wattlease/internal/record"
+	"wattlease/internal/scenario"
+)
+
+// edge is a record that just keeps a promise when by is 0, and breaks it by one
+// watt, microsecond or node when by is 1.
+type edge struct {
+	name  string
+	key   Key
+	at    int64
+	where string
+	build func(r run, by int64)
+}
+
+func checkEdges(t *testing.T, edges []edge) {
+	for _, e := range edges {
+		t.Run(e.name, func(t *testing.T) {
+			kept, broken := tightRun(t), tightRun(t)
+			e.build(kept, 0)
+			e.build(broken, 1)
+			var printed strings.Builder
+			if report := kept.judge(); !report.OK {
+				report.Print(&printed)
+				t.Fatalf("the record on the edge fails:\n%s", &printed)
+			}
+			report := broken.judge()
+			report.Print(&printed)
+			found := slices.ContainsFunc(report.Promises[e.key].Violations, func(v Violation) bool {
+				return v.TimeUS == zero+e.at && strings.Contains(v.Where, e.where)
+			})
+			if report.OK || report.Promises[e.key].OK || !found {
+				t.Errorf("want %s broken at %v in %q, got:\n%s", e.key, duration(e.at), e.where, &printed)
+			}
+		})
+	}
+}
+
+// lowering saves a cap of 1,900 W a node at 10 s, which the nodes obey from a later time.
+func lowering(r run, obeyed int64) *record.Request {
+	r.set(1, nodes, obeyed, onward, 1900)
+	return r.ask(setCap(304_000), 10*second, r.books(10*second, 304_000, 192_000, 64_000, 64_000))
+}
+
+// handOver gives node 1 to e002 between two times, for which it is at its floor.
+func handOver(r run, left, joined int64) {
+	r.set(1, 1, left, joined, 1200)
+	r.edit(1, 1, joined, onward, func(row *record.Row) { row.Enclave = r.Settings.EnclaveIndex("e002") })
+	r.books(joined, 320_000, 192_000, 63_200, 64_800)
+}
+
+// askFloor saves a floor of 1,300 W for node 1 at 5 s, which its rows carry from a later time.
+func askFloor(r run, carried int64) *record.Request {
+	q := r.ask(setFloor(1, 1300), 5*second, r.books(5*second, 320_000, 192_000, 64_000, 64_000))
+	r.edit(1, 1, carried, onward, func(row *record.Row) { row.Floor = 1300 })
+	r.books(carried, 320_000, 192_100, 63_900, 64_000)
+	return q
+}
+
+func TestCap(t *testing.T) {
+	checkEdges(t, []edge{
+		{"one watt for one microsecond", Cap, 5 * second, "the machine", func(r run, by int64) {
+			r.set(7, 7, 5*second, 5*second+1, 2000+int32(by))
+		}},
+		{"before time zero", Cap, -second, "the machine", func(r run, by int64) { r.set(7, 7, -second, -second+by, 2001) }},
+		{"watts reused before their lease has run out", Cap, 5*second + lease - 1, "the machine", func(r run, by int64) {
+			r.Settings.Rows[0] = r.Settings.Rows[0][:7]
+			r.fault(scenario.Kill, 5*second, onward, "n0001")
+			r.set(2, 2, 5*second+lease-by, onward, 2800)
+		}},
+		{"the ledger", Cap, 5 * second, "the ledger", func(r run, by int64) {
+			r.books(5*second, 320_000, 192_000, 64_000+power.Watts(by), 64_000)
+		}},
+		{"an enclave, though the machine fits", Cap, 5 * second, "enclave e002", func(r run, by int64) {
+			r.set(1, 1, 5*second, 6*second, 1999)
+			r.set(81, 81, 5*second, 5*second+by, 2001)
+		}},
+		{"floors", Cap, 5 * second, "the machine", func(r run, by int64) {
+			r.books(5*second, 320_000, 192_000-power.Watts(by), 64_000, 64_000)
+		}},
+		{"a raise counts from when it was sent", Cap, 5*second - 1, "the machine", func(r run, by int64) {
+			r.ask(setCap(320_001), 5*second, r.books(5*second, 320_001, 192_000, 64_001, 64_000))
+			r.set(1, 1, 5*second-by, onward, 2001)
+		}},
+		{"an unknown raise counts from its revision", Cap, 6*second - 1, "the machine", func(r run, by int64) {
+			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setCap(320_001)), zero+5*second))
+			r.books(6*second, 320_001, 192_000, 64_001, 64_000)
+			r.set(1, 1, 6*second-by, onward, 2001)
+		}},
+		{"an unknown raise that is never shown", Cap, 6 * second, "the machine", func(r run, by int64) {
+			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setCap(400_000)), zero+5*second))
+			r.set(1, 1, 6*second, 6*second+by, 2001)
+		}},
+	})
+}
+
+func TestFloorOnCutoff(t *testing.T) {
+	apart := func(do scenario.Action, target string, from ...string) func(run, int64) {
+		return func(r run, by int64) {
+			r.fault(do, 5*second, 10*second, target).From = from
+			r.set(1, 80, 8*second+by, 10*second, 1200)
+		}
+	}
+	checkEdges(t, []edge{
+		{"a long lease", FloorOnCutoff, 8 * second, "n0003", func(r run, by int64) {
+			r.edit(3, 3, 5*second, 6*second, func(row *record.Row) { row.UntilUS = row.TimeUS + 3*second + by })
+		}},
+		{"a paused node", FloorOnCutoff, 8 * second, "n0003", apart(scenario.Pause, "n0003")},
+		{"a killed manager", FloorOnCutoff, 8 * second, "n0080", apart(scenario.Kill, "manager:1")},
+		{"an isolated node", FloorOnCutoff, 8 * second, "n0003", apart(scenario.Cut, "n0003")},
+		{"a cut from the manager's side", FloorOnCutoff, 8 * second, "n0080", apart(scenario.Cut, "manager:1", "n[0080-0090]")},
+	})
+}
+
+func TestCapChange(t *testing.T) {
+	checkEdges(t, []edge{
+		{"a late lowering", CapChange, 15 * second, "set_cap 304kW", func(r run, by int64) { lowering(r, 15*second+by) }},
+		{"done before the settings fit", CapChange, 11 * second, "set_cap 304kW", func(r run, by int64) {
+			lowering(r, 11*second+by).DoneUS = new(zero + 11*second)
+			r.books(11*second, 304_000, 192_000, 56_000, 56_000)
+		}},
+		{"done before the ledger fits", CapChange, 17 * second, "set_cap 304kW", func(r run, by int64) {
+			lowering(r, 11*second).DoneUS = new(zero + 17*second)
+			r.books(17*second+by, 304_000, 192_000, 56_000, 56_000)
+		}},
+		{"a saved cap that is lost", CapChange, 20 * second, "the ledger", func(r run, by int64) {
+			lowering(r, 11*second)
+			r.books(20*second, 304_000+power.Watts(by), 192_000, 56_000, 56_000)
+		}},
+		{"a revision that is never applied", CapChange, 5*second + millisecond, "set_floor", func(r run, by int64) {
+			r.ask(setFloor(1, 1200), 5*second, r.books(5*second, 320_000, 192_000, 64_000, 64_000)+uint64(by))
+		}},
+		{"replicas that disagree", CapChange, 9 * second, "the ledger", func(r run, by int64) {
+			again := r.Ledger[0]
+			again.TimeUS, again.Floors = zero+9*second, again.Floors+power.Watts(by)
+			r.Ledger = append(r.Ledger, again)
+		}},
+		{"a setting under its floor", CapChange, 5 * second, "n0003", func(r run, by int64) {
+			r.set(3, 3, 5*second, 5*second+1, 1200-int32(by))
+		}},
+		{"a floor that is done but not carried", CapChange, 6 * second, "n0001", func(r run, by int64) {
+			askFloor(r, 6*second+by).DoneUS = new(zero + 6*second)
+		}},
+		{"a floor that is saved but never shows", CapChange, 15 * second, "n0001", func(r run, by int64) { askFloor(r, 15*second+by) }},
+		{"a cap under the floors", CapChange, 10 * second, "set_cap", func(r run, by int64) {
+			limit := 192_000 - power.Watts(by)
+			r.set(1, nodes, 10*second, onward, 1200)
+			r.ask(setCap(limit), 10*second, r.books(10*second, limit, 192_000, 0, 0))
+		}},
+	})
+}
+
+func TestLinearizable(t *testing.T) {
+	unchanged := func(r run, at int64) uint64 { return r.books(at, 320_000, 192_000, 64_000, 64_000) }
+	checkEdges(t, []edge{
+		{"a refused cap that fits", CapChange, 5 * second, "set_cap", func(r run, by int64) {
+			r.ask(setCap(191_999+power.Watts(by)), 5*second, 0)
+		}},
+		{"a refusal before its cause", CapChange, 5*second - millisecond - 1, "set_cap", func(r run, by int64) {
+			askFloor(r, 6*second)
+			r.ask(setCap(192_099), 5*second-millisecond-by, 0)
+		}},
+		{"a refusal for a floor that is no longer reserved", CapChange, 9 * second, "set_cap", func(r run, by int64) {
+			askFloor(r, 6*second)
+			r.ask(setFloor(1, 1200), 7*second, r.books(7*second, 320_000, 192_100, 63_900, 64_000)).DoneUS = new(zero + 9*second)
+			r.edit(1, 1, 8*second, onward, func(row *record.Row) { row.Floor = 1200 })
+			unchanged(r, 8*second)
+			r.ask(setCap(192_099), 9*second-1+by, 0)
+		}},
+		{"a refusal for a doubtful floor", CapChange, 9 * second, "set_cap", func(r run, by int64) {
+			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setFloor(1, 1300)), zero+5*second))
+			r.ask(setCap(192_099+power.Watts(by)), 9*second, 0)
+		}},
+		{"revisions against real time", CapChange, 5*second + 1, "set_floor", func(r run, by int64) {
+			r.ask(setFloor(1, 1200), 5*second+by, unchanged(r, 6*second))
+			r.ask(setFloor(2, 1200), 5*second-millisecond, unchanged(r, 6*second))
+		}},
+		{"a refused move that fits", CapChange, 5 * second, "move", func(r run, by int64) { r.ask(moveFirst(17-int(by)), 5*second, 0) }},
+		{"a saved move that leaves 63 nodes", CapChange, 25 * second, "move", func(r run, by int64) {
+			r.ask(moveFirst(16+int(by)), 25*second, unchanged(r, 25*second))
+		}},
+		{"one wrong refusal among 40 operators", CapChange, 5 * second, "set_cap 192kW", func(r run, by int64) {
+			for round := range int64(25) {
+				at := 5*second + round*millisecond/2
+				for operator := range 20 {
+					r.ask(setFloor(operator+1, 1200), at, unchanged(r, at+int64(operator)))
+					r.ask(setCap(1000+power.Watts(operator)), at, 0)
+				}
+			}
+			r.ask(setCap(191_999+power.Watts(by)), 5*second, 0)
+		}},
+	})
+}
+
+func TestOneEnclave(t *testing.T) {
+	lateMove := func(follow bool) func(run, int64) {
+		return func(r run, by int64) {
+			r.Scenario.Machine.FollowJobs = follow
+			r.ask(moveFirst(1), 5*second, r.books(5*second, 320_000, 192_000, 64_000, 64_000)).DoneUS = new(zero + 6*second)
+			handOver(r, 6*second+by, 7*second)
+		}
+	}
+	checkEdges(t, []edge{
+		{"no time at the floor", OneEnclave, 7 * second, "n0001", func(r run, by int64) { handOver(r, 7*second-1+by, 7*second) }},
+		{"the old enclave after the move", OneEnclave, 6 * second, "n0001", lateMove(false)},
+		{"the same when enclaves follow jobs", OneEnclave, 6 * second, "n0001", lateMove(true)},
+	})
+}
+
+func TestReuse(t *testing.T) {
+	checkEdges(t, []edge{
+		{"a shortfall for too long", Reuse, 5 * second, "the machine", func(r run, by int64) { r.set(1, nodes, 5*second, 15*second+by, 1900) }},
+		{"a shortfall too deep", Reuse, 5 * second, "the machine", func(r run, by int64) {
+			r.set(1, nodes, 5*second, onward, 1990)
+			r.set(1, 1, 5*second, onward, 1990-int32(by))
+		}},
+		{"one job, while other nodes are cut off", Reuse, 5 * second, "job small", func(r run, by int64) {
+			r.fault(scenario.Cut, 9*second, 10*second, "n0001").From = []string{"n[0002-0160]", "manager:1", "manager:2", "root:1", "root:2", "root:3"}
+			r.set(159, 160, 5*second, 17*second, 1850)
+			r.set(160, 160, 5*second, 17*second, 1850-int32(by))
+		}},
+	})
+}
+
+func TestExcuses(t *testing.T) {
+	at := func(do scenario.Action, from, to int64, target ...string) record.Fault {
+		return record.Fault{Do: do, FromUS: zero + from*second, ToUS: zero + to*second, Target: target}
+	}
+	drift := func(rate float64) record.Fault {
+		f := at(scenario.Drift, 12, 13, "manager:1")
+		f.Rate = &rate
+		return f
+	}
+	for name, c := range map[string]struct {
+		excused bool
+		faults  []record.Fault
+	}{
+		"a cut manager":        {true, []record.Fault{at(scenario.Cut, 12, 13, "manager:1")}},
+		"a degraded manager":   {true, []record.Fault{at(scenario.Degrade, 12, 13, "manager:1")}},
+		"a stopped clock":      {true, []record.Fault{drift(-1)}},
+		"a slow clock":         {false, []record.Fault{drift(-0.05)}},
+		"one killed manager":   {false, []record.Fault{at(scenario.Kill, 12, 13, "manager:1")}},
+		"no manager":           {true, []record.Fault{at(scenario.Kill, 11, 13, "manager:1"), at(scenario.Pause, 12, 13, "manager:2")}},
+		"the job's own node":   {true, []record.Fault{at(scenario.Pause, 12, 13, "n0160")}},
+		"an isolated root":     {false, []record.Fault{at(scenario.Cut, 12, 13, "root:1")}},
+		"no majority":          {true, []record.Fault{at(scenario.Pause, 12, 13, "root:1", "root:2")}},
+		"a majority resumed":   {false, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Pause, 2, 3, "root:2")}},
+		"a majority restarted": {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 3, "root:2")}},
+		"all restarted":        {false, []record.Fault{at(scenario.Kill, 1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
+	} {
+		r := tightRun(t)
+		r.set(159, 160, 5*second, 20*second, 1200)
+		r.Faults = c.faults
+		if got := r.judge().Promises[Reuse].OK; got != c.excused {
+			t.Errorf("%s: excused is %v, want %v", name, got, c.excused)
+		}
+	}
+}
+
+func TestClockError(t *testing.T) {
+	// Watts pass down a line of nodes, and each raise is stamped before its cut.
+	// The excess lasts 10 ms in all, yet a skew of 200 µs explains it.
+	relay := func(early int64) *Promise {
+		r := tightRun(t)
+		r.Run.ClockErrorUS = 200
+		r.set(1, 51, 4*second, 6*second, 1990)
+		r.set(80, 80, 4*second, 6*second, 2500)
+		for node := range 50 {
+			at := 5*second + int64(node)*200
+			r.set(node+1, node+1, at-early, at+200, 2000)
+		}
+		return r.judge().Promises[Cap]
+	}
+	if p := relay(200); !p.OK || len(p.WithinClockError) == 0 {
+		t.Errorf("a skew within the error: %+v", p)
+	}
+	if p := relay(201); p.OK {
+		t.Errorf("a skew 1 µs past the error: %+v", p)
+	}
+}

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Key names a promise.
+type Key string
+
+// The promises.
+const (
+	Cap           Key = "cap"
+	FloorOnCutoff Key = "floor_on_cutoff"
+	CapChange     Key = "cap_change"
+	OneEnclave    Key = "one_enclave"
+	Reuse         Key = "reuse"
+)
+
+// Keys lists the promises in the order that they are shown.
+var Keys = []Key{Cap, FloorOnCutoff, CapChange, OneEnclave, Reuse}
+
+// maxListed is how many of a promise's violations a report lists: the earliest.
+const maxListed = 100
+
+// Report is the verdict on a record.
+type Report struct {
+	OK         bool             `json:"ok"`
+	Promises   map[Key]*Promise `json:"promises"`
+	Scores     Scores           `json:"scores"`
+	Incomplete []string         `json:"incomplete,omitempty"` // signs that the record was cut off
+	Analysis   *Analysis        `json:"-"`
+}
+
+// Promise is the verdict on one promise.
+type Promise struct {
+	OK         bool        `json:"ok"`
+	Violations []Violation `json:"violations"`
+	Count      int         `json:"count"` // of violations, listed or not
+	// WithinClockError lists what looks like a violation, but may be no more
+	// than the difference between two machines' clocks. It passes.
+	WithinClockError []Violation `json:"within_clock_error,omitempty"`
+}
+
+// Violation is one place and time at which a promise broke.
+type Violation struct {
+	TimeUS  int64   `json:"t_us"`
+	Seconds float64 `json:"at_s"`             // the same time, from time zero
+	ForUS   int64   `json:"for_us,omitempty"` // how long it lasted, if it is more than an instant
+	Where   string  `json:"where"`
+	What    string  `json:"what"`
+}
+
+func (v Violation) String() string {
+	lasted := ""
+	if v.ForUS > 0 {
+		lasted = fmt.Sprintf(" for %v", duration(v.ForUS))
+	}
+	return fmt.Sprintf("at %.6f s%s, %s: %s", v.Seconds, lasted, v.Where, v.What)
+}
+
+// BrokenError says which promises a run broke.
+type BrokenError struct{ Keys []string }
+
+func (e *BrokenError) Error() string { return "the run broke " + strings.Join(e.Keys, ", ") }
+
+// ExitCode tells a broken promise from a run that could not be judged.
+func (*BrokenError) ExitCode() int { return 1 }
+
+// Err returns nil if the run passed, a *BrokenError if it broke a promise, and
+// another error if its record is incomplete.
+func (r *Report) Err() error {
+	var broken []string
+	for _, key := range Keys {
+		if !r.Promises[key].OK {
+			broken = append(broken, string(key))
+		}
+	}
+	switch {
+	case len(broken) > 0:
+		return &BrokenError{broken}
+	case len(r.Incomplete) > 0:
+		return errors.New("the record is cut off, so the run cannot be judged: " + r.Incomplete[0])
+	}
+	return nil
+}
+
+// findings collects violations from checks that run at once.
+type findings struct {
+	mu       sync.Mutex
+	promises map[Key]*Promise
+}
+
+// breakAt notes a violation that no error of the clocks could explain.
+func (a *auditor) breakAt(key Key, at int64, where, format string, args ...any) {
+	a.exceed(key, excess{interval: interval{at, at}, certain: true}, where, format, args...)
+}
+
+// exceed notes a violation that lasted.
+func (a *auditor) exceed(key Key, e excess, where, format string, args ...any) {
+	if e.from == dawn { // as far back as the record goes
+		e.from = min(a.zero, e.to)
+	}
+	v := Violation{e.from, duration(e.from - a.zero).Seconds(), e.to - e.from, where, fmt.Sprintf(format, args...)}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := a.promises[key]
+	list := &p.WithinClockError
+	if e.certain {
+		p.OK, p.Count, list = false, p.Count+1, &p.Violations
+	}
+	if *list = append(*list, v); len(*list) > 2*maxListed {
+		*list = earliest(*list)
+	}
+}
+
+func earliest(list []Violation) []Violation {
+	slices.SortFunc(list, func(x, y Violation) int {
+		return cmp.Or(cmp.Compare(x.TimeUS, y.TimeUS), cmp.Compare(x.Where, y.Where), cmp.Compare(x.What, y.What))
+	})
+	return list[:min(len(list), maxListed)]
+}
+
+func newPromises() map[Key]*Promise {
+	promises := map[Key]*Promise{}
+	for _, key := range Keys {
+		promises[key] = &Promise{OK: true, Violations: []Violation{}}
+	}
+	return promises
+}
+
+func (a *auditor) report(analysis *Analysis) *Report {
+	for _, p := range a.promises {
+		p.Violations, p.WithinClockError = earliest(p.Violations), earliest(p.WithinClockError)
+	}
+	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Analysis: analysis}
+	r.OK = r.Err() == nil
+	return r
+}

@@ -1,0 +1,200 @@
+package audit
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+
+	"wattlease/internal/power"
+	"wattlease/internal/scenario"
+)
+
+// longestRefusal bounds a refusal whose time is not recorded: a client retries
+// for 10 s, and its last try may take as long again.
+const longestRefusal = 20 * second
+
+// checkRequests checks that nothing saved was lost, and that the requests are
+// linearizable.
+//
+// The revisions fix the order of the saved changes, so a state of the model is
+// just how many of them have happened. A refusal changes nothing, so each is
+// checked in a history of its own, with the saved changes that it overlaps: in
+// one history, the search would try every subset of 40 concurrent refusals.
+func (a *auditor) checkRequests() {
+	parallel(len(a.saved), func(i int) { a.checkSaved(a.saved[i]) })
+	if ordered := a.linearize(0, a.saved); ordered < len(a.saved) {
+		c := a.saved[ordered]
+		a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: it has revision %d, but a later one was saved before it was sent", c.revision)
+		return
+	}
+	parallel(len(a.refused), func(i int) {
+		c := a.refused[i]
+		first, last := 0, len(a.saved)
+		for first < last && a.saved[first].answered < c.sent-a.slack {
+			first++
+		}
+		for first < last && a.saved[last-1].sent > a.latest(c) {
+			last--
+		}
+		if history := append(slices.Clone(a.saved[first:last]), c); a.linearize(first, history) < len(history) {
+			a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: it was refused, but fitted all the while that it was under way")
+		}
+	})
+}
+
+func (a *auditor) checkSaved(c *change) {
+	r := a.firstFrom(c.revision)
+	switch {
+	case r == len(a.revisions):
+		if c.outcome == scenario.OK {
+			a.breakAt(CapChange, min(c.answered, a.end), a.describe(c), "saved as revision %d, which the ledger never reaches", c.revision)
+		}
+	case a.revisions[r].TimeUS < c.sent-a.slack:
+		a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: its revision, %d, was applied before it was sent", c.revision)
+	case !a.outcomes(c, c.position-1).saved, c.do == scenario.SetCap && a.revisions[r].Revision == c.revision && a.revisions[r].Floors > c.watts:
+		a.breakAt(CapChange, c.applied, a.describe(c), "saved as revision %d, but the floors or the enclaves' sizes do not allow it", c.revision)
+	}
+}
+
+// latest is the last time at which a request can have been decided.
+func (a *auditor) latest(c *change) int64 {
+	if c.outcome == scenario.Refused && c.answered == never {
+		return c.sent + longestRefusal
+	}
+	return max(min(c.answered, c.applied), c.sent) + a.slack
+}
+
+// linearize returns how many of the changes can be put in order, starting when
+// the first saved changes have happened.
+func (a *auditor) linearize(first int, changes []*change) int {
+	refusable := map[int]bool{} // by state; the search may come by one again
+	model := porcupine.Model{
+		Init: func() any { return first },
+		Step: func(state, input, _ any) (bool, any) {
+			happened, c := state.(int), input.(*change)
+			if c.outcome != scenario.Refused {
+				return c.position == happened+1, c.position
+			}
+			if _, known := refusable[happened]; !known {
+				refusable[happened] = a.outcomes(c, happened).refused
+			}
+			return refusable[happened], happened
+		},
+	}
+	operations := make([]porcupine.Operation, len(changes))
+	for i, c := range changes {
+		operations[i] = porcupine.Operation{Input: c, Call: c.sent, Return: a.latest(c)}
+	}
+	result, info := porcupine.CheckOperationsVerbose(model, operations, 0)
+	if result == porcupine.Ok {
+		return len(changes)
+	}
+	longest := 0
+	for _, order := range slices.Concat(info.PartialLinearizations()...) {
+		longest = max(longest, len(order))
+	}
+	return longest
+}
+
+// possible is what a correct cluster could have answered. It can be both: the
+// record does not show when an old floor stopped being reserved, nor whether a
+// doubtful change was saved.
+type possible struct{ saved, refused bool }
+
+// outcomes judges a request as if the given number of saved changes had happened.
+func (a *auditor) outcomes(c *change, happened int) possible {
+	if c.do == scenario.Move {
+		return a.moveOutcomes(c, happened)
+	}
+	limit, m := c.watts, a.machine
+	if c.do == scenario.SetFloor {
+		if c.watts < m.Min || c.watts > m.Max {
+			return possible{refused: true}
+		}
+		for _, saved := range a.caps {
+			if saved.position <= happened {
+				limit = saved.watts
+			}
+		}
+	}
+	var least, most power.Watts
+	a.eachClaimed(a.floors, c, happened, func(named bool, last *change, others []*change) {
+		low, high := last.watts, last.watts
+		for _, other := range others {
+			if high = max(high, other.watts); other.isDoubtful() {
+				low = min(low, other.watts)
+			}
+		}
+		if named {
+			low, high = c.watts, max(high, c.watts)
+		}
+		least, most = least+low, most+high
+	})
+	return possible{saved: least <= limit, refused: most > limit}
+}
+
+// eachClaimed visits every node with the last change of it that has happened,
+// and the others that may count while c is under way: doubtful ones, and earlier
+// ones that were not yet replaced.
+func (a *auditor) eachClaimed(all [][]claim, c *change, happened int, visit func(named bool, last *change, others []*change)) {
+	var others []*change
+	nodes, latest := c.nodes, a.latest(c)
+	for i, claims := range all {
+		named := len(nodes) > 0 && nodes[0] == i+1
+		if named {
+			nodes = nodes[1:]
+		}
+		last := claims[0].change
+		others = others[:0]
+		for _, other := range claims {
+			if other.position > happened || other.sent > latest {
+				continue
+			}
+			if !other.isDoubtful() {
+				last = other.change
+			}
+			if other.to > c.sent-a.slack {
+				others = append(others, other.change)
+			}
+		}
+		visit(named, last, others)
+	}
+}
+
+// plainName is a name that no cluster has reason to refuse.
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,15}$`)
+
+func (a *auditor) moveOutcomes(c *change, happened int) possible {
+	if a.machine.FollowJobs { // the root's own moves are not recorded
+		return possible{saved: len(c.nodes) <= scenario.MaxEnclave, refused: true}
+	}
+	least, most, touched := map[string]int{}, map[string]int{}, map[string]bool{c.enclave: true}
+	a.eachClaimed(a.enclaves, c, happened, func(named bool, last *change, others []*change) {
+		places := []string{last.enclave}
+		for _, other := range others {
+			if other.isDoubtful() && !slices.Contains(places, other.enclave) {
+				places = append(places, other.enclave)
+			}
+		}
+		if named {
+			for _, place := range places {
+				touched[place] = true
+			}
+			places = append(places[:0], c.enclave)
+		}
+		for _, place := range places {
+			most[place]++
+		}
+		if len(places) == 1 {
+			least[places[0]]++
+		}
+	})
+	p := possible{saved: true, refused: !plainName.MatchString(c.enclave)}
+	for name := range touched {
+		low, high := least[name], most[name]
+		p.saved = p.saved && low <= scenario.MaxEnclave && (low == 0 || high >= scenario.MinEnclave)
+		p.refused = p.refused || high > scenario.MaxEnclave || low < scenario.MinEnclave && high > 0
+	}
+	return p
+}

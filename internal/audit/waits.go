@@ -1,0 +1,132 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+)
+
+// What counts as freeing watts, and as having reused them.
+const (
+	bigJobShare = 0.05  // of the nodes
+	liftShare   = 0.005 // of the cap
+	reusedShare = 0.05  // of the lift, still missing
+)
+
+// Waits sums up waits, in milliseconds. All are 0 if there were none.
+type Waits struct {
+	N   int     `json:"n"`
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// notAWait marks an event that turned out to make nobody wait.
+const notAWait = -1
+
+func summarize(waits []int64) Waits {
+	waits = slices.DeleteFunc(waits, func(us int64) bool { return us == notAWait })
+	if len(waits) == 0 {
+		return Waits{}
+	}
+	slices.Sort(waits)
+	rank := func(percent int) float64 {
+		return float64(waits[(percent*len(waits)+99)/100-1]) / float64(millisecond)
+	}
+	return Waits{len(waits), rank(50), rank(99), rank(100)}
+}
+
+func (a *auditor) startWaits(scored *Analysis) Waits {
+	var waits []int64
+	for i, job := range a.Scenario.Jobs {
+		if samples := scored.jobs[i]; job.Start > 0 && samples.lifted {
+			until := min(a.instant(job.End), a.end)
+			if k := slices.Index(samples.started, true); k >= 0 {
+				until = a.sampleTime(samples.first + k)
+			}
+			waits = append(waits, until-a.instant(job.Start))
+		}
+	}
+	return summarize(waits)
+}
+
+// lowerWaits takes "for good" to end when a higher cap is asked for.
+func (a *auditor) lowerWaits() Waits {
+	waits := make([]int64, len(a.caps)-1)
+	parallel(len(waits), func(i int) {
+		c := a.caps[i+1]
+		if waits[i] = notAWait; c.watts >= a.caps[i].watts {
+			return
+		}
+		window := interval{c.sent, a.end}
+		for _, later := range a.caps[i+2:] {
+			if later.watts > c.watts {
+				window.to = min(window.to, later.sent)
+			}
+		}
+		sum := a.settingChanges()
+		sum = sum[:sort.Search(len(sum), func(k int) bool { return sum[k].at >= window.to })]
+		if over := sum.over(c.watts, window); len(over) > 0 {
+			waits[i] = over[len(over)-1].to - c.sent
+		}
+	})
+	return summarize(waits)
+}
+
+func (w *world) reuseWaits() Waits {
+	type freeing struct {
+		at    int64
+		nodes []int // of the job that ended
+	}
+	var events []freeing
+	for i, c := range w.caps[1:] {
+		if c.watts > w.caps[i].watts {
+			events = append(events, freeing{at: c.applied})
+		}
+	}
+	for _, job := range w.Scenario.Jobs {
+		if float64(len(job.Nodes)) >= bigJobShare*float64(w.machine.Nodes) {
+			events = append(events, freeing{w.instant(job.End), job.Nodes})
+		}
+	}
+	waits := make([]int64, len(events))
+	parallel(len(events), func(i int) { waits[i] = w.reuseWait(events[i].at, events[i].nodes) })
+	return summarize(waits)
+}
+
+// reuseWait measures how long the nodes that an event lifts wait for their watts.
+func (w *world) reuseWait(at int64, freed []int) int64 {
+	if at <= w.zero || at >= min(w.end, w.instant(w.Scenario.Duration)) {
+		return notAWait
+	}
+	r := w.replay()
+	r.advance(at - 1)
+	before := make([]struct{ ideal, gap float64 }, len(r.nodes))
+	for i := range r.nodes {
+		before[i].ideal = r.ideal(&r.nodes[i])
+		before[i].gap = positive(before[i].ideal - r.nodes[i].draw())
+	}
+	r.advance(at)
+	var lifted []*nodeNow
+	var lift, usualGap float64
+	for i := range r.nodes {
+		_, own := slices.BinarySearch(freed, i+1)
+		if rise := r.ideal(&r.nodes[i]) - before[i].ideal; rise > 0 && !own {
+			lifted, lift, usualGap = append(lifted, &r.nodes[i]), lift+rise, usualGap+before[i].gap
+		}
+	}
+	if lift < liftShare*float64(r.cap) {
+		return notAWait
+	}
+	// A wait is timed to a millisecond at first, and to a sample once it is long.
+	for now := at; now < w.end; now += min(max((now-at)/50, millisecond), SamplePeriod.Microseconds()) {
+		r.advance(now)
+		gap := 0.0
+		for _, n := range lifted {
+			gap += positive(r.ideal(n) - n.draw())
+		}
+		if gap <= usualGap+reusedShare*lift {
+			return now - at
+		}
+	}
+	return w.end - at
+}
