@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"wattlease/internal/audit"
+	"wattlease/internal/lab/part"
 )
 
 func init() {
@@ -21,7 +22,7 @@ type auditCommand struct {
 }
 
 func (c *auditCommand) Run() error {
-	report, err := audit.Dir(c.Dir)
+	report, err := auditDir(c.Dir)
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
 	switch {
@@ -38,3 +39,15 @@ func (c *auditCommand) Run() error {
 	}
 	return report.Err()
 }
+
+// auditDir also takes a directory of several machines' parts of one record.
+func auditDir(dir string) (*audit.Report, error) {
+	dir, err := part.Merge(dir)
+	if err != nil {
+		return nil, err
+	}
+	return audit.Dir(dir)
+}
+
+// judge prints the audit of a record, and returns its verdict.
+func judge(dir string, asJSON bool) error { return (&auditCommand{Dir: dir, JSON: asJSON}).Run() }

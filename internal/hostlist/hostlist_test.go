@@ -13,7 +13,7 @@ func TestExpand(t *testing.T) {
 		"k[9-10]-ib":       "k9-ib k10-ib",
 		"k[0099-100]":      "k0099 k0100",
 		"a[1-2]b[5,7]":     "a1b5 a1b7 a2b5 a2b7",
-		" x,,y\r\nz[1, 1]": "x y z1 z1",
+		",x,,y\r\nz[1, 1]": "x y z1 z1",
 	} {
 		if got, err := Expand(expr); strings.Join(got, " ") != want || err != nil {
 			t.Errorf("Expand(%q) = %q, %v; want %q", expr, got, err, want)

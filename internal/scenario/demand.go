@@ -80,9 +80,8 @@ func (t *Trace) Span(at time.Duration) Span {
 	factor := 1 + float64(job.Spread*uniform(t.node, 0))
 	if job.Noise != 0 {
 		phase := time.Duration(t.node*137%500) * time.Millisecond
-		slot := 1 + (at+phase)/noiseSlot
-		factor += float64(job.Noise * uniform(t.node, uint64(slot)))
-		until = min(until, slot*noiseSlot-phase)
+		factor += float64(job.Noise * uniform(t.node, uint64(1+(at+phase)/noiseSlot)))
+		until = min(until, at+noiseSlot-(at+phase)%noiseSlot)
 	}
 	demand := power.Watts(math.Round(float64(step) * factor))
 	return Span{min(max(demand, t.idle), t.max), t.mine[next], until}
