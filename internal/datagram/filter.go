@@ -77,13 +77,13 @@ func (l *Loop) hold(p Packet, data []byte, delay time.Duration) {
 	}
 }
 
-// release passes on a turn's share of the delayed datagrams that are due.
+// release passes on the delayed datagrams that are due.
 func (l *Loop) release() {
 	if len(l.delayed) == 0 {
 		return
 	}
 	now := clock.Steady{}.Now()
-	for n := 0; n < turnDatagrams && len(l.delayed) > 0 && l.delayed[0].due <= now; n++ {
+	for len(l.delayed) > 0 && l.delayed[0].due <= now {
 		d := l.delayed[0]
 		heap.Pop(&l.delayed)
 		if d.Outbound {

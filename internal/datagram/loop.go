@@ -28,9 +28,14 @@ const (
 	batchSize = 64                   // datagrams to a system call, and sockets to a turn
 	slotSize  = seal.MaxDatagram + 1 // so that a longer datagram shows as too long
 
-	// A turn's work is bounded, so that Step runs on time under any flood.
-	turnDatagrams = 512
-	turnPosts     = 256
+	// Reading is bounded, so that Step runs under any flood. But it may take several
+	// times as long as Step did: a Step that is busy asking for answers only gets
+	// busier if they stay unread.
+	readShare    = 4
+	shortestRead = 2 * time.Millisecond
+	longestRead  = 100 * time.Millisecond
+
+	turnPosts = 256
 
 	maxPosts   = 1024
 	busyTurns  = 16 // without a pause, after which other goroutines get the core
@@ -84,6 +89,7 @@ type Loop struct {
 
 	armed    clock.Time // what the timer is set for; 0 once it has fired
 	lastStep clock.Time
+	readFor  time.Duration // how long the next turn may read
 
 	posts   chan func()
 	rung    atomic.Bool
@@ -188,8 +194,27 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 
 // turn does a bounded amount of work, and reports whether more is waiting.
 func (l *Loop) turn() (more bool) {
+	began := time.Now()
+	for more = l.read(); more && time.Since(began) < l.readFor; {
+		more = l.read()
+	}
+	waiting := len(l.posts)
+	for range min(waiting, turnPosts) {
+		(<-l.posts)()
+	}
+	l.release()
+	began = time.Now()
+	now := l.config.Clock.Now()
+	next := l.handler.Step(now)
+	l.flush()
+	l.readFor = min(max(readShare*time.Since(began), shortestRead), longestRead)
+	return !l.schedule(now, next) || more || waiting > turnPosts
+}
+
+// read takes one batch from each socket that has any, and reports whether more
+// may be waiting.
+func (l *Loop) read() (more bool) {
 	events := l.poller.ready()
-	more = len(events) == batchSize
 	for _, e := range events {
 		switch e.Fd {
 		case sourceTimer:
@@ -197,36 +222,22 @@ func (l *Loop) turn() (more bool) {
 		case sourceBell:
 			l.rung.Store(false)
 		default:
-			more = l.drain(int(e.Fd), turnDatagrams/len(events)) || more
+			more = l.receive(int(e.Fd)) == batchSize || more
 		}
 	}
-	waiting := len(l.posts)
-	for range min(waiting, turnPosts) {
-		(<-l.posts)()
-	}
-	l.release()
-	now := l.config.Clock.Now()
-	next := l.handler.Step(now)
-	l.flush()
-	return !l.schedule(now, next) || more || waiting > turnPosts
+	return more || len(events) == batchSize
 }
 
-// drain reads about limit datagrams from a socket, and reports whether it may hold more.
-func (l *Loop) drain(socket, limit int) (more bool) {
-	for ; limit > 0; limit -= batchSize {
-		n := l.in.receive(l.sockets[socket].fd)
-		now := l.config.Clock.Now() // after the read: leases are timed from arrival
-		for i := range n {
-			p, data := Packet{Socket: socket, Peer: l.in.peers[i].get()}, l.in.data[i][:l.in.headers[i].length]
-			if l.passes(p, data) {
-				l.deliver(p, data, now)
-			}
-		}
-		if n < batchSize {
-			return false
+func (l *Loop) receive(socket int) int {
+	n := l.in.receive(l.sockets[socket].fd)
+	now := l.config.Clock.Now() // after the read: leases are timed from arrival
+	for i := range n {
+		p, data := Packet{Socket: socket, Peer: l.in.peers[i].get()}, l.in.data[i][:l.in.headers[i].length]
+		if l.passes(p, data) {
+			l.deliver(p, data, now)
 		}
 	}
-	return true
+	return n
 }
 
 func (l *Loop) deliver(p Packet, data []byte, now clock.Time) {

@@ -239,22 +239,24 @@ func ticker(n int) (step func(clock.Time) clock.Time, done chan struct{}) {
 	}, done
 }
 
-func TestAFloodIsTakenInBoundedTurns(t *testing.T) {
-	var sinceStep, most atomic.Int64
-	gate := make(chan struct{})
-	tick, ticked := ticker(100)
-	e := start(t, Config{Buffer: LargeBuffer, Filter: func(Packet) Verdict { sinceStep.Add(1); return Verdict{} }},
-		func(now clock.Time) clock.Time {
-			<-gate
-			most.Store(max(most.Load(), sinceStep.Swap(0)))
-			return tick(now)
-		})
-	newPeer(t, loopback).send(e.Addr(0), slices.Repeat([][]byte{{0}}, 4*turnDatagrams)...)
-	close(gate)
+func TestTimersRunUnderAnEndlessFlood(t *testing.T) {
+	var flooded atomic.Pointer[echo]
+	p := newPeer(t, loopback)
+	tick, ticked := ticker(50)
+	var seen int
+	e := start(t, Config{Buffer: LargeBuffer, Filter: func(Packet) Verdict { // each datagram begets the next
+		seen++
+		p.send(flooded.Load().Addr(0), []byte{0})
+		return Verdict{}
+	}}, func(now clock.Time) clock.Time {
+		if seen < 4*batchSize {
+			return clock.Never
+		}
+		return tick(now)
+	})
+	flooded.Store(e)
+	p.send(e.Addr(0), slices.Repeat([][]byte{{0}}, 2*batchSize)...)
 	await(t, ticked)
-	if n := most.Load(); n == 0 || n > turnDatagrams {
-		t.Errorf("the longest turn took %d datagrams", n)
-	}
 }
 
 func TestEveryPostRunsBeforeAStep(t *testing.T) {
