@@ -18,7 +18,8 @@ const LINES = {
   settings: { label: "Settings", colour: "--orange", width: 1.5, style: "dashed" },
   draw: { label: "Draw", colour: "--blue", width: 1.5, area: true },
   ideal: { label: "Ideal", colour: "--purple", width: 1.5, style: "dotted" },
-  shortfall: { label: "Shortfall", colour: "--red", width: 1.25, area: true },
+  misplaced: { label: "Misplaced", colour: "--red", width: 1.25, area: true },
+  stranded: { label: "Stranded", colour: "--ink", width: 1, style: "dotted" },
 };
 
 /** Reads one of the theme's colours, which follow the system's light or dark mode. @param {string} name */
