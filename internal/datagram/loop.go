@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// LargeBuffer is a socket buffer that holds a datagram from each of some
-	// 20,000 nodes at once.
+	// LargeBuffer is the socket buffer of managers and roots, which thousands of
+	// nodes may write to at once.
 	LargeBuffer = 8 << 20
 
 	batchSize = 64                   // datagrams to a system call, and sockets to a turn
@@ -121,7 +121,7 @@ func Listen(config Config) (*Loop, error) {
 			return nil, err
 		}
 		if i == 0 && s.buffer < config.Buffer && config.Log != nil {
-			config.Log.Warn("the receive buffer is small, so bursts may be lost; raise the sysctl net.core.rmem_max",
+			config.Log.Warn("the socket buffers are small, so bursts may be lost; raise the sysctls net.core.rmem_max and wmem_max",
 				slog.Int("bytes", s.buffer), slog.Int("wanted", config.Buffer))
 		}
 	}

@@ -81,6 +81,8 @@ func newPeer(t *testing.T, addr netip.AddrPort) peer {
 	return peer{t, conn, seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})}
 }
 
+func (p peer) addr() netip.AddrPort { return netip.MustParseAddrPort(p.conn.LocalAddr().String()) }
+
 func (p peer) report(n uint64) []byte {
 	data, _ := p.sealer.Seal(nil, &wire.Report{Node: "a", Acked: n})
 	return data
@@ -169,7 +171,7 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 
 func TestARefusedDatagramDoesNotHoldUpItsBatch(t *testing.T) {
 	e, p := start(t, Config{}, nil), newPeer(t, loopback)
-	to := netip.MustParseAddrPort(p.conn.LocalAddr().String())
+	to := p.addr()
 	_ = e.Post(t.Context(), func() {
 		for seq, addr := range []netip.AddrPort{to, loopback /* port 0 is refused */, to} {
 			e.Outbox(0).Send(addr, &wire.Grant{Node: "a", Seq: uint64(seq)})
@@ -178,6 +180,22 @@ func TestARefusedDatagramDoesNotHoldUpItsBatch(t *testing.T) {
 	first, _ := p.grant()
 	if second, _ := p.grant(); first != 0 || second != 2 || e.Stats().Dropped[unsent] != 1 {
 		t.Errorf("got %d and %d; %+v", first, second, e.Stats())
+	}
+}
+
+// udp(7) says that a later call may fail for an earlier datagram's ICMP error. On
+// these sockets none does, or each dead node would cost a live one a grant.
+func TestADeadPeerCostsOthersNothing(t *testing.T) {
+	e, live, dead := start(t, Config{}, nil), newPeer(t, loopback), newPeer(t, loopback)
+	dead.conn.Close()
+	_ = e.Post(t.Context(), func() {
+		for _, p := range []peer{dead, live} {
+			e.Outbox(0).Send(p.addr(), &wire.Grant{Node: "a", Seq: 1})
+		}
+	})
+	live.grant()
+	if dropped := e.Stats().Dropped; len(dropped) != 0 {
+		t.Error(dropped)
 	}
 }
 
@@ -190,7 +208,7 @@ func TestNothingLeavesAfterCommitFails(t *testing.T) {
 		}
 		return nil
 	}}, nil)
-	to := netip.MustParseAddrPort(newPeer(t, loopback).conn.LocalAddr().String())
+	to := newPeer(t, loopback).addr()
 	_ = e.Post(t.Context(), func() {
 		fail = true
 		for range 3 * batchSize {

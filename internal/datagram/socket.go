@@ -14,7 +14,7 @@ import (
 type socket struct {
 	fd     int
 	addr   netip.AddrPort
-	buffer int // bytes of receive buffer that the kernel gave
+	buffer int // the smaller of the two that the kernel gave, if any were asked for
 }
 
 // listen binds a socket. An invalid IP stands for every address, of both
@@ -52,14 +52,8 @@ func (s *socket) bind(local unix.Sockaddr, buffer int) error {
 		}
 	}
 	if buffer > 0 {
-		s.grow(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, buffer)
-		s.grow(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, buffer)
+		s.buffer = min(s.grow(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, buffer), s.grow(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, buffer))
 	}
-	doubled, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
-	if err != nil {
-		return err
-	}
-	s.buffer = doubled / 2 // Linux reports its bookkeeping allowance too
 	if err := unix.Bind(s.fd, local); err != nil {
 		return err
 	}
@@ -73,12 +67,14 @@ func (s *socket) bind(local unix.Sockaddr, buffer int) error {
 	return err
 }
 
-// grow asks for a buffer size. Only a privileged process may pass the machine's
-// limit; for others the kernel silently gives less.
-func (s *socket) grow(privileged, ordinary, size int) {
+// grow asks for a buffer size, and returns what it got. Only a privileged process
+// may pass the machine's limit; for others the kernel silently gives less.
+func (s *socket) grow(privileged, ordinary, size int) int {
 	if unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, privileged, size) != nil {
-		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, size) // the size is read back
+		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, size)
 	}
+	doubled, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary) // 0 on failure, which draws the warning
+	return doubled / 2                                                // Linux reports its bookkeeping allowance too
 }
 
 // sockaddr is a struct sockaddr_in or sockaddr_in6.

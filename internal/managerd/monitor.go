@@ -35,7 +35,7 @@ func serveMonitor(address string, loop *datagram.Loop, h *handler) (stop func(),
 	mux.HandleFunc("GET /readyz", m.health(true))
 	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10}
 	go func() { _ = server.Serve(listener) }() // ends with Close
-	h.log.Info("serving metrics and health", "address", listener.Addr().String())
+	h.log.Info("serving metrics and health", "url", "http://"+listener.Addr().String())
 	return func() { _ = server.Close() }, nil
 }
 
