@@ -1,0 +1,79 @@
+// Command baselines scores models of other power controllers on a scenario, with
+// the auditor that scores wattlease. It is not part of a release.
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"wattlease/internal/audit"
+	"wattlease/internal/baseline"
+	"wattlease/internal/record"
+	"wattlease/internal/scenario"
+)
+
+func main() {
+	var args struct {
+		Path string `arg:"" type:"path" help:"A scenario, or the directory of a run's record to show that run too."`
+	}
+	command := kong.Parse(&args, kong.Description("Scores models of other power controllers, each at its best tuning."))
+	command.FatalIfErrorf(compare(args.Path))
+}
+
+func compare(path string) error {
+	s, run, err := load(path)
+	if err != nil {
+		return err
+	}
+	results := make([]baseline.Result, len(baseline.Controllers))
+	var all errgroup.Group
+	for i, c := range baseline.Controllers {
+		all.Go(func() (err error) {
+			results[i], err = c.Best(s)
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "controller\tmisplaced_pct\tstranded_pct\treuse_ms max\tstart_ms p99\tchanges_per_s\t")
+	for i, c := range baseline.Controllers {
+		note := "model"
+		if c.Poll > 0 {
+			note += fmt.Sprintf(", best with %+v", results[i].Tuning)
+		}
+		printRow(table, c.Name, results[i].Scores, note)
+	}
+	if run != nil {
+		note := "real run"
+		if err := run.Err(); err != nil {
+			note += ": " + err.Error()
+		}
+		printRow(table, "wattlease", run.Scores, note)
+	}
+	return table.Flush()
+}
+
+// load returns no report for a scenario that comes without a record.
+func load(path string) (*scenario.Scenario, *audit.Report, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		s, err := scenario.Load(path)
+		return s, nil, err
+	}
+	r, err := record.Read(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	report, err := audit.Judge(r)
+	return r.Scenario, report, err
+}
+
+func printRow(w io.Writer, name string, s audit.Scores, note string) {
+	fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.0f\t%.0f\t%.0f\t%s\n", name, s.MisplacedPct, s.StrandedPct, s.ReuseMS.Max, s.StartMS.P99, s.ChangesPerS, note)
+}
