@@ -3,14 +3,13 @@
 // names end in _w, and a set of nodes is a Slurm hostlist.
 package api
 
-import "time"
-
-// Limits on requests.
-const (
-	MaxBody   = 8 << 20          // bytes; 100,000 names that share no prefix fit
-	MaxReason = 500              // characters
-	MaxWait   = 30 * time.Second // of one long poll
+import (
+	"strings"
+	"time"
 )
+
+// MaxBody bounds a request, in bytes. 100,000 names that share no prefix fit.
+const MaxBody = 8 << 20
 
 // HeaderDirect, with any value, asks a root that does not lead to answer
 // CodeNotLeader instead of passing the request to the leader.
@@ -38,11 +37,13 @@ const (
 
 // Problem is the body of every answer that is not a success.
 type Problem struct {
-	Status   int    `json:"status" doc:"The HTTP status"`
-	Code     string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
-	Message  string `json:"message" doc:"What went wrong and what to do next"`
-	Revision uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
-	Roots    []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
+	Status     int    `json:"status" doc:"The HTTP status"`
+	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
+	Message    string `json:"message" doc:"What went wrong and what to do next"`
+	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,enclave_size,conflict" doc:"Set when the cluster's state refused a change"`
+	LowestCapW int64  `json:"lowest_cap_w,omitempty" doc:"With under_floors: the lowest cap that would fit"`
+	Revision   uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
+	Roots      []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
 }
 
 func (p *Problem) Error() string { return p.Message }
@@ -64,14 +65,15 @@ const (
 	RootFollower   = "follower"
 	RootRecovering = "recovering" // running, but not caught up
 	RootMissing    = "missing"
-	RootUnknown    = "unknown" // only a leader hears from every replica
+	RootForeign    = "foreign" // its disk holds another cluster
 )
 
 // Root is one replica, as another sees it.
 type Root struct {
 	ID      int    `json:"id"`
 	Address string `json:"address"`
-	State   string `json:"state" enum:"leader,follower,recovering,missing,unknown"`
+	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign"`
+	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
 }
 
 // Account is a token without its secret.
@@ -79,4 +81,12 @@ type Account struct {
 	Name    string    `json:"name"`
 	Role    string    `json:"role" enum:"viewer,scheduler,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
+}
+
+// Shorten cuts a list that is longer than width bytes, and marks the cut.
+func Shorten(list string, width int) string {
+	if len(list) <= width {
+		return list
+	}
+	return strings.ToValidUTF8(list[:width], "") + "..."
 }

@@ -30,14 +30,14 @@ type SetFloor struct {
 type Move struct {
 	Change
 	Nodes string `json:"nodes"`
-	To    string `json:"to"`
+	To    string `json:"to" minLength:"1" maxLength:"63"`
 }
 
 // AddNodes registers nodes, at the hardware's lowest floor.
 type AddNodes struct {
 	Change
 	Nodes string `json:"nodes"`
-	To    string `json:"to,omitempty" doc:"Their enclave; by default the root chooses"`
+	To    string `json:"to,omitempty" maxLength:"63" doc:"Their enclave; by default the root chooses"`
 }
 
 // RemoveNodes gives up nodes and the floors reserved for them.
@@ -49,21 +49,21 @@ type RemoveNodes struct {
 // SplitEnclave moves the second half of an enclave to a new one.
 type SplitEnclave struct {
 	Change
-	Enclave string `json:"enclave"`
-	To      string `json:"to"`
+	Enclave string `json:"enclave" minLength:"1" maxLength:"63"`
+	To      string `json:"to" minLength:"1" maxLength:"63"`
 }
 
 // MergeEnclaves moves all nodes of some enclaves into another.
 type MergeEnclaves struct {
 	Change
-	Enclaves []string `json:"enclaves" minItems:"1"`
-	To       string   `json:"to"`
+	Enclaves []string `json:"enclaves" minItems:"1" maxItems:"8"`
+	To       string   `json:"to" minLength:"1" maxLength:"63"`
 }
 
 // EndEnclave spreads an enclave's nodes over the others.
 type EndEnclave struct {
 	Change
-	Enclave string `json:"enclave"`
+	Enclave string `json:"enclave" minLength:"1" maxLength:"63"`
 }
 
 // JobNotice names a running job.
@@ -96,7 +96,7 @@ type ReconcileJobs struct {
 // CreateToken makes an account.
 type CreateToken struct {
 	Change
-	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
 	Role   string `json:"role" enum:"viewer,scheduler,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
 }
@@ -104,7 +104,7 @@ type CreateToken struct {
 // RevokeToken ends an account.
 type RevokeToken struct {
 	Change
-	Name string `json:"name"`
+	Name string `json:"name" minLength:"1" maxLength:"63"`
 }
 
 // Saved answers a change that a majority of roots has on disk, or a dry run.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"wattlease/internal/api"
 	"wattlease/internal/client"
@@ -17,10 +18,14 @@ type nodeCmd struct {
 type nodeListCmd struct {
 	common
 	Nodes string `arg:"" optional:"" help:"A hostlist; all nodes by default."`
+	State string `enum:"any,ok,throttled,silent" default:"any" help:"Show only nodes in this state: ${enum}."`
 }
 
 func (cmd *nodeListCmd) Run(ctx context.Context) error {
-	fetch := func(c *client.Client, ctx context.Context) ([]api.Node, error) { return c.Nodes(ctx, cmd.Nodes) }
+	fetch := func(c *client.Client, ctx context.Context) ([]api.Node, error) {
+		nodes, err := c.Nodes(ctx, cmd.Nodes)
+		return slices.DeleteFunc(nodes, func(n api.Node) bool { return cmd.State != "any" && n.State != cmd.State }), err
+	}
 	return query(ctx, &cmd.common, fetch, func(p printer, nodes []api.Node) {
 		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB")
 		for _, n := range nodes {

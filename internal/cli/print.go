@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf16"
 
+	"wattlease/internal/api"
 	"wattlease/internal/power"
 	"wattlease/internal/text"
 )
@@ -61,13 +62,7 @@ func exact(w int64) power.Watts { return power.Watts(w) }
 func about(w int64) power.Watts { return power.Watts(w).Round() }
 
 // brief shortens a hostlist for a table; --json has all of it.
-func brief(nodes string) string {
-	const width = 60
-	if len(nodes) <= width {
-		return nodes
-	}
-	return strings.ToValidUTF8(nodes[:width], "") + "..."
-}
+func brief(nodes string) string { return api.Shorten(nodes, 60) }
 
 func stamp(t time.Time) string {
 	if t.IsZero() {

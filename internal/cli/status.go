@@ -78,10 +78,10 @@ func (cmd *RootList) Run(ctx context.Context) error {
 }
 
 func printRoots(p printer, roots []api.Root) {
-	p.row("ROOT", "ADDRESS", "STATE")
+	p.row("ROOT", "ADDRESS", "STATE", "NOTE")
 	missing := false
 	for _, root := range roots {
-		p.row(root.ID, root.Address, root.State)
+		p.row(root.ID, root.Address, root.State, orDash(root.Note))
 		missing = missing || root.State == api.RootMissing
 	}
 	if missing {

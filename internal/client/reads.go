@@ -80,7 +80,7 @@ func (c *Client) Roots(ctx context.Context) []api.Root {
 			health, _ := c.health(ctx, i, 0) // a root that gives no answer stays missing
 			for _, root := range health.Roots {
 				if root.ID == health.Root {
-					roots[i].ID, roots[i].State = root.ID, root.State
+					roots[i].ID, roots[i].State, roots[i].Note = root.ID, root.State, root.Note
 				}
 			}
 		})

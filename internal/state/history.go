@@ -72,3 +72,11 @@ func (s *State) index(id string, result Result) {
 		s.results[id] = result
 	}
 }
+
+// Noticed returns the revision of the last job notice, or 0.
+func (s *State) Noticed() uint64 {
+	if len(s.notices) == 0 {
+		return 0
+	}
+	return s.notices[len(s.notices)-1].Result.Revision
+}

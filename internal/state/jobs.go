@@ -92,3 +92,6 @@ func (s *State) setJob(n *Node, j *Job) {
 		j.running++
 	}
 }
+
+// JobCount returns the number of running jobs.
+func (s *State) JobCount() int { return len(s.jobs) }

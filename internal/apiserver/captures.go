@@ -1,0 +1,165 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"wattlease/internal/api"
+	"wattlease/internal/clock"
+	"wattlease/internal/overview"
+	"wattlease/internal/root"
+)
+
+const (
+	// loopWait bounds a visit to the loop, with its read barrier.
+	loopWait = 3 * time.Second
+
+	// A capture is reused for this long, unless a change was saved or enforced since.
+	summaryLife = 250 * time.Millisecond
+	detailLife  = time.Second
+
+	// readingsWait is how long a capture waits for managers' first readings.
+	readingsWait = 1500 * time.Millisecond
+)
+
+// summary and detail are captures with the answers made from them, each encoded once.
+type summary struct {
+	*overview.Summary
+	status func() *answer[api.Status]
+}
+
+type detail struct {
+	*overview.Detail
+	enclaves func() *answer[[]api.Enclave]
+	floors   func() *answer[[]api.Floor]
+	readings func() *answer[api.Readings]
+	jobs     func() *answer[api.Jobs]
+}
+
+// inspection is the present run of detailed captures.
+type inspection struct {
+	began, last time.Time
+	nodes       int
+}
+
+func (s *server) shareCaptures() {
+	s.confirmed.gap, s.confirmed.fetch = 10*time.Millisecond, func() (stamp overview.Stamp, err error) {
+		return afterBarrier(s.root.Context(), s, func(r *root.Root) overview.Stamp { return overview.CaptureStamp(r.State()) })
+	}
+	s.applied.gap, s.applied.fetch = 4*time.Millisecond, func() (stamp overview.Stamp, err error) {
+		ctx, cancel := context.WithTimeout(s.root.Context(), loopWait)
+		defer cancel()
+		err = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { stamp = overview.CaptureStamp(r.State()) })
+		return stamp, err
+	}
+	s.summaries.gap, s.summaries.fetch = 50*time.Millisecond, s.captureSummary
+	s.details.gap, s.details.fetch = 400*time.Millisecond, s.captureDetail
+}
+
+// whileLeading runs f on the loop if this root leads.
+func (s *server) whileLeading(ctx context.Context, f func(clock.Time, *root.Root)) error {
+	ctx, cancel := context.WithTimeout(ctx, loopWait)
+	defer cancel()
+	leading := false
+	err := s.root.Do(ctx, func(now clock.Time, r *root.Root) {
+		if leading = r.Leading(); leading {
+			f(now, r)
+		}
+	})
+	if err == nil && !leading {
+		return root.ErrNotLeader
+	}
+	return err
+}
+
+// afterBarrier runs read on the loop once the state holds every change saved before the call.
+func afterBarrier[T any](ctx context.Context, s *server, read func(*root.Root) T) (none T, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, loopWait)
+	defer cancel()
+	var value T
+	done := make(chan error, 1)
+	err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) {
+		r.Read(func(err error) {
+			if err == nil {
+				value = read(r)
+			}
+			done <- err
+		})
+	})
+	if err != nil {
+		return none, err
+	}
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func (s *server) captureSummary() (*summary, error) {
+	var captured *overview.Summary
+	if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r) }); err != nil {
+		return nil, err
+	}
+	return &summary{captured, encodeOnce(func() api.Status { return captured.Status(s.roots(s.root.Replicas())) })}, nil
+}
+
+// captureDetail waits for readings only when managers have just been asked for
+// them, so that one enclave that sends none cannot slow every answer.
+func (s *server) captureDetail() (*detail, error) {
+	ctx, run := s.root.Context(), &s.inspected
+	if time.Since(run.last) > 4*time.Second {
+		run.began = time.Now()
+	}
+	for ready := false; ; time.Sleep(25 * time.Millisecond) {
+		if err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
+			ready, run.nodes = overview.Inspect(now, r), r.State().NodeCount()
+		}); err != nil {
+			return nil, err
+		}
+		if run.last = time.Now(); ready || run.last.Sub(run.began) > readingsWait {
+			break
+		}
+	}
+	d := overview.NewDetail(run.nodes)
+	if err := s.whileLeading(ctx, d.Capture); err != nil {
+		return nil, err
+	}
+	d.Finish()
+	return &detail{d, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
+}
+
+func encodeOnce[T any](build func() T) func() *answer[T] {
+	return sync.OnceValue(func() *answer[T] { return encode(build()) })
+}
+
+// summary returns a capture that is no older than the caller's read barrier in
+// anything that was saved.
+func (s *server) summary(ctx context.Context) (*summary, error) {
+	seen := callerOf(ctx).seen
+	return s.summaries.get(ctx, func(c *summary) bool {
+		return time.Since(c.Time) < summaryLife && c.Covers(seen) && c.Noticed >= seen.Noticed
+	})
+}
+
+// detail is like summary. Job notices come hundreds a second, so they count only
+// for an answer that names jobs.
+func (s *server) detail(ctx context.Context, withJobs bool) (*detail, error) {
+	seen := callerOf(ctx).seen
+	return s.details.get(ctx, func(c *detail) bool {
+		return time.Since(c.Time) < detailLife && c.Covers(seen) && (!withJobs || c.Noticed >= seen.Noticed)
+	})
+}
+
+// inTurn runs work that is heavy and not shared.
+func (s *server) inTurn(ctx context.Context, work func() error) error {
+	select {
+	case s.heavy <- struct{}{}:
+		defer func() { <-s.heavy }()
+		return work()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,74 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// shared lets any number of callers cost the root's loop one fetch for each gap.
+type shared[T any] struct {
+	fetch func() (T, error) // must end by itself
+	gap   time.Duration     // least time from one fetch's end to the next one's start
+
+	turn sync.Mutex // held by the round that runs or waits out the gap
+
+	mu         sync.Mutex
+	last, next *round[T] // the last to succeed; one that has not started
+}
+
+type round[T any] struct {
+	done  chan struct{}
+	value T
+	err   error
+}
+
+// latest returns the last value fetched, if any.
+func (s *shared[T]) latest() (value T, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last == nil {
+		return value, false
+	}
+	return s.last.value, true
+}
+
+// get returns the last value if it will do, and otherwise a fresh one.
+func (s *shared[T]) get(ctx context.Context, willDo func(T) bool) (T, error) {
+	if value, ok := s.latest(); ok && willDo(value) {
+		return value, nil
+	}
+	return s.fresh(ctx)
+}
+
+// fresh returns a value whose fetch starts after the call.
+func (s *shared[T]) fresh(ctx context.Context) (value T, err error) {
+	s.mu.Lock()
+	if s.next == nil {
+		s.next = &round[T]{done: make(chan struct{})}
+		go s.run(s.next)
+	}
+	r := s.next
+	s.mu.Unlock()
+	select {
+	case <-r.done:
+		return r.value, r.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+func (s *shared[T]) run(r *round[T]) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	s.mu.Lock()
+	s.next = nil
+	s.mu.Unlock()
+	if r.value, r.err = s.fetch(); r.err == nil {
+		s.mu.Lock()
+		s.last = r
+		s.mu.Unlock()
+	}
+	close(r.done)
+	time.Sleep(s.gap)
+}

@@ -1,0 +1,231 @@
+package overview
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"wattlease/internal/api"
+	"wattlease/internal/clock"
+	"wattlease/internal/hostlist"
+	"wattlease/internal/power"
+	"wattlease/internal/root"
+	"wattlease/internal/state"
+	"wattlease/internal/wire"
+)
+
+// readingLife is the age at which readings no longer describe the present.
+// Managers send them once a second.
+const readingLife = 2500 * time.Millisecond
+
+// Detail describes the cluster down to its nodes.
+type Detail struct {
+	*Summary
+	members []member // by enclave
+	byName  map[string]*member
+	sent    []root.Readings // by enclave
+}
+
+type member struct {
+	name, target string
+	job          *state.Job // only its fields that never change are read
+	floor        power.Watts
+	enclave      int32
+	floorPending bool
+	moving       bool
+	wire.Reading
+}
+
+// Inspect asks managers for readings, and reports whether all that answer have
+// sent fresh ones.
+func Inspect(now clock.Time, r *root.Root) bool {
+	r.Inspect(now)
+	return !slices.ContainsFunc(r.View(now).Enclaves, func(e root.EnclaveView) bool {
+		return e.Answering && fresh(now, r.Readings(e.Name)).Nodes == nil
+	})
+}
+
+func fresh(now clock.Time, readings root.Readings) root.Readings {
+	if now.Sub(readings.At) > readingLife {
+		return root.Readings{}
+	}
+	return readings
+}
+
+// NewDetail makes room for that many nodes, which is most of a capture's cost.
+func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes)[:0]} }
+
+// Capture costs a step for each node. Call Finish afterwards.
+func (d *Detail) Capture(now clock.Time, r *root.Root) {
+	d.Summary = CaptureSummary(now, r)
+	for i, e := range r.State().Enclaves {
+		d.sent = append(d.sent, fresh(now, r.Readings(e.Name)))
+		for _, n := range e.Members {
+			d.members = append(d.members, member{
+				name: n.Name, target: n.Target, job: n.Job, floor: n.Floor, enclave: int32(i),
+				floorPending: n.FloorSince != 0, moving: n.Leaving != 0,
+			})
+		}
+	}
+}
+
+// Finish gives the nodes their readings, by name, since a node may have moved since.
+func (d *Detail) Finish() {
+	d.byName = make(map[string]*member, len(d.members))
+	for i := range d.members {
+		d.byName[d.members[i].name] = &d.members[i]
+	}
+	for e, readings := range d.sent {
+		for i, name := range readings.Names {
+			if m := d.byName[name]; m != nil && d.enclaves[e].Answering && (!m.Answering || int(m.enclave) == e) {
+				m.Reading = readings.Nodes[i]
+			}
+		}
+	}
+}
+
+func (m *member) state() string {
+	switch {
+	case !m.Answering:
+		return api.NodeSilent
+	case m.Throttled:
+		return api.NodeThrottled
+	}
+	return api.NodeOK
+}
+
+func (m *member) priority() power.Priority {
+	if m.job == nil {
+		return power.Normal
+	}
+	return m.job.Priority
+}
+
+// group is some of the nodes.
+type group []*member
+
+func groupBy[K comparable](d *Detail, key func(*member) K) map[K]group {
+	groups := map[K]group{}
+	for i := range d.members {
+		m := &d.members[i]
+		groups[key(m)] = append(groups[key(m)], m)
+	}
+	return groups
+}
+
+func (g group) hostlist() string {
+	names := make([]string, len(g))
+	for i, m := range g {
+		names[i] = m.name
+	}
+	return hostlist.Compress(names)
+}
+
+func (g group) usage() api.Usage {
+	u := api.Usage{Nodes: len(g)}
+	for _, m := range g {
+		if m.Answering {
+			u.Answering++
+		}
+		if m.state() == api.NodeThrottled {
+			u.Throttled++
+		}
+		u.SettingW += int64(m.Setting)
+		u.DrawW += int64(m.Draw)
+		u.WantW += int64(m.Want)
+	}
+	return u
+}
+
+func (d *Detail) byEnclave() map[int32]group {
+	return groupBy(d, func(m *member) int32 { return m.enclave })
+}
+
+func (d *Detail) byJob() map[*state.Job]group {
+	return groupBy(d, func(m *member) *state.Job { return m.job })
+}
+
+// Enclaves lists the enclaves by name.
+func (d *Detail) Enclaves() []api.Enclave {
+	enclaves, groups := make([]api.Enclave, len(d.enclaves)), d.byEnclave()
+	for i, e := range d.enclaves {
+		members := groups[int32(i)]
+		enclaves[i] = api.Enclave{
+			Name: e.Name, Members: members.hostlist(), Manager: int(e.manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held),
+		}
+		for _, m := range members {
+			enclaves[i].FloorsW += int64(m.floor)
+		}
+	}
+	return enclaves
+}
+
+// Readings lists every node's reading.
+func (d *Detail) Readings() api.Readings {
+	readings, groups := api.Readings{Time: d.Time, Enclaves: make([]api.EnclaveReadings, len(d.enclaves))}, d.byEnclave()
+	for i, e := range d.enclaves {
+		members := groups[int32(i)].hostlist()
+		names, _ := hostlist.Expand(members) // for its order; Compress wrote it
+		r := api.EnclaveReadings{Name: e.Name, Members: members, SettingW: make([]int64, len(names)), DrawW: make([]int64, len(names))}
+		states := make([]byte, len(names))
+		for k, name := range names {
+			m := d.byName[name]
+			states[k], r.SettingW[k], r.DrawW[k] = m.state()[0], int64(m.Setting), int64(m.Draw)
+		}
+		r.States = string(states)
+		readings.Enclaves[i] = r
+	}
+	return readings
+}
+
+// Floors groups the nodes by floor, the lowest first.
+func (d *Detail) Floors() []api.Floor {
+	floors, groups := []api.Floor{}, groupBy(d, func(m *member) power.Watts { return m.floor })
+	for _, floor := range slices.Sorted(maps.Keys(groups)) {
+		members := groups[floor]
+		waiting := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.floorPending })
+		floors = append(floors, api.Floor{FloorW: int64(floor), Count: len(members), Nodes: members.hostlist(), WaitingFor: waiting.hostlist()})
+	}
+	return floors
+}
+
+// Jobs lists the announced jobs, the most throttled first.
+func (d *Detail) Jobs() api.Jobs {
+	jobs := []api.Job{}
+	for j, members := range d.byJob() {
+		if j != nil {
+			jobs = append(jobs, api.Job{
+				ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Members: members.hostlist(), Started: fromMillis(j.At), Usage: members.usage(),
+			})
+		}
+	}
+	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })
+	return api.Jobs{Revision: d.Revision, Jobs: jobs}
+}
+
+// Nodes describes the named nodes, or all if none is named. If one is not
+// registered, it returns that name instead.
+func (d *Detail) Nodes(names []string) (nodes []api.Node, unknown string) {
+	if len(names) == 0 {
+		names = slices.Sorted(maps.Keys(d.byName))
+	}
+	nodes = make([]api.Node, len(names))
+	for i, name := range names {
+		m := d.byName[name]
+		if m == nil {
+			return nil, name
+		}
+		nodes[i] = api.Node{
+			Name: name, Enclave: d.enclaves[m.enclave].Name, State: m.state(),
+			FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: int64(m.Draw), WantW: int64(m.Want),
+		}
+		if m.moving {
+			nodes[i].MovingTo = cmp.Or(m.target, "(removal)")
+		}
+		if m.job != nil {
+			nodes[i].Job = m.job.Name
+		}
+	}
+	return nodes, ""
+}

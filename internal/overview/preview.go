@@ -1,0 +1,97 @@
+package overview
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/allocate"
+	"wattlease/internal/api"
+	"wattlease/internal/power"
+	"wattlease/internal/state"
+)
+
+// visible is the least change of a node's mean draw that a preview lists.
+const visible = 5
+
+// Preview estimates what a request that passed its check would do. names are its
+// nodes. It runs the managers' own policy on the present wants, with and without
+// the change, so that the model's errors cancel.
+func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
+	after := d.after(r, names)
+	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.Cap), FloorsW: int64(after.Lowest), Effects: []api.Effect{}}
+	old, changed := d.modelDraws(), after.modelDraws()
+	effects := map[*state.Job]*api.Effect{}
+	for i := range d.members {
+		m := &d.members[i]
+		e := effects[m.job]
+		if e == nil {
+			e = &api.Effect{Priority: m.priority().String()}
+			if effects[m.job] = e; m.job != nil {
+				e.Job, e.Name = m.job.Name, m.job.Title
+			}
+		}
+		e.Nodes++
+		e.BeforeW += int64(m.Draw)
+		e.AfterW += int64(m.Draw + changed[i] - old[i])
+	}
+	for _, e := range effects {
+		e.AfterW = max(e.AfterW, 0)
+		preview.DrawBeforeW += e.BeforeW
+		preview.DrawAfterW += e.AfterW
+		if max(e.AfterW-e.BeforeW, e.BeforeW-e.AfterW) >= visible*int64(e.Nodes) {
+			preview.Effects = append(preview.Effects, *e)
+		}
+	}
+	preview.DrawAfterW = min(preview.DrawAfterW, preview.CapW)
+	slices.SortFunc(preview.Effects, func(a, b api.Effect) int {
+		return cmp.Or(cmp.Compare(a.AfterW-a.BeforeW, b.AfterW-b.BeforeW), cmp.Compare(a.Job, b.Job))
+	})
+	return preview
+}
+
+// after returns a copy with the request's cap, floors and priorities.
+func (d *Detail) after(r *state.Request, names []string) *Detail {
+	after := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members)}
+	named := make(map[string]bool, len(names))
+	for _, name := range names {
+		named[name] = true
+	}
+	switch r.Kind {
+	case state.SetCap:
+		after.Cap = r.Watts
+	case state.AddNodes:
+		after.Lowest += power.Watts(len(named)) * d.Min
+	}
+	started := &state.Job{Priority: r.Priority}
+	for i := range after.members {
+		switch m := &after.members[i]; {
+		case r.Kind == state.EndJob && m.job != nil && m.job.Name == r.Name:
+			m.job = nil
+		case !named[m.name]:
+		case r.Kind == state.StartJob:
+			m.job = started
+		case r.Kind == state.SetFloor:
+			after.Lowest += r.Watts - m.floor
+			m.floor = r.Watts
+		case r.Kind == state.RemoveNodes:
+			after.Lowest -= m.floor
+			m.floor, m.Want = 0, 0
+		}
+	}
+	return after
+}
+
+// modelDraws returns what each node would draw once the cluster had settled.
+func (d *Detail) modelDraws() []power.Watts {
+	var pool allocate.Pool
+	pool.Reset(d.Max - d.Min)
+	for i := range d.members {
+		m := &d.members[i]
+		pool.Add(i, m.priority(), m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
+	}
+	draws := pool.Shares(nil, pool.Fill(0, d.Cap-d.Lowest))
+	for i := range draws {
+		draws[i] = min(d.members[i].floor+draws[i], d.members[i].Want)
+	}
+	return draws
+}
