@@ -7,7 +7,9 @@ import (
 )
 
 func init() {
-	commands = append(commands, &cli.Commands{}, &struct {
+	operate := &cli.Commands{}
+	operate.Node.Plugins = append(operate.Node.Plugins, &nodeRun{})
+	commands = append(commands, operate, &struct {
 		Completion kongplete.InstallCompletions `cmd:"" help:"Print the lines that turn on completion in bash, zsh or fish."`
 	}{})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"wattlease/internal/apiserver"
 	"wattlease/internal/backup"
 	"wattlease/internal/cluster"
 	"wattlease/internal/rootd"
@@ -38,7 +39,7 @@ type rootCommand struct {
 
 func (c *rootCommand) Run(ctx context.Context) (err error) {
 	config := rootd.Config{
-		ID: c.ID, DataDir: c.Data, Create: c.Create || c.Restore != "", Without: c.Without,
+		ID: c.ID, DataDir: c.Data, Create: c.Create || c.Restore != "", Without: c.Without, Handler: apiserver.Handler,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	if config.DataDir == "" {

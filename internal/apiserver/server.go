@@ -3,7 +3,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"log/slog"
 	"net/http"
 	"reflect"
@@ -45,20 +44,18 @@ type server struct {
 	metrics  *metrics
 }
 
-// Handler returns a root's API and live page, for rootd.Config. log may be nil.
-func Handler(log *slog.Logger) func(*rootd.Server) http.Handler {
-	return func(root *rootd.Server) http.Handler {
-		ca, _ := root.Cluster().CA() // the root has just read it
-		s := &server{
-			root: root, log: cmp.Or(log, slog.New(slog.DiscardHandler)), peers: client.NewTransport(ca),
-			heavy: make(chan struct{}, heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
-		}
-		s.peers.TLSClientConfig.ServerName = cluster.ServerName
-		s.shareCaptures()
-		s.metrics = newMetrics(s)
-		go s.sample()
-		return web.Handler(root.Cluster().Roots, s.routes())
+// Handler returns a root's API and live page, for rootd.Config.
+func Handler(root *rootd.Server) http.Handler {
+	ca, _ := root.Cluster().CA() // the root has just read it
+	s := &server{
+		root: root, log: root.Log(), peers: client.NewTransport(ca),
+		heavy: make(chan struct{}, heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
 	}
+	s.peers.TLSClientConfig.ServerName = cluster.ServerName
+	s.shareCaptures()
+	s.metrics = newMetrics(s)
+	go s.sample()
+	return web.Handler(root.Cluster().Roots, s.routes())
 }
 
 func (s *server) routes() http.Handler {

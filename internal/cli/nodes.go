@@ -4,11 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"github.com/alecthomas/kong"
+
 	"wattlease/internal/api"
 	"wattlease/internal/client"
 )
 
 type nodeCmd struct {
+	kong.Plugins
 	List   nodeListCmd   `cmd:"" help:"Show nodes with their readings."`
 	Add    nodeAddCmd    `cmd:"" help:"Register nodes and reserve their floors."`
 	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes and their floors. Power them off first: they are no longer counted."`

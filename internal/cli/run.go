@@ -18,7 +18,7 @@ type Commands struct {
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
 	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what limits a node or slows a job now."`
 	Floor   floorCmd   `cmd:"" group:"Operating" help:"Show or change the power that nodes are sure to get."`
-	Node    nodeCmd    `cmd:"" group:"Operating" help:"List, add, remove and move nodes."`
+	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, remove and move nodes."`
 	Enclave enclaveCmd `cmd:"" group:"Operating" help:"List, create, split, merge and end enclaves."`
 	Job     jobCmd     `cmd:"" group:"Operating" help:"List jobs, or announce a start or an end."`
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`

@@ -230,6 +230,9 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 // Cluster returns the cluster file that the root was started with.
 func (s *Server) Cluster() *cluster.Config { return s.config.Cluster }
 
+// Log returns the root's log.
+func (s *Server) Log() *slog.Logger { return s.config.Log }
+
 // Datagrams counts the lease datagrams since the start.
 func (s *Server) Datagrams() datagram.Stats { return s.loop.Stats() }
 
