@@ -1,0 +1,63 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"wattlease/internal/sim"
+)
+
+type seedsCommand struct {
+	First    uint64 `help:"The first seed." default:"1"`
+	Count    uint64 `help:"How many seeds." default:"1000"`
+	Failures uint64 `help:"Stop after this many have failed." default:"10"`
+}
+
+func (c *seedsCommand) Run() error {
+	// A seed keeps little alive, so by default the collector would run all the time.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(512 << 20)
+	var started, failed atomic.Uint64
+	var workers sync.WaitGroup
+	begun := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for failed.Load() < c.Failures {
+				i := started.Add(1) - 1
+				if i >= c.Count {
+					return
+				}
+				if failure := sim.Run(c.First+i, sim.Trace{}); failure != nil {
+					failed.Add(1)
+					fmt.Printf("seed %d: %v\n", c.First+i, failure)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	fmt.Printf("%d of %d seeds failed, in %.0fs\n", failed.Load(), min(started.Load(), c.Count), time.Since(begun).Seconds())
+	if failed.Load() > 0 {
+		return fmt.Errorf("to see what happened, run: simulate replay SEED")
+	}
+	return nil
+}
+
+type replayCommand struct {
+	Seed     uint64 `arg:""`
+	Messages bool   `help:"Also print every message and every write."`
+}
+
+func (c *replayCommand) Run() error {
+	out := bufio.NewWriter(os.Stdout)
+	defer out.Flush()
+	if failure := sim.Run(c.Seed, sim.Trace{To: out, Messages: c.Messages}); failure != nil {
+		return failure
+	}
+	return nil
+}
