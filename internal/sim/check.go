@@ -36,7 +36,9 @@ type savedCap struct {
 	cap      power.Watts
 	revision uint64
 	at       clock.Time
-	restored bool // a restore counts every node at its highest setting, whatever the cap
+	// A restore counts every node at its highest setting until it has heard from it.
+	// Its cap replaces the earlier ones once the ledger fits.
+	restored bool
 }
 
 func newChecker(w *world) *checker {
@@ -88,9 +90,9 @@ func (c *checker) saved(r *state.Request) {
 // capsInForce returns the caps that the settings and the ledger must fit.
 func (c *checker) capsInForce() (settings, ledger power.Watts) {
 	for i, saved := range slices.Backward(c.caps) {
-		if done := c.state.Enforced(saved.revision) && !(saved.restored && c.state.Floors()+c.state.Held() > c.state.Cap); done {
+		if saved.restored && c.state.Floors()+c.state.Held() <= c.state.Cap || !saved.restored && c.state.Enforced(saved.revision) {
 			c.caps = c.caps[i:]
-			c.caps[0].restored, c.caps[0].at, c.caps[0].revision = false, -clock.Never, 0
+			c.caps[0] = savedCap{cap: saved.cap}
 			break
 		}
 	}
@@ -98,7 +100,7 @@ func (c *checker) capsInForce() (settings, ledger power.Watts) {
 		if ledger = max(ledger, saved.cap); saved.restored {
 			ledger = power.Max
 		}
-		if settings = max(settings, saved.cap); c.now >= saved.at.Add(loweringLimit) {
+		if settings = max(settings, saved.cap); !saved.restored && c.now >= saved.at.Add(loweringLimit) {
 			settings = saved.cap
 		}
 	}
@@ -115,15 +117,16 @@ func (c *checker) check() {
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		most, saved := n.potential(), c.state.Node(n.name)
-		c.checkNode(n, most, saved)
-		if saved == nil || saved.Reserved == 0 { // its floor is not under this cap
-			total += most.headroom
-		} else {
-			total += most.setting
-		}
 		if saved != nil {
-			c.above[saved.Enclave] += most.headroom
 			reserved, needed = reserved+saved.Reserved, needed+max(saved.Reserved, saved.Floor)
+		}
+		if c.checkEnclave(n, most, saved); c.outside(n, most, saved) {
+			continue
+		}
+		c.above[saved.Enclave] += most.headroom
+		if total += most.headroom; saved.Reserved > 0 { // else it is new, and its floor waits for room
+			total += most.setting - most.headroom
+			c.checkFloor(n, most, saved)
 		}
 	}
 	s := c.state
@@ -139,21 +142,32 @@ func (c *checker) check() {
 		c.fail("cap", "the ledger holds %d W of floors and %d W above them under a cap of %d W", reserved, s.Held(), ledger)
 	case reserved != s.Floors():
 		c.fail("cap", "the ledger shows floors of %d W, but they sum to %d W", s.Floors(), reserved)
-	case needed > s.Cap:
+	case needed > s.Cap && ledger != power.Max:
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit the cap of %d W", needed, s.Cap)
 	}
 }
 
-func (c *checker) checkNode(n *watchedNode, most potential, saved *state.Node) {
+// outside reports whether a node is not under this cap. One that is added with a
+// floor or a lease from an earlier time comes under it by taking a grant.
+func (c *checker) outside(n *watchedNode, most potential, saved *state.Node) bool {
+	if saved == nil {
+		n.stray = most.setting > c.genesis.Min
+		return true
+	}
+	n.stray = n.stray && (n.reportedSeq == 0 || n.reportedFence.Less(c.state.FenceAt(saved.Joined)))
+	return n.stray
+}
+
+func (c *checker) checkEnclave(n *watchedNode, most potential, saved *state.Node) {
 	if most.rival != "" {
 		c.fail("one_enclave", "%s has live grants from both %s and %s", n, most.enclave, most.rival)
 	}
 	if most.headroom > 0 && c.now >= n.outdated && (saved == nil || saved.Enclave != most.enclave) {
 		c.fail("one_enclave", "%s has a live grant from %s, which it has left", n, most.enclave)
 	}
-	if saved == nil || saved.Reserved == 0 {
-		return
-	}
+}
+
+func (c *checker) checkFloor(n *watchedNode, most potential, saved *state.Node) {
 	if most.floor > saved.Reserved {
 		c.fail("cap", "%s may fall to a floor of %d W, but only %d W is reserved", n, most.floor, saved.Reserved)
 	}

@@ -87,7 +87,7 @@ func (s *storm) spoil(d time.Duration, r *rule, what string) {
 }
 
 // block loses the matching messages, or holds them all back until the end.
-func (s *storm) block(d time.Duration, match func(from, to *process, m wire.Message) bool, what string) {
+func (s *storm) block(d time.Duration, match matcher, what string) {
 	r := &rule{match: match, loss: 1}
 	if s.chance(0.3) {
 		r = &rule{match: match, hold: true}
@@ -135,7 +135,7 @@ func (s *storm) weather(d time.Duration) {
 	s.spoil(d, s.roughRule(func(_, _ *process, _ wire.Message) bool { return true }), "the network is degraded")
 }
 
-func (s *storm) roughRule(match func(from, to *process, m wire.Message) bool) *rule {
+func (s *storm) roughRule(match matcher) *rule {
 	return &rule{
 		match: match, loss: pick(s.world, 0, 0.02, 0.1, 0.3), duplicate: pick(s.world, 0, 0.05, 0.3),
 		jitter: pick[time.Duration](s.world, 0, 2, 20, 300) * time.Millisecond, echo: pick[time.Duration](s.world, 0, 1, 7) * time.Second,

@@ -28,6 +28,7 @@ type watchedNode struct {
 
 	floor         power.Watts // as last saved
 	floorRevision uint64
+	stray         bool       // it was outside the cluster with more than the lowest setting
 	outdated      clock.Time // until then its grants may come from before a restore
 }
 

@@ -21,10 +21,12 @@ type network struct {
 	packets  []*packet       // spare
 }
 
-// rule spoils the traffic that it matches. Messages between replicas come to
-// match with a nil m.
+// matcher picks out traffic. For a message between replicas, m is nil.
+type matcher func(from, to *process, m wire.Message) bool
+
+// rule spoils the traffic that it matches.
 type rule struct {
-	match           func(from, to *process, m wire.Message) bool
+	match           matcher
 	loss, duplicate float64
 	delay, jitter   time.Duration
 	echo            time.Duration // how much later still a duplicate may come
@@ -62,7 +64,7 @@ func (w *world) impose(r *rule) (lift func()) {
 
 // between matches what a sends to b, and unless oneWay what b sends to a. A nil
 // b is every other process.
-func (w *world) between(a, b []*process, oneWay bool) func(from, to *process, _ wire.Message) bool {
+func (w *world) between(a, b []*process, oneWay bool) matcher {
 	inA, inB := make([]bool, len(w.processes)), slices.Repeat([]bool{b == nil}, len(w.processes))
 	for _, p := range a {
 		inA[p.index], inB[p.index] = true, false

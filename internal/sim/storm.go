@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/power"
 	"wattlease/internal/state"
+	"wattlease/internal/wire"
 )
 
 // The hardware of a seed's cluster.
@@ -96,21 +97,27 @@ func (w *world) serving() bool {
 // fault and request, so that the rest meet each other more often.
 func (s *storm) setScene() {
 	s.latency = pick(s.world, 100*time.Microsecond, time.Millisecond, 3*time.Millisecond)
-	syncTime, worstDrift := pick(s.world, time.Millisecond, time.Millisecond, 10*time.Millisecond), s.chance(0.6)
+	syncTime, worst := pick(s.world, time.Millisecond, time.Millisecond, 10*time.Millisecond), s.chance(0.6)
 	for _, r := range s.roots {
 		r.syncTime = syncTime
 	}
 	for _, p := range s.processes {
-		drift := pick(s.world, -maxDrift, 0, maxDrift)
-		if _, isNode := p.program.(*node); worstDrift && isNode {
-			drift = -maxDrift
-		} else if worstDrift {
-			drift = maxDrift
+		if worst {
+			p.setDrift(worstDrift(p))
+		} else {
+			p.setDrift(pick(s.world, -maxDrift, 0, maxDrift))
 		}
-		p.setDrift(drift)
 	}
 	s.drawDemands()
 	s.menu, s.acts = some(s.world, faults), some(s.world, acts)
+}
+
+// worstDrift makes leases last long, and their grantors reclaim them early.
+func worstDrift(p *process) float64 {
+	if p.role == wire.RoleNode {
+		return -maxDrift
+	}
+	return maxDrift
 }
 
 // some draws a subset that is not empty.

@@ -160,7 +160,7 @@ func (w *world) close() {
 func (w *world) fail(check, format string, args ...any) {
 	if w.failure == nil {
 		w.failure = &Failure{time.Duration(w.now), check, fmt.Sprintf(format, args...)}
-		w.note("FAILED %s: %s", check, w.failure.Detail)
+		w.trace = nil
 	}
 }
 
