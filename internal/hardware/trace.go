@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sort"
+	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"wattlease/internal/power"
 	"wattlease/internal/text"
@@ -49,8 +50,10 @@ func LoadTrace(path string) (Trace, error) {
 	var p traceParser
 	scanner := bufio.NewScanner(text.Reader(file))
 	for line := 1; scanner.Scan(); line++ {
-		if err := p.row(scanner.Text()); err != nil {
-			return nil, fmt.Errorf("%s: line %d: %w", path, line, err)
+		for row := range strings.SplitSeq(scanner.Text(), "\r") {
+			if err := p.row(row); err != nil {
+				return nil, fmt.Errorf("%s: line %d: %w", path, line, err)
+			}
 		}
 	}
 	if err = scanner.Err(); err == nil && len(p.trace) == 0 {
@@ -63,36 +66,50 @@ func LoadTrace(path string) (Trace, error) {
 }
 
 type traceParser struct {
-	trace Trace
-	first time.Duration
+	header []string // nil if there is none
+	trace  Trace
+	first  time.Duration
 }
 
 func (p *traceParser) row(line string) error {
 	fields := splitRow(line)
-	if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+	if strings.Join(fields, "") == "" || strings.HasPrefix(line+" ", "# ") { // #DIV/0! is no comment
 		return nil
 	}
-	if len(p.trace) == 0 && !strings.ContainsAny(line, "0123456789") {
-		return checkHeader(fields)
+	if p.header == nil && len(p.trace) == 0 && !strings.ContainsAny(fields[0], "0123456789") {
+		// Other names may stand for other units.
+		p.header = splitRow(strings.ToLower(line))
+		if !slices.Contains(p.header, "time") || !slices.Contains(p.header, "demand") {
+			return fmt.Errorf("the header, if any, must name the columns time and demand, not %.60q", line)
+		}
+		return nil
 	}
-	if len(fields) != 2 {
-		return fmt.Errorf("want a time and a demand, such as 1.5s,3.1kW, not %.60q", line)
+	header := p.header
+	if header == nil {
+		header = []string{"time", "demand"}
 	}
-	at, err := time.ParseDuration(fields[0])
-	if err != nil && !strings.ContainsFunc(fields[0], unicode.IsLetter) {
-		at, err = time.ParseDuration(fields[0] + "s")
+	if len(fields) < len(header) || strings.Join(fields[len(header):], "") != "" {
+		return fmt.Errorf("want the columns %.60q, not %.60q", strings.Join(header, ","), line)
+	}
+	return p.step(fields[slices.Index(header, "time")], fields[slices.Index(header, "demand")])
+}
+
+func (p *traceParser) step(when, watts string) error {
+	at, err := time.ParseDuration(when)
+	if seconds, notBare := strconv.ParseFloat(when, 64); notBare == nil {
+		at, err = time.ParseDuration(fmt.Sprintf("%.9fs", seconds))
 	}
 	if err != nil || at < 0 {
-		return fmt.Errorf("%.40q is not a time; write 1.5s, 200ms or a number of seconds", fields[0])
+		return fmt.Errorf("%.40q is not a time; write 1.5s, 200ms or a number of seconds", when)
 	}
-	demand, err := power.ParseBare(fields[1])
+	demand, err := power.ParseBare(watts)
 	switch {
 	case err != nil:
 		return err
 	case len(p.trace) == 0:
 		p.first = at
 	case at-p.first <= p.trace[len(p.trace)-1].At:
-		return fmt.Errorf("%.40q is not later than the row before", fields[0])
+		return fmt.Errorf("%.40q is not later than the row before", when)
 	case len(p.trace) == maxTraceRows || at-p.first > maxTraceSpan:
 		return fmt.Errorf("a trace has at most %d rows and spans at most a year", maxTraceRows)
 	}
@@ -100,17 +117,7 @@ func (p *traceParser) row(line string) error {
 	return nil
 }
 
-// checkHeader refuses any header but the documented one, since another may name
-// other units or another order.
-func checkHeader(fields []string) error {
-	if !strings.EqualFold(strings.Join(fields, ","), "time,demand") {
-		return fmt.Errorf("the header, if any, must be time,demand, not %.60q", strings.Join(fields, ","))
-	}
-	return nil
-}
-
-// splitRow splits at the first kind of separator that the line has, and drops
-// quotes and empty cells at the end.
+// splitRow splits at the first kind of separator that the line has, and drops quotes.
 func splitRow(line string) []string {
 	fields := strings.Fields(line)
 	for _, separator := range []string{";", "\t", "|", ","} {
@@ -121,9 +128,6 @@ func splitRow(line string) []string {
 	}
 	for i := range fields {
 		fields[i] = strings.Trim(strings.TrimSpace(fields[i]), `"`)
-	}
-	for len(fields) > 0 && fields[len(fields)-1] == "" {
-		fields = fields[:len(fields)-1]
 	}
 	return fields
 }

@@ -25,6 +25,7 @@ func TestTracesAsPeopleSaveThem(t *testing.T) {
 		"0s,3.1kW\n1.5s,1.6kW\n",
 		"\ufeffTime;Demand;\r\n\r\n0;3100;\r\n;;\r\n1.5;1600;",
 		"# measured\n\"10\"\t\"3.1 kW\"\n11500ms\t1600W\n",
+		"note,demand,time\ra,3100,0E+00\r,1600,1.5\r",
 		"time demand\n  0   3100\n1.5 1600\n",
 	} {
 		if got, err := loadTrace(t, content); err != nil || !slices.Equal(got, want) {
@@ -44,7 +45,8 @@ func TestBadTracesNameTheCause(t *testing.T) {
 		"time_ms,watts\n0,1\n": "line 1: the header",
 		"0,3100\n0,1600\n":     "line 2: \"0\" is not later",
 		"0;3100\n1,5;1600\n":   "line 2: \"1,5\" is not a time",
-		"0,3,100\n":            "line 1: want a time and a demand",
+		"0,3,100\n":            "line 1: want the columns",
+		"0,1\n#DIV/0!,1\n":     "line 2:",
 		"0,NaN\n":              "line 1:",
 	} {
 		if _, err := loadTrace(t, content); err == nil || !strings.Contains(err.Error(), cause) {
