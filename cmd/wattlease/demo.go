@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"wattlease/internal/lab"
+	"wattlease/internal/web"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Demo demoCommand `cmd:"" help:"Start a real cluster on this machine, play a day on it, and audit it."`
+	}{})
+}
+
+type demoCommand struct {
+	For time.Duration `default:"1m" help:"How long the day takes."`
+}
+
+const demoAdvice = `
+Live page:  %s
+Commands:   export WATTLEASE_CLUSTER=%s
+            %s status
+
+`
+
+func (c *demoCommand) Run(ctx context.Context) error {
+	day, err := lab.Day(runtime.GOMAXPROCS(0), c.For)
+	if err != nil {
+		return err
+	}
+	out, remove, err := lab.TempOut()
+	if err != nil {
+		return err
+	}
+	defer remove()
+	var gateway *web.Gateway
+	defer func() {
+		if gateway != nil {
+			gateway.Close()
+		}
+	}()
+	return play(ctx, lab.Config{Scenario: day, Out: out, Progress: os.Stdout, Every: time.Second, Ready: func(a lab.Access) (err error) {
+		if gateway, err = web.StartGateway(0, a.Client.Roots, a.Client.CA); err == nil {
+			fmt.Printf(demoAdvice, gateway.URL(a.Client.Token), a.Cluster.Dir, os.Args[0])
+		}
+		return err
+	}}, false)
+}

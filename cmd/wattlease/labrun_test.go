@@ -1,0 +1,231 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"wattlease/internal/hardware"
+	"wattlease/internal/record"
+	"wattlease/internal/scenario"
+)
+
+// smallMachine has 2 enclaves, 9 processes, and less power than its job wants.
+const smallMachine = `
+machine: {nodes: 128, cap: 320kW, enclave_size: 64, roots: 3, managers: 2, nodes_per_process: 32}
+jobs:
+  - {id: busy, nodes: "n[0001-0120]", power: 3kW}
+`
+
+func writeScenario(t *testing.T, duration string, events ...string) string {
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	document := fmt.Sprintf("name: test\nduration: %s%sevents: [%s]\n", duration, smallMachine, strings.Join(events, ",\n"))
+	if err := os.WriteFile(path, []byte(document), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func startLab(t *testing.T, duration string, events ...string) (lab *program, out string) {
+	out = filepath.Join(t.TempDir(), "out")
+	return start(t, "lab", "run", writeScenario(t, duration, events...), "--out", out), out
+}
+
+// children returns the ids of a lab's processes, by the names of their plans.
+func children(lab *program) map[string]int {
+	found := map[string]int{}
+	for _, proc := range must(procfs.AllProcs()) {
+		stat, _ := proc.Stat()
+		if args, _ := proc.CmdLine(); stat.PPID == lab.cmd.Process.Pid && len(args) > 0 {
+			found[strings.TrimSuffix(filepath.Base(args[len(args)-1]), ".json")] = proc.PID
+		}
+	}
+	return found
+}
+
+// stateOf returns a process's state letter, and "" if it has ended.
+func stateOf(pid int) string {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	stat, _ := proc.Stat()
+	return strings.Trim(stat.State, "ZX")
+}
+
+func TestStoppedNodeFallsToItsFloor(t *testing.T) {
+	t.Parallel()
+	lab, _ := startLab(t, "1h")
+	devices := lab.await(`WATTLEASE_DEVICES=(\S+)\n`)[1]
+	read := func() hardware.State {
+		var states []hardware.State
+		if err := json.Unmarshal([]byte(start(t, "device", "show", "n0001", "--devices", devices, "--json").finish(0)), &states); err != nil {
+			t.Fatal(err)
+		}
+		return states[0]
+	}
+	eventually(t, "the node is above its floor", func() bool { return read().Setting > 2000 })
+	agent := children(lab)["n0001"]
+	if err := must(os.FindProcess(agent)).Signal(syscall.SIGSTOP); agent == 0 || err != nil {
+		t.Fatalf("cannot stop process %d: %v", agent, err)
+	}
+	time.Sleep(3 * time.Second)
+	if state := read(); state.Setting != 1200 || state.Cap <= 1200 || stateOf(agent) != "T" {
+		t.Errorf("3 s after SIGSTOP the process is in state %q, and its device %+v", stateOf(agent), state)
+	}
+}
+
+func TestNoProcessIsLeftBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		end  func(lab *program, pids map[string]int)
+		code int
+		says string
+	}{
+		"Ctrl-C":  {func(lab *program, _ map[string]int) { lab.signal(os.Interrupt) }, 2, "interrupted"},
+		"SIGKILL": {func(lab *program, _ map[string]int) { lab.signal(os.Kill) }, -1, ""},
+		"a child's death": {func(_ *program, pids map[string]int) { _ = must(os.FindProcess(pids["manager-2"])).Kill() },
+			2, "manager-2 ended unasked"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab, out := startLab(t, "1h", `{at: 0s, do: pause, target: [n0001, "root:3"]}`)
+			lab.await("pause root:3 n")
+			pids := children(lab)
+			if len(pids) != 9 || stateOf(pids["n0001"]) != "T" {
+				t.Fatalf("the lab runs %v", pids)
+			}
+			c.end(lab, pids)
+			if output := lab.finish(c.code); !strings.Contains(output, c.says) {
+				t.Errorf("no %q in:\n%s", c.says, output)
+			}
+			for child, pid := range pids {
+				eventually(t, child+" is gone", func() bool { return stateOf(pid) == "" })
+			}
+			start(t, "audit", out).finish(2)
+		})
+	}
+}
+
+func TestEveryEventIsPlayedAndRecorded(t *testing.T) {
+	t.Parallel()
+	lab, out := startLab(t, "6s",
+		`{at: 0s, do: drift, target: ["n[0001-0010]", "manager:1"], rate: -0.05, for: 5s}`,
+		`{at: 0.2s, do: cut, target: "n[0011-0012]", for: 4s}`,
+		`{at: 0.3s, do: pause, target: n0040, for: 1s}`,
+		`{at: 0.5s, do: kill, target: n0041, for: 0.5s}`,
+		`{at: 0.6s, do: set_floor, nodes: "n[0100-0110]", floor: 1.5kW, expect: ok}`,
+		`{at: 0.7s, do: move, nodes: "n[0001-0064]", to: e002, expect: ok}`,
+		`{at: 1s, do: kill, target: "root:follower", disk: old, for: 0.3s}`,
+		`{at: 1.5s, do: degrade, target: "manager:e002", loss: 0.1, duplicate: 0.2, delay: 5ms, jitter: 20ms, for: 1s}`,
+		`{at: 2s, do: set_cap, cap: 100kW, expect: refused}`,
+		`{at: 3s, do: cut, target: "root:leader", from: "root:all", one_way: true, for: 0.7s}`,
+		`{at: 3.5s, do: drift, target: "manager:all", rate: -1, for: 0.5s}`,
+		`{at: 5s, do: kill, target: "root:1", disk: empty, for: 0.2s}`,
+		`{at: 5.5s, do: kill, target: "manager:2"}`,
+		`{at: 6s, do: set_cap, cap: 300kW, expect: ok}`)
+	token := must(os.ReadFile(filepath.Join(lab.await(`WATTLEASE_CLUSTER=(\S+) `)[1], "admin.token")))
+	lab.finish(0)
+	r := must(record.Read(out))
+	if len(r.Faults) != 11 || len(r.Requests) != 4 {
+		t.Fatalf("the record has %d faults and %d requests:\n%s", len(r.Faults), len(r.Requests), lab)
+	}
+	if last := r.Requests[3]; *last.SavedUS > r.Run.EndUS {
+		t.Errorf("the run ended at %d, before its last request was saved at %d", r.Run.EndUS, *last.SavedUS)
+	}
+	checkFaults(t, r)
+	err := fs.WalkDir(os.DirFS(out), ".", func(name string, _ fs.DirEntry, err error) error {
+		if data, _ := os.ReadFile(filepath.Join(out, name)); strings.Contains(string(data), strings.TrimSpace(string(token))) {
+			t.Errorf("%s holds the token", name)
+		}
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// checkFaults looks for the marks that the faults of the test above must have left.
+func checkFaults(t *testing.T, r *record.Record) {
+	find := func(do scenario.Action, target string) record.Fault {
+		i := slices.IndexFunc(r.Faults, func(f record.Fault) bool { return f.Do == do && slices.Equal(f.Target, []string{target}) })
+		if i < 0 {
+			t.Fatalf("no %s of %s in %+v", do, target, r.Faults)
+		}
+		return r.Faults[i]
+	}
+	writes := func(node int, from, to int64) (n int) {
+		for _, row := range r.Settings.Rows[node-1] {
+			if from < row.TimeUS && row.TimeUS < to {
+				n++
+			}
+		}
+		return n
+	}
+	const inFlight = 500_000
+	if cut := find(scenario.Cut, "n[0011-0012]"); writes(11, cut.FromUS+inFlight, cut.ToUS) > 0 || writes(13, cut.FromUS+inFlight, cut.ToUS) == 0 {
+		t.Error("the cut must stop the writes of n0011, and not those of its neighbour")
+	}
+	pause, kill := find(scenario.Pause, "n[0033-0064]"), find(scenario.Kill, "n[0033-0064]")
+	if back := max(pause.ToUS, kill.ToUS); writes(33, pause.FromUS, back) > 0 || writes(33, back, r.Run.EndUS) == 0 {
+		t.Error("n0033 must write nothing until both its pause and its kill are over, and then go on")
+	}
+	drift := find(scenario.Drift, "n[0001-0010]")
+	if !slices.ContainsFunc(r.Settings.Rows[0], func(row record.Row) bool { return row.UntilUS-row.TimeUS > 2_800_000 }) || drift.FromUS != r.Run.ZeroUS {
+		t.Error("the slow clock of n0001 must stretch its leases from time zero on")
+	}
+	if find(scenario.Kill, "manager:2").ToUS != r.Run.EndUS {
+		t.Error("a kill without `for` must last to the end")
+	}
+}
+
+func TestUnexpectedOutcomeFailsTheRun(t *testing.T) {
+	t.Parallel()
+	lab, _ := startLab(t, "1s", `{at: 0.5s, do: set_cap, cap: 1kW, expect: ok}`)
+	if output := lab.finish(1); !strings.Contains(output, "expected ok, got refused") {
+		t.Error(output)
+	}
+}
+
+func TestBadInputStartsNothing(t *testing.T) {
+	lab, out := startLab(t, "1s", `{at: 0s, do: kill, target: "root:4"}`)
+	if output := lab.finish(2); !strings.Contains(output, "line 6") || listing(out) != "absent" {
+		t.Errorf("%s is %s after:\n%s", out, listing(out), output)
+	}
+	path := writeScenario(t, "1s")
+	output := start(t, "lab", "run", path, "--out", filepath.Dir(path)).finish(2)
+	if !strings.Contains(output, "not empty") || listing(filepath.Dir(path)) != "scenario.yaml" {
+		t.Errorf("the directory holds %s after:\n%s", listing(filepath.Dir(path)), output)
+	}
+}
+
+func listing(dir string) string {
+	if _, err := os.Stat(dir); err != nil {
+		return "absent"
+	}
+	return strings.Join(must(fs.Glob(os.DirFS(dir), "*")), " ")
+}
+
+func TestDemo(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "2")
+	demo := start(t, "demo", "--for", "3s")
+	dir := demo.await(`Live page: +http://127\.0\.0\.1:\S+\n.*WATTLEASE_CLUSTER=(\S+)\n`)[1]
+	start(t, "cap", "set", "790kW", "--cluster", dir).finish(0) // which the audit must not take for a fault
+	output := demo.finish(0)
+	for _, want := range []string{"job climate ends", "set the cap to 600kW: saved", "kill manager:", "kill root:", "misplaced"} {
+		if !strings.Contains(output, want) {
+			t.Errorf("no %q in:\n%s", want, output)
+		}
+	}
+	if listing(dir) != "absent" {
+		t.Errorf("the demo left %s", dir)
+	}
+}

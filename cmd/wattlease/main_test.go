@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	// asProgram makes the test binary act as wattlease, race detector included.
+	asProgram = "WATTLEASE_TEST_AS_PROGRAM"
+
+	// patience bounds every wait. It is there to end a hang, not to judge speed.
+	patience = time.Minute
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+// program is a running wattlease, which does not outlast its test.
+type program struct {
+	t     *testing.T
+	cmd   *exec.Cmd
+	ended chan struct{}
+
+	mu     sync.Mutex
+	output bytes.Buffer // stdout and stderr
+}
+
+func start(t *testing.T, args ...string) *program {
+	t.Helper()
+	p := &program{t: t, cmd: exec.Command(os.Args[0], args...), ended: make(chan struct{})}
+	p.cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = p, p, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := p.cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		defer close(p.ended)
+		_ = p.cmd.Wait() // finish reads the exit code
+	}()
+	t.Cleanup(func() { p.signal(syscall.SIGTERM); <-p.ended })
+	return p
+}
+
+func (p *program) Write(data []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.output.Write(data)
+}
+
+func (p *program) String() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.output.String()
+}
+
+func (p *program) signal(s os.Signal) {
+	if err := p.cmd.Process.Signal(s); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		p.t.Error(err)
+	}
+}
+
+// await waits for output that matches a pattern, and returns the match and its groups.
+func (p *program) await(pattern string) []string {
+	p.t.Helper()
+	expression := regexp.MustCompile(pattern)
+	for over, limit := false, time.After(patience); ; {
+		if match := expression.FindStringSubmatch(p.String()); match != nil {
+			return match
+		}
+		if over {
+			p.t.Fatalf("%v never printed %q:\n%s", p.cmd.Args[1:], pattern, p)
+		}
+		select {
+		case <-p.ended:
+			over = true
+		case <-limit:
+			over = true
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+}
+
+// finish waits for the program to end with an exit code (-1 for a signal), and returns its output.
+func (p *program) finish(code int) string {
+	p.t.Helper()
+	select {
+	case <-p.ended:
+	case <-time.After(patience):
+		p.t.Fatalf("%v did not end:\n%s", p.cmd.Args[1:], p)
+	}
+	if p.cmd.ProcessState.ExitCode() != code {
+		p.t.Fatalf("%v ended with %v, not %d:\n%s", p.cmd.Args[1:], p.cmd.ProcessState, code, p)
+	}
+	return p.String()
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for limit := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,42 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"wattlease/internal/record"
+)
+
+func (r *run) visitorsFile(root int) string {
+	return filepath.Join(r.scratch, fmt.Sprintf("visitors-%d.jsonl", root))
+}
+
+// addVisitors puts into the history the changes that people made while they looked
+// on. The auditor would take them for changes that nobody asked for.
+func (r *run) addVisitors() error {
+	if err := record.Trim(r.scratch); err != nil {
+		return err
+	}
+	first := map[uint64]*record.Request{}
+	for root := 1; root <= r.layout.Roots; root++ {
+		seen, err := record.ReadLog[*record.Request](r.visitorsFile(root))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, line := range seen {
+			if other := first[*line.Revision]; other == nil || line.SentUS < other.SentUS {
+				first[*line.Revision] = line
+			}
+		}
+	}
+	for _, revision := range slices.Sorted(maps.Keys(first)) {
+		if line := first[revision]; line.SentUS <= micros(r.zero.Add(r.Scenario.Duration)) {
+			r.history.requests = append(r.history.requests, line)
+		}
+	}
+	return nil
+}
