@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"wattlease/internal/client"
+	"wattlease/internal/cluster"
 )
 
 // Gateway serves the page on this machine's loopback, for a browser that does not
@@ -28,6 +29,7 @@ func StartGateway(port int, roots []string, ca *x509.CertPool) (*Gateway, error)
 		return nil, fmt.Errorf("cannot serve the live page: %w; choose another port", err)
 	}
 	g := &Gateway{listener: listener, transport: client.NewTransport(ca)}
+	g.transport.TLSClientConfig.ServerName = cluster.ServerName
 	bases := make([]string, len(roots))
 	for i := range roots {
 		bases[i] = fmt.Sprintf("/root/%d", i+1)

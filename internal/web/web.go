@@ -68,8 +68,6 @@ func allowOrigins(origins []string, next http.Handler) http.Handler {
 				w.WriteHeader(http.StatusNoContent)
 				return
 			}
-			r = r.Clone(r.Context())
-			r.Header.Del("Origin") // or the leader, if it is forwarded there, would allow it a second time
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -23,7 +23,7 @@ export class Chart {
   /** Where to ask from. One sample is asked for again, so that an empty answer shows a leader whose clock is behind. */
   newestMs = 0;
 
-  /** @param {import("./types").Sample[]} samples They replace any that are not older. */
+  /** @param {import("./types").Sample[]} samples */
   add(samples) {
     if (!samples.length) {
       this.newestMs = 0;
@@ -31,7 +31,8 @@ export class Chart {
     }
     const newest = samples[samples.length - 1].unix_ms;
     this.newestMs = newest - 1;
-    this.#samples = this.#samples.filter((s) => s.unix_ms > newest - KEEP_MS && s.unix_ms < samples[0].unix_ms).concat(samples);
+    const byTime = new Map(this.#samples.concat(samples).map((s) => [s.unix_ms, s]));
+    this.#samples = [...byTime.values()].filter((s) => s.unix_ms > newest - KEEP_MS && s.unix_ms <= newest).sort((a, b) => a.unix_ms - b.unix_ms);
     this.#draw();
   }
 
