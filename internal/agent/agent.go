@@ -146,7 +146,7 @@ func (a *Agent) send(fresh, renew bool) {
 		Node: a.config.Node, Run: a.config.Run, Fence: a.fence, Clock: now,
 		Acked: a.writes.acked.seq, FloorVersion: a.writes.acked.floorVersion,
 		Holding: a.writes.holding(setting, now), Until: setting.Until,
-		Draw: max(reading.Draw, 0), Throttled: reading.Throttled, Fresh: fresh, Want: a.want, Renew: renew,
+		Draw: min(max(reading.Draw, 0), power.Max), Throttled: reading.Throttled, Fresh: fresh, Want: a.want, Renew: renew,
 	}
 	a.ackOwed = a.ackOwed && a.report.Acked != a.seq
 	if renew {
