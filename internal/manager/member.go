@@ -206,7 +206,11 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 func (n *member) call(now clock.Time) {
 	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap) {
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
-		n.enclave.manager.out.Send(n.Addr, &wire.Call{Node: n.Node, Fence: n.fence})
+		call := &wire.Call{Node: n.Node, Fence: n.fence}
+		n.enclave.manager.out.Send(n.Addr, call)
+		if n.listed != n.Addr && n.listed.IsValid() { // the last report may have been a dead run's, come late
+			n.enclave.manager.out.Send(n.listed, call)
+		}
 	}
 }
 
