@@ -44,7 +44,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 	}
 	s.fitOffers()
 	held := s.Held()
-	if held <= s.Headroom() {
+	if s.needed+held <= s.Cap {
 		s.reserveFloors()
 	}
 	if s.reserved+held <= s.Cap {

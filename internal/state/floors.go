@@ -86,7 +86,9 @@ func (s *State) publishFloor(n *Node) {
 
 // confirmFloor frees an older, higher floor: the device can no longer fall to it.
 func (s *State) confirmFloor(n *Node) {
-	n.Unconfirmed = false
+	if n.Unconfirmed = false; n.Published < n.Floor && n.Floor <= n.Reserved { // only after a restore
+		s.raising = append(s.raising, n)
+	}
 	s.setFloors(n, n.Floor, n.Published)
 	if n.Floor == n.Published {
 		n.FloorSince = 0

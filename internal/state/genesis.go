@@ -60,9 +60,10 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	return s, nil
 }
 
-// restore cannot know which leases the old cluster left out, so it counts every
-// node as holding all it could and offers nothing. The usual rules then free
-// those watts as nodes acknowledge their cuts or their leases lapse.
+// restore cannot know which leases and floors the old cluster left out, so it counts
+// every node as having all it could and offers nothing. The usual rules then free
+// those watts as nodes acknowledge the lowest floor, and raise the backup's floors
+// again as room appears.
 func (g *Genesis) restore(index uint64) (*State, error) {
 	s, err := Restore(g.Backup)
 	if err != nil {
@@ -72,9 +73,19 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 		return nil, errors.New("the backup holds no cluster")
 	}
 	s.Epoch, s.Base = max(g.Epoch, s.Epoch+1), s.Revision
+	s.Revision += index
+	var nodes []*Node
 	for _, e := range s.Enclaves {
-		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Roster: s.Base + index}
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Roster: s.Revision}
 		e.Held = power.Watts(len(e.Members)) * (s.Max - s.Min)
+		nodes = append(nodes, e.Members...)
 	}
+	for _, n := range nodes {
+		n.Leaving = s.Revision // it may have been moved since, so it starts again from its floor
+		s.setFloors(n, n.Floor, s.Max)
+		n.Published, n.FloorVersion, n.Unconfirmed, n.FloorSince = s.Min, s.Revision, true, cmp.Or(n.FloorSince, s.Revision)
+	}
+	s.raising = nil
+	s.await(SetFloor, nodes)
 	return s, nil
 }

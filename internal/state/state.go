@@ -123,8 +123,9 @@ func (s *State) Floors() power.Watts { return s.reserved }
 // LowestCap returns the lowest cap that fits all floors, reserved or asked for.
 func (s *State) LowestCap() power.Watts { return s.needed }
 
-// Headroom returns what the root may lease out.
-func (s *State) Headroom() power.Watts { return s.Cap - s.needed }
+// Headroom returns what the root may lease out. Only after a restore can the floors
+// exceed the cap.
+func (s *State) Headroom() power.Watts { return max(s.Cap-s.needed, 0) }
 
 // Held returns the most that all nodes may still have above their floors.
 func (s *State) Held() power.Watts {
