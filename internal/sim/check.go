@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -60,16 +61,27 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		c.caps = append(c.caps, savedCap{s.Cap, s.Revision, c.now, restored})
 		c.after(loweringLimit, func() { c.changed = true })
 	}
-	if c.state, c.changed = s, true; restored {
-		for i := range c.nodes {
-			c.nodes[i].floorRevision, c.nodes[i].outdated = 0, c.now.Add(loweringLimit)
-		}
+	if restored {
+		c.forget()
 	}
+	c.state, c.changed = s, true
 	if r != nil && result == (state.Result{Revision: s.Revision}) {
 		c.saved(r)
 	}
 	if newest := c.caps[len(c.caps)-1].cap; s.Cap != newest {
 		c.fail("cap_change", "the cap is %d W, but the last one saved was %d W", s.Cap, newest)
+	}
+}
+
+// forget drops what a restore has undone.
+func (c *checker) forget() {
+	for i := range c.caps {
+		c.caps[i].revision = math.MaxUint64 // never enforced: the number now means another entry
+	}
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		before := c.state.Node(n.name)
+		n.floorRevision, n.outdated, n.stray = 0, c.now.Add(loweringLimit), n.stray || before == nil || before.Reserved == 0
 	}
 }
 
@@ -90,7 +102,7 @@ func (c *checker) saved(r *state.Request) {
 // capsInForce returns the caps that the settings and the ledger must fit.
 func (c *checker) capsInForce() (settings, ledger power.Watts) {
 	for i, saved := range slices.Backward(c.caps) {
-		if saved.restored && c.state.Floors()+c.state.Held() <= c.state.Cap || !saved.restored && c.state.Enforced(saved.revision) {
+		if saved.restored && c.state.LowestCap()+c.state.Held() <= c.state.Cap || !saved.restored && c.state.Enforced(saved.revision) {
 			c.caps = c.caps[i:]
 			c.caps[0] = savedCap{cap: saved.cap}
 			break

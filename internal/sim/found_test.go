@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/device"
+	"wattlease/internal/wire"
+)
+
+// These scripts each repeat a bug that a seed found.
+
+func TestALateReportFromAnOldAddressDoesNotStrandANode(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	deliver := s.delayFirst(traffic(n.self(), nil, wire.KindReport))
+	s.wait(500 * time.Millisecond)
+	n.changePort()
+	s.restart(n.self())
+	s.wait(2 * time.Second)
+	deliver()
+	s.wait(5 * time.Second)
+	s.settle()
+}
+
+func TestAnAbsurdDrawIsReportedAndStarvesNobody(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.node(1).flaws.absurd = &device.Reading{Draw: 1 << 62, Throttled: true}
+	s.wait(5 * time.Second)
+	for number := 1; number <= 4; number++ {
+		if limit := s.node(number).limit(); limit < lowest+900 || limit > lowest+1100 {
+			t.Errorf("n%d has %d W, not an equal share", number, limit)
+		}
+	}
+}
+
+func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(floorOf("n3", 2500))
+	backup := s.log.state.Snapshot()()
+	s.enforce(floorOf("n3", lowest))
+	s.enforce(floorOf("n1", 3000))
+	s.isolate(s.node(1).self())
+	for _, r := range s.roots {
+		s.takeDown(r.self(), time.Millisecond)
+	}
+	s.restore(backup)
+	s.finish()
+	if one, three := s.node(1).setting.Floor, s.node(3).setting.Floor; one != lowest || three != 2500 {
+		t.Errorf("the floors are %d W and %d W, not the backup's", one, three)
+	}
+}
