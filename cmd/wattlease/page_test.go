@@ -1,0 +1,160 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"wattlease/internal/api"
+	"wattlease/internal/installed"
+	"wattlease/internal/lab/layout"
+	"wattlease/internal/web/browsertest"
+)
+
+// busyCluster is 3 roots, a manager and 64 nodes that all want more than the cap of 160 kW gives them.
+type busyCluster struct {
+	t       *testing.T
+	dir     string
+	addrs   []string
+	roots   []*program
+	manager *program
+}
+
+func startBusyCluster(t *testing.T) *busyCluster {
+	installed.Program(t, "chromium")
+	ports := layout.Layout{Roots: 3}
+	t.Cleanup(must(ports.ClaimLoopback()))
+	c := &busyCluster{t: t, dir: filepath.Join(t.TempDir(), "cluster")}
+	for _, addr := range ports.RootAddrs() {
+		c.addrs = append(c.addrs, addr.String())
+	}
+	start(t, "init", c.dir, "--nodes", "n[01-64]", "--cap", "160kW", "--roots", strings.Join(c.addrs, ",")).finish(0)
+	for id := 1; id <= len(c.addrs); id++ {
+		c.roots = append(c.roots, c.start("root", "--id", fmt.Sprint(id), "--data", t.TempDir(), "--create"))
+	}
+	c.manager = c.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
+	c.start("node", "--name", "n[01-64]", "--listen", "127.0.0.1:0", "--devices", t.TempDir())
+	return c
+}
+
+func (c *busyCluster) start(args ...string) *program {
+	return start(c.t, append(args, "--cluster", c.dir)...)
+}
+
+func (c *busyCluster) token(name, role string) string {
+	return c.start("token", "create", name, "--role", role).await(`(?m)^(wl_\S+)\n`)[1]
+}
+
+// leader returns the leader's index, once the other roots have caught up.
+func (c *busyCluster) leader() (leader int) {
+	eventually(c.t, "all roots have caught up", func() bool {
+		var s api.Status
+		if err := json.Unmarshal([]byte(c.start("status", "--json").await(`(?m)^\{.*\}\n`)[0]), &s); err != nil {
+			c.t.Fatal(err)
+		}
+		leader = slices.IndexFunc(s.Roots, func(r api.Root) bool { return r.State == api.RootLeader })
+		return len(slices.DeleteFunc(s.Roots, func(r api.Root) bool { return r.State != api.RootFollower })) == 2
+	})
+	return leader
+}
+
+func previewCap(tab *browsertest.Tab, kilowatts, reason string) {
+	tab.Fill("#cap-amount", kilowatts)
+	tab.Fill("#cap-reason", reason+kb.Enter)
+}
+
+func TestOperatorLowersTheCapOnThePage(t *testing.T) {
+	t.Parallel()
+	c := startBusyCluster(t)
+	address := c.start("page", "--port", "0").await(`http://\S+`)[0]
+	tab := browsertest.Open(t, address+"#token="+c.token("night-shift", api.RoleOperator))
+	tab.See("#throttled", "64")
+	tab.Await(`location.href === "` + address + `"`)
+	tab.See("#plot .u-legend", "160.0 kW")
+	tab.Fill("#subject", "n07"+kb.Enter)
+	tab.See("#facts", "throttled")
+	tab.See("#limits", "the cap")
+
+	tab.Click("#change-cap")
+	previewCap(tab, "1,28", "heat")
+	tab.See("#cap-problem", "only digits and a decimal point")
+	previewCap(tab, "50", "heat")
+	tab.See("#cap-problem", "floors")
+	previewCap(tab, "128", "heat")
+	tab.See("#cap-confirm", "Set the cap to 128 kW")
+	tab.See("#effects", "nodes with no announced job")
+
+	c.start("cap", "set", "150kW").finish(0)
+	tab.Click("#cap-confirm")
+	tab.See("#cap-problem", "Refused, and nothing was changed")
+	tab.See("#cap", "150 kW")
+	tab.See("#history", "refused")
+
+	previewCap(tab, "128", "heat")
+	tab.See("#cap-confirm", "128 kW")
+	c.manager.signal(syscall.SIGKILL)
+	tab.Click("#cap-confirm")
+	tab.See("#progress", "The cap of 128 kW was saved")
+	tab.See("#progress", "was enforced on every node")
+	tab.See("#enforced", "128 kW")
+	tab.See("#history tr", "night-shift")
+	tab.See("#history tr", "“heat”")
+	tab.See("#answering-note", "64 silent")
+}
+
+func TestViewerSignsInAndSeesMarkupAsText(t *testing.T) {
+	t.Parallel()
+	c := startBusyCluster(t)
+	token := c.token("visitor", api.RoleViewer)
+	const markup = "<img src=x onerror=alert(1)></td><script>alert(2)</script>"
+	c.start("job", "start", "<b>7</b>", "n[01-32]", "--name", markup+"\x1b[2J\u202e").finish(0)
+	c.start("cap", "set", "150kW", "--reason", markup).finish(0)
+
+	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0])
+	tab.Fill("#token", "not-a-token"+kb.Enter)
+	tab.See("#sign-in-problem", "unknown or revoked")
+	tab.Fill("#token", token+kb.Enter)
+	tab.See("#who", "visitor (viewer)")
+	tab.See("#history", markup)
+	tab.Click("#jobs button")
+	tab.See("#detail-name", "Job <b>7</b> "+markup+`\u001b[2J\u202e`)
+	if tab.Shown("#change-cap") || tab.Shown("main img, main b") {
+		t.Error("the page shows a viewer the control for the cap, or has made elements of a user's text")
+	}
+
+	c.start("token", "revoke", "visitor").finish(0)
+	tab.See("#sign-in-problem", "unknown or revoked")
+	tab.Await(`!document.body.textContent.includes("150 kW") && sessionStorage.length === 0`)
+}
+
+func TestPageOutlivesTheRootThatServedIt(t *testing.T) {
+	t.Parallel()
+	c := startBusyCluster(t)
+	token, leader := c.token("night-shift", api.RoleOperator), c.leader()
+	tab := browsertest.Open(t, "https://"+c.addrs[leader]+"/#token="+token, chromedp.IgnoreCertErrors)
+	tab.Click("#change-cap")
+	previewCap(tab, "140", "heat")
+	tab.See("#cap-confirm", "140 kW")
+
+	c.roots[leader].signal(os.Kill)
+	tab.Click("#cap-confirm")
+	tab.See("#progress", "was enforced on every node")
+	tab.See("#cap", "140 kW")
+	tab.See("#roots", "missing")
+	tab.See("#freshness", "Live")
+
+	other := c.roots[(leader+1)%len(c.roots)]
+	other.signal(syscall.SIGSTOP)
+	defer other.signal(syscall.SIGCONT)
+	tab.See("#stale", "No leading root answered")
+	other.signal(syscall.SIGCONT)
+	tab.See("#freshness", "Live")
+}
