@@ -1,0 +1,214 @@
+package packaging_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/api"
+	"wattlease/internal/installed"
+	"wattlease/internal/lab/layout"
+	"wattlease/internal/lab/process"
+)
+
+// site is three roots and a two-node Slurm on this machine, joined by the packaged hook.
+type site struct {
+	*testing.T
+	dir, binary, cluster string
+	roots                []*process.Process
+	slurmctld            *process.Process
+}
+
+const slurmConf = `ClusterName=test
+SlurmctldHost=localhost({host})
+SlurmctldPort={port0}
+CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
+SlurmUser={user}
+SlurmdUser={user}
+AuthInfo=socket={dir}/munge.socket
+StateSaveLocation={dir}
+SlurmctldPidFile={dir}/slurmctld.pid
+SlurmdSpoolDir={dir}/spool-%n
+SlurmdPidFile={dir}/%n.pid
+ProctrackType=proctrack/pgid
+MailProg=/bin/true
+MessageTimeout=3
+SchedulerParameters=batch_sched_delay=0
+PrologSlurmctld={dir}/hook
+EpilogSlurmctld={dir}/hook
+NodeName=n0001 NodeHostname=localhost NodeAddr={host} Port={port1}
+NodeName=n0002 NodeHostname=localhost NodeAddr={host} Port={port2}
+PartitionName=batch Nodes=ALL Default=YES
+PartitionName=urgent Nodes=ALL Hidden=YES
+`
+
+func (s *site) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *site) start(name string, args ...string) *process.Process {
+	log := filepath.Join(s.dir, name+".log")
+	p := process.New(process.Spec{Name: name, Args: args, Log: log}, func(err error) { s.Error(err) })
+	s.must(p.Revive())
+	s.Cleanup(p.Kill)
+	return p
+}
+
+// await polls until get returns want.
+func (s *site) await(want string, get func() string) {
+	s.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for got := get(); got != want; got = get() {
+		if time.Now().After(deadline) {
+			s.Fatalf("got %q, want %q", got, want)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (s *site) startRoots() {
+	ports := layout.Layout{Roots: 3}
+	release, err := ports.ClaimLoopback()
+	s.must(err)
+	s.Cleanup(release)
+	args := []string{s.binary, "init", s.cluster, "--nodes", "n[0001-0064]", "--cap", "150kW"}
+	for _, addr := range ports.RootAddrs() {
+		args = append(args, "--roots", addr.String())
+	}
+	run(s.T, args...)
+	s.Setenv("WATTLEASE_CLUSTER", s.cluster)
+	for _, id := range []string{"1", "2", "3"} {
+		s.roots = append(s.roots, s.start("root"+id, s.binary, "root", "--id", id, "--create", "--data", filepath.Join(s.dir, "root"+id)))
+	}
+	write(s.T, filepath.Join(s.cluster, "slurm.token"), run(s.T, s.binary, "token", "create", "slurm", "--role", "scheduler", "--timeout", "1m"))
+	write(s.T, filepath.Join(s.cluster, "partitions.yaml"), "urgent: high\n")
+}
+
+func (s *site) startSlurm(hook string) {
+	me, err := user.Current()
+	s.must(err)
+	host, err := os.Hostname() // NoInAddrAny makes the daemons listen on its address
+	s.must(err)
+	values := []string{"{dir}", s.dir, "{user}", me.Username, "{host}", host}
+	var held []net.Listener
+	for i := range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		s.must(err)
+		held = append(held, listener)
+		values = append(values, fmt.Sprintf("{port%d}", i), fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+	}
+	fill := strings.NewReplacer(values...).Replace
+	write(s.T, fill("{dir}/slurm.conf"), fill(slurmConf))
+	s.Setenv("SLURM_CONF", fill("{dir}/slurm.conf"))
+	// Slurm gives the hook none of the test's environment.
+	write(s.T, fill("{dir}/hook"), fmt.Sprintf("#!/bin/sh\nWATTLEASE_CLUSTER=%s exec %s\n", s.cluster, hook))
+	run(s.T, "mungekey", "--create", "--keyfile", fill("{dir}/munge.key"))
+	s.start("munged", "munged", "--foreground", "--force", fill("--socket={dir}/munge.socket"), fill("--key-file={dir}/munge.key"),
+		fill("--pid-file={dir}/munge.pid"), fill("--seed-file={dir}/munge.seed"))
+	s.await("<nil>", func() string { return fmt.Sprint(exec.Command("munge", "-n", "-S", fill("{dir}/munge.socket")).Run()) })
+	for _, listener := range held {
+		listener.Close()
+	}
+	s.slurmctld = s.start("slurmctld", "slurmctld", "-D")
+	s.start("n0001", "slurmd", "-D", "-N", "n0001")
+	s.start("n0002", "slurmd", "-D", "-N", "n0002")
+	s.await("idle", func() string { return run(s.T, "sinfo", "--noheader", "--partition=batch", "--format=%T") })
+}
+
+// submit starts a job that lasts until it is cancelled or the test ends, and returns once it runs.
+func (s *site) submit(options ...string) (id string) {
+	script := fmt.Sprintf("touch %[1]s/$SLURM_JOB_ID.runs; exec tail -f /dev/null --pid %[2]d", s.dir, os.Getpid())
+	id = run(s.T, append([]string{"sbatch", "--parsable", "--output=/dev/null", "--wrap", script}, options...)...)
+	s.await("<nil>", func() string {
+		_, err := os.Stat(filepath.Join(s.dir, id+".runs"))
+		return fmt.Sprint(err)
+	})
+	return id
+}
+
+func (s *site) cancel(id string) {
+	run(s.T, "scancel", id)
+	s.await("", func() string { return run(s.T, "squeue", "--noheader", "--jobs", id) })
+}
+
+func (s *site) reconcile() error {
+	out, err := exec.Command(s.binary, "slurm", "reconcile", "--token-file", filepath.Join(s.cluster, "slurm.token")).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
+}
+
+// jobs describes the jobs that the roots know.
+func (s *site) jobs() string {
+	var list api.Jobs
+	s.must(json.Unmarshal([]byte(run(s.T, s.binary, "job", "list", "--json")), &list))
+	var jobs []string
+	for _, j := range list.Jobs {
+		jobs = append(jobs, fmt.Sprintf("%s %s %s %q", j.ID, j.Priority, j.Members, j.Name))
+	}
+	slices.Sort(jobs)
+	return strings.Join(jobs, "; ")
+}
+
+func (s *site) wantJobs(when, want string) {
+	s.Helper()
+	if got := s.jobs(); got != want {
+		s.Fatalf("%s: the roots have %q, want %q", when, got, want)
+	}
+}
+
+func TestRealSlurm(t *testing.T) {
+	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
+	for _, program := range []string{"munged", "slurmctld", "slurmd", "sbatch"} {
+		installed.Program(t, program)
+	}
+	prefix, binary := install(t)
+	s := &site{T: t, dir: prefix, binary: binary, cluster: filepath.Join(prefix, "cluster")}
+	s.startRoots()
+	s.startSlurm(filepath.Join(prefix, "lib/wattlease/slurm-hook"))
+
+	const forgery = "x\n99|urgent|n0064"
+	id := s.submit("--nodes=2", "--partition=urgent", "--job-name", forgery)
+	announced := fmt.Sprintf("%s high n[0001-0002] %q", id, forgery)
+	s.wantJobs("when the job's script runs", announced)
+	t.Setenv("SQUEUE_PARTITION", "batch")
+	s.must(s.reconcile())
+	s.must(os.Unsetenv("SQUEUE_PARTITION"))
+	s.wantJobs("after reconciling under a filter", announced)
+	run(t, "scancel", id)
+	s.await("", s.jobs)
+
+	lost := s.submit("--nodelist=n0001", "--job-name=lost")
+	for _, root := range s.roots {
+		root.Kill()
+	}
+	missed := s.submit("--nodelist=n0002") // it runs although no root does
+	s.cancel(lost)
+	for _, root := range s.roots {
+		s.must(root.Revive())
+	}
+	s.wantJobs("after an outage", lost+` normal n0001 "lost"`)
+	s.must(s.reconcile())
+	s.wantJobs("after reconciling", missed+` normal n0002 ""`)
+
+	s.slurmctld.Pause()
+	if err := s.reconcile(); err == nil || !strings.Contains(err.Error(), "squeue failed") {
+		t.Errorf("reconciling without slurmctld: %v", err)
+	}
+	s.must(s.slurmctld.Resume())
+	s.wantJobs("after squeue failed", missed+` normal n0002 ""`)
+	s.cancel(missed)
+	s.await("", s.jobs)
+}

@@ -1,0 +1,95 @@
+// Package packaging_test tries the packaged files against the programs that read them.
+package packaging_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"wattlease/internal/installed"
+)
+
+// run returns a command's standard output, and fails the test if it fails.
+func run(t *testing.T, args ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), args[0], args[1:]...)
+	var complaint strings.Builder
+	command.Stderr = &complaint
+	out, err := command.Output()
+	if err != nil {
+		t.Fatalf("%q: %v\n%s%s", args, err, out, &complaint)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+func write(t *testing.T, path, content string) {
+	t.Helper()
+	if err := os.WriteFile(path, []byte(content), 0o700); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// copyLib lays out the packages' files, but for the binary, under a new prefix.
+func copyLib(t *testing.T) (prefix string) {
+	t.Helper()
+	prefix = t.TempDir()
+	if err := os.CopyFS(filepath.Join(prefix, "lib"), os.DirFS("lib")); err != nil {
+		t.Fatal(err)
+	}
+	return prefix
+}
+
+func install(t *testing.T) (prefix, binary string) {
+	t.Helper()
+	prefix = copyLib(t)
+	binary = filepath.Join(prefix, "bin", "wattlease")
+	run(t, "go", "build", "-o", binary, "wattlease/cmd/wattlease")
+	return prefix, binary
+}
+
+func TestUnitsAreValidAndNameRealCommands(t *testing.T) {
+	analyze := installed.Program(t, "systemd-analyze")
+	prefix, binary := install(t)
+	units, _ := filepath.Glob(filepath.Join(prefix, "lib/systemd/system/*"))
+	if len(units) == 0 {
+		t.Fatal("no units")
+	}
+	for _, unit := range units {
+		content, err := os.ReadFile(unit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if start := regexp.MustCompile(`ExecStart=wattlease (.*)`).FindSubmatch(content); start != nil {
+			args := strings.Fields(strings.ReplaceAll(string(start[1]), "%i", "1"))
+			// It must get as far as reading its cluster file.
+			out, _ := exec.Command(binary, append(args, "--cluster", filepath.Join(prefix, "absent"))...).CombinedOutput()
+			if !strings.Contains(string(out), "absent") {
+				t.Errorf("%s: %s", unit, out)
+			}
+		}
+		write(t, unit, strings.ReplaceAll(string(content), "ExecStart=wattlease", "ExecStart="+binary))
+	}
+	// A misspelt key is only a warning, so the output counts too.
+	out, err := exec.Command(analyze, append([]string{"verify", "--man=no"}, units...)...).CombinedOutput()
+	if err != nil || strings.Contains(string(out), "wattlease") {
+		t.Errorf("systemd-analyze verify: %v\n%s", err, out)
+	}
+}
+
+func TestHookSucceedsWhateverTheBinaryDoes(t *testing.T) {
+	for name, script := range map[string]string{"is missing": "", "fails": "exit 1", "crashes": "kill -SEGV $$", "hangs": "exec sleep 3600"} {
+		t.Run(name, func(t *testing.T) {
+			prefix := copyLib(t)
+			if err := os.Mkdir(filepath.Join(prefix, "bin"), 0o700); err != nil {
+				t.Fatal(err)
+			}
+			if script != "" {
+				write(t, filepath.Join(prefix, "bin", "wattlease"), "#!/bin/sh\n"+script+"\n")
+			}
+			run(t, "timeout", "30", "env", "-i", filepath.Join(prefix, "lib/wattlease/slurm-hook"))
+		})
+	}
+}
