@@ -1,0 +1,28 @@
+# Turning real logs and power traces into scenarios
+
+**Problem.** Real files should import with no editing and no options, and give a run that tests something. Four were tried:
+a year of Theta (SWF, 23,911 jobs), 100 jobs from Groningen's `sacct`, a 64-node MLPerf training run read every 2 s, and
+one Aurora node read every 50 ms under 18 caps. Each imports in 0.02 to 0.14 s.
+
+| question | choice | why |
+|---|---|---|
+| which part of a log | the 24 h in which most jobs start, in 60 s | Groningen's jobs are spread over 11 months, so most days are empty. This gives 29 of them, and 381 of Theta's |
+| which nodes | fresh ones; a job that does not fit waits | SWF names none, Slurm lets jobs share a node, and Theta's log overfills its machine |
+| which cap | floors plus 85% of the mean demand above them | a fixed 2.5 kW a node, as at Halcyon, would be 10.9 MW for Theta's day, whose mean demand is 10.2 MW. A cap that seldom bites scores well and shows nothing |
+| a trace's speed under a sped-up log | its own | at 1,440 times, all of MLPerf's 114 s would pass in two sensor readings |
+| a trace's scale | 99th percentile to 3.1 kW | MLPerf's nodes peak at 6.2 kW. The maximum would let one spike set the scale |
+| Aurora's 18 sweeps | time going back starts a run; jobs take runs in turn | averaging them would erase the phases |
+
+A scenario has one power curve for a job, so 64 measured nodes become their mean, a `spread` (0.017 for MLPerf) and a `noise`
+(0.046). The nodes' own curves are lost. The Aurora readings were taken under caps, so they are draw, used here as demand.
+
+## What went wrong
+
+- Every job first played the trace from its start. MLPerf idles for its first 16 s, longer than most sped-up jobs last, so Theta
+  with that shape hardly left its floors (default cap 7.0 MW, against 9.4 MW with steady power). Jobs now start at scattered points.
+- 113 re-saved forms of the four files found one silent misread: seconds in a column named `time_ms` gave a flat trace. A run under
+  half a second is now refused. A mistyped node name also made a node of one reading, which moved the cap by 1%; such nodes are dropped.
+- `sacct` prints job names raw, and a `|` in one shifts the columns after it. Which free-text column has it cannot be known,
+  so that line is refused, and the documented command leaves names out.
+
+That `sacct` may print 2,048 nodes as `2K` is from memory, and was not seen here; it is read that way.
