@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/audit"
 	"wattlease/internal/lab/part"
+	"wattlease/internal/record"
 )
 
 func init() {
@@ -22,7 +23,12 @@ type auditCommand struct {
 }
 
 func (c *auditCommand) Run() error {
-	report, err := auditDir(c.Dir)
+	_, report, err := auditDir(c.Dir)
+	return c.show(report, err)
+}
+
+// show prints a report, or why there is none, and returns the verdict.
+func (c *auditCommand) show(report *audit.Report, err error) error {
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
 	switch {
@@ -41,13 +47,15 @@ func (c *auditCommand) Run() error {
 }
 
 // auditDir also takes a directory of several machines' parts of one record.
-func auditDir(dir string) (*audit.Report, error) {
+func auditDir(dir string) (*record.Record, *audit.Report, error) {
 	dir, err := part.Merge(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return audit.Dir(dir)
+	r, err := record.Read(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	report, err := audit.Judge(r)
+	return r, report, err
 }
-
-// judge prints the audit of a record, and returns its verdict.
-func judge(dir string, asJSON bool) error { return (&auditCommand{Dir: dir, JSON: asJSON}).Run() }

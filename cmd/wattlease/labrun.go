@@ -34,7 +34,7 @@ func (f machinesFlags) machines() lab.Machines {
 
 type labRunCommand struct {
 	Scenario string `arg:"" help:"The scenario's file."`
-	Out      string `required:"" placeholder:"DIR" help:"Directory for the record. It must be empty or absent."`
+	Out      string `required:"" placeholder:"DIR" help:"Directory for the record and its report.html. It must be empty or absent."`
 	Data     string `placeholder:"DIR" help:"Directory for the roots' disks. The default on one machine is the temporary directory."`
 	Profile  string `placeholder:"DIR" help:"Have every process leave a CPU profile here."`
 	JSON     bool   `help:"Print the audit's report as JSON."`

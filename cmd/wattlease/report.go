@@ -2,10 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
 
-	"wattlease/internal/audit"
-	"wattlease/internal/lab/part"
-	"wattlease/internal/record"
 	"wattlease/internal/report"
 )
 
@@ -20,25 +18,25 @@ func init() {
 }
 
 func (c *reportCommand) Run() error {
-	_, path, err := writeReport(c.Dir)
+	r, verdict, err := auditDir(c.Dir)
+	if err != nil {
+		return err
+	}
+	path, err := report.Write(c.Dir, r, verdict)
 	if err == nil {
 		fmt.Println(path)
 	}
 	return err
 }
 
-// writeReport audits the record in dir, or the parts of one, and adds its report.
-func writeReport(dir string) (verdict *audit.Report, path string, err error) {
-	if dir, err = part.Merge(dir); err != nil {
-		return nil, "", err
+// judge prints the audit of a run that has just ended, adds the report to its
+// record, and returns the verdict, which a report that cannot be written does not change.
+func judge(dir string, asJSON bool) error {
+	r, verdict, err := auditDir(dir)
+	if err == nil {
+		if _, err := report.Write(dir, r, verdict); err != nil {
+			fmt.Fprintf(os.Stderr, "no report was written: %v; try `wattlease lab report`\n", err)
+		}
 	}
-	r, err := record.Read(dir)
-	if err != nil {
-		return nil, "", err
-	}
-	if verdict, err = audit.Judge(r); err != nil {
-		return nil, "", err
-	}
-	path, err = report.Write(dir, r, verdict)
-	return verdict, path, err
+	return (&auditCommand{JSON: asJSON}).show(verdict, err)
 }
