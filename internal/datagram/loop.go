@@ -68,10 +68,6 @@ type Config struct {
 	Log    *slog.Logger // nil for none
 	Filter Filter
 
-	// Linger, if set, lets datagrams gather for this long once they arrive more
-	// often than that. It trades their latency for fewer wake-ups.
-	Linger time.Duration
-
 	// Commit, if set, is called after each turn and before any datagram leaves.
 	// An error ends the loop with nothing more sent.
 	Commit func() error
@@ -93,11 +89,7 @@ type Loop struct {
 
 	armed    clock.Time // what the timer is set for; 0 once it has fired
 	lastStep clock.Time
-	lingered struct {
-		received uint64
-		at       clock.Time
-	}
-	readFor time.Duration // how long the next turn may read
+	readFor  time.Duration // how long the next turn may read
 
 	posts   chan func()
 	rung    atomic.Bool
@@ -185,7 +177,7 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 	l.handler = h
 	err := l.poller.run(func() (stop bool) {
 		for turns := 1; ; turns++ {
-			more := l.turn() || l.linger()
+			more := l.turn()
 			if stop = ctx.Err() != nil || l.failure != nil; stop || !more {
 				return stop
 			}
@@ -198,25 +190,6 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 		}
 	})
 	return errors.Join(err, l.failure)
-}
-
-// linger sleeps, deaf to the sockets, if the last two turns that had datagrams
-// came close together. It reports whether it slept.
-func (l *Loop) linger() bool {
-	received := l.counters.received.Load()
-	if l.config.Linger == 0 || received == l.lingered.received {
-		return false
-	}
-	now := l.lastStep
-	busy := now.Sub(l.lingered.at) < l.config.Linger
-	l.lingered.received, l.lingered.at = received, now
-	if !busy {
-		return false
-	}
-	wait := min(l.config.Linger, l.armed.Sub(now))
-	l.lingered.at = now.Add(wait)
-	sleep(wait)
-	return true
 }
 
 // turn does a bounded amount of work, and reports whether more is waiting.

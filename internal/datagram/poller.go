@@ -96,9 +96,3 @@ func (p *poller) close() {
 		_ = f.Close() // nothing is buffered
 	}
 }
-
-// sleep holds the thread. A signal may end it early.
-func sleep(wait time.Duration) {
-	spec := unix.NsecToTimespec(int64(wait))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0)
-}

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	linger     = 1000 * time.Microsecond
 	lookEvery  = 500 * time.Millisecond
 	leaderless = time.Second // longer than an ordinary election
 )
@@ -43,7 +42,6 @@ func Run(ctx context.Context, config Config) error {
 	loop, err := datagram.Listen(datagram.Config{
 		Addrs: []netip.AddrPort{config.Addr}, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
-		Linger: linger,
 	})
 	if err != nil {
 		return err
