@@ -1,13 +1,20 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
+	"time"
 
+	"wattlease/internal/api"
 	"wattlease/internal/audit"
+	"wattlease/internal/cli"
 	"wattlease/internal/lab/part"
+	"wattlease/internal/power"
 	"wattlease/internal/record"
+	"wattlease/internal/watch"
 )
 
 func init() {
@@ -17,14 +24,55 @@ func init() {
 }
 
 type auditCommand struct {
-	Dir       string `arg:"" help:"The record's directory, as lab run --out wrote it."`
+	Dir       string `arg:"" optional:"" help:"The record's directory, as lab run --out wrote it."`
 	JSON      bool   `help:"Print the report as JSON." xor:"form"`
-	Breakdown bool   `help:"Also show which jobs and which seconds the misplaced energy comes from." xor:"form"`
+	Breakdown bool   `help:"Also show which jobs and which seconds the misplaced energy comes from." xor:"form,breakdown"`
+
+	Watch bool          `help:"Check this machine's devices on a running cluster instead, once a second." xor:"breakdown"`
+	For   time.Duration `help:"With --watch: stop after this long. The default is at Ctrl-C." placeholder:"TIME"`
+	Cap   power.Watts   `help:"With --watch: compare with this cap, such as 24MW, and do not ask the roots for theirs." placeholder:"POWER"`
+	devicesFlag
+	cli.Connection
 }
 
-func (c *auditCommand) Run() error {
+func (c *auditCommand) Run(ctx context.Context) error {
+	switch {
+	case c.Watch == (c.Dir != ""):
+		return errors.New("give either a record's directory or --watch; --devices says where to watch")
+	case c.Watch:
+		return c.watch(ctx)
+	case c.For != 0 || c.Cap != 0:
+		return errors.New("--for and --cap go with --watch; a record has its own")
+	}
 	_, report, err := auditDir(c.Dir)
 	return c.show(report, err)
+}
+
+func (c *auditCommand) watch(ctx context.Context) error {
+	watcher := watch.Watcher{
+		Now:     time.Now,
+		Devices: (&deviceShowCommand{devicesFlag: c.devicesFlag}).read,
+		Cap:     func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
+	}
+	if c.Cap == 0 {
+		roots, err := c.Client()
+		if err != nil {
+			return err
+		}
+		watcher.Cap = roots.Cap
+	}
+	if c.For > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.For)
+		defer cancel()
+	}
+	return watcher.Run(ctx, func(look watch.Look) error {
+		if c.JSON {
+			return json.NewEncoder(os.Stdout).Encode(look)
+		}
+		_, err := fmt.Println(look)
+		return err
+	})
 }
 
 // show prints a report, or why there is none, and returns the verdict.

@@ -18,6 +18,13 @@ import (
 	"wattlease/internal/scenario"
 )
 
+// How long the promises allow.
+const (
+	FloorWithin = 3 * time.Second
+	LowerWithin = 5 * time.Second
+	ReuseWithin = 10 * time.Second
+)
+
 // Times are microseconds on the record's clock.
 const (
 	millisecond int64 = 1000
@@ -27,9 +34,9 @@ const (
 	dawn  int64 = math.MinInt64 / 2
 	never int64 = math.MaxInt64 / 2
 
-	floorWithin = 3 * second
-	lowerWithin = 5 * second
-	reuseWithin = 10 * second
+	floorWithin = int64(FloorWithin / time.Microsecond)
+	lowerWithin = int64(LowerWithin / time.Microsecond)
+	reuseWithin = int64(ReuseWithin / time.Microsecond)
 )
 
 // longestRun keeps a wrong end_us from asking for more samples than fit in memory.

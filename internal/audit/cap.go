@@ -71,7 +71,7 @@ func (a *auditor) checkSettingsFit() {
 		if c := a.capDue(e, deadline); c != nil && deadline(c) == c.done {
 			a.exceed(CapChange, e, a.describe(c), "called done while the settings were over it")
 		} else if c != nil {
-			a.exceed(CapChange, e, a.describe(c), "not enforced within %v of being saved", duration(lowerWithin))
+			a.exceed(CapChange, e, a.describe(c), "not enforced within %v of being saved", LowerWithin)
 		}
 	}
 }

@@ -112,6 +112,7 @@ func TestMistakes(t *testing.T) {
 		{"750kW", "750", 5, "lowest cap that fits is 360kW"},
 		{"idle: 0", "idel: 0", 7, `no key "idel"`},
 		{"idle: 0", "nodes: 1", 7, "already defined"},
+		{"  idle: 0", "\tidle: 0", 7, "not tabs"},
 		{"idle: 0", "roots: 4", 7, "3 or 5"},
 		{"n[0001-0010]", "n[1-10]", 11, "n0001 to n0300"},
 		{"priority: high", "priority: top", 14, "priority"},

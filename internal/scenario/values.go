@@ -56,7 +56,7 @@ func (p *parser) scalar(node *yaml.Node, into any) (err error) {
 	case *string:
 		*v = s
 	case *int:
-		if *v, err = strconv.Atoi(s); err != nil {
+		if *v, err = strconv.Atoi(strings.TrimSuffix(s, ".0")); err != nil {
 			return isNot("a whole number")
 		}
 	case *float64:
