@@ -36,7 +36,7 @@ type durability struct {
 	writeTicks    int
 	writePromises []Message
 
-	savedTerm, savedIndex uint64
+	savedTerm uint64
 
 	encoding Position // of the snapshot being encoded, or zero
 	growth   int      // of the log since the last snapshot
@@ -50,8 +50,7 @@ func (r *Replica) load(stored Stored, disk Disk) {
 	must(r.log.Append(stored.Entries))
 	r.disk, r.spread = disk, r.config.Rand.Float64()
 	r.write = Write{Lineage: r.lineage, Term: r.term}
-	r.savedTerm, r.savedIndex = r.term, r.last().Index
-	r.unsavedFrom = r.savedIndex + 1
+	r.savedTerm, r.unsavedFrom = r.term, r.last().Index+1
 }
 
 func (r *Replica) resetLog(snapshot Snapshot) {
@@ -108,7 +107,6 @@ func (r *Replica) append(m *raftpb.Message) {
 
 // save starts a write of all that is unsaved, unless one is under way.
 func (r *Replica) save() {
-	r.startSnapshot()
 	for !r.writing {
 		promises, last := r.promises, r.last().Index
 		r.promises = nil
@@ -141,7 +139,7 @@ func (r *Replica) startWrite(last uint64) {
 
 // Written says that the outstanding Write is synced.
 func (r *Replica) Written() {
-	r.savedTerm, r.savedIndex = r.write.Term, r.write.From+uint64(len(r.write.Entries))-1
+	r.savedTerm = r.write.Term
 	r.keep(r.writePromises)
 	r.writing, r.writeTicks, r.writePromises = false, 0, nil
 }

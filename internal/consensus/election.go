@@ -98,9 +98,11 @@ func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
 			r.silence, r.waited = p.quiet, p.quiet
 		}
 		return true
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		p.unanswered = 0
-		p.mayHaveGap = p.mayHaveGap || m.GetReject() || m.GetType() == raftpb.MsgHeartbeatResp
+	case raftpb.MsgAppResp:
+		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || m.GetReject(), true
+		return true
+	case raftpb.MsgHeartbeatResp:
+		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || !p.flowing, false
 		return true
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		loyal := r.leadTerm != 0 || r.silence < loyalTicks

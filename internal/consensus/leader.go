@@ -20,6 +20,7 @@ type leadership struct {
 	proposals []*raftpb.Entry
 	barriers  []byte // ids, 8 bytes each
 	beaten    bool   // a barrier has served as this tick's heartbeat
+	thrift
 }
 
 // Propose implements Log.
@@ -89,7 +90,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 
 // reach notes how far the log has been applied.
 func (r *Replica) reach(position Position) {
-	r.applied = position
+	r.applied, r.hedgeAt = position, 0
 	if !r.trusted && !position.before(r.bar) {
 		r.trusted, r.greet = true, true
 	}
@@ -114,7 +115,7 @@ func (r *Replica) leaveOffice() {
 	}
 	r.leadership = leadership{}
 	for _, p := range r.peers {
-		p.unanswered, p.snapshotTicks, p.admitAt = 0, 0, 0
+		p.unanswered, p.snapshotTicks, p.admitAt, p.lazy, p.held = 0, 0, 0, false, nil
 	}
 	r.resetElection()
 	r.silence = loyalTicks
@@ -130,12 +131,13 @@ func (r *Replica) tickLeader() {
 			r.node.ReportSnapshot(uint64(p.id), raft.SnapshotFailure)
 		}
 	}
-	// A stalled disk is a reason to go only if the others commit without it. When
-	// all have stalled, staying keeps read barriers, and so leases, going.
-	if answering <= r.config.Replicas/2 || r.stalled() && r.applied.Index > r.savedIndex {
+	// A stalled disk is a reason to go only while the others commit without it.
+	// When all have stalled, staying keeps read barriers, and so leases, going.
+	if answering <= r.config.Replicas/2 || r.stalled() && r.applied.Index > r.lastTick {
 		r.Resign()
 		return
 	}
+	r.chooseEager()
 	if !r.beaten {
 		r.node.Tick()
 	}

@@ -19,8 +19,12 @@ type peer struct {
 	// The rest matters only while this replica leads.
 	unanswered    int    // ticks since it answered
 	mayHaveGap    bool   // it may have missed an append
+	flowing       bool   // it has answered an append since its last answer to a heartbeat
 	snapshotTicks int    // left until the snapshot sent to it counts as lost
 	admitAt       uint64 // the index whose commit admits its run
+	match         uint64 // the last index that it held, as of the last tick
+	lazy          bool   // appends to it are held back
+	held          []Message
 }
 
 // heard notes a message. Only a clock that has moved is a sign of life.
@@ -60,5 +64,10 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	out := r.address(p)
 	out.raft = m
+	if p.lazy && len(m.GetEntries()) > 0 {
+		p.held = append(p.held, out)
+		return
+	}
+	r.release(p)
 	r.network.Send(out)
 }

@@ -147,9 +147,14 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 		r.tick()
 	}
 	r.drain()
-	r.save()
+	next = min(r.nextTick, r.hedge())
+	r.startSnapshot()
+	if !r.lazyDisk || r.hedged {
+		r.save()
+	}
+	r.hedged = false
 	r.sendHellos()
-	return r.nextTick
+	return next
 }
 
 // Pending reports whether the Machine has asked for something since the last

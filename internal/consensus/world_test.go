@@ -245,7 +245,7 @@ type run struct {
 	*consensus.Replica
 	host  *host
 	write *consensus.Write
-	timer bool // is set
+	timer clock.Time // on the world's clock; zero if none is set
 	machine
 }
 
@@ -263,9 +263,13 @@ func (r *run) input(deliver func()) {
 		if err := r.Err(); err != nil {
 			w.failf("%v", err)
 		}
-		if !r.timer {
-			r.timer = true
-			w.after(next.Sub(now), func() { r.input(func() { r.timer = false }) })
+		if due := w.now.Add(next.Sub(now)); r.timer <= w.now || due < r.timer {
+			r.timer = due
+			w.after(due.Sub(w.now), func() {
+				if r.timer == due {
+					r.input(func() {})
+				}
+			})
 		}
 	}
 }
