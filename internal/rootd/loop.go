@@ -24,6 +24,7 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 			h.stop(err)
 			return clock.Never
 		}
+		h.links.Flush()
 		next = min(next, h.root.Step(now))
 	}
 	h.publish()

@@ -124,12 +124,11 @@ func (s *Server) start() error {
 		BaseContext: func(net.Listener) context.Context { return s.ctx },
 		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
-	s.links.Attach(s.http, s.receive)
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	if s.config.Handler != nil {
 		s.http.Handler = s.config.Handler(s)
 	}
-	s.work.Go(func() { s.stop(s.http.ServeTLS(listener, "", "")) })
+	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, s.receive)) })
 	return nil
 }
 

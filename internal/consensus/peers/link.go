@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -28,6 +30,7 @@ const (
 	farewellFor  = 100 * time.Millisecond
 
 	maxQueuedBytes = 8 << 20 // the message that crosses this is the last one taken
+	maxDirectBytes = 64 << 10
 )
 
 // link is the way to one other root.
@@ -36,6 +39,12 @@ type link struct {
 	tls  *tls.Config
 	log  *slog.Logger
 	wake chan struct{}
+
+	// Whoever holds writer may use these. The link's goroutine holds it while it writes.
+	writer sync.Mutex
+	conn   *tls.Conn // nil between connections
+	stream *stream
+	frames []byte
 
 	mu     sync.Mutex
 	queue  []consensus.Message
@@ -48,10 +57,44 @@ func (l *link) push(m consensus.Message) {
 		l.queue, l.queued = append(l.queue, m), l.queued+m.Size()
 	}
 	l.mu.Unlock()
+}
+
+// flush writes a short queue itself, since waking a goroutine costs more than the
+// write. Whatever could make it wait is left to the link's goroutine.
+func (l *link) flush() {
+	l.mu.Lock()
+	queued := l.queued
+	l.mu.Unlock()
+	if queued == 0 || queued <= maxDirectBytes && l.writeDirect() {
+		return
+	}
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
+}
+
+func (l *link) writeDirect() (done bool) {
+	if !l.writer.TryLock() {
+		return false
+	}
+	defer l.writer.Unlock()
+	if l.conn == nil || len(l.stream.backlog) > 0 {
+		return false
+	}
+	l.stream.rawWrites = true
+	return l.writeQueue() == nil && len(l.stream.backlog) == 0
+}
+
+func (l *link) writeQueue() (err error) {
+	l.frames = reuse(l.frames)
+	for _, m := range l.take() {
+		if l.frames, err = appendFrame(l.frames, m); err != nil {
+			return err
+		}
+	}
+	_, err = l.conn.Write(l.frames)
+	return err
 }
 
 func (l *link) take() []consensus.Message {
@@ -64,11 +107,11 @@ func (l *link) take() []consensus.Message {
 
 func (l *link) run(ctx context.Context) {
 	for reported := false; l.wait(ctx); {
-		conn, err := l.dial(ctx)
+		conn, stream, err := l.dial(ctx)
 		if err == nil {
 			reported = false
 			l.log.Debug("connected to a root")
-			err = l.serve(ctx, conn)
+			err = l.serve(ctx, conn, stream)
 		}
 		if !reported && ctx.Err() == nil {
 			reported = true
@@ -89,39 +132,44 @@ func (l *link) wait(ctx context.Context) bool {
 	}
 }
 
-func (l *link) dial(ctx context.Context) (*tls.Conn, error) {
-	raw, err := l.connect(ctx)
+func (l *link) dial(ctx context.Context) (*tls.Conn, *stream, error) {
+	stream, err := l.connect(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeFor)
 	defer cancel()
-	conn := tls.Client(raw, l.tls)
+	conn := tls.Client(stream, l.tls)
 	if err = conn.HandshakeContext(ctx); err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
 		err = fmt.Errorf("it does not speak %s", protocol)
 	}
 	if err != nil {
-		return nil, errors.Join(err, raw.Close())
+		return nil, nil, errors.Join(err, stream.Close())
 	}
-	return conn, nil
+	return conn, stream, nil
 }
 
 // connect looks the name up apart, as that may take longer than connectFor.
-func (l *link) connect(ctx context.Context) (conn net.Conn, err error) {
+func (l *link) connect(ctx context.Context) (*stream, error) {
 	host, port, err := net.SplitHostPort(l.addr)
+	if err != nil {
+		return nil, err
+	}
+	number, err := strconv.ParseUint(port, 10, 16)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupFor)
 	defer cancel()
-	ips, err := net.DefaultResolver.LookupHost(ctx, host)
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	dialer := net.Dialer{Timeout: connectFor, Control: limitRetransmission}
 	for _, ip := range ips {
-		if conn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port)); err == nil {
-			break
+		var conn *net.TCPConn
+		if conn, err = dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, netip.AddrPortFrom(ip.Unmap(), uint16(number))); err == nil {
+			return newStream(conn)
 		}
 	}
-	return conn, err
+	return nil, err
 }
 
 func limitRetransmission(_, _ string, raw syscall.RawConn) error {
@@ -132,20 +180,24 @@ func limitRetransmission(_, _ string, raw syscall.RawConn) error {
 	return errors.Join(err, failure)
 }
 
-// serve writes the queue to conn until either ends, all that is waiting at once.
-func (l *link) serve(ctx context.Context, conn *tls.Conn) (err error) {
-	defer conn.NetConn().Close() // TLS's own goodbye could block
+// serve writes what flush leaves, until the connection or ctx ends.
+func (l *link) serve(ctx context.Context, conn *tls.Conn, stream *stream) (err error) {
+	defer stream.Close() // TLS's own goodbye could block
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now().Add(farewellFor)) })()
-	var frames []byte
-	for open := true; ; open = l.wait(ctx) {
-		frames = reuse(frames)
-		for _, m := range l.take() {
-			if frames, err = appendFrame(frames, m); err != nil {
-				return err
-			}
+	l.writer.Lock()
+	defer l.writer.Unlock()
+	l.conn, l.stream = conn, stream
+	for open := true; ; {
+		stream.rawWrites = false
+		if err = stream.catchUp(); err == nil {
+			err = l.writeQueue()
 		}
-		if _, err = conn.Write(frames); err != nil || !open {
+		if err != nil || !open {
+			l.conn = nil
 			return err
 		}
+		l.writer.Unlock()
+		open = l.wait(ctx)
+		l.writer.Lock()
 	}
 }

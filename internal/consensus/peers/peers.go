@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -48,6 +49,8 @@ type Links struct {
 	links   map[int]*link
 	stop    context.CancelFunc
 	writers sync.WaitGroup
+
+	misaddressed sync.Once
 }
 
 // New returns links that dial when there is something to send.
@@ -68,19 +71,27 @@ func New(config Config) *Links {
 	return l
 }
 
-// Send queues a message, or drops it if too many are waiting.
+// Send queues a message until Flush, or drops it if too many are waiting.
 func (l *Links) Send(m consensus.Message) { l.links[m.To].push(m) }
+
+// Flush sends what is queued, in one write for each root. It never waits.
+func (l *Links) Flush() {
+	for _, link := range l.links {
+		link.flush()
+	}
+}
 
 // Close gives queued messages a moment to leave, and hangs up.
 func (l *Links) Close() {
+	l.Flush()
 	l.stop()
 	l.writers.Wait()
 }
 
-// Attach gives server a TLS configuration under which it serves both HTTP and
-// other roots. Only roots are asked for a certificate. Their messages go to
-// deliver, on one goroutine for each connection.
-func (l *Links) Attach(server *http.Server, deliver func(consensus.Message)) {
+// Serve runs server under TLS until it is closed, for both HTTP clients and other
+// roots. Only roots are asked for a certificate. Their messages go to deliver, on
+// one goroutine for each connection.
+func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver func(consensus.Message)) error {
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA,
@@ -100,10 +111,14 @@ func (l *Links) Attach(server *http.Server, deliver func(consensus.Message)) {
 	server.Protocols.SetHTTP2(true)
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			if s, ok := conn.NetConn().(*stream); ok {
+				s.rawReads = true
+			}
 			err := l.receive(bufio.NewReader(conn), deliver)
 			l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 		},
 	}
+	return server.ServeTLS(streamListener{listener}, "", "")
 }
 
 func (l *Links) receive(from io.Reader, deliver func(consensus.Message)) error {
@@ -125,7 +140,10 @@ func (l *Links) receive(from io.Reader, deliver func(consensus.Message)) error {
 			return err
 		}
 		if m.To != l.config.ID || l.links[m.From] == nil {
-			return fmt.Errorf("root %d took this root for root %d", m.From, m.To)
+			l.misaddressed.Do(func() {
+				l.config.Log.Error("a message is for another root; check --id, and that all cluster files list the same roots", "from", m.From, "to", m.To)
+			})
+			continue
 		}
 		deliver(m)
 	}
