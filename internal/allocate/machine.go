@@ -42,6 +42,7 @@ func (e *Enclave) at(l Level, span power.Watts, dither float64) power.Watts {
 	if l > Level(tierSpare*span)+Level(SpareStep) {
 		step *= 8
 	}
-	wanted := float64(e.Wants.At(l, span) + Slack(e.Nodes)/2)
-	return e.Fixed + power.Watts(math.Floor(wanted/max(step, 1)+dither)*max(step, 1))
+	wanted := e.Wants.At(l, span)
+	steps := math.Floor(float64(wanted+Slack(e.Nodes)/2)/max(step, 1) + dither)
+	return e.Fixed + max(power.Watts(steps*max(step, 1)), wanted)
 }

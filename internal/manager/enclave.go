@@ -145,6 +145,11 @@ func (e *enclave) gather(now clock.Time) {
 func (e *enclave) share(now clock.Time) {
 	budget := max(e.ledger.Limit()-e.stuck, 0)
 	own := e.pool.Fill(e.level, budget)
+	// Fill leaves some slack, which can keep a node just short of its want. Such a
+	// node never shows that it wants more, however far above it the root's level is.
+	if least := e.rootLevel - allocate.Level(allocate.Band); own < least && e.pool.Taken(least) <= budget {
+		own = least
+	}
 	near := e.level.Toward(own, e.rootLevel)
 	if e.level = own; near == own || e.pool.Taken(near) == e.pool.Taken(own) {
 		e.level, e.strained = near, 0

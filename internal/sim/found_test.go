@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/device"
+	"wattlease/internal/power"
 	"wattlease/internal/wire"
 )
 
@@ -48,5 +49,17 @@ func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
 	s.finish()
 	if one, three := s.node(1).setting.Floor, s.node(3).setting.Floor; one != lowest || three != 2500 {
 		t.Errorf("the floors are %d W and %d W, not the backup's", one, three)
+	}
+}
+
+func TestANodeIsNotLeftJustShortOfAProbe(t *testing.T) {
+	s := newScript(t, 3, 3000)
+	for headroom := power.Watts(3000); headroom < 3100; headroom += 10 {
+		s.enforce(capOf(headroom))
+		s.setDemand(s.node(1), lowest)
+		s.setDemand(s.node(2), lowest)
+		s.wait(time.Second)
+		s.setDemand(s.node(2), highest)
+		s.settle()
 	}
 }
