@@ -85,6 +85,10 @@ func (c *checker) forget() {
 	}
 }
 
+func (c *checker) restoring() bool {
+	return slices.ContainsFunc(c.caps, func(saved savedCap) bool { return saved.restored })
+}
+
 // saved notes a request that took effect at this revision.
 func (c *checker) saved(r *state.Request) {
 	names, _ := hostlist.Expand(r.Nodes) // the state has accepted it
@@ -154,7 +158,7 @@ func (c *checker) check() {
 		c.fail("cap", "the ledger holds %d W of floors and %d W above them under a cap of %d W", reserved, s.Held(), ledger)
 	case reserved != s.Floors():
 		c.fail("cap", "the ledger shows floors of %d W, but they sum to %d W", s.Floors(), reserved)
-	case needed > s.Cap && ledger != power.Max:
+	case needed > s.Cap && !c.restoring():
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit the cap of %d W", needed, s.Cap)
 	}
 }
@@ -166,7 +170,7 @@ func (c *checker) outside(n *watchedNode, most potential, saved *state.Node) boo
 		n.stray = most.setting > c.genesis.Min
 		return true
 	}
-	n.stray = n.stray && (n.reportedSeq == 0 || n.reportedFence.Less(c.state.FenceAt(saved.Joined)))
+	n.stray = n.stray && (c.restoring() || n.reportedSeq == 0 || n.reportedFence.Less(c.state.FenceAt(saved.Joined)))
 	return n.stray
 }
 
