@@ -110,7 +110,7 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	tab.See("#answering-note", "64 silent")
 }
 
-func TestViewerSignsInAndSeesMarkupAsText(t *testing.T) {
+func TestPageShowsAViewerMarkupAsText(t *testing.T) {
 	t.Parallel()
 	c := startBusyCluster(t)
 	token := c.token("visitor", api.RoleViewer)

@@ -8,6 +8,9 @@ import { jobLabel } from "./tables.js";
 const EFFECT_ROWS = 8;
 const PROGRESS_WAIT_MS = 1000;
 
+/** How long the news that a change is enforced stays. */
+const NOTICE_MS = 60000;
+
 /** @typedef {{cap_w: number, reason: string, if_revision: number, request_id: string}} Request */
 
 /**
@@ -77,7 +80,8 @@ export class CapDialog {
     try {
       await work();
     } catch (error) {
-      setText(byId(this.#dialog.open ? "cap-problem" : "progress"), messageOf(error));
+      if (this.#dialog.open) setText(byId("cap-problem"), messageOf(error));
+      else setText(byId("progress"), messageOf(error), "notice");
     }
     lock(false);
     // Never onto the confirmation, which a second press of Enter would then give.
@@ -132,6 +136,7 @@ export class CapDialog {
         const progress = await this.#client.call(`/v1/revisions/${revision}?wait_ms=${PROGRESS_WAIT_MS}`, { waitMs: PROGRESS_WAIT_MS });
         if (progress.enforced) {
           say(`, and was enforced on every node by ${timeOfDay(new Date())}.`, "notice good");
+          setTimeout(() => this.#followed === revision && setText(byId("progress"), "", "notice"), NOTICE_MS);
           return this.#onChange();
         }
         say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);

@@ -51,7 +51,7 @@ export class Chart {
       }
       last = sample.unix_ms;
       times.push(last / 1000);
-      COLUMNS.forEach((column, i) => lines[i].push(sample[column]));
+      COLUMNS.forEach((column, i) => lines[i].push(sample[column] || null)); // a draw of 0 says that no node was heard
     }
     this.#plot.setData([times, ...lines]);
   }

@@ -72,7 +72,7 @@ export function startDashboard(client, mayChange, onError) {
     }, onError),
   ];
   statusFeed.refresh();
-  setInterval(() => showFreshness(statusFeed, feeds), 250);
+  setInterval(() => (status || statusFeed.stale) && showFreshness(statusFeed, feeds), 250);
 }
 
 /** @param {Feed} statusFeed @param {Feed[]} feeds */

@@ -40,7 +40,7 @@ export const number = (text) => ({ text, className: "number" });
 export const userText = (text, onClick) => ({ text, className: "text", onClick });
 
 /** Hostlists of scattered nodes run to many kilobytes. @param {string} hostlist */
-export const shorten = (hostlist) => (hostlist.length > 120 ? `${hostlist.slice(0, 119)}…` : hostlist);
+export const shorten = (hostlist) => (hostlist.length > 60 ? `${hostlist.slice(0, 59)}…` : hostlist);
 
 /** Updates a table in place, so that a row that stays keeps the keyboard's focus. @param {HTMLElement} body @param {Row[]} rows */
 export function setRows(body, rows) {
