@@ -18,29 +18,12 @@ const longestRefusal = 20 * second
 // linearizable.
 //
 // The revisions fix the order of the saved changes, so a state of the model is
-// just how many of them have happened. A refusal changes nothing, so each is
-// checked in a history of its own, with the saved changes that it overlaps: in
-// one history, the search would try every subset of 40 concurrent refusals.
+// just how many of them have happened. Porcupine searches for the refusals' places.
 func (a *auditor) checkRequests() {
 	parallel(len(a.saved), func(i int) { a.checkSaved(a.saved[i]) })
-	if ordered := a.linearize(0, a.saved); ordered < len(a.saved) {
-		c := a.saved[ordered]
-		a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: it has revision %d, but a later one was saved before it was sent", c.revision)
-		return
+	if history := slices.Concat(a.saved, a.refused); a.linearize(0, history) < len(history) {
+		a.breakAt(CapChange, a.end, "the requests", "not linearizable")
 	}
-	parallel(len(a.refused), func(i int) {
-		c := a.refused[i]
-		first, last := 0, len(a.saved)
-		for first < last && a.saved[first].answered < c.sent-a.slack {
-			first++
-		}
-		for first < last && a.saved[last-1].sent > a.latest(c) {
-			last--
-		}
-		if history := append(slices.Clone(a.saved[first:last]), c); a.linearize(first, history) < len(history) {
-			a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: it was refused, but fitted all the while that it was under way")
-		}
-	})
 }
 
 func (a *auditor) checkSaved(c *change) {
@@ -68,7 +51,11 @@ func (a *auditor) latest(c *change) int64 {
 // linearize returns how many of the changes can be put in order, starting when
 // the first saved changes have happened.
 func (a *auditor) linearize(first int, changes []*change) int {
-	refusable := map[int]bool{} // by state; the search may come by one again
+	type trial struct {
+		*change
+		happened int
+	}
+	refusable := map[trial]bool{} // the search may come by one again
 	model := porcupine.Model{
 		Init: func() any { return first },
 		Step: func(state, input, _ any) (bool, any) {
@@ -76,10 +63,10 @@ func (a *auditor) linearize(first int, changes []*change) int {
 			if c.outcome != scenario.Refused {
 				return c.position == happened+1, c.position
 			}
-			if _, known := refusable[happened]; !known {
-				refusable[happened] = a.outcomes(c, happened).refused
+			if _, known := refusable[trial{c, happened}]; !known {
+				refusable[trial{c, happened}] = a.outcomes(c, happened).refused
 			}
-			return refusable[happened], happened
+			return refusable[trial{c, happened}], happened
 		},
 	}
 	operations := make([]porcupine.Operation, len(changes))
