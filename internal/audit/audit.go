@@ -42,15 +42,6 @@ const (
 // longestRun keeps a wrong end_us from asking for more samples than fit in memory.
 const longestRun = 48 * 3600 * second
 
-// Dir judges the record in a directory.
-func Dir(dir string) (*Report, error) {
-	r, err := record.Read(dir)
-	if err != nil {
-		return nil, err
-	}
-	return Judge(r)
-}
-
 // Judge checks every promise and takes the scores. An error means that the
 // record cannot be judged at all.
 func Judge(r *record.Record) (*Report, error) {

@@ -41,7 +41,7 @@ func BenchmarkDir(b *testing.B) {
 	}
 	dir := save(b, r)
 	for b.Loop() {
-		if report, err := Dir(dir); err != nil || !report.Promises[Cap].OK {
+		if report, err := judgeDir(dir); err != nil || !report.Promises[Cap].OK {
 			b.Fatal(report, err)
 		}
 	}

@@ -57,6 +57,14 @@ func save(t testing.TB, r *record.Record) string {
 	return dir
 }
 
+func judgeDir(dir string) (*Report, error) {
+	r, err := record.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	return Judge(r)
+}
+
 func rewrite(t *testing.T, path string, change func([]byte) []byte) {
 	t.Helper()
 	data, err := os.ReadFile(path)
@@ -86,7 +94,7 @@ func TestFilesGiveTheSameReport(t *testing.T) {
 			return []byte("\ufeff" + strings.NewReplacer("\n", "\r\n\r\n", ",e001,", `,"e001",`).Replace(string(data)))
 		})
 	}
-	got, err := Dir(dir)
+	got, err := judgeDir(dir)
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("from files %+v, %v; from memory %+v", got, err, want)
 	}
@@ -97,7 +105,7 @@ func TestFilesGiveTheSameReport(t *testing.T) {
 
 func TestCutOffRecordNeverPasses(t *testing.T) {
 	whole := eventful(t).Record
-	if report, err := Dir(save(t, whole)); err != nil || !report.OK {
+	if report, err := judgeDir(save(t, whole)); err != nil || !report.OK {
 		t.Fatalf("the whole record: %+v, %v", report, err)
 	}
 	cuts := map[string]func([]byte) []byte{
@@ -109,15 +117,15 @@ func TestCutOffRecordNeverPasses(t *testing.T) {
 		for how, cut := range cuts {
 			dir := save(t, whole)
 			rewrite(t, filepath.Join(dir, name), cut)
-			if report, err := Dir(dir); err == nil && (report.OK || report.Err() == nil) {
+			if report, err := judgeDir(dir); err == nil && (report.OK || report.Err() == nil) {
 				t.Errorf("passes with %s %s", name, how)
 			}
 		}
 	}
-	if _, err := Dir(t.TempDir()); err == nil {
+	if _, err := judgeDir(t.TempDir()); err == nil {
 		t.Error("an empty directory passes")
 	}
-	if _, err := Dir(save(t, emptyRun(t, busyMachine).Record)); err == nil {
+	if _, err := judgeDir(save(t, emptyRun(t, busyMachine).Record)); err == nil {
 		t.Error("a record with no rows passes")
 	}
 	short := tightRun(t)

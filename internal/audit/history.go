@@ -29,6 +29,8 @@ type change struct {
 	sent, answered, applied, done int64
 }
 
+func bySent(x, y *change) int { return cmp.Compare(x.sent, y.sent) }
+
 // history is the ledger and the requests, in the order that they took effect.
 type history struct {
 	revisions []record.Ledger // one for each, at the time from which it counts
@@ -59,7 +61,7 @@ func (a *auditor) readHistory() error {
 		}
 	}
 	byRevision := func(x, y *change) int {
-		return cmp.Or(cmp.Compare(x.revision, y.revision), cmp.Compare(x.sent, y.sent))
+		return cmp.Or(cmp.Compare(x.revision, y.revision), bySent(x, y))
 	}
 	slices.SortFunc(a.saved, byRevision)
 	a.saved = append(a.saved, a.followCaps(unknownCaps)...)
@@ -129,7 +131,7 @@ func (a *auditor) newChange(r *record.Request) (c *change, err error) {
 // followCaps checks that every revision shows the last cap saved, and returns
 // the unknown requests that the ledger turns out to show.
 func (a *auditor) followCaps(unknown []*change) (shown []*change) {
-	slices.SortFunc(unknown, func(x, y *change) int { return cmp.Compare(x.sent, y.sent) })
+	slices.SortFunc(unknown, bySent)
 	want, saved := a.machine.Cap, a.saved
 	for _, line := range a.revisions {
 		for ; len(saved) > 0 && saved[0].revision <= line.Revision; saved = saved[1:] {

@@ -178,6 +178,18 @@ func TestLinearizable(t *testing.T) {
 			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setFloor(1, 1300)), zero+5*second))
 			r.ask(setCap(192_099+power.Watts(by)), 9*second, 0)
 		}},
+		{"two refusals that each fit alone", CapChange, 4*second + millisecond + 1, "set_floor", func(r run, by int64) {
+			// While a raise is under way, the first refusal shows that it has
+			// happened and the second that it has not.
+			r.set(1, nodes, second, 6*second, 1200)
+			r.ask(setCap(192_000), second, r.books(second, 192_000, 192_000, 0, 0))
+			r.ask(setCap(320_000), 2*second, r.books(5*second, 320_000, 192_000, 64_000, 64_000)).SavedUS = new(zero + 5*second)
+			r.ask(setFloor(1, 1300), 2*second, r.books(5*second, 320_000, 192_000, 64_000, 64_000)).SavedUS = new(zero + 25*second)
+			r.edit(1, 1, 7*second, onward, func(row *record.Row) { row.Floor = 1300 })
+			r.books(7*second, 320_000, 192_100, 63_900, 64_000)
+			r.ask(setCap(192_099), 4*second, 0)
+			r.ask(setFloor(2, 1201), 4*second+millisecond+by, 0)
+		}},
 		{"revisions against real time", CapChange, 5*second + 1, "set_floor", func(r run, by int64) {
 			r.ask(setFloor(1, 1200), 5*second+by, unchanged(r, 6*second))
 			r.ask(setFloor(2, 1200), 5*second-millisecond, unchanged(r, 6*second))

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
@@ -17,13 +18,53 @@ const longestRefusal = 20 * second
 // checkRequests checks that nothing saved was lost, and that the requests are
 // linearizable.
 //
-// The revisions fix the order of the saved changes, so a state of the model is
-// just how many of them have happened. Porcupine searches for the refusals' places.
+// A free search tries every subset of 40 concurrent refusals before it gives up.
+// But there is only one order worth trying: the revisions fix that of the saved
+// changes, and a refusal, which changes nothing, is best put as early as it can
+// go. Porcupine checks that order against the times.
 func (a *auditor) checkRequests() {
 	parallel(len(a.saved), func(i int) { a.checkSaved(a.saved[i]) })
-	if history := slices.Concat(a.saved, a.refused); a.linearize(0, history) < len(history) {
-		a.breakAt(CapChange, a.end, "the requests", "not linearizable")
+	var order []placed
+	for _, c := range a.saved {
+		order = append(order, placed{c, c.position})
 	}
+	for _, c := range slices.SortedFunc(slices.Values(a.refused), bySent) {
+		if happened, ok := a.placeRefusal(c, order); ok {
+			order = append(order, placed{c, happened})
+		} else {
+			a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: it was refused, but fitted all the while that it was under way")
+		}
+	}
+	slices.SortStableFunc(order, func(x, y placed) int { return cmp.Compare(x.happened, y.happened) })
+	if n := a.linearizable(order); n < len(order) {
+		c := order[n]
+		a.breakAt(CapChange, c.sent, a.describe(c.change), "not linearizable: a change with a later revision was saved before it was sent")
+	}
+}
+
+// placed is a request, and how many saved changes have happened once it has.
+type placed struct {
+	*change
+	happened int
+}
+
+// placeRefusal finds the earliest state that explains a refusal, after all that
+// was decided before it was sent.
+func (a *auditor) placeRefusal(c *change, others []placed) (happened int, ok bool) {
+	last := len(a.saved)
+	for _, other := range others {
+		if a.latest(other.change) < c.sent {
+			happened = max(happened, other.happened)
+		} else if other.sent > a.latest(c) {
+			last = min(last, other.happened-1)
+		}
+	}
+	for ; happened <= last; happened++ {
+		if a.outcomes(c, happened).refused {
+			return happened, true
+		}
+	}
+	return 0, false
 }
 
 func (a *auditor) checkSaved(c *change) {
@@ -48,38 +89,24 @@ func (a *auditor) latest(c *change) int64 {
 	return max(min(c.answered, c.applied), c.sent) + a.slack
 }
 
-// linearize returns how many of the changes can be put in order, starting when
-// the first saved changes have happened.
-func (a *auditor) linearize(first int, changes []*change) int {
-	type trial struct {
-		*change
-		happened int
-	}
-	refusable := map[trial]bool{} // the search may come by one again
+// linearizable returns how many of the requests, from the first, can have taken
+// effect in the order given, each between its sending and its answer.
+func (a *auditor) linearizable(order []placed) int {
 	model := porcupine.Model{
-		Init: func() any { return first },
-		Step: func(state, input, _ any) (bool, any) {
-			happened, c := state.(int), input.(*change)
-			if c.outcome != scenario.Refused {
-				return c.position == happened+1, c.position
-			}
-			if _, known := refusable[trial{c, happened}]; !known {
-				refusable[trial{c, happened}] = a.outcomes(c, happened).refused
-			}
-			return refusable[trial{c, happened}], happened
-		},
+		Init: func() any { return 0 },
+		Step: func(next, rank, _ any) (bool, any) { return rank == next, next.(int) + 1 },
 	}
-	operations := make([]porcupine.Operation, len(changes))
-	for i, c := range changes {
-		operations[i] = porcupine.Operation{Input: c, Call: c.sent, Return: a.latest(c)}
+	operations := make([]porcupine.Operation, len(order))
+	for rank, c := range order {
+		operations[rank] = porcupine.Operation{Input: rank, Call: c.sent, Return: a.latest(c.change)}
 	}
 	result, info := porcupine.CheckOperationsVerbose(model, operations, 0)
 	if result == porcupine.Ok {
-		return len(changes)
+		return len(order)
 	}
 	longest := 0
-	for _, order := range slices.Concat(info.PartialLinearizations()...) {
-		longest = max(longest, len(order))
+	for _, part := range slices.Concat(info.PartialLinearizations()...) {
+		longest = max(longest, len(part))
 	}
 	return longest
 }
