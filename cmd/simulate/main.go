@@ -10,9 +10,10 @@ import (
 )
 
 type grammar struct {
-	Seeds  seedsCommand  `cmd:"" help:"Run a range of seeds in parallel, and list those that fail."`
-	Replay replayCommand `cmd:"" help:"Run one seed, and print what happens."`
-	Score  scoreCommand  `cmd:"" help:"Play scenario files in simulated time, and print the auditor's scores."`
+	Seeds    seedsCommand    `cmd:"" help:"Run a range of seeds in parallel, and list those that fail."`
+	Replay   replayCommand   `cmd:"" help:"Run one seed, and print what happens."`
+	Score    scoreCommand    `cmd:"" help:"Play scenario files in simulated time, and print the auditor's scores."`
+	Removals removalsCommand `cmd:"" help:"Remove each safety rule in turn, and show which seeds and scripts notice."`
 
 	Profile string `help:"Write a CPU profile." placeholder:"FILE"`
 }

@@ -189,8 +189,11 @@ func (s *storm) spoilSensor(n *node) {
 }
 
 func (s *storm) stallDisk(*node) {
-	d := s.duration()
-	for _, r := range pick(s.world, s.roots, s.roots, []*rootProcess{s.leader()}, []*rootProcess{s.follower()}) {
+	s.stall(pick(s.world, s.roots, s.roots, []*rootProcess{s.leader()}, []*rootProcess{s.follower()}), s.duration())
+}
+
+func (s *storm) stall(roots []*rootProcess, d time.Duration) {
+	for _, r := range roots {
 		s.note("for %v, the disk of %s stalls", d, r)
 		r.stalls++
 		s.lasting(d, func() { r.stalls-- })

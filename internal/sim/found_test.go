@@ -60,6 +60,7 @@ func TestANodeIsNotLeftJustShortOfAProbe(t *testing.T) {
 		s.setDemand(s.node(2), lowest)
 		s.wait(time.Second)
 		s.setDemand(s.node(2), highest)
+		s.lasting(200*time.Millisecond, s.hold(traffic(nil, nil, wire.KindOffer)))
 		s.settle()
 	}
 }

@@ -111,9 +111,15 @@ func (p *player) begin() {
 func (p *player) request(e *scenario.Event) {
 	m := &p.scenario.Machine
 	q := p.ask(state.Request{Kind: state.Kind(e.Do), Watts: e.Cap + e.Floor, Nodes: m.Hostlist(e.Nodes), To: e.To})
-	p.after(requestLimit, func() { q.dropped = true })
+	line := len(p.record.Requests)
 	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, micros(p.now)))
-	p.follow(q, len(p.record.Requests)-1)
+	p.follow(q, line)
+	p.after(min(requestLimit, p.scenario.Duration-e.At), func() {
+		q.dropped = true
+		if got := p.record.Requests[line].Outcome; e.Expect != "" && got != e.Expect {
+			p.fail("expect", "the %s at %v ended %s, not %s", e.Do, e.At, got, e.Expect)
+		}
+	})
 }
 
 // follow notes in the record when a request is saved and when it is done.

@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/consensus"
+	"wattlease/internal/power"
+	"wattlease/internal/state"
+	"wattlease/internal/wire"
+)
+
+// These scripts are the races that broke earlier designs. Most assert nothing
+// themselves: the checker fails them at the step that breaks a promise.
+
+func (s *script) startJob(nodes string, priority power.Priority) {
+	s.t.Helper()
+	s.save(state.Request{Kind: state.StartJob, Name: nodes, Nodes: nodes, Priority: priority})
+	s.wait(time.Second)
+}
+
+// cutsTo matches the grants that would lower a node's setting.
+func cutsTo(n *node) matcher {
+	return func(_, _ *process, m wire.Message) bool {
+		g, ok := m.(*wire.Grant)
+		return ok && g.Node == n.name && g.Floor+g.Headroom < n.setting.Cap
+	}
+}
+
+// A lowering's cut to n1 is lost. A successor could renew n1 as it is, which fits
+// the offer, while n2 misses its call and is renewed by the deposed manager.
+func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
+	s := newScript(t, 3, 2900)
+	s.setDemand(s.node(3), lowest)
+	s.setDemand(s.node(4), lowest)
+	s.startJob("n2", power.High)
+	s.lose(cutsTo(s.node(1)))
+	s.lose(traffic(nil, s.node(2).self(), wire.KindCall))
+	s.save(capOf(1920))
+	s.wait(1900 * time.Millisecond)
+	s.depose(s.node(1))
+	s.finish()
+}
+
+// The root proposes that silent enclaves hold nothing. Their renewals arrive before
+// the entry commits, and a read barrier does not wait for it.
+func TestTrap2ARenewalDoesNotOvertakeItsLapse(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	reconnect := s.lose(s.between(processesOf(s.managers), processesOf(s.roots), false))
+	s.wait(4 * time.Second)
+	s.stall(s.roots, 2*time.Second)
+	s.wait(time.Second)
+	reconnect()
+	s.finish()
+}
+
+// A root helps elect a leader and commit a change, forgets both with its disk, and
+// joins the two roots that have heard of neither.
+func TestTrap3ARootThatForgotItsVoteMakesNoQuorum(t *testing.T) {
+	s := newScript(t, 5, 4000)
+	old := s.leader()
+	minority := []*process{old.self(), s.follower().self()}
+	majority := slices.DeleteFunc(processesOf(s.roots), func(p *process) bool { return slices.Contains(minority, p) })
+	resume := old.pause()
+	reconnect := s.lose(s.between(minority, majority, false))
+	s.save(capOf(3000))
+
+	i := slices.IndexFunc(majority, func(p *process) bool { return p != s.leader().self() })
+	forgetful := majority[i].program.(*rootProcess)
+	forgetful.kill()
+	forgetful.disk = consensus.Stored{}
+	forgetful.start()
+	reconnect()
+	minority, majority = append(minority, forgetful.self()), slices.Delete(majority, i, i+1)
+	s.lose(s.between(minority, majority, false))
+	resume()
+	s.wait(100 * time.Millisecond)
+	q := s.ask(capOf(5000))
+	if s.wait(5 * time.Second); q.answered {
+		t.Error("a change was saved without a majority of sound disks")
+	}
+	s.finish()
+}
+
+func TestTrap4ACapMustFitAFloorThatIsNotYetReserved(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.isolate(s.node(3).self())
+	s.isolate(s.node(4).self())
+	s.save(floorOf("n[1-2]", 3000))
+	q := s.ask(capOf(1000))
+	if s.wait(time.Second); s.log.state.Floors() != 4*lowest {
+		t.Fatal("the floors were reserved too soon for this test")
+	}
+	if refusal := q.result.Refusal; refusal == nil || refusal.LowestCap != 2*lowest+2*3000 {
+		t.Errorf("got %+v, want a refusal that names the lowest cap", refusal)
+	}
+	s.finish()
+}
+
+func TestTrap5ALateAnswerToAnEarlierFloorIsIgnored(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(floorOf("n1", 2000))
+	deliver := s.delayFirst(traffic(nil, nil, wire.KindProgress))
+	s.enforce(floorOf("n1", lowest))
+	s.enforce(floorOf("n1", 2000))
+	s.isolate(s.node(1).self())
+	s.save(floorOf("n1", lowest))
+	deliver()
+	s.finish()
+}
+
+func TestTrap5ALateAnswerToAnEarlierMoveIsIgnored(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	deliver := s.delayFirst(traffic(nil, nil, wire.KindProgress))
+	s.enforce(moveOf("n1", "e002"))
+	s.enforce(moveOf("n1", "e001"))
+	s.settle()
+	s.isolate(s.node(1).self())
+	s.save(moveOf("n1", "e002"))
+	deliver()
+	s.finish()
+}
+
+// A successor that has heard only n1 is deposed in its turn. Then n2, whose watts
+// the third manager is keeping, restarts and tells the second that it has none.
+func TestTrap6ADeposedSuccessorDoesNotSpendItsReserve(t *testing.T) {
+	s := newScript(t, 3, 3600)
+	one, two := s.node(1), s.node(2)
+	deaf := s.isolate(two.self())
+	s.depose(one)
+	s.wait(200 * time.Millisecond)
+	second := s.managerFor(one)
+	s.lose(func(from, to *process, _ wire.Message) bool { return to == one.self() && from != second })
+	s.depose(one)
+	third := s.managerFor(one)
+
+	noGrants := s.lose(traffic(nil, two.self(), wire.KindGrant))
+	deaf()
+	s.until("the lease of n2 runs out", func() bool { return two.limit() == lowest })
+	notThird := s.lose(traffic(third, two.self()))
+	s.restart(two.self())
+	s.wait(500 * time.Millisecond)
+	notThird()
+	noGrants()
+	s.finish()
+}
+
+// Whichever send is the manager's last, each watt is either granted or reclaimed.
+func TestAManagerDiesInTheMiddleOfARedistribution(t *testing.T) {
+	for sends := range 12 {
+		t.Run(fmt.Sprint("after ", sends), func(t *testing.T) {
+			s := newScript(t, 3, 2400)
+			s.startJob("n[1,3]", power.High)
+			s.save(state.Request{Kind: state.StartJob, Name: "next", Nodes: "n[1,3]", Priority: power.Low})
+			victim := s.managerFor(s.node(1))
+			victim.interrupt(sends, func() { s.takeDown(victim, forGood) })
+			s.until("the manager dies", func() bool { return !victim.up })
+			s.settle()
+		})
+	}
+}
+
+func TestANodeMovesDuringACutOfTwoSeconds(t *testing.T) {
+	for _, oneWay := range []bool{false, true} {
+		t.Run(fmt.Sprint("one way ", oneWay), func(t *testing.T) {
+			s := newScript(t, 3, 4000)
+			n := s.node(1)
+			reconnect := s.lose(s.between([]*process{s.managerFor(n)}, []*process{n.self()}, oneWay))
+			s.save(moveOf("n1", "e002"))
+			s.wait(2 * time.Second)
+			reconnect()
+			if s.settle(); n.setting.Enclave != "e002" || n.limit() == lowest {
+				t.Errorf("n1 ends with %+v", n.setting)
+			}
+		})
+	}
+}
+
+func TestASingleFailureCostsNoNodeItsLease(t *testing.T) {
+	for name, strike := range map[string]func(s *script, n *node){
+		"a manager dies":       func(s *script, n *node) { s.takeDown(s.managerFor(n), forGood) },
+		"a manager is paused":  func(s *script, n *node) { s.lasting(4*time.Second, s.managerFor(n).pause()) },
+		"a manager is cut off": func(s *script, n *node) { s.isolate(s.managerFor(n)) },
+		"the leader dies":      func(s *script, _ *node) { s.takeDown(s.leader().self(), forGood) },
+		"a cut of 2 s":         func(s *script, n *node) { s.lasting(2*time.Second, s.isolate(n.self())) },
+		"an agent restarts":    func(s *script, n *node) { s.takeDown(n.self(), 100*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3, 4000)
+			strike(s, s.node(1))
+			atFloor := func(n *node) bool { return n.limit() == lowest }
+			if s.await(8*time.Second, func() bool { return slices.ContainsFunc(s.world.nodes[:4], atFloor) }) {
+				t.Errorf("a node fell to its floor: %s", s.potentials())
+			}
+			s.verdict()
+		})
+	}
+}
