@@ -5,59 +5,51 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-
-	"github.com/alecthomas/kong"
+	"path/filepath"
 
 	"wattlease/internal/apiserver"
-	"wattlease/internal/backup"
+	"wattlease/internal/cli"
 	"wattlease/internal/cluster"
+	"wattlease/internal/consensus/store"
 	"wattlease/internal/rootd"
 )
 
-// rootCommands holds the subcommands of `root`. Other files add to its Plugins.
-var rootCommands rootGroup
-
-type rootGroup struct {
-	Run rootCommand `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
-	kong.Plugins
-}
-
 func init() {
 	commands = append(commands, &struct {
-		Root *rootGroup `cmd:"" help:"Run, list and replace the roots, which hold the cap and lease it out."`
-	}{&rootCommands})
+		Root struct {
+			Run     rootCommand    `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
+			List    cli.RootList   `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
+			Replace replaceCommand `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
+		} `cmd:"" group:"Operating" help:"Run and list the roots, or replace one whose disk has died."`
+		Restore restoreCommand `cmd:"" group:"Operating" help:"Run an empty root from a backup."`
+	}{})
 }
 
-type rootCommand struct {
-	clusterFlag
-	ID      int    `required:"" help:"This root's place in the cluster file's list, from 1." placeholder:"N"`
-	Data    string `help:"This root's data directory. The default is /var/lib/wattlease/root-N." env:"WATTLEASE_DATA" placeholder:"DIR"`
-	Create  bool   `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
-	Restore string `help:"As --create, but from a backup. Give every root the same one." type:"existingfile" placeholder:"FILE"`
-	Without []int  `help:"After a power cut, go on without these roots. Give it to one root, for one start." placeholder:"N"`
+// rootFlags say which root this machine is.
+type rootFlags struct {
+	ID   int    `required:"" help:"This root's place in the cluster file's list, from 1." placeholder:"N"`
+	Data string `help:"This root's data directory. The default is /var/lib/wattlease/root-N." env:"WATTLEASE_DATA" placeholder:"DIR"`
 }
 
-func (c *rootCommand) Run(ctx context.Context) (err error) {
-	config := rootd.Config{
-		ID: c.ID, DataDir: c.Data, Create: c.Create || c.Restore != "", Without: c.Without, Handler: apiserver.Handler,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+func (f rootFlags) dataDir() string {
+	if f.Data == "" {
+		return fmt.Sprintf("/var/lib/wattlease/root-%d", f.ID)
 	}
-	if config.DataDir == "" {
-		config.DataDir = fmt.Sprintf("/var/lib/wattlease/root-%d", c.ID)
-	}
-	if config.Cluster, err = cluster.Load(c.Cluster); err != nil {
+	return f.Data
+}
+
+// serve runs the root until ctx ends.
+func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Config) (err error) {
+	config.ID, config.DataDir, config.Handler = f.ID, f.dataDir(), apiserver.Handler
+	config.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
 		return err
-	}
-	if c.Restore != "" {
-		if config.Backup, err = readBackup(c.Restore); err != nil {
-			return fmt.Errorf("%s: %w", c.Restore, err)
-		}
 	}
 	server, err := rootd.Start(config)
 	if err != nil {
 		return err
 	}
-	config.Log.Info("root started", "id", c.ID, "address", config.Cluster.Roots[c.ID-1], "data", config.DataDir)
+	config.Log.Info("root started", "id", f.ID, "address", config.Cluster.Roots[f.ID-1], "data", config.DataDir)
 	select {
 	case <-ctx.Done():
 	case <-server.Context().Done():
@@ -65,15 +57,36 @@ func (c *rootCommand) Run(ctx context.Context) (err error) {
 	return server.Close()
 }
 
-func readBackup(path string) (snapshot []byte, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+type rootCommand struct {
+	clusterFlag
+	rootFlags
+	Create  bool  `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
+	Without []int `help:"After a power cut, go on without these roots. Give it to one root, for one start." placeholder:"N"`
+}
+
+func (c *rootCommand) Run(ctx context.Context) error {
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without})
+}
+
+type restoreCommand struct {
+	clusterFlag
+	rootFlags
+	cli.Restore
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	snapshot, err := c.Snapshot()
+	if err != nil || c.DryRun {
+		return err
 	}
-	defer file.Close()
-	content, err := backup.Unpack(file)
-	if err != nil {
-		return nil, err
-	}
-	return content.State.Snapshot()(), nil
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot})
+}
+
+type replaceCommand struct {
+	rootFlags
+	cli.RootReplace
+}
+
+func (c *replaceCommand) Run(ctx context.Context) error {
+	return c.Replace(ctx, c.ID, filepath.Join(c.dataDir(), store.FileName))
 }

@@ -67,6 +67,7 @@ func (s *server) routes() http.Handler {
 	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // those add fields to answers, and need the internet
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	config.Security = []map[string][]string{{"token": {}}}
+	config.RejectUnknownQueryParameters = true // or ?dry_run=true would make a real change
 	s.api = humago.New(operations, config)
 	s.api.UseMiddleware(s.metrics.observe)
 	s.registerHealth()

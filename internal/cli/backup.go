@@ -3,12 +3,16 @@ package cli
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/google/renameio/v2"
 
 	"wattlease/internal/backup"
 	"wattlease/internal/client"
+	"wattlease/internal/power"
+	"wattlease/internal/state"
 )
 
 type backupCmd struct {
@@ -53,4 +57,40 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 		}
 		return show(&cmd.common, contentsOf(cmd.File, b), printContents)
 	})
+}
+
+// Restore holds what the command that restores a backup needs beside a root's flags.
+type Restore struct {
+	File   string      `arg:"" help:"What backup wrote. Give every root the same file."`
+	Cap    power.Watts `placeholder:"POWER" help:"Start under this cap instead of the backup's. Give every root the same."`
+	DryRun bool        `short:"n" help:"Only check the file, and say what it holds."`
+	JSON   bool        `help:"Say what it holds as one line of JSON."`
+}
+
+// Help is kong's longer description.
+func (*Restore) Help() string {
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for a few seconds, until the old leases have ended. Later starts are plain "wattlease root".
+
+Changes made after the backup are lost. If the cap has been lowered since, pass --cap.`
+}
+
+// Snapshot says what the backup holds, and returns the state to start from.
+func (cmd *Restore) Snapshot() ([]byte, error) {
+	file, err := os.Open(cmd.File)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	b, err := backup.Unpack(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cmd.File, err)
+	}
+	if s := b.State; cmd.Cap != 0 {
+		// Every root must arrive at the same bytes, so the entry has the backup's time.
+		request := state.Request{Kind: state.SetCap, Watts: cmd.Cap, Actor: "(restore)", At: b.Taken.UnixMilli()}
+		if refusal := s.Apply(s.Revision-s.Base+1, state.Command{Request: &request}).Refusal; refusal != nil {
+			return nil, &exitError{exitRefused, refusal.Message}
+		}
+	}
+	return b.State.Snapshot()(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
 }

@@ -50,7 +50,7 @@ func (d *Detail) limit(m *member) string {
 		return "silent"
 	case !m.Throttled:
 		return "none"
-	case m.Setting >= d.Max:
+	case m.Setting >= d.Max-d.Max/100: // shares move in steps
 		return "hardware"
 	case d.holdingOff():
 		return "hold_off"
@@ -67,7 +67,7 @@ func (d *Detail) explain(code string, m *member) string {
 			"no_manager":  "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
 			"moving":      "at the floor while moving to another enclave",
 			"silent":      "at the floor because the agent does not answer; check `wattlease node` there, and the network",
-			"hardware":    fmt.Sprintf("at the hardware's highest setting, %v; a higher cap would not help", d.Max),
+			"hardware":    fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", d.Max),
 			"hold_off":    "at the floor until the leases from before the restore have run out",
 			"catching_up": "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[code]

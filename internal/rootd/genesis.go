@@ -29,7 +29,7 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 	case !s.config.Create:
 		return 0, nil
 	case stored.Lineage != 0 && s.config.Backup != nil:
-		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, leave out --restore", s.config.DataDir)
+		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, run `wattlease root`", s.config.DataDir)
 	case stored.Lineage != 0:
 		return 0, nil
 	case s.store.WasDamaged():

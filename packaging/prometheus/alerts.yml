@@ -1,0 +1,59 @@
+# Example alert rules. They assume that every root is scraped under job="wattlease".
+groups:
+  - name: wattlease
+    rules:
+      - alert: WattleaseNoLeader
+        expr: absent(wattlease_root_leading == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No root leads, so nodes are at their floors and the cap cannot be changed.
+          action: Run "wattlease root list", and start the roots that are missing.
+      - alert: WattleaseCapNotEnforced
+        expr: wattlease_warnings{code="cap_overdue"} > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: A lower cap was saved more than 5 seconds ago, and the ledger is still above it.
+          action: Run "wattlease status" to see which nodes it waits for.
+      - alert: WattleaseEnclavesUnserved
+        expr: wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Some enclaves have no manager, so their nodes are at their floors.
+          action: Start "wattlease manager".
+      - alert: WattleaseRootMissing
+        expr: min by (root) (wattlease_root_trusted) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Root {{ $labels.root }} does not count towards a majority.
+          action: Start it, or see "wattlease root replace --help".
+      - alert: WattleaseDiskStalled
+        expr: wattlease_root_disk_stalled == 1
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is full or has stalled.
+      - alert: WattleaseNodesSilent
+        expr: wattlease_nodes - wattlease_nodes_answering > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes do not answer, and stay at their floors."
+          action: Run "wattlease node list --state silent".
+      - alert: WattleaseWattsStranded
+        expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Jobs want more than the cap, yet over 5% of it is not drawn.
+          action: Look for high floors on idle nodes with "wattlease floor".
+      - alert: WattleaseDatagramsDropped
+        expr: rate(wattlease_datagrams_dropped_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps dropping datagrams ({{ $labels.reason }})."
+          action: Its log names the sender, which may have another cluster's key.

@@ -1,0 +1,30 @@
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: the only leader disappears after a minute
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_root_leading{instance="a"}', values: 1x4 stale}
+      - {series: 'wattlease_root_leading{instance="b"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WattleaseNoLeader, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WattleaseNoLeader
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No root leads, so nodes are at their floors and the cap cannot be changed.
+              action: Run "wattlease root list", and start the roots that are missing.
+  - name: a root stays missing while the leader changes
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_root_trusted{instance="a",root="3"}', values: 0x4 stale}
+      - {series: 'wattlease_root_trusted{instance="b",root="3"}', values: _x5 0x10}
+    alert_rule_test:
+      - eval_time: 2m30s
+        alertname: WattleaseRootMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, root: "3"}
+            exp_annotations:
+              summary: Root 3 does not count towards a majority.
+              action: Start it, or see "wattlease root replace --help".
