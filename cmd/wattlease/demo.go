@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -19,11 +20,12 @@ func init() {
 
 type demoCommand struct {
 	For time.Duration `default:"1m" help:"How long the day takes."`
+	Out string        `placeholder:"DIR" help:"Keep the record and its report here. It must be empty or absent."`
 }
 
 const demoAdvice = `
 Live page:  %s
-Commands:   export WATTLEASE_CLUSTER=%s
+Commands:   export WATTLEASE_CLUSTER=%s WATTLEASE_DEVICES=%s
             %s status
 
 `
@@ -44,9 +46,9 @@ func (c *demoCommand) Run(ctx context.Context) error {
 			gateway.Close()
 		}
 	}()
-	return play(ctx, lab.Config{Scenario: day, Out: out, Progress: os.Stdout, Every: time.Second, Ready: func(a lab.Access) (err error) {
+	return play(ctx, lab.Config{Scenario: day, Out: cmp.Or(c.Out, out), Progress: os.Stdout, Every: time.Second, Ready: func(a lab.Access) (err error) {
 		if gateway, err = web.StartGateway(0, a.Client.Roots, a.Client.CA); err == nil {
-			fmt.Printf(demoAdvice, gateway.URL(a.Client.Token), a.Cluster.Dir, os.Args[0])
+			fmt.Printf(demoAdvice, gateway.URL(a.Client.Token), a.Cluster.Dir, a.Devices, os.Args[0])
 		}
 		return err
 	}}, false)

@@ -217,7 +217,7 @@ func listing(dir string) string {
 func TestDemo(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	demo := start(t, "demo", "--for", "3s")
-	dir := demo.await(`Live page: +http://127\.0\.0\.1:\S+\n.*WATTLEASE_CLUSTER=(\S+)\n`)[1]
+	dir := demo.await(`Live page: +http://127\.0\.0\.1:\S+\n.*WATTLEASE_CLUSTER=(\S+) `)[1]
 	start(t, "cap", "set", "790kW", "--cluster", dir).finish(0) // which the audit must not take for a fault
 	output := demo.finish(0)
 	for _, want := range []string{"job climate ends", "set the cap to 600kW: saved", "kill manager:", "kill root:", "misplaced"} {

@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,16 +83,16 @@ func refused(err error) bool {
 
 // send makes the call, which the client retries under one request id.
 func (r *run) send(ctx context.Context, line *record.Request) (what string, saved api.Saved, err error) {
-	id := api.Change{RequestID: child.OwnRequest + rand.Text()}
+	own := api.Change{Reason: child.OwnReason}
 	switch line.Do {
 	case scenario.SetCap:
-		saved, err = r.client.SetCap(ctx, api.SetCap{Change: id, CapW: int64(*line.Cap)})
+		saved, err = r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
 		return fmt.Sprintf("set the cap to %v", *line.Cap), saved, err
 	case scenario.SetFloor:
-		saved, err = r.client.SetFloor(ctx, api.SetFloor{Change: id, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
+		saved, err = r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
 		return fmt.Sprintf("set the floor of %s to %v", brief(*line.Nodes), *line.Floor), saved, err
 	default:
-		saved, err = r.client.Move(ctx, api.Move{Change: id, Nodes: *line.Nodes, To: *line.To})
+		saved, err = r.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
 		return fmt.Sprintf("move %s to %s", brief(*line.Nodes), brief(*line.To)), saved, err
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"wattlease/internal/seal"
 )
 
-// OwnRequest starts the id of every request that the lab records itself.
-const OwnRequest = "lab-"
+// OwnReason marks the requests that the lab sends, and so records itself.
+const OwnReason = "an event of the lab's scenario"
 
 // Plan is all that a child is told.
 type Plan struct {

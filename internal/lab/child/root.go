@@ -3,7 +3,6 @@ package child
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"wattlease/internal/apiserver"
@@ -85,7 +84,7 @@ func visitorsChange(s *state.State, us int64) (line record.Request, ok bool) {
 		return line, false
 	}
 	change := &s.History[len(s.History)-1]
-	if change.Result.Revision != s.Revision || change.Result.Refusal != nil || strings.HasPrefix(change.Request.ID, OwnRequest) {
+	if change.Result.Revision != s.Revision || change.Result.Refusal != nil || change.Request.Reason == OwnReason {
 		return line, false
 	}
 	line = record.Request{SentUS: us, SavedUS: new(us), Revision: new(s.Revision), Outcome: scenario.OK}
