@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -18,6 +20,9 @@ const exitBadInput = 2
 
 // commands collects the command groups that this package's files add.
 var commands kong.Plugins
+
+// negative matches a negative amount of power.
+var negative = regexp.MustCompile(`(?i)^-[0-9.]+ ?[kMG]?W$`)
 
 func main() { os.Exit(run()) }
 
@@ -44,10 +49,12 @@ func run() int {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "wattlease:", err)
-	if _, usage := errors.AsType[*kong.ParseError](err); !usage {
-		if coded, ok := errors.AsType[exitError](err); ok {
-			return coded.ExitCode()
+	if _, usage := errors.AsType[*kong.ParseError](err); usage {
+		if i := slices.IndexFunc(args, negative.MatchString); i >= 0 {
+			fmt.Fprintf(os.Stderr, "%q was taken for a flag; a cap or a floor must be above zero. To take an amount off the cap, use `wattlease cap lower`\n", args[i])
 		}
+	} else if coded, ok := errors.AsType[exitError](err); ok {
+		return coded.ExitCode()
 	}
 	return exitBadInput
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -19,8 +20,10 @@ const (
 	summaryLife = 250 * time.Millisecond
 	detailLife  = time.Second
 
-	// readingsWait is how long a capture waits for managers' first readings.
+	// A capture waits this long for the managers' first totals, or first readings.
+	reportsWait  = 400 * time.Millisecond
 	readingsWait = 1500 * time.Millisecond
+	recheck      = 25 * time.Millisecond
 )
 
 // summary and detail are captures with the answers made from them, each encoded once.
@@ -37,6 +40,12 @@ type detail struct {
 	jobs     func() *answer[api.Jobs]
 }
 
+// spell is when this root was first seen to lead in a term.
+type spell struct {
+	term  uint64
+	began time.Time
+}
+
 // inspection is the present run of detailed captures.
 type inspection struct {
 	began, last time.Time
@@ -45,7 +54,11 @@ type inspection struct {
 
 func (s *server) shareCaptures() {
 	s.confirmed.gap, s.confirmed.fetch = 10*time.Millisecond, func() (stamp overview.Stamp, err error) {
-		return afterBarrier(s.root.Context(), s, func(r *root.Root) overview.Stamp { return overview.CaptureStamp(r.State()) })
+		stamp, err = afterBarrier(s.root.Context(), s, func(r *root.Root) overview.Stamp { return overview.CaptureStamp(r.State()) })
+		if last, _ := s.confirmed.latest(); err == nil && !last.Covers(stamp) {
+			s.changed.Store(new(time.Now()))
+		}
+		return stamp, err
 	}
 	s.applied.gap, s.applied.fetch = 4*time.Millisecond, func() (stamp overview.Stamp, err error) {
 		ctx, cancel := context.WithTimeout(s.root.Context(), loopWait)
@@ -98,10 +111,23 @@ func afterBarrier[T any](ctx context.Context, s *server, read func(*root.Root) T
 	}
 }
 
+// captureSummary lets a new leader hear the managers first, or it would show a
+// draw of zero.
 func (s *server) captureSummary() (*summary, error) {
+	if term := s.root.Replicas().Term; term != s.spell.term {
+		s.spell.term, s.spell.began = term, time.Time{}
+	}
 	var captured *overview.Summary
-	if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r) }); err != nil {
-		return nil, err
+	for ; ; time.Sleep(recheck) {
+		if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r) }); err != nil {
+			return nil, err
+		}
+		if s.spell.began = cmp.Or(s.spell.began, captured.Time); captured.Reported() || time.Since(s.spell.began) > reportsWait {
+			break
+		}
+	}
+	if earlier, ok := s.summaries.latest(); ok {
+		captured.Follow(earlier.Summary)
 	}
 	return &summary{captured, encodeOnce(func() api.Status { return captured.Status(s.roots(s.root.Replicas())) })}, nil
 }
@@ -113,7 +139,7 @@ func (s *server) captureDetail() (*detail, error) {
 	if time.Since(run.last) > 4*time.Second {
 		run.began = time.Now()
 	}
-	for ready := false; ; time.Sleep(25 * time.Millisecond) {
+	for ready := false; ; time.Sleep(recheck) {
 		if err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
 			ready, run.nodes = overview.Inspect(now, r), r.State().NodeCount()
 		}); err != nil {
@@ -151,6 +177,17 @@ func (s *server) detail(ctx context.Context, withJobs bool) (*detail, error) {
 	return s.details.get(ctx, func(c *detail) bool {
 		return time.Since(c.Time) < detailLife && c.Covers(seen) && (!withJobs || c.Noticed >= seen.Noticed)
 	})
+}
+
+// settledDetail also waits a while for readings from after the last change, or an
+// operator who asks what a change did would be shown the second before it.
+func (s *server) settledDetail(ctx context.Context) (*detail, error) {
+	changed := *s.changed.Load() // the caller's barrier has set it
+	d, err := s.detail(ctx, true)
+	for err == nil && d.Time.Add(-d.Age).Before(changed) && d.Time.Sub(changed) < readingsWait {
+		d, err = s.details.fresh(ctx)
+	}
+	return d, err
 }
 
 // inTurn runs work that is heavy and not shared.

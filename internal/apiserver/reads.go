@@ -55,7 +55,7 @@ func fromDetail[Out any](s *server, withJobs bool, pick func(*detail) *answer[Ou
 
 // withDetail builds an answer for one caller.
 func withDetail[Out any](ctx context.Context, s *server, build func(*detail) (Out, error)) (a *answer[Out], _ error) {
-	d, err := s.detail(ctx, true)
+	d, err := s.settledDetail(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -31,11 +32,13 @@ type server struct {
 	api   huma.API
 	peers *http.Transport // to the other roots
 
-	confirmed shared[overview.Stamp] // each taken after a read barrier
+	confirmed shared[overview.Stamp]    // each taken after a read barrier
+	changed   atomic.Pointer[time.Time] // when one first showed the last change saved or enforced
 	applied   shared[overview.Stamp]
 	summaries shared[*summary]
 	details   shared[*detail]
-	inspected inspection
+	spell     spell      // belongs to the fetch of summaries
+	inspected inspection // and this to that of details
 	heavy     chan struct{}
 
 	limiters sync.Map // limiterKey to *rate.Limiter

@@ -141,7 +141,7 @@ func printPreview(p printer, saved api.Saved) {
 	preview := saved.Preview
 	p.linef("would %s", preview.Summary)
 	if preview.DrawAfterW != preview.DrawBeforeW {
-		p.linef("the draw would go from %s to about %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
+		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}
 	if len(preview.Effects) == 0 {
 		p.linef("no job would lose or gain power")

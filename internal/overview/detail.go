@@ -22,6 +22,8 @@ const readingLife = 2500 * time.Millisecond
 // Detail describes the cluster down to its nodes.
 type Detail struct {
 	*Summary
+	Age time.Duration // of the oldest readings, at Time
+
 	members []member // by enclave
 	byName  map[string]*member
 	sent    []root.Readings // by enclave
@@ -60,7 +62,10 @@ func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes
 func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	d.Summary = CaptureSummary(now, r)
 	for i, e := range r.State().Enclaves {
-		d.sent = append(d.sent, fresh(now, r.Readings(e.Name)))
+		readings := fresh(now, r.Readings(e.Name))
+		if d.sent = append(d.sent, readings); readings.Nodes != nil {
+			d.Age = max(d.Age, now.Sub(readings.At))
+		}
 		for _, n := range e.Members {
 			d.members = append(d.members, member{
 				name: n.Name, target: n.Target, job: n.Job, floor: n.Floor, enclave: int32(i),

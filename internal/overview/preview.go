@@ -15,7 +15,8 @@ const visible = 5
 
 // Preview estimates what a request that passed its check would do. names are its
 // nodes. It runs the managers' own policy on the present wants, with and without
-// the change, so that the model's errors cancel.
+// the change. Both sides come from the model, since measured draws would also show
+// whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	after := d.after(r, names)
 	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.Cap), FloorsW: int64(after.Lowest), Effects: []api.Effect{}}
@@ -31,18 +32,16 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 			}
 		}
 		e.Nodes++
-		e.BeforeW += int64(m.Draw)
-		e.AfterW += int64(m.Draw + changed[i] - old[i])
+		e.BeforeW += int64(old[i])
+		e.AfterW += int64(changed[i])
 	}
 	for _, e := range effects {
-		e.AfterW = max(e.AfterW, 0)
 		preview.DrawBeforeW += e.BeforeW
 		preview.DrawAfterW += e.AfterW
 		if max(e.AfterW-e.BeforeW, e.BeforeW-e.AfterW) >= visible*int64(e.Nodes) {
 			preview.Effects = append(preview.Effects, *e)
 		}
 	}
-	preview.DrawAfterW = min(preview.DrawAfterW, preview.CapW)
 	slices.SortFunc(preview.Effects, func(a, b api.Effect) int {
 		return cmp.Or(cmp.Compare(a.AfterW-a.BeforeW, b.AfterW-b.BeforeW), cmp.Compare(a.Job, b.Job))
 	})

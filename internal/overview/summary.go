@@ -4,14 +4,17 @@ package overview
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"wattlease/internal/api"
 	"wattlease/internal/clock"
 	"wattlease/internal/hostlist"
+	"wattlease/internal/lease"
 	"wattlease/internal/power"
 	"wattlease/internal/root"
 	"wattlease/internal/state"
+	"wattlease/internal/wire"
 )
 
 // maxPending is how many of the oldest pending changes a status lists.
@@ -66,6 +69,7 @@ type enclave struct {
 	manager     uint32
 	offer, held power.Watts
 	nodes       int
+	heard       time.Time // when Totals were current
 }
 
 type pending struct {
@@ -79,10 +83,10 @@ func CaptureSummary(now clock.Time, r *root.Root) *Summary {
 	summary := &Summary{Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), jobs: s.JobCount()}
 	for i, e := range s.Enclaves {
 		view := root.EnclaveView{Name: e.Name}
-		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name {
+		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name && summary.view.Enclaves[i].Answering {
 			view = summary.view.Enclaves[i]
 		}
-		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members)})
+		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
 	for _, p := range s.Pending[:min(len(s.Pending), maxPending)] {
 		summary.pending = append(summary.pending, pending{p, CaptureWaiting(s, p.Revision)})
@@ -110,11 +114,28 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	return nodes
 }
 
-// usage leaves out the last report of a manager that has gone silent.
-func (e enclave) usage() api.Usage {
-	if !e.Answering {
-		return api.Usage{Nodes: e.nodes}
+// Reported says whether every enclave's manager has been heard lately.
+func (s *Summary) Reported() bool {
+	return !slices.ContainsFunc(s.enclaves, func(e enclave) bool { return !e.Answering && e.nodes > 0 })
+}
+
+// Follow gives an enclave that is between managers the powers of an earlier
+// summary, for as long as its nodes' leases keep them roughly true.
+func (s *Summary) Follow(earlier *Summary) {
+	for i := range s.enclaves {
+		e := &s.enclaves[i]
+		if e.Answering {
+			continue
+		}
+		k, found := slices.BinarySearchFunc(earlier.enclaves, e.Name, func(e enclave, name string) int { return strings.Compare(e.Name, name) })
+		if found && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
+			old := earlier.enclaves[k]
+			e.heard, e.Totals = old.heard, wire.Totals{Setting: old.Totals.Setting, Draw: old.Totals.Draw, Want: old.Totals.Want}
+		}
 	}
+}
+
+func (e enclave) usage() api.Usage {
 	t := e.Totals
 	return api.Usage{
 		Nodes: e.nodes, Answering: min(int(t.Answering), e.nodes), Throttled: int(t.Throttled),

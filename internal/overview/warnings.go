@@ -50,7 +50,7 @@ func (s *Summary) warnings(status api.Status) []api.Warning {
 	if len(status.Managers) == 0 {
 		warn("no_managers", "no manager answers, so every node falls to its floor: start `wattlease manager`")
 	} else if len(unserved) > 0 {
-		warn("enclaves_unserved", "no manager answers for %s yet, and the totals leave those nodes out", shorten(hostlist.Compress(unserved)))
+		warn("enclaves_unserved", "no manager answers for %s yet, so the totals are old or leave those nodes out", shorten(hostlist.Compress(unserved)))
 	}
 	if silent > 0 {
 		warn("nodes_silent", "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", count(silent, "node does", "nodes do"))

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"wattlease/internal/clustertest"
+)
+
+// TestOperating runs each script against a cluster of its own. Besides the usual
+// commands, a script has:
+//
+//	wattlease ARG...     run the program, which must succeed
+//	exits CODE ARG...    the same, but it must exit with CODE
+//	start-nodes          start the manager and the nodes
+//	stop-root N, start-root N
+func TestOperating(t *testing.T) {
+	t.Parallel()
+	for _, script := range must(filepath.Glob("testdata/operate/*.txtar")) {
+		t.Run(filepath.Base(script), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, nil)
+			root := func(do func(int)) func(*testscript.TestScript, bool, []string) {
+				return func(_ *testscript.TestScript, _ bool, args []string) { do(must(strconv.Atoi(args[0]))) }
+			}
+			testscript.Run(t, testscript.Params{
+				Files: []string{script},
+				Setup: func(env *testscript.Env) error {
+					env.Vars = append(env.Vars, asProgram+"=1", "GORACE=atexit_sleep_ms=0", "WATTLEASE_CLUSTER="+c.Config.Dir,
+						"DATA3="+c.Roots[3].DataDir, "NASTY=<b>\x1b[2J\u009b\nforged\u202e")
+					return nil
+				},
+				Cmds: map[string]func(*testscript.TestScript, bool, []string){
+					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) { exits(ts, 0, args) },
+					"exits": func(ts *testscript.TestScript, _ bool, args []string) {
+						exits(ts, must(strconv.Atoi(args[0])), args[1:])
+					},
+					"start-nodes": func(*testscript.TestScript, bool, []string) { c.StartNodes() },
+					"stop-root":   root(c.StopRoot),
+					"start-root":  root(c.StartRoot),
+				},
+			})
+		})
+	}
+}
+
+func exits(ts *testscript.TestScript, want int, args []string) {
+	got, err := 0, ts.Exec(must(os.Executable()), args...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		got = exit.ExitCode()
+	} else {
+		ts.Check(err)
+	}
+	if got != want {
+		ts.Fatalf("exit code %d, want %d", got, want)
+	}
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/api"
+	"wattlease/internal/client"
+	"wattlease/internal/clustertest"
+	"wattlease/internal/hardware"
+	"wattlease/internal/power"
+)
+
+// savedState is what a backup must bring back.
+type savedState struct {
+	cap      int64
+	floors   []api.Floor
+	enclaves map[string]string
+	jobs     []string
+	tokens   []api.Account
+	history  []api.Entry
+}
+
+func readSaved(t *testing.T, c *client.Client) savedState {
+	ctx := t.Context()
+	s := savedState{must(c.Cap(ctx)).CapW, must(c.Floors(ctx)), map[string]string{}, nil, must(c.Tokens(ctx)), must(c.History(ctx, 100, 0))}
+	for _, e := range must(c.Enclaves(ctx)) {
+		s.enclaves[e.Name] = e.Members
+	}
+	for _, j := range must(c.Jobs(ctx)).Jobs {
+		s.jobs = append(s.jobs, j.ID+" "+j.Priority+" "+j.Members)
+	}
+	return s
+}
+
+// leastSum reads every device twice, so that a watt that moves between two
+// readings is not counted at both of its nodes.
+func leastSum(dir string) (sum power.Watts) {
+	names := must(hardware.Nodes(dir))
+	first := make([]power.Watts, len(names))
+	for i, name := range names {
+		first[i] = must(hardware.Inspect(dir, name)).Setting
+	}
+	for i, name := range names {
+		sum += min(first[i], must(hardware.Inspect(dir, name)).Setting)
+	}
+	return sum
+}
+
+// The backup favours the nodes that the old leases leave short, so a cluster that
+// granted by it at once would break the cap.
+func TestRestoreUnderOldLeases(t *testing.T) {
+	t.Parallel()
+	const limit = 440 * power.Kilowatt
+	c, ctx := clustertest.Start(t, nil), t.Context()
+	c.StartNodes()
+	wattlease := func(args ...string) *program { return start(t, append(args, "--cluster", c.Config.Dir)...) }
+	viewer := c.Client(c.Token("ana", api.RoleViewer))
+	wattlease("cap", "set", limit.String(), "--reason", "maintenance").finish(0)
+	wattlease("cap", "set", "1kW").finish(1)
+	wattlease("floor", "set", "n[250-256]", "1.3kW").finish(0)
+	wattlease("enclave", "split", "e001", "half").finish(0)
+	wattlease("job", "start", "first", "n[001-064]", "--priority", "high").finish(0)
+	want, file := readSaved(t, c.Admin), filepath.Join(t.TempDir(), "backup")
+	wattlease("backup", file).finish(0)
+
+	wattlease("job", "end", "first").finish(0)
+	wattlease("job", "start", "second", "n[065-128]", "--priority", "high").finish(0)
+	fed := func(node string) bool { return must(hardware.Inspect(c.Devices, node)).Setting > 3000 }
+	eventually(t, "the second job has the watts", func() bool { return fed("n128") && !fed("n001") })
+	for id := range c.Roots {
+		c.StopRoot(id)
+	}
+	for id := range c.Roots {
+		wattlease("restore", file, "--id", fmt.Sprint(id), "--data", t.TempDir())
+	}
+	for deadline := time.Now().Add(patience); !fed("n001"); time.Sleep(5 * time.Millisecond) {
+		if sum := leastSum(c.Devices); sum > limit || time.Now().After(deadline) {
+			t.Fatalf("the settings sum to %v under a cap of %v, and the first job is not fed", sum, limit)
+		}
+	}
+	if got := readSaved(t, c.Admin); !reflect.DeepEqual(got, want) {
+		t.Errorf("restored\n%+v, want\n%+v", got, want)
+	}
+	must(viewer.Status(ctx))
+	wattlease("cap", "set", "500kW").finish(0)
+
+	if out := wattlease("restore", file, "--id", "1", "--cap", "400kW", "--dry-run").finish(0); !strings.Contains(out, "cap 400kW, 256 nodes, 3 enclaves") {
+		t.Errorf("a dry run says %s", out)
+	}
+	whole := must(os.ReadFile(file))
+	if err := os.WriteFile(file, whole[:len(whole)-1], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if out := wattlease("restore", file, "--id", "1", "--dry-run").finish(2); !strings.Contains(out, "cut off") {
+		t.Errorf("a cut-off backup gets %s", out)
+	}
+}
