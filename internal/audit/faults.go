@@ -14,6 +14,9 @@ type side struct{ roots, managers, nodes []bool }
 
 func (s side) hasManager(n uint32) bool { return int64(n) < int64(len(s.managers)) && s.managers[n] }
 
+// hasServer reports whether the side has a root or a manager.
+func (s side) hasServer() bool { return anyOf(s.roots) || anyOf(s.managers) }
+
 func anyOf(set []bool) bool { return slices.Contains(set, true) }
 
 // fault is a line of the faults file, with its sides as sets.
@@ -40,9 +43,9 @@ func (a *auditor) readFaults() error {
 			if len(line.From) == 0 {
 				f.other = rest
 			}
-			// Isolating the target is no fault of everyone else's, but a cut
-			// between two chosen sides is a fault of both.
-			if spared := combine(rest, f.other, func(x, y bool) bool { return x && !y }); anyOf(spared.roots) || anyOf(spared.managers) || anyOf(spared.nodes) {
+			// Cutting off nodes, or isolating a process, is no fault of the far
+			// side's. A cut between chosen roots or managers is a fault of both.
+			if spared := combine(rest, f.other, func(x, y bool) bool { return x && !y }); f.target.hasServer() && spared.hasServer() {
 				f.hit = combine(f.target, f.other, func(x, y bool) bool { return x || y })
 			}
 		}

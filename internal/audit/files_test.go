@@ -136,3 +136,23 @@ func TestCutOffRecordNeverPasses(t *testing.T) {
 		t.Error("a run that stopped short of its scenario passes")
 	}
 }
+
+func TestMalformedLinesAreNotJudged(t *testing.T) {
+	for _, c := range []struct{ file, line, cause string }{
+		{record.RequestsFile, `{"do": "set_cap", "outcome": "refused"}`, "with cap_w"},
+		{record.RequestsFile, `{"do": "set_floor", "nodes": "n0001", "outcome": "refused"}`, "floor_w"},
+		{record.RequestsFile, `{"do": "move", "to": "e002", "outcome": "refused"}`, "nodes and to"},
+		{record.RequestsFile, `{"do": "set_cap", "cap_w": 1, "outcome": "ok"}`, "no revision"},
+		{record.RequestsFile, `{"do": "set_cap", "cap_w": 1}`, "outcome"},
+		{record.FaultsFile, `{"do": "kill", "target": ["root:leader"]}`, "resolved"},
+		{"ledger/1.jsonl", `{"t_us": 5}`, "line 3"},
+		{"settings/0.csv", "5,n0161,2000,1200,9,e001,1", "no node"},
+		{"settings/0.csv", "5,n0001,2000,1200,9,e001,1", "time order"},
+	} {
+		dir := save(t, tightRun(t).Record)
+		rewrite(t, filepath.Join(dir, c.file), func(data []byte) []byte { return append(data, c.line...) })
+		if _, err := judgeDir(dir); err == nil || !strings.Contains(err.Error(), c.cause) {
+			t.Errorf("%s: got %v, want an error with %q", c.line, err, c.cause)
+		}
+	}
+}

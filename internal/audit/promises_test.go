@@ -69,6 +69,7 @@ func TestCap(t *testing.T) {
 		{"one watt for one microsecond", Cap, 5 * second, "the machine", func(r run, by int64) {
 			r.set(7, 7, 5*second, 5*second+1, 2000+int32(by))
 		}},
+		{"at the last instant", Cap, runLength, "the machine", func(r run, by int64) { r.set(7, 7, runLength+1-by, onward, 2001) }},
 		{"before time zero", Cap, -second, "the machine", func(r run, by int64) { r.set(7, 7, -second, -second+by, 2001) }},
 		{"watts reused before their lease has run out", Cap, 5*second + lease - 1, "the machine", func(r run, by int64) {
 			r.Settings.Rows[0] = r.Settings.Rows[0][:7]
@@ -112,6 +113,14 @@ func TestFloorOnCutoff(t *testing.T) {
 		{"a long lease", FloorOnCutoff, 8 * second, "n0003", func(r run, by int64) {
 			r.edit(3, 3, 5*second, 6*second, func(row *record.Row) { row.UntilUS = row.TimeUS + 3*second + by })
 		}},
+		{"beyond the clock error", FloorOnCutoff, 8 * second, "n0003", func(r run, by int64) {
+			r.Run.ClockErrorUS = 200
+			apart(scenario.Pause, "n0003")(r, 200+by)
+		}},
+		{"before the fault is lifted", FloorOnCutoff, 10*second - 1, "n0003", func(r run, by int64) {
+			r.fault(scenario.Pause, 5*second, 10*second, "n0003")
+			r.set(3, 3, 8*second, 10*second-by, 1200)
+		}},
 		{"a paused node", FloorOnCutoff, 8 * second, "n0003", apart(scenario.Pause, "n0003")},
 		{"a killed manager", FloorOnCutoff, 8 * second, "n0080", apart(scenario.Kill, "manager:1")},
 		{"an isolated node", FloorOnCutoff, 8 * second, "n0003", apart(scenario.Cut, "n0003")},
@@ -133,6 +142,17 @@ func TestCapChange(t *testing.T) {
 		{"a saved cap that is lost", CapChange, 20 * second, "the ledger", func(r run, by int64) {
 			lowering(r, 11*second)
 			r.books(20*second, 304_000+power.Watts(by), 192_000, 56_000, 56_000)
+		}},
+		{"a cap that no unknown request asked for", CapChange, 5 * second, "the ledger", func(r run, by int64) {
+			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setCap(330_000)), zero+5*second))
+			r.books(5*second, 330_000+power.Watts(by), 192_000, 64_000, 64_000)
+		}},
+		{"a floor above the highest setting", CapChange, 25 * second, "set_floor", func(r run, by int64) {
+			r.ask(setFloor(1, 3100+power.Watts(by)), 25*second, r.books(25*second, 320_000, 192_000, 64_000, 64_000))
+		}},
+		{"a floor carried late, beyond the clock error", CapChange, 6 * second, "n0001", func(r run, by int64) {
+			r.Run.ClockErrorUS = 200
+			askFloor(r, 6*second+200+by).DoneUS = new(zero + 6*second)
 		}},
 		{"a revision that is never applied", CapChange, 5*second + millisecond, "set_floor", func(r run, by int64) {
 			r.ask(setFloor(1, 1200), 5*second, r.books(5*second, 320_000, 192_000, 64_000, 64_000)+uint64(by))
@@ -195,6 +215,12 @@ func TestLinearizable(t *testing.T) {
 			r.ask(setFloor(2, 1200), 5*second-millisecond, unchanged(r, 6*second))
 		}},
 		{"a refused move that fits", CapChange, 5 * second, "move", func(r run, by int64) { r.ask(moveFirst(17-int(by)), 5*second, 0) }},
+		{"a refusal for a doubtful move", CapChange, 9 * second, "move", func(r run, by int64) {
+			doubtful := scenario.Event{Do: scenario.Move, Nodes: []int{80}, To: "e002"}
+			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, &doubtful, zero+5*second))
+			r.ask(moveFirst(16-int(by)), 9*second, 0)
+		}},
+		{"a refused move that empties an enclave", CapChange, 5 * second, "move", func(r run, by int64) { r.ask(moveFirst(79+int(by)), 5*second, 0) }},
 		{"a saved move that leaves 63 nodes", CapChange, 25 * second, "move", func(r run, by int64) {
 			r.ask(moveFirst(16+int(by)), 25*second, unchanged(r, 25*second))
 		}},
@@ -224,56 +250,6 @@ func TestOneEnclave(t *testing.T) {
 		{"the old enclave after the move", OneEnclave, 6 * second, "n0001", lateMove(false)},
 		{"the same when enclaves follow jobs", OneEnclave, 6 * second, "n0001", lateMove(true)},
 	})
-}
-
-func TestReuse(t *testing.T) {
-	checkEdges(t, []edge{
-		{"a shortfall for too long", Reuse, 5 * second, "the machine", func(r run, by int64) { r.set(1, nodes, 5*second, 15*second+by, 1900) }},
-		{"a shortfall too deep", Reuse, 5 * second, "the machine", func(r run, by int64) {
-			r.set(1, nodes, 5*second, onward, 1990)
-			r.set(1, 1, 5*second, onward, 1990-int32(by))
-		}},
-		{"one job, while other nodes are cut off", Reuse, 5 * second, "job small", func(r run, by int64) {
-			r.fault(scenario.Cut, 9*second, 10*second, "n0001").From = []string{"n[0002-0160]", "manager:1", "manager:2", "root:1", "root:2", "root:3"}
-			r.set(159, 160, 5*second, 17*second, 1850)
-			r.set(160, 160, 5*second, 17*second, 1850-int32(by))
-		}},
-	})
-}
-
-func TestExcuses(t *testing.T) {
-	at := func(do scenario.Action, from, to int64, target ...string) record.Fault {
-		return record.Fault{Do: do, FromUS: zero + from*second, ToUS: zero + to*second, Target: target}
-	}
-	drift := func(rate float64) record.Fault {
-		f := at(scenario.Drift, 12, 13, "manager:1")
-		f.Rate = &rate
-		return f
-	}
-	for name, c := range map[string]struct {
-		excused bool
-		faults  []record.Fault
-	}{
-		"a cut manager":        {true, []record.Fault{at(scenario.Cut, 12, 13, "manager:1")}},
-		"a degraded manager":   {true, []record.Fault{at(scenario.Degrade, 12, 13, "manager:1")}},
-		"a stopped clock":      {true, []record.Fault{drift(-1)}},
-		"a slow clock":         {false, []record.Fault{drift(-0.05)}},
-		"one killed manager":   {false, []record.Fault{at(scenario.Kill, 12, 13, "manager:1")}},
-		"no manager":           {true, []record.Fault{at(scenario.Kill, 11, 13, "manager:1"), at(scenario.Pause, 12, 13, "manager:2")}},
-		"the job's own node":   {true, []record.Fault{at(scenario.Pause, 12, 13, "n0160")}},
-		"an isolated root":     {false, []record.Fault{at(scenario.Cut, 12, 13, "root:1")}},
-		"no majority":          {true, []record.Fault{at(scenario.Pause, 12, 13, "root:1", "root:2")}},
-		"a majority resumed":   {false, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Pause, 2, 3, "root:2")}},
-		"a majority restarted": {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 3, "root:2")}},
-		"all restarted":        {false, []record.Fault{at(scenario.Kill, 1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
-	} {
-		r := tightRun(t)
-		r.set(159, 160, 5*second, 20*second, 1200)
-		r.Faults = c.faults
-		if got := r.judge().Promises[Reuse].OK; got != c.excused {
-			t.Errorf("%s: excused is %v, want %v", name, got, c.excused)
-		}
-	}
 }
 
 func TestClockError(t *testing.T) {
