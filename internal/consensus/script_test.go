@@ -112,6 +112,66 @@ func TestEmptyReplicaElectsNoShortLog(t *testing.T) {
 	w.settle()
 }
 
+// C has replaced A with B's help, but A has not heard. B returns empty and must
+// not follow A.
+func TestEmptyReplicaFollowsNoDeposedLeader(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	a.pausedUntil = w.now.Add(time.Second)
+	w.route = only(func(m consensus.Message) bool { return among(m, others...) })
+	w.run(time.Second - ms)
+	_, others = w.roles()
+	b := others[1-slices.Index(others, a)]
+
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+	b.restartWith(consensus.Stored{})
+	w.await("admission", 200*ms, func() bool { return b.phase() == consensus.CatchingUp })
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.expectNoCommit(time.Second)
+	w.route = healthy
+	w.settle()
+}
+
+// X acknowledges a change and returns empty. D reports to X, and only then gets
+// the change, which the leader commits before it loses its own disk. D's report
+// is older than the leader's new run, so X must not go by it.
+func TestReportsMustNameTheSameRuns(t *testing.T) {
+	w := newCluster(t, 1, 5)
+	leader, others := w.roles()
+	x, d := others[0], others[1]
+	w.route = only(func(m consensus.Message) bool { return among(m, leader, x) })
+	w.run(80 * ms)
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") && among(m, others...) })
+	x.restartWith(consensus.Stored{})
+	w.run(5 * ms)
+	w.route = only(func(m consensus.Message) bool { return among(m, leader, d) })
+	newest := w.newest
+	w.await("commit", 200*ms, func() bool { return w.newest > newest })
+
+	w.route = only(func(m consensus.Message) bool { return m.From != d.config.ID })
+	leader.restartWith(consensus.Stored{})
+	w.expectNoCommit(2 * time.Second)
+	w.route = healthy
+	w.settle()
+}
+
+// Both followers take their bar from entries that only the leader holds, and
+// that it then loses.
+func TestBarThatNoLogReachesIsLowered(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	leader, others := w.roles()
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+	old := leader.stored
+	w.run(100 * ms)
+	for _, h := range others {
+		h.restartWith(h.stored)
+	}
+	w.run(50 * ms)
+	leader.restartWith(old)
+	w.route = healthy
+	w.settle()
+}
+
 func TestReplicaReturnsWhileAnotherIsDown(t *testing.T) {
 	w := newCluster(t, 1, 5)
 	_, others := w.roles()

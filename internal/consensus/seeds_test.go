@@ -130,7 +130,7 @@ func (s *storm) keepBooks() {
 func runSeed(t *testing.T, seed uint64) *world {
 	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]consensus.Stored{}, lost: map[*host]uint64{}}
 	s.loss, s.late, s.betrayal = s.oneOf(0, 0.01, 0.1), s.oneOf(0, 0.02, 0.2), s.oneOf(0, 0.1, 0.5)
-	s.world.route = s.route
+	s.world.route, s.batching = s.route, s.oneOf(0, 0.3, 0.7)
 	for _, h := range s.hosts {
 		h.syncTakes = s.upTo(40*ms) >> s.rand.IntN(6)
 	}

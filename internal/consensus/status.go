@@ -106,7 +106,7 @@ func (r *Replica) waiting() string {
 	switch {
 	case len(foreign) > 0:
 		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
-	case len(missing) > 0 && empty:
+	case len(missing) > 0 && empty || len(missing) > r.config.Replicas/2:
 		return fmt.Sprintf("waiting for roots %v: start them", missing)
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if need be, or restart another root with --without", missing)

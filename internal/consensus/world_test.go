@@ -29,7 +29,8 @@ type world struct {
 	// route returns the delay of each copy of a message that arrives.
 	route func(consensus.Message) []time.Duration
 
-	transcript uint64 // a hash of every message and its time
+	batching   float64 // the share of inputs after which Step waits for more
+	transcript uint64  // a hash of every message and its time
 }
 
 type event struct {
@@ -256,6 +257,9 @@ func (r *run) input(deliver func()) {
 	case r.host.run != r:
 	case w.now < r.host.pausedUntil:
 		w.after(r.host.pausedUntil.Sub(w.now), func() { r.input(deliver) })
+	case w.rand.Float64() < w.batching:
+		deliver()
+		w.after(ms, func() { r.input(func() {}) })
 	default:
 		deliver()
 		now := r.host.clock()

@@ -14,6 +14,7 @@ import (
 
 	"wattlease/internal/clock"
 	"wattlease/internal/cluster"
+	"wattlease/internal/clustertest"
 	"wattlease/internal/datagram"
 	"wattlease/internal/power"
 	"wattlease/internal/root"
@@ -74,7 +75,7 @@ func TestRootMovesToNewAddress(t *testing.T) {
 	r.setCap(200_000)
 	r.stop(3)
 	moved := *r.configs[1].Cluster
-	moved.Roots = []string{moved.Roots[0], moved.Roots[1], freeAddress(t)}
+	moved.Roots = []string{moved.Roots[0], moved.Roots[1], clustertest.FreeAddress(t)}
 	r.configs[3].DataDir = t.TempDir()
 	for _, id := range []int{3, 1, 2} {
 		r.stop(id)

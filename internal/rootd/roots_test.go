@@ -2,14 +2,13 @@ package rootd_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"wattlease/internal/clock"
 	"wattlease/internal/cluster"
+	"wattlease/internal/clustertest"
 	"wattlease/internal/consensus"
 	"wattlease/internal/consensus/store"
 	"wattlease/internal/power"
@@ -35,18 +34,6 @@ func check(t testing.TB, err error) {
 	}
 }
 
-// freeAddress holds a port on 127.0.0.1 and returns it on 127.0.0.2, so that it
-// stays free while its root is stopped.
-func freeAddress(t testing.TB) string {
-	for {
-		port := 10_000 + rand.IntN(6000) // below those of labs and of the kernel
-		if held, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			t.Cleanup(func() { held.Close() })
-			return fmt.Sprint("127.0.0.2:", port)
-		}
-	}
-}
-
 func createCluster(t testing.TB, addresses []string) *cluster.Config {
 	file, _, err := cluster.Create(cluster.Config{
 		Dir: t.TempDir(), Roots: addresses, Nodes: "n[001-128]", Cap: 300_000, Min: 1200, Max: 3100, EnclaveSize: 64,
@@ -59,7 +46,7 @@ func startRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
 	r := &roots{t: t, configs: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
 	var addresses []string
 	for range count {
-		addresses = append(addresses, freeAddress(t))
+		addresses = append(addresses, clustertest.FreeAddress(t))
 	}
 	file := createCluster(t, addresses)
 	for id := 1; id <= count; id++ {

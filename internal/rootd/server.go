@@ -118,6 +118,7 @@ func (s *Server) start() error {
 	if err != nil {
 		return err
 	}
+	s.watch.started = time.Now()
 	s.publish()
 	s.http = &http.Server{
 		Handler: http.NotFoundHandler(), ReadHeaderTimeout: readFor, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,

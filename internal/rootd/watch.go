@@ -3,15 +3,23 @@ package rootd
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"wattlease/internal/consensus"
 )
+
+// usualWait is how long a root may wait to be admitted before it says so.
+const usualWait = time.Second
 
 // watch holds the replica's latest status for other goroutines.
 type watch struct {
 	sync.Mutex
 	status  consensus.Status
 	changed chan struct{}
+
+	// These belong to the loop.
+	started time.Time
+	logged  string // the last Waiting
 }
 
 // Replicas returns the roots as this one sees them. It does not wait for the loop.
@@ -47,15 +55,16 @@ func (s *Server) publish() {
 
 func (s *Server) report(old, status consensus.Status) {
 	log := s.config.Log
-	if status.Waiting != "" && status.Waiting != old.Waiting {
+	if status.Waiting != "" && status.Waiting != s.watch.logged && time.Since(s.watch.started) > usualWait {
+		s.watch.logged = status.Waiting
 		log.Warn(status.Waiting)
 	}
-	if status.Leader != old.Leader {
-		if status.Leader == 0 {
-			log.Info("no root leads", "term", status.Term)
-		} else {
-			log.Info("a root leads", "root", status.Leader, "term", status.Term)
-		}
+	switch status.Leader {
+	case old.Leader:
+	case 0:
+		log.Info("no root leads", "term", status.Term)
+	default:
+		log.Info("a root leads", "root", status.Leader, "term", status.Term)
 	}
 	if status.Stalled && !old.Stalled {
 		log.Error("the disk has stalled", "directory", s.config.DataDir)
