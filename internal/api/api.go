@@ -11,7 +11,7 @@ import (
 // MaxBody bounds a request, in bytes. 100,000 names that share no prefix fit.
 const MaxBody = 8 << 20
 
-// HeaderDirect, with any value, asks a root that does not lead to answer
+// HeaderDirect with any value asks a root that does not lead to answer
 // CodeNotLeader instead of passing the request to the leader.
 const HeaderDirect = "Wattlease-Direct"
 
@@ -36,7 +36,7 @@ const (
 )
 
 // Problem is the body of every answer that is not a success.
-type Problem struct {
+type Problem struct { //nolint:errname // the published schema's name for it
 	Status     int    `json:"status" doc:"The HTTP status"`
 	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
 	Message    string `json:"message" doc:"What went wrong and what to do next"`

@@ -26,7 +26,7 @@ var statusOf = map[string]int{
 }
 
 func init() {
-	huma.NewError = validationProblem //nolint:reassign // huma's one way to choose the body of its own errors
+	huma.NewError = validationProblem // huma's one way to choose the body of its own errors
 }
 
 func problemf(code, format string, args ...any) *api.Problem {

@@ -3,6 +3,7 @@ package state
 import (
 	"iter"
 	"maps"
+	"slices"
 
 	"wattlease/internal/power"
 )
@@ -67,16 +68,21 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 func (s *State) startJob(j *Job) {
 	s.endJob(j.Name)
 	j.Started, s.jobs[j.Name] = s.Revision, j
-	for _, n := range j.named {
-		s.setJob(n, j)
-		s.touch(n)
-	}
+	s.assignJob(slices.Values(j.named), j)
 }
 
 func (s *State) endJob(name string) {
 	if j := s.jobs[name]; j != nil {
-		for n := range j.Nodes() {
-			s.setJob(n, nil)
+		s.assignJob(j.Nodes(), nil)
+	}
+}
+
+// assignJob looks up an enclave once for each run of its nodes.
+func (s *State) assignJob(nodes iter.Seq[*Node], j *Job) {
+	touched := ""
+	for n := range nodes {
+		if s.setJob(n, j); n.Enclave != touched {
+			touched = n.Enclave
 			s.touch(n)
 		}
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"wattlease/internal/hostlist"
 	"wattlease/internal/power"
@@ -170,15 +171,15 @@ func expand(nodes string) ([]string, *Refusal) {
 	if err != nil {
 		return nil, refuse(Invalid, "%v", err)
 	}
-	seen := make(map[string]bool, len(names))
-	unique := names[:0]
-	for _, name := range names {
-		if !seen[name] {
-			seen[name], unique = true, append(unique, name)
-		}
-	}
-	if len(unique) == 0 {
+	if len(names) == 0 {
 		return nil, refuse(Invalid, "the hostlist names no node")
 	}
-	return unique, nil
+	if slices.IsSorted(names) { // as most are, which saves a large map on the root's loop
+		return slices.Compact(names), nil
+	}
+	seen := make(map[string]bool, len(names))
+	return slices.DeleteFunc(names, func(name string) (repeated bool) {
+		repeated, seen[name] = seen[name], true
+		return repeated
+	}), nil
 }

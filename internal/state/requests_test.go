@@ -132,3 +132,13 @@ func TestDenialsChangeNothingAndSpareTheHistory(t *testing.T) {
 		t.Errorf("cap %v, changed at %d, %d changes, %d denials", a.Cap, a.Changed, len(a.History), len(a.Denials))
 	}
 }
+
+// BenchmarkLargeJob is what a start and an end of 40,000 nodes cost every root's loop.
+func BenchmarkLargeJob(b *testing.B) {
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[000001-100000]"}})
+	for b.Loop() {
+		s.Apply(s.Revision+1, Command{Request: &Request{Kind: StartJob, Name: "large", Nodes: "n[000001-040000]"}})
+		s.Apply(s.Revision+1, Command{Request: &Request{Kind: EndJob, Name: "large"}})
+	}
+}
