@@ -1,0 +1,32 @@
+# Hearing of Slurm's jobs without ever harming one
+
+**Problem.** Job notices are only hints to wattlease, but Slurm requeues a job whose `PrologSlurmctld` fails and waits for ever on one
+that hangs. The hook must cost a job nothing that matters, and lost notices must heal.
+
+**Choice.** A shell script that always exits 0 wraps the binary: 0.5 s for the roots, and SIGKILL at 1 s. The binary alone could not
+promise that, since a missing file, a bad flag or a crash all exit non-zero before its code has a say. `squeue` repairs the rest every 30 s.
+
+The hook waits for its answer: 36 ms a job (mean of 50, on an overloaded machine), and 0.52 s with every root down. Detaching it would
+save that, but the notice would no longer reach the roots before the job draws power, and a short job's end could overtake its start.
+That variant was not built.
+
+## Assumptions, against Slurm 22.05.8
+
+Read in `slurm.conf(5)` and `squeue(1)`, and tried on Debian's `slurmctld` with two `slurmd`.
+
+| assumption | found | so |
+|---|---|---|
+| a failed or hung prolog hurts the job | manual: yes, and `PrologEpilogTimeout` requeues it too | that setting is no substitute for our own deadline |
+| the hook has a usual environment | seen: no `PATH`, no `SLURM_CONF`, no QOS. Manual: its output is not kept | the script sets `PATH` and logs to syslog; priority goes by partition |
+| a job sent to `urgent,batch` reports both | seen: only the one that it runs in, in the hook and in `squeue` | no list to parse |
+| `%A` is the hook's `SLURM_JOB_ID` | seen, for array tasks too, where `%i` prints `2_1` for job 3 | `%A` |
+| every job that holds nodes should be listed | **wrong**: a job is already COMPLETING during its epilog, so listing that state would bring ended jobs back. It is CONFIGURING during its prolog | RUNNING and CONFIGURING only |
+| suspending runs the epilog | **wrong**: seen to run no hook; the job just leaves RUNNING | only reconciliation follows it |
+| `squeue` prints a line for each job | **wrong**: a job named `x`, a line break, `9\|urgent\|n0001` printed a second line, a forged high-priority job | names are never asked of `squeue` |
+| flags decide what `squeue` lists | **wrong**: with `SQUEUE_USERS` set it listed nothing, which would end every job | those variables are removed |
+| `squeue` fails loudly | seen: exit 1, after 9 s, with `slurmctld` down | nothing changes then |
+| the hook runs once for a job | manual: it is run again if `slurmctld` restarts under it. Seen: a requeue runs the epilog | notices go by id and can be repeated |
+
+A listing is stale by the time it is saved. Reconciliation therefore reads the roots' revision first, and notices saved after that win.
+
+`TestRealSlurm` in `packaging/` keeps the forged name, the filter, an outage of all roots and a stalled `slurmctld` under test.
