@@ -24,7 +24,7 @@ func init() {
 // machinesFlags are the same on every machine of a run that spans several.
 type machinesFlags struct {
 	Machines  []string `group:"Across machines" placeholder:"HOST" help:"Every machine's name or IPv4 address. The last keeps time and sends the requests."`
-	FirstPort int      `group:"Across machines" default:"7500" help:"Ports from this one up to 16383 are used."`
+	FirstPort int      `group:"Across machines" default:"6100" help:"Ports from this one up to 16383 are used."`
 	Cluster   string   `group:"Across machines" placeholder:"DIR" help:"The directory that 'lab prepare' writes, and every machine has a copy of."`
 }
 
@@ -75,8 +75,7 @@ func (c *labRunCommand) span() (*lab.Span, error) {
 
 // play runs a scenario with this binary as the children, and audits its record.
 func play(ctx context.Context, config lab.Config, asJSON bool) error {
-	// A restarted child must be this program, even if its file has been replaced.
-	config.Child = []string{fmt.Sprintf("/proc/%d/exe", os.Getpid()), "lab", "child"}
+	config.Child = []string{"lab", "child"}
 	err := lab.Run(ctx, config)
 	if _, complete := errors.AsType[lab.UnexpectedError](err); err != nil && !complete {
 		return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"wattlease/internal/cli"
 	"wattlease/internal/client"
@@ -20,10 +21,46 @@ import (
 	"wattlease/internal/record"
 	"wattlease/internal/scenario"
 	"wattlease/internal/seal"
+	"wattlease/internal/state"
 )
 
-// profileGrace is how long a child gets to finish its profile.
-const profileGrace = 5 * time.Second
+const (
+	// profileGrace is how long a child gets to finish its profile.
+	profileGrace = 5 * time.Second
+
+	// mostProcesses is well under Go's limit on threads, of which each takes one in the lab.
+	mostProcesses = 5000
+
+	// spareFiles is what a process opens besides its sockets or its children.
+	spareFiles = 256
+)
+
+// checkLimits refuses a scenario that would only exhaust this machine.
+func (r *run) checkLimits() error {
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	l := r.layout
+	processes, sockets := len(r.localProcesses()), min(l.NodesPerProcess, l.Nodes)
+	switch need := max(processes, sockets) + spareFiles; {
+	case l.Nodes > state.MaxNodes:
+		return fmt.Errorf("a cluster takes at most %d nodes, not %d", state.MaxNodes, l.Nodes)
+	case processes > mostProcesses:
+		return fmt.Errorf("this machine would run %d processes, and the most is %d; raise nodes_per_process", processes, mostProcesses)
+	case uint64(need) > files.Max:
+		return fmt.Errorf("a process would need %d open files, and the limit is %d; raise `ulimit -n`, or change nodes_per_process", need, files.Max)
+	}
+	return nil
+}
+
+// localProcesses returns the first endpoint of each process on this machine.
+func (r *run) localProcesses() []layout.Endpoint {
+	return slices.Collect(r.layout.Where(func(e layout.Endpoint) bool {
+		first, _ := r.layout.Process(e)
+		return first == e && r.local(e)
+	}).All())
+}
 
 func clusterConfig(dir string, m *scenario.Machine, l layout.Layout) cluster.Config {
 	config := cluster.Config{
@@ -42,6 +79,10 @@ func createCluster(dir string, m *scenario.Machine, l layout.Layout) (*cluster.C
 }
 
 func (r *run) devices() string { return filepath.Join(r.scratch, "devices") }
+
+// program leads to the running binary under its usual name. A restarted child must
+// be that, even if its file has been replaced.
+func (r *run) program() string { return filepath.Join(r.scratch, "wattlease") }
 
 // prepare begins the record, and makes the client and this machine's processes.
 func (r *run) prepare() (err error) {
@@ -71,14 +112,12 @@ func (r *run) prepare() (err error) {
 		}
 	}
 	r.processes = map[layout.Endpoint]*process.Process{}
-	for e := range r.layout.Where(r.local).All() {
-		if first, _ := r.layout.Process(e); first == e {
-			if r.processes[e], err = r.newProcess(e, secret, drifting); err != nil {
-				return err
-			}
+	for _, e := range r.localProcesses() {
+		if r.processes[e], err = r.newProcess(e, secret, drifting); err != nil {
+			return err
 		}
 	}
-	return nil
+	return os.Symlink(fmt.Sprintf("/proc/%d/exe", os.Getpid()), r.program())
 }
 
 // newProcess writes the plan of the process that starts with endpoint first.
@@ -109,7 +148,7 @@ func (r *run) newProcess(first layout.Endpoint, secret seal.Key, drifting layout
 		plan.Profile = filepath.Join(r.Profiles, spec.Name+".pprof")
 	}
 	path := filepath.Join(r.scratch, spec.Name+".json")
-	spec.Args, spec.Log = append(slices.Clone(r.Child), path), filepath.Join(r.record, logsDir, spec.Name+".log")
+	spec.Args, spec.Log = slices.Concat([]string{r.program()}, r.Child, []string{path}), filepath.Join(r.record, logsDir, spec.Name+".log")
 	if role == layout.Node { // one log, not a thousand files of one line
 		spec.Log = filepath.Join(r.record, logsDir, "nodes.log")
 	}

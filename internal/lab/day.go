@@ -24,12 +24,14 @@ func Day(cores int, length time.Duration) (*scenario.Scenario, error) {
 	}
 	nodes := min(max(cores*nodesPerCore, fewestNodes), mostNodes)
 	total := func(each power.Watts) power.Watts { return each * power.Watts(nodes) }
-	at := func(percent time.Duration) time.Duration { return (length * percent / 100).Truncate(time.Millisecond) }
+	at := func(percent int) time.Duration {
+		return (length * time.Duration(percent) / 100).Truncate(time.Millisecond)
+	}
 	s := &scenario.Scenario{Name: "demo", Duration: length, Machine: scenario.NewMachine(nodes, total(2500))}
 	s.Machine.NodesPerProcess, s.Machine.EnclaveSize, s.Machine.Managers = 32, min(nodes/5, 160), 2+nodes/1000
 
 	// Jobs take the machine in fortieths.
-	job := func(id string, first, count int, priority power.Priority, high, low power.Watts, start, end time.Duration) {
+	job := func(id string, first, count int, priority power.Priority, high, low power.Watts, start, end int) {
 		period := time.Duration(2000+137*first) * time.Millisecond
 		j := scenario.Job{
 			ID: id, Priority: priority, Start: at(start), End: at(end), Spread: 0.03, Noise: 0.02,

@@ -32,7 +32,7 @@ type Config struct {
 	Out      string   // the record's directory
 	Data     string   // where the roots keep their disks; empty for a temporary directory
 	Profiles string   // where children leave CPU profiles; empty for none
-	Child    []string // the command that calls child.Run with one more argument
+	Child    []string // the arguments, but for a last one, with which this program calls child.Run
 	Span     *Span    // nil on one machine
 
 	Progress io.Writer
@@ -64,6 +64,7 @@ type run struct {
 	processes map[layout.Endpoint]*process.Process // by their first endpoint
 	view      view
 	history   history
+	meter     *meter
 
 	fail     context.CancelCauseFunc
 	tasks    sync.WaitGroup // every goroutine of the scenario
@@ -107,9 +108,6 @@ func layoutOf(m *scenario.Machine) layout.Layout {
 
 // alone runs the whole cluster on this machine's loopback.
 func (r *run) alone(ctx context.Context) error {
-	if err := claimOut(r.Out); err != nil {
-		return err
-	}
 	disks, remove, err := newScratch(cmp.Or(r.Data, os.TempDir()))
 	if err != nil {
 		return err
@@ -121,6 +119,12 @@ func (r *run) alone(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	if err := r.checkLimits(); err != nil {
+		return err
+	}
+	if err := claimOut(r.Out); err != nil {
+		return err
+	}
 	if r.cluster, err = createCluster(filepath.Join(r.scratch, "cluster"), &r.Scenario.Machine, r.layout); err != nil {
 		return err
 	}
@@ -179,9 +183,9 @@ func (r *run) play(ctx context.Context, length time.Duration) error {
 	if r.sendsRequests() {
 		cues = append(append(cues, r.noticeCues()...), r.requestCues()...)
 	}
-	meter := r.newMeter()
+	r.meter = r.newMeter()
 	r.tasks.Go(func() { r.watch(playing) })
-	r.perform(playing, append(cues, meter.cues()...))
+	r.perform(playing, append(cues, r.meter.cues()...))
 	if sleepUntil(playing, r.zero.Add(length)) {
 		r.open.Wait()
 	}
@@ -190,7 +194,7 @@ func (r *run) play(ctx context.Context, length time.Duration) error {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	return meter.report()
+	return r.meter.report()
 }
 
 // finish completes the record. Nothing else may be writing to it.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"time"
 
 	"wattlease/internal/api"
 	"wattlease/internal/client"
@@ -36,12 +37,12 @@ func (r *run) noticeCues() (cues []cue) {
 			// its nodes from their next job.
 			ctx, cancel := context.WithTimeout(ctx, r.zero.Add(job.End).Sub(fault.True.Now()))
 			defer cancel()
-			r.announce(ctx, earlier, &job, "starts", func() (api.Saved, error) { return r.client.StartJob(ctx, start) })
+			r.announce(ctx, earlier, &job, job.Start, "starts", func() (api.Saved, error) { return r.client.StartJob(ctx, start) })
 		}})
 		if job.End < r.Scenario.Duration {
 			cues = append(cues, cue{at: job.End, do: func(ctx context.Context) {
 				defer close(ended)
-				r.announce(ctx, started, &job, "ends", func() (api.Saved, error) { return r.client.EndJob(ctx, end) })
+				r.announce(ctx, started, &job, job.End, "ends", func() (api.Saved, error) { return r.client.EndJob(ctx, end) })
 			}})
 		}
 	}
@@ -50,7 +51,7 @@ func (r *run) noticeCues() (cues []cue) {
 
 // announce sends a notice once the one before it is through, and outlasts any
 // outage, as a scheduler that reconciles its jobs would.
-func (r *run) announce(ctx context.Context, after <-chan struct{}, job *scenario.Job, verb string, send func() (api.Saved, error)) {
+func (r *run) announce(ctx context.Context, after <-chan struct{}, job *scenario.Job, due time.Duration, verb string, send func() (api.Saved, error)) {
 	if after != nil {
 		select {
 		case <-after:
@@ -60,6 +61,7 @@ func (r *run) announce(ctx context.Context, after <-chan struct{}, job *scenario
 	for ctx.Err() == nil {
 		switch _, err := send(); client.OutcomeOf(err) {
 		case client.OK:
+			r.meter.noticeSaved(fault.True.Now().Sub(r.zero.Add(due)))
 			if float64(len(job.Nodes)) >= bigJob*float64(r.Scenario.Machine.Nodes) {
 				r.tell("job %s %s on %d nodes", brief(job.ID), verb, len(job.Nodes))
 			}

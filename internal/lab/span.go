@@ -99,7 +99,7 @@ func (r *run) spanning(ctx context.Context) error {
 		return err
 	}
 	defer r.stop()
-	if err := r.join(ctx, &info); err != nil {
+	if err := r.join(ctx, &info, pulse); err != nil {
 		return err
 	}
 	if err := r.play(ctx, r.shareLength()); err != nil {
@@ -121,6 +121,9 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	}
 	if r.machine = span.Place - 1; r.machine < 0 || r.machine >= len(span.Hosts) {
 		return info, fmt.Errorf("--place must be from 1 to %d", len(span.Hosts))
+	}
+	if err := r.checkLimits(); err != nil {
+		return info, err
 	}
 	if r.cluster, err = cluster.Load(span.Cluster); err != nil {
 		return info, err
@@ -178,7 +181,7 @@ func (r *run) recall(info *part.Info) error {
 }
 
 // join starts this machine's processes.
-func (r *run) join(ctx context.Context, info *part.Info) error {
+func (r *run) join(ctx context.Context, info *part.Info, pulse *pulse) error {
 	late := fault.True.Now() >= r.zero
 	if fault.True.Now() >= r.zero.Add(r.Scenario.Duration) {
 		return errors.New("the run is over")
@@ -193,6 +196,7 @@ func (r *run) join(ctx context.Context, info *part.Info) error {
 	if err := errors.Join(r.setZero(r.zero), replaceLines(filepath.Join(r.record, part.InfoFile), []*part.Info{info})); err != nil {
 		return err
 	}
+	pulse.link.Recording.Store(true)
 	r.tell("machine %d of %d starts %d processes", r.machine+1, len(r.layout.Machines), len(r.processes))
 	if err := r.start(layout.Root, layout.Manager, layout.Node); err != nil || late {
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ const usageFile = "usage.json"
 type usage struct {
 	Seconds float64          `json:"seconds"`
 	Roles   map[string]*cost `json:"roles"`
+	Notices map[string]int64 `json:"notice_us,omitempty"` // from a job's start or end until that is saved
 
 	// The roots' messages, sent and received, in each second from time zero.
 	RootDatagrams []uint64 `json:"root_datagrams"`
@@ -52,6 +54,7 @@ type meter struct {
 	roots            map[layout.Endpoint]time.Duration // CPU at the last sample
 	leading          process.Usage                     // of each root while it led
 	datagrams, peers uint64                            // at the last sample
+	notices          []time.Duration
 }
 
 // newMeter takes the first readings. They would delay the first notices, so they
@@ -105,6 +108,12 @@ func (m *meter) sample(whole bool) {
 	}
 }
 
+func (m *meter) noticeSaved(after time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.notices = append(m.notices, after)
+}
+
 // report writes the usage into the record, and prints its gist.
 func (m *meter) report() error {
 	m.sample(false)
@@ -121,6 +130,11 @@ func (m *meter) report() error {
 	m.printf("cores used: roots %.2f (the leader %.2f), managers %.2f, nodes %.2f",
 		roles["root"].Cores, roles["root_leader"].Cores, roles["manager"].Cores, roles["node"].Cores)
 	m.usage.Seconds, m.usage.Roles = over.Seconds(), roles
+	if n := len(m.notices); n > 0 {
+		slices.Sort(m.notices)
+		rank := func(percent int) int64 { return m.notices[(n*percent+99)/100-1].Microseconds() }
+		m.usage.Notices = map[string]int64{"n": int64(n), "p50": rank(50), "p99": rank(99), "max": rank(100)}
+	}
 	data, err := json.Marshal(m.usage)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"wattlease/internal/clock"
@@ -38,6 +39,7 @@ func (s Sample) Local(reference clock.Time) clock.Time { return reference.Add(-s
 type packet struct {
 	Run             [8]byte
 	Life            uint64
+	Recording       bool
 	Sent            clock.Time
 	Reference, Zero clock.Time
 }
@@ -49,9 +51,11 @@ type Link struct {
 	Secret []byte  // shared by all machines
 	Run    [8]byte // a digest of what they must agree on
 	Life   uint64  // names this start of this lab
+
+	Recording atomic.Bool // this life has a part in the record
 }
 
-// Serve answers probes until Conn is closed, and tells heard which lives are running.
+// Serve answers probes until Conn is closed, and tells heard which lives are recording.
 func (l *Link) Serve(zero clock.Time, heard func(life uint64, at clock.Time)) {
 	for {
 		p, from, now, err := l.read()
@@ -64,7 +68,7 @@ func (l *Link) Serve(zero clock.Time, heard func(life uint64, at clock.Time)) {
 		sameRun := p.Run == l.Run
 		p.Run, p.Reference, p.Zero = l.Run, now, zero
 		l.write(p, from)
-		if sameRun {
+		if sameRun && p.Recording {
 			heard(p.Life, now)
 		}
 	}
@@ -72,7 +76,7 @@ func (l *Link) Serve(zero clock.Time, heard func(life uint64, at clock.Time)) {
 
 // Probe asks the reference for its reading. Collect gets the answer, if one comes.
 func (l *Link) Probe(reference netip.AddrPort) {
-	l.write(packet{Run: l.Run, Life: l.Life, Sent: l.Clock.Now()}, reference)
+	l.write(packet{Run: l.Run, Life: l.Life, Recording: l.Recording.Load(), Sent: l.Clock.Now()}, reference)
 }
 
 // Collect passes on each answer, with the reference's time zero, until Conn is closed.

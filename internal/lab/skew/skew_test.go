@@ -54,7 +54,9 @@ func link(t *testing.T, secret string, run byte, life uint64) (*Link, netip.Addr
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	return &Link{conn, clock.Uptime{}, []byte(secret), [8]byte{run}, life}, netip.MustParseAddrPort(conn.LocalAddr().String())
+	l := &Link{Conn: conn, Clock: clock.Uptime{}, Secret: []byte(secret), Run: [8]byte{run}, Life: life}
+	l.Recording.Store(true)
+	return l, netip.MustParseAddrPort(conn.LocalAddr().String())
 }
 
 func TestOnlyTheSameRunIsAnswered(t *testing.T) {
