@@ -36,14 +36,23 @@ var (
 	style string
 )
 
+var meanings = map[audit.Key]string{
+	audit.Cap:           "Settings and leases fit the cap at every instant",
+	audit.FloorOnCutoff: "A cut-off node is at its floor within 3 s",
+	audit.CapChange:     "Saved changes last, and a lowering takes at most 5 s",
+	audit.OneEnclave:    "A node draws from one enclave at a time",
+	audit.Reuse:         "Freed watts reach waiting nodes within 10 s",
+}
+
 // page is what the template shows.
 type page struct {
 	*record.Record
 	*audit.Report
-	Keys   []audit.Key
-	Series [][]float64
-	Events []event
-	Jobs   []job
+	Keys     []audit.Key
+	Meanings map[audit.Key]string
+	Series   [][]float64
+	Events   []event
+	Jobs     []job
 
 	Policy        string
 	Style         template.CSS
@@ -62,7 +71,7 @@ type job struct {
 // Write saves the report of a judged record in dir, and returns its path.
 func Write(dir string, r *record.Record, verdict *audit.Report) (string, error) {
 	p := page{
-		Record: r, Report: verdict, Keys: audit.Keys,
+		Record: r, Report: verdict, Keys: audit.Keys, Meanings: meanings,
 		Series: columns(thin(verdict.Analysis.Series)), Events: events(r), Jobs: jobs(r, verdict.Analysis),
 	}
 	if err := p.inline(); err != nil {

@@ -10,7 +10,7 @@ const [times, draw, ideal, settings, cap, misplaced] = run.series;
 const stranded = ideal.map((w, i) => Math.max(w - draw[i], 0));
 
 powerPlot(part("power"), { lines: ["draw", "ideal", "settings", "cap"], height: 340, marks: run.marks }).setData([times, draw, ideal, settings, cap]);
-powerPlot(part("loss"), { lines: ["misplaced", "stranded"], height: 180, marks: run.marks }).setData([times, misplaced, stranded]);
+powerPlot(part("loss"), { lines: ["misplaced", "stranded"], height: 200, marks: run.marks }).setData([times, misplaced, stranded]);
 
 const jobs = /** @type {HTMLTableElement} */ (part("jobs"));
 const headings = [...jobs.rows[0].cells];

@@ -2,7 +2,7 @@
 import { exactWatts, timeOfDay, watts } from "./format.js";
 
 /**
- * @typedef {object} Mark Something that happened, drawn behind the lines.
+ * @typedef {object} Mark Something that happened.
  * @property {number} from
  * @property {number} to Equal to from for an instant.
  * @property {string} label
@@ -44,28 +44,45 @@ function series(line) {
   };
 }
 
-/** Labels go above the plot, and one that would cover the last is left out. @param {uPlot} plot @param {Mark[]} marks */
-function drawMarks(plot, marks) {
+/** Marks that last are bars above the plot, in lanes of this height. Any more than fit share the last lane. */
+const LANE = { height: 5, most: 6 };
+const LABEL_HEIGHT = 18;
+
+/** @param {Mark[]} marks @returns {number[]} The lane of each, from 1; 0 for an instant. */
+function lanesOf(marks) {
+  const freeFrom = Array(LANE.most - 1).fill(-Infinity);
+  return marks.map((mark) => {
+    if (mark.to === mark.from) return 0;
+    const lane = freeFrom.findIndex((end) => end < mark.from);
+    if (lane < 0) return LANE.most;
+    freeFrom[lane] = mark.to;
+    return lane + 1;
+  });
+}
+
+/** A label that would cover the one before it is left out. @param {uPlot} plot @param {Mark[]} marks @param {number[]} lanes */
+function drawMarks(plot, marks, lanes) {
   const { ctx, bbox } = plot;
   const scale = uPlot.pxRatio;
-  const ink = colour("--muted");
+  const [ink, red] = [colour("--muted"), colour("--red")];
   let free = 0;
   ctx.save();
   ctx.font = `${11 * scale}px ${getComputedStyle(plot.root).fontFamily}`;
   ctx.textAlign = "center";
   ctx.textBaseline = "bottom";
-  for (const mark of marks) {
+  const top = LABEL_HEIGHT * scale;
+  for (const [i, mark] of marks.entries()) {
     const from = Math.max(plot.valToPos(mark.from, "x", true), bbox.left);
     const to = Math.min(plot.valToPos(mark.to, "x", true), bbox.left + bbox.width);
     if (from > to) continue;
-    ctx.fillStyle = `${ink}1c`;
-    ctx.fillRect(from, bbox.top, to - from, bbox.height);
-    ctx.fillStyle = `${ink}90`;
-    ctx.fillRect(Math.round(from), bbox.top, scale, bbox.height);
+    ctx.fillStyle = red;
+    if (lanes[i]) ctx.fillRect(from, top + (lanes[i] - 1) * LANE.height * scale, to - from, (LANE.height - 2) * scale);
+    ctx.fillStyle = `${ink}70`;
+    ctx.fillRect(Math.round(from), top, scale, bbox.top + bbox.height - top);
     const half = ctx.measureText(mark.label).width / 2 + 2 * scale;
     if (from - half >= free) {
       ctx.fillStyle = ink;
-      ctx.fillText(mark.label, from, bbox.top - 2 * scale);
+      ctx.fillText(mark.label, from, top - 2 * scale);
       free = from + half;
     }
   }
@@ -90,10 +107,11 @@ export function powerPlot(element, { lines, height, live = false, marks = [] }) 
     ticks: { show: false },
   };
   const time = (/** @type {number} */ s) => (live ? timeOfDay(new Date(s * 1000)) : `${Number(s.toFixed(2))} s`);
+  const lanes = lanesOf(marks);
   const plot = new uPlot({
     width: element.clientWidth,
     height,
-    padding: [marks.length ? 18 : 8, 24, 0, 0],
+    padding: [marks.length ? LABEL_HEIGHT + LANE.height * Math.max(...new Set(lanes)) : 8, 24, 0, 0],
     legend: { markers: { dash: (_, column) => LINES[lines[column - 1]].style ?? "solid" } },
     scales: { x: { time: live } },
     cursor: { y: false, drag: { x: !live, y: false }, sync: { key: "time" } },
@@ -108,7 +126,7 @@ export function powerPlot(element, { lines, height, live = false, marks = [] }) 
       { ...axis, size: 28, space: 90, values: (_, ticks) => ticks.map(time) },
       { ...axis, size: 72, values: (_, ticks) => ticks.map(exactWatts) },
     ],
-    hooks: { drawAxes: [(self) => drawMarks(self, marks)] },
+    hooks: { drawAxes: [(self) => drawMarks(self, marks, lanes)] },
   }, [[], ...lines.map(() => [])], element);
   new ResizeObserver(() => plot.setSize({ width: element.clientWidth, height })).observe(element);
   matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => plot.redraw());
