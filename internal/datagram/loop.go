@@ -37,6 +37,7 @@ const (
 
 	turnPosts = 256
 
+	widest     = 40 // sockets for one address
 	maxPosts   = 1024
 	busyTurns  = 16 // without a pause, after which other goroutines get the core
 	longestNap = time.Hour
@@ -110,22 +111,52 @@ func Listen(config Config) (*Loop, error) {
 		counters: counters{dropped: map[string]uint64{}, warned: map[string]time.Time{}},
 		posts:    make(chan func(), maxPosts), stopped: make(chan struct{}),
 	}
-	for i, addr := range config.Addrs {
-		s, err := listen(addr, config.Buffer)
-		if err == nil {
-			l.sockets = append(l.sockets, s)
-			err = p.watch(s.fd, i, 0)
-		}
-		if err != nil {
-			l.Close()
-			return nil, err
-		}
-		if i == 0 && s.buffer < config.Buffer && config.Log != nil {
-			config.Log.Warn("the socket buffers are small, so bursts may be lost; raise the sysctls net.core.rmem_max and wmem_max",
-				slog.Int("bytes", s.buffer), slog.Int("wanted", config.Buffer))
-		}
+	if err := l.open(); err != nil {
+		l.Close()
+		return nil, err
 	}
 	return l, nil
+}
+
+func (l *Loop) open() error {
+	for i, addr := range l.config.Addrs {
+		if err := l.add(i, addr, false); err != nil {
+			return err
+		}
+	}
+	for i, s := range l.sockets {
+		if s.buffer < l.config.Buffer {
+			if l.config.Log != nil {
+				l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
+					slog.Int("bytes", s.buffer), slog.Int("wanted", l.config.Buffer))
+			}
+			if err := l.widen(i, min(l.config.Buffer/max(s.buffer, 1), widest)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// widen makes up for a machine that allows only small buffers, by receiving
+// through several sockets. The first was bound unshared, so a second process
+// still finds the address taken.
+func (l *Loop) widen(index, sockets int) error {
+	err := l.sockets[index].share()
+	for ; sockets > 1 && err == nil; sockets-- {
+		err = l.add(index, l.Addr(index), true)
+	}
+	return err
+}
+
+func (l *Loop) add(index int, addr netip.AddrPort, join bool) error {
+	s, err := listen(addr, l.config.Buffer, join)
+	if err != nil {
+		return err
+	}
+	s.index = index
+	l.sockets = append(l.sockets, s)
+	return l.poller.watch(s.fd, len(l.sockets)-1, 0)
 }
 
 // Addr returns a socket's address, with the port that it took.
@@ -222,17 +253,17 @@ func (l *Loop) read() (more bool) {
 		case sourceBell:
 			l.rung.Store(false)
 		default:
-			more = l.receive(int(e.Fd)) == batchSize || more
+			more = l.receive(&l.sockets[e.Fd]) == batchSize || more
 		}
 	}
 	return more || len(events) == batchSize
 }
 
-func (l *Loop) receive(socket int) int {
-	n := l.in.receive(l.sockets[socket].fd)
+func (l *Loop) receive(s *socket) int {
+	n := l.in.receive(s.fd)
 	now := l.config.Clock.Now() // after the read: leases are timed from arrival
 	for i := range n {
-		p, data := Packet{Socket: socket, Peer: l.in.peers[i].get()}, l.in.data[i][:l.in.headers[i].length]
+		p, data := Packet{Socket: s.index, Peer: l.in.peers[i].get()}, l.in.data[i][:l.in.headers[i].length]
 		if l.passes(p, data) {
 			l.deliver(p, data, now)
 		}

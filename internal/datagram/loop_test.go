@@ -333,3 +333,35 @@ func TestATakenPortIsNamed(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestSmallBuffersAddUpAndKeepThePortTaken(t *testing.T) {
+	const senders, each = 100, 3 // a 16 KiB buffer holds about 40
+	l, err := Listen(Config{Addrs: []netip.AddrPort{loopback}, Buffer: 16 << 10, Sealer: seal.ForManager(secret, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if err := l.widen(0, widest); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Listen(Config{Addrs: []netip.AddrPort{l.Addr(0)}}); err == nil {
+		t.Error("a second loop could take the address")
+	}
+	for range senders {
+		p := newPeer(t, loopback)
+		for range each {
+			p.send(l.Addr(0), p.report(1))
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	err = l.Run(ctx, &echo{Loop: l, step: func(clock.Time) clock.Time {
+		if l.Stats().Received == senders*each {
+			cancel()
+		}
+		return clock.Never
+	}})
+	if s := l.Stats(); err != nil || s.Received != senders*each {
+		t.Errorf("%v; %+v", err, s)
+	}
+}

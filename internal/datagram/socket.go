@@ -13,16 +13,18 @@ import (
 // socket is a non-blocking UDP socket that Go's poller does not know of.
 type socket struct {
 	fd     int
+	index  int // into Config.Addrs
 	addr   netip.AddrPort
 	buffer int // the smaller of the two that the kernel gave, if any were asked for
 }
 
 // listen binds a socket. An invalid IP stands for every address, of both
-// families where the machine has IPv6.
-func listen(addr netip.AddrPort, buffer int) (socket, error) {
+// families where the machine has IPv6. With join, it shares the address with a
+// socket that has called share.
+func listen(addr netip.AddrPort, buffer int, join bool) (socket, error) {
 	ip := addr.Addr().Unmap()
 	if !ip.IsValid() {
-		s, err := listen(netip.AddrPortFrom(netip.IPv6Unspecified(), addr.Port()), buffer)
+		s, err := listen(netip.AddrPortFrom(netip.IPv6Unspecified(), addr.Port()), buffer, join)
 		if !errors.Is(err, unix.EAFNOSUPPORT) {
 			return s, err
 		}
@@ -35,7 +37,7 @@ func listen(addr netip.AddrPort, buffer int) (socket, error) {
 	s := socket{addr: netip.AddrPortFrom(ip, addr.Port())}
 	var err error
 	if s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err == nil {
-		if err = s.bind(local, buffer); err != nil {
+		if err = s.bind(local, buffer, join); err != nil {
 			_ = unix.Close(s.fd)
 		}
 	}
@@ -45,7 +47,12 @@ func listen(addr netip.AddrPort, buffer int) (socket, error) {
 	return s, nil
 }
 
-func (s *socket) bind(local unix.Sockaddr, buffer int) error {
+func (s *socket) bind(local unix.Sockaddr, buffer int, join bool) error {
+	if join {
+		if err := s.share(); err != nil {
+			return err
+		}
+	}
 	if s.addr.Addr().Is6() {
 		if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0); err != nil {
 			return err
@@ -65,6 +72,12 @@ func (s *socket) bind(local unix.Sockaddr, buffer int) error {
 		s.addr = netip.AddrPortFrom(s.addr.Addr(), uint16(bound.Port))
 	}
 	return err
+}
+
+// share lets other sockets of this user join the address. The kernel deals senders
+// out among them.
+func (s *socket) share() error {
+	return unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 }
 
 // grow asks for a buffer size, and returns what it got. Only a privileged process
