@@ -144,8 +144,8 @@ func TestCapChange(t *testing.T) {
 			r.books(20*second, 304_000+power.Watts(by), 192_000, 56_000, 56_000)
 		}},
 		{"a cap that no unknown request asked for", CapChange, 5 * second, "the ledger", func(r run, by int64) {
-			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setCap(330_000)), zero+5*second))
-			r.books(5*second, 330_000+power.Watts(by), 192_000, 64_000, 64_000)
+			r.Requests = append(r.Requests, record.NewRequest(&r.Scenario.Machine, new(setCap(321_000)), zero+5*second))
+			r.books(5*second, 321_000+power.Watts(by), 192_000, 64_000, 64_000)
 		}},
 		{"a floor above the highest setting", CapChange, 25 * second, "set_floor", func(r run, by int64) {
 			r.ask(setFloor(1, 3100+power.Watts(by)), 25*second, r.books(25*second, 320_000, 192_000, 64_000, 64_000))
