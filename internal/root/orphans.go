@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/clock"
+	"wattlease/internal/lease"
 )
 
 // orphanWindow is how long an orphaned node's announcement counts.
@@ -28,6 +29,11 @@ func (e *enclave) abandoned(now clock.Time) bool {
 	t := &e.tenure
 	if t.since == 0 || now.Sub(t.since) < suspicion {
 		t.orphans = orphans{} // they were waiting for the root, or for this manager to begin
+	}
+	// A successor reserves the watts of nodes that it cannot reach, for a term. If
+	// no manager can reach them, moving on any sooner would never free those watts.
+	if e.leader.fence.Less(t.Fence) && now.Sub(t.since) < lease.Stretch(lease.RootTerm)+time.Second {
+		return false
 	}
 	return now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > len(e.Members)/4
 }

@@ -64,3 +64,10 @@ func TestANodeIsNotLeftJustShortOfAProbe(t *testing.T) {
 		s.settle()
 	}
 }
+
+func TestNodesThatNoManagerReachesDoNotStrandWattsForGood(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	s.lose(s.between(processesOf(s.managers), []*process{n.self()}, false))
+	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
+}
