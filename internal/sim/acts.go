@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"wattlease/internal/consensus"
 	"wattlease/internal/hostlist"
 	"wattlease/internal/power"
 	"wattlease/internal/state"
@@ -16,7 +15,7 @@ type act func(s *storm, n *node)
 var acts = []act{
 	(*storm).shiftDemand, (*storm).shiftDemand, (*storm).swingDemand, (*storm).lowerCap, (*storm).lowerCap, (*storm).anyCap,
 	(*storm).setFloor, (*storm).flipFloor, (*storm).move, (*storm).shuttle, (*storm).addOrRemove, (*storm).reshape,
-	(*storm).startJob, (*storm).readState, (*storm).copyDisks, (*storm).backUpOrRestore,
+	(*storm).startJob, (*storm).readState, (*storm).copyDisks, (*storm).inspect,
 }
 
 // request asks for a change, and sometimes misses the first answers.
@@ -127,38 +126,21 @@ func (s *storm) readState(*node) {
 	})
 }
 
+// inspect has the leader gather what operators see, whatever state it is in.
+func (s *storm) inspect(*node) {
+	s.repeat(func(bool) {
+		r := s.leader()
+		r.post(func() {
+			r.root.Inspect(r.now())
+			r.root.View(r.now())
+			r.root.Readings(s.anyEnclave())
+		})
+	})
+}
+
 // copyDisks keeps what a root may come back with later.
 func (s *storm) copyDisks(*node) {
 	for _, r := range s.roots {
 		r.oldDisk = r.disk
-	}
-}
-
-func (s *storm) backUpOrRestore(*node) {
-	switch {
-	case !s.log.state.Created():
-	case s.backup == nil:
-		s.note("a backup is taken at revision %d", s.log.state.Revision)
-		s.backup = s.log.state.Snapshot()()
-	default:
-		for _, r := range s.roots {
-			s.takeDown(r.self(), s.span(0, 100*time.Millisecond))
-		}
-		s.restore(s.backup)
-	}
-}
-
-// restore empties the disks of the roots, which must be down, and has them start
-// from a backup. Every change since the backup is lost.
-func (w *world) restore(backup []byte) {
-	w.note("the backup is restored")
-	w.genesis.Backup = backup
-	w.genesis.Epoch++
-	w.log.reset()
-	for _, r := range w.roots {
-		r.disk, r.oldDisk, r.diskLost = consensus.Stored{}, consensus.Stored{}, false
-	}
-	for _, q := range w.requests {
-		q.dropped = true
 	}
 }

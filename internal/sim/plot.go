@@ -88,5 +88,5 @@ func (s *storm) upon(n *node, next func()) {
 		}
 		return fired
 	}
-	s.lasting(time.Hour, s.impose(r))
+	s.lasting(forGood, s.impose(r))
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,21 +22,32 @@ const (
 
 // demandRecovery fails a healed world unless it is wholly in order within reuseLimit.
 func (c *checker) demandRecovery() {
-	var trouble string
-	if !c.await(reuseLimit, func() bool { trouble = c.trouble(); return trouble == "" }) {
-		c.fail("reuse", "%v after the last fault, %s: %s", reuseLimit, trouble, c.potentials())
-	}
+	c.demandEndOf(c.trouble)
 	c.checkHistory()
+}
+
+func (c *checker) demandEndOf(trouble func() string) {
+	if !c.await(reuseLimit, func() bool { return trouble() == "" }) {
+		c.fail("reuse", "after a healthy %v, %s: %s", reuseLimit, trouble(), c.potentials())
+	}
+}
+
+// service names what is amiss for clients or sound nodes, if anything is.
+func (c *checker) service(faulty *node) string {
+	switch {
+	case !c.log.state.Created():
+		return "there is no cluster"
+	case slices.ContainsFunc(c.requests, func(q *request) bool { return !q.answered && !q.dropped }):
+		return "a request has no answer"
+	}
+	return c.misallocation(faulty)
 }
 
 // trouble names something that is not yet in order, if anything is.
 func (c *checker) trouble() string {
 	s := c.log.state
-	if !s.Created() {
-		return "there is no cluster"
-	}
-	if slices.ContainsFunc(c.requests, func(q *request) bool { return !q.answered && !q.dropped }) {
-		return "a request has no answer"
+	if trouble := c.service(nil); trouble != "" {
+		return trouble
 	}
 	if len(s.Pending) > 0 {
 		return fmt.Sprintf("revision %d is not enforced", s.Pending[0].Revision)
@@ -43,46 +55,58 @@ func (c *checker) trouble() string {
 	if slices.ContainsFunc(c.roots, func(r *rootProcess) bool { return !r.caughtUp() }) {
 		return "a root has not caught up"
 	}
-	return c.misallocation()
+	for _, n := range c.world.nodes {
+		if saved := s.Node(n.name); saved != nil && (saved.Leaving != 0 || n.setting.Floor != saved.Floor) {
+			return n.name + " has not finished a move or a change of floor"
+		}
+	}
+	return ""
 }
 
 // share is a registered node's watts above its floor.
 type share struct {
 	*node
-	rank        int // 0 is served first
-	has, wanted power.Watts
+	rank               int // 0 is served first
+	has, wanted, ideal power.Watts
 }
 
-func (c *checker) misallocation() string {
+// misallocation compares draws with what a controller that knew all demand would
+// allow. A faulty node counts as wanting all it could, and excuses only itself
+// and the shortfall.
+func (c *checker) misallocation(faulty *node) string {
 	s := c.log.state
 	var shares []share
-	var has, wanted, floors power.Watts
 	for _, n := range c.world.nodes {
-		saved := s.Node(n.name)
-		if saved == nil || n.flaws.absurd != nil {
-			continue
+		if saved := s.Node(n.name); saved != nil && n == faulty {
+			shares = append(shares, share{node: n, rank: rank(saved), wanted: s.Max - saved.Floor})
+		} else if saved != nil {
+			shares = append(shares, share{node: n, rank: rank(saved), has: max(n.draw()-saved.Floor, 0), wanted: max(n.demand()-saved.Floor, 0)})
 		}
-		if saved.Leaving != 0 || n.setting.Floor != saved.Floor {
-			return n.name + " has not finished a move or a change of floor"
-		}
-		next := share{n, rank(saved), max(n.draw()-saved.Floor, 0), max(n.demand()-saved.Floor, 0)}
-		shares, has, wanted, floors = append(shares, next), has+next.has, wanted+next.wanted, floors+saved.Floor
 	}
-	if short := min(wanted, s.Cap-floors) - has; float64(short) > allowedShortfall*float64(s.Cap)+shareStep*float64(len(s.Enclaves)) {
+	fillIdeals(shares, max(s.Cap-s.LowestCap(), 0))
+	var short power.Watts
+	for _, n := range shares {
+		if short += n.ideal - n.has; n.node != faulty && n.ideal-n.has > allowedUnfairness {
+			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.ideal)
+		}
+	}
+	if faulty == nil && float64(short) > allowedShortfall*float64(s.Cap)+shareStep*float64(len(s.Enclaves)) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
-	for _, poor := range shares {
-		for _, rich := range shares {
-			excess := rich.has
-			if rich.rank == poor.rank {
-				excess = (rich.has - poor.has) / 2
-			}
-			if rich.rank >= poor.rank && min(excess, poor.wanted-poor.has) > allowedUnfairness {
-				return fmt.Sprintf("%s has watts that are due to %s", rich, poor)
-			}
-		}
-	}
 	return ""
+}
+
+// fillIdeals serves the ranks in turn, each to an equal level and none past its want.
+func fillIdeals(shares []share, budget power.Watts) {
+	slices.SortFunc(shares, func(a, b share) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.wanted, b.wanted)) })
+	for i := range shares {
+		peers := 1
+		for i+peers < len(shares) && shares[i+peers].rank == shares[i].rank {
+			peers++
+		}
+		shares[i].ideal = min(shares[i].wanted, budget/power.Watts(peers))
+		budget -= shares[i].ideal
+	}
 }
 
 func rank(n *state.Node) int {

@@ -12,8 +12,6 @@ import (
 	"wattlease/internal/wire"
 )
 
-const forGood = time.Hour // until the script ends
-
 // script is a storm that a test writes by hand. The checker watches every step of it.
 type script struct {
 	*storm
@@ -26,7 +24,7 @@ type script struct {
 func newScript(t *testing.T, roots int, headroom power.Watts) *script {
 	t.Helper()
 	t.Parallel()
-	l := tinyLayout(roots, 3, 2, 2, 4*lowest+headroom)
+	l := tinyLayout("n", roots, 3, 2, 2, 4*lowest+headroom)
 	s := &script{&storm{checker: newChecker(newWorld(1, func(*world) layout { return l }))}, t}
 	var trace strings.Builder
 	s.trace = &trace

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"wattlease/internal/power"
@@ -16,6 +17,9 @@ const (
 	lowest  power.Watts = 1200
 	highest power.Watts = 3100
 )
+
+// forGood is the length of a fault that only healing ends.
+const forGood = time.Hour
 
 // Trace says what a run prints as it goes.
 type Trace struct {
@@ -51,29 +55,39 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
-	s.blow()
+	switch kind := s.rng.IntN(10); {
+	case kind == 0 && len(s.managers) > 1:
+		s.rideThrough()
+	case kind <= 2:
+		s.limpOn()
+	default:
+		s.blow()
+	}
 	s.heal()
 	s.demandRecovery()
 	return nil
 }
 
 // tinyLayout is a cluster with enclaves of one size, and one node to spare.
-func tinyLayout(roots, managers, enclaves, size int, limit power.Watts) layout {
+func tinyLayout(prefix string, roots, managers, enclaves, size int, limit power.Watts) layout {
 	l := layout{roots: roots, managers: managers}
 	for i := range enclaves*size + 1 {
-		l.nodes = append(l.nodes, fmt.Sprint("n", i+1))
+		l.nodes = append(l.nodes, fmt.Sprint(prefix, i+1))
 	}
 	l.genesis = state.Genesis{
-		Epoch: 1, Cap: limit, Nodes: fmt.Sprintf("n[1-%d]", enclaves*size),
+		Epoch: 1, Cap: limit, Nodes: fmt.Sprintf("%s[1-%d]", prefix, enclaves*size),
 		Limits: state.Limits{Min: lowest, Max: highest, MinEnclave: 1, MaxEnclave: 2 * size, EnclaveSize: size},
 	}
 	return l
 }
 
 func drawLayout(w *world) layout {
-	enclaves, size := pick(w, 2, 2, 2, 3, 4), pick(w, 2, 2, 3)
+	prefix, enclaves, size := "n", pick(w, 2, 2, 2, 3, 4), pick(w, 2, 2, 3)
+	if w.chance(0.02) { // a roster then takes more than one datagram
+		prefix, enclaves, size = strings.Repeat("n", wire.MaxName-2), 2, 14
+	}
 	limit := power.Watts(enclaves*size) * w.watts(lowest+300, highest-400)
-	l := tinyLayout(pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, limit)
+	l := tinyLayout(prefix, pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, limit)
 	l.genesis.FollowJobs, l.snapshotAfter = w.chance(0.25), pick(w, 0, 2000, 10_000)
 	return l
 }
@@ -185,10 +199,11 @@ func (s *storm) lasting(d time.Duration, lift func()) {
 }
 
 func (s *storm) heal() {
-	s.note("all faults end")
+	s.note("the faults end")
 	s.healed = true
 	for _, lift := range s.lifts {
 		lift()
 	}
+	s.lifts = nil
 	s.drawDemands()
 }

@@ -179,17 +179,10 @@ func TestANodeMovesDuringACutOfTwoSeconds(t *testing.T) {
 }
 
 func TestASingleFailureCostsNoNodeItsLease(t *testing.T) {
-	for name, strike := range map[string]func(s *script, n *node){
-		"a manager dies":       func(s *script, n *node) { s.takeDown(s.managerFor(n), forGood) },
-		"a manager is paused":  func(s *script, n *node) { s.lasting(4*time.Second, s.managerFor(n).pause()) },
-		"a manager is cut off": func(s *script, n *node) { s.isolate(s.managerFor(n)) },
-		"the leader dies":      func(s *script, _ *node) { s.takeDown(s.leader().self(), forGood) },
-		"a cut of 2 s":         func(s *script, n *node) { s.lasting(2*time.Second, s.isolate(n.self())) },
-		"an agent restarts":    func(s *script, n *node) { s.takeDown(n.self(), 100*time.Millisecond) },
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, single := range singleFailures {
+		t.Run(single.name, func(t *testing.T) {
 			s := newScript(t, 3, 4000)
-			strike(s, s.node(1))
+			single.strike(s.storm, s.node(1))
 			atFloor := func(n *node) bool { return n.limit() == lowest }
 			if s.await(8*time.Second, func() bool { return slices.ContainsFunc(s.world.nodes[:4], atFloor) }) {
 				t.Errorf("a node fell to its floor: %s", s.potentials())
