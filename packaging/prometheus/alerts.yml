@@ -1,4 +1,4 @@
-# Example alert rules. They assume that every root is scraped under job="wattlease".
+# Example alert rules, for a Prometheus that scrapes every root.
 groups:
   - name: wattlease
     rules:
