@@ -14,8 +14,9 @@ import (
 )
 
 type removalsCommand struct {
-	Only  *regexp.Regexp `help:"Remove only the rules whose names match." placeholder:"REGEXP"`
-	Seeds uint64         `help:"The most seeds to run without each rule." default:"20000"`
+	Only    *regexp.Regexp `help:"Remove only the rules whose names match." placeholder:"REGEXP"`
+	Seeds   uint64         `help:"The most seeds to run without each rule." default:"20000"`
+	Hostile bool           `help:"Also make the sharing policy arbitrary, and check only safety."`
 }
 
 // enoughFailures gives a fair idea of how often seeds notice a removal.
@@ -34,9 +35,12 @@ func (c *removalsCommand) Run() error {
 	}
 	defer os.RemoveAll(dir)
 	fmt.Println("| rule removed | seeds that fail | what they break | scripts that fail |\n|---|---|---|---|")
+	if err := c.try("(none)", nil, dir); err != nil {
+		return err
+	}
 	for _, r := range rules {
 		if c.Only == nil || c.Only.MatchString(r.name) {
-			if err := c.try(r, dir); err != nil {
+			if err := c.try(r.name, []rule{r}, dir); err != nil {
 				return fmt.Errorf("%s: %w", r.name, err)
 			}
 		}
@@ -44,23 +48,31 @@ func (c *removalsCommand) Run() error {
 	return nil
 }
 
-// try builds the simulator without a rule, and prints the rule's row of the table.
-func (c *removalsCommand) try(r rule, dir string) error {
-	overlay, err := r.overlay(dir)
+// try builds the simulator with some edits, and prints a row of the table.
+func (c *removalsCommand) try(name string, edits []rule, dir string) error {
+	args := []string{"seeds", "--count", strconv.FormatUint(c.Seeds, 10), "--failures", enoughFailures}
+	if c.Hostile {
+		edits, args = append(edits, hostilePolicy...), append(args, "--ignore", "reuse,floor_drops")
+	}
+	edited, err := overlay(edits, dir)
 	if err != nil {
 		return err
 	}
 	simulate := filepath.Join(dir, "simulate")
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", simulate, "./cmd/simulate").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-overlay", edited, "-o", simulate, "./cmd/simulate").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
-	// Both commands are expected to fail; what they print says how.
-	scripts, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-skip", "TestSeeds|Audit", "./internal/sim").CombinedOutput()
-	seeds, _ := exec.Command(simulate, "seeds", "--count", strconv.FormatUint(c.Seeds, 10), "--failures", enoughFailures).CombinedOutput()
+	// These commands are expected to fail; what they print says how.
+	seeds, _ := exec.Command(simulate, args...).CombinedOutput()
 	if !seedCount.Match(seeds) {
 		return fmt.Errorf("the seeds did not finish: %.2000s", seeds)
 	}
-	fmt.Printf("| %s | %s | %s | %s |\n", r.name, found(seedCount, seeds), found(failedSeed, seeds), found(failedTest, scripts))
+	scripts := "not run" // every script demands fair shares
+	if !c.Hostile {
+		out, _ := exec.Command("go", "test", "-overlay", edited, "-vet=off", "-skip", "TestSeeds|Audit", "./internal/sim").CombinedOutput()
+		scripts = found(failedTest, out)
+	}
+	fmt.Printf("| %s | %s | %s | %s |\n", name, found(seedCount, seeds), found(failedSeed, seeds), scripts)
 	return nil
 }
 
@@ -92,19 +104,23 @@ func (r rule) remove(repository string) (string, error) {
 	return strings.Replace(string(source), r.old, r.new, 1), nil
 }
 
-// overlay writes the files that make `go build -overlay` leave the rule out.
-func (r rule) overlay(dir string) (path string, err error) {
-	source, err := r.remove(".")
+// overlay writes the files that make `go build -overlay` apply edits, each to another file.
+func overlay(edits []rule, dir string) (path string, err error) {
+	replace := map[string]string{}
+	for i, r := range edits {
+		source, err := r.remove(".")
+		if err != nil {
+			return "", err
+		}
+		replace[r.path(".")] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		if err := os.WriteFile(replace[r.path(".")], []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	index, err := json.Marshal(map[string]any{"Replace": replace})
 	if err != nil {
 		return "", err
 	}
-	edited, path := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
-	if err := os.WriteFile(edited, []byte(source), 0o600); err != nil {
-		return "", err
-	}
-	index, err := json.Marshal(map[string]any{"Replace": map[string]string{r.path("."): edited}})
-	if err != nil {
-		return "", err
-	}
+	path = filepath.Join(dir, "overlay.json")
 	return path, os.WriteFile(path, index, 0o600)
 }

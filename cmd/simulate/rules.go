@@ -19,7 +19,7 @@ var rules = []rule{
 	{"an agent refuses an older grant", "agent/agent.go", "m.Seq > a.seq", "m.Seq != a.seq"},
 	{"an agent refuses a grant that has run out", "agent/agent.go", "g.Until <= now", "false"},
 	{"an acknowledgement counts only under its grant's fence", "agent/agent.go", "a.writes.disown()", ""},
-	{"a grant is acknowledged only once it is read back", "agent/writes.go", "w.open[closed].serial == landed {", "true {"},
+	{"a grant is acknowledged only once it is read back", "agent/writes.go", "w.open = slices.Delete(w.open, 0, closed)", "if w.open = slices.Delete(w.open, 0, closed); len(w.open) > 0 { w.acked = w.open[len(w.open)-1] }"},
 	{"a report includes writes that may still land", "agent/writes.go", "if now < o.until {", "if false {"},
 
 	{"a grant ends T_node after the newest report", "manager/member.go", "n.anchors.Newest().Add(lease.NodeTerm)", "clock.Never"},
@@ -87,4 +87,11 @@ var rules = []rule{
 
 	{"a root that restarts waits to be admitted (trap 3)", "consensus/replica.go", "r.compareLogs()", "if r.compareLogs(); r.node == nil && r.peers[0].report.Term+r.peers[1].report.Term > 0 { r.admit(r.term, r.last()) }"},
 	{"a root promises nothing before its disk has synced", "consensus/durability.go", "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.keep(promises)"},
+}
+
+// hostilePolicy makes every share arbitrary. The real policy asks for little that
+// the ledger would have to refuse, which hides whether the ledger would.
+var hostilePolicy = []rule{
+	{"hostile shares for nodes", "allocate/pool.go", "power.Watts(w.share(n))", "power.Watts([...]int32{0, w.share(n), n.most, n.most / 2}[(uint64(l/8)+uint64(n.dither))*0x9e3779b97f4a7c15>>62])"},
+	{"hostile shares for enclaves", "allocate/machine.go", "\ttaken(level)\n", "\ttaken(level)\nfor i := range enclaves { enclaves[i].Share *= power.Watts(1 + (int(level/64)+i)%2) }\n"},
 }

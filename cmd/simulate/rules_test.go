@@ -3,11 +3,12 @@ package main
 import (
 	"go/parser"
 	"go/token"
+	"slices"
 	"testing"
 )
 
 func TestEveryRuleStillMatchesTheSource(t *testing.T) {
-	for _, r := range rules {
+	for _, r := range slices.Concat(rules, hostilePolicy) {
 		source, err := r.remove("../..")
 		if err == nil {
 			_, err = parser.ParseFile(token.NewFileSet(), r.file, source, 0)

@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +16,10 @@ import (
 )
 
 type seedsCommand struct {
-	First    uint64 `help:"The first seed." default:"1"`
-	Count    uint64 `help:"How many seeds." default:"1000"`
-	Failures uint64 `help:"Stop after this many have failed." default:"10"`
+	First    uint64   `help:"The first seed." default:"1"`
+	Count    uint64   `help:"How many seeds." default:"1000"`
+	Failures uint64   `help:"Stop after this many have failed." default:"10"`
+	Ignore   []string `help:"Checks whose failure does not count." placeholder:"reuse"`
 }
 
 func (c *seedsCommand) Run() error {
@@ -33,7 +36,7 @@ func (c *seedsCommand) Run() error {
 				if i >= c.Count {
 					return
 				}
-				if failure := sim.Run(c.First+i, sim.Trace{}); failure != nil {
+				if failure := sim.Run(c.First+i, sim.Trace{}); failure != nil && !slices.Contains(c.Ignore, failure.Check) {
 					failed.Add(1)
 					fmt.Printf("seed %d: %v\n", c.First+i, failure)
 				}
@@ -43,7 +46,7 @@ func (c *seedsCommand) Run() error {
 	workers.Wait()
 	fmt.Printf("%d of %d seeds failed, in %.0fs\n", failed.Load(), min(started.Load(), c.Count), time.Since(begun).Seconds())
 	if failed.Load() > 0 {
-		return fmt.Errorf("to see what happened, run: simulate replay SEED")
+		return errors.New("to see what happened, run: simulate replay SEED")
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ var faults = []fault{
 	(*storm).partition, (*storm).isolateNode, (*storm).spoilKind, (*storm).spoilKind, (*storm).degrade,
 	(*storm).deposeManager, (*storm).deposeManager, (*storm).deposeLeader, (*storm).restartAgent,
 	(*storm).spoilDevice, (*storm).spoilSensor, (*storm).stallDisk, (*storm).loseDisk, (*storm).blackout,
-	(*storm).backUpOrRestore,
+	(*storm).backUpOrRestore, (*storm).loseCuts, (*storm).echo,
 }
 
 // duration falls short of a suspicion, of a node's lease or of an enclave's, or outlasts them all.
@@ -124,6 +124,16 @@ func (s *storm) spoilKind(n *node) {
 	s.block(s.duration(), func(from, to *process, m wire.Message) bool {
 		return (from == end || to == end) && m != nil && m.Route().Kind == route.Kind
 	}, fmt.Sprintf("no %s passes at %s", kindName(m), end))
+}
+
+func (s *storm) loseCuts(n *node) { s.block(s.duration(), cutsTo(n), "no cut reaches "+n.name) }
+
+func cutsTo(n *node) matcher { return func(_, _ *process, m wire.Message) bool { return isCut(n, m) } }
+
+// echo delivers each message of the node or its manager again, much later.
+func (s *storm) echo(n *node) {
+	p := pick(s.world, n.self(), s.managerFor(n))
+	s.spoil(s.duration(), &rule{match: s.between([]*process{p}, nil, false), duplicate: 1, echo: 3 * time.Second}, p.name+" has an echo")
 }
 
 func (s *storm) degrade(n *node) {

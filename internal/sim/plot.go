@@ -13,10 +13,7 @@ type moment struct {
 }
 
 var moments = []moment{
-	{"a cut is sent", func(n *node, m wire.Message) bool {
-		g, ok := m.(*wire.Grant)
-		return ok && g.Node == n.name && g.Floor+g.Headroom < n.limit()
-	}},
+	{"a cut is sent", isCut},
 	{"a raise is sent", func(n *node, m wire.Message) bool {
 		g, ok := m.(*wire.Grant)
 		return ok && g.Node == n.name && g.Floor+g.Headroom > n.limit()
@@ -55,6 +52,41 @@ var moments = []moment{
 	}},
 }
 
+func isCut(n *node, m wire.Message) bool {
+	g, ok := m.(*wire.Grant)
+	return ok && g.Node == n.name && g.Floor+g.Headroom < n.limit()
+}
+
+// theme is the faults and acts that one seed draws from.
+type theme struct {
+	menu []fault
+	acts []act
+}
+
+// themes are the mixtures that removing a safety rule showed to be the most telling.
+var themes = []theme{
+	{ // managers that do not know they are deposed, and agents that forget
+		[]fault{(*storm).deposeManager, (*storm).deposeManager, (*storm).restartAgent, (*storm).restartAgent, (*storm).isolateNode, (*storm).echo},
+		[]act{(*storm).lowerCap, (*storm).shiftDemand, (*storm).move},
+	},
+	{ // lowerings whose cuts are lost across a takeover
+		[]fault{(*storm).loseCuts, (*storm).loseCuts, (*storm).deposeManager, (*storm).crashManager, (*storm).spoilKind},
+		[]act{(*storm).lowerCap, (*storm).lowerCap, (*storm).startJob, (*storm).swingDemand},
+	},
+	{ // devices that lag behind their agents
+		[]fault{(*storm).spoilDevice, (*storm).spoilDevice, (*storm).restartAgent, (*storm).crashManager},
+		[]act{(*storm).flipFloor, (*storm).shiftDemand, (*storm).swingDemand, (*storm).shuttle},
+	},
+	{ // leaders that do not know they are deposed, and entries that hang
+		[]fault{(*storm).deposeLeader, (*storm).deposeLeader, (*storm).stallDisk, (*storm).loseDisk, (*storm).blackout, (*storm).echo},
+		[]act{(*storm).lowerCap, (*storm).anyCap, (*storm).swingDemand, (*storm).setFloor, (*storm).readState},
+	},
+	{ // late answers to earlier moves and floors
+		[]fault{(*storm).echo, (*storm).isolateNode, (*storm).spoilKind, (*storm).crashManager},
+		[]act{(*storm).shuttle, (*storm).flipFloor, (*storm).addOrRemove},
+	},
+}
+
 // plot aims compound faults at one node. Each scene is a few acts and faults at
 // once, and the next scene opens at a dangerous moment that they bring about.
 func (s *storm) plot(n *node, scenes int) {
@@ -65,7 +97,11 @@ func (s *storm) plot(n *node, scenes int) {
 		delay := s.span(0, pick(s.world, 0, 0, 5*s.latency, 50*time.Millisecond))
 		s.soon(delay, func() { pick(s.world, s.menu...)(s, pick(s.world, n, n, s.anyNode())) })
 	}
-	if scenes > 0 {
+	switch {
+	case scenes == 0:
+	case s.chance(0.3):
+		s.soon(s.span(0, 2500*time.Millisecond), func() { s.plot(n, scenes-1) })
+	default:
 		s.upon(n, func() { s.plot(n, scenes-1) })
 	}
 }

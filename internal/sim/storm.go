@@ -33,8 +33,7 @@ type storm struct {
 	healed bool
 	lifts  []func()
 	backup []byte
-	menu   []fault // that this seed draws from
-	acts   []act
+	theme
 }
 
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
@@ -123,7 +122,9 @@ func (s *storm) setScene() {
 		}
 	}
 	s.drawDemands()
-	s.menu, s.acts = some(s.world, faults), some(s.world, acts)
+	if s.theme = (theme{some(s.world, faults), some(s.world, acts)}); s.chance(0.5) {
+		s.theme = pick(s.world, themes...)
+	}
 }
 
 // worstDrift makes leases last long, and their grantors reclaim them early.
@@ -166,7 +167,7 @@ func (s *storm) blow() {
 	}
 	focus := s.anyNode()
 	for range 1 + s.rng.IntN(2) {
-		s.soon(s.span(0, length/4), func() { s.plot(focus, 1+s.rng.IntN(4)) })
+		s.soon(s.span(0, length/4), func() { s.plot(focus, 1+s.rng.IntN(6)) })
 	}
 	for range pick(s.world, 0, 2, 6, 12) {
 		s.soon(s.span(0, length), func() { pick(s.world, s.acts...)(s, pick(s.world, focus, s.anyNode())) })

@@ -21,26 +21,25 @@ func (s *script) startJob(nodes string, priority power.Priority) {
 	s.wait(time.Second)
 }
 
-// cutsTo matches the grants that would lower a node's setting.
-func cutsTo(n *node) matcher {
-	return func(_, _ *process, m wire.Message) bool {
-		g, ok := m.(*wire.Grant)
-		return ok && g.Node == n.name && g.Floor+g.Headroom < n.setting.Cap
-	}
-}
-
-// A lowering's cut to n1 is lost. A successor could renew n1 as it is, which fits
-// the offer, while n2 misses its call and is renewed by the deposed manager.
+// A lowering's cut to n1 is lost, while n2 is renewed. A successor would rather
+// have it the other way round: it could renew n1 as it is, which fits the offer,
+// while its cut to n2 is lost in turn.
 func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
-	s := newScript(t, 3, 2900)
+	s := newScript(t, 3, 2400)
+	one, two := s.node(1), s.node(2)
 	s.setDemand(s.node(3), lowest)
 	s.setDemand(s.node(4), lowest)
+	s.setDemand(two, lowest+1000)
 	s.startJob("n2", power.High)
-	s.lose(cutsTo(s.node(1)))
-	s.lose(traffic(nil, s.node(2).self(), wire.KindCall))
-	s.save(capOf(1920))
-	s.wait(1900 * time.Millisecond)
-	s.depose(s.node(1))
+	s.lose(cutsTo(one))
+	s.lose(cutsTo(two))
+	// The offer must arrive late, or the first manager would renew n2 for less.
+	offers := s.lose(traffic(nil, nil, wire.KindOffer))
+	s.save(capOf(1400))
+	s.wait(2 * time.Second)
+	offers()
+	s.ask(state.Request{Kind: state.StartJob, Name: "n2", Nodes: "n1", Priority: power.High})
+	s.depose(one)
 	s.finish()
 }
 
@@ -144,6 +143,22 @@ func TestTrap6ADeposedSuccessorDoesNotSpendItsReserve(t *testing.T) {
 	s.wait(500 * time.Millisecond)
 	notThird()
 	noGrants()
+	s.finish()
+}
+
+// A grant is on its way when its manager is deposed and the node is cut to its
+// floor. The agent restarts, and answers that manager's call.
+func TestARestartedAgentRefusesItsPredecessorsGrant(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	deliver := s.delayFirst(traffic(nil, n.self(), wire.KindGrant))
+	s.wait(450 * time.Millisecond)
+	deposed := s.depose(n)
+	s.enforce(capOf(0))
+	s.lose(func(from, to *process, _ wire.Message) bool { return to == n.self() && from != deposed })
+	s.restart(n.self())
+	s.wait(time.Second)
+	deliver()
 	s.finish()
 }
 
