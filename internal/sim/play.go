@@ -48,6 +48,9 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	}
 	p := &player{world: newWorld(seed, func(*world) layout { return l }), scenario: s, record: record.New(s), names: map[string]*int{}}
 	defer p.close()
+	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
+		server.costed = true
+	}
 	p.observers, p.trace = []observer{p}, trace
 	for _, n := range p.nodes {
 		n.demand = steady(m.Idle)

@@ -14,6 +14,10 @@ const (
 	// arrives meanwhile makes a batch.
 	turnTime = 50 * time.Microsecond
 
+	// What a datagram takes of a root's or a manager's core, as measured on loopback.
+	// Only a process that is costed pays it.
+	sendCost, receiveCost = 6 * time.Microsecond, 3 * time.Microsecond
+
 	// stoppedNap is how often a process whose clock has stopped takes a turn that is due.
 	stoppedNap = 5 * time.Millisecond
 
@@ -47,6 +51,8 @@ type process struct {
 	due       clock.Time // on its clock: when it asked for its next step
 	alarm     clock.Time // true time of its next turn
 	busyUntil clock.Time
+	costed    bool
+	spent     time.Duration // in this turn, which delays what it sends
 
 	interruption *interruption
 }
@@ -230,6 +236,8 @@ func (p *process) interruptibleTurn(i *interruption) {
 // arrived, hands over the batch, and steps.
 func (p *process) turn() {
 	batch, now := len(p.inbox), p.now()
+	p.spent = 0
+	p.spend(time.Duration(batch) * receiveCost)
 	for i := range batch {
 		p.w.open(p.inbox[i], p, now)
 	}
@@ -238,7 +246,7 @@ func (p *process) turn() {
 	if p.role == wire.RoleNode {
 		return
 	}
-	p.busyUntil = p.w.now.Add(turnTime)
+	p.busyUntil = p.w.now.Add(max(turnTime, p.spent))
 	if p.clock.drift <= -1 && p.due <= p.now() {
 		p.setAlarm(p.w.now.Add(stoppedNap))
 	} else {
@@ -249,5 +257,12 @@ func (p *process) turn() {
 // Send implements wire.Outbox.
 func (p *process) Send(to netip.AddrPort, m wire.Message) {
 	p.effect()
+	p.spend(sendCost)
 	p.w.send(p, to, m)
+}
+
+func (p *process) spend(d time.Duration) {
+	if p.costed {
+		p.spent += d
+	}
 }
