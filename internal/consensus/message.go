@@ -83,6 +83,12 @@ func (m Message) Size() int {
 	return size
 }
 
+// Appends reports whether the message extends a log. Such messages do best if
+// they arrive in the order sent.
+func (m Message) Appends() bool {
+	return m.raft.GetType() == raftpb.MsgApp || m.raft.GetType() == raftpb.MsgSnap
+}
+
 // AppendBinary appends the message's encoding to b.
 func (m Message) AppendBinary(b []byte) ([]byte, error) {
 	b, err := binary.Append(b, binary.BigEndian,

@@ -33,7 +33,7 @@ const (
 	maxDirectBytes = 64 << 10
 )
 
-// link is the way to one other root.
+// link is one connection to another root, which it dials again when it breaks.
 type link struct {
 	addr string
 	tls  *tls.Config

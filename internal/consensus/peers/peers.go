@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"wattlease/internal/consensus"
 )
@@ -28,6 +29,8 @@ const (
 	lengthSize = 4
 	maxFrame   = 256 << 20
 	keptBuffer = 2 << 20 // larger buffers are used once
+
+	bypassFor = 30 * time.Second
 )
 
 // Config describes one root's links.
@@ -43,10 +46,18 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Links implements consensus.Network. It is safe for concurrent use.
+// route is the way to one other root. For a while after a large message, all but
+// appends take a second connection, so that heartbeats do not wait behind it.
+type route struct {
+	main, bypass *link
+	lastLarge    time.Time
+}
+
+// Links implements consensus.Network. Send, Flush and Close are for one goroutine
+// at a time.
 type Links struct {
 	config  Config
-	links   map[int]*link
+	routes  map[int]*route
 	stop    context.CancelFunc
 	writers sync.WaitGroup
 
@@ -56,28 +67,42 @@ type Links struct {
 // New returns links that dial when there is something to send.
 func New(config Config) *Links {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Links{config: config, links: map[int]*link{}, stop: stop}
+	l := &Links{config: config, routes: map[int]*route{}, stop: stop}
 	client := &tls.Config{
 		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName,
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
 	for i, addr := range config.Addrs {
-		if id := i + 1; id != config.ID {
-			link := &link{addr: addr, tls: client, log: config.Log.With("root", id), wake: make(chan struct{}, 1)}
-			l.links[id] = link
+		start := func() *link {
+			link := &link{addr: addr, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
 			l.writers.Go(func() { link.run(ctx) })
+			return link
+		}
+		if i+1 != config.ID {
+			l.routes[i+1] = &route{main: start(), bypass: start()}
 		}
 	}
 	return l
 }
 
 // Send queues a message until Flush, or drops it if too many are waiting.
-func (l *Links) Send(m consensus.Message) { l.links[m.To].push(m) }
+func (l *Links) Send(m consensus.Message) {
+	r := l.routes[m.To]
+	if m.Size() > maxDirectBytes {
+		r.lastLarge = time.Now()
+	}
+	if !m.Appends() && time.Since(r.lastLarge) < bypassFor {
+		r.bypass.push(m)
+	} else {
+		r.main.push(m)
+	}
+}
 
 // Flush sends what is queued, in one write for each root. It never waits.
 func (l *Links) Flush() {
-	for _, link := range l.links {
-		link.flush()
+	for _, r := range l.routes {
+		r.main.flush()
+		r.bypass.flush()
 	}
 }
 
@@ -139,7 +164,7 @@ func (l *Links) receive(from io.Reader, deliver func(consensus.Message)) error {
 		if err := m.UnmarshalBinary(frame); err != nil {
 			return err
 		}
-		if m.To != l.config.ID || l.links[m.From] == nil {
+		if m.To != l.config.ID || l.routes[m.From] == nil {
 			l.misaddressed.Do(func() {
 				l.config.Log.Error("a message is for another root; check --id, and that all cluster files list the same roots", "from", m.From, "to", m.To)
 			})

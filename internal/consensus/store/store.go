@@ -142,6 +142,8 @@ func (s *Store) Write(w consensus.Write) error {
 	err := s.db.Update(func(tx *bbolt.Tx) error { return write(tx, s.head, w) })
 	if err == nil {
 		s.head = s.head.after(w)
+	} else if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		failure.Path = s.path(FileName) // bbolt knows it by its first name
 	}
 	return err
 }
