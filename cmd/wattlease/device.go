@@ -35,9 +35,6 @@ type deviceShowCommand struct {
 
 func (c *deviceShowCommand) Run() error {
 	states, err := c.read()
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w; give the --devices directory that `wattlease node` was started with", err)
-	}
 	if err != nil {
 		return err
 	}
@@ -54,7 +51,12 @@ func (c *deviceShowCommand) Run() error {
 	return table.Flush()
 }
 
-func (c *deviceShowCommand) read() ([]hardware.State, error) {
+func (c *deviceShowCommand) read() (_ []hardware.State, err error) {
+	defer func() {
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w; give the --devices directory that `wattlease node` was started with", err)
+		}
+	}()
 	names, err := hardware.Nodes(c.Devices)
 	if err == nil && c.Nodes != "" {
 		names, err = cluster.ExpandNodes(c.Nodes)

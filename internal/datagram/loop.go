@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -213,10 +212,7 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 				return stop
 			}
 			if turns%busyTurns == 0 {
-				// An ordinary system call wakes the runtime's monitor, without which
-				// a process on one core would never look at its other sockets.
-				l.poller.ring()
-				runtime.Gosched()
+				yield()
 			}
 		}
 	})

@@ -1,9 +1,9 @@
 package datagram
 
 import (
-	"encoding/binary"
 	"errors"
 	"os"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -86,9 +86,19 @@ func (p *poller) arm(wait time.Duration) {
 
 // ring causes an event. Any goroutine may call it, even after close.
 func (p *poller) ring() {
-	var one [8]byte
-	binary.NativeEndian.PutUint64(one[:], 1)
-	_, _ = p.bell.Write(one[:]) // fails only once closed
+	if conn, err := p.bell.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { // fails only once closed
+			one := uint64(1)
+			_, _, _ = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+		})
+	}
+}
+
+// yield gives other goroutines the core. It makes an ordinary system call to wake
+// the runtime's monitor, which looks at their sockets while the loop stays busy.
+func yield() {
+	_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+	runtime.Gosched()
 }
 
 func (p *poller) close() {
