@@ -1,0 +1,21 @@
+# Sealing datagrams
+
+**Problem.** No node may speak for another, and replays must be refused, at over 100,000 datagrams a second on one core. Honest
+datagrams that jitter has reordered must still pass. The options below were weighed by arithmetic; only the chosen ones were built.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Keys | HMAC keys derived from one secret and the node's name | With signatures or sessions, a successor would have to meet each node before it could renew its lease. With derived keys any manager can call any node at once, and a node added later needs no change on managers |
+| What a counter counts | One key's datagrams | With one counter for each sender, a manager that sends 136,000 a second would need a window of 68,000 at each node for 500 ms of jitter. For each key, 448 is ample |
+| A restarted sender | A random run, with windows for the last few | Rising runs need a disk or a wall clock, and managers and agents have neither |
+| Finding the key | Decode first, then verify | A key name in the header would repeat the node's name in every report and grant. So the decoder sees unauthenticated bytes, and is fuzzed; nothing is kept for a name until its tag has verified |
+| Roots' certificates | One for all, under a fixed name, with the CA's key discarded | One for each address would have to be reissued when a root moves, which needs the CA's key at hand. Roots trust each other anyway |
+
+Sealing and opening a report takes 521 ns in all and does not allocate (`BenchmarkSealAndOpen`). That benchmark flatters it: the decoder
+allocates a name whenever it differs from the last, and with 15,000 nodes the cached HMAC states miss the processor's cache.
+Restoring them took 5.4% of a loaded manager, and the hashing itself 3.0%.
+
+Fuzzing for 40 s each found nothing: 2.5 million inputs to the decoder, 2.0 million to `Open`.
+
+The price of random runs is that a receiver which restarts accepts an old datagram once more. The protocol has to survive arbitrarily late
+datagrams in any case, so the window is a second defence, not the one that keeps the cap.
