@@ -17,6 +17,7 @@ var fillOrder = [...]power.Priority{power.High, power.Normal, power.Low}
 // nodeNow is one node at the time that a replay has reached.
 type nodeNow struct {
 	until                  int64 // nothing below changes before this, but for the floor
+	demandUntil            int64
 	demand, setting, floor int32
 	job                    int32 // -1 when idle
 	rows                   int32 // how many have been written
@@ -86,7 +87,7 @@ func (w *world) replay() *replay {
 		r.wants[class] = make([]int32, m.Max+1)
 	}
 	for i := range r.nodes {
-		r.nodes[i] = nodeNow{until: dawn, floor: int32(m.Min)}
+		r.nodes[i] = nodeNow{until: dawn, demandUntil: dawn, floor: int32(m.Min)}
 	}
 	return r
 }
@@ -108,9 +109,10 @@ func (r *replay) advance(at int64) {
 	}
 	for i := range r.nodes {
 		if n := &r.nodes[i]; at >= n.until {
-			r.wants[n.class][n.want()]--
-			r.refresh(n, &r.traces[i], r.Settings.Rows[i], at)
-			r.wants[n.class][n.want()]++
+			if at >= n.demandUntil {
+				r.readDemand(n, &r.traces[i], at)
+			}
+			r.readSetting(n, r.Settings.Rows[i], at)
 		}
 	}
 	room := max(r.cap-r.floors, 0)
@@ -119,19 +121,24 @@ func (r *replay) advance(at int64) {
 	}
 }
 
-func (r *replay) refresh(n *nodeNow, trace *scenario.Trace, rows []record.Row, at int64) {
+func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
+	r.wants[n.class][n.want()]--
 	span := trace.Span(duration(at - r.zero))
-	n.demand, n.job, n.class, n.until = int32(span.Demand), int32(span.Job), power.Normal, r.instant(span.Until)
+	n.demand, n.job, n.class, n.demandUntil = int32(span.Demand), int32(span.Job), power.Normal, r.instant(span.Until)
 	if span.Job >= 0 {
 		n.class = r.Scenario.Jobs[span.Job].Class()
 	}
+	r.wants[n.class][n.want()]++
+}
+
+func (r *replay) readSetting(n *nodeNow, rows []record.Row, at int64) {
 	if n.rows == 0 {
 		n.rows = int32(sort.Search(len(rows), func(i int) bool { return rows[i].TimeUS > at }))
 	}
 	for int(n.rows) < len(rows) && rows[n.rows].TimeUS <= at {
 		n.rows++
 	}
-	n.setting = int32(r.machine.Min)
+	n.setting, n.until = int32(r.machine.Min), n.demandUntil
 	if n.rows > 0 {
 		row := &rows[n.rows-1]
 		if n.setting = int32(row.At(at)); row.UntilUS > at {
