@@ -14,9 +14,10 @@ import (
 )
 
 type removalsCommand struct {
-	Only    *regexp.Regexp `help:"Remove only the rules whose names match." placeholder:"REGEXP"`
-	Seeds   uint64         `help:"The most seeds to run without each rule." default:"20000"`
-	Hostile bool           `help:"Also make the sharing policy arbitrary, and check only safety."`
+	Only     *regexp.Regexp `help:"Remove only the rules whose names match." placeholder:"REGEXP"`
+	Seeds    uint64         `help:"The most seeds to run without each rule." default:"20000"`
+	Together bool           `help:"Remove all of those rules at once, to see whether they stand in for each other."`
+	Hostile  bool           `help:"Also make the sharing policy arbitrary, and check only safety."`
 }
 
 // enoughFailures gives a fair idea of how often seeds notice a removal.
@@ -35,14 +36,16 @@ func (c *removalsCommand) Run() error {
 	}
 	defer os.RemoveAll(dir)
 	fmt.Println("| rule removed | seeds that fail | what they break | scripts that fail |\n|---|---|---|---|")
+	chosen := slices.DeleteFunc(slices.Clone(rules), func(r rule) bool { return c.Only != nil && !c.Only.MatchString(r.name) })
+	if c.Together {
+		return c.try(fmt.Sprint(len(chosen), " at once"), chosen, dir)
+	}
 	if err := c.try("(none)", nil, dir); err != nil {
 		return err
 	}
-	for _, r := range rules {
-		if c.Only == nil || c.Only.MatchString(r.name) {
-			if err := c.try(r.name, []rule{r}, dir); err != nil {
-				return fmt.Errorf("%s: %w", r.name, err)
-			}
+	for _, r := range chosen {
+		if err := c.try(r.name, []rule{r}, dir); err != nil {
+			return fmt.Errorf("%s: %w", r.name, err)
 		}
 	}
 	return nil
@@ -90,30 +93,36 @@ func found(pattern *regexp.Regexp, output []byte) string {
 	return cmp.Or(strings.Join(texts, ", "), "none")
 }
 
-func (r rule) path(repository string) string { return filepath.Join(repository, "internal", r.file) }
-
-// remove returns the rule's file without the rule.
-func (r rule) remove(repository string) (string, error) {
-	source, err := os.ReadFile(r.path(repository))
-	if err != nil {
-		return "", fmt.Errorf("%w; run this at the top of the repository", err)
+// edit returns the files that some edits change, by path, as they are afterwards.
+func edit(repository string, edits []rule) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, r := range edits {
+		path := filepath.Join(repository, "internal", r.file)
+		if sources[path] == "" {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				return nil, fmt.Errorf("%w; run this at the top of the repository", err)
+			}
+			sources[path] = string(source)
+		}
+		if n := strings.Count(sources[path], r.old); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once: update cmd/simulate/rules.go", r.file, r.old, n)
+		}
+		sources[path] = strings.Replace(sources[path], r.old, r.new, 1)
 	}
-	if n := strings.Count(string(source), r.old); n != 1 {
-		return "", fmt.Errorf("%s has %q %d times, not once: update cmd/simulate/rules.go", r.file, r.old, n)
-	}
-	return strings.Replace(string(source), r.old, r.new, 1), nil
+	return sources, nil
 }
 
-// overlay writes the files that make `go build -overlay` apply edits, each to another file.
+// overlay writes the files that make `go build -overlay` apply edits.
 func overlay(edits []rule, dir string) (path string, err error) {
+	sources, err := edit(".", edits)
+	if err != nil {
+		return "", err
+	}
 	replace := map[string]string{}
-	for i, r := range edits {
-		source, err := r.remove(".")
-		if err != nil {
-			return "", err
-		}
-		replace[r.path(".")] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		if err := os.WriteFile(replace[r.path(".")], []byte(source), 0o600); err != nil {
+	for original, source := range sources {
+		replace[original] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		if err := os.WriteFile(replace[original], []byte(source), 0o600); err != nil {
 			return "", err
 		}
 	}

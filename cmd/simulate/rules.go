@@ -85,7 +85,7 @@ var rules = []rule{
 	{"a restore trusts no floor", "state/genesis.go", "s.setFloors(n, n.Floor, s.Max)", ""},
 	{"a restore trusts no membership", "state/genesis.go", "n.Leaving = s.Revision", ""},
 
-	{"a root that restarts waits to be admitted (trap 3)", "consensus/replica.go", "r.compareLogs()", "if r.compareLogs(); r.node == nil && r.peers[0].report.Term+r.peers[1].report.Term > 0 { r.admit(r.term, r.last()) }"},
+	{"a root that restarts waits to be admitted (trap 3)", "consensus/replica.go", "r.compareLogs()", "r.compareLogs(); for _, p := range r.peers { if r.node == nil && p.report.Last.Index > 0 { r.admit(r.term, r.last()) } }"},
 	{"a root promises nothing before its disk has synced", "consensus/durability.go", "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.keep(promises)"},
 }
 

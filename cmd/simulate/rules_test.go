@@ -9,9 +9,9 @@ import (
 
 func TestEveryRuleStillMatchesTheSource(t *testing.T) {
 	for _, r := range slices.Concat(rules, hostilePolicy) {
-		source, err := r.remove("../..")
-		if err == nil {
-			_, err = parser.ParseFile(token.NewFileSet(), r.file, source, 0)
+		sources, err := edit("../..", []rule{r})
+		for path, source := range sources {
+			_, err = parser.ParseFile(token.NewFileSet(), path, source, 0)
 		}
 		if err != nil {
 			t.Errorf("%s: %v", r.name, err)

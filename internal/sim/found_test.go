@@ -42,14 +42,21 @@ func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
 	s.enforce(floorOf("n3", lowest))
 	s.enforce(floorOf("n1", 3000))
 	s.isolate(s.node(1).self())
-	for _, r := range s.roots {
-		s.takeDown(r.self(), time.Millisecond)
-	}
 	s.restore(backup)
 	s.finish()
 	if one, three := s.node(1).setting.Floor, s.node(3).setting.Floor; one != lowest || three != 2500 {
 		t.Errorf("the floors are %d W and %d W, not the backup's", one, three)
 	}
+}
+
+func TestARestoreTakesAMovedNodeThroughItsFloor(t *testing.T) {
+	s := newScript(t, 3, 4*(highest-lowest))
+	backup := s.log.state.Snapshot()()
+	s.enforce(moveOf("n1", "e002"))
+	s.settle()
+	s.lose(cutsTo(s.node(1)))
+	s.restore(backup)
+	s.finish()
 }
 
 func TestANodeIsNotLeftJustShortOfAProbe(t *testing.T) {

@@ -14,24 +14,22 @@ func (s *storm) backUpOrRestore(n *node) {
 		s.backup = s.log.state.Snapshot()()
 		s.soon(s.duration(), func() { s.backUpOrRestore(n) })
 	default:
-		for _, r := range s.roots {
-			s.takeDown(r.self(), s.span(0, 100*time.Millisecond))
-		}
 		s.restore(s.backup)
 	}
 }
 
-// restore empties the disks of the roots, which must be down, and has them start
-// from a backup. Every change since the backup is lost.
-func (w *world) restore(backup []byte) {
-	w.note("the backup is restored")
-	w.genesis.Backup = backup
-	w.genesis.Epoch++
-	w.log.reset()
-	for _, r := range w.roots {
+// restore restarts the roots from a backup, on empty disks.
+// Every change since the backup is lost.
+func (s *storm) restore(backup []byte) {
+	s.note("the backup is restored")
+	s.genesis.Backup = backup
+	s.genesis.Epoch++
+	s.log.reset()
+	for _, r := range s.roots {
+		s.takeDown(r.self(), s.span(0, 100*time.Millisecond))
 		r.disk, r.oldDisk, r.diskLost = consensus.Stored{}, consensus.Stored{}, false
 	}
-	for _, q := range w.requests {
+	for _, q := range s.requests {
 		q.dropped = true
 	}
 }

@@ -29,7 +29,7 @@ func newScript(t *testing.T, roots int, headroom power.Watts) *script {
 	var trace strings.Builder
 	s.trace = &trace
 	t.Cleanup(func() {
-		if s.close(); t.Failed() {
+		if s.close(); t.Failed() || testing.Verbose() {
 			t.Log("\n" + trace.String())
 		}
 	})
