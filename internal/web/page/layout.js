@@ -4,7 +4,7 @@
 /** Cells across a tile. */
 export const ACROSS = 32;
 
-/** In CSS pixels. Cells shrink until the map is no taller than height, but not below smallestCell. */
+/** In CSS pixels. Cells shrink until the tiles fill most of the width and are no taller than height, but not below smallestCell. */
 const SIZES = { height: 440, label: 17, gap: 8, smallestCell: 2, largestCell: 18 };
 
 /**
@@ -26,6 +26,7 @@ export function layOut(sizes, width, scale) {
       height = Math.max(height, top + label + cell * Math.ceil(size / ACROSS));
       return { x: Math.floor((i % columns) * pitch), y: Math.round(top + label) };
     });
-    if (cell <= smallest || (room > 0 && height <= SIZES.height * scale)) return { cell, label, height: Math.ceil(height), tiles };
+    const fillsWidth = sizes.length <= room || room * (cell * ACROSS + gap) >= 0.75 * width;
+    if (cell <= smallest || (fillsWidth && height <= SIZES.height * scale)) return { cell, label, height: Math.ceil(height), tiles };
   }
 }
