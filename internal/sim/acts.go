@@ -46,8 +46,8 @@ func (s *storm) shiftDemand(n *node) {
 
 func (s *storm) swingDemand(*node) {
 	gap := pick(s.world, 60*time.Millisecond, 700*time.Millisecond)
-	for i := range time.Duration(8) {
-		s.soon(i*gap, s.drawDemands)
+	for at := time.Duration(0); at < 8*gap; at += gap {
+		s.soon(at, s.drawDemands)
 	}
 }
 

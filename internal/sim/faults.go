@@ -23,7 +23,11 @@ var faults = []fault{
 
 // duration falls short of a suspicion, of a node's lease or of an enclave's, or outlasts them all.
 func (s *storm) duration() time.Duration {
-	return s.span(0, 300*time.Millisecond) + pick[time.Duration](s.world, 0, 0, 400, 1500, 2700, 3200, 4600, 5200, 7000, 11000)*time.Millisecond
+	return s.span(0, 300*time.Millisecond) + s.millis(0, 0, 400, 1500, 2700, 3200, 4600, 5200, 7000, 11000)
+}
+
+func (w *world) millis(choices ...int) time.Duration {
+	return time.Duration(pick(w, choices...)) * time.Millisecond
 }
 
 // managerFor returns the manager that serves a node, or else any.
@@ -149,7 +153,7 @@ func (s *storm) weather(d time.Duration) {
 func (s *storm) roughRule(match matcher) *rule {
 	return &rule{
 		match: match, loss: pick(s.world, 0, 0.02, 0.1, 0.3), duplicate: pick(s.world, 0, 0.05, 0.3),
-		jitter: pick[time.Duration](s.world, 0, 2, 20, 300) * time.Millisecond, echo: pick[time.Duration](s.world, 0, 1, 7) * time.Second,
+		jitter: s.millis(0, 2, 20, 300), echo: s.millis(0, 1000, 7000),
 	}
 }
 

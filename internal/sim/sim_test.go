@@ -31,8 +31,8 @@ func TestSeedsReplayExactly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {
 		var first, second strings.Builder
-		Run(seed, Trace{To: &first, Messages: true})
-		Run(seed, Trace{To: &second, Messages: true})
+		_ = Run(seed, Trace{To: &first, Messages: true})
+		_ = Run(seed, Trace{To: &second, Messages: true})
 		if first.String() != second.String() || !strings.Contains(first.String(), "Grant") {
 			t.Errorf("seed %d gave two different traces, or one with no grant", seed)
 		}

@@ -21,9 +21,9 @@ func (s *script) startJob(nodes string, priority power.Priority) {
 	s.wait(time.Second)
 }
 
-// A lowering's cut to n1 is lost, while n2 is renewed. A successor would rather
-// have it the other way round: it could renew n1 as it is, which fits the offer,
-// while its cut to n2 is lost in turn.
+// A lowering's cut to n1 is lost, while n2 is renewed. Then n2 falls idle.
+// A successor could renew n1 as it is, which fits the offer, while its cut to n2 is
+// lost in turn.
 func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
 	s := newScript(t, 3, 2400)
 	one, two := s.node(1), s.node(2)
@@ -35,12 +35,16 @@ func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
 	s.lose(cutsTo(two))
 	// The offer arrives late, so that this renewal of n2 ends after the 5 s.
 	offers := s.lose(traffic(nil, nil, wire.KindOffer))
-	s.save(capOf(1400))
+	s.save(capOf(1600))
 	s.wait(2600 * time.Millisecond)
 	offers()
 	s.wait(200 * time.Millisecond)
-	s.ask(state.Request{Kind: state.StartJob, Name: "n2", Nodes: "n1", Priority: power.High})
+	s.setDemand(two, lowest)
+	// n1 answers its call a little late, when the successor has found watts to spare.
+	calls := s.hold(traffic(nil, one.self(), wire.KindCall))
 	s.depose(one)
+	s.wait(40 * time.Millisecond)
+	calls()
 	s.finish()
 }
 
