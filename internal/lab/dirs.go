@@ -37,8 +37,8 @@ func TempOut() (dir string, remove func(), err error) {
 	return filepath.Join(dir, "record"), remove, err
 }
 
-// memoryDir returns where to put devices. A mapped file on a disk stalls its
-// writer whenever the kernel writes it back, which hardware would not.
+// memoryDir returns where to put keys and devices: if it can, on no disk, where
+// a killed lab would leave its secrets, and a slow disk would hold up hardware.
 func memoryDir(nodes int) string {
 	const shared, bytesPerNode = "/dev/shm", 3 * 4096
 	var room unix.Statfs_t

@@ -129,5 +129,11 @@ func OpenLog[T any](path string) (*Log[T], error) {
 // Append writes one line.
 func (l *Log[T]) Append(line T) error { return json.NewEncoder(l.file).Encode(line) }
 
+// AppendEncoded writes a line that the caller has encoded, its line break included.
+func (l *Log[T]) AppendEncoded(line []byte) error {
+	_, err := l.file.Write(line)
+	return err
+}
+
 // Close closes the file.
 func (l *Log[T]) Close() error { return l.file.Close() }

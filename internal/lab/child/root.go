@@ -10,7 +10,6 @@ import (
 	"wattlease/internal/datagram"
 	"wattlease/internal/lab/fault"
 	"wattlease/internal/lab/layout"
-	"wattlease/internal/power"
 	"wattlease/internal/record"
 	"wattlease/internal/rootd"
 	"wattlease/internal/scenario"
@@ -32,6 +31,7 @@ func (c *child) root(ctx context.Context) error {
 		return err
 	}
 	defer visitors.Close()
+	var encoder ledgerEncoder
 	filter, traffic := c.board.Filter(c.Layout, c.First), c.board.Traffic(c.n)
 	server, err := rootd.Start(rootd.Config{
 		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: apiserver.Handler,
@@ -46,9 +46,9 @@ func (c *child) root(ctx context.Context) error {
 			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, peer), outbound)
 		},
 		Applied: func(s *state.State) {
-			line := ledgerLine(s)
-			err := ledger.Append(line)
-			if request, ok := visitorsChange(s, line.TimeUS); ok {
+			us := time.Duration(fault.True.Now()).Microseconds()
+			err := ledger.AppendEncoded(encoder.line(s, us))
+			if request, ok := visitorsChange(s, us); ok {
 				err = errors.Join(err, visitors.Append(request))
 			}
 			if err != nil { // nothing may be sent that the record lacks
@@ -64,17 +64,6 @@ func (c *child) root(ctx context.Context) error {
 	case <-server.Context().Done():
 	}
 	return server.Close()
-}
-
-func ledgerLine(s *state.State) record.Ledger {
-	line := record.Ledger{
-		TimeUS: time.Duration(fault.True.Now()).Microseconds(), Revision: s.Revision,
-		Cap: s.Cap, Floors: s.Floors(), Held: make(map[string]power.Watts, len(s.Enclaves)),
-	}
-	for _, e := range s.Enclaves {
-		line.Held[e.Name] = e.Held
-	}
-	return line
 }
 
 // visitorsChange returns the cap or floor that was just saved, unless the lab asked

@@ -25,7 +25,8 @@ func (p *Process) usage() Usage {
 		return p.past
 	}
 	now := Measure(p.run.cmd.Process.Pid)
-	return Usage{CPU: p.past.CPU + now.CPU, PeakRSS: max(p.past.PeakRSS, now.PeakRSS)}
+	p.past.PeakRSS = max(p.past.PeakRSS, now.PeakRSS) // the kernel's own mark is approximate, and can fall
+	return Usage{CPU: p.past.CPU + now.CPU, PeakRSS: p.past.PeakRSS}
 }
 
 // Measure returns the cost of a live process, and nothing for one that is gone.
