@@ -9,10 +9,11 @@ import (
 	"wattlease/internal/clock"
 )
 
-// Timeouts are counted in ticks, and a late tick counts once. So time in which
-// a replica did not run is never held against another.
+// Timeouts are counted in ticks of about 20 ms, and a late tick counts once. So
+// time in which a replica did not run is never held against another.
 const (
-	tickEvery = 20 * time.Millisecond
+	shortestTick = 18 * time.Millisecond
+	tickRange    = 4 * time.Millisecond // random, since replicas that tick together split their votes
 
 	helloTicks    = 5
 	loyalTicks    = 6  // a follower that has heard its leader this lately helps no rival
@@ -44,7 +45,7 @@ type timers struct {
 }
 
 func (r *Replica) tick() {
-	r.nextTick = r.now.Add(tickEvery)
+	r.nextTick = r.now.Add(shortestTick + time.Duration(r.config.Rand.Int64N(int64(tickRange))))
 	r.ticks++
 	if r.ticks%helloTicks == 0 {
 		r.greet = true
