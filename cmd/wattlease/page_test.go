@@ -129,6 +129,7 @@ func TestPageShowsAViewerMarkupAsText(t *testing.T) {
 	if tab.Shown("#change-cap") || tab.Shown("main img, main b") {
 		t.Error("the page shows a viewer the control for the cap, or has made elements of a user's text")
 	}
+	tab.Await(`(() => { try { document.createElement("p").innerHTML = "<b>" } catch { return true } })()`)
 
 	c.start("token", "revoke", "visitor").finish(0)
 	tab.See("#sign-in-problem", "unknown or revoked")

@@ -93,7 +93,7 @@ export class NodeMap {
     const { low, high } = this.#range;
     const measure = /** @type {"draw_w" | "setting_w"} */ (this.#measure.value);
     const side = this.#layout.cell - (this.#layout.cell >= 4 ? 1 : 0);
-    /** Cells are gathered by paint, since changing it costs more than filling one. @type {Map<string, {x: number, y: number}[]>} */
+    /** Cells are gathered by paint, so that each colour is read and parsed once. @type {Map<string, {x: number, y: number}[]>} */
     const byPaint = new Map();
     this.#enclaves.forEach((enclave, tile) => enclave.names.forEach((name, node) => {
       const state = enclave.states[node];
