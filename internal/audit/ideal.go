@@ -77,6 +77,7 @@ type replay struct {
 	nodes       []nodeNow
 	cap, floors power.Watts
 	wants       [len(fillOrder)][]int32 // by priority, how many nodes want each number of watts above their floor
+	members     [len(fillOrder)]int32   // by priority
 	level       [len(fillOrder)]float64 // by priority, above the floor
 }
 
@@ -88,8 +89,14 @@ func (w *world) replay() *replay {
 	}
 	for i := range r.nodes {
 		r.nodes[i] = nodeNow{until: dawn, demandUntil: dawn, floor: int32(m.Min)}
+		r.count(&r.nodes[i], +1)
 	}
 	return r
+}
+
+func (r *replay) count(n *nodeNow, by int32) {
+	r.wants[n.class][n.want()] += by
+	r.members[n.class] += by
 }
 
 // advance moves to a time that is not before the last.
@@ -102,9 +109,9 @@ func (r *replay) advance(at int64) {
 		for _, node := range c.nodes {
 			n, floor := &r.nodes[node-1], min(max(c.watts, 0), r.machine.Max)
 			r.floors += floor - power.Watts(n.floor)
-			r.wants[n.class][n.want()]--
+			r.count(n, -1)
 			n.floor = int32(floor)
-			r.wants[n.class][n.want()]++
+			r.count(n, +1)
 		}
 	}
 	for i := range r.nodes {
@@ -117,18 +124,18 @@ func (r *replay) advance(at int64) {
 	}
 	room := max(r.cap-r.floors, 0)
 	for _, class := range fillOrder {
-		r.level[class], room = fill(r.wants[class], room)
+		r.level[class], room = fill(r.wants[class], r.members[class], room)
 	}
 }
 
 func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
-	r.wants[n.class][n.want()]--
+	r.count(n, -1)
 	span := trace.Span(duration(at - r.zero))
 	n.demand, n.job, n.class, n.demandUntil = int32(span.Demand), int32(span.Job), power.Normal, r.instant(span.Until)
 	if span.Job >= 0 {
 		n.class = r.Scenario.Jobs[span.Job].Class()
 	}
-	r.wants[n.class][n.want()]++
+	r.count(n, +1)
 }
 
 func (r *replay) readSetting(n *nodeNow, rows []record.Row, at int64) {
@@ -152,11 +159,8 @@ func (r *replay) readSetting(n *nodeNow, rows []record.Row, at int64) {
 
 // fill raises one level over nodes, counted by what they want, until room is
 // spent or none wants more. It returns the level and the room left.
-func fill(wants []int32, room power.Watts) (float64, power.Watts) {
-	var rising power.Watts
-	for _, count := range wants[1:] {
-		rising += power.Watts(count)
-	}
+func fill(wants []int32, nodes int32, room power.Watts) (float64, power.Watts) {
+	rising := power.Watts(nodes - wants[0])
 	for level := 0; rising > 0; level++ {
 		if room < rising {
 			return float64(level) + float64(room)/float64(rising), 0

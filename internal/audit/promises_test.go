@@ -169,6 +169,12 @@ func TestCapChange(t *testing.T) {
 			askFloor(r, 6*second+by).DoneUS = new(zero + 6*second)
 		}},
 		{"a floor that is saved but never shows", CapChange, 15 * second, "n0001", func(r run, by int64) { askFloor(r, 15*second+by) }},
+		{"a cap under a floor that is saved but not yet reserved", CapChange, 26 * second, "set_cap", func(r run, by int64) {
+			limit := 192_100 - power.Watts(by)
+			r.set(1, nodes, 25*second, onward, 1200)
+			r.ask(setFloor(1, 1300), 25*second, r.books(25*second, 320_000, 192_000, 0, 0))
+			r.ask(setCap(limit), 26*second, r.books(26*second, limit, 192_000, 0, 0))
+		}},
 		{"a cap under the floors", CapChange, 10 * second, "set_cap", func(r run, by int64) {
 			limit := 192_000 - power.Watts(by)
 			r.set(1, nodes, 10*second, onward, 1200)
@@ -235,6 +241,18 @@ func TestLinearizable(t *testing.T) {
 			r.ask(setCap(191_999+power.Watts(by)), 5*second, 0)
 		}},
 	})
+}
+
+func TestLargestEnclave(t *testing.T) {
+	a, err := newAuditor(emptyRun(t, "{duration: 1s, machine: {nodes: 1000, cap: 2MW, enclave_size: 500}}").Record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for count, want := range map[int]possible{12: {saved: true}, 13: {refused: true}} {
+		if got := a.outcomes(&change{do: scenario.Move, nodes: moveFirst(count).Nodes, enclave: "e002"}, 0); got != want {
+			t.Errorf("moving %d nodes into 500: %+v, want %+v", count, got, want)
+		}
+	}
 }
 
 func TestOneEnclave(t *testing.T) {

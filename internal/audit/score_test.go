@@ -97,7 +97,11 @@ func TestFillSpendsExactlyTheRoom(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		counts := rapid.SliceOfN(rapid.Int32Range(0, 5), 1, 20).Draw(t, "counts")
 		room := rapid.IntRange(0, 500).Draw(t, "room")
-		level, left := fill(counts, power.Watts(room))
+		var members int32
+		for _, count := range counts {
+			members += count
+		}
+		level, left := fill(counts, members, power.Watts(room))
 		spent := float64(left)
 		for want, count := range counts {
 			spent += float64(count) * min(float64(want), level)

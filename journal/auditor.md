@@ -1,0 +1,69 @@
+# An auditor that can be believed
+
+**Problem.** Every claim about the system rests on one program. It has to find 1 W for 1 µs among 8 million writes, raise no false
+alarm on an honest run with 40 operators, and finish in seconds. It imports none of the protocol, and a test keeps it so.
+
+## Sweeping
+
+Each bound is turned into "this sum of changes is never above zero". The changes of one instant are netted before the sum is
+looked at, so a cut and a raise with the same time stamp are no excess. A renewal nets to nothing and is never sorted.
+One routine then serves the machine, the ledger, the floors and each enclave.
+
+| made-up record (`BenchmarkDir`) | rows | time on 32 shared cores | peak memory, the record's maker included |
+|---|---|---|---|
+| `halcyon-day`, 198,000 ledger lines | 7.9 million | 1.2 s | 2.1 GB |
+| `huge-day` | 41 million | 11 s | 8.5 GB |
+
+The design expected parsing and sorting to be the cost. They were not the largest: on `huge-day` with 8 cores, reading took 3.6 s,
+all the sweeps 3.2 s, and the scores 14.1 s. Working out demand only when it changes, and not at every write, brought the scores
+to 9.4 s (3c30458; the table is from before). All rows are held in memory at 32 bytes each, which is what will break first.
+
+## Linearizability: three tries
+
+| search | two refusals that each fit alone, but not in their order | 1,001 requests from 40 operators, one wrongly refused |
+|---|---|---|
+| a porcupine history for each refusal (7ab755a) | **missed** | under 0.1 s |
+| one free porcupine search (8f38ee9) | not run | **stopped after 15 s**, at 850 MB |
+| one order, built greedily and checked by porcupine (0b0db65) | found | 0.02 s |
+
+The first was written to dodge the blow-up, on the guess that refusals cannot constrain each other because they change nothing.
+They can: one shows that a pending change has happened, and a later one that it has not. The free search looked fine on four real
+runs of about 230 requests (0.15 to 0.37 s); it explodes only when it has to say no, which is when it is needed. The third uses
+what the record gives. Revisions order the saved changes, and putting a refusal in the first state that explains it leaves the most
+room for those after it. The price is that porcupine only checks that order against the clock; the model's rules are outside it.
+
+The record does not show when an old floor stops being reserved, or whether an unanswered floor or move landed. The model keeps
+a least and a most for each, and objects only to an answer that is wrong at both ends.
+
+## A record that was cut off
+
+A file that loses its tail at a line break still parses, and its nodes just seem to fall to their floors. No promise notices that
+for 10 s. So `run.json` counts each file's lines. A short file can never pass, but a violation in what is left is still reported.
+
+## Clock error
+
+The obvious rule forgives an excess shorter than the error. It is wrong for sums: while watts pass from node to node, a skew of
+200 µs makes one unbroken excess of 10 ms (`TestClockError`). So the sweep is run again with every rise delayed by the error, and only
+what survives is certain. This forgives as many watts as are raised within one clock error, however long that goes on.
+
+## Where the samples fall
+
+Jobs in the scenarios start, end and change phase on a 10 ms grid, and so do samples counted from time zero. Each step is then
+caught at its worst and charged for a whole 10 ms. One real `small-day` run (20 nodes a process), scored by a separate Python script:
+
+| samples offset by | 0 ms | 5 ms | 9 ms |
+|---|---|---|---|
+| `misplaced_pct` | 0.390 | 0.345 | 0.313 |
+
+The midpoint is nearer the true integral. The auditor keeps offset 0: it is the plain reading of the definition, and the least flattering.
+
+## Checking the checker
+
+- That script, which sorts nodes where the auditor keeps a histogram, gave 0.3895 and 1.8367 on two real runs. The auditor gave
+  0.3882 and 1.8354; the script does not round demand to a watt.
+- An equal split scores 8.22 and 8.29, the figures that the project started from.
+- Each rule has a pair of records, one on its edge and one 1 W, 1 µs or one node past it. All passed at the first try, which proved
+  little. Of 124 mutants of the checks, each with one comparison or `&&`/`||` flipped, 39 survived. More tests left 19, of which
+  the 512-node limit and a floor not yet reserved got tests after that count. Writing these tests also showed that a cut of some nodes from their
+  manager was excusing every other job; it now excuses only theirs.
+- Four real runs with 40 operators, moves and drawn faults raised no alarm.
