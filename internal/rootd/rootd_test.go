@@ -58,7 +58,7 @@ func TestPowerCut(t *testing.T) {
 	r.await("root 4 to be named", func() bool {
 		return strings.Contains(r.servers[2].Replicas().Waiting, "waiting for roots [4]")
 	})
-	if err := r.submit(2, 190_000); !errors.Is(err, root.ErrNotLeader) {
+	if err := r.submit(2, capOf(190_000)); !errors.Is(err, root.ErrNotLeader) {
 		t.Errorf("a root that is recovering answered %v", err)
 	}
 	r.start(4)
@@ -150,11 +150,9 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 
 func TestEmptyRootIsSentASnapshot(t *testing.T) {
 	r := startRoots(t, 3, nil)
-	for leader, sent := r.setCap(200_000), 0; sent < 16<<20; sent += 1 << 20 {
-		r.do(leader, func(r *root.Root) {
-			r.Submit(state.Request{Kind: state.EndJob, Name: "none", Title: strings.Repeat("x", 1<<20)}, func(state.Result, error) {})
-		})
-		leader = r.setCap(200_001)
+	for range 16 {
+		r.save(bulk(1 << 20))
+		r.setCap(200_001)
 	}
 	r.stop(1)
 	check(t, os.RemoveAll(r.configs[1].DataDir))
@@ -246,6 +244,6 @@ func BenchmarkCommit(b *testing.B) {
 	r := startRoots(b, 5, nil)
 	leader := r.setCap(200_000)
 	for b.Loop() {
-		check(b, r.submit(leader, 200_000))
+		check(b, r.submit(leader, capOf(200_000)))
 	}
 }

@@ -3,6 +3,7 @@ package rootd_test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,14 @@ func createCluster(t testing.TB, addresses []string) *cluster.Config {
 }
 
 func startRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
+	r := newRoots(t, count, adjust)
+	for id := range r.configs {
+		r.start(id)
+	}
+	return r
+}
+
+func newRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
 	r := &roots{t: t, configs: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
 	var addresses []string
 	for range count {
@@ -54,7 +63,6 @@ func startRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
 		if adjust != nil {
 			adjust(r.configs[id])
 		}
-		r.start(id)
 	}
 	return r
 }
@@ -95,10 +103,10 @@ func (r *roots) await(what string, done func() bool) {
 	}
 }
 
-func (r *roots) submit(id int, watts power.Watts) error {
+func (r *roots) submit(id int, request state.Request) error {
 	outcome := make(chan error, 1)
 	r.do(id, func(r *root.Root) {
-		r.Submit(state.Request{Kind: state.SetCap, Watts: watts}, func(_ state.Result, err error) { outcome <- err })
+		r.Submit(request, func(_ state.Result, err error) { outcome <- err })
 	})
 	select {
 	case err := <-outcome:
@@ -108,12 +116,21 @@ func (r *roots) submit(id int, watts power.Watts) error {
 	}
 }
 
-// setCap returns the root that saved the cap.
-func (r *roots) setCap(watts power.Watts) (leader int) {
+func capOf(watts power.Watts) state.Request { return state.Request{Kind: state.SetCap, Watts: watts} }
+
+// bulk returns a request of about this size that changes nothing.
+func bulk(size int) state.Request {
+	return state.Request{Kind: state.EndJob, Name: "none", Title: strings.Repeat("x", size)}
+}
+
+func (r *roots) setCap(watts power.Watts) (leader int) { return r.save(capOf(watts)) }
+
+// save returns the root that committed the request.
+func (r *roots) save(request state.Request) (leader int) {
 	r.t.Helper()
-	r.await("the cap to be saved", func() bool {
+	r.await("a request to be committed", func() bool {
 		for leader = range r.servers {
-			if r.submit(leader, watts) == nil {
+			if r.submit(leader, request) == nil {
 				return true
 			}
 		}

@@ -4,12 +4,8 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 	"time"
-
-	"wattlease/internal/root"
-	"wattlease/internal/state"
 )
 
 // slowLink returns an address that passes each connection on to target at 2 MB/s.
@@ -44,9 +40,7 @@ func slowLink(t *testing.T, target string) string {
 // A restored cluster's first entry holds the whole backup. Heartbeats must not
 // wait behind it, or no leader lasts long enough to commit it.
 func TestEntryThatTakesSecondsToSendIsCommitted(t *testing.T) {
-	r := startRoots(t, 3, nil)
-	r.setCap(200_000)
-	r.stop(1, 2, 3)
+	r := newRoots(t, 3, nil)
 	for id, config := range r.configs {
 		file := *config.Cluster
 		file.Roots = slices.Clone(file.Roots)
@@ -58,12 +52,5 @@ func TestEntryThatTakesSecondsToSendIsCommitted(t *testing.T) {
 		config.Cluster = &file
 	}
 	r.start(1, 2, 3)
-	r.await("a large entry to be committed", func() bool {
-		outcome := make(chan error, 1)
-		r.do(r.setCap(200_000), func(r *root.Root) {
-			large := state.Request{Kind: state.EndJob, Name: "none", Title: strings.Repeat("x", 4<<20)}
-			r.Submit(large, func(_ state.Result, err error) { outcome <- err })
-		})
-		return <-outcome == nil
-	})
+	r.save(bulk(4 << 20))
 }
