@@ -37,6 +37,7 @@ func (l *ledgerEncoder) line(s *state.State, us int64) []byte {
 		}
 		b = strconv.AppendInt(append(append(b, k.quoted...), ':'), int64(e.Held), 10)
 	}
-	l.buffer = append(b, "}}\n"...)
-	return l.buffer
+	b = append(b, "}}\n"...)
+	l.buffer = b
+	return b
 }
