@@ -14,7 +14,7 @@ One routine then serves the machine, the ledger, the floors and each enclave.
 | `halcyon-day`, 198,000 ledger lines | 7.9 million | 1.2 s | 2.1 GB |
 | `huge-day` | 41 million | 11 s | 8.5 GB |
 
-The design expected parsing and sorting to be the cost. They were not the largest: on `huge-day` with 8 cores, reading took 3.6 s,
+Parsing and sorting were expected to be the cost. They were not the largest: on `huge-day` with 8 cores, reading took 3.6 s,
 all the sweeps 3.2 s, and the scores 14.1 s. Working out demand only when it changes, and not at every write, brought the scores
 to 9.4 s (3c30458; the table is from before). All rows are held in memory at 32 bytes each, which is what will break first.
 
@@ -26,8 +26,9 @@ to 9.4 s (3c30458; the table is from before). All rows are held in memory at 32 
 | one free porcupine search (8f38ee9) | not run | **stopped after 15 s**, at 850 MB |
 | one order, built greedily and checked by porcupine (0b0db65) | found | 0.02 s |
 
-The first was written to dodge the blow-up, on the guess that refusals cannot constrain each other because they change nothing.
-They can: one shows that a pending change has happened, and a later one that it has not. The free search looked fine on four real
+The first was written to dodge the blow-up, and gave up the order between refusals as a small loss. But a short record slips
+through it: one refusal shows that a pending change has happened, and a later one that it has not.
+The free search looked fine on four real
 runs of about 230 requests (0.15 to 0.37 s); it explodes only when it has to say no, which is when it is needed. The third uses
 what the record gives. Revisions order the saved changes, and putting a refusal in the first state that explains it leaves the most
 room for those after it. The price is that porcupine only checks that order against the clock; the model's rules are outside it.
@@ -64,6 +65,6 @@ The midpoint is nearer the true integral. The auditor keeps offset 0: it is the 
 - An equal split scores 8.22 and 8.29, the figures that the project started from.
 - Each rule has a pair of records, one on its edge and one 1 W, 1 µs or one node past it. All passed at the first try, which proved
   little. Of 124 mutants of the checks, each with one comparison or `&&`/`||` flipped, 39 survived. More tests left 19, of which
-  the 512-node limit and a floor not yet reserved got tests after that count. Writing these tests also showed that a cut of some nodes from their
+  the 512-node limit and a floor not yet reserved got tests after that count. Going through the survivors also showed that a cut of some nodes from their
   manager was excusing every other job; it now excuses only theirs.
 - Four real runs with 40 operators, moves and drawn faults raised no alarm.
