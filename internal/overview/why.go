@@ -63,7 +63,7 @@ func (d *Detail) limit(m *member) string {
 func (d *Detail) explain(code string, m *member) string {
 	if code != "cap" {
 		return map[string]string{
-			"none":        "not limited by power: the draw is under the setting",
+			"none":        "not limited by power: nothing is being throttled",
 			"no_manager":  "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
 			"moving":      "at the floor while moving to another enclave",
 			"silent":      "at the floor because the agent does not answer; check `wattlease node` there, and the network",
