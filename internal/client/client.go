@@ -55,7 +55,7 @@ func NewTransport(ca *x509.CertPool) *http.Transport {
 		TLSClientConfig:     &tls.Config{RootCAs: ca, MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout: 5 * time.Second,
 		ForceAttemptHTTP2:   true,
-		MaxIdleConnsPerHost: 64,
+		MaxConnsPerHost:     2, // or every call of a burst dials, until the first handshake ends
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
 	}
 }

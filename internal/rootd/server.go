@@ -34,6 +34,7 @@ const (
 	readFor        = 10 * time.Second
 	idleFor        = 2 * time.Minute
 	maxHeaderBytes = 64 << 10
+	maxStreams     = 4096 // so that a burst of job notices fits one connection
 )
 
 // Config describes one root.
@@ -123,6 +124,7 @@ func (s *Server) start() error {
 	s.http = &http.Server{
 		Handler: http.NotFoundHandler(), ReadHeaderTimeout: readFor, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return s.ctx },
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
