@@ -17,6 +17,10 @@ var singleFailures = []struct {
 	{"a manager's clock stops", func(s *storm, n *node) { s.stopClockOf(s.managerFor(n), s.duration()) }},
 	{"the leader dies", func(s *storm, _ *node) { s.takeDown(s.leader().self(), s.duration()) }},
 	{"the leader is paused", func(s *storm, _ *node) { s.lasting(s.duration(), s.leader().pause()) }},
+	{"a manager and the leader die", func(s *storm, n *node) {
+		s.takeDown(s.managerFor(n), s.duration())
+		s.takeDown(s.leader().self(), s.duration())
+	}},
 	{"a node is cut off for 2 s", func(s *storm, n *node) { s.cut(2*time.Second, []*process{n.self()}, nil) }},
 	{"an agent restarts", (*storm).restartAgent},
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/allocate"
 	"wattlease/internal/consensus"
 	"wattlease/internal/power"
 	"wattlease/internal/state"
@@ -152,6 +153,39 @@ func TestTrap6ADeposedSuccessorDoesNotSpendItsReserve(t *testing.T) {
 	s.wait(100 * time.Millisecond)
 	notThird()
 	noGrants()
+	s.finish()
+}
+
+// A successor that has fitted is put over its offer, and renews n1 in full on the
+// word of a root with a bad policy. Then n2 makes its claim, and the cut to n1 is lost.
+func TestALateClaimIsNotRenewedOverTheOffer(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	one, two := s.node(1), s.node(2)
+	calls := s.hold(traffic(nil, two.self(), wire.KindCall))
+	s.depose(one)
+	s.wait(100 * time.Millisecond)
+	s.lose(cutsTo(one))
+	silent := true
+	s.lose(func(from, to *process, m wire.Message) bool {
+		offer, ok := m.(*wire.Offer)
+		top := allocate.Top(highest - lowest)
+		if !ok || offer.Enclave != "e001" || offer.Level == top {
+			return false
+		}
+		if generous := *offer; !silent {
+			generous.Level = top
+			s.after(0, func() { s.send(from, to.addr, &generous) })
+		}
+		return true
+	})
+	s.save(capOf(2200))
+	s.wait(2800 * time.Millisecond)
+	silent = false
+	renewed := one.setting.Until
+	s.await(200*time.Millisecond, func() bool { return one.setting.Until > renewed.Add(time.Second/2) })
+	calls()
+	s.wait(50 * time.Millisecond)
+	s.isolate(two.self())
 	s.finish()
 }
 
