@@ -76,13 +76,11 @@ func TestRootMovesToNewAddress(t *testing.T) {
 	r.stop(3)
 	moved := *r.configs[1].Cluster
 	moved.Roots = []string{moved.Roots[0], moved.Roots[1], clustertest.FreeAddress(t)}
-	r.configs[3].DataDir = t.TempDir()
-	for _, id := range []int{3, 1, 2} {
-		r.stop(id)
-		r.configs[id].Cluster = &moved
-		r.start(id)
-	}
+	r.configs[3].Cluster, r.configs[3].DataDir = &moved, t.TempDir()
+	r.start(3)
 	r.expectCap(200_000)
+	r.stop(1)
+	r.setCap(200_001)
 }
 
 func TestRestore(t *testing.T) {

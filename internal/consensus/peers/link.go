@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,12 +35,20 @@ const (
 	maxDirectBytes = 64 << 10
 )
 
+// address is where another root may be: where the cluster file says, or else where
+// it has said itself. So a root can move without the others being restarted.
+type address struct {
+	listed  string
+	claimed atomic.Pointer[string]
+}
+
 // link is one connection to another root, which it dials again when it breaks.
 type link struct {
-	addr string
-	tls  *tls.Config
-	log  *slog.Logger
-	wake chan struct{}
+	*address
+	preface string
+	tls     *tls.Config
+	log     *slog.Logger
+	wake    chan struct{}
 
 	// Whoever holds writer may use these. The link's goroutine holds it while it writes.
 	writer sync.Mutex
@@ -107,7 +117,10 @@ func (l *link) take() []consensus.Message {
 
 func (l *link) run(ctx context.Context) {
 	for reported := false; l.wait(ctx); {
-		conn, stream, err := l.dial(ctx)
+		conn, stream, err := l.dial(ctx, l.listed)
+		if claimed := l.claimed.Load(); err != nil && claimed != nil && *claimed != l.listed {
+			conn, stream, err = l.dial(ctx, *claimed)
+		}
 		if err == nil {
 			reported = false
 			l.log.Debug("connected to a root")
@@ -115,7 +128,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		if !reported && ctx.Err() == nil {
 			reported = true
-			l.log.Info("cannot reach a root; still trying", "address", l.addr, "cause", err)
+			l.log.Info("cannot reach a root; still trying", "address", l.listed, "cause", err)
 		}
 		l.take() // stale by the time that they could go
 		time.Sleep(redialAfter)
@@ -132,8 +145,8 @@ func (l *link) wait(ctx context.Context) bool {
 	}
 }
 
-func (l *link) dial(ctx context.Context) (*tls.Conn, *stream, error) {
-	stream, err := l.connect(ctx)
+func (l *link) dial(ctx context.Context, addr string) (*tls.Conn, *stream, error) {
+	stream, err := connect(ctx, addr)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -143,6 +156,9 @@ func (l *link) dial(ctx context.Context) (*tls.Conn, *stream, error) {
 	if err = conn.HandshakeContext(ctx); err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
 		err = fmt.Errorf("it does not speak %s", protocol)
 	}
+	if err == nil {
+		_, err = io.WriteString(conn, l.preface)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, stream.Close())
 	}
@@ -150,8 +166,8 @@ func (l *link) dial(ctx context.Context) (*tls.Conn, *stream, error) {
 }
 
 // connect looks the name up apart, as that may take longer than connectFor.
-func (l *link) connect(ctx context.Context) (*stream, error) {
-	host, port, err := net.SplitHostPort(l.addr)
+func connect(ctx context.Context, addr string) (*stream, error) {
+	host, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, err
 	}

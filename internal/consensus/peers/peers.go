@@ -25,10 +25,12 @@ const (
 	// the version of the messages.
 	protocol = "wattlease-root/1"
 
-	// A frame is a message's length in four bytes, then the message.
-	lengthSize = 4
-	maxFrame   = 256 << 20
-	keptBuffer = 2 << 20 // larger buffers are used once
+	// A connection begins with a line that gives the caller's id and address. Then
+	// come frames: a message's length in four bytes, and the message.
+	prefaceFormat = "%d %s\n"
+	lengthSize    = 4
+	maxFrame      = 256 << 20
+	keptBuffer    = 2 << 20 // larger buffers are used once
 
 	bypassFor = 30 * time.Second
 )
@@ -49,6 +51,7 @@ type Config struct {
 // route is the way to one other root. For a while after a large message, all but
 // appends take a second connection, so that heartbeats do not wait behind it.
 type route struct {
+	address
 	main, bypass *link
 	lastLarge    time.Time
 }
@@ -72,14 +75,16 @@ func New(config Config) *Links {
 		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName,
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
+	preface := fmt.Sprintf(prefaceFormat, config.ID, config.Addrs[config.ID-1])
 	for i, addr := range config.Addrs {
+		r := &route{address: address{listed: addr}}
 		start := func() *link {
-			link := &link{addr: addr, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
+			link := &link{address: &r.address, preface: preface, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
 			l.writers.Go(func() { link.run(ctx) })
 			return link
 		}
 		if i+1 != config.ID {
-			l.routes[i+1] = &route{main: start(), bypass: start()}
+			r.main, r.bypass, l.routes[i+1] = start(), start(), r
 		}
 	}
 	return l
@@ -146,7 +151,15 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver fu
 	return server.ServeTLS(streamListener{listener}, "", "")
 }
 
-func (l *Links) receive(from io.Reader, deliver func(consensus.Message)) error {
+func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message)) error {
+	var id int
+	var claimed string
+	if _, err := fmt.Fscanf(from, prefaceFormat, &id, &claimed); err != nil {
+		return err
+	}
+	if r := l.routes[id]; r != nil {
+		r.claimed.Store(&claimed)
+	}
 	var frame []byte
 	for length := make([]byte, lengthSize); ; {
 		if _, err := io.ReadFull(from, length); err != nil {
