@@ -1,22 +1,34 @@
 package allocate
 
 import (
+	"time"
+
 	"wattlease/internal/clock"
+	"wattlease/internal/lease"
 	"wattlease/internal/power"
 )
 
+// Range is the hardware's range of settings.
+type Range struct{ Min, Max power.Watts }
+
 // Estimate is a manager's belief about what one node would draw if it could. A
-// throttled node's draw says only that it wants more, so the belief is raised in
-// growing probes until the node stops being throttled.
+// throttled node's draw says only that it wants more, so the belief is raised by a
+// probe: first by about the node's noise, and if that is not enough, by a lot.
 type Estimate struct {
 	Want  power.Watts // floor included
 	Limit power.Watts // the setting that it was last sent
 
-	seen    power.Watts // its draw when last unthrottled
-	sampled clock.Time  // when its last fresh sample arrived
-	moved   direction   // what that sample showed
-	exact   bool        // that sample was not throttled
+	seen    power.Watts   // its draw when last unthrottled
+	drew    power.Watts   // its last draw, throttled or not, or what its job was assumed to draw since
+	noise   power.Watts   // mean size of its small changes, times noiseMemory; 0 if unknown
+	gap     time.Duration // mean time between its reported samples
+	sampled clock.Time    // when the last one arrived
+	moved   direction     // what it showed
+	exact   bool          // it was not throttled
 }
+
+// noiseMemory is about how many samples the means reach back.
+const noiseMemory = 8
 
 type direction int8
 
@@ -28,28 +40,49 @@ const (
 
 // Assume replaces the belief, on the word of a job notice or of a predecessor.
 func (e *Estimate) Assume(want power.Watts) {
-	e.Want, e.seen, e.moved = want, want, steady
+	*e = Estimate{Want: want, Limit: e.Limit, seen: want, drew: want, gap: lease.NodeRenewal, noise: power.Watts(FirstProbe/ProbeNoises) * noiseMemory}
 }
 
 // Observe takes in a fresh sample, and reports whether it may be part of a swing
 // of the node's whole job.
-func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, highest power.Watts) bool {
-	draw = min(draw, highest)
+func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, r Range) bool {
+	draw = min(draw, r.Max)
+	e.gap += (min(now.Sub(e.sampled), lease.NodeRenewal) - e.gap) / noiseMemory
 	e.sampled, e.moved, e.exact = now, steady, !throttled
 	switch {
 	case !throttled:
-		if draw < e.expected()-power.Watts(Swing) {
-			e.moved = fell
-		} else if draw > e.Want+power.Watts(Swing) {
-			e.moved = rose
-		}
-		e.Want, e.seen = draw, draw
-	case draw >= e.Want:
-		e.Want = min(draw+max(power.Watts(FirstProbe), 8*(draw-e.seen)), highest)
-		e.moved = rose
+		e.settle(draw)
+	case draw < e.Want:
+	case e.seen <= r.Min:
+		e.Want, e.moved = r.Max, rose // it was idle
+	case draw-e.seen < e.probe():
+		e.Want, e.moved = min(draw+e.probe(), r.Max), rose
+	default:
+		e.Want, e.moved = min(draw+(r.Max-r.Min)/2, r.Max), rose
 	}
+	e.drew = draw
 	return e.moved != steady
 }
+
+func (e *Estimate) settle(draw power.Watts) {
+	if draw < min(e.drew, e.Limit)-e.swing() {
+		e.moved = fell
+	} else if draw > e.Want+e.swing() {
+		e.moved = rose
+	}
+	if change := max(draw-e.seen, e.seen-draw); change > 0 && change < 2*e.swing() {
+		e.noise += change - e.noise/noiseMemory
+	}
+	e.Want, e.seen = draw, draw
+}
+
+// probe returns a raise that covers nearly all of the node's noise.
+func (e *Estimate) probe() power.Watts {
+	return min(max(power.Watts(float64(e.noise)*ProbeNoises/noiseMemory), power.Watts(LeastProbe)), 400)
+}
+
+// swing returns a change of draw that is too large to be noise.
+func (e *Estimate) swing() power.Watts { return max(power.Watts(Swing), 2*e.probe()) }
 
 // expected returns what the node draws if the belief is right.
 func (e *Estimate) expected() power.Watts { return min(e.Want, e.Limit) }

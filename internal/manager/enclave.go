@@ -37,7 +37,6 @@ type enclave struct {
 	takeover takeover
 	roster   roster
 	members  []*member
-	jobs     map[uint64]*job
 
 	pool     allocate.Pool
 	sharing  []*member // those in pool
@@ -46,7 +45,6 @@ type enclave struct {
 	level    allocate.Level
 	starved  bool       // a raise waits for room
 	strained clock.Time // since when the root's level has not suited the offer; 0 if it does
-	swinging []*job
 
 	passed clock.Time
 	due    clock.Time
@@ -56,12 +54,6 @@ type enclave struct {
 	counted    power.Watts  // what the root counts as held, as far as this manager knows
 	urgent     bool         // the next one must go at once
 	progressed clock.Time
-}
-
-// job is the part of an announced job that is in the enclave.
-type job struct {
-	estimates []*allocate.Estimate
-	swinging  bool
 }
 
 func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
@@ -105,11 +97,6 @@ func (e *enclave) step(now clock.Time) clock.Time {
 // pass shares the offer out again and sends whatever that changes.
 func (e *enclave) pass(now clock.Time) {
 	e.passed, e.due, e.dirty = now, now.Add(sweep), false
-	for _, j := range e.swinging {
-		allocate.FollowSwing(now, j.estimates, e.manager.welcome.Max)
-		j.swinging = false
-	}
-	e.swinging = e.swinging[:0]
 	e.gather(now)
 	e.share(now)
 	e.urgent = e.takeover.advance(&e.ledger, e.manager.renewals+1) || e.urgent
@@ -132,6 +119,7 @@ func (e *enclave) gather(now clock.Time) {
 			most = 0
 		}
 		n.account.Lower(most)
+		n.share = -1
 		switch {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
@@ -159,21 +147,34 @@ func (e *enclave) share(now clock.Time) {
 		}
 		e.level, e.due = near, min(e.due, e.strained.Add(Patience))
 	}
-	if e.cut(); e.ledger.Offered() > e.ledger.Limit() && e.level > own {
+	if e.cut(budget); e.ledger.Offered() > e.ledger.Limit() && e.level > own {
 		e.level = own
-		e.cut()
+		e.cut(budget)
 	}
 	e.ledger.Fit()
 	e.starved = false
-	for i, n := range e.sharing {
-		n.account.Raise(e.shares[i])
-		e.starved = e.starved || n.account.Offer() < e.shares[i]
+	for _, n := range e.sharing {
+		n.account.Raise(n.needs())
+		e.starved = e.starved || n.account.Offer() < n.needs()
 	}
 }
 
-func (e *enclave) cut() {
+// cut lowers offers to the shares at the level. Watts beyond a node's want are
+// not worth a message of their own, so they stay unless others need them.
+func (e *enclave) cut(budget power.Watts) {
 	e.shares = e.pool.Shares(e.shares[:0], e.level)
+	excess := -budget
 	for i, n := range e.sharing {
-		n.account.Lower(e.shares[i])
+		if n.share = e.shares[i]; !e.level.Spare(e.manager.span()) {
+			n.account.Lower(n.share)
+		}
+		excess += max(n.account.Offer(), n.needs())
+	}
+	for _, n := range e.sharing {
+		if excess <= 0 {
+			break
+		}
+		excess -= max(n.account.Offer()-n.share, 0)
+		n.account.Lower(n.share)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/allocate"
 	"wattlease/internal/clock"
 	"wattlease/internal/lease"
 	"wattlease/internal/power"
@@ -45,12 +46,13 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
+	jobs     jobs
 	grant    wire.Grant
 }
 
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
-	return &Manager{config: config, out: out, members: map[string]*member{}, nextHello: -clock.Never}
+	return &Manager{config: config, out: out, members: map[string]*member{}, jobs: jobs{byStart: map[uint64]*job{}}, nextHello: -clock.Never}
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
@@ -82,7 +84,7 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 	if now >= m.nextHello {
 		m.hello(now)
 	}
-	next := m.nextHello
+	next := min(m.nextHello, m.jobs.follow(now, m.limits()))
 	for _, e := range m.enclaves {
 		next = min(next, e.step(now))
 	}
@@ -164,9 +166,14 @@ func (m *Manager) drop(e *enclave) {
 }
 
 func (m *Manager) forget(n *member) {
+	m.jobs.leave(n)
 	if m.members[n.Node] == n {
 		delete(m.members, n.Node)
 	}
+}
+
+func (m *Manager) limits() allocate.Range {
+	return allocate.Range{Min: m.welcome.Min, Max: m.welcome.Max}
 }
 
 // span returns the hardware's range of settings.

@@ -32,7 +32,9 @@ type member struct {
 	account   *ledger.Account
 	estimate  allocate.Estimate
 	job       *job
-	inherited bool // a predecessor may have granted it watts
+	place     int         // in job
+	share     power.Watts // what the policy gives it; -1 if it takes no part
+	inherited bool        // a predecessor may have granted it watts
 
 	run     uint64 // 0 until it has answered
 	heard   clock.Time
@@ -65,11 +67,12 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if n.released {
 		return
 	}
-	if r.Run != n.run {
+	switch {
+	case r.Run != n.run:
 		n.meet(now, r)
-	} else if r.Clock < n.anchors.Newest() {
+	case r.Clock < n.anchors.Newest():
 		return
-	} else if !n.answering(now) {
+	case !n.answering(now):
 		e.dirty = true
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
@@ -135,11 +138,14 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 
 func (n *member) observe(now clock.Time, r *wire.Report) {
 	e, want := n.enclave, n.estimate.Want
-	if n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.welcome.Max) && n.job != nil && !n.job.swinging {
-		n.job.swinging, e.swinging = true, append(e.swinging, n.job)
+	if n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.limits()) {
+		e.manager.jobs.suspect(n.job)
 	}
 	e.dirty = e.dirty || n.estimate.Want != want
 }
+
+// needs returns the part of the node's share that it wants.
+func (n *member) needs() power.Watts { return min(n.share, max(n.estimate.Want-n.Floor, 0)) }
 
 func (n *member) owesAck() bool {
 	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion
@@ -164,6 +170,11 @@ func (n *member) serve(now clock.Time) {
 	until, ok := n.deadline()
 	if !ok {
 		return
+	}
+	if (n.answer || n.account.Offer() != n.sent.headroom) && n.share >= 0 && !n.enclave.starved {
+		// A grant goes anyway, so it may as well carry the spare watts.
+		n.account.Lower(n.share)
+		n.account.Raise(n.share)
 	}
 	owed := n.owesAck()
 	if !owed {

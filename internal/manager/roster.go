@@ -48,7 +48,6 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 	}
 	// Both lists are in order of joining, so one walk matches them.
 	old, members := e.members, make([]*member, 0, len(e.roster.members))
-	e.jobs = map[uint64]*job{}
 	for _, m := range e.roster.members {
 		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
 			e.dismiss(old[0])
@@ -61,7 +60,6 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 		} else {
 			n = e.admit(m)
 		}
-		e.enlist(n)
 		members = append(members, n)
 	}
 	for _, n := range old {
@@ -71,7 +69,7 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 }
 
 func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: e.ledger.Open()}
+	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: e.ledger.Open(), share: -1}
 	n.fence.Revision = max(n.fence.Revision, m.Joined)
 	if n.inherited = m.Joined <= e.tenure.Fence.Revision; n.inherited {
 		e.takeover.unclaimed++
@@ -79,6 +77,7 @@ func (e *enclave) admit(m wire.Member) *member {
 	if other := e.manager.members[m.Node]; other == nil || other.fence.Less(n.fence) {
 		e.manager.members[m.Node] = n
 	}
+	e.manager.jobs.join(n)
 	return n
 }
 
@@ -88,29 +87,23 @@ func (e *enclave) dismiss(n *member) {
 	e.manager.forget(n)
 }
 
-func (e *enclave) enlist(n *member) {
-	if n.job = e.jobs[n.Job]; n.Job == 0 {
-		return
-	}
-	if n.job == nil {
-		n.job = &job{}
-		e.jobs[n.Job] = n.job
-	}
-	n.job.estimates = append(n.job.estimates, &n.estimate)
-}
-
 func (n *member) update(m wire.Member) {
-	switch {
-	case m.Job == n.Job:
-	case m.Job == 0:
-		n.estimate.Assume(m.Floor)
-	default:
-		n.estimate.Assume(n.enclave.manager.welcome.Max)
-	}
 	if m.Addr != n.listed {
 		n.listed, n.callGap = m.Addr, 0
 	} else {
 		m.Addr = n.Addr
 	}
+	if m.Job == n.Job {
+		n.Member = m
+		return
+	}
+	manager := n.enclave.manager
+	manager.jobs.leave(n)
 	n.Member = m
+	manager.jobs.join(n)
+	if m.Job == 0 {
+		n.estimate.Assume(manager.welcome.Min)
+	} else {
+		n.estimate.Assume(manager.welcome.Max)
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"net/netip"
 	"time"
 
+	"wattlease/internal/allocate"
 	"wattlease/internal/clock"
+	"wattlease/internal/power"
 	"wattlease/internal/state"
 	"wattlease/internal/wire"
 )
@@ -45,13 +47,19 @@ func (l *leader) propose(now clock.Time) {
 	}
 	u := &b.update
 	u.Assignments, u.Moves = l.assign(now), l.regroup.plan(l, now)
-	differs, raises := false, false
+	differs, raises := false, power.Watts(0)
 	for _, e := range l.enclaves {
 		differs = differs || e.uncommitted()
-		raises = raises || e.account.Offer() > e.Offer
+		raises += max(e.account.Offer()-e.Offer, 0)
 	}
-	awaited := raises || l.state.Held() > l.ledger.Limit() || now.Sub(b.proposed) > lazy
-	if (!differs || !awaited) && len(u.Assignments)+len(u.Progress)+len(u.Addresses)+len(u.Moves) == 0 {
+	due := b.proposed.Add(min(allocate.Worth(raises, l.state.NodeCount()), lazy))
+	if l.state.Held() > l.ledger.Limit() {
+		due = now
+	}
+	if (!differs || now < due) && len(u.Assignments)+len(u.Progress)+len(u.Addresses)+len(u.Moves) == 0 {
+		if differs {
+			l.due = min(l.due, due)
+		}
 		return
 	}
 	for _, e := range l.enclaves {
