@@ -15,6 +15,8 @@ const (
 	highest = 3100
 )
 
+var hardware = Range{Min: highest - span, Max: highest}
+
 func drawPool(t *rapid.T) *Pool {
 	p := &Pool{}
 	p.Reset(span)
@@ -30,14 +32,14 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 		p := drawPool(t)
 		all := p.Taken(2 * Top(span))
 		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
-		level := p.Fill(Level(rapid.IntRange(0, 4*span).Draw(t, "old")), budget)
-		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs))+2*power.Watts(SpareStep) {
+		level := p.Fill(Level(rapid.IntRange(0, 4*span).Draw(t, "old")), 0, budget)
+		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs))+2*spareStep {
 			t.Fatalf("%d W of %d W unused", unused, budget)
 		}
 		short, served := uint8(tiers), uint8(0)
 		for i, share := range p.Shares(nil, level) {
 			n := p.needs[i]
-			if share < power.Watts(n.want)-power.Watts(NodeStep) {
+			if share < power.Watts(n.want)-nodeStep {
 				short = min(short, n.tier)
 			}
 			if share > power.Watts(n.want) {
@@ -95,18 +97,19 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 
 func TestProbesGrowUntilTheNodeIsNotThrottled(t *testing.T) {
 	var e Estimate
-	e.Observe(0, 1500, false, highest)
+	e.Assume(1500)
+	e.Observe(0, 1500, false, hardware)
 	probes := 0
 	for ; e.Want < 3000; probes++ {
-		e.Observe(0, e.Want, true, highest)
+		e.Observe(0, e.Want, true, hardware)
 	}
 	if probes < 2 || probes > 3 {
 		t.Errorf("%d probes from 1500 W to 3000 W", probes)
 	}
-	if e.Observe(0, 2000, true, highest); e.Want < 3000 {
+	if e.Observe(0, 2000, true, hardware); e.Want < 3000 {
 		t.Error("being throttled lowered the want")
 	}
-	if e.Observe(0, 1<<39, false, highest); e.Want != highest {
+	if e.Observe(0, 1<<39, false, hardware); e.Want != highest {
 		t.Errorf("an absurd draw gave a want of %d", e.Want)
 	}
 }
@@ -116,7 +119,7 @@ func staggered(draw power.Watts) (job []*Estimate) {
 	for i := range 50 {
 		e := &Estimate{Limit: draw}
 		e.Assume(draw)
-		e.Observe(ms(i), draw, false, highest)
+		e.Observe(ms(i), draw, false, hardware)
 		job = append(job, e)
 	}
 	return job
@@ -126,16 +129,16 @@ func ms(n int) clock.Time { return clock.Time(time.Duration(n) * time.Millisecon
 
 func TestTheFirstNodesSampledSpeakForTheirJob(t *testing.T) {
 	rising, falling, noisy := staggered(1500), staggered(2800), staggered(1500)
-	for i := range 8 {
-		rising[i].Observe(ms(100+i), 1500, true, highest)
-		falling[i].Observe(ms(100+i), 1500, false, highest)
+	for i := range 12 {
+		rising[i].Observe(ms(100+i), 1500, true, hardware)
+		falling[i].Observe(ms(100+i), 1500, false, hardware)
 	}
-	for i := 0; i < 48; i += 6 {
-		noisy[i].Observe(ms(100+i), 1500, true, highest)
+	for i := 0; i < 48; i += 12 {
+		noisy[i].Observe(ms(100+i), 1500, true, hardware)
 	}
-	FollowSwing(ms(107), rising, highest)
-	FollowSwing(ms(107), falling, highest)
-	FollowSwing(ms(147), noisy, highest)
+	FollowSwing(ms(111), rising, hardware)
+	FollowSwing(ms(111), falling, hardware)
+	FollowSwing(ms(147), noisy, hardware)
 	if rising[40].Want != highest || falling[40].Want > 1700 || noisy[49].Want != 1500 {
 		t.Fatalf("wants of nodes not yet sampled: %d rising, %d falling, %d noisy", rising[40].Want, falling[40].Want, noisy[49].Want)
 	}

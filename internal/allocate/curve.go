@@ -24,9 +24,6 @@ type Level float64
 // Top returns the level at which every node has its highest setting.
 func Top(span power.Watts) Level { return Level(tiers * span) }
 
-// Spare reports whether every want is met at this level.
-func (l Level) Spare(span power.Watts) bool { return l > Level(tierSpare*span) }
-
 // Split returns the priority that is being filled at this level and how far above
 // their floors its nodes are. If every want is met, spare is true and the watts
 // are those beyond each node's want.

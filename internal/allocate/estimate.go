@@ -20,7 +20,7 @@ type Estimate struct {
 
 	seen    power.Watts   // its draw when last unthrottled
 	drew    power.Watts   // its last draw, throttled or not, or what its job was assumed to draw since
-	noise   power.Watts   // mean size of its small changes, times noiseMemory; 0 if unknown
+	noise   float64       // mean size of its small changes, in watts
 	gap     time.Duration // mean time between its reported samples
 	sampled clock.Time    // when the last one arrived
 	moved   direction     // what it showed
@@ -40,7 +40,7 @@ const (
 
 // Assume replaces the belief, on the word of a job notice or of a predecessor.
 func (e *Estimate) Assume(want power.Watts) {
-	*e = Estimate{Want: want, Limit: e.Limit, seen: want, drew: want, gap: lease.NodeRenewal, noise: power.Watts(FirstProbe/ProbeNoises) * noiseMemory}
+	*e = Estimate{Want: want, Limit: e.Limit, seen: want, drew: want, gap: lease.NodeRenewal, noise: usualProbe / probeNoises}
 }
 
 // Observe takes in a fresh sample, and reports whether it may be part of a swing
@@ -71,18 +71,18 @@ func (e *Estimate) settle(draw power.Watts) {
 		e.moved = rose
 	}
 	if change := max(draw-e.seen, e.seen-draw); change > 0 && change < 2*e.swing() {
-		e.noise += change - e.noise/noiseMemory
+		e.noise += (float64(change) - e.noise) / noiseMemory
 	}
 	e.Want, e.seen = draw, draw
 }
 
 // probe returns a raise that covers nearly all of the node's noise.
 func (e *Estimate) probe() power.Watts {
-	return min(max(power.Watts(float64(e.noise)*ProbeNoises/noiseMemory), power.Watts(LeastProbe)), 400)
+	return min(max(power.Watts(e.noise*probeNoises), leastProbe), mostProbe)
 }
 
 // swing returns a change of draw that is too large to be noise.
-func (e *Estimate) swing() power.Watts { return max(power.Watts(Swing), 2*e.probe()) }
+func (e *Estimate) swing() power.Watts { return max(leastSwing, 2*e.probe()) }
 
 // expected returns what the node draws if the belief is right.
 func (e *Estimate) expected() power.Watts { return min(e.Want, e.Limit) }

@@ -29,7 +29,7 @@ func Divide(enclaves []Enclave, budget, span power.Watts, old Level) Level {
 		}
 		return total
 	}
-	level := fill(old, Top(span), budget, power.Watts(float64(nodes)*RootSlack), taken)
+	level := fill(old, Top(span), budget, power.Watts(float64(nodes)*rootSlack), taken)
 	taken(level)
 	return level
 }
@@ -38,8 +38,8 @@ func (e *Enclave) at(l Level, span power.Watts, dither float64) power.Watts {
 	if e.Wants == nil {
 		return e.Fixed
 	}
-	step := float64(e.Nodes) * EnclaveStep
-	if l > Level(tierSpare*span)+Level(SpareStep) {
+	step := float64(e.Nodes) * enclaveStep
+	if l > Level(tierSpare*span)+spareStep {
 		step *= 8
 	}
 	wanted := e.Wants.At(l, span)

@@ -46,8 +46,14 @@ func (p *Pool) Curve(c *Curve) {
 }
 
 // Fill returns the level at which the pool takes the budget, starting from the old one.
-func (p *Pool) Fill(old Level, budget power.Watts) Level {
-	return fill(old, Top(p.span)+Level(SpareStep), budget, Slack(len(p.needs)), p.Taken)
+func (p *Pool) Fill(old, root Level, budget power.Watts) Level {
+	level := fill(old, Top(p.span)+spareStep, budget, Slack(len(p.needs)), p.Taken)
+	// The slack can keep a node just short of its want. Such a node never shows that it
+	// wants more, however far above it the root's level is.
+	if least := root - band; level < least && p.Taken(least) <= budget {
+		return least
+	}
+	return level
 }
 
 // Taken returns the sum of the shares at a level.
@@ -71,14 +77,14 @@ func (p *Pool) Shares(shares []power.Watts, l Level) []power.Watts {
 
 // Toward moves l towards aim, but not outwards past the band around the root's level.
 func (l Level) Toward(aim, root Level) Level {
-	return max(min(aim, max(l, root+Level(Band))), min(l, root-Level(Band)))
+	return max(min(aim, max(l, root+band)), min(l, root-band))
 }
 
 func (p *Pool) waterline(l Level) (w waterline) {
 	for tier := range tiers {
-		step := NodeStep
+		step := float64(nodeStep)
 		if tier == tierSpare {
-			step = SpareStep
+			step = spareStep
 		}
 		steps, fraction := math.Modf(max(float64(l)-float64(tier)*float64(p.span), 0) / step)
 		w.base[tier], w.step[tier] = int32(steps*step), int32(step)

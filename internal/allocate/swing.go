@@ -21,17 +21,17 @@ func FollowSwing(now clock.Time, job []*Estimate, r Range) bool {
 		}
 	}
 	switch {
-	case falls.convince(FallWitnesses, FallNoises):
+	case falls.convince(fallWitnesses, fallNoises):
 		for _, e := range job {
 			if e.expected() > falls.peak+e.swing() && e.sampled < falls.first {
 				e.Want, e.seen, e.drew = falls.peak+e.probe(), falls.peak, falls.peak
 			}
 			e.moved = steady
 		}
-	case rises.convince(RiseWitnesses, RiseNoises):
+	case rises.convince(riseWitnesses, riseNoises):
 		want := r.Max
 		if rises.peak > 0 {
-			want = min(rises.peak+power.Watts(FirstProbe), r.Max)
+			want = min(rises.peak+usualProbe, r.Max)
 		}
 		for _, e := range job {
 			if !e.exact || e.moved != rose {

@@ -11,16 +11,15 @@ import (
 	"wattlease/internal/wire"
 )
 
-var (
-	// Coalesce is the least time between two passes over an enclave.
-	Coalesce = 1000 * time.Microsecond
-	// Patience is how long a manager keeps to the root's level when that leaves its
+const (
+	// coalesce is the least time between two passes over an enclave.
+	coalesce = time.Millisecond
+	// patience is how long a manager keeps to the root's level when that leaves its
 	// own offer unused or overdrawn. Waiting for the root saves writing each node twice.
-	Patience = 15 * time.Millisecond
+	patience = 15 * time.Millisecond
+	// sweep is the longest time between two passes.
+	sweep = 25 * time.Millisecond
 )
-
-// sweep is the longest time between two passes.
-const sweep = 25 * time.Millisecond
 
 // enclave is one tenure: one enclave, served under one fence.
 type enclave struct {
@@ -86,7 +85,7 @@ func (e *enclave) reclaim() {
 
 func (e *enclave) step(now clock.Time) clock.Time {
 	if e.dirty || e.urgent {
-		e.due = min(e.due, e.passed.Add(Coalesce))
+		e.due = min(e.due, e.passed.Add(coalesce))
 	}
 	if now >= e.due {
 		e.pass(now)
@@ -119,7 +118,6 @@ func (e *enclave) gather(now clock.Time) {
 			most = 0
 		}
 		n.account.Lower(most)
-		n.share = -1
 		switch {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
@@ -132,49 +130,31 @@ func (e *enclave) gather(now clock.Time) {
 
 func (e *enclave) share(now clock.Time) {
 	budget := max(e.ledger.Limit()-e.stuck, 0)
-	own := e.pool.Fill(e.level, budget)
-	// Fill leaves some slack, which can keep a node just short of its want. Such a
-	// node never shows that it wants more, however far above it the root's level is.
-	if least := e.rootLevel - allocate.Level(allocate.Band); own < least && e.pool.Taken(least) <= budget {
-		own = least
-	}
+	own := e.pool.Fill(e.level, e.rootLevel, budget)
 	near := e.level.Toward(own, e.rootLevel)
 	if e.level = own; near == own || e.pool.Taken(near) == e.pool.Taken(own) {
 		e.level, e.strained = near, 0
-	} else if e.strained == 0 || now.Sub(e.strained) < Patience {
+	} else if e.strained == 0 || now.Sub(e.strained) < patience {
 		if e.strained == 0 {
 			e.strained = now
 		}
-		e.level, e.due = near, min(e.due, e.strained.Add(Patience))
+		e.level, e.due = near, min(e.due, e.strained.Add(patience))
 	}
-	if e.cut(budget); e.ledger.Offered() > e.ledger.Limit() && e.level > own {
+	if e.cut(); e.ledger.Offered() > e.ledger.Limit() && e.level > own {
 		e.level = own
-		e.cut(budget)
+		e.cut()
 	}
 	e.ledger.Fit()
 	e.starved = false
-	for _, n := range e.sharing {
-		n.account.Raise(n.needs())
-		e.starved = e.starved || n.account.Offer() < n.needs()
+	for i, n := range e.sharing {
+		n.account.Raise(e.shares[i])
+		e.starved = e.starved || n.account.Offer() < e.shares[i]
 	}
 }
 
-// cut lowers offers to the shares at the level. Watts beyond a node's want are
-// not worth a message of their own, so they stay unless others need them.
-func (e *enclave) cut(budget power.Watts) {
+func (e *enclave) cut() {
 	e.shares = e.pool.Shares(e.shares[:0], e.level)
-	excess := -budget
 	for i, n := range e.sharing {
-		if n.share = e.shares[i]; !e.level.Spare(e.manager.span()) {
-			n.account.Lower(n.share)
-		}
-		excess += max(n.account.Offer(), n.needs())
-	}
-	for _, n := range e.sharing {
-		if excess <= 0 {
-			break
-		}
-		excess -= max(n.account.Offer()-n.share, 0)
-		n.account.Lower(n.share)
+		n.account.Lower(e.shares[i])
 	}
 }

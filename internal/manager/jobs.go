@@ -57,7 +57,7 @@ func (js *jobs) follow(now clock.Time, r allocate.Range) clock.Time {
 	if len(js.swinging) == 0 {
 		return clock.Never
 	}
-	if next := js.looked.Add(Coalesce); now < next {
+	if next := js.looked.Add(coalesce); now < next {
 		return next
 	}
 	for _, j := range js.swinging {

@@ -32,9 +32,8 @@ type member struct {
 	account   *ledger.Account
 	estimate  allocate.Estimate
 	job       *job
-	place     int         // in job
-	share     power.Watts // what the policy gives it; -1 if it takes no part
-	inherited bool        // a predecessor may have granted it watts
+	place     int  // in job
+	inherited bool // a predecessor may have granted it watts
 
 	run     uint64 // 0 until it has answered
 	heard   clock.Time
@@ -144,9 +143,6 @@ func (n *member) observe(now clock.Time, r *wire.Report) {
 	e.dirty = e.dirty || n.estimate.Want != want
 }
 
-// needs returns the part of the node's share that it wants.
-func (n *member) needs() power.Watts { return min(n.share, max(n.estimate.Want-n.Floor, 0)) }
-
 func (n *member) owesAck() bool {
 	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion
 }
@@ -170,11 +166,6 @@ func (n *member) serve(now clock.Time) {
 	until, ok := n.deadline()
 	if !ok {
 		return
-	}
-	if (n.answer || n.account.Offer() != n.sent.headroom) && n.share >= 0 && !n.enclave.starved {
-		// A grant goes anyway, so it may as well carry the spare watts.
-		n.account.Lower(n.share)
-		n.account.Raise(n.share)
 	}
 	owed := n.owesAck()
 	if !owed {

@@ -69,7 +69,7 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 }
 
 func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: e.ledger.Open(), share: -1}
+	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: e.ledger.Open()}
 	n.fence.Revision = max(n.fence.Revision, m.Joined)
 	if n.inherited = m.Joined <= e.tenure.Fence.Revision; n.inherited {
 		e.takeover.unclaimed++

@@ -13,11 +13,8 @@ import (
 	"wattlease/internal/wire"
 )
 
-// Coalesce is the least time between two rebalances.
-var Coalesce = time.Millisecond
-
-// sweep is the longest.
-const sweep = 20 * time.Millisecond
+// The least and the longest time between two rebalances.
+const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
 // leader is what a replica knows only while it leads.
 //
@@ -162,7 +159,7 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, a *wire.An
 
 func (l *leader) step(now clock.Time) clock.Time {
 	if l.dirty {
-		l.due = min(l.due, l.passed.Add(Coalesce))
+		l.due = min(l.due, l.passed.Add(coalesce))
 	}
 	if now >= l.due {
 		l.passed, l.due, l.dirty, l.news = now, now.Add(sweep), false, true
