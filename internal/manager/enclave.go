@@ -114,7 +114,7 @@ func (e *enclave) gather(now clock.Time) {
 	e.sharing, e.stuck = e.sharing[:0], e.takeover.reserve.Held()
 	for place, n := range e.members {
 		most := max(e.manager.welcome.Max-n.Floor, 0)
-		if n.Leaving != 0 || now.Sub(n.heard) > lease.Stretch(lease.NodeTerm) {
+		if n.Leaving != 0 || n.lost(now) {
 			most = 0
 		}
 		n.account.Lower(most)

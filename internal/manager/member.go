@@ -149,6 +149,13 @@ func (n *member) owesAck() bool {
 
 func (n *member) heardLately(now clock.Time) bool { return n.run != 0 && now.Sub(n.heard) < silence }
 
+// lost reports whether the node has been silent, or has owed an acknowledgement,
+// for so long that it can have no use for its offer.
+func (n *member) lost(now clock.Time) bool {
+	term := lease.Stretch(lease.NodeTerm)
+	return now.Sub(n.heard) > term || n.awaited != 0 && now.Sub(n.awaited) > term
+}
+
 // answering reports whether the node's watts can be moved now.
 func (n *member) answering(now clock.Time) bool {
 	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < overdue)

@@ -78,3 +78,14 @@ func TestNodesThatNoManagerReachesDoNotStrandWattsForGood(t *testing.T) {
 	s.lose(s.between(processesOf(s.managers), []*process{n.self()}, false))
 	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
 }
+
+func TestANodeThatNeverTakesItsNewFloorDoesNotKeepItsShare(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	s.enforce(floorOf("n1", lowest+100))
+	n.flaws.ignore = 1
+	s.save(floorOf("n1", lowest))
+	s.wait(time.Second)
+	s.setDemand(n, lowest)
+	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
+}
