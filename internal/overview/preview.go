@@ -88,7 +88,7 @@ func (d *Detail) modelDraws() []power.Watts {
 		m := &d.members[i]
 		pool.Add(i, m.priority(), m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
 	}
-	draws := pool.Shares(nil, pool.Fill(0, d.Cap-d.Lowest))
+	draws := pool.Shares(nil, pool.Fill(0, 0, d.Cap-d.Lowest))
 	for i := range draws {
 		draws[i] = min(d.members[i].floor+draws[i], d.members[i].Want)
 	}
