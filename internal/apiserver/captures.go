@@ -20,6 +20,10 @@ const (
 	summaryLife = 250 * time.Millisecond
 	detailLife  = time.Second
 
+	// Detailed captures are this far apart, or further on a large machine.
+	detailGap  = 400 * time.Millisecond
+	gapPerNode = 10 * time.Microsecond
+
 	// A capture waits this long for the managers' first totals, or first readings.
 	reportsWait  = 400 * time.Millisecond
 	readingsWait = 1500 * time.Millisecond
@@ -50,6 +54,7 @@ type spell struct {
 type inspection struct {
 	began, last time.Time
 	nodes       int
+	earlier     *overview.Detail
 }
 
 func (s *server) shareCaptures() {
@@ -67,7 +72,7 @@ func (s *server) shareCaptures() {
 		return stamp, err
 	}
 	s.summaries.gap, s.summaries.fetch = 50*time.Millisecond, s.captureSummary
-	s.details.gap, s.details.fetch = 400*time.Millisecond, s.captureDetail
+	s.details.gap, s.details.fetch = detailGap, s.captureDetail
 }
 
 // whileLeading runs f on the loop if this root leads.
@@ -153,7 +158,9 @@ func (s *server) captureDetail() (*detail, error) {
 	if err := s.whileLeading(ctx, d.Capture); err != nil {
 		return nil, err
 	}
-	d.Finish()
+	d.Finish(run.earlier)
+	run.earlier = d
+	s.details.gap = max(detailGap, time.Duration(run.nodes)*gapPerNode)
 	return &detail{d, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
 }
 

@@ -9,7 +9,7 @@ import (
 // shared lets any number of callers cost the root's loop one fetch for each gap.
 type shared[T any] struct {
 	fetch func() (T, error) // must end by itself
-	gap   time.Duration     // least time from one fetch's end to the next one's start
+	gap   time.Duration     // least time from one fetch's end to the next one's start; fetch may change it
 
 	turn sync.Mutex // held by the round that runs or waits out the gap
 

@@ -24,9 +24,14 @@ type Detail struct {
 	*Summary
 	Age time.Duration // of the oldest readings, at Time
 
-	members []member // by enclave
-	byName  map[string]*member
+	members []member        // by enclave
 	sent    []root.Readings // by enclave
+
+	// Finish sets these.
+	layout
+	all       group
+	inEnclave []group
+	inJob     map[*state.Job]group
 }
 
 type member struct {
@@ -75,21 +80,6 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	}
 }
 
-// Finish gives the nodes their readings, by name, since a node may have moved since.
-func (d *Detail) Finish() {
-	d.byName = make(map[string]*member, len(d.members))
-	for i := range d.members {
-		d.byName[d.members[i].name] = &d.members[i]
-	}
-	for e, readings := range d.sent {
-		for i, name := range readings.Names {
-			if m := d.byName[name]; m != nil && d.enclaves[e].Answering && (!m.Answering || int(m.enclave) == e) {
-				m.Reading = readings.Nodes[i]
-			}
-		}
-	}
-}
-
 func (m *member) state() string {
 	switch {
 	case !m.Answering:
@@ -110,22 +100,15 @@ func (m *member) priority() power.Priority {
 // group is some of the nodes.
 type group []*member
 
-func groupBy[K comparable](d *Detail, key func(*member) K) map[K]group {
-	groups := map[K]group{}
-	for i := range d.members {
-		m := &d.members[i]
-		groups[key(m)] = append(groups[key(m)], m)
-	}
-	return groups
-}
-
-func (g group) hostlist() string {
+func (g group) names() []string {
 	names := make([]string, len(g))
 	for i, m := range g {
 		names[i] = m.name
 	}
-	return hostlist.Compress(names)
+	return names
 }
+
+func (g group) hostlist() string { return hostlist.Compress(g.names()) }
 
 func (g group) usage() api.Usage {
 	u := api.Usage{Nodes: len(g)}
@@ -143,23 +126,14 @@ func (g group) usage() api.Usage {
 	return u
 }
 
-func (d *Detail) byEnclave() map[int32]group {
-	return groupBy(d, func(m *member) int32 { return m.enclave })
-}
-
-func (d *Detail) byJob() map[*state.Job]group {
-	return groupBy(d, func(m *member) *state.Job { return m.job })
-}
-
 // Enclaves lists the enclaves by name.
 func (d *Detail) Enclaves() []api.Enclave {
-	enclaves, groups := make([]api.Enclave, len(d.enclaves)), d.byEnclave()
+	enclaves := make([]api.Enclave, len(d.enclaves))
 	for i, e := range d.enclaves {
-		members := groups[int32(i)]
 		enclaves[i] = api.Enclave{
-			Name: e.Name, Members: members.hostlist(), Manager: int(e.manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held),
+			Name: e.Name, Members: d.byEnclave[e.Name].hostlist(), Manager: int(e.manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held),
 		}
-		for _, m := range members {
+		for _, m := range d.inEnclave[i] {
 			enclaves[i].FloorsW += int64(m.floor)
 		}
 	}
@@ -168,14 +142,13 @@ func (d *Detail) Enclaves() []api.Enclave {
 
 // Readings lists every node's reading.
 func (d *Detail) Readings() api.Readings {
-	readings, groups := api.Readings{Time: d.Time, Enclaves: make([]api.EnclaveReadings, len(d.enclaves))}, d.byEnclave()
+	readings := api.Readings{Time: d.Time, Enclaves: make([]api.EnclaveReadings, len(d.enclaves))}
 	for i, e := range d.enclaves {
-		members := groups[int32(i)].hostlist()
-		names, _ := hostlist.Expand(members) // for its order; Compress wrote it
-		r := api.EnclaveReadings{Name: e.Name, Members: members, SettingW: make([]int64, len(names)), DrawW: make([]int64, len(names))}
-		states := make([]byte, len(names))
-		for k, name := range names {
-			m := d.byName[name]
+		listed := d.byEnclave[e.Name]
+		r := api.EnclaveReadings{Name: e.Name, Members: listed.hostlist(), SettingW: make([]int64, e.nodes), DrawW: make([]int64, e.nodes)}
+		states := make([]byte, e.nodes)
+		for k, place := range listed.order() {
+			m := d.inEnclave[i][place]
 			states[k], r.SettingW[k], r.DrawW[k] = m.state()[0], int64(m.Setting), int64(m.Draw)
 		}
 		r.States = string(states)
@@ -186,7 +159,7 @@ func (d *Detail) Readings() api.Readings {
 
 // Floors groups the nodes by floor, the lowest first.
 func (d *Detail) Floors() []api.Floor {
-	floors, groups := []api.Floor{}, groupBy(d, func(m *member) power.Watts { return m.floor })
+	floors, groups := []api.Floor{}, groupBy(d.all, func(m *member) power.Watts { return m.floor })
 	for _, floor := range slices.Sorted(maps.Keys(groups)) {
 		members := groups[floor]
 		waiting := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.floorPending })
@@ -197,13 +170,11 @@ func (d *Detail) Floors() []api.Floor {
 
 // Jobs lists the announced jobs, the most throttled first.
 func (d *Detail) Jobs() api.Jobs {
-	jobs := []api.Job{}
-	for j, members := range d.byJob() {
-		if j != nil {
-			jobs = append(jobs, api.Job{
-				ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Members: members.hostlist(), Started: fromMillis(j.At), Usage: members.usage(),
-			})
-		}
+	jobs := make([]api.Job, 0, len(d.inJob))
+	for j, members := range d.inJob {
+		jobs = append(jobs, api.Job{
+			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: members.usage(),
+		})
 	}
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })
 	return api.Jobs{Revision: d.Revision, Jobs: jobs}
@@ -213,11 +184,11 @@ func (d *Detail) Jobs() api.Jobs {
 // registered, it returns that name instead.
 func (d *Detail) Nodes(names []string) (nodes []api.Node, unknown string) {
 	if len(names) == 0 {
-		names = slices.Sorted(maps.Keys(d.byName))
+		names = slices.Sorted(maps.Keys(d.places))
 	}
 	nodes = make([]api.Node, len(names))
 	for i, name := range names {
-		m := d.byName[name]
+		m := d.node(name)
 		if m == nil {
 			return nil, name
 		}

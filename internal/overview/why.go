@@ -12,22 +12,17 @@ import (
 // Why says what limits the node with that name, or else the job with that id.
 func (d *Detail) Why(subject string) (why api.Why, found bool) {
 	why = api.Why{Subject: subject, Kind: "node"}
-	members := group{d.byName[subject]}
+	members := group{d.node(subject)}
 	if members[0] == nil {
 		why.Kind, members = "job", nil
-		for i := range d.members {
-			if m := &d.members[i]; m.job != nil && m.job.Name == subject {
-				members = append(members, m)
+		for j, nodes := range d.inJob {
+			if j.Name == subject {
+				members = nodes
 			}
 		}
 	}
 	why.Usage = members.usage()
-	groups := map[string]group{}
-	for _, m := range members {
-		code := d.limit(m)
-		groups[code] = append(groups[code], m)
-	}
-	for code, g := range groups {
+	for code, g := range groupBy(members, d.limit) {
 		why.Limits = append(why.Limits, api.Limit{Code: code, Nodes: g.hostlist(), Count: len(g), Text: d.explain(code, g[0])})
 	}
 	slices.SortFunc(why.Limits, func(a, b api.Limit) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Code, b.Code)) })
