@@ -106,11 +106,10 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	if n.inherited {
 		e.takeover.claim(holding)
 	}
-	offer := holding
+	n.account.Inherit(holding, holding, now.Add(lease.Stretch(lease.NodeTerm)))
 	if e.takeover.fitted && !e.ledger.Fits() {
-		offer = 0 // it would be a raise, in an enclave that may only lower
+		n.account.Lower(0) // renewing it would be a raise, in an enclave that may only lower
 	}
-	n.account.Inherit(offer, holding, now.Add(lease.Stretch(lease.NodeTerm)))
 	n.claimed = r.Until
 	n.estimate.Limit = n.Floor + holding
 	if r.Throttled && r.Want == 0 {

@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/allocate"
 	"wattlease/internal/consensus"
+	"wattlease/internal/lease"
 	"wattlease/internal/power"
 	"wattlease/internal/state"
 	"wattlease/internal/wire"
@@ -22,10 +23,19 @@ func (s *script) startJob(nodes string, priority power.Priority) {
 	s.wait(time.Second)
 }
 
+// atEachPhase repeats a script whose race depends on when nodes renew their leases.
+func atEachPhase(t *testing.T, run func(t *testing.T, phase time.Duration)) {
+	for phase := time.Duration(0); phase < lease.NodeRenewal; phase += lease.NodeRenewal / 5 {
+		t.Run(phase.String(), func(t *testing.T) { run(t, phase) })
+	}
+}
+
 // A lowering's cut to n1 is lost, while n2 is renewed. Then n2 falls idle.
 // A successor could renew n1 as it is, which fits the offer, while its cut to n2 is
 // lost in turn.
-func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
+func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) { atEachPhase(t, lostCut) }
+
+func lostCut(t *testing.T, phase time.Duration) {
 	s := newScript(t, 3, 2400)
 	one, two := s.node(1), s.node(2)
 	s.setDemand(s.node(3), lowest)
@@ -37,7 +47,7 @@ func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
 	// The offer arrives late, so that this renewal of n2 ends after the 5 s.
 	offers := s.lose(traffic(nil, nil, wire.KindOffer))
 	s.save(capOf(1600))
-	s.wait(2600 * time.Millisecond)
+	s.wait(2500*time.Millisecond + phase)
 	offers()
 	s.wait(200 * time.Millisecond)
 	s.setDemand(two, lowest)
@@ -158,9 +168,14 @@ func TestTrap6ADeposedSuccessorDoesNotSpendItsReserve(t *testing.T) {
 
 // A successor that has fitted is put over its offer, and renews n1 in full on the
 // word of a root with a bad policy. Then n2 makes its claim, and the cut to n1 is lost.
-func TestALateClaimIsNotRenewedOverTheOffer(t *testing.T) {
-	s := newScript(t, 3, 4000)
+func TestALateClaimIsNotRenewedOverTheOffer(t *testing.T) { atEachPhase(t, lateClaim) }
+
+func lateClaim(t *testing.T, phase time.Duration) {
+	s := newScript(t, 3, 2000)
 	one, two := s.node(1), s.node(2)
+	s.setDemand(s.node(3), lowest)
+	s.setDemand(s.node(4), lowest)
+	s.settle()
 	calls := s.hold(traffic(nil, two.self(), wire.KindCall))
 	s.depose(one)
 	s.wait(100 * time.Millisecond)
@@ -178,8 +193,8 @@ func TestALateClaimIsNotRenewedOverTheOffer(t *testing.T) {
 		}
 		return true
 	})
-	s.save(capOf(2200))
-	s.wait(2800 * time.Millisecond)
+	s.save(capOf(1100))
+	s.wait(2500*time.Millisecond + phase)
 	silent = false
 	renewed := one.setting.Until
 	s.await(200*time.Millisecond, func() bool { return one.setting.Until > renewed.Add(time.Second/2) })
