@@ -62,6 +62,14 @@ func (w *world) impose(r *rule) (lift func()) {
 	}
 }
 
+// traffic matches messages of some kinds, or of all if none is given. A nil end is any.
+func traffic(from, to *process, kinds ...wire.Kind) matcher {
+	return func(sender, receiver *process, m wire.Message) bool {
+		return (from == nil || from == sender) && (to == nil || to == receiver) &&
+			(kinds == nil || m != nil && slices.Contains(kinds, m.Route().Kind))
+	}
+}
+
 // between matches what a sends to b, and unless oneWay what b sends to a. A nil
 // b is every other process.
 func (w *world) between(a, b []*process, oneWay bool) matcher {

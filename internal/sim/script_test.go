@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,14 +109,6 @@ func floorOf(node string, floor power.Watts) state.Request {
 
 func moveOf(node, to string) state.Request {
 	return state.Request{Kind: state.MoveNodes, Nodes: node, To: to}
-}
-
-// traffic matches messages of some kinds, or of all if none is given. A nil end is any.
-func traffic(from, to *process, kinds ...wire.Kind) matcher {
-	return func(sender, receiver *process, m wire.Message) bool {
-		return (from == nil || from == sender) && (to == nil || to == receiver) &&
-			(kinds == nil || m != nil && slices.Contains(kinds, m.Route().Kind))
-	}
 }
 
 // lose drops traffic until the result is called, or else the script finishes.

@@ -59,6 +59,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.rideThrough()
 	case kind <= 2:
 		s.limpOn()
+	case kind == 3 && len(s.managers) > 1:
+		s.siege()
 	default:
 		s.blow()
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/allocate"
 	"wattlease/internal/consensus"
 	"wattlease/internal/lease"
 	"wattlease/internal/power"
@@ -180,22 +179,11 @@ func lateClaim(t *testing.T, phase time.Duration) {
 	s.depose(one)
 	s.wait(100 * time.Millisecond)
 	s.lose(cutsTo(one))
-	silent := true
-	s.lose(func(from, to *process, m wire.Message) bool {
-		offer, ok := m.(*wire.Offer)
-		top := allocate.Top(highest - lowest)
-		if !ok || offer.Enclave != "e001" || offer.Level == top {
-			return false
-		}
-		if generous := *offer; !silent {
-			generous.Level = top
-			s.after(0, func() { s.send(from, to.addr, &generous) })
-		}
-		return true
-	})
+	s.mislead(forGood)
+	offers := s.lose(traffic(nil, nil, wire.KindOffer))
 	s.save(capOf(1100))
 	s.wait(2500*time.Millisecond + phase)
-	silent = false
+	offers()
 	renewed := one.setting.Until
 	s.await(200*time.Millisecond, func() bool { return one.setting.Until > renewed.Add(time.Second/2) })
 	calls()
