@@ -11,6 +11,7 @@ import (
 
 // eachSize runs a script on a few seeds, with 3 replicas and with 5.
 func eachSize(t *testing.T, script func(w *world)) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := newCluster(t, seed, 3+2*int(seed%2))
 		w.run(3 * time.Second)

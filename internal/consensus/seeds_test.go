@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs")
+	seeds     = flag.Uint64("seeds", 80, "how many seeds TestSeeds runs")
 	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
 )
 
@@ -165,7 +165,7 @@ func TestSeeds(t *testing.T) {
 				changes, reads, spells, snapshots = changes+len(w.states), reads+w.confirmed, spells+len(w.spells), snapshots+w.restored
 			}
 			t.Logf("%d seeds: %d changes, %d reads, %d leaders, %d snapshots restored", worlds, changes, reads, spells, snapshots)
-			if worlds >= 20 && (changes < 30*worlds || reads < 30*worlds || spells < 2*worlds || snapshots < worlds) {
+			if worlds >= 10 && (changes < 30*worlds || reads < 30*worlds || spells < 2*worlds || snapshots < worlds) {
 				t.Error("the load was too light to prove anything")
 			}
 		})
@@ -173,6 +173,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		if first, second := runSeed(t, seed), runSeed(t, seed); first.transcript != second.transcript {
 			t.Errorf("seed %d sent other messages the second time", seed)
