@@ -42,6 +42,10 @@ A cue on a Go timer was late by 0.65 ms at the median. With the last 2 ms in `na
 and 2.2 ms of 200 tries, are the machine's load. Asking who leads when an event fires would delay it whenever no root answers, so
 the lab asks during the 200 ms before.
 
+The 342 jobs of time zero on `big-job-ends` were first announced by 342 concurrent calls (5b5a71e), and saved after 87, 110 and 112 ms
+at the median in three runs. As one reconciled list they took 19, 15 and 31 ms. Over the first 3 s, `misplaced_pct` went from 0.51,
+0.54 and 0.45 to 0.34, 0.28 and 0.47.
+
 A request that is open at the end moves `end_us`. Recording an answer after `end_us` would show an auditor a saved change that the
 ledger lacks, and cutting it off would fail an `expect` for no fault of the cluster.
 

@@ -47,9 +47,9 @@ func (r *run) driftedNodes(e *scenario.Event) layout.Set {
 	return r.resolve(slices.DeleteFunc(slices.Clone(e.Target), func(t scenario.Target) bool { return !namesNodes(t) }), nil)
 }
 
-// notice returns how far ahead time zero must be set. A device records each
+// leadTime returns how far ahead time zero must be set. A device records each
 // deadline in true time as it is written, so it must know of a drift by then.
-func (r *run) notice() time.Duration {
+func (r *run) leadTime() time.Duration {
 	for _, e := range r.Scenario.Events {
 		if len(r.driftedNodes(&e)) > 0 {
 			return settling + max(0, longestLease-e.At)

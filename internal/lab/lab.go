@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -135,6 +136,7 @@ func (r *run) alone(ctx context.Context) error {
 	if err := r.assemble(ctx); err != nil {
 		return err
 	}
+	cues := r.cues(ctx)
 	if err := r.keepOldDisks(); err != nil {
 		return err
 	}
@@ -143,10 +145,10 @@ func (r *run) alone(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.setZero(fault.True.Now().Add(r.notice())); err != nil {
+	if err := r.setZero(fault.True.Now().Add(r.leadTime())); err != nil {
 		return err
 	}
-	if err := r.play(ctx, r.Scenario.Duration); err != nil {
+	if err := r.play(ctx, cues, r.Scenario.Duration); err != nil {
 		return err
 	}
 	r.stop()
@@ -176,13 +178,18 @@ func (r *run) assemble(ctx context.Context) error {
 	return nil
 }
 
-// play follows the scenario for a time, and then until its requests are settled.
-func (r *run) play(ctx context.Context, length time.Duration) error {
-	playing, cancel := context.WithCancel(ctx)
-	cues := r.faultCues()
-	if r.sendsRequests() {
-		cues = append(append(cues, r.noticeCues()...), r.requestCues()...)
+// cues prepares all that this machine does in the scenario. That takes a while on a
+// large one, so it comes before time zero is near.
+func (r *run) cues(ctx context.Context) []cue {
+	if !r.sendsRequests() {
+		return r.faultCues()
 	}
+	return slices.Concat(r.faultCues(), r.noticeCues(ctx), r.requestCues())
+}
+
+// play follows the cues for a time, and then until its requests are settled.
+func (r *run) play(ctx context.Context, cues []cue, length time.Duration) error {
+	playing, cancel := context.WithCancel(ctx)
 	r.meter = r.newMeter()
 	r.tasks.Go(func() { r.watch(playing) })
 	r.perform(playing, append(cues, r.meter.cues()...))

@@ -102,7 +102,13 @@ func (r *run) spanning(ctx context.Context) error {
 	if err := r.join(ctx, &info, pulse); err != nil {
 		return err
 	}
-	if err := r.play(ctx, r.shareLength()); err != nil {
+	cues := r.cues(ctx)
+	if !r.missed(0) && sleepUntil(ctx, r.zero.Add(-settling)) {
+		if err := r.keepOldDisks(); err != nil {
+			return err
+		}
+	}
+	if err := r.play(ctx, cues, r.shareLength()); err != nil {
 		return err
 	}
 	pulse.beat() // so that the part is seen to reach the end
@@ -207,8 +213,7 @@ func (r *run) join(ctx context.Context, info *part.Info, pulse *pulse) error {
 		return fmt.Errorf("%w; or give a later --start", err)
 	}
 	r.tell("every node has joined")
-	sleepUntil(ctx, r.zero.Add(-settling))
-	return r.keepOldDisks()
+	return nil
 }
 
 // shareLength is how long this machine plays. Only the last one knows when the
