@@ -16,10 +16,11 @@ import (
 
 // Limits on Options, which keep the result within what the lab reads.
 const (
-	maxNodes    = 100_000
-	maxCount    = 200 // of faults, moves or operators
-	minDuration = 5 * time.Second
-	maxDuration = time.Hour
+	maxNodes     = 100_000
+	maxCount     = 200 // of faults, moves or operators
+	minDuration  = 5 * time.Second
+	maxDuration  = time.Hour
+	maxNodeHours = 5000
 
 	// calm is the end of a run that no fault reaches into, so that the auditor
 	// has a healthy 10 s in which to judge the recovery.
@@ -48,6 +49,8 @@ func (o *Options) check() error {
 		return fmt.Errorf("nodes must be from %d to %d, not %d", scenario.MinEnclave, maxNodes, o.Nodes)
 	case o.Duration < minDuration || o.Duration > maxDuration:
 		return fmt.Errorf("the duration must be from %s to %s, not %s", minDuration, maxDuration, o.Duration)
+	case float64(o.Nodes)*o.Duration.Hours() > maxNodeHours:
+		return fmt.Errorf("%d nodes for %s would give too large a file: ask for at most %d node-hours", o.Nodes, o.Duration, maxNodeHours)
 	case min(o.Operators, o.Moves, o.Faults) < 0 || max(o.Operators, o.Moves, o.Faults) > maxCount:
 		return fmt.Errorf("operators, moves and faults must each be from 0 to %d", maxCount)
 	case o.Duration < minFaultyDuration && (o.Faults > 0 || o.Case != NoCase):

@@ -149,12 +149,13 @@ func TestKillEveryAlternates(t *testing.T) {
 
 func TestBadOptionsAreRefused(t *testing.T) {
 	for cause, spoil := range map[string]func(*Options){
-		"nodes":    func(o *Options) { o.Nodes = 63 },
-		"duration": func(o *Options) { o.Duration = 2 * time.Hour },
-		"recovery": func(o *Options) { o.Duration = 10 * time.Second },
-		"faults":   func(o *Options) { o.Faults = -1 },
-		"workload": func(o *Options) { o.Workload = "x" },
-		"case":     func(o *Options) { o.Case = "x" },
+		"nodes":     func(o *Options) { o.Nodes = 63 },
+		"duration":  func(o *Options) { o.Duration = 2 * time.Hour },
+		"too large": func(o *Options) { o.Nodes, o.Duration = 9600, time.Hour },
+		"recovery":  func(o *Options) { o.Duration = 10 * time.Second },
+		"faults":    func(o *Options) { o.Faults = -1 },
+		"workload":  func(o *Options) { o.Workload = "x" },
+		"case":      func(o *Options) { o.Case = "x" },
 	} {
 		o := options(1)
 		spoil(&o)

@@ -160,6 +160,7 @@ func TestTrap6ADeposedSuccessorDoesNotSpendItsReserve(t *testing.T) {
 	s.restart(two.self())
 	notSecond()
 	s.wait(500 * time.Millisecond)
+	s.lose(s.between([]*process{second}, []*process{two.self()}, false))
 	s.setDemand(two, highest)
 	s.wait(100 * time.Millisecond)
 	notThird()
