@@ -89,7 +89,10 @@ func drawLayout(w *world) layout {
 	}
 	limit := power.Watts(enclaves*size) * w.watts(lowest+300, highest-400)
 	l := tinyLayout(prefix, pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, limit)
-	l.genesis.FollowJobs, l.snapshotAfter = w.chance(0.25), pick(w, 0, 2000, 10_000)
+	if l.snapshotAfter = pick(w, 0, 2000, 10_000); w.chance(0.15) {
+		// The root merges enclaves this small whenever operators make them.
+		l.genesis.FollowJobs, l.genesis.MaxEnclave = true, 0
+	}
 	return l
 }
 
