@@ -134,5 +134,8 @@ func (r *Replica) noteRole() {
 	}
 	if leads && r.leadTerm == 0 {
 		r.leadTerm = r.term
+		for _, p := range r.peers {
+			p.absent = p.quiet >= loyalTicks
+		}
 	}
 }

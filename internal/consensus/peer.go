@@ -15,6 +15,10 @@ type peer struct {
 
 	clock clock.Time // the highest reading that it has sent
 	quiet int        // ticks since that reading
+	// absent means that it was silent when this replica was elected, and still is.
+	// Otherwise a dead leader would be shown as a sound follower for a second, and
+	// whoever trusted that could stop a second root.
+	absent bool
 
 	// The rest matters only while this replica leads.
 	unanswered    int    // ticks since it answered
@@ -30,7 +34,7 @@ type peer struct {
 // heard notes a message. Only a clock that has moved is a sign of life.
 func (p *peer) heard(reading clock.Time) {
 	if reading > p.clock {
-		p.clock, p.quiet = reading, 0
+		p.clock, p.quiet, p.absent = reading, 0, false
 	}
 }
 

@@ -370,3 +370,17 @@ func BenchmarkFailover(b *testing.B) {
 		b.ReportMetric(float64(took[int(share*float64(len(took)-1))]/ms), name)
 	}
 }
+
+func TestNewLeaderShowsTheDeadOneAsMissing(t *testing.T) {
+	eachSize(t, func(w *world) {
+		dead, others := w.roles()
+		dead.crash()
+		var status consensus.Status
+		w.await("a new leader", 3*time.Second, func() bool {
+			return slices.ContainsFunc(others, func(h *host) bool { status = h.run.Status(); return status.Leading })
+		})
+		if phase := status.Replicas[dead.config.ID-1].Phase; phase != consensus.Missing {
+			w.failf("the dead leader is shown as %v", phase)
+		}
+	})
+}

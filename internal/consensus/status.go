@@ -81,7 +81,7 @@ func (r *Replica) phase() Phase {
 
 func (p *peer) phase() Phase {
 	switch {
-	case p.quiet >= missingTicks:
+	case p.quiet >= missingTicks || p.absent:
 		return Missing
 	case p.foreign:
 		return Foreign
