@@ -18,6 +18,7 @@ mkdir -p "$stage/share/doc/wattlease"
 CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "-s -X main.version=$VERSION+$commit" -o "$stage/bin/wattlease" ./cmd/wattlease
 cp -r packaging/lib "$stage"
 cp -r CHANGELOG.md docs/* "$stage/share/doc/wattlease"
+cp packaging/prometheus/alerts.yml "$stage/share/doc/wattlease"
 cp LICENSE "$stage/share/doc/wattlease/copyright"
 
 name=wattlease_${VERSION}_$GOARCH
