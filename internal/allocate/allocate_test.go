@@ -19,10 +19,10 @@ var hardware = Range{Min: highest - span, Max: highest}
 
 func drawPool(t *rapid.T) *Pool {
 	p := &Pool{}
-	p.Reset(span)
+	p.Reset(span, 0)
 	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
 		most := rapid.IntRange(0, span).Draw(t, "most")
-		p.Add(place, power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most))
+		p.Add(place, power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most))
 	}
 	return p
 }
@@ -54,6 +54,34 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 	})
 }
 
+func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
+	changed := func(messages int) (nodes int) {
+		var load Load
+		for range messages {
+			load.Count()
+		}
+		load.Turn(0)
+		var p Pool
+		p.Reset(span, load.Inertia())
+		for place := range 400 {
+			p.Add(place, power.Normal, 1000, span, span)
+		}
+		level := p.Fill(0, 0, 400*950)
+		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
+			t.Errorf("%d W taken of %d", taken, 400*950)
+		}
+		for _, share := range p.Shares(nil, level) {
+			if share != 1000 {
+				nodes++
+			}
+		}
+		return nodes
+	}
+	if idle, behind := changed(10), changed(5000); idle != 400 || behind > 150 {
+		t.Fatalf("%d nodes changed when idle, %d when behind", idle, behind)
+	}
+}
+
 func TestCurveAgainstAPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)
@@ -75,9 +103,9 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 	curve := func(nodes int, want power.Watts) *Curve {
 		var p Pool
-		p.Reset(span)
+		p.Reset(span, 0)
 		for place := range nodes {
-			p.Add(place, power.Normal, want, span)
+			p.Add(place, power.Normal, 0, want, span)
 		}
 		c := &Curve{}
 		p.Curve(c)

@@ -8,12 +8,15 @@ import (
 
 // Pool shares one enclave's watts among the nodes that can be reached.
 type Pool struct {
-	span  power.Watts
-	needs []need
+	span    power.Watts
+	inertia power.Watts
+	needs   []need
 }
 
 type need struct {
 	want, most int32 // above the floor
+	has        int32
+	inertia    int32 // the largest change that it skips
 	dither     uint16
 	tier       uint8
 }
@@ -25,14 +28,21 @@ type waterline struct {
 	from       [tiers]uint16
 }
 
-// Reset empties the pool.
-func (p *Pool) Reset(span power.Watts) { p.span, p.needs = span, p.needs[:0] }
+// Reset empties the pool. Nodes will skip changes of up to inertia watts, some more
+// and some less, so that fewer of them carry a change of the budget.
+func (p *Pool) Reset(span, inertia power.Watts) {
+	p.span, p.inertia, p.needs = span, inertia, p.needs[:0]
+}
 
-// Add adds a node that wants want and takes at most most, both above its floor.
+// Add adds a node that has has, wants want and takes at most most, all above its floor.
 // Its place in the enclave decides when it takes its turn at a step.
-func (p *Pool) Add(place int, priority power.Priority, want, most power.Watts) {
+func (p *Pool) Add(place int, priority power.Priority, has, want, most power.Watts) {
 	const golden = 40503 // 2^16 / phi, as in dither
-	p.needs = append(p.needs, need{int32(min(max(want, 0), most)), int32(most), uint16(place * golden), tierOf(priority)})
+	dither := uint16(place * golden)
+	p.needs = append(p.needs, need{
+		want: int32(min(max(want, 0), most)), most: int32(most), has: int32(has),
+		inertia: int32(p.inertia * power.Watts(dither) >> 16), dither: dither, tier: tierOf(priority),
+	})
 }
 
 // Curve sets c to what the pool takes at each level.
@@ -94,7 +104,11 @@ func (p *Pool) waterline(l Level) (w waterline) {
 }
 
 func (w *waterline) share(n need) int32 {
-	return min(min(w.depth(n.tier, n.dither), n.want)+w.depth(tierSpare, n.dither), n.most)
+	share := min(min(w.depth(n.tier, n.dither), n.want)+w.depth(tierSpare, n.dither), n.most)
+	if share > 0 && max(share-n.has, n.has-share) <= n.inertia {
+		return n.has
+	}
+	return share
 }
 
 func (w *waterline) depth(tier uint8, dither uint16) int32 {

@@ -18,6 +18,10 @@ const (
 	nodeSlack, rootSlack = 1.5, 0.25
 	// band is how far a manager's level may stray from the root's while the root keeps up.
 	band = 8
+	// Each message in a turn beyond easyTurn adds to the nodes' inertia, in watts,
+	// which fades over loadMemory.
+	easyTurn, inertiaPerMessage, mostInertia = 400, 0.25, 600
+	loadMemory                               = 30 * time.Millisecond
 	// entryCost is what a log entry is taken to cost, in joules for each node.
 	entryCost = 0.005
 )

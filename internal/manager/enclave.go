@@ -110,7 +110,7 @@ func (e *enclave) pass(now clock.Time) {
 // gather sorts the members into those that share the offer and those whose watts
 // are stuck.
 func (e *enclave) gather(now clock.Time) {
-	e.pool.Reset(e.manager.span())
+	e.pool.Reset(e.manager.span(), e.manager.load.Inertia())
 	e.sharing, e.stuck = e.sharing[:0], e.takeover.reserve.Held()
 	for place, n := range e.members {
 		most := max(e.manager.welcome.Max-n.Floor, 0)
@@ -122,7 +122,7 @@ func (e *enclave) gather(now clock.Time) {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
-			e.pool.Add(place, n.Priority, n.estimate.Want-n.Floor, most)
+			e.pool.Add(place, n.Priority, n.account.Offer(), n.estimate.Want-n.Floor, most)
 			e.sharing = append(e.sharing, n)
 		}
 	}

@@ -46,6 +46,7 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
+	load     allocate.Load
 	jobs     jobs
 	grant    wire.Grant
 }
@@ -59,6 +60,7 @@ func New(config Config, out wire.Outbox) *Manager {
 func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message) {
 	switch msg := msg.(type) {
 	case *wire.Report:
+		m.load.Count()
 		if n := m.members[msg.Node]; n != nil && msg.Fence == n.fence {
 			n.receive(now, from, msg)
 		}
@@ -81,6 +83,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 
 // Step does what is due, and returns when it must be called next.
 func (m *Manager) Step(now clock.Time) clock.Time {
+	m.load.Turn(now)
 	if now >= m.nextHello {
 		m.hello(now)
 	}

@@ -202,6 +202,7 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	if owed && n.awaited == 0 {
 		n.awaited = now
 	}
+	e.manager.load.Count()
 	g := &e.manager.grant
 	*g = wire.Grant{
 		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,

@@ -83,10 +83,10 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 // modelDraws returns what each node would draw once the cluster had settled.
 func (d *Detail) modelDraws() []power.Watts {
 	var pool allocate.Pool
-	pool.Reset(d.Max - d.Min)
+	pool.Reset(d.Max-d.Min, 0)
 	for i := range d.members {
 		m := &d.members[i]
-		pool.Add(i, m.priority(), m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
+		pool.Add(i, m.priority(), 0, m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
 	}
 	draws := pool.Shares(nil, pool.Fill(0, 0, d.Cap-d.Lowest))
 	for i := range draws {

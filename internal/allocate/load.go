@@ -1,0 +1,31 @@
+package allocate
+
+import (
+	"math"
+
+	"wattlease/internal/clock"
+	"wattlease/internal/power"
+)
+
+// Load measures how far behind a manager is, by the messages that pile up in one
+// turn of its loop. The further behind, the larger a change must be to be worth a
+// message, so that large changes and renewals are not kept waiting by small ones.
+type Load struct {
+	turn int     // messages in this turn
+	peak float64 // of recent turns
+	at   clock.Time
+}
+
+// Count counts a message received or sent.
+func (l *Load) Count() { l.turn++ }
+
+// Turn starts a turn.
+func (l *Load) Turn(now clock.Time) {
+	l.peak = max(l.peak*math.Exp(-float64(now.Sub(l.at))/float64(loadMemory)), float64(l.turn))
+	l.turn, l.at = 0, now
+}
+
+// Inertia returns the largest change that a node may skip.
+func (l *Load) Inertia() power.Watts {
+	return power.Watts(min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia))
+}
