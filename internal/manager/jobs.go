@@ -9,7 +9,7 @@ import (
 
 // jobs groups the nodes of all of a manager's enclaves by their announced jobs.
 type jobs struct {
-	byStart  map[uint64]*job
+	byKey    map[uint64]*job
 	swinging []*job // those with a sample since the last look that may begin a swing
 	looked   clock.Time
 }
@@ -24,9 +24,9 @@ func (js *jobs) join(n *member) {
 	if n.Job == 0 {
 		return
 	}
-	if n.job = js.byStart[n.Job]; n.job == nil {
+	if n.job = js.byKey[n.Job]; n.job == nil {
 		n.job = &job{}
-		js.byStart[n.Job] = n.job
+		js.byKey[n.Job] = n.job
 	}
 	n.place = len(n.job.members)
 	n.job.members, n.job.estimates = append(n.job.members, n), append(n.job.estimates, &n.estimate)
@@ -42,7 +42,7 @@ func (js *jobs) leave(n *member) {
 	j.members[n.place], j.estimates[n.place] = j.members[last], j.estimates[last]
 	j.members, j.estimates, n.job = slices.Delete(j.members, last, last+1), slices.Delete(j.estimates, last, last+1), nil
 	if last == 0 {
-		delete(js.byStart, n.Job)
+		delete(js.byKey, n.Job)
 	}
 }
 

@@ -53,7 +53,7 @@ type Manager struct {
 
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
-	return &Manager{config: config, out: out, members: map[string]*member{}, jobs: jobs{byStart: map[uint64]*job{}}, nextHello: -clock.Never}
+	return &Manager{config: config, out: out, members: map[string]*member{}, jobs: jobs{byKey: map[uint64]*job{}}, nextHello: -clock.Never}
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.

@@ -169,7 +169,7 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
 		}
 		if n.Job != nil {
-			m.Job, m.Priority = n.Job.Started, n.Job.Priority
+			m.Job, m.Priority = n.Job.Key(), n.Job.Priority
 		}
 		members = append(members, m)
 	}

@@ -6,10 +6,11 @@ import (
 
 	"wattlease/internal/device"
 	"wattlease/internal/power"
+	"wattlease/internal/state"
 	"wattlease/internal/wire"
 )
 
-// These scripts each repeat a bug that a seed found.
+// These scripts each repeat a bug that a seed or a run found.
 
 func TestALateReportFromAnOldAddressDoesNotStrandANode(t *testing.T) {
 	s := newScript(t, 3, 4000)
@@ -88,4 +89,22 @@ func TestANodeThatNeverTakesItsNewFloorDoesNotKeepItsShare(t *testing.T) {
 	s.wait(time.Second)
 	s.setDemand(n, lowest)
 	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
+}
+
+func TestJobsStartedByOneListAreNotTakenForOneJob(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	jobs := map[string]uint64{}
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		if roster, ok := m.(*wire.Roster); ok {
+			for _, member := range roster.Members {
+				jobs[member.Node] = member.Job
+			}
+		}
+		return false
+	})
+	s.save(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "a", Nodes: "n[1,3]"}, {Name: "b", Nodes: "n[2,4]"}}})
+	s.wait(time.Second)
+	if jobs["n1"] != jobs["n3"] || jobs["n2"] != jobs["n4"] || jobs["n1"] == jobs["n2"] {
+		t.Errorf("the managers were told the jobs %v", jobs)
+	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"hash/crc32"
 	"iter"
 	"maps"
 	"slices"
@@ -31,6 +32,10 @@ func (j *Job) Nodes() iter.Seq[*Node] {
 		}
 	}
 }
+
+// Key tells the job from others in a few bytes, and is not 0. The revision alone
+// would not, since a scheduler's list starts many jobs at one.
+func (j *Job) Key() uint64 { return j.Started + uint64(crc32.ChecksumIEEE([]byte(j.Name))) }
 
 // Size returns how many nodes the job still has.
 func (j *Job) Size() int { return j.running }

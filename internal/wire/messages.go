@@ -161,7 +161,7 @@ type Member struct {
 	Floor        power.Watts
 	FloorVersion uint64
 	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
-	Job          uint64 // revision at which its announced job started; 0 for none
+	Job          uint64 // the same for the nodes of one announced job; 0 for none
 	Priority     power.Priority
 }
 
