@@ -1,0 +1,64 @@
+# What the seeded simulator checks, and what it found
+
+**Problem.** The races that matter need three to six faults within seconds of each other. A run on real processes takes
+half a minute and meets one schedule. The models that came before the code had found their sixth trap only after hundreds of
+thousands of clean seeds.
+
+## Choices
+
+**Check what a node may come to have, not what it has.** A check of settings alone fails only if a bad grant is also delivered,
+at the worst moment. The checker reads the wire, and counts each grant from its sending until it runs out or its agent reports
+something newer. So the schedule has to get a bad grant *sent*, and no more. A check of settings alone was not built.
+
+**Pause inside a step with a coroutine.** Delaying a step's sends would stand in for a pause in a manager, but not in an agent,
+which reads its device between its reading of the clock and its report. A turn runs under `iter.Pull` only while such a fault is
+armed, and production code has no hook.
+
+**A log of its own.** The checker applies each entry from the first replica that does, to a state that no crash can take away.
+Every other replica must apply the same bytes.
+
+**One engine for scores too.** `simulate score` writes the lab's record in memory and hands it to the same auditor. It needs
+about 2 s for `small-day` and 43 s for `halcyon-day`, of which the managers' passes were 16 s and the agents most of the rest.
+
+## Bugs
+
+A seed's story changes with the simulator, so each seed below is for the commit before its fix. Each has a script now.
+
+| Seed | Broke | Cause | Fix |
+|---|---|---|---|
+| 21 | a node's lease | A draw above what the codec takes made every report malformed | `bcd7370` |
+| 2 | `reuse` | A late report from a dead run's port replaced a restarted agent's address, and the manager called the dead port for ever | `d6cbafa` |
+| 140 | `cap` | A restore trusted the backup's floors. One raised since stayed on the device, with nothing reserved | `4a12dcb` |
+| 280 | `one_enclave` | A node moved since the backup went back to its old enclave without touching its floor | `4a12dcb` |
+| 177, 749 | `reuse` | Rounding at the root, or slack in the manager, left a throttled node one step under its want. It probes only on reaching its want, so it stayed hundreds of watts short for good | `855d0e5` |
+| 37, 47 | `reuse` | Nodes that reached the roots but no manager had their enclave moved every 4 s. Each successor reserved their watts for 4.75 s, so those were never freed; in seed 47 the reserve grew to the whole headroom | `fc44ff0` |
+| 12537, 27684 | `reuse` | A node that reported but never took its new floor was left out of the sharing, and renewed at its old offer for ever | `cc3550d` |
+| a script | `cap` | A late claim left the reserve before it entered its node's account. In between, an enclave that was over its offer seemed to fit, so the claim was renewed past the 5 s of a lowering | `22da631` |
+
+## Wrong guesses
+
+- **200,000 clean seeds meant little.** The first such run came after the first five fixes, with three bugs still in the code.
+  Two needed a fault that *stays*: every seed had healed everything before it asked for progress. Once some seeds kept one node
+  faulty, 30 of the next 2,208 failed.
+- **The last bug came from [removing rules](rule-removal.md), not from seeds.** No seed noticed that the rule for late claims was
+  gone, so it got a script, and the script failed with the rule in place. The real policy mostly hid it: a root whose ledger is
+  over the cap advises a level near zero, so managers cut every node whatever the ledger would allow. It was reachable all the same,
+  by a first report that came 5 s late, as one seed showed while an unrelated rule was removed. Seeds now also swap an offer's level
+  for the highest, and sieges draw that race's faults together.
+- **The first fix for seed 177 treated a symptom.** Taking the root's level whenever it fitted exactly left 20 of 4,664 seeds
+  failing, against 20 of 4,610 before: the manager's level never moved towards the root's at all.
+- **The scripts for traps 1, 3 and 6 passed with their rules removed,** as first written. Trap 1's race was hidden by the policy
+  in the same way; trap 6's needed the restarted node to want nothing; for trap 3 the edit had missed. Trap 6's went blunt again
+  when an unrelated change let one call overtake another. Only the removal run shows that, so repeat it after protocol changes.
+- **"0.5% of the cap" does not scale down.** On four nodes it is about 40 W, and each enclave may leave one 24 W step unused, so
+  healthy seeds failed by 27 to 85 W. The check now allows 25 W for each enclave. The auditor's check has no such allowance.
+
+## Runs
+
+On `30a09bc`, with all of these fixed, 200,000 seeds passed in 215 s on 16 busy cores: 9 ms of CPU each. Along the way, 128 drawn
+scenarios of 640 nodes, played in simulated time, passed their audits and met every `expect`.
+
+## Not covered
+
+Signatures and replay windows, the shells' sockets and bbolt, overload, roots started with `--without`, and enclaves of real
+size. Seeds never lose a majority of disks. Their faults are those that someone thought of.
