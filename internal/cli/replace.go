@@ -23,7 +23,7 @@ type RootReplace struct {
 func (*RootReplace) Help() string {
 	return `Run this on the root's machine once it has a working disk, then start the root as usual. It copies everything from the others, and counts again when it has caught up. The cluster keeps running meanwhile.
 
-A new machine first needs cluster.yaml, ca.pem and roots/ from another root. If its address is new, change that in cluster.yaml everywhere, and restart the other roots, the managers and the nodes, one at a time.`
+A new machine first needs cluster.yaml, ca.pem and roots/ from another root. If its address is new, first change that in cluster.yaml everywhere, and restart the managers and the nodes, one at a time.`
 }
 
 type replacement struct {
