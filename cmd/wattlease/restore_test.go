@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"wattlease/internal/api"
 	"wattlease/internal/client"
@@ -52,8 +51,8 @@ func leastSum(dir string) (sum power.Watts) {
 	return sum
 }
 
-// The backup favours the nodes that the old leases leave short, so a cluster that
-// granted by it at once would break the cap.
+// The old leases are with nodes that can no longer be told to give them up, and the
+// backup favours others. A cluster that granted by it at once would break the cap.
 func TestRestoreUnderOldLeases(t *testing.T) {
 	t.Parallel()
 	const limit = 440 * power.Kilowatt
@@ -73,17 +72,25 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 	wattlease("job", "start", "second", "n[065-128]", "--priority", "high").finish(0)
 	fed := func(node string) bool { return must(hardware.Inspect(c.Devices, node)).Setting > 3000 }
 	eventually(t, "the second job has the watts", func() bool { return fed("n128") && !fed("n001") })
+	c.StopRack(2)
 	for id := range c.Roots {
 		c.StopRoot(id)
 	}
 	for id := range c.Roots {
 		wattlease("restore", file, "--id", fmt.Sprint(id), "--data", t.TempDir())
 	}
-	for deadline := time.Now().Add(patience); !fed("n001"); time.Sleep(5 * time.Millisecond) {
-		if sum := leastSum(c.Devices); sum > limit || time.Now().After(deadline) {
-			t.Fatalf("the settings sum to %v under a cap of %v, and the first job is not fed", sum, limit)
-		}
+	underCapUntil := func(what string, done func() bool) {
+		eventually(t, what, func() bool {
+			if sum := leastSum(c.Devices); sum > limit {
+				t.Fatalf("the settings sum to %v under a cap of %v", sum, limit)
+			}
+			return done()
+		})
 	}
+	underCapUntil("the old leases have run out", func() bool { return !fed("n128") })
+	c.StartRack(2)
+	underCapUntil("the first job has the watts", func() bool { return fed("n001") })
+	c.Await("every floor to be confirmed", func(s api.Status) bool { return len(s.Pending) == 0 })
 	if got := readSaved(t, c.Admin); !reflect.DeepEqual(got, want) {
 		t.Errorf("restored\n%+v, want\n%+v", got, want)
 	}

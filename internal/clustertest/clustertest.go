@@ -3,6 +3,7 @@
 package clustertest
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ const (
 	Cap   = 600 * power.Kilowatt
 	Min   = 1200
 	Max   = 3100
+
+	rackSize = 64
 )
 
 // patience only ends a test that would hang.
@@ -46,6 +49,7 @@ type Cluster struct {
 
 	tb      testing.TB
 	servers map[int]*rootd.Server
+	racks   []*rack
 }
 
 // Start returns once the roots answer; StartNodes adds the rest. log may be nil.
@@ -130,32 +134,63 @@ func (c *Cluster) Await(what string, wanted func(api.Status) bool) api.Status {
 
 // StartNodes returns once the nodes draw within 1% of their demand.
 func (c *Cluster) StartNodes() {
-	ctx, anyPort := c.tb.Context(), netip.MustParseAddrPort("127.0.0.1:0")
-	roots, err := c.Config.RootAddrs(ctx)
+	anyPort := netip.MustParseAddrPort("127.0.0.1:0")
+	roots, err := c.Config.RootAddrs(c.tb.Context())
 	c.check(err)
 	secret, err := c.Config.ManagerSecret()
 	c.check(err)
 	names, err := c.Config.NodeNames()
 	c.check(err)
-	rack, agents := hardware.Config{Dir: c.Devices, Min: Min, Max: Max}, agentd.Config{Roots: roots}
-	for i, name := range names {
-		demand := [...]power.Watts{Max, Min}[2*i/Nodes]
-		rack.Nodes = append(rack.Nodes, hardware.Node{Name: name, Demand: func(clock.Time) power.Watts { return demand }})
-		agents.Addrs, agents.Keys = append(agents.Addrs, anyPort), append(agents.Keys, secret.Node(name))
+	c.run(func(ctx context.Context) error {
+		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: roots})
+	})
+	for first := 0; first < Nodes; first += rackSize {
+		devices, agents := hardware.Config{Dir: c.Devices, Min: Min, Max: Max}, agentd.Config{Roots: roots}
+		demand := func(clock.Time) power.Watts { return [...]power.Watts{Max, Min}[2*first/Nodes] }
+		for _, name := range names[first : first+rackSize] {
+			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Demand: demand})
+			agents.Addrs, agents.Keys = append(agents.Addrs, anyPort), append(agents.Keys, secret.Node(name))
+		}
+		c.racks = append(c.racks, &rack{hardware: devices, agents: agents})
+		c.StartRack(len(c.racks))
 	}
-	agents.Rack, err = hardware.Open(rack)
+	c.Await("the nodes to get their watts", func(s api.Status) bool { return s.Answering == Nodes && s.DrawW > Nodes/2*(Min+Max)*99/100 })
+}
+
+// rack is the agents of 64 nodes. The first is n001 to n064.
+type rack struct {
+	hardware hardware.Config
+	agents   agentd.Config
+	stop     func()
+}
+
+// StartRack starts agents that are stopped.
+func (c *Cluster) StartRack(number int) {
+	r := c.racks[number-1]
+	var err error
+	r.agents.Rack, err = hardware.Open(r.hardware)
 	c.check(err)
+	r.stop = c.run(func(ctx context.Context) error {
+		defer r.agents.Rack.Close()
+		return agentd.Run(ctx, r.agents)
+	})
+}
+
+// StopRack stops some agents. Their leases stay out.
+func (c *Cluster) StopRack(number int) { c.racks[number-1].stop() }
+
+func (c *Cluster) run(serve func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	run := func(err error) {
-		if err != nil && ctx.Err() == nil {
+	running.Go(func() {
+		if err := serve(ctx); err != nil && ctx.Err() == nil {
 			c.tb.Error(err)
 		}
-	}
-	running.Go(func() { run(agentd.Run(ctx, agents)) })
-	running.Go(func() { run(managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: roots})) })
-	c.tb.Cleanup(func() {
-		running.Wait()
-		agents.Rack.Close()
 	})
-	c.Await("the nodes to get their watts", func(s api.Status) bool { return s.Answering == Nodes && s.DrawW > Nodes/2*(Min+Max)*99/100 })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.tb.Cleanup(stop)
+	return stop
 }

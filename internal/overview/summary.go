@@ -187,7 +187,10 @@ func (s *Summary) Status(roots []api.Root) api.Status {
 	for _, p := range s.pending {
 		entry, found := s.Entry(p.Revision)
 		if !found {
-			entry = api.Entry{Revision: p.Revision, Action: string(p.Kind), Summary: string(p.Kind)}
+			entry = api.Entry{Revision: p.Revision, Actor: "the cluster", Action: string(p.Kind), Summary: "finish a change that is not in the history"}
+			if p.Kind == state.SetFloor && s.Base != 0 {
+				entry.Summary = "confirm floors after the restore, with the highest setting reserved for each node until it answers"
+			}
 		}
 		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting)})
 	}
