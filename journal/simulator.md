@@ -55,7 +55,8 @@ A seed's story changes with the simulator, so each seed below is for the commit 
 
 ## Runs
 
-On `30a09bc`, with all of these fixed, 200,000 seeds passed in 215 s on 16 busy cores: 9 ms of CPU each. Along the way, 128 drawn
+On `30a09bc`, with all of these fixed, 200,000 seeds passed in 215 s on 16 busy cores: 9 ms of CPU each. The next 200,000 passed on
+`86648b8`. Along the way, 128 drawn
 scenarios of 640 nodes, played in simulated time, passed their audits and met every `expect`.
 
 ## Not covered
