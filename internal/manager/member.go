@@ -17,6 +17,9 @@ const (
 	silence = lease.NodeRenewal + 250*time.Millisecond
 	// resend spaces grants that wait for an acknowledgement.
 	resend = 40 * time.Millisecond
+	// leap is the least raise that is sent a second time, unless a report has shown that it
+	// arrived. A node that misses a raise has no reason to ask before its next renewal.
+	leap power.Watts = 300
 	// overdue is the wait for an acknowledgement after which a node's watts count as stuck.
 	overdue = 150 * time.Millisecond
 	// Calls start at the first gap and back off to the second.
@@ -59,6 +62,7 @@ type sentGrant struct {
 	want         power.Watts
 	floorVersion uint64
 	until        clock.Time
+	repeat       bool // it is a leap that may have been lost
 }
 
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
@@ -122,6 +126,7 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	e, held := n.enclave, n.account.Held()
 	n.account.Ack(r.Acked, r.Holding)
+	n.sent.repeat = n.sent.repeat && r.Acked != n.sent.seq
 	freed := n.account.Held() < held
 	if freed && (e.starved || n.Leaving != 0 || e.counted > e.ledger.Limit()) || r.FloorVersion > n.floorAcked && n.FloorPending {
 		e.dirty = true
@@ -178,7 +183,7 @@ func (n *member) serve(now clock.Time) {
 		n.awaited = 0
 	}
 	if n.answer || n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion ||
-		n.estimate.Want > n.sent.want || owed && now.Sub(n.sent.at) > resend || until.Sub(n.sent.until) > silence {
+		n.estimate.Want > n.sent.want || (owed || n.sent.repeat) && now.Sub(n.sent.at) > resend || until.Sub(n.sent.until) > silence {
 		n.grant(now, until, owed)
 	}
 }
@@ -197,7 +202,8 @@ func (n *member) deadline() (clock.Time, bool) {
 func (n *member) grant(now, until clock.Time, owed bool) {
 	e, seq := n.enclave, n.sent.seq+1
 	headroom := n.account.Send(seq, n.account.Offer(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
-	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until}
+	leaps := min(headroom, n.estimate.Want-n.Floor) >= n.sent.headroom+leap
+	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, leaps}
 	n.answer, n.estimate.Limit = false, n.Floor+headroom
 	if owed && n.awaited == 0 {
 		n.awaited = now

@@ -108,3 +108,23 @@ func TestJobsStartedByOneListAreNotTakenForOneJob(t *testing.T) {
 		t.Errorf("the managers were told the jobs %v", jobs)
 	}
 }
+
+func TestALostRaiseDoesNotWaitForTheNextRenewal(t *testing.T) {
+	s := newScript(t, 3, 400)
+	n, lost := s.node(1), false
+	renewed := false
+	s.lose(func(_, to *process, m wire.Message) bool {
+		grant, ok := m.(*wire.Grant)
+		if !ok || to != n.self() || lost {
+			return false
+		}
+		renewed, lost = true, grant.Headroom == highest-lowest
+		return lost
+	})
+	s.until("n1 has just been renewed", func() bool { return renewed })
+	s.save(capOf(4*(highest-lowest) + 1000))
+	s.until("its raise is lost", func() bool { return lost })
+	if s.wait(100 * time.Millisecond); n.limit() != highest {
+		t.Errorf("n1 still has %d W", n.limit())
+	}
+}
