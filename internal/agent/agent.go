@@ -14,10 +14,14 @@ import (
 )
 
 const (
-	// retry spaces reports that get no answer.
-	retry = 100 * time.Millisecond
-	// orphaned is the silence after which a node tells the roots where it is.
-	orphaned = time.Second
+	// retry spaces reports that get no answer in the lastChance before the lease ends.
+	// At other times they back off, so as not to add to an overload.
+	retry, lastChance = 100 * time.Millisecond, 500 * time.Millisecond
+	// orphaned is the silence after which a witness tells the roots where it is, and
+	// forgotten that after which any node does.
+	orphaned, forgotten = time.Second, 6 * time.Second
+	// brisk is the longest round trip that shows no queue on the way.
+	brisk = 30 * time.Millisecond
 	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
 	maxAnnounceGap = 4 * time.Second
 	// early lets a timer fire at the refresh that is due at about its time.
@@ -41,9 +45,11 @@ type Agent struct {
 
 	manager netip.AddrPort
 	fence   lease.Fence
-	seq     uint64      // of the newest grant under fence
-	anchor  clock.Time  // of that grant
-	want    power.Watts // of that grant
+	seq     uint64        // of the newest grant under fence
+	anchor  clock.Time    // of that grant
+	want    power.Watts   // of that grant
+	pace    time.Duration // of that grant
+	witness bool          // by that grant
 	writes  writes
 	ackOwed bool
 
@@ -71,10 +77,18 @@ func (a *Agent) Tick() {
 	}
 	setting := a.writes.settle(a.device)
 	due := now.Sub(a.anchor) > lease.NodeRenewal-early || a.news(a.device.Sense(), setting.At(now))
-	renew := due && (a.unanswered < 2 || now.Sub(a.reported) > retry-early)
+	renew := due && now.Sub(a.reported) > a.gap(setting.Until.Sub(now))-early
 	if renew || a.ackOwed && a.writes.acked.seq == a.seq {
 		a.send(true, renew)
 	}
+}
+
+// gap returns the least time between reports, with that long left of the lease.
+func (a *Agent) gap(left time.Duration) time.Duration {
+	if left > 0 && left < lastChance {
+		return retry + a.pace/4
+	}
+	return max(min(device.SensorPeriod<<min(a.unanswered, 8)/2, lease.NodeRenewal), a.pace)
 }
 
 // news reports whether a sample contradicts the manager's estimate. The more
@@ -88,12 +102,16 @@ func (a *Agent) news(r device.Reading, limit power.Watts) bool {
 
 func (a *Agent) announce(now clock.Time) {
 	attached := a.manager.IsValid()
-	if attached && now.Sub(a.granted) < orphaned || a.announceGap > 0 && now.Sub(a.announced) < a.announceGap {
+	silence, gap := orphaned+2*a.pace, max(a.announceGap*3/2, orphaned/2)
+	if attached && !a.witness {
+		silence, gap = forgotten, maxAnnounceGap
+	}
+	if attached && now.Sub(a.granted) < silence || a.announceGap > 0 && now.Sub(a.announced) < a.announceGap {
 		return
 	}
-	a.announced, a.announceGap = now, min(max(a.announceGap*3/2, orphaned/2), maxAnnounceGap)
+	a.announced, a.announceGap = now, min(gap, maxAnnounceGap)
 	for _, root := range a.config.Roots {
-		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: attached})
+		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: a.witness})
 	}
 }
 
@@ -130,7 +148,12 @@ func (a *Agent) take(g *wire.Grant) {
 		return
 	}
 	a.seq, a.anchor, a.want, a.ackOwed = g.Seq, g.Anchor, g.Want, g.Ack
-	a.granted, a.unanswered, a.announceGap = now, 0, 0
+	a.pace = min(g.Pace, lease.NodeTerm/2)
+	if a.unanswered > 0 || a.reported > g.Anchor {
+		// An answer that is slow has been in a queue, which news would only lengthen.
+		a.pace = max(a.pace, min(4*(now.Sub(g.Anchor)-brisk), lease.NodeRenewal))
+	}
+	a.granted, a.unanswered, a.announceGap, a.witness = now, 0, 0, g.Witness
 	a.writes.start(a.device, now, g)
 	if a.ackOwed {
 		if a.writes.settle(a.device); a.writes.acked.seq == a.seq {

@@ -135,6 +135,40 @@ func TestAQuietNodeReportsOnlyNewsAndRenewals(t *testing.T) {
 	}
 }
 
+func TestANodeBacksOffButHurriesBeforeItsLeaseEnds(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	sent, until := len(b.reports), b.writes[1].Until
+	for b.now < until {
+		b.tick()
+	}
+	late := 0
+	for _, r := range b.reports[sent:] {
+		if until.Sub(r.Clock) < lastChance {
+			late++
+		}
+	}
+	if all := len(b.reports) - sent; all > 13 || late < 4 {
+		t.Fatalf("%d reports, %d of them in the last chance", all, late)
+	}
+}
+
+func TestSlowAnswersKeepNewsBack(t *testing.T) {
+	b := newBench()
+	b.reading.Throttled = true
+	sent := len(b.reports)
+	for seq := range uint64(40) {
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq + 1, Want: 2000,
+			Anchor: b.now.Add(-time.Second), Until: b.now.Add(time.Second),
+		})
+		b.tick()
+	}
+	if reports := len(b.reports) - sent; reports != 5 {
+		t.Fatalf("%d reports in 2 s, want one for each renewal", reports)
+	}
+}
+
 func TestAnOrphanAnnouncesItselfWithBackOff(t *testing.T) {
 	b := newBench()
 	for range time.Minute / device.SensorPeriod {

@@ -62,7 +62,7 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 		}
 		load.Turn(0)
 		var p Pool
-		p.Reset(span, load.Inertia())
+		p.Reset(span, load.Inertia(0))
 		for place := range 400 {
 			p.Add(place, power.Normal, 1000, span, span)
 		}

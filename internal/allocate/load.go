@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"math"
+	"time"
 
 	"wattlease/internal/clock"
 	"wattlease/internal/power"
@@ -25,7 +26,8 @@ func (l *Load) Turn(now clock.Time) {
 	l.turn, l.at = 0, now
 }
 
-// Inertia returns the largest change that a node may skip.
-func (l *Load) Inertia() power.Watts {
-	return power.Watts(min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia))
+// Inertia returns the largest change that a node may skip, if nodes are being kept
+// to that pace.
+func (l *Load) Inertia(pace time.Duration) power.Watts {
+	return power.Watts(min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia) + pace.Seconds()*inertiaPerSecond)
 }

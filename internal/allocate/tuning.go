@@ -22,6 +22,8 @@ const (
 	// which fades over loadMemory.
 	easyTurn, inertiaPerMessage, mostInertia = 400, 0.25, 600
 	loadMemory                               = 30 * time.Millisecond
+	// inertiaPerSecond is the watts added to it for each second of an overloaded manager's pace.
+	inertiaPerSecond = 140
 	// entryCost is what a log entry is taken to cost, in joules for each node.
 	entryCost = 0.005
 )

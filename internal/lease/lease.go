@@ -12,6 +12,10 @@ const (
 	// root has confirmed. On a clock 5% slow it is under 5 s.
 	RootTerm = 4300 * time.Millisecond
 
+	// Witnesses is about how many of an enclave's nodes tell the roots when their
+	// grants stop. If all did, a failure would flood the roots.
+	Witnesses = 16
+
 	// NodeRenewal is the age at which a node asks for its grant to be renewed.
 	NodeRenewal = 400 * time.Millisecond
 )

@@ -87,10 +87,11 @@ func (e *enclave) step(now clock.Time) clock.Time {
 	if e.dirty || e.urgent {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
-	if now >= e.due {
+	rest := e.manager.pacer.pace() / 5
+	if now >= max(e.due, e.passed.Add(rest)) {
 		e.pass(now)
 	}
-	return e.due
+	return max(e.due, e.passed.Add(rest))
 }
 
 // pass shares the offer out again and sends whatever that changes.
@@ -110,7 +111,7 @@ func (e *enclave) pass(now clock.Time) {
 // gather sorts the members into those that share the offer and those whose watts
 // are stuck.
 func (e *enclave) gather(now clock.Time) {
-	e.pool.Reset(e.manager.span(), e.manager.load.Inertia())
+	e.pool.Reset(e.manager.span(), e.manager.load.Inertia(e.manager.pacer.pace()))
 	e.sharing, e.stuck = e.sharing[:0], e.takeover.reserve.Held()
 	for place, n := range e.members {
 		most := max(e.manager.welcome.Max-n.Floor, 0)

@@ -46,6 +46,7 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
+	pacer    pacer
 	load     allocate.Load
 	jobs     jobs
 	grant    wire.Grant
@@ -107,6 +108,9 @@ func (m *Manager) Stats() Stats {
 }
 
 func (m *Manager) hello(now clock.Time) {
+	if m.root.IsValid() {
+		m.pacer.beat(now.Sub(m.nextHello))
+	}
 	m.nextHello = now.Add(heartbeat)
 	roots := m.config.Roots
 	if m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 {

@@ -35,7 +35,8 @@ type member struct {
 	account   *ledger.Account
 	estimate  allocate.Estimate
 	job       *job
-	place     int  // in job
+	place     int // in job
+	witness   bool
 	inherited bool // a predecessor may have granted it watts
 
 	run     uint64 // 0 until it has answered
@@ -62,7 +63,8 @@ type sentGrant struct {
 	want         power.Watts
 	floorVersion uint64
 	until        clock.Time
-	repeat       bool // it is a leap that may have been lost
+	pace         time.Duration
+	repeat       bool // it is a leap that may have been lost, and the manager has time to send it again
 }
 
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
@@ -86,10 +88,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if r.Acked != 0 {
 		n.acknowledge(now, r)
 	}
-	if r.Fresh {
-		n.observe(now, r)
-	}
-	if n.answer = n.answer || r.Renew; n.answer && !e.dirty {
+	news := r.Fresh && n.observe(now, r)
+	// A renewal does not wait for the next pass, unless that pass may change it.
+	if n.answer = n.answer || r.Renew; n.answer && !news && e.ledger.Offered() <= e.ledger.Limit() {
 		n.serve(now)
 	}
 }
@@ -139,19 +140,23 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	}
 }
 
-func (n *member) observe(now clock.Time, r *wire.Report) {
+// observe reports whether a sample changed the node's want.
+func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	e, want := n.enclave, n.estimate.Want
 	if n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.limits()) {
 		e.manager.jobs.suspect(n.job)
 	}
 	e.dirty = e.dirty || n.estimate.Want != want
+	return n.estimate.Want != want
 }
 
 func (n *member) owesAck() bool {
 	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion
 }
 
-func (n *member) heardLately(now clock.Time) bool { return n.run != 0 && now.Sub(n.heard) < silence }
+func (n *member) heardLately(now clock.Time) bool {
+	return n.run != 0 && now.Sub(n.heard) < silence+n.sent.pace
+}
 
 // lost reports whether the node has been silent, or has owed an acknowledgement,
 // for so long that it can have no use for its offer.
@@ -162,7 +167,7 @@ func (n *member) lost(now clock.Time) bool {
 
 // answering reports whether the node's watts can be moved now.
 func (n *member) answering(now clock.Time) bool {
-	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < overdue)
+	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < overdue+n.sent.pace)
 }
 
 // serve sends the node whatever is due. The enclave's offers must fit its own.
@@ -183,7 +188,7 @@ func (n *member) serve(now clock.Time) {
 		n.awaited = 0
 	}
 	if n.answer || n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion ||
-		n.estimate.Want > n.sent.want || (owed || n.sent.repeat) && now.Sub(n.sent.at) > resend || until.Sub(n.sent.until) > silence {
+		n.estimate.Want > n.sent.want || (owed || n.sent.repeat) && now.Sub(n.sent.at) > resend+n.sent.pace || until.Sub(n.sent.until) > silence {
 		n.grant(now, until, owed)
 	}
 }
@@ -202,8 +207,9 @@ func (n *member) deadline() (clock.Time, bool) {
 func (n *member) grant(now, until clock.Time, owed bool) {
 	e, seq := n.enclave, n.sent.seq+1
 	headroom := n.account.Send(seq, n.account.Offer(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
+	pace := e.manager.pacer.pace()
 	leaps := min(headroom, n.estimate.Want-n.Floor) >= n.sent.headroom+leap
-	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, leaps}
+	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == 0}
 	n.answer, n.estimate.Limit = false, n.Floor+headroom
 	if owed && n.awaited == 0 {
 		n.awaited = now
@@ -213,13 +219,13 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	*g = wire.Grant{
 		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.estimate.Want,
-		Until: until, Anchor: n.anchors.Newest(), Ack: owed,
+		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed,
 	}
 	e.manager.out.Send(n.Addr, g)
 }
 
 func (n *member) call(now clock.Time) {
-	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap) {
+	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap+n.enclave.manager.pacer.pace()) {
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
 		call := &wire.Call{Node: n.Node, Fence: n.fence}
 		n.enclave.manager.out.Send(n.Addr, call)

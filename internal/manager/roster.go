@@ -3,6 +3,7 @@ package manager
 import (
 	"slices"
 
+	"wattlease/internal/lease"
 	"wattlease/internal/wire"
 )
 
@@ -60,6 +61,7 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 		} else {
 			n = e.admit(m)
 		}
+		n.witness = len(members)%max(len(e.roster.members)/lease.Witnesses, 1) == 0
 		members = append(members, n)
 	}
 	for _, n := range old {

@@ -10,7 +10,7 @@ import (
 // orphanWindow is how long an orphaned node's announcement counts.
 const orphanWindow = 5 * time.Second
 
-// orphans are the nodes of an enclave that reach the root but get no grants.
+// orphans are the witnesses of an enclave that reach the root but get no grants.
 type orphans struct {
 	since clock.Time
 	nodes map[string]struct{}
@@ -35,5 +35,5 @@ func (e *enclave) abandoned(now clock.Time) bool {
 	if e.leader.fence.Less(t.Fence) && now.Sub(t.since) < lease.Stretch(lease.RootTerm)+time.Second {
 		return false
 	}
-	return now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > len(e.Members)/4
+	return now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > min(len(e.Members), lease.Witnesses)/4
 }

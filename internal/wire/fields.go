@@ -46,7 +46,8 @@ func (m *Grant) fields(c *codec) {
 	c.watts(&m.Want)
 	number(c, &m.Until)
 	number(c, &m.Anchor)
-	c.flags(&m.Ack)
+	number(c, &m.Pace)
+	c.flags(&m.Witness, &m.Ack)
 }
 
 func (s *Session) fields(c *codec) {

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"wattlease/internal/allocate"
 	"wattlease/internal/clock"
@@ -19,7 +20,7 @@ type Outbox interface {
 // Announce tells the roots where a node that hears from no manager can be called.
 type Announce struct {
 	Node     string
-	Orphaned bool // it had a manager in this run
+	Orphaned bool // it is a witness, and its grants have stopped
 }
 
 // Call asks a node to adopt a fence and to report to the caller.
@@ -55,11 +56,13 @@ type Grant struct {
 	Manager      uint32
 	Floor        power.Watts
 	FloorVersion uint64
-	Headroom     power.Watts // above Floor
-	Want         power.Watts // the manager's estimate, floor included; report what contradicts it
-	Until        clock.Time  // on the device's clock
-	Anchor       clock.Time  // the newest Report.Clock heard
-	Ack          bool        // answer with a report once the device has taken it
+	Headroom     power.Watts   // above Floor
+	Want         power.Watts   // the manager's estimate, floor included; report what contradicts it
+	Until        clock.Time    // on the device's clock
+	Anchor       clock.Time    // the newest Report.Clock heard
+	Pace         time.Duration // the least time between reports, from an overloaded manager
+	Witness      bool          // tell the roots soon if grants stop
+	Ack          bool          // answer with a report once the device has taken it
 }
 
 // Session names one run of one manager. A restarted manager is a new one.
