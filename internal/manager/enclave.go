@@ -114,7 +114,7 @@ func (e *enclave) gather(now clock.Time) {
 	e.pool.Reset(e.manager.span(), e.manager.load.Inertia(e.manager.pacer.pace()))
 	e.sharing, e.stuck = e.sharing[:0], e.takeover.reserve.Held()
 	for place, n := range e.members {
-		most := max(e.manager.welcome.Max-n.Floor, 0)
+		most := n.most()
 		if n.Leaving != 0 || n.lost(now) {
 			most = 0
 		}

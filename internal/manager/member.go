@@ -150,6 +150,9 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	return n.estimate.Want != want
 }
 
+// most returns the headroom that takes the node to the hardware's highest setting.
+func (n *member) most() power.Watts { return max(n.enclave.manager.welcome.Max-n.Floor, 0) }
+
 func (n *member) owesAck() bool {
 	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion
 }
@@ -206,7 +209,7 @@ func (n *member) deadline() (clock.Time, bool) {
 
 func (n *member) grant(now, until clock.Time, owed bool) {
 	e, seq := n.enclave, n.sent.seq+1
-	headroom := n.account.Send(seq, n.account.Offer(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
+	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
 	pace := e.manager.pacer.pace()
 	leaps := min(headroom, n.estimate.Want-n.Floor) >= n.sent.headroom+leap
 	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == 0}
