@@ -20,6 +20,7 @@ const (
 	electionTicks = 8  // the least silence before a campaign
 	electionRange = 6  // how much more is drawn at random
 	quorumTicks   = 20 // a leader that no majority has answered for this long resigns
+	soughtTicks   = 10 // how long a call of Sought counts
 	missingTicks  = 50 // a replica that is silent for this long is missing
 	stalledTicks  = 50 // a disk that takes this long over a write has stalled
 
@@ -42,6 +43,7 @@ type timers struct {
 	waited        int // ticks towards the next campaign
 	patience      int // ticks that it takes, before unrest stretches them
 	unrest        int
+	soughtUntil   int // the tick until which hellos say that this replica is sought
 }
 
 func (r *Replica) tick() {

@@ -20,6 +20,7 @@ type leadership struct {
 	proposals []*raftpb.Entry
 	barriers  []byte // ids, 8 bytes each
 	beaten    bool   // a barrier has served as this tick's heartbeat
+	yielding  bool   // Yield was called since the last tick
 	thrift
 }
 
@@ -36,6 +37,12 @@ func (r *Replica) Barrier(id uint64) {
 		r.barriers = binary.BigEndian.AppendUint64(r.barriers, id)
 	}
 }
+
+// Sought implements Log.
+func (r *Replica) Sought() { r.soughtUntil = r.ticks + soughtTicks }
+
+// Yield implements Log.
+func (r *Replica) Yield() { r.yielding = true }
 
 // submit hands raft all that the Machine has asked for, as one append and one
 // round of heartbeats.
@@ -137,6 +144,16 @@ func (r *Replica) tickLeader() {
 		r.Resign()
 		return
 	}
+	if r.yielding {
+		r.yielding = false
+		if r.drain(); r.leadTerm == 0 {
+			return
+		}
+		if heir := r.heir(true); heir != raft.None {
+			r.handOver(heir)
+			return
+		}
+	}
 	r.chooseEager()
 	if !r.beaten {
 		r.node.Tick()
@@ -147,16 +164,23 @@ func (r *Replica) tickLeader() {
 // Resign makes a leader a follower, and asks the follower with the longest log
 // to campaign at once.
 func (r *Replica) Resign() {
-	r.drain()
-	if r.leadTerm == 0 {
-		return
+	if r.drain(); r.leadTerm != 0 {
+		r.handOver(r.heir(false))
 	}
-	var heir, longest uint64
+}
+
+// heir returns the live follower with the longest log, or raft.None.
+func (r *Replica) heir(onlySought bool) (heir uint64) {
+	var longest uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := r.peer(int(id)); p != nil && p.quiet < loyalTicks && progress.Match > longest {
+		if p := r.peer(int(id)); p != nil && p.quiet < loyalTicks && progress.Match > longest && (p.report.Sought || !onlySought) {
 			heir, longest = id, progress.Match
 		}
 	})
+	return heir
+}
+
+func (r *Replica) handOver(heir uint64) {
 	if heir != raft.None {
 		r.sendRaft(&raftpb.Message{
 			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.config.ID)), To: new(heir), Term: new(r.term),

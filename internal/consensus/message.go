@@ -34,6 +34,7 @@ type hello struct {
 	Create  uint64
 	Without replicaSet
 	Phase   Phase
+	Sought  bool // see Log.Sought
 }
 
 // Position is a place in a log.

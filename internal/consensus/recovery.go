@@ -130,7 +130,7 @@ func (r *Replica) sendHellos() {
 		return
 	}
 	r.greet = false
-	report := hello{Term: r.term, Last: r.last(), Create: r.config.Create, Phase: r.phase()}
+	report := hello{Term: r.term, Last: r.last(), Create: r.config.Create, Phase: r.phase(), Sought: r.ticks < r.soughtUntil}
 	if !r.trusted {
 		report.Without = setOf(r.config.Without)
 	}

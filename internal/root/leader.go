@@ -51,6 +51,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 		root: r, state: r.state, fence: r.state.FenceAt(r.spell.index), byName: map[string]*enclave{},
 		passed: now, due: now, inspected: now,
 	}
+	l.managers.yieldAt = now.Add(lease.Stretch(lease.RootTerm) + deserted)
 	l.sync()
 	// An earlier leader may have confirmed a renewal of any of these a moment ago.
 	for _, e := range l.enclaves {
@@ -158,6 +159,9 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, a *wire.An
 }
 
 func (l *leader) step(now clock.Time) clock.Time {
+	if now >= l.managers.yieldAt {
+		l.root.log.Yield()
+	}
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))
 	}

@@ -21,6 +21,10 @@ const (
 	forgotten = 30 * time.Second
 	// steady is how long a manager must have been up to be given enclaves that others serve.
 	steady = time.Second
+	// deserted is how long a leader goes unanswered by every manager before it offers
+	// to hand over to a root that they do reach. One that was never answered waits a
+	// RootTerm more, or leaders in turn would keep the inherited leases from lapsing.
+	deserted = time.Second
 	// review spaces the checks of who serves what.
 	review = 10 * time.Millisecond
 	// maxLeap is the most that one Hello advances the managers' time.
@@ -35,6 +39,7 @@ type managers struct {
 	list     []*manager // in order of first hearing
 	time     clock.Time
 	advanced clock.Time // on the leader's clock
+	yieldAt  clock.Time // on the leader's clock too; see deserted
 	patience time.Duration
 	wrong    clock.Time // when a suspicion last proved wrong
 	reviewed clock.Time
@@ -63,7 +68,9 @@ func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 		return ms.time
 	}
 	ms.time, ms.advanced = ms.time.Add(min(now.Sub(ms.advanced), maxLeap)), now
-	m.echoed = max(m.echoed, h.Stamp)
+	if h.Stamp > m.echoed {
+		m.echoed, ms.yieldAt = h.Stamp, now.Add(deserted)
+	}
 	if !m.up && !ms.silent(m.echoed) {
 		if m.suspected && ms.time.Sub(m.since) < maxSuspicion {
 			ms.patience, ms.wrong = min(2*ms.wait(), maxSuspicion), ms.time

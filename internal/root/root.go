@@ -118,6 +118,8 @@ func (r *Root) Confirmed(id uint64) {
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	if r.leader != nil {
 		r.leader.receive(now, from, m)
+	} else if _, ok := m.(*wire.Hello); ok {
+		r.log.Sought()
 	}
 }
 

@@ -128,3 +128,34 @@ func TestALostRaiseDoesNotWaitForTheNextRenewal(t *testing.T) {
 		t.Errorf("n1 still has %d W", n.limit())
 	}
 }
+
+func TestALeaderThatManagersCannotReachHandsOver(t *testing.T) {
+	for name, oneWay := range map[string]bool{"both ways": false, "one way": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 5, 4000)
+			s.lose(s.between([]*process{s.leader().self()}, processesOf(s.managers), oneWay))
+			for range 80 {
+				if s.wait(100 * time.Millisecond); s.node(1).limit() == lowest {
+					t.Fatal("n1 fell to its floor")
+				}
+			}
+		})
+	}
+}
+
+func TestALeaderStaysWhileNoManagerIsUp(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	spell := s.log.spell
+	for _, p := range processesOf(s.managers) {
+		s.takeDown(p, forGood)
+	}
+	if s.wait(15 * time.Second); s.log.spell != spell {
+		t.Error("there was an election")
+	}
+}
+
+func TestALoweringIsEnforcedWhileManagersHearNoRoot(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.lose(s.between(processesOf(s.roots), processesOf(s.managers), true))
+	s.enforce(capOf(1000))
+}
