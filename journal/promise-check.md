@@ -1,0 +1,81 @@
+# Checking the promises from outside
+
+The auditor and the system were written together, so they could share a misreading. This check used only the written contract, the
+documents and real processes, on one 32-core machine whose load average was 27 to 270. A model wrote the checks and gave every
+verdict and cause below: they are model-labelled. The tools and the hand-written schedules are not in the repository.
+
+## Tools
+
+- **A second auditor,** written without reading `internal/audit` and sharing no code with it. It also checks the record's format,
+  and takes the strictest reading of "healthy": a cut is a manager's only if a manager is its target. It caught 11 of 11 errors
+  planted in a good record.
+- **Twenty plain HTTPS clients,** each call to a random root, beside a lab run. They change caps, floors and tokens, read, hang up
+  after 4 ms and repeat requests. The final `history` is replayed on a model, and every answer must agree with it and with real
+  time. This caught a planted stale read, double entry, lost entry and revoked token.
+- **A cluster started by hand,** each root on a small tmpfs of its own, with `strace` to fail or delay syncs.
+
+## Schedules
+
+The seeds were fixed first, and none was dropped. They were drawn at 2e41e86.
+
+| seeds | `wattlease lab generate --seed N` with |
+|---|---|
+| 7101 to 7115 | `--nodes 640 --duration 45s --operators 8 --moves 6 --faults 16`, then 10 nodes a process. The workload is N mod 6 in the order of `--help`; `--follow-jobs` if 4 divides N; `--case blackout` if N mod 7 is 0, `managers-restart` if it is 3 |
+| 7116 to 7120 | `--nodes 9600 --duration 32s --operators 40 --moves 6`, and in turn `--faults 10`; `--faults 4 --case blackout`; `--faults 4 --case managers-restart`; `--faults 10 --follow-jobs`; `--faults 10 --workload tight` |
+| 7121 to 7123 | `--nodes 640 --duration 62s --operators 0 --moves 4 --faults 36`, less its caps and floors, for the clients |
+
+The first twenty played 288 faults and 1,083 requests. A count over their records shows every fault with every option on every
+role that takes it, every kind of target and all three disks. The rarest is a node's clock running fast, or slow: three times each.
+All twenty passed both auditors, as did `three-failures`, `churn` and `ride-through` (no floor drops). The auditors' `floor_drops`
+were equal in every run, and their `misplaced_pct` within 0.007.
+
+Drawn schedules proved weak in two ways, so 28 were written by hand:
+
+- They are healthy mostly in their quiet last 12 s, so they say little of `reuse` *during* a fault. 26 schedules have one that
+  lasts or keeps returning, such as a deaf leader, dead nodes, or a manager killed every 0.7 s.
+- Seed 7117's lowering was met before the roots died. In its replacement no manager hears of the lowering, and clocks are 5% slow.
+- One more gives the clients a new fault every 1.8 s, nearly all on the leader.
+
+## Promises
+
+| promise | how it was checked | result |
+|---|---|---|
+| Settings and ledger fit the cap | every write, expiry and revision, by both auditors | held |
+| At the floor within 3 s | the same, and `device show` with the agent stopped or all managers killed | the longest lease was 2.947 s |
+| A resumed agent uses no old grant | resumed after its managers were killed | stayed at the floor |
+| A lowering is enforced within 5 s | 9,600 nodes, managers cut off, every root killed 239 ms after it was saved | 4.43 s |
+| One enclave at a time | both auditors; 10,436 changes of enclave in `churn` alone | held |
+| Freed watts are reused within 10 s | both auditors | **one failure, below** |
+| The cap is used again after all managers restart | 9,600 nodes, down for 5 s and for 0.3 s | after 0.33 s and 0.74 s |
+| Requests and reads are linearizable, a retry is applied once, `if_revision` holds, a refusal or a 503 changes nothing | 48,965 calls in four runs | no wrong answer |
+| A revoked token fails on every root | the same calls, and after each bad disk | held |
+| A saved change survives a power cut | all roots killed just after the answer, five times | kept, and a retry got the first answer |
+| It survives one bad disk | saved on two of three roots; one of those came back old, empty, cut short, zero-length, with flipped bits, with noise or with a bad meta page, together with the root that never had it | no answer until the good root returned, then kept |
+| Saved means synced on a majority | full disks on one, two and three roots; failing and slow syncs on both followers | with one it went on; otherwise it stopped saving, lost nothing, and needed no restart |
+| At floors within 4.6 s of losing the roots | `device show` | last seen above at 4.23 s |
+| `--without`, restore with `--cap`, roles, the last admin, dry runs, exit codes 1 to 3 | by hand | as documented |
+
+Not checked: a real loss of power (SIGKILL keeps the page cache), several machines, and devices whose writes fail or land late.
+
+## What was found
+
+**A leader cut off from every manager led for good.** Its followers still heard it, so there was no election, and all nodes sat at
+their floors. `wattlease audit` passed the run, since it excuses any cut that has a manager on one side; the second auditor did not.
+No drawn schedule held such a cut for 10 s.
+
+| option | outcome |
+|---|---|
+| Leave it | 640 nodes, cut for 19 s: 31.9% misplaced, 521 floor drops |
+| Resign whenever no manager answers | not built: with all managers dead, leaders would take turns for nothing |
+| Hand over after 1 s, to a follower that managers do reach | when managers can send but hear no root, leaders take turns, each inherits the leases anew, and a lowering is never reported enforced |
+| The same, but a leader that was never answered first lets those leases lapse | chosen: 0.20% misplaced, no floor drops |
+
+`internal/sim/found_test.go` has a script for each of the three cases.
+
+**A wrong guess: that `floors_w` holds a raised floor as soon as it is saved.** The second auditor first demanded that, and failed
+12 of 14 runs. The contract does not, and cannot: the watts are still held by enclaves, so `floors_w` plus `held_w` would pass the
+cap. The raise shows once they are back, which took up to 5.4 s under faults. Requests are checked against it at once, so 13 of 270
+refusals look needless from `floors_w` alone. The second auditor now demands that the saved floors fit the cap at every revision.
+
+**Left as it is.** While an enclave changes manager more often than every 4.6 s, the watts of its dead nodes stay reserved and their
+moves stay open. With 20 of 640 nodes dead and a takeover every 2.1 s, 1.7% was stranded, against 0.4% with no takeover.
