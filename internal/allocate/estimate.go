@@ -23,19 +23,21 @@ type Estimate struct {
 	noise   float64       // mean size of its small changes, in watts
 	gap     time.Duration // mean time between its reported samples
 	sampled clock.Time    // when the last one arrived
-	moved   direction     // what it showed
+	moved   Direction     // what it showed
 	exact   bool          // it was not throttled
 }
 
 // noiseMemory is about how many samples the means reach back.
 const noiseMemory = 8
 
-type direction int8
+// Direction says how a node's demand has moved.
+type Direction int8
 
+// The directions. A rise may turn out to be noise; a fall is too large for that.
 const (
-	fell direction = iota - 1
-	steady
-	rose
+	Fell Direction = iota - 1
+	Steady
+	Rose
 )
 
 // Assume replaces the belief, on the word of a job notice or of a predecessor.
@@ -43,32 +45,31 @@ func (e *Estimate) Assume(want power.Watts) {
 	*e = Estimate{Want: want, Limit: e.Limit, seen: want, drew: want, gap: lease.NodeRenewal, noise: usualProbe / probeNoises}
 }
 
-// Observe takes in a fresh sample, and reports whether it may be part of a swing
-// of the node's whole job.
-func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, r Range) bool {
+// Observe takes in a fresh sample, and returns what it shows.
+func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, r Range) Direction {
 	draw = min(draw, r.Max)
 	e.gap += (min(now.Sub(e.sampled), lease.NodeRenewal) - e.gap) / noiseMemory
-	e.sampled, e.moved, e.exact = now, steady, !throttled
+	e.sampled, e.moved, e.exact = now, Steady, !throttled
 	switch {
 	case !throttled:
 		e.settle(draw)
 	case draw < e.Want:
 	case e.seen <= r.Min:
-		e.Want, e.moved = r.Max, rose // it was idle
+		e.Want, e.moved = r.Max, Rose // it was idle
 	case draw-e.seen < e.probe():
-		e.Want, e.moved = min(draw+e.probe(), r.Max), rose
+		e.Want, e.moved = min(draw+e.probe(), r.Max), Rose
 	default:
-		e.Want, e.moved = min(draw+(r.Max-r.Min)/2, r.Max), rose
+		e.Want, e.moved = min(draw+(r.Max-r.Min)/2, r.Max), Rose
 	}
 	e.drew = draw
-	return e.moved != steady
+	return e.moved
 }
 
 func (e *Estimate) settle(draw power.Watts) {
 	if draw < min(e.drew, e.Limit)-e.swing() {
-		e.moved = fell
+		e.moved = Fell
 	} else if draw > e.Want+e.swing() {
-		e.moved = rose
+		e.moved = Rose
 	}
 	if change := max(draw-e.seen, e.seen-draw); change > 0 && change < 2*e.swing() {
 		e.noise += (float64(change) - e.noise) / noiseMemory

@@ -15,9 +15,9 @@ import (
 func FollowSwing(now clock.Time, job []*Estimate, r Range) bool {
 	var rises, falls witnesses
 	for _, e := range job {
-		falls.hear(now, e, fell)
-		if e.Limit >= e.Want || e.moved == rose { // one that is throttled anyway cannot show a rise
-			rises.hear(now, e, rose)
+		falls.hear(now, e, Fell)
+		if e.Limit >= e.Want || e.moved == Rose { // one that is throttled anyway cannot show a rise
+			rises.hear(now, e, Rose)
 		}
 	}
 	switch {
@@ -26,7 +26,7 @@ func FollowSwing(now clock.Time, job []*Estimate, r Range) bool {
 			if e.expected() > falls.peak+e.swing() && e.sampled < falls.first {
 				e.Want, e.seen, e.drew = falls.peak+e.probe(), falls.peak, falls.peak
 			}
-			e.moved = steady
+			e.moved = Steady
 		}
 	case rises.convince(riseWitnesses, riseNoises):
 		want := r.Max
@@ -34,11 +34,11 @@ func FollowSwing(now clock.Time, job []*Estimate, r Range) bool {
 			want = min(rises.peak+usualProbe, r.Max)
 		}
 		for _, e := range job {
-			if !e.exact || e.moved != rose {
+			if !e.exact || e.moved != Rose {
 				e.Want = max(e.Want, want)
 				e.drew = e.Want
 			}
-			e.moved = steady
+			e.moved = Steady
 		}
 	default:
 		return false
@@ -54,7 +54,7 @@ type witnesses struct {
 	peak     power.Watts // the highest true draw among them
 }
 
-func (w *witnesses) hear(now clock.Time, e *Estimate, d direction) {
+func (w *witnesses) hear(now clock.Time, e *Estimate, d Direction) {
 	w.expected += float64(device.SensorPeriod) / float64(max(e.gap, device.SensorPeriod))
 	if e.moved != d || now.Sub(e.sampled) > device.SensorPeriod {
 		return

@@ -5,13 +5,21 @@ import (
 
 	"wattlease/internal/allocate"
 	"wattlease/internal/clock"
+	"wattlease/internal/device"
 )
 
-// jobs groups the nodes of all of a manager's enclaves by their announced jobs.
+// together is how long after one unannounced node another's draw may fall for the
+// two to be taken as one job.
+const together = device.SensorPeriod * 6 / 5
+
+// jobs groups the nodes of all of a manager's enclaves by their jobs: as announced,
+// or else as guessed from whose draw last fell together.
 type jobs struct {
 	byKey    map[uint64]*job
 	swinging []*job // those with a sample since the last look that may begin a swing
 	looked   clock.Time
+	guess    *job // the newest
+	guessed  clock.Time
 }
 
 type job struct {
@@ -24,12 +32,26 @@ func (js *jobs) join(n *member) {
 	if n.Job == 0 {
 		return
 	}
-	if n.job = js.byKey[n.Job]; n.job == nil {
-		n.job = &job{}
-		js.byKey[n.Job] = n.job
+	if js.byKey[n.Job] == nil {
+		js.byKey[n.Job] = &job{}
 	}
-	n.place = len(n.job.members)
-	n.job.members, n.job.estimates = append(n.job.members, n), append(n.job.estimates, &n.estimate)
+	js.byKey[n.Job].add(n)
+}
+
+func (j *job) add(n *member) {
+	n.job, n.place = j, len(j.members)
+	j.members, j.estimates = append(j.members, n), append(j.estimates, &n.estimate)
+}
+
+// regroup takes in that the draw of a node with no announced job has fallen.
+func (js *jobs) regroup(now clock.Time, n *member, idle bool) {
+	if js.leave(n); idle {
+		return
+	}
+	if js.guess == nil || now.Sub(js.guessed) > together {
+		js.guess, js.guessed = &job{}, now
+	}
+	js.guess.add(n)
 }
 
 func (js *jobs) leave(n *member) {

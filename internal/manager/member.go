@@ -143,7 +143,9 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 // observe reports whether a sample changed the node's want.
 func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	e, want := n.enclave, n.estimate.Want
-	if n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.limits()) {
+	if moved := n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.limits()); moved == allocate.Fell && n.Job == 0 {
+		e.manager.jobs.regroup(now, n, r.Draw <= e.manager.welcome.Min)
+	} else if moved != allocate.Steady {
 		e.manager.jobs.suspect(n.job)
 	}
 	e.dirty = e.dirty || n.estimate.Want != want
