@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -140,5 +141,17 @@ func BenchmarkLargeJob(b *testing.B) {
 	for b.Loop() {
 		s.Apply(s.Revision+1, Command{Request: &Request{Kind: StartJob, Name: "large", Nodes: "n[000001-040000]"}})
 		s.Apply(s.Revision+1, Command{Request: &Request{Kind: EndJob, Name: "large"}})
+	}
+}
+
+func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[00001-20000]"}})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	size := uint64(len(s.Snapshot()()))
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 4*size {
+		t.Errorf("a snapshot of %d bytes allocated %d", size, allocated)
 	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -25,6 +26,9 @@ type image struct {
 	Notices  []notice
 	Accounts []Account
 }
+
+// storedNodeSize is ample for an encoded node and its part of the rest.
+const storedNodeSize = 256
 
 type storedNode struct {
 	Node
@@ -67,7 +71,10 @@ func (s *State) Snapshot() func() []byte {
 	}
 	return func() []byte {
 		slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
-		return encode(img)
+		// Growing a buffer this large would hold up the whole process, for as long
+		// as the other roots wait before they elect a new leader.
+		buffer := bytes.NewBuffer(make([]byte, 0, len(img.Nodes)*storedNodeSize))
+		return must(buffer, cbor.MarshalToBuffer(img, buffer)).Bytes()
 	}
 }
 
