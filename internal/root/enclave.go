@@ -119,7 +119,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
 	headroom := min(e.account.Offer(), e.sendable())
-	news := t.offer.Seq == 0 || headroom != t.offer.Headroom && e.Offer != t.offer.Headroom // cuts too wait for the log
+	news := t.offer.Seq == 0 || headroom != t.offer.Headroom
 	newer := confirmed.Number > t.offer.Confirmed.Number
 	unseen := t.summary.Leader != e.leader.fence || t.summary.Seen < t.changed && e.account.Held() > e.account.Offer()
 	if waited := now.Sub(t.offered); news || unseen && waited > resend ||
