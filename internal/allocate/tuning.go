@@ -25,7 +25,7 @@ const (
 	// inertiaPerSecond is the watts added to it for each second of an overloaded manager's pace.
 	inertiaPerSecond = 140
 	// entryCost is what a log entry is taken to cost, in joules for each node.
-	entryCost = 0.005
+	entryCost = 0.003
 )
 
 // These describe how draw is expected to change.
