@@ -1,0 +1,27 @@
+# Managers call nodes
+
+**Problem.** After a takeover, a move or a restart, a node and its new manager must find each other within a few hundred milliseconds,
+without the root's load following the number of nodes. The cluster file knows only the roots' addresses.
+
+| Option | Cost |
+|---|---|
+| A silent node asks any manager | It notices the silence only at its next renewal, up to 400 ms late. Every manager needs the map of all nodes, and nodes need managers' addresses. |
+| A silent node asks all managers | 20 datagrams a try: 2 million when 100,000 nodes start. |
+| **A node announces itself to the roots, which store its address; the manager calls** | Chosen. Takeovers and moves need nothing from the node but an answer. |
+
+Only the last was built. All of 100,000 nodes join in 2.5 s, and 960 processes in 1.8 s.
+
+Rosters go as pages of datagrams rather than over TLS. They carry jobs and floors too, so there is one way for a manager to learn anything,
+and the simulator covers it. A whole roster is sent again for any change: 390 pages a second on `halcyon-day`, beside 8,000 summaries and offers.
+
+## What failed
+
+- **Every orphan announcing.** At first any node without a grant for a second told all the roots. Under overload that was the largest
+  source of load: 113,000 datagrams in one second at 9,600 nodes. Now about 16 witnesses in each enclave do so, and the rest wait 6 s (99b1467).
+- **Moving an enclave whose nodes complain.** It is right when the manager is cut off from them. When no manager can reach them, the enclave
+  moved every 4 s and its reserve never ended (fc44ff0).
+
+## Suspicion on the managers' time
+
+A timeout on the root's own clock makes a leader that was paused suspect everyone. So silence is measured on a time that advances only while
+some manager is heard, by at most 50 ms a heartbeat. A heartbeat counts only if it echoes a recent answer, which also catches a one-way cut.

@@ -1,0 +1,44 @@
+# Overload
+
+## A manager that is behind in a swing
+
+**Problem.** `huge-day` lost 1.05%, against 0.3% at 9,600 nodes, and nearly all the difference was in the seconds when 41,666 nodes swung together. A
+manager of 5,000 nodes spent 59% of its time in system calls. In one swing of a smaller copy, 9,600 nodes took 28,000 writes, 17,000 of them under 150 W: each pass
+rewrote every node for a level that the next pass replaced.
+
+`simulate score` on 9,600 nodes with two managers, and each datagram's cost doubled:
+
+| Option | `misplaced_pct` |
+|---|---|
+| as it was | 0.82 |
+| wait 80 ms for the root, not 15 | 0.81 |
+| inertia, and let the manager's level stray further from the root's to match | 0.81 |
+| **inertia alone** | 0.74 |
+
+Inertia: while many messages pile up in a turn, each node skips changes under its own threshold, so fewer nodes carry a change of the budget. At the usual
+costs it gave 0.54 to 0.48, and nothing changes for a manager that keeps up. We expected the wider band to be needed for it to work at all; it undid the gain.
+
+## Too few cores
+
+**Problem.** Halcyon's 985 processes want about 4.5 cores. Squeezed onto 2 in the middle of a run, every lease ran out and stayed out. Late answers brought retries at 100 ms, then calls,
+announcements to five roots and takeovers, and each made the answers later. Separate machines showed the same on a saturated network.
+
+A 30 s day, squeezed for 10 s (12 s in the first row). The machine had other work, so the rows are not strictly comparable.
+
+| Version | cores | `misplaced_pct` | `floor_drops` |
+|---|---|---|---|
+| first | 2 | 14.05 | 10,618 |
+| a late manager sets a pace; retries back off | 2 | 12.50, and 3.84 on a second try | 9,231 and 8,182 |
+| the same | 3 | 1.13 | 0 |
+| also: a faster onset, witnesses, and nodes pace themselves by the round trip (99b1467) | 2 | 1.64 | 0 |
+
+The cap held in all of them, and each recovered within 2 s of getting its cores back.
+
+The pace alone came too late: it travels in grants, which are what a starved manager cannot send. A node that sees slow answers must hold back by itself. The worst loop was
+one that we had not seen at all: when every grant arrives with an old anchor, a node thinks that its renewal is due again at every refresh.
+
+The pace is set by the manager's own timers and not by round trips, so that a slow link to some nodes cannot slow down the others.
+
+Letting renewals skip the queue for the next pass opened a hole: a floor raised between two passes gave a setting above the hardware's highest (seed 6816, a5ac48e).
+
+On one core the first version never came up, since the sensors' refreshes alone take most of it. We did not try that again.
