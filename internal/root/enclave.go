@@ -163,13 +163,18 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 	}
 	t.roster, t.rostered = e.Roster, now
 	members := e.leader.members[:0]
+	var job *state.Job // the last one seen, as neighbours mostly share theirs
+	var key uint64
 	for _, n := range e.Members {
 		m := wire.Member{
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
 		}
 		if n.Job != nil {
-			m.Job, m.Priority = n.Job.Key(), n.Job.Priority
+			if n.Job != job {
+				job, key = n.Job, n.Job.Key()
+			}
+			m.Job, m.Priority = key, job.Priority
 		}
 		members = append(members, m)
 	}
