@@ -16,8 +16,8 @@ and the simulator covers it. A whole roster is sent again for any change: 390 pa
 
 ## What failed
 
-- **Every orphan announcing.** At first any node without a grant for a second told all the roots. Under overload that was the largest
-  source of load: 113,000 datagrams in one second at 9,600 nodes. Now about 16 witnesses in each enclave do so, and the rest wait 6 s (99b1467).
+- **Every orphan announcing.** At first any node without a grant for a second told all the roots. Under overload the roots' datagrams rose
+  from 5,000 a second to over 20,000 at 9,600 nodes, just when there was no CPU for them. Now about 16 witnesses in each enclave do so, and the rest wait 6 s (99b1467).
 - **Moving an enclave whose nodes complain.** It is right when the manager is cut off from them. When no manager can reach them, the enclave
   moved every 4 s and its reserve never ended (fc44ff0).
 

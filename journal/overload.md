@@ -34,11 +34,11 @@ A 30 s day, squeezed for 10 s (12 s in the first row). The machine had other wor
 
 The cap held in all of them, and each recovered within 2 s of getting its cores back.
 
-The pace alone came too late: it travels in grants, which are what a starved manager cannot send. A node that sees slow answers must hold back by itself. The worst loop was
-one that we had not seen at all: when every grant arrives with an old anchor, a node thinks that its renewal is due again at every refresh.
+The pace alone came too late: it travels in grants, which are what a starved manager cannot send. A node that sees slow answers must hold back by itself. Reading the code showed
+one more loop: when every grant arrives with an old anchor, a node thinks that its renewal is due again at every refresh.
 
 The pace is set by the manager's own timers and not by round trips, so that a slow link to some nodes cannot slow down the others.
 
 Letting renewals skip the queue for the next pass opened a hole: a floor raised between two passes gave a setting above the hardware's highest (seed 6816, a5ac48e).
 
-On one core the first version never came up, since the sensors' refreshes alone take most of it. We did not try that again.
+On one core the first version never came up. The sensors' refreshes alone probably take most of a core; we did not try it again.

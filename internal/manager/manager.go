@@ -62,7 +62,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	switch msg := msg.(type) {
 	case *wire.Report:
 		m.load.Count()
-		if n := m.members[msg.Node]; n != nil && msg.Fence == n.fence {
+		if n := m.members[msg.Node]; n != nil && msg.Fence == n.fence && msg.Run != 0 {
 			n.receive(now, from, msg)
 		}
 	case *wire.Welcome:

@@ -77,6 +77,16 @@ func TestNoGrantBeforeTheRootHasConfirmedTheRun(t *testing.T) {
 	}
 }
 
+func TestAReportWithNoRunIsIgnored(t *testing.T) {
+	d := newDesk()
+	for range 2 { // it would make each later report a claim
+		d.hear(&wire.Report{Node: "n1", Fence: d.tenure.Fence, Clock: d.now, Holding: 1000})
+	}
+	if held := d.Stats().Held; held != 1900 || d.enclaves[0].takeover.unclaimed != 0 {
+		t.Fatalf("held %d, %d unclaimed", held, d.enclaves[0].takeover.unclaimed)
+	}
+}
+
 func TestARenewalBetweenPassesKeepsUnderTheHighestSetting(t *testing.T) {
 	d := newDesk()
 	d.confirm()

@@ -56,6 +56,18 @@ func TestAFloorIsReservedBeforeItIsPublishedAndUntilItIsReplaced(t *testing.T) {
 	}
 }
 
+func TestADeadNodeKeepsOnlyItsOwnNamePending(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetFloor, Nodes: "n[001-512]", Watts: 150}, "")
+	for number := 2; a.Revision < thoroughEvery; number = min(number+1, 512) {
+		n := a.Node(fmt.Sprintf("n%03d", number))
+		a.step(wire.Step{Node: n.Name, Floor: n.FloorVersion})
+	}
+	if len(a.Pending) != 1 || !slices.Equal(a.Pending[0].Nodes, []string{"n001"}) {
+		t.Fatalf("pending: %v", a.Pending)
+	}
+}
+
 func TestAMoveWaitsForItsOwnRelease(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: MoveNodes, Nodes: "n[001-065]", To: "e002"}, EnclaveSize)

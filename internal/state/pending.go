@@ -2,6 +2,9 @@ package state
 
 import "slices"
 
+// thoroughEvery spaces the entries at which prunePending looks at every node.
+const thoroughEvery = 1024
+
 // Pending is a change that is saved but not yet enforced.
 type Pending struct {
 	Revision uint64
@@ -32,10 +35,14 @@ func (s *State) waitsFor(p Pending, name string) bool {
 }
 
 // prunePending looks at each change only as far as its first waiting node, so
-// that an entry's cost does not grow with the changes' sizes.
+// that an entry's cost does not grow with the changes' sizes. Now and then it looks
+// at all, or one dead node would keep a long list for good.
 func (s *State) prunePending(capFits bool) {
 	kept := s.Pending[:0]
 	for _, p := range s.Pending {
+		if s.Revision%thoroughEvery == 0 {
+			p.Nodes = s.Waiting(p)
+		}
 		for len(p.Nodes) > 0 && !s.waitsFor(p, p.Nodes[0]) {
 			p.Nodes = p.Nodes[1:]
 		}
@@ -56,5 +63,11 @@ func (s *State) Enforced(revision uint64) bool {
 // Waiting returns the nodes that p still waits for. A cap waits instead for the
 // enclaves whose Held is above their Offer.
 func (s *State) Waiting(p Pending) []string {
-	return slices.DeleteFunc(slices.Clone(p.Nodes), func(name string) bool { return !s.waitsFor(p, name) })
+	var waiting []string
+	for _, name := range p.Nodes {
+		if s.waitsFor(p, name) {
+			waiting = append(waiting, name)
+		}
+	}
+	return waiting
 }
