@@ -54,12 +54,29 @@ Each rule was then removed from `f9be867`, and the scripts and 2,000 seeds were 
 Two rules that the argument needs never showed in the seeds, and got their scripts for that reason. The last two are overlapped by
 the checks on runs, and I could write no script that needs them; they stay because the argument is simpler with them.
 
+## Losing most disks
+
+At first a cluster with a majority of disks empty went on from the best log left, so that all roots together always made progress.
+With every disk empty and `--create` left on, it started again from the cluster file. Both could undo a saved lowering without a word,
+and nodes at their floors cost less than a tripped breaker. Now the first needs `--accept-loss`, and `--create` serves once.
+
+The first try counted disks with an empty log as lost, and stuck at seeds 457 and 1179: a root that had been admitted but had got no
+entry since the creation looked wiped. Counting only disks with no term passed 6,000 seeds. A root that was never admitted still
+looks wiped, so just after a creation the loss of a minority can need `--accept-loss` too.
+
+Of these ways to make `--create` serve once, only the last was built.
+
+| way | why not |
+|---|---|
+| Refuse it when the root has data | It does not help if the first restart is the one with empty disks, and it turns a power cut into an outage. |
+| Ask the nodes for their last fence | They forget it in the same power cut. |
+| **A note beside the roots' keys** | Chosen. It is lost only with the keys, and then an operator is at work anyway. |
+
 ## Limits
 
 - A root that is admitted by comparing logs takes the longest log as its bar. If that log's only holder dies within the next round
   trip, the root votes for no one until the holder is back or another leader is elected.
-- With a majority of disks empty, the cluster goes on from the best log left. Refusing would break the rule that all roots together
-  always make progress, and old disks could not be told from good ones anyway.
+- Old copies of a majority of disks cannot be told from good ones.
 - Runs of one id must not overlap in time.
 
 ## Read against raft v3.7.0's source

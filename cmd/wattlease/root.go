@@ -60,12 +60,13 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 type rootCommand struct {
 	clusterFlag
 	rootFlags
-	Create  bool  `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
-	Without []int `help:"After a power cut, go on without these roots. Give it to one root, for one start." placeholder:"N"`
+	Create     bool  `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
+	Without    []int `help:"After a power cut, go on without these roots. Give it to one root, for one start." placeholder:"N"`
+	AcceptLoss bool  `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes. Give it to one root, for one start."`
 }
 
 func (c *rootCommand) Run(ctx context.Context) error {
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without})
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss})
 }
 
 type restoreCommand struct {

@@ -27,14 +27,17 @@ type Message struct {
 
 // hello is what replicas tell each other outside raft.
 type hello struct {
-	Runs    [MaxReplicas]uint64 // the run of each replica, as the sender knows it
-	Term    uint64
-	Last    Position // the end of the sender's log
-	Admit   Position // from a leader: the bar at which the receiver may start
-	Create  uint64
-	Without replicaSet
-	Phase   Phase
-	Sought  bool // see Log.Sought
+	Runs   [MaxReplicas]uint64 // the run of each replica, as the sender knows it
+	Term   uint64
+	Last   Position // the end of the sender's log
+	Admit  Position // from a leader: the bar at which the receiver may start
+	Phase  Phase
+	Sought bool // see Log.Sought
+
+	// The sender's Config, until it is trusted.
+	Create     uint64
+	Without    replicaSet
+	AcceptLoss bool
 }
 
 // Position is a place in a log.

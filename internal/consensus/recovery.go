@@ -75,7 +75,7 @@ func (r *Replica) sponsor(p *peer) {
 // The bar that this gives may be an entry that was never committed, and is then
 // lost with its only holder. So a later comparison may lower it.
 func (r *Replica) compareLogs() {
-	term, bar, create := r.term, r.last(), r.config.Create != 0
+	term, bar := r.term, r.last()
 	awaited := r.awaited()
 	for _, p := range awaited {
 		if p.run == 0 || p.report.Runs[r.config.ID-1] != r.run {
@@ -87,15 +87,29 @@ func (r *Replica) compareLogs() {
 			}
 		}
 		term, bar = max(term, p.report.Term), later(bar, p.report.Last)
-		create = create && p.report.Create == r.config.Create
 	}
 	switch {
-	case bar.Index == 0 && (!create || len(awaited) < len(r.peers)):
+	case !r.mayGoOn(awaited):
 	case r.node == nil:
 		r.admit(term, bar)
 	case bar.before(r.bar):
 		r.bar = bar
 	}
+}
+
+// mayGoOn reports whether this replica and these peers are enough to start from.
+// If most disks are blank, the last changes may be on none of the others, and a
+// lowered cap would come back up. So that takes an operator's word.
+func (r *Replica) mayGoOn(peers []*peer) bool {
+	create, accept := r.config.Create != 0 && len(peers) == len(r.peers), r.config.AcceptLoss
+	logged, used := r.last().Index > 0, min(r.term, 1) // a blank disk has no term
+	for _, p := range peers {
+		create = create && p.report.Create == r.config.Create
+		accept = accept || p.report.AcceptLoss
+		logged = logged || p.report.Last.Index > 0
+		used += min(p.report.Term, 1)
+	}
+	return create || logged && (accept || int(used) > r.config.Replicas/2)
 }
 
 // awaited returns the peers whose reports compareLogs needs: all, except for a
@@ -130,9 +144,9 @@ func (r *Replica) sendHellos() {
 		return
 	}
 	r.greet = false
-	report := hello{Term: r.term, Last: r.last(), Create: r.config.Create, Phase: r.phase(), Sought: r.ticks < r.soughtUntil}
+	report := hello{Term: r.term, Last: r.last(), Phase: r.phase(), Sought: r.ticks < r.soughtUntil}
 	if !r.trusted {
-		report.Without = setOf(r.config.Without)
+		report.Create, report.Without, report.AcceptLoss = r.config.Create, setOf(r.config.Without), r.config.AcceptLoss
 	}
 	report.Runs[r.config.ID-1] = r.run
 	for _, p := range r.peers {

@@ -51,6 +51,10 @@ type Config struct {
 	// Their disks count as lost. It is enough to give it to one replica.
 	Without []int
 
+	// AcceptLoss lets the cluster go on from the longest log although most
+	// disks are blank. It is enough to give it to one replica.
+	AcceptLoss bool
+
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int
@@ -114,7 +118,7 @@ func (c Config) check() error {
 		return fmt.Errorf("root %d cannot go on without itself", c.ID)
 	}
 	if without.size() > c.Replicas/2 {
-		return errors.New("the cluster cannot go on without a majority of its roots: start empty roots in their places, or restore a backup")
+		return errors.New("the cluster cannot go on without a majority of its roots: restore a backup, or start empty roots in their places and give this one --accept-loss")
 	}
 	return nil
 }

@@ -221,6 +221,21 @@ func TestGoingOnWithoutAReplica(t *testing.T) {
 	})
 }
 
+func TestLosingMostDisksNeedsAnOperatorsWord(t *testing.T) {
+	eachSize(t, func(w *world) {
+		_, others := w.roles()
+		for _, h := range others[:len(w.hosts)/2+1] {
+			h.restartWith(consensus.Stored{}) // with Create left on
+		}
+		w.expectNoCommit(5 * time.Second)
+		w.expectWaiting(others[0], "--accept-loss")
+		others[0].config.AcceptLoss = true
+		others[0].restartWith(consensus.Stored{})
+		w.progress(2 * time.Second)
+		w.settle()
+	})
+}
+
 func TestCreationNeedsEveryReplicaToAgree(t *testing.T) {
 	for _, create := range []uint64{0, 2} {
 		w := newWorld(t, 1, 3)

@@ -92,10 +92,9 @@ func (p *peer) phase() Phase {
 
 func (r *Replica) waiting() string {
 	var missing, foreign []int
-	empty, create := r.last().Index == 0, r.config.Create != 0
+	empty := r.last().Index == 0
 	for _, p := range r.peers {
 		empty = empty && p.report.Last.Index == 0
-		create = create && p.report.Create == r.config.Create
 		switch p.phase() {
 		case Missing:
 			missing = append(missing, p.id)
@@ -110,9 +109,11 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("waiting for roots %v: start them", missing)
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if need be, or restart another root with --without", missing)
-	case empty && !create:
-		return "every root is empty: to make a new cluster, start them all with --create and the same cluster file or backup"
-	default:
+	case r.mayGoOn(r.peers):
 		return "waiting to be admitted by a leader, or for all roots to hear each other"
+	case empty:
+		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
+	default:
+		return "most roots are empty, so saved changes may be lost: restore a backup, or restart one root with --accept-loss and check the cap"
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,16 +33,37 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, run `wattlease root`", s.config.DataDir)
 	case stored.Lineage != 0:
 		return 0, nil
+	case s.config.Backup == nil && s.config.Cluster.Created():
+		s.config.Log.Warn("not creating a cluster, since one was created before and its cap may have been lowered; "+
+			"if every disk is lost, restore a backup, or delete this file on every root to start again from the cluster file",
+			"file", s.config.Cluster.CreatedFile())
+		return 0, nil
 	case s.store.WasDamaged():
 		s.config.Log.Warn("not creating a cluster, since the data directory holds a damaged file; move it away to allow that")
 		return 0, nil
 	}
 	g := s.config.genesis()
-	if err := g.Check(); err != nil {
+	if err := errors.Join(g.Check(), s.config.Cluster.CanNoteCreated()); err != nil {
 		return 0, fmt.Errorf("cannot create the cluster: %w", err)
 	}
 	g.Epoch = 0
 	digest := sha256.New()
 	err := json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err
+}
+
+// noteCreation waits until the cluster exists, and notes that outside the data
+// directory. Otherwise a Create that is left on would answer the loss of every
+// disk with the first day's cap.
+func (s *Server) noteCreation() {
+	for changed := s.Changed(); s.Replicas().Phase() != consensus.Trusted; changed = s.Changed() {
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+	if err := s.config.Cluster.NoteCreated(); err != nil {
+		s.stop(fmt.Errorf("%w; the cluster exists, so start this root without --create", err))
+	}
 }

@@ -163,6 +163,25 @@ func TestEmptyRootIsSentASnapshot(t *testing.T) {
 	}
 }
 
+func TestCreateLeftOnDoesNotBringBackTheFirstCap(t *testing.T) {
+	r := startRoots(t, 3, nil)
+	file := r.configs[1].Cluster
+	r.setCap(200_000)
+	r.await("the creation to be noted", file.Created)
+	r.stop(1, 2, 3)
+	for _, c := range r.configs {
+		c.DataDir = t.TempDir()
+	}
+	r.start(1, 2, 3)
+	for _, server := range r.servers {
+		r.await("the root to refuse", func() bool { return strings.Contains(server.Replicas().Waiting, "every root is empty") })
+	}
+	r.stop(1, 2, 3)
+	check(t, os.Remove(file.CreatedFile()))
+	r.start(1, 2, 3)
+	r.expectCap(file.Cap)
+}
+
 func TestPortServesAPIAndOnlyRootsAsPeers(t *testing.T) {
 	r := startRoots(t, 3, func(c *rootd.Config) {
 		c.Handler = func(*rootd.Server) http.Handler {

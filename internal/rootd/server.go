@@ -44,12 +44,15 @@ type Config struct {
 	DataDir string
 
 	// Create makes a new cluster if every root is empty and has it set. Its first
-	// state is Backup, a snapshot, or without one the cluster file's.
+	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
 	Create bool
 	Backup []byte
 
 	// Without lists roots that a restart of the cluster need not wait for.
 	Without []int
+
+	// AcceptLoss lets the cluster go on although most roots are empty.
+	AcceptLoss bool
 
 	Handler func(*Server) http.Handler // the API; nil for none
 	Applied func(*state.State)         // as in root.Config
@@ -128,6 +131,9 @@ func (s *Server) start() error {
 		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
+	if s.config.Create && !s.config.Cluster.Created() {
+		s.work.Go(s.noteCreation)
+	}
 	if s.config.Handler != nil {
 		s.http.Handler = s.config.Handler(s)
 	}
@@ -192,12 +198,15 @@ func (s *Server) load() (err error) {
 	if len(c.Without) > 0 {
 		c.Log.Warn("a restart of the cluster will not wait for these roots; leave out --without next time", "roots", c.Without)
 	}
+	if c.AcceptLoss {
+		c.Log.Warn("the cluster will go on even if saved changes are lost; check the cap, and leave out --accept-loss next time")
+	}
 	create, err := s.creation(stored)
 	if err != nil {
 		return err
 	}
 	s.replica, err = consensus.New(consensus.Config{
-		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Without: c.Without,
+		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Without: c.Without, AcceptLoss: c.AcceptLoss,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {

@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+)
+
+const createdNote = "The roots have created this cluster. While this file is here, --create does nothing.\n"
+
+// CreatedFile returns the path of the note that the roots have created the
+// cluster. It lies with their keys, and so outlasts their data directories.
+func (c *Config) CreatedFile() string { return filepath.Join(c.Dir, rootsDir, "created") }
+
+// Created reports whether that note may be there.
+func (c *Config) Created() bool {
+	_, err := os.Lstat(c.CreatedFile())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// CanNoteCreated returns why the note is not there and cannot be written, or nil.
+func (c *Config) CanNoteCreated() error {
+	dir := filepath.Dir(c.CreatedFile())
+	if err := unix.Access(dir, unix.W_OK); err != nil && !c.Created() {
+		return fmt.Errorf("%s: %w; make it writable for this one start", dir, err)
+	}
+	return nil
+}
+
+// NoteCreated writes the note.
+func (c *Config) NoteCreated() error {
+	path := c.CreatedFile()
+	return renameio.WriteFile(path, []byte(createdNote), ownerOnly, renameio.WithTempDir(filepath.Dir(path)))
+}
