@@ -15,9 +15,9 @@ type peer struct {
 
 	clock clock.Time // the highest reading that it has sent
 	quiet int        // ticks since that reading
-	// absent means that it was silent when this replica was elected, and still is.
-	// Otherwise a dead leader would be shown as a sound follower for a second, and
-	// whoever trusted that could stop a second root.
+	// absent means that it hung up, or was silent when this replica was elected, and
+	// has sent nothing since. Otherwise a dead root would be shown as a sound follower
+	// for a second, and whoever trusted that could stop a second root.
 	absent bool
 
 	// The rest matters only while this replica leads.

@@ -399,3 +399,15 @@ func TestNewLeaderShowsTheDeadOneAsMissing(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicaThatHungUpIsMissingUntilHeardAgain(t *testing.T) {
+	eachSize(t, func(w *world) {
+		leader, others := w.roles()
+		id := others[0].config.ID
+		phase := func() consensus.Phase { return leader.run.Status().Replicas[id-1].Phase }
+		if leader.run.HungUp(id); phase() != consensus.Missing {
+			w.failf("it is shown as %v", phase())
+		}
+		w.await("its return", 200*ms, func() bool { return phase() == consensus.Trusted })
+	})
+}

@@ -52,6 +52,13 @@ type Member struct {
 // Trusted, its Machine's state must not be used to answer anyone.
 func (s Status) Phase() Phase { return s.Replicas[s.ID-1].Phase }
 
+// HungUp says that a connection from a replica has ended. It changes only Status.
+func (r *Replica) HungUp(id int) {
+	if p := r.peer(id); p != nil {
+		p.absent = true
+	}
+}
+
 // Status describes the cluster.
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}

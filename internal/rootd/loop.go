@@ -43,6 +43,8 @@ func (s *Server) receive(m consensus.Message) {
 	s.post(func() { s.filter(m, m.From, false, s.replica.Receive) })
 }
 
+func (s *Server) hungUp(id int) { s.post(func() { s.replica.HungUp(id) }) }
+
 // filter passes m on as Config.PeerFilter says.
 func (s *Server) filter(m consensus.Message, peer int, outbound bool, pass func(consensus.Message)) {
 	if s.config.PeerFilter == nil {

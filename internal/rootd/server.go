@@ -137,7 +137,7 @@ func (s *Server) start() error {
 	if s.config.Handler != nil {
 		s.http.Handler = s.config.Handler(s)
 	}
-	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, s.receive)) })
+	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, s.receive, s.hungUp)) })
 	return nil
 }
 

@@ -120,8 +120,8 @@ func (l *Links) Close() {
 
 // Serve runs server under TLS until it is closed, for both HTTP clients and other
 // roots. Only roots are asked for a certificate. Their messages go to deliver, on
-// one goroutine for each connection.
-func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver func(consensus.Message)) error {
+// one goroutine for each connection, which ends by calling hungUp.
+func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver func(consensus.Message), hungUp func(id int)) error {
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA,
@@ -144,14 +144,14 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver fu
 			if s, ok := conn.NetConn().(*stream); ok {
 				s.rawReads = true
 			}
-			err := l.receive(bufio.NewReader(conn), deliver)
+			err := l.receive(bufio.NewReader(conn), deliver, hungUp)
 			l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 		},
 	}
 	return server.ServeTLS(streamListener{listener}, "", "")
 }
 
-func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message)) error {
+func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message), hungUp func(id int)) error {
 	var id int
 	var claimed string
 	if _, err := fmt.Fscanf(from, prefaceFormat, &id, &claimed); err != nil {
@@ -159,6 +159,7 @@ func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message)) err
 	}
 	if r := l.routes[id]; r != nil {
 		r.claimed.Store(&claimed)
+		defer hungUp(id)
 	}
 	var frame []byte
 	for length := make([]byte, lengthSize); ; {
