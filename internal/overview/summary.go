@@ -24,6 +24,7 @@ const maxPending = 20
 type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
+	Most                 power.Watts // every node at the hardware's highest setting
 	Noticed              uint64
 	Pending              []uint64 // revisions
 	Accounts             []state.Account
@@ -33,8 +34,8 @@ type Stamp struct {
 // CaptureStamp costs a step for each enclave.
 func CaptureStamp(s *state.State) Stamp {
 	stamp := Stamp{
-		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), Noticed: s.Noticed(),
-		Accounts: s.Accounts, history: s.History, denials: s.Denials,
+		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), Most: power.Watts(s.NodeCount()) * s.Max,
+		Noticed: s.Noticed(), Accounts: s.Accounts, history: s.History, denials: s.Denials,
 	}
 	for _, p := range s.Pending {
 		stamp.Pending = append(stamp.Pending, p.Revision)
@@ -49,8 +50,11 @@ func (s Stamp) Covers(other Stamp) bool {
 }
 
 // DescribeCap takes the enforced cap from the ledger, which bounds every setting.
+// After a restore the ledger counts a node's highest setting both as its floor and
+// as its lease, which is more than the hardware can take.
 func (s Stamp) DescribeCap() api.Cap {
-	return api.Cap{CapW: int64(s.Cap), EnforcedW: int64(max(s.Cap, s.Floors+s.Held)), LowestW: int64(s.Lowest), Revision: s.Changed}
+	enforced := max(s.Cap, min(s.Floors+s.Held, s.Most))
+	return api.Cap{CapW: int64(s.Cap), EnforcedW: int64(enforced), LowestW: int64(s.Lowest), Revision: s.Changed}
 }
 
 // Summary describes the cluster down to its enclaves.

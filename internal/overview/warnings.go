@@ -7,7 +7,6 @@ import (
 
 	"wattlease/internal/api"
 	"wattlease/internal/hostlist"
-	"wattlease/internal/power"
 	"wattlease/internal/state"
 )
 
@@ -67,8 +66,8 @@ func (s *Summary) warnings(status api.Status) []api.Warning {
 	if s.holdingOff() {
 		warn("hold_off", "leases from before the restore may still be out, so nodes stay at their floors for a few seconds")
 	}
-	if most := power.Watts(s.nodes) * s.Max; s.Cap > most {
-		warn("cap_above_hardware", "the cap limits nothing: all nodes together take at most %v", most)
+	if s.Cap > s.Most {
+		warn("cap_above_hardware", "the cap limits nothing: all nodes together take at most %v", s.Most)
 	}
 	return warnings
 }
