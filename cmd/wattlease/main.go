@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"regexp"
@@ -58,6 +59,9 @@ func run() int {
 	}
 	return exitBadInput
 }
+
+// newLog returns the log of a role that keeps running.
+func newLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
 
 // exitError is an error that chooses the process's exit code.
 type exitError interface {

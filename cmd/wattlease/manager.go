@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
-	"os"
 	"runtime"
 
 	"wattlease/internal/cluster"
@@ -42,7 +40,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := managerd.Config{ID: c.ID, Addr: addrs[0], Monitor: c.Monitor, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	m := managerd.Config{ID: c.ID, Addr: addrs[0], Monitor: c.Monitor, Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"math"
 	"net"
 	"net/netip"
@@ -49,7 +48,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	agents := agentd.Config{Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	agents := agentd.Config{Log: newLog()}
 	if agents.Addrs, err = listenAddrs(c.Listen, len(names)); err != nil {
 		return err
 	}

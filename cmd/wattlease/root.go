@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
-	"os"
 	"path/filepath"
 
 	"wattlease/internal/apiserver"
@@ -41,7 +39,7 @@ func (f rootFlags) dataDir() string {
 // serve runs the root until ctx ends.
 func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Config) (err error) {
 	config.ID, config.DataDir, config.Handler = f.ID, f.dataDir(), apiserver.Handler
-	config.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	config.Log = newLog()
 	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
 		return err
 	}
@@ -50,11 +48,7 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 		return err
 	}
 	config.Log.Info("root started", "id", f.ID, "address", config.Cluster.Roots[f.ID-1], "data", config.DataDir)
-	select {
-	case <-ctx.Done():
-	case <-server.Context().Done():
-	}
-	return server.Close()
+	return server.Wait(ctx)
 }
 
 type rootCommand struct {

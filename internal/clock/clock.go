@@ -20,6 +20,9 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns the time from u to t.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
+// Microseconds returns the reading in the unit of a run's record.
+func (t Time) Microseconds() int64 { return time.Duration(t).Microseconds() }
+
 // Clock is a source of readings that never go back.
 type Clock interface {
 	Now() Time

@@ -16,21 +16,15 @@ import (
 	"unicode"
 
 	"wattlease/internal/hostlist"
+	"wattlease/internal/lease"
 	"wattlease/internal/power"
 	"wattlease/internal/wire"
 )
 
 // The default ports. Manager N takes ManagerPorts+N.
 const (
-	RootPort     = 7400
-	NodePort     = 7401
+	rootPort     = 7400
 	ManagerPorts = 7410
-)
-
-// The limits on an enclave's size.
-const (
-	minEnclave = 64
-	maxEnclave = 512
 )
 
 // Config is a cluster file. Roots says where the cluster is. The other fields
@@ -97,8 +91,8 @@ func (c *Config) check() error {
 		return faultIn("min", "must be above zero")
 	case c.Max <= c.Min:
 		return faultIn("max", "%v must be above min, %v", c.Max, c.Min)
-	case c.EnclaveSize < minEnclave || c.EnclaveSize > maxEnclave:
-		return faultIn("enclave_size", "an enclave has %d to %d nodes, not %d", minEnclave, maxEnclave, c.EnclaveSize)
+	case c.EnclaveSize < lease.MinEnclave || c.EnclaveSize > lease.MaxEnclave:
+		return faultIn("enclave_size", "an enclave has %d to %d nodes, not %d", lease.MinEnclave, lease.MaxEnclave, c.EnclaveSize)
 	}
 	return nil
 }
@@ -107,7 +101,7 @@ func withPort(address string) (string, error) {
 	address = strings.TrimSpace(address)
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		host, port = strings.Trim(address, "[]"), strconv.Itoa(RootPort)
+		host, port = strings.Trim(address, "[]"), strconv.Itoa(rootPort)
 	}
 	ip, err := netip.ParseAddr(host)
 	if ip.IsUnspecified() || ip.Zone() != "" || err != nil && (host == "" || strings.ContainsFunc(host, notInHostName)) {

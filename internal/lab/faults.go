@@ -71,7 +71,7 @@ func (r *run) setZero(zero clock.Time) error {
 		drift := newDrift(&e, nodes, zero.Add(e.At))
 		drifts = append(drifts, drift)
 		if line := r.newFault(&e, r.localPart(nodes), nil); len(line.Target) > 0 {
-			line.FromUS, line.ToUS = micros(drift.From), micros(drift.To)
+			line.FromUS, line.ToUS = drift.From.Microseconds(), drift.To.Microseconds()
 			r.note(func(h *history) { h.faults = append(h.faults, line) })
 		}
 	}
@@ -126,7 +126,7 @@ func (r *run) inject(ctx context.Context, e *scenario.Event) error {
 	}
 	inEffect := fault.True.Now()
 	line := r.newFault(e, mine, from)
-	line.FromUS = micros(inEffect)
+	line.FromUS = inEffect.Microseconds()
 	if len(mine) > 0 {
 		r.note(func(h *history) { h.faults = append(h.faults, line) })
 		r.tell("%s %s", e.Do, briefly(line.Target))
@@ -138,7 +138,7 @@ func (r *run) inject(ctx context.Context, e *scenario.Event) error {
 	if e.For == 0 || !sleepUntil(ctx, end) {
 		return nil
 	}
-	r.note(func(*history) { line.ToUS = micros(end) })
+	r.note(func(*history) { line.ToUS = end.Microseconds() })
 	r.countFault(target, -1)
 	if len(mine) > 0 {
 		defer r.tell("end of %s %s", e.Do, briefly(line.Target))

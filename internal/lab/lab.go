@@ -209,7 +209,7 @@ func (r *run) finish() error {
 	if err := errors.Join(record.Trim(r.record), r.addVisitors()); err != nil {
 		return err
 	}
-	run := record.Run{ZeroUS: micros(r.zero), EndUS: micros(r.zero.Add(r.Scenario.Duration))}
+	run := record.Run{ZeroUS: r.zero.Microseconds(), EndUS: r.zero.Add(r.Scenario.Duration).Microseconds()}
 	run.EndUS = r.history.close(run.EndUS)
 	if err := r.history.save(r.record); err != nil {
 		return err

@@ -98,10 +98,4 @@ func (r *run) send(ctx context.Context, line *record.Request) (what string, save
 }
 
 // brief makes a name or a hostlist fit a line of progress.
-func brief(s string) string {
-	const most = 48
-	if letters := []rune(text.Printable(s)); len(letters) > most {
-		return string(letters[:most-3]) + "..."
-	}
-	return text.Printable(s)
-}
+func brief(s string) string { return api.Shorten(text.Printable(s), 48) }

@@ -69,6 +69,4 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func micros(t clock.Time) int64 { return time.Duration(t).Microseconds() }
-
-func nowMicros() int64 { return micros(fault.True.Now()) }
+func nowMicros() int64 { return fault.True.Now().Microseconds() }

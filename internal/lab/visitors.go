@@ -34,7 +34,7 @@ func (r *run) addVisitors() error {
 		}
 	}
 	for _, revision := range slices.Sorted(maps.Keys(first)) {
-		if line := first[revision]; line.SentUS <= micros(r.zero.Add(r.Scenario.Duration)) {
+		if line := first[revision]; line.SentUS <= r.zero.Add(r.Scenario.Duration).Microseconds() {
 			r.history.requests = append(r.history.requests, line)
 		}
 	}

@@ -34,3 +34,9 @@ type Fence struct {
 func (f Fence) Less(g Fence) bool {
 	return f.Epoch < g.Epoch || f.Epoch == g.Epoch && f.Revision < g.Revision
 }
+
+// The limits on how many nodes share one lease from the root.
+const (
+	MinEnclave = 64
+	MaxEnclave = 512
+)

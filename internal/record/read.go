@@ -27,8 +27,8 @@ const (
 	ledgerFiles   = LedgerDir + "/*.jsonl"
 )
 
-// glob lists names relative to dir, whose own name may hold any character.
-func glob(dir, pattern string) []string {
+// Glob lists names relative to dir, whose own name may hold any character.
+func Glob(dir, pattern string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), pattern) // only a bad pattern is an error
 	return names
 }
@@ -141,7 +141,7 @@ func onAllCores() *errgroup.Group {
 }
 
 func (r *reader) settings() error {
-	names := glob(r.dir, settingsFiles)
+	names := Glob(r.dir, settingsFiles)
 	files := make([]*fileRows, len(names))
 	group := onAllCores()
 	for i, name := range names {
@@ -218,7 +218,7 @@ func (r *reader) ledger() error {
 	var sources []*Ledger
 	decoded := map[string]*Ledger{}
 	group := onAllCores()
-	for _, name := range glob(r.dir, ledgerFiles) {
+	for _, name := range Glob(r.dir, ledgerFiles) {
 		path := filepath.Join(r.dir, name)
 		lines, err := eachLine(path, func(line []byte, number int) error {
 			us, rest := cutTime(line)

@@ -12,7 +12,7 @@ import (
 // files. Their writers never acted on them. No process may be appending.
 func Trim(dir string) (err error) {
 	for _, pattern := range []string{settingsFiles, ledgerFiles, "*.jsonl"} {
-		for _, name := range glob(dir, pattern) {
+		for _, name := range Glob(dir, pattern) {
 			err = errors.Join(err, trim(filepath.Join(dir, name)))
 		}
 	}

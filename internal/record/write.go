@@ -40,7 +40,7 @@ func WriteRun(dir string, run Run) error {
 	run.Lines = map[string]int{}
 	buffer := make([]byte, 1<<20)
 	for _, pattern := range []string{settingsFiles, ledgerFiles, RequestsFile, FaultsFile} {
-		for _, name := range glob(dir, pattern) {
+		for _, name := range Glob(dir, pattern) {
 			var err error
 			if run.Lines[name], err = countLines(filepath.Join(dir, name), buffer); err != nil {
 				return err

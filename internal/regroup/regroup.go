@@ -8,10 +8,12 @@
 // into a band, always from one side.
 package regroup
 
+import "wattlease/internal/lease"
+
 // The bounds of an enclave's size, and the mean size that regrouping aims for.
 const (
-	MinSize  = 64
-	MaxSize  = 512
+	MinSize  = lease.MinEnclave
+	MaxSize  = lease.MaxEnclave
 	meanSize = 256
 )
 

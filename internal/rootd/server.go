@@ -250,6 +250,15 @@ func (s *Server) Datagrams() datagram.Stats { return s.loop.Stats() }
 // Context ends when the root stops, by Close or by a failure that Close returns.
 func (s *Server) Context() context.Context { return s.ctx }
 
+// Wait closes the root once ctx ends or the root fails.
+func (s *Server) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	return s.Close()
+}
+
 // Close stops the root. A leader hands over first.
 func (s *Server) Close() error {
 	s.stop(errClosed)

@@ -64,15 +64,13 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	if p.failure != nil {
 		return nil, nil, p.failure
 	}
-	p.record.Run = record.Run{ZeroUS: micros(p.zero), EndUS: micros(p.now)}
+	p.record.Run = record.Run{ZeroUS: p.zero.Microseconds(), EndUS: p.now.Microseconds()}
 	counts := Counts{}
 	for name, count := range p.names {
 		counts[name] = *count
 	}
 	return p.record, counts, nil
 }
-
-func micros(t clock.Time) int64 { return time.Duration(t).Microseconds() }
 
 // begin makes this instant time zero.
 func (p *player) begin() {
@@ -115,7 +113,7 @@ func (p *player) request(e *scenario.Event) {
 	m := &p.scenario.Machine
 	q := p.ask(state.Request{Kind: state.Kind(e.Do), Watts: e.Cap + e.Floor, Nodes: m.Hostlist(e.Nodes), To: e.To})
 	line := len(p.record.Requests)
-	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, micros(p.now)))
+	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
 	p.follow(q, line)
 	p.after(min(requestLimit, p.scenario.Duration-e.At), func() {
 		q.dropped = true
@@ -132,12 +130,12 @@ func (p *player) follow(q *request, line int) {
 		return
 	case !q.answered:
 	case q.result.Refusal != nil:
-		r.Outcome, r.AnsweredUS = scenario.Refused, new(micros(q.answeredAt))
+		r.Outcome, r.AnsweredUS = scenario.Refused, new(q.answeredAt.Microseconds())
 		return
 	default:
-		r.Outcome, r.SavedUS, r.Revision = scenario.OK, new(micros(q.answeredAt)), new(q.result.Revision)
+		r.Outcome, r.SavedUS, r.Revision = scenario.OK, new(q.answeredAt.Microseconds()), new(q.result.Revision)
 		if p.log.state.Enforced(q.result.Revision) {
-			r.DoneUS = new(micros(p.now))
+			r.DoneUS = new(p.now.Microseconds())
 			return
 		}
 	}
@@ -164,7 +162,7 @@ func (p *player) received(_, _ *process, _ wire.Message) {}
 func (p *player) landed(n *node) {
 	s, settings := &n.setting, p.record.Settings
 	rows := &settings.Rows[n.number]
-	if last := len(*rows) - 1; last >= 0 && (*rows)[last].At(micros(p.now)) == s.Cap {
+	if last := len(*rows) - 1; last >= 0 && (*rows)[last].At(p.now.Microseconds()) == s.Cap {
 		*p.counter("write that only renews")++
 	} else {
 		*p.counter("write that changes the setting")++
@@ -173,7 +171,7 @@ func (p *player) landed(n *node) {
 		*rows = slices.Grow(*rows, len(*rows)) // append would grow long lists by less, and copy them more often
 	}
 	*rows = append(*rows, record.Row{
-		TimeUS: micros(p.now), UntilUS: micros(max(n.clock.when(s.Until), p.now)),
+		TimeUS: p.now.Microseconds(), UntilUS: max(n.clock.when(s.Until), p.now).Microseconds(),
 		Cap: int32(s.Cap), Floor: int32(s.Floor), Enclave: settings.EnclaveIndex(s.Enclave), Manager: s.Manager,
 	})
 }
@@ -185,7 +183,7 @@ func (p *player) committed(c state.Command, _ state.Result) {
 		*p.counter("log entry of the leader's")++
 	}
 	s := p.log.state
-	line := record.Ledger{TimeUS: micros(p.now), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
+	line := record.Ledger{TimeUS: p.now.Microseconds(), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}

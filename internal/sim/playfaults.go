@@ -29,14 +29,14 @@ func (p *player) fault(e *scenario.Event) {
 		}
 	}
 	line := record.Fault{
-		Do: e.Do, FromUS: micros(p.now), ToUS: micros(p.zero.Add(p.scenario.Duration)),
+		Do: e.Do, FromUS: p.now.Microseconds(), ToUS: p.zero.Add(p.scenario.Duration).Microseconds(),
 		Target: sides(targets), From: sides(others), OneWay: e.OneWay,
 	}
 	if e.Do == scenario.Drift {
 		line.Rate = &e.Rate
 	}
 	if e.For > 0 {
-		line.ToUS = micros(p.now.Add(e.For))
+		line.ToUS = p.now.Add(e.For).Microseconds()
 		for _, lift := range lifts {
 			p.after(e.For, lift)
 		}

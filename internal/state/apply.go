@@ -47,9 +47,6 @@ func (s *State) Apply(index uint64, c Command) Result {
 	if s.needed+held <= s.Cap {
 		s.reserveFloors()
 	}
-	if s.reserved+held <= s.Cap {
-		s.EnforcedCap = s.Cap
-	}
 	s.prunePending(s.reserved+held <= s.Cap)
 	return result
 }

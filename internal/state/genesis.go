@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"wattlease/internal/lease"
 	"wattlease/internal/power"
 )
 
@@ -41,7 +42,7 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	}
 	s := New()
 	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
-	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, 64), cmp.Or(s.MaxEnclave, 512)
+	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)
 	if s.Min <= 0 || s.Max <= s.Min {
 		return nil, errors.New("the lowest setting must be above 0 W and below the highest")

@@ -114,6 +114,7 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := New()
 		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 10, Max: 30, MinEnclave: 2, MaxEnclave: 8}, Cap: 300, Nodes: "n[1-12]"}})
+		enforced := s.Cap // the last cap that the ledger fitted
 		for index := uint64(2); index < 60; index++ {
 			restored, err := Restore(s.Snapshot()())
 			if err != nil {
@@ -134,8 +135,11 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 					reserved += n.Reserved
 				}
 			}
-			if reserved != s.Floors() || offered > s.Headroom() || s.Floors()+s.Held() > max(s.Cap, s.EnforcedCap) {
-				t.Fatalf("cap %d (enforced %d), floors %d (summed %d), offered %d, held %d", s.Cap, s.EnforcedCap, s.Floors(), reserved, offered, s.Held())
+			if s.Floors()+s.Held() <= s.Cap {
+				enforced = s.Cap
+			}
+			if reserved != s.Floors() || offered > s.Headroom() || s.Floors()+s.Held() > max(s.Cap, enforced) {
+				t.Fatalf("cap %d (enforced %d), floors %d (summed %d), offered %d, held %d", s.Cap, enforced, s.Floors(), reserved, offered, s.Held())
 			}
 		}
 	})

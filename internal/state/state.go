@@ -34,18 +34,17 @@ type State struct {
 // Machine holds the state's single values.
 type Machine struct {
 	Limits
-	Epoch       uint64 // 0 until the cluster has been created
-	Base        uint64 // a revision is Base plus a log index
-	Revision    uint64 // of the last entry applied
-	Changed     uint64 // revision of the last change that an operator made
-	Cap         power.Watts
-	EnforcedCap power.Watts // the last cap that the ledger fitted
+	Epoch    uint64 // 0 until the cluster has been created
+	Base     uint64 // a revision is Base plus a log index
+	Revision uint64 // of the last entry applied
+	Changed  uint64 // revision of the last change that an operator made
+	Cap      power.Watts
 }
 
 // Limits are fixed when a cluster is created.
 type Limits struct {
 	Min, Max               power.Watts // the hardware's range of settings
-	MinEnclave, MaxEnclave int         // nodes; 0 in a Genesis means 64 and 512
+	MinEnclave, MaxEnclave int         // nodes; 0 in a Genesis means package lease's
 	EnclaveSize            int         // of enclaves that are made for new nodes
 	FollowJobs             bool
 }

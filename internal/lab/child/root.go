@@ -3,7 +3,6 @@ package child
 import (
 	"context"
 	"errors"
-	"time"
 
 	"wattlease/internal/apiserver"
 	"wattlease/internal/cluster"
@@ -46,7 +45,7 @@ func (c *child) root(ctx context.Context) error {
 			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, peer), outbound)
 		},
 		Applied: func(s *state.State) {
-			us := time.Duration(fault.True.Now()).Microseconds()
+			us := fault.True.Now().Microseconds()
 			err := ledger.AppendEncoded(encoder.line(s, us))
 			if request, ok := visitorsChange(s, us); ok {
 				err = errors.Join(err, visitors.Append(request))
@@ -59,11 +58,7 @@ func (c *child) root(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-ctx.Done():
-	case <-server.Context().Done():
-	}
-	return server.Close()
+	return server.Wait(ctx)
 }
 
 // visitorsChange returns the cap or floor that was just saved, unless the lab asked

@@ -25,7 +25,7 @@ type life struct {
 
 func (l *life) isReference() bool { return l.Machine == len(l.Layout.Machines)-1 }
 
-func (l *life) micros(t clock.Time) int64 { return time.Duration(l.clocks.Reference(t)).Microseconds() }
+func (l *life) micros(t clock.Time) int64 { return l.clocks.Reference(t).Microseconds() }
 
 func (l *life) shift(us int64) int64 { return l.micros(clock.Time(us) * clock.Time(time.Microsecond)) }
 
@@ -94,7 +94,7 @@ func (l *life) copyLedger(out, name string) error {
 // faults returns those that the lab made. They ended with it at the latest.
 func (l *life) faults() ([]record.Fault, error) {
 	faults, err := record.ReadLog[record.Fault](filepath.Join(l.dir, record.FaultsFile))
-	began, last := time.Duration(l.Began).Microseconds(), time.Duration(l.last).Microseconds()
+	began, last := l.Began.Microseconds(), l.last.Microseconds()
 	for i := range faults {
 		f := &faults[i]
 		f.FromUS, f.ToUS = l.shift(max(f.FromUS, began)), l.shift(min(f.ToUS, last))

@@ -128,10 +128,10 @@ func (m *merger) write() error {
 	var files errgroup.Group
 	files.SetLimit(runtime.GOMAXPROCS(0))
 	for _, l := range m.lives {
-		for _, name := range glob(l.dir, record.SettingsDir+"/*.csv") {
+		for _, name := range record.Glob(l.dir, record.SettingsDir+"/*.csv") {
 			files.Go(func() error { return l.copySettings(m.out, name) })
 		}
-		for _, name := range glob(l.dir, record.LedgerDir+"/*.jsonl") {
+		for _, name := range record.Glob(l.dir, record.LedgerDir+"/*.jsonl") {
 			files.Go(func() error { return l.copyLedger(m.out, name) })
 		}
 		requests, unread := record.ReadLog[record.Request](filepath.Join(l.dir, record.RequestsFile)) // only the reference has any

@@ -7,7 +7,6 @@ package part
 
 import (
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -58,9 +57,4 @@ func Find(dir string) (map[string]Info, error) {
 		}
 		return err
 	})
-}
-
-func glob(dir, pattern string) []string {
-	names, _ := fs.Glob(os.DirFS(dir), pattern) // only a bad pattern is an error
-	return names
 }
