@@ -11,12 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"wattlease/internal/api"
 	"wattlease/internal/installed"
 	"wattlease/internal/lab/layout"
 	"wattlease/internal/lab/process"
+	"wattlease/internal/poll"
 )
 
 // site is three roots and a two-node Slurm on this machine, joined by the packaged hook.
@@ -68,12 +68,9 @@ func (s *site) start(name string, args ...string) *process.Process {
 // await polls until get returns want.
 func (s *site) await(want string, get func() string) {
 	s.Helper()
-	deadline := time.Now().Add(time.Minute)
-	for got := get(); got != want; got = get() {
-		if time.Now().After(deadline) {
-			s.Fatalf("got %q, want %q", got, want)
-		}
-		time.Sleep(100 * time.Millisecond)
+	var got string
+	if !poll.Until(func() bool { got = get(); return got == want }) {
+		s.Fatalf("got %q, want %q", got, want)
 	}
 }
 

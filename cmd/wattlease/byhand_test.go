@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"wattlease/internal/hardware"
-	"wattlease/internal/lab/layout"
 )
 
 // machine returns a cluster directory with the cluster file and only these others.
@@ -25,14 +23,8 @@ func machine(t *testing.T, from string, files ...string) string {
 
 func TestRolesStartByHandWithOnlyTheirOwnKeys(t *testing.T) {
 	t.Parallel()
-	ports := layout.Layout{Roots: 3}
-	t.Cleanup(must(ports.ClaimLoopback()))
-	var roots []string
-	for _, addr := range ports.RootAddrs() {
-		roots = append(roots, addr.String())
-	}
-	dir, devices := filepath.Join(t.TempDir(), "cluster"), t.TempDir()
-	start(t, "init", dir, "--nodes", "gpu-a,login[01-63]", "--cap", "100kW", "--roots", strings.Join(roots, ",")).finish(0)
+	s := newSite(t, "gpu-a,login[01-63]", "100kW")
+	dir, devices := s.dir, t.TempDir()
 
 	own := machine(t, dir, "nodes/gpu-a.key")
 	node := func(name string) *program {
@@ -40,16 +32,12 @@ func TestRolesStartByHandWithOnlyTheirOwnKeys(t *testing.T) {
 	}
 	agent := node("gpu-a")
 	start(t, "manager", "--id", "1", "--listen", "127.0.0.1:0", "--cluster", machine(t, dir, "managers/lease.key"))
-	for i := range roots {
+	for i := range s.addrs {
 		start(t, "root", "--id", strconv.Itoa(i+1), "--create", "--data", t.TempDir(),
 			"--cluster", machine(t, dir, "ca.pem", "roots/lease.key", "roots/tls.pem"))
 	}
 	agent.await("agent started")
-	device := func() hardware.State {
-		var states []hardware.State
-		must(0, json.Unmarshal([]byte(start(t, "device", "show", "--devices", devices, "--json").finish(0)), &states))
-		return states[0]
-	}
+	device := func() hardware.State { return showDevice(t, devices, "gpu-a") }
 	eventually(t, "the node has what it wants", func() bool { return device().Setting >= 2500 })
 
 	for name, advice := range map[string]string{"gpu-a": "another agent", "login01": "wattlease node-key"} {

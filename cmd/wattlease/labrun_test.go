@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -66,13 +65,7 @@ func TestStoppedNodeFallsToItsFloor(t *testing.T) {
 	t.Parallel()
 	lab, _ := startLab(t, "1h")
 	devices := lab.await(`WATTLEASE_DEVICES=(\S+)\n`)[1]
-	read := func() hardware.State {
-		var states []hardware.State
-		if err := json.Unmarshal([]byte(start(t, "device", "show", "n0001", "--devices", devices, "--json").finish(0)), &states); err != nil {
-			t.Fatal(err)
-		}
-		return states[0]
-	}
+	read := func() hardware.State { return showDevice(t, devices, "n0001") }
 	eventually(t, "the node is above its floor", func() bool { return read().Setting > 2000 })
 	agent := children(lab)["n0001"]
 	if err := must(os.FindProcess(agent)).Signal(syscall.SIGSTOP); agent == 0 || err != nil {

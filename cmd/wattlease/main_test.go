@@ -10,15 +10,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"wattlease/internal/poll"
 )
 
-const (
-	// asProgram makes the test binary act as wattlease, race detector included.
-	asProgram = "WATTLEASE_TEST_AS_PROGRAM"
-
-	// patience bounds every wait. It is there to end a hang, not to judge speed.
-	patience = time.Minute
-)
+// asProgram makes the test binary act as wattlease, race detector included.
+const asProgram = "WATTLEASE_TEST_AS_PROGRAM"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
@@ -75,7 +72,7 @@ func (p *program) signal(s os.Signal) {
 func (p *program) await(pattern string) []string {
 	p.t.Helper()
 	expression := regexp.MustCompile(pattern)
-	for over, limit := false, time.After(patience); ; {
+	for over, limit := false, time.After(poll.Patience); ; {
 		if match := expression.FindStringSubmatch(p.String()); match != nil {
 			return match
 		}
@@ -97,7 +94,7 @@ func (p *program) finish(code int) string {
 	p.t.Helper()
 	select {
 	case <-p.ended:
-	case <-time.After(patience):
+	case <-time.After(poll.Patience):
 		p.t.Fatalf("%v did not end:\n%s", p.cmd.Args[1:], p)
 	}
 	if p.cmd.ProcessState.ExitCode() != code {
@@ -108,10 +105,8 @@ func (p *program) finish(code int) string {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for limit := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatalf("waited in vain until %s", what)
-		}
+	if !poll.Until(holds) {
+		t.Fatalf("waited in vain until %s", what)
 	}
 }
 

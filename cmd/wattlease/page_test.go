@@ -1,12 +1,7 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -15,55 +10,27 @@ import (
 
 	"wattlease/internal/api"
 	"wattlease/internal/installed"
-	"wattlease/internal/lab/layout"
 	"wattlease/internal/web/browsertest"
 )
 
 // busyCluster is 3 roots, a manager and 64 nodes that all want more than the cap of 160 kW gives them.
 type busyCluster struct {
-	t       *testing.T
-	dir     string
-	addrs   []string
+	*site
 	roots   []*program
 	manager *program
 }
 
 func startBusyCluster(t *testing.T) *busyCluster {
 	installed.Program(t, "chromium")
-	ports := layout.Layout{Roots: 3}
-	t.Cleanup(must(ports.ClaimLoopback()))
-	c := &busyCluster{t: t, dir: filepath.Join(t.TempDir(), "cluster")}
-	for _, addr := range ports.RootAddrs() {
-		c.addrs = append(c.addrs, addr.String())
-	}
-	start(t, "init", c.dir, "--nodes", "n[01-64]", "--cap", "160kW", "--roots", strings.Join(c.addrs, ",")).finish(0)
-	for id := 1; id <= len(c.addrs); id++ {
-		c.roots = append(c.roots, c.start("root", "--id", fmt.Sprint(id), "--data", t.TempDir(), "--create"))
-	}
+	c := &busyCluster{site: newSite(t, "n[01-64]", "160kW")}
+	c.roots = c.createRoots()
 	c.manager = c.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
 	c.start("node", "--name", "n[01-64]", "--listen", "127.0.0.1:0", "--devices", t.TempDir())
 	return c
 }
 
-func (c *busyCluster) start(args ...string) *program {
-	return start(c.t, append(args, "--cluster", c.dir)...)
-}
-
 func (c *busyCluster) token(name, role string) string {
 	return c.start("token", "create", name, "--role", role).await(`(?m)^(wl_\S+)\n`)[1]
-}
-
-// leader returns the leader's index, once the other roots have caught up.
-func (c *busyCluster) leader() (leader int) {
-	eventually(c.t, "all roots have caught up", func() bool {
-		var s api.Status
-		if err := json.Unmarshal([]byte(c.start("status", "--json").await(`(?m)^\{.*\}\n`)[0]), &s); err != nil {
-			c.t.Fatal(err)
-		}
-		leader = slices.IndexFunc(s.Roots, func(r api.Root) bool { return r.State == api.RootLeader })
-		return len(slices.DeleteFunc(s.Roots, func(r api.Root) bool { return r.State != api.RootFollower })) == 2
-	})
-	return leader
 }
 
 func previewCap(tab *browsertest.Tab, kilowatts, reason string) {

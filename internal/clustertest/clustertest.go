@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
-	"time"
 
 	"wattlease/internal/agentd"
 	"wattlease/internal/api"
@@ -21,6 +20,7 @@ import (
 	"wattlease/internal/cluster"
 	"wattlease/internal/hardware"
 	"wattlease/internal/managerd"
+	"wattlease/internal/poll"
 	"wattlease/internal/power"
 	"wattlease/internal/rootd"
 )
@@ -35,9 +35,6 @@ const (
 
 	rackSize = 64
 )
-
-// patience only ends a test that would hang.
-const patience = time.Minute
 
 // Cluster ends with its test.
 type Cluster struct {
@@ -119,17 +116,16 @@ func (c *Cluster) Token(name, role string) string {
 }
 
 // Await returns the first status that is as wanted.
-func (c *Cluster) Await(what string, wanted func(api.Status) bool) api.Status {
+func (c *Cluster) Await(what string, wanted func(api.Status) bool) (status api.Status) {
 	c.tb.Helper()
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		status, err := c.Admin.Status(c.tb.Context())
-		if err == nil && wanted(status) {
-			return status
-		}
-		if time.Since(began) > patience {
-			c.tb.Fatalf("gave up waiting for %s: %+v, %v", what, status, err)
-		}
+	var err error
+	if !poll.Until(func() bool {
+		status, err = c.Admin.Status(c.tb.Context())
+		return err == nil && wanted(status)
+	}) {
+		c.tb.Fatalf("gave up waiting for %s: %+v, %v", what, status, err)
 	}
+	return status
 }
 
 // StartNodes returns once the nodes draw within 1% of their demand.

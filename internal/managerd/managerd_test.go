@@ -9,12 +9,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"wattlease/internal/clock"
 	"wattlease/internal/datagram"
 	"wattlease/internal/installed"
 	"wattlease/internal/lease"
+	"wattlease/internal/poll"
 	"wattlease/internal/seal"
 	"wattlease/internal/wire"
 )
@@ -84,10 +84,8 @@ func TestHealthAndMetricsFollowTheManager(t *testing.T) {
 		t.Errorf("with no leader: healthz %d, readyz %d %q, POST %d", alive, ready, why, posted)
 	}
 	_ = root.Post(t.Context(), func() { root.elected = true })
-	for began := time.Now(); ready != http.StatusOK; ready, _ = call(t, "GET", url+"/readyz") {
-		if time.Sleep(20 * time.Millisecond); time.Since(began) > 20*time.Second {
-			t.Fatal("the manager never became ready")
-		}
+	if !poll.Until(func() bool { ready, _ = call(t, "GET", url+"/readyz"); return ready == http.StatusOK }) {
+		t.Fatal("the manager never became ready")
 	}
 	_, metrics := call(t, "GET", url+"/metrics")
 	for _, want := range []string{"wattlease_manager_has_leader 1", `wattlease_manager_dropped_datagrams_total{reason="misaddressed"}`} {

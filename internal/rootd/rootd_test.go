@@ -16,6 +16,7 @@ import (
 	"wattlease/internal/cluster"
 	"wattlease/internal/clustertest"
 	"wattlease/internal/datagram"
+	"wattlease/internal/poll"
 	"wattlease/internal/power"
 	"wattlease/internal/root"
 	"wattlease/internal/rootd"
@@ -210,7 +211,7 @@ func TestPortServesAPIAndOnlyRootsAsPeers(t *testing.T) {
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil },
 		})
 		check(t, err)
-		check(t, conn.SetDeadline(time.Now().Add(patience)))
+		check(t, conn.SetDeadline(time.Now().Add(poll.Patience)))
 		if _, err := conn.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "remote error: tls") {
 			t.Errorf("a peer without the roots' certificate got %v", err)
 		}

@@ -12,14 +12,12 @@ import (
 	"wattlease/internal/clustertest"
 	"wattlease/internal/consensus"
 	"wattlease/internal/consensus/store"
+	"wattlease/internal/poll"
 	"wattlease/internal/power"
 	"wattlease/internal/root"
 	"wattlease/internal/rootd"
 	"wattlease/internal/state"
 )
-
-// patience only ends a test that would hang.
-const patience = 30 * time.Second
 
 // roots is a cluster of roots in this process, on real sockets and disks.
 type roots struct {
@@ -93,13 +91,11 @@ func (r *roots) do(id int, f func(*root.Root)) {
 
 func (r *roots) await(what string, done func() bool) {
 	r.t.Helper()
-	for start := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > patience {
-			for _, server := range r.servers {
-				r.t.Logf("%+v", server.Replicas())
-			}
-			r.t.Fatalf("gave up waiting for %s", what)
+	if !poll.Until(done) {
+		for _, server := range r.servers {
+			r.t.Logf("%+v", server.Replicas())
 		}
+		r.t.Fatalf("gave up waiting for %s", what)
 	}
 }
 
@@ -111,7 +107,7 @@ func (r *roots) submit(id int, request state.Request) error {
 	select {
 	case err := <-outcome:
 		return err
-	case <-time.After(patience):
+	case <-time.After(poll.Patience):
 		return root.ErrUnknown
 	}
 }

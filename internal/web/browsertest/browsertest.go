@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"wattlease/internal/installed"
+	"wattlease/internal/poll"
 )
-
-// patience is how long a page has to reach a state. Only a failing test waits it out.
-const patience = 45 * time.Second
 
 // Tab is the one tab of a browser of its own.
 type Tab struct {
@@ -64,7 +61,7 @@ func Eval[T any](tab *Tab, script string) T {
 
 func run[T any](tab *Tab, action chromedp.Action[T]) T {
 	tab.t.Helper()
-	ctx, cancel := context.WithTimeout(tab.ctx, patience)
+	ctx, cancel := context.WithTimeout(tab.ctx, poll.Patience)
 	defer cancel()
 	value, err := chromedp.Run(ctx, action)
 	if err != nil {
@@ -76,12 +73,12 @@ func run[T any](tab *Tab, action chromedp.Action[T]) T {
 // Await returns once a script is true. It outlasts reloads.
 func (tab *Tab) Await(script string) {
 	tab.t.Helper()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if holds, err := chromedp.Run(tab.ctx, chromedp.Evaluate[bool]("Boolean("+script+")")); err == nil && holds {
-			return
-		}
+	if !poll.Until(func() bool {
+		holds, err := chromedp.Run(tab.ctx, chromedp.Evaluate[bool]("Boolean("+script+")"))
+		return err == nil && holds
+	}) {
+		tab.t.Fatalf("never true: %s\nthe page says:\n%s", script, Eval[string](tab, "document.body.innerText"))
 	}
-	tab.t.Fatalf("never true: %s\nthe page says:\n%s", script, Eval[string](tab, "document.body.innerText"))
 }
 
 // See returns once the element that a selector finds is shown and holds text, in any case.

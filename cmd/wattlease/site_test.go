@@ -1,0 +1,70 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/api"
+	"wattlease/internal/hardware"
+	"wattlease/internal/lab/layout"
+)
+
+// site is a cluster of three roots whose programs a test starts as an admin would.
+type site struct {
+	t          *testing.T
+	dir, disks string
+	addrs      []string
+}
+
+func newSite(t *testing.T, nodes, limit string) *site {
+	ports := layout.Layout{Roots: 3}
+	t.Cleanup(must(ports.ClaimLoopback()))
+	s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir()}
+	for _, addr := range ports.RootAddrs() {
+		s.addrs = append(s.addrs, addr.String())
+	}
+	start(t, "init", s.dir, "--nodes", nodes, "--cap", limit, "--roots", strings.Join(s.addrs, ",")).finish(0)
+	return s
+}
+
+func (s *site) start(args ...string) *program {
+	return start(s.t, append(args, "--cluster", s.dir)...)
+}
+
+// startRoot starts the root at an index of addrs.
+func (s *site) startRoot(i int, flags ...string) *program {
+	id := fmt.Sprint(i + 1)
+	return s.start(append([]string{"root", "--id", id, "--data", filepath.Join(s.disks, id)}, flags...)...)
+}
+
+func (s *site) createRoots() (roots []*program) {
+	for i := range s.addrs {
+		roots = append(roots, s.startRoot(i, "--create"))
+	}
+	return roots
+}
+
+func (s *site) status() (status api.Status) {
+	must(0, json.Unmarshal([]byte(s.start("status", "--json").await(`(?m)^\{.*\}\n`)[0]), &status))
+	return status
+}
+
+// leader returns the leader's index, once the other roots have caught up.
+func (s *site) leader() (leader int) {
+	eventually(s.t, "all roots have caught up", func() bool {
+		roots := s.status().Roots
+		leader = slices.IndexFunc(roots, func(r api.Root) bool { return r.State == api.RootLeader })
+		return leader >= 0 && len(slices.DeleteFunc(roots, func(r api.Root) bool { return r.State != api.RootFollower })) == 2
+	})
+	return leader
+}
+
+func showDevice(t *testing.T, devices, node string) hardware.State {
+	var states []hardware.State
+	must(0, json.Unmarshal([]byte(start(t, "device", "show", node, "--devices", devices, "--json").finish(0)), &states))
+	return states[0]
+}
