@@ -79,3 +79,15 @@ refusals look needless from `floors_w` alone. The second auditor now demands tha
 
 **Left as it is.** While an enclave changes manager more often than every 4.6 s, the watts of its dead nodes stay reserved and their
 moves stay open. With 20 of 640 nodes dead and a takeover every 2.1 s, 1.7% was stranded, against 0.4% with no takeover.
+
+## Repeats
+
+Every schedule was played twice more, unchanged: with the hand-over on top of caf532f, and at c2a4c2a. The first repeat was clean.
+In the second `wattlease audit` passed every run, and the outside checks called four refusals needless. Their models were at fault:
+
+- Two had an `if_revision` that one of the scenario's own moves had outdated, as the history shows. The model knew only its clients' changes.
+- Two, in seed 7120, came while some floors were being raised and others lowered. The contract reserves each node's higher floor until
+  its change is done; the second auditor had compared only the two totals.
+
+With those rules added the same records pass, and the 11 errors planted for the second auditor are still caught. At c2a4c2a the
+worst lowering took 4.42 s, the cap was in use 0.47 s after all managers came back, and `ride-through` had no floor drops.
