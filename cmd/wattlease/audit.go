@@ -19,7 +19,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Audit auditCommand `cmd:"" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke, and 2 if it cannot be judged."`
+		Audit auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke, and 2 if it cannot be judged."`
 	}{})
 }
 

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Demo demoCommand `cmd:"" help:"Start a real cluster on this machine, play a day on it, and audit it."`
+		Demo demoCommand `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
 	}{})
 }
 

@@ -18,7 +18,7 @@ func init() {
 	commands = append(commands, &struct {
 		Device struct {
 			Show deviceShowCommand `cmd:"" help:"Print devices' settings, whether their agents run or not."`
-		} `cmd:"" help:"Read this machine's simulated power hardware from outside."`
+		} `cmd:"" group:"Trying and testing" help:"Read this machine's simulated power hardware from outside."`
 	}{})
 }
 

@@ -9,8 +9,8 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Init    initCommand    `cmd:"" help:"Write a new cluster's file, certificates and keys."`
-		NodeKey nodeKeyCommand `cmd:"" help:"Write the keys of nodes that were added after init."`
+		Init    initCommand    `cmd:"" group:"Setting up" help:"Write a new cluster's file, certificates and keys."`
+		NodeKey nodeKeyCommand `cmd:"" group:"Setting up" help:"Write the keys of nodes that were added after init."`
 	}{})
 }
 

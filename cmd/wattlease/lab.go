@@ -9,7 +9,7 @@ var labCommands kong.Plugins
 type labCommand struct{ kong.Plugins }
 
 var labGrammar struct {
-	Lab labCommand `cmd:"" help:"Run scenarios on real processes, and make new ones."`
+	Lab labCommand `cmd:"" group:"Trying and testing" help:"Run scenarios on real processes, and make new ones."`
 }
 
 func init() { commands = append(commands, &labGrammar) }

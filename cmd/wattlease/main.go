@@ -8,12 +8,13 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"regexp"
 	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
+
+	"wattlease/internal/cli"
 )
 
 // exitBadInput is the exit code for a command line or a file that cannot be used.
@@ -21,9 +22,6 @@ const exitBadInput = 2
 
 // commands collects the command groups that this package's files add.
 var commands kong.Plugins
-
-// negative matches a negative amount of power.
-var negative = regexp.MustCompile(`(?i)^-[0-9.]+ ?[kMG]?W$`)
 
 func main() { os.Exit(run()) }
 
@@ -34,27 +32,23 @@ func run() int {
 	grammar := struct{ kong.Plugins }{commands}
 	parser := kong.Must(&grammar,
 		kong.Name("wattlease"),
-		kong.Description("Holds a supercomputer under a power cap, and gives busy jobs the watts that idle ones do not need."),
+		kong.Description(description),
+		kong.PostBuild(sortCommands),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser)
-	args := os.Args[1:]
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
+	args := respell(os.Args[1:])
 	command, err := parser.Parse(args)
-	if err == nil {
+	if usage, ok := errors.AsType[*kong.ParseError](err); ok {
+		err = cli.Report(advise(usage, args), slices.Contains(args, "--json"))
+	} else if err == nil {
 		err = command.Run()
 	}
 	if err == nil {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "wattlease:", err)
-	if _, usage := errors.AsType[*kong.ParseError](err); usage {
-		if i := slices.IndexFunc(args, negative.MatchString); i >= 0 {
-			fmt.Fprintf(os.Stderr, "%q was taken for a flag; a cap or a floor must be above zero. To take an amount off the cap, use `wattlease cap lower`\n", args[i])
-		}
-	} else if coded, ok := errors.AsType[exitError](err); ok {
+	if coded, ok := errors.AsType[exitError](err); ok {
 		return coded.ExitCode()
 	}
 	return exitBadInput

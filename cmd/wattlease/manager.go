@@ -13,7 +13,7 @@ const mostManagers = 10_000
 
 func init() {
 	commands = append(commands, &struct {
-		Manager managerCommand `cmd:"" help:"Run a manager, which splits enclaves' leases among their nodes."`
+		Manager managerCommand `cmd:"" group:"Setting up" help:"Run a manager, which splits enclaves' leases among their nodes."`
 	}{})
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -25,9 +26,13 @@ func init() {
 
 // rootFlags say which root this machine is.
 type rootFlags struct {
-	ID   int    `required:"" help:"This root's place in the cluster file's list, from 1." placeholder:"N"`
+	ID   int    `help:"This root's place in the cluster file's list, from 1. Required." placeholder:"N"`
 	Data string `help:"This root's data directory. The default is /var/lib/wattlease/root-N." env:"WATTLEASE_DATA" placeholder:"DIR"`
 }
+
+// errNoID is not left to kong, since `restore --dry-run` needs no id, and a bare
+// `wattlease root` is most often meant as `root list`.
+var errNoID = errors.New("say which root this machine is with --id N; `wattlease root list` shows the roots")
 
 func (f rootFlags) dataDir() string {
 	if f.Data == "" {
@@ -38,6 +43,9 @@ func (f rootFlags) dataDir() string {
 
 // serve runs the root until ctx ends.
 func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Config) (err error) {
+	if f.ID == 0 {
+		return errNoID
+	}
 	config.ID, config.DataDir, config.Handler = f.ID, f.dataDir(), apiserver.Handler
 	config.Log = newLog()
 	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
@@ -72,7 +80,7 @@ type restoreCommand struct {
 func (c *restoreCommand) Run(ctx context.Context) error {
 	snapshot, err := c.Snapshot()
 	if err != nil || c.DryRun {
-		return err
+		return cli.Report(err, c.JSON)
 	}
 	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot})
 }
@@ -83,5 +91,8 @@ type replaceCommand struct {
 }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
+	if c.ID == 0 {
+		return errNoID
+	}
 	return c.Replace(ctx, c.ID, filepath.Join(c.dataDir(), store.FileName))
 }

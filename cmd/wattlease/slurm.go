@@ -16,7 +16,7 @@ func init() {
 		Slurm struct {
 			Hook      slurmHookCommand      `cmd:"" help:"Report the job that slurmctld starts or ends. Give Slurm the slurm-hook script, which never fails, and not this command."`
 			Reconcile slurmReconcileCommand `cmd:"" help:"Make the list of jobs that of squeue."`
-		} `cmd:"" help:"Tell the cluster of Slurm's jobs."`
+		} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs."`
 	}{})
 }
 
@@ -33,9 +33,16 @@ func (c *slurmHookCommand) Run(ctx context.Context) error {
 	return errors.Join(err, slurm.Hook(ctx, roots, priorities, os.Getenv))
 }
 
-type slurmReconcileCommand struct{ cli.Connection }
+type slurmReconcileCommand struct {
+	cli.Connection
+	JSON bool `help:"Print one line of JSON."`
+}
 
 func (c *slurmReconcileCommand) Run(ctx context.Context) error {
+	return cli.Report(c.reconcile(ctx), c.JSON)
+}
+
+func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	roots, err := c.Client()
 	if err != nil {
 		return err
@@ -46,7 +53,11 @@ func (c *slurmReconcileCommand) Run(ctx context.Context) error {
 		return err
 	}
 	jobs, err := slurm.Reconcile(ctx, roots, priorities)
-	if err == nil {
+	switch {
+	case err != nil:
+	case c.JSON:
+		fmt.Printf("{\"jobs\":%d}\n", jobs)
+	default:
 		fmt.Println("running jobs:", jobs)
 	}
 	return err

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"runtime"
 )
 
@@ -10,13 +12,18 @@ var version = "development"
 
 func init() {
 	commands = append(commands, &struct {
-		Version versionCommand `cmd:"" help:"Print the version."`
+		Version versionCommand `cmd:"" group:"Setting up" help:"Print the version."`
 	}{})
 }
 
-type versionCommand struct{}
+type versionCommand struct {
+	JSON bool `help:"Print one line of JSON."`
+}
 
-func (versionCommand) Run() error {
+func (c versionCommand) Run() error {
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(map[string]string{"version": version, "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
+	}
 	_, err := fmt.Printf("wattlease %s (%s, %s/%s)\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }

@@ -6,7 +6,7 @@ import "time"
 type Change struct {
 	RequestID  string `json:"request_id,omitempty" maxLength:"64" doc:"A change that is repeated with the same id is applied once"`
 	Reason     string `json:"reason,omitempty" maxLength:"500" doc:"Kept in the history"`
-	IfRevision uint64 `json:"if_revision,omitempty" doc:"Refuse if an operator has changed anything after this revision"`
+	IfRevision uint64 `json:"if_revision,omitempty" minimum:"1" doc:"Refuse if an operator has changed anything after this revision"`
 	DryRun     bool   `json:"dry_run,omitempty" doc:"Check and preview the change, and save nothing"`
 }
 
@@ -111,6 +111,7 @@ type RevokeToken struct {
 type Saved struct {
 	Revision uint64   `json:"revision" doc:"Of the change; for a dry run, the one to pass as if_revision"`
 	Preview  *Preview `json:"preview,omitempty" doc:"Set for a dry run, which saves nothing"`
+	Note     string   `json:"note,omitempty" doc:"Set if the request looks like a slip, though it is valid"`
 }
 
 // Preview estimates what a change would do if the nodes' wants stayed as they are.

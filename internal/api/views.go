@@ -136,10 +136,10 @@ type Jobs struct {
 	Jobs     []Job  `json:"jobs"`
 }
 
-// Why says what limits a node or a job now.
+// Why says what limits some nodes now.
 type Why struct {
 	Subject string `json:"subject"`
-	Kind    string `json:"kind" enum:"node,job"`
+	Kind    string `json:"kind" enum:"node,job,enclave,nodes"`
 	Usage
 	Limits []Limit `json:"limits" doc:"The one that touches most nodes first"`
 }
@@ -151,3 +151,6 @@ type Limit struct {
 	Count int    `json:"count"`
 	Text  string `json:"text"`
 }
+
+// MaxSubject is the most characters that /v1/why takes.
+const MaxSubject = 4096

@@ -24,6 +24,9 @@ const (
 	detailGap  = 400 * time.Millisecond
 	gapPerNode = 10 * time.Microsecond
 
+	// Their jobs alone are brought up to date this many times as often.
+	jobsPerDetail = 16
+
 	// A capture waits this long for the managers' first totals, or first readings.
 	reportsWait  = 400 * time.Millisecond
 	readingsWait = 1500 * time.Millisecond
@@ -73,6 +76,7 @@ func (s *server) shareCaptures() {
 	}
 	s.summaries.gap, s.summaries.fetch = 50*time.Millisecond, s.captureSummary
 	s.details.gap, s.details.fetch = detailGap, s.captureDetail
+	s.rejobbed.fetch = s.captureJobs
 }
 
 // whileLeading runs f on the loop if this root leads.
@@ -160,8 +164,25 @@ func (s *server) captureDetail() (*detail, error) {
 	}
 	d.Finish(run.earlier)
 	run.earlier = d
-	s.details.gap = max(detailGap, time.Duration(run.nodes)*gapPerNode)
+	s.details.gap = gapOf(d)
 	return &detail{d, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
+}
+
+func gapOf(d *overview.Detail) time.Duration {
+	return max(detailGap, time.Duration(d.Usage().Nodes)*gapPerNode)
+}
+
+// captureJobs is called only once there is a detailed capture.
+func (s *server) captureJobs() (*detail, error) {
+	base, _ := s.details.latest()
+	var changes overview.JobChanges
+	if err := s.whileLeading(s.root.Context(), func(_ clock.Time, r *root.Root) { changes = base.CaptureJobChanges(r.State()) }); err != nil {
+		return nil, err
+	}
+	d := *base
+	d.Detail = base.With(changes)
+	d.jobs, s.rejobbed.gap = encodeOnce(d.Jobs), gapOf(d.Detail)/jobsPerDetail
+	return &d, nil
 }
 
 func encodeOnce[T any](build func() T) func() *answer[T] {
@@ -177,24 +198,42 @@ func (s *server) summary(ctx context.Context) (*summary, error) {
 	})
 }
 
-// detail is like summary. Job notices come hundreds a second, so they count only
-// for an answer that names jobs.
-func (s *server) detail(ctx context.Context, withJobs bool) (*detail, error) {
+// detail is like summary, but may lack the last job notices.
+func (s *server) detail(ctx context.Context) (*detail, error) {
 	seen := callerOf(ctx).seen
-	return s.details.get(ctx, func(c *detail) bool {
-		return time.Since(c.Time) < detailLife && c.Covers(seen) && (!withJobs || c.Noticed >= seen.Noticed)
-	})
+	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(seen) })
+}
+
+// detailWithJobs lacks none.
+func (s *server) detailWithJobs(ctx context.Context) (*detail, error) {
+	d, err := s.detail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.withJobs(ctx, d)
+}
+
+// withJobs returns d or a later capture, with every notice that the caller's barrier saw.
+func (s *server) withJobs(ctx context.Context, d *detail) (*detail, error) {
+	willDo := func(c *detail) bool { return !c.Time.Before(d.Time) && c.JobsRevision >= callerOf(ctx).seen.Noticed }
+	if willDo(d) {
+		return d, nil
+	}
+	return s.rejobbed.get(ctx, willDo)
 }
 
 // settledDetail also waits a while for readings from after the last change, or an
 // operator who asks what a change did would be shown the second before it.
 func (s *server) settledDetail(ctx context.Context) (*detail, error) {
 	changed := *s.changed.Load() // the caller's barrier has set it
-	d, err := s.detail(ctx, true)
+	d, err := s.detail(ctx)
 	for err == nil && d.Time.Add(-d.Age).Before(changed) && d.Time.Sub(changed) < readingsWait {
 		d, err = s.details.fresh(ctx)
 	}
-	return d, err
+	if err != nil {
+		return nil, err
+	}
+	return s.withJobs(ctx, d)
 }
 
 // inTurn runs work that is heavy and not shared.

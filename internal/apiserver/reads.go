@@ -43,9 +43,9 @@ func get[In, Out any](s *server, name, summary string, who *access, read func(co
 }
 
 // fromDetail is a read whose answer all callers of one capture share.
-func fromDetail[Out any](s *server, withJobs bool, pick func(*detail) *answer[Out]) func(context.Context, *none) (*answer[Out], error) {
+func fromDetail[Out any](capture func(context.Context) (*detail, error), pick func(*detail) *answer[Out]) func(context.Context, *none) (*answer[Out], error) {
 	return func(ctx context.Context, _ *none) (*answer[Out], error) {
-		d, err := s.detail(ctx, withJobs)
+		d, err := capture(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -73,10 +73,10 @@ func (s *server) registerReads() {
 	get(s, "nodes", "Nodes with their readings", readers, s.nodes)
 	get(s, "why", "What limits a node or a job now", readers, s.why)
 	get(s, "history", "Operators' requests, refusals included, the newest first", readers, history)
-	get(s, "enclaves", "The enclaves", readers, fromDetail(s, false, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
-	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, false, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
-	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, false, func(d *detail) *answer[api.Readings] { return d.readings() }))
-	get(s, "jobs", "The announced jobs, the most throttled first", anyone, fromDetail(s, true, func(d *detail) *answer[api.Jobs] { return d.jobs() }))
+	get(s, "enclaves", "The enclaves", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
+	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
+	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s.detail, func(d *detail) *answer[api.Readings] { return d.readings() }))
+	get(s, "jobs", "The announced jobs, the most throttled first", anyone, fromDetail(s.detailWithJobs, func(d *detail) *answer[api.Jobs] { return d.jobs() }))
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		return encode(callerOf(ctx).seen.DescribeCap()), nil
 	})
@@ -121,12 +121,12 @@ func (s *server) nodes(ctx context.Context, in *struct {
 }
 
 func (s *server) why(ctx context.Context, in *struct {
-	Subject string `query:"subject" required:"true" maxLength:"128" doc:"A node's name, or else a job's id"`
+	Subject string `query:"subject" required:"true" maxLength:"4096" doc:"The first that fits of: a node's name, a job's id, an enclave's name, a hostlist"`
 }) (*answer[api.Why], error) {
 	return withDetail(ctx, s, func(d *detail) (api.Why, error) {
 		why, found := d.Why(in.Subject)
 		if !found {
-			return why, problemf(api.CodeNotFound, "%q is no node and no announced job; see `wattlease job list`, or ask about one of the job's nodes", in.Subject)
+			return why, problemf(api.CodeNotFound, "%.100q is no node and no announced job; see `wattlease job list`, or ask about one of the job's nodes", in.Subject)
 		}
 		return why, nil
 	})

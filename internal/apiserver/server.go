@@ -37,8 +37,9 @@ type server struct {
 	applied   shared[overview.Stamp]
 	summaries shared[*summary]
 	details   shared[*detail]
-	spell     spell      // belongs to the fetch of summaries
-	inspected inspection // and this to that of details
+	rejobbed  shared[*detail] // the latest of details, under newer jobs
+	spell     spell           // belongs to the fetch of summaries
+	inspected inspection      // and this to that of details
 	heavy     chan struct{}
 
 	limiters sync.Map // limiterKey to *rate.Limiter

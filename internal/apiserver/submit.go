@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -23,6 +24,10 @@ import (
 // commitWait is how long a change may take to be saved before its outcome is
 // called unknown.
 const commitWait = 5 * time.Second
+
+// longList is the length, in bytes, from which an operator's hostlist is rewritten
+// with ranges, so that the history can show it.
+const longList = 200
 
 type changeBody[T any] interface {
 	*T
@@ -71,10 +76,13 @@ func (s *server) change(ctx context.Context, who *access, request state.Request,
 	if err != nil {
 		return api.Saved{}, err
 	}
+	if !request.Kind.IsNotice() && len(request.Nodes) > longList {
+		request.Nodes = slices.MinFunc([]string{request.Nodes, hostlist.Compress(names)}, func(a, b string) int { return len(a) - len(b) })
+	}
 	if dryRun {
 		return s.preview(ctx, &request, names)
 	}
-	result, err := s.submit(ctx, request)
+	result, note, err := s.submit(ctx, request)
 	if err != nil {
 		return api.Saved{}, err
 	}
@@ -85,7 +93,7 @@ func (s *server) change(ctx context.Context, who *access, request state.Request,
 	if !request.Kind.IsNotice() {
 		s.log.Info("a change was saved", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "reason", request.Reason)
 	}
-	return api.Saved{Revision: result.Revision}, nil
+	return api.Saved{Revision: result.Revision, Note: note}, nil
 }
 
 // deny puts an attempt beyond the caller's role in the history, unless there is a flood of them.
@@ -95,7 +103,7 @@ func (s *server) deny(ctx context.Context, request state.Request, denial *api.Pr
 	}
 	s.log.Warn("a change was denied", "actor", request.Actor, "change", overview.Describe(&request))
 	request.ID, request.Denied, request.Jobs, request.Nodes = "", denial.Message, nil, api.Shorten(request.Nodes, 200)
-	_, err := s.submit(ctx, request)
+	_, _, err := s.submit(ctx, request)
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
 		return problem
 	}
@@ -138,7 +146,7 @@ func unknownOutcome() *api.Problem {
 
 // submit returns a Problem with CodeUnknown if the request may take effect, and
 // any other error only if it cannot.
-func (s *server) submit(ctx context.Context, request state.Request) (state.Result, error) {
+func (s *server) submit(ctx context.Context, request state.Request) (_ state.Result, note string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, commitWait)
 	defer cancel()
 	var result state.Result
@@ -148,31 +156,33 @@ func (s *server) submit(ctx context.Context, request state.Request) (state.Resul
 			done <- badToken()
 			return
 		}
+		note = overview.Doubt(r.State(), &request)
 		r.Submit(request, func(r state.Result, err error) {
 			result = r
 			done <- err
 		})
 	})
 	if err != nil {
-		return state.Result{}, err
+		return state.Result{}, "", err
 	}
 	select {
 	case err := <-done:
 		if !errors.Is(err, root.ErrUnknown) {
-			return result, err
+			return result, note, err
 		}
 	case <-ctx.Done():
 	}
-	return state.Result{}, unknownOutcome()
+	return state.Result{}, "", unknownOutcome()
 }
 
 func (s *server) preview(ctx context.Context, request *state.Request, names []string) (api.Saved, error) {
 	type checked struct {
 		overview.Stamp
 		refusal *state.Refusal
+		note    string
 	}
 	now, err := afterBarrier(ctx, s, func(r *root.Root) checked {
-		return checked{overview.CaptureStamp(r.State()), r.State().Check(request)}
+		return checked{overview.CaptureStamp(r.State()), r.State().Check(request), overview.Doubt(r.State(), request)}
 	})
 	if err != nil {
 		return api.Saved{}, err
@@ -185,11 +195,11 @@ func (s *server) preview(ctx context.Context, request *state.Request, names []st
 		return api.Saved{}, refusalProblem(now.refusal, 0)
 	}
 	c.seen = now.Stamp
-	d, err := s.detail(ctx, true)
+	d, err := s.detailWithJobs(ctx)
 	if err != nil {
 		return api.Saved{}, err
 	}
-	saved := api.Saved{Revision: now.Changed}
+	saved := api.Saved{Revision: now.Changed, Note: now.note}
 	err = s.inTurn(ctx, func() error {
 		saved.Preview = d.Preview(request, names)
 		return nil

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -53,7 +55,8 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 			return err
 		}
 		if err := renameio.WriteFile(cmd.File, file, 0o600); err != nil {
-			return err
+			// The outer error names a temporary file.
+			return fmt.Errorf("%s cannot be written: %w; name a file in a directory that you can write to", cmd.File, cmp.Or(errors.Unwrap(err), err))
 		}
 		return show(&cmd.common, contentsOf(cmd.File, b), printContents)
 	})

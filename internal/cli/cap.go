@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -14,6 +15,7 @@ type capCmd struct {
 	Get   capGetCmd   `cmd:"" default:"withargs" help:"Show the cap, and whether it is enforced."`
 	Set   capSetCmd   `cmd:"" help:"Set the cap, as in: cap set 18MW"`
 	Lower capLowerCmd `cmd:"" help:"Lower the cap by an amount, as in: cap lower 6MW"`
+	Raise capRaiseCmd `cmd:"" help:"Raise the cap by an amount, as in: cap raise 6MW"`
 }
 
 // parsePower takes several words, since 24 MW is typed without quotes.
@@ -53,16 +55,24 @@ func (cmd *capSetCmd) Run(ctx context.Context) error {
 	}, api.SetCap{Change: cmd.change()})
 }
 
-type capLowerCmd struct {
+type capLowerCmd struct{ capStep }
+
+func (cmd *capLowerCmd) Run(ctx context.Context) error { return cmd.step(ctx, "lowering", -1) }
+
+type capRaiseCmd struct{ capStep }
+
+func (cmd *capRaiseCmd) Run(ctx context.Context) error { return cmd.step(ctx, "raising", 1) }
+
+type capStep struct {
 	changing
-	Power []string `arg:"" help:"How much less, with its unit."`
+	Power []string `arg:"" help:"By how much, with its unit."`
 }
 
-// Run ties the change to the cap that it read, so that it cannot undo another
+// step ties the change to the cap that it read, so that it cannot undo another
 // operator's change in between.
-func (cmd *capLowerCmd) Run(ctx context.Context) error {
+func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
 	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
-		less, err := parsePower(cmd.Power)
+		amount, err := parsePower(cmd.Power)
 		if err != nil {
 			return api.Saved{}, err
 		}
@@ -70,14 +80,13 @@ func (cmd *capLowerCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return api.Saved{}, err
 		}
-		if request.CapW = current.CapW - less; request.CapW <= 0 {
-			return api.Saved{}, fmt.Errorf("the cap is only %s, and can be lowered by at most %s", exact(current.CapW), exact(current.CapW-current.LowestW))
+		if request.CapW = current.CapW + sign*amount; request.CapW <= 0 {
+			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
+				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
 		}
-		if request.IfRevision == 0 {
-			request.IfRevision = current.Revision
-		}
+		request.IfRevision = cmp.Or(request.IfRevision, current.Revision)
 		if !cmd.JSON && !cmd.DryRun {
-			fmt.Printf("lowering the cap from %s to %s\n", exact(current.CapW), exact(request.CapW))
+			fmt.Printf("%s the cap from %s to %s\n", verb, exact(current.CapW), exact(request.CapW))
 		}
 		return c.SetCap(ctx, request)
 	}, api.SetCap{Change: cmd.change()})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"os"
 
 	"wattlease/internal/api"
 	"wattlease/internal/client"
@@ -28,6 +29,18 @@ func (e *exitError) Error() string { return text.Printable(e.Message) }
 
 // ExitCode returns the code.
 func (e *exitError) ExitCode() int { return e.Code }
+
+// Report gives an error its exit code and, if asked, prints it as JSON too.
+func Report(err error, asJSON bool) error {
+	if err == nil {
+		return nil
+	}
+	failure := classify(err)
+	if asJSON && failure.Code != exitNotEnforced {
+		_ = printJSON(os.Stdout, failure) // the failure itself matters more
+	}
+	return failure
+}
 
 // classify gives an error its exit code.
 func classify(err error) *exitError {

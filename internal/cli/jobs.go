@@ -19,7 +19,7 @@ func (cmd *jobListCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Jobs, func(p printer, jobs api.Jobs) {
 		p.row("JOB", "PRIORITY", "NODES", "THROTTLED", "SETTING", "DRAW", "STARTED", "MEMBERS", "NAME")
 		for _, j := range jobs.Jobs {
-			p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), about(j.DrawW), stamp(j.Started), brief(j.Members), j.Name)
+			p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), about(j.DrawW), stamp(j.Started), brief(j.Members), orDash(j.Name))
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -33,6 +34,11 @@ func (p printer) row(cells ...any) {
 func (p printer) linef(format string, args ...any) { p.row(fmt.Sprintf(format, args...)) }
 
 func (p printer) flush() error { return p.columns.Flush() }
+
+// notef tells the person at the terminal what a script need not read.
+func notef(format string, args ...any) {
+	fmt.Fprintln(os.Stderr, text.Printable(fmt.Sprintf(format, args...)))
+}
 
 // printJSON writes one line. It escapes the control characters that
 // encoding/json leaves as they are, since JSON is read in terminals too.

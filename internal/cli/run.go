@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show the cap, the draw, what is not yet enforced and what is wrong."`
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
-	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what limits a node or slows a job now."`
+	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what slows a job or limits a node now."`
 	Floor   floorCmd   `cmd:"" group:"Operating" help:"Show or change the power that nodes are sure to get."`
 	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, remove and move nodes."`
 	Enclave enclaveCmd `cmd:"" group:"Operating" help:"List, create, split, merge and end enclaves."`
@@ -39,14 +40,7 @@ func (f *common) run(do func(*client.Client) error) error {
 		defer c.Close()
 		err = do(c)
 	}
-	if err == nil {
-		return nil
-	}
-	failure := classify(err)
-	if f.JSON && failure.Code != exitNotEnforced {
-		_ = printJSON(os.Stdout, failure) // the failure itself matters more
-	}
-	return failure
+	return Report(err, f.JSON)
 }
 
 // show prints a value as JSON or for people.
@@ -75,13 +69,28 @@ type changing struct {
 	common
 	DryRun     bool          `short:"n" help:"Show who would lose how much, and change nothing."`
 	Reason     string        `short:"m" help:"Why; kept in the history."`
-	IfRevision uint64        `placeholder:"N" help:"Refuse if an operator has changed anything since revision N, which status and --dry-run print."`
+	IfRevision *uint64       `placeholder:"N" help:"Refuse if an operator has changed anything since revision N, which status and --dry-run print."`
 	NoWait     bool          `help:"Return once the change is saved, before it is enforced."`
 	Wait       time.Duration `default:"30s" help:"How long to wait for the change to be enforced."`
 }
 
+// Validate is called by kong.
+func (f *changing) Validate() error {
+	switch {
+	case f.IfRevision != nil && *f.IfRevision == 0:
+		return errors.New("--if-revision 0 would guard against nothing; give the revision that `wattlease status` prints")
+	case f.Wait <= 0:
+		return errors.New("--wait must be above zero; to return once the change is saved, use --no-wait")
+	}
+	return nil
+}
+
 func (f *changing) change() api.Change {
-	return api.Change{Reason: f.Reason, IfRevision: f.IfRevision, DryRun: f.DryRun}
+	change := api.Change{Reason: f.Reason, DryRun: f.DryRun}
+	if f.IfRevision != nil {
+		change.IfRevision = *f.IfRevision
+	}
+	return change
 }
 
 // apply is a command that sends one change and follows it to its end.
@@ -89,10 +98,13 @@ func apply[R any](ctx context.Context, f *changing, send func(*client.Client, co
 	return f.run(func(c *client.Client) error {
 		sent := time.Now()
 		saved, err := send(c, ctx, request)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case f.DryRun:
+		}
+		if saved.Note != "" {
+			notef("note: %s", saved.Note)
+		}
+		if f.DryRun {
 			return show(&f.common, saved, printPreview)
 		}
 		if !f.JSON {
@@ -127,9 +139,7 @@ func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64
 			return progress, nil
 		}
 		if progress.WaitingFor != last.WaitingFor && progress.WaitingFor != "" {
-			notes := newPrinter(os.Stderr)
-			notes.linef("waiting for %s", brief(progress.WaitingFor))
-			_ = notes.flush() // only a note
+			notef("waiting for %s", brief(progress.WaitingFor))
 		}
 		last = progress
 	}
@@ -140,7 +150,7 @@ func printPreview(p printer, saved api.Saved) {
 	const shown = 15
 	preview := saved.Preview
 	p.linef("would %s", preview.Summary)
-	if preview.DrawAfterW != preview.DrawBeforeW {
+	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}
 	if len(preview.Effects) == 0 {
@@ -150,7 +160,7 @@ func printPreview(p printer, saved api.Saved) {
 	}
 	for _, e := range preview.Effects[:min(shown, len(preview.Effects))] {
 		change := fmt.Sprintf("%s (%+.0f%%)", about(e.AfterW-e.BeforeW), 100*float64(e.AfterW-e.BeforeW)/float64(max(e.BeforeW, 1)))
-		p.row(orDash(e.Job), e.Priority, e.Nodes, about(e.BeforeW), about(e.AfterW), change, e.Name)
+		p.row(cmp.Or(e.Job, "(no job)"), e.Priority, e.Nodes, about(e.BeforeW), about(e.AfterW), change, orDash(e.Name))
 	}
 	if more := len(preview.Effects) - shown; more > 0 {
 		p.linef("and %d more; --json lists all", more)

@@ -91,13 +91,13 @@ func printRoots(p printer, roots []api.Root) {
 
 type whyCmd struct {
 	common
-	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id."`
+	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's name or a hostlist."`
 }
 
 func (cmd *whyCmd) Run(ctx context.Context) error {
 	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
 	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
-		p.linef("%s %s draws %s, is set to %s and wants %s", why.Kind, why.Subject, about(why.DrawW), about(why.SettingW), about(why.WantW))
+		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), about(why.DrawW), about(why.SettingW), about(why.WantW))
 		for _, limit := range why.Limits {
 			if why.Nodes == 1 {
 				p.linef("%s", limit.Text)

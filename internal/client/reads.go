@@ -5,10 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"sync"
 
 	"wattlease/internal/api"
+	"wattlease/internal/hostlist"
 )
+
+// maxQuery is the longest hostlist that goes in a URL. For a longer one, the client
+// picks from all nodes.
+const maxQuery = 16 << 10
 
 func get[T any](ctx context.Context, c *Client, path string) (T, error) {
 	return decode[T](c.do(ctx, &call{method: http.MethodGet, path: path}, c.config.Timeout))
@@ -29,7 +36,26 @@ func (c *Client) Floors(ctx context.Context) ([]api.Floor, error) {
 
 // Nodes describes the nodes of a hostlist, or all if it is empty.
 func (c *Client) Nodes(ctx context.Context, nodes string) ([]api.Node, error) {
-	return get[[]api.Node](ctx, c, "/v1/nodes?nodes="+url.QueryEscape(nodes))
+	if query := url.QueryEscape(nodes); len(query) <= maxQuery {
+		return get[[]api.Node](ctx, c, "/v1/nodes?nodes="+query)
+	}
+	names, err := hostlist.Expand(nodes)
+	if err != nil {
+		return nil, err
+	}
+	all, err := c.Nodes(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	picked := make([]api.Node, len(names))
+	for i, name := range names {
+		place, found := slices.BinarySearchFunc(all, name, func(n api.Node, name string) int { return strings.Compare(n.Name, name) })
+		if !found {
+			return nil, &api.Problem{Status: http.StatusNotFound, Code: api.CodeNotFound, Message: fmt.Sprintf("node %s is not registered", name)}
+		}
+		picked[i] = all[place]
+	}
+	return picked, nil
 }
 
 // Enclaves lists the enclaves.
@@ -44,6 +70,9 @@ func (c *Client) Jobs(ctx context.Context) (api.Jobs, error) {
 
 // Why says what limits a node or a job now.
 func (c *Client) Why(ctx context.Context, subject string) (api.Why, error) {
+	if len(subject) > api.MaxSubject {
+		return api.Why{}, fmt.Errorf("a hostlist to ask about has at most %d characters; write it with ranges, as in n[0001-0064]", api.MaxSubject)
+	}
 	return get[api.Why](ctx, c, "/v1/why?subject="+url.QueryEscape(subject))
 }
 

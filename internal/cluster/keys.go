@@ -101,6 +101,9 @@ func readSecret(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; copy it from where `wattlease init` ran", err)
 	}
+	if info.IsDir() {
+		return nil, fmt.Errorf("%s is a directory; name the file itself", path)
+	}
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("%s is a secret, but its mode is %04o; run chmod 600 on it", path, info.Mode().Perm())
 	}

@@ -22,7 +22,8 @@ const readingLife = 2500 * time.Millisecond
 // Detail describes the cluster down to its nodes.
 type Detail struct {
 	*Summary
-	Age time.Duration // of the oldest readings, at Time
+	Age          time.Duration // of the oldest readings, at Time
+	JobsRevision uint64        // the jobs are those of this revision
 
 	members []member        // by enclave
 	sent    []root.Readings // by enclave
@@ -32,11 +33,13 @@ type Detail struct {
 	all       group
 	inEnclave []group
 	inJob     map[*state.Job]group
+
+	newJob map[*member]*state.Job // set by With
 }
 
 type member struct {
 	name, target string
-	job          *state.Job // only its fields that never change are read
+	job          *state.Job // at the capture; see jobOf. Only its fields that never change are read
 	floor        power.Watts
 	enclave      int32
 	floorPending bool
@@ -66,6 +69,7 @@ func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes
 // Capture costs a step for each node. Call Finish afterwards.
 func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	d.Summary = CaptureSummary(now, r)
+	d.JobsRevision = d.Revision
 	for i, e := range r.State().Enclaves {
 		readings := fresh(now, r.Readings(e.Name))
 		if d.sent = append(d.sent, readings); readings.Nodes != nil {
@@ -90,11 +94,11 @@ func (m *member) state() string {
 	return api.NodeOK
 }
 
-func (m *member) priority() power.Priority {
-	if m.job == nil {
+func priorityOf(j *state.Job) power.Priority {
+	if j == nil {
 		return power.Normal
 	}
-	return m.job.Priority
+	return j.Priority
 }
 
 // group is some of the nodes.
@@ -168,39 +172,27 @@ func (d *Detail) Floors() []api.Floor {
 	return floors
 }
 
-// Jobs lists the announced jobs, the most throttled first.
-func (d *Detail) Jobs() api.Jobs {
-	jobs := make([]api.Job, 0, len(d.inJob))
-	for j, members := range d.inJob {
-		jobs = append(jobs, api.Job{
-			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: members.usage(),
-		})
-	}
-	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })
-	return api.Jobs{Revision: d.Revision, Jobs: jobs}
-}
-
 // Nodes describes the named nodes, or all if none is named. If one is not
 // registered, it returns that name instead.
 func (d *Detail) Nodes(names []string) (nodes []api.Node, unknown string) {
 	if len(names) == 0 {
 		names = slices.Sorted(maps.Keys(d.places))
 	}
-	nodes = make([]api.Node, len(names))
-	for i, name := range names {
-		m := d.node(name)
-		if m == nil {
-			return nil, name
-		}
+	members, unknown := d.named(names)
+	if unknown != "" {
+		return nil, unknown
+	}
+	nodes = make([]api.Node, len(members))
+	for i, m := range members {
 		nodes[i] = api.Node{
-			Name: name, Enclave: d.enclaves[m.enclave].Name, State: m.state(),
+			Name: m.name, Enclave: d.enclaves[m.enclave].Name, State: m.state(),
 			FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: int64(m.Draw), WantW: int64(m.Want),
 		}
 		if m.moving {
 			nodes[i].MovingTo = cmp.Or(m.target, "(removal)")
 		}
-		if m.job != nil {
-			nodes[i].Job = m.job.Name
+		if j := d.jobOf(m); j != nil {
+			nodes[i].Job = j.Name
 		}
 	}
 	return nodes, ""

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -99,6 +100,19 @@ func (d *Detail) node(name string) *member {
 		return &d.members[place]
 	}
 	return nil
+}
+
+// named returns the nodes with those names, and the first name that none has.
+func (d *Detail) named(names []string) (members group, unknown string) {
+	members = make(group, 0, len(names))
+	for _, name := range names {
+		if m := d.node(name); m != nil {
+			members = append(members, m)
+		} else {
+			unknown = cmp.Or(unknown, name)
+		}
+	}
+	return members, unknown
 }
 
 // groupBy looks a key up once for each run of nodes that have it.

@@ -18,17 +18,18 @@ const visible = 5
 // the change. Both sides come from the model, since measured draws would also show
 // whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
-	after := d.after(r, names)
+	before := d.model()
+	after := before.after(r, names)
 	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.Cap), FloorsW: int64(after.Lowest), Effects: []api.Effect{}}
-	old, changed := d.modelDraws(), after.modelDraws()
+	old, changed := before.modelDraws(), after.modelDraws()
 	effects := map[*state.Job]*api.Effect{}
 	for i := range d.members {
-		m := &d.members[i]
-		e := effects[m.job]
+		j := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
+		e := effects[j]
 		if e == nil {
-			e = &api.Effect{Priority: m.priority().String()}
-			if effects[m.job] = e; m.job != nil {
-				e.Job, e.Name = m.job.Name, m.job.Title
+			e = &api.Effect{Priority: priorityOf(j).String()}
+			if effects[j] = e; j != nil {
+				e.Job, e.Name = j.Name, j.Title
 			}
 		}
 		e.Nodes++
@@ -48,9 +49,18 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	return preview
 }
 
-// after returns a copy with the request's cap, floors and priorities.
+// model returns a copy that has only what modelDraws reads, and may be changed.
+func (d *Detail) model() *Detail {
+	model := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members)}
+	for m, j := range d.newJob {
+		model.members[d.places[m.name]].job = j
+	}
+	return model
+}
+
+// after returns a model with the request's cap, floors and priorities.
 func (d *Detail) after(r *state.Request, names []string) *Detail {
-	after := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members)}
+	after := d.model()
 	named := make(map[string]bool, len(names))
 	for _, name := range names {
 		named[name] = true
@@ -61,7 +71,7 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 	case state.AddNodes:
 		after.Lowest += power.Watts(len(named)) * d.Min
 	}
-	started := &state.Job{Priority: r.Priority}
+	started := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
 	for i := range after.members {
 		switch m := &after.members[i]; {
 		case r.Kind == state.EndJob && m.job != nil && m.job.Name == r.Name:
@@ -86,7 +96,7 @@ func (d *Detail) modelDraws() []power.Watts {
 	pool.Reset(d.Max-d.Min, 0)
 	for i := range d.members {
 		m := &d.members[i]
-		pool.Add(i, m.priority(), 0, m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
+		pool.Add(i, priorityOf(m.job), 0, m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
 	}
 	draws := pool.Shares(nil, pool.Fill(0, 0, d.Cap-d.Lowest))
 	for i := range draws {

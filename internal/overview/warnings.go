@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/api"
 	"wattlease/internal/hostlist"
+	"wattlease/internal/power"
 	"wattlease/internal/state"
 )
 
@@ -67,9 +68,23 @@ func (s *Summary) warnings(status api.Status) []api.Warning {
 		warn("hold_off", "leases from before the restore may still be out, so nodes stay at their floors for a few seconds")
 	}
 	if s.Cap > s.Most {
-		warn("cap_above_hardware", "the cap limits nothing: all nodes together take at most %v", s.Most)
+		warn("cap_above_hardware", limitsNothing, s.Cap, s.Most)
 	}
 	return warnings
+}
+
+const limitsNothing = "a cap of %v limits nothing: all nodes together take at most %v"
+
+// Doubt says why a valid request looks like a slip of the hand, or returns "". It
+// runs on the loop.
+func Doubt(s *state.State, r *state.Request) string {
+	switch most := power.Watts(s.NodeCount()) * s.Max; {
+	case r.Kind == state.SetCap && r.Watts > most:
+		return fmt.Sprintf(limitsNothing, r.Watts, most)
+	case r.Kind == state.EndJob && s.Job(r.Name) == nil:
+		return fmt.Sprintf("no running job has the id %q", r.Name)
+	}
+	return ""
 }
 
 func count(n int, one, many string) string {

@@ -108,6 +108,9 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	if r.Denied != "" {
 		return nil, refuse(Denied, "%s", r.Denied)
 	}
+	if r.IfRevision > s.Revision { // or a mistyped number would guard against nothing
+		return nil, refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)
+	}
 	if r.IfRevision != 0 && s.Changed > r.IfRevision {
 		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
 	}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Completion completionCommand `cmd:"" group:"Setting up" help:"Print the lines that turn on completion in bash, zsh or fish."`
+	}{})
+}
+
+type completionCommand struct {
+	Shell string `arg:"" optional:"" help:"bash, zsh or fish. The default is $$SHELL."`
+}
+
+// completionScripts have the shell ask this program for words, and fall back on
+// file names. kongplete's own would turn those off.
+var completionScripts = map[string]string{
+	"bash": "complete -o default -C wattlease wattlease",
+	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C wattlease wattlease",
+	"fish": `complete -c wattlease -a '(env COMP_LINE=(commandline -cp) wattlease)'`,
+}
+
+func (c *completionCommand) Run() error {
+	shell := cmp.Or(c.Shell, filepath.Base(cmp.Or(os.Getenv("SHELL"), "bash")))
+	script, known := completionScripts[shell]
+	if !known {
+		return fmt.Errorf("there is no completion for %q; name bash, zsh or fish", shell)
+	}
+	_, err := fmt.Println(script)
+	return err
+}
