@@ -2,6 +2,7 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -55,6 +56,9 @@ func Read(r io.Reader, powerColumn string) (file File, err error) {
 	if len(data) > maxFileMiB<<20 {
 		return file, errTooLarge
 	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return file, errors.New("it is empty; check the command that wrote it")
+	}
 	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)), "\n")
 	for i, line := range lines[:min(len(lines), preambleLines)] {
 		if isSWFJob(line) {
@@ -92,7 +96,7 @@ func parseNumber(s string) (float64, error) {
 // parseDate reads a date, year first, with an optional time and zone, as Unix
 // seconds. Without a zone it is UTC, which keeps the distances between a log's times.
 func parseDate(s string) (float64, error) {
-	iso := strings.Replace(s, " ", "T", 1)
+	iso := strings.ReplaceAll(strings.Replace(s, " ", "T", 1), "/", "-")
 	for _, layout := range []string{"2006-01-02T15:04:05", time.RFC3339, "2006-01-02T15:04", time.DateOnly} {
 		if t, err := time.Parse(layout, iso); err == nil {
 			return float64(t.UnixMicro()) / 1e6, nil

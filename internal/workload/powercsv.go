@@ -79,7 +79,9 @@ func readPower(t *table, powerColumn string) (*Shape, error) {
 		}
 		name := ""
 		if node >= 0 {
-			name = cells[node]
+			if name = cells[node]; isAbsent(name) { // or it would pass for one more node
+				return fmt.Errorf("the reading names no node in the column %.40q; fill that in, or remove the row", t.header[node])
+			}
 		}
 		if _, seen := numbers[name]; !seen {
 			numbers[name] = len(nodes)

@@ -7,11 +7,11 @@ import (
 	"strings"
 )
 
-var sacctID = []string{"jobid", "jobidraw"}
+var sacctID = []string{"jobid", "job_id", "jobidraw"}
 
 func readSacct(t *table) (*Log, error) {
 	id, partition := t.column(sacctID...), t.column("partition")
-	start, end, nodes := t.column("start"), t.column("end"), t.column("nnodes", "allocnodes")
+	start, end, nodes := t.column("start"), t.column("end"), t.column("nnodes", "n_nodes", "allocnodes")
 	if min(start, end, nodes) < 0 {
 		return nil, errors.New("a column is missing; export with: sacct --allusers --parsable2 --format JobID,Partition,Start,End,NNodes")
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"unicode"
 )
@@ -19,6 +20,9 @@ const (
 	swfPartition = 15
 	swfFields    = 18
 )
+
+// groupedCount matches a machine's size that would be cut short at its first mark.
+var groupedCount = regexp.MustCompile(`(?i)Max(Nodes|Procs):\s*\d{1,3}[,.]\d{3}\b`)
 
 func swfSplit(line string) []string {
 	return strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(separators+`"`, r) })
@@ -48,6 +52,9 @@ func readSWF(lines []string) (*Log, error) {
 		fields := swfSplit(line)
 		if isSWFComment(line) || len(fields) == 0 {
 			key, value, _ := strings.Cut(strings.Join(fields, " "), ":")
+			if groupedCount.MatchString(line) {
+				return nil, fmt.Errorf("line %d: the number has a thousands mark; write it as 4360", i+1)
+			}
 			value, _, _ = strings.Cut(strings.TrimSpace(value), " ")
 			if n, err := parseNumber(value); err == nil {
 				header[columnKey(key)] = n

@@ -151,7 +151,10 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		options Options
 		want    string
 	}{
-		{"", Options{}, "not a format"},
+		{"\r\n", Options{}, "empty"},
+		{"some words\n", Options{}, "not a format"},
+		{"; MaxProcs: 4,360\n" + swfLog, Options{}, "line 1: the number has a thousands mark"},
+		{"time_s,node,watts\n0,a,5\n1,,5\n", Options{}, "line 3: the reading names no node"},
 		{swfLog + "5 1 2\n", Options{}, "line 7: a job has 18 fields, not 3"},
 		{swfLog, Options{From: "100h"}, "no job runs in that window"},
 		{swfLog, Options{Cap: 1000}, "the lowest cap that fits is 120kW"},
