@@ -77,6 +77,12 @@ func (c *labRunCommand) span() (*lab.Span, error) {
 func play(ctx context.Context, config lab.Config, asJSON bool) error {
 	config.Child = []string{"lab", "child"}
 	err := lab.Run(ctx, config)
+	if errors.Is(err, lab.ErrChangedByHand) {
+		if verdict := judge(config.Out, asJSON); verdict != nil {
+			return fmt.Errorf("%w (%s)", err, verdict.Error()) // with no exit code of its own
+		}
+		return nil
+	}
 	if _, complete := errors.AsType[lab.UnexpectedError](err); err != nil && !complete {
 		return err
 	}

@@ -222,3 +222,13 @@ func TestDemo(t *testing.T) {
 		t.Errorf("the demo left %s", dir)
 	}
 }
+
+// Removed nodes run on at floors that nobody counts, which the audit does see.
+func TestRemovingNodesByHandLeavesTheDemoUnjudged(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "2")
+	demo := start(t, "demo", "--for", "3s")
+	start(t, "node", "remove", "n[0257-0320]", "--cluster", demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]).finish(0)
+	if output := demo.finish(2); !strings.Contains(output, "changed by hand") {
+		t.Errorf("the cause is not in:\n%s", output)
+	}
+}

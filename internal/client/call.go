@@ -157,6 +157,9 @@ func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(api.HeaderDirect, "1")
+	if c.config.UserAgent != "" {
+		request.Header.Set("User-Agent", c.config.UserAgent)
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ type Config struct {
 	CA         *x509.CertPool // signs the roots' certificates
 	ServerName string         // to verify roots under; by default, each one's host
 	Token      string
+	UserAgent  string        // Go's if empty
 	Timeout    time.Duration // for one call with its retries; DefaultTimeout if zero
 }
 

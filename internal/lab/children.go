@@ -98,7 +98,9 @@ func (r *run) prepare() (err error) {
 	if r.access, err = admin.Config(); err != nil {
 		return err
 	}
-	if r.client, err = client.New(r.access); err != nil {
+	own := r.access
+	own.UserAgent = child.OwnAgent
+	if r.client, err = client.New(own); err != nil {
 		return err
 	}
 	secret, err := r.cluster.ManagerSecret()
@@ -131,6 +133,7 @@ func (r *run) newProcess(first layout.Endpoint, secret seal.Key, drifting layout
 	case layout.Root:
 		spec.Env = nil
 		plan.Cluster, plan.Disk, plan.Visitors = r.cluster.Dir, r.disk(n), r.visitorsFile(n)
+		plan.Unrecorded = r.unrecordedFile()
 		plan.Record = filepath.Join(r.record, record.LedgerDir, spec.Name+".jsonl")
 	case layout.Manager:
 		plan.Keys = []seal.Key{secret}

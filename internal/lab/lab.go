@@ -214,10 +214,15 @@ func (r *run) finish() error {
 	if err := r.history.save(r.record); err != nil {
 		return err
 	}
-	if err := record.WriteRun(r.record, run); err != nil || len(r.history.unexpected) == 0 {
+	switch err := record.WriteRun(r.record, run); {
+	case err != nil:
 		return err
+	case len(r.history.unexpected) > 0:
+		return r.history.unexpected
+	case r.changedByHand():
+		return ErrChangedByHand
 	}
-	return r.history.unexpected
+	return nil
 }
 
 // sendsRequests reports whether this machine plays the operators and the scheduler.

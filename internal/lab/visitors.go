@@ -5,11 +5,23 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"wattlease/internal/record"
 )
+
+// ErrChangedByHand says that the record is complete, but its scenario no longer
+// describes the cluster. A promise may then seem broken though it held.
+var ErrChangedByHand = errors.New("jobs, nodes or enclaves were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
+
+func (r *run) unrecordedFile() string { return filepath.Join(r.scratch, "unrecorded") }
+
+func (r *run) changedByHand() bool {
+	_, err := os.Stat(r.unrecordedFile())
+	return err == nil
+}
 
 func (r *run) visitorsFile(root int) string {
 	return filepath.Join(r.scratch, fmt.Sprintf("visitors-%d.jsonl", root))

@@ -27,9 +27,10 @@ type Plan struct {
 	Record  string          // its file of ledger lines or settings
 	Profile string          // file for a CPU profile; empty for none
 
-	Cluster  string // a root's, as are the fields below
-	Disk     string
-	Visitors string // file for the changes that others than the lab asked for
+	Cluster    string // a root's, as are the fields below
+	Disk       string
+	Visitors   string // file for the changes that others than the lab asked for
+	Unrecorded string // file that is made if they ask for one that Visitors cannot hold
 
 	Keys     []seal.Key         // a manager's secret, or one key for each node
 	Share    *scenario.Scenario // an agent's, as are the fields below
