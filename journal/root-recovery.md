@@ -64,6 +64,9 @@ The first try counted disks with an empty log as lost, and stuck at seeds 457 an
 entry since the creation looked wiped. Counting only disks with no term passed 6,000 seeds. A root that was never admitted still
 looks wiped, so just after a creation the loss of a minority can need `--accept-loss` too.
 
+On real processes, a survivor that had missed a lowering and an election came back with the first day's cap, as feared, and the manager
+ignored it for its lower fence. A backup and a restore cured that. Starting a new epoch by itself would be better, and is not built.
+
 Of these ways to make `--create` serve once, only the last was built.
 
 | way | why not |

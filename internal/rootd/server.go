@@ -199,7 +199,8 @@ func (s *Server) load() (err error) {
 		c.Log.Warn("a restart of the cluster will not wait for these roots; leave out --without next time", "roots", c.Without)
 	}
 	if c.AcceptLoss {
-		c.Log.Warn("the cluster will go on even if saved changes are lost; check the cap, and leave out --accept-loss next time")
+		c.Log.Warn("the cluster will go on even if saved changes are lost; check the cap, and leave out --accept-loss next time; " +
+			"if managers or nodes do not answer then, take a backup and restore it")
 	}
 	create, err := s.creation(stored)
 	if err != nil {
