@@ -23,10 +23,10 @@ func (c *Config) Created() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// CanNoteCreated returns why the note is not there and cannot be written, or nil.
+// CanNoteCreated returns why the note cannot be written, or nil.
 func (c *Config) CanNoteCreated() error {
 	dir := filepath.Dir(c.CreatedFile())
-	if err := unix.Access(dir, unix.W_OK); err != nil && !c.Created() {
+	if err := unix.Access(dir, unix.W_OK); err != nil {
 		return fmt.Errorf("%s: %w; make it writable for this one start", dir, err)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
@@ -33,7 +32,7 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, run `wattlease root`", s.config.DataDir)
 	case stored.Lineage != 0:
 		return 0, nil
-	case s.config.Backup == nil && s.config.Cluster.Created():
+	case s.config.Backup == nil && !s.config.Disposable && s.config.Cluster.Created():
 		s.config.Log.Warn("not creating a cluster, since one was created before and its cap may have been lowered; "+
 			"if every disk is lost, restore a backup, or delete this file on every root to start again from the cluster file",
 			"file", s.config.Cluster.CreatedFile())
@@ -43,14 +42,20 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 		return 0, nil
 	}
 	g := s.config.genesis()
-	if err := errors.Join(g.Check(), s.config.Cluster.CanNoteCreated()); err != nil {
+	err := g.Check()
+	if err == nil && s.config.notesCreation() {
+		err = s.config.Cluster.CanNoteCreated()
+	}
+	if err != nil {
 		return 0, fmt.Errorf("cannot create the cluster: %w", err)
 	}
 	g.Epoch = 0
 	digest := sha256.New()
-	err := json.NewEncoder(digest).Encode(g)
+	err = json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err
 }
+
+func (c Config) notesCreation() bool { return c.Create && !c.Disposable && !c.Cluster.Created() }
 
 // noteCreation waits until the cluster exists, and notes that outside the data
 // directory. Otherwise a Create that is left on would answer the loss of every

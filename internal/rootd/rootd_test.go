@@ -183,6 +183,15 @@ func TestCreateLeftOnDoesNotBringBackTheFirstCap(t *testing.T) {
 	r.expectCap(file.Cap)
 }
 
+func TestADisposableClusterLeavesNoNote(t *testing.T) {
+	r := startRoots(t, 3, func(c *rootd.Config) { c.Disposable = true })
+	r.setCap(200_000)
+	r.expectCap(200_000)
+	if r.stop(1, 2, 3); r.configs[1].Cluster.Created() {
+		t.Error("the lab's next run could not create its cluster")
+	}
+}
+
 func TestPortServesAPIAndOnlyRootsAsPeers(t *testing.T) {
 	r := startRoots(t, 3, func(c *rootd.Config) {
 		c.Handler = func(*rootd.Server) http.Handler {

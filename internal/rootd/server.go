@@ -48,6 +48,10 @@ type Config struct {
 	Create bool
 	Backup []byte
 
+	// Disposable is for the lab, which makes a new cluster from one directory for
+	// every run. Its creation is not noted there.
+	Disposable bool
+
 	// Without lists roots that a restart of the cluster need not wait for.
 	Without []int
 
@@ -131,7 +135,7 @@ func (s *Server) start() error {
 		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
-	if s.config.Create && !s.config.Cluster.Created() {
+	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}
 	if s.config.Handler != nil {
