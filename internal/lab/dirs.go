@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"wattlease/internal/record"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -57,8 +59,7 @@ func newScratch(parent string) (dir string, remove func(), err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	locks, _ := fs.Glob(os.DirFS(parent), tempPattern+"/"+lockFile) // only a bad pattern is an error
-	for _, name := range locks {
+	for _, name := range record.Glob(parent, tempPattern+"/"+lockFile) {
 		removeIfAbandoned(filepath.Join(parent, filepath.Dir(name)))
 	}
 	if dir, err = os.MkdirTemp(parent, tempPattern); err != nil {
