@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/cluster"
 	"wattlease/internal/record"
 	"wattlease/internal/scenario"
 )
@@ -23,7 +24,8 @@ func TestRunAcrossMachines(t *testing.T) {
 		`{at: 0.1s, do: cut, target: "n[0060-0070]", for: 0.2s}`,
 		`{at: 0.4s, do: set_cap, cap: 300kW, expect: ok}`)
 	parts := t.TempDir()
-	shared := []string{path, "--machines", network + "1," + network + "2," + network + "3", "--cluster", filepath.Join(t.TempDir(), "cluster")}
+	prepared := filepath.Join(t.TempDir(), "cluster")
+	shared := []string{path, "--machines", network + "1," + network + "2," + network + "3", "--cluster", prepared}
 	start(t, append([]string{"lab", "prepare"}, shared...)...).finish(0)
 	zero := time.Now().Add(5 * time.Second).Format(time.RFC3339Nano)
 	startMachine := func(place string) *program {
@@ -40,6 +42,9 @@ func TestRunAcrossMachines(t *testing.T) {
 	for _, lab := range []*program{again, second} {
 		lab.signal(os.Interrupt)
 		lab.finish(2)
+	}
+	if must(cluster.Load(prepared)).Created() {
+		t.Error("the prepared directory would not serve another run")
 	}
 
 	outside := filepath.Join(parts, "outside.yaml")

@@ -32,8 +32,9 @@ func (c *child) root(ctx context.Context) error {
 	filter, traffic := c.board.Filter(c.Layout, c.First), c.board.Traffic(c.n)
 	server, err := rootd.Start(rootd.Config{
 		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: c.handler,
-		Create: fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
-		Clock:  c.board.Clock(c.First),
+		Create:     fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
+		Disposable: true,
+		Clock:      c.board.Clock(c.First),
 		Filter: func(p datagram.Packet) datagram.Verdict {
 			traffic.Datagrams.Add(1)
 			return filter(p)
