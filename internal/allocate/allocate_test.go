@@ -15,7 +15,7 @@ const (
 	highest = 3100
 )
 
-var hardware = Range{Min: highest - span, Max: highest}
+var hardware = Range{Min: highest - span, Max: highest, Idle: highest - span}
 
 func drawPool(t *rapid.T) *Pool {
 	p := &Pool{}

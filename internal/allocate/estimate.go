@@ -8,8 +8,8 @@ import (
 	"wattlease/internal/power"
 )
 
-// Range is the hardware's range of settings.
-type Range struct{ Min, Max power.Watts }
+// Range is the hardware's range of settings, and what a node with no job draws.
+type Range struct{ Min, Max, Idle power.Watts }
 
 // Estimate is a manager's belief about what one node would draw if it could. A
 // throttled node's draw says only that it wants more, so the belief is raised by a
@@ -54,7 +54,7 @@ func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, r R
 	case !throttled:
 		e.settle(draw)
 	case draw < e.Want:
-	case e.seen <= r.Min:
+	case e.seen <= r.Idle:
 		e.Want, e.moved = r.Max, Rose // it was idle
 	case draw-e.seen < e.probe():
 		e.Want, e.moved = min(draw+e.probe(), r.Max), Rose

@@ -46,6 +46,7 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
+	lowest   power.Watts        // draw of any node that was not throttled; 0 until one is seen
 	pacer    pacer
 	load     allocate.Load
 	jobs     jobs
@@ -180,7 +181,7 @@ func (m *Manager) forget(n *member) {
 }
 
 func (m *Manager) limits() allocate.Range {
-	return allocate.Range{Min: m.welcome.Min, Max: m.welcome.Max}
+	return allocate.Range{Min: m.welcome.Min, Max: m.welcome.Max, Idle: max(m.lowest, m.welcome.Min)}
 }
 
 // span returns the hardware's range of settings.

@@ -77,6 +77,16 @@ func TestNoGrantBeforeTheRootHasConfirmedTheRun(t *testing.T) {
 	}
 }
 
+func TestAJobsEndLeavesItsNodesWhatIdleNodesDraw(t *testing.T) {
+	d := newDesk()
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Draw: 1400, Fresh: true})
+	d.list(3, wire.Member{Floor: 1200, Job: 3})
+	d.list(4, wire.Member{Floor: 1200})
+	if want := d.members["n1"].estimate.Want; want != 1400 {
+		t.Fatalf("want %d W after the job", want)
+	}
+}
+
 func TestAReportWithNoRunIsIgnored(t *testing.T) {
 	d := newDesk()
 	for range 2 { // it would make each later report a claim

@@ -143,8 +143,11 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 // observe reports whether a sample changed the node's want.
 func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	e, want := n.enclave, n.estimate.Want
+	if m := e.manager; !r.Throttled && (m.lowest == 0 || r.Draw < m.lowest) {
+		m.lowest = max(r.Draw, 1)
+	}
 	if moved := n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.limits()); moved == allocate.Fell && n.Job == 0 {
-		e.manager.jobs.regroup(now, n, r.Draw <= e.manager.welcome.Min)
+		e.manager.jobs.regroup(now, n, r.Draw <= e.manager.limits().Idle)
 	} else if moved != allocate.Steady {
 		e.manager.jobs.suspect(n.job)
 	}

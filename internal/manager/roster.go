@@ -104,7 +104,7 @@ func (n *member) update(m wire.Member) {
 	n.Member = m
 	manager.jobs.join(n)
 	if m.Job == 0 {
-		n.estimate.Assume(manager.welcome.Min)
+		n.estimate.Assume(manager.limits().Idle)
 	} else {
 		n.estimate.Assume(manager.welcome.Max)
 	}
