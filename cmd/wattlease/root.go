@@ -78,7 +78,7 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	snapshot, err := c.Snapshot()
+	snapshot, err := c.Snapshot(c.Cluster)
 	if err != nil || c.DryRun {
 		return cli.Report(err, c.JSON)
 	}

@@ -13,8 +13,10 @@ import (
 
 	"wattlease/internal/backup"
 	"wattlease/internal/client"
+	"wattlease/internal/cluster"
 	"wattlease/internal/power"
 	"wattlease/internal/state"
+	"wattlease/internal/text"
 )
 
 type backupCmd struct {
@@ -40,8 +42,8 @@ func contentsOf(file string, b backup.Backup) contents {
 }
 
 func printContents(p printer, c contents) {
-	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %d enclaves, %d tokens, %d history entries",
-		c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes, c.Enclaves, c.Tokens, c.History)
+	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %s, %s, %s", c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes,
+		text.Count(c.Enclaves, "enclave", "enclaves"), text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"))
 }
 
 func (cmd *backupCmd) Run(ctx context.Context) error {
@@ -64,10 +66,11 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 
 // Restore holds what the command that restores a backup needs beside a root's flags.
 type Restore struct {
-	File   string      `arg:"" help:"What backup wrote. Give every root the same file."`
-	Cap    power.Watts `placeholder:"POWER" help:"Start under this cap instead of the backup's. Give every root the same."`
-	DryRun bool        `short:"n" help:"Only check the file, and say what it holds."`
-	JSON   bool        `help:"Say what it holds as one line of JSON."`
+	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
+	Cap       power.Watts `placeholder:"POWER" help:"Start under this cap instead of the backup's. Give every root the same."`
+	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
+	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
+	JSON      bool        `help:"Say what it holds as one line of JSON."`
 }
 
 // Help is kong's longer description.
@@ -78,7 +81,7 @@ Changes made after the backup are lost. If the cap has been lowered since, pass 
 }
 
 // Snapshot says what the backup holds, and returns the state to start from.
-func (cmd *Restore) Snapshot() ([]byte, error) {
+func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 	file, err := os.Open(cmd.File)
 	if err != nil {
 		return nil, err
@@ -88,10 +91,23 @@ func (cmd *Restore) Snapshot() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", cmd.File, err)
 	}
-	if s := b.State; cmd.Cap != 0 {
+	var changes []state.Request
+	if cmd.Cap != 0 {
+		changes = append(changes, state.Request{Kind: state.SetCap, Watts: cmd.Cap})
+	}
+	if cmd.NewTokens {
+		config, err := cluster.Load(clusterDir)
+		if err != nil {
+			return nil, err
+		}
+		b.State.Accounts = nil
+		admin := &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash}
+		changes = append(changes, state.Request{Kind: state.AddToken, Account: admin, Reason: "every earlier token was dropped"})
+	}
+	for _, request := range changes {
 		// Every root must arrive at the same bytes, so the entry has the backup's time.
-		request := state.Request{Kind: state.SetCap, Watts: cmd.Cap, Actor: "(restore)", At: b.Taken.UnixMilli()}
-		if refusal := s.Apply(s.Revision-s.Base+1, state.Command{Request: &request}).Refusal; refusal != nil {
+		request.Actor, request.At = "(restore)", b.Taken.UnixMilli()
+		if refusal := b.State.Apply(b.State.Revision-b.State.Base+1, state.Command{Request: &request}).Refusal; refusal != nil {
 			return nil, &exitError{exitRefused, refusal.Message}
 		}
 	}

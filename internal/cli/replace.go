@@ -64,7 +64,7 @@ func canReplace(roots []api.Root, id int) error {
 	if id < 1 || id > len(roots) {
 		return fmt.Errorf("there is no root %d: the cluster has roots 1 to %d", id, len(roots))
 	}
-	if roots[id-1].State != api.RootMissing {
+	if roots[id-1].State != api.RootMissing || roots[id-1].Note == client.Untrusted {
 		return &exitError{exitRefused, fmt.Sprintf("root %d is running; stop it first", id)}
 	}
 	running := 0

@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"wattlease/internal/api"
 	"wattlease/internal/client"
+	"wattlease/internal/text"
 )
 
 // statusPatience outlasts an election. After it, which roots are missing is more
@@ -18,7 +20,7 @@ type statusCmd struct{ common }
 
 // outage is what can be said without a leader.
 type outage struct {
-	Error string     `json:"error"`
+	*exitError
 	Roots []api.Root `json:"roots"`
 }
 
@@ -34,11 +36,12 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 		case client.Refused:
 			return err
 		}
-		down = classify(err)
-		return show(&cmd.common, outage{err.Error(), c.Roots(ctx)}, func(p printer, o outage) {
-			p.linef("no root leads, so nodes fall to their floors and no change can be saved")
-			printRoots(p, o.Roots)
-		})
+		roots := c.Roots(ctx)
+		down = &exitError{exitNoAnswer, "no root leads, so nodes fall to their floors and no change can be saved"}
+		if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
+			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"
+		}
+		return show(&cmd.common, outage{down, roots}, func(p printer, o outage) { printRoots(p, o.Roots) })
 	})
 	if down != nil {
 		return down
@@ -48,10 +51,9 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 
 func printStatus(p printer, s api.Status) {
 	p.row("cap", describeCap(s.Cap))
-	p.row("draw", fmt.Sprintf("%s (%.1f%% of the cap); settings %s; wanted %s",
-		about(s.DrawW), 100*float64(s.DrawW)/float64(max(s.CapW, 1)), about(s.SettingW), about(s.WantW)))
+	p.row("draw", describeDraw(s))
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
-	p.row("nodes", fmt.Sprintf("%d in %d enclaves; %d answering, %d throttled", s.Nodes, s.Enclaves, s.Answering, s.Throttled))
+	p.row("nodes", fmt.Sprintf("%d in %s; %d answering, %d throttled", s.Nodes, text.Count(s.Enclaves, "enclave", "enclaves"), s.Answering, s.Throttled))
 	p.row("jobs", s.Jobs)
 	p.row("managers", len(s.Managers))
 	roots := make([]string, len(s.Roots))
@@ -68,6 +70,14 @@ func printStatus(p printer, s api.Status) {
 	}
 }
 
+func describeDraw(s api.Status) string {
+	if s.Answering == 0 && s.DrawW == 0 {
+		return "unknown, since no node answers"
+	}
+	return fmt.Sprintf("%s (%.1f%% of the cap); settings %s; wanted %s",
+		about(s.DrawW), 100*float64(s.DrawW)/float64(max(s.CapW, 1)), about(s.SettingW), about(s.WantW))
+}
+
 // RootList is the command that lists the root replicas.
 type RootList struct{ common }
 
@@ -82,7 +92,7 @@ func printRoots(p printer, roots []api.Root) {
 	missing := false
 	for _, root := range roots {
 		p.row(root.ID, root.Address, root.State, orDash(root.Note))
-		missing = missing || root.State == api.RootMissing
+		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted
 	}
 	if missing {
 		p.linef("start each missing root again; if its disk or machine is lost, see `wattlease root replace --help`")

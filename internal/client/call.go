@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,7 +54,7 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 	go c.pursue(ctx, r, presumed, true, tries)
 	search := time.NewTimer(patience)
 	defer search.Stop()
-	searching, untrusted := false, map[int]bool{}
+	searching, strangers := false, map[int]bool{}
 	cause := "no root replied"
 	for {
 		select {
@@ -77,9 +76,11 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 				}
 				return t.body, t.err
 			}
-			cause = t.err.Error()
-			if _, bad := errors.AsType[*tls.CertificateVerificationError](t.err); bad {
-				if untrusted[t.root] = true; len(untrusted) == len(c.config.Roots) {
+			if cause = t.err.Error(); !answered {
+				cause = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err))
+			}
+			if untrusted(t.err) {
+				if strangers[t.root] = true; len(strangers) == len(c.config.Roots) {
 					cancel()
 				}
 			}

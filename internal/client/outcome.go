@@ -1,8 +1,12 @@
 package client
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"syscall"
 
 	"wattlease/internal/api"
 )
@@ -39,4 +43,29 @@ func (e *NoAnswerError) Error() string {
 		return fmt.Sprintf("the change may or may not be saved; `wattlease history` will show (%s)", e.Cause)
 	}
 	return fmt.Sprintf("no leading root answered, and nothing was changed; try `wattlease root list` (%s)", e.Cause)
+}
+
+// Untrusted is the note on a root that runs, but not as one of this cluster's.
+const Untrusted = "it answers, but this ca.pem did not sign its certificate: copy ca.pem from the cluster directory that it runs with"
+
+// describeSilence says in a few words why a root gave no answer.
+func describeSilence(err error) string {
+	if untrusted(err) {
+		return Untrusted
+	}
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		return "its name cannot be looked up: " + lookup.Err
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return "nothing listens there"
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return "it does not answer"
+	}
+	return err.Error()
+}
+
+func untrusted(err error) bool {
+	_, unknown := errors.AsType[*tls.CertificateVerificationError](err)
+	return unknown
 }

@@ -106,7 +106,10 @@ func (c *Client) Roots(ctx context.Context) []api.Root {
 	for i, address := range c.config.Roots {
 		roots[i] = api.Root{ID: i + 1, Address: address, State: api.RootMissing}
 		asked.Go(func() {
-			health, _ := c.health(ctx, i, 0) // a root that gives no answer stays missing
+			health, err := c.health(ctx, i, 0)
+			if err != nil {
+				roots[i].Note = describeSilence(err)
+			}
 			for _, root := range health.Roots {
 				if root.ID == health.Root {
 					roots[i].ID, roots[i].State, roots[i].Note = root.ID, root.State, root.Note

@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/hostlist"
 	"wattlease/internal/power"
 	"wattlease/internal/state"
+	"wattlease/internal/text"
 )
 
 // overdue is how long a change may be pending before it is worth a warning. It is
@@ -53,7 +54,7 @@ func (s *Summary) warnings(status api.Status) []api.Warning {
 		warn("enclaves_unserved", "no manager answers for %s yet, so the totals are old or leave those nodes out", shorten(hostlist.Compress(unserved)))
 	}
 	if silent > 0 {
-		warn("nodes_silent", "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", count(silent, "node does", "nodes do"))
+		warn("nodes_silent", "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
 	}
 	for _, p := range status.Pending {
 		if age := s.Time.Sub(p.Time); age > overdue && !p.Time.IsZero() {
@@ -85,11 +86,4 @@ func Doubt(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("no running job has the id %q", r.Name)
 	}
 	return ""
-}
-
-func count(n int, one, many string) string {
-	if n == 1 {
-		return "1 " + one
-	}
-	return fmt.Sprintf("%d %s", n, many)
 }

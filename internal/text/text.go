@@ -40,3 +40,11 @@ func Printable(s string) string {
 	}
 	return out.String()
 }
+
+// Count puts a number before the words that agree with it.
+func Count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return strconv.Itoa(n) + " " + many
+}

@@ -85,6 +85,7 @@ export class Detail {
     const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name })}`);
     const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")}: ${limit.text}` : limit.text));
     if (why.kind === "job") return this.#job(name, why, notes);
+    if (why.kind === "enclave") return { ...(await this.#enclave(name)), notes };
     return why.nodes > 1 ? { title: name, notes, facts: usageFacts(why) } : this.#node(name, notes);
   }
 
