@@ -121,7 +121,7 @@ type Preview struct {
 	FloorsW     int64    `json:"floors_w" doc:"After the change"`
 	DrawBeforeW int64    `json:"draw_before_w"`
 	DrawAfterW  int64    `json:"draw_after_w"`
-	Effects     []Effect `json:"effects" doc:"The largest loss first"`
+	Effects     []Effect `json:"effects" doc:"Losses, then gains; the largest of each first"`
 }
 
 // Effect is what a change would do to one job.

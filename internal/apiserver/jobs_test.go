@@ -36,7 +36,7 @@ func TestReadsShowEveryJobNotice(t *testing.T) {
 				byJobs[name] = j.ID
 			}
 		}
-		for _, n := range must(r.Admin.Nodes(ctx, "")) {
+		for _, n := range must(r.Admin.Nodes(ctx, "", "")) {
 			if n.Job != "" {
 				byNodes[n.Name] = n.Job
 			}
@@ -60,10 +60,10 @@ func TestAHostlistWithoutRanges(t *testing.T) {
 
 	const times = 50 // more than a URL holds
 	long := strings.Join(slices.Repeat(names, times), ",")
-	if nodes, err := r.Admin.Nodes(ctx, long); len(nodes) != times*clustertest.Nodes || nodes[len(nodes)-1].Name != "n256" {
+	if nodes, err := r.Admin.Nodes(ctx, long, api.NodeSilent); len(nodes) != times*clustertest.Nodes || nodes[len(nodes)-1].Name != "n256" {
 		t.Errorf("got %d nodes, %v", len(nodes), err)
 	}
-	if _, err := r.Admin.Nodes(ctx, long+",other"); err == nil || !strings.Contains(err.Error(), "other is not registered") {
+	if _, err := r.Admin.Nodes(ctx, long+",other", ""); err == nil || !strings.Contains(err.Error(), "other is not registered") {
 		t.Errorf("got %v", err)
 	}
 	if _, err := r.Admin.Why(ctx, long); err == nil || !strings.Contains(err.Error(), "with ranges") {

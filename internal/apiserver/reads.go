@@ -106,13 +106,14 @@ func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], erro
 
 func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
+	State string `query:"state" enum:"ok,throttled,silent" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
 	return withDetail(ctx, s, func(d *detail) ([]api.Node, error) {
 		names, err := expand(in.Nodes)
 		if err != nil {
 			return nil, err
 		}
-		nodes, unknown := d.Nodes(names)
+		nodes, unknown := d.Nodes(names, in.State)
 		if unknown != "" {
 			return nil, problemf(api.CodeNotFound, "node %s is not registered", unknown)
 		}
@@ -126,7 +127,7 @@ func (s *server) why(ctx context.Context, in *struct {
 	return withDetail(ctx, s, func(d *detail) (api.Why, error) {
 		why, found := d.Why(in.Subject)
 		if !found {
-			return why, problemf(api.CodeNotFound, "%.100q is no node and no announced job; see `wattlease job list`, or ask about one of the job's nodes", in.Subject)
+			return why, problemf(api.CodeNotFound, "%.100q is no node, announced job or enclave; see `wattlease job list`, or ask about one of the job's nodes", in.Subject)
 		}
 		return why, nil
 	})

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"slices"
 
 	"github.com/alecthomas/kong"
 
@@ -26,8 +25,10 @@ type nodeListCmd struct {
 
 func (cmd *nodeListCmd) Run(ctx context.Context) error {
 	fetch := func(c *client.Client, ctx context.Context) ([]api.Node, error) {
-		nodes, err := c.Nodes(ctx, cmd.Nodes)
-		return slices.DeleteFunc(nodes, func(n api.Node) bool { return cmd.State != "any" && n.State != cmd.State }), err
+		if cmd.State == "any" {
+			cmd.State = ""
+		}
+		return c.Nodes(ctx, cmd.Nodes, cmd.State)
 	}
 	return query(ctx, &cmd.common, fetch, func(p printer, nodes []api.Node) {
 		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB")

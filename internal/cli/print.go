@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,9 +20,15 @@ import (
 
 // printer writes for people. Every value passes through text.Printable, so that
 // no name or reason can move the cursor or forge a line.
-type printer struct{ columns *tabwriter.Writer }
+type printer struct {
+	columns *tabwriter.Writer
+	out     *bufio.Writer // or every cell would be a system call
+}
 
-func newPrinter(out io.Writer) printer { return printer{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)} }
+func newPrinter(out io.Writer) printer {
+	buffered := bufio.NewWriter(out)
+	return printer{tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0), buffered}
+}
 
 // row writes cells that line up with those of the rows next to it.
 func (p printer) row(cells ...any) {
@@ -33,7 +41,7 @@ func (p printer) row(cells ...any) {
 
 func (p printer) linef(format string, args ...any) { p.row(fmt.Sprintf(format, args...)) }
 
-func (p printer) flush() error { return p.columns.Flush() }
+func (p printer) flush() error { return errors.Join(p.columns.Flush(), p.out.Flush()) }
 
 // notef tells the person at the terminal what a script need not read.
 func notef(format string, args ...any) {

@@ -34,16 +34,17 @@ func (c *Client) Floors(ctx context.Context) ([]api.Floor, error) {
 	return get[[]api.Floor](ctx, c, "/v1/floors")
 }
 
-// Nodes describes the nodes of a hostlist, or all if it is empty.
-func (c *Client) Nodes(ctx context.Context, nodes string) ([]api.Node, error) {
+// Nodes describes the nodes of a hostlist, or all if it is empty. A state that is
+// not empty leaves out the others.
+func (c *Client) Nodes(ctx context.Context, nodes, state string) ([]api.Node, error) {
 	if query := url.QueryEscape(nodes); len(query) <= maxQuery {
-		return get[[]api.Node](ctx, c, "/v1/nodes?nodes="+query)
+		return get[[]api.Node](ctx, c, "/v1/nodes?nodes="+query+"&state="+url.QueryEscape(state))
 	}
 	names, err := hostlist.Expand(nodes)
 	if err != nil {
 		return nil, err
 	}
-	all, err := c.Nodes(ctx, "")
+	all, err := c.Nodes(ctx, "", "")
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +56,7 @@ func (c *Client) Nodes(ctx context.Context, nodes string) ([]api.Node, error) {
 		}
 		picked[i] = all[place]
 	}
-	return picked, nil
+	return slices.DeleteFunc(picked, func(n api.Node) bool { return state != "" && n.State != state }), nil
 }
 
 // Enclaves lists the enclaves.

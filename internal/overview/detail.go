@@ -172,15 +172,19 @@ func (d *Detail) Floors() []api.Floor {
 	return floors
 }
 
-// Nodes describes the named nodes, or all if none is named. If one is not
-// registered, it returns that name instead.
-func (d *Detail) Nodes(names []string) (nodes []api.Node, unknown string) {
-	if len(names) == 0 {
-		names = slices.Sorted(maps.Keys(d.places))
-	}
+// Nodes describes the named nodes, or all by name if none is named. A state that
+// is not empty leaves out the others. If a name is not registered, it returns that.
+func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown string) {
 	members, unknown := d.named(names)
 	if unknown != "" {
 		return nil, unknown
+	}
+	if len(names) == 0 {
+		members = slices.Clone(d.all)
+	}
+	members = slices.DeleteFunc(members, func(m *member) bool { return state != "" && m.state() != state })
+	if len(names) == 0 {
+		slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.name, b.name) })
 	}
 	nodes = make([]api.Node, len(members))
 	for i, m := range members {

@@ -92,6 +92,13 @@ func TestTotalsOutlastAManagerByOneLease(t *testing.T) {
 	}
 }
 
+func TestAPreviewListsTheLargestLossesThenTheLargestGains(t *testing.T) {
+	want := []api.Effect{{BeforeW: 9}, {BeforeW: 1}, {AfterW: 20}, {AfterW: 2}}
+	if got := slices.SortedFunc(slices.Values([]api.Effect{want[3], want[1], want[2], want[0]}), byImportance); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 // BenchmarkPages is the work off the loop for each capture of 100,000 nodes.
 func BenchmarkPages(b *testing.B) {
 	captured := machine(200, 500)

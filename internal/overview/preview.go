@@ -43,10 +43,14 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 			preview.Effects = append(preview.Effects, *e)
 		}
 	}
-	slices.SortFunc(preview.Effects, func(a, b api.Effect) int {
-		return cmp.Or(cmp.Compare(a.AfterW-a.BeforeW, b.AfterW-b.BeforeW), cmp.Compare(a.Job, b.Job))
-	})
+	slices.SortFunc(preview.Effects, byImportance)
 	return preview
+}
+
+// byImportance puts losses before gains, and the largest of each first.
+func byImportance(a, b api.Effect) int {
+	lossA, lossB := a.BeforeW-a.AfterW, b.BeforeW-b.AfterW
+	return cmp.Or(cmp.Compare(max(lossB, 0), max(lossA, 0)), cmp.Compare(lossA, lossB), cmp.Compare(a.Job, b.Job))
 }
 
 // model returns a copy that has only what modelDraws reads, and may be changed.

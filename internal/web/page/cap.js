@@ -92,9 +92,11 @@ export class CapDialog {
     this.#forget();
     const change = { cap_w: readWatts(this.#amount.value.trim(), this.#unit.value), reason: element("cap-reason", HTMLInputElement).value.trim() };
     /** @type {Required<import("./types").Saved>} */
-    const { revision, preview } = await this.#client.call("/v1/cap", { body: { ...change, dry_run: true } });
+    const { revision, preview, note } = await this.#client.call("/v1/cap", { body: { ...change, dry_run: true } });
     this.#request = { ...change, if_revision: revision, request_id: crypto.randomUUID() };
     setText(byId("preview-summary"), `${preview.summary}. Draw would go from ${watts(preview.draw_before_w)} to about ${watts(preview.draw_after_w)}.`);
+    setText(byId("preview-doubt"), note ? `Check the amount: ${note}.` : "");
+    byId("preview-doubt").hidden = !note;
     setRows(byId("effects"), preview.effects.slice(0, EFFECT_ROWS).map((effect) => ({
       key: effect.job,
       cells: [

@@ -80,12 +80,12 @@ export class Detail {
   /** @param {string} name @param {Kind} [kind] @returns {Promise<View>} */
   async #view(name, kind) {
     if (!name) return { title: "", notes: ["Choose a node on the map, an enclave's name above its nodes, or a job below."] };
-    if (kind === "enclave") return this.#enclave(name);
     /** @type {import("./types").Why} */
     const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name })}`);
     const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")}: ${limit.text}` : limit.text));
+    // A node or a job of the same name would be answered for first.
+    if (kind === "enclave" || why.kind === "enclave") return this.#enclave(name, why.kind === "enclave" ? notes : []);
     if (why.kind === "job") return this.#job(name, why, notes);
-    if (why.kind === "enclave") return { ...(await this.#enclave(name)), notes };
     return why.nodes > 1 ? { title: name, notes, facts: usageFacts(why) } : this.#node(name, notes);
   }
 
@@ -113,8 +113,8 @@ export class Detail {
     return { title: `Job ${jobLabel(id, job?.name)}`, notes, facts, marked: { members: job?.members } };
   }
 
-  /** @param {string} name @returns {Promise<View>} */
-  async #enclave(name) {
+  /** @param {string} name @param {string[]} notes @returns {Promise<View>} */
+  async #enclave(name, notes) {
     /** @type {import("./types").Enclave[]} */
     const enclaves = await this.#client.call("/v1/enclaves");
     const enclave = enclaves.find((e) => e.name === name);
@@ -127,6 +127,6 @@ export class Detail {
       Manager: enclave.manager ? String(enclave.manager) : { text: "none", className: "bad" },
       Members: userText(shorten(enclave.members)),
     };
-    return { title: `Enclave ${name}`, notes: [], facts, marked: { members: enclave.members } };
+    return { title: `Enclave ${name}`, notes, facts, marked: { members: enclave.members } };
   }
 }

@@ -20,5 +20,5 @@ export interface Job extends Usage { id: string; name?: string; priority: string
 export interface Why extends Usage { kind: "node" | "job"; limits: { count: number; text: string }[] }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; effects: Effect[] }
-export interface Saved { revision: number; preview?: Preview }
+export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; waiting_for?: string }
