@@ -10,8 +10,24 @@ and the loop that answers them also renews every lease.
 | **a shared barrier, then a cache that must cover what the barrier saw** | chosen |
 
 Callers that arrive together share one barrier, at most one every 10 ms. A copy is reused only if no operator's change was saved or enforced since
-it was taken; job notices count only for answers that name jobs. Hostlists, JSON and gzip are made once for each copy, off the loop. The price is
-that `job list` and `why` wait for the next copy while notices flow: up to 0.4 s at 9,600 nodes, and 1.6 s at 100,000.
+it was taken; job notices count only for answers that name jobs. Hostlists, JSON and gzip are made once for each copy, off the loop.
+
+## Answers that name jobs
+
+At first `job list` and `why` waited for the next copy whenever a notice had been saved, which on a busy machine is always. Taking copies
+more often would put a pass over every node on the loop for most calls, and ignoring notices would hide a job that has just started.
+A job never gains a node, so the loop now compares each job's size with the last copy's, and hands over the nodes of those that differ.
+The rest of the copy is shared. That may happen 16 times between two copies.
+
+Whole commands, while a shell loop announced jobs, on 32 cores that other work shared:
+
+| | waiting for a copy (a5ac48e) | changed jobs only |
+|---|---|---|
+| 9,600 nodes, 61 jobs | 292 to 403 ms | 23 to 44 ms |
+| 100,000 nodes in a drawn scenario of 3,387 jobs, `job list` | 923 to 1,131 ms | 150 to 343 ms |
+| the same, `why` | 733 to 894 ms | 45 to 240 ms |
+
+The first call after 5 s without one still waits for the managers' readings: 167 ms at 9,600 nodes.
 
 ## Measured
 
@@ -33,6 +49,8 @@ At 100,000 nodes the runs differ too much to show an effect of 0.1 either way.
   also less busy, so that does not prove the cause.
 - A new leader showed a draw of zero until managers reported. It now waits up to 400 ms for them, and an enclave between managers keeps its last totals for one lease.
 - `why`, asked just after "enforced", explained the second before the change. It now waits for newer readings.
+- `node list` took 1.8 s for 100,000 nodes, most of it a system call for each cell of the table, and 0.3 s with `--state`, which the client applied. With a
+  buffer, and the filter at the root, they take 0.6 s and 0.03 s.
 - The first preview added the modelled change to the measured draw, and put jobs that were in mid-swing under their floors. Both sides now come from
   the model. On a steady cluster it foretold a job's draw within 3%.
 - The first restore test passed even with the restore's caution removed, because every node answered and gave its watts up at once. It now stops the agents that hold the old leases,
