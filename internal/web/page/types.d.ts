@@ -17,7 +17,7 @@ export interface Node {
   enclave: string; moving_to?: string; job?: string; state: string; floor_w: number; setting_w: number; draw_w: number; want_w: number;
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; members: string; started: string }
-export interface Why extends Usage { kind: "node" | "job"; limits: { count: number; text: string }[] }
+export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes"; limits: { count: number; text: string }[] }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; effects: Effect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
