@@ -49,6 +49,9 @@ list shared a key (4c1f477): 7% of a second's energy at each swing.
 It is now 2.3 times. The second probe is half the range. An idle node that becomes throttled goes straight to the maximum, which cut the start
 of an unannounced job from 160 ms to about 100 ms at the 99th percentile.
 
+At first "idle" meant the hardware's lowest setting, which holds only on Halcyon. With a lowest setting of 800 W and idle nodes at 1,200 W, `h30` lost 0.33; with idle
+learned as the lowest draw that the manager has seen, 0.29.
+
 **A loop that we made.** With smaller probes, `swing` rose from 0.46 to 0.53 and its grants from 42,000 to 61,000 a second. A large probe that overshot looked like a
 fall, two of those made the manager cut the whole job, and the cut caused more probes. A fall is now measured from the last draw, not from the belief,
 and "large" scales with the node's noise.

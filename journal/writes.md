@@ -28,3 +28,5 @@ We kept the fine steps, because `misplaced_pct` is the main measure. That is why
   watts at the node absorb its next probe, which we had not counted.
 - **Rounding a want down.** Steps at the root and slack at the manager could each leave a node a few watts short of its probe. It then never showed that it wanted
   more, and stayed hundreds of watts short for good (855d0e5).
+- **Constants in plain watts.** They suited Halcyon's 1,900 W range. On `small-day` with every power divided by ten, the loss was 1.26 against 0.32. Scaled by the
+  hardware's range, it is 0.34.

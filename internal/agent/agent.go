@@ -26,8 +26,8 @@ const (
 	maxAnnounceGap = 4 * time.Second
 	// early lets a timer fire at the refresh that is due at about its time.
 	early = device.SensorPeriod / 2
-	// noise is the least change of draw that is worth a report.
-	noise power.Watts = 6
+	// A change of draw is worth a report if it is over one part in precision.
+	precision = 400
 )
 
 // Config describes one run of one node's agent.
@@ -97,7 +97,7 @@ func (a *Agent) news(r device.Reading, limit power.Watts) bool {
 	if r.Throttled {
 		return r.Draw >= a.want
 	}
-	return max(r.Draw-a.want, a.want-r.Draw) > max(noise, (limit-a.want)/4)
+	return max(r.Draw-a.want, a.want-r.Draw) > max(a.want/precision, (limit-a.want)/4)
 }
 
 func (a *Agent) announce(now clock.Time) {

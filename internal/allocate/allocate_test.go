@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 		all := p.Taken(2 * Top(span))
 		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
 		level := p.Fill(Level(rapid.IntRange(0, 4*span).Draw(t, "old")), 0, budget)
-		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs))+2*spareStep {
+		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs), span)+2*spareStep {
 			t.Fatalf("%d W of %d W unused", unused, budget)
 		}
 		short, served := uint8(tiers), uint8(0)
@@ -82,6 +83,18 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 	}
 }
 
+func TestSmallNodesGetFineSteps(t *testing.T) {
+	var p Pool
+	p.Reset(span/10, 0)
+	for place := range 100 {
+		p.Add(place, power.Normal, 0, span/10, span/10)
+	}
+	shares := p.Shares(nil, p.Fill(0, 0, 100*100))
+	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
+		t.Fatalf("shares from %d W to %d W, want about 100 W", low, high)
+	}
+}
+
 func TestCurveAgainstAPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)
@@ -125,7 +138,7 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 
 func TestProbesGrowUntilTheNodeIsNotThrottled(t *testing.T) {
 	var e Estimate
-	e.Assume(1500)
+	e.Assume(1500, hardware)
 	e.Observe(0, 1500, false, hardware)
 	probes := 0
 	for ; e.Want < 3000; probes++ {
@@ -146,7 +159,7 @@ func TestProbesGrowUntilTheNodeIsNotThrottled(t *testing.T) {
 func staggered(draw power.Watts) (job []*Estimate) {
 	for i := range 50 {
 		e := &Estimate{Limit: draw}
-		e.Assume(draw)
+		e.Assume(draw, hardware)
 		e.Observe(ms(i), draw, false, hardware)
 		job = append(job, e)
 	}

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"math"
 	"time"
 
 	"wattlease/internal/clock"
@@ -10,6 +11,10 @@ import (
 
 // Range is the hardware's range of settings, and what a node with no job draws.
 type Range struct{ Min, Max, Idle power.Watts }
+
+func (r Range) scale(watts float64) power.Watts {
+	return power.Watts(math.Ceil(watts * grain(r.Max-r.Min)))
+}
 
 // Estimate is a manager's belief about what one node would draw if it could. A
 // throttled node's draw says only that it wants more, so the belief is raised by a
@@ -41,8 +46,8 @@ const (
 )
 
 // Assume replaces the belief, on the word of a job notice or of a predecessor.
-func (e *Estimate) Assume(want power.Watts) {
-	*e = Estimate{Want: want, Limit: e.Limit, seen: want, drew: want, gap: lease.NodeRenewal, noise: usualProbe / probeNoises}
+func (e *Estimate) Assume(want power.Watts, r Range) {
+	*e = Estimate{Want: want, Limit: e.Limit, seen: want, drew: want, gap: lease.NodeRenewal, noise: float64(r.scale(usualProbe)) / probeNoises}
 }
 
 // Observe takes in a fresh sample, and returns what it shows.
@@ -52,12 +57,12 @@ func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, r R
 	e.sampled, e.moved, e.exact = now, Steady, !throttled
 	switch {
 	case !throttled:
-		e.settle(draw)
+		e.settle(draw, r)
 	case draw < e.Want:
 	case e.seen <= r.Idle:
 		e.Want, e.moved = r.Max, Rose // it was idle
-	case draw-e.seen < e.probe():
-		e.Want, e.moved = min(draw+e.probe(), r.Max), Rose
+	case draw-e.seen < e.probe(r):
+		e.Want, e.moved = min(draw+e.probe(r), r.Max), Rose
 	default:
 		e.Want, e.moved = min(draw+(r.Max-r.Min)/2, r.Max), Rose
 	}
@@ -65,25 +70,25 @@ func (e *Estimate) Observe(now clock.Time, draw power.Watts, throttled bool, r R
 	return e.moved
 }
 
-func (e *Estimate) settle(draw power.Watts) {
-	if draw < min(e.drew, e.Limit)-e.swing() {
+func (e *Estimate) settle(draw power.Watts, r Range) {
+	if draw < min(e.drew, e.Limit)-e.swing(r) {
 		e.moved = Fell
-	} else if draw > e.Want+e.swing() {
+	} else if draw > e.Want+e.swing(r) {
 		e.moved = Rose
 	}
-	if change := max(draw-e.seen, e.seen-draw); change > 0 && change < 2*e.swing() {
+	if change := max(draw-e.seen, e.seen-draw); change > 0 && change < 2*e.swing(r) {
 		e.noise += (float64(change) - e.noise) / noiseMemory
 	}
 	e.Want, e.seen = draw, draw
 }
 
 // probe returns a raise that covers nearly all of the node's noise.
-func (e *Estimate) probe() power.Watts {
-	return min(max(power.Watts(e.noise*probeNoises), leastProbe), mostProbe)
+func (e *Estimate) probe(r Range) power.Watts {
+	return min(max(power.Watts(e.noise*probeNoises), r.scale(leastProbe)), r.scale(mostProbe))
 }
 
 // swing returns a change of draw that is too large to be noise.
-func (e *Estimate) swing() power.Watts { return max(leastSwing, 2*e.probe()) }
+func (e *Estimate) swing(r Range) power.Watts { return max(r.scale(leastSwing), 2*e.probe(r)) }
 
 // expected returns what the node draws if the belief is right.
 func (e *Estimate) expected() power.Watts { return min(e.Want, e.Limit) }

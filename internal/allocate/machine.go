@@ -29,7 +29,7 @@ func Divide(enclaves []Enclave, budget, span power.Watts, old Level) Level {
 		}
 		return total
 	}
-	level := fill(old, Top(span), budget, power.Watts(float64(nodes)*rootSlack), taken)
+	level := fill(old, Top(span), budget, power.Watts(float64(nodes)*rootSlack*grain(span)), taken)
 	taken(level)
 	return level
 }
@@ -38,11 +38,11 @@ func (e *Enclave) at(l Level, span power.Watts, dither float64) power.Watts {
 	if e.Wants == nil {
 		return e.Fixed
 	}
-	step := float64(e.Nodes) * enclaveStep
-	if l > Level(tierSpare*span)+spareStep {
+	step := float64(e.Nodes) * enclaveStep * grain(span)
+	if l > Level(tierSpare*span)+Level(spareStep*grain(span)) {
 		step *= 8
 	}
 	wanted := e.Wants.At(l, span)
-	steps := math.Floor(float64(wanted+Slack(e.Nodes)/2)/max(step, 1) + dither)
+	steps := math.Floor(float64(wanted+Slack(e.Nodes, span)/2)/max(step, 1) + dither)
 	return e.Fixed + max(power.Watts(steps*max(step, 1)), wanted)
 }

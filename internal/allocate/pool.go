@@ -31,7 +31,7 @@ type waterline struct {
 // Reset empties the pool. Nodes will skip changes of up to inertia watts, some more
 // and some less, so that fewer of them carry a change of the budget.
 func (p *Pool) Reset(span, inertia power.Watts) {
-	p.span, p.inertia, p.needs = span, inertia, p.needs[:0]
+	p.span, p.inertia, p.needs = span, power.Watts(float64(inertia)*grain(span)), p.needs[:0]
 }
 
 // Add adds a node that has has, wants want and takes at most most, all above its floor.
@@ -57,10 +57,10 @@ func (p *Pool) Curve(c *Curve) {
 
 // Fill returns the level at which the pool takes the budget, starting from the old one.
 func (p *Pool) Fill(old, root Level, budget power.Watts) Level {
-	level := fill(old, Top(p.span)+spareStep, budget, Slack(len(p.needs)), p.Taken)
+	level := fill(old, Top(p.span)+spareStep, budget, Slack(len(p.needs), p.span), p.Taken)
 	// The slack can keep a node just short of its want. Such a node never shows that it
 	// wants more, however far above it the root's level is.
-	if least := root - band; level < least && p.Taken(least) <= budget {
+	if least := root - p.band(); level < least && p.Taken(least) <= budget {
 		return least
 	}
 	return level
@@ -86,9 +86,11 @@ func (p *Pool) Shares(shares []power.Watts, l Level) []power.Watts {
 }
 
 // Toward moves l towards aim, but not outwards past the band around the root's level.
-func (l Level) Toward(aim, root Level) Level {
-	return max(min(aim, max(l, root+band)), min(l, root-band))
+func (p *Pool) Toward(l, aim, root Level) Level {
+	return max(min(aim, max(l, root+p.band())), min(l, root-p.band()))
 }
+
+func (p *Pool) band() Level { return Level(band * grain(p.span)) }
 
 func (p *Pool) waterline(l Level) (w waterline) {
 	for tier := range tiers {
@@ -96,6 +98,7 @@ func (p *Pool) waterline(l Level) (w waterline) {
 		if tier == tierSpare {
 			step = spareStep
 		}
+		step = math.Ceil(step * grain(p.span))
 		steps, fraction := math.Modf(max(float64(l)-float64(tier)*float64(p.span), 0) / step)
 		w.base[tier], w.step[tier] = int32(steps*step), int32(step)
 		w.from[tier] = uint16((1 - fraction) * math.MaxUint16)

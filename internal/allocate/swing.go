@@ -23,15 +23,15 @@ func FollowSwing(now clock.Time, job []*Estimate, r Range) bool {
 	switch {
 	case falls.convince(fallWitnesses, fallNoises):
 		for _, e := range job {
-			if e.expected() > falls.peak+e.swing() && e.sampled < falls.first {
-				e.Want, e.seen, e.drew = falls.peak+e.probe(), falls.peak, falls.peak
+			if e.expected() > falls.peak+e.swing(r) && e.sampled < falls.first {
+				e.Want, e.seen, e.drew = falls.peak+e.probe(r), falls.peak, falls.peak
 			}
 			e.moved = Steady
 		}
 	case rises.convince(riseWitnesses, riseNoises):
 		want := r.Max
 		if rises.peak > 0 {
-			want = min(rises.peak+usualProbe, r.Max)
+			want = min(rises.peak+r.scale(usualProbe), r.Max)
 		}
 		for _, e := range job {
 			if !e.exact || e.moved != Rose {

@@ -6,6 +6,10 @@ import (
 	"wattlease/internal/power"
 )
 
+// grain scales the watts below, which suit hardware with a span of 1,900 W or more,
+// down for smaller nodes.
+func grain(span power.Watts) float64 { return min(float64(span)/1900, 1) }
+
 // These trade misplaced watts against messages.
 const (
 	// A node's share follows the level in steps: nodeStep up to its want, and
@@ -43,10 +47,12 @@ const (
 )
 
 // Slack returns the watts that the manager of that many nodes may leave unused.
-func Slack(nodes int) power.Watts { return power.Watts(float64(nodes) * nodeSlack) }
+func Slack(nodes int, span power.Watts) power.Watts {
+	return power.Watts(float64(nodes) * nodeSlack * grain(span))
+}
 
 // Worth returns how long after the last log entry another is worth its cost, if it
 // would move that many watts in a machine of that many nodes.
-func Worth(watts power.Watts, nodes int) time.Duration {
-	return time.Duration(entryCost * float64(nodes) / max(float64(watts), 1) * float64(time.Second))
+func Worth(watts power.Watts, nodes int, span power.Watts) time.Duration {
+	return time.Duration(entryCost * grain(span) * float64(nodes) / max(float64(watts), 1) * float64(time.Second))
 }

@@ -132,7 +132,7 @@ func (e *enclave) gather(now clock.Time) {
 func (e *enclave) share(now clock.Time) {
 	budget := max(e.ledger.Limit()-e.stuck, 0)
 	own := e.pool.Fill(e.level, e.rootLevel, budget)
-	near := e.level.Toward(own, e.rootLevel)
+	near := e.pool.Toward(e.level, own, e.rootLevel)
 	if e.level = own; near == own || e.pool.Taken(near) == e.pool.Taken(own) {
 		e.level, e.strained = near, 0
 	} else if e.strained == 0 || now.Sub(e.strained) < patience {

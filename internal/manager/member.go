@@ -118,9 +118,9 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	n.claimed = r.Until
 	n.estimate.Limit = n.Floor + holding
 	if r.Throttled && r.Want == 0 {
-		n.estimate.Assume(e.manager.welcome.Max)
+		n.estimate.Assume(e.manager.welcome.Max, e.manager.limits())
 	} else {
-		n.estimate.Assume(max(r.Want, r.Draw))
+		n.estimate.Assume(max(r.Want, r.Draw), e.manager.limits())
 	}
 }
 

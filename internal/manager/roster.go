@@ -103,9 +103,10 @@ func (n *member) update(m wire.Member) {
 	manager.jobs.leave(n)
 	n.Member = m
 	manager.jobs.join(n)
+	limits := manager.limits()
 	if m.Job == 0 {
-		n.estimate.Assume(manager.limits().Idle)
+		n.estimate.Assume(limits.Idle, limits)
 	} else {
-		n.estimate.Assume(manager.welcome.Max)
+		n.estimate.Assume(limits.Max, limits)
 	}
 }

@@ -21,7 +21,7 @@ func (e *enclave) summarize(now clock.Time) {
 	var wants allocate.Curve
 	e.pool.Curve(&wants)
 	holding := max(e.ledger.Held(), e.ledger.Limit())
-	slack := allocate.Slack(len(e.members))
+	slack := allocate.Slack(len(e.members), m.span())
 	moved := e.stuck + wants.At(e.level, m.span()) - last.Stuck - last.Wants.At(e.level, m.span())
 	news := max(moved, -moved) > slack/2 || wants.Distance(&last.Wants) > 16*slack ||
 		holding < e.counted || e.roster.version != last.Roster
