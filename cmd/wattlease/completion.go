@@ -21,8 +21,8 @@ type completionCommand struct {
 // file names. kongplete's own would turn those off.
 var completionScripts = map[string]string{
 	"bash": "complete -o default -C wattlease wattlease",
-	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C wattlease wattlease",
-	"fish": `complete -c wattlease -a '(env COMP_LINE=(commandline -cp) wattlease)'`,
+	"zsh":  "(( $+functions[compdef] )) || { autoload -U compinit && compinit }\nautoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C wattlease wattlease",
+	"fish": "function __wattlease; env COMP_LINE=(commandline -cp) wattlease; end\ncomplete -c wattlease -f -n 'count (__wattlease) >/dev/null' -a '(__wattlease)'",
 }
 
 func (c *completionCommand) Run() error {
