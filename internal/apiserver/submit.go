@@ -72,6 +72,9 @@ func (s *server) change(ctx context.Context, who *access, request state.Request,
 	if err := s.limit(who, c.Name); err != nil {
 		return api.Saved{}, err
 	}
+	if c.Role == api.RoleScheduler {
+		request.Reason = "" // or its notices could push operators' changes out of the history
+	}
 	names, err := check(&request)
 	if err != nil {
 		return api.Saved{}, err

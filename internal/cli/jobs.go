@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"wattlease/internal/api"
@@ -32,7 +33,11 @@ type jobStartCmd struct {
 	Name     string `help:"Shown beside the id."`
 }
 
+// byHand gets a notice into the history, which leaves out those that give no reason.
+const byHand = "announced by hand"
+
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
+	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
 	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
 }
@@ -43,5 +48,6 @@ type jobEndCmd struct {
 }
 
 func (cmd *jobEndCmd) Run(ctx context.Context) error {
+	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	return apply(ctx, &cmd.changing, (*client.Client).EndJob, api.EndJob{Change: cmd.change(), ID: cmd.ID})
 }

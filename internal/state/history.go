@@ -21,7 +21,8 @@ type Change struct {
 	Result  Result
 }
 
-// notice is the outcome of a job notice. Those are too many for the history.
+// notice is the outcome of a job notice. Those are too many for the history,
+// which takes only the ones that give a reason.
 type notice struct {
 	_      struct{} `cbor:",toarray"`
 	ID     string
@@ -46,15 +47,24 @@ func (s *State) remember(r *Request, result Result) {
 			delete(s.results, s.notices[0].ID)
 			s.notices = s.notices[1:]
 		}
+		if r.Reason != "" {
+			c := record(r, result)
+			c.Request.ID = "" // its retries are remembered with the notices
+			s.addToHistory(c)
+		}
 	default:
 		s.index(r.ID, result)
 		if result.Refusal == nil {
 			s.Changed = s.Revision
 		}
-		if s.History = append(s.History, record(r, result)); len(s.History) > MaxHistory {
-			delete(s.results, s.History[0].Request.ID)
-			s.History = s.History[1:]
-		}
+		s.addToHistory(record(r, result))
+	}
+}
+
+func (s *State) addToHistory(c Change) {
+	if s.History = append(s.History, c); len(s.History) > MaxHistory {
+		delete(s.results, s.History[0].Request.ID)
+		s.History = s.History[1:]
 	}
 }
 
