@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/api"
 	"wattlease/internal/clock"
+	"wattlease/internal/lease"
 	"wattlease/internal/overview"
 	"wattlease/internal/root"
 )
@@ -41,10 +42,11 @@ type summary struct {
 
 type detail struct {
 	*overview.Detail
-	enclaves func() *answer[[]api.Enclave]
-	floors   func() *answer[[]api.Floor]
-	readings func() *answer[api.Readings]
-	jobs     func() *answer[api.Jobs]
+	interrupted bool // it lacks readings, and a recent capture did not
+	enclaves    func() *answer[[]api.Enclave]
+	floors      func() *answer[[]api.Floor]
+	readings    func() *answer[api.Readings]
+	jobs        func() *answer[api.Jobs]
 }
 
 // spell is when this root was first seen to lead in a term.
@@ -56,6 +58,7 @@ type spell struct {
 // inspection is the present run of detailed captures.
 type inspection struct {
 	began, last time.Time
+	complete    time.Time // of the last capture that had every enclave's readings
 	nodes       int
 	earlier     *overview.Detail
 }
@@ -165,7 +168,11 @@ func (s *server) captureDetail() (*detail, error) {
 	d.Finish(run.earlier)
 	run.earlier = d
 	s.details.gap = gapOf(d)
-	return &detail{d, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
+	if d.Complete() {
+		run.complete = d.Time
+	}
+	interrupted := !d.Complete() && d.Time.Sub(run.complete) < 2*lease.NodeTerm
+	return &detail{d, interrupted, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
 }
 
 func gapOf(d *overview.Detail) time.Duration {
@@ -223,11 +230,13 @@ func (s *server) withJobs(ctx context.Context, d *detail) (*detail, error) {
 }
 
 // settledDetail also waits a while for readings from after the last change, or an
-// operator who asks what a change did would be shown the second before it.
+// operator who asks what a change did would be shown the second before it. So it
+// does for those that an election or a takeover has interrupted.
 func (s *server) settledDetail(ctx context.Context) (*detail, error) {
 	changed := *s.changed.Load() // the caller's barrier has set it
+	asked := time.Now()
 	d, err := s.detail(ctx)
-	for err == nil && d.Time.Add(-d.Age).Before(changed) && d.Time.Sub(changed) < readingsWait {
+	for err == nil && (d.Time.Add(-d.Age).Before(changed) && d.Time.Sub(changed) < readingsWait || d.interrupted && time.Since(asked) < readingsWait) {
 		d, err = s.details.fresh(ctx)
 	}
 	if err != nil {

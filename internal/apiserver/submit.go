@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -198,11 +199,14 @@ func (s *server) preview(ctx context.Context, request *state.Request, names []st
 		return api.Saved{}, refusalProblem(now.refusal, 0)
 	}
 	c.seen = now.Stamp
-	d, err := s.detailWithJobs(ctx)
+	d, err := s.settledDetail(ctx)
 	if err != nil {
 		return api.Saved{}, err
 	}
 	saved := api.Saved{Revision: now.Changed, Note: now.note}
+	if !d.Complete() {
+		saved.Note = cmp.Or(saved.Note, "some managers have sent no readings, so the preview takes their nodes for idle")
+	}
 	err = s.inTurn(ctx, func() error {
 		saved.Preview = d.Preview(request, names)
 		return nil

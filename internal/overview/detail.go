@@ -84,11 +84,21 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	}
 }
 
+// Complete reports whether there are readings from every enclave.
+func (d *Detail) Complete() bool {
+	for i, e := range d.enclaves {
+		if e.nodes > 0 && (!e.Answering || d.sent[i].Nodes == nil) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *member) state() string {
 	switch {
 	case !m.Answering:
 		return api.NodeSilent
-	case m.Throttled:
+	case m.Throttled || m.Setting < m.Want: // the flag lags a cut until the node next reports
 		return api.NodeThrottled
 	}
 	return api.NodeOK

@@ -82,7 +82,7 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 			m.job = nil
 		case !named[m.name]:
 		case r.Kind == state.StartJob:
-			m.job = started
+			m.job, m.Want = started, d.Max // as its manager will assume
 		case r.Kind == state.SetFloor:
 			after.Lowest += r.Watts - m.floor
 			m.floor = r.Watts

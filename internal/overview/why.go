@@ -71,7 +71,7 @@ func (d *Detail) limitCode(m *member) string {
 		return "moving"
 	case !m.Answering:
 		return "silent"
-	case !m.Throttled:
+	case m.state() != api.NodeThrottled:
 		return "none"
 	case m.Setting >= d.Max-d.Max/100: // shares move in steps
 		return "hardware"
