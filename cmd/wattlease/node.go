@@ -58,7 +58,9 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	rack := hardware.Config{Dir: c.Devices, Min: config.Min, Max: config.Max}
 	for _, name := range names {
 		key, err := config.NodeKey(name)
-		if err != nil {
+		if err != nil && c.Name == "" {
+			return fmt.Errorf("this starts an agent; to see the nodes, use `wattlease node list`: %w", err)
+		} else if err != nil {
 			return err
 		}
 		agents.Keys = append(agents.Keys, key)

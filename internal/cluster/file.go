@@ -69,7 +69,8 @@ func Load(path string) (*Config, error) {
 func (c *Config) parse(data []byte) error {
 	var document yaml.Node
 	if err := yaml.Unmarshal(data, &document); err != nil {
-		return err
+		line, cause := text.ExplainYAML(err, data)
+		return fmt.Errorf("line %d: %s", line, cause)
 	}
 	if len(document.Content) == 0 || document.Content[0].Kind != yaml.MappingNode {
 		return errors.New("this is not a cluster file; `wattlease init` writes one")

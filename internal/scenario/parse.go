@@ -58,7 +58,8 @@ func read(r io.Reader) (*Scenario, error) {
 	}
 	var documents []yaml.Node
 	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
-		return nil, syntaxError(err, data)
+		line, cause := text.ExplainYAML(err, data)
+		return nil, &Error{line, cause}
 	}
 	if len(documents) == 0 {
 		return nil, &Error{1, "the scenario is empty: it needs at least a duration and a machine"}
@@ -72,28 +73,6 @@ func read(r io.Reader) (*Scenario, error) {
 		return nil, p.err
 	}
 	return &p.s, nil
-}
-
-func syntaxError(err error, data []byte) error {
-	bad, ok := errors.AsType[*yaml.LoadError](err)
-	if !ok {
-		return err
-	}
-	line := cmp.Or(bad.Mark.Line, 1+bytes.Count(data[:min(bad.Mark.Index, len(data))], []byte("\n")))
-	cause := "not valid YAML: " + text.Printable(bad.Message)
-	lines := strings.Split(string(data), "\n")
-	source := strings.TrimSuffix(lines[min(line, len(lines))-1], "\r")
-	switch {
-	case strings.Contains(bad.Message, "expected ','"):
-		cause += ` (inside { } or [ ], put a hostlist in quotes: "n[0001-0064]")`
-	case strings.HasPrefix(strings.TrimLeft(source, " "), "\t"):
-		cause += " (indent with spaces, not tabs)"
-	case bytes.ContainsRune(data, '\u00a0'):
-		cause += " (the file has no-break spaces: make them plain ones)"
-	default:
-		cause += fmt.Sprintf(", in or just before %.40q", source)
-	}
-	return &Error{line, cause}
 }
 
 // parser keeps its first mistake, and does no more work after it.

@@ -27,7 +27,8 @@ func LoadPriorities(dir string) (Priorities, error) {
 	}
 	var documents []map[string]string // none, if the file holds only comments
 	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
-		return nil, fmt.Errorf("%s: %w; write one line for each partition, such as `urgent: high`", path, err)
+		line, cause := text.ExplainYAML(err, data)
+		return nil, fmt.Errorf("%s: line %d: %s; write one line for each partition, such as `urgent: high`", path, line, cause)
 	}
 	priorities := Priorities{}
 	for _, document := range documents {
