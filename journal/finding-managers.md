@@ -25,3 +25,10 @@ and the simulator covers it. A whole roster is sent again for any change: 390 pa
 
 A timeout on the root's own clock makes a leader that was paused suspect everyone. So silence is measured on a time that advances only while
 some manager is heard, by at most 50 ms a heartbeat. A heartbeat counts only if it echoes a recent answer, which also catches a one-way cut.
+
+## Removed nodes
+
+At first a removal freed the node's floor at once, and the help said to power it off beforehand. Removing 64 running nodes from the demo then broke the cap. Refusing
+to remove a node that answers, or leaving the removal unfinished until it is off, would both be safe, but block a script that drains first and powers off later. Instead
+the removal finishes, and the floor stays reserved for as long as the node's announcements keep coming, plus 15 s. After a restore this could reserve the highest floor
+for good and leave no headroom (seed 523), so there the backup's floor is used if the highest does not fit.

@@ -223,11 +223,20 @@ func TestDemo(t *testing.T) {
 	}
 }
 
-// Removed nodes run on at floors that nobody counts, which the audit does see.
-func TestRemovingNodesByHandLeavesTheDemoUnjudged(t *testing.T) {
+func TestRemovingNodesThatStillRunKeepsTheCap(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	demo := start(t, "demo", "--for", "3s")
 	start(t, "node", "remove", "n[0257-0320]", "--cluster", demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]).finish(0)
+	demo.finish(0)
+}
+
+// The record then has a floor for nodes that its scenario lacks.
+func TestAddingNodesByHandLeavesTheDemoUnjudged(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "2")
+	demo := start(t, "demo", "--for", "3s")
+	cluster := demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]
+	start(t, "node", "add", "extra[001-064]", "--no-wait", "--cluster", cluster).finish(0)
+	start(t, "floor", "set", "extra[001-064]", "1.3kW", "--no-wait", "--cluster", cluster).finish(0)
 	if output := demo.finish(2); !strings.Contains(output, "changed by hand") {
 		t.Errorf("the cause is not in:\n%s", output)
 	}

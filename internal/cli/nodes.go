@@ -13,7 +13,7 @@ type nodeCmd struct {
 	kong.Plugins
 	List   nodeListCmd   `cmd:"" help:"Show nodes with their readings."`
 	Add    nodeAddCmd    `cmd:"" help:"Register nodes and reserve their floors."`
-	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes and their floors. Power them off first: they are no longer counted."`
+	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Their floors stay reserved until their agents have been silent for 15 s."`
 	Move   nodeMoveCmd   `cmd:"" help:"Move nodes to another enclave."`
 }
 

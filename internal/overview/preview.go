@@ -87,7 +87,7 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 			after.Lowest += r.Watts - m.floor
 			m.floor = r.Watts
 		case r.Kind == state.RemoveNodes:
-			after.Lowest -= m.floor
+			after.Lowest -= m.floor // once it is off
 			m.floor, m.Want = 0, 0
 		}
 	}

@@ -46,7 +46,7 @@ func (l *leader) propose(now clock.Time) {
 		return
 	}
 	u := &b.update
-	u.Assignments, u.Moves = l.assign(now), l.regroup.plan(l, now)
+	u.Assignments, u.Moves, u.Gone = l.assign(now), l.regroup.plan(l, now), l.departures.silent(now, l.state)
 	differs, raises := false, power.Watts(0)
 	for _, e := range l.enclaves {
 		differs = differs || e.uncommitted()
@@ -56,7 +56,7 @@ func (l *leader) propose(now clock.Time) {
 	if l.state.Held() > l.ledger.Limit() {
 		due = now
 	}
-	if (!differs || now < due) && len(u.Assignments)+len(u.Progress)+len(u.Addresses)+len(u.Moves) == 0 {
+	if (!differs || now < due) && len(u.Assignments)+len(u.Progress)+len(u.Addresses)+len(u.Moves)+len(u.Gone) == 0 {
 		if differs {
 			l.due = min(l.due, due)
 		}

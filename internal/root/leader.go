@@ -35,9 +35,10 @@ type leader struct {
 	seq      uint64 // of the newest offer to any enclave
 	answered uint64 // the newest barrier confirmed
 
-	managers managers
-	next     batch
-	regroup  regrouper
+	managers   managers
+	next       batch
+	departures departures
+	regroup    regrouper
 
 	passed    clock.Time
 	due       clock.Time
@@ -70,6 +71,9 @@ func (l *leader) applied(c state.Command, result state.Result) {
 	}
 	if r := c.Request; r != nil && r.Kind == state.StartJob && result.Refusal == nil {
 		l.regroup.started(l.state, r.Name)
+	}
+	if r := c.Request; r != nil && r.Kind == state.AddNodes {
+		l.departures = departures{} // a node that is removed again starts its silence anew
 	}
 	l.sync()
 }
@@ -148,6 +152,7 @@ func (l *leader) served(t wire.Tenure) *enclave {
 func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, a *wire.Announce) {
 	n := l.state.Node(a.Node)
 	if n == nil {
+		l.departures.hear(now, a.Node)
 		return
 	}
 	if n.Addr != from {

@@ -136,6 +136,10 @@ func (c *checker) check() {
 		if saved != nil {
 			reserved, needed = reserved+saved.Reserved, needed+max(saved.Reserved, saved.Floor)
 		}
+		if kept := c.state.DepartedFloor(n.name); kept > 0 {
+			reserved, needed = reserved+kept, needed+kept
+			total += min(most.setting, kept) // more only if it came with a floor from an earlier time
+		}
 		if c.checkEnclave(n, most, saved); c.outside(n, most, saved) {
 			continue
 		}

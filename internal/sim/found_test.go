@@ -159,3 +159,17 @@ func TestALoweringIsEnforcedWhileManagersHearNoRoot(t *testing.T) {
 	s.lose(s.between(processesOf(s.roots), processesOf(s.managers), true))
 	s.enforce(capOf(1000))
 }
+
+func TestARemovedNodesFloorIsReservedWhileItRuns(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+	s.wait(30 * time.Second)
+	if floors := s.log.state.Floors(); floors != 4*lowest {
+		t.Fatalf("floors of %v while the removed node runs", floors)
+	}
+	s.node(1).kill()
+	s.wait(20 * time.Second)
+	if floors := s.log.state.Floors(); floors != 3*lowest {
+		t.Fatalf("floors of %v once it is off", floors)
+	}
+}

@@ -102,6 +102,7 @@ func drawCommand(t *rapid.T, s *State) Command {
 	}
 	held := power.Watts(rapid.IntRange(0, 100).Draw(t, "held"))
 	u := Update{Leases: []Lease{{Enclave: enclave, Offer: held / 2, Held: held}}}
+	u.Gone = []string{fmt.Sprint("n", first)}
 	if e := s.Enclave(enclave); e != nil {
 		for _, n := range e.Members[min(first%3, len(e.Members)):] {
 			u.Progress = append(u.Progress, Progress{Fence: e.Fence, Step: wire.Step{Node: n.Name, Released: n.Leaving, Floor: n.FloorVersion}})
@@ -129,6 +130,9 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 				t.Fatal("the restored replica went another way")
 			}
 			var offered, reserved power.Watts
+			for _, floor := range s.departed {
+				reserved += floor
+			}
 			for _, e := range s.Enclaves {
 				offered += e.Offer
 				for _, n := range e.Members {

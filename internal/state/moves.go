@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 
-	"wattlease/internal/power"
 	"wattlease/internal/wire"
 )
 
@@ -135,7 +134,7 @@ func (s *State) transfer(released []*Node) {
 			s.join(n)
 			continue
 		}
-		s.setFloors(n, 0, 0)
+		s.depart(n)
 		s.setJob(n, nil)
 		delete(s.nodes, n.Name)
 	}
@@ -167,7 +166,11 @@ func (s *State) planAdd(names []string, to string) (func(), *Refusal) {
 			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
 		}
 	}
-	if needed := s.needed + power.Watts(len(names))*s.Min; needed > s.Cap {
+	needed := s.needed
+	for _, name := range names {
+		needed += max(s.Min-s.departed[name], 0)
+	}
+	if needed > s.Cap {
 		return nil, s.underFloors(s.Cap, needed)
 	}
 	moves := s.place(names, to)
@@ -177,7 +180,10 @@ func (s *State) planAdd(names []string, to string) (func(), *Refusal) {
 func (s *State) add(moves []Move) []*Node {
 	nodes := make([]*Node, len(moves))
 	for i, m := range moves {
-		n := &Node{Name: m.Node, Published: s.Min}
+		kept := s.departed[m.Node] // its device may still have that floor
+		n := &Node{Name: m.Node, Published: max(kept, s.Min)}
+		s.setDeparted(n.Name, 0)
+		s.setFloors(n, 0, kept)
 		s.nodes[n.Name], nodes[i] = n, n
 		s.setTarget(n, m.To)
 		s.join(n)

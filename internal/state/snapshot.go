@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"wattlease/internal/power"
 )
 
 // Format is the version of snapshots and log entries that this code writes.
@@ -18,7 +20,8 @@ type image struct {
 	Format   int
 	Machine  Machine
 	Enclaves []Enclave
-	Nodes    []storedNode // by enclave, in order of joining
+	Nodes    []storedNode  // by enclave, in order of joining
+	Departed []storedFloor `cbor:",omitempty"`
 	Jobs     []Job
 	Pending  []Pending
 	History  []Change
@@ -29,6 +32,11 @@ type image struct {
 
 // storedNodeSize is ample for an encoded node and its part of the rest.
 const storedNodeSize = 256
+
+type storedFloor struct {
+	Node  string
+	Floor power.Watts
+}
 
 type storedNode struct {
 	Node
@@ -66,6 +74,9 @@ func (s *State) Snapshot() func() []byte {
 			img.Nodes = append(img.Nodes, stored)
 		}
 	}
+	for _, name := range s.Departed() {
+		img.Departed = append(img.Departed, storedFloor{name, s.departed[name]})
+	}
 	for _, j := range s.jobs {
 		img.Jobs = append(img.Jobs, *j)
 	}
@@ -98,6 +109,9 @@ func Restore(data []byte) (*State, error) {
 	}
 	for _, e := range img.Enclaves {
 		s.Enclaves = append(s.Enclaves, &e)
+	}
+	for _, d := range img.Departed {
+		s.setDeparted(d.Node, d.Floor)
 	}
 	for _, j := range img.Jobs {
 		s.jobs[j.Name] = &j

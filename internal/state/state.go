@@ -23,11 +23,12 @@ type State struct {
 	Accounts []Account  // by name; replaced whole, so a reader may keep it
 
 	nodes    map[string]*Node
+	departed map[string]power.Watts // reserved for removed nodes that may still run
 	jobs     map[string]*Job
 	notices  []notice // the latest job notices, oldest first
 	results  map[string]Result
-	reserved power.Watts // sum of Node.Reserved
-	needed   power.Watts // sum of Node.need
+	reserved power.Watts // sum of Node.Reserved, and of departed
+	needed   power.Watts // sum of Node.need, and of departed
 	raising  []*Node     // may wait for a floor to be reserved
 }
 
@@ -85,7 +86,7 @@ type Node struct {
 
 // New returns the state before the first entry.
 func New() *State {
-	return &State{nodes: map[string]*Node{}, jobs: map[string]*Job{}, results: map[string]Result{}}
+	return &State{nodes: map[string]*Node{}, departed: map[string]power.Watts{}, jobs: map[string]*Job{}, results: map[string]Result{}}
 }
 
 // Created reports whether a Genesis has been applied.

@@ -14,6 +14,7 @@ type Update struct {
 	Assignments []Assignment `cbor:",omitempty"`
 	Progress    []Progress   `cbor:",omitempty"`
 	Addresses   []Address    `cbor:",omitempty"`
+	Gone        []string     `cbor:",omitempty"` // removed nodes that have fallen silent
 	Moves       []Move       `cbor:",omitempty"` // a regrouping: all or none
 }
 
@@ -46,6 +47,9 @@ type Address struct {
 
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases)
+	for _, name := range u.Gone { // before any removal that this entry finishes
+		s.setDeparted(name, 0)
+	}
 	s.progress(u.Progress)
 	for _, a := range u.Assignments {
 		if e := s.Enclave(a.Enclave); e != nil {
