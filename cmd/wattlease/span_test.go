@@ -18,7 +18,7 @@ import (
 // TestRunAcrossMachines has three loopback addresses stand for machines. The first
 // loses power, and comes back as a new one.
 func TestRunAcrossMachines(t *testing.T) {
-	t.Parallel()
+	// Not parallel: the cluster must be up by a time that is fixed in advance.
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
 	path := writeScenario(t, "6s",
 		`{at: 0.1s, do: cut, target: "n[0060-0070]", for: 0.2s}`,
