@@ -3,7 +3,7 @@
 **Problem.** Clean seeds prove nothing unless the same seeds fail when the protocol is wrong. Switches in production code would
 be a hazard of their own, so each rule is removed by a textual edit, laid over the source for one build.
 
-**Result.** Of 70 rules, seeds notice the removal of 62, and a script that of one more (trap 6). The other seven are redundant
+**Result.** Of 70 rules, seeds notice the removal of 62, and scripts that of two more. The other six are redundant
 for safety, for the reasons below. The replica's own rules have [their table](root-recovery.md).
 
 ## Rules whose removal nothing notices
@@ -12,9 +12,12 @@ for safety, for the reasons below. The replica's own rules have [their table](ro
 |---|---|
 | a manager ignores an older report | Its clock reading only shortens the next grant, and its acknowledgement is still true. The rule keeps a stale draw out of the estimate. |
 | the root ignores an older summary | The same, one level up: the lease is counted from a later arrival, and the manager already has a newer confirmation. |
-| a released node gets no grant | Its offer is zero, so a grant could carry only a floor that is still reserved. A lower floor is confirmed only under the next enclave's fence, after which the agent refuses the old one. |
 | progress counts only under the enclave's fence | A step names its revision, and stays true after a takeover: a successor gives a leaving node no headroom and no other floor. |
 | the entry that lowers the cap lowers the offers; the root's offers fit the headroom at once; a lowering takes the room of raises not yet committed | These three stand in for each other. Without all three, 13 of 121 seeds failed (`cap` and `reuse`). |
+
+**One argument here was wrong.** "A released node gets no grant" was first listed as redundant, because the agent refuses the old enclave's
+fence once it has the new. A restarted agent has forgotten that fence, and the old manager, which is not deposed, can then put back a floor
+that is no longer reserved. The edit had also removed only one of the rule's two guards. A script now fails without the rule; no seed does.
 
 ## How the faults were sharpened
 

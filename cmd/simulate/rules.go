@@ -48,7 +48,7 @@ var rules = []rule{
 	{"a late claim is no raise", "manager/member.go", "e.takeover.fitted && !e.ledger.Fits()", "false"},
 	{"a node is released only when it holds nothing", "manager/member.go", "&& n.account.Held() == 0", ""},
 	{"a successor releases no node that it knows nothing of", "manager/member.go", "n.run != 0 || !n.inherited || n.enclave.takeover.over", "true"},
-	{"a released node gets no grant", "manager/member.go", "if n.released {\n\t\treturn\n\t}\n\tif !n.heardLately", "if !n.heardLately"},
+	{"a released node gets no grant", "manager/member.go", "n.released = n.released || n.Leaving != 0 && known && n.account.Held() == 0\n\treturn n.released", "return n.Leaving != 0 && known && n.account.Held() == 0"},
 	{"a floor is reported only once its node has acknowledged it", "manager/summary.go", "n.floorAcked == n.FloorVersion", "n.sent.floorVersion == n.FloorVersion"},
 
 	{"a raise needs room", "ledger/ledger.go", "min(w, a.held+l.limit-l.held)", "w"},

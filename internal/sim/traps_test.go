@@ -255,3 +255,25 @@ func TestASingleFailureCostsNoNodeItsLease(t *testing.T) {
 		})
 	}
 }
+
+// The old manager never learns that the move is done. The next enclave lowers the
+// node's floor, and then its agent restarts and forgets that enclave's fence.
+func TestAReleasedNodeDoesNotGetItsOldFloorBack(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	s.enforce(floorOf("n1", lowest+500))
+	old := s.managerFor(n)
+	deliver := s.hold(traffic(old, nil, wire.KindProgress))
+	s.save(moveOf("n1", "e002"))
+	s.until("n1 is at its floor", func() bool { return n.limit() == lowest+500 })
+	s.wait(50 * time.Millisecond)
+	s.lose(traffic(nil, old, wire.KindRoster))
+	deliver()
+	s.enforce(floorOf("n1", lowest))
+	s.until("n1 has joined e002", func() bool { return s.managerFor(n) != old })
+	s.wait(100 * time.Millisecond)
+	s.lose(traffic(s.managerFor(n), n.self()))
+	s.restart(n.self())
+	s.wait(2 * time.Second)
+	s.finish()
+}
