@@ -51,7 +51,8 @@ A seed's story changes with the simulator, so each seed below is for the commit 
   in the same way; trap 6's needed the restarted node to want nothing; for trap 3 the edit had missed. Trap 6's went blunt again
   when an unrelated change let one call overtake another. Only the removal run shows that, so repeat it after protocol changes.
 - **"0.5% of the cap" does not scale down.** On four nodes it is about 40 W, and each enclave may leave one 24 W step unused, so
-  healthy seeds failed by 27 to 85 W. The check now allows 25 W for each enclave. The auditor's check has no such allowance.
+  healthy seeds failed by 27 to 85 W. The check then allowed 25 W more for each enclave, which
+  was [later tightened](promise-check.md#the-simulators-own-checks). The auditor's check has no such allowance.
 
 ## Runs
 

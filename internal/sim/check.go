@@ -16,6 +16,7 @@ const (
 	cutoffLimit   = 3 * time.Second
 	loweringLimit = 5 * time.Second
 	reuseLimit    = 10 * time.Second
+	removalLimit  = 15 * time.Second
 	maxDrift      = 0.05
 )
 
@@ -82,6 +83,7 @@ func (c *checker) forget() {
 		n := &c.nodes[i]
 		before := c.state.Node(n.name)
 		n.floorRevision, n.outdated, n.stray = 0, c.now.Add(loweringLimit), n.stray || before == nil || before.Reserved == 0
+		n.counted, n.unforeseen = false, n.unforeseen || n.stray && c.state.DepartedFloor(n.name) == 0
 	}
 }
 
@@ -136,16 +138,19 @@ func (c *checker) check() {
 		if saved != nil {
 			reserved, needed = reserved+saved.Reserved, needed+max(saved.Reserved, saved.Floor)
 		}
-		if kept := c.state.DepartedFloor(n.name); kept > 0 {
-			reserved, needed = reserved+kept, needed+kept
-			total += min(most.setting, kept) // more only if it came with a floor from an earlier time
+		kept := c.state.DepartedFloor(n.name)
+		reserved, needed = reserved+kept, needed+kept
+		if n.unforeseen = n.unforeseen && c.restoring(); !n.unforeseen {
+			total += min(most.setting, kept) // checkRemoved says when it may have more
 		}
+		c.checkRemoved(n, most, saved)
 		if c.checkEnclave(n, most, saved); c.outside(n, most, saved) {
 			continue
 		}
 		c.above[saved.Enclave] += most.headroom
 		if total += most.headroom; saved.Reserved > 0 { // else it is new, and its floor waits for room
 			total += most.setting - most.headroom
+			n.counted = !c.restoring()
 			c.checkFloor(n, most, saved)
 		}
 	}
@@ -176,6 +181,21 @@ func (c *checker) outside(n *watchedNode, most potential, saved *state.Node) boo
 	}
 	n.stray = n.stray && (c.restoring() || n.reportedSeq == 0 || n.reportedFence.Less(c.state.FenceAt(saved.Joined)))
 	return n.stray
+}
+
+// checkRemoved demands that a node that was under the cap when it was removed keeps
+// all that it may draw reserved, for at least the silence that shows it to be off.
+func (c *checker) checkRemoved(n *watchedNode, most potential, saved *state.Node) {
+	if saved != nil {
+		n.counted, n.removed = false, clock.Never // until check counts it again
+		return
+	}
+	n.removed = min(n.removed, c.now)
+	kept := c.state.DepartedFloor(n.name)
+	due := kept > 0 || c.now.Sub(n.removed).Seconds()*(1+maxDrift) < removalLimit.Seconds()
+	if n.counted && due && most.setting > kept {
+		c.fail("cap", "%s was removed and may have %d W, but only %d W is reserved", n, most.setting, kept)
+	}
 }
 
 func (c *checker) checkEnclave(n *watchedNode, most potential, saved *state.Node) {

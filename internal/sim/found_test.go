@@ -168,8 +168,28 @@ func TestARemovedNodesFloorIsReservedWhileItRuns(t *testing.T) {
 		t.Fatalf("floors of %v while the removed node runs", floors)
 	}
 	s.node(1).kill()
-	s.wait(20 * time.Second)
+	s.wait(10 * time.Second) // it may have been silent for 4 s already
+	if floors := s.log.state.Floors(); floors != 4*lowest {
+		t.Fatalf("floors of %v before it has been silent for 15 s", floors)
+	}
+	s.wait(7 * time.Second)
 	if floors := s.log.state.Floors(); floors != 3*lowest {
 		t.Fatalf("floors of %v once it is off", floors)
 	}
+}
+
+// The node runs unregistered, so the leases from before the restore need not leave room for it (seed 49399).
+func TestANodeThatOnlyARestoreKnowsCanBeRemoved(t *testing.T) {
+	s := newScript(t, 3, 1000)
+	backup := s.log.state.Snapshot()()
+	removal := state.Request{Kind: state.RemoveNodes, Nodes: "n1"}
+	s.enforce(removal)
+	s.node(1).kill()
+	s.wait(20 * time.Second)
+	s.node(1).start()
+	for i := 2; i <= 4; i++ {
+		s.lose(cutsTo(s.node(i)))
+	}
+	s.restore(backup)
+	s.enforce(removal)
 }

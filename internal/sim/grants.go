@@ -30,6 +30,9 @@ type watchedNode struct {
 	floorRevision uint64
 	stray         bool       // it was outside the cluster with more than the lowest setting
 	outdated      clock.Time // until then its grants may come from before a restore
+	counted       bool       // it was under the cap when it was last registered
+	removed       clock.Time
+	unforeseen    bool // the leases from before a restore left no room for it
 }
 
 type sentGrant struct {

@@ -13,9 +13,9 @@ import (
 const (
 	// allowedShortfall is the share of the cap that may go unused.
 	allowedShortfall = 0.005
-	// shareStep is allowed besides, for each enclave. Shares move in steps of about
-	// this size, which matter only in an enclave as tiny as a seed's.
-	shareStep = 25
+	// In a machine as tiny as a seed's, that is less than the policy leaves by design:
+	// one step of a share in each enclave, and some slack for each node.
+	shareStep, nodeSlack = 24, 2
 	// allowedUnfairness is how far a node may be under its fair share.
 	allowedUnfairness = 150
 )
@@ -90,7 +90,8 @@ func (c *checker) misallocation(faulty *node) string {
 			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.ideal)
 		}
 	}
-	if faulty == nil && float64(short) > allowedShortfall*float64(s.Cap)+shareStep*float64(len(s.Enclaves)) {
+	byDesign := shareStep*len(s.Enclaves) + nodeSlack*len(shares)
+	if faulty == nil && float64(short) > max(allowedShortfall*float64(s.Cap), float64(byDesign)) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""
