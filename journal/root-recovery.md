@@ -94,3 +94,9 @@ Of these ways to make `--create` serve once, only the last was built.
 | a leader can be told to step down | No. A new `RawNode` is made on the same storage. |
 | a proposal is never dropped silently | `Step` returns an error at `MaxUncommittedEntriesSize`; the leader then resigns. |
 | a read is confirmed only by answers sent after it | Yes: heartbeats carry a count of reads, which is reset with each term. |
+
+## A root that missed the creation
+
+Waiting for an operator when most disks are blank made 3 of 200,000 simulator seeds stop for good (98880, 183580, 184784). In each, one root had died
+before it wrote anything, the other two created the cluster, and one of those then lost its disk. The two blank disks cannot be told from two lost ones.
+So a cluster now exists only once every disk holds an entry, and until then `--create` still counts.

@@ -17,6 +17,7 @@ const (
 type leadership struct {
 	leadTerm  uint64 // the term in which raft has this replica lead, or zero
 	leading   bool   // the Machine has been told
+	founding  bool   // it has proposed a lineage
 	proposals []*raftpb.Entry
 	barriers  []byte // ids, 8 bytes each
 	beaten    bool   // a barrier has served as this tick's heartbeat
@@ -109,11 +110,22 @@ func (r *Replica) reach(position Position) {
 // takeOffice is called once an entry of the leader's own term is applied.
 func (r *Replica) takeOffice() {
 	if r.lineage == 0 {
-		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.run)))
+		r.found()
 		return
 	}
 	r.leading = true
 	r.machine.Lead(r.applied.Index)
+}
+
+// found ends a cluster's creation, once every disk has an entry. A disk that was
+// never written would later count as lost, and make one real loss a majority.
+func (r *Replica) found() {
+	everywhere := true
+	r.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { everywhere = everywhere && p.Match > 0 })
+	if everywhere && !r.founding {
+		r.founding = true
+		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.run)))
+	}
 }
 
 func (r *Replica) leaveOffice() {
@@ -143,6 +155,9 @@ func (r *Replica) tickLeader() {
 	if answering <= r.config.Replicas/2 || r.stalled() && r.applied.Index > r.lastTick {
 		r.Resign()
 		return
+	}
+	if r.lineage == 0 && r.applied.Term == r.leadTerm {
+		r.found()
 	}
 	if r.yielding {
 		r.yielding = false

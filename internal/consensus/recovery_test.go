@@ -202,6 +202,19 @@ func TestCreationNeedsEveryReplicaToAgree(t *testing.T) {
 	}
 }
 
+func TestARootThatMissedTheCreationDoesNotCountAsALostDisk(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.startAll()
+	w.await("two replicas are admitted", time.Second, func() bool {
+		return w.hosts[1].phase() != consensus.Recovering && w.hosts[2].phase() != consensus.Recovering
+	})
+	w.hosts[0].crash()
+	w.expectNoCommit(2 * time.Second)
+	w.hosts[1].restartWith(consensus.Stored{})
+	w.hosts[0].restartWith(consensus.Stored{})
+	w.progress(2 * time.Second)
+}
+
 func TestDiskOfAnotherClusterIsIgnored(t *testing.T) {
 	other := newCluster(t, 99, 3)
 	eachSize(t, func(w *world) {
