@@ -99,4 +99,5 @@ Of these ways to make `--create` serve once, only the last was built.
 
 Waiting for an operator when most disks are blank made 3 of 200,000 simulator seeds stop for good (98880, 183580, 184784). In each, one root had died
 before it wrote anything, the other two created the cluster, and one of those then lost its disk. The two blank disks cannot be told from two lost ones.
-So a cluster now exists only once every disk holds an entry, and until then `--create` still counts.
+So a cluster now exists only once every disk holds an entry, and until then `--create` still counts and no root shows as trusted. The first try left that last
+part out, and the replica's own seed 995 found a trusted majority that committed nothing.

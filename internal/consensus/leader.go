@@ -85,7 +85,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 		case data[0] == entryProposal:
 			r.machine.Apply(e.GetIndex(), data[1:])
 		case data[0] == entryLineage && r.lineage == 0:
-			r.lineage = binary.BigEndian.Uint64(data[1:])
+			r.lineage, r.greet = binary.BigEndian.Uint64(data[1:]), true
 		}
 		if e.GetTerm() == r.leadTerm && !r.leading {
 			r.takeOffice()

@@ -145,11 +145,8 @@ func (r *Replica) sendHellos() {
 	}
 	r.greet = false
 	report := hello{Term: r.term, Last: r.last(), Phase: r.phase(), Sought: r.ticks < r.soughtUntil}
-	if !r.trusted {
-		report.Without, report.AcceptLoss = setOf(r.config.Without), r.config.AcceptLoss
-	}
-	if !r.trusted || r.lineage == 0 {
-		report.Create = r.config.Create
+	if report.Phase != Trusted {
+		report.Create, report.Without, report.AcceptLoss = r.config.Create, setOf(r.config.Without), r.config.AcceptLoss
 	}
 	report.Runs[r.config.ID-1] = r.run
 	for _, p := range r.peers {

@@ -77,7 +77,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) phase() Phase {
 	switch {
-	case r.trusted:
+	case r.trusted && r.lineage != 0:
 		return Trusted
 	case r.node != nil:
 		return CatchingUp
