@@ -23,7 +23,8 @@ A 30 s day at 9,600 nodes. Real runs were taken alternately on a machine that wa
 | cores of the leader | 0.51, 0.53 | 0.34, 0.33 |
 | cores of all five roots | 1.75, 1.88 | 0.78, 0.76 |
 
-**Choice.** B, with the cost of an entry then lowered from 48 J to 29 J. A misses the leader's limit of half a core and is worse on a slow disk.
+**Choice.** B. A cost of 29 J for an entry was tried afterwards and given up: on a noisy host the leader already took up to 0.50 core at 48 J. For the same
+reason the steps of an enclave's share were doubled, which saved 15% of the offers and no watts that the simulator could see. A misses the leader's limit of half a core and is worse on a slow disk.
 
 **Wrong guesses.** We expected B to misplace less everywhere, and the message of a54a883 says that it does. On a fast disk A is better by
 0.03 points: a commit of 1 ms costs almost nothing, and B's gathering costs a little. The log matters for CPU far more than for latency.

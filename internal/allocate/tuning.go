@@ -16,10 +16,10 @@ const (
 	// spareStep beyond it.
 	nodeStep, spareStep = 24, 192
 	// enclaveStep is the watts for each node in a step of an enclave's share.
-	enclaveStep = 1
+	enclaveStep = 2
 	// nodeSlack and rootSlack are the watts for each node that a manager and the root
 	// may leave unused.
-	nodeSlack, rootSlack = 1.5, 0.25
+	nodeSlack, rootSlack = 1.5, 0.75
 	// band is how far a manager's level may stray from the root's while the root keeps up.
 	band = 8
 	// Each message in a turn beyond easyTurn adds to the nodes' inertia, in watts,
@@ -29,7 +29,7 @@ const (
 	// inertiaPerSecond is the watts added to it for each second of an overloaded manager's pace.
 	inertiaPerSecond = 140
 	// entryCost is what a log entry is taken to cost, in joules for each node.
-	entryCost = 0.003
+	entryCost = 0.005
 )
 
 // These describe how draw is expected to change.
