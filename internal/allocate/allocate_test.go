@@ -95,6 +95,14 @@ func TestSmallNodesGetFineSteps(t *testing.T) {
 	}
 }
 
+func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
+	var p Pool
+	p.Reset(span, 0)
+	if level := p.Fill(Top(span), 2500, 100_000); level > 2500+band {
+		t.Fatalf("an empty pool is at level %v", level)
+	}
+}
+
 func TestCurveAgainstAPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)

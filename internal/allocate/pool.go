@@ -63,6 +63,11 @@ func (p *Pool) Fill(old, root Level, budget power.Watts) Level {
 	if least := root - p.band(); level < least && p.Taken(least) <= budget {
 		return least
 	}
+	// Where no node's share depends on the level, it could be anything. A node that
+	// came next would then take more than its share, and might not give it back.
+	if most := root + p.band(); level > most && p.Taken(most) == p.Taken(level) {
+		return most
+	}
 	return level
 }
 

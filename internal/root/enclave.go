@@ -30,13 +30,14 @@ const (
 // enclave is the leader's view of one enclave.
 type enclave struct {
 	*state.Enclave
-	leader   *leader
-	account  *ledger.Account
-	share    power.Watts // what the policy gives it
-	proposed power.Watts // its offer in the entry under way
-	renewed  clock.Time  // when the newest confirmed renewal arrived, under any fence
-	fled     uint32      // a manager that could not reach its nodes
-	tenure   tenure
+	leader     *leader
+	account    *ledger.Account
+	share      power.Watts // what the policy gives it
+	proposed   power.Watts // its offer in the entry under way
+	renewed    clock.Time  // when the newest confirmed renewal arrived, under any fence
+	fled       uint32      // a manager that could not reach its nodes
+	nextFlight clock.Time  // the earliest time to leave another for that reason
+	tenure     tenure
 }
 
 // tenure is what the leader knows of an enclave under its present fence.
@@ -46,7 +47,8 @@ type tenure struct {
 	addr    netip.AddrPort
 	summary wire.Summary
 	anchors lease.Anchors[heardRenewal]
-	urgent  uint64 // the newest renewal that something waits for
+	urgent  uint64     // the newest renewal that something waits for
+	stuck   clock.Time // when a summary last showed stuck watts
 	orphans orphans
 
 	offer     wire.Offer // the last one sent
@@ -70,6 +72,9 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	}
 	t.addr, t.summary, l.dirty = from, *s, true
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)
+	if s.Stuck > 0 {
+		t.stuck = now
+	}
 	if s.Urgent || t.offer.Confirmed.Number == 0 {
 		t.urgent, l.root.spell.hurry = s.Renewal.Number, true
 	}

@@ -147,7 +147,7 @@ func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
 		if from := ms.find(e.Manager); ms.failed(e, from) || e.abandoned(now) {
 			if to := ms.idlest(0, from); to != nil {
 				if !ms.failed(e, from) {
-					e.fled = e.Manager.Manager
+					e.fled, e.nextFlight = e.Manager.Manager, now.Add(flightGap)
 				}
 				give(e, to)
 			}
@@ -172,17 +172,22 @@ func (ms *managers) failed(e *enclave, m *manager) bool {
 }
 
 // surplus returns an enclave whose move to an idle manager would even the load.
-// It leaves alone one with nodes that do not answer: a successor would have to
-// keep their watts reserved.
+// If a node does not answer, a successor keeps every unclaimed watt reserved. So such
+// an enclave is left alone until its stuck watts have been freed and handed on.
 func (l *leader) surplus(now clock.Time, idle *manager) (best *enclave) {
 	heaviest := 0
 	for _, e := range l.enclaves {
 		m := l.managers.find(e.Manager)
-		if m != nil && m.load > heaviest && m.load-idle.load > e.weight()*5/4 && e.settled(now) && e.fled != idle.Manager {
+		if m != nil && m.load > heaviest && m.load-idle.load > e.weight()*5/4 && e.movable(now) && e.fled != idle.Manager {
 			best, heaviest = e, m.load
 		}
 	}
 	return best
+}
+
+func (e *enclave) movable(now clock.Time) bool {
+	t := &e.tenure
+	return e.settled(now) && (int(t.summary.Totals.Answering) == len(e.Members) || now.Sub(t.stuck) > steady)
 }
 
 // settled reports whether the enclave's manager is in touch with it and has no watts stuck.

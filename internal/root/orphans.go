@@ -7,8 +7,13 @@ import (
 	"wattlease/internal/lease"
 )
 
-// orphanWindow is how long an orphaned node's announcement counts.
-const orphanWindow = 5 * time.Second
+const (
+	// orphanWindow is how long an orphaned node's announcement counts.
+	orphanWindow = 5 * time.Second
+	// flightGap spaces an enclave's moves on its orphans' behalf. If one did not help,
+	// the fault is probably the nodes', and each move reserves their watts again.
+	flightGap = 30 * time.Second
+)
 
 // orphans are the witnesses of an enclave that reach the root but get no grants.
 type orphans struct {
@@ -35,5 +40,5 @@ func (e *enclave) abandoned(now clock.Time) bool {
 	if e.leader.fence.Less(t.Fence) && now.Sub(t.since) < lease.Stretch(lease.RootTerm)+time.Second {
 		return false
 	}
-	return now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > min(len(e.Members), lease.Witnesses)/4
+	return (e.fled == 0 || now >= e.nextFlight) && now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > min(len(e.Members), lease.Witnesses)/4
 }

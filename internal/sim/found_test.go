@@ -193,3 +193,13 @@ func TestANodeThatOnlyARestoreKnowsCanBeRemoved(t *testing.T) {
 	s.restore(backup)
 	s.enforce(removal)
 }
+
+func TestAnEnclaveIsNotMovedAgainAndAgainForADeafNode(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.lose(traffic(nil, s.node(1).self()))
+	s.wait(8 * time.Second)
+	fence := s.log.state.Enclave("e001").Fence
+	if s.wait(20 * time.Second); s.log.state.Enclave("e001").Fence != fence {
+		t.Fatal("the enclave was moved again")
+	}
+}
