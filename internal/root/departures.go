@@ -7,21 +7,18 @@ import (
 	"wattlease/internal/state"
 )
 
-// gone is the silence after which a removed node counts as powered off. One that
-// runs announces itself several times in that while.
-const gone = 15 * time.Second
+// goneAfter is the seconds of silence after which a removed node counts as powered
+// off. One that runs announces itself several times in that while.
+const goneAfter = 15
 
-// departures watches the removed nodes whose floors are still reserved.
+// departures watches the removed nodes whose floors are still reserved. It counts
+// looks, a second or more apart, so a pause of the leader is not taken for silence.
 type departures struct {
-	heard  map[string]clock.Time // or when it was first listed
+	looks  map[string]int // since a node was heard, or first listed
 	looked clock.Time
 }
 
-func (d *departures) hear(now clock.Time, node string) {
-	if _, listed := d.heard[node]; listed {
-		d.heard[node] = now
-	}
-}
+func (d *departures) hear(node string) { delete(d.looks, node) }
 
 // silent returns the nodes that are gone.
 func (d *departures) silent(now clock.Time, s *state.State) (nodes []string) {
@@ -29,16 +26,12 @@ func (d *departures) silent(now clock.Time, s *state.State) (nodes []string) {
 		return nil
 	}
 	d.looked = now
-	heard := map[string]clock.Time{}
+	looks := map[string]int{}
 	for _, node := range s.Departed() {
-		at, listed := d.heard[node]
-		if !listed {
-			at = now
-		}
-		if heard[node] = at; now.Sub(at) > gone {
+		if looks[node] = d.looks[node] + 1; looks[node] > goneAfter {
 			nodes = append(nodes, node)
 		}
 	}
-	d.heard = heard
+	d.looks = looks
 	return nodes
 }

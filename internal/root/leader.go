@@ -152,7 +152,7 @@ func (l *leader) served(t wire.Tenure) *enclave {
 func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, a *wire.Announce) {
 	n := l.state.Node(a.Node)
 	if n == nil {
-		l.departures.hear(now, a.Node)
+		l.departures.hear(a.Node)
 		return
 	}
 	if n.Addr != from {

@@ -203,3 +203,23 @@ func TestAnEnclaveIsNotMovedAgainAndAgainForADeafNode(t *testing.T) {
 		t.Fatal("the enclave was moved again")
 	}
 }
+
+func TestAPauseOfTheRootsIsNotARemovedNodesSilence(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+	s.wait(2 * time.Second)
+	lift := s.isolate(s.node(1).self()) // so that nothing of it waits in a socket
+	var resumes []func()
+	for _, r := range s.roots {
+		resumes = append(resumes, r.pause())
+	}
+	s.wait(20 * time.Second)
+	lift()
+	for _, resume := range resumes {
+		resume()
+	}
+	s.wait(10 * time.Second)
+	if floors := s.log.state.Floors(); floors != 4*lowest {
+		t.Fatalf("floors of %v while the removed node runs", floors)
+	}
+}
