@@ -42,3 +42,11 @@ The pace is set by the manager's own timers and not by round trips, so that a sl
 Letting renewals skip the queue for the next pass opened a hole: a floor raised between two passes gave a setting above the hardware's highest (seed 6816, a5ac48e).
 
 On one core the first version never came up. The sensors' refreshes alone probably take most of a core; we did not try it again.
+
+## A manager that never catches up
+
+One manager for 9,600 nodes, at 0.99 core, broke `reuse`: a job stayed over 150 W a node short for 16 s. Each node's inertia was fixed, so under lasting load the same nodes
+always skipped their raises. Inertia now rotates through the nodes every 3 s.
+
+That ends the starving of one job and does not make a saturated manager keep the promise. In one run each, with the manager held to 0.68 core, the fixed inertia lost 1.53% and
+starved a job for 12 s; the rotating one lost 1.61% and starved none, but left over 0.5% of the cap unused for 13 s. The simulator showed neither failure.

@@ -20,7 +20,7 @@ var hardware = Range{Min: highest - span, Max: highest, Idle: highest - span}
 
 func drawPool(t *rapid.T) *Pool {
 	p := &Pool{}
-	p.Reset(span, 0)
+	p.Reset(span, Inertia{})
 	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
 		most := rapid.IntRange(0, span).Draw(t, "most")
 		p.Add(place, power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most))
@@ -85,7 +85,7 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 
 func TestSmallNodesGetFineSteps(t *testing.T) {
 	var p Pool
-	p.Reset(span/10, 0)
+	p.Reset(span/10, Inertia{})
 	for place := range 100 {
 		p.Add(place, power.Normal, 0, span/10, span/10)
 	}
@@ -97,9 +97,32 @@ func TestSmallNodesGetFineSteps(t *testing.T) {
 
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	var p Pool
-	p.Reset(span, 0)
+	p.Reset(span, Inertia{})
 	if level := p.Fill(Top(span), 2500, 100_000); level > 2500+band {
 		t.Fatalf("an empty pool is at level %v", level)
+	}
+}
+
+func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
+	has := make([]power.Watts, 100)
+	for i := range has {
+		has[i] = 700
+	}
+	var load Load
+	for now := ms(0); now <= clock.Time(inertiaRound); now += ms(50) {
+		for range 5000 {
+			load.Count()
+		}
+		load.Turn(now)
+		var p Pool
+		p.Reset(span, load.Inertia(0))
+		for place, w := range has {
+			p.Add(place, power.High, w, 1000, 1000)
+		}
+		has = p.Shares(nil, span)
+	}
+	if least := slices.Min(has); least != 1000 {
+		t.Fatalf("a node still has %d W of 1000 W", least)
 	}
 }
 
@@ -124,7 +147,7 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 	curve := func(nodes int, want power.Watts) *Curve {
 		var p Pool
-		p.Reset(span, 0)
+		p.Reset(span, Inertia{})
 		for place := range nodes {
 			p.Add(place, power.Normal, 0, want, span)
 		}

@@ -26,8 +26,23 @@ func (l *Load) Turn(now clock.Time) {
 	l.turn, l.at = 0, now
 }
 
-// Inertia returns the largest change that a node may skip, if nodes are being kept
-// to that pace.
-func (l *Load) Inertia(pace time.Duration) power.Watts {
-	return power.Watts(min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia) + pace.Seconds()*inertiaPerSecond)
+// Inertia lets nodes skip changes, some larger and some smaller, so that fewer of
+// them carry a change of the budget. The zero value skips none.
+type Inertia struct {
+	most power.Watts
+	// turn rotates who skips most. Under lasting load, the same nodes would otherwise
+	// stay short for good.
+	turn uint16
 }
+
+// Inertia returns the inertia for now, if nodes are being kept to that pace.
+func (l *Load) Inertia(pace time.Duration) Inertia {
+	most := power.Watts(min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia) + pace.Seconds()*inertiaPerSecond)
+	if most == 0 {
+		return Inertia{}
+	}
+	return Inertia{most, uint16(l.at.Sub(0) / (inertiaRound >> 16))}
+}
+
+// of returns the largest change that a node skips.
+func (i Inertia) of(dither uint16) int32 { return int32(i.most * power.Watts(dither-i.turn) >> 16) }

@@ -9,7 +9,7 @@ import (
 // Pool shares one enclave's watts among the nodes that can be reached.
 type Pool struct {
 	span    power.Watts
-	inertia power.Watts
+	inertia Inertia
 	needs   []need
 }
 
@@ -28,10 +28,10 @@ type waterline struct {
 	from       [tiers]uint16
 }
 
-// Reset empties the pool. Nodes will skip changes of up to inertia watts, some more
-// and some less, so that fewer of them carry a change of the budget.
-func (p *Pool) Reset(span, inertia power.Watts) {
-	p.span, p.inertia, p.needs = span, power.Watts(float64(inertia)*grain(span)), p.needs[:0]
+// Reset empties the pool.
+func (p *Pool) Reset(span power.Watts, inertia Inertia) {
+	inertia.most = power.Watts(float64(inertia.most) * grain(span))
+	p.span, p.inertia, p.needs = span, inertia, p.needs[:0]
 }
 
 // Add adds a node that has has, wants want and takes at most most, all above its floor.
@@ -41,7 +41,7 @@ func (p *Pool) Add(place int, priority power.Priority, has, want, most power.Wat
 	dither := uint16(place * golden)
 	p.needs = append(p.needs, need{
 		want: int32(min(max(want, 0), most)), most: int32(most), has: int32(has),
-		inertia: int32(p.inertia * power.Watts(dither) >> 16), dither: dither, tier: tierOf(priority),
+		inertia: p.inertia.of(dither), dither: dither, tier: tierOf(priority),
 	})
 }
 

@@ -26,6 +26,8 @@ const (
 	// which fades over loadMemory.
 	easyTurn, inertiaPerMessage, mostInertia = 400, 0.25, 600
 	loadMemory                               = 30 * time.Millisecond
+	// inertiaRound is the time in which each node's inertia falls to nothing once.
+	inertiaRound = 3 * time.Second
 	// inertiaPerSecond is the watts added to it for each second of an overloaded manager's pace.
 	inertiaPerSecond = 140
 	// entryCost is what a log entry is taken to cost, in joules for each node.

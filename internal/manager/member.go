@@ -217,7 +217,7 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
 	pace := e.manager.pacer.pace()
 	leaps := min(headroom, n.estimate.Want-n.Floor) >= n.sent.headroom+leap
-	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == 0}
+	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == allocate.Inertia{}}
 	n.answer, n.estimate.Limit = false, n.Floor+headroom
 	if owed && n.awaited == 0 {
 		n.awaited = now

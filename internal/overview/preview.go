@@ -97,7 +97,7 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 // modelDraws returns what each node would draw once the cluster had settled.
 func (d *Detail) modelDraws() []power.Watts {
 	var pool allocate.Pool
-	pool.Reset(d.Max-d.Min, 0)
+	pool.Reset(d.Max-d.Min, allocate.Inertia{})
 	for i := range d.members {
 		m := &d.members[i]
 		pool.Add(i, priorityOf(m.job), 0, m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
