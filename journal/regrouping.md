@@ -29,6 +29,19 @@ Preferring idle nodes gains little here: the machine is nearly full, and the nod
 One `Plan` at 100,000 nodes (`-bench Plan`, on a busy machine) takes 0.07 ms with nothing to do, 0.3 ms for a full batch of
 16-node jobs, 0.7 ms for a 4,000-node job, and 5 to 7 ms for a 40,000-node one.
 
+## Following jobs against fixed enclaves
+
+`churn` on real processes at `d9e7e3b`, against the same file with `follow_jobs: false`, on seeds 101, 102 and 103. Every audit passed.
+
+| enclaves | `misplaced_pct` | `start_ms` p99 | `spread_w` | the leader's cores | the managers' cores |
+|---|---|---|---|---|---|
+| following jobs | 0.405, 0.434, 0.420 | 120, 110, 150 | 93, 109, 86 | 0.48, 0.50, 0.48 | 3.46, 3.64, 3.44 |
+| **fixed** | 0.359, 0.388, 0.367 | 110, 150, 110 | 89, 105, 83 | 0.43, 0.48, 0.45 | 3.13, 3.42, 3.27 |
+
+**Fixed enclaves are the default.** On every seed, following jobs misplaced about 13% more, cost more CPU, and did not even narrow the
+spread within a job. The likely reason is that one level for the whole machine already treats a job alike in every enclave, so gathering
+it gains nothing, while each moved node spends a moment at its floor.
+
 ## What went wrong
 
 - The first version (`c89f19f`) looked up a job's nodes again for every home: 20 ms a batch for 40,000 nodes. It now does
