@@ -91,3 +91,54 @@ In the second `wattlease audit` passed every run, and the outside checks called 
 
 With those rules added the same records pass, and the 11 errors planted for the second auditor are still caught. At c2a4c2a the
 worst lowering took 4.42 s, the cap was in use 0.47 s after all managers came back, and `ride-through` had no floor drops.
+
+## The last check
+
+Promises had been added since, so the brief and the documents were read afresh, and these were checked on a cluster started by hand:
+192 nodes, with the devices read from outside.
+
+| promise | how it was checked | result |
+|---|---|---|
+| A removed node that runs keeps its floor reserved | 64 removed, half with raised floors; then an agent's restart, a power cut, a restore, six changes of leader, and adding them again | all devices stayed under the cap |
+| The same, with every root paused for 18 s | SIGSTOP and SIGCONT | **failed, below** |
+| Its floor is freed after 15 s of silence | 32 of the 64 killed | only theirs, after 14.7 s; a node speaks every 4 s |
+| `--if-revision` | ten kinds of outdated command; eight racers, ten times; across a power cut | refused; one winner each time |
+| `--create` serves once | left on with two disks lost, and with all three | no answer, and nodes at their floors |
+| A creation can be interrupted | one to three roots killed at 40 instants | the same commands finished it |
+| `--accept-loss` | on an empty root, on the one with the disk, and with no disk left | the lowered cap was kept; with no disk it waited |
+| `restore --new-tokens` | with the same keys, and with new ones | only `admin.token` worked |
+| A rolling restart keeps every lease; `audit --watch` sees an excess | as documented | held |
+
+**A pause of the roots counted as a removed node's silence.** The leader compared its clock with the time at which it had last heard the node.
+When all roots resumed it still led, and could look before it had read its socket. It freed the floors of running nodes, and the settings reached
+403.7 kW under a cap of 400 kW (11681e4). The same check had passed once before: it is a race. The leader now counts its own looks, a second or more
+apart, so a pause is one look. `TestAPauseOfTheRootsIsNotARemovedNodesSilence` fails without that.
+
+**Left as it is.** A removed node that runs but is not heard for 15 s, through a cut or a paused agent, still loses its reservation, and does not
+get it back by speaking again. Nothing tells it from one that is off.
+
+| commit | what ran | result |
+|---|---|---|
+| fab1699 | every schedule, the clients and the disks; the checks above but the creation | held |
+| 11681e4 | the checks above, and 50 of the 54 runs before the code changed again | the one failure |
+| 8e1420f | every schedule, the clients (50,152 calls) and the disks; the checks above, the pause five times | held |
+| 8e1420f | `three-failures`, `churn` and `ride-through`, five times each, at load averages of up to 67 | all passed; `ride-through` had no floor drops |
+
+### The simulator's own checks
+
+Two had been changed along with the code that they judge, so errors were planted to see what they still caught.
+
+| planted error | the checker of b8c7c06 | now |
+|---|---|---|
+| a removed node's floor is freed at once | 0 of 1,500 seeds fail | 10 of the first 43 |
+| only the lowest setting is reserved for it | 0 of 1,500 | 10 of the first 734 |
+
+It had taken the reserved floor from the state under test. It now demands all that the node may draw, for at least 15 s. It also failed seed 49399
+wrongly, by counting a node that ran unregistered against leases from before a restore. The demo's test of removal caught the first error in 3 of 3 runs, and stays.
+
+| allowance for unused watts | seeds that fail it |
+|---|---|
+| 0.5% of the cap | 11 of the first 85 |
+| that plus 25 W for each enclave | none, but it adds two allowances for the same watts |
+| the larger of those two | 8 of 60,000, by 1 or 2 W: the policy's slack for each node |
+| the larger of 0.5%, and 24 W for each enclave plus 2 W for each node | chosen: 0 of 60,000, on 94736cf |
