@@ -5,8 +5,8 @@ in a fresh clone on 2 cores it fails two tests: its lab recorded each of its own
 tried, the last being the parent of the fix. **The tag is on `8671343`**, the fix. There `demo --for 10s` and `go test -race ./...` pass on 2 cores,
 and the checked-in scenarios pass their audits: `small-day` 0.40% misplaced, `big-job-ends` 0.21%, `halcyon-day` 0.38% (one run each, on a busy machine).
 
-The two are not the same in speed: the tag already has some of the work on the cost of a commit. Every gain below is over `3be0425`, and
-the gain over the tag, which was not timed, is likely smaller for the root's CPU.
+The two are not the same in speed: the tag already has some of the work on the cost of a commit. Every gain below is over `3be0425`,
+except in the last section.
 
 **Method.** 32 cores of AMD EPYC that ran nothing else, loopback, seeds 101 to 103. The two commits ran alternately on the same seed.
 A scenario with no `3be0425` row ran on the later commit alone, as did `8e1420f`. Work went on meanwhile, so the later commit differs
@@ -101,3 +101,17 @@ Times are in ms. Cores are for the whole role. Every audit passed except where t
 - **A kill as the job ends is luck.** The same fault took 30 or 269 ms, probably by whether the freed watts had already moved. Three runs
   do not show the worst case.
 - **Seed 103 of `halcyon-day` has a wait of 100 to 106 ms** in all three later runs on 20 managers, against 61 ms at `3be0425`. Its cause was not found.
+
+## The tag against the finished version
+
+`halcyon-day`, alternately, on seeds 104, 105 and 106. Every audit passed, with no floor drops.
+
+| | `baseline` (`8671343`) | `7d970c8` |
+|---|---|---|
+| Misplaced % | 0.38, 0.34, 0.37 | 0.37, 0.33, 0.36 |
+| Reuse max | 28, 45, 41 | 30, 43, 26 |
+| Start p99 | 160, 160, 160 | 60, 70, 70 |
+| Leader | 0.65, 0.61, 0.63 | 0.41, 0.40, 0.39 |
+| Managers | 3.27, 2.97, 3.09 | 3.05, 2.89, 2.88 |
+
+The misplaced energy is within the baseline's range, so no gain is claimed there.
