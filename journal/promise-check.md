@@ -123,6 +123,7 @@ get it back by speaking again. Nothing tells it from one that is off.
 | 11681e4 | the checks above, and 50 of the 54 runs before the code changed again | the one failure |
 | 8e1420f | every schedule, the clients (50,152 calls) and the disks; the checks above, the pause five times | held |
 | 8e1420f | `three-failures`, `churn` and `ride-through`, five times each, at load averages of up to 67 | all passed; `ride-through` had no floor drops |
+| ccb55c3, the final code | every schedule, the clients (48,842 calls), the disks and the checks above; the same three scenarios, five times each | all held, with no floor drops in `ride-through`. The worst-case lowering took 4.43 s |
 
 ### The simulator's own checks
 
