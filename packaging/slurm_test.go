@@ -12,11 +12,11 @@ import (
 	"strings"
 	"testing"
 
-	"wattlease/internal/api"
-	"wattlease/internal/installed"
-	"wattlease/internal/lab/layout"
-	"wattlease/internal/lab/process"
-	"wattlease/internal/poll"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/installed"
+	"wattlease/internal/testutil/poll"
+	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/lab/process"
 )
 
 // site is three roots and a two-node Slurm on this machine, joined by the packaged hook.

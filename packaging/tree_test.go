@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"wattlease/internal/installed"
+	"wattlease/internal/testutil/installed"
 )
 
 // run returns a command's standard output, and fails the test if it fails.

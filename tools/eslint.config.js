@@ -2,7 +2,7 @@ import js from "@eslint/js";
 import globals from "globals";
 
 export default [
-  { ignores: ["internal/web/plot/uplot"] },
+  { ignores: ["internal/operator/web/plot/uplot"] },
   js.configs.recommended,
   {
     languageOptions: { globals: { ...globals.browser, uPlot: "readonly" } },

@@ -11,10 +11,10 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"wattlease/internal/audit"
-	"wattlease/internal/baseline"
-	"wattlease/internal/record"
-	"wattlease/internal/scenario"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/baseline"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
 )
 
 func main() {

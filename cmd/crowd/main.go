@@ -19,9 +19,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"wattlease/internal/api"
-	"wattlease/internal/cli"
-	"wattlease/internal/client"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/operator/client"
 )
 
 type crowd struct {

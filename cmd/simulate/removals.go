@@ -72,7 +72,7 @@ func (c *removalsCommand) try(name string, edits []rule, dir string) error {
 	}
 	scripts := "not run" // every script demands fair shares
 	if !c.Hostile {
-		out, _ := exec.Command("go", "test", "-overlay", edited, "-vet=off", "-skip", "TestSeeds|Audit", "./internal/sim").CombinedOutput()
+		out, _ := exec.Command("go", "test", "-overlay", edited, "-vet=off", "-skip", "TestSeeds|Audit", "./internal/verify/sim").CombinedOutput()
 		scripts = found(failedTest, out)
 	}
 	fmt.Printf("| %s | %s | %s | %s |\n", name, found(seedCount, seeds), found(failedSeed, seeds), scripts)

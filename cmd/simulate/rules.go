@@ -10,17 +10,17 @@ type rule struct {
 
 // rules must follow the code: a test fails when one no longer matches.
 var rules = []rule{
-	{"a device falls to its floor at the deadline", "device/device.go", "if t < s.Until {", "if s.Until != 0 {"},
-	{"waits are stretched for drift", "lease/lease.go", "term*105/95", "term"},
+	{"a device falls to its floor at the deadline", "node/device/device.go", "if t < s.Until {", "if s.Until != 0 {"},
+	{"waits are stretched for drift", "protocol/lease/lease.go", "term*105/95", "term"},
 
-	{"an agent refuses a call under a lower fence", "agent/agent.go", "!m.Fence.Less(a.fence)", "true"},
-	{"an agent refuses a grant under another fence", "agent/agent.go", "m.Fence == a.fence", "true"},
-	{"an agent refuses a grant for another run", "agent/agent.go", "m.Run == a.config.Run", "true"},
-	{"an agent refuses an older grant", "agent/agent.go", "m.Seq > a.seq", "m.Seq != a.seq"},
-	{"an agent refuses a grant that has run out", "agent/agent.go", "g.Until <= now", "false"},
-	{"an acknowledgement counts only under its grant's fence", "agent/agent.go", "a.writes.disown()", ""},
-	{"a grant is acknowledged only once it is read back", "agent/writes.go", "w.open = slices.Delete(w.open, 0, closed)", "if w.open = slices.Delete(w.open, 0, closed); len(w.open) > 0 { w.acked = w.open[len(w.open)-1] }"},
-	{"a report includes writes that may still land", "agent/writes.go", "if now < o.until {", "if false {"},
+	{"an agent refuses a call under a lower fence", "node/agent/agent.go", "!m.Fence.Less(a.fence)", "true"},
+	{"an agent refuses a grant under another fence", "node/agent/agent.go", "m.Fence == a.fence", "true"},
+	{"an agent refuses a grant for another run", "node/agent/agent.go", "m.Run == a.config.Run", "true"},
+	{"an agent refuses an older grant", "node/agent/agent.go", "m.Seq > a.seq", "m.Seq != a.seq"},
+	{"an agent refuses a grant that has run out", "node/agent/agent.go", "g.Until <= now", "false"},
+	{"an acknowledgement counts only under its grant's fence", "node/agent/agent.go", "a.writes.disown()", ""},
+	{"a grant is acknowledged only once it is read back", "node/agent/writes.go", "w.open = slices.Delete(w.open, 0, closed)", "if w.open = slices.Delete(w.open, 0, closed); len(w.open) > 0 { w.acked = w.open[len(w.open)-1] }"},
+	{"a report includes writes that may still land", "node/agent/writes.go", "if now < o.until {", "if false {"},
 
 	{"a grant ends T_node after the newest report", "manager/member.go", "n.anchors.Newest().Add(lease.NodeTerm)", "clock.Never"},
 	{"a grant ends T_root after the newest confirmed report", "manager/member.go", "confirmed.Add(lease.RootTerm)", "max(confirmed, clock.Never)"},
@@ -51,11 +51,11 @@ var rules = []rule{
 	{"a released node gets no grant", "manager/member.go", "n.released = n.released || n.Leaving != 0 && known && n.account.Held() == 0\n\treturn n.released", "return n.Leaving != 0 && known && n.account.Held() == 0"},
 	{"a floor is reported only once its node has acknowledged it", "manager/summary.go", "n.floorAcked == n.FloorVersion", "n.sent.floorVersion == n.FloorVersion"},
 
-	{"a raise needs room", "ledger/ledger.go", "min(w, a.held+l.limit-l.held)", "w"},
-	{"a parent that is over its offer only lowers", "ledger/ledger.go", "&& l.Fits() {\n\t\ta.setOffer(min(w, a.held+l.limit-l.held))", "{\n\t\ta.setOffer(min(w, a.held+max(l.limit-l.held, 0)))"},
-	{"a cut frees nothing by itself", "ledger/ledger.go", "max(offer, a.Sent())", "offer"},
-	{"held is never below the offer", "ledger/ledger.go", "max(offer, a.Sent())", "a.Sent()"},
-	{"an acknowledgement covers no later lease", "ledger/ledger.go", "a.steps[covered].seq <= seq &&", ""},
+	{"a raise needs room", "protocol/ledger/ledger.go", "min(w, a.held+l.limit-l.held)", "w"},
+	{"a parent that is over its offer only lowers", "protocol/ledger/ledger.go", "&& l.Fits() {\n\t\ta.setOffer(min(w, a.held+l.limit-l.held))", "{\n\t\ta.setOffer(min(w, a.held+max(l.limit-l.held, 0)))"},
+	{"a cut frees nothing by itself", "protocol/ledger/ledger.go", "max(offer, a.Sent())", "offer"},
+	{"held is never below the offer", "protocol/ledger/ledger.go", "max(offer, a.Sent())", "a.Sent()"},
+	{"an acknowledgement covers no later lease", "protocol/ledger/ledger.go", "a.steps[covered].seq <= seq &&", ""},
 
 	{"the root answers a renewal only after a read barrier", "root/enclave.go", "confirmed, _ := t.anchors.Confirmed(e.leader.answered)", "confirmed := t.anchors.Newest()"},
 	{"a raise is committed before it is sent", "root/enclave.go", "min(e.Offer, e.proposed)", "e.proposed"},
@@ -69,29 +69,29 @@ var rules = []rule{
 	{"a lowering takes the room of raises not yet committed", "root/leader.go", "e.account.Lower(e.sendable())", "_ = e"},
 	{"a read waits for a barrier", "root/root.go", "r.spell.hurry = true", "r.spell.reads[len(r.spell.reads)-1].done(nil)"},
 
-	{"the entry that lowers the cap lowers the offers", "state/apply.go", "s.fitOffers()\n", "\n"},
-	{"a raise is checked again when it is applied", "state/update.go", "raises && held > s.Headroom()", "raises && false"},
-	{"a raised floor is published only once it is reserved", "state/apply.go", "s.needed+held <= s.Cap", "true"},
-	{"an old floor stays reserved until the node has the new", "state/floors.go", "s.setFloors(n, floor, n.Reserved)", "s.setFloors(n, floor, min(floor, n.Reserved))"},
-	{"a cap must fit floors that are not yet reserved (trap 4)", "state/floors.go", "limit < s.needed", "limit < s.reserved"},
-	{"a floor must fit the cap", "state/floors.go", "needed > s.Cap", "false"},
-	{"a floor's answer names its version (trap 5)", "state/update.go", "p.Step.Floor == n.FloorVersion", "p.Step.Floor != 0"},
-	{"a release names its entry (trap 5)", "state/update.go", "p.Step.Released == n.Leaving", "p.Step.Released != 0"},
-	{"progress counts only under the enclave's fence", "state/update.go", "|| s.Enclave(n.Enclave).Fence != p.Fence", ""},
-	{"a move breaks before it makes", "state/moves.go", "n.Leaving, n.MoveSince = s.Revision, s.Revision", "s.transfer([]*Node{n})"},
-	{"a retry gets the first result", "state/request.go", "s.results[r.ID]; seen", "s.results[r.ID]; seen && false"},
-	{"a restore raises the epoch", "state/genesis.go", "max(g.Epoch, s.Epoch+1)", "s.Epoch"},
-	{"a restore counts every lease as out", "state/genesis.go", "power.Watts(len(e.Members)) * (s.Max - s.Min)", "0"},
-	{"a restore trusts no floor", "state/genesis.go", "s.setFloors(n, n.Floor, s.Max)", ""},
-	{"a restore trusts no membership", "state/genesis.go", "n.Leaving = s.Revision", ""},
+	{"the entry that lowers the cap lowers the offers", "root/state/apply.go", "s.fitOffers()\n", "\n"},
+	{"a raise is checked again when it is applied", "root/state/update.go", "raises && held > s.Headroom()", "raises && false"},
+	{"a raised floor is published only once it is reserved", "root/state/apply.go", "s.needed+held <= s.Cap", "true"},
+	{"an old floor stays reserved until the node has the new", "root/state/floors.go", "s.setFloors(n, floor, n.Reserved)", "s.setFloors(n, floor, min(floor, n.Reserved))"},
+	{"a cap must fit floors that are not yet reserved (trap 4)", "root/state/floors.go", "limit < s.needed", "limit < s.reserved"},
+	{"a floor must fit the cap", "root/state/floors.go", "needed > s.Cap", "false"},
+	{"a floor's answer names its version (trap 5)", "root/state/update.go", "p.Step.Floor == n.FloorVersion", "p.Step.Floor != 0"},
+	{"a release names its entry (trap 5)", "root/state/update.go", "p.Step.Released == n.Leaving", "p.Step.Released != 0"},
+	{"progress counts only under the enclave's fence", "root/state/update.go", "|| s.Enclave(n.Enclave).Fence != p.Fence", ""},
+	{"a move breaks before it makes", "root/state/moves.go", "n.Leaving, n.MoveSince = s.Revision, s.Revision", "s.transfer([]*Node{n})"},
+	{"a retry gets the first result", "root/state/request.go", "s.results[r.ID]; seen", "s.results[r.ID]; seen && false"},
+	{"a restore raises the epoch", "root/state/genesis.go", "max(g.Epoch, s.Epoch+1)", "s.Epoch"},
+	{"a restore counts every lease as out", "root/state/genesis.go", "power.Watts(len(e.Members)) * (s.Max - s.Min)", "0"},
+	{"a restore trusts no floor", "root/state/genesis.go", "s.setFloors(n, n.Floor, s.Max)", ""},
+	{"a restore trusts no membership", "root/state/genesis.go", "n.Leaving = s.Revision", ""},
 
-	{"a root that restarts waits to be admitted (trap 3)", "consensus/replica.go", "r.compareLogs()", "r.compareLogs(); for _, p := range r.peers { if r.node == nil && p.report.Last.Index > 0 { r.admit(r.term, r.last()) } }"},
-	{"a root promises nothing before its disk has synced", "consensus/durability.go", "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.keep(promises)"},
+	{"a root that restarts waits to be admitted (trap 3)", "root/consensus/replica.go", "r.compareLogs()", "r.compareLogs(); for _, p := range r.peers { if r.node == nil && p.report.Last.Index > 0 { r.admit(r.term, r.last()) } }"},
+	{"a root promises nothing before its disk has synced", "root/consensus/durability.go", "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.keep(promises)"},
 }
 
 // hostilePolicy makes every share arbitrary. The real policy asks for little that
 // the ledger would have to refuse, which hides whether the ledger would.
 var hostilePolicy = []rule{
-	{"hostile shares for nodes", "allocate/pool.go", "power.Watts(w.share(n))", "power.Watts([...]int32{0, w.share(n), n.most, n.most / 2}[(uint64(l/8)+uint64(n.dither))*0x9e3779b97f4a7c15>>62])"},
-	{"hostile shares for enclaves", "allocate/machine.go", "\ttaken(level)\n", "\ttaken(level)\nfor i := range enclaves { enclaves[i].Share *= power.Watts(1 + (int(level/64)+i)%2) }\n"},
+	{"hostile shares for nodes", "policy/allocate/pool.go", "power.Watts(w.share(n))", "power.Watts([...]int32{0, w.share(n), n.most, n.most / 2}[(uint64(l/8)+uint64(n.dither))*0x9e3779b97f4a7c15>>62])"},
+	{"hostile shares for enclaves", "policy/allocate/machine.go", "\ttaken(level)\n", "\ttaken(level)\nfor i := range enclaves { enclaves[i].Share *= power.Watts(1 + (int(level/64)+i)%2) }\n"},
 }

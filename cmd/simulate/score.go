@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/audit"
-	"wattlease/internal/scenario"
-	"wattlease/internal/sim"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
+	"wattlease/internal/verify/sim"
 )
 
 type scoreCommand struct {

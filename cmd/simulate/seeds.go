@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"wattlease/internal/sim"
+	"wattlease/internal/verify/sim"
 )
 
 type seedsCommand struct {

@@ -8,13 +8,13 @@ import (
 	"os"
 	"time"
 
-	"wattlease/internal/api"
-	"wattlease/internal/audit"
-	"wattlease/internal/cli"
-	"wattlease/internal/lab/part"
-	"wattlease/internal/power"
-	"wattlease/internal/record"
-	"wattlease/internal/watch"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/lab/part"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/watch"
 )
 
 func init() {

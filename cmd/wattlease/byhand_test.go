@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"wattlease/internal/hardware"
+	"wattlease/internal/node/hardware"
 )
 
 // machine returns a cluster directory with the cluster file and only these others.

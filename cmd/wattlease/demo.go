@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"time"
 
-	"wattlease/internal/lab"
-	"wattlease/internal/web"
+	"wattlease/internal/operator/web"
+	"wattlease/internal/verify/lab"
 )
 
 func init() {

@@ -9,9 +9,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"wattlease/internal/cluster"
-	"wattlease/internal/hardware"
-	"wattlease/internal/text"
+	"wattlease/internal/base/text"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/node/hardware"
 )
 
 func init() {

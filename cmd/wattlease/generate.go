@@ -4,8 +4,8 @@ import (
 	"os"
 	"time"
 
-	"wattlease/internal/generate"
-	"wattlease/internal/scenario"
+	"wattlease/internal/verify/generate"
+	"wattlease/internal/verify/scenario"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"wattlease/internal/power"
-	"wattlease/internal/scenario"
-	"wattlease/internal/workload"
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/scenario"
+	"wattlease/internal/verify/workload"
 )
 
 func init() {

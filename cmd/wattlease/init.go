@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"wattlease/internal/cluster"
-	"wattlease/internal/power"
+	"wattlease/internal/base/power"
+	"wattlease/internal/config/cluster"
 )
 
 func init() {

@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"wattlease/internal/lab"
-	"wattlease/internal/lab/child"
-	"wattlease/internal/lab/part"
-	"wattlease/internal/scenario"
+	"wattlease/internal/verify/lab"
+	"wattlease/internal/verify/lab/child"
+	"wattlease/internal/verify/lab/part"
+	"wattlease/internal/verify/scenario"
 )
 
 func init() {

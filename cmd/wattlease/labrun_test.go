@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"wattlease/internal/hardware"
-	"wattlease/internal/record"
-	"wattlease/internal/scenario"
+	"wattlease/internal/node/hardware"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
 )
 
 // smallMachine has 2 enclaves, 9 processes, and less power than its job wants.

@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
-	"wattlease/internal/cli"
+	"wattlease/internal/operator/cli"
 )
 
 // exitBadInput is the exit code for a command line or a file that cannot be used.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/poll"
+	"wattlease/internal/testutil/poll"
 )
 
 // asProgram makes the test binary act as wattlease, race detector included.

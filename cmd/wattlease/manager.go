@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"runtime"
 
-	"wattlease/internal/cluster"
-	"wattlease/internal/managerd"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/manager/managerd"
 )
 
 const mostManagers = 10_000

@@ -13,11 +13,11 @@ import (
 	"strings"
 	"syscall"
 
-	"wattlease/internal/agentd"
-	"wattlease/internal/clock"
-	"wattlease/internal/cluster"
-	"wattlease/internal/hardware"
-	"wattlease/internal/power"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/node/agentd"
+	"wattlease/internal/node/hardware"
 )
 
 // nodeRun joins the operators' subcommands of `node`.

@@ -1,6 +1,6 @@
 package main
 
-import "wattlease/internal/cli"
+import "wattlease/internal/operator/cli"
 
 func init() {
 	operate := &cli.Commands{}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"wattlease/internal/clustertest"
+	"wattlease/internal/testutil/clustertest"
 )
 
 // TestOperating runs each script against a cluster of its own. Besides the usual

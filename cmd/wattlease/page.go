@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"wattlease/internal/cluster"
-	"wattlease/internal/web"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/web"
 )
 
 type pageCommand struct {

@@ -8,9 +8,9 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"wattlease/internal/api"
-	"wattlease/internal/installed"
-	"wattlease/internal/web/browsertest"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/browsertest"
+	"wattlease/internal/testutil/installed"
 )
 
 // busyCluster is 3 roots, a manager and 64 nodes that all want more than the cap of 160 kW gives them.

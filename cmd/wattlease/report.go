@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"wattlease/internal/report"
+	"wattlease/internal/verify/report"
 )
 
 type reportCommand struct {

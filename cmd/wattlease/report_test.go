@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"wattlease/internal/report"
+	"wattlease/internal/verify/report"
 )
 
 func TestRunLeavesAReportThatItsRecordGivesAgain(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"wattlease/internal/api"
-	"wattlease/internal/client"
-	"wattlease/internal/clustertest"
-	"wattlease/internal/hardware"
-	"wattlease/internal/power"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/clustertest"
 )
 
 // savedState is what a backup must bring back.

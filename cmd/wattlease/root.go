@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"wattlease/internal/apiserver"
-	"wattlease/internal/cli"
-	"wattlease/internal/cluster"
-	"wattlease/internal/consensus/store"
-	"wattlease/internal/rootd"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/apiserver"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/rootd"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"wattlease/internal/api"
-	"wattlease/internal/hardware"
-	"wattlease/internal/lab/layout"
+	"wattlease/internal/node/hardware"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/verify/lab/layout"
 )
 
 // site is a cluster of three roots whose programs a test starts as an admin would.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"wattlease/internal/cli"
-	"wattlease/internal/cluster"
-	"wattlease/internal/slurm"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/operator/slurm"
 )
 
 func init() {

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/cluster"
-	"wattlease/internal/record"
-	"wattlease/internal/scenario"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
 )
 
 // TestRunAcrossMachines has three loopback addresses stand for machines. The first

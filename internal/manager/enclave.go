@@ -3,12 +3,12 @@ package manager
 import (
 	"time"
 
-	"wattlease/internal/allocate"
-	"wattlease/internal/clock"
-	"wattlease/internal/lease"
-	"wattlease/internal/ledger"
-	"wattlease/internal/power"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
 )
 
 const (

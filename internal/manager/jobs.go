@@ -3,9 +3,9 @@ package manager
 import (
 	"slices"
 
-	"wattlease/internal/allocate"
-	"wattlease/internal/clock"
-	"wattlease/internal/device"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/node/device"
+	"wattlease/internal/policy/allocate"
 )
 
 // together is how long after one unannounced node another's draw may fall for the

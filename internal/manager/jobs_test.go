@@ -3,7 +3,7 @@ package manager
 import (
 	"testing"
 
-	"wattlease/internal/clock"
+	"wattlease/internal/base/clock"
 )
 
 func TestNodesThatFallTogetherAreTakenForOneJob(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/allocate"
-	"wattlease/internal/clock"
-	"wattlease/internal/lease"
-	"wattlease/internal/power"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 )
 
 // heartbeat spaces Hellos. Only a timer sends them, so a manager whose clock has

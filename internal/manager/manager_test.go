@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/clock"
-	"wattlease/internal/lease"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 )
 
 // desk plays the root and one node, n1, to a manager.

@@ -3,8 +3,8 @@ package manager
 import (
 	"slices"
 
-	"wattlease/internal/lease"
-	"wattlease/internal/wire"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 )
 
 // maxRoster is well above what an enclave can have, leaving nodes included.

@@ -3,9 +3,9 @@ package manager
 import (
 	"time"
 
-	"wattlease/internal/allocate"
-	"wattlease/internal/clock"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/wire"
 )
 
 const (

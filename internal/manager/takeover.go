@@ -1,10 +1,10 @@
 package manager
 
 import (
-	"wattlease/internal/clock"
-	"wattlease/internal/ledger"
-	"wattlease/internal/power"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
 )
 
 // takeover accounts for the watts that a predecessor left with the nodes.

@@ -4,11 +4,11 @@ import (
 	"net/netip"
 	"time"
 
-	"wattlease/internal/allocate"
-	"wattlease/internal/clock"
-	"wattlease/internal/power"
-	"wattlease/internal/state"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 const (

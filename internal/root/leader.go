@@ -4,13 +4,13 @@ import (
 	"net/netip"
 	"time"
 
-	"wattlease/internal/allocate"
-	"wattlease/internal/clock"
-	"wattlease/internal/lease"
-	"wattlease/internal/ledger"
-	"wattlease/internal/power"
-	"wattlease/internal/state"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // The least and the longest time between two rebalances.

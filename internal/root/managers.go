@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/clock"
-	"wattlease/internal/lease"
-	"wattlease/internal/state"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 const (

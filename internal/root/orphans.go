@@ -3,8 +3,8 @@ package root
 import (
 	"time"
 
-	"wattlease/internal/clock"
-	"wattlease/internal/lease"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 )
 
 const (

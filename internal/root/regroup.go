@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/clock"
-	"wattlease/internal/regroup"
-	"wattlease/internal/state"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/policy/regroup"
+	"wattlease/internal/root/state"
 )
 
 // regroupGap spaces batches of regrouping moves.

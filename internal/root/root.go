@@ -7,10 +7,10 @@ import (
 	"errors"
 	"net/netip"
 
-	"wattlease/internal/clock"
-	"wattlease/internal/consensus"
-	"wattlease/internal/state"
-	"wattlease/internal/wire"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/state"
 )
 
 var (

@@ -3,8 +3,8 @@ package root
 import (
 	"time"
 
-	"wattlease/internal/clock"
-	"wattlease/internal/state"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root/state"
 )
 
 const (

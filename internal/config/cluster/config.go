@@ -1,0 +1,180 @@
+// Package cluster reads and creates the directory that describes a cluster: its
+// cluster file, certificates and keys.
+package cluster
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// The default ports. Manager N takes ManagerPorts+N.
+const (
+	rootPort     = 7400
+	ManagerPorts = 7410
+)
+
+// Config is a cluster file. Roots says where the cluster is. The other fields
+// are its first state, which operators then change through the API.
+type Config struct {
+	Roots       []string // host:port; root N is Roots[N-1]
+	Nodes       string   // a hostlist, left unexpanded because only roots need it
+	Cap         power.Watts
+	Min, Max    power.Watts // the hardware's range; Min is every node's first floor
+	EnclaveSize int
+	FollowJobs  bool
+	AdminHash   TokenHash
+
+	// Dir holds the cluster file, and the keys that this machine needs.
+	Dir string
+}
+
+// TokenHash is the SHA-256 of a token's text.
+type TokenHash [sha256.Size]byte
+
+// MarshalText writes hexadecimal.
+func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads hexadecimal.
+func (h *TokenHash) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
+
+func decodeHex(into, text []byte) error {
+	raw, err := hex.AppendDecode(nil, text)
+	if err != nil || len(raw) != len(into) {
+		return fmt.Errorf("want %d hexadecimal digits", 2*len(into))
+	}
+	copy(into, raw)
+	return nil
+}
+
+// fieldError is a fault in one field, named as in the cluster file.
+type fieldError struct {
+	field string
+	error
+}
+
+func (e fieldError) Error() string { return e.field + ": " + e.error.Error() }
+
+func faultIn(field, format string, args ...any) error {
+	return fieldError{field, fmt.Errorf(format, args...)}
+}
+
+// check validates everything but the hostlist, and gives roots their default port.
+func (c *Config) check() error {
+	if n := len(c.Roots); n != 3 && n != 5 {
+		return faultIn("roots", "a cluster has 3 or 5 roots, not %d", n)
+	}
+	for i, root := range c.Roots {
+		var err error
+		if c.Roots[i], err = withPort(root); err != nil {
+			return fieldError{"roots", err}
+		}
+		if slices.Contains(c.Roots[:i], c.Roots[i]) {
+			return faultIn("roots", "%s is listed twice", c.Roots[i])
+		}
+	}
+	switch {
+	case c.Min <= 0:
+		return faultIn("min", "must be above zero")
+	case c.Max <= c.Min:
+		return faultIn("max", "%v must be above min, %v", c.Max, c.Min)
+	case c.EnclaveSize < lease.MinEnclave || c.EnclaveSize > lease.MaxEnclave:
+		return faultIn("enclave_size", "an enclave has %d to %d nodes, not %d", lease.MinEnclave, lease.MaxEnclave, c.EnclaveSize)
+	}
+	return nil
+}
+
+func withPort(address string) (string, error) {
+	address = strings.TrimSpace(address)
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		host, port = strings.Trim(address, "[]"), strconv.Itoa(rootPort)
+	}
+	ip, err := netip.ParseAddr(host)
+	if ip.IsUnspecified() || ip.Zone() != "" || err != nil && (host == "" || strings.ContainsFunc(host, notInHostName)) {
+		return "", fmt.Errorf("%q is not an address that other machines can reach; write host or host:port", address)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return "", fmt.Errorf("%q needs a port from 1 to 65535", address)
+	}
+	return net.JoinHostPort(host, port), nil
+}
+
+func notInHostName(r rune) bool {
+	return r > unicode.MaxASCII || !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(".-_", r)
+}
+
+// NodeNames expands Nodes, in the order written, and checks that their floors fit the cap.
+func (c *Config) NodeNames() ([]string, error) {
+	names, err := ExpandNodes(c.Nodes)
+	if err != nil {
+		return nil, fieldError{"nodes", err}
+	}
+	if floors := power.Watts(len(names)) * c.Min; c.Cap < floors {
+		return nil, faultIn("cap", "%v is under the floors of %d nodes at %v; the lowest cap that fits is %v", c.Cap, len(names), c.Min, floors)
+	}
+	return names, nil
+}
+
+// ExpandNodes lists the nodes of a hostlist, each of which must be named once.
+func ExpandNodes(list string) ([]string, error) {
+	names, err := hostlist.Expand(list)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		return nil, errors.New("no node is named; write a hostlist such as n[0001-9600]")
+	}
+	seen := make(map[string]struct{}, len(names))
+	for _, name := range names {
+		if len(name) > wire.MaxName {
+			return nil, fmt.Errorf("%q is longer than %d bytes", name, wire.MaxName)
+		}
+		if _, twice := seen[name]; twice {
+			return nil, fmt.Errorf("%q is named twice", name)
+		}
+		seen[name] = struct{}{}
+	}
+	return names, nil
+}
+
+// RootAddrs resolves Roots, preferring IPv4.
+func (c *Config) RootAddrs(ctx context.Context) ([]netip.AddrPort, error) {
+	addrs := make([]netip.AddrPort, len(c.Roots))
+	for i, root := range c.Roots {
+		var err error
+		if addrs[i], err = resolve(ctx, root); err != nil {
+			return nil, fmt.Errorf("find root %d: %w; correct its name or give its IP address in %s", i+1, err, c.File())
+		}
+	}
+	return addrs, nil
+}
+
+func resolve(ctx context.Context, address string) (netip.AddrPort, error) {
+	if addr, err := netip.ParseAddrPort(address); err == nil {
+		return addr, nil
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	first4 := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
+	return netip.ParseAddrPort(net.JoinHostPort(ips[max(first4, 0)].Unmap().String(), port))
+}

@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"wattlease/internal/protocol/seal"
+)
+
+// Create writes a new cluster into c.Dir, which must be empty or absent, and
+// returns it with the first admin token. It sets AdminHash. Nodes' keys are left
+// to WriteNodeKeys.
+func Create(c Config) (created *Config, adminToken string, err error) {
+	c.Roots = slices.Clone(c.Roots)
+	if err := c.check(); err != nil {
+		return nil, "", err
+	}
+	if _, err := c.NodeNames(); err != nil {
+		return nil, "", err
+	}
+	adminToken, c.AdminHash = NewToken()
+	document, err := c.marshal()
+	if err != nil {
+		return nil, "", err
+	}
+	ca, certificate, err := issue(c.Roots)
+	if err != nil {
+		return nil, "", err
+	}
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+		return nil, "", err
+	}
+	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
+		return nil, "", fmt.Errorf("%s is not empty, and nothing in it was changed; choose a new directory", c.Dir)
+	}
+	secret := keyText(seal.NewSecret())
+	for _, f := range []struct {
+		name string
+		data []byte
+		mode fs.FileMode
+	}{
+		{filepath.Join(rootsDir, secretName), secret, ownerOnly},
+		{filepath.Join(rootsDir, tlsName), certificate, ownerOnly},
+		{filepath.Join(managersDir, secretName), secret, ownerOnly},
+		{tokenName, []byte(adminToken + "\n"), ownerOnly},
+		{caName, ca, 0o644},
+		{fileName, document, 0o644}, // last, so that a half-written directory does not load
+	} {
+		if err := writeNew(filepath.Join(c.Dir, f.name), f.data, f.mode); err != nil {
+			return nil, "", err
+		}
+	}
+	return &c, adminToken, nil
+}

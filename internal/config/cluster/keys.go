@@ -1,0 +1,127 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"wattlease/internal/base/text"
+	"wattlease/internal/protocol/seal"
+)
+
+// The directory is laid out by who needs each file.
+const (
+	rootsDir    = "roots"
+	managersDir = "managers"
+	nodesDir    = "nodes"
+
+	secretName = "lease.key"
+	tlsName    = "tls.pem"
+	caName     = "ca.pem"
+	tokenName  = "admin.token"
+
+	ownerOnly = 0o600
+)
+
+// CAFile returns the path of the certificate that clients must trust.
+func (c *Config) CAFile() string { return filepath.Join(c.Dir, caName) }
+
+// AdminTokenFile returns the path of the first admin token.
+func (c *Config) AdminTokenFile() string { return filepath.Join(c.Dir, tokenName) }
+
+// NodeKeyFile returns the path of a node's key.
+func (c *Config) NodeKeyFile(name string) string {
+	return filepath.Join(c.Dir, nodesDir, url.PathEscape(name)+".key")
+}
+
+// RootSecret reads the roots' copy of the secret from which datagram keys derive.
+func (c *Config) RootSecret() (seal.Key, error) {
+	return readKey(filepath.Join(c.Dir, rootsDir, secretName))
+}
+
+// ManagerSecret reads the managers' copy of that secret.
+func (c *Config) ManagerSecret() (seal.Key, error) {
+	return readKey(filepath.Join(c.Dir, managersDir, secretName))
+}
+
+// NodeKey reads one node's key.
+func (c *Config) NodeKey(name string) (seal.Key, error) {
+	key, err := readKey(c.NodeKeyFile(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w. For a node added since, run `wattlease node-key` on a root", err)
+	}
+	return key, err
+}
+
+// WriteNodeKeys derives these nodes' keys from the roots' secret, and writes
+// those that are not there yet.
+func (c *Config) WriteNodeKeys(names []string) error {
+	secret, err := c.RootSecret()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		key := secret.Node(name)
+		err := writeNew(c.NodeKeyFile(name), keyText(key), ownerOnly)
+		if errors.Is(err, fs.ErrExist) {
+			if old, _ := c.NodeKey(name); old == key {
+				continue
+			}
+			err = fmt.Errorf("%s is not this cluster's key for that node; remove it and try again", c.NodeKeyFile(name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keyText(key seal.Key) []byte { return append(hex.AppendEncode(nil, key[:]), '\n') }
+
+func readKey(path string) (seal.Key, error) {
+	var key seal.Key
+	data, err := readSecret(path)
+	if err != nil {
+		return key, err
+	}
+	if err := decodeHex(key[:], bytes.TrimSpace(data)); err != nil {
+		return key, fmt.Errorf("%s is not a key: %w; copy it again", path, err)
+	}
+	return key, nil
+}
+
+// readSecret refuses a file that other users can reach, as ssh does.
+func readSecret(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; copy it from where `wattlease init` ran", err)
+	}
+	if info.IsDir() {
+		return nil, fmt.Errorf("%s is a directory; name the file itself", path)
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("%s is a secret, but its mode is %04o; run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return text.Read(path)
+}
+
+// writeNew creates a file, and its directory if need be. It never overwrites.
+func writeNew(path string, data []byte, mode fs.FileMode) error {
+	open := func() (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode) }
+	f, err := open()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.Mkdir(filepath.Dir(path), 0o700); err == nil {
+			f, err = open()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,102 @@
+// Package managerd is the I/O shell around one manager.
+package managerd
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/manager"
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	lookEvery  = 500 * time.Millisecond
+	leaderless = time.Second // longer than an ordinary election
+)
+
+// Config describes a manager process.
+type Config struct {
+	ID      uint32
+	Addr    netip.AddrPort
+	Secret  seal.Key
+	Roots   []netip.AddrPort
+	Monitor string       // TCP address for metrics and health; "" for none
+	Log     *slog.Logger // nil for none
+
+	// Only the lab sets these.
+	Clock  clock.Clock
+	Filter datagram.Filter
+}
+
+// Run serves as a manager until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	loop, err := datagram.Listen(datagram.Config{
+		Addrs: []netip.AddrPort{config.Addr}, Sealer: seal.ForManager(config.Secret, config.ID),
+		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
+	})
+	if err != nil {
+		return err
+	}
+	defer loop.Close()
+	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
+	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: config.Roots}, loop.Outbox(0)), log: config.Log}
+	if config.Monitor != "" {
+		stop, err := serveMonitor(config.Monitor, loop, h)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	config.Log.Info("manager started", "id", config.ID, "address", loop.Addr(0))
+	return loop.Run(ctx, h)
+}
+
+// status is a manager's state at the last look.
+type status struct {
+	manager.Stats
+	led bool // a root leader has answered lately
+}
+
+type handler struct {
+	manager  *manager.Manager
+	log      *slog.Logger
+	nextLook clock.Time
+	status   status
+}
+
+func (h *handler) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
+	h.manager.Receive(now, from, m)
+}
+
+func (h *handler) Step(now clock.Time) clock.Time {
+	next := h.manager.Step(now)
+	if now >= h.nextLook { // the manager's heartbeat is frequent enough to need no timer for this
+		h.look(now)
+	}
+	return next
+}
+
+// look brings status up to date, and logs what has changed.
+func (h *handler) look(now clock.Time) {
+	old, stats := h.status, h.manager.Stats()
+	h.nextLook = now.Add(lookEvery)
+	h.status = status{stats, stats.Welcomed != 0 && now.Sub(stats.Welcomed) < leaderless}
+	switch {
+	case h.status.led && !old.led:
+		h.log.Info("a root leader answers")
+	case old.led && !h.status.led:
+		h.log.Warn("no root leader answers; nodes fall to their floors unless one does within seconds")
+	}
+	if stats.Enclaves != old.Enclaves {
+		h.log.Info("serving", "enclaves", stats.Enclaves, "nodes", stats.Nodes)
+	}
+}

@@ -1,0 +1,180 @@
+package agent
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// bench is a device whose writes land when told to, and the agent's outbox.
+type bench struct {
+	*Agent
+	now       clock.Time
+	reading   device.Reading
+	writes    []device.Setting
+	landed    uint64
+	slow      bool
+	reports   []wire.Report
+	announces int
+}
+
+func (b *bench) Now() clock.Time       { return b.now }
+func (b *bench) Sense() device.Reading { return b.reading }
+
+func (b *bench) Write(s device.Setting) (uint64, error) {
+	if b.writes = append(b.writes, s); !b.slow {
+		b.land()
+	}
+	return uint64(len(b.writes) - 1), nil
+}
+
+func (b *bench) land()                          { b.landed = uint64(len(b.writes) - 1) }
+func (b *bench) Read() (device.Setting, uint64) { return b.writes[b.landed], b.landed }
+
+func (b *bench) Send(_ netip.AddrPort, m wire.Message) {
+	if r, ok := m.(*wire.Report); ok {
+		b.reports = append(b.reports, *r)
+	} else {
+		b.announces++
+	}
+}
+
+var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
+
+func newBench() *bench {
+	b := &bench{now: 1e9, writes: []device.Setting{{Cap: 1200, Floor: 1200}}, reading: device.Reading{Draw: 2000}}
+	b.Agent = New(Config{Node: "n1", Run: 7, Roots: []netip.AddrPort{somewhere}}, b, b)
+	b.call(5)
+	return b
+}
+
+func (b *bench) call(fence uint64) {
+	b.Receive(somewhere, &wire.Call{Node: "n1", Fence: lease.Fence{Revision: fence}})
+}
+
+func (b *bench) grant(run, fence, seq uint64, headroom power.Watts) {
+	b.Receive(somewhere, &wire.Grant{
+		Node: "n1", Run: run, Fence: lease.Fence{Revision: fence}, Seq: seq, Floor: 1200, Headroom: headroom,
+		Want: 2000, Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Ack: true,
+	})
+}
+
+func (b *bench) tick() {
+	b.now = b.now.Add(device.SensorPeriod)
+	b.Tick()
+}
+
+func (b *bench) last() wire.Report { return b.reports[len(b.reports)-1] }
+
+func TestOnlyNewGrantsForThisRunAndFenceAreWritten(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 2, 800)
+	b.grant(7, 5, 1, 900)
+	b.grant(6, 5, 3, 900)
+	b.call(4)
+	b.grant(7, 4, 3, 900)
+	if len(b.writes) != 2 || b.writes[1].Cap != 2000 {
+		t.Fatalf("writes: %v", b.writes[1:])
+	}
+}
+
+func TestACutIsAcknowledgedOnlyOnceItHasLanded(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 1500)
+	b.slow = true
+	b.grant(7, 5, 2, 800)
+	for range 10 {
+		b.tick()
+	}
+	if r := b.last(); r.Acked != 1 || r.Holding != 1500 {
+		t.Fatalf("before landing: acked %d, holding %d", r.Acked, r.Holding)
+	}
+	b.land()
+	if b.tick(); b.last().Acked != 2 || b.last().Holding != 800 {
+		t.Fatalf("after landing: %+v", b.last())
+	}
+}
+
+func TestAClaimIncludesAWriteThatMayStillLand(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 100)
+	b.slow = true
+	b.grant(7, 5, 2, 900)
+	if b.call(6); b.last().Holding != 900 || b.last().Acked != 0 {
+		t.Fatalf("claim: %+v", b.last())
+	}
+	b.land()
+	if b.call(6); b.last().Acked != 0 {
+		t.Fatal("the predecessor's grant was acknowledged to the successor")
+	}
+}
+
+func TestAQuietNodeReportsOnlyNewsAndRenewals(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	sent := len(b.reports)
+	for range lease.NodeRenewal/device.SensorPeriod - 1 {
+		b.tick()
+	}
+	if len(b.reports) != sent {
+		t.Fatalf("reported without news: %+v", b.last())
+	}
+	if b.tick(); len(b.reports) != sent+1 || !b.last().Renew {
+		t.Fatal("did not renew")
+	}
+	b.grant(7, 5, 2, 800)
+	b.reading.Throttled = true
+	if b.tick(); !b.last().Throttled || !b.last().Fresh {
+		t.Fatal("did not report being throttled")
+	}
+}
+
+func TestANodeBacksOffButHurriesBeforeItsLeaseEnds(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	sent, until := len(b.reports), b.writes[1].Until
+	for b.now < until {
+		b.tick()
+	}
+	late := 0
+	for _, r := range b.reports[sent:] {
+		if until.Sub(r.Clock) < lastChance {
+			late++
+		}
+	}
+	if all := len(b.reports) - sent; all > 13 || late < 4 {
+		t.Fatalf("%d reports, %d of them in the last chance", all, late)
+	}
+}
+
+func TestSlowAnswersKeepNewsBack(t *testing.T) {
+	b := newBench()
+	b.reading.Throttled = true
+	sent := len(b.reports)
+	for seq := range uint64(40) {
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq + 1, Want: 2000,
+			Anchor: b.now.Add(-time.Second), Until: b.now.Add(time.Second),
+		})
+		b.tick()
+	}
+	if reports := len(b.reports) - sent; reports != 5 {
+		t.Fatalf("%d reports in 2 s, want one for each renewal", reports)
+	}
+}
+
+func TestAnOrphanAnnouncesItselfWithBackOff(t *testing.T) {
+	b := newBench()
+	for range time.Minute / device.SensorPeriod {
+		b.tick()
+	}
+	if b.announces < 10 || b.announces > 25 {
+		t.Fatalf("%d announcements in a minute", b.announces)
+	}
+}

@@ -1,0 +1,113 @@
+package hardware
+
+import (
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+)
+
+const writerDir = "HARDWARE_TEST_WRITER_DIR"
+
+var writerNodes = []string{"a", "b", "c"}
+
+// telltale is a setting whose every field follows from its serial, so that a torn one shows.
+func telltale(serial uint64) device.Setting {
+	floor := power.Watts(1200 + serial%1000)
+	return device.Setting{Cap: floor + 500, Floor: floor, Enclave: strconv.FormatUint(serial, 10), Manager: uint32(serial)}
+}
+
+func TestMain(m *testing.M) {
+	if dir := os.Getenv(writerDir); dir != "" {
+		writeUntilKilled(dir)
+	}
+	m.Run()
+}
+
+func writeUntilKilled(dir string) {
+	r, err := Open(testConfig(dir, writerNodes...))
+	for err == nil {
+		for _, d := range r.Devices() {
+			_, _ = d.Write(telltale(d.registers.issued + 1))
+		}
+		err = r.Commit()
+	}
+	panic(err)
+}
+
+func TestSignalsAtAnyInstructionTearNothing(t *testing.T) {
+	config := testConfig(t.TempDir(), writerNodes...)
+	r, d := open(t, config)
+	last := land(t, d, telltale(1))
+	r.Close()
+	for range 40 {
+		_ = os.Remove(config.Settings)
+		writer := exec.Command(os.Args[0])
+		writer.Env, writer.Stderr = append(os.Environ(), writerDir+"="+config.Dir), os.Stderr
+		writer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		if err := writer.Start(); err != nil {
+			t.Fatal(err)
+		}
+		watch := func() {
+			s := inspect(t, config.Dir, "a")
+			if want := telltale(s.Serial); s.Serial < last || s.Cap != want.Cap || s.Floor != want.Floor || s.Enclave != want.Enclave || s.Manager != want.Manager {
+				t.Fatalf("after serial %d: %+v", last, s)
+			}
+			last = s.Serial
+		}
+		for from, began := last, time.Now(); last < from+50; watch() {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the writer does not write")
+			}
+		}
+		_ = writer.Process.Signal(syscall.SIGSTOP)
+		watch()
+		_ = writer.Process.Kill()
+		_ = writer.Wait()
+
+		r, _ := open(t, config)
+		recorded := map[string]uint32{}
+		for _, row := range rows(t, config) {
+			recorded[row.Node] = row.Manager
+		}
+		for _, d := range r.Devices() {
+			if s, serial := d.Read(); s != telltale(serial) || recorded[d.Name()] != uint32(serial) {
+				t.Fatalf("%s holds %+v, but its last row is write %d", d.Name(), s, recorded[d.Name()])
+			}
+		}
+		r.Close()
+		watch()
+	}
+}
+
+func TestAfterATornBatchExactlyTheWholeRowsHaveLanded(t *testing.T) {
+	config := testConfig(t.TempDir(), "a", "b")
+	r, _ := open(t, config)
+	for _, d := range r.Devices() {
+		_, _ = d.Write(lease(d, 2000, time.Hour))
+	}
+	_ = r.Commit()
+	for _, d := range r.Devices() { // back to the instant of dying inside write(2)
+		d.registers.flips.Add(^uint64(0))
+	}
+	if err := os.Truncate(config.Settings, r.log.size-1); err != nil {
+		t.Fatal(err)
+	}
+	r.Close()
+	for range 2 { // the second time, the file has grown past where b's row would have ended
+		r, a := open(t, config)
+		if a, b := inspect(t, config.Dir, "a"), inspect(t, config.Dir, "b"); a.Setting != 2000 || b.Setting != config.Min {
+			t.Fatalf("%+v, %+v", a, b)
+		}
+		land(t, a, lease(a, 2000, time.Hour))
+		r.Close()
+	}
+	if n := len(rows(t, config)); n != 3 {
+		t.Errorf("%d rows", n)
+	}
+}

@@ -1,0 +1,153 @@
+package hardware
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	extension = ".device"
+	magic     = "wattdev1"
+	fileSize  = int(unsafe.Sizeof(registers{}))
+)
+
+// ErrBusy is returned for a device that another agent has open.
+var ErrBusy = errors.New("another agent has the device open")
+
+// registers is a device's file, as docs/device.md describes it. A write fills
+// the slot that is not in force and then raises flips, so a writer may stop or
+// die at any instruction.
+type registers struct {
+	magic  [8]byte
+	flips  atomic.Uint64 // slots[flips%2] is in force
+	issued uint64        // the highest serial given out
+	min    power.Watts
+	boot   bootID // deadlines from any other boot are void
+	slots  [2]slot
+}
+
+type slot struct {
+	cap, floor power.Watts
+	until      clock.Time // on the device's clock
+	expires    clock.Time // the same instant on clock.Uptime
+	serial     uint64
+	manager    uint64
+	rowEnd     atomic.Int64 // the size of the settings file with this write's row, or 0
+	_          [8]byte
+	enclave    [wire.MaxName + 1]byte
+}
+
+// bootID is the kernel's, as text, padded with zeros.
+type bootID [96]byte
+
+var thisBoot = sync.OnceValues(func() (id bootID, err error) {
+	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	copy(id[:], bytes.TrimSpace(text))
+	return id, err
+})
+
+// Path returns the file of a node's device.
+func Path(dir, node string) string { return filepath.Join(dir, url.PathEscape(node)+extension) }
+
+func (r *registers) inForce() *slot { return &r.slots[r.flips.Load()%2] }
+func (r *registers) spare() *slot   { return &r.slots[(r.flips.Load()+1)%2] }
+
+// fill prepares the spare slot.
+func (s *slot) fill(w write, expires clock.Time) {
+	s.rowEnd.Store(0)
+	s.cap, s.floor, s.until, s.expires = w.Cap, w.Floor, w.Until, expires
+	s.serial, s.manager = w.serial, uint64(w.Manager)
+	clear(s.enclave[copy(s.enclave[:], w.Enclave):])
+}
+
+func (s *slot) setting() device.Setting {
+	enclave, _, _ := bytes.Cut(s.enclave[:], []byte{0})
+	return device.Setting{Cap: s.cap, Floor: s.floor, Until: s.until, Enclave: string(enclave), Manager: uint32(s.manager)}
+}
+
+// at returns the setting in force when clock.Uptime reads t.
+func (s *slot) at(t clock.Time) power.Watts {
+	return device.Setting{Cap: s.cap, Floor: s.floor, Until: s.expires}.At(t)
+}
+
+// lock takes a device's file, which it creates if need be, until the returned
+// descriptor is closed. The mapping is made through another descriptor, because
+// it can outlast a killed process and would keep the lock with it.
+func lock(path string) (fd int, err error) {
+	if fd, err = unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0o644); err != nil {
+		return 0, err
+	}
+	if err = unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		_ = unix.Close(fd)
+	}
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = ErrBusy
+	}
+	return fd, err
+}
+
+func mapRegisters(path string) (*registers, error) {
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return nil, err
+	}
+	if stat.Size == 0 { // written, not truncated, so that a full disk is an error now and no SIGBUS later
+		if _, err := unix.Write(fd, make([]byte, fileSize)); err != nil {
+			return nil, err
+		}
+	} else if stat.Size != int64(fileSize) {
+		return nil, errNotDevice
+	}
+	memory, err := unix.MmapPtr(fd, 0, nil, uintptr(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return (*registers)(memory), err
+}
+
+var errNotDevice = errors.New("not a device file of this version")
+
+func (r *registers) unmap() {
+	_ = unix.MunmapPtr(unsafe.Pointer(r), uintptr(fileSize)) // fails only on a bad address
+}
+
+// resume takes over from the last agent. logged is the size of the settings file.
+func (r *registers) resume(lowest power.Watts, logged int64) error {
+	boot, err := thisBoot()
+	if err != nil {
+		return fmt.Errorf("read the boot id: %w", err)
+	}
+	if r.magic != [8]byte{} && string(r.magic[:]) != magic {
+		return errNotDevice
+	}
+	spare := r.spare()
+	switch end := spare.rowEnd.Load(); {
+	case r.boot != boot:
+		// Even the floor is dropped: the file is never synced, so after a power cut
+		// it may hold one that is no longer reserved.
+		spare.fill(write{device.Setting{Cap: lowest, Floor: lowest}, r.issued}, 0)
+		r.flips.Add(1)
+	case spare.serial > r.inForce().serial && 0 < end && end <= logged:
+		r.flips.Add(1) // the last agent died just after recording this write
+	}
+	r.spare().rowEnd.Store(0)
+	r.min, r.boot = lowest, boot
+	copy(r.magic[:], magic)
+	return nil
+}

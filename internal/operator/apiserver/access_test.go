@@ -1,0 +1,137 @@
+package apiserver_test
+
+import (
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
+)
+
+// calls lists every call that needs a token, with the first letters of the roles
+// that may make it. No change among them can succeed twice or harm another.
+var calls = []struct{ path, body, roles string }{
+	{"/v1/status", "", "voa"},
+	{"/v1/cap", "", "voa"},
+	{"/v1/series", "", "voa"},
+	{"/v1/floors", "", "voa"},
+	{"/v1/nodes", "", "voa"},
+	{"/v1/readings", "", "voa"},
+	{"/v1/enclaves", "", "voa"},
+	{"/v1/why?subject=n001", "", "voa"},
+	{"/v1/history", "", "voa"},
+	{"/metrics", "", "voa"},
+	{"/v1/jobs", "", "vsoa"},
+	{"/v1/whoami", "", "vsoa"},
+	{"/v1/revisions/1", "", "vsoa"},
+	{"/openapi.json", "", "vsoa"},
+	{"/v1/tokens", "", "a"},
+	{"/v1/backup", "", "a"},
+	{"/v1/cap", `{"cap_w":1}`, "oa"},
+	{"/v1/floors", `{"nodes":"x","floor_w":1300}`, "oa"},
+	{"/v1/nodes/add", `{"nodes":"n001"}`, "oa"},
+	{"/v1/nodes/remove", `{"nodes":"x"}`, "oa"},
+	{"/v1/nodes/move", `{"nodes":"x","to":"y"}`, "oa"},
+	{"/v1/enclaves/create", `{"nodes":"x","to":"y"}`, "oa"},
+	{"/v1/enclaves/split", `{"enclave":"x","to":"y"}`, "oa"},
+	{"/v1/enclaves/merge", `{"enclaves":["x"],"to":"y"}`, "oa"},
+	{"/v1/enclaves/end", `{"enclave":"x"}`, "oa"},
+	{"/v1/jobs/start", `{"id":"j","nodes":"n001"}`, "soa"},
+	{"/v1/jobs/end", `{"id":"j"}`, "soa"},
+	{"/v1/jobs/reconcile", `{"jobs":[]}`, "soa"},
+	{"/v1/tokens/create", `{"name":"admin","role":"admin","sha256":"` + strings.Repeat("0", 64) + `"}`, "a"},
+	{"/v1/tokens/revoke", `{"name":"x"}`, "a"},
+}
+
+func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
+	r := start(t)
+	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RoleOperator, api.RoleAdmin} {
+		token := r.Token("a-"+role, role)
+		for _, c := range calls {
+			status, answer := r.call(1+i%3, token, c.path, c.body)
+			wanted := []int{http.StatusForbidden}
+			if strings.Contains(c.roles, role[:1]) {
+				wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
+			}
+			if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
+				t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)
+			}
+		}
+	}
+	if !slices.ContainsFunc(must(r.Admin.History(t.Context(), 100, 0)), func(e api.Entry) bool {
+		return e.Actor == "a-viewer" && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
+	}) {
+		t.Error("the history lacks the viewer's attempt on the cap")
+	}
+}
+
+func TestTheTableOfCallsIsWhole(t *testing.T) {
+	r := start(t)
+	schema := parse[struct{ Paths map[string]map[string]any }](r.want(1, r.AdminToken, "/openapi.json", "", http.StatusOK, "cap_w"))
+	for _, c := range calls {
+		path, _, _ := strings.Cut(strings.Replace(c.path, "/revisions/1", "/revisions/{revision}", 1), "?")
+		delete(schema.Paths[path], map[bool]string{true: "get", false: "post"}[c.body == ""])
+	}
+	for path, methods := range schema.Paths {
+		if len(methods) > 0 && path != "/healthz" && path != "/readyz" {
+			t.Errorf("no test says who may call %s", path)
+		}
+	}
+}
+
+func TestRevokedTokenIsRefusedOnEveryRoot(t *testing.T) {
+	r := start(t)
+	token := r.Token("leaver", api.RoleAdmin)
+	for root := 1; root <= 3; root++ {
+		r.want(root, token, "/v1/whoami", "", http.StatusOK, "leaver")
+	}
+	must(r.Admin.RevokeToken(t.Context(), api.RevokeToken{Name: "leaver"}))
+	// At once, while the leader's copy of the accounts still has the token.
+	r.want(1, token, "/v1/cap", `{"cap_w":500000}`, http.StatusUnauthorized, "revoked")
+	refusedBy := func(root int) {
+		for _, c := range calls {
+			r.want(root, token, c.path, c.body, http.StatusUnauthorized, "revoked")
+			r.want(root, "", c.path, c.body, http.StatusUnauthorized, "token")
+		}
+	}
+	for root := 1; root <= 3; root++ {
+		refusedBy(root)
+	}
+	r.StopRoot(r.leader())
+	refusedBy(r.leader())
+}
+
+func TestTokensAreNeitherLoggedNorStored(t *testing.T) {
+	t.Parallel()
+	logFile := must(os.Create(filepath.Join(t.TempDir(), "log")))
+	t.Cleanup(func() { logFile.Close() })
+	r := newRig(t, clustertest.Start(t, slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelDebug}))))
+	token := r.Token("ana", api.RoleViewer)
+	r.want(1, token, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusForbidden, "")
+	r.want(1, r.AdminToken, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusOK, "")
+	log := string(must(os.ReadFile(logFile.Name())))
+	if !strings.Contains(log, `reason="one\nlevel=ERROR \x1b[2J"`) {
+		t.Errorf("the log lacks the quoted reason:\n%s", log)
+	}
+	kept := log + string(must(os.ReadFile(filepath.Join(r.Roots[r.leader()].DataDir, "root.db"))))
+	if strings.Contains(kept, token) || strings.Contains(kept, r.AdminToken) {
+		t.Error("a token is in the log or on the disk")
+	}
+}
+
+func TestRateLimit(t *testing.T) {
+	r := start(t)
+	other, leader := r.Token("other", api.RoleAdmin), r.leader()
+	for range 5000 {
+		if status, _ := r.call(leader, r.AdminToken, "/v1/tokens/revoke", `{"name":"x","dry_run":true}`); status == http.StatusTooManyRequests {
+			r.want(leader, other, "/v1/tokens", "", http.StatusOK, "other")
+			return
+		}
+	}
+	t.Error("no call was limited")
+}

@@ -1,0 +1,257 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root"
+)
+
+const (
+	// loopWait bounds a visit to the loop, with its read barrier.
+	loopWait = 3 * time.Second
+
+	// A capture is reused for this long, unless a change was saved or enforced since.
+	summaryLife = 250 * time.Millisecond
+	detailLife  = time.Second
+
+	// Detailed captures are this far apart, or further on a large machine.
+	detailGap  = 400 * time.Millisecond
+	gapPerNode = 10 * time.Microsecond
+
+	// Their jobs alone are brought up to date this many times as often.
+	jobsPerDetail = 16
+
+	// A capture waits this long for the managers' first totals, or first readings.
+	reportsWait  = 400 * time.Millisecond
+	readingsWait = 1500 * time.Millisecond
+	recheck      = 25 * time.Millisecond
+)
+
+// summary and detail are captures with the answers made from them, each encoded once.
+type summary struct {
+	*overview.Summary
+	status func() *answer[api.Status]
+}
+
+type detail struct {
+	*overview.Detail
+	interrupted bool // it lacks readings, and a recent capture did not
+	enclaves    func() *answer[[]api.Enclave]
+	floors      func() *answer[[]api.Floor]
+	readings    func() *answer[api.Readings]
+	jobs        func() *answer[api.Jobs]
+}
+
+// spell is when this root was first seen to lead in a term.
+type spell struct {
+	term  uint64
+	began time.Time
+}
+
+// inspection is the present run of detailed captures.
+type inspection struct {
+	began, last time.Time
+	complete    time.Time // of the last capture that had every enclave's readings
+	nodes       int
+	earlier     *overview.Detail
+}
+
+func (s *server) shareCaptures() {
+	s.confirmed.gap, s.confirmed.fetch = 10*time.Millisecond, func() (stamp overview.Stamp, err error) {
+		stamp, err = afterBarrier(s.root.Context(), s, func(r *root.Root) overview.Stamp { return overview.CaptureStamp(r.State()) })
+		if last, _ := s.confirmed.latest(); err == nil && !last.Covers(stamp) {
+			s.changed.Store(new(time.Now()))
+		}
+		return stamp, err
+	}
+	s.applied.gap, s.applied.fetch = 4*time.Millisecond, func() (stamp overview.Stamp, err error) {
+		ctx, cancel := context.WithTimeout(s.root.Context(), loopWait)
+		defer cancel()
+		err = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { stamp = overview.CaptureStamp(r.State()) })
+		return stamp, err
+	}
+	s.summaries.gap, s.summaries.fetch = 50*time.Millisecond, s.captureSummary
+	s.details.gap, s.details.fetch = detailGap, s.captureDetail
+	s.rejobbed.fetch = s.captureJobs
+}
+
+// whileLeading runs f on the loop if this root leads.
+func (s *server) whileLeading(ctx context.Context, f func(clock.Time, *root.Root)) error {
+	ctx, cancel := context.WithTimeout(ctx, loopWait)
+	defer cancel()
+	leading := false
+	err := s.root.Do(ctx, func(now clock.Time, r *root.Root) {
+		if leading = r.Leading(); leading {
+			f(now, r)
+		}
+	})
+	if err == nil && !leading {
+		return root.ErrNotLeader
+	}
+	return err
+}
+
+// afterBarrier runs read on the loop once the state holds every change saved before the call.
+func afterBarrier[T any](ctx context.Context, s *server, read func(*root.Root) T) (none T, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, loopWait)
+	defer cancel()
+	var value T
+	done := make(chan error, 1)
+	err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) {
+		r.Read(func(err error) {
+			if err == nil {
+				value = read(r)
+			}
+			done <- err
+		})
+	})
+	if err != nil {
+		return none, err
+	}
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// captureSummary lets a new leader hear the managers first, or it would show a
+// draw of zero.
+func (s *server) captureSummary() (*summary, error) {
+	if term := s.root.Replicas().Term; term != s.spell.term {
+		s.spell.term, s.spell.began = term, time.Time{}
+	}
+	var captured *overview.Summary
+	for ; ; time.Sleep(recheck) {
+		if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r) }); err != nil {
+			return nil, err
+		}
+		if s.spell.began = cmp.Or(s.spell.began, captured.Time); captured.Reported() || time.Since(s.spell.began) > reportsWait {
+			break
+		}
+	}
+	if earlier, ok := s.summaries.latest(); ok {
+		captured.Follow(earlier.Summary)
+	}
+	return &summary{captured, encodeOnce(func() api.Status { return captured.Status(s.roots(s.root.Replicas())) })}, nil
+}
+
+// captureDetail waits for readings only when managers have just been asked for
+// them, so that one enclave that sends none cannot slow every answer.
+func (s *server) captureDetail() (*detail, error) {
+	ctx, run := s.root.Context(), &s.inspected
+	if time.Since(run.last) > 4*time.Second {
+		run.began = time.Now()
+	}
+	for ready := false; ; time.Sleep(recheck) {
+		if err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
+			ready, run.nodes = overview.Inspect(now, r), r.State().NodeCount()
+		}); err != nil {
+			return nil, err
+		}
+		if run.last = time.Now(); ready || run.last.Sub(run.began) > readingsWait {
+			break
+		}
+	}
+	d := overview.NewDetail(run.nodes)
+	if err := s.whileLeading(ctx, d.Capture); err != nil {
+		return nil, err
+	}
+	d.Finish(run.earlier)
+	run.earlier = d
+	s.details.gap = gapOf(d)
+	if d.Complete() {
+		run.complete = d.Time
+	}
+	interrupted := !d.Complete() && d.Time.Sub(run.complete) < 2*lease.NodeTerm
+	return &detail{d, interrupted, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
+}
+
+func gapOf(d *overview.Detail) time.Duration {
+	return max(detailGap, time.Duration(d.Usage().Nodes)*gapPerNode)
+}
+
+// captureJobs is called only once there is a detailed capture.
+func (s *server) captureJobs() (*detail, error) {
+	base, _ := s.details.latest()
+	var changes overview.JobChanges
+	if err := s.whileLeading(s.root.Context(), func(_ clock.Time, r *root.Root) { changes = base.CaptureJobChanges(r.State()) }); err != nil {
+		return nil, err
+	}
+	d := *base
+	d.Detail = base.With(changes)
+	d.jobs, s.rejobbed.gap = encodeOnce(d.Jobs), gapOf(d.Detail)/jobsPerDetail
+	return &d, nil
+}
+
+func encodeOnce[T any](build func() T) func() *answer[T] {
+	return sync.OnceValue(func() *answer[T] { return encode(build()) })
+}
+
+// summary returns a capture that is no older than the caller's read barrier in
+// anything that was saved.
+func (s *server) summary(ctx context.Context) (*summary, error) {
+	seen := callerOf(ctx).seen
+	return s.summaries.get(ctx, func(c *summary) bool {
+		return time.Since(c.Time) < summaryLife && c.Covers(seen) && c.Noticed >= seen.Noticed
+	})
+}
+
+// detail is like summary, but may lack the last job notices.
+func (s *server) detail(ctx context.Context) (*detail, error) {
+	seen := callerOf(ctx).seen
+	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(seen) })
+}
+
+// detailWithJobs lacks none.
+func (s *server) detailWithJobs(ctx context.Context) (*detail, error) {
+	d, err := s.detail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.withJobs(ctx, d)
+}
+
+// withJobs returns d or a later capture, with every notice that the caller's barrier saw.
+func (s *server) withJobs(ctx context.Context, d *detail) (*detail, error) {
+	willDo := func(c *detail) bool { return !c.Time.Before(d.Time) && c.JobsRevision >= callerOf(ctx).seen.Noticed }
+	if willDo(d) {
+		return d, nil
+	}
+	return s.rejobbed.get(ctx, willDo)
+}
+
+// settledDetail also waits a while for readings from after the last change, or an
+// operator who asks what a change did would be shown the second before it. So it
+// does for those that an election or a takeover has interrupted.
+func (s *server) settledDetail(ctx context.Context) (*detail, error) {
+	changed := *s.changed.Load() // the caller's barrier has set it
+	asked := time.Now()
+	d, err := s.detail(ctx)
+	for err == nil && (d.Time.Add(-d.Age).Before(changed) && d.Time.Sub(changed) < readingsWait || d.interrupted && time.Since(asked) < readingsWait) {
+		d, err = s.details.fresh(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.withJobs(ctx, d)
+}
+
+// inTurn runs work that is heavy and not shared.
+func (s *server) inTurn(ctx context.Context, work func() error) error {
+	select {
+	case s.heavy <- struct{}{}:
+		defer func() { <-s.heavy }()
+		return work()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

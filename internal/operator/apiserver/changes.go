@@ -1,0 +1,63 @@
+package apiserver
+
+import (
+	"cmp"
+	"encoding/hex"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+// registerChanges says how each body becomes a request. The schema has checked
+// its enums and patterns.
+func (s *server) registerChanges() {
+	post(s, "/v1/cap", state.SetCap, "Set the cap", operators, func(in *api.SetCap, r *state.Request) {
+		r.Watts = power.Watts(in.CapW)
+	})
+	post(s, "/v1/floors", state.SetFloor, "Set the floor of some nodes", operators, func(in *api.SetFloor, r *state.Request) {
+		r.Nodes, r.Watts = in.Nodes, power.Watts(in.FloorW)
+	})
+	post(s, "/v1/nodes/add", state.AddNodes, "Register nodes", operators, func(in *api.AddNodes, r *state.Request) {
+		r.Nodes, r.To = in.Nodes, in.To
+	})
+	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes and their floors", operators, func(in *api.RemoveNodes, r *state.Request) {
+		r.Nodes = in.Nodes
+	})
+	move := func(in *api.Move, r *state.Request) { r.Nodes, r.To = in.Nodes, in.To }
+	post(s, "/v1/nodes/move", state.MoveNodes, "Move nodes to an enclave, which may be new", operators, move)
+	post(s, "/v1/enclaves/create", state.CreateEnclave, "Move nodes to an enclave that must be new", operators, move)
+	post(s, "/v1/enclaves/split", state.SplitEnclave, "Move half of an enclave to a new one", operators, func(in *api.SplitEnclave, r *state.Request) {
+		r.Name, r.To = in.Enclave, in.To
+	})
+	post(s, "/v1/enclaves/merge", state.MergeEnclaves, "Move whole enclaves into another", operators, func(in *api.MergeEnclaves, r *state.Request) {
+		r.Names, r.To = in.Enclaves, in.To
+	})
+	post(s, "/v1/enclaves/end", state.EndEnclave, "Spread an enclave over the others", operators, func(in *api.EndEnclave, r *state.Request) {
+		r.Name = in.Enclave
+	})
+	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", notifiers, func(in *api.StartJob, r *state.Request) {
+		r.Name, r.Title, r.Nodes, r.Priority = in.ID, in.Name, in.Nodes, priority(in.Priority)
+	})
+	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", notifiers, func(in *api.EndJob, r *state.Request) {
+		r.Name = in.ID
+	})
+	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
+		r.AsOf = in.AsOf
+		for _, j := range in.Jobs {
+			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority)})
+		}
+	})
+	post(s, "/v1/tokens/create", state.AddToken, "Make an account", admins, func(in *api.CreateToken, r *state.Request) {
+		r.Account = &state.Account{Name: in.Name, Role: in.Role, At: r.At}
+		_, _ = hex.Decode(r.Account.Hash[:], []byte(in.SHA256))
+	})
+	post(s, "/v1/tokens/revoke", state.RevokeToken, "End an account", admins, func(in *api.RevokeToken, r *state.Request) {
+		r.Name = in.Name
+	})
+}
+
+func priority(name string) power.Priority {
+	p, _ := power.ParsePriority(cmp.Or(name, power.Normal.String()))
+	return p
+}

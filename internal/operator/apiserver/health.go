@@ -1,0 +1,74 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/consensus"
+)
+
+// Wait is the parameter of a long poll. It is exported for huma's reflection.
+type Wait struct {
+	WaitMS int `query:"wait_ms" minimum:"0" maximum:"30000" doc:"How long the answer may be held"`
+}
+
+func (w Wait) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, time.Duration(w.WaitMS)*time.Millisecond)
+}
+
+type healthResponse struct {
+	Status int
+	Body   api.Health
+}
+
+func (s *server) registerHealth() {
+	register := func(path, summary string, good func(api.Health) bool) {
+		op := huma.Operation{OperationID: path[1:], Method: http.MethodGet, Path: path, Summary: summary, Security: []map[string][]string{{}}}
+		op.Description = "Needs no token, and is never forwarded. With wait_ms, the answer is held until this root leads."
+		huma.Register(s.api, op, func(ctx context.Context, wait *Wait) (*healthResponse, error) {
+			waiting, cancel := wait.bound(ctx)
+			defer cancel()
+			health := s.health(s.await(waiting, func(now consensus.Status) bool { return now.Leading }))
+			// What a stuck loop last published says nothing of the present.
+			if _, err := s.applied.fresh(ctx); err != nil {
+				health.Ready, health.Leading = false, false
+			} else if good(health) {
+				return &healthResponse{http.StatusOK, health}, nil
+			}
+			return &healthResponse{http.StatusServiceUnavailable, health}, nil
+		})
+	}
+	register("/healthz", "200 while this root's loop runs, and otherwise 503", func(api.Health) bool { return true })
+	register("/readyz", "200 while this root has caught up, knows a leader and can write its disk, and otherwise 503", func(h api.Health) bool { return h.Ready })
+}
+
+func (s *server) health(status consensus.Status) api.Health {
+	ready := (status.Leading || canForward(status)) && !status.Stalled
+	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Roots: s.roots(status)}
+}
+
+func (s *server) roots(status consensus.Status) []api.Root {
+	roots := make([]api.Root, len(status.Replicas))
+	for i, replica := range status.Replicas {
+		roots[i] = api.Root{ID: replica.ID, Address: s.root.Cluster().Roots[i], State: api.RootRecovering}
+		switch {
+		case replica.Phase == consensus.Missing:
+			roots[i].State = api.RootMissing
+		case replica.Phase == consensus.Foreign:
+			roots[i].State = api.RootForeign
+		case replica.Phase == consensus.Trusted && replica.ID == status.Leader:
+			roots[i].State = api.RootLeader
+		case replica.Phase == consensus.Trusted:
+			roots[i].State = api.RootFollower
+		}
+	}
+	self := &roots[status.ID-1]
+	if self.Note = status.Waiting; status.Stalled {
+		self.Note = "its disk has stalled or is full"
+	}
+	return roots
+}

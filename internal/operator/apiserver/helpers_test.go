@@ -1,0 +1,80 @@
+package apiserver_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/clustertest"
+)
+
+// rig calls a cluster as curl would.
+type rig struct {
+	*clustertest.Cluster
+	t    *testing.T
+	http *http.Client
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newRig(t *testing.T, c *clustertest.Cluster) rig {
+	web := &http.Client{Transport: client.NewTransport(must(c.Config.CA()))}
+	t.Cleanup(web.CloseIdleConnections)
+	return rig{c, t, web}
+}
+
+func start(t *testing.T) rig {
+	t.Parallel()
+	return newRig(t, clustertest.Start(t, nil))
+}
+
+// call is a GET without a body, and a POST with one.
+func (r rig) call(root int, token, path, body string) (status int, answer string) {
+	method := http.MethodPost
+	if body == "" {
+		method = http.MethodGet
+	}
+	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.Config.Roots[root-1]+path, strings.NewReader(body)))
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := r.http.Do(request)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+// want makes a call that must get that status, and an answer that has that text.
+func (r rig) want(root int, token, path, body string, status int, text string) string {
+	r.t.Helper()
+	got, answer := r.call(root, token, path, body)
+	if got != status || !strings.Contains(answer, text) {
+		r.t.Errorf("root %d, %s %.80s: got %d %.300s, want %d with %q", root, path, body, got, answer, status, text)
+	}
+	return answer
+}
+
+func (r rig) leader() int {
+	leads := func(root api.Root) bool { return root.State == api.RootLeader }
+	return 1 + slices.IndexFunc(r.Await("a leader", func(s api.Status) bool { return slices.ContainsFunc(s.Roots, leads) }).Roots, leads)
+}
+
+func parse[T any](answer string) (value T) {
+	if err := json.Unmarshal([]byte(answer), &value); err != nil {
+		panic(err)
+	}
+	return value
+}

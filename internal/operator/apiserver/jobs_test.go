@@ -1,0 +1,72 @@
+package apiserver_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
+)
+
+// Most of these reads fall between two detailed captures.
+func TestReadsShowEveryJobNotice(t *testing.T) {
+	r, ctx, random := start(t), t.Context(), rand.New(rand.NewPCG(1, 2))
+	want := map[string]string{} // jobs by node
+	for range 40 {
+		id, first := fmt.Sprint("job", random.IntN(6)), 1+random.IntN(40)
+		maps.DeleteFunc(want, func(_, job string) bool { return job == id })
+		var saved api.Saved
+		if nodes := fmt.Sprintf("n[%03d-%03d]", first, first+random.IntN(20)); random.IntN(3) > 0 {
+			saved = must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: nodes}}))
+			for _, name := range must(hostlist.Expand(nodes)) {
+				want[name] = id
+			}
+		} else {
+			saved = must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
+		}
+
+		jobs, byJobs, byNodes := must(r.Admin.Jobs(ctx)), map[string]string{}, map[string]string{}
+		for _, j := range jobs.Jobs {
+			for _, name := range must(hostlist.Expand(j.Members)) {
+				byJobs[name] = j.ID
+			}
+		}
+		for _, n := range must(r.Admin.Nodes(ctx, "", "")) {
+			if n.Job != "" {
+				byNodes[n.Name] = n.Job
+			}
+		}
+		if !maps.Equal(byJobs, want) || !maps.Equal(byNodes, want) || jobs.Revision < saved.Revision {
+			t.Fatalf("after revision %d, the jobs at %d are\n%v, the nodes have\n%v, want\n%v", saved.Revision, jobs.Revision, byJobs, byNodes, want)
+		}
+		if _, err := r.Admin.Why(ctx, id); (err == nil) != slices.Contains(slices.Collect(maps.Values(want)), id) {
+			t.Fatalf("why %s: %v, with the jobs %v", id, err, want)
+		}
+	}
+}
+
+func TestAHostlistWithoutRanges(t *testing.T) {
+	r, ctx := start(t), t.Context()
+	names := must(r.Config.NodeNames())
+	must(r.Admin.SetFloor(ctx, api.SetFloor{Nodes: strings.Join(names, ","), FloorW: 1300}))
+	if got, want := must(r.Admin.History(ctx, 1, 0))[0].Summary, "set the floor of n[001-256] to 1.3kW"; got != want {
+		t.Errorf("the history has %q, want %q", got, want)
+	}
+
+	const times = 50 // more than a URL holds
+	long := strings.Join(slices.Repeat(names, times), ",")
+	if nodes, err := r.Admin.Nodes(ctx, long, api.NodeSilent); len(nodes) != times*clustertest.Nodes || nodes[len(nodes)-1].Name != "n256" {
+		t.Errorf("got %d nodes, %v", len(nodes), err)
+	}
+	if _, err := r.Admin.Nodes(ctx, long+",other", ""); err == nil || !strings.Contains(err.Error(), "other is not registered") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := r.Admin.Why(ctx, long); err == nil || !strings.Contains(err.Error(), "with ranges") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,179 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
+)
+
+type metrics struct {
+	handler  http.Handler
+	requests *prometheus.CounterVec
+	seconds  *prometheus.HistogramVec
+}
+
+func newMetrics(s *server) *metrics {
+	m := &metrics{
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "wattlease_api_requests_total", Help: "API calls that this root answered.",
+		}, []string{"operation", "status"}),
+		seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "wattlease_api_request_duration_seconds", Help: "Time to answer an API call, long polls included.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
+		}, []string{"operation"}),
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.requests, m.seconds, collector{s},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return m
+}
+
+func (m *metrics) count(operation string, status int) {
+	m.requests.WithLabelValues(operation, strconv.Itoa(status)).Inc()
+}
+
+func (m *metrics) observe(ctx huma.Context, next func(huma.Context)) {
+	began := time.Now()
+	next(ctx)
+	m.count(ctx.Operation().OperationID, ctx.Status())
+	m.seconds.WithLabelValues(ctx.Operation().OperationID).Observe(time.Since(began).Seconds())
+}
+
+// serveMetrics gives this root's own metrics.
+func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request) {
+	account, err := s.identify(r)
+	if err == nil {
+		err = s.limit(readers, account.Name)
+	}
+	if err != nil {
+		writeProblem(w, s.undone(err))
+	} else if denial := readers.allow(account); denial != nil {
+		writeProblem(w, denial)
+	} else {
+		s.metrics.handler.ServeHTTP(w, r)
+	}
+}
+
+// identify asks the leader whose token this is, since a follower's own accounts
+// may be a revocation behind.
+func (s *server) identify(r *http.Request) (account api.Account, _ error) {
+	status := s.root.Replicas()
+	if status.Leading {
+		c, err := s.authenticate(r)
+		if err != nil {
+			return account, err
+		}
+		return c.describe(), nil
+	}
+	if !canForward(status) {
+		return account, root.ErrNotLeader
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), loopWait)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Cluster().Roots[status.Leader-1]+"/v1/whoami", nil)
+	if err != nil {
+		return account, err
+	}
+	request.Header = http.Header{"Authorization": {r.Header.Get("Authorization")}, api.HeaderDirect: {"1"}}
+	response, err := s.peers.RoundTrip(request)
+	if err != nil {
+		return account, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		err = json.NewDecoder(response.Body).Decode(&account)
+		return account, err
+	case http.StatusUnauthorized:
+		return account, badToken()
+	}
+	return account, root.ErrNotLeader
+}
+
+// collector reads the root when it is scraped. Only the leader describes the
+// cluster, so that no series is counted twice or stale.
+type collector struct{ *server }
+
+// Describe sends nothing, since the series depend on who leads.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+type emitter chan<- prometheus.Metric
+
+// emit takes the name and value of at most one label.
+func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, label ...string) {
+	half := len(label) / 2
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("wattlease_"+name, help, label[:half], nil), kind, value, label[half:]...)
+}
+
+func gauge[T int | int64 | uint64 | float64](out emitter, name, help string, value T, label ...string) {
+	out.emit(prometheus.GaugeValue, name, help, float64(value), label...)
+}
+
+func flag(out emitter, name, help string, on bool, label ...string) {
+	value := 0
+	if on {
+		value = 1
+	}
+	gauge(out, name, help, value, label...)
+}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	out, status, datagrams := emitter(metrics), c.root.Replicas(), c.root.Datagrams()
+	flag(out, "root_leading", "Whether this root leads.", status.Leading)
+	flag(out, "root_disk_stalled", "Whether this root's disk has been at one write for a second.", status.Stalled)
+	out.emit(prometheus.CounterValue, "root_elections_total", "The consensus term, which each election raises.", float64(status.Term))
+	out.emit(prometheus.CounterValue, "root_applied_entries_total", "Log entries applied.", float64(status.Applied))
+	out.emit(prometheus.CounterValue, "datagrams_received_total", "Authentic lease datagrams received.", float64(datagrams.Received))
+	out.emit(prometheus.CounterValue, "datagrams_sent_total", "Lease datagrams sent.", float64(datagrams.Sent))
+	for reason, n := range datagrams.Dropped {
+		out.emit(prometheus.CounterValue, "datagrams_dropped_total", "Lease datagrams dropped.", float64(n), "reason", reason)
+	}
+	summary, err := c.summaries.fresh(c.root.Context())
+	if err != nil {
+		return
+	}
+	for _, replica := range status.Replicas {
+		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
+	}
+	collectCluster(out, summary.Status(c.roots(status)))
+}
+
+func collectCluster(out emitter, s api.Status) {
+	gauge(out, "cap_watts", "The cap as last saved.", s.CapW)
+	gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
+	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)
+	gauge(out, "held_watts", "The most that the enclaves may have above their floors.", s.HeldW)
+	gauge(out, "setting_watts", "Sum of the nodes' settings.", s.SettingW)
+	gauge(out, "draw_watts", "Sum of the nodes' draw.", s.DrawW)
+	gauge(out, "want_watts", "Sum of the nodes' estimated wants.", s.WantW)
+	gauge(out, "nodes", "Registered nodes.", s.Nodes)
+	gauge(out, "nodes_answering", "Nodes that their manager hears.", s.Answering)
+	gauge(out, "nodes_throttled", "Nodes that would draw more.", s.Throttled)
+	gauge(out, "enclaves", "Enclaves.", s.Enclaves)
+	gauge(out, "managers", "Managers that the leader hears.", len(s.Managers))
+	gauge(out, "jobs", "Announced jobs.", s.Jobs)
+	var age time.Duration
+	if len(s.Pending) > 0 && !s.Pending[0].Time.IsZero() {
+		age = s.Time.Sub(s.Pending[0].Time)
+	}
+	gauge(out, "oldest_pending_change_seconds", "Age of the oldest change that is saved but not enforced, or 0.", age.Seconds())
+	warnings := map[string]int{}
+	for _, w := range s.Warnings {
+		warnings[w.Code]++
+	}
+	for code, n := range warnings {
+		gauge(out, "warnings", "Warnings that `wattlease status` shows.", n, "code", code)
+	}
+}

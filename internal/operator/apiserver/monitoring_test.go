@@ -1,0 +1,62 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/installed"
+)
+
+const rules = "../../../packaging/prometheus/"
+
+func TestRootWithoutAMajoritySaysOnlyWhatItIs(t *testing.T) {
+	r := start(t)
+	r.want(1, "", "/readyz", "", http.StatusOK, `"ready":true`)
+	leader := r.leader()
+	for id := range r.Roots {
+		if id != leader {
+			r.StopRoot(id)
+		}
+	}
+	silent := func() {
+		for _, path := range []string{"/v1/cap", "/v1/status", "/metrics"} {
+			r.want(leader, r.AdminToken, path, "", http.StatusServiceUnavailable, api.CodeNotLeader)
+		}
+		r.want(leader, "", "/readyz", "", http.StatusServiceUnavailable, `"ready":false`)
+		r.want(leader, "", "/healthz", "", http.StatusOK, `"leading":false`)
+	}
+	silent()
+	r.StopRoot(leader)
+	r.StartRoot(leader)
+	time.Sleep(50 * time.Millisecond)
+	silent()
+	r.want(leader, r.AdminToken, "/v1/status", "", http.StatusServiceUnavailable, `"state":"missing"`)
+}
+
+func TestMetricsAndAlertRules(t *testing.T) {
+	promtool := installed.Program(t, "promtool")
+	r := start(t)
+	leader := r.leader()
+	metrics := r.want(leader, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_cap_watts 600000\n")
+	if follower := r.want(1+leader%3, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_root_leading 0\n"); strings.Contains(follower, "wattlease_cap_watts") {
+		t.Error("a follower describes the cluster")
+	}
+	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", rules + "alerts.yml"}, {"test", "rules", rules + "alerts_test.yml"}} {
+		check := exec.Command(promtool, args...)
+		check.Stdin = strings.NewReader(metrics)
+		if out, err := check.CombinedOutput(); err != nil {
+			t.Errorf("promtool %v: %v\n%s", args, err, out)
+		}
+	}
+	for _, name := range regexp.MustCompile(`wattlease_\w+`).FindAllString(string(must(os.ReadFile(rules+"alerts.yml"))), -1) {
+		if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "wattlease_datagrams_dropped_total" { // appears with the first drop
+			t.Errorf("an alert uses %s, which no root exports", name)
+		}
+	}
+}

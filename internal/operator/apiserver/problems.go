@@ -1,0 +1,96 @@
+package apiserver
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+var statusOf = map[string]int{
+	api.CodeInvalid:      http.StatusBadRequest,
+	api.CodeUnauthorized: http.StatusUnauthorized,
+	api.CodeForbidden:    http.StatusForbidden,
+	api.CodeNotFound:     http.StatusNotFound,
+	api.CodeRefused:      http.StatusConflict,
+	api.CodeRateLimited:  http.StatusTooManyRequests,
+	api.CodeNotLeader:    http.StatusServiceUnavailable,
+	api.CodeUnknown:      http.StatusGatewayTimeout,
+}
+
+func init() {
+	huma.NewError = validationProblem // huma's one way to choose the body of its own errors
+}
+
+func problemf(code, format string, args ...any) *api.Problem {
+	return &api.Problem{Status: statusOf[code], Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// validationProblem leaves out the offending values, which may be megabytes long.
+func validationProblem(status int, message string, causes ...error) huma.StatusError {
+	const shown = 5
+	switch {
+	case status == http.StatusRequestEntityTooLarge:
+		return &api.Problem{Status: status, Code: api.CodeInvalid, Message: fmt.Sprintf("the request is over %d MiB; name nodes by ranges, as in n[0001-9600]", api.MaxBody>>20)}
+	case status >= http.StatusInternalServerError || status == http.StatusRequestTimeout:
+		return problemf(api.CodeUnknown, "%s", message)
+	}
+	var faults []string
+	for _, cause := range causes[:min(shown, len(causes))] {
+		if detail, ok := errors.AsType[*huma.ErrorDetail](cause); ok {
+			faults = append(faults, api.Shorten(strings.TrimPrefix(detail.Location, "body.")+": "+detail.Message, 200))
+		}
+	}
+	if len(faults) > 0 {
+		message = strings.Join(faults, "; ")
+	}
+	return problemf(api.CodeInvalid, "%s", message)
+}
+
+func refusalProblem(refusal *state.Refusal, revision uint64) *api.Problem {
+	code := api.CodeRefused
+	switch refusal.Code {
+	case state.Invalid:
+		code = api.CodeInvalid
+	case state.NotFound:
+		code = api.CodeNotFound
+	}
+	problem := problemf(code, "%s", refusal.Message)
+	problem.Revision, problem.Cause, problem.LowestCapW = revision, string(refusal.Code), int64(refusal.LowestCap)
+	return problem
+}
+
+// undone words an error after which nothing was done.
+func (s *server) undone(err error) *api.Problem {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		return problem
+	}
+	if errors.Is(err, root.ErrBusy) {
+		return problemf(api.CodeRateLimited, "%v; try again", err)
+	}
+	status := s.root.Replicas()
+	problem := problemf(api.CodeNotLeader, "root %d knows no leader that a majority follows", status.ID)
+	if status.Waiting != "" {
+		problem.Message = fmt.Sprintf("root %d is not ready: %s", status.ID, status.Waiting)
+	} else if status.Leader != 0 && status.Leader != status.ID {
+		problem.Message = fmt.Sprintf("root %d does not lead; root %d does", status.ID, status.Leader)
+	}
+	problem.Roots = s.roots(status)
+	return problem
+}
+
+func writeProblem(w http.ResponseWriter, problem *api.Problem) {
+	w.Header().Set("Content-Type", "application/json")
+	if problem.Code == api.CodeUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	w.WriteHeader(problem.Status)
+	_ = json.NewEncoder(w).Encode(problem) // the caller has gone
+}

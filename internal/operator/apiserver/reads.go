@@ -1,0 +1,189 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
+	"wattlease/internal/root/backup"
+)
+
+type none = struct{}
+
+// reading describes a GET, and checks its caller before it is answered.
+func reading[In, Out any](s *server, op huma.Operation, who *access, read func(context.Context, *In) (*answer[Out], error)) {
+	op.Method, op.Description = http.MethodGet, "Roles: "+who.String()+"."
+	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
+		c := callerOf(ctx)
+		if denial := who.allow(c.describe()); denial != nil {
+			return nil, denial
+		}
+		if err := s.limit(who, c.Name); err != nil {
+			return nil, err
+		}
+		a, err := read(ctx, in)
+		if err != nil {
+			return nil, s.undone(err)
+		}
+		return a.response(), nil
+	})
+}
+
+// get registers /v1/NAME.
+func get[In, Out any](s *server, name, summary string, who *access, read func(context.Context, *In) (*answer[Out], error)) {
+	reading(s, answering[Out](s, huma.Operation{OperationID: "get_" + name, Path: "/v1/" + name, Summary: summary}), who, read)
+}
+
+// fromDetail is a read whose answer all callers of one capture share.
+func fromDetail[Out any](capture func(context.Context) (*detail, error), pick func(*detail) *answer[Out]) func(context.Context, *none) (*answer[Out], error) {
+	return func(ctx context.Context, _ *none) (*answer[Out], error) {
+		d, err := capture(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return pick(d), nil
+	}
+}
+
+// withDetail builds an answer for one caller.
+func withDetail[Out any](ctx context.Context, s *server, build func(*detail) (Out, error)) (a *answer[Out], _ error) {
+	d, err := s.settledDetail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = s.inTurn(ctx, func() error {
+		value, err := build(d)
+		a = encode(value)
+		return err
+	})
+	return a, err
+}
+
+func (s *server) registerReads() {
+	get(s, "status", "The whole cluster", readers, s.status)
+	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes that this root led", readers, s.series.since)
+	get(s, "nodes", "Nodes with their readings", readers, s.nodes)
+	get(s, "why", "What limits a node or a job now", readers, s.why)
+	get(s, "history", "Operators' requests, refusals included, the newest first", readers, history)
+	get(s, "enclaves", "The enclaves", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
+	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
+	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s.detail, func(d *detail) *answer[api.Readings] { return d.readings() }))
+	get(s, "jobs", "The announced jobs, the most throttled first", anyone, fromDetail(s.detailWithJobs, func(d *detail) *answer[api.Jobs] { return d.jobs() }))
+	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
+		return encode(callerOf(ctx).seen.DescribeCap()), nil
+	})
+	get(s, "whoami", "The caller's account", anyone, func(ctx context.Context, _ *none) (*answer[api.Account], error) {
+		return encode(callerOf(ctx).describe()), nil
+	})
+	get(s, "tokens", "The accounts", admins, func(ctx context.Context, _ *none) (*answer[[]api.Account], error) {
+		var accounts []api.Account
+		for _, a := range callerOf(ctx).seen.Accounts {
+			accounts = append(accounts, overview.DescribeAccount(a))
+		}
+		return encode(accounts), nil
+	})
+	reading(s, answering[api.Progress](s, huma.Operation{
+		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is",
+	}), anyone, s.progress)
+	reading(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state, as a file for `wattlease restore`"}, admins, s.backup)
+}
+
+func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], error) {
+	summary, err := s.summary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return summary.status(), nil
+}
+
+func (s *server) nodes(ctx context.Context, in *struct {
+	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
+	State string `query:"state" enum:"ok,throttled,silent" doc:"Only nodes in this state"`
+}) (*answer[[]api.Node], error) {
+	return withDetail(ctx, s, func(d *detail) ([]api.Node, error) {
+		names, err := expand(in.Nodes)
+		if err != nil {
+			return nil, err
+		}
+		nodes, unknown := d.Nodes(names, in.State)
+		if unknown != "" {
+			return nil, problemf(api.CodeNotFound, "node %s is not registered", unknown)
+		}
+		return nodes, nil
+	})
+}
+
+func (s *server) why(ctx context.Context, in *struct {
+	Subject string `query:"subject" required:"true" maxLength:"4096" doc:"The first that fits of: a node's name, a job's id, an enclave's name, a hostlist"`
+}) (*answer[api.Why], error) {
+	return withDetail(ctx, s, func(d *detail) (api.Why, error) {
+		why, found := d.Why(in.Subject)
+		if !found {
+			return why, problemf(api.CodeNotFound, "%.100q is no node, announced job or enclave; see `wattlease job list`, or ask about one of the job's nodes", in.Subject)
+		}
+		return why, nil
+	})
+}
+
+func history(ctx context.Context, in *struct {
+	Limit  int    `query:"limit" default:"50" minimum:"1" maximum:"25000"`
+	Before uint64 `query:"before" doc:"Only requests with a lower revision"`
+}) (*answer[[]api.Entry], error) {
+	return encode(callerOf(ctx).seen.History(in.Limit, in.Before)), nil
+}
+
+// progress needs no barrier after the caller's first: a change that any applied
+// state shows as enforced stays so. It looks less often the longer it has waited.
+func (s *server) progress(ctx context.Context, in *struct {
+	Revision uint64 `path:"revision"`
+	Wait
+}) (*answer[api.Progress], error) {
+	seen := callerOf(ctx).seen
+	if entry, _ := seen.Entry(in.Revision); in.Revision > seen.Revision || entry.Refusal != "" {
+		return nil, problemf(api.CodeNotFound, "no change was saved at revision %d", in.Revision)
+	}
+	waiting, cancel := in.bound(ctx)
+	defer cancel()
+	for began := time.Now(); slices.Contains(seen.Pending, in.Revision); {
+		time.Sleep(min(time.Since(began)/20, 100*time.Millisecond))
+		if waiting.Err() != nil || !s.root.Replicas().Leading {
+			return s.waitingFor(ctx, in.Revision)
+		}
+		var err error
+		if seen, err = s.applied.fresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return encode(api.Progress{Revision: in.Revision, Enforced: true}), nil
+}
+
+func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.Progress], error) {
+	var nodes []string
+	progress := api.Progress{Revision: revision}
+	err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
+		progress.Enforced, nodes = r.State().Enforced(revision), overview.CaptureWaiting(r.State(), revision)
+	})
+	progress.WaitingFor = hostlist.Compress(nodes)
+	return encode(progress), err
+}
+
+func (s *server) backup(ctx context.Context, _ *none) (*answer[none], error) {
+	file := &answer[none]{contentType: "application/gzip"}
+	return file, s.inTurn(ctx, func() error {
+		var snapshot func() []byte
+		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { snapshot = r.Snapshot() }); err != nil {
+			return err
+		}
+		file.plain = backup.Pack(snapshot(), time.Now())
+		s.log.Info("a backup was taken", "actor", callerOf(ctx).Name)
+		return nil
+	})
+}

@@ -1,0 +1,60 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+const (
+	samplePeriod = 500 * time.Millisecond
+	seriesLength = int(10 * time.Minute / samplePeriod)
+)
+
+// series is the recent past, for a page that has just been opened. Prometheus
+// keeps the rest.
+type series struct {
+	mu      sync.Mutex
+	samples []api.Sample // only appended to
+}
+
+// sample runs until the root stops.
+func (s *server) sample() {
+	ctx := s.root.Context()
+	defer s.peers.CloseIdleConnections()
+	for tick := time.Tick(samplePeriod); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if !s.root.Replicas().Leading {
+			continue
+		}
+		if summary, err := s.summaries.fresh(ctx); err == nil {
+			s.series.add(summary.Sample())
+		}
+	}
+}
+
+func (s *series) add(sample api.Sample) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.samples = append(s.samples[max(0, len(s.samples)+1-seriesLength):], sample)
+}
+
+func (s *series) since(_ context.Context, in *struct {
+	SinceMS int64 `query:"since_ms" doc:"Only samples after this Unix time"`
+}) (*answer[[]api.Sample], error) {
+	s.mu.Lock()
+	samples := s.samples
+	s.mu.Unlock()
+	after := max(in.SinceMS, time.Now().Add(-time.Duration(seriesLength)*samplePeriod).UnixMilli())
+	if first := slices.IndexFunc(samples, func(s api.Sample) bool { return s.UnixMS > after }); first >= 0 {
+		return encode(samples[first:]), nil
+	}
+	return encode([]api.Sample{}), nil
+}

@@ -1,0 +1,105 @@
+// Package apiserver serves the roots' HTTP API. It visits the root's loop only to
+// submit a change or to copy state, and callers share those copies.
+package apiserver
+
+import (
+	"log/slog"
+	"net/http"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/time/rate"
+
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/operator/overview"
+	"wattlease/internal/operator/web"
+	"wattlease/internal/root/rootd"
+)
+
+// heavyAtOnce bounds the answers being built whose cost follows the number of
+// nodes, so that they leave the loop a core.
+const heavyAtOnce = 2
+
+type server struct {
+	root  *rootd.Server
+	log   *slog.Logger
+	api   huma.API
+	peers *http.Transport // to the other roots
+
+	confirmed shared[overview.Stamp]    // each taken after a read barrier
+	changed   atomic.Pointer[time.Time] // when one first showed the last change saved or enforced
+	applied   shared[overview.Stamp]
+	summaries shared[*summary]
+	details   shared[*detail]
+	rejobbed  shared[*detail] // the latest of details, under newer jobs
+	spell     spell           // belongs to the fetch of summaries
+	inspected inspection      // and this to that of details
+	heavy     chan struct{}
+
+	limiters sync.Map // limiterKey to *rate.Limiter
+	denials  *rate.Limiter
+	series   series
+	metrics  *metrics
+}
+
+// Handler returns a root's API and live page, for rootd.Config.
+func Handler(root *rootd.Server) http.Handler {
+	ca, _ := root.Cluster().CA() // the root has just read it
+	s := &server{
+		root: root, log: root.Log(), peers: client.NewTransport(ca),
+		heavy: make(chan struct{}, heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
+	}
+	s.peers.TLSClientConfig.ServerName = cluster.ServerName
+	s.shareCaptures()
+	s.metrics = newMetrics(s)
+	go s.sample()
+	return web.Handler(root.Cluster().Roots, s.routes())
+}
+
+func (s *server) routes() http.Handler {
+	operations := http.NewServeMux()
+	operations.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		writeProblem(w, problemf(api.CodeNotFound, "there is no %s %.100s; /openapi.json lists the calls", r.Method, r.URL.Path))
+	})
+	config := huma.DefaultConfig("wattlease", "1")
+	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // those add fields to answers, and need the internet
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	config.Security = []map[string][]string{{"token": {}}}
+	config.RejectUnknownQueryParameters = true // or ?dry_run=true would make a real change
+	s.api = humago.New(operations, config)
+	s.api.UseMiddleware(s.metrics.observe)
+	s.registerHealth()
+	s.registerReads()
+	s.registerChanges()
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", operations)
+	mux.Handle("GET /readyz", operations)
+	mux.HandleFunc("GET /metrics", s.serveMetrics)
+	mux.Handle("/", s.atLeader(s.authenticated(operations)))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// All bodies are JSON, though curl's -d calls them forms. No cookie is used,
+		// so the type guards against nothing.
+		r.Header.Set("Content-Type", "application/json")
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// answering describes an operation that encodes its own answer, a T.
+func answering[T any](s *server, op huma.Operation) huma.Operation {
+	schema := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")
+	problem := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Problem](), true, "")
+	op.Responses = map[string]*huma.Response{
+		"200":     {Description: "OK", Content: map[string]*huma.MediaType{"application/json": {Schema: schema}}},
+		"default": {Description: "Error", Content: map[string]*huma.MediaType{"application/json": {Schema: problem}}},
+	}
+	return op
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/root/backup"
+	"wattlease/internal/root/state"
+)
+
+type backupCmd struct {
+	common
+	File string `arg:"" help:"Where to write it. An existing file is replaced only by a whole, checked backup."`
+}
+
+// contents describes a backup.
+type contents struct {
+	File     string    `json:"file"`
+	Taken    time.Time `json:"taken"`
+	Revision uint64    `json:"revision"`
+	CapW     int64     `json:"cap_w"`
+	Nodes    int       `json:"nodes"`
+	Enclaves int       `json:"enclaves"`
+	Tokens   int       `json:"tokens"`
+	History  int       `json:"history"`
+}
+
+func contentsOf(file string, b backup.Backup) contents {
+	s := b.State
+	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Accounts), len(s.History) + len(s.Denials)}
+}
+
+func printContents(p printer, c contents) {
+	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %s, %s, %s", c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes,
+		text.Count(c.Enclaves, "enclave", "enclaves"), text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"))
+}
+
+func (cmd *backupCmd) Run(ctx context.Context) error {
+	return cmd.run(func(c *client.Client) error {
+		file, err := c.Backup(ctx)
+		if err != nil {
+			return err
+		}
+		b, err := backup.Unpack(bytes.NewReader(file))
+		if err != nil {
+			return err
+		}
+		if err := renameio.WriteFile(cmd.File, file, 0o600); err != nil {
+			// The outer error names a temporary file.
+			return fmt.Errorf("%s cannot be written: %w; name a file in a directory that you can write to", cmd.File, cmp.Or(errors.Unwrap(err), err))
+		}
+		return show(&cmd.common, contentsOf(cmd.File, b), printContents)
+	})
+}
+
+// Restore holds what the command that restores a backup needs beside a root's flags.
+type Restore struct {
+	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
+	Cap       power.Watts `placeholder:"POWER" help:"Start under this cap instead of the backup's. Give every root the same."`
+	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
+	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
+	JSON      bool        `help:"Say what it holds as one line of JSON."`
+}
+
+// Help is kong's longer description.
+func (*Restore) Help() string {
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for a few seconds, until the old leases have ended. Later starts are plain "wattlease root".
+
+Changes made after the backup are lost. If the cap has been lowered since, pass --cap.`
+}
+
+// Snapshot says what the backup holds, and returns the state to start from.
+func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
+	file, err := os.Open(cmd.File)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	b, err := backup.Unpack(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cmd.File, err)
+	}
+	var changes []state.Request
+	if cmd.Cap != 0 {
+		changes = append(changes, state.Request{Kind: state.SetCap, Watts: cmd.Cap})
+	}
+	if cmd.NewTokens {
+		config, err := cluster.Load(clusterDir)
+		if err != nil {
+			return nil, err
+		}
+		b.State.Accounts = nil
+		admin := &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash}
+		changes = append(changes, state.Request{Kind: state.AddToken, Account: admin, Reason: "every earlier token was dropped"})
+	}
+	for _, request := range changes {
+		// Every root must arrive at the same bytes, so the entry has the backup's time.
+		request.Actor, request.At = "(restore)", b.Taken.UnixMilli()
+		if refusal := b.State.Apply(b.State.Revision-b.State.Base+1, state.Command{Request: &request}).Refusal; refusal != nil {
+			return nil, &exitError{exitRefused, refusal.Message}
+		}
+	}
+	return b.State.Snapshot()(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type capCmd struct {
+	Get   capGetCmd   `cmd:"" default:"withargs" help:"Show the cap, and whether it is enforced."`
+	Set   capSetCmd   `cmd:"" help:"Set the cap, as in: cap set 18MW"`
+	Lower capLowerCmd `cmd:"" help:"Lower the cap by an amount, as in: cap lower 6MW"`
+	Raise capRaiseCmd `cmd:"" help:"Raise the cap by an amount, as in: cap raise 6MW"`
+}
+
+// parsePower takes several words, since 24 MW is typed without quotes.
+func parsePower(words []string) (int64, error) {
+	watts, err := power.Parse(strings.Join(words, " "))
+	return int64(watts), err
+}
+
+type capGetCmd struct{ common }
+
+func (cmd *capGetCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Cap, func(p printer, c api.Cap) {
+		p.row("cap", describeCap(c))
+		p.row("lowest", fmt.Sprintf("%s, which the floors take", exact(c.LowestW)))
+		p.row("revision", c.Revision)
+	})
+}
+
+func describeCap(c api.Cap) string {
+	if c.EnforcedW > c.CapW {
+		return fmt.Sprintf("%s saved, but only %s enforced so far", exact(c.CapW), about(c.EnforcedW))
+	}
+	return fmt.Sprintf("%s, enforced", exact(c.CapW))
+}
+
+type capSetCmd struct {
+	changing
+	Power []string `arg:"" help:"The new cap, with its unit: 24MW, 24 MW or 24000kW."`
+}
+
+func (cmd *capSetCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetCap) (_ api.Saved, err error) {
+		if request.CapW, err = parsePower(cmd.Power); err != nil {
+			return api.Saved{}, err
+		}
+		return c.SetCap(ctx, request)
+	}, api.SetCap{Change: cmd.change()})
+}
+
+type capLowerCmd struct{ capStep }
+
+func (cmd *capLowerCmd) Run(ctx context.Context) error { return cmd.step(ctx, "lowering", -1) }
+
+type capRaiseCmd struct{ capStep }
+
+func (cmd *capRaiseCmd) Run(ctx context.Context) error { return cmd.step(ctx, "raising", 1) }
+
+type capStep struct {
+	changing
+	Power []string `arg:"" help:"By how much, with its unit."`
+}
+
+// step ties the change to the cap that it read, so that it cannot undo another
+// operator's change in between.
+func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
+		amount, err := parsePower(cmd.Power)
+		if err != nil {
+			return api.Saved{}, err
+		}
+		current, err := c.Cap(ctx)
+		if err != nil {
+			return api.Saved{}, err
+		}
+		if request.CapW = current.CapW + sign*amount; request.CapW <= 0 {
+			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
+				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
+		}
+		request.IfRevision = cmp.Or(request.IfRevision, current.Revision)
+		if !cmd.JSON && !cmd.DryRun {
+			fmt.Printf("%s the cap from %s to %s\n", verb, exact(current.CapW), exact(request.CapW))
+		}
+		return c.SetCap(ctx, request)
+	}, api.SetCap{Change: cmd.change()})
+}
+
+type floorCmd struct {
+	List floorListCmd `cmd:"" default:"withargs" aliases:"get" help:"Show the nodes' floors."`
+	Set  floorSetCmd  `cmd:"" help:"Set the floor of some nodes, as in: floor set 'n[0001-0064]' 1.5kW"`
+}
+
+type floorListCmd struct{ common }
+
+func (cmd *floorListCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Floors, func(p printer, floors []api.Floor) {
+		p.row("FLOOR", "COUNT", "NODES", "NOT YET ENFORCED ON")
+		for _, f := range floors {
+			p.row(exact(f.FloorW), f.Count, brief(f.Nodes), orDash(brief(f.WaitingFor)))
+		}
+	})
+}
+
+type floorSetCmd struct {
+	changing
+	Nodes string   `arg:"" help:"A hostlist."`
+	Power []string `arg:"" help:"Each node's new floor, with its unit."`
+}
+
+func (cmd *floorSetCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetFloor) (_ api.Saved, err error) {
+		if request.FloorW, err = parsePower(cmd.Power); err != nil {
+			return api.Saved{}, err
+		}
+		return c.SetFloor(ctx, request)
+	}, api.SetFloor{Change: cmd.change(), Nodes: cmd.Nodes})
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/client"
+)
+
+// Connection holds the flags that say how to reach a cluster. No flag takes a
+// token itself, since other users can read a command line.
+type Connection struct {
+	Cluster   string        `group:"Connection" default:"/etc/wattlease" env:"WATTLEASE_CLUSTER" placeholder:"DIR" help:"Directory with cluster.yaml and ca.pem."`
+	TokenFile string        `group:"Connection" env:"WATTLEASE_TOKEN_FILE" placeholder:"FILE" help:"File with your token. Without it: $$WATTLEASE_TOKEN, then admin.token in the cluster's directory."`
+	Timeout   time.Duration `group:"Connection" default:"10s" env:"WATTLEASE_TIMEOUT" help:"How long to retry while no root leads."`
+
+	Anonymous bool `kong:"-"` // set by a command that needs no token
+}
+
+// Client reads the files that the flags name.
+func (f *Connection) Client() (*client.Client, error) {
+	config, err := f.Config()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+// Config is what Client is made from.
+func (f *Connection) Config() (client.Config, error) {
+	config, err := cluster.Load(f.Cluster)
+	if err != nil {
+		return client.Config{}, err
+	}
+	ca, err := config.CA()
+	if err != nil {
+		return client.Config{}, err
+	}
+	token, err := f.token(config)
+	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		err = errors.New("a token is one word of ASCII, as `wattlease token create` printed it; remove everything else")
+	}
+	return client.Config{Roots: config.Roots, CA: ca, ServerName: cluster.ServerName, Token: token, Timeout: f.Timeout}, err
+}
+
+func (f *Connection) token(config *cluster.Config) (string, error) {
+	if f.Anonymous {
+		return "", nil
+	}
+	if token := strings.TrimSpace(os.Getenv("WATTLEASE_TOKEN")); token != "" && f.TokenFile == "" {
+		return token, nil
+	}
+	path := cmp.Or(f.TokenFile, config.AdminTokenFile())
+	token, err := cluster.ReadToken(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || err == nil && token == "" {
+		err = &exitError{exitDenied, fmt.Sprintf("no token can be read from %s; name yours with --token-file, or ask an admin to run `wattlease token create`", path)}
+	}
+	return token, err
+}

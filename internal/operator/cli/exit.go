@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"errors"
+	"os"
+
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+// The exit codes, which docs/operating.md lists.
+const (
+	exitRefused     = 1
+	exitBadInput    = 2
+	exitNoAnswer    = 3 // nothing was changed
+	exitUnknown     = 4 // the change may or may not be saved
+	exitNotEnforced = 5 // saved, but the wait ended first
+	exitDenied      = 6
+)
+
+// exitError chooses the process's exit code. Its message may quote users' text.
+type exitError struct {
+	Code    int    `json:"exit_code"`
+	Message string `json:"error"`
+}
+
+func (e *exitError) Error() string { return text.Printable(e.Message) }
+
+// ExitCode returns the code.
+func (e *exitError) ExitCode() int { return e.Code }
+
+// Report gives an error its exit code and, if asked, prints it as JSON too.
+func Report(err error, asJSON bool) error {
+	if err == nil {
+		return nil
+	}
+	failure := classify(err)
+	if asJSON && failure.Code != exitNotEnforced {
+		_ = printJSON(os.Stdout, failure) // the failure itself matters more
+	}
+	return failure
+}
+
+// classify gives an error its exit code.
+func classify(err error) *exitError {
+	if coded, ok := errors.AsType[*exitError](err); ok {
+		return coded
+	}
+	if silence, ok := errors.AsType[*client.NoAnswerError](err); ok {
+		if silence.MaybeSaved {
+			return &exitError{exitUnknown, err.Error()}
+		}
+		return &exitError{exitNoAnswer, err.Error()}
+	}
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		switch problem.Code {
+		case api.CodeUnauthorized, api.CodeForbidden:
+			return &exitError{exitDenied, err.Error()}
+		case api.CodeRefused:
+			return &exitError{exitRefused, "refused: " + err.Error()}
+		case api.CodeNotFound:
+			return &exitError{exitRefused, err.Error()}
+		}
+	}
+	return &exitError{exitBadInput, err.Error()}
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type jobCmd struct {
+	List  jobListCmd  `cmd:"" default:"withargs" help:"Show the announced jobs, the most throttled first."`
+	Start jobStartCmd `cmd:"" help:"Announce that a job has started."`
+	End   jobEndCmd   `cmd:"" help:"Announce that a job has ended."`
+}
+
+type jobListCmd struct{ common }
+
+func (cmd *jobListCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Jobs, func(p printer, jobs api.Jobs) {
+		p.row("JOB", "PRIORITY", "NODES", "THROTTLED", "SETTING", "DRAW", "STARTED", "MEMBERS", "NAME")
+		for _, j := range jobs.Jobs {
+			p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), about(j.DrawW), stamp(j.Started), brief(j.Members), orDash(j.Name))
+		}
+	})
+}
+
+type jobStartCmd struct {
+	changing
+	ID       string `arg:"" help:"The job's id."`
+	Nodes    string `arg:"" help:"A hostlist."`
+	Priority string `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
+	Name     string `help:"Shown beside the id."`
+}
+
+// byHand gets a notice into the history, which leaves out those that give no reason.
+const byHand = "announced by hand"
+
+func (cmd *jobStartCmd) Run(ctx context.Context) error {
+	cmd.Reason = cmp.Or(cmd.Reason, byHand)
+	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
+	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
+}
+
+type jobEndCmd struct {
+	changing
+	ID string `arg:"" help:"The job's id."`
+}
+
+func (cmd *jobEndCmd) Run(ctx context.Context) error {
+	cmd.Reason = cmp.Or(cmd.Reason, byHand)
+	return apply(ctx, &cmd.changing, (*client.Client).EndJob, api.EndJob{Change: cmd.change(), ID: cmd.ID})
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+// statusPatience outlasts an election. After it, which roots are missing is more
+// use to an operator than further retries.
+const statusPatience = 3 * time.Second
+
+type statusCmd struct{ common }
+
+// outage is what can be said without a leader.
+type outage struct {
+	*exitError
+	Roots []api.Root `json:"roots"`
+}
+
+func (cmd *statusCmd) Run(ctx context.Context) error {
+	var down *exitError
+	err := cmd.run(func(c *client.Client) error {
+		patient, cancel := context.WithTimeout(ctx, statusPatience)
+		defer cancel()
+		status, err := c.Status(patient)
+		switch client.OutcomeOf(err) {
+		case client.OK:
+			return show(&cmd.common, status, printStatus)
+		case client.Refused:
+			return err
+		}
+		roots := c.Roots(ctx)
+		down = &exitError{exitNoAnswer, "no root leads, so nodes fall to their floors and no change can be saved"}
+		if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
+			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"
+		}
+		return show(&cmd.common, outage{down, roots}, func(p printer, o outage) { printRoots(p, o.Roots) })
+	})
+	if down != nil {
+		return down
+	}
+	return err
+}
+
+func printStatus(p printer, s api.Status) {
+	p.row("cap", describeCap(s.Cap))
+	p.row("draw", describeDraw(s))
+	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
+	p.row("nodes", fmt.Sprintf("%d in %s; %d answering, %d throttled", s.Nodes, text.Count(s.Enclaves, "enclave", "enclaves"), s.Answering, s.Throttled))
+	p.row("jobs", s.Jobs)
+	p.row("managers", len(s.Managers))
+	roots := make([]string, len(s.Roots))
+	for i, root := range s.Roots {
+		roots[i] = fmt.Sprintf("%d %s", root.ID, root.State)
+	}
+	p.row("roots", strings.Join(roots, ", "))
+	p.row("revision", s.Revision)
+	for _, change := range s.Pending {
+		p.row("pending", fmt.Sprintf("revision %d by %s: %s; waits for %s", change.Revision, change.Actor, change.Summary, brief(change.WaitingFor)))
+	}
+	for _, warning := range s.Warnings {
+		p.row("warning", fmt.Sprintf("%s [%s]", warning.Text, warning.Code))
+	}
+}
+
+func describeDraw(s api.Status) string {
+	if s.Answering == 0 && s.DrawW == 0 {
+		return "unknown, since no node answers"
+	}
+	return fmt.Sprintf("%s (%.1f%% of the cap); settings %s; wanted %s",
+		about(s.DrawW), 100*float64(s.DrawW)/float64(max(s.CapW, 1)), about(s.SettingW), about(s.WantW))
+}
+
+// RootList is the command that lists the root replicas.
+type RootList struct{ common }
+
+// Run asks every root what it is, so it works without a quorum.
+func (cmd *RootList) Run(ctx context.Context) error {
+	cmd.Anonymous = true
+	return cmd.run(func(c *client.Client) error { return show(&cmd.common, c.Roots(ctx), printRoots) })
+}
+
+func printRoots(p printer, roots []api.Root) {
+	p.row("ROOT", "ADDRESS", "STATE", "NOTE")
+	missing := false
+	for _, root := range roots {
+		p.row(root.ID, root.Address, root.State, orDash(root.Note))
+		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted
+	}
+	if missing {
+		p.linef("start each missing root again; if its disk or machine is lost, see `wattlease root replace --help`")
+	}
+}
+
+type whyCmd struct {
+	common
+	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's name or a hostlist."`
+}
+
+func (cmd *whyCmd) Run(ctx context.Context) error {
+	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
+	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
+		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), about(why.DrawW), about(why.SettingW), about(why.WantW))
+		for _, limit := range why.Limits {
+			if why.Nodes == 1 {
+				p.linef("%s", limit.Text)
+			} else {
+				p.linef("%d of %d nodes (%s): %s", limit.Count, why.Nodes, brief(limit.Nodes), limit.Text)
+			}
+		}
+	})
+}
+
+type historyCmd struct {
+	common
+	Limit  int    `default:"30" help:"Show at most this many requests."`
+	Before uint64 `placeholder:"N" help:"Show only requests before revision N."`
+}
+
+func (cmd *historyCmd) Run(ctx context.Context) error {
+	fetch := func(c *client.Client, ctx context.Context) ([]api.Entry, error) {
+		return c.History(ctx, cmd.Limit, cmd.Before)
+	}
+	return query(ctx, &cmd.common, fetch, func(p printer, entries []api.Entry) {
+		p.row("REVISION", "TIME", "WHO", "OUTCOME", "WHAT")
+		for _, e := range entries {
+			outcome, what := "saved", e.Summary
+			if e.Reason != "" {
+				what += `, because "` + e.Reason + `"`
+			}
+			if e.Refusal != "" {
+				outcome, what = "refused", what+": "+e.Refusal
+			}
+			p.row(e.Revision, stamp(e.Time), e.Actor, outcome, what)
+		}
+	})
+}

@@ -1,0 +1,189 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+const (
+	// patience is how long the presumed leader has before the other roots are
+	// asked whether they lead. Its try stays open meanwhile.
+	patience = 100 * time.Millisecond
+
+	// pause separates two tries at one root.
+	pause = 20 * time.Millisecond
+
+	// probeWait is how long a root holds the question whether it leads.
+	probeWait = time.Second
+)
+
+// call is one request, with all its tries.
+type call struct {
+	method, path string
+	body         []byte
+	change       bool
+	open         atomic.Int32 // tries that were sent and not answered with a clear no
+}
+
+// try is the result of sending a call to one root.
+type try struct {
+	root int
+	body []byte
+	err  error
+}
+
+// do sends a call to the presumed leader. If that fails or is slow, it also waits
+// at every other root for that one to lead, so that an election costs no polling
+// interval and a paused root no timeout.
+func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	tries := make(chan try)
+	presumed := int(c.leader.Load())
+	go c.pursue(ctx, r, presumed, true, tries)
+	search := time.NewTimer(patience)
+	defer search.Stop()
+	searching, strangers := false, map[int]bool{}
+	cause := "no root replied"
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, &NoAnswerError{MaybeSaved: r.change && r.open.Load() > 0, Cause: cause}
+		case <-search.C:
+			searching = true
+			for root := range c.config.Roots {
+				if root != presumed {
+					go c.pursue(ctx, r, root, false, tries)
+				}
+			}
+		case t := <-tries:
+			problem, answered := errors.AsType[*api.Problem](t.err)
+			if t.err == nil || answered && final(problem) {
+				c.leader.Store(int32(t.root))
+				if answered && problem.Revision == 0 && r.change && r.open.Load() > 0 {
+					return nil, &NoAnswerError{MaybeSaved: true, Cause: "a retry was refused: " + problem.Message}
+				}
+				return t.body, t.err
+			}
+			if cause = t.err.Error(); !answered {
+				cause = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err))
+			}
+			if untrusted(t.err) {
+				if strangers[t.root] = true; len(strangers) == len(c.config.Roots) {
+					cancel()
+				}
+			}
+			if !searching {
+				search.Reset(0)
+			}
+		}
+	}
+}
+
+// final reports whether another try could not get a better answer.
+func final(p *api.Problem) bool {
+	return p.Code != api.CodeNotLeader && p.Code != api.CodeUnknown && p.Code != api.CodeRateLimited
+}
+
+// pursue sends the call to one root whenever that root says that it leads.
+func (c *Client) pursue(ctx context.Context, r *call, root int, leads bool, tries chan<- try) {
+	for ; ctx.Err() == nil; leads = false {
+		t := try{root: root}
+		if !leads {
+			leads, t.err = c.awaitLead(ctx, root)
+		}
+		if leads {
+			t.body, t.err = c.send(ctx, r, root)
+		} else if t.err == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case tries <- t:
+		case <-ctx.Done():
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// awaitLead waits up to probeWait for a root to lead. Concurrent calls share one request.
+func (c *Client) awaitLead(ctx context.Context, root int) (bool, error) {
+	probe := c.probes.DoChan(strconv.Itoa(root), func() (any, error) {
+		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*probeWait)
+		defer cancel()
+		return c.health(shared, root, probeWait)
+	})
+	select {
+	case result := <-probe:
+		health, _ := result.Val.(api.Health)
+		return health.Leading, result.Err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (c *Client) health(ctx context.Context, root int, wait time.Duration) (api.Health, error) {
+	path := fmt.Sprintf("/healthz?wait_ms=%d", wait.Milliseconds())
+	return decode[api.Health](c.send(ctx, &call{method: http.MethodGet, path: path}, root))
+}
+
+// send makes one try. Its error is an *api.Problem only if the root wrote one.
+func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
+	var connections atomic.Int32 // more than one if the transport itself tried again
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connections.Add(1)
+		r.open.Add(1)
+	}})
+	address := c.config.Roots[root]
+	request, err := http.NewRequestWithContext(ctx, r.method, "https://"+address+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(api.HeaderDirect, "1")
+	if c.config.UserAgent != "" {
+		request.Header.Set("User-Agent", c.config.UserAgent)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return body, err
+	}
+	problem := &api.Problem{}
+	if json.Unmarshal(body, problem) != nil || problem.Code == "" {
+		return nil, fmt.Errorf("%s answered %s", address, response.Status)
+	}
+	if problem.Code != api.CodeUnknown && connections.Load() > 0 {
+		r.open.Add(-1)
+	}
+	return nil, problem
+}
+
+func decode[T any](body []byte, err error) (T, error) {
+	var value T
+	if err == nil {
+		err = json.Unmarshal(body, &value)
+	}
+	return value, err
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+// pollWait is how long one request of WaitEnforced is held.
+const pollWait = 5 * time.Second
+
+// change returns once a change is saved or refused. OutcomeOf classifies its error.
+func (c *Client) change(ctx context.Context, path string, body interface{ Common() *api.Change }) (api.Saved, error) {
+	common := body.Common()
+	if common.RequestID == "" {
+		common.RequestID = rand.Text()
+	}
+	data, err := json.Marshal(body)
+	if err != nil {
+		return api.Saved{}, err
+	}
+	request := &call{method: http.MethodPost, path: path, body: data, change: !common.DryRun}
+	return decode[api.Saved](c.do(ctx, request, c.config.Timeout))
+}
+
+// SetCap changes the cap.
+func (c *Client) SetCap(ctx context.Context, r api.SetCap) (api.Saved, error) {
+	return c.change(ctx, "/v1/cap", &r)
+}
+
+// SetFloor changes the floor of some nodes.
+func (c *Client) SetFloor(ctx context.Context, r api.SetFloor) (api.Saved, error) {
+	return c.change(ctx, "/v1/floors", &r)
+}
+
+// Move puts nodes in an enclave.
+func (c *Client) Move(ctx context.Context, r api.Move) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/move", &r)
+}
+
+// AddNodes registers nodes.
+func (c *Client) AddNodes(ctx context.Context, r api.AddNodes) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/add", &r)
+}
+
+// RemoveNodes gives up nodes.
+func (c *Client) RemoveNodes(ctx context.Context, r api.RemoveNodes) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/remove", &r)
+}
+
+// CreateEnclave is Move to a name that must be new.
+func (c *Client) CreateEnclave(ctx context.Context, r api.Move) (api.Saved, error) {
+	return c.change(ctx, "/v1/enclaves/create", &r)
+}
+
+// SplitEnclave halves an enclave.
+func (c *Client) SplitEnclave(ctx context.Context, r api.SplitEnclave) (api.Saved, error) {
+	return c.change(ctx, "/v1/enclaves/split", &r)
+}
+
+// MergeEnclaves joins enclaves.
+func (c *Client) MergeEnclaves(ctx context.Context, r api.MergeEnclaves) (api.Saved, error) {
+	return c.change(ctx, "/v1/enclaves/merge", &r)
+}
+
+// EndEnclave spreads an enclave's nodes over the others.
+func (c *Client) EndEnclave(ctx context.Context, r api.EndEnclave) (api.Saved, error) {
+	return c.change(ctx, "/v1/enclaves/end", &r)
+}
+
+// StartJob announces a job.
+func (c *Client) StartJob(ctx context.Context, r api.StartJob) (api.Saved, error) {
+	return c.change(ctx, "/v1/jobs/start", &r)
+}
+
+// EndJob announces a job's end.
+func (c *Client) EndJob(ctx context.Context, r api.EndJob) (api.Saved, error) {
+	return c.change(ctx, "/v1/jobs/end", &r)
+}
+
+// ReconcileJobs replaces the list of running jobs.
+func (c *Client) ReconcileJobs(ctx context.Context, r api.ReconcileJobs) (api.Saved, error) {
+	return c.change(ctx, "/v1/jobs/reconcile", &r)
+}
+
+// CreateToken makes an account.
+func (c *Client) CreateToken(ctx context.Context, r api.CreateToken) (api.Saved, error) {
+	return c.change(ctx, "/v1/tokens/create", &r)
+}
+
+// RevokeToken ends an account.
+func (c *Client) RevokeToken(ctx context.Context, r api.RevokeToken) (api.Saved, error) {
+	return c.change(ctx, "/v1/tokens/revoke", &r)
+}
+
+// Progress says whether the change saved at a revision is enforced, after waiting
+// up to wait for that.
+func (c *Client) Progress(ctx context.Context, revision uint64, wait time.Duration) (api.Progress, error) {
+	path := fmt.Sprintf("/v1/revisions/%d?wait_ms=%d", revision, wait.Milliseconds())
+	return decode[api.Progress](c.do(ctx, &call{method: http.MethodGet, path: path}, wait+c.config.Timeout))
+}
+
+// WaitEnforced returns once the change saved at a revision is in force on every
+// node concerned. It outlasts any outage, so give ctx a deadline.
+func (c *Client) WaitEnforced(ctx context.Context, revision uint64) error {
+	for ctx.Err() == nil {
+		progress, err := c.Progress(ctx, revision, pollWait)
+		if _, outage := errors.AsType[*NoAnswerError](err); progress.Enforced || err != nil && !outage {
+			return err
+		}
+	}
+	return ctx.Err()
+}

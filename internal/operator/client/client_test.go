@@ -1,0 +1,178 @@
+package client_test
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+// scripted is a root whose answers to changes follow a script; the last repeats.
+type scripted struct {
+	leads  atomic.Bool
+	paused bool
+	script []http.HandlerFunc
+
+	mu  sync.Mutex
+	ids []string
+}
+
+func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var change api.Change
+	_ = json.NewDecoder(r.Body).Decode(&change)
+	switch {
+	case s.paused:
+		<-r.Context().Done()
+	case r.URL.Path == "/healthz":
+		time.Sleep(5 * time.Millisecond)
+		_ = json.NewEncoder(w).Encode(api.Health{Leading: s.leads.Load()})
+	case !s.leads.Load():
+		problem(http.StatusServiceUnavailable, api.CodeNotLeader, 0)(w, r)
+	default:
+		s.mu.Lock()
+		step := s.script[min(len(s.ids), len(s.script)-1)]
+		s.ids = append(s.ids, change.RequestID)
+		s.mu.Unlock()
+		step(w, r)
+	}
+}
+
+func (s *scripted) requestIDs() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.ids)
+}
+
+func leader(script ...http.HandlerFunc) *scripted {
+	s := &scripted{script: script}
+	s.leads.Store(true)
+	return s
+}
+
+func saved(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(api.Saved{Revision: 7})
+}
+
+func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func problem(status int, code string, revision uint64) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(api.Problem{Status: status, Code: code, Message: code, Revision: revision})
+	}
+}
+
+func serve(t *testing.T, roots ...*scripted) client.Config {
+	t.Helper()
+	config := client.Config{CA: x509.NewCertPool()}
+	for _, root := range roots {
+		server := httptest.NewUnstartedServer(root)
+		server.EnableHTTP2 = true
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		config.CA.AddCert(server.Certificate())
+		config.Roots = append(config.Roots, server.Listener.Addr().String())
+	}
+	return config
+}
+
+func setCap(t *testing.T, config client.Config) error {
+	t.Helper()
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	_, err = c.SetCap(t.Context(), api.SetCap{CapW: 1})
+	return err
+}
+
+func TestOutcomes(t *testing.T) {
+	var (
+		lost    = problem(http.StatusServiceUnavailable, api.CodeUnknown, 0)
+		busy    = problem(http.StatusTooManyRequests, api.CodeRateLimited, 0)
+		revoked = problem(http.StatusUnauthorized, api.CodeUnauthorized, 0)
+		logged  = problem(http.StatusConflict, api.CodeRefused, 9)
+	)
+	for name, test := range map[string]struct {
+		root *scripted
+		want client.Outcome
+	}{
+		"saved":                                  {leader(saved), client.OK},
+		"saved after a lost answer":              {leader(hangUp, saved), client.OK},
+		"saved after a lost leadership":          {leader(lost, busy, saved), client.OK},
+		"denied":                                 {leader(revoked), client.Refused},
+		"denied after a clear no":                {leader(busy, revoked), client.Refused},
+		"denied after a lost answer":             {leader(hangUp, revoked), client.Unknown},
+		"denied after a lost leadership":         {leader(lost, revoked), client.Unknown},
+		"refused in the log after a lost answer": {leader(hangUp, logged), client.Refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := setCap(t, serve(t, &scripted{}, test.root))
+			if got := client.OutcomeOf(err); got != test.want {
+				t.Errorf("outcome is %s (%v), want %s", got, err, test.want)
+			}
+			ids := test.root.requestIDs()
+			if len(ids) < len(test.root.script) || len(slices.Compact(ids)) != 1 || ids[0] == "" {
+				t.Errorf("tries had the request ids %q, want one id on each step", test.root.requestIDs())
+			}
+		})
+	}
+}
+
+func TestPassesPausedRoot(t *testing.T) {
+	if err := setCap(t, serve(t, &scripted{paused: true}, &scripted{}, leader(saved))); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWaitsOutElection(t *testing.T) {
+	winner := &scripted{script: []http.HandlerFunc{saved}}
+	time.AfterFunc(200*time.Millisecond, func() { winner.leads.Store(true) })
+	if err := setCap(t, serve(t, &scripted{}, &scripted{}, winner)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSaysWhetherAnUnansweredChangeMayBeSaved(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		config := serve(t, &scripted{paused: paused})
+		config.Timeout = time.Second
+		silence, ok := errors.AsType[*client.NoAnswerError](setCap(t, config))
+		if !ok || silence.MaybeSaved != paused {
+			t.Errorf("paused=%t: got %+v", paused, silence)
+		}
+	}
+}
+
+func TestGivesUpOnAnotherClustersRoots(t *testing.T) {
+	config := serve(t, leader(saved), &scripted{})
+	config.CA, config.Timeout = x509.NewCertPool(), time.Hour
+	if err := setCap(t, config); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Fatalf("got %v, want an error that names the certificate", err)
+	}
+}
+
+func TestWaitEnforcedEndsWithItsContext(t *testing.T) {
+	c, err := client.New(serve(t, &scripted{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if err := c.WaitEnforced(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("got %v", err)
+	}
+}

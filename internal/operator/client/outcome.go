@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+
+	"wattlease/internal/operator/api"
+)
+
+// Outcome is what became of a change.
+type Outcome string
+
+// The outcomes.
+const (
+	OK      Outcome = "ok"      // saved
+	Refused Outcome = "refused" // not saved, and it never will be
+	Unknown Outcome = "unknown" // no leader gave a final answer
+)
+
+// OutcomeOf classifies the error that a change returned.
+func OutcomeOf(err error) Outcome {
+	if err == nil {
+		return OK
+	}
+	if _, ok := errors.AsType[*api.Problem](err); ok {
+		return Refused
+	}
+	return Unknown
+}
+
+// NoAnswerError says that no leader gave a final answer.
+type NoAnswerError struct {
+	MaybeSaved bool   // a try of a change may have reached a leader
+	Cause      string // of the most telling failure; text, so that it cannot pass for a refusal
+}
+
+func (e *NoAnswerError) Error() string {
+	if e.MaybeSaved {
+		return fmt.Sprintf("the change may or may not be saved; `wattlease history` will show (%s)", e.Cause)
+	}
+	return fmt.Sprintf("no leading root answered, and nothing was changed; try `wattlease root list` (%s)", e.Cause)
+}
+
+// Untrusted is the note on a root that runs, but not as one of this cluster's.
+const Untrusted = "it answers, but this ca.pem did not sign its certificate: copy ca.pem from the cluster directory that it runs with"
+
+// describeSilence says in a few words why a root gave no answer.
+func describeSilence(err error) string {
+	if untrusted(err) {
+		return Untrusted
+	}
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		return "its name cannot be looked up: " + lookup.Err
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return "nothing listens there"
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return "it does not answer"
+	}
+	return err.Error()
+}
+
+func untrusted(err error) bool {
+	_, unknown := errors.AsType[*tls.CertificateVerificationError](err)
+	return unknown
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+)
+
+// maxQuery is the longest hostlist that goes in a URL. For a longer one, the client
+// picks from all nodes.
+const maxQuery = 16 << 10
+
+func get[T any](ctx context.Context, c *Client, path string) (T, error) {
+	return decode[T](c.do(ctx, &call{method: http.MethodGet, path: path}, c.config.Timeout))
+}
+
+// Status describes the whole cluster.
+func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return get[api.Status](ctx, c, "/v1/status")
+}
+
+// Cap returns the cap.
+func (c *Client) Cap(ctx context.Context) (api.Cap, error) { return get[api.Cap](ctx, c, "/v1/cap") }
+
+// Floors groups the nodes by their floors.
+func (c *Client) Floors(ctx context.Context) ([]api.Floor, error) {
+	return get[[]api.Floor](ctx, c, "/v1/floors")
+}
+
+// Nodes describes the nodes of a hostlist, or all if it is empty. A state that is
+// not empty leaves out the others.
+func (c *Client) Nodes(ctx context.Context, nodes, state string) ([]api.Node, error) {
+	if query := url.QueryEscape(nodes); len(query) <= maxQuery {
+		return get[[]api.Node](ctx, c, "/v1/nodes?nodes="+query+"&state="+url.QueryEscape(state))
+	}
+	names, err := hostlist.Expand(nodes)
+	if err != nil {
+		return nil, err
+	}
+	all, err := c.Nodes(ctx, "", "")
+	if err != nil {
+		return nil, err
+	}
+	picked := make([]api.Node, len(names))
+	for i, name := range names {
+		place, found := slices.BinarySearchFunc(all, name, func(n api.Node, name string) int { return strings.Compare(n.Name, name) })
+		if !found {
+			return nil, &api.Problem{Status: http.StatusNotFound, Code: api.CodeNotFound, Message: fmt.Sprintf("node %s is not registered", name)}
+		}
+		picked[i] = all[place]
+	}
+	return slices.DeleteFunc(picked, func(n api.Node) bool { return state != "" && n.State != state }), nil
+}
+
+// Enclaves lists the enclaves.
+func (c *Client) Enclaves(ctx context.Context) ([]api.Enclave, error) {
+	return get[[]api.Enclave](ctx, c, "/v1/enclaves")
+}
+
+// Jobs lists the announced jobs.
+func (c *Client) Jobs(ctx context.Context) (api.Jobs, error) {
+	return get[api.Jobs](ctx, c, "/v1/jobs")
+}
+
+// Why says what limits a node or a job now.
+func (c *Client) Why(ctx context.Context, subject string) (api.Why, error) {
+	if len(subject) > api.MaxSubject {
+		return api.Why{}, fmt.Errorf("a hostlist to ask about has at most %d characters; write it with ranges, as in n[0001-0064]", api.MaxSubject)
+	}
+	return get[api.Why](ctx, c, "/v1/why?subject="+url.QueryEscape(subject))
+}
+
+// History returns up to limit requests, the newest first. If before is not zero,
+// it returns only those with a lower revision.
+func (c *Client) History(ctx context.Context, limit int, before uint64) ([]api.Entry, error) {
+	return get[[]api.Entry](ctx, c, fmt.Sprintf("/v1/history?limit=%d&before=%d", limit, before))
+}
+
+// WhoAmI returns the account of the client's token.
+func (c *Client) WhoAmI(ctx context.Context) (api.Account, error) {
+	return get[api.Account](ctx, c, "/v1/whoami")
+}
+
+// Tokens lists the accounts.
+func (c *Client) Tokens(ctx context.Context) ([]api.Account, error) {
+	return get[[]api.Account](ctx, c, "/v1/tokens")
+}
+
+// Backup returns a backup of the cluster's saved state.
+func (c *Client) Backup(ctx context.Context) ([]byte, error) {
+	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup"}, c.config.Timeout)
+}
+
+// Roots asks each root what it is. It needs no quorum and no token.
+func (c *Client) Roots(ctx context.Context) []api.Root {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	roots := make([]api.Root, len(c.config.Roots))
+	var asked sync.WaitGroup
+	for i, address := range c.config.Roots {
+		roots[i] = api.Root{ID: i + 1, Address: address, State: api.RootMissing}
+		asked.Go(func() {
+			health, err := c.health(ctx, i, 0)
+			if err != nil {
+				roots[i].Note = describeSilence(err)
+			}
+			for _, root := range health.Roots {
+				if root.ID == health.Root {
+					roots[i].ID, roots[i].State, roots[i].Note = root.ID, root.State, root.Note
+				}
+			}
+		})
+	}
+	asked.Wait()
+	return roots
+}

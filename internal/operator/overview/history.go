@@ -1,0 +1,98 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+func position(changes []state.Change, revision uint64) (int, bool) {
+	return slices.BinarySearchFunc(changes, revision, func(c state.Change, revision uint64) int {
+		return cmp.Compare(c.Result.Revision, revision)
+	})
+}
+
+// Entry returns the operator's request at a revision.
+func (s Stamp) Entry(revision uint64) (api.Entry, bool) {
+	if i, found := position(s.history, revision); found {
+		return entry(s.history[i]), true
+	}
+	return api.Entry{}, false
+}
+
+// History returns the newest requests before a revision, or of all if that is 0.
+func (s Stamp) History(limit int, before uint64) []api.Entry {
+	entries := []api.Entry{}
+	for _, changes := range [][]state.Change{s.history, s.denials} {
+		end, _ := position(changes, cmp.Or(before, s.Revision+1))
+		for _, c := range changes[max(0, end-limit):end] {
+			entries = append(entries, entry(c))
+		}
+	}
+	slices.SortFunc(entries, func(a, b api.Entry) int { return cmp.Compare(b.Revision, a.Revision) })
+	return entries[:min(limit, len(entries))]
+}
+
+func entry(c state.Change) api.Entry {
+	r := &c.Request
+	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: r.Actor, Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
+	if c.Result.Refusal != nil {
+		e.Refusal = c.Result.Refusal.Message
+	}
+	return e
+}
+
+// DescribeAccount leaves out the hash.
+func DescribeAccount(a state.Account) api.Account {
+	return api.Account{Name: a.Name, Role: a.Role, Created: fromMillis(a.At)}
+}
+
+func fromMillis(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(ms).UTC()
+}
+
+// Describe puts a request into words.
+func Describe(r *state.Request) string {
+	nodes := shorten(r.Nodes)
+	switch r.Kind {
+	case state.SetCap:
+		return fmt.Sprintf("set the cap to %v", r.Watts)
+	case state.SetFloor:
+		return fmt.Sprintf("set the floor of %s to %v", nodes, r.Watts)
+	case state.MoveNodes:
+		return fmt.Sprintf("move %s to %s", nodes, r.To)
+	case state.AddNodes:
+		return fmt.Sprintf("add %s to %s", nodes, cmp.Or(r.To, "the cluster"))
+	case state.RemoveNodes:
+		return "remove " + nodes
+	case state.CreateEnclave:
+		return fmt.Sprintf("create enclave %s from %s", r.To, nodes)
+	case state.SplitEnclave:
+		return fmt.Sprintf("move half of %s to %s", r.Name, r.To)
+	case state.MergeEnclaves:
+		return fmt.Sprintf("merge %s into %s", shorten(strings.Join(r.Names, ", ")), r.To)
+	case state.EndEnclave:
+		return "end enclave " + r.Name
+	case state.StartJob:
+		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, nodes, r.Priority)
+	case state.EndJob:
+		return "end job " + r.Name
+	case state.ReconcileJobs:
+		return "replace the list of jobs"
+	case state.AddToken:
+		return fmt.Sprintf("create the %s token %s", r.Account.Role, r.Account.Name)
+	case state.RevokeToken:
+		return "revoke the token " + r.Name
+	}
+	return string(r.Kind)
+}
+
+func shorten(list string) string { return api.Shorten(list, 200) }

@@ -1,0 +1,110 @@
+package overview
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/root/state"
+)
+
+// visible is the least change of a node's mean draw that a preview lists.
+const visible = 5
+
+// Preview estimates what a request that passed its check would do. names are its
+// nodes. It runs the managers' own policy on the present wants, with and without
+// the change. Both sides come from the model, since measured draws would also show
+// whichever jobs were in the middle of a swing.
+func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
+	before := d.model()
+	after := before.after(r, names)
+	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.Cap), FloorsW: int64(after.Lowest), Effects: []api.Effect{}}
+	old, changed := before.modelDraws(), after.modelDraws()
+	effects := map[*state.Job]*api.Effect{}
+	for i := range d.members {
+		j := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
+		e := effects[j]
+		if e == nil {
+			e = &api.Effect{Priority: priorityOf(j).String()}
+			if effects[j] = e; j != nil {
+				e.Job, e.Name = j.Name, j.Title
+			}
+		}
+		e.Nodes++
+		e.BeforeW += int64(old[i])
+		e.AfterW += int64(changed[i])
+	}
+	for _, e := range effects {
+		preview.DrawBeforeW += e.BeforeW
+		preview.DrawAfterW += e.AfterW
+		if max(e.AfterW-e.BeforeW, e.BeforeW-e.AfterW) >= visible*int64(e.Nodes) {
+			preview.Effects = append(preview.Effects, *e)
+		}
+	}
+	slices.SortFunc(preview.Effects, byImportance)
+	return preview
+}
+
+// byImportance puts losses before gains, and the largest of each first.
+func byImportance(a, b api.Effect) int {
+	lossA, lossB := a.BeforeW-a.AfterW, b.BeforeW-b.AfterW
+	return cmp.Or(cmp.Compare(max(lossB, 0), max(lossA, 0)), cmp.Compare(lossA, lossB), cmp.Compare(a.Job, b.Job))
+}
+
+// model returns a copy that has only what modelDraws reads, and may be changed.
+func (d *Detail) model() *Detail {
+	model := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members)}
+	for m, j := range d.newJob {
+		model.members[d.places[m.name]].job = j
+	}
+	return model
+}
+
+// after returns a model with the request's cap, floors and priorities.
+func (d *Detail) after(r *state.Request, names []string) *Detail {
+	after := d.model()
+	named := make(map[string]bool, len(names))
+	for _, name := range names {
+		named[name] = true
+	}
+	switch r.Kind {
+	case state.SetCap:
+		after.Cap = r.Watts
+	case state.AddNodes:
+		after.Lowest += power.Watts(len(named)) * d.Min
+	}
+	started := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
+	for i := range after.members {
+		switch m := &after.members[i]; {
+		case r.Kind == state.EndJob && m.job != nil && m.job.Name == r.Name:
+			m.job = nil
+		case !named[m.name]:
+		case r.Kind == state.StartJob:
+			m.job, m.Want = started, d.Max // as its manager will assume
+		case r.Kind == state.SetFloor:
+			after.Lowest += r.Watts - m.floor
+			m.floor = r.Watts
+		case r.Kind == state.RemoveNodes:
+			after.Lowest -= m.floor // once it is off
+			m.floor, m.Want = 0, 0
+		}
+	}
+	return after
+}
+
+// modelDraws returns what each node would draw once the cluster had settled.
+func (d *Detail) modelDraws() []power.Watts {
+	var pool allocate.Pool
+	pool.Reset(d.Max-d.Min, allocate.Inertia{})
+	for i := range d.members {
+		m := &d.members[i]
+		pool.Add(i, priorityOf(m.job), 0, m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
+	}
+	draws := pool.Shares(nil, pool.Fill(0, 0, d.Cap-d.Lowest))
+	for i := range draws {
+		draws[i] = min(d.members[i].floor+draws[i], d.members[i].Want)
+	}
+	return draws
+}

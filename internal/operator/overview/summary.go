@@ -1,0 +1,203 @@
+// Package overview describes a cluster to operators. Its Capture functions run on
+// the root's loop and only copy; everything else works on those copies, anywhere.
+package overview
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+// maxPending is how many of the oldest pending changes a status lists.
+const maxPending = 20
+
+// Stamp holds the saved state's single values and what never changes in place.
+type Stamp struct {
+	state.Machine
+	Floors, Lowest, Held power.Watts
+	Most                 power.Watts // every node at the hardware's highest setting
+	Noticed              uint64
+	Pending              []uint64 // revisions
+	Accounts             []state.Account
+	history, denials     []state.Change
+}
+
+// CaptureStamp costs a step for each enclave.
+func CaptureStamp(s *state.State) Stamp {
+	stamp := Stamp{
+		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), Most: power.Watts(s.NodeCount()) * s.Max,
+		Noticed: s.Noticed(), Accounts: s.Accounts, history: s.History, denials: s.Denials,
+	}
+	for _, p := range s.Pending {
+		stamp.Pending = append(stamp.Pending, p.Revision)
+	}
+	return stamp
+}
+
+// Covers reports whether s shows every operator's change that other does, and
+// every change that other shows as enforced.
+func (s Stamp) Covers(other Stamp) bool {
+	return s.Revision >= other.Revision || s.Changed == other.Changed && len(s.Pending) == len(other.Pending)
+}
+
+// DescribeCap takes the enforced cap from the ledger, which bounds every setting.
+// After a restore the ledger counts a node's highest setting both as its floor and
+// as its lease, which is more than the hardware can take.
+func (s Stamp) DescribeCap() api.Cap {
+	enforced := max(s.Cap, min(s.Floors+s.Held, s.Most))
+	return api.Cap{CapW: int64(s.Cap), EnforcedW: int64(enforced), LowestW: int64(s.Lowest), Revision: s.Changed}
+}
+
+// Summary describes the cluster down to its enclaves.
+type Summary struct {
+	Stamp
+	Time time.Time
+
+	view        root.View
+	enclaves    []enclave
+	nodes, jobs int
+	pending     []pending
+}
+
+type enclave struct {
+	root.EnclaveView
+	manager     uint32
+	offer, held power.Watts
+	nodes       int
+	heard       time.Time // when Totals were current
+}
+
+type pending struct {
+	state.Pending
+	waiting []string
+}
+
+// CaptureSummary costs a step for each enclave, and for each node that a change waits for.
+func CaptureSummary(now clock.Time, r *root.Root) *Summary {
+	s := r.State()
+	summary := &Summary{Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), jobs: s.JobCount()}
+	for i, e := range s.Enclaves {
+		view := root.EnclaveView{Name: e.Name}
+		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name && summary.view.Enclaves[i].Answering {
+			view = summary.view.Enclaves[i]
+		}
+		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
+	}
+	for _, p := range s.Pending[:min(len(s.Pending), maxPending)] {
+		summary.pending = append(summary.pending, pending{p, CaptureWaiting(s, p.Revision)})
+	}
+	return summary
+}
+
+// CaptureWaiting lists the nodes that the change saved at a revision waits for.
+// For a cap the root knows only the enclaves, so those are all of their nodes.
+func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
+	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision })
+	if i < 0 {
+		return nil
+	}
+	if s.Pending[i].Kind != state.SetCap {
+		return s.Waiting(s.Pending[i])
+	}
+	for _, e := range s.Enclaves {
+		if e.Held > e.Offer {
+			for _, n := range e.Members {
+				nodes = append(nodes, n.Name)
+			}
+		}
+	}
+	return nodes
+}
+
+// Reported says whether every enclave's manager has been heard lately.
+func (s *Summary) Reported() bool {
+	return !slices.ContainsFunc(s.enclaves, func(e enclave) bool { return !e.Answering && e.nodes > 0 })
+}
+
+// Follow gives an enclave that is between managers the powers of an earlier
+// summary, for as long as its nodes' leases keep them roughly true.
+func (s *Summary) Follow(earlier *Summary) {
+	for i := range s.enclaves {
+		e := &s.enclaves[i]
+		if e.Answering {
+			continue
+		}
+		k, found := slices.BinarySearchFunc(earlier.enclaves, e.Name, func(e enclave, name string) int { return strings.Compare(e.Name, name) })
+		if found && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
+			old := earlier.enclaves[k]
+			e.heard, e.Totals = old.heard, wire.Totals{Setting: old.Totals.Setting, Draw: old.Totals.Draw, Want: old.Totals.Want}
+		}
+	}
+}
+
+func (e enclave) usage() api.Usage {
+	t := e.Totals
+	return api.Usage{
+		Nodes: e.nodes, Answering: min(int(t.Answering), e.nodes), Throttled: int(t.Throttled),
+		SettingW: int64(t.Setting), DrawW: int64(t.Draw), WantW: int64(t.Want),
+	}
+}
+
+func add(sum *api.Usage, u api.Usage) {
+	sum.Nodes += u.Nodes
+	sum.Answering += u.Answering
+	sum.Throttled += u.Throttled
+	sum.SettingW += u.SettingW
+	sum.DrawW += u.DrawW
+	sum.WantW += u.WantW
+}
+
+// Usage sums the enclaves.
+func (s *Summary) Usage() (sum api.Usage) {
+	for _, e := range s.enclaves {
+		add(&sum, e.usage())
+	}
+	return sum
+}
+
+// Sample returns the summary as a point of a time series.
+func (s *Summary) Sample() api.Sample {
+	c, u := s.DescribeCap(), s.Usage()
+	return api.Sample{UnixMS: s.Time.UnixMilli(), CapW: c.CapW, EnforcedW: c.EnforcedW, SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW}
+}
+
+// Status describes the whole cluster.
+func (s *Summary) Status(roots []api.Root) api.Status {
+	status := api.Status{
+		Time: s.Time, Cap: s.DescribeCap(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
+		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Jobs: s.jobs,
+		Roots: roots, Managers: []api.Manager{}, Pending: []api.Pending{},
+	}
+	served := map[uint32]int{}
+	for _, e := range s.enclaves {
+		served[e.manager]++
+	}
+	for _, m := range s.view.Managers {
+		if m.Up {
+			status.Managers = append(status.Managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Manager]})
+		}
+	}
+	slices.SortFunc(status.Managers, func(a, b api.Manager) int { return a.ID - b.ID })
+	status.Managers = slices.Compact(status.Managers) // a restarted manager's two runs
+	for _, p := range s.pending {
+		entry, found := s.Entry(p.Revision)
+		if !found {
+			entry = api.Entry{Revision: p.Revision, Actor: "the cluster", Action: string(p.Kind), Summary: "finish a change that is not in the history"}
+			if p.Kind == state.SetFloor && s.Base != 0 {
+				entry.Summary = "confirm floors after the restore, with the highest setting reserved for each node until it answers"
+			}
+		}
+		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting)})
+	}
+	status.Warnings = s.warnings(status)
+	return status
+}

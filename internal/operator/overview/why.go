@@ -1,0 +1,108 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+)
+
+// Why says what limits a node, a job, an enclave or the nodes of a hostlist.
+func (d *Detail) Why(subject string) (why api.Why, found bool) {
+	kind, members := d.find(subject)
+	why = api.Why{Subject: subject, Kind: kind, Usage: members.usage()}
+	for limit, g := range groupBy(members, d.limitOf) {
+		why.Limits = append(why.Limits, api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g), Text: d.explain(limit)})
+	}
+	slices.SortFunc(why.Limits, func(a, b api.Limit) int {
+		return cmp.Or(b.Count-a.Count, cmp.Compare(a.Code, b.Code), cmp.Compare(a.Text, b.Text))
+	})
+	return why, len(members) > 0
+}
+
+func (d *Detail) find(subject string) (kind string, _ group) {
+	if m := d.node(subject); m != nil {
+		return "node", group{m}
+	}
+	for j, members := range d.inJob {
+		if j.Name == subject {
+			return "job", members
+		}
+	}
+	if i := slices.IndexFunc(d.enclaves, func(e enclave) bool { return e.Name == subject }); i >= 0 {
+		return "enclave", d.inEnclave[i]
+	}
+	names, _ := hostlist.Expand(subject) // what is no hostlist names nothing
+	slices.Sort(names)
+	if members, unknown := d.named(slices.Compact(names)); unknown == "" {
+		return "nodes", members
+	}
+	return "", nil
+}
+
+// limit is what holds a node back.
+type limit struct {
+	code     string
+	priority power.Priority // only where the cap does
+}
+
+func (d *Detail) limitOf(m *member) limit {
+	l := limit{code: d.limitCode(m)}
+	if l.code == "cap" {
+		l.priority = priorityOf(d.jobOf(m))
+	}
+	return l
+}
+
+// servedBefore reports whether a's wants are all met before b gets anything.
+func servedBefore(a, b power.Priority) bool {
+	return a != b && (a == power.High || b == power.Low)
+}
+
+func (d *Detail) limitCode(m *member) string {
+	filling, _, spare := d.view.Level.Split(d.Max - d.Min)
+	switch {
+	case !d.enclaves[m.enclave].Answering:
+		return "no_manager"
+	case m.moving:
+		return "moving"
+	case !m.Answering:
+		return "silent"
+	case m.state() != api.NodeThrottled:
+		return "none"
+	case m.Setting >= d.Max-d.Max/100: // shares move in steps
+		return "hardware"
+	case d.holdingOff():
+		return "hold_off"
+	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
+		return "catching_up"
+	}
+	return "cap"
+}
+
+func (d *Detail) explain(l limit) string {
+	if l.code != "cap" {
+		return map[string]string{
+			"none":        "not limited by power: nothing is being throttled",
+			"no_manager":  "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
+			"moving":      "at the floor while moving to another enclave",
+			"silent":      "at the floor because the agent does not answer; check `wattlease node` there, and the network",
+			"hardware":    fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", d.Max),
+			"hold_off":    "at the floor until the leases from before the restore have run out",
+			"catching_up": "throttled for the moment: demand has just risen, and the watts for it are on their way",
+		}[l.code]
+	}
+	filling, level, _ := d.view.Level.Split(d.Max - d.Min)
+	share := fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, level.Round())
+	if filling != l.priority {
+		share = fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
+	}
+	remedy := "the cap, the floor or the job's priority"
+	if l.priority == power.High {
+		remedy = "the cap or the floor"
+	}
+	return fmt.Sprintf("limited by the cap of %v: %s. For more, raise %s", d.Cap, share, remedy)
+}

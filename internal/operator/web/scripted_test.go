@@ -1,0 +1,182 @@
+package web_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/web"
+	"wattlease/internal/testutil/browsertest"
+)
+
+// script stands in for the API, for states that a small real cluster cannot reach or stay in.
+type script struct {
+	mu      sync.Mutex
+	answers map[string]answer // by path
+}
+
+type answer func(*http.Request) any
+
+func always(value any) answer { return func(*http.Request) any { return value } }
+
+func (s *script) on(path string, a answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers[path] = a
+}
+
+func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	value := s.answers[r.URL.Path](r)
+	s.mu.Unlock()
+	w.Header().Set("Content-Type", "application/json")
+	if problem, ok := value.(api.Problem); ok {
+		w.WriteHeader(problem.Status)
+	}
+	_ = json.NewEncoder(w).Encode(value)
+}
+
+func status(at time.Time, capW, enforcedW int64) api.Status {
+	return api.Status{
+		Time: at, Cap: api.Cap{CapW: capW, EnforcedW: enforcedW}, MinW: 1200, MaxW: 3100,
+		Roots: []api.Root{}, Managers: []api.Manager{}, Pending: []api.Pending{}, Warnings: []api.Warning{},
+	}
+}
+
+func openScripted(t *testing.T, enclaves ...api.EnclaveReadings) (*script, *browsertest.Tab) {
+	s := &script{answers: map[string]answer{
+		"/v1/whoami":  always(api.Account{Name: "night-shift", Role: api.RoleOperator}),
+		"/v1/status":  func(*http.Request) any { return status(time.Now(), 24e6, 24e6) },
+		"/v1/series":  always([]api.Sample{}),
+		"/v1/history": always([]api.Entry{}),
+		"/v1/jobs":    always(api.Jobs{Jobs: []api.Job{}}),
+		"/v1/why":     always(api.Why{Kind: "node", Limits: []api.Limit{}}),
+		"/v1/nodes":   always([]api.Node{{State: api.NodeOK}}),
+		"/v1/readings": func(*http.Request) any {
+			return api.Readings{Time: time.Now(), Enclaves: append([]api.EnclaveReadings{}, enclaves...)}
+		},
+	}}
+	server := httptest.NewServer(web.Handler(nil, s))
+	t.Cleanup(server.Close)
+	tab := browsertest.Open(t, server.URL+"/#token=any")
+	tab.See("#cap", "24 MW")
+	return s, tab
+}
+
+func TestMapOfAHundredThousandNodes(t *testing.T) {
+	t.Parallel()
+	const size = 250
+	var enclaves []api.EnclaveReadings
+	for first := 1; first <= 100_000; first += size {
+		readings := slices.Repeat([]int64{2000}, size)
+		enclaves = append(enclaves, api.EnclaveReadings{
+			Name: fmt.Sprintf("e%03d", len(enclaves)+1), Members: fmt.Sprintf("n[%06d-%06d]", first, first+size-1),
+			States: strings.Repeat("o", size), SettingW: readings, DrawW: readings,
+		})
+	}
+	_, tab := openScripted(t, enclaves...)
+	tab.Await(`document.querySelector("#map").height > 500`)
+
+	// The first tile's cells start under its 17-pixel label, 2 pixels each and 32 across.
+	corner := browsertest.Eval[struct{ X, Y float64 }](tab, `document.querySelector("#map").getBoundingClientRect().toJSON()`)
+	tab.Do(chromedp.MouseClickXY(corner.X+3*2+1, corner.Y+17+2*2+1))
+	tab.See("#detail-name", "Node n000068")
+	tab.Press(kb.ArrowDown + kb.ArrowRight)
+	tab.See("#detail-name", "Node n000101")
+	tab.Press(kb.PageDown + kb.ArrowLeft)
+	tab.See("#detail-name", "Node n000250")
+
+	tab.Fill("#subject", "n099999"+kb.Enter)
+	tab.See("#detail-name", "Node n099999")
+	tab.Do(chromedp.Focus(chromedp.CSS("#map")))
+	tab.Press(kb.ArrowRight + kb.ArrowRight + kb.PageDown)
+	tab.See("#detail-name", "Node n100000")
+
+	tab.Do(chromedp.EmulateViewport(360, 740))
+	tab.Await(`innerWidth === 360 && document.documentElement.scrollWidth <= 360`)
+}
+
+func TestPageExpandsHostlistsAsTheServerDoes(t *testing.T) {
+	t.Parallel()
+	_, tab := openScripted(t)
+	list := hostlist.Compress(strings.Fields("login n8 n9 n10 n11 n010 n099 n100 r1c2-ib r1c3-ib r2c2-ib 7 8 solo5 x9007199254740993 x9007199254740994"))
+	want, err := hostlist.Expand(list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := browsertest.Eval[[]string](tab, fmt.Sprintf(`import("/page/hostlist.js").then(m => m.expand(%q))`, list))
+	if !slices.Equal(got, want) {
+		t.Errorf("%s expands to %v, want %v", list, got, want)
+	}
+}
+
+func TestOldDataIsStaleEvenWhileARootAnswers(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	tab.See("#freshness", "Live")
+	s.on("/v1/status", always(status(time.Now(), 24e6, 24e6)))
+	tab.See("#stale", "This page has had no new data")
+	s.on("/v1/readings", always(api.Problem{Status: http.StatusServiceUnavailable, Code: api.CodeUnknown, Message: "busy"}))
+	s.on("/v1/status", func(*http.Request) any { return status(time.Now(), 24e6, 24e6) })
+	tab.See("#stale", "(map)")
+}
+
+func TestHiddenPageAsksForNothing(t *testing.T) {
+	t.Parallel()
+	_, tab := openScripted(t)
+	// Headless Chromium never hides a tab, so the page is told that it is hidden.
+	const setHidden = `Object.defineProperty(document, "hidden", {value: %t, configurable: true}); document.dispatchEvent(new Event("visibilitychange"))`
+	browsertest.Eval[bool](tab, fmt.Sprintf(setHidden, true)+`; calls = 0; (real => { fetch = (...args) => (calls++, real(...args)) })(fetch); true`)
+	tab.See("#stale", "This page has had no new data")
+	if calls := browsertest.Eval[int](tab, "calls"); calls != 0 {
+		t.Errorf("a hidden page made %d calls", calls)
+	}
+	browsertest.Eval[bool](tab, fmt.Sprintf(setHidden, false))
+	tab.See("#freshness", "Live")
+}
+
+func TestChangeWithALostAnswerIsFollowedUntilEnforced(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	var tries []api.SetCap
+	s.on("/v1/cap", func(r *http.Request) any {
+		var request api.SetCap
+		if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
+			t.Error(err)
+		}
+		if request.DryRun {
+			return api.Saved{Revision: 7, Preview: &api.Preview{Effects: []api.Effect{}}}
+		}
+		if tries = append(tries, request); len(tries) == 1 {
+			return api.Problem{Status: http.StatusServiceUnavailable, Code: api.CodeUnknown, Message: "the leader changed"}
+		}
+		want := api.SetCap{CapW: 16_100_000, Change: api.Change{RequestID: tries[0].RequestID, Reason: "heat", IfRevision: 7}}
+		if request != want || request.RequestID == "" {
+			t.Errorf("the page retried with %+v, want %+v", request, want)
+		}
+		return api.Saved{Revision: 9}
+	})
+	s.on("/v1/revisions/9", always(api.Progress{WaitingFor: "n[0001-0064]"}))
+	tab.Click("#change-cap")
+	tab.Fill("#cap-amount", "16.1")
+	tab.Fill("#cap-reason", "heat"+kb.Enter)
+	tab.Click("#cap-confirm")
+	s.on("/v1/status", func(*http.Request) any { return status(time.Now(), 16_100_000, 24e6) })
+	tab.See("#progress", "saved as revision 9, and is not yet enforced. Waiting for n[0001-0064]")
+	tab.See("#cap", "16.1 MW")
+	tab.See("#enforced", "24 MW")
+	tab.See("#enforced-note", "7.90 MW still to cut")
+	s.on("/v1/revisions/9", always(api.Progress{Enforced: true}))
+	tab.See("#progress", "was enforced on every node")
+}

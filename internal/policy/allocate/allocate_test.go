@@ -1,0 +1,217 @@
+package allocate
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+const (
+	span    = 1900
+	highest = 3100
+)
+
+var hardware = Range{Min: highest - span, Max: highest, Idle: highest - span}
+
+func drawPool(t *rapid.T) *Pool {
+	p := &Pool{}
+	p.Reset(span, Inertia{})
+	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
+		most := rapid.IntRange(0, span).Draw(t, "most")
+		p.Add(place, power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most))
+	}
+	return p
+}
+
+func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := drawPool(t)
+		all := p.Taken(2 * Top(span))
+		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
+		level := p.Fill(Level(rapid.IntRange(0, 4*span).Draw(t, "old")), 0, budget)
+		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs), span)+2*spareStep {
+			t.Fatalf("%d W of %d W unused", unused, budget)
+		}
+		short, served := uint8(tiers), uint8(0)
+		for i, share := range p.Shares(nil, level) {
+			n := p.needs[i]
+			if share < power.Watts(n.want)-nodeStep {
+				short = min(short, n.tier)
+			}
+			if share > power.Watts(n.want) {
+				served = tierSpare
+			} else if share > 0 {
+				served = max(served, n.tier)
+			}
+		}
+		if served > short {
+			t.Fatalf("tier %d is served while tier %d is short", served, short)
+		}
+	})
+}
+
+func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
+	changed := func(messages int) (nodes int) {
+		var load Load
+		for range messages {
+			load.Count()
+		}
+		load.Turn(0)
+		var p Pool
+		p.Reset(span, load.Inertia(0))
+		for place := range 400 {
+			p.Add(place, power.Normal, 1000, span, span)
+		}
+		level := p.Fill(0, 0, 400*950)
+		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
+			t.Errorf("%d W taken of %d", taken, 400*950)
+		}
+		for _, share := range p.Shares(nil, level) {
+			if share != 1000 {
+				nodes++
+			}
+		}
+		return nodes
+	}
+	if idle, behind := changed(10), changed(5000); idle != 400 || behind > 150 {
+		t.Fatalf("%d nodes changed when idle, %d when behind", idle, behind)
+	}
+}
+
+func TestSmallNodesGetFineSteps(t *testing.T) {
+	var p Pool
+	p.Reset(span/10, Inertia{})
+	for place := range 100 {
+		p.Add(place, power.Normal, 0, span/10, span/10)
+	}
+	shares := p.Shares(nil, p.Fill(0, 0, 100*100))
+	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
+		t.Fatalf("shares from %d W to %d W, want about 100 W", low, high)
+	}
+}
+
+func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
+	var p Pool
+	p.Reset(span, Inertia{})
+	if level := p.Fill(Top(span), 2500, 100_000); level > 2500+band {
+		t.Fatalf("an empty pool is at level %v", level)
+	}
+}
+
+func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
+	has := make([]power.Watts, 100)
+	for i := range has {
+		has[i] = 700
+	}
+	var load Load
+	for now := ms(0); now <= clock.Time(inertiaRound); now += ms(50) {
+		for range 5000 {
+			load.Count()
+		}
+		load.Turn(now)
+		var p Pool
+		p.Reset(span, load.Inertia(0))
+		for place, w := range has {
+			p.Add(place, power.High, w, 1000, 1000)
+		}
+		has = p.Shares(nil, span)
+	}
+	if least := slices.Min(has); least != 1000 {
+		t.Fatalf("a node still has %d W of 1000 W", least)
+	}
+}
+
+func TestCurveAgainstAPlainSum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := drawPool(t)
+		var c Curve
+		p.Curve(&c)
+		level := power.Watts(rapid.IntRange(0, 4*span).Draw(t, "level"))
+		var want power.Watts
+		for _, n := range p.needs {
+			want += min(max(level-power.Watts(n.tier)*span, 0), power.Watts(n.want))
+			want += min(max(level-tierSpare*span, 0), power.Watts(n.most-n.want))
+		}
+		// Between knots, a node is wrong by at most a quarter of their distance.
+		if got, bound := c.At(Level(level), span), power.Watts(len(p.needs))*(span/knotsPerTier/4+3); got < want-bound || got > want+bound {
+			t.Fatalf("curve gives %d, the plain sum %d", got, want)
+		}
+	})
+}
+
+func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
+	curve := func(nodes int, want power.Watts) *Curve {
+		var p Pool
+		p.Reset(span, Inertia{})
+		for place := range nodes {
+			p.Add(place, power.Normal, 0, want, span)
+		}
+		c := &Curve{}
+		p.Curve(c)
+		return c
+	}
+	enclaves := []Enclave{
+		{Nodes: 100, Wants: curve(100, span)}, {Nodes: 300, Wants: curve(300, span)},
+		{Nodes: 100, Wants: curve(100, 200)}, {Nodes: 100, Fixed: 80_000},
+	}
+	Divide(enclaves, 500_000, span, 0)
+	for i, each := range []power.Watts{1000, 1000, 200, 800} {
+		if got := enclaves[i].Share / power.Watts(enclaves[i].Nodes); got < each-5 || got > each+5 {
+			t.Errorf("enclave %d: %d W a node, want %d", i, got, each)
+		}
+	}
+}
+
+func TestProbesGrowUntilTheNodeIsNotThrottled(t *testing.T) {
+	var e Estimate
+	e.Assume(1500, hardware)
+	e.Observe(0, 1500, false, hardware)
+	probes := 0
+	for ; e.Want < 3000; probes++ {
+		e.Observe(0, e.Want, true, hardware)
+	}
+	if probes < 2 || probes > 3 {
+		t.Errorf("%d probes from 1500 W to 3000 W", probes)
+	}
+	if e.Observe(0, 2000, true, hardware); e.Want < 3000 {
+		t.Error("being throttled lowered the want")
+	}
+	if e.Observe(0, 1<<39, false, hardware); e.Want != highest {
+		t.Errorf("an absurd draw gave a want of %d", e.Want)
+	}
+}
+
+// staggered returns a job whose nodes were sampled one a millisecond, all at draw.
+func staggered(draw power.Watts) (job []*Estimate) {
+	for i := range 50 {
+		e := &Estimate{Limit: draw}
+		e.Assume(draw, hardware)
+		e.Observe(ms(i), draw, false, hardware)
+		job = append(job, e)
+	}
+	return job
+}
+
+func ms(n int) clock.Time { return clock.Time(time.Duration(n) * time.Millisecond) }
+
+func TestTheFirstNodesSampledSpeakForTheirJob(t *testing.T) {
+	rising, falling, noisy := staggered(1500), staggered(2800), staggered(1500)
+	for i := range 12 {
+		rising[i].Observe(ms(100+i), 1500, true, hardware)
+		falling[i].Observe(ms(100+i), 1500, false, hardware)
+	}
+	for i := 0; i < 48; i += 12 {
+		noisy[i].Observe(ms(100+i), 1500, true, hardware)
+	}
+	FollowSwing(ms(111), rising, hardware)
+	FollowSwing(ms(111), falling, hardware)
+	FollowSwing(ms(147), noisy, hardware)
+	if rising[40].Want != highest || falling[40].Want > 1700 || noisy[49].Want != 1500 {
+		t.Fatalf("wants of nodes not yet sampled: %d rising, %d falling, %d noisy", rising[40].Want, falling[40].Want, noisy[49].Want)
+	}
+}

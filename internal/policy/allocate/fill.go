@@ -1,0 +1,49 @@
+package allocate
+
+import (
+	"math"
+
+	"wattlease/internal/base/power"
+)
+
+// resolution is the smallest change of level worth looking for.
+const resolution = 1.0 / 64
+
+// fill returns a level, at most top, at which taken leaves between nothing and
+// slack of the budget unused. It keeps the old level if that one does, so small
+// changes of wants move nobody else's watts. taken must not fall as the level rises.
+func fill(old, top Level, budget, slack power.Watts, taken func(Level) power.Watts) Level {
+	unused := budget - taken(old)
+	if unused >= 0 && unused <= slack {
+		return old
+	}
+	// Gallop away from the old level until the aim is bracketed, then bisect.
+	low, high := Level(0), top
+	level, stride := old, Level(2)
+	for {
+		if unused >= slack/2 {
+			low = level
+			level = min(low+stride, (low+high)/2)
+		} else {
+			high = level
+			level = max(high-stride, (low+high)/2)
+		}
+		if high-low < resolution {
+			if high == top && taken(top) <= budget {
+				return top
+			}
+			return low
+		}
+		stride *= 4
+		if unused = budget - taken(level); unused >= slack*3/8 && unused <= slack*5/8 {
+			return level
+		}
+	}
+}
+
+// dither returns the i-th of a sequence that covers [0, 1) evenly, whatever its
+// length. Shares move in steps, and their dithers make them take turns.
+func dither(i int) float64 {
+	_, fraction := math.Modf(float64(i) * math.Phi)
+	return fraction
+}

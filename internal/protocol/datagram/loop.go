@@ -1,0 +1,304 @@
+// Package datagram is the event loop of all three roles. One goroutine receives
+// and authenticates messages, runs timers and posted functions, and sends what
+// these produce.
+package datagram
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// LargeBuffer is the socket buffer of managers and roots, which thousands of
+	// nodes may write to at once.
+	LargeBuffer = 8 << 20
+
+	batchSize = 64                   // datagrams to a system call, and sockets to a turn
+	slotSize  = seal.MaxDatagram + 1 // so that a longer datagram shows as too long
+
+	// Reading is bounded, so that Step runs under any flood. But it may take several
+	// times as long as Step did: a Step that is busy asking for answers only gets
+	// busier if they stay unread.
+	readShare    = 4
+	shortestRead = 2 * time.Millisecond
+	longestRead  = 100 * time.Millisecond
+
+	turnPosts = 256
+
+	widest     = 40 // sockets for one address
+	maxPosts   = 1024
+	busyTurns  = 16 // without a pause, after which other goroutines get the core
+	longestNap = time.Hour
+	stoppedNap = time.Millisecond // between looks at a clock that has stopped
+)
+
+// ErrStopped is returned by Post once the loop has ended.
+var ErrStopped = errors.New("the process is stopping")
+
+// Handler is what a loop drives. All calls come from the loop's goroutine.
+type Handler interface {
+	// Receive takes an authentic message, which arrived no later than now and is
+	// valid until Receive returns. Socket indexes Config.Addrs.
+	Receive(now clock.Time, socket int, from netip.AddrPort, m wire.Message)
+
+	// Step is called at the start, after every batch of messages and posted
+	// functions, and at the time that it last returned.
+	Step(now clock.Time) (next clock.Time)
+}
+
+// Config describes a loop.
+type Config struct {
+	// Addrs has one address for each socket. Port 0 takes a free port, and an
+	// invalid IP every address of the machine.
+	Addrs  []netip.AddrPort
+	Sealer *seal.Sealer
+	Buffer int          // bytes for each socket, each way; 0 for the system's default
+	Clock  clock.Clock  // nil for clock.Steady
+	Log    *slog.Logger // nil for none
+	Filter Filter
+
+	// Commit, if set, is called after each turn and before any datagram leaves.
+	// An error ends the loop with nothing more sent.
+	Commit func() error
+}
+
+// Loop owns some sockets and the goroutine that serves them.
+type Loop struct {
+	config   Config
+	sockets  []socket
+	poller   *poller
+	handler  Handler
+	counters counters
+	delayed  delayLine
+	failure  error
+
+	in, out *batch
+	queued  int            // slots of out in use
+	via     [batchSize]int // each slot's socket
+
+	armed    clock.Time // what the timer is set for; 0 once it has fired
+	lastStep clock.Time
+	readFor  time.Duration // how long the next turn may read
+
+	posts   chan func()
+	rung    atomic.Bool
+	stopped chan struct{}
+}
+
+// Listen opens the sockets. The caller must Close the loop.
+func Listen(config Config) (*Loop, error) {
+	if config.Clock == nil {
+		config.Clock = clock.Steady{}
+	}
+	p, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("start the event loop: %w", err)
+	}
+	l := &Loop{
+		config: config, poller: p, in: newBatch(), out: newBatch(),
+		counters: counters{dropped: map[string]uint64{}, warned: map[string]time.Time{}},
+		posts:    make(chan func(), maxPosts), stopped: make(chan struct{}),
+	}
+	if err := l.open(); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Loop) open() error {
+	for i, addr := range l.config.Addrs {
+		if err := l.add(i, addr, false); err != nil {
+			return err
+		}
+	}
+	for i, s := range l.sockets {
+		if s.buffer < l.config.Buffer {
+			if l.config.Log != nil {
+				l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
+					slog.Int("bytes", s.buffer), slog.Int("wanted", l.config.Buffer))
+			}
+			if err := l.widen(i, min(l.config.Buffer/max(s.buffer, 1), widest)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// widen makes up for a machine that allows only small buffers, by receiving
+// through several sockets. The first was bound unshared, so a second process
+// still finds the address taken.
+func (l *Loop) widen(index, sockets int) error {
+	err := l.sockets[index].share()
+	for ; sockets > 1 && err == nil; sockets-- {
+		err = l.add(index, l.Addr(index), true)
+	}
+	return err
+}
+
+func (l *Loop) add(index int, addr netip.AddrPort, join bool) error {
+	s, err := listen(addr, l.config.Buffer, join)
+	if err != nil {
+		return err
+	}
+	s.index = index
+	l.sockets = append(l.sockets, s)
+	return l.poller.watch(s.fd, len(l.sockets)-1, 0)
+}
+
+// Addr returns a socket's address, with the port that it took.
+func (l *Loop) Addr(socket int) netip.AddrPort { return l.sockets[socket].addr }
+
+// Close frees the sockets. It must not be called while Run runs.
+func (l *Loop) Close() {
+	for _, s := range l.sockets {
+		_ = unix.Close(s.fd) // nothing is buffered
+	}
+	l.sockets = nil
+	l.poller.close()
+}
+
+// Post has f run on the loop's goroutine, followed by Step. It waits while many
+// functions are queued, so the loop's own goroutine must not call it. If the
+// loop ends first, f never runs; see Stopped.
+func (l *Loop) Post(ctx context.Context, f func()) error {
+	select {
+	case <-l.stopped:
+		return ErrStopped
+	default:
+	}
+	select {
+	case l.posts <- f:
+		l.Wake()
+		return nil
+	case <-l.stopped:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Wake has Step called soon. It never waits, and any goroutine may call it.
+func (l *Loop) Wake() {
+	if !l.rung.Swap(true) {
+		l.poller.ring()
+	}
+}
+
+// Stopped is closed when Run returns.
+func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
+
+// Run drives h until ctx ends, which is not an error. It may be called once.
+func (l *Loop) Run(ctx context.Context, h Handler) error {
+	defer close(l.stopped)
+	defer context.AfterFunc(ctx, l.Wake)()
+	l.handler = h
+	err := l.poller.run(func() (stop bool) {
+		for turns := 1; ; turns++ {
+			more := l.turn()
+			if stop = ctx.Err() != nil || l.failure != nil; stop || !more {
+				return stop
+			}
+			if turns%busyTurns == 0 {
+				yield()
+			}
+		}
+	})
+	return errors.Join(err, l.failure)
+}
+
+// turn does a bounded amount of work, and reports whether more is waiting.
+func (l *Loop) turn() (more bool) {
+	began := time.Now()
+	for more = l.read(); more && time.Since(began) < l.readFor; {
+		more = l.read()
+	}
+	waiting := len(l.posts)
+	for range min(waiting, turnPosts) {
+		(<-l.posts)()
+	}
+	l.release()
+	began = time.Now()
+	now := l.config.Clock.Now()
+	next := l.handler.Step(now)
+	l.flush()
+	l.readFor = min(max(readShare*time.Since(began), shortestRead), longestRead)
+	return !l.schedule(now, next) || more || waiting > turnPosts
+}
+
+// read takes one batch from each socket that has any, and reports whether more
+// may be waiting.
+func (l *Loop) read() (more bool) {
+	events := l.poller.ready()
+	for _, e := range events {
+		switch e.Fd {
+		case sourceTimer:
+			l.armed = 0
+		case sourceBell:
+			l.rung.Store(false)
+		default:
+			more = l.receive(&l.sockets[e.Fd]) == batchSize || more
+		}
+	}
+	return more || len(events) == batchSize
+}
+
+func (l *Loop) receive(s *socket) int {
+	n := l.in.receive(s.fd)
+	now := l.config.Clock.Now() // after the read: leases are timed from arrival
+	for i := range n {
+		p, data := Packet{Socket: s.index, Peer: l.in.peers[i].get()}, l.in.data[i][:l.in.headers[i].length]
+		if l.passes(p, data) {
+			l.deliver(p, data, now)
+		}
+	}
+	return n
+}
+
+func (l *Loop) deliver(p Packet, data []byte, now clock.Time) {
+	m, err := l.config.Sealer.Open(data)
+	if err != nil {
+		l.drop(err.Error(), p.Peer, err)
+		return
+	}
+	l.counters.received.Add(1)
+	l.handler.Receive(now, p.Socket, p.Peer, m)
+}
+
+// schedule sets the timer for next, or for a delayed datagram that is due
+// sooner. It returns false if that time has come.
+func (l *Loop) schedule(stepped, next clock.Time) bool {
+	stopped := stepped == l.lastStep
+	l.lastStep = stepped
+	if next == l.armed && next > stepped && len(l.delayed) == 0 {
+		return true
+	}
+	wait := longestNap
+	if now := l.config.Clock.Now(); next < now.Add(longestNap) {
+		wait = next.Sub(now)
+	}
+	if stopped {
+		wait = max(wait, stoppedNap)
+	}
+	if len(l.delayed) > 0 {
+		wait = min(wait, l.delayed[0].due.Sub(clock.Steady{}.Now()))
+	}
+	if wait <= 0 {
+		return false
+	}
+	l.poller.arm(wait)
+	l.armed = next
+	return true
+}

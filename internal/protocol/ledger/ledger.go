@@ -1,0 +1,194 @@
+// Package ledger keeps a parent's account of the watts it has leased out. The
+// root uses it for enclaves and each manager for nodes. All amounts are
+// headroom: watts above the floors.
+//
+// The ledger never knows less than a child may have. Its invariant: the highest
+// live leases sent since the parent received some offer sum to at most the
+// highest offer that the parent has received since.
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+// maxSteps bounds an account's memory. Beyond it, leases are merged upwards.
+const maxSteps = 8
+
+// Ledger holds one parent's accounts. The zero value is empty, with limit 0.
+type Ledger struct {
+	limit    power.Watts
+	offered  power.Watts
+	held     power.Watts
+	accounts []*Account
+}
+
+// Account is one child's entry in a Ledger.
+type Account struct {
+	ledger *Ledger
+	offer  power.Watts
+	held   power.Watts
+	// steps are the leases that the child may still be using, oldest first.
+	// Watts fall along it, while sequence numbers and expiries rise.
+	steps  []step
+	expiry clock.Time // the latest of any lease sent
+}
+
+type step struct {
+	seq    uint64
+	watts  power.Watts
+	expiry clock.Time
+}
+
+// Limit returns the parent's own newest offer.
+func (l *Ledger) Limit() power.Watts { return l.limit }
+
+// SetLimit records the parent's own newest offer. Call Fit before the next Send.
+func (l *Ledger) SetLimit(limit power.Watts) { l.limit = limit }
+
+// Offered returns the sum of all offers.
+func (l *Ledger) Offered() power.Watts { return l.offered }
+
+// Held returns the most that all children together may still have.
+func (l *Ledger) Held() power.Watts { return l.held }
+
+// Fits reports whether all that children may have is within the limit.
+func (l *Ledger) Fits() bool { return l.held <= l.limit }
+
+// Fit lowers all offers in proportion if they exceed the limit.
+func (l *Ledger) Fit() {
+	if total := l.offered; total > l.limit {
+		for _, a := range l.accounts {
+			a.Lower(Scale(a.offer, l.limit, total))
+		}
+	}
+}
+
+// Scale returns part's share of limit, rounded down, where limit < total and
+// part is one of the amounts that sum to total.
+func Scale(part, limit, total power.Watts) power.Watts {
+	hi, lo := bits.Mul64(uint64(part), uint64(limit))
+	share, _ := bits.Div64(hi, lo, uint64(total))
+	return power.Watts(share)
+}
+
+// Open adds a child that holds nothing.
+func (l *Ledger) Open() *Account {
+	a := &Account{ledger: l}
+	l.accounts = append(l.accounts, a)
+	return a
+}
+
+// Close forgets a child that is known to hold nothing.
+func (a *Account) Close() {
+	a.steps = nil
+	a.setOffer(0)
+	i := slices.Index(a.ledger.accounts, a)
+	a.ledger.accounts = slices.Delete(a.ledger.accounts, i, i+1)
+}
+
+// Inherit records what a predecessor left: the child may hold held until expiry,
+// or until it acknowledges anything. It comes before any Send.
+func (a *Account) Inherit(offer, held power.Watts, expiry clock.Time) {
+	a.record(0, held, expiry)
+	a.setOffer(offer)
+}
+
+// Offer returns what the child's next lease may carry.
+func (a *Account) Offer() power.Watts { return a.offer }
+
+// Held returns the most that the child may still have. It is never below Offer.
+func (a *Account) Held() power.Watts { return a.held }
+
+// Sent returns the most that the child may have from the leases sent so far.
+func (a *Account) Sent() power.Watts {
+	if len(a.steps) == 0 {
+		return 0
+	}
+	return a.steps[0].watts
+}
+
+// Lower cuts the offer to at most w. Leases already sent stay held.
+func (a *Account) Lower(w power.Watts) {
+	if w < a.offer {
+		a.setOffer(w)
+	}
+}
+
+// Raise lifts the offer towards w, as far as there is room. A parent that is
+// over its limit only lowers.
+func (a *Account) Raise(w power.Watts) {
+	if l := a.ledger; w > a.offer && l.Fits() {
+		a.setOffer(min(w, a.held+l.limit-l.held))
+	}
+}
+
+// Send records a lease before it is sent, and returns its watts: the offer, or
+// atMost if that is less. Sequence numbers start at 1 and rise. By expiry, on the
+// parent's clock, the lease is sure to have run out.
+func (a *Account) Send(seq uint64, atMost power.Watts, expiry clock.Time) power.Watts {
+	w := min(a.offer, atMost)
+	a.record(seq, w, expiry)
+	return w
+}
+
+// Ack records the child's word that it will have at most holding until it gets
+// a lease newer than seq. Such a word stays true, so its age does not matter.
+func (a *Account) Ack(seq uint64, holding power.Watts) {
+	covered := 0
+	for covered < len(a.steps) && a.steps[covered].seq <= seq && a.steps[covered].watts > holding {
+		covered++
+	}
+	if covered == 0 {
+		return
+	}
+	if covered == len(a.steps) || a.steps[covered].watts < holding {
+		covered--
+		a.steps[covered].watts = holding
+	}
+	a.drop(covered)
+}
+
+// Lapse forgets the leases that had run out by t. The caller's own parent must
+// have confirmed it since t, or must confirm the result before it is used.
+func (a *Account) Lapse(t clock.Time) {
+	lapsed := 0
+	for lapsed < len(a.steps) && a.steps[lapsed].expiry < t {
+		lapsed++
+	}
+	if lapsed > 0 {
+		a.drop(lapsed)
+	}
+}
+
+func (a *Account) record(seq uint64, w power.Watts, expiry clock.Time) {
+	a.expiry = max(a.expiry, expiry)
+	n := len(a.steps)
+	for n > 0 && a.steps[n-1].watts <= w {
+		n--
+	}
+	a.steps = append(a.steps[:n], step{seq, w, a.expiry})
+	if len(a.steps) > maxSteps {
+		// The oldest and the two newest stay exact: the first decides what lapses
+		// next, and the others what the next acknowledgement frees.
+		const middle = maxSteps / 2
+		a.steps[middle+1].watts = a.steps[middle].watts
+		a.steps = slices.Delete(a.steps, middle, middle+1)
+	}
+}
+
+func (a *Account) drop(oldest int) {
+	a.steps = slices.Delete(a.steps, 0, oldest)
+	a.setOffer(a.offer)
+}
+
+// setOffer also brings held and the ledger's totals up to date.
+func (a *Account) setOffer(offer power.Watts) {
+	held := max(offer, a.Sent())
+	a.ledger.offered += offer - a.offer
+	a.ledger.held += held - a.held
+	a.offer, a.held = offer, held
+}

@@ -1,0 +1,189 @@
+// Package seal turns messages into authenticated datagrams and back.
+//
+// A datagram is a version byte, the sender's run (8 bytes), a counter (8 bytes),
+// the encoded message, and the first 16 bytes of the HMAC-SHA256 of all that.
+// The key is that of the node or manager that the message's route names.
+package seal
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"math/rand/v2"
+
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// MaxDatagram is the longest datagram, in bytes. It fits any IPv6 path.
+	MaxDatagram = 1200
+
+	version    = 1
+	headerSize = 1 + 8 + 8
+	tagSize    = 16
+
+	_ = uint(MaxDatagram - headerSize - wire.MaxMessage - tagSize) // every message fits
+)
+
+// The reasons for which Open refuses a datagram.
+var (
+	ErrOversized    = errors.New("oversized")
+	ErrVersion      = errors.New("unknown version")
+	ErrMalformed    = errors.New("malformed")
+	ErrMisaddressed = errors.New("misaddressed")
+	ErrSignature    = errors.New("bad signature")
+	ErrReplayed     = errors.New("replayed")
+)
+
+// channel is the state kept for one key. Counting for each key, not for each
+// sender, keeps a receiver's window small however many others the sender has.
+type channel struct {
+	mac   hash.Hash
+	sent  uint64
+	heard windows
+}
+
+// Sealer seals and opens one process's datagrams. It is not safe for concurrent use.
+type Sealer struct {
+	role     wire.Role
+	manager  uint32 // this manager's id
+	secret   *Key   // nil on a node
+	run      uint64
+	nodes    map[string]*channel
+	managers map[uint32]*channel
+	encoder  wire.Encoder
+	decoder  wire.Decoder
+	sum      [sha256.Size]byte
+}
+
+// ForNodes returns the Sealer of an agent that holds the keys of these nodes.
+func ForNodes(keys map[string]Key) *Sealer {
+	s := newSealer(wire.RoleNode, nil)
+	for name, key := range keys {
+		s.nodes[name] = &channel{mac: hmac.New(sha256.New, key[:])}
+	}
+	return s
+}
+
+// ForManager returns the Sealer of one manager.
+func ForManager(secret Key, id uint32) *Sealer {
+	s := newSealer(wire.RoleManager, &secret)
+	s.manager = id
+	return s
+}
+
+// ForRoot returns the Sealer of a root.
+func ForRoot(secret Key) *Sealer { return newSealer(wire.RoleRoot, &secret) }
+
+func newSealer(role wire.Role, secret *Key) *Sealer {
+	return &Sealer{
+		role: role, secret: secret,
+		run:   rand.Uint64(),
+		nodes: map[string]*channel{}, managers: map[uint32]*channel{},
+	}
+}
+
+// Seal appends m's datagram to buf. It fails if m is too long, or is not this
+// process's to send.
+func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
+	route := m.Route()
+	c, known := s.channel(route)
+	if c == nil || route.From != s.role {
+		return buf, ErrMisaddressed
+	}
+	if !known {
+		s.keep(route, c)
+	}
+	c.sent++
+	start := len(buf)
+	buf = append(buf, version)
+	buf = binary.BigEndian.AppendUint64(buf, s.run)
+	buf = binary.BigEndian.AppendUint64(buf, c.sent)
+	buf = s.encoder.Append(buf, m)
+	if len(buf)-start > headerSize+wire.MaxMessage {
+		return buf[:start], ErrOversized
+	}
+	return append(buf, s.tag(c, buf[start:])...), nil
+}
+
+// Open returns the message in an authentic, fresh datagram that is meant for
+// this process. The message is valid until the next call.
+func (s *Sealer) Open(datagram []byte) (wire.Message, error) {
+	switch {
+	case len(datagram) > MaxDatagram:
+		return nil, ErrOversized
+	case len(datagram) <= headerSize+tagSize:
+		return nil, ErrMalformed
+	case datagram[0] != version:
+		return nil, ErrVersion
+	}
+	signed, tag := datagram[:len(datagram)-tagSize], datagram[len(datagram)-tagSize:]
+	m, err := s.decoder.Decode(signed[headerSize:])
+	if err != nil {
+		return nil, ErrMalformed
+	}
+	route := m.Route()
+	if route.To != s.role {
+		return nil, ErrMisaddressed
+	}
+	c, known := s.channel(route)
+	if c == nil {
+		return nil, ErrMisaddressed
+	}
+	if !hmac.Equal(tag, s.tag(c, signed)) {
+		return nil, ErrSignature
+	}
+	if !known { // only now, so that forged names take no memory
+		s.keep(route, c)
+	}
+	limits := managerMemory
+	if usesNodeKey(route) {
+		limits = nodeMemory
+	}
+	run, counter := binary.BigEndian.Uint64(signed[1:]), binary.BigEndian.Uint64(signed[9:])
+	if !c.heard.of(run, limits).admit(counter) {
+		return nil, ErrReplayed
+	}
+	return m, nil
+}
+
+func usesNodeKey(r wire.Route) bool { return r.From == wire.RoleNode || r.To == wire.RoleNode }
+
+// channel returns the state for the route's key, or nil if that key is not this
+// process's to use. A channel that is not yet known has still to be kept.
+func (s *Sealer) channel(r wire.Route) (c *channel, known bool) {
+	if usesNodeKey(r) {
+		c = s.nodes[r.Node]
+	} else {
+		c = s.managers[r.Manager]
+	}
+	if c != nil || s.secret == nil {
+		return c, true
+	}
+	var key Key
+	switch {
+	case usesNodeKey(r):
+		key = s.secret.Node(r.Node)
+	case s.role == wire.RoleRoot || r.Manager == s.manager:
+		key = s.secret.manager(r.Manager)
+	default:
+		return nil, true
+	}
+	return &channel{mac: hmac.New(sha256.New, key[:])}, false
+}
+
+func (s *Sealer) keep(r wire.Route, c *channel) {
+	if usesNodeKey(r) {
+		s.nodes[r.Node] = c
+	} else {
+		s.managers[r.Manager] = c
+	}
+}
+
+func (s *Sealer) tag(c *channel, signed []byte) []byte {
+	c.mac.Reset()
+	c.mac.Write(signed)
+	return c.mac.Sum(s.sum[:0])[:tagSize]
+}

@@ -1,0 +1,206 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math"
+	"net/netip"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+)
+
+const (
+	// MaxMessage is the longest encoding. With its seal it stays within 1,200 bytes.
+	MaxMessage = 1150
+
+	// MaxName is the longest name of a node or an enclave, in bytes.
+	MaxName = 63
+
+	// maxWatts keeps sums of decoded powers far from overflow.
+	maxWatts = 1 << 40
+
+	// pageBytes is what a list's items may take beside the longest Tenure and Page.
+	pageBytes = MaxMessage - 130
+)
+
+// ErrMalformed is returned for bytes that no Encoder writes.
+var ErrMalformed = errors.New("malformed message")
+
+// Encoder encodes messages without allocating.
+type Encoder struct{ c codec }
+
+// Append appends m's encoding to buf.
+func (e *Encoder) Append(buf []byte, m Message) []byte {
+	e.c = codec{buf: append(buf, byte(m.Route().Kind))}
+	m.fields(&e.c)
+	return e.c.buf
+}
+
+// Decoder decodes messages into storage that it reuses.
+type Decoder struct {
+	c        codec
+	messages [KindReadings + 1]Message
+}
+
+// Decode returns the message in data, which is valid until the next call.
+// Its strings may be kept.
+func (d *Decoder) Decode(data []byte) (Message, error) {
+	if d.messages[KindAnnounce] == nil {
+		for _, m := range []Message{
+			&Announce{}, &Call{}, &Report{}, &Grant{}, &Hello{}, &Welcome{},
+			&Summary{}, &Offer{}, &Revoke{}, &Roster{}, &Progress{}, &Readings{},
+		} {
+			d.messages[m.Route().Kind] = m
+		}
+	}
+	if len(data) == 0 || len(data) > MaxMessage || data[0] == 0 || int(data[0]) >= len(d.messages) {
+		return nil, ErrMalformed
+	}
+	m := d.messages[data[0]]
+	d.c = codec{buf: data[1:], decoding: true}
+	m.fields(&d.c)
+	if d.c.bad || len(d.c.buf) > 0 {
+		return nil, ErrMalformed
+	}
+	return m, nil
+}
+
+type item[T any] interface {
+	*T
+	fields(c *codec)
+}
+
+// Pages splits items into runs that each fit one message, and yields each with
+// its position. An empty list has one empty page.
+func Pages[T any, P item[T]](items []T) iter.Seq2[uint32, []T] {
+	return func(yield func(uint32, []T) bool) {
+		c := codec{buf: make([]byte, 0, 2*pageBytes)}
+		first := 0
+		for i := range items {
+			before := len(c.buf)
+			P(&items[i]).fields(&c)
+			if len(c.buf) > pageBytes {
+				if !yield(uint32(first), items[first:i]) {
+					return
+				}
+				first, c.buf = i, c.buf[:len(c.buf)-before]
+			}
+		}
+		yield(uint32(first), items[first:])
+	}
+}
+
+// codec appends fields to buf or, when decoding, takes them off its front.
+type codec struct {
+	buf      []byte
+	decoding bool
+	bad      bool
+}
+
+func number[T ~uint8 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	*v = T(x)
+	if n <= 0 || uint64(*v) != x {
+		c.fail()
+		return
+	}
+	c.buf = c.buf[n:]
+}
+
+func (c *codec) fail() { c.bad, c.buf = true, nil }
+
+// length codes a count of at most limit, each of which takes a byte or more.
+func (c *codec) length(n, limit int) int {
+	number(c, &n)
+	if c.decoding && (n < 0 || n > limit || n > len(c.buf)) {
+		c.fail()
+		return 0
+	}
+	return n
+}
+
+func (c *codec) take(n int) []byte {
+	head := c.buf[:n]
+	c.buf = c.buf[n:]
+	return head
+}
+
+func (c *codec) watts(w *power.Watts) {
+	number(c, w)
+	if *w < 0 || *w > maxWatts {
+		c.bad = true
+	}
+}
+
+func (c *codec) name(s *string) {
+	n := c.length(len(*s), MaxName)
+	if !c.decoding {
+		c.buf = append(c.buf, *s...)
+	} else if b := c.take(n); string(b) != *s {
+		*s = string(b)
+	}
+}
+
+func (c *codec) flags(flags ...*bool) {
+	var bits uint8
+	for i, f := range flags {
+		if *f {
+			bits |= 1 << i
+		}
+	}
+	number(c, &bits)
+	if c.decoding {
+		for i, f := range flags {
+			*f = bits&(1<<i) != 0
+		}
+	}
+}
+
+func (c *codec) addr(a *netip.AddrPort) {
+	var scratch [18]byte
+	b, _ := netip.AddrPortFrom(a.Addr().WithZone(""), a.Port()).AppendBinary(scratch[:0]) // never fails
+	n := c.length(len(b), len(scratch))
+	if !c.decoding {
+		c.buf = append(c.buf, b...)
+	} else if a.UnmarshalBinary(c.take(n)) != nil {
+		c.fail()
+	}
+}
+
+func (c *codec) level(l *allocate.Level) {
+	bits := math.Float32bits(float32(*l))
+	number(c, &bits)
+	if c.decoding {
+		*l = allocate.Level(math.Float32frombits(bits))
+		c.bad = c.bad || !(*l >= 0 && *l <= maxWatts)
+	}
+}
+
+// rising codes values that never fall, as their differences.
+func (c *codec) rising(values []int64) {
+	var last power.Watts
+	for i := range values {
+		step := power.Watts(values[i]) - last
+		c.watts(&step)
+		last += step
+		if c.decoding {
+			values[i] = int64(last)
+		}
+	}
+}
+
+func list[T any, P item[T]](c *codec, items *[]T) {
+	if n := c.length(len(*items), MaxMessage); c.decoding {
+		*items = slices.Grow((*items)[:0], n)[:n]
+	}
+	for i := range *items {
+		P(&(*items)[i]).fields(c)
+	}
+}

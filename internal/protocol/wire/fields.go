@@ -1,0 +1,157 @@
+package wire
+
+import "wattlease/internal/protocol/lease"
+
+// Each fields method lists a type's fields once, for both encoding and decoding.
+
+func (c *codec) fence(f *lease.Fence) {
+	number(c, &f.Epoch)
+	number(c, &f.Revision)
+}
+
+func (m *Announce) fields(c *codec) {
+	c.name(&m.Node)
+	c.flags(&m.Orphaned)
+}
+
+func (m *Call) fields(c *codec) {
+	c.name(&m.Node)
+	c.fence(&m.Fence)
+}
+
+func (m *Report) fields(c *codec) {
+	c.name(&m.Node)
+	number(c, &m.Run)
+	c.fence(&m.Fence)
+	number(c, &m.Clock)
+	number(c, &m.Acked)
+	c.watts(&m.Holding)
+	number(c, &m.Until)
+	number(c, &m.FloorVersion)
+	c.watts(&m.Draw)
+	c.watts(&m.Want)
+	c.flags(&m.Throttled, &m.Fresh, &m.Renew)
+}
+
+func (m *Grant) fields(c *codec) {
+	c.name(&m.Node)
+	number(c, &m.Run)
+	c.fence(&m.Fence)
+	number(c, &m.Seq)
+	c.name(&m.Enclave)
+	number(c, &m.Manager)
+	c.watts(&m.Floor)
+	number(c, &m.FloorVersion)
+	c.watts(&m.Headroom)
+	c.watts(&m.Want)
+	number(c, &m.Until)
+	number(c, &m.Anchor)
+	number(c, &m.Pace)
+	c.flags(&m.Witness, &m.Ack)
+}
+
+func (s *Session) fields(c *codec) {
+	number(c, &s.Manager)
+	number(c, &s.Run)
+}
+
+func (m *Hello) fields(c *codec) {
+	m.Session.fields(c)
+	c.fence(&m.Leader)
+	number(c, &m.Stamp)
+}
+
+func (m *Welcome) fields(c *codec) {
+	m.Session.fields(c)
+	c.fence(&m.Leader)
+	number(c, &m.Stamp)
+	c.watts(&m.Min)
+	c.watts(&m.Max)
+}
+
+func (t *Tenure) fields(c *codec) {
+	t.Session.fields(c)
+	c.name(&t.Enclave)
+	c.fence(&t.Fence)
+}
+
+func (r *Renewal) fields(c *codec) {
+	number(c, &r.Number)
+	number(c, &r.Sent)
+}
+
+func (m *Summary) fields(c *codec) {
+	m.Tenure.fields(c)
+	m.Renewal.fields(c)
+	c.flags(&m.Urgent)
+	c.fence(&m.Leader)
+	number(c, &m.Seen)
+	c.watts(&m.Holding)
+	number(c, &m.Roster)
+	c.watts(&m.Stuck)
+	c.rising(m.Wants[:])
+	c.watts(&m.Totals.Setting)
+	c.watts(&m.Totals.Draw)
+	c.watts(&m.Totals.Want)
+	number(c, &m.Totals.Answering)
+	number(c, &m.Totals.Throttled)
+}
+
+func (m *Offer) fields(c *codec) {
+	m.Tenure.fields(c)
+	c.fence(&m.Leader)
+	number(c, &m.Seq)
+	c.watts(&m.Headroom)
+	c.watts(&m.Held)
+	m.Confirmed.fields(c)
+	c.level(&m.Level)
+	c.flags(&m.Inspect)
+}
+
+func (p *Page) fields(c *codec) {
+	number(c, &p.Version)
+	number(c, &p.First)
+	number(c, &p.Total)
+}
+
+func (m *Roster) fields(c *codec) {
+	m.Tenure.fields(c)
+	m.Page.fields(c)
+	list(c, &m.Members)
+}
+
+func (m *Member) fields(c *codec) {
+	c.name(&m.Node)
+	c.addr(&m.Addr)
+	number(c, &m.Joined)
+	number(c, &m.Leaving)
+	c.watts(&m.Floor)
+	number(c, &m.FloorVersion)
+	c.flags(&m.FloorPending)
+	number(c, &m.Job)
+	number(c, &m.Priority)
+}
+
+func (m *Progress) fields(c *codec) {
+	m.Tenure.fields(c)
+	list(c, &m.Steps)
+}
+
+func (s *Step) fields(c *codec) {
+	c.name(&s.Node)
+	number(c, &s.Released)
+	number(c, &s.Floor)
+}
+
+func (m *Readings) fields(c *codec) {
+	m.Tenure.fields(c)
+	m.Page.fields(c)
+	list(c, &m.Nodes)
+}
+
+func (r *Reading) fields(c *codec) {
+	c.watts(&r.Setting)
+	c.watts(&r.Draw)
+	c.watts(&r.Want)
+	c.flags(&r.Throttled, &r.Answering)
+}

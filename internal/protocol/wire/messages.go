@@ -1,0 +1,199 @@
+// Package wire defines the datagrams of the lease protocol and their encoding.
+// Each carries whole state, so loss, duplication and reordering are harmless.
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+)
+
+// Outbox sends messages. Send does not block and keeps no reference to m.
+type Outbox interface {
+	Send(to netip.AddrPort, m Message)
+}
+
+// Announce tells the roots where a node that hears from no manager can be called.
+type Announce struct {
+	Node     string
+	Orphaned bool // it is a witness, and its grants have stopped
+}
+
+// Call asks a node to adopt a fence and to report to the caller.
+type Call struct {
+	Node  string
+	Fence lease.Fence
+}
+
+// Report is a node's state, sent to its manager.
+type Report struct {
+	Node         string
+	Run          uint64
+	Fence        lease.Fence
+	Clock        clock.Time  // the device's, now
+	Acked        uint64      // newest grant under Fence that the device took in this run
+	Holding      power.Watts // the most above its floor that it may have without a newer grant
+	Until        clock.Time  // the deadline in the device
+	FloorVersion uint64      // carried by the grant Acked
+	Draw         power.Watts
+	Want         power.Watts // the last Grant.Want, for a successor
+	Throttled    bool
+	Fresh        bool // Draw and Throttled were sampled just now
+	Renew        bool // answer with a grant
+}
+
+// Grant is a node's lease.
+type Grant struct {
+	Node         string
+	Run          uint64
+	Fence        lease.Fence
+	Seq          uint64
+	Enclave      string
+	Manager      uint32
+	Floor        power.Watts
+	FloorVersion uint64
+	Headroom     power.Watts   // above Floor
+	Want         power.Watts   // the manager's estimate, floor included; report what contradicts it
+	Until        clock.Time    // on the device's clock
+	Anchor       clock.Time    // the newest Report.Clock heard
+	Pace         time.Duration // the least time between reports, from an overloaded manager
+	Witness      bool          // tell the roots soon if grants stop
+	Ack          bool          // answer with a report once the device has taken it
+}
+
+// Session names one run of one manager. A restarted manager is a new one.
+type Session struct {
+	Manager uint32
+	Run     uint64
+}
+
+// Hello is a manager's heartbeat. It echoes the newest Welcome, to show that
+// messages pass both ways.
+type Hello struct {
+	Session
+	Leader lease.Fence
+	Stamp  clock.Time
+}
+
+// Welcome is the root leader's answer to a Hello.
+type Welcome struct {
+	Session
+	Leader lease.Fence
+	Stamp  clock.Time
+	Min    power.Watts // the hardware's lowest setting
+	Max    power.Watts // and its highest
+}
+
+// Tenure names one manager's charge of one enclave.
+type Tenure struct {
+	Session
+	Enclave string
+	Fence   lease.Fence
+}
+
+// Renewal names one Summary.
+type Renewal struct {
+	Number uint64     // rises across all of a session's enclaves
+	Sent   clock.Time // on the manager's clock
+}
+
+// Summary renews an enclave's lease and says what its nodes want.
+type Summary struct {
+	Tenure
+	Renewal Renewal
+	Urgent  bool        // something waits for this renewal to be confirmed
+	Leader  lease.Fence // with Seen, names the newest Offer received
+	Seen    uint64
+	Holding power.Watts // the most that the enclave may have without a newer offer
+	Roster  uint64      // version of the newest whole roster received
+	Stuck   power.Watts // held by nodes that do not answer; they are not in Wants
+	Wants   allocate.Curve
+	Totals  Totals
+}
+
+// Totals describes an enclave to operators. No decision depends on it.
+type Totals struct {
+	Setting   power.Watts // floors included, as are Draw and Want
+	Draw      power.Watts
+	Want      power.Watts
+	Answering uint32 // nodes
+	Throttled uint32
+}
+
+// Offer is an enclave's lease.
+type Offer struct {
+	Tenure
+	Leader    lease.Fence
+	Seq       uint64
+	Headroom  power.Watts
+	Held      power.Watts // what a successor inherits
+	Confirmed Renewal     // the newest that a quorum has confirmed
+	Level     allocate.Level
+	Inspect   bool // answer with Readings
+}
+
+// Revoke tells a manager that its tenure has ended.
+type Revoke struct {
+	Tenure
+}
+
+// Page places a message in a list that is too long for one datagram.
+type Page struct {
+	Version uint64 // of the roster that the list follows
+	First   uint32 // position of the page's first item
+	Total   uint32 // items in the whole list
+}
+
+// Roster is a page of an enclave's members.
+type Roster struct {
+	Tenure
+	Page
+	Members []Member
+}
+
+// Member is what a manager must know of one node.
+type Member struct {
+	Node         string
+	Addr         netip.AddrPort // invalid until the node has announced itself
+	Joined       uint64         // revision
+	Leaving      uint64         // revision; 0 while it stays
+	Floor        power.Watts
+	FloorVersion uint64
+	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
+	Job          uint64 // the same for the nodes of one announced job; 0 for none
+	Priority     power.Priority
+}
+
+// Progress reports steps that the root waits for.
+type Progress struct {
+	Tenure
+	Steps []Step
+}
+
+// Step is one node's progress. Each field names the revision that it answers,
+// or is 0.
+type Step struct {
+	Node     string
+	Released uint64 // Member.Leaving: the node holds nothing and gets no more grants
+	Floor    uint64 // Member.FloorVersion: the device has that floor
+}
+
+// Readings is a page of node readings, in roster order, for operators.
+type Readings struct {
+	Tenure
+	Page
+	Nodes []Reading
+}
+
+// Reading is a manager's view of one node. All powers include the floor.
+type Reading struct {
+	Setting   power.Watts
+	Draw      power.Watts
+	Want      power.Watts
+	Throttled bool
+	Answering bool
+}

@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"wattlease/internal/base/clock"
+)
+
+// Timeouts are counted in ticks of about 20 ms, and a late tick counts once. So
+// time in which a replica did not run is never held against another.
+const (
+	shortestTick = 18 * time.Millisecond
+	tickRange    = 4 * time.Millisecond // random, since replicas that tick together split their votes
+
+	helloTicks    = 5
+	loyalTicks    = 6  // a follower that has heard its leader this lately helps no rival
+	electionTicks = 8  // the least silence before a campaign
+	electionRange = 6  // how much more is drawn at random
+	quorumTicks   = 20 // a leader that no majority has answered for this long resigns
+	soughtTicks   = 10 // how long a call of Sought counts
+	missingTicks  = 50 // a replica that is silent for this long is missing
+	stalledTicks  = 50 // a disk that takes this long over a write has stalled
+
+	// Each new term stretches the wait before a campaign, and calm shrinks it again.
+	maxUnrest = 4
+	calmTicks = 100
+
+	// A snapshot is sent again if it is not acknowledged in time.
+	snapshotWaitTicks    = 15
+	snapshotBytesPerTick = 100 << 10
+)
+
+// handover is how raft marks a campaign that the leader asked for.
+const handover = "CampaignTransfer"
+
+type timers struct {
+	now, nextTick clock.Time
+	ticks         int
+	silence       int // ticks since the leader was heard
+	waited        int // ticks towards the next campaign
+	patience      int // ticks that it takes, before unrest stretches them
+	unrest        int
+	soughtUntil   int // the tick until which hellos say that this replica is sought
+}
+
+func (r *Replica) tick() {
+	r.nextTick = r.now.Add(shortestTick + time.Duration(r.config.Rand.Int64N(int64(tickRange))))
+	r.ticks++
+	if r.ticks%helloTicks == 0 {
+		r.greet = true
+	}
+	if r.ticks%calmTicks == 0 {
+		r.unrest = max(r.unrest-1, 0)
+	}
+	if r.writing {
+		r.writeTicks++
+	}
+	for _, p := range r.peers {
+		p.quiet++
+	}
+	switch {
+	case r.node == nil:
+	case r.leadTerm != 0:
+		r.tickLeader()
+	default:
+		r.tickFollower()
+	}
+}
+
+func (r *Replica) tickFollower() {
+	r.silence++
+	if r.savedTerm < r.term {
+		return // an election is waiting for this disk, so another would not help
+	}
+	r.waited++
+	if r.waited >= r.patience*max(r.unrest, 1) && r.mayLead() {
+		r.resetElection()
+		must(r.node.Campaign())
+	}
+}
+
+func (r *Replica) resetElection() {
+	r.waited, r.patience = 0, electionTicks+r.config.Rand.IntN(electionRange+1)
+}
+
+func (r *Replica) mayLead() bool { return !r.last().before(r.bar) && !r.stalled() }
+
+// heeds decides whether raft sees a message, and notes what the message shows.
+func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		// A leader whose clock has stopped would never let a lease lapse. Its
+		// appends must not keep it in office.
+		if p.quiet >= loyalTicks {
+			return false
+		}
+		if m.GetTerm() >= r.term {
+			r.silence, r.waited = p.quiet, p.quiet
+		}
+		return true
+	case raftpb.MsgAppResp:
+		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || m.GetReject(), true
+		return true
+	case raftpb.MsgHeartbeatResp:
+		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || !p.flowing, false
+		return true
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		loyal := r.leadTerm != 0 || r.silence < loyalTicks
+		if loyal && string(m.GetContext()) != handover {
+			return false
+		}
+		return !Position{m.GetLogTerm(), m.GetIndex()}.before(r.bar)
+	case raftpb.MsgTimeoutNow:
+		return r.mayLead()
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return true
+	default:
+		return false
+	}
+}
+
+// noteRole follows raft into a new term, and into and out of office.
+func (r *Replica) noteRole() {
+	status := r.node.BasicStatus()
+	if term := status.GetTerm(); term != r.term {
+		r.term = term
+		r.unrest = min(r.unrest+1, maxUnrest)
+		r.resetElection()
+	}
+	leads := status.RaftState == raft.StateLeader
+	if r.leadTerm != 0 && (!leads || r.leadTerm != r.term) {
+		r.leaveOffice()
+	}
+	if leads && r.leadTerm == 0 {
+		r.leadTerm = r.term
+		for _, p := range r.peers {
+			p.absent = p.quiet >= loyalTicks
+		}
+	}
+}

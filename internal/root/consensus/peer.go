@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"wattlease/internal/base/clock"
+)
+
+// peer is what a replica knows of another.
+type peer struct {
+	id      int
+	run     uint64 // of its latest hello; zero before the first
+	report  hello  // that hello
+	foreign bool   // its disk is another cluster's
+
+	clock clock.Time // the highest reading that it has sent
+	quiet int        // ticks since that reading
+	// absent means that it hung up, or was silent when this replica was elected, and
+	// has sent nothing since. Otherwise a dead root would be shown as a sound follower
+	// for a second, and whoever trusted that could stop a second root.
+	absent bool
+
+	// The rest matters only while this replica leads.
+	unanswered    int    // ticks since it answered
+	mayHaveGap    bool   // it may have missed an append
+	flowing       bool   // it has answered an append since its last answer to a heartbeat
+	snapshotTicks int    // left until the snapshot sent to it counts as lost
+	admitAt       uint64 // the index whose commit admits its run
+	match         uint64 // the last index that it held, as of the last tick
+	lazy          bool   // appends to it are held back
+	held          []Message
+}
+
+// heard notes a message. Only a clock that has moved is a sign of life.
+func (p *peer) heard(reading clock.Time) {
+	if reading > p.clock {
+		p.clock, p.quiet, p.absent = reading, 0, false
+	}
+}
+
+func (r *Replica) peer(id int) *peer {
+	for _, p := range r.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// address returns an empty message for the peer's present run.
+func (r *Replica) address(p *peer) Message {
+	return Message{From: r.config.ID, To: p.id, run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	p := r.peer(int(m.GetTo()))
+	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 {
+		// Raft announces every commit with an empty append, which doubles the
+		// traffic. The next append or heartbeat carries the same news.
+		if !p.mayHaveGap {
+			return
+		}
+		p.mayHaveGap = false
+	}
+	if m.GetType() == raftpb.MsgSnap {
+		m.Snapshot.Data = r.snapshot.Data
+		p.snapshotTicks = snapshotWaitTicks + len(r.snapshot.Data)/snapshotBytesPerTick
+	}
+	out := r.address(p)
+	out.raft = m
+	if p.lazy && len(m.GetEntries()) > 0 {
+		p.held = append(p.held, out)
+		return
+	}
+	r.release(p)
+	r.network.Send(out)
+}

@@ -1,0 +1,260 @@
+// Package consensus replicates a Machine over a fixed set of roots, on etcd's
+// raft.
+//
+// A Replica does no I/O and starts no goroutine: time, messages and disk
+// completions go in, and sends and disk writes come out. Given the same inputs
+// and the same Config.Rand it gives the same outputs.
+//
+// Raft assumes that a disk never forgets. A replica cannot tell whether its own
+// has, so every start is a recovery: see recovery.go.
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"wattlease/internal/base/clock"
+)
+
+// MaxReplicas is the largest cluster.
+const MaxReplicas = 7
+
+// Bounds on what raft keeps in flight.
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightAppends  = 256
+	maxInflightBytes    = 32 << 20
+	maxUncommittedBytes = 128 << 20
+)
+
+// Config describes one run of one replica.
+type Config struct {
+	ID       int // from 1 to Replicas
+	Replicas int // odd
+
+	// Rand gives the run its id and its timeouts. It must not repeat an earlier
+	// run's sequence.
+	Rand *rand.Rand
+
+	// Create, unless zero, allows a new cluster, and identifies its first state.
+	// One is made only if every replica has an empty log and the same value here.
+	Create uint64
+
+	// Without lists replicas that a restart of the cluster need not wait for.
+	// Their disks count as lost. It is enough to give it to one replica.
+	Without []int
+
+	// AcceptLoss lets the cluster go on from the longest log although most
+	// disks are blank. It is enough to give it to one replica.
+	AcceptLoss bool
+
+	// SnapshotAfter is the least growth of the log, in bytes, between two
+	// snapshots. Zero gives 4 MiB.
+	SnapshotAfter int
+}
+
+// Network carries messages to other replicas. It may lose, repeat, delay and
+// reorder them. Send must not block or call the Replica.
+type Network interface {
+	Send(m Message)
+}
+
+// Replica is one root's part in the consensus. It is not safe for concurrent
+// use. Call Step after each batch of other calls.
+type Replica struct {
+	config  Config
+	run     uint64
+	machine Machine
+	network Network
+	err     error
+
+	node    *raft.RawNode // nil until this run is admitted
+	log     *raft.MemoryStorage
+	term    uint64
+	lineage uint64 // tells this cluster from any other; zero until known
+	applied Position
+	peers   []*peer
+
+	recovery
+	timers
+	leadership
+	durability
+}
+
+// New returns a replica that begins with what its disk held. Call Start next.
+func New(config Config, stored Stored, network Network, disk Disk) (*Replica, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	r := &Replica{config: config, run: config.Rand.Uint64() | 1, network: network}
+	for id := 1; id <= config.Replicas; id++ {
+		if id != config.ID {
+			r.peers = append(r.peers, &peer{id: id})
+		}
+	}
+	r.greet = true
+	r.load(stored, disk)
+	return r, nil
+}
+
+func (c Config) check() error {
+	if c.Replicas < 1 || c.Replicas > MaxReplicas || c.Replicas%2 == 0 {
+		return fmt.Errorf("a cluster needs an odd number of roots, at most %d, not %d", MaxReplicas, c.Replicas)
+	}
+	for _, id := range append([]int{c.ID}, c.Without...) {
+		if id < 1 || id > c.Replicas {
+			return fmt.Errorf("there is no root %d: the roots are numbered 1 to %d", id, c.Replicas)
+		}
+	}
+	without := setOf(c.Without)
+	if without.has(c.ID) {
+		return fmt.Errorf("root %d cannot go on without itself", c.ID)
+	}
+	if without.size() > c.Replicas/2 {
+		return errors.New("the cluster cannot go on without a majority of its roots: restore a backup, or start empty roots in their places and give this one --accept-loss")
+	}
+	return nil
+}
+
+// Start gives the replica its Machine, and the Machine the stored snapshot.
+func (r *Replica) Start(machine Machine) error {
+	r.machine = machine
+	if r.snapshot.Index > 0 {
+		r.restoreMachine()
+	}
+	return r.err
+}
+
+// Err returns the reason why the replica has stopped for good, if it has.
+func (r *Replica) Err() error { return r.err }
+
+// Step does all the work that earlier calls and the passing of time have left,
+// and returns when it next has some.
+func (r *Replica) Step(now clock.Time) (next clock.Time) {
+	if r.err != nil {
+		return clock.Never
+	}
+	r.now = now
+	r.drain()
+	if !r.trusted {
+		r.compareLogs()
+	}
+	r.submit()
+	if now >= r.nextTick {
+		r.tick()
+	}
+	r.drain()
+	next = min(r.nextTick, r.hedge())
+	r.startSnapshot()
+	if !r.lazyDisk || r.hedged {
+		r.save()
+	}
+	r.hedged = false
+	r.sendHellos()
+	return next
+}
+
+// Pending reports whether the Machine has asked for something since the last
+// Step, so that another is due at once.
+func (r *Replica) Pending() bool {
+	return r.err == nil && len(r.proposals)+len(r.barriers) > 0
+}
+
+// Receive takes a message from another replica.
+func (r *Replica) Receive(m Message) {
+	p := r.peer(m.From)
+	if p == nil || m.To != r.config.ID || r.err != nil {
+		return
+	}
+	if p.foreign = m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage; p.foreign {
+		p.quiet = 0
+		return
+	}
+	if m.raft == nil {
+		r.receiveHello(p, m)
+		return
+	}
+	if r.node == nil || m.run != p.run || m.toRun != r.run {
+		return
+	}
+	p.heard(m.clock)
+	if !r.heeds(p, m.raft) {
+		return
+	}
+	if r.lineage == 0 {
+		r.lineage = m.lineage
+	}
+	r.step(m.raft)
+}
+
+// step hands raft a message. Raft refuses only kinds that no replica sends.
+func (r *Replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
+
+// startRaft makes a follower of the log in memory.
+func (r *Replica) startRaft() {
+	// No vote is stored. Instead the replica takes itself to have voted, for a
+	// replica that does not exist, in the term in which it starts.
+	must(r.log.SetHardState(&raftpb.HardState{
+		Term: new(r.term), Vote: new(uint64(MaxReplicas + 1)), Commit: new(r.applied.Index),
+	}))
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      uint64(r.config.ID),
+		Storage: r.log,
+		Applied: r.applied.Index,
+		// Only a leader is ticked, for a heartbeat. Elections are timed in
+		// election.go, because raft's own timeouts cannot be seeded.
+		HeartbeatTick:             1,
+		ElectionTick:              2,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  math.MaxInt64,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	must(err)
+	r.node = node
+}
+
+// drain carries out everything that raft has asked for. Afterwards r.log and
+// r.term are current, and all that is known to be committed has been applied.
+func (r *Replica) drain() {
+	if r.node == nil {
+		return
+	}
+	var confirmed []raft.ReadState
+	for r.err == nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		r.noteRole()
+		confirmed = append(confirmed, ready.ReadStates...)
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.append(m)
+			case raft.LocalApplyThread:
+				r.apply(m)
+			default:
+				r.sendRaft(m)
+			}
+		}
+	}
+	r.confirm(confirmed)
+}
+
+// must stops at an error that only a bug in this package can cause.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("consensus: %w", err))
+	}
+}

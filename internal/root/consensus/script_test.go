@@ -1,0 +1,206 @@
+package consensus_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+// eachSize runs a script on a few seeds, with 3 replicas and with 5.
+func eachSize(t *testing.T, script func(w *world)) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := newCluster(t, seed, 3+2*int(seed%2))
+		w.run(3 * time.Second)
+		script(w)
+	}
+}
+
+// only returns a route that loses all but the messages that pass.
+func only(pass func(consensus.Message) bool) func(consensus.Message) []time.Duration {
+	return func(m consensus.Message) []time.Duration {
+		if pass(m) {
+			return healthy(m)
+		}
+		return nil
+	}
+}
+
+func among(m consensus.Message, hosts ...*host) bool {
+	has := func(id int) bool { return slices.ContainsFunc(hosts, func(h *host) bool { return h.config.ID == id }) }
+	return has(m.From) && has(m.To)
+}
+
+func is(m consensus.Message, kind string) bool { return strings.Contains(m.String(), " "+kind+" ") }
+
+func (w *world) expectNoCommit(d time.Duration) {
+	w.t.Helper()
+	w.run(50 * ms) // for what is under way
+	newest := w.newest
+	if w.runUntil(d, func() bool { return w.newest != newest }) {
+		w.failf("a change was committed")
+	}
+}
+
+func (w *world) expectWaiting(h *host, text string) {
+	w.t.Helper()
+	if waiting := h.run.Status().Waiting; !strings.Contains(waiting, text) {
+		w.failf("replica %d says %q, not %q", h.config.ID, waiting, text)
+	}
+}
+
+func TestLeaderIsReplaced(t *testing.T) {
+	faults := map[string]struct {
+		within time.Duration
+		strike func(*world, *host)
+	}{
+		"killed":        {600 * ms, func(_ *world, h *host) { h.crash() }},
+		"resigns":       {60 * ms, func(_ *world, h *host) { h.run.input(h.run.Resign) }},
+		"stopped clock": {600 * ms, func(_ *world, h *host) { h.stopClock(time.Hour) }},
+		"stalled disk":  {1200 * ms, func(w *world, h *host) { h.stalledUntil = w.now.Add(time.Hour) }},
+		"mute": {600 * ms, func(w *world, h *host) {
+			w.route = only(func(m consensus.Message) bool { return m.From != h.config.ID })
+		}},
+		"deaf": {1000 * ms, func(w *world, h *host) {
+			w.route = only(func(m consensus.Message) bool { return m.To != h.config.ID })
+		}},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			eachSize(t, func(w *world) {
+				old, _ := w.roles()
+				fault.strike(w, old)
+				w.await("successor", fault.within, func() bool { leader, _ := w.roles(); return leader != nil && leader != old })
+				w.expectOneSpell(5 * time.Second)
+			})
+		})
+	}
+}
+
+func (w *world) expectOneSpell(d time.Duration) {
+	w.t.Helper()
+	spells := len(w.spells)
+	w.run(d)
+	if w.progress(2 * time.Second); len(w.spells) != spells {
+		w.failf("the leader changed %d times", len(w.spells)-spells)
+	}
+}
+
+func TestFollowerThatCannotHearDeposesNoOne(t *testing.T) {
+	eachSize(t, func(w *world) {
+		_, others := w.roles()
+		w.route = only(func(m consensus.Message) bool { return m.To != others[0].config.ID })
+		w.expectOneSpell(5 * time.Second)
+		w.route = healthy
+		w.expectOneSpell(time.Second)
+	})
+}
+
+// A busy machine holds up all its processes. That is not the leader's silence.
+func TestPauseOfAllCausesNoElection(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for range 5 {
+			for _, h := range w.hosts {
+				h.pausedUntil = w.now.Add(time.Second + time.Duration(w.rand.IntN(50))*ms)
+			}
+			w.expectOneSpell(1200 * ms)
+		}
+	})
+}
+
+func TestStalledMajorityCommitsNothingButStillConfirms(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts[:len(w.hosts)/2+1] {
+			h.stalledUntil = w.now.Add(4 * time.Second)
+		}
+		w.expectNoCommit(3 * time.Second)
+		confirmed := w.confirmed
+		w.await("barrier", 100*ms, func() bool { return w.confirmed > confirmed })
+		w.settle()
+	})
+}
+
+func TestElectionOnSlowDisks(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts {
+			h.syncTakes = 500 * ms
+		}
+		leader, _ := w.roles()
+		leader.crash()
+		w.run(ms)
+		w.progress(8 * time.Second)
+		w.expectOneSpell(10 * time.Second)
+	})
+}
+
+func TestLogStaysShort(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	w.runUntil(time.Minute, func() bool {
+		if n := len(w.hosts[0].stored.Entries); n > 60 {
+			w.failf("the disk holds %d entries", n)
+		}
+		return false
+	})
+	if len(w.states) < 1000 {
+		w.failf("only %d changes were made", len(w.states))
+	}
+}
+
+func TestConfigIsChecked(t *testing.T) {
+	for want, config := range map[string]consensus.Config{
+		"odd number":         {ID: 1, Replicas: 4},
+		"no root 4":          {ID: 4, Replicas: 3},
+		"no root 0":          {ID: 1, Replicas: 3, Without: []int{0}},
+		"without itself":     {ID: 1, Replicas: 3, Without: []int{1}},
+		"without a majority": {ID: 1, Replicas: 3, Without: []int{2, 3}},
+	} {
+		if _, err := consensus.New(config, consensus.Stored{}, nil, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: got %v, want %q", config, err, want)
+		}
+	}
+}
+
+// BenchmarkFailover reports simulated time from a leader's death to the next Lead.
+func BenchmarkFailover(b *testing.B) {
+	var took []time.Duration
+	for seed := uint64(0); b.Loop(); seed++ {
+		w := newCluster(b, seed, 5)
+		w.run(3*time.Second + time.Duration(w.rand.Int64N(int64(20*ms))))
+		old, _ := w.roles()
+		old.crash()
+		took = append(took, w.await("leader", 5*time.Second, func() bool { leader, _ := w.roles(); return leader != nil }))
+	}
+	slices.Sort(took)
+	for name, share := range map[string]float64{"p50-ms": 0.5, "p90-ms": 0.9, "p99-ms": 0.99, "max-ms": 1} {
+		b.ReportMetric(float64(took[int(share*float64(len(took)-1))]/ms), name)
+	}
+}
+
+func TestNewLeaderShowsTheDeadOneAsMissing(t *testing.T) {
+	eachSize(t, func(w *world) {
+		dead, others := w.roles()
+		dead.crash()
+		var status consensus.Status
+		w.await("a new leader", 3*time.Second, func() bool {
+			return slices.ContainsFunc(others, func(h *host) bool { status = h.run.Status(); return status.Leading })
+		})
+		if phase := status.Replicas[dead.config.ID-1].Phase; phase != consensus.Missing {
+			w.failf("the dead leader is shown as %v", phase)
+		}
+	})
+}
+
+func TestReplicaThatHungUpIsMissingUntilHeardAgain(t *testing.T) {
+	eachSize(t, func(w *world) {
+		leader, others := w.roles()
+		id := others[0].config.ID
+		phase := func() consensus.Phase { return leader.run.Status().Replicas[id-1].Phase }
+		if leader.run.HungUp(id); phase() != consensus.Missing {
+			w.failf("it is shown as %v", phase())
+		}
+		w.await("its return", 200*ms, func() bool { return phase() == consensus.Trusted })
+	})
+}

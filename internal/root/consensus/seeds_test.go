@@ -1,0 +1,182 @@
+package consensus_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 80, "how many seeds TestSeeds runs")
+	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
+)
+
+// storm throws random faults at a world. It loses any disks that it likes, but
+// never more than a minority at once: a disk counts as lost until its replica is
+// trusted and has saved what it had applied by then.
+type storm struct {
+	*world
+	over     bool
+	cut      [consensus.MaxReplicas + 1][consensus.MaxReplicas + 1]bool
+	copies   map[*host][]consensus.Stored
+	lost     map[*host]uint64 // the index that it must save, once that is known
+	loss     float64
+	late     float64 // the share of messages that take seconds
+	betrayal float64 // the share of votes and acknowledgements whose sender then loses its disk
+}
+
+func (s *storm) upTo(d time.Duration) time.Duration { return time.Duration(s.rand.Int64N(int64(d))) }
+func (s *storm) chance(p float64) bool              { return s.rand.Float64() < p }
+func (s *storm) oneOf(p ...float64) float64         { return p[s.rand.IntN(len(p))] }
+
+func (s *storm) route(m consensus.Message) (delays []time.Duration) {
+	text := m.String()
+	vote := strings.Contains(text, "MsgVoteResp")
+	if vote && s.chance(s.betrayal) || strings.Contains(text, "MsgAppResp") && s.chance(s.betrayal/50) {
+		s.after(0, func() { s.reboot(s.hosts[m.From-1], s.upTo(10*ms)) })
+		if s.chance(0.5) {
+			s.after(0, s.partition)
+		}
+	}
+	for more := !s.cut[m.From][m.To] && !s.chance(s.loss); more; more = s.chance(s.loss / 2) {
+		delay := s.upTo(3 * ms)
+		if s.chance(s.late) || strings.Contains(text, "MsgVote") && s.chance(4*s.late) {
+			delay = s.upTo(time.Second) >> s.rand.IntN(5)
+		}
+		delays = append(delays, delay)
+	}
+	return delays
+}
+
+func (s *storm) reboot(h *host, down time.Duration) {
+	if s.over || h.run == nil {
+		return
+	}
+	h.crash()
+	if _, lost := s.lost[h]; lost || len(s.lost) < len(s.hosts)/2 && s.chance(0.8) {
+		copies := s.copies[h]
+		h.stored, s.lost[h] = copies[max(0, len(copies)-1<<s.rand.IntN(8))], 0
+	}
+	s.after(down, func() {
+		if !s.over && h.run == nil {
+			h.start()
+		}
+	})
+}
+
+func (s *storm) partition() {
+	side, oneWay, ragged := s.rand.Uint64(), s.chance(0.3), s.chance(0.2)
+	for from := range s.cut {
+		for to := range s.cut {
+			a, b := side>>from&1, side>>to&1
+			s.cut[from][to] = a < b || !oneWay && a > b
+			if ragged {
+				s.cut[from][to] = s.chance(0.4)
+			}
+		}
+	}
+}
+
+func (s *storm) strike() {
+	h, _ := s.roles()
+	if h == nil || s.chance(0.6) {
+		h = s.hosts[s.rand.IntN(len(s.hosts))]
+	}
+	switch s.rand.IntN(14) {
+	case 0, 1, 2:
+		s.reboot(h, s.upTo(time.Second)>>s.rand.IntN(8))
+	case 3:
+		for _, h := range s.hosts {
+			if s.chance(0.7) {
+				s.reboot(h, s.upTo(200*ms))
+			}
+		}
+	case 4, 5, 6:
+		s.partition()
+	case 7:
+		h.pausedUntil = s.now.Add(s.upTo(time.Second))
+	case 8:
+		h.stopClock(s.upTo(time.Second))
+	case 9:
+		h.stalledUntil = s.now.Add(s.upTo(2 * time.Second))
+	case 10:
+		if r := h.run; r != nil {
+			r.input(r.Resign)
+		}
+	default:
+		clear(s.cut[:])
+	}
+}
+
+// keepBooks copies the disks, and notes those that are good again.
+func (s *storm) keepBooks() {
+	for _, h := range s.hosts {
+		s.copies[h] = append(s.copies[h], h.stored)
+		if needed, lost := s.lost[h]; lost && h.run != nil && h.phase() == consensus.Trusted {
+			if needed == 0 {
+				s.lost[h] = h.run.Status().Applied
+			} else if h.run.write == nil || needed < h.run.write.From && h.run.write.Snapshot == nil {
+				delete(s.lost, h)
+			}
+		}
+	}
+}
+
+func runSeed(t *testing.T, seed uint64) *world {
+	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]consensus.Stored{}, lost: map[*host]uint64{}}
+	s.loss, s.late, s.betrayal = s.oneOf(0, 0.01, 0.1), s.oneOf(0, 0.02, 0.2), s.oneOf(0, 0.1, 0.5)
+	s.world.route, s.batching = s.route, s.oneOf(0, 0.3, 0.7)
+	for _, h := range s.hosts {
+		h.syncTakes = s.upTo(40*ms) >> s.rand.IntN(6)
+	}
+	s.startAll()
+	pace := s.oneOf(0.03, 0.1, 0.2)
+	for range 400 {
+		if s.keepBooks(); s.chance(pace) {
+			s.strike()
+		}
+		s.run(20 * ms)
+	}
+
+	s.over, s.world.route = true, healthy
+	untrusted := func(h *host) bool { return h.run == nil || h.phase() != consensus.Trusted }
+	if len(slices.DeleteFunc(slices.Clone(s.hosts), untrusted)) > len(s.hosts)/2 {
+		s.progress(6 * time.Second) // without those that are down
+	}
+	s.startAll()
+	s.settle()
+	return s.world
+}
+
+func TestSeeds(t *testing.T) {
+	const shares = 8
+	for share := range uint64(shares) {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			t.Parallel()
+			var worlds, changes, reads, spells, snapshots int
+			for seed := *firstSeed + share; seed < *firstSeed+*seeds; seed += shares {
+				w := runSeed(t, seed)
+				worlds++
+				changes, reads, spells, snapshots = changes+len(w.states), reads+w.confirmed, spells+len(w.spells), snapshots+w.restored
+			}
+			t.Logf("%d seeds: %d changes, %d reads, %d leaders, %d snapshots restored", worlds, changes, reads, spells, snapshots)
+			if worlds >= 10 && (changes < 30*worlds || reads < 30*worlds || spells < 2*worlds || snapshots < worlds) {
+				t.Error("the load was too light to prove anything")
+			}
+		})
+	}
+}
+
+func TestSeedReplays(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		if first, second := runSeed(t, seed), runSeed(t, seed); first.transcript != second.transcript {
+			t.Errorf("seed %d sent other messages the second time", seed)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"wattlease/internal/root/consensus"
+)
+
+// Format is the version of the layout in this file, and of the entries and
+// snapshots in it. Every later version must keep the "format" record as it is.
+const Format = 1
+
+var (
+	metaBucket = []byte("meta")
+	formatKey  = []byte("format") // Format
+	headKey    = []byte("head")   // head
+
+	logBucket      = []byte("log")      // index: term, data
+	snapshotBucket = []byte("snapshot") // offset: data
+)
+
+// chunkSize keeps a snapshot from needing one long run of free pages, which
+// bbolt would grow the file to find. A chunk with its headers fills 16 pages.
+const chunkSize = 64<<10 - 64
+
+// head says what the other buckets must hold, so that a lost record is noticed.
+type head struct {
+	Lineage, Term uint64
+	Snapshot      consensus.Position
+	SnapshotSize  uint64
+	Last          uint64 // index
+}
+
+var (
+	errDamaged = errors.New("damaged")
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	order      = binary.BigEndian
+)
+
+func number(n uint64) []byte { return order.AppendUint64(nil, n) }
+
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
+}
+
+// put stores a record: its parts, then a checksum of the key and the parts.
+func put(bucket *bbolt.Bucket, key []byte, parts ...[]byte) error {
+	record := slices.Concat(append(parts, make([]byte, crc32.Size))...)
+	value := record[:len(record)-crc32.Size]
+	return bucket.Put(key, order.AppendUint32(value, checksum(key, value)))
+}
+
+// get returns what put stored, valid during the transaction.
+func get(bucket *bbolt.Bucket, key []byte) ([]byte, error) {
+	record := bucket.Get(key)
+	end := len(record) - crc32.Size
+	if end < 0 || order.Uint32(record[end:]) != checksum(key, record[:end]) {
+		return nil, fmt.Errorf("%w: record %x is missing or fails its checksum", errDamaged, key)
+	}
+	return record[:end], nil
+}
+
+func initialize(tx *bbolt.Tx) error {
+	for _, name := range [][]byte{metaBucket, logBucket, snapshotBucket} {
+		if _, err := tx.CreateBucket(name); err != nil {
+			return err
+		}
+	}
+	return put(tx.Bucket(metaBucket), formatKey, number(Format))
+}
+
+// after returns the head once w is stored.
+func (h head) after(w consensus.Write) head {
+	h.Lineage, h.Term, h.Last = w.Lineage, w.Term, w.From+uint64(len(w.Entries))-1
+	if w.Snapshot != nil {
+		h.Snapshot, h.SnapshotSize = w.Snapshot.Position, uint64(len(w.Snapshot.Data))
+	}
+	return h
+}
+
+// write applies w to a file whose head is old.
+func write(tx *bbolt.Tx, old head, w consensus.Write) error {
+	next, log := old.after(w), tx.Bucket(logBucket)
+	log.FillPercent = 1 // keys only ever go on the end
+	for index := old.Snapshot.Index + 1; index <= min(old.Last, next.Snapshot.Index); index++ {
+		if err := log.Delete(number(index)); err != nil {
+			return err
+		}
+	}
+	for index := next.Last + 1; index <= old.Last; index++ {
+		if err := log.Delete(number(index)); err != nil {
+			return err
+		}
+	}
+	for _, e := range w.Entries {
+		if err := put(log, number(e.GetIndex()), number(e.GetTerm()), e.GetData()); err != nil {
+			return err
+		}
+	}
+	if w.Snapshot != nil {
+		if err := writeSnapshot(tx, w.Snapshot.Data); err != nil {
+			return err
+		}
+	}
+	encoded, err := binary.Append(nil, order, next)
+	if err != nil {
+		return err
+	}
+	return put(tx.Bucket(metaBucket), headKey, encoded)
+}
+
+func writeSnapshot(tx *bbolt.Tx, data []byte) error {
+	if err := tx.DeleteBucket(snapshotBucket); err != nil {
+		return err
+	}
+	bucket, err := tx.CreateBucket(snapshotBucket)
+	for offset := 0; err == nil && offset < len(data); offset += chunkSize {
+		err = put(bucket, number(uint64(offset)), data[offset:min(offset+chunkSize, len(data))])
+	}
+	return err
+}
+
+func read(tx *bbolt.Tx) (stored consensus.Stored, err error) {
+	h, err := readHead(tx.Bucket(metaBucket))
+	if err != nil {
+		return stored, err
+	}
+	stored = consensus.Stored{Lineage: h.Lineage, Term: h.Term, Snapshot: consensus.Snapshot{Position: h.Snapshot}}
+	for chunks := tx.Bucket(snapshotBucket); uint64(len(stored.Snapshot.Data)) < h.SnapshotSize; {
+		chunk, err := get(chunks, number(uint64(len(stored.Snapshot.Data))))
+		if err != nil {
+			return stored, err
+		}
+		stored.Snapshot.Data = append(stored.Snapshot.Data, chunk...)
+	}
+	for log, index := tx.Bucket(logBucket), h.Snapshot.Index+1; index <= h.Last; index++ {
+		value, err := get(log, number(index))
+		if err != nil {
+			return stored, err
+		}
+		stored.Entries = append(stored.Entries,
+			&raftpb.Entry{Index: new(index), Term: new(order.Uint64(value)), Data: slices.Clone(value[8:])})
+	}
+	return stored, nil
+}
+
+func readHead(meta *bbolt.Bucket) (h head, err error) {
+	value, err := get(meta, formatKey)
+	if err != nil {
+		return h, err
+	}
+	if format := order.Uint64(value); format != Format {
+		return h, fmt.Errorf("it has format %d, and this program reads format %d: run a newer wattlease", format, Format)
+	}
+	if value, err = get(meta, headKey); err == nil {
+		_, err = binary.Decode(value, order, &h)
+	}
+	return h, err
+}

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"wattlease/internal/root/consensus"
+)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, dir string) (*Store, consensus.Stored) {
+	t.Helper()
+	s, stored, err := Open(dir)
+	check(t, err)
+	return s, stored
+}
+
+func noise(size int, seed uint64) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(data)
+	return data
+}
+
+func appending(from uint64, count, size int) consensus.Write {
+	w := consensus.Write{Lineage: 7, Term: from, From: from}
+	for index := from; index < from+uint64(count); index++ {
+		w.Entries = append(w.Entries, &raftpb.Entry{Index: new(index), Term: new(from), Data: noise(size, index)})
+	}
+	return w
+}
+
+// randomWrite appends, overwrites, compacts or installs a snapshot from beyond the log.
+func randomWrite(r *rand.Rand, s consensus.Stored) consensus.Write {
+	first, next := s.Snapshot.Index+1, s.Snapshot.Index+1+uint64(len(s.Entries))
+	from := next
+	if r.IntN(4) == 0 {
+		from = first + r.Uint64N(next-first+1)
+	}
+	if r.IntN(6) > 0 {
+		return appending(from, r.IntN(30), r.IntN(300))
+	}
+	index := first + r.Uint64N(next-first+10)
+	w := appending(max(from, index+1), r.IntN(30), r.IntN(300))
+	w.Snapshot = &consensus.Snapshot{Position: consensus.Position{Term: from, Index: index}, Data: noise(r.IntN(3*chunkSize), index)}
+	return w
+}
+
+func equal(a, b consensus.Stored) bool {
+	return a.Lineage == b.Lineage && a.Term == b.Term && a.Snapshot.Position == b.Snapshot.Position &&
+		bytes.Equal(a.Snapshot.Data, b.Snapshot.Data) &&
+		slices.EqualFunc(a.Entries, b.Entries, func(x, y *raftpb.Entry) bool {
+			return x.GetIndex() == y.GetIndex() && x.GetTerm() == y.GetTerm() && bytes.Equal(x.GetData(), y.GetData())
+		})
+}
+
+func TestAgreesWithStored(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	var want consensus.Stored
+	for range 30 {
+		s, got := open(t, dir)
+		if s.Damage != nil || !equal(got, want) {
+			t.Fatalf("read back other data than were written; damage: %v", s.Damage)
+		}
+		for range 8 {
+			w := randomWrite(r, want)
+			check(t, s.Write(w))
+			want = want.After(w)
+		}
+		check(t, s.db.View(func(tx *bbolt.Tx) error {
+			if n := tx.Bucket(logBucket).Stats().KeyN; n != len(want.Entries) {
+				return fmt.Errorf("the file keeps %d entries for a log of %d", n, len(want.Entries))
+			}
+			return nil
+		}))
+		check(t, s.Close())
+	}
+}
+
+// A damaged file may read as it was at an earlier time, or as empty, since a
+// replica recovers from both. It may not crash or give anything else.
+func TestDamageIsFound(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(2, 2))
+	s, stored := open(t, dir)
+	past := []consensus.Stored{stored}
+	for range 12 {
+		w := randomWrite(r, stored)
+		check(t, s.Write(w))
+		stored = stored.After(w)
+		past = append(past, stored)
+	}
+	var used int
+	check(t, s.db.View(func(tx *bbolt.Tx) error { used = int(tx.Size()); return nil }))
+	check(t, s.Close())
+	path := filepath.Join(dir, FileName)
+	sound, err := os.ReadFile(path)
+	check(t, err)
+
+	found := 0
+	for i := range 3000 {
+		file, page := slices.Clone(sound[:used]), r.IntN(used/4096)*4096
+		switch i % 5 {
+		case 0:
+			file = file[:r.IntN(used)]
+		case 1:
+			clear(file[page:][:4096])
+		case 2:
+			copy(file[page:][:4096], file[r.IntN(used/4096)*4096:])
+		case 3:
+			file[page+r.IntN(64)] ^= 1 << r.IntN(8) // where bbolt keeps its offsets
+		case 4:
+			file[r.IntN(used)] ^= 1 << r.IntN(8)
+		}
+		check(t, os.WriteFile(path, file, 0o600))
+		got, err := load(path)
+		if errors.Is(err, errDamaged) {
+			found++
+		} else if err != nil || !slices.ContainsFunc(past, func(old consensus.Stored) bool { return equal(old, got) }) {
+			t.Fatalf("damage %d gave data that were never stored, or %v", i, err)
+		}
+	}
+	if found < 300 {
+		t.Errorf("only %d damages hit anything", found)
+	}
+}
+
+func TestDamagedFileIsKept(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(dir, FileName), noise(1<<16, 1), 0o600))
+	s, stored := open(t, dir)
+	defer s.Close()
+	kept, err := os.ReadFile(filepath.Join(dir, DamagedName))
+	check(t, err)
+	if s.Damage == nil || !s.WasDamaged() || !equal(stored, consensus.Stored{}) || !bytes.Equal(kept, noise(1<<16, 1)) {
+		t.Errorf("the store did not start empty beside the damaged file; damage: %v", s.Damage)
+	}
+}
+
+func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	check(t, s.db.Update(func(tx *bbolt.Tx) error { return put(tx.Bucket(metaBucket), formatKey, number(Format+1)) }))
+	check(t, s.Close())
+	for range 2 {
+		if _, _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "run a newer wattlease") {
+			t.Fatalf("got %v", err)
+		}
+	}
+}
+
+func TestDirectoryIsLocked(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	defer s.Close()
+	if _, _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "another root") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestWriteToFullDiskFailsAndCanBeRepeated(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	w := appending(1, 100, 10_000)
+	s.db.MaxSize = 1 << 16
+	if s.Write(w) == nil {
+		t.Fatal("the write succeeded")
+	}
+	s.db.MaxSize = 0
+	check(t, s.Write(w))
+	check(t, s.Close())
+	s, got := open(t, dir)
+	defer s.Close()
+	if !equal(got, consensus.Stored{}.After(w)) {
+		t.Error("the repeated write was not stored")
+	}
+}
+
+// cycle writes some entries, then a snapshot that covers them.
+func cycle(t testing.TB, s *Store, snapshotSize int) {
+	for range 5 {
+		check(t, s.Write(appending(s.head.Last+1, snapshotSize/5/500, 400)))
+	}
+	w := appending(s.head.Last+1, 1, 400)
+	w.Snapshot = &consensus.Snapshot{Position: consensus.Position{Term: 1, Index: s.head.Last}, Data: make([]byte, snapshotSize)}
+	check(t, s.Write(w))
+}
+
+func pagesUsed(t testing.TB, s *Store) (size int64) {
+	check(t, s.db.View(func(tx *bbolt.Tx) error { size = tx.Size(); return nil }))
+	return size
+}
+
+func TestFileStopsGrowing(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	defer s.Close()
+	const snapshotSize = 500 << 10
+	for i := range 40 {
+		cycle(t, s, snapshotSize+i*1000)
+	}
+	if size := pagesUsed(t, s); size > 5*snapshotSize {
+		t.Errorf("%d bytes hold a snapshot of %d", size, snapshotSize)
+	}
+}
+
+func BenchmarkAppend(b *testing.B) {
+	s, _ := open(b, b.TempDir())
+	defer s.Close()
+	for range 3 {
+		cycle(b, s, 15<<20)
+	}
+	for b.Loop() {
+		check(b, s.Write(appending(s.head.Last+1, 1, 200)))
+	}
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	s, _ := open(b, b.TempDir())
+	defer s.Close()
+	for size := 15 << 20; b.Loop(); size += 10_000 {
+		cycle(b, s, size)
+	}
+	b.ReportMetric(float64(pagesUsed(b, s)>>20), "MiB")
+}

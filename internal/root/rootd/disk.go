@@ -1,0 +1,40 @@
+package rootd
+
+import (
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+const (
+	retryWriteAfter = 250 * time.Millisecond
+	retriesPerLog   = 40
+)
+
+// disk implements consensus.Disk.
+type disk struct{ *Server }
+
+// Write keeps trying, so to the replica a full disk is one that has stalled.
+func (d disk) Write(w consensus.Write) {
+	d.work.Go(func() {
+		for failures := 0; d.ctx.Err() == nil; failures++ {
+			err := d.store.Write(w)
+			if err == nil {
+				d.post(d.replica.Written)
+				return
+			}
+			if failures%retriesPerLog == 0 {
+				d.config.Log.Error("cannot write the data directory; this root counts for nothing until there is room or the disk is mended",
+					"directory", d.config.DataDir, "cause", err)
+			}
+			time.Sleep(retryWriteAfter)
+		}
+	})
+}
+
+func (d disk) Encode(encode func() []byte) {
+	d.work.Go(func() {
+		data := encode()
+		d.post(func() { d.replica.Encoded(data) })
+	})
+}

@@ -1,0 +1,67 @@
+package rootd
+
+import (
+	"net/netip"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
+)
+
+// handler implements datagram.Handler.
+type handler struct{ *Server }
+
+func (h handler) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
+	h.root.Receive(now, from, m)
+}
+
+// Step lets the replica and the root take turns until neither has more for the other.
+func (h handler) Step(now clock.Time) (next clock.Time) {
+	for again := true; again; again = h.replica.Pending() {
+		next = h.replica.Step(now)
+		if err := h.replica.Err(); err != nil {
+			h.stop(err)
+			return clock.Never
+		}
+		h.links.Flush()
+		next = min(next, h.root.Step(now))
+	}
+	h.publish()
+	return next
+}
+
+// post runs f on the loop, unless the root stops first.
+func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, f) }
+
+// network implements consensus.Network.
+type network struct{ *Server }
+
+func (n network) Send(m consensus.Message) { n.filter(m, m.To, true, n.links.Send) }
+
+func (s *Server) receive(m consensus.Message) {
+	s.post(func() { s.filter(m, m.From, false, s.replica.Receive) })
+}
+
+func (s *Server) hungUp(id int) { s.post(func() { s.replica.HungUp(id) }) }
+
+// filter passes m on as Config.PeerFilter says.
+func (s *Server) filter(m consensus.Message, peer int, outbound bool, pass func(consensus.Message)) {
+	if s.config.PeerFilter == nil {
+		pass(m)
+		return
+	}
+	after := func(delay time.Duration) {
+		if delay <= 0 {
+			pass(m)
+		} else {
+			time.AfterFunc(delay, func() { s.post(func() { pass(m) }) })
+		}
+	}
+	if verdict := s.config.PeerFilter(peer, outbound); !verdict.Drop {
+		after(verdict.Delay)
+		if verdict.Duplicate {
+			after(verdict.DuplicateDelay)
+		}
+	}
+}

@@ -1,0 +1,216 @@
+// Package rootd is the root's shell: it gives a root.Root and its replica a
+// clock, sockets and a disk, and serves the API beside them.
+//
+// One goroutine, the loop, owns both. Others read sockets, write the disk and
+// encode snapshots, and post what they have done to the loop.
+package rootd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/consensus/peers"
+	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/state"
+)
+
+// Limits on an API client. There is none on writing, since some answers wait.
+const (
+	readFor        = 10 * time.Second
+	idleFor        = 2 * time.Minute
+	maxHeaderBytes = 64 << 10
+	maxStreams     = 4096 // so that a burst of job notices fits one connection
+)
+
+// Config describes one root.
+type Config struct {
+	Cluster *cluster.Config
+	ID      int // from 1
+	DataDir string
+
+	// Create makes a new cluster if every root is empty and has it set. Its first
+	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
+	Create bool
+	Backup []byte
+
+	// Disposable is for the lab, which makes a new cluster from one directory for
+	// every run. Its creation is not noted there.
+	Disposable bool
+
+	// Without lists roots that a restart of the cluster need not wait for.
+	Without []int
+
+	// AcceptLoss lets the cluster go on although most roots are empty.
+	AcceptLoss bool
+
+	Handler func(*Server) http.Handler // the API; nil for none
+	Applied func(*state.State)         // as in root.Config
+	Log     *slog.Logger               // nil for none
+
+	// The lab makes faults with these. All are called on the loop.
+	Clock      clock.Clock // nil for clock.Steady
+	Filter     datagram.Filter
+	PeerFilter func(peer int, outbound bool) datagram.Verdict
+}
+
+// Server is a running root. It is safe for concurrent use.
+type Server struct {
+	config Config
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	work   sync.WaitGroup
+
+	loop  *datagram.Loop
+	store *store.Store
+	links *peers.Links
+	http  *http.Server
+
+	// These belong to the loop.
+	replica *consensus.Replica
+	root    *root.Root
+
+	watch watch
+	close func() error
+}
+
+// errClosed is the cause with which Close stops a server.
+var errClosed = errors.New("the root was closed")
+
+// Start returns once the root listens. It has not joined the cluster by then;
+// see Replicas.
+func Start(config Config) (*Server, error) {
+	if n := len(config.Cluster.Roots); config.ID < 1 || config.ID > n {
+		return nil, fmt.Errorf("there is no root %d: %s lists roots 1 to %d", config.ID, config.Cluster.File(), n)
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.Clock == nil {
+		config.Clock = clock.Steady{}
+	}
+	s := &Server{config: config}
+	s.close = sync.OnceValue(s.release)
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	if err := s.start(); err != nil {
+		s.stop(err)
+		return nil, s.close()
+	}
+	return s, nil
+}
+
+func (s *Server) start() error {
+	addr, err := listenAddr(s.config.Cluster.Roots[s.config.ID-1])
+	if err != nil {
+		return err
+	}
+	if err := s.connect(addr); err != nil {
+		return err
+	}
+	if err := s.load(); err != nil {
+		return err
+	}
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+	if err != nil {
+		return err
+	}
+	s.watch.started = time.Now()
+	s.publish()
+	s.http = &http.Server{
+		Handler: http.NotFoundHandler(), ReadHeaderTimeout: readFor, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,
+		BaseContext: func(net.Listener) context.Context { return s.ctx },
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
+		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+	}
+	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
+	if s.config.notesCreation() {
+		s.work.Go(s.noteCreation)
+	}
+	if s.config.Handler != nil {
+		s.http.Handler = s.config.Handler(s)
+	}
+	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, s.receive, s.hungUp)) })
+	return nil
+}
+
+// Do runs f on the loop, where it holds up leases for as long as it takes. If Do
+// returns an error, f has not run and never will.
+func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) error {
+	var claim sync.Once
+	done := make(chan struct{})
+	err := s.loop.Post(ctx, func() {
+		claim.Do(func() { f(s.config.Clock.Now(), s.root) })
+		close(done)
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+		claim.Do(func() { err = ctx.Err() })
+	case <-s.loop.Stopped():
+		claim.Do(func() { err = datagram.ErrStopped })
+	}
+	return err
+}
+
+// Cluster returns the cluster file that the root was started with.
+func (s *Server) Cluster() *cluster.Config { return s.config.Cluster }
+
+// Log returns the root's log.
+func (s *Server) Log() *slog.Logger { return s.config.Log }
+
+// Datagrams counts the lease datagrams since the start.
+func (s *Server) Datagrams() datagram.Stats { return s.loop.Stats() }
+
+// Context ends when the root stops, by Close or by a failure that Close returns.
+func (s *Server) Context() context.Context { return s.ctx }
+
+// Wait closes the root once ctx ends or the root fails.
+func (s *Server) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	return s.Close()
+}
+
+// Close stops the root. A leader hands over first.
+func (s *Server) Close() error {
+	s.stop(errClosed)
+	return s.close()
+}
+
+func (s *Server) release() (err error) {
+	if cause := context.Cause(s.ctx); !errors.Is(cause, errClosed) {
+		err = cause
+	}
+	if s.http != nil {
+		<-s.loop.Stopped()
+		if s.replica.Err() == nil {
+			s.replica.Resign()
+		}
+		err = errors.Join(err, s.http.Close())
+	}
+	s.work.Wait()
+	if s.links != nil {
+		s.links.Close()
+	}
+	if s.store != nil {
+		err = errors.Join(err, s.store.Close())
+	}
+	if s.loop != nil {
+		s.loop.Close()
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package rootd
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+// usualWait is how long a root may wait to be admitted before it says so.
+const usualWait = time.Second
+
+// watch holds the replica's latest status for other goroutines.
+type watch struct {
+	sync.Mutex
+	status  consensus.Status
+	changed chan struct{}
+
+	// These belong to the loop.
+	started time.Time
+	logged  string // the last Waiting
+}
+
+// Replicas returns the roots as this one sees them. It does not wait for the loop.
+func (s *Server) Replicas() consensus.Status {
+	s.watch.Lock()
+	defer s.watch.Unlock()
+	return s.watch.status
+}
+
+// Changed returns a channel that is closed when Replicas next shows another
+// leader or phase. Get it before calling Replicas.
+func (s *Server) Changed() <-chan struct{} {
+	s.watch.Lock()
+	defer s.watch.Unlock()
+	return s.watch.changed
+}
+
+func (s *Server) publish() {
+	old, status := s.watch.status, s.replica.Status() // only this goroutine writes it
+	changed := old.Leader != status.Leader || old.Leading != status.Leading ||
+		!slices.EqualFunc(old.Replicas, status.Replicas, func(a, b consensus.Member) bool { return a.Phase == b.Phase })
+	s.watch.Lock()
+	s.watch.status = status
+	if changed {
+		if s.watch.changed != nil {
+			close(s.watch.changed)
+		}
+		s.watch.changed = make(chan struct{})
+	}
+	s.watch.Unlock()
+	s.report(old, status)
+}
+
+func (s *Server) report(old, status consensus.Status) {
+	log := s.config.Log
+	if status.Waiting != "" && status.Waiting != s.watch.logged && time.Since(s.watch.started) > usualWait {
+		s.watch.logged = status.Waiting
+		log.Warn(status.Waiting)
+	}
+	switch status.Leader {
+	case old.Leader:
+	case 0:
+		log.Info("no root leads", "term", status.Term)
+	default:
+		log.Info("a root leads", "root", status.Leader, "term", status.Term)
+	}
+	if status.Stalled && !old.Stalled {
+		log.Error("the disk has stalled", "directory", s.config.DataDir)
+	}
+	for i, before := range old.Replicas {
+		if now := status.Replicas[i]; now.Phase != before.Phase {
+			log.Info("a root's phase changed", "root", now.ID, "phase", now.Phase.String())
+		}
+	}
+}

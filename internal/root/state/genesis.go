@@ -1,0 +1,92 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
+
+// Genesis is a cluster's first entry. Later ones are ignored.
+type Genesis struct {
+	// Epoch must be above that of any earlier cluster with the same keys, whose
+	// fences nodes may remember. The time of creation in Unix seconds serves.
+	Epoch uint64
+
+	// Backup, if set, is a snapshot to start from, and the other fields are unused.
+	Backup []byte `cbor:",omitempty"`
+
+	Limits
+	Cap      power.Watts
+	Nodes    string // a hostlist; enclaves are cut from it in order
+	Accounts []Account
+}
+
+// Check returns why a cluster cannot be created from g, or nil.
+func (g *Genesis) Check() error {
+	_, err := g.build(1)
+	return err
+}
+
+// create leaves the state uncreated if g fails its Check.
+func (s *State) create(index uint64, g *Genesis) {
+	if built, err := g.build(index); err == nil {
+		*s = *built
+	}
+}
+
+func (g *Genesis) build(index uint64) (*State, error) {
+	if g.Backup != nil {
+		return g.restore(index)
+	}
+	s := New()
+	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
+	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
+	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)
+	if s.Min <= 0 || s.Max <= s.Min {
+		return nil, errors.New("the lowest setting must be above 0 W and below the highest")
+	}
+	steps := []Request{{Kind: AddNodes, Nodes: g.Nodes}}
+	for _, a := range g.Accounts {
+		steps = append(steps, Request{Kind: AddToken, Account: &a})
+	}
+	for _, r := range steps {
+		change, refusal := s.plan(&r)
+		if refusal != nil {
+			return nil, errors.New(refusal.Message)
+		}
+		change()
+	}
+	return s, nil
+}
+
+// restore cannot know which leases and floors the old cluster left out, so it counts
+// every node as having all it could and offers nothing. The usual rules then free
+// those watts as nodes acknowledge the lowest floor, and raise the backup's floors
+// again as room appears.
+func (g *Genesis) restore(index uint64) (*State, error) {
+	s, err := Restore(g.Backup)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Created() {
+		return nil, errors.New("the backup holds no cluster")
+	}
+	s.Epoch, s.Base = max(g.Epoch, s.Epoch+1), s.Revision
+	s.Revision += index
+	var nodes []*Node
+	for _, e := range s.Enclaves {
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Roster: s.Revision}
+		e.Held = power.Watts(len(e.Members)) * (s.Max - s.Min)
+		nodes = append(nodes, e.Members...)
+	}
+	for _, n := range nodes {
+		n.Leaving = s.Revision // it may have been moved since, so it starts again from its floor
+		s.setFloors(n, n.Floor, s.Max)
+		n.Published, n.FloorVersion, n.Unconfirmed, n.FloorSince = s.Min, s.Revision, true, cmp.Or(n.FloorSince, s.Revision)
+	}
+	s.raising = nil
+	s.await(SetFloor, nodes)
+	return s, nil
+}

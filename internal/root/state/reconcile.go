@@ -1,0 +1,77 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// ListedJob is one line of a scheduler's list of running jobs.
+type ListedJob struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string
+	Title    string // empty keeps the title that the job has
+	Nodes    string // a hostlist
+	Priority power.Priority
+}
+
+// planReconcile makes the running jobs those of a list, and touches no job that
+// already agrees with it. The list is older than the notices after r.AsOf, so
+// those win; of two lines that name one node, the later does.
+func (s *State) planReconcile(r *Request) (func(), *Refusal) {
+	asOf := cmp.Or(r.AsOf, s.Revision)
+	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
+	settled := s.endedSince(asOf) // jobs whose line is not to be followed
+	taken := map[*Node]bool{}
+	listed := map[string]bool{}
+	var starts []*Job
+	for _, line := range slices.Backward(r.Jobs) {
+		nodes, refusal := s.jobNodes(line.Name, line.Nodes)
+		if refusal != nil {
+			return nil, refuse(Invalid, "job %q: %s", line.Name, refusal.Message)
+		}
+		old := s.jobs[line.Name]
+		nodes = slices.DeleteFunc(nodes, func(n *Node) bool { return taken[n] || newer(n.Job) })
+		if settled[line.Name] || newer(old) || len(nodes) == 0 {
+			continue
+		}
+		for _, n := range nodes {
+			taken[n] = true
+		}
+		settled[line.Name], listed[line.Name] = true, true
+		j := &Job{Name: line.Name, Title: line.Title, Priority: line.Priority, At: r.At, named: nodes}
+		if old != nil {
+			j.Title, j.At = cmp.Or(j.Title, old.Title), old.At
+		}
+		if !j.sameAs(old) {
+			starts = append(starts, j)
+		}
+	}
+	return func() {
+		for name, j := range s.jobs {
+			if !listed[name] && !newer(j) {
+				s.endJob(name)
+			}
+		}
+		for _, j := range starts {
+			s.startJob(j)
+		}
+	}, nil
+}
+
+func (j *Job) sameAs(old *Job) bool {
+	return old != nil && old.Title == j.Title && old.Priority == j.Priority && old.running == len(j.named) &&
+		!slices.ContainsFunc(j.named, func(n *Node) bool { return n.Job != old })
+}
+
+func (s *State) endedSince(revision uint64) map[string]bool {
+	ended := map[string]bool{}
+	for _, n := range slices.Backward(s.notices) {
+		if n.Result.Revision <= revision {
+			break
+		}
+		ended[n.Ended] = true
+	}
+	return ended
+}

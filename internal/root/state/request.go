@@ -1,0 +1,188 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+)
+
+// Kind says what a Request asks for.
+type Kind string
+
+// The kinds of request. Their values are stored on disk.
+const (
+	SetCap      Kind = "set_cap"      // Watts
+	SetFloor    Kind = "set_floor"    // Nodes, Watts
+	MoveNodes   Kind = "move"         // Nodes, To
+	AddNodes    Kind = "add_nodes"    // Nodes, and To if wanted
+	RemoveNodes Kind = "remove_nodes" // Nodes
+
+	CreateEnclave Kind = "create_enclave" // Nodes, To
+	SplitEnclave  Kind = "split_enclave"  // Name, To
+	MergeEnclaves Kind = "merge_enclaves" // Names, To
+	EndEnclave    Kind = "end_enclave"    // Name
+
+	StartJob      Kind = "start_job"      // Name, Title, Nodes, Priority
+	EndJob        Kind = "end_job"        // Name
+	ReconcileJobs Kind = "reconcile_jobs" // Jobs, AsOf
+
+	AddToken    Kind = "add_token"    // Account
+	RevokeToken Kind = "revoke_token" // Name
+)
+
+// Request is a change that a client asks for. It is checked when it is applied.
+type Request struct {
+	ID         string `cbor:",omitempty"` // a retry with the same ID gets the first result
+	Kind       Kind
+	Actor      string `cbor:",omitempty"`
+	Reason     string `cbor:",omitempty"`
+	At         int64  `cbor:",omitempty"` // Unix milliseconds, for people only
+	IfRevision uint64 `cbor:",omitempty"` // refuse if an operator has changed anything since
+	Denied     string `cbor:",omitempty"` // why Actor may not ask for this; the request is only recorded
+
+	Watts    power.Watts    `cbor:",omitempty"`
+	Nodes    string         `cbor:",omitempty"` // a hostlist
+	To       string         `cbor:",omitempty"`
+	Name     string         `cbor:",omitempty"`
+	Names    []string       `cbor:",omitempty"`
+	Title    string         `cbor:",omitempty"`
+	Priority power.Priority `cbor:",omitempty"`
+	Jobs     []ListedJob    `cbor:",omitempty"`
+	AsOf     uint64         `cbor:",omitempty"`
+	Account  *Account       `cbor:",omitempty"`
+}
+
+// Result is a request's outcome.
+type Result struct {
+	Revision uint64
+	Refusal  *Refusal `cbor:",omitempty"` // nil if the change is saved
+}
+
+// Refusal says why a request changed nothing.
+type Refusal struct {
+	Code      Code
+	Message   string
+	LowestCap power.Watts `cbor:",omitempty"` // with UnderFloors
+}
+
+// Code is the stable name of a cause for refusal.
+type Code string
+
+// The causes for refusal.
+const (
+	Invalid     Code = "invalid"
+	NotFound    Code = "not_found"
+	UnderFloors Code = "under_floors"
+	EnclaveSize Code = "enclave_size"
+	Conflict    Code = "conflict"
+	Denied      Code = "denied"
+)
+
+func refuse(code Code, format string, args ...any) *Refusal {
+	return &Refusal{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Check returns why r would be refused now, or nil. It changes nothing.
+func (s *State) Check(r *Request) *Refusal {
+	_, refusal := s.plan(r)
+	return refusal
+}
+
+func (s *State) request(r *Request) Result {
+	if result, seen := s.results[r.ID]; seen {
+		return result
+	}
+	change, refusal := s.plan(r)
+	if refusal == nil {
+		change()
+	}
+	result := Result{Revision: s.Revision, Refusal: refusal}
+	s.remember(r, result)
+	return result
+}
+
+// plan checks a request and returns the function that carries it out.
+func (s *State) plan(r *Request) (func(), *Refusal) {
+	if r.Denied != "" {
+		return nil, refuse(Denied, "%s", r.Denied)
+	}
+	if r.IfRevision > s.Revision { // or a mistyped number would guard against nothing
+		return nil, refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)
+	}
+	if r.IfRevision != 0 && s.Changed > r.IfRevision {
+		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
+	}
+	switch r.Kind {
+	case SetCap:
+		return s.planCap(r.Watts)
+	case SplitEnclave:
+		return s.planSplit(r.Name, r.To)
+	case MergeEnclaves:
+		return s.planMerge(r.Names, r.To)
+	case EndEnclave:
+		return s.planEnd(r.Name)
+	case StartJob:
+		return s.planStartJob(r)
+	case ReconcileJobs:
+		return s.planReconcile(r)
+	case EndJob:
+		return func() { s.endJob(r.Name) }, nil
+	case AddToken:
+		return s.planAddToken(r.Account)
+	case RevokeToken:
+		return s.planRevokeToken(r.Name)
+	case SetFloor, MoveNodes, AddNodes, RemoveNodes, CreateEnclave:
+		return s.planForNodes(r)
+	}
+	return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
+}
+
+func (s *State) planForNodes(r *Request) (func(), *Refusal) {
+	names, refusal := expand(r.Nodes)
+	if refusal == nil && (r.Kind == MoveNodes || r.Kind == CreateEnclave || r.To != "") {
+		refusal = checkEnclaveName(r.To)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	if r.Kind == AddNodes {
+		return s.planAdd(names, r.To)
+	}
+	nodes := make([]*Node, len(names))
+	for i, name := range names {
+		if nodes[i] = s.nodes[name]; nodes[i] == nil {
+			return nil, refuse(NotFound, "node %s is not registered", name)
+		}
+	}
+	switch r.Kind {
+	case SetFloor:
+		return s.planFloor(nodes, r.Watts)
+	case MoveNodes:
+		return s.planMove(MoveNodes, nodes, r.To)
+	case RemoveNodes:
+		return s.planMove(RemoveNodes, nodes, "")
+	default:
+		return s.planCreate(nodes, r.To)
+	}
+}
+
+// expand returns each node of a hostlist once.
+func expand(nodes string) ([]string, *Refusal) {
+	names, err := hostlist.Expand(nodes)
+	if err != nil {
+		return nil, refuse(Invalid, "%v", err)
+	}
+	if len(names) == 0 {
+		return nil, refuse(Invalid, "the hostlist names no node")
+	}
+	if slices.IsSorted(names) { // as most are, which saves a large map on the root's loop
+		return slices.Compact(names), nil
+	}
+	seen := make(map[string]bool, len(names))
+	return slices.DeleteFunc(names, func(name string) (repeated bool) {
+		repeated, seen[name] = seen[name], true
+		return repeated
+	}), nil
+}

@@ -1,0 +1,114 @@
+package state
+
+import (
+	"net/netip"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// Update is the leader's own entry: a whole rebalance, and whatever else has
+// gathered since the last one.
+type Update struct {
+	Leases      []Lease      `cbor:",omitempty"`
+	Assignments []Assignment `cbor:",omitempty"`
+	Progress    []Progress   `cbor:",omitempty"`
+	Addresses   []Address    `cbor:",omitempty"`
+	Gone        []string     `cbor:",omitempty"` // removed nodes that have fallen silent
+	Moves       []Move       `cbor:",omitempty"` // a regrouping: all or none
+}
+
+// Lease sets an enclave's line of the ledger.
+type Lease struct {
+	_           struct{} `cbor:",toarray"`
+	Enclave     string
+	Offer, Held power.Watts
+}
+
+// Assignment gives an enclave to a manager, under a new fence.
+type Assignment struct {
+	Enclave string
+	Manager wire.Session
+}
+
+// Progress is a step that an enclave's manager reported.
+type Progress struct {
+	_     struct{} `cbor:",toarray"`
+	Fence uint64
+	Step  wire.Step
+}
+
+// Address says where a node can be called.
+type Address struct {
+	_    struct{} `cbor:",toarray"`
+	Node string
+	Addr netip.AddrPort
+}
+
+func (s *State) update(u *Update) {
+	s.setLeases(u.Leases)
+	for _, name := range u.Gone { // before any removal that this entry finishes
+		s.setDeparted(name, 0)
+	}
+	s.progress(u.Progress)
+	for _, a := range u.Assignments {
+		if e := s.Enclave(a.Enclave); e != nil {
+			e.Manager, e.Fence, e.Roster = a.Manager, s.Revision, s.Revision
+		}
+	}
+	for _, a := range u.Addresses {
+		if n := s.nodes[a.Node]; n != nil && n.Addr != a.Addr {
+			n.Addr = a.Addr
+			s.touch(n)
+		}
+	}
+	if len(u.Moves) > 0 {
+		s.regroup(u.Moves)
+	}
+}
+
+// setLeases applies all of the lines or none. The leader may have proposed them
+// before it saw an entry that took headroom away, so raises are checked again.
+func (s *State) setLeases(leases []Lease) {
+	held, raises := s.Held(), false
+	for _, l := range leases {
+		if e := s.Enclave(l.Enclave); e != nil {
+			held += l.Held - e.Held
+			raises = raises || l.Offer > e.Offer || l.Held > e.Held
+		}
+	}
+	if raises && held > s.Headroom() {
+		return
+	}
+	for _, l := range leases {
+		if e := s.Enclave(l.Enclave); e != nil {
+			e.Offer, e.Held = l.Offer, l.Held
+		}
+	}
+}
+
+// Awaits reports whether the state is waiting for a step. Steps name the revision
+// that they answer, so a late answer is never taken for a newer one.
+func (s *State) Awaits(p Progress) (floor, release bool) {
+	n := s.nodes[p.Step.Node]
+	if n == nil || s.Enclave(n.Enclave).Fence != p.Fence {
+		return false, false
+	}
+	return n.Unconfirmed && p.Step.Floor == n.FloorVersion, n.Leaving != 0 && p.Step.Released == n.Leaving
+}
+
+func (s *State) progress(steps []Progress) {
+	var released []*Node
+	for _, p := range steps {
+		floor, release := s.Awaits(p)
+		n := s.nodes[p.Step.Node]
+		if floor {
+			s.confirmFloor(n)
+		}
+		if release {
+			n.Leaving = 0
+			released = append(released, n)
+		}
+	}
+	s.transfer(released)
+}

@@ -1,0 +1,192 @@
+// Package clustertest runs a small real cluster inside a test's process: three
+// roots with their API, a manager and the nodes, on real sockets and disks.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/manager/managerd"
+	"wattlease/internal/node/agentd"
+	"wattlease/internal/node/hardware"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/apiserver"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/root/rootd"
+	"wattlease/internal/testutil/poll"
+)
+
+// The machine: n001 to n256, in e001 and e002. The first half would draw the
+// highest setting, and the rest are idle.
+const (
+	Nodes = 256
+	Cap   = 600 * power.Kilowatt
+	Min   = 1200
+	Max   = 3100
+
+	rackSize = 64
+)
+
+// Cluster ends with its test.
+type Cluster struct {
+	Config     *cluster.Config
+	AdminToken string
+	Admin      *client.Client
+	Devices    string                // directory
+	Roots      map[int]*rootd.Config // by id, as the next StartRoot will use it
+
+	tb      testing.TB
+	servers map[int]*rootd.Server
+	racks   []*rack
+}
+
+// Start returns once the roots answer; StartNodes adds the rest. log may be nil.
+func Start(tb testing.TB, log *slog.Logger) *Cluster {
+	c := &Cluster{tb: tb, Devices: tb.TempDir(), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
+	var err error
+	c.Config, c.AdminToken, err = cluster.Create(cluster.Config{
+		Dir: tb.TempDir(), Roots: []string{FreeAddress(tb), FreeAddress(tb), FreeAddress(tb)},
+		Nodes: fmt.Sprintf("n[001-%d]", Nodes), Cap: Cap, Min: Min, Max: Max, EnclaveSize: Nodes / 2,
+	})
+	c.check(err)
+	for id := 1; id <= len(c.Config.Roots); id++ {
+		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: log}
+		c.StartRoot(id)
+	}
+	c.Admin = c.Client(c.AdminToken)
+	c.Await("every root to catch up", func(s api.Status) bool { return len(s.Warnings) == 1 })
+	return c
+}
+
+func (c *Cluster) check(err error) {
+	c.tb.Helper()
+	if err != nil {
+		c.tb.Fatal(err)
+	}
+}
+
+// FreeAddress holds a port on 127.0.0.1 and returns it on 127.0.0.2, so that it
+// stays free while its root is stopped.
+func FreeAddress(tb testing.TB) string {
+	for {
+		port := 10_000 + rand.IntN(6000) // below those of labs and of the kernel
+		if held, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			tb.Cleanup(func() { held.Close() })
+			return fmt.Sprint("127.0.0.2:", port)
+		}
+	}
+}
+
+// StartRoot starts a root that is stopped.
+func (c *Cluster) StartRoot(id int) {
+	server, err := rootd.Start(*c.Roots[id])
+	c.check(err)
+	c.servers[id] = server
+	c.tb.Cleanup(func() { c.check(server.Close()) })
+}
+
+// StopRoot stops a root, and keeps its disk.
+func (c *Cluster) StopRoot(id int) { c.check(c.servers[id].Close()) }
+
+// Client returns a client that has a token.
+func (c *Cluster) Client(token string) *client.Client {
+	ca, err := c.Config.CA()
+	c.check(err)
+	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token})
+	c.check(err)
+	c.tb.Cleanup(made.Close)
+	return made
+}
+
+// Token makes an account.
+func (c *Cluster) Token(name, role string) string {
+	token, hash := cluster.NewToken()
+	_, err := c.Admin.CreateToken(c.tb.Context(), api.CreateToken{Name: name, Role: role, SHA256: fmt.Sprintf("%x", hash[:])})
+	c.check(err)
+	return token
+}
+
+// Await returns the first status that is as wanted.
+func (c *Cluster) Await(what string, wanted func(api.Status) bool) (status api.Status) {
+	c.tb.Helper()
+	var err error
+	if !poll.Until(func() bool {
+		status, err = c.Admin.Status(c.tb.Context())
+		return err == nil && wanted(status)
+	}) {
+		c.tb.Fatalf("gave up waiting for %s: %+v, %v", what, status, err)
+	}
+	return status
+}
+
+// StartNodes returns once the nodes draw within 1% of their demand.
+func (c *Cluster) StartNodes() {
+	anyPort := netip.MustParseAddrPort("127.0.0.1:0")
+	roots, err := c.Config.RootAddrs(c.tb.Context())
+	c.check(err)
+	secret, err := c.Config.ManagerSecret()
+	c.check(err)
+	names, err := c.Config.NodeNames()
+	c.check(err)
+	c.run(func(ctx context.Context) error {
+		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: roots})
+	})
+	for first := 0; first < Nodes; first += rackSize {
+		devices, agents := hardware.Config{Dir: c.Devices, Min: Min, Max: Max}, agentd.Config{Roots: roots}
+		demand := func(clock.Time) power.Watts { return [...]power.Watts{Max, Min}[2*first/Nodes] }
+		for _, name := range names[first : first+rackSize] {
+			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Demand: demand})
+			agents.Addrs, agents.Keys = append(agents.Addrs, anyPort), append(agents.Keys, secret.Node(name))
+		}
+		c.racks = append(c.racks, &rack{hardware: devices, agents: agents})
+		c.StartRack(len(c.racks))
+	}
+	c.Await("the nodes to get their watts", func(s api.Status) bool { return s.Answering == Nodes && s.DrawW > Nodes/2*(Min+Max)*99/100 })
+}
+
+// rack is the agents of 64 nodes. The first is n001 to n064.
+type rack struct {
+	hardware hardware.Config
+	agents   agentd.Config
+	stop     func()
+}
+
+// StartRack starts agents that are stopped.
+func (c *Cluster) StartRack(number int) {
+	r := c.racks[number-1]
+	var err error
+	r.agents.Rack, err = hardware.Open(r.hardware)
+	c.check(err)
+	r.stop = c.run(func(ctx context.Context) error {
+		defer r.agents.Rack.Close()
+		return agentd.Run(ctx, r.agents)
+	})
+}
+
+// StopRack stops some agents. Their leases stay out.
+func (c *Cluster) StopRack(number int) { c.racks[number-1].stop() }
+
+func (c *Cluster) run(serve func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := serve(ctx); err != nil && ctx.Err() == nil {
+			c.tb.Error(err)
+		}
+	})
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.tb.Cleanup(stop)
+	return stop
+}

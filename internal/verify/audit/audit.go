@@ -1,0 +1,146 @@
+// Package audit judges a run from its record: whether each promise held, and
+// how well the watts were placed. It knows nothing of the protocol, so that a
+// mistake there cannot be repeated here.
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+// How long the promises allow.
+const (
+	FloorWithin = 3 * time.Second
+	LowerWithin = 5 * time.Second
+	ReuseWithin = 10 * time.Second
+)
+
+// Times are microseconds on the record's clock.
+const (
+	millisecond int64 = 1000
+	second            = 1000 * millisecond
+
+	// dawn and never leave room to add any of the bounds below.
+	dawn  int64 = math.MinInt64 / 2
+	never int64 = math.MaxInt64 / 2
+
+	floorWithin = int64(FloorWithin / time.Microsecond)
+	lowerWithin = int64(LowerWithin / time.Microsecond)
+	reuseWithin = int64(ReuseWithin / time.Microsecond)
+)
+
+// longestRun keeps a wrong end_us from asking for more samples than fit in memory.
+const longestRun = 48 * 3600 * second
+
+// Judge checks every promise and takes the scores. An error means that the
+// record cannot be judged at all.
+func Judge(r *record.Record) (*Report, error) {
+	if len(r.Ledger) == 0 || !slices.ContainsFunc(r.Settings.Rows, func(rows []record.Row) bool { return len(rows) > 0 }) {
+		return nil, errors.New("the record has no settings or no ledger, so it proves nothing")
+	}
+	a, err := newAuditor(r)
+	if err != nil {
+		return nil, err
+	}
+	var analysis *Analysis
+	checks := []func(){
+		a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves,
+		func() { analysis = a.analyze(); a.checkReuse(analysis) },
+	}
+	parallel(len(checks), func(i int) { checks[i]() })
+	return a.report(analysis), nil
+}
+
+// Score takes the scores alone. It needs no ledger, so it also suits a model of
+// a controller that keeps none.
+func Score(r *record.Record) (*Analysis, error) {
+	a, err := newAuditor(r)
+	if err != nil {
+		return nil, err
+	}
+	return a.analyze(), nil
+}
+
+// auditor is one record, prepared for the checks. They only read it, apart from
+// adding to findings.
+type auditor struct {
+	*record.Record
+	machine   *scenario.Machine
+	zero, end int64
+	slack     int64 // the clock error
+	faults    []fault
+	history
+	findings
+	settingChanges func() signal // of the sum of all settings, in time order
+}
+
+func newAuditor(r *record.Record) (*auditor, error) {
+	a := &auditor{Record: r, machine: &r.Scenario.Machine, zero: r.Run.ZeroUS, end: r.Run.EndUS, slack: r.Run.ClockErrorUS}
+	if a.zero < dawn/2 || a.end > never/2 || a.end <= a.zero || a.end-a.zero > longestRun || a.slack > longestRun {
+		return nil, fmt.Errorf("a run must end within %v after its time zero: are the times in microseconds?", duration(longestRun))
+	}
+	a.promises, a.settingChanges = newPromises(), sync.OnceValue(a.sumSettings)
+	if err := a.readFaults(); err != nil {
+		return nil, err
+	}
+	return a, a.readHistory()
+}
+
+// incomplete lists the signs that the record stops short of its scenario.
+func (a *auditor) incomplete() []string {
+	signs := slices.Clone(a.Missing)
+	if ran, planned := duration(a.end-a.zero+a.slack), a.Scenario.Duration; ran < planned-planned/100 {
+		signs = append(signs, fmt.Sprintf("the run ended after %v of its %v", ran, planned))
+	}
+	planned := 0
+	for _, e := range a.Scenario.Events {
+		if e.Do.IsRequest() && e.At < a.Scenario.Duration {
+			planned++
+		}
+	}
+	if len(a.Requests) < planned {
+		signs = append(signs, fmt.Sprintf("%s has %d of the scenario's %d requests", record.RequestsFile, len(a.Requests), planned))
+	}
+	return signs
+}
+
+func duration(us int64) time.Duration { return time.Duration(us) * time.Microsecond }
+
+// instant converts a time of the scenario to the record's clock.
+func (a *auditor) instant(at time.Duration) int64 {
+	return a.zero + int64((min(at, duration(2*longestRun))+time.Microsecond-1)/time.Microsecond)
+}
+
+// parallel calls do with 0 to n-1, on all cores.
+func parallel(n int, do func(int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
+	}
+	_ = group.Wait() // do has no errors
+}
+
+// nodesPerBatch is enough work to be worth a goroutine.
+const nodesPerBatch = 256
+
+func (a *auditor) batches() int { return (a.machine.Nodes + nodesPerBatch - 1) / nodesPerBatch }
+
+// eachNode calls do for every node: in order within a batch, batches in parallel.
+func (a *auditor) eachNode(do func(batch, node int, rows []record.Row)) {
+	parallel(a.batches(), func(batch int) {
+		for i := batch * nodesPerBatch; i < min((batch+1)*nodesPerBatch, a.machine.Nodes); i++ {
+			do(batch, i+1, a.Settings.Rows[i])
+		}
+	})
+}

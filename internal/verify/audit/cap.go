@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/record"
+)
+
+// checkCap sweeps every change and every expiry.
+func (a *auditor) checkCap() {
+	checks := []func(){a.checkSettingsFit, a.checkLedgerFits, a.checkFloorsFit, a.checkEnclavesFit}
+	parallel(len(checks), func(i int) { checks[i]() })
+}
+
+// perBatch builds one signal from each batch of nodes.
+func (a *auditor) perBatch(add func(s *signal, rows []record.Row)) []signal {
+	parts := make([]signal, a.batches())
+	a.eachNode(func(batch, _ int, rows []record.Row) {
+		s := parts[batch] // a copy, since neighbouring batches share a cache line
+		add(&s, rows)
+		parts[batch] = s
+	})
+	return parts
+}
+
+// sumSettings returns the sum of all nodes' settings.
+func (a *auditor) sumSettings() signal {
+	return a.merge(a.perBatch(func(s *signal, rows []record.Row) {
+		setting := a.machine.Min
+		s.add(dawn, setting)
+		for row, tenure := range a.tenures(rows) {
+			s.add(tenure.from, row.At(tenure.from)-setting)
+			setting = row.At(tenure.from)
+			if tenure.holds(row.UntilUS) {
+				s.add(row.UntilUS, power.Watts(row.Floor)-setting)
+				setting = power.Watts(row.Floor)
+			}
+		}
+	})...)
+}
+
+// lessCap returns the cap in force, negated: the highest that has a claim.
+func (a *auditor) lessCap(replaces func(*change) int64) signal {
+	claims := claimsOf(a.caps, replaces)
+	var times []int64
+	for _, c := range claims {
+		times = append(times, c.from, c.to)
+	}
+	slices.Sort(times)
+	var s signal
+	var before power.Watts
+	for _, at := range slices.Compact(times) {
+		var highest power.Watts
+		for _, c := range claims {
+			if c.holds(at) {
+				highest = max(highest, c.watts)
+			}
+		}
+		s.add(at, before-highest)
+		before = highest
+	}
+	return s
+}
+
+func (a *auditor) checkSettingsFit() {
+	deadline := func(c *change) int64 { return min(c.done, c.applied+lowerWithin) }
+	for _, e := range a.excesses(a.judged(), a.settingChanges(), a.lessCap(deadline)) {
+		a.exceed(Cap, e, "the machine", "the settings sum to as much as %v over the cap in force", e.peak)
+		if c := a.capDue(e, deadline); c != nil && deadline(c) == c.done {
+			a.exceed(CapChange, e, a.describe(c), "called done while the settings were over it")
+		} else if c != nil {
+			a.exceed(CapChange, e, a.describe(c), "not enforced within %v of being saved", LowerWithin)
+		}
+	}
+}
+
+// checkLedgerFits allows more time than checkSettingsFit does, since a new
+// leader counts every lease as just renewed.
+func (a *auditor) checkLedgerFits() {
+	deadline := func(c *change) int64 { return c.done }
+	promised := a.ledgerSignal(0, func(line *record.Ledger) power.Watts {
+		sum := line.Floors
+		for _, held := range line.Held {
+			sum += max(held, 0)
+		}
+		return sum
+	})
+	for _, e := range a.excesses(a.judged(), promised, a.lessCap(deadline)) {
+		a.exceed(Cap, e, "the ledger", "floors_w and held_w sum to as much as %v over the cap in force", e.peak)
+		if c := a.capDue(e, deadline); c != nil {
+			a.exceed(CapChange, e, a.describe(c), "called done while the ledger was over it")
+		}
+	}
+}
+
+// capDue returns a request whose deadline falls within an excess, or nil.
+func (a *auditor) capDue(e excess, deadline func(*change) int64) *change {
+	if i := slices.IndexFunc(a.caps[1:], func(c *change) bool { return e.holds(deadline(c)) }); i >= 0 {
+		return a.caps[1+i]
+	}
+	return nil
+}
+
+// ledgerSignal follows one figure through the revisions.
+func (a *auditor) ledgerSignal(before power.Watts, figure func(*record.Ledger) power.Watts) signal {
+	s := signal{{dawn, before}}
+	for i := range a.revisions {
+		now := figure(&a.revisions[i])
+		s.add(a.revisions[i].TimeUS, now-before)
+		before = now
+	}
+	return s
+}
+
+func (a *auditor) checkFloorsFit() {
+	parts := a.perBatch(func(s *signal, rows []record.Row) {
+		floor := a.machine.Min
+		s.add(dawn, floor)
+		for i := range rows {
+			s.add(rows[i].TimeUS, power.Watts(rows[i].Floor)-floor)
+			floor = power.Watts(rows[i].Floor)
+		}
+	})
+	first := a.machine.Min * power.Watts(a.machine.Nodes)
+	reserved := a.ledgerSignal(-first, func(line *record.Ledger) power.Watts { return -line.Floors })
+	for _, e := range a.excesses(interval{a.zero, a.end + 1}, append(parts, reserved)...) {
+		a.exceed(Cap, e, "the machine", "the nodes' floors sum to as much as %v over floors_w", e.peak)
+	}
+}
+
+func (a *auditor) checkEnclavesFit() {
+	names := a.Settings.Enclaves
+	used := make([][]signal, a.batches()) // by batch, then by enclave
+	for batch := range used {
+		used[batch] = make([]signal, len(names))
+	}
+	a.eachNode(func(batch, _ int, rows []record.Row) {
+		for row, tenure := range a.tenures(rows) {
+			used[batch][row.Enclave].hold(a.leased(row, tenure), power.Watts(row.Cap-row.Floor))
+		}
+	})
+	parallel(len(names), func(enclave int) {
+		name := names[enclave]
+		parts := []signal{a.ledgerSignal(0, func(line *record.Ledger) power.Watts { return -line.Held[name] })}
+		for batch := range used {
+			parts = append(parts, used[batch][enclave])
+		}
+		for _, e := range a.excesses(a.judged(), parts...) {
+			a.exceed(Cap, e, "enclave "+cmp.Or(name, "(none)"), "its nodes are as much as %v further above their floors than its held_w", e.peak)
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"wattlease/internal/base/text"
+)
+
+// How many lines of each kind are printed.
+const (
+	violationsShown = 5
+	jobsShown       = 10
+)
+
+// Print writes the report for a terminal.
+func (r *Report) Print(w io.Writer) {
+	for _, key := range Keys {
+		p := r.Promises[key]
+		verdict := "held"
+		if !p.OK {
+			verdict = fmt.Sprintf("BROKEN (%d)", p.Count)
+		}
+		fmt.Fprintf(w, "%-16s %s\n", key, verdict)
+		printSome(w, "", p.Violations)
+		printSome(w, "within the clock error: ", p.WithinClockError)
+	}
+	for _, sign := range r.Incomplete[:min(len(r.Incomplete), violationsShown)] {
+		fmt.Fprintf(w, "%-16s %s\n", "CUT OFF", sign)
+	}
+	s := r.Scores
+	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
+		"floor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
+		s.MisplacedPct, s.StrandedPct, s.ReuseMS, s.StartMS, s.LowerMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
+}
+
+func printSome(w io.Writer, prefix string, list []Violation) {
+	for _, v := range list[:min(len(list), violationsShown)] {
+		fmt.Fprintf(w, "  %s%s\n", prefix, text.Printable(v.String()))
+	}
+}
+
+func (w Waits) String() string {
+	if w.N == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("p50 %.0f, p99 %.0f, max %.0f (n = %d)", w.P50, w.P99, w.Max, w.N)
+}
+
+// PrintBreakdown shows which jobs and which seconds misplaced_pct comes from,
+// each in points of that score.
+func (a *Analysis) PrintBreakdown(w io.Writer) {
+	idealJ := 0.0
+	for _, s := range a.Series {
+		idealJ += float64(s.Ideal) * SamplePeriod.Seconds()
+	}
+	points := 100 / max(idealJ, 1)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\njob\tpoints\tof its own ideal\tthrottled\tspread")
+	jobs := slices.SortedStableFunc(slices.Values(a.Jobs), func(x, y JobScore) int { return cmp.Compare(y.MisplacedJ, x.MisplacedJ) })
+	for _, job := range jobs[:min(len(jobs), jobsShown)] {
+		fmt.Fprintf(table, "%s\t%.3f\t%.2f%%\t%v\t%.0fW\n", text.Printable(job.ID), job.MisplacedJ*points, 100*job.MisplacedJ/max(job.IdealJ, 1), job.Throttled, job.SpreadW)
+	}
+	fmt.Fprintln(table, "\nsecond\tpoints\tstranded")
+	for second := range slices.Chunk(a.Series, samplesPerSecond) {
+		var misplaced, stranded float64
+		for _, s := range second {
+			misplaced, stranded = misplaced+float64(s.Misplaced), stranded+float64(max(s.Ideal-s.Draw, 0))
+		}
+		scale := SamplePeriod.Seconds() * points
+		fmt.Fprintf(table, "%.0f\t%.3f\t%.3f\n", second[0].At.Seconds(), misplaced*scale, stranded*scale)
+	}
+	table.Flush()
+}

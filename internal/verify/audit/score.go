@@ -1,0 +1,206 @@
+package audit
+
+import (
+	"math"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/record"
+)
+
+// SamplePeriod is the time between two samples of the scores.
+const SamplePeriod = 10 * time.Millisecond
+
+const samplesPerSecond = int(time.Second / SamplePeriod)
+
+// startedShare is how much of its ideal above the floor a job draws once started.
+const startedShare = 0.95
+
+// Scores say how well a run placed its watts.
+type Scores struct {
+	MisplacedPct float64 `json:"misplaced_pct"`
+	StrandedPct  float64 `json:"stranded_pct"`
+	ReuseMS      Waits   `json:"reuse_ms"`
+	StartMS      Waits   `json:"start_ms"`
+	LowerMS      Waits   `json:"lower_ms"`
+	FloorDrops   int     `json:"floor_drops"`
+	SpreadW      float64 `json:"spread_w"`      // the jobs' SpreadW, weighted by their nodes and their time throttled
+	ChangesPerS  float64 `json:"changes_per_s"` // of settings; a renewal is none
+}
+
+// Analysis is the scores, with what they are made of.
+type Analysis struct {
+	Scores Scores
+	Series []Sample   // one for each SamplePeriod from time zero
+	Jobs   []JobScore // in the scenario's order
+
+	jobs []jobSamples
+}
+
+// Sample is the whole machine at one instant.
+type Sample struct {
+	At                         time.Duration
+	Cap, Settings, Draw, Ideal power.Watts // Cap is the last one saved
+	Misplaced                  power.Watts
+}
+
+// JobScore is one job's share of the energy, in joules.
+type JobScore struct {
+	ID                        string
+	DrawJ, IdealJ, MisplacedJ float64
+	Throttled                 time.Duration // for how long any of its nodes was
+	// SpreadW is how far its lowest throttled node was set under its highest
+	// node, on average while throttled. The slowest node sets a job's pace.
+	SpreadW float64
+}
+
+// jobSamples is what the waits and the reuse promise need of a job's samples.
+type jobSamples struct {
+	first   int    // the number of the first
+	lifted  bool   // its ideal started above its floor
+	started []bool // it drew most of its ideal above the floor
+	short   []bool // it was too far under its ideal
+}
+
+func (a *auditor) sampleTime(i int) int64 { return a.zero + int64(i)*SamplePeriod.Microseconds() }
+
+// samplesBefore counts the samples taken before a time.
+func (a *auditor) samplesBefore(at int64) int {
+	period := SamplePeriod.Microseconds()
+	return int((min(at, a.end) - a.zero + period - 1) / period)
+}
+
+func (a *auditor) analyze() *Analysis {
+	jobs, w := a.Scenario.Jobs, a.world()
+	out := &Analysis{Series: make([]Sample, a.samplesBefore(a.end)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
+	for i, job := range jobs {
+		first := a.samplesBefore(a.instant(job.Start))
+		count := a.samplesBefore(a.instant(job.End)) - first
+		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count), short: make([]bool, count)}
+	}
+	// Each second is replayed on its own, and they are added up in order so that
+	// the scores do not depend on the number of cores.
+	seconds := make([]map[int]*JobScore, (len(out.Series)+samplesPerSecond-1)/samplesPerSecond)
+	parallel(len(seconds), func(s int) { seconds[s] = w.sampleSecond(s, out) })
+	var spread, throttled float64
+	for _, second := range seconds {
+		for i, part := range second {
+			job := &out.Jobs[i]
+			job.DrawJ, job.IdealJ, job.MisplacedJ = job.DrawJ+part.DrawJ, job.IdealJ+part.IdealJ, job.MisplacedJ+part.MisplacedJ
+			job.Throttled, job.SpreadW = job.Throttled+part.Throttled, job.SpreadW+part.SpreadW
+		}
+	}
+	for i := range out.Jobs {
+		job, nodes := &out.Jobs[i], float64(len(jobs[i].Nodes))
+		samples := float64(job.Throttled / SamplePeriod)
+		spread, throttled = spread+nodes*job.SpreadW, throttled+nodes*samples
+		job.SpreadW /= max(samples, 1)
+	}
+	var ideal, misplaced, stranded float64
+	for _, s := range out.Series {
+		ideal, misplaced, stranded = ideal+float64(s.Ideal), misplaced+float64(s.Misplaced), stranded+float64(max(s.Ideal-s.Draw, 0))
+	}
+	out.Scores = Scores{
+		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
+		ReuseMS: w.reuseWaits(), StartMS: a.startWaits(out), LowerMS: a.lowerWaits(), SpreadW: spread / max(throttled, 1),
+	}
+	out.Scores.FloorDrops, out.Scores.ChangesPerS = a.countRows()
+	return out
+}
+
+// totals adds up a group of nodes at one instant.
+type totals struct {
+	draw, ideal, misplaced float64
+	drawAbove, idealAbove  float64 // the floor
+	highest, lowest        int32   // settings; lowest is among the throttled
+}
+
+// sampleSecond fills in one second's samples, and returns the jobs' sums over it.
+func (w *world) sampleSecond(number int, out *Analysis) map[int]*JobScore {
+	r, scores := w.replay(), map[int]*JobScore{}
+	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
+	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
+		r.advance(w.sampleTime(k))
+		settings := r.addUp(groups)
+		var all totals
+		for g := range groups {
+			t := &groups[g]
+			all.draw, all.ideal, all.misplaced = all.draw+t.draw, all.ideal+t.ideal, all.misplaced+t.misplaced
+			if job := g - 1; job >= 0 && out.jobs[job].holds(k) {
+				if scores[job] == nil {
+					scores[job] = new(JobScore)
+				}
+				scores[job].add(t)
+				out.jobs[job].note(k, t, len(w.Scenario.Jobs[job].Nodes))
+			}
+		}
+		out.Series[k] = Sample{
+			At: time.Duration(k) * SamplePeriod, Cap: r.cap, Settings: settings,
+			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
+		}
+	}
+	return scores
+}
+
+// addUp totals the nodes by job, and returns the sum of their settings.
+func (r *replay) addUp(groups []totals) (settings power.Watts) {
+	for g := range groups {
+		groups[g] = totals{lowest: math.MaxInt32}
+	}
+	for i := range r.nodes {
+		n := &r.nodes[i]
+		t, draw, ideal, floor := &groups[n.job+1], n.draw(), r.ideal(n), float64(n.floor)
+		settings += power.Watts(n.setting)
+		t.draw, t.ideal, t.misplaced = t.draw+draw, t.ideal+ideal, t.misplaced+positive(ideal-draw)
+		t.drawAbove, t.idealAbove = t.drawAbove+positive(draw-floor), t.idealAbove+positive(ideal-floor)
+		t.highest = max(t.highest, n.setting)
+		if n.demand > n.setting {
+			t.lowest = min(t.lowest, n.setting)
+		}
+	}
+	return settings
+}
+
+// positive is max(x, 0) without a branch.
+func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }
+
+func (s *JobScore) add(t *totals) {
+	period := SamplePeriod.Seconds()
+	s.DrawJ, s.IdealJ, s.MisplacedJ = s.DrawJ+t.draw*period, s.IdealJ+t.ideal*period, s.MisplacedJ+t.misplaced*period
+	if t.lowest <= t.highest {
+		s.Throttled, s.SpreadW = s.Throttled+SamplePeriod, s.SpreadW+float64(t.highest-t.lowest)
+	}
+}
+
+func (j *jobSamples) holds(k int) bool { return j.first <= k && k < j.first+len(j.short) }
+
+func (j *jobSamples) note(k int, t *totals, nodes int) {
+	if k == j.first {
+		j.lifted = t.idealAbove > 0
+	}
+	j.started[k-j.first] = t.drawAbove >= startedShare*t.idealAbove
+	j.short[k-j.first] = t.ideal-t.draw > jobShortfall*float64(nodes)
+}
+
+// countRows counts the leases that ran out, and the changes of setting a second.
+func (a *auditor) countRows() (drops int, changesPerSecond float64) {
+	run := interval{a.zero, a.end}
+	counts := make([]struct{ drops, changes int }, a.batches())
+	a.eachNode(func(batch, _ int, rows []record.Row) {
+		count, before := counts[batch], int32(a.machine.Min)
+		for row, tenure := range a.tenures(rows) {
+			if row.Cap > row.Floor && tenure.holds(row.UntilUS) && row.UntilUS > row.TimeUS && run.holds(row.UntilUS) {
+				count.drops++
+			}
+			if row.Cap != before && run.holds(row.TimeUS) {
+				count.changes++
+			}
+			before = row.Cap
+		}
+		counts[batch] = count
+	})
+	for _, count := range counts {
+		drops, changesPerSecond = drops+count.drops, changesPerSecond+float64(count.changes)
+	}
+	return drops, changesPerSecond / duration(a.end-a.zero).Seconds()
+}

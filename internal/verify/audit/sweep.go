@@ -1,0 +1,126 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// delta is a change in a sum of watts. The changes of one instant count together.
+type delta struct {
+	at    int64
+	watts power.Watts
+}
+
+// signal collects the deltas of a sum.
+type signal []delta
+
+// add nets a change against the last one where it can, so that a renewal, which
+// ends one lease and starts an equal one, leaves nothing to sort.
+func (s *signal) add(at int64, watts power.Watts) {
+	last := len(*s) - 1
+	switch {
+	case watts == 0:
+	case last < 0 || (*s)[last].at != at:
+		*s = append(*s, delta{at, watts})
+	case (*s)[last].watts == -watts:
+		*s = (*s)[:last]
+	default:
+		(*s)[last].watts += watts
+	}
+}
+
+// hold adds watts to the sum for a time.
+func (s *signal) hold(during interval, watts power.Watts) {
+	if !during.empty() {
+		s.add(during.from, watts)
+		s.add(during.to, -watts)
+	}
+}
+
+// merge puts the deltas of all parts in time order. It deals them into
+// stretches of the run, which are sorted in parallel.
+func (a *auditor) merge(parts ...signal) signal {
+	total := 0
+	for _, part := range parts {
+		total += len(part)
+	}
+	stretches := int64(1 + total>>14)
+	length := (a.end-a.zero)/stretches + 1
+	stretch := func(d delta) int64 { return min(max(d.at-a.zero, 0)/length, stretches-1) }
+	next := make([]int, stretches+1)
+	for _, part := range parts {
+		for _, d := range part {
+			next[stretch(d)+1]++
+		}
+	}
+	for i := range stretches {
+		next[i+1] += next[i]
+	}
+	starts, all := slices.Clone(next), make(signal, total)
+	for _, part := range parts {
+		for _, d := range part {
+			i := stretch(d)
+			all[next[i]] = d
+			next[i]++
+		}
+	}
+	parallel(int(stretches), func(i int) {
+		slices.SortFunc(all[starts[i]:starts[i+1]], func(x, y delta) int { return cmp.Compare(x.at, y.at) })
+	})
+	return all
+}
+
+// excess is an unbroken time for which a sum was above its limit.
+type excess struct {
+	interval
+	peak    power.Watts
+	certain bool // no error of the clocks could explain it
+}
+
+// over sweeps a signal that is in time order, and returns where it is above limit.
+func (s signal) over(limit power.Watts, window interval) []excess {
+	var all []excess
+	sum := -limit
+	for i, d := range s {
+		sum += d.watts
+		during := interval{d.at, never}
+		if i+1 < len(s) {
+			during.to = s[i+1].at
+		}
+		if during = during.within(window); sum <= 0 || during.empty() {
+			continue
+		}
+		if last := len(all) - 1; last >= 0 && all[last].to == during.from {
+			all[last].to, all[last].peak = during.to, max(all[last].peak, sum)
+		} else {
+			all = append(all, excess{during, sum, true})
+		}
+	}
+	return all
+}
+
+// excesses returns where the sum of parts is above zero. One is certain if some
+// of it is left when every rise is put off by the clock error, which is the
+// most forgiving order that the machines' clocks allow.
+func (a *auditor) excesses(window interval, parts ...signal) []excess {
+	sum := a.merge(parts...)
+	all := sum.over(0, window)
+	if a.slack == 0 || len(all) == 0 {
+		return all
+	}
+	for i, d := range sum {
+		if d.watts > 0 {
+			sum[i].at += a.slack
+		}
+	}
+	sure := a.merge(sum).over(0, window)
+	for i := range all {
+		all[i].certain = false
+		for len(sure) > 0 && sure[0].from < all[i].to {
+			all[i].certain, sure = true, sure[1:]
+		}
+	}
+	return all
+}

@@ -1,0 +1,89 @@
+// Package child is a root, manager or agent as the lab runs it: the production
+// shell, with the fault layer below it and the record beside it.
+package child
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"runtime/pprof"
+
+	"wattlease/internal/manager/managerd"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/verify/lab/fault"
+	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/scenario"
+)
+
+// OwnReason marks the requests that the lab sends, and so records itself.
+const OwnReason = "an event of the lab's scenario"
+
+// Plan is all that a child is told.
+type Plan struct {
+	Layout  layout.Layout
+	First   layout.Endpoint // of this process
+	Board   string          // directory
+	Record  string          // its file of ledger lines or settings
+	Profile string          // file for a CPU profile; empty for none
+
+	Cluster    string // a root's, as are the fields below
+	Disk       string
+	Visitors   string // file for the changes that others than the lab asked for
+	Unrecorded string // file that is made if they ask for one that Visitors cannot hold
+
+	Keys     []seal.Key         // a manager's secret, or one key for each node
+	Share    *scenario.Scenario // an agent's, as are the fields below
+	Devices  string             // directory
+	Drifting []bool             // which nodes' clocks the scenario ever drifts
+}
+
+// child is a Plan in action.
+type child struct {
+	Plan
+	n     int // First's number in its role
+	board *fault.Board
+	log   *slog.Logger
+}
+
+// Run carries out the plan in a file until ctx ends.
+func Run(ctx context.Context, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	c := &child{log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	if err := json.Unmarshal(data, &c.Plan); err != nil {
+		return err
+	}
+	if c.board, err = fault.Open(c.Board); err != nil {
+		return err
+	}
+	if c.Profile != "" {
+		file, err := os.Create(c.Profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	var role layout.Role
+	switch role, c.n = c.Layout.Role(c.First); role {
+	case layout.Root:
+		return c.root(ctx)
+	case layout.Manager:
+		return c.manager(ctx)
+	default:
+		return c.nodes(ctx)
+	}
+}
+
+func (c *child) manager(ctx context.Context) error {
+	return managerd.Run(ctx, managerd.Config{
+		ID: uint32(c.n), Addr: c.Layout.Addr(c.First), Secret: c.Keys[0], Roots: c.Layout.RootAddrs(), Log: c.log,
+		Clock: c.board.Clock(c.First), Filter: c.board.Filter(c.Layout, c.First),
+	})
+}

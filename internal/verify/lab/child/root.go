@@ -1,0 +1,61 @@
+package child
+
+import (
+	"context"
+	"errors"
+
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/root/rootd"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/lab/fault"
+	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/record"
+)
+
+func (c *child) root(ctx context.Context) error {
+	config, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
+	ledger, err := record.OpenLog[record.Ledger](c.Record)
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	visitors, err := record.OpenLog[record.Request](c.Visitors)
+	if err != nil {
+		return err
+	}
+	defer visitors.Close()
+	var encoder ledgerEncoder
+	filter, traffic := c.board.Filter(c.Layout, c.First), c.board.Traffic(c.n)
+	server, err := rootd.Start(rootd.Config{
+		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: c.handler,
+		Create:     fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
+		Disposable: true,
+		Clock:      c.board.Clock(c.First),
+		Filter: func(p datagram.Packet) datagram.Verdict {
+			traffic.Datagrams.Add(1)
+			return filter(p)
+		},
+		PeerFilter: func(peer int, outbound bool) datagram.Verdict {
+			traffic.Peer.Add(1)
+			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, peer), outbound)
+		},
+		Applied: func(s *state.State) {
+			us := fault.True.Now().Microseconds()
+			err := ledger.AppendEncoded(encoder.line(s, us))
+			if request, ok := visitorsChange(s, us); ok {
+				err = errors.Join(err, visitors.Append(request))
+			}
+			if err != nil { // nothing may be sent that the record lacks
+				panic("record the ledger: " + err.Error())
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return server.Wait(ctx)
+}

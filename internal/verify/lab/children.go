@@ -1,0 +1,192 @@
+package lab
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/lab/child"
+	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/lab/process"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+const (
+	// profileGrace is how long a child gets to finish its profile.
+	profileGrace = 5 * time.Second
+
+	// mostProcesses is well under Go's limit on threads, of which each takes one in the lab.
+	mostProcesses = 5000
+
+	// spareFiles is what a process opens besides its sockets or its children.
+	spareFiles = 256
+)
+
+// checkLimits refuses a scenario that would only exhaust this machine.
+func (r *run) checkLimits() error {
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	l := r.layout
+	processes, sockets := len(r.localProcesses()), min(l.NodesPerProcess, l.Nodes)
+	switch need := max(processes, sockets) + spareFiles; {
+	case l.Nodes > state.MaxNodes:
+		return fmt.Errorf("a cluster takes at most %d nodes, not %d", state.MaxNodes, l.Nodes)
+	case processes > mostProcesses:
+		return fmt.Errorf("this machine would run %d processes, and the most is %d; raise nodes_per_process", processes, mostProcesses)
+	case uint64(need) > files.Max:
+		return fmt.Errorf("a process would need %d open files, and the limit is %d; raise `ulimit -n`, or change nodes_per_process", need, files.Max)
+	}
+	return nil
+}
+
+// localProcesses returns the first endpoint of each process on this machine.
+func (r *run) localProcesses() []layout.Endpoint {
+	return slices.Collect(r.layout.Where(func(e layout.Endpoint) bool {
+		first, _ := r.layout.Process(e)
+		return first == e && r.local(e)
+	}).All())
+}
+
+func clusterConfig(dir string, m *scenario.Machine, l layout.Layout) cluster.Config {
+	config := cluster.Config{
+		Dir: dir, Nodes: fmt.Sprintf("n[%s-%s]", m.NodeName(1)[1:], m.NodeName(m.Nodes)[1:]),
+		Cap: m.Cap, Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
+	}
+	for _, addr := range l.RootAddrs() {
+		config.Roots = append(config.Roots, addr.String())
+	}
+	return config
+}
+
+func createCluster(dir string, m *scenario.Machine, l layout.Layout) (*cluster.Config, error) {
+	created, _, err := cluster.Create(clusterConfig(dir, m, l))
+	return created, err
+}
+
+func (r *run) devices() string { return filepath.Join(r.scratch, "devices") }
+
+// program leads to the running binary under its usual name. A restarted child must
+// be that, even if its file has been replaced.
+func (r *run) program() string { return filepath.Join(r.scratch, "wattlease") }
+
+// prepare begins the record, and makes the client and this machine's processes.
+func (r *run) prepare() (err error) {
+	if err := record.Create(r.record, r.Scenario); err != nil {
+		return err
+	}
+	if r.Profiles != "" {
+		if err := os.MkdirAll(r.Profiles, 0o750); err != nil {
+			return err
+		}
+	}
+	admin := cli.Connection{Cluster: r.cluster.Dir, TokenFile: r.cluster.AdminTokenFile()}
+	if r.access, err = admin.Config(); err != nil {
+		return err
+	}
+	own := r.access
+	own.UserAgent = child.OwnAgent
+	if r.client, err = client.New(own); err != nil {
+		return err
+	}
+	secret, err := r.cluster.ManagerSecret()
+	if err != nil {
+		return err
+	}
+	var drifting layout.Set
+	for _, e := range r.Scenario.Events {
+		for node := range r.driftedNodes(&e).All() {
+			drifting.Add(node)
+		}
+	}
+	r.processes = map[layout.Endpoint]*process.Process{}
+	for _, e := range r.localProcesses() {
+		if r.processes[e], err = r.newProcess(e, secret, drifting); err != nil {
+			return err
+		}
+	}
+	return os.Symlink(fmt.Sprintf("/proc/%d/exe", os.Getpid()), r.program())
+}
+
+// newProcess writes the plan of the process that starts with endpoint first.
+func (r *run) newProcess(first layout.Endpoint, secret seal.Key, drifting layout.Set) (*process.Process, error) {
+	m := &r.Scenario.Machine
+	role, n := r.layout.Role(first)
+	plan := child.Plan{Layout: r.layout, First: first, Board: r.scratch}
+	// An agent or a manager is one loop, and idle threads of Go's runtime would only add wake-ups.
+	spec := process.Spec{Name: fmt.Sprintf("%s-%d", role, n), Env: []string{"GOMAXPROCS=1"}}
+	switch role {
+	case layout.Root:
+		spec.Env = nil
+		plan.Cluster, plan.Disk, plan.Visitors = r.cluster.Dir, r.disk(n), r.visitorsFile(n)
+		plan.Unrecorded = r.unrecordedFile()
+		plan.Record = filepath.Join(r.record, record.LedgerDir, spec.Name+".jsonl")
+	case layout.Manager:
+		plan.Keys = []seal.Key{secret}
+	case layout.Node:
+		spec.Name = m.NodeName(n)
+		_, last := m.NodesOf(m.ProcessOf(n))
+		plan.Share, plan.Devices = r.Scenario.Share(n, last), r.devices()
+		plan.Record = filepath.Join(r.record, record.SettingsDir, spec.Name+".csv")
+		for node := n; node <= last; node++ {
+			plan.Keys = append(plan.Keys, secret.Node(m.NodeName(node)))
+			plan.Drifting = append(plan.Drifting, drifting.Has(r.layout.Endpoint(layout.Node, node)))
+		}
+	}
+	if r.Profiles != "" {
+		plan.Profile = filepath.Join(r.Profiles, spec.Name+".pprof")
+	}
+	path := filepath.Join(r.scratch, spec.Name+".json")
+	spec.Args, spec.Log = slices.Concat([]string{r.program()}, r.Child, []string{path}), filepath.Join(r.record, logsDir, spec.Name+".log")
+	if role == layout.Node { // one log, not a thousand files of one line
+		spec.Log = filepath.Join(r.record, logsDir, "nodes.log")
+	}
+	data, err := json.Marshal(plan)
+	if err != nil {
+		return nil, err
+	}
+	return process.New(spec, r.fail), os.WriteFile(path, data, 0o600)
+}
+
+// each acts on the local processes of a set, several at once.
+func (r *run) each(set layout.Set, act func(*process.Process) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(64, runtime.GOMAXPROCS(0)))
+	for e := range set.All() {
+		if p := r.processes[e]; p != nil {
+			group.Go(func() error { return act(p) })
+		}
+	}
+	return group.Wait()
+}
+
+func (r *run) start(roles ...layout.Role) error {
+	return r.each(r.layout.Where(func(e layout.Endpoint) bool {
+		role, _ := r.layout.Role(e)
+		return slices.Contains(roles, role)
+	}), (*process.Process).Revive)
+}
+
+// stop ends every child for good.
+func (r *run) stop() {
+	var grace time.Duration
+	if r.Profiles != "" {
+		grace = profileGrace
+	}
+	_ = r.each(r.layout.Where(r.local), func(p *process.Process) error { p.Quit(grace); return nil })
+	r.client.Close()
+}

@@ -1,0 +1,76 @@
+package fault
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/verify/lab/layout"
+)
+
+// Cut loses what Target sends to From and, unless OneWay, what comes back.
+type Cut struct {
+	Target, From layout.Set
+	OneWay       bool
+}
+
+func (c *Cut) loses(sender, receiver layout.Endpoint) bool {
+	return c.Target.Has(sender) && c.From.Has(receiver) ||
+		!c.OneWay && c.Target.Has(receiver) && c.From.Has(sender)
+}
+
+// Degrade spoils Target's traffic, both ways.
+type Degrade struct {
+	Target          layout.Set
+	Loss, Duplicate float64
+	Delay, Jitter   time.Duration
+}
+
+func (d *Degrade) spoil(v *datagram.Verdict) {
+	if rand.Float64() < d.Loss {
+		v.Drop = true
+	}
+	if !v.Duplicate && rand.Float64() < d.Duplicate {
+		v.Duplicate, v.DuplicateDelay = true, v.Delay
+	}
+	v.Delay += d.Delay + rand.N(d.Jitter+1)
+	if v.Duplicate {
+		v.DuplicateDelay += d.Delay + rand.N(d.Jitter+1)
+	}
+}
+
+// Filter returns the filter of a process whose sockets are the endpoints from first on.
+func (b *Board) Filter(l layout.Layout, first layout.Endpoint) datagram.Filter {
+	return func(p datagram.Packet) datagram.Verdict {
+		if r := b.rules(); len(r.Cuts)+len(r.Degrades) == 0 {
+			return datagram.Verdict{}
+		}
+		peer, ours := l.At(p.Peer)
+		if !ours {
+			return datagram.Verdict{}
+		}
+		return b.Judge(first+layout.Endpoint(p.Socket), peer, p.Outbound)
+	}
+}
+
+// Judge returns the fate of a message that self sends to peer, or receives from
+// it. Both ends enforce a cut, which so takes what is already queued too. Each
+// degrade is applied once: by the sender if it is a target, else by the receiver.
+func (b *Board) Judge(self, peer layout.Endpoint, outbound bool) (v datagram.Verdict) {
+	r := b.rules()
+	sender, receiver := peer, self
+	if outbound {
+		sender, receiver = self, peer
+	}
+	for _, c := range r.Cuts {
+		if c.loses(sender, receiver) {
+			return datagram.Verdict{Drop: true}
+		}
+	}
+	for _, d := range r.Degrades {
+		if d.Target.Has(self) && (outbound || !d.Target.Has(peer)) {
+			d.spoil(&v)
+		}
+	}
+	return v
+}

@@ -1,0 +1,178 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/verify/lab/fault"
+	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/lab/process"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+const (
+	// longestLease is the longest that a promise lets a setting outlast its write.
+	longestLease = 3 * time.Second
+
+	// settling lets the last nodes to join get their first grants.
+	settling = 300 * time.Millisecond
+)
+
+func (r *run) faultCues() (cues []cue) {
+	for _, e := range r.Scenario.Events {
+		if e.Do.IsRequest() || r.missed(e.At) {
+			continue
+		}
+		if e.Do == scenario.Drift { // setZero has seen to the nodes
+			e.Target = slices.DeleteFunc(slices.Clone(e.Target), namesNodes)
+		}
+		if len(e.Target) > 0 {
+			cues = append(append(cues, r.lookUpCues(&e)...), cue{at: e.At, do: func(ctx context.Context) { r.check(r.inject(ctx, &e)) }})
+		}
+	}
+	return cues
+}
+
+func namesNodes(t scenario.Target) bool { return t.Kind == scenario.TargetNodes }
+
+// driftedNodes returns the nodes whose clocks an event bends.
+func (r *run) driftedNodes(e *scenario.Event) layout.Set {
+	if e.Do != scenario.Drift {
+		return nil
+	}
+	return r.resolve(slices.DeleteFunc(slices.Clone(e.Target), func(t scenario.Target) bool { return !namesNodes(t) }), nil)
+}
+
+// leadTime returns how far ahead time zero must be set. A device records each
+// deadline in true time as it is written, so it must know of a drift by then.
+func (r *run) leadTime() time.Duration {
+	for _, e := range r.Scenario.Events {
+		if len(r.driftedNodes(&e)) > 0 {
+			return settling + max(0, longestLease-e.At)
+		}
+	}
+	return settling
+}
+
+// setZero publishes time zero, and with it the whole course of every device's clock.
+func (r *run) setZero(zero clock.Time) error {
+	r.zero = zero
+	r.board.SetZero(zero)
+	var drifts []fault.Drift
+	for _, e := range r.Scenario.Events {
+		nodes := r.driftedNodes(&e)
+		if len(nodes) == 0 {
+			continue
+		}
+		drift := newDrift(&e, nodes, zero.Add(e.At))
+		drifts = append(drifts, drift)
+		if line := r.newFault(&e, r.localPart(nodes), nil); len(line.Target) > 0 {
+			line.FromUS, line.ToUS = drift.From.Microseconds(), drift.To.Microseconds()
+			r.note(func(h *history) { h.faults = append(h.faults, line) })
+		}
+	}
+	return r.board.Change(func(rules *fault.Rules) { rules.Drifts = drifts })
+}
+
+func newDrift(e *scenario.Event, target layout.Set, from clock.Time) fault.Drift {
+	drift := fault.Drift{Target: target, From: from, To: clock.Never, Rate: e.Rate}
+	if e.For > 0 {
+		drift.To = from.Add(e.For)
+	}
+	return drift
+}
+
+func (r *run) localPart(set layout.Set) layout.Set {
+	return r.layout.Where(func(e layout.Endpoint) bool { return set.Has(e) && r.local(e) })
+}
+
+func (r *run) newFault(e *scenario.Event, target, from layout.Set) *record.Fault {
+	m := &r.Scenario.Machine
+	line := &record.Fault{Do: e.Do, ToUS: unlifted, Target: r.layout.Spell(m, target), From: r.layout.Spell(m, from), OneWay: e.OneWay}
+	if e.Do == scenario.Drift {
+		line.Rate = &e.Rate
+	}
+	return line
+}
+
+// inject makes this machine's part of a fault, records it, and lifts it in time.
+func (r *run) inject(ctx context.Context, e *scenario.Event) error {
+	target := r.resolve(e.Target, nil)
+	if len(target) == 0 {
+		r.tell("%s: skipped, as its target has never been seen", e.Do)
+		return nil
+	}
+	var from layout.Set
+	switch {
+	case e.Do == scenario.Kill || e.Do == scenario.Pause:
+		target = r.wholeProcesses(target)
+	case e.Do == scenario.Cut && len(e.From) == 0:
+		from = r.layout.Where(func(e layout.Endpoint) bool { return !target.Has(e) })
+	case e.Do == scenario.Cut:
+		if from = r.resolve(e.From, target); len(from) == 0 {
+			r.tell("cut: skipped, as its other side has never been seen")
+			return nil
+		}
+	}
+	r.countFault(target, 1)
+	mine, began := r.localPart(target), fault.True.Now()
+	lift, err := r.impose(e, target, mine, from, began)
+	if err != nil {
+		return err
+	}
+	inEffect := fault.True.Now()
+	line := r.newFault(e, mine, from)
+	line.FromUS = inEffect.Microseconds()
+	if len(mine) > 0 {
+		r.note(func(h *history) { h.faults = append(h.faults, line) })
+		r.tell("%s %s", e.Do, briefly(line.Target))
+	}
+	end := inEffect.Add(e.For)
+	if e.Do == scenario.Drift { // which lifts itself
+		end = max(inEffect, began.Add(e.For))
+	}
+	if e.For == 0 || !sleepUntil(ctx, end) {
+		return nil
+	}
+	r.note(func(*history) { line.ToUS = end.Microseconds() })
+	r.countFault(target, -1)
+	if len(mine) > 0 {
+		defer r.tell("end of %s %s", e.Do, briefly(line.Target))
+	}
+	return lift()
+}
+
+// impose returns once the fault is fully in effect on mine, the local part of target.
+func (r *run) impose(e *scenario.Event, target, mine, from layout.Set, now clock.Time) (lift func() error, err error) {
+	switch e.Do {
+	case scenario.Kill:
+		return func() error { return errors.Join(r.swapDisks(mine, e.Disk), r.each(mine, (*process.Process).Revive)) },
+			r.each(mine, func(p *process.Process) error { p.Kill(); return nil })
+	case scenario.Pause:
+		return func() error { return r.each(mine, (*process.Process).Resume) },
+			r.each(mine, func(p *process.Process) error { p.Pause(); return nil })
+	case scenario.Cut:
+		return post(r.board, func(rules *fault.Rules) *[]*fault.Cut { return &rules.Cuts },
+			&fault.Cut{Target: mine, From: from, OneWay: e.OneWay})
+	case scenario.Degrade:
+		return post(r.board, func(rules *fault.Rules) *[]*fault.Degrade { return &rules.Degrades },
+			&fault.Degrade{Target: target, Loss: e.Loss, Duplicate: e.Duplicate, Delay: e.Delay, Jitter: e.Jitter})
+	default:
+		return func() error { return nil },
+			r.board.Change(func(rules *fault.Rules) { rules.Drifts = append(rules.Drifts, newDrift(e, mine, now)) })
+	}
+}
+
+// post adds a rule to one of the board's lists, and returns how to take it off.
+func post[T any](board *fault.Board, list func(*fault.Rules) *[]*T, rule *T) (lift func() error, err error) {
+	lift = func() error {
+		return board.Change(func(rules *fault.Rules) {
+			*list(rules) = slices.DeleteFunc(slices.Clone(*list(rules)), func(other *T) bool { return other == rule })
+		})
+	}
+	return lift, board.Change(func(rules *fault.Rules) { *list(rules) = append(*list(rules), rule) })
+}

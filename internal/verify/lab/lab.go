@@ -1,0 +1,249 @@
+// Package lab plays a scenario on a cluster of real processes, with real sockets
+// and disks, and leaves a record of what happened.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/verify/lab/fault"
+	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/lab/process"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+// ErrInterrupted says that the caller's context ended before the run did.
+var ErrInterrupted = errors.New("interrupted: the cluster is stopped, and the record is unfinished")
+
+// Config describes a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	Out      string   // the record's directory
+	Data     string   // where the roots keep their disks; empty for a temporary directory
+	Profiles string   // where children leave CPU profiles; empty for none
+	Child    []string // the arguments, but for a last one, with which this program calls child.Run
+	Span     *Span    // nil on one machine
+
+	Progress io.Writer
+	Every    time.Duration      // between two lines about the cluster's state
+	Ready    func(Access) error // if set, called just before time zero on one machine
+}
+
+// Access is how others can reach a lab's cluster while it runs.
+type Access struct {
+	Cluster *cluster.Config
+	Client  client.Config // with the admin's token
+	Devices string        // directory
+}
+
+// run is this machine's part in a run.
+type run struct {
+	Config
+	layout  layout.Layout
+	machine int    // this one's index in layout.Machines
+	record  string // Out, or a directory in it when the run spans machines
+	scratch string // for keys, plans, the board and devices
+	cluster *cluster.Config
+	access  client.Config
+	client  *client.Client
+	board   *fault.Board
+	zero    clock.Time
+	began   clock.Time // when a lab that rejoins started its processes; else 0
+
+	processes map[layout.Endpoint]*process.Process // by their first endpoint
+	view      view
+	history   history
+	meter     *meter
+
+	fail     context.CancelCauseFunc
+	tasks    sync.WaitGroup // every goroutine of the scenario
+	open     sync.WaitGroup // the requests that the end waits for
+	printing sync.Mutex
+}
+
+// Run plays the scenario, and returns once every child is dead. On one machine it
+// leaves a finished record in Out, and across machines a part of one.
+func Run(ctx context.Context, config Config) error {
+	work, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r := &run{Config: config, layout: layoutOf(&config.Scenario.Machine), record: config.Out, fail: fail}
+	r.view.managers, r.view.faults = map[string]int{}, map[int]int{}
+	scratch, remove, err := newScratch(memoryDir(config.Scenario.Machine.Nodes))
+	if err != nil {
+		return err
+	}
+	defer remove()
+	r.scratch = scratch
+	if r.board, err = fault.Open(scratch); err != nil {
+		return err
+	}
+	if r.Span == nil {
+		err = r.alone(work)
+	} else {
+		err = r.spanning(work)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return ErrInterrupted
+	case work.Err() != nil:
+		return context.Cause(work)
+	}
+	return err
+}
+
+func layoutOf(m *scenario.Machine) layout.Layout {
+	return layout.Layout{Roots: m.Roots, Managers: m.Managers, Nodes: m.Nodes, NodesPerProcess: m.NodesPerProcess}
+}
+
+// alone runs the whole cluster on this machine's loopback.
+func (r *run) alone(ctx context.Context) error {
+	disks, remove, err := newScratch(cmp.Or(r.Data, os.TempDir()))
+	if err != nil {
+		return err
+	}
+	defer remove()
+	r.Data = disks
+	release, err := r.layout.ClaimLoopback()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := r.checkLimits(); err != nil {
+		return err
+	}
+	if err := claimOut(r.Out); err != nil {
+		return err
+	}
+	if r.cluster, err = createCluster(filepath.Join(r.scratch, "cluster"), &r.Scenario.Machine, r.layout); err != nil {
+		return err
+	}
+	if err := r.prepare(); err != nil {
+		return err
+	}
+	defer r.stop()
+	if err := r.assemble(ctx); err != nil {
+		return err
+	}
+	cues := r.cues(ctx)
+	if err := r.keepOldDisks(); err != nil {
+		return err
+	}
+	if r.Ready != nil {
+		if err := r.Ready(Access{r.cluster, r.access, r.devices()}); err != nil {
+			return err
+		}
+	}
+	if err := r.setZero(fault.True.Now().Add(r.leadTime())); err != nil {
+		return err
+	}
+	if err := r.play(ctx, cues, r.Scenario.Duration); err != nil {
+		return err
+	}
+	r.stop()
+	return r.finish()
+}
+
+// assemble starts the cluster. The nodes come last, so that they join the managers
+// that will keep them.
+func (r *run) assemble(ctx context.Context) error {
+	m, began := &r.Scenario.Machine, time.Now()
+	r.printf("starting %d roots, %d managers, and %d nodes in %d processes", m.Roots, m.Managers, m.Nodes, m.Processes())
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if err := r.start(layout.Root, layout.Manager); err != nil {
+		return err
+	}
+	if err := r.awaitJoined(ctx, 0); err != nil {
+		return err
+	}
+	if err := r.start(layout.Node); err != nil {
+		return err
+	}
+	if err := r.awaitJoined(ctx, m.Nodes); err != nil {
+		return err
+	}
+	r.printf("every node joined in %.1f s", time.Since(began).Seconds())
+	return nil
+}
+
+// cues prepares all that this machine does in the scenario. That takes a while on a
+// large one, so it comes before time zero is near.
+func (r *run) cues(ctx context.Context) []cue {
+	if !r.sendsRequests() {
+		return r.faultCues()
+	}
+	return slices.Concat(r.faultCues(), r.noticeCues(ctx), r.requestCues())
+}
+
+// play follows the cues for a time, and then until its requests are settled.
+func (r *run) play(ctx context.Context, cues []cue, length time.Duration) error {
+	playing, cancel := context.WithCancel(ctx)
+	r.meter = r.newMeter()
+	r.tasks.Go(func() { r.watch(playing) })
+	r.perform(playing, append(cues, r.meter.cues()...))
+	if sleepUntil(playing, r.zero.Add(length)) {
+		r.open.Wait()
+	}
+	cancel()
+	r.tasks.Wait()
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	return r.meter.report()
+}
+
+// finish completes the record. Nothing else may be writing to it.
+func (r *run) finish() error {
+	if err := errors.Join(record.Trim(r.record), r.addVisitors()); err != nil {
+		return err
+	}
+	run := record.Run{ZeroUS: r.zero.Microseconds(), EndUS: r.zero.Add(r.Scenario.Duration).Microseconds()}
+	run.EndUS = r.history.close(run.EndUS)
+	if err := r.history.save(r.record); err != nil {
+		return err
+	}
+	switch err := record.WriteRun(r.record, run); {
+	case err != nil:
+		return err
+	case len(r.history.unexpected) > 0:
+		return r.history.unexpected
+	case r.changedByHand():
+		return ErrChangedByHand
+	}
+	return nil
+}
+
+// sendsRequests reports whether this machine plays the operators and the scheduler.
+func (r *run) sendsRequests() bool { return r.machine == len(r.layout.Machines)-1 }
+
+func (r *run) local(e layout.Endpoint) bool { return r.layout.MachineOf(e) == r.machine }
+
+// check ends the run if err is not nil.
+func (r *run) check(err error) {
+	if err != nil {
+		r.fail(err)
+	}
+}
+
+func (r *run) printf(format string, args ...any) {
+	r.printing.Lock()
+	defer r.printing.Unlock()
+	fmt.Fprintf(r.Progress, format+"\n", args...)
+}
+
+// tell prints a line that starts with the scenario's time.
+func (r *run) tell(format string, args ...any) {
+	r.printf("%6.2fs  %s", fault.True.Now().Sub(r.zero).Seconds(), fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,101 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/verify/lab/child"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+// doneGrace is how long a saved request can keep the run going to see it enforced.
+// It may never be, on a node that stays cut off.
+const doneGrace = time.Second
+
+// UnexpectedError lists the requests whose outcome was not the one that the scenario
+// expects. The record is complete all the same.
+type UnexpectedError []string
+
+func (e UnexpectedError) Error() string { return strings.Join(e, "; ") }
+
+// ExitCode is that of a broken promise.
+func (UnexpectedError) ExitCode() int { return 1 }
+
+func (r *run) requestCues() (cues []cue) {
+	for _, e := range r.Scenario.Events {
+		if e.Do.IsRequest() && !r.missed(e.At) {
+			line := record.NewRequest(&r.Scenario.Machine, &e, 0)
+			cues = append(cues, cue{at: e.At, awaited: true, do: func(ctx context.Context) { r.request(ctx, &e, &line) }})
+		}
+	}
+	return cues
+}
+
+// request plays one operator: it sends a change, and follows it until it is enforced.
+func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Request) {
+	settle := sync.OnceFunc(r.open.Done)
+	defer settle()
+	r.note(func(h *history) { line.SentUS, h.requests = nowMicros(), append(h.requests, line) })
+	what, saved, err := r.send(ctx, line)
+	answered := nowMicros()
+	r.note(func(h *history) {
+		h.settledUS = max(h.settledUS, answered)
+		switch {
+		case err == nil:
+			line.Outcome, line.SavedUS, line.Revision = scenario.OK, &answered, &saved.Revision
+		case refused(err):
+			line.Outcome, line.AnsweredUS, line.Error = scenario.Refused, &answered, err.Error()
+		default:
+			line.Error = err.Error()
+		}
+		if e.Expect != "" && e.Expect != line.Outcome {
+			h.unexpected = append(h.unexpected, fmt.Sprintf("%s at %v: expected %s, got %s", what, e.At, e.Expect, line.Outcome))
+		}
+	})
+	if err != nil {
+		r.tell("%s: %s (%s)", what, line.Outcome, text.Printable(line.Error))
+		return
+	}
+	defer time.AfterFunc(doneGrace, settle).Stop()
+	if r.client.WaitEnforced(ctx, saved.Revision) != nil {
+		r.tell("%s: saved in %d ms, and not seen enforced", what, (answered-line.SentUS)/1000)
+		return
+	}
+	done := nowMicros()
+	r.note(func(h *history) { line.DoneUS, h.settledUS = &done, max(h.settledUS, done) })
+	r.tell("%s: saved in %d ms, enforced in %d ms", what, (answered-line.SentUS)/1000, (done-line.SentUS)/1000)
+}
+
+// refused reports whether the roots judged a request and said no. A token that
+// they did not take, say, tells nothing about the cap.
+func refused(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && slices.Contains([]string{api.CodeRefused, api.CodeInvalid, api.CodeNotFound}, problem.Code)
+}
+
+// send makes the call, which the client retries under one request id.
+func (r *run) send(ctx context.Context, line *record.Request) (what string, saved api.Saved, err error) {
+	own := api.Change{Reason: child.OwnReason}
+	switch line.Do {
+	case scenario.SetCap:
+		saved, err = r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
+		return fmt.Sprintf("set the cap to %v", *line.Cap), saved, err
+	case scenario.SetFloor:
+		saved, err = r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
+		return fmt.Sprintf("set the floor of %s to %v", brief(*line.Nodes), *line.Floor), saved, err
+	default:
+		saved, err = r.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
+		return fmt.Sprintf("move %s to %s", brief(*line.Nodes), brief(*line.To)), saved, err
+	}
+}
+
+// brief makes a name or a hostlist fit a line of progress.
+func brief(s string) string { return api.Shorten(text.Printable(s), 48) }

@@ -1,0 +1,54 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"wattlease/internal/verify/record"
+)
+
+// ErrChangedByHand says that the record is complete, but its scenario no longer
+// describes the cluster. A promise may then seem broken though it held.
+var ErrChangedByHand = errors.New("jobs, nodes or enclaves were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
+
+func (r *run) unrecordedFile() string { return filepath.Join(r.scratch, "unrecorded") }
+
+func (r *run) changedByHand() bool {
+	_, err := os.Stat(r.unrecordedFile())
+	return err == nil
+}
+
+func (r *run) visitorsFile(root int) string {
+	return filepath.Join(r.scratch, fmt.Sprintf("visitors-%d.jsonl", root))
+}
+
+// addVisitors puts into the history the changes that people made while they looked
+// on. The auditor would take them for changes that nobody asked for.
+func (r *run) addVisitors() error {
+	if err := record.Trim(r.scratch); err != nil {
+		return err
+	}
+	first := map[uint64]*record.Request{}
+	for root := 1; root <= r.layout.Roots; root++ {
+		seen, err := record.ReadLog[*record.Request](r.visitorsFile(root))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, line := range seen {
+			if other := first[*line.Revision]; other == nil || line.SentUS < other.SentUS {
+				first[*line.Revision] = line
+			}
+		}
+	}
+	for _, revision := range slices.Sorted(maps.Keys(first)) {
+		if line := first[revision]; line.SentUS <= r.zero.Add(r.Scenario.Duration).Microseconds() {
+			r.history.requests = append(r.history.requests, line)
+		}
+	}
+	return nil
+}

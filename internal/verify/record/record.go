@@ -1,0 +1,107 @@
+// Package record writes and reads the files that a run leaves behind. Every
+// time in them is microseconds on one true clock.
+package record
+
+import (
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/scenario"
+)
+
+// The names in a record's directory.
+const (
+	ScenarioFile = "scenario.yaml"
+	RunFile      = "run.json"
+	SettingsDir  = "settings" // of *.csv
+	LedgerDir    = "ledger"   // of *.jsonl
+	RequestsFile = "requests.jsonl"
+	FaultsFile   = "faults.jsonl"
+)
+
+// Record is a whole run in memory.
+type Record struct {
+	Scenario *scenario.Scenario
+	Run      Run
+	Settings *Settings
+	Ledger   []Ledger // in any order, repeats included
+	Requests []Request
+	Faults   []Fault
+	Missing  []string // how the files fall short of Run.Lines
+}
+
+// New returns an empty record, for a run that is played in memory.
+func New(s *scenario.Scenario) *Record {
+	return &Record{Scenario: s, Settings: NewSettings(&s.Machine)}
+}
+
+// Run is when a run began and ended.
+type Run struct {
+	ZeroUS       int64 `json:"zero_us"`
+	EndUS        int64 `json:"end_us"`
+	ClockErrorUS int64 `json:"clock_error_us"` // the most that two machines' times may be apart
+	// Lines counts the lines of each file, so that a copy that was cut off
+	// between two lines is noticed. WriteRun fills it in.
+	Lines map[string]int `json:"lines,omitempty"`
+}
+
+// Setting is one write to a node's hardware.
+type Setting struct {
+	TimeUS     int64
+	Node       string
+	Cap, Floor power.Watts
+	UntilUS    int64
+	Enclave    string
+	Manager    uint32
+}
+
+// Ledger is a root replica's books just after it applied a change.
+type Ledger struct {
+	TimeUS   int64                  `json:"t_us"`
+	Revision uint64                 `json:"revision"`
+	Cap      power.Watts            `json:"cap_w"`
+	Floors   power.Watts            `json:"floors_w"`
+	Held     map[string]power.Watts `json:"held_w"`
+}
+
+// Request is what a client sent and got. What does not apply, or was not
+// reached, is nil.
+type Request struct {
+	Do       scenario.Action  `json:"do"`
+	Cap      *power.Watts     `json:"cap_w"`
+	Nodes    *string          `json:"nodes"` // a hostlist
+	Floor    *power.Watts     `json:"floor_w"`
+	To       *string          `json:"to"`
+	SentUS   int64            `json:"sent_us"`
+	SavedUS  *int64           `json:"saved_us"`
+	DoneUS   *int64           `json:"done_us"`
+	Revision *uint64          `json:"revision"`
+	Outcome  scenario.Outcome `json:"outcome"`
+	// AnsweredUS is when a refusal came back. Without it, a refusal may have
+	// been decided at any time after SentUS.
+	AnsweredUS *int64 `json:"answered_us,omitempty"`
+	Error      string `json:"error,omitempty"`
+}
+
+// NewRequest returns the request of an event as it is sent, its outcome unknown.
+func NewRequest(m *scenario.Machine, e *scenario.Event, sentUS int64) Request {
+	r := Request{Do: e.Do, SentUS: sentUS, Outcome: scenario.Unknown}
+	switch e.Do {
+	case scenario.SetCap:
+		r.Cap = new(e.Cap)
+	case scenario.SetFloor:
+		r.Nodes, r.Floor = new(m.Hostlist(e.Nodes)), new(e.Floor)
+	default:
+		r.Nodes, r.To = new(m.Hostlist(e.Nodes)), new(e.To)
+	}
+	return r
+}
+
+// Fault is a fault as it was made. Its sides hold root:N, manager:N and hostlists.
+type Fault struct {
+	Do     scenario.Action `json:"do"`
+	FromUS int64           `json:"from_us"` // fully in effect
+	ToUS   int64           `json:"to_us"`   // before its lifting started
+	Target []string        `json:"target"`
+	From   []string        `json:"from"` // of a cut; empty for every other process
+	OneWay bool            `json:"one_way,omitempty"`
+	Rate   *float64        `json:"rate,omitempty"` // of a drift
+}

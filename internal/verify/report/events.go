@@ -1,0 +1,86 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+// A job with this share of the nodes is an event when it starts or ends.
+const largeJob = 0.05
+
+// event is a row of the list of events, and a mark on the plots.
+type event struct {
+	From    float64 `json:"from"` // seconds from time zero
+	To      float64 `json:"to"`
+	Label   string  `json:"label"`
+	What    string  `json:"-"`
+	Outcome string  `json:"-"`
+}
+
+// events lists the faults, the requests and the large jobs' starts and ends, numbered in order of time.
+func events(r *record.Record) []event {
+	list := []event{}
+	seconds := func(us int64) float64 { return float64(us-r.Run.ZeroUS) / 1e6 }
+	for _, f := range r.Faults {
+		from, to := seconds(f.FromUS), seconds(f.ToUS)
+		list = append(list, event{From: from, To: to, What: describeFault(f), Outcome: fmt.Sprintf("lasted %.2f s", to-from)})
+	}
+	for _, q := range r.Requests {
+		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: describeRequest(q), Outcome: describeOutcome(q)})
+	}
+	for _, j := range r.Scenario.Jobs {
+		for i, at := range []float64{j.Start.Seconds(), j.End.Seconds()} {
+			if float64(len(j.Nodes)) >= largeJob*float64(r.Scenario.Machine.Nodes) && at > 0 && at < r.Scenario.Duration.Seconds() {
+				list = append(list, event{From: at, To: at, What: fmt.Sprintf("job %s %s on %d nodes", j.ID, []string{"starts", "ends"}[i], len(j.Nodes))})
+			}
+		}
+	}
+	slices.SortStableFunc(list, func(a, b event) int { return cmp.Compare(a.From, b.From) })
+	for i := range list {
+		list[i].Label = strconv.Itoa(i + 1)
+	}
+	return list
+}
+
+func describeFault(f record.Fault) string {
+	what := fmt.Sprintf("%s %.200s", f.Do, strings.Join(f.Target, ", "))
+	if len(f.From) > 0 {
+		what += fmt.Sprintf(" from %.200s", strings.Join(f.From, ", "))
+	}
+	if f.OneWay {
+		what += ", one way"
+	}
+	if f.Rate != nil {
+		what += fmt.Sprintf(" by %+.3g%%", 100**f.Rate)
+	}
+	return what
+}
+
+func describeRequest(q record.Request) string {
+	switch {
+	case q.Do == scenario.SetCap && q.Cap != nil:
+		return fmt.Sprintf("set the cap to %v", *q.Cap)
+	case q.Do == scenario.SetFloor && q.Nodes != nil && q.Floor != nil:
+		return fmt.Sprintf("set the floor to %v on %.200s", *q.Floor, *q.Nodes)
+	case q.Do == scenario.Move && q.Nodes != nil && q.To != nil:
+		return fmt.Sprintf("move to %s: %.200s", *q.To, *q.Nodes)
+	}
+	return string(q.Do)
+}
+
+func describeOutcome(q record.Request) string {
+	after := func(us *int64) float64 { return float64(*us-q.SentUS) / 1e3 }
+	switch {
+	case q.SavedUS == nil:
+		return strings.TrimSuffix(fmt.Sprintf("%s: %s", q.Outcome, q.Error), ": ")
+	case q.DoneUS == nil:
+		return fmt.Sprintf("saved after %.0f ms, not done by the end", after(q.SavedUS))
+	}
+	return fmt.Sprintf("saved after %.0f ms, done after %.0f ms", after(q.SavedUS), after(q.DoneUS))
+}

@@ -1,0 +1,88 @@
+package report
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/testutil/browsertest"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+const markupName = "</script><img src=x onerror=alert(1)>\x1b[2J"
+
+// halfServed is 18 s in which 100 nodes that want 3 kW are held at 2 kW under a cap that would allow it all.
+func halfServed(t *testing.T) *record.Record {
+	s, err := scenario.Parse([]byte(`
+duration: 18s
+machine: {nodes: 128, cap: 400kW, enclave_size: 128, roots: 3, managers: 1}
+jobs:
+  - {id: modest, nodes: "n[0101-0128]", start: 0s, end: 9s, power: 1.5kW}
+  - {id: hungry, nodes: "n[0001-0100]", start: 0s, power: 3kW}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Name, s.Jobs[1].ID = markupName, markupName
+	r := record.New(s)
+	const zero, second = 100e6, 1e6
+	r.Run = record.Run{ZeroUS: zero, EndUS: zero + 18*second}
+	r.Ledger = []record.Ledger{{TimeUS: zero - second, Revision: 1, Cap: 400_000, Floors: 128 * 1200, Held: map[string]power.Watts{"e001": 128 * 800}}}
+	r.Faults = []record.Fault{{Do: scenario.Pause, FromUS: zero + 2*second, ToUS: zero + 3*second, Target: []string{"root:2"}}}
+	for at := int64(zero); at < r.Run.EndUS; at += second {
+		for node := 1; node <= 128; node++ {
+			row := record.Setting{TimeUS: at, Node: s.Machine.NodeName(node), Cap: 2000, Floor: 1200, UntilUS: at + 2*second, Enclave: "e001", Manager: 1}
+			if err := r.Settings.Add(row); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return r
+}
+
+func TestReportShowsABrokenRunInABrowser(t *testing.T) {
+	r := halfServed(t)
+	verdict, err := audit.Judge(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path, err := Write(t.TempDir(), r, verdict)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tab := browsertest.Open(t, "file://"+path)
+	tab.See("#verdict", "the run broke reuse")
+	tab.See("#promises", "broken")
+	tab.See("#events", "pause root:2")
+	tab.See("#events", "job modest ends on 28 nodes")
+	tab.See("#power .u-legend", "233.6 kW") // the last draw: 100 nodes at 2 kW, and 28 idle
+	tab.See("#loss .u-legend", "100.0 kW")
+
+	// 100 nodes for 18 s: 1 kWh at 2 kW each, 1.5 kWh at 3 kW.
+	const firstJob = `[...document.querySelector("#jobs tbody tr").cells].map(cell => cell.textContent)`
+	want := []string{`</script><img src=x onerror=alert(1)>\x1b[2J`, "normal", "100", "0.0", "18.0", "1.000", "1.500", "0.500", "33.33", "18.0", "0"}
+	if got := browsertest.Eval[[]string](tab, firstJob); !slices.Equal(got, want) {
+		t.Errorf("the first job is %q, want %q", got, want)
+	}
+	if browsertest.Eval[bool](tab, `document.images.length + performance.getEntriesByType("resource").length > 0`) {
+		t.Error("the report has an image or loads a file")
+	}
+	tab.Click("#jobs th:nth-child(3) button")
+	tab.Click("#jobs th:nth-child(3) button")
+	tab.See("#jobs tbody tr", "modest")
+}
+
+func TestThinningKeepsSingleBadSamples(t *testing.T) {
+	series := make([]audit.Sample, 180_001)
+	for i := range series {
+		series[i] = audit.Sample{At: time.Duration(i) * audit.SamplePeriod, Cap: 1000, Settings: 1000}
+	}
+	series[77_777].Settings++
+	series[77_778].Misplaced++
+	kept := thin(series)
+	if len(kept) > maxSamples || !slices.Contains(kept, series[77_777]) || !slices.Contains(kept, series[77_778]) {
+		t.Errorf("%d samples were kept, and a bad one is lost or they are too many", len(kept))
+	}
+}

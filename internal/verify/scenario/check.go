@@ -1,0 +1,155 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+)
+
+const (
+	maxManagers = 1000
+	maxSetting  = power.Megawatt
+)
+
+func (p *parser) scenario(node *yaml.Node) {
+	m := p.mapping(node, "the scenario")
+	m.read(p.s.fields())
+	m.require(p.s.Duration > 0, "duration", "must be above zero")
+	if p.err != nil {
+		return
+	}
+	lineOf := func(key string, i int) int {
+		list := m.values[key]
+		return resolve(&list).Content[i].Line
+	}
+	p.checkJobs(func(i int) int { return lineOf("jobs", i) })
+	p.checkEnclaveNames(func(i int) int { return lineOf("events", i) })
+	slices.SortStableFunc(p.s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+}
+
+func (p *parser) machine(node *yaml.Node) {
+	c := &p.s.Machine
+	*c = NewMachine(0, 0)
+	m := p.mapping(node, "machine")
+	m.read(c.fields())
+	between := func(key string, value, low, high int) {
+		m.require(low <= value && value <= high, key, "must be from %d to %d, not %d", low, high, value)
+	}
+	between("nodes", c.Nodes, MinEnclave, hostlist.MaxNames)
+	between("enclave_size", c.EnclaveSize, MinEnclave, MaxEnclave)
+	between("managers", c.Managers, 1, maxManagers)
+	between("nodes_per_process", c.NodesPerProcess, 1, hostlist.MaxNames)
+	m.require(c.Roots == 3 || c.Roots == 5, "roots", "must be 3 or 5, not %d", c.Roots)
+	m.require(c.Min <= c.Max && c.Max <= maxSetting, "max", "%s must be from min (%s) to %s", c.Max, c.Min, maxSetting)
+	m.require(c.Idle <= c.Max, "idle", "%s is above max (%s)", c.Idle, c.Max)
+	floors := c.Min * power.Watts(c.Nodes)
+	m.require(c.Cap >= floors, "cap", "%s is under the nodes' floors: the lowest cap that fits is %s", c.Cap, floors)
+	if p.err == nil {
+		last := c.Nodes - (c.Enclaves()-1)*c.EnclaveSize
+		m.require(last <= MaxEnclave, "enclave_size", "leaves %d nodes over, too few for an enclave and too many to join the last: choose a smaller size", c.Nodes%c.EnclaveSize)
+	}
+}
+
+func (p *parser) job(node *yaml.Node) {
+	job := Job{End: p.s.Duration}
+	m := p.mapping(node, "job")
+	if id, ok := m.values["id"]; ok {
+		m.what = fmt.Sprintf("job %.40q", id.Value)
+	}
+	m.read(job.fields())
+	if p.err != nil {
+		return
+	}
+	m.require(job.ID != "", "id", "is empty")
+	m.require(job.Start < job.End, "start", "%s must be before the end, %s", job.Start, job.End)
+	last := job.Power[len(job.Power)-1].At
+	m.require(job.Period == 0 || job.Period > last, "period", "%s must be longer than the time of the last step, %s", job.Period, last)
+	m.fraction("spread", job.Spread)
+	m.fraction("noise", job.Noise)
+	p.s.Jobs = append(p.s.Jobs, job)
+}
+
+func (m *mapping) fraction(key string, value float64) {
+	m.require(0 <= value && value <= 1, key, "must be a fraction from 0 to 1, not %v", value)
+}
+
+func (p *parser) event(node *yaml.Node) {
+	var e Event
+	m := p.mapping(node, "event")
+	m.readField(field{"do", &e.Do, required})
+	m.what = string(e.Do)
+	m.read(e.fields())
+	m.require(e.At <= p.s.Duration, "at", "%s is after the end of the run, %s", e.At, p.s.Duration)
+	m.require(e.Do != Move || e.To != "", "to", "is empty")
+	m.fraction("loss", e.Loss)
+	m.fraction("duplicate", e.Duplicate)
+	m.require(math.Abs(e.Rate) <= MaxDrift || e.Rate == StoppedClock, "rate", "must be from -0.05 to 0.05, or -1 to stop the clock")
+	hits := func(kinds ...TargetKind) bool {
+		return slices.ContainsFunc(e.Target, func(t Target) bool { return slices.Contains(kinds, t.Kind) })
+	}
+	m.require(e.Rate != StoppedClock || !hits(TargetNodes), "rate", "only a root's or a manager's clock can be stopped")
+	if e.Do == Kill {
+		e.Disk = cmp.Or(e.Disk, DiskKept)
+		m.require(e.Disk == DiskKept || hits(TargetRoot, TargetLeader, TargetFollower, TargetAllRoots), "disk", "only a root has one")
+	}
+	if m.has("for") {
+		e.For = max(e.For, time.Nanosecond) // "for: 0s" is lifted at once, not never
+	}
+	p.s.Events = append(p.s.Events, e)
+}
+
+// checkJobs refuses two jobs that run at once with the same node or the same id.
+func (p *parser) checkJobs(lineOf func(int) int) {
+	jobs := p.s.Jobs
+	order := make([]int, len(jobs))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(jobs[a].Start, jobs[b].Start) })
+	lastOn := make([]*Job, p.s.Machine.Nodes+1)
+	lastNamed := map[string]*Job{}
+	for _, i := range order {
+		job := &jobs[i]
+		if other := lastNamed[job.ID]; other != nil && other.End > job.Start {
+			p.fail(lineOf(i), "job %.40q starts while another with that id runs: rename one", job.ID)
+		}
+		lastNamed[job.ID] = job
+		for _, node := range job.Nodes {
+			if other := lastOn[node]; other != nil && other.End > job.Start {
+				p.fail(lineOf(i), "job %.40q starts at %s on %s, which job %.40q has until %s",
+					job.ID, job.Start, p.s.Machine.NodeName(node), other.ID, other.End)
+				return
+			}
+			lastOn[node] = job
+		}
+	}
+}
+
+// checkEnclaveNames refuses a fault on the manager of an enclave that can never exist.
+func (p *parser) checkEnclaveNames(lineOf func(int) int) {
+	c := &p.s.Machine
+	if c.FollowJobs {
+		return // the root makes up names of its own
+	}
+	known := map[string]bool{}
+	for node := 1; node <= c.Nodes; node += c.EnclaveSize {
+		known[c.EnclaveOf(node)] = true
+	}
+	for _, e := range p.s.Events {
+		known[e.To] = true
+	}
+	for i, e := range p.s.Events {
+		for _, t := range slices.Concat(e.Target, e.From) {
+			if t.Kind == TargetEnclaveManager && !known[t.Enclave] {
+				p.fail(lineOf(i), "there is no enclave %.40q: the machine has e001 to %s, and no move makes it", t.Enclave, c.EnclaveOf(c.Nodes))
+			}
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"wattlease/internal/base/power"
+)
+
+const (
+	noiseSlot = 500 * time.Millisecond
+	forever   = time.Duration(math.MaxInt64)
+)
+
+// Share returns what a process needs to play nodes first to last: the machine,
+// and only its own part of the jobs. It is small, and survives JSON and gob.
+func (s *Scenario) Share(first, last int) *Scenario {
+	share := &Scenario{Name: s.Name, Duration: s.Duration, Machine: s.Machine}
+	for _, job := range s.Jobs {
+		if job.Nodes = within(job.Nodes, first, last); len(job.Nodes) > 0 {
+			share.Jobs = append(share.Jobs, job)
+		}
+	}
+	return share
+}
+
+func within(nodes []int, first, last int) []int {
+	return nodes[sort.SearchInts(nodes, first):sort.SearchInts(nodes, last+1)]
+}
+
+// Trace is one node's demand over a run. It is safe for concurrent use.
+type Trace struct {
+	node      int
+	idle, max power.Watts
+	jobs      []Job // the scenario's
+	mine      []int // indexes into jobs, in order of start
+}
+
+// Traces returns the traces of nodes first to last.
+func (s *Scenario) Traces(first, last int) []Trace {
+	traces := make([]Trace, last-first+1)
+	for j := range s.Jobs {
+		for _, node := range within(s.Jobs[j].Nodes, first, last) {
+			traces[node-first].mine = append(traces[node-first].mine, j)
+		}
+	}
+	for i := range traces {
+		t := &traces[i]
+		t.node, t.idle, t.max, t.jobs = first+i, s.Machine.Idle, s.Machine.Max, s.Jobs
+		slices.SortFunc(t.mine, func(a, b int) int { return cmp.Compare(s.Jobs[a].Start, s.Jobs[b].Start) })
+	}
+	return traces
+}
+
+// Span is a stretch of time over which a node's demand stays the same.
+type Span struct {
+	Demand power.Watts
+	Job    int           // index into the scenario's jobs, or -1 on an idle node
+	Until  time.Duration // when the demand or the job may next change
+}
+
+// Demand is what the node would draw at a time if nothing limited it.
+func (t *Trace) Demand(at time.Duration) power.Watts { return t.Span(at).Demand }
+
+// Span returns the stretch that holds a time.
+func (t *Trace) Span(at time.Duration) Span {
+	next := sort.Search(len(t.mine), func(i int) bool { return t.jobs[t.mine[i]].End > at })
+	if next == len(t.mine) {
+		return Span{t.idle, -1, forever}
+	}
+	job := &t.jobs[t.mine[next]]
+	if at < job.Start {
+		return Span{t.idle, -1, job.Start}
+	}
+	step, until := job.step(at)
+	// The conversions forbid fused multiply-adds, so that all processors agree.
+	factor := 1 + float64(job.Spread*uniform(t.node, 0))
+	if job.Noise != 0 {
+		phase := time.Duration(t.node*137%500) * time.Millisecond
+		factor += float64(job.Noise * uniform(t.node, uint64(1+(at+phase)/noiseSlot)))
+		until = min(until, at+noiseSlot-(at+phase)%noiseSlot)
+	}
+	demand := power.Watts(math.Round(float64(step) * factor))
+	return Span{min(max(demand, t.idle), t.max), t.mine[next], until}
+}
+
+// step returns the job's power at a time, and when that step ends.
+func (j *Job) step(at time.Duration) (power.Watts, time.Duration) {
+	into, until := at-j.Start, j.End
+	if j.Period > 0 {
+		into %= j.Period
+		until = min(until, at-into+j.Period)
+	}
+	next := sort.Search(len(j.Power), func(i int) bool { return j.Power[i].At > into })
+	if next < len(j.Power) {
+		until = min(until, at-into+j.Power[next].At)
+	}
+	return j.Power[next-1].Power, until
+}
+
+// uniform maps a node and a slot to [-1, 1) through SplitMix64.
+func uniform(node int, slot uint64) float64 {
+	x := uint64(node)<<32 + slot + 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return float64(x^x>>31)/(1<<63) - 1
+}

@@ -1,0 +1,118 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+)
+
+// The bounds of an enclave's size.
+const (
+	MinEnclave = 64
+	MaxEnclave = 512
+)
+
+// Machine is the hardware of a run, and the processes that manage it.
+type Machine struct {
+	Nodes           int
+	Cap             power.Watts
+	Min, Max        power.Watts // the settings that the hardware takes; Min is every node's first floor
+	Idle            power.Watts // the demand of a node with no job
+	EnclaveSize     int
+	FollowJobs      bool
+	Roots, Managers int
+	NodesPerProcess int
+}
+
+// NewMachine returns a machine with every other field at its default.
+func NewMachine(nodes int, limit power.Watts) Machine {
+	return Machine{
+		Nodes: nodes, Cap: limit, Min: 1200, Max: 3100, Idle: 1200,
+		EnclaveSize: 256, Roots: 3, Managers: 2, NodesPerProcess: 1,
+	}
+}
+
+// digits is the width that node numbers are padded to.
+func (m *Machine) digits() int {
+	width := 4
+	for n := m.Nodes; n > 9999; n /= 10 {
+		width++
+	}
+	return width
+}
+
+// NodeName gives n0001 for 1.
+func (m *Machine) NodeName(node int) string { return fmt.Sprintf("n%0*d", m.digits(), node) }
+
+// NodeNumber gives 1 for n0001, and 0 for a name that the machine does not have.
+func (m *Machine) NodeNumber(name string) int {
+	if len(name) != 1+m.digits() || name[0] != 'n' || name[1] == '+' {
+		return 0
+	}
+	node, err := strconv.Atoi(name[1:])
+	if err != nil || node < 1 || node > m.Nodes {
+		return 0
+	}
+	return node
+}
+
+// NodeNames names each of nodes.
+func (m *Machine) NodeNames(nodes []int) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = m.NodeName(node)
+	}
+	return names
+}
+
+// Hostlist writes nodes as one expression.
+func (m *Machine) Hostlist(nodes []int) string { return hostlist.Compress(m.NodeNames(nodes)) }
+
+// ParseNodes returns the nodes in a hostlist, ascending and without repeats.
+func (m *Machine) ParseNodes(expr string) ([]int, error) {
+	names, err := hostlist.Expand(expr)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		return nil, errors.New("names no node")
+	}
+	nodes := make([]int, len(names))
+	for i, name := range names {
+		if nodes[i] = m.NodeNumber(name); nodes[i] == 0 {
+			return nil, fmt.Errorf("the machine has no node %.40q: its nodes are %s to %s", name, m.NodeName(1), m.NodeName(m.Nodes))
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes), nil
+}
+
+// Enclaves counts the enclaves at time zero. Nodes left over that are too few
+// to make one join the last.
+func (m *Machine) Enclaves() int {
+	count := m.Nodes / m.EnclaveSize
+	if count == 0 || m.Nodes%m.EnclaveSize >= MinEnclave {
+		count++
+	}
+	return count
+}
+
+// EnclaveOf names a node's enclave at time zero.
+func (m *Machine) EnclaveOf(node int) string {
+	return fmt.Sprintf("e%03d", min((node-1)/m.EnclaveSize+1, m.Enclaves()))
+}
+
+// Processes counts the agent processes.
+func (m *Machine) Processes() int { return m.ProcessOf(m.Nodes) }
+
+// ProcessOf gives the agent process that runs a node, counting from 1.
+func (m *Machine) ProcessOf(node int) int { return (node-1)/m.NodesPerProcess + 1 }
+
+// NodesOf gives the first and the last node of an agent process.
+func (m *Machine) NodesOf(process int) (first, last int) {
+	return (process-1)*m.NodesPerProcess + 1, min(process*m.NodesPerProcess, m.Nodes)
+}

@@ -1,0 +1,113 @@
+// Package scenario reads and writes the description of a run: a machine, its
+// jobs, and the requests and faults that befall it. It also computes demand,
+// which only simulated hardware and the auditor may know.
+package scenario
+
+import (
+	"time"
+
+	"wattlease/internal/base/power"
+)
+
+// Scenario is one run. Its times count from time zero, and its nodes are
+// numbers that count from 1.
+type Scenario struct {
+	Name     string
+	Duration time.Duration
+	Machine  Machine
+	Jobs     []Job
+	Events   []Event // in time order, once parsed
+}
+
+// Job is a workload on a set of nodes, from Start up to End.
+type Job struct {
+	ID          string
+	Nodes       []int // ascending
+	Start, End  time.Duration
+	Priority    power.Priority
+	Unannounced bool          // the cluster is told nothing of it
+	Power       []Step        // ascending, the first at 0
+	Period      time.Duration // after which the steps repeat; 0 for never
+	Spread      float64       // fixed difference between nodes, as a fraction
+	Noise       float64       // difference that changes every 500 ms, as a fraction
+}
+
+// Class is the priority that the job is served at: the cluster cannot know that
+// of a job that it was never told of.
+func (j *Job) Class() power.Priority {
+	if j.Unannounced {
+		return power.Normal
+	}
+	return j.Priority
+}
+
+// Step is a job's power per node from At after its start.
+type Step struct {
+	At    time.Duration
+	Power power.Watts
+}
+
+// Action is what an event does.
+type Action string
+
+// The operators' requests, then the faults.
+const (
+	SetCap   Action = "set_cap"
+	SetFloor Action = "set_floor"
+	Move     Action = "move"
+	Kill     Action = "kill"
+	Pause    Action = "pause"
+	Cut      Action = "cut"
+	Degrade  Action = "degrade"
+	Drift    Action = "drift"
+)
+
+// IsRequest tells an operator's request from a fault.
+func (a Action) IsRequest() bool { return a == SetCap || a == SetFloor || a == Move }
+
+// Outcome is how a request ended for its client.
+type Outcome string
+
+// The outcomes. A scenario can expect only the first two.
+const (
+	OK      Outcome = "ok"
+	Refused Outcome = "refused"
+	Unknown Outcome = "unknown"
+)
+
+// Disk is what a killed root finds when it comes back.
+type Disk string
+
+// The disks.
+const (
+	DiskKept  Disk = "kept"
+	DiskEmpty Disk = "empty"
+	DiskOld   Disk = "old" // its copy from time zero
+)
+
+// The bounds of Event.Rate.
+const (
+	MaxDrift     = 0.05
+	StoppedClock = -1.0
+)
+
+// Event is a request or a fault. Fields that its action does not take are zero.
+type Event struct {
+	At time.Duration
+	Do Action
+
+	Cap    power.Watts
+	Nodes  []int // ascending
+	Floor  power.Watts
+	To     string
+	Expect Outcome // empty when any outcome will do
+
+	Target          []Target
+	From            []Target      // of a cut; empty for every other process
+	For             time.Duration // 0 for the rest of the run
+	Disk            Disk
+	OneWay          bool
+	Loss, Duplicate float64
+	Delay, Jitter   time.Duration
+	Rate            float64
+}

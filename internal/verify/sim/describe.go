@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// kindName gives "Grant" for a *wire.Grant.
+func kindName(m wire.Message) string { return strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire.") }
+
+func describe(message wire.Message) string {
+	if m, ok := message.(*wire.Summary); ok { // without its long curve
+		return fmt.Sprintf("Summary %s fence %d renewal %d urgent %t seen %d/%d holding %d stuck %d roster %d",
+			m.Enclave, m.Fence.Revision, m.Renewal.Number, m.Urgent, m.Leader.Revision, m.Seen, m.Holding, m.Stuck, m.Roster)
+	}
+	return kindName(message) + " " + strings.TrimPrefix(fmt.Sprintf("%+v", message), "&")
+}
+
+func describeRequest(r *state.Request) string {
+	words := []string{r.ID, string(r.Kind), r.Name, r.Nodes, r.To}
+	if r.Watts != 0 {
+		words = append(words, fmt.Sprintf("%d W", r.Watts))
+	}
+	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
+}
+
+// describeEntry says what an entry did, and gives the ledger after it as offer/held.
+func describeEntry(s *state.State, c state.Command, result state.Result) string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "revision %d:", s.Revision)
+	switch {
+	case c.Genesis != nil:
+		b.WriteString(" genesis;")
+	case c.Request != nil && result.Refusal != nil:
+		fmt.Fprintf(&b, " %s is refused (%s);", describeRequest(c.Request), result.Refusal.Code)
+	case c.Request != nil:
+		fmt.Fprintf(&b, " %s;", describeRequest(c.Request))
+	case c.Update != nil:
+		for _, a := range c.Update.Assignments {
+			fmt.Fprintf(&b, " %s goes to manager:%d;", a.Enclave, a.Manager.Manager)
+		}
+		for _, p := range c.Update.Progress {
+			fmt.Fprintf(&b, " %+v;", p.Step)
+		}
+		for _, m := range c.Update.Moves {
+			fmt.Fprintf(&b, " regroup %s to %s;", m.Node, m.To)
+		}
+	}
+	fmt.Fprintf(&b, " cap %d floors %d", s.Cap, s.Floors())
+	for _, e := range s.Enclaves {
+		fmt.Fprintf(&b, " %s %d/%d", e.Name, e.Offer, e.Held)
+	}
+	return b.String()
+}

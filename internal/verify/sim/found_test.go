@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// These scripts each repeat a bug that a seed or a run found.
+
+func TestALateReportFromAnOldAddressDoesNotStrandANode(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	deliver := s.delayFirst(traffic(n.self(), nil, wire.KindReport))
+	s.wait(500 * time.Millisecond)
+	n.changePort()
+	s.restart(n.self())
+	s.wait(2 * time.Second)
+	deliver()
+	s.wait(5 * time.Second)
+	s.settle()
+}
+
+func TestAnAbsurdDrawIsReportedAndStarvesNobody(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.node(1).flaws.absurd = &device.Reading{Draw: 1 << 62, Throttled: true}
+	s.wait(5 * time.Second)
+	for number := 1; number <= 4; number++ {
+		if limit := s.node(number).limit(); limit < lowest+900 || limit > lowest+1100 {
+			t.Errorf("n%d has %d W, not an equal share", number, limit)
+		}
+	}
+}
+
+func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(floorOf("n3", 2500))
+	backup := s.log.state.Snapshot()()
+	s.enforce(floorOf("n3", lowest))
+	s.enforce(floorOf("n1", 3000))
+	s.isolate(s.node(1).self())
+	s.restore(backup)
+	s.finish()
+	if one, three := s.node(1).setting.Floor, s.node(3).setting.Floor; one != lowest || three != 2500 {
+		t.Errorf("the floors are %d W and %d W, not the backup's", one, three)
+	}
+}
+
+func TestARestoreTakesAMovedNodeThroughItsFloor(t *testing.T) {
+	s := newScript(t, 3, 4*(highest-lowest))
+	backup := s.log.state.Snapshot()()
+	s.enforce(moveOf("n1", "e002"))
+	s.settle()
+	s.lose(cutsTo(s.node(1)))
+	s.restore(backup)
+	s.finish()
+}
+
+func TestANodeIsNotLeftJustShortOfAProbe(t *testing.T) {
+	s := newScript(t, 3, 3000)
+	for headroom := power.Watts(3000); headroom < 3100; headroom += 10 {
+		s.enforce(capOf(headroom))
+		s.setDemand(s.node(1), lowest)
+		s.setDemand(s.node(2), lowest)
+		s.wait(time.Second)
+		s.setDemand(s.node(2), highest)
+		s.lasting(200*time.Millisecond, s.hold(traffic(nil, nil, wire.KindOffer)))
+		s.settle()
+	}
+}
+
+func TestNodesThatNoManagerReachesDoNotStrandWattsForGood(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	s.lose(s.between(processesOf(s.managers), []*process{n.self()}, false))
+	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
+}
+
+func TestANodeThatNeverTakesItsNewFloorDoesNotKeepItsShare(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n := s.node(1)
+	s.enforce(floorOf("n1", lowest+100))
+	n.flaws.ignore = 1
+	s.save(floorOf("n1", lowest))
+	s.wait(time.Second)
+	s.setDemand(n, lowest)
+	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
+}
+
+func TestJobsStartedByOneListAreNotTakenForOneJob(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	jobs := map[string]uint64{}
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		if roster, ok := m.(*wire.Roster); ok {
+			for _, member := range roster.Members {
+				jobs[member.Node] = member.Job
+			}
+		}
+		return false
+	})
+	s.save(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "a", Nodes: "n[1,3]"}, {Name: "b", Nodes: "n[2,4]"}}})
+	s.wait(time.Second)
+	if jobs["n1"] != jobs["n3"] || jobs["n2"] != jobs["n4"] || jobs["n1"] == jobs["n2"] {
+		t.Errorf("the managers were told the jobs %v", jobs)
+	}
+}
+
+func TestALostRaiseDoesNotWaitForTheNextRenewal(t *testing.T) {
+	s := newScript(t, 3, 400)
+	n, lost := s.node(1), false
+	renewed := false
+	s.lose(func(_, to *process, m wire.Message) bool {
+		grant, ok := m.(*wire.Grant)
+		if !ok || to != n.self() || lost {
+			return false
+		}
+		renewed, lost = true, grant.Headroom == highest-lowest
+		return lost
+	})
+	s.until("n1 has just been renewed", func() bool { return renewed })
+	s.save(capOf(4*(highest-lowest) + 1000))
+	s.until("its raise is lost", func() bool { return lost })
+	if s.wait(100 * time.Millisecond); n.limit() != highest {
+		t.Errorf("n1 still has %d W", n.limit())
+	}
+}
+
+func TestALeaderThatManagersCannotReachHandsOver(t *testing.T) {
+	for name, oneWay := range map[string]bool{"both ways": false, "one way": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 5, 4000)
+			s.lose(s.between([]*process{s.leader().self()}, processesOf(s.managers), oneWay))
+			for range 80 {
+				if s.wait(100 * time.Millisecond); s.node(1).limit() == lowest {
+					t.Fatal("n1 fell to its floor")
+				}
+			}
+		})
+	}
+}
+
+func TestALeaderStaysWhileNoManagerIsUp(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	spell := s.log.spell
+	for _, p := range processesOf(s.managers) {
+		s.takeDown(p, forGood)
+	}
+	if s.wait(15 * time.Second); s.log.spell != spell {
+		t.Error("there was an election")
+	}
+}
+
+func TestALoweringIsEnforcedWhileManagersHearNoRoot(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.lose(s.between(processesOf(s.roots), processesOf(s.managers), true))
+	s.enforce(capOf(1000))
+}
+
+func TestARemovedNodesFloorIsReservedWhileItRuns(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+	s.wait(30 * time.Second)
+	if floors := s.log.state.Floors(); floors != 4*lowest {
+		t.Fatalf("floors of %v while the removed node runs", floors)
+	}
+	s.node(1).kill()
+	s.wait(10 * time.Second) // it may have been silent for 4 s already
+	if floors := s.log.state.Floors(); floors != 4*lowest {
+		t.Fatalf("floors of %v before it has been silent for 15 s", floors)
+	}
+	s.wait(7 * time.Second)
+	if floors := s.log.state.Floors(); floors != 3*lowest {
+		t.Fatalf("floors of %v once it is off", floors)
+	}
+}
+
+// The node runs unregistered, so the leases from before the restore need not leave room for it (seed 49399).
+func TestANodeThatOnlyARestoreKnowsCanBeRemoved(t *testing.T) {
+	s := newScript(t, 3, 1000)
+	backup := s.log.state.Snapshot()()
+	removal := state.Request{Kind: state.RemoveNodes, Nodes: "n1"}
+	s.enforce(removal)
+	s.node(1).kill()
+	s.wait(20 * time.Second)
+	s.node(1).start()
+	for i := 2; i <= 4; i++ {
+		s.lose(cutsTo(s.node(i)))
+	}
+	s.restore(backup)
+	s.enforce(removal)
+}
+
+func TestAnEnclaveIsNotMovedAgainAndAgainForADeafNode(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.lose(traffic(nil, s.node(1).self()))
+	s.wait(8 * time.Second)
+	fence := s.log.state.Enclave("e001").Fence
+	if s.wait(20 * time.Second); s.log.state.Enclave("e001").Fence != fence {
+		t.Fatal("the enclave was moved again")
+	}
+}
+
+func TestAPauseOfTheRootsIsNotARemovedNodesSilence(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
+	s.wait(2 * time.Second)
+	lift := s.isolate(s.node(1).self()) // so that nothing of it waits in a socket
+	var resumes []func()
+	for _, r := range s.roots {
+		resumes = append(resumes, r.pause())
+	}
+	s.wait(20 * time.Second)
+	lift()
+	for _, resume := range resumes {
+		resume()
+	}
+	s.wait(10 * time.Second)
+	if floors := s.log.state.Floors(); floors != 4*lowest {
+		t.Fatalf("floors of %v while the removed node runs", floors)
+	}
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// longestLease is what a device's clock shows of cutoffLimit when it runs slowest.
+const longestLease = time.Duration(float64(cutoffLimit) * (1 - maxDrift))
+
+// watchedNode is what the checker knows of one node.
+type watchedNode struct {
+	*node
+	grants []sentGrant // that its agent might yet take
+	// The latest report of its agent, which refuses anything older from then on.
+	reportedRun   uint64
+	reportedFence lease.Fence
+	reportedSeq   uint64
+	heard         []clock.Time // by process: the newest reading of its clock that arrived there
+
+	floor         power.Watts // as last saved
+	floorRevision uint64
+	stray         bool       // it was outside the cluster with more than the lowest setting
+	outdated      clock.Time // until then its grants may come from before a restore
+	counted       bool       // it was under the cap when it was last registered
+	removed       clock.Time
+	unforeseen    bool // the leases from before a restore left no room for it
+}
+
+type sentGrant struct {
+	device.Setting
+	run   uint64
+	fence lease.Fence
+	seq   uint64
+}
+
+// potential is the most that a node has or may come to have, with no new grant.
+type potential struct {
+	setting, headroom  power.Watts
+	floor, lowestFloor power.Watts
+	enclave, rival     string // that grant it headroom
+}
+
+func (c *checker) watched(p *process) *watchedNode { return &c.nodes[p.program.(*node).number] }
+
+func (c *checker) sent(from, to *process, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Report:
+		n := c.watched(from)
+		n.reportedRun, n.reportedFence, n.reportedSeq = m.Run, m.Fence, m.Acked
+	case *wire.Grant:
+		if to == nil {
+			return
+		}
+		n := c.watched(to)
+		// A fault between the two stops the reports, or the grants that answer them.
+		if lasts := m.Until.Sub(n.heard[from.index]); m.Headroom > 0 && lasts > longestLease {
+			c.fail("floor_on_cutoff", "%s sent %s a grant that outlasts its last report by %v", from, n, lasts)
+		}
+		setting := device.Setting{Cap: m.Floor + m.Headroom, Floor: m.Floor, Until: m.Until, Enclave: m.Enclave}
+		n.grants, c.changed = append(n.grants, sentGrant{setting, m.Run, m.Fence, m.Seq}), true
+	}
+}
+
+func (c *checker) received(from, to *process, message wire.Message) {
+	if m, ok := message.(*wire.Report); ok {
+		heard := &c.watched(from).heard[to.index]
+		*heard = max(*heard, m.Clock)
+	}
+}
+
+func (c *checker) landed(n *node) {
+	s, limits := n.setting, c.genesis.Limits
+	if lasts := s.Until.Sub(n.now()); s.Cap > s.Floor && lasts > longestLease {
+		c.fail("floor_on_cutoff", "%s was set above its floor for %v", n, lasts)
+	}
+	if s.Floor < limits.Min || s.Cap < s.Floor || s.Cap > limits.Max {
+		c.fail("cap_change", "%s was set to %d W with a floor of %d W", n, s.Cap, s.Floor)
+	}
+	c.changed = true
+}
+
+func (n *watchedNode) potential() potential {
+	now := n.now()
+	n.grants = slices.DeleteFunc(n.grants, func(g sentGrant) bool {
+		refused := g.run == n.reportedRun && (g.fence.Less(n.reportedFence) || g.fence == n.reportedFence && g.seq <= n.reportedSeq)
+		return refused || !n.up || g.run != n.run || g.Until <= now
+	})
+	p := potential{lowestFloor: n.setting.Floor}
+	p.add(&n.setting, now)
+	for i := range n.late {
+		p.add(&n.late[i].setting, now)
+	}
+	for i := range n.grants {
+		p.add(&n.grants[i].Setting, now)
+	}
+	return p
+}
+
+func (p *potential) add(s *device.Setting, now clock.Time) {
+	setting := s.At(now)
+	p.setting, p.headroom = max(p.setting, setting), max(p.headroom, setting-s.Floor)
+	p.floor, p.lowestFloor = max(p.floor, s.Floor), min(p.lowestFloor, s.Floor)
+	switch {
+	case setting == s.Floor:
+	case p.enclave == "":
+		p.enclave = s.Enclave
+	case p.enclave != s.Enclave:
+		p.rival = s.Enclave
+	}
+}
+
+// potentials lists what each node has, and in brackets what it may come to have.
+func (c *checker) potentials() string {
+	var list []string
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		most := n.potential()
+		list = append(list, fmt.Sprintf("%s %d (%d+%d %s)", n, n.limit(), most.floor, most.headroom, most.enclave))
+	}
+	return strings.Join(list, ", ")
+}

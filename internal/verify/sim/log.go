@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/state"
+)
+
+// committedLog is every entry that any replica has applied, and the state that
+// they add up to. No crash can take anything from it.
+type committedLog struct {
+	entries []entry
+	state   *state.State
+	leader  int    // index of the root that took office last
+	spell   uint64 // the index that it was given then
+}
+
+type entry struct {
+	index uint64
+	data  []byte
+}
+
+func (l *committedLog) reset() { *l = committedLog{state: state.New()} }
+
+// watchedMachine shows the world what a replica tells its root.
+type watchedMachine struct {
+	consensus.Machine
+	r *rootProcess
+}
+
+func (m watchedMachine) Apply(index uint64, data []byte) {
+	m.r.w.commit(m.r, index, data)
+	m.Machine.Apply(index, data)
+}
+
+func (m watchedMachine) Lead(index uint64) {
+	w := m.r.w
+	w.note("%s leads from index %d", m.r, index)
+	if index > w.log.spell {
+		w.log.leader, w.log.spell = m.r.id-1, index
+	}
+	m.Machine.Lead(index)
+}
+
+func (m watchedMachine) Follow() {
+	m.r.w.note("%s stops leading", m.r)
+	m.Machine.Follow()
+}
+
+// commit takes an entry from the first replica that applies it, and demands the
+// same of the others.
+func (w *world) commit(r *rootProcess, index uint64, data []byte) {
+	l := &w.log
+	i, found := slices.BinarySearchFunc(l.entries, index, func(e entry, index uint64) int { return cmp.Compare(e.index, index) })
+	if i < len(l.entries) {
+		if !found || !bytes.Equal(l.entries[i].data, data) {
+			w.fail("cap_change", "%s applied another entry at index %d than the one that was committed", r, index)
+		}
+		return
+	}
+	command, err := state.DecodeCommand(data)
+	if err != nil {
+		w.fail("cap_change", "entry %d: %v", index, err)
+	}
+	l.entries = append(l.entries, entry{index, data})
+	result := l.state.Apply(index, command)
+	if w.trace != nil {
+		w.note("%s commits %s", r, describeEntry(l.state, command, result))
+	}
+	for _, o := range w.observers {
+		o.committed(command, result)
+	}
+}

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
+)
+
+// network carries the lease protocol's messages as bytes, through the real codec.
+type network struct {
+	latency  time.Duration // a message takes from half of this to one and a half
+	rules    []*rule
+	encoder  wire.Encoder
+	buffer   []byte
+	decoders []*wire.Decoder // spare; a suspended step keeps one
+	packets  []*packet       // spare
+}
+
+// matcher picks out traffic. For a message between replicas, m is nil.
+type matcher func(from, to *process, m wire.Message) bool
+
+// rule spoils the traffic that it matches.
+type rule struct {
+	match           matcher
+	loss, duplicate float64
+	delay, jitter   time.Duration
+	echo            time.Duration // how much later still a duplicate may come
+	hold            bool          // until the rule is lifted
+	held            []*packet
+}
+
+func (r *rule) String() string {
+	if r.hold {
+		return "held back"
+	}
+	return fmt.Sprintf("loss %v, duplicates %v within %v, delay %v + %v", r.loss, r.duplicate, r.echo, r.delay, r.jitter)
+}
+
+// packet is a datagram, a message between replicas, or a call within a process.
+type packet struct {
+	from, to     *process
+	source, dest netip.AddrPort
+	data         []byte
+	peer         consensus.Message
+	call         func()
+}
+
+// impose returns the function that lifts the rule.
+func (w *world) impose(r *rule) (lift func()) {
+	w.rules = append(w.rules, r)
+	return func() {
+		w.rules = slices.DeleteFunc(w.rules, func(other *rule) bool { return other == r })
+		for _, k := range r.held {
+			w.queue.push(w.now.Add(w.latency), k)
+		}
+		r.held = nil
+	}
+}
+
+// traffic matches messages of some kinds, or of all if none is given. A nil end is any.
+func traffic(from, to *process, kinds ...wire.Kind) matcher {
+	return func(sender, receiver *process, m wire.Message) bool {
+		return (from == nil || from == sender) && (to == nil || to == receiver) &&
+			(kinds == nil || m != nil && slices.Contains(kinds, m.Route().Kind))
+	}
+}
+
+// between matches what a sends to b, and unless oneWay what b sends to a. A nil
+// b is every other process.
+func (w *world) between(a, b []*process, oneWay bool) matcher {
+	inA, inB := make([]bool, len(w.processes)), slices.Repeat([]bool{b == nil}, len(w.processes))
+	for _, p := range a {
+		inA[p.index], inB[p.index] = true, false
+	}
+	for _, p := range b {
+		inB[p.index] = true
+	}
+	return func(from, to *process, _ wire.Message) bool {
+		return inA[from.index] && inB[to.index] || !oneWay && inB[from.index] && inA[to.index]
+	}
+}
+
+func (w *world) send(from *process, dest netip.AddrPort, m wire.Message) {
+	to := w.processAt(dest)
+	if w.buffer = w.encoder.Append(w.buffer[:0], m); len(w.buffer) > wire.MaxMessage {
+		w.fail("wire", "%s sent %d bytes: %s", from, len(w.buffer), describe(m))
+	}
+	if w.verbose {
+		w.note("  %s > %v %s", from, to, describe(m))
+	}
+	for _, o := range w.observers {
+		o.sent(from, to, m)
+	}
+	if to != nil {
+		w.carry(from, to, m, w.buffer, consensus.Message{})
+	}
+}
+
+func (w *world) carry(from, to *process, m wire.Message, data []byte, peer consensus.Message) {
+	var scratch [8]*rule
+	matched, copies := scratch[:0], 1
+	for _, r := range w.rules {
+		if !r.match(from, to, m) {
+			continue
+		}
+		if w.chance(r.loss) {
+			if w.verbose && m != nil {
+				w.note("    lost")
+			}
+			return
+		}
+		if matched = append(matched, r); w.chance(r.duplicate) {
+			copies++
+		}
+	}
+	for i := range copies {
+		k := reuse(&w.packets)
+		*k = packet{from: from, to: to, source: from.addr, dest: to.addr, data: append(k.data[:0], data...), peer: peer}
+		w.dispatch(k, matched, i > 0)
+	}
+}
+
+func (w *world) dispatch(k *packet, rules []*rule, duplicate bool) {
+	delay := k.from.spent + w.span(w.latency/2, w.latency*3/2)
+	for _, r := range rules {
+		if r.hold {
+			r.held = append(r.held, k)
+			return
+		}
+		if delay += w.span(r.delay, r.delay+r.jitter); duplicate {
+			delay += w.span(0, r.echo)
+		}
+	}
+	w.queue.push(w.now.Add(delay), k)
+}
+
+func (k *packet) happen() {
+	if k.to.addr == k.dest {
+		k.to.enqueue(k)
+	}
+}
+
+// open hands a packet to the program of the process that it has reached.
+func (w *world) open(k *packet, p *process, now clock.Time) {
+	switch {
+	case k.call != nil:
+		k.call()
+		return
+	case len(k.data) == 0:
+		w.roots[k.peer.To-1].replica.Receive(k.peer)
+	default:
+		decoder := reuse(&w.decoders)
+		if m, err := decoder.Decode(k.data); err != nil {
+			w.fail("wire", "%s cannot read a message of kind %d from %s: %v", p, k.data[0], k.from, err)
+		} else if m.Route().To == p.role {
+			for _, o := range w.observers {
+				o.received(k.from, p, m)
+			}
+			p.program.receive(now, k.source, m)
+		}
+		w.decoders = append(w.decoders, decoder)
+	}
+	w.packets = append(w.packets, k)
+}
+
+// reuse takes a spare, or makes one.
+func reuse[T any](spares *[]*T) *T {
+	n := len(*spares)
+	if n == 0 {
+		return new(T)
+	}
+	spare := (*spares)[n-1]
+	*spares = (*spares)[:n-1]
+	return spare
+}

@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+const (
+	joinLimit    = 30 * time.Second
+	requestLimit = 10 * time.Second
+)
+
+// Counts is how often each kind of message was sent, and of write made, after time zero.
+type Counts map[string]int
+
+// player plays a scenario, and keeps the record that a lab would.
+type player struct {
+	*world
+	scenario *scenario.Scenario
+	record   *record.Record
+	zero     clock.Time // 0 until every node has joined
+
+	messages [256]*int // the counts of messages, by kind
+	names    map[string]*int
+}
+
+// Play runs a scenario on a fast network and disks, with no limit on CPU. The seed
+// decides only the sensors' phases, the latencies and the random faults' details.
+func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, Counts, error) {
+	m := &s.Machine
+	l := layout{roots: m.Roots, managers: m.Managers, nodesPerSensor: m.NodesPerProcess}
+	for node := range m.Nodes {
+		l.nodes = append(l.nodes, m.NodeName(node+1))
+	}
+	l.genesis = state.Genesis{
+		Epoch: 1, Cap: m.Cap, Nodes: fmt.Sprintf("n[%s-%s]", l.nodes[0][1:], l.nodes[m.Nodes-1][1:]),
+		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
+	}
+	p := &player{world: newWorld(seed, func(*world) layout { return l }), scenario: s, record: record.New(s), names: map[string]*int{}}
+	defer p.close()
+	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
+		server.costed = true
+	}
+	p.observers, p.trace = []observer{p}, trace
+	for _, n := range p.nodes {
+		n.demand = steady(m.Idle)
+	}
+	p.startAll()
+	if !p.await(joinLimit, p.serving) && p.failure == nil {
+		return nil, nil, errors.New("the nodes did not all join")
+	}
+	p.begin()
+	p.run(s.Duration)
+	if p.failure != nil {
+		return nil, nil, p.failure
+	}
+	p.record.Run = record.Run{ZeroUS: p.zero.Microseconds(), EndUS: p.now.Microseconds()}
+	counts := Counts{}
+	for name, count := range p.names {
+		counts[name] = *count
+	}
+	return p.record, counts, nil
+}
+
+// begin makes this instant time zero.
+func (p *player) begin() {
+	p.zero = p.now
+	for _, count := range p.names {
+		*count = 0
+	}
+	for _, r := range p.roots {
+		r.oldDisk = r.disk
+	}
+	traces := p.scenario.Traces(1, len(p.nodes))
+	for i, n := range p.nodes {
+		var span scenario.Span
+		n.demand = func() power.Watts {
+			if at := p.now.Sub(p.zero); at >= span.Until {
+				span = traces[i].Span(at)
+			}
+			return span.Demand
+		}
+	}
+	for _, job := range p.scenario.Jobs {
+		if !job.Unannounced {
+			nodes := p.scenario.Machine.Hostlist(job.Nodes)
+			p.after(job.Start, func() { p.ask(state.Request{Kind: state.StartJob, Name: job.ID, Nodes: nodes, Priority: job.Priority}) })
+			p.after(job.End, func() { p.ask(state.Request{Kind: state.EndJob, Name: job.ID}) })
+		}
+	}
+	for _, e := range p.scenario.Events {
+		p.after(e.At, func() {
+			if e.Do.IsRequest() {
+				p.request(&e)
+			} else {
+				p.fault(&e)
+			}
+		})
+	}
+}
+
+func (p *player) request(e *scenario.Event) {
+	m := &p.scenario.Machine
+	q := p.ask(state.Request{Kind: state.Kind(e.Do), Watts: e.Cap + e.Floor, Nodes: m.Hostlist(e.Nodes), To: e.To})
+	line := len(p.record.Requests)
+	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
+	p.follow(q, line)
+	p.after(min(requestLimit, p.scenario.Duration-e.At), func() {
+		q.dropped = true
+		if got := p.record.Requests[line].Outcome; e.Expect != "" && got != e.Expect {
+			p.fail("expect", "the %s at %v ended %s, not %s", e.Do, e.At, got, e.Expect)
+		}
+	})
+}
+
+// follow notes in the record when a request is saved and when it is done.
+func (p *player) follow(q *request, line int) {
+	switch r := &p.record.Requests[line]; {
+	case !q.answered && q.dropped:
+		return
+	case !q.answered:
+	case q.result.Refusal != nil:
+		r.Outcome, r.AnsweredUS = scenario.Refused, new(q.answeredAt.Microseconds())
+		return
+	default:
+		r.Outcome, r.SavedUS, r.Revision = scenario.OK, new(q.answeredAt.Microseconds()), new(q.result.Revision)
+		if p.log.state.Enforced(q.result.Revision) {
+			r.DoneUS = new(p.now.Microseconds())
+			return
+		}
+	}
+	p.after(time.Millisecond, func() { p.follow(q, line) })
+}
+
+func (p *player) counter(name string) *int {
+	if p.names[name] == nil {
+		p.names[name] = new(int)
+	}
+	return p.names[name]
+}
+
+func (p *player) sent(_, _ *process, m wire.Message) {
+	count := &p.messages[m.Route().Kind]
+	if *count == nil {
+		*count = p.counter(kindName(m))
+	}
+	**count++
+}
+
+func (p *player) received(_, _ *process, _ wire.Message) {}
+
+func (p *player) landed(n *node) {
+	s, settings := &n.setting, p.record.Settings
+	rows := &settings.Rows[n.number]
+	if last := len(*rows) - 1; last >= 0 && (*rows)[last].At(p.now.Microseconds()) == s.Cap {
+		*p.counter("write that only renews")++
+	} else {
+		*p.counter("write that changes the setting")++
+	}
+	if len(*rows) == cap(*rows) {
+		*rows = slices.Grow(*rows, len(*rows)) // append would grow long lists by less, and copy them more often
+	}
+	*rows = append(*rows, record.Row{
+		TimeUS: p.now.Microseconds(), UntilUS: max(n.clock.when(s.Until), p.now).Microseconds(),
+		Cap: int32(s.Cap), Floor: int32(s.Floor), Enclave: settings.EnclaveIndex(s.Enclave), Manager: s.Manager,
+	})
+}
+
+func (p *player) committed(c state.Command, _ state.Result) {
+	if c.Request != nil {
+		*p.counter("log entry of a request")++
+	} else {
+		*p.counter("log entry of the leader's")++
+	}
+	s := p.log.state
+	line := record.Ledger{TimeUS: p.now.Microseconds(), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
+	for _, e := range s.Enclaves {
+		line.Held[e.Name] = e.Held
+	}
+	p.record.Ledger = append(p.record.Ledger, line)
+}

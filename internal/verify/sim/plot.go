@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"time"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// moment recognises a message that marks a dangerous instant for a node.
+type moment struct {
+	name string
+	is   func(n *node, m wire.Message) bool
+}
+
+var moments = []moment{
+	{"a cut is sent", isCut},
+	{"a raise is sent", func(n *node, m wire.Message) bool {
+		g, ok := m.(*wire.Grant)
+		return ok && g.Node == n.name && g.Floor+g.Headroom > n.limit()
+	}},
+	{"a new floor is sent", func(n *node, m wire.Message) bool {
+		g, ok := m.(*wire.Grant)
+		return ok && g.Node == n.name && g.Floor != n.setting.Floor
+	}},
+	{"a grant is acknowledged", func(n *node, m wire.Message) bool {
+		r, ok := m.(*wire.Report)
+		return ok && r.Node == n.name && !r.Renew
+	}},
+	{"a node is called", func(_ *node, m wire.Message) bool {
+		_, ok := m.(*wire.Call)
+		return ok
+	}},
+	{"a node makes its claim", func(_ *node, m wire.Message) bool {
+		r, ok := m.(*wire.Report)
+		return ok && r.Acked == 0
+	}},
+	{"a takeover begins", func(_ *node, m wire.Message) bool {
+		o, ok := m.(*wire.Offer)
+		return ok && o.Confirmed.Number == 0
+	}},
+	{"an enclave's offer falls", func(_ *node, m wire.Message) bool {
+		o, ok := m.(*wire.Offer)
+		return ok && o.Headroom < o.Held
+	}},
+	{"a roster is sent", func(_ *node, m wire.Message) bool {
+		_, ok := m.(*wire.Roster)
+		return ok
+	}},
+	{"progress is reported", func(_ *node, m wire.Message) bool {
+		_, ok := m.(*wire.Progress)
+		return ok
+	}},
+}
+
+func isCut(n *node, m wire.Message) bool {
+	g, ok := m.(*wire.Grant)
+	return ok && g.Node == n.name && g.Floor+g.Headroom < n.limit()
+}
+
+// theme is the faults and acts that one seed draws from.
+type theme struct {
+	menu []fault
+	acts []act
+}
+
+// themes are the mixtures that removing a safety rule showed to be the most telling.
+var themes = []theme{
+	{ // managers that do not know they are deposed, and agents that forget
+		[]fault{(*storm).deposeManager, (*storm).deposeManager, (*storm).restartAgent, (*storm).restartAgent, (*storm).isolateNode, (*storm).echo},
+		[]act{(*storm).lowerCap, (*storm).shiftDemand, (*storm).move},
+	},
+	{ // lowerings whose cuts are lost across a takeover
+		[]fault{(*storm).loseCuts, (*storm).loseCuts, (*storm).deposeManager, (*storm).crashManager, (*storm).spoilKind},
+		[]act{(*storm).lowerCap, (*storm).lowerCap, (*storm).startJob, (*storm).swingDemand},
+	},
+	{ // devices that lag behind their agents
+		[]fault{(*storm).spoilDevice, (*storm).spoilDevice, (*storm).restartAgent, (*storm).crashManager},
+		[]act{(*storm).flipFloor, (*storm).shiftDemand, (*storm).swingDemand, (*storm).shuttle},
+	},
+	{ // leaders that do not know they are deposed, and entries that hang
+		[]fault{(*storm).deposeLeader, (*storm).deposeLeader, (*storm).stallDisk, (*storm).loseDisk, (*storm).blackout, (*storm).echo},
+		[]act{(*storm).lowerCap, (*storm).anyCap, (*storm).swingDemand, (*storm).setFloor, (*storm).readState},
+	},
+	{ // late answers to earlier moves and floors
+		[]fault{(*storm).echo, (*storm).isolateNode, (*storm).spoilKind, (*storm).crashManager},
+		[]act{(*storm).shuttle, (*storm).flipFloor, (*storm).addOrRemove},
+	},
+}
+
+// plot aims compound faults at one node. Each scene is a few acts and faults at
+// once, and the next scene opens at a dangerous moment that they bring about.
+func (s *storm) plot(n *node, scenes int) {
+	for range pick(s.world, 0, 1, 1, 2) {
+		pick(s.world, s.acts...)(s, n)
+	}
+	for range pick(s.world, 1, 1, 2, 3) {
+		delay := s.span(0, pick(s.world, 0, 0, 5*s.latency, 50*time.Millisecond))
+		s.soon(delay, func() { pick(s.world, s.menu...)(s, pick(s.world, n, n, s.anyNode())) })
+	}
+	switch {
+	case scenes == 0:
+	case s.chance(0.3):
+		s.soon(s.span(0, 2500*time.Millisecond), func() { s.plot(n, scenes-1) })
+	default:
+		s.upon(n, func() { s.plot(n, scenes-1) })
+	}
+}
+
+// upon calls next at the first of some moments. The message that marks it may
+// go through, be lost, or come much later.
+func (s *storm) upon(n *node, next func()) {
+	awaited, fired := some(s.world, moments), false
+	r := &rule{loss: pick(s.world, 0, 0, 1.0), delay: pick(s.world, 0, 0, s.duration())}
+	r.match = func(_, _ *process, m wire.Message) bool {
+		if fired || m == nil {
+			return false
+		}
+		for _, moment := range awaited {
+			if fired = moment.is(n, m); fired {
+				s.note("%s (%v)", moment.name, r)
+				s.soon(0, next)
+				break
+			}
+		}
+		return fired
+	}
+	s.lasting(forGood, s.impose(r))
+}

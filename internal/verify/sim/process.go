@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"iter"
+	"net/netip"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// turnTime is how long a root or a manager is busy with one turn, so that what
+	// arrives meanwhile makes a batch.
+	turnTime = 50 * time.Microsecond
+
+	// What a datagram takes of a root's or a manager's core, as measured on loopback.
+	// Only a process that is costed pays it.
+	sendCost, receiveCost = 6 * time.Microsecond, 3 * time.Microsecond
+
+	// stoppedNap is how often a process whose clock has stopped takes a turn that is due.
+	stoppedNap = 5 * time.Millisecond
+
+	// maxInbox stands for a socket's buffer, which fills while its process is paused.
+	maxInbox = 20_000
+)
+
+// program is the production code in a process, and its thin shell.
+type program interface {
+	boot()
+	receive(now clock.Time, from netip.AddrPort, m wire.Message)
+	step(now clock.Time) (next clock.Time)
+}
+
+// process is an event loop that can be killed, or paused in the middle of a step.
+type process struct {
+	w       *world
+	program program
+	role    wire.Role
+	name    string
+	index   int
+	addr    netip.AddrPort
+	clock   localClock
+
+	up     bool
+	life   int // counts its starts
+	downs  int // faults that keep it from starting
+	pauses int // that are in force
+	inbox  []*packet
+
+	due       clock.Time // on its clock: when it asked for its next step
+	alarm     clock.Time // true time of its next turn
+	busyUntil clock.Time
+	costed    bool
+	spent     time.Duration // in this turn, which delays what it sends
+
+	interruption *interruption
+}
+
+// interruption stops a process between two of a step's effects: its sends, and its
+// uses of a device or a disk. While one is armed, turns run as coroutines.
+type interruption struct {
+	effects int // that still go through
+	strike  func()
+	yield   func(struct{}) bool
+	resume  func() (struct{}, bool) // set while a turn is under way
+	abandon func()
+}
+
+// killed unwinds the step of a process that died halfway through it.
+type killed struct{}
+
+func (p *process) String() string { return p.name }
+
+func (p *process) self() *process { return p }
+
+func processesOf[T interface{ self() *process }](programs []T) []*process {
+	processes := make([]*process, len(programs))
+	for i, program := range programs {
+		processes[i] = program.self()
+	}
+	return processes
+}
+
+func (p *process) now() clock.Time { return p.clock.read(p.w.now) }
+
+func (p *process) running() bool { return p.up && p.pauses == 0 }
+
+func (p *process) start() {
+	if p.up {
+		return
+	}
+	p.w.note("%s starts", p)
+	p.up, p.due = true, 0
+	p.life++
+	p.program.boot()
+	p.wake()
+}
+
+// changePort has the next start listen on a new port.
+func (p *process) changePort() { p.addr = netip.AddrPortFrom(p.addr.Addr(), p.addr.Port()+1) }
+
+func (p *process) kill() {
+	if !p.up {
+		return
+	}
+	p.w.note("%s is killed", p)
+	if i := p.interruption; i != nil && i.resume != nil {
+		i.abandon()
+	}
+	p.up, p.pauses, p.inbox, p.interruption = false, 0, nil, nil
+}
+
+// down kills the process, and returns the function that restarts it once no other
+// fault keeps it down.
+func (p *process) down() (restart func()) {
+	p.kill()
+	p.downs++
+	return func() {
+		if p.downs--; p.downs == 0 {
+			p.start()
+		}
+	}
+}
+
+// pause returns the function that ends the pause.
+func (p *process) pause() (resume func()) {
+	if !p.up {
+		return func() {}
+	}
+	p.w.note("%s is paused", p)
+	p.pauses++
+	life := p.life
+	return func() {
+		if p.up && p.life == life {
+			p.w.note("%s resumes", p)
+			p.pauses--
+			p.wake()
+		}
+	}
+}
+
+// interrupt has strike called in the middle of a step, after some more effects.
+func (p *process) interrupt(effects int, strike func()) {
+	if p.up && p.interruption == nil {
+		p.interruption = &interruption{effects: effects, strike: strike}
+	}
+}
+
+// effect is called before a step does anything that the world can see.
+func (p *process) effect() {
+	i := p.interruption
+	if i == nil || i.resume == nil {
+		return
+	}
+	if i.effects--; i.effects == -1 && !i.yield(struct{}{}) {
+		panic(killed{})
+	}
+}
+
+func (p *process) setDrift(drift float64) {
+	p.w.note("%s drifts by %+.2f", p, drift)
+	p.clock.setDrift(p.w.now, drift)
+	p.wake()
+}
+
+// post has f run in the process's next turn, unless the process dies first.
+func (p *process) post(f func()) { p.enqueue(&packet{call: f}) }
+
+func (p *process) enqueue(k *packet) {
+	if p.up && (len(p.inbox) < maxInbox || k.call != nil) {
+		p.inbox = append(p.inbox, k)
+		p.wake()
+	}
+}
+
+// wake is for callers outside any step, so it may take the turn at once.
+func (p *process) wake() {
+	if p.role == wire.RoleNode {
+		p.takeTurn()
+	} else {
+		p.setAlarm(p.w.now)
+	}
+}
+
+func (p *process) setAlarm(at clock.Time) {
+	if at = max(at, p.busyUntil, p.w.now); at < p.alarm {
+		p.alarm = at
+		p.w.queue.push(at, p)
+	}
+}
+
+// happen is the alarm. One that an earlier alarm has replaced does nothing.
+func (p *process) happen() {
+	if p.w.now == p.alarm {
+		p.alarm = clock.Never
+		p.takeTurn()
+	}
+}
+
+func (p *process) takeTurn() {
+	switch i := p.interruption; {
+	case !p.running():
+	case i == nil:
+		p.turn()
+	default:
+		p.interruptibleTurn(i)
+	}
+}
+
+func (p *process) interruptibleTurn(i *interruption) {
+	if i.resume == nil {
+		i.resume, i.abandon = iter.Pull(func(yield func(struct{}) bool) {
+			defer func() {
+				if r := recover(); r != nil && r != (killed{}) {
+					panic(r)
+				}
+			}()
+			i.yield = yield
+			p.turn()
+		})
+	}
+	if _, halfway := i.resume(); halfway {
+		p.w.note("%s is halfway through a step", p)
+		i.strike()
+		p.takeTurn()
+		return
+	}
+	if i.resume = nil; i.effects < 0 {
+		p.interruption = nil
+		p.wake()
+	}
+}
+
+// turn does what the production loop does: it reads the clock after a batch has
+// arrived, hands over the batch, and steps.
+func (p *process) turn() {
+	batch, now := len(p.inbox), p.now()
+	p.spent = 0
+	p.spend(time.Duration(batch) * receiveCost)
+	for i := range batch {
+		p.w.open(p.inbox[i], p, now)
+	}
+	p.inbox = p.inbox[:copy(p.inbox, p.inbox[batch:])]
+	p.due = p.program.step(p.now())
+	if p.role == wire.RoleNode {
+		return
+	}
+	p.busyUntil = p.w.now.Add(max(turnTime, p.spent))
+	if p.clock.drift <= -1 && p.due <= p.now() {
+		p.setAlarm(p.w.now.Add(stoppedNap))
+	} else {
+		p.setAlarm(p.clock.when(p.due))
+	}
+}
+
+// Send implements wire.Outbox.
+func (p *process) Send(to netip.AddrPort, m wire.Message) {
+	p.effect()
+	p.spend(sendCost)
+	p.w.send(p, to, m)
+}
+
+func (p *process) spend(d time.Duration) {
+	if p.costed {
+		p.spent += d
+	}
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/generate"
+	"wattlease/internal/verify/scenario"
+)
+
+// TestSeeds runs the first few of the seeds that cmd/simulate runs by the thousand.
+func TestSeeds(t *testing.T) {
+	const groups, each = 4, 30
+	for group := range uint64(groups) {
+		t.Run(fmt.Sprint(group), func(t *testing.T) {
+			t.Parallel()
+			for seed := group*each + 1; seed <= (group+1)*each; seed++ {
+				if failure := Run(seed, Trace{}); failure != nil {
+					t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+				}
+			}
+		})
+	}
+}
+
+func TestSeedsReplayExactly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		var first, second strings.Builder
+		_ = Run(seed, Trace{To: &first, Messages: true})
+		_ = Run(seed, Trace{To: &second, Messages: true})
+		if first.String() != second.String() || !strings.Contains(first.String(), "Grant") {
+			t.Errorf("seed %d gave two different traces, or one with no grant", seed)
+		}
+	}
+}
+
+func play(t *testing.T, s *scenario.Scenario) (*audit.Report, Counts) {
+	t.Helper()
+	record, counts, err := Play(s, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Judge(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !report.OK {
+		report.Print(t.Output())
+		t.FailNow()
+	}
+	return report, counts
+}
+
+func TestADrawnScenarioPassesItsAudit(t *testing.T) {
+	t.Parallel()
+	s, err := generate.Scenario(generate.Options{
+		Seed: 1, Nodes: 128, Duration: 24 * time.Second, Workload: generate.Mixed, Operators: 3, Moves: 2, Faults: 10, Case: generate.NoCase,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, counts := play(t, s); counts["Call"] == 0 {
+		t.Error("no fault had any effect")
+	}
+}
+
+// The times here are simulated, so they do not depend on the machine.
+func TestABigJobsWattsAreReusedWithoutFloodingTheRoot(t *testing.T) {
+	t.Parallel()
+	summaries := map[int]int{}
+	for _, size := range []int{64, 256} {
+		s := &scenario.Scenario{Duration: 2 * time.Second, Machine: scenario.NewMachine(4*size, 2200*power.Watts(4*size))}
+		s.Machine.EnclaveSize = size
+		full := []scenario.Step{{Power: s.Machine.Max}}
+		s.Jobs = []scenario.Job{{ID: "big", End: time.Second, Priority: power.High, Power: full}, {ID: "rest", End: s.Duration, Power: full}}
+		for node := range 4 * size {
+			job := &s.Jobs[node/(2*size)]
+			job.Nodes = append(job.Nodes, node+1)
+		}
+		report, counts := play(t, s)
+		if reuse := report.Scores.ReuseMS; reuse.N != 1 || reuse.Max > 100 {
+			t.Errorf("with %d nodes, reuse_ms is %v", 4*size, reuse)
+		}
+		summaries[size] = counts["Summary"]
+	}
+	if summaries[256] > 2*summaries[64] {
+		t.Errorf("the root's load follows the number of nodes: %v", summaries)
+	}
+}

@@ -1,0 +1,180 @@
+// Package sim runs the production agent, manager, root and consensus replica on
+// simulated time, network, devices and disks.
+//
+// Run plays one seed's storm of faults on a tiny cluster and checks the promises
+// after every step. Play runs a whole scenario, for the auditor to score. Both
+// depend on their seed alone, so any failure replays exactly.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// layout is the cluster that a world starts with.
+type layout struct {
+	genesis         state.Genesis
+	roots, managers int
+	nodes           []string // may include some that genesis does not register
+	nodesPerSensor  int      // consecutive nodes whose sensors are refreshed together
+	snapshotAfter   int
+}
+
+// observer is told what a witness outside the processes could see.
+type observer interface {
+	sent(from, to *process, m wire.Message) // to is nil if no process has the address
+	received(from, to *process, m wire.Message)
+	landed(n *node)
+	committed(c state.Command, result state.Result)
+}
+
+// world is one simulated cluster. It is not safe for concurrent use, but worlds
+// share nothing.
+type world struct {
+	layout
+	now   clock.Time // true time
+	queue queue
+	rng   *rand.Rand
+	network
+
+	processes []*process
+	roots     []*rootProcess
+	managers  []*managerProcess
+	nodes     []*node
+	rootAddrs []netip.AddrPort
+
+	log       committedLog
+	requests  []*request
+	observers []observer
+	afterStep func()
+	failure   *Failure
+	trace     io.Writer // nil for none
+	verbose   bool      // the trace has every message
+}
+
+// Failure is the first thing that went wrong in a run.
+type Failure struct {
+	At     time.Duration
+	Check  string // a promise's key, or the name of another check
+	Detail string
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("%s broke at %.6fs: %s", f.Check, f.At.Seconds(), f.Detail)
+}
+
+// newWorld returns a cluster whose processes have not started.
+func newWorld(seed uint64, plan func(*world) layout) *world {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), afterStep: func() {}}
+	l := plan(w)
+	w.layout, w.latency = l, 100*time.Microsecond
+	w.log.reset()
+	for id := 1; id <= l.roots; id++ {
+		r := &rootProcess{id: id, syncTime: time.Millisecond}
+		w.add(&r.process, r, wire.RoleRoot, fmt.Sprint("root:", id))
+		w.roots, w.rootAddrs = append(w.roots, r), append(w.rootAddrs, r.addr)
+	}
+	for id := 1; id <= l.managers; id++ {
+		m := &managerProcess{id: uint32(id)}
+		w.add(&m.process, m, wire.RoleManager, fmt.Sprint("manager:", id))
+		w.managers = append(w.managers, m)
+	}
+	nodes := make([]node, len(l.nodes))
+	for i, name := range l.nodes {
+		n := &nodes[i]
+		n.number, n.setting.Floor, n.demand = i, l.genesis.Min, steady(l.genesis.Min)
+		w.add(&n.process, n, wire.RoleNode, name)
+		w.nodes = append(w.nodes, n)
+	}
+	w.startSensors()
+	return w
+}
+
+func (w *world) add(p *process, code program, role wire.Role, name string) {
+	index := len(w.processes)
+	ip := netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)})
+	*p = process{w: w, program: code, role: role, name: name, index: index, addr: netip.AddrPortFrom(ip, 1), alarm: clock.Never}
+	p.clock.reading = clock.Time(w.span(time.Second, 1000*time.Hour))
+	w.processes = append(w.processes, p)
+}
+
+// processAt returns the process that listens on an address, or nil.
+func (w *world) processAt(addr netip.AddrPort) *process {
+	if !addr.Addr().Is4() {
+		return nil
+	}
+	ip := addr.Addr().As4()
+	if p := w.processes[int(ip[1])<<16|int(ip[2])<<8|int(ip[3])]; p.addr == addr {
+		return p
+	}
+	return nil
+}
+
+func (w *world) startAll() {
+	for _, p := range w.processes {
+		p.start()
+	}
+}
+
+func (w *world) after(d time.Duration, f func()) { w.queue.push(w.now.Add(d), actionFunc(f)) }
+
+// run lets time pass, unless something fails.
+func (w *world) run(d time.Duration) {
+	end := w.now.Add(d)
+	for w.failure == nil && w.queue.next() <= end {
+		w.now = w.queue.next()
+		w.queue.pop().happen()
+		w.afterStep()
+	}
+	if w.failure == nil {
+		w.now = end
+	}
+}
+
+// await runs until done says so, and reports whether it did within limit.
+func (w *world) await(limit time.Duration, done func() bool) bool {
+	const poll = 10 * time.Millisecond
+	for end := w.now.Add(limit); !done(); w.run(poll) {
+		if w.now >= end || w.failure != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// close ends the steps that are suspended halfway.
+func (w *world) close() {
+	w.trace = nil
+	for _, p := range w.processes {
+		p.kill()
+	}
+}
+
+func (w *world) fail(check, format string, args ...any) {
+	if w.failure == nil {
+		w.failure = &Failure{time.Duration(w.now), check, fmt.Sprintf(format, args...)}
+		w.trace = nil
+	}
+}
+
+// note adds a line to the trace.
+func (w *world) note(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.6f %s\n", time.Duration(w.now).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return p >= 1 || p > 0 && w.rng.Float64() < p }
+
+func (w *world) span(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.rng.Int64N(int64(high-low)+1))
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }

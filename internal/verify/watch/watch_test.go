@@ -1,0 +1,68 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/verify/audit"
+)
+
+func device(node string, setting power.Watts, serial uint64) hardware.State {
+	return hardware.State{Node: node, Setting: setting, Cap: setting, Floor: 1200, LeftUS: 2_000_000, Serial: serial}
+}
+
+func TestWatch(t *testing.T) {
+	type pass = []hardware.State
+	steady := func(a hardware.State) [2]pass { return [2]pass{{a, device("b", 2000, 1)}, {a, device("b", 2000, 1)}} }
+	long := device("a", 2000, 1)
+	long.LeftUS = 3_000_001
+	enforced, lowering := api.Cap{CapW: 4000, EnforcedW: 4000}, api.Cap{CapW: 3999, EnforcedW: 4000}
+	for name, c := range map[string]struct {
+		passes  [2]pass
+		cap     api.Cap
+		seconds int
+		exit    int
+	}{
+		"at the cap":       {steady(device("a", 2000, 1)), enforced, 1, 0},
+		"a watt over":      {steady(device("a", 2001, 1)), enforced, 1, 1},
+		"under the floor":  {steady(device("a", 1199, 1)), enforced, 1, 1},
+		"a long lease":     {steady(long), enforced, 1, 1},
+		"a fresh lowering": {steady(device("a", 2000, 1)), lowering, 5, 0},
+		"a late lowering":  {steady(device("a", 2000, 1)), lowering, 6, 1},
+		"silent roots":     {steady(device("a", 2000, 1)), api.Cap{}, 1, 2},
+		"watts seen twice": {[2]pass{{device("a", 2800, 1), device("b", 2800, 2)}, {device("a", 1200, 2), device("b", 2800, 2)}}, enforced, 1, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			reads := 0
+			w := Watcher{
+				Now:     time.Now,
+				Devices: func() (pass, error) { reads++; return c.passes[(reads-1)%2], nil },
+				Cap: func(context.Context) (api.Cap, error) {
+					if c.cap.CapW == 0 {
+						return c.cap, errors.New("no answer")
+					}
+					return c.cap, nil
+				},
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(c.seconds)*Period+Period/2)
+			defer cancel()
+			var last Look
+			err := w.Run(ctx, func(l Look) error { last = l; return nil })
+			exit := 0
+			if _, broken := errors.AsType[*audit.BrokenError](err); broken {
+				exit = 1
+			} else if err != nil {
+				exit = 2
+			}
+			if exit != c.exit {
+				t.Errorf("%s: got %v after %q, want exit code %d", name, err, last, c.exit)
+			}
+		})
+	}
+}
