@@ -1,0 +1,130 @@
+// Package datasheet describes a node's power hardware: what it can be set to, how
+// slowly it obeys, and how well it measures.
+package datasheet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/power"
+)
+
+// The slowest hardware that the lease terms leave time for.
+const (
+	MaxWrite  = 500 * time.Millisecond
+	MaxSettle = 2 * time.Second
+	MaxSample = time.Second
+	MaxWindow = time.Second
+)
+
+// MinSample bounds how often a sensor wakes its agent.
+const MinSample = time.Millisecond
+
+// maxFraction bounds a sensor's error and its bias. Beyond it a reading says nothing.
+const maxFraction = 0.5
+
+// Sheet is all that may be known of a node's hardware.
+type Sheet struct {
+	Range
+	Device
+}
+
+// Range is the settings that the hardware takes.
+type Range struct{ Min, Max power.Watts }
+
+// Span returns the width of the range.
+func (r Range) Span() power.Watts { return r.Max - r.Min }
+
+// Check returns why no hardware can have this range, or nil.
+func (r Range) Check() error {
+	if r.Min <= 0 || r.Max <= r.Min {
+		return errors.New("the lowest setting must be above 0 W and below the highest")
+	}
+	return nil
+}
+
+// Device is a kind of capping hardware, whatever its range.
+type Device struct {
+	Timing
+	Sensor
+}
+
+// Timing is in true time, whatever the device's clock does.
+type Timing struct {
+	Write  time.Duration // the longest that a write takes to land, if it changes the setting or the floor
+	Settle time.Duration // the longest that a node goes on drawing a setting that has fallen
+	Sample time.Duration // between readings
+	Window time.Duration // a reading is the mean draw over this long
+}
+
+// Sensor says how far a reading can be believed.
+type Sensor struct {
+	Error float64 // each reading is off by a fresh fraction of up to this
+	Bias  float64 // and by a fixed, unknown fraction of up to this
+	Flag  bool    // a reading says whether the node would have drawn more
+}
+
+// Ideal obeys at once and measures exactly. It is the default.
+var Ideal = Device{Timing{Sample: 50 * time.Millisecond}, Sensor{Flag: true}}
+
+var named = map[string]Device{
+	"ideal": Ideal,
+	"inband": {
+		Timing{Write: 20 * time.Millisecond, Settle: 100 * time.Millisecond, Sample: 100 * time.Millisecond, Window: 100 * time.Millisecond},
+		Sensor{Error: 0.01, Bias: 0.002},
+	},
+	"bmc": {
+		Timing{Write: 500 * time.Millisecond, Settle: time.Second, Sample: time.Second, Window: time.Second},
+		Sensor{Error: 0.005, Bias: 0.01},
+	},
+}
+
+// Names returns the names that Named knows, in order.
+func Names() []string { return slices.Sorted(maps.Keys(named)) }
+
+// Named returns the device with that name.
+func Named(name string) (Device, error) {
+	d, ok := named[name]
+	if !ok {
+		return d, fmt.Errorf("no device is named %.40q; the names are %s", name, strings.Join(Names(), ", "))
+	}
+	return d, nil
+}
+
+// Name returns the device's name, or "" if it has none.
+func (d Device) Name() string {
+	for name, known := range named {
+		if d == known {
+			return name
+		}
+	}
+	return ""
+}
+
+// Check returns why the device cannot be served, or nil.
+func (d Device) Check() error {
+	for _, t := range []struct {
+		field            string
+		value, low, high time.Duration
+	}{
+		{"write", d.Write, 0, MaxWrite}, {"settle", d.Settle, 0, MaxSettle},
+		{"sample", d.Sample, MinSample, MaxSample}, {"window", d.Window, 0, MaxWindow},
+	} {
+		if t.value < t.low || t.value > t.high {
+			return fmt.Errorf("a device's %s must be from %v to %v, not %v", t.field, t.low, t.high, t.value)
+		}
+	}
+	for _, fraction := range []float64{d.Error, d.Bias} {
+		if !(fraction >= 0 && fraction <= maxFraction) { // so written, it refuses NaN too
+			return fmt.Errorf("a device's error and bias are fractions from 0 to %v, not %v", maxFraction, fraction)
+		}
+	}
+	return nil
+}
+
+// Check returns why the hardware cannot be served, or nil.
+func (s Sheet) Check() error { return errors.Join(s.Range.Check(), s.Device.Check()) }
