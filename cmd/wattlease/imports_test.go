@@ -74,7 +74,7 @@ func layerOf(name string) int {
 
 func TestImportsFollowTheFolders(t *testing.T) {
 	// These still point upwards.
-	pending := map[string]bool{"protocol/wire": true, "protocol/seal": true, "protocol/datagram": true, "node/hardware": true, "node/agentd": true, "config/cluster": true, "policy/allocate": true}
+	pending := map[string]bool{"node/hardware": true, "node/agentd": true}
 	all := dependencies()
 	for name, imports := range all {
 		if strings.HasPrefix(name, "wattlease/") || pending[name] {

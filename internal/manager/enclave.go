@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -29,7 +30,7 @@ type enclave struct {
 	// From the root's newest offer.
 	leader    lease.Fence
 	seen      uint64
-	rootLevel allocate.Level
+	rootLevel water.Level
 	confirmed wire.Renewal
 
 	ledger   ledger.Ledger
@@ -41,7 +42,7 @@ type enclave struct {
 	sharing  []*member // those in pool
 	shares   []power.Watts
 	stuck    power.Watts
-	level    allocate.Level
+	level    water.Level
 	starved  bool       // a raise waits for room
 	strained clock.Time // since when the root's level has not suited the offer; 0 if it does
 
@@ -111,7 +112,7 @@ func (e *enclave) pass(now clock.Time) {
 // gather sorts the members into those that share the offer and those whose watts
 // are stuck.
 func (e *enclave) gather(now clock.Time) {
-	e.pool.Reset(e.manager.span(), e.manager.load.Inertia(e.manager.pacer.pace()))
+	e.pool.Reset(e.manager.load.Inertia(e.manager.pacer.pace()))
 	e.sharing, e.stuck = e.sharing[:0], e.takeover.reserve.Held()
 	for place, n := range e.members {
 		most := n.most()
@@ -123,7 +124,7 @@ func (e *enclave) gather(now clock.Time) {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
-			e.pool.Add(place, n.Priority, n.account.Offer(), n.estimate.Want-n.Floor, most)
+			e.pool.Add(place, allocate.Need{Priority: n.Priority, Span: n.Range.Span(), Has: n.account.Offer(), Want: n.estimate.Want - n.Floor, Most: most})
 			e.sharing = append(e.sharing, n)
 		}
 	}
@@ -132,7 +133,7 @@ func (e *enclave) gather(now clock.Time) {
 func (e *enclave) share(now clock.Time) {
 	budget := max(e.ledger.Limit()-e.stuck, 0)
 	own := e.pool.Fill(e.level, e.rootLevel, budget)
-	near := e.pool.Toward(e.level, own, e.rootLevel)
+	near := allocate.Toward(e.level, own, e.rootLevel)
 	if e.level = own; near == own || e.pool.Taken(near) == e.pool.Taken(own) {
 		e.level, e.strained = near, 0
 	} else if e.strained == 0 || now.Sub(e.strained) < patience {

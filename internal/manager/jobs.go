@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/node/device"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/policy/allocate"
 )
 
 // together is how long after one unannounced node another's draw may fall for the
 // two to be taken as one job.
-const together = device.SensorPeriod * 6 / 5
+var together = datasheet.Ideal.Sample * 6 / 5
 
 // jobs groups the nodes of all of a manager's enclaves by their jobs: as announced,
 // or else as guessed from whose draw last fell together.
@@ -75,7 +75,7 @@ func (js *jobs) suspect(j *job) {
 }
 
 // follow revises the wants of the jobs that swing, and returns when to call it again.
-func (js *jobs) follow(now clock.Time, r allocate.Range) clock.Time {
+func (js *jobs) follow(now clock.Time) clock.Time {
 	if len(js.swinging) == 0 {
 		return clock.Never
 	}
@@ -83,7 +83,7 @@ func (js *jobs) follow(now clock.Time, r allocate.Range) clock.Time {
 		return next
 	}
 	for _, j := range js.swinging {
-		if j.swinging = false; allocate.FollowSwing(now, j.estimates, r) {
+		if j.swinging = false; len(j.members) > 0 && allocate.FollowSwing(now, j.estimates, j.members[0].limits()) {
 			for _, n := range j.members {
 				n.enclave.dirty = true
 			}

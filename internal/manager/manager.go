@@ -89,7 +89,7 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 	if now >= m.nextHello {
 		m.hello(now)
 	}
-	next := min(m.nextHello, m.jobs.follow(now, m.limits()))
+	next := min(m.nextHello, m.jobs.follow(now))
 	for _, e := range m.enclaves {
 		next = min(next, e.step(now))
 	}
@@ -123,7 +123,7 @@ func (m *Manager) hello(now clock.Time) {
 }
 
 func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.Welcome) {
-	if w.Session != m.config.Session || w.Leader.Less(m.welcome.Leader) || w.Max <= w.Min {
+	if w.Session != m.config.Session || w.Leader.Less(m.welcome.Leader) {
 		return
 	}
 	if w.Leader != m.welcome.Leader {
@@ -179,10 +179,3 @@ func (m *Manager) forget(n *member) {
 		delete(m.members, n.Node)
 	}
 }
-
-func (m *Manager) limits() allocate.Range {
-	return allocate.Range{Min: m.welcome.Min, Max: m.welcome.Max, Idle: max(m.lowest, m.welcome.Min)}
-}
-
-// span returns the hardware's range of settings.
-func (m *Manager) span() power.Watts { return m.welcome.Max - m.welcome.Min }

@@ -40,11 +40,12 @@ func (d *desk) step() {
 
 func (d *desk) confirm() {
 	d.offers++
-	d.hear(&wire.Offer{Tenure: d.tenure, Seq: d.offers, Headroom: 5000, Level: 7600, Confirmed: d.renewal})
+	d.hear(&wire.Offer{Tenure: d.tenure, Seq: d.offers, Headroom: 5000, Level: 4, Confirmed: d.renewal})
 }
 
 func (d *desk) list(version uint64, m wire.Member) {
 	m.Node, m.Addr, m.Joined = "n1", somewhere, 1
+	m.Range.Min, m.Range.Max = 1200, 3100
 	d.hear(&wire.Roster{Tenure: d.tenure, Page: wire.Page{Version: version, Total: 1}, Members: []wire.Member{m}})
 }
 
@@ -58,7 +59,7 @@ func newDesk() *desk {
 	d := &desk{now: 1e9, tenure: wire.Tenure{Session: session, Enclave: "e", Fence: lease.Fence{Revision: 2}}}
 	d.Manager = New(Config{Session: session}, d)
 	d.step()
-	d.hear(&wire.Welcome{Session: session, Min: 1200, Max: 3100})
+	d.hear(&wire.Welcome{Session: session})
 	d.confirm()
 	d.list(2, wire.Member{Floor: 1200})
 	d.report()

@@ -81,7 +81,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		e.dirty = true
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
-	n.draw, n.throttled = min(r.Draw, e.manager.welcome.Max), r.Throttled
+	n.draw, n.throttled = r.Draw, r.Throttled
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.
@@ -107,7 +107,7 @@ func (n *member) meet(now clock.Time, r *wire.Report) {
 
 func (n *member) claim(now clock.Time, r *wire.Report) {
 	e := n.enclave
-	holding := min(r.Holding, e.manager.span())
+	holding := min(r.Holding, n.Range.Span())
 	if n.inherited {
 		e.takeover.claim(holding)
 	}
@@ -118,9 +118,9 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	n.claimed = r.Until
 	n.estimate.Limit = n.Floor + holding
 	if r.Throttled && r.Want == 0 {
-		n.estimate.Assume(e.manager.welcome.Max, e.manager.limits())
+		n.estimate.Assume(n.Range.Max, n.limits())
 	} else {
-		n.estimate.Assume(max(r.Want, r.Draw), e.manager.limits())
+		n.estimate.Assume(max(r.Want, r.Draw), n.limits())
 	}
 }
 
@@ -146,8 +146,8 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	if m := e.manager; !r.Throttled && (m.lowest == 0 || r.Draw < m.lowest) {
 		m.lowest = max(r.Draw, 1)
 	}
-	if moved := n.estimate.Observe(now, r.Draw, r.Throttled, e.manager.limits()); moved == allocate.Fell && n.Job == 0 {
-		e.manager.jobs.regroup(now, n, r.Draw <= e.manager.limits().Idle)
+	if moved := n.estimate.Observe(now, r.Draw, r.Throttled, n.limits()); moved == allocate.Fell && n.Job == 0 {
+		e.manager.jobs.regroup(now, n, r.Draw <= n.limits().Idle)
 	} else if moved != allocate.Steady {
 		e.manager.jobs.suspect(n.job)
 	}
@@ -155,8 +155,12 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	return n.estimate.Want != want
 }
 
+func (n *member) limits() allocate.Range {
+	return allocate.Range{Min: n.Range.Min, Max: n.Range.Max, Idle: max(n.enclave.manager.lowest, n.Range.Min)}
+}
+
 // most returns the headroom that takes the node to the hardware's highest setting.
-func (n *member) most() power.Watts { return max(n.enclave.manager.welcome.Max-n.Floor, 0) }
+func (n *member) most() power.Watts { return max(n.Range.Max-n.Floor, 0) }
 
 func (n *member) owesAck() bool {
 	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion

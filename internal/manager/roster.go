@@ -103,7 +103,7 @@ func (n *member) update(m wire.Member) {
 	manager.jobs.leave(n)
 	n.Member = m
 	manager.jobs.join(n)
-	limits := manager.limits()
+	limits := n.limits()
 	if m.Job == 0 {
 		n.estimate.Assume(limits.Idle, limits)
 	} else {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -18,11 +18,11 @@ const (
 // summarize renews the enclave's lease, at once if there is news for the root.
 func (e *enclave) summarize(now clock.Time) {
 	m, last := e.manager, &e.summary
-	var wants allocate.Curve
+	var wants water.Curve
 	e.pool.Curve(&wants)
 	holding := max(e.ledger.Held(), e.ledger.Limit())
-	slack := allocate.Slack(len(e.members), m.span())
-	moved := e.stuck + wants.At(e.level, m.span()) - last.Stuck - last.Wants.At(e.level, m.span())
+	slack := e.pool.Slack()
+	moved := e.stuck + wants.At(e.level) - last.Stuck - last.Wants.At(e.level)
 	news := max(moved, -moved) > slack/2 || wants.Distance(&last.Wants) > 16*slack ||
 		holding < e.counted || e.roster.version != last.Roster
 	if !news && !e.urgent && now.Sub(last.Renewal.Sent) < renewal {
@@ -56,7 +56,7 @@ func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 
 func (n *member) reading(now clock.Time) wire.Reading {
 	if !n.heardLately(now) {
-		return wire.Reading{Setting: n.Floor + n.account.Held()}
+		return wire.Reading{Setting: n.Floor + n.account.Held(), Want: n.estimate.Want}
 	}
 	r := wire.Reading{Setting: n.estimate.Limit, Want: n.estimate.Want, Throttled: n.throttled, Answering: true}
 	if r.Draw = min(n.draw, r.Setting); n.throttled {

@@ -52,7 +52,7 @@ func (l *leader) propose(now clock.Time) {
 		differs = differs || e.uncommitted()
 		raises += max(e.account.Offer()-e.Offer, 0)
 	}
-	due := b.proposed.Add(min(allocate.Worth(raises, l.state.NodeCount(), l.span()), lazy))
+	due := b.proposed.Add(min(allocate.Worth(raises, l.shares), lazy))
 	if l.state.Held() > l.ledger.Limit() {
 		due = now
 	}

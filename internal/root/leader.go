@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -31,7 +31,7 @@ type leader struct {
 	byName   map[string]*enclave
 	shares   []allocate.Enclave
 	members  []wire.Member // scratch space
-	level    allocate.Level
+	level    water.Level
 	seq      uint64 // of the newest offer to any enclave
 	answered uint64 // the newest barrier confirmed
 
@@ -118,7 +118,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		l.root.out.Send(from, &wire.Welcome{
-			Session: m.Session, Leader: l.fence, Stamp: l.managers.hear(now, from, m, l.fence), Min: l.state.Min, Max: l.state.Max,
+			Session: m.Session, Leader: l.fence, Stamp: l.managers.hear(now, from, m, l.fence),
 		})
 	case *wire.Announce:
 		l.receiveAnnounce(now, from, m)
@@ -147,20 +147,6 @@ func (l *leader) served(t wire.Tenure) *enclave {
 		return e
 	}
 	return nil
-}
-
-func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, a *wire.Announce) {
-	n := l.state.Node(a.Node)
-	if n == nil {
-		l.departures.hear(a.Node)
-		return
-	}
-	if n.Addr != from {
-		l.next.addAddress(n.Name, from)
-		l.news = true
-	} else if a.Orphaned {
-		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
-	}
 }
 
 func (l *leader) step(now clock.Time) clock.Time {
@@ -194,7 +180,7 @@ func (l *leader) rebalance(now clock.Time) {
 		e.reclaim(now)
 		l.shares = append(l.shares, e.wants(now))
 	}
-	l.level = allocate.Divide(l.shares, l.ledger.Limit(), l.span(), l.level)
+	l.level = allocate.Divide(l.shares, l.ledger.Limit(), l.level)
 	for i, e := range l.enclaves {
 		if e.share = e.account.Offer(); l.shares[i].Wants != nil {
 			e.share = l.shares[i].Share
@@ -203,5 +189,3 @@ func (l *leader) rebalance(now clock.Time) {
 	}
 	l.ledger.Fit()
 }
-
-func (l *leader) span() power.Watts { return l.state.Max - l.state.Min }

@@ -5,7 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -18,7 +18,7 @@ const (
 
 // View is what the leader knows beyond the replicated state.
 type View struct {
-	Level    allocate.Level
+	Level    water.Level
 	Managers []ManagerView
 	Enclaves []EnclaveView // in the state's order
 }

@@ -3,8 +3,10 @@
 package datasheet
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -31,6 +33,20 @@ const maxFraction = 0.5
 type Sheet struct {
 	Range
 	Device
+}
+
+// Hardware is one machine's device, as its agent describes it.
+type Hardware struct {
+	// ID tells two machines apart that run under one name. It is not 0. It outlives the
+	// agent, but may change when the machine boots.
+	ID uint64
+	Sheet
+}
+
+// Key returns a short name for the description, which is never 0.
+func (h Hardware) Key() uint32 {
+	fields, _ := binary.Append(nil, binary.BigEndian, h) // every field has a fixed size
+	return max(crc32.ChecksumIEEE(fields), 1)
 }
 
 // Range is the settings that the hardware takes.

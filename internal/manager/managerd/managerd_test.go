@@ -31,7 +31,7 @@ func (*leader) Step(clock.Time) clock.Time { return clock.Never }
 func (l *leader) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
 	if hello, ok := m.(*wire.Hello); ok && l.elected {
 		l.Outbox(0).Send(from, &wire.Welcome{Session: wire.Session{Manager: 2}})
-		l.Outbox(0).Send(from, &wire.Welcome{Session: hello.Session, Leader: lease.Fence{Epoch: 1}, Stamp: now, Min: 1200, Max: 3100})
+		l.Outbox(0).Send(from, &wire.Welcome{Session: hello.Session, Leader: lease.Fence{Epoch: 1}, Stamp: now})
 	}
 }
 

@@ -43,16 +43,18 @@ type Agent struct {
 	device device.Device
 	out    wire.Outbox
 
-	manager netip.AddrPort
-	fence   lease.Fence
-	seq     uint64        // of the newest grant under fence
-	anchor  clock.Time    // of that grant
-	want    power.Watts   // of that grant
-	pace    time.Duration // of that grant
-	witness bool          // by that grant
-	writes  writes
-	ackOwed bool
+	hardware uint32
+	manager  netip.AddrPort
+	fence    lease.Fence
+	seq      uint64        // of the newest grant under fence
+	anchor   clock.Time    // of that grant
+	want     power.Watts   // of that grant
+	pace     time.Duration // of that grant
+	witness  bool          // by that grant
+	writes   writes
+	ackOwed  bool
 
+	sampled     clock.Time
 	granted     clock.Time // when the newest grant arrived, or the run began
 	reported    clock.Time
 	unanswered  int // reports since the newest grant
@@ -65,10 +67,20 @@ type Agent struct {
 // New returns an agent that has no manager yet. It leaves the device as it is, so
 // a quick restart costs the node nothing.
 func New(config Config, dev device.Device, out wire.Outbox) *Agent {
-	return &Agent{config: config, device: dev, out: out, granted: dev.Now()}
+	return &Agent{config: config, device: dev, out: out, hardware: dev.Describe().Key(), granted: dev.Now()}
 }
 
-// Tick must be called after each refresh of the sensor.
+// Step does what is due. It must be called after each new sample, each write that
+// lands and each batch of messages, and when the device's clock reads the time returned.
+func (a *Agent) Step() clock.Time {
+	if at := a.device.Sense().At; at != a.sampled {
+		a.sampled = at
+		a.Tick()
+	}
+	return clock.Never
+}
+
+// Tick takes in a new sample.
 func (a *Agent) Tick() {
 	now := a.device.Now()
 	a.announce(now)
@@ -111,7 +123,7 @@ func (a *Agent) announce(now clock.Time) {
 	}
 	a.announced, a.announceGap = now, min(gap, maxAnnounceGap)
 	for _, root := range a.config.Roots {
-		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: a.witness})
+		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: a.witness, Hardware: a.device.Describe(), Floor: a.writes.settle(a.device).Floor})
 	}
 }
 
@@ -166,7 +178,7 @@ func (a *Agent) send(fresh, renew bool) {
 	setting := a.writes.settle(a.device)
 	now, reading := a.device.Now(), a.device.Sense()
 	a.report = wire.Report{
-		Node: a.config.Node, Run: a.config.Run, Fence: a.fence, Clock: now,
+		Node: a.config.Node, Run: a.config.Run, Hardware: a.hardware, Fence: a.fence, Clock: now,
 		Acked: a.writes.acked.seq, FloorVersion: a.writes.acked.floorVersion,
 		Holding: a.writes.holding(setting, now), Until: setting.Until,
 		Draw: min(max(reading.Draw, 0), power.Max), Throttled: reading.Throttled, Fresh: fresh, Want: a.want, Renew: renew,

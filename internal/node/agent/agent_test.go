@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
@@ -34,8 +35,10 @@ func (b *bench) Write(s device.Setting) (uint64, error) {
 	return uint64(len(b.writes) - 1), nil
 }
 
-func (b *bench) land()                          { b.landed = uint64(len(b.writes) - 1) }
-func (b *bench) Read() (device.Setting, uint64) { return b.writes[b.landed], b.landed }
+func (b *bench) Describe() datasheet.Hardware        { return datasheet.Hardware{} }
+func (b *bench) Extend(uint64, device.Setting) error { return nil }
+func (b *bench) land()                               { b.landed = uint64(len(b.writes) - 1) }
+func (b *bench) Read() (device.Setting, uint64)      { return b.writes[b.landed], b.landed }
 
 func (b *bench) Send(_ netip.AddrPort, m wire.Message) {
 	if r, ok := m.(*wire.Report); ok {

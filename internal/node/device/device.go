@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -31,17 +32,21 @@ func (s Setting) At(t clock.Time) power.Watts {
 // Reading is the sensor's latest sample. A write shows in it only from the
 // next refresh on.
 type Reading struct {
-	Draw      power.Watts
-	Throttled bool       // the node would have drawn more
-	At        clock.Time // when it was sampled
+	Draw      power.Watts // the mean over the sensor's window
+	Throttled bool        // the node would have drawn more; never set by a sensor that has no flag
+	At        clock.Time  // when it was sampled; 0 if there is no sample yet
 }
 
-// Device is one node's power hardware. One agent at a time has it open, and
-// by then every write of an earlier agent has landed or never will.
+// Device is one node's power hardware, as the lease loop sees it: no call blocks.
+// One agent at a time has it open, and by then every write of an earlier agent has
+// landed or never will.
 type Device interface {
 	clock.Clock
 
-	// Sense returns the latest sample.
+	// Describe returns the same for as long as the device is open.
+	Describe() datasheet.Hardware
+
+	// Sense returns the latest sample. While the sensor fails, that stays the same.
 	Sense() Reading
 
 	// Write asks for a setting and returns its serial number, which is higher
@@ -49,6 +54,11 @@ type Device interface {
 	// land late or never, even after an error, but never after a later one.
 	Write(Setting) (serial uint64, err error)
 
-	// Read returns the last write that landed.
+	// Extend gives the write with that serial the deadline, enclave and manager of s, if
+	// it is in force and has not run out. It does not wait for other writes, and like them
+	// may land late or never.
+	Extend(serial uint64, s Setting) error
+
+	// Read returns the last write that is known to have landed, as last extended.
 	Read() (s Setting, serial uint64)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/wire"
@@ -117,6 +118,21 @@ func (d *Device) accept(w write) {
 	}
 	d.newest, d.pending = w, true
 	d.rack.pending = append(d.rack.pending, d)
+}
+
+// Describe implements device.Device.
+func (d *Device) Describe() datasheet.Hardware {
+	c := &d.rack.config
+	return datasheet.Hardware{ID: 1, Sheet: datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: datasheet.Ideal}}
+}
+
+// Extend implements device.Device.
+func (d *Device) Extend(serial uint64, s device.Setting) error {
+	if serial == d.newest.serial && d.Now() < d.newest.Until {
+		s.Cap, s.Floor = d.newest.Cap, d.newest.Floor
+		d.accept(write{s, serial})
+	}
+	return nil
 }
 
 // Read implements device.Device. It already shows a write that waits for

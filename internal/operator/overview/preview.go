@@ -96,13 +96,12 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 
 // modelDraws returns what each node would draw once the cluster had settled.
 func (d *Detail) modelDraws() []power.Watts {
-	var pool allocate.Pool
-	pool.Reset(d.Max-d.Min, allocate.Inertia{})
+	needs := make([]allocate.Need, len(d.members))
 	for i := range d.members {
 		m := &d.members[i]
-		pool.Add(i, priorityOf(m.job), 0, m.Want-m.floor, min(d.Max-m.floor, d.Max-d.Min))
+		needs[i] = allocate.Need{Priority: priorityOf(m.job), Span: d.Max - d.Min, Want: m.Want - m.floor, Most: d.Max - m.floor}
 	}
-	draws := pool.Shares(nil, pool.Fill(0, 0, d.Cap-d.Lowest))
+	draws := allocate.Share(needs, d.Cap-d.Lowest)
 	for i := range draws {
 		draws[i] = min(d.members[i].floor+draws[i], d.members[i].Want)
 	}

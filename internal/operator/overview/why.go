@@ -63,7 +63,7 @@ func servedBefore(a, b power.Priority) bool {
 }
 
 func (d *Detail) limitCode(m *member) string {
-	filling, _, spare := d.view.Level.Split(d.Max - d.Min)
+	filling, _, spare := d.view.Level.Split()
 	switch {
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"
@@ -95,8 +95,8 @@ func (d *Detail) explain(l limit) string {
 			"catching_up": "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
-	filling, level, _ := d.view.Level.Split(d.Max - d.Min)
-	share := fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, level.Round())
+	filling, level, _ := d.view.Level.Split()
+	share := fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(level*float64(d.Max-d.Min)).Round())
 	if filling != l.priority {
 		share = fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
 	}

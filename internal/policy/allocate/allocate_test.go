@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
 )
 
 const (
@@ -20,10 +21,10 @@ var hardware = Range{Min: highest - span, Max: highest, Idle: highest - span}
 
 func drawPool(t *rapid.T) *Pool {
 	p := &Pool{}
-	p.Reset(span, Inertia{})
+	p.Reset(Inertia{})
 	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
 		most := rapid.IntRange(0, span).Draw(t, "most")
-		p.Add(place, power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most))
+		p.Add(place, Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most)})
 	}
 	return p
 }
@@ -31,20 +32,20 @@ func drawPool(t *rapid.T) *Pool {
 func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)
-		all := p.Taken(2 * Top(span))
+		all := p.Taken(2 * water.Top)
 		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
-		level := p.Fill(Level(rapid.IntRange(0, 4*span).Draw(t, "old")), 0, budget)
-		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > Slack(len(p.needs), span)+2*spareStep {
+		level := p.Fill(water.Level(rapid.IntRange(0, 4*span).Draw(t, "old"))/span, 0, budget)
+		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > p.Slack()+part(span, 2*spareStep) {
 			t.Fatalf("%d W of %d W unused", unused, budget)
 		}
-		short, served := uint8(tiers), uint8(0)
+		short, served := uint8(water.Tiers), uint8(0)
 		for i, share := range p.Shares(nil, level) {
 			n := p.needs[i]
-			if share < power.Watts(n.want)-nodeStep {
+			if share < power.Watts(n.want)-part(span, nodeStep)-1 {
 				short = min(short, n.tier)
 			}
 			if share > power.Watts(n.want) {
-				served = tierSpare
+				served = water.TierSpare
 			} else if share > 0 {
 				served = max(served, n.tier)
 			}
@@ -63,9 +64,9 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 		}
 		load.Turn(0)
 		var p Pool
-		p.Reset(span, load.Inertia(0))
+		p.Reset(load.Inertia(0))
 		for place := range 400 {
-			p.Add(place, power.Normal, 1000, span, span)
+			p.Add(place, Need{power.Normal, span, 1000, span, span})
 		}
 		level := p.Fill(0, 0, 400*950)
 		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
@@ -85,9 +86,9 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 
 func TestSmallNodesGetFineSteps(t *testing.T) {
 	var p Pool
-	p.Reset(span/10, Inertia{})
+	p.Reset(Inertia{})
 	for place := range 100 {
-		p.Add(place, power.Normal, 0, span/10, span/10)
+		p.Add(place, Need{power.Normal, span / 10, 0, span / 10, span / 10})
 	}
 	shares := p.Shares(nil, p.Fill(0, 0, 100*100))
 	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
@@ -97,8 +98,8 @@ func TestSmallNodesGetFineSteps(t *testing.T) {
 
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	var p Pool
-	p.Reset(span, Inertia{})
-	if level := p.Fill(Top(span), 2500, 100_000); level > 2500+band {
+	p.Reset(Inertia{})
+	if level := p.Fill(water.Top, 1.3, 100_000); level > 1.3+band {
 		t.Fatalf("an empty pool is at level %v", level)
 	}
 }
@@ -115,11 +116,11 @@ func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
 		}
 		load.Turn(now)
 		var p Pool
-		p.Reset(span, load.Inertia(0))
+		p.Reset(load.Inertia(0))
 		for place, w := range has {
-			p.Add(place, power.High, w, 1000, 1000)
+			p.Add(place, Need{power.High, span, w, 1000, 1000})
 		}
-		has = p.Shares(nil, span)
+		has = p.Shares(nil, 1)
 	}
 	if least := slices.Min(has); least != 1000 {
 		t.Fatalf("a node still has %d W of 1000 W", least)
@@ -129,39 +130,39 @@ func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
 func TestCurveAgainstAPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)
-		var c Curve
+		var c water.Curve
 		p.Curve(&c)
 		level := power.Watts(rapid.IntRange(0, 4*span).Draw(t, "level"))
 		var want power.Watts
 		for _, n := range p.needs {
 			want += min(max(level-power.Watts(n.tier)*span, 0), power.Watts(n.want))
-			want += min(max(level-tierSpare*span, 0), power.Watts(n.most-n.want))
+			want += min(max(level-water.TierSpare*span, 0), power.Watts(n.most-n.want))
 		}
 		// Between knots, a node is wrong by at most a quarter of their distance.
-		if got, bound := c.At(Level(level), span), power.Watts(len(p.needs))*(span/knotsPerTier/4+3); got < want-bound || got > want+bound {
+		if got, bound := c.At(water.Level(level)/span), power.Watts(len(p.needs))*(span/water.KnotsPerTier/4+3); got < want-bound || got > want+bound {
 			t.Fatalf("curve gives %d, the plain sum %d", got, want)
 		}
 	})
 }
 
 func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
-	curve := func(nodes int, want power.Watts) *Curve {
+	curve := func(nodes int, want power.Watts) *water.Curve {
 		var p Pool
-		p.Reset(span, Inertia{})
+		p.Reset(Inertia{})
 		for place := range nodes {
-			p.Add(place, power.Normal, 0, want, span)
+			p.Add(place, Need{power.Normal, span, 0, want, span})
 		}
-		c := &Curve{}
+		c := &water.Curve{}
 		p.Curve(c)
 		return c
 	}
 	enclaves := []Enclave{
-		{Nodes: 100, Wants: curve(100, span)}, {Nodes: 300, Wants: curve(300, span)},
-		{Nodes: 100, Wants: curve(100, 200)}, {Nodes: 100, Fixed: 80_000},
+		{Wants: curve(100, span)}, {Wants: curve(300, span)},
+		{Wants: curve(100, 200)}, {Fixed: 80_000},
 	}
-	Divide(enclaves, 500_000, span, 0)
+	Divide(enclaves, 500_000, 0)
 	for i, each := range []power.Watts{1000, 1000, 200, 800} {
-		if got := enclaves[i].Share / power.Watts(enclaves[i].Nodes); got < each-5 || got > each+5 {
+		if got := enclaves[i].Share / []power.Watts{100, 300, 100, 100}[i]; got < each-5 || got > each+5 {
 			t.Errorf("enclave %d: %d W a node, want %d", i, got, each)
 		}
 	}

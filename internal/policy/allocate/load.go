@@ -29,7 +29,7 @@ func (l *Load) Turn(now clock.Time) {
 // Inertia lets nodes skip changes, some larger and some smaller, so that fewer of
 // them carry a change of the budget. The zero value skips none.
 type Inertia struct {
-	most power.Watts
+	most float64 // the largest change that any node skips, as a fraction of its range
 	// turn rotates who skips most. Under lasting load, the same nodes would otherwise
 	// stay short for good.
 	turn uint16
@@ -37,7 +37,7 @@ type Inertia struct {
 
 // Inertia returns the inertia for now, if nodes are being kept to that pace.
 func (l *Load) Inertia(pace time.Duration) Inertia {
-	most := power.Watts(min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia) + pace.Seconds()*inertiaPerSecond)
+	most := min(max(l.peak-easyTurn, 0)*inertiaPerMessage, mostInertia) + pace.Seconds()*inertiaPerSecond
 	if most == 0 {
 		return Inertia{}
 	}
@@ -45,4 +45,6 @@ func (l *Load) Inertia(pace time.Duration) Inertia {
 }
 
 // of returns the largest change that a node skips.
-func (i Inertia) of(dither uint16) int32 { return int32(i.most * power.Watts(dither-i.turn) >> 16) }
+func (i Inertia) of(dither uint16, span power.Watts) int32 {
+	return int32(part(span, i.most) * power.Watts(dither-i.turn) >> 16)
+}

@@ -2,47 +2,60 @@ package allocate
 
 import (
 	"math"
+	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
 )
 
 // Enclave is the root's view of one enclave's wants.
 type Enclave struct {
-	Nodes int
-	Fixed power.Watts // out of reach for now, whatever the level
-	Wants *Curve      // nil if it cannot be changed at all
-	Share power.Watts // set by Divide
+	Fixed power.Watts  // out of reach for now, whatever the level
+	Wants *water.Curve // nil if it cannot be changed at all
+	Share power.Watts  // set by Divide
 }
 
 // Divide finds the machine's water level, starting from the old one, and sets
 // each enclave's share of the budget.
-func Divide(enclaves []Enclave, budget, span power.Watts, old Level) Level {
-	nodes := 0
-	for i := range enclaves {
-		nodes += enclaves[i].Nodes
-	}
-	taken := func(l Level) (total power.Watts) {
+func Divide(enclaves []Enclave, budget power.Watts, old water.Level) water.Level {
+	taken := func(l water.Level) (total power.Watts) {
 		for i := range enclaves {
 			e := &enclaves[i]
-			e.Share = e.at(l, span, dither(i))
+			e.Share = e.at(l, dither(i))
 			total += e.Share
 		}
 		return total
 	}
-	level := fill(old, Top(span), budget, power.Watts(float64(nodes)*rootSlack*grain(span)), taken)
+	level := fill(old, water.Top, budget, part(movable(enclaves), rootSlack), taken)
 	taken(level)
 	return level
 }
 
-func (e *Enclave) at(l Level, span power.Watts, dither float64) power.Watts {
+// Worth returns how long after the last log entry another is worth its cost, if it
+// would move that many watts among these enclaves.
+func Worth(watts power.Watts, enclaves []Enclave) time.Duration {
+	return time.Duration(float64(entryCost) * float64(movable(enclaves)) / max(float64(watts), 1))
+}
+
+// movable returns the most that the enclaves' shares can differ by.
+func movable(enclaves []Enclave) (total power.Watts) {
+	for _, e := range enclaves {
+		if e.Wants != nil {
+			total += e.Wants.Most()
+		}
+	}
+	return total
+}
+
+func (e *Enclave) at(l water.Level, dither float64) power.Watts {
 	if e.Wants == nil {
 		return e.Fixed
 	}
-	step := float64(e.Nodes) * enclaveStep * grain(span)
-	if l > Level(tierSpare*span)+Level(spareStep*grain(span)) {
-		step *= 8
+	step := float64(e.Wants.Most()) * enclaveStep
+	if l > water.TierSpare+spareStep {
+		step *= spareStep / nodeStep
 	}
-	wanted := e.Wants.At(l, span)
-	steps := math.Floor(float64(wanted+Slack(e.Nodes, span)/2)/max(step, 1) + dither)
+	wanted := e.Wants.At(l)
+	steps := math.Floor(float64(wanted+part(e.Wants.Most(), nodeSlack/2))/max(step, 1) + dither)
 	return e.Fixed + max(power.Watts(steps*max(step, 1)), wanted)
 }

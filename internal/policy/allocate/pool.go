@@ -4,76 +4,98 @@ import (
 	"math"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
 )
+
+// Need is one node's part in a Pool. Its watts are above its floor.
+type Need struct {
+	Priority power.Priority
+	Span     power.Watts // the width of its range, above 0
+	Has      power.Watts
+	Want     power.Watts
+	Most     power.Watts // takes it to its highest setting
+}
+
+// Share returns what each node gets of a budget once nothing moves any more.
+func Share(needs []Need, budget power.Watts) []power.Watts {
+	var p Pool
+	for place, n := range needs {
+		p.Add(place, n)
+	}
+	return p.Shares(nil, p.Fill(0, 0, budget))
+}
 
 // Pool shares one enclave's watts among the nodes that can be reached.
 type Pool struct {
-	span    power.Watts
 	inertia Inertia
 	needs   []need
+	spans   power.Watts
 }
 
+// need is a Need packed for loops over many.
 type need struct {
-	want, most int32 // above the floor
-	has        int32
-	inertia    int32 // the largest change that it skips
-	dither     uint16
-	tier       uint8
+	span, want, most, has int32
+	inertia               int32 // the largest change that it skips
+	dither                uint16
+	tier                  uint8
 }
+
+// whole is a node's range, in the fixed point that a waterline uses.
+const whole = 1 << 16
 
 // waterline is a level made ready for fast use on many nodes.
 type waterline struct {
-	// In each tier, a node gets base, and a step more if its dither is at least from.
-	base, step [tiers]int32
-	from       [tiers]uint16
+	// In each tier, a node gets base of its range, and a step more if its dither is above from.
+	base, step [water.Tiers]int64
+	from       [water.Tiers]uint16
 }
 
 // Reset empties the pool.
-func (p *Pool) Reset(span power.Watts, inertia Inertia) {
-	inertia.most = power.Watts(float64(inertia.most) * grain(span))
-	p.span, p.inertia, p.needs = span, inertia, p.needs[:0]
-}
+func (p *Pool) Reset(inertia Inertia) { p.inertia, p.needs, p.spans = inertia, p.needs[:0], 0 }
 
-// Add adds a node that has has, wants want and takes at most most, all above its floor.
-// Its place in the enclave decides when it takes its turn at a step.
-func (p *Pool) Add(place int, priority power.Priority, has, want, most power.Watts) {
+// Add adds a node. Its place in the enclave decides when it takes its turn at a step.
+func (p *Pool) Add(place int, n Need) {
 	const golden = 40503 // 2^16 / phi, as in dither
-	dither := uint16(place * golden)
+	dither, most := uint16(place*golden), min(n.Most, n.Span)
+	p.spans += n.Span
 	p.needs = append(p.needs, need{
-		want: int32(min(max(want, 0), most)), most: int32(most), has: int32(has),
-		inertia: p.inertia.of(dither), dither: dither, tier: tierOf(priority),
+		span: int32(n.Span), want: int32(min(max(n.Want, 0), most)), most: int32(most), has: int32(n.Has),
+		inertia: p.inertia.of(dither, n.Span), dither: dither, tier: water.TierOf(n.Priority),
 	})
 }
 
+// Slack returns the watts that the pool may leave unused.
+func (p *Pool) Slack() power.Watts { return part(p.spans, nodeSlack) }
+
 // Curve sets c to what the pool takes at each level.
-func (p *Pool) Curve(c *Curve) {
+func (p *Pool) Curve(c *water.Curve) {
 	var h histogram
 	for _, n := range p.needs {
-		h.add(n.tier, n.want, int32(p.span))
-		h.add(tierSpare, n.most-n.want, int32(p.span))
+		h.add(n.tier, n.want, n.span)
+		h.add(water.TierSpare, n.most-n.want, n.span)
 	}
-	h.curve(c, p.span)
+	h.curve(c)
 }
 
 // Fill returns the level at which the pool takes the budget, starting from the old one.
-func (p *Pool) Fill(old, root Level, budget power.Watts) Level {
-	level := fill(old, Top(p.span)+spareStep, budget, Slack(len(p.needs), p.span), p.Taken)
+func (p *Pool) Fill(old, root water.Level, budget power.Watts) water.Level {
+	level := fill(old, water.Top+spareStep, budget, p.Slack(), p.Taken)
 	// The slack can keep a node just short of its want. Such a node never shows that it
 	// wants more, however far above it the root's level is.
-	if least := root - p.band(); level < least && p.Taken(least) <= budget {
+	if least := root - band; level < least && p.Taken(least) <= budget {
 		return least
 	}
 	// Where no node's share depends on the level, it could be anything. A node that
 	// came next would then take more than its share, and might not give it back.
-	if most := root + p.band(); level > most && p.Taken(most) == p.Taken(level) {
+	if most := root + band; level > most && p.Taken(most) == p.Taken(level) {
 		return most
 	}
 	return level
 }
 
 // Taken returns the sum of the shares at a level.
-func (p *Pool) Taken(l Level) power.Watts {
-	w := p.waterline(l)
+func (p *Pool) Taken(l water.Level) power.Watts {
+	w := newWaterline(l)
 	var total int64
 	for _, n := range p.needs {
 		total += int64(w.share(n))
@@ -82,8 +104,8 @@ func (p *Pool) Taken(l Level) power.Watts {
 }
 
 // Shares appends each node's share at a level, in the order added.
-func (p *Pool) Shares(shares []power.Watts, l Level) []power.Watts {
-	w := p.waterline(l)
+func (p *Pool) Shares(shares []power.Watts, l water.Level) []power.Watts {
+	w := newWaterline(l)
 	for _, n := range p.needs {
 		shares = append(shares, power.Watts(w.share(n)))
 	}
@@ -91,38 +113,35 @@ func (p *Pool) Shares(shares []power.Watts, l Level) []power.Watts {
 }
 
 // Toward moves l towards aim, but not outwards past the band around the root's level.
-func (p *Pool) Toward(l, aim, root Level) Level {
-	return max(min(aim, max(l, root+p.band())), min(l, root-p.band()))
+func Toward(l, aim, root water.Level) water.Level {
+	return max(min(aim, max(l, root+band)), min(l, root-band))
 }
 
-func (p *Pool) band() Level { return Level(band * grain(p.span)) }
-
-func (p *Pool) waterline(l Level) (w waterline) {
-	for tier := range tiers {
+func newWaterline(l water.Level) (w waterline) {
+	for tier := range water.Tiers {
 		step := float64(nodeStep)
-		if tier == tierSpare {
+		if tier == water.TierSpare {
 			step = spareStep
 		}
-		step = math.Ceil(step * grain(p.span))
-		steps, fraction := math.Modf(max(float64(l)-float64(tier)*float64(p.span), 0) / step)
-		w.base[tier], w.step[tier] = int32(steps*step), int32(step)
+		steps, fraction := math.Modf(max(float64(l)-float64(tier), 0) / step)
+		w.base[tier], w.step[tier] = int64(steps*step*whole), int64(step*whole)
 		w.from[tier] = uint16((1 - fraction) * math.MaxUint16)
 	}
 	return w
 }
 
 func (w *waterline) share(n need) int32 {
-	share := min(min(w.depth(n.tier, n.dither), n.want)+w.depth(tierSpare, n.dither), n.most)
+	share := min(min(w.depth(n.tier, n), n.want)+w.depth(water.TierSpare, n), n.most)
 	if share > 0 && max(share-n.has, n.has-share) <= n.inertia {
 		return n.has
 	}
 	return share
 }
 
-func (w *waterline) depth(tier uint8, dither uint16) int32 {
-	depth := w.base[tier%tiers]
-	if dither > w.from[tier%tiers] {
-		depth += w.step[tier%tiers]
+func (w *waterline) depth(tier uint8, n need) int32 {
+	depth := w.base[tier%water.Tiers]
+	if n.dither > w.from[tier%water.Tiers] {
+		depth += w.step[tier%water.Tiers]
 	}
-	return depth
+	return int32(depth * int64(n.span) / whole)
 }

@@ -2,8 +2,8 @@ package allocate
 
 import (
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/node/device"
 )
 
 // FollowSwing lets the first of a job's nodes to be sampled speak for the rest, and
@@ -55,8 +55,8 @@ type witnesses struct {
 }
 
 func (w *witnesses) hear(now clock.Time, e *Estimate, d Direction) {
-	w.expected += float64(device.SensorPeriod) / float64(max(e.gap, device.SensorPeriod))
-	if e.moved != d || now.Sub(e.sampled) > device.SensorPeriod {
+	w.expected += float64(datasheet.Ideal.Sample) / float64(max(e.gap, datasheet.Ideal.Sample))
+	if e.moved != d || now.Sub(e.sampled) > datasheet.Ideal.Sample {
 		return
 	}
 	if w.count++; w.count == 1 || e.sampled < w.first {

@@ -10,28 +10,26 @@ import (
 // down for smaller nodes.
 func grain(span power.Watts) float64 { return min(float64(span)/1900, 1) }
 
-// These trade misplaced watts against messages.
+// These trade misplaced watts against messages. Each fraction is of a node's range.
 const (
 	// A node's share follows the level in steps: nodeStep up to its want, and
 	// spareStep beyond it.
-	nodeStep, spareStep = 24, 192
-	// enclaveStep is the watts for each node in a step of an enclave's share.
-	enclaveStep = 2
-	// nodeSlack and rootSlack are the watts for each node that a manager and the root
-	// may leave unused.
-	nodeSlack, rootSlack = 1.5, 0.75
+	nodeStep, spareStep = 1.0 / 80, 1.0 / 10
+	// enclaveStep is each node's part in a step of an enclave's share.
+	enclaveStep = 0.001
+	// nodeSlack and rootSlack are what a manager and the root may leave unused.
+	nodeSlack, rootSlack = 0.0008, 0.0004
 	// band is how far a manager's level may stray from the root's while the root keeps up.
-	band = 8
-	// Each message in a turn beyond easyTurn adds to the nodes' inertia, in watts,
-	// which fades over loadMemory.
-	easyTurn, inertiaPerMessage, mostInertia = 400, 0.25, 600
+	band = 0.004
+	// Each message in a turn beyond easyTurn adds to the nodes' inertia, which fades over loadMemory.
+	easyTurn, inertiaPerMessage, mostInertia = 400, 0.00013, 0.3
 	loadMemory                               = 30 * time.Millisecond
 	// inertiaRound is the time in which each node's inertia falls to nothing once.
 	inertiaRound = 3 * time.Second
-	// inertiaPerSecond is the watts added to it for each second of an overloaded manager's pace.
-	inertiaPerSecond = 140
-	// entryCost is what a log entry is taken to cost, in joules for each node.
-	entryCost = 0.005
+	// inertiaPerSecond is added to it for each second of an overloaded manager's pace.
+	inertiaPerSecond = 0.075
+	// A log entry is taken to cost as much as leaving every node at its floor for entryCost.
+	entryCost = 2600 * time.Nanosecond
 )
 
 // These describe how draw is expected to change.
@@ -48,13 +46,4 @@ const (
 	fallWitnesses, fallNoises = 2, 0.2
 )
 
-// Slack returns the watts that the manager of that many nodes may leave unused.
-func Slack(nodes int, span power.Watts) power.Watts {
-	return power.Watts(float64(nodes) * nodeSlack * grain(span))
-}
-
-// Worth returns how long after the last log entry another is worth its cost, if it
-// would move that many watts in a machine of that many nodes.
-func Worth(watts power.Watts, nodes int, span power.Watts) time.Duration {
-	return time.Duration(entryCost * grain(span) * float64(nodes) / max(float64(watts), 1) * float64(time.Second))
-}
+func part(w power.Watts, fraction float64) power.Watts { return power.Watts(float64(w) * fraction) }

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 )
 
 const (
@@ -174,13 +174,19 @@ func (c *codec) addr(a *netip.AddrPort) {
 	}
 }
 
-func (c *codec) level(l *allocate.Level) {
+func (c *codec) level(l *water.Level) {
 	bits := math.Float32bits(float32(*l))
 	number(c, &bits)
 	if c.decoding {
-		*l = allocate.Level(math.Float32frombits(bits))
+		*l = water.Level(math.Float32frombits(bits))
 		c.bad = c.bad || !(*l >= 0 && *l <= maxWatts)
 	}
+}
+
+func (c *codec) float(f *float64) {
+	bits := math.Float64bits(*f)
+	number(c, &bits)
+	*f = math.Float64frombits(bits)
 }
 
 // rising codes values that never fall, as their differences.

@@ -1,6 +1,9 @@
 package wire
 
-import "wattlease/internal/protocol/lease"
+import (
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
+)
 
 // Each fields method lists a type's fields once, for both encoding and decoding.
 
@@ -9,9 +12,27 @@ func (c *codec) fence(f *lease.Fence) {
 	number(c, &f.Revision)
 }
 
+func (c *codec) settings(r *datasheet.Range) {
+	c.watts(&r.Min)
+	c.watts(&r.Max)
+}
+
+func (c *codec) timing(t *datasheet.Timing) {
+	number(c, &t.Write)
+	number(c, &t.Settle)
+	number(c, &t.Sample)
+	number(c, &t.Window)
+}
+
 func (m *Announce) fields(c *codec) {
 	c.name(&m.Node)
-	c.flags(&m.Orphaned)
+	c.flags(&m.Orphaned, &m.Hardware.Flag)
+	number(c, &m.Hardware.ID)
+	c.settings(&m.Hardware.Range)
+	c.timing(&m.Hardware.Timing)
+	c.float(&m.Hardware.Error)
+	c.float(&m.Hardware.Bias)
+	c.watts(&m.Floor)
 }
 
 func (m *Call) fields(c *codec) {
@@ -22,6 +43,7 @@ func (m *Call) fields(c *codec) {
 func (m *Report) fields(c *codec) {
 	c.name(&m.Node)
 	number(c, &m.Run)
+	number(c, &m.Hardware)
 	c.fence(&m.Fence)
 	number(c, &m.Clock)
 	number(c, &m.Acked)
@@ -65,8 +87,6 @@ func (m *Welcome) fields(c *codec) {
 	m.Session.fields(c)
 	c.fence(&m.Leader)
 	number(c, &m.Stamp)
-	c.watts(&m.Min)
-	c.watts(&m.Max)
 }
 
 func (t *Tenure) fields(c *codec) {
@@ -95,6 +115,7 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Totals.Want)
 	number(c, &m.Totals.Answering)
 	number(c, &m.Totals.Throttled)
+	number(c, &m.Totals.Departing)
 }
 
 func (m *Offer) fields(c *codec) {
@@ -130,6 +151,9 @@ func (m *Member) fields(c *codec) {
 	c.flags(&m.FloorPending)
 	number(c, &m.Job)
 	number(c, &m.Priority)
+	number(c, &m.Hardware)
+	c.settings(&m.Range)
+	c.timing(&m.Timing)
 }
 
 func (m *Progress) fields(c *codec) {
@@ -153,5 +177,5 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing)
 }

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 )
 
 // Outbox sends messages. Send does not block and keeps no reference to m.
@@ -21,6 +22,8 @@ type Outbox interface {
 type Announce struct {
 	Node     string
 	Orphaned bool // it is a witness, and its grants have stopped
+	Hardware datasheet.Hardware
+	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 }
 
 // Call asks a node to adopt a fence and to report to the caller.
@@ -33,6 +36,7 @@ type Call struct {
 type Report struct {
 	Node         string
 	Run          uint64
+	Hardware     uint32 // datasheet.Hardware.Key
 	Fence        lease.Fence
 	Clock        clock.Time  // the device's, now
 	Acked        uint64      // newest grant under Fence that the device took in this run
@@ -84,8 +88,6 @@ type Welcome struct {
 	Session
 	Leader lease.Fence
 	Stamp  clock.Time
-	Min    power.Watts // the hardware's lowest setting
-	Max    power.Watts // and its highest
 }
 
 // Tenure names one manager's charge of one enclave.
@@ -111,17 +113,18 @@ type Summary struct {
 	Holding power.Watts // the most that the enclave may have without a newer offer
 	Roster  uint64      // version of the newest whole roster received
 	Stuck   power.Watts // held by nodes that do not answer; they are not in Wants
-	Wants   allocate.Curve
+	Wants   water.Curve
 	Totals  Totals
 }
 
 // Totals describes an enclave to operators. No decision depends on it.
 type Totals struct {
-	Setting   power.Watts // floors included, as are Draw and Want
+	Setting   power.Watts // the sum of its nodes' Readings, as are Draw and Want
 	Draw      power.Watts
 	Want      power.Watts
 	Answering uint32 // nodes
 	Throttled uint32
+	Departing uint32
 }
 
 // Offer is an enclave's lease.
@@ -132,7 +135,7 @@ type Offer struct {
 	Headroom  power.Watts
 	Held      power.Watts // what a successor inherits
 	Confirmed Renewal     // the newest that a quorum has confirmed
-	Level     allocate.Level
+	Level     water.Level
 	Inspect   bool // answer with Readings
 }
 
@@ -166,6 +169,12 @@ type Member struct {
 	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
 	Job          uint64 // the same for the nodes of one announced job; 0 for none
 	Priority     power.Priority
+
+	// Only the agent whose Report has this key is served, so one name has one lease.
+	// It is 0 until an agent has announced itself.
+	Hardware uint32
+	Range    datasheet.Range  // grants stay within it, and none is sent while Floor is under it
+	Timing   datasheet.Timing // of that hardware, or slower
 }
 
 // Progress reports steps that the root waits for.
@@ -191,9 +200,10 @@ type Readings struct {
 
 // Reading is a manager's view of one node. All powers include the floor.
 type Reading struct {
-	Setting   power.Watts
-	Draw      power.Watts
-	Want      power.Watts
+	Setting   power.Watts // as granted; for a node that does not answer, the most that it may have
+	Draw      power.Watts // what its sensor says; 0 for unknown if it does not answer
+	Want      power.Watts // as last known; 0 if it never answered this manager
 	Throttled bool
 	Answering bool
+	Departing bool // its device does not follow its grants: it draws more, or takes no writes
 }

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 )
 
 // filler sets every field of a value, so that one which fields forgets is noticed.
@@ -31,14 +31,16 @@ func (f filler) fill(v reflect.Value) {
 	switch p := v.Addr().Interface().(type) {
 	case *power.Watts:
 		*p = power.Watts(f.upTo(maxWatts - 1))
-	case *allocate.Level:
-		*p = allocate.Level(f.upTo(1<<20-1)) / 4
-	case *allocate.Curve: // as steep as an enclave of 512 nodes at 1 MW each allows
+	case *water.Level:
+		*p = water.Level(f.upTo(1<<20-1)) / 4
+	case *water.Curve: // as steep as an enclave of 512 nodes at 1 MW each allows
 		for i := range p {
 			p[i] = p[max(0, i-1)] + int64(f.upTo(1<<29-1))
 		}
 	case *netip.AddrPort:
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
+	case *float64:
+		*p = float64(f.upTo(1<<20-1)) / 3
 	case *string:
 		*p = strings.Repeat("x", int(f.upTo(MaxName)))
 	case *bool:
@@ -138,8 +140,8 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	bad := [][]byte{
 		{0}, {255},
 		encode(&Report{Want: -1}), encode(&Report{Draw: maxWatts + 1}),
-		encode(&Offer{Level: allocate.Level(math.NaN())}),
-		encode(&Summary{Wants: allocate.Curve{5, 4}}),
+		encode(&Offer{Level: water.Level(math.NaN())}),
+		encode(&Summary{Wants: water.Curve{5, 4}}),
 		encode(&Call{Node: strings.Repeat("x", MaxName+1)}),
 	}
 	for _, m := range (filler{}).messages() {

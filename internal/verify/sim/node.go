@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/agent"
 	"wattlease/internal/node/device"
@@ -80,6 +81,22 @@ func (n *node) Now() clock.Time {
 
 // Sense implements device.Device.
 func (n *node) Sense() device.Reading { return n.reading }
+
+// Describe implements device.Device.
+func (n *node) Describe() datasheet.Hardware {
+	g := &n.w.genesis
+	return datasheet.Hardware{ID: uint64(n.number + 1), Sheet: datasheet.Sheet{Range: datasheet.Range{Min: g.Min, Max: g.Max}, Device: datasheet.Ideal}}
+}
+
+// Extend implements device.Device.
+func (n *node) Extend(serial uint64, s device.Setting) error {
+	n.effect()
+	if serial == n.serial && n.now() < n.setting.Until {
+		s.Cap, s.Floor = n.setting.Cap, n.setting.Floor
+		n.land(write{s, serial})
+	}
+	return nil
+}
 
 // Read implements device.Device.
 func (n *node) Read() (device.Setting, uint64) {

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -85,14 +85,13 @@ func (s *storm) besiegeSuccessors(members []*node) {
 func (s *storm) misleadManagers(*node) { s.mislead(s.duration()) }
 
 func (s *storm) mislead(d time.Duration) {
-	top := allocate.Top(highest - lowest)
 	s.spoil(d, &rule{loss: 1, match: func(from, to *process, m wire.Message) bool {
 		offer, ok := m.(*wire.Offer)
-		if !ok || offer.Level == top {
+		if !ok || offer.Level == water.Top {
 			return false
 		}
 		generous := *offer
-		generous.Level = top
+		generous.Level = water.Top
 		s.after(0, func() { s.send(from, to.addr, &generous) })
 		return true
 	}}, "offers are swapped for ones with the highest level")
