@@ -1,7 +1,6 @@
 package root
 
 import (
-	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -34,9 +33,9 @@ func (b *batch) addProgress(s *state.State, m *wire.Progress) {
 	}
 }
 
-func (b *batch) addAddress(node string, addr netip.AddrPort) {
-	if len(b.update.Addresses) < maxItems {
-		b.update.Addresses = append(b.update.Addresses, state.Address{Node: node, Addr: addr})
+func (b *batch) addAnnouncement(a state.Announcement) {
+	if len(b.update.Heard) < maxItems {
+		b.update.Heard = append(b.update.Heard, a)
 	}
 }
 
@@ -56,7 +55,7 @@ func (l *leader) propose(now clock.Time) {
 	if l.state.Held() > l.ledger.Limit() {
 		due = now
 	}
-	if (!differs || now < due) && len(u.Assignments)+len(u.Progress)+len(u.Addresses)+len(u.Moves)+len(u.Gone) == 0 {
+	if (!differs || now < due) && len(u.Assignments)+len(u.Progress)+len(u.Heard)+len(u.Moves)+len(u.Gone) == 0 {
 		if differs {
 			l.due = min(l.due, due)
 		}

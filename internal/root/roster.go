@@ -2,7 +2,6 @@ package root
 
 import (
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -30,7 +29,7 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 		m := wire.Member{
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
-			Range: datasheet.Range{Min: e.leader.state.Min, Max: e.leader.state.Max}, Timing: datasheet.Ideal.Timing,
+			Hardware: n.Key, Range: n.Range(), Timing: n.Timing(),
 		}
 		if n.Job != nil {
 			if n.Job != job {

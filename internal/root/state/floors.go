@@ -31,11 +31,11 @@ func (s *State) underFloors(limit, needed power.Watts) *Refusal {
 }
 
 func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
-	if floor < s.Min || floor > s.Max {
-		return nil, refuse(Invalid, "a floor must be from %v to %v, not %v", s.Min, s.Max, floor)
-	}
 	needed := s.needed
 	for _, n := range nodes {
+		if r := n.Sheet.Range; floor < r.Min || floor > r.Max {
+			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
+		}
 		needed += max(n.Reserved, floor) - n.need()
 	}
 	if needed > s.Cap {

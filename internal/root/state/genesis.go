@@ -3,7 +3,9 @@ package state
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 )
@@ -21,6 +23,34 @@ type Genesis struct {
 	Cap      power.Watts
 	Nodes    string // a hostlist; enclaves are cut from it in order
 	Accounts []Account
+
+	Feed   power.Watts      // 0 means Cap
+	Device datasheet.Device // of nodes with no type; zero means datasheet.Ideal
+	Types  []NodeType       // where two name one node, the later counts
+}
+
+// NodeType gives some of a new cluster's nodes their own hardware.
+type NodeType struct {
+	Nodes string // a hostlist
+	datasheet.Sheet
+}
+
+// sheets returns the data sheets of the nodes that have a type.
+func (g *Genesis) sheets() (map[string]*datasheet.Sheet, error) {
+	sheets := map[string]*datasheet.Sheet{}
+	for _, t := range g.Types {
+		names, refusal := expand(t.Nodes)
+		if refusal != nil {
+			return nil, errors.New(refusal.Message)
+		}
+		if err := t.Check(); err != nil {
+			return nil, fmt.Errorf("nodes %.60s: %w", t.Nodes, err)
+		}
+		for _, name := range names {
+			sheets[name] = &t.Sheet
+		}
+	}
+	return sheets, nil
 }
 
 // Check returns why a cluster cannot be created from g, or nil.
@@ -44,10 +74,15 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)
-	if s.Min <= 0 || s.Max <= s.Min {
-		return nil, errors.New("the lowest setting must be above 0 W and below the highest")
+	s.Feed, s.Device = cmp.Or(g.Feed, g.Cap), cmp.Or(g.Device, datasheet.Ideal)
+	if s.Cap > s.Feed {
+		return nil, fmt.Errorf("the cap of %v is above the feed of %v", s.Cap, s.Feed)
 	}
-	steps := []Request{{Kind: AddNodes, Nodes: g.Nodes}}
+	sheets, err := g.sheets()
+	if err = errors.Join(err, s.defaultSheet().Check()); err != nil {
+		return nil, err
+	}
+	steps := []Request{{Kind: AddNodes, Nodes: g.Nodes, sheets: sheets}}
 	for _, a := range g.Accounts {
 		steps = append(steps, Request{Kind: AddToken, Account: &a})
 	}
@@ -57,6 +92,11 @@ func (g *Genesis) build(index uint64) (*State, error) {
 			return nil, errors.New(refusal.Message)
 		}
 		change()
+	}
+	for name := range sheets {
+		if s.nodes[name] == nil {
+			return nil, fmt.Errorf("node %s has a type, but is not one of the cluster's nodes", name)
+		}
 	}
 	return s, nil
 }

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -154,7 +156,13 @@ func (s *State) endEmptyEnclaves() {
 	s.Enclaves = slices.DeleteFunc(s.Enclaves, func(e *Enclave) bool { return e.Size == 0 && len(e.Members) == 0 })
 }
 
-func (s *State) planAdd(names []string, to string) (func(), *Refusal) {
+func (s *State) defaultSheet() *datasheet.Sheet {
+	return &datasheet.Sheet{Range: datasheet.Range{Min: s.Min, Max: s.Max}, Device: s.Device}
+}
+
+func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
+	usual := s.defaultSheet()
+	sheet := func(name string) *datasheet.Sheet { return cmp.Or(r.sheets[name], usual) }
 	if len(s.nodes)+len(names) > MaxNodes {
 		return nil, refuse(Invalid, "a cluster takes at most %d nodes", MaxNodes)
 	}
@@ -168,26 +176,26 @@ func (s *State) planAdd(names []string, to string) (func(), *Refusal) {
 	}
 	needed := s.needed
 	for _, name := range names {
-		needed += max(s.Min-s.departed[name], 0)
+		needed += max(sheet(name).Min-s.departed[name], 0)
 	}
 	if needed > s.Cap {
 		return nil, s.underFloors(s.Cap, needed)
 	}
-	moves := s.place(names, to)
-	return func() { s.await(AddNodes, s.add(moves)) }, s.checkSizes(moves)
+	moves := s.place(names, r.To)
+	return func() { s.await(AddNodes, s.add(moves, sheet)) }, s.checkSizes(moves)
 }
 
-func (s *State) add(moves []Move) []*Node {
+func (s *State) add(moves []Move, sheet func(string) *datasheet.Sheet) []*Node {
 	nodes := make([]*Node, len(moves))
 	for i, m := range moves {
 		kept := s.departed[m.Node] // its device may still have that floor
-		n := &Node{Name: m.Node, Published: max(kept, s.Min)}
+		n := &Node{Name: m.Node, Sheet: sheet(m.Node), Published: max(kept, sheet(m.Node).Min)}
 		s.setDeparted(n.Name, 0)
 		s.setFloors(n, 0, kept)
 		s.nodes[n.Name], nodes[i] = n, n
 		s.setTarget(n, m.To)
 		s.join(n)
-		s.askFloor(n, s.Min)
+		s.askFloor(n, n.Sheet.Min)
 	}
 	return nodes
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
@@ -52,6 +53,8 @@ type Request struct {
 	Jobs     []ListedJob    `cbor:",omitempty"`
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
+
+	sheets map[string]*datasheet.Sheet // by node, from a Genesis
 }
 
 // Result is a request's outcome.
@@ -148,7 +151,7 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	if r.Kind == AddNodes {
-		return s.planAdd(names, r.To)
+		return s.planAdd(names, r)
 	}
 	nodes := make([]*Node, len(names))
 	for i, name := range names {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -31,7 +32,7 @@ type image struct {
 }
 
 // storedNodeSize is ample for an encoded node and its part of the rest.
-const storedNodeSize = 256
+const storedNodeSize = 512
 
 type storedFloor struct {
 	Node  string
@@ -100,6 +101,7 @@ func Restore(data []byte) (*State, error) {
 	}
 	s := New()
 	s.Machine, s.Pending, s.Accounts = img.Machine, img.Pending, img.Accounts
+	s.Device = cmp.Or(s.Device, datasheet.Ideal)
 	s.History, s.Denials, s.notices = img.History, img.Denials, img.Notices
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)
@@ -129,6 +131,7 @@ func (s *State) restoreNode(n Node, job *Job) error {
 	if e == nil || target == nil && n.Target != "" {
 		return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)
 	}
+	n.Sheet = cmp.Or(n.Sheet, s.defaultSheet())
 	s.nodes[n.Name], e.Members = &n, append(e.Members, &n)
 	if target != nil {
 		target.Size++

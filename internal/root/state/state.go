@@ -7,7 +7,9 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -40,11 +42,13 @@ type Machine struct {
 	Revision uint64 // of the last entry applied
 	Changed  uint64 // revision of the last change that an operator made
 	Cap      power.Watts
+	Feed     power.Watts      // what the building delivers; no cap may be higher
+	Device   datasheet.Device // of nodes that are added with none
 }
 
 // Limits are fixed when a cluster is created.
 type Limits struct {
-	Min, Max               power.Watts // the hardware's range of settings
+	Min, Max               power.Watts // the range of settings of nodes that are added with none
 	MinEnclave, MaxEnclave int         // nodes; 0 in a Genesis means package lease's
 	EnclaveSize            int         // of enclaves that are made for new nodes
 	FollowJobs             bool
@@ -61,12 +65,22 @@ type Enclave struct {
 
 	Members []*Node `cbor:"-"` // in order of joining, those leaving included
 	Size    int     `cbor:"-"` // nodes that it has once all moves are done
+
+	LongestSettle time.Duration // of all the members that it has had
 }
+
+// Settle returns at least the longest that one of its nodes goes on drawing a setting that has fallen.
+func (e *Enclave) Settle() time.Duration { return e.LongestSettle }
 
 // Node is one registered node.
 type Node struct {
 	Name string
 	Addr netip.AddrPort
+
+	// What these point to is shared, and never changed.
+	Sheet    *datasheet.Sheet    // as registered
+	Hardware *datasheet.Hardware // as its agent reported; nil until then
+	Key      uint32              // of Hardware, or 0
 
 	Enclave   string // it draws from this one
 	Target    string // and ends up in this one; empty if it is being removed
@@ -137,4 +151,7 @@ func (s *State) Held() power.Watts {
 }
 
 // touch marks a change to a node that its manager must learn.
-func (s *State) touch(n *Node) { s.Enclave(n.Enclave).Roster = s.Revision }
+func (s *State) touch(n *Node) {
+	e := s.Enclave(n.Enclave)
+	e.Roster, e.LongestSettle = s.Revision, max(e.LongestSettle, n.Timing().Settle)
+}

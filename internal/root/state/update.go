@@ -10,12 +10,13 @@ import (
 // Update is the leader's own entry: a whole rebalance, and whatever else has
 // gathered since the last one.
 type Update struct {
-	Leases      []Lease      `cbor:",omitempty"`
-	Assignments []Assignment `cbor:",omitempty"`
-	Progress    []Progress   `cbor:",omitempty"`
-	Addresses   []Address    `cbor:",omitempty"`
-	Gone        []string     `cbor:",omitempty"` // removed nodes that have fallen silent
-	Moves       []Move       `cbor:",omitempty"` // a regrouping: all or none
+	Leases      []Lease        `cbor:",omitempty"`
+	Assignments []Assignment   `cbor:",omitempty"`
+	Progress    []Progress     `cbor:",omitempty"`
+	Addresses   []Address      `cbor:",omitempty"`
+	Heard       []Announcement `cbor:",omitempty"`
+	Gone        []string       `cbor:",omitempty"` // removed nodes that have fallen silent
+	Moves       []Move         `cbor:",omitempty"` // a regrouping: all or none
 }
 
 // Lease sets an enclave's line of the ledger.
@@ -61,6 +62,9 @@ func (s *State) update(u *Update) {
 			n.Addr = a.Addr
 			s.touch(n)
 		}
+	}
+	for _, a := range u.Heard {
+		s.hear(a)
 	}
 	if len(u.Moves) > 0 {
 		s.regroup(u.Moves)
