@@ -15,6 +15,7 @@ import (
 
 const (
 	maxManagers = 1000
+	maxTypes    = 1000
 	maxSetting  = power.Megawatt
 )
 
@@ -31,6 +32,7 @@ func (p *parser) scenario(node *yaml.Node) {
 	}
 	p.checkJobs(func(i int) int { return lineOf("jobs", i) })
 	p.checkEnclaveNames(func(i int) int { return lineOf("events", i) })
+	p.s.Machine.Feed = p.s.Feed()
 	slices.SortStableFunc(p.s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 }
 
@@ -38,6 +40,7 @@ func (p *parser) machine(node *yaml.Node) {
 	c := &p.s.Machine
 	*c = NewMachine(0, 0)
 	m := p.mapping(node, "machine")
+	m.require(!m.has("circuits"), "circuits", "this version cannot enforce limits on circuits: remove them")
 	m.read(c.fields())
 	between := func(key string, value, low, high int) {
 		m.require(low <= value && value <= high, key, "must be from %d to %d, not %d", low, high, value)
@@ -47,14 +50,36 @@ func (p *parser) machine(node *yaml.Node) {
 	between("managers", c.Managers, 1, maxManagers)
 	between("nodes_per_process", c.NodesPerProcess, 1, hostlist.MaxNames)
 	m.require(c.Roots == 3 || c.Roots == 5, "roots", "must be 3 or 5, not %d", c.Roots)
-	m.require(c.Min <= c.Max && c.Max <= maxSetting, "max", "%s must be from min (%s) to %s", c.Max, c.Min, maxSetting)
-	m.require(c.Idle <= c.Max, "idle", "%s is above max (%s)", c.Idle, c.Max)
-	floors := c.Min * power.Watts(c.Nodes)
+	m.checkRange(c.baseType())
+	m.require(c.Feed == 0 || c.Cap <= c.Feed, "cap", "%s is above the feed, %s", c.Cap, c.Feed)
+	floors := c.FirstFloors()
 	m.require(c.Cap >= floors, "cap", "%s is under the nodes' floors: the lowest cap that fits is %s", c.Cap, floors)
 	if p.err == nil {
 		last := c.Nodes - (c.Enclaves()-1)*c.EnclaveSize
 		m.require(last <= MaxEnclave, "enclave_size", "leaves %d nodes over, too few for an enclave and too many to join the last: choose a smaller size", c.Nodes%c.EnclaveSize)
 	}
+}
+
+func (m *mapping) checkRange(t Type) {
+	m.require(t.Min < t.Max && t.Max <= maxSetting, "max", "%s must be above min (%s) and at most %s", t.Max, t.Min, maxSetting)
+	m.require(t.Idle <= t.Max, "idle", "%s is above max (%s)", t.Idle, t.Max)
+}
+
+func (p *parser) nodeType(node *yaml.Node) {
+	c := &p.s.Machine
+	t := c.baseType()
+	m := p.mapping(node, "type")
+	m.read(t.fields())
+	m.checkRange(t)
+	m.require(len(c.Types) < maxTypes, "name", "a machine may have at most %d types", maxTypes)
+	for _, number := range t.Nodes {
+		if other, taken := p.typeOf[number]; taken {
+			m.require(false, "nodes", "%s already has the type %.40q", c.NodeName(number), other)
+			return
+		}
+		p.typeOf[number] = t.Name
+	}
+	c.Types = append(c.Types, t)
 }
 
 func (p *parser) job(node *yaml.Node) {

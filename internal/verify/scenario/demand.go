@@ -16,9 +16,15 @@ const (
 )
 
 // Share returns what a process needs to play nodes first to last: the machine,
-// and only its own part of the jobs. It is small, and survives JSON and gob.
+// and only its own part of the types and jobs. It is small, and survives JSON and gob.
 func (s *Scenario) Share(first, last int) *Scenario {
 	share := &Scenario{Name: s.Name, Duration: s.Duration, Machine: s.Machine}
+	share.Machine.Types = nil
+	for _, t := range s.Machine.Types {
+		if t.Nodes = within(t.Nodes, first, last); len(t.Nodes) > 0 {
+			share.Machine.Types = append(share.Machine.Types, t)
+		}
+	}
 	for _, job := range s.Jobs {
 		if job.Nodes = within(job.Nodes, first, last); len(job.Nodes) > 0 {
 			share.Jobs = append(share.Jobs, job)
@@ -49,7 +55,8 @@ func (s *Scenario) Traces(first, last int) []Trace {
 	}
 	for i := range traces {
 		t := &traces[i]
-		t.node, t.idle, t.max, t.jobs = first+i, s.Machine.Idle, s.Machine.Max, s.Jobs
+		kind := s.Machine.typeOf(first + i)
+		t.node, t.idle, t.max, t.jobs = first+i, kind.Idle, kind.Max, s.Jobs
 		slices.SortFunc(t.mine, func(a, b int) int { return cmp.Compare(s.Jobs[a].Start, s.Jobs[b].Start) })
 	}
 	return traces
@@ -75,7 +82,7 @@ func (t *Trace) Span(at time.Duration) Span {
 	if at < job.Start {
 		return Span{t.idle, -1, job.Start}
 	}
-	step, until := job.step(at)
+	step, until := job.step(at, job.lateness(t.node))
 	// The conversions forbid fused multiply-adds, so that all processors agree.
 	factor := 1 + float64(job.Spread*uniform(t.node, 0))
 	if job.Noise != 0 {
@@ -87,9 +94,18 @@ func (t *Trace) Span(at time.Duration) Span {
 	return Span{min(max(demand, t.idle), t.max), t.mine[next], until}
 }
 
-// step returns the job's power at a time, and when that step ends.
-func (j *Job) step(at time.Duration) (power.Watts, time.Duration) {
-	into, until := at-j.Start, j.End
+// lateness is how long after its job a node takes each step, in the record's whole microseconds.
+func (j *Job) lateness(node int) time.Duration {
+	if j.Skew == 0 {
+		return 0
+	}
+	return time.Duration(float64(j.Skew) * (uniform(node, 1<<31) + 1) / 2).Round(time.Microsecond)
+}
+
+// step returns the job's power at a time on a node that is late, and when that step ends.
+func (j *Job) step(at, late time.Duration) (power.Watts, time.Duration) {
+	at = max(at, j.Start+late) // until then the node is at the first step
+	into, until := at-late-j.Start, j.End
 	if j.Period > 0 {
 		into %= j.Period
 		until = min(until, at-into+j.Period)

@@ -1,5 +1,7 @@
 package scenario
 
+import "wattlease/internal/base/datasheet"
+
 // field ties a key of the file to the value that it fills. One table for each
 // kind of mapping serves both Parse and Marshal.
 type field struct {
@@ -44,6 +46,20 @@ func (m *Machine) fields() []field {
 		{"roots", &m.Roots, defaulted},
 		{"managers", &m.Managers, defaulted},
 		{"nodes_per_process", &m.NodesPerProcess, defaulted},
+		{"feed", &m.Feed, optional},
+		{"device", (*datasheet.Spec)(&m.Device), defaulted},
+		{"types", &m.Types, optional}, // last, since a type's defaults are the fields above
+	}
+}
+
+func (t *Type) fields() []field {
+	return []field{
+		{"name", &t.Name, optional},
+		{"min", &t.Min, defaulted},
+		{"max", &t.Max, defaulted},
+		{"idle", (*demand)(&t.Idle), defaulted},
+		{"device", (*datasheet.Spec)(&t.Device), defaulted},
+		{"nodes", &t.Nodes, required},
 	}
 }
 
@@ -58,6 +74,7 @@ func (j *Job) fields() []field {
 		{"period", &j.Period, optional},
 		{"spread", &j.Spread, optional},
 		{"noise", &j.Noise, optional},
+		{"skew", &j.Skew, optional},
 		{"nodes", &j.Nodes, required},
 	}
 }

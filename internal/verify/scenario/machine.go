@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
@@ -20,8 +21,11 @@ const (
 type Machine struct {
 	Nodes           int
 	Cap             power.Watts
-	Min, Max        power.Watts // the settings that the hardware takes; Min is every node's first floor
-	Idle            power.Watts // the demand of a node with no job
+	Feed            power.Watts      // no cap may be higher
+	Min, Max        power.Watts      // the settings that a node of no type takes; see Sheet
+	Idle            power.Watts      // the demand of such a node with no job
+	Device          datasheet.Device // of such a node
+	Types           []Type
 	EnclaveSize     int
 	FollowJobs      bool
 	Roots, Managers int
@@ -31,7 +35,7 @@ type Machine struct {
 // NewMachine returns a machine with every other field at its default.
 func NewMachine(nodes int, limit power.Watts) Machine {
 	return Machine{
-		Nodes: nodes, Cap: limit, Min: 1200, Max: 3100, Idle: 1200,
+		Nodes: nodes, Cap: limit, Min: 1200, Max: 3100, Idle: 1200, Device: datasheet.Ideal,
 		EnclaveSize: 256, Roots: 3, Managers: 2, NodesPerProcess: 1,
 	}
 }

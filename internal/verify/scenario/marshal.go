@@ -6,6 +6,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -30,6 +31,10 @@ func (s *Scenario) valueNode(value any) *yaml.Node {
 	switch v := value.(type) {
 	case Machine:
 		return s.mappingNode(v.fields(), yaml.FlowStyle)
+	case datasheet.Spec:
+		return v.YAML()
+	case []Type:
+		return list(v, 0, func(t Type) *yaml.Node { return s.mappingNode(t.fields(), yaml.FlowStyle) })
 	case []Job:
 		return list(v, 0, func(j Job) *yaml.Node { return s.mappingNode(j.fields(), yaml.FlowStyle) })
 	case []Event:

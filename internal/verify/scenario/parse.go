@@ -67,7 +67,7 @@ func read(r io.Reader) (*Scenario, error) {
 	if len(documents) > 1 {
 		return nil, &Error{documents[1].Line, "a second document starts here: keep one scenario to a file"}
 	}
-	var p parser
+	p := parser{typeOf: map[int]string{}}
 	p.scenario(documents[0].Content[0])
 	if p.err != nil {
 		return nil, p.err
@@ -77,9 +77,10 @@ func read(r io.Reader) (*Scenario, error) {
 
 // parser keeps its first mistake, and does no more work after it.
 type parser struct {
-	s     Scenario
-	err   error
-	items int
+	s      Scenario
+	err    error
+	items  int
+	typeOf map[int]string // the name of each listed node's type
 }
 
 func (p *parser) fail(line int, format string, args ...any) {

@@ -30,6 +30,7 @@ type Job struct {
 	Period      time.Duration // after which the steps repeat; 0 for never
 	Spread      float64       // fixed difference between nodes, as a fraction
 	Noise       float64       // difference that changes every 500 ms, as a fraction
+	Skew        time.Duration // its nodes take each step up to this much late
 }
 
 // Class is the priority that the job is served at: the cluster cannot know that

@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -17,6 +18,8 @@ machine:
   cap: 750kW
   enclave_size: 128
   idle: 0
+  device: {write: 20ms, flag: false}
+  types: [{name: cpu, nodes: "n[0201-0300]", min: 300W, max: 900W, idle: 300W, device: bmc}, {nodes: n0200, idle: 5W}]
 jobs:
   - &first
     id: "null"
@@ -29,6 +32,7 @@ jobs:
     period: 5s
     spread: 0.03
     noise: 0.02
+    skew: 150ms
   - {<<: *first, id: 2, nodes: n0011}
   - {id: flat, nodes: n0001, start: 20s, power: 9kW}
 events:
@@ -68,6 +72,15 @@ func TestParse(t *testing.T) {
 	m := s.Machine
 	if m.Min != 1200 || m.Max != 3100 || m.Idle != 0 || m.Enclaves() != 2 || m.EnclaveOf(300) != "e002" {
 		t.Errorf("machine %+v", m)
+	}
+	if cpu, other := m.Sheet(201), m.Sheet(200); cpu.Max != 900 || cpu.Name() != "bmc" || other != m.Sheet(1) || other.Write != 20*time.Millisecond {
+		t.Errorf("sheets %+v and %+v", cpu, other)
+	}
+	if raised := mustParse(t, strings.Replace(everything, "cap: 700kW", "cap: 800kW", 1)); m.Feed != 750_000 || raised.Machine.Feed != 800_000 {
+		t.Errorf("feeds %s and %s", m.Feed, raised.Machine.Feed)
+	}
+	if idle := s.Share(200, 200).Traces(200, 200)[0].Demand(0); idle != 5 {
+		t.Errorf("a typed node idles at %s", idle)
 	}
 	if j := s.Jobs; !j[1].Unannounced || j[1].Class().String() != "normal" || j[2].Unannounced || j[2].End != time.Minute {
 		t.Errorf("jobs %+v", j)
@@ -109,25 +122,31 @@ func TestMistakes(t *testing.T) {
 		{"duration: 60s", "duration: 60", 2, "unit"},
 		{"  cap: 750kW\n", "", 4, "cap: is missing"},
 		{"750kW", "750mW", 5, "milliwatts"},
-		{"750kW", "750", 5, "lowest cap that fits is 360kW"},
+		{"750kW", "750", 5, "lowest cap that fits is 270kW"},
 		{"idle: 0", "idel: 0", 7, `no key "idel"`},
 		{"idle: 0", "nodes: 1", 7, "already defined"},
 		{"  idle: 0", "\tidle: 0", 7, "not tabs"},
 		{"idle: 0", "roots: 4", 7, "3 or 5"},
-		{"n[0001-0010]", "n[1-10]", 11, "n0001 to n0300"},
-		{"priority: high", "priority: top", 14, "priority"},
-		{"[4s, 1600]", "[0s, 1600]", 16, "later"},
-		{"period: 5s", "period: 4s", 17, "longer"},
-		{"spread: 0.03", "spread: 3", 18, "fraction"},
-		{"start: 20s", "start: 19s", 21, `job "null" has until 20s`},
-		{"at: 9s", "at: 61s", 23, "after the end"},
-		{"expect: ok", "for: 1s", 23, `no key "for"`},
-		{`"n[0001-0064]"`, "n[0001-0064]", 25, "quotes"},
-		{"manager:east", "manager:west", 26, "no enclave"},
-		{"do: pause", "do: freeze", 27, "not one of"},
-		{"root:2", "root:4", 28, "root:1 to root:3"},
-		{"rate: -1", "rate: 0.06", 30, "0.05"},
-		{`"root:all"`, "n0001", 30, "stopped"},
+		{"idle: 0", "feed: 700kW", 5, "above the feed"},
+		{"idle: 0", "circuits: []", 7, "circuits"},
+		{"write: 20ms", "write: 2s", 8, "500ms"},
+		{"nodes: n0200", "nodes: n0201", 9, `already has the type "cpu"`},
+		{"max: 900W", "max: 300W", 9, "above min"},
+		{"do: set_cap", "do: set_limit", 26, "no circuits"},
+		{"n[0001-0010]", "n[1-10]", 13, "n0001 to n0300"},
+		{"priority: high", "priority: top", 16, "priority"},
+		{"[4s, 1600]", "[0s, 1600]", 18, "later"},
+		{"period: 5s", "period: 4s", 19, "longer"},
+		{"spread: 0.03", "spread: 3", 20, "fraction"},
+		{"start: 20s", "start: 19s", 24, `job "null" has until 20s`},
+		{"at: 9s", "at: 61s", 26, "after the end"},
+		{"expect: ok", "for: 1s", 26, `no key "for"`},
+		{`"n[0001-0064]"`, "n[0001-0064]", 28, "quotes"},
+		{"manager:east", "manager:west", 29, "no enclave"},
+		{"do: pause", "do: freeze", 30, "not one of"},
+		{"root:2", "root:4", 31, "root:1 to root:3"},
+		{"rate: -1", "rate: 0.06", 33, "0.05"},
+		{`"root:all"`, "n0001", 33, "stopped"},
 	} {
 		_, err := Parse([]byte(strings.Replace(everything, c.old, c.new, 1)))
 		if bad, ok := errors.AsType[*Error](err); !ok || bad.Line != c.line || !strings.Contains(bad.Cause, c.cause) {
@@ -152,7 +171,8 @@ func TestDemand(t *testing.T) {
 	for ms := range 61_000 {
 		at, want := time.Duration(ms)*time.Millisecond, 0.0
 		if ms >= 1000 && ms < 20_000 {
-			want = map[bool]float64{true: 3000, false: 1600}[(ms-1000)%5000 < 4000]
+			late := 150 * (uniform(1, 1<<31) + 1) / 2
+			want = map[bool]float64{true: 3000, false: 1600}[math.Mod(max(0, float64(ms-1000)-late), 5000) < 4000]
 			want = min(3100, want*(1+0.03*uniform(1, 0)+0.02*uniform(1, uint64(1+(ms+137)/500))))
 		} else if ms >= 20_000 && ms < 60_000 {
 			want = 3100

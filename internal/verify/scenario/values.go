@@ -11,6 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -22,6 +23,10 @@ func (p *parser) value(node *yaml.Node, into any) error {
 	switch v := into.(type) {
 	case *Machine:
 		p.machine(node)
+	case *datasheet.Spec:
+		return v.UnmarshalYAML(node)
+	case *[]Type:
+		return p.each(node, p.nodeType)
 	case *[]Job:
 		return p.each(node, p.job)
 	case *[]Event:
@@ -87,6 +92,9 @@ func (p *parser) scalar(node *yaml.Node, into any) (err error) {
 		*v, err = p.s.Machine.ParseNodes(s)
 		p.items += len(*v)
 	case *Action:
+		if s == "set_limit" {
+			return errors.New("set_limit changes a circuit's limit, and this version has no circuits: remove the event")
+		}
 		return oneOf(v, s, SetCap, SetFloor, Move, Kill, Pause, Cut, Degrade, Drift)
 	case *Outcome:
 		return oneOf(v, s, OK, Refused)
