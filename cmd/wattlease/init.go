@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
+	"wattlease/internal/root/rootd"
 )
 
 func init() {
@@ -20,14 +22,17 @@ type clusterFlag struct {
 }
 
 type initCommand struct {
-	Dir         string      `arg:"" help:"Directory to create. It must be empty or absent."`
-	Nodes       string      `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'." placeholder:"HOSTLIST"`
-	Cap         power.Watts `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
-	Roots       []string    `required:"" help:"Addresses of the 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`
-	Min         power.Watts `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
-	Max         power.Watts `default:"3.1kW" help:"Highest setting that the hardware takes."`
-	EnclaveSize int         `default:"256" help:"Nodes in each of the first enclaves, 64 to 512."`
-	FollowJobs  bool        `help:"Regroup enclaves as jobs start and end."`
+	Dir         string         `arg:"" help:"Directory to create. It must be empty or absent."`
+	Nodes       string         `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'." placeholder:"HOSTLIST"`
+	Cap         power.Watts    `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
+	Feed        power.Watts    `help:"What the building can supply. No cap may be higher. The default is the first cap." placeholder:"POWER"`
+	Roots       []string       `required:"" help:"Addresses of the 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`
+	Min         power.Watts    `default:"1.2kW" help:"Lowest setting that the hardware takes, and every node's first floor."`
+	Max         power.Watts    `default:"3.1kW" help:"Highest setting that the hardware takes."`
+	Device      string         `default:"ideal" help:"The capping hardware: ideal, inband, bmc, or figures such as write=20ms,settle=100ms."`
+	Types       []cluster.Type `name:"type" sep:"none" help:"Nodes with other hardware, such as 'name=cpu nodes=n[6401-9600] min=300W max=900W device=bmc'. Repeat it for each type." placeholder:"'KEY=VALUE ...'"`
+	EnclaveSize int            `default:"256" help:"Nodes in each of the first enclaves, 64 to 512."`
+	FollowJobs  bool           `help:"Regroup enclaves as jobs start and end."`
 }
 
 const initAdvice = `Created a cluster of %d nodes under a cap of %v in %s.
@@ -40,10 +45,22 @@ Copy cluster.yaml to /etc/wattlease on every machine, and beside it:
 `
 
 func (c *initCommand) Run() error {
-	created, _, err := cluster.Create(cluster.Config{
-		Dir: c.Dir, Roots: c.Roots, Nodes: c.Nodes, Cap: c.Cap, Min: c.Min, Max: c.Max,
+	device, err := datasheet.Parse(c.Device)
+	if err != nil {
+		return fmt.Errorf("--device: %w", err)
+	}
+	config := cluster.Config{
+		Dir: c.Dir, Roots: c.Roots, Nodes: c.Nodes, Cap: c.Cap, Feed: c.Feed,
+		Min: c.Min, Max: c.Max, Device: device, Types: c.Types,
 		EnclaveSize: c.EnclaveSize, FollowJobs: c.FollowJobs,
-	})
+	}
+	if err := config.Complete(); err != nil {
+		return err
+	}
+	if err := rootd.CheckFile(&config); err != nil {
+		return err
+	}
+	created, _, err := cluster.Create(config)
 	if err != nil {
 		return err
 	}

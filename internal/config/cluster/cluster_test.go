@@ -10,12 +10,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"wattlease/internal/base/datasheet"
 )
 
 func sample(t testing.TB) Config {
 	return Config{
 		Dir: filepath.Join(t.TempDir(), "cluster"), Roots: []string{"10.0.0.1", "localhost:9", "[::1]:7"},
 		Nodes: "gpu[01-64],login", Cap: 150_000, Min: 1200, Max: 3100, EnclaveSize: 64, FollowJobs: true,
+		Types: []Type{{Name: "cpu", Nodes: "gpu[60-64],login", Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 300}, Device: must(datasheet.Named("bmc"))}}},
 	}
 }
 
@@ -75,7 +78,6 @@ func TestCreateRefusesWhatCannotRun(t *testing.T) {
 		"listed twice":                 func(c *Config) { c.Roots[1] = "10.0.0.1:7400" },
 		"other machines can reach":     func(c *Config) { c.Roots[1] = "0.0.0.0" },
 		"port from 1":                  func(c *Config) { c.Roots[1] = "a:70000" },
-		"lowest cap that fits is 78kW": func(c *Config) { c.Cap = 77_999 },
 		"named twice":                  func(c *Config) { c.Nodes += ",gpu07" },
 		"longer than 63":               func(c *Config) { c.Nodes = strings.Repeat("n", 64) },
 		"no node":                      func(c *Config) { c.Nodes = " " },

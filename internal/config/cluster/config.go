@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,6 +16,7 @@ import (
 	"strings"
 	"unicode"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -33,13 +35,18 @@ type Config struct {
 	Roots       []string // host:port; root N is Roots[N-1]
 	Nodes       string   // a hostlist, left unexpanded because only roots need it
 	Cap         power.Watts
-	Min, Max    power.Watts // the hardware's range; Min is every node's first floor
+	Feed        power.Watts      // no cap may be higher; by default Cap
+	Min, Max    power.Watts      // the range of a node with no type; its first floor is Min
+	Device      datasheet.Device // of a node with no type; by default datasheet.Ideal
+	Types       []Type
 	EnclaveSize int
 	FollowJobs  bool
 	AdminHash   TokenHash
 
 	// Dir holds the cluster file, and the keys that this machine needs.
 	Dir string
+
+	typeOf map[string]int // for each node that has a type, its index in Types
 }
 
 // TokenHash is the SHA-256 of a token's text.
@@ -63,24 +70,33 @@ func decodeHex(into, text []byte) error {
 // fieldError is a fault in one field, named as in the cluster file.
 type fieldError struct {
 	field string
+	line  int // or 0
 	error
 }
 
-func (e fieldError) Error() string { return e.field + ": " + e.error.Error() }
-
-func faultIn(field, format string, args ...any) error {
-	return fieldError{field, fmt.Errorf(format, args...)}
+func (e fieldError) Error() string {
+	if e.line == 0 {
+		return e.field + ": " + e.error.Error()
+	}
+	return fmt.Sprintf("line %d: %s: %v", e.line, e.field, e.error)
 }
 
-// check validates everything but the hostlist, and gives roots their default port.
-func (c *Config) check() error {
+func faultIn(field, format string, args ...any) error {
+	return fieldError{field: field, error: fmt.Errorf(format, args...)}
+}
+
+// Complete fills in the defaults, and validates what every process needs. Whether
+// a cluster can be created from the file is for the roots' state to say.
+func (c *Config) Complete() error {
+	c.Roots, c.Types = slices.Clone(c.Roots), slices.Clone(c.Types)
+	c.Feed, c.Device = cmp.Or(c.Feed, c.Cap), cmp.Or(c.Device, datasheet.Ideal)
 	if n := len(c.Roots); n != 3 && n != 5 {
 		return faultIn("roots", "a cluster has 3 or 5 roots, not %d", n)
 	}
 	for i, root := range c.Roots {
 		var err error
 		if c.Roots[i], err = withPort(root); err != nil {
-			return fieldError{"roots", err}
+			return faultIn("roots", "%w", err)
 		}
 		if slices.Contains(c.Roots[:i], c.Roots[i]) {
 			return faultIn("roots", "%s is listed twice", c.Roots[i])
@@ -94,7 +110,10 @@ func (c *Config) check() error {
 	case c.EnclaveSize < lease.MinEnclave || c.EnclaveSize > lease.MaxEnclave:
 		return faultIn("enclave_size", "an enclave has %d to %d nodes, not %d", lease.MinEnclave, lease.MaxEnclave, c.EnclaveSize)
 	}
-	return nil
+	if err := c.Device.Check(); err != nil {
+		return faultIn("device", "%w", err)
+	}
+	return c.checkTypes()
 }
 
 func withPort(address string) (string, error) {
@@ -117,14 +136,11 @@ func notInHostName(r rune) bool {
 	return r > unicode.MaxASCII || !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(".-_", r)
 }
 
-// NodeNames expands Nodes, in the order written, and checks that their floors fit the cap.
+// NodeNames expands Nodes, in the order written.
 func (c *Config) NodeNames() ([]string, error) {
 	names, err := ExpandNodes(c.Nodes)
 	if err != nil {
-		return nil, fieldError{"nodes", err}
-	}
-	if floors := power.Watts(len(names)) * c.Min; c.Cap < floors {
-		return nil, faultIn("cap", "%v is under the floors of %d nodes at %v; the lowest cap that fits is %v", c.Cap, len(names), c.Min, floors)
+		return nil, faultIn("nodes", "%w", err)
 	}
 	return names, nil
 }

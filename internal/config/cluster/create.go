@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"wattlease/internal/protocol/seal"
 )
@@ -14,8 +13,7 @@ import (
 // returns it with the first admin token. It sets AdminHash. Nodes' keys are left
 // to WriteNodeKeys.
 func Create(c Config) (created *Config, adminToken string, err error) {
-	c.Roots = slices.Clone(c.Roots)
-	if err := c.check(); err != nil {
+	if err := c.Complete(); err != nil {
 		return nil, "", err
 	}
 	if _, err := c.NodeNames(); err != nil {

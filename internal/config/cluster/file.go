@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/text"
 )
 
@@ -19,23 +21,30 @@ const (
 	maxFileSize   = 16 << 20
 )
 
-// field is one key of the cluster file. Every key is required.
+// field is one key of the cluster file, or of a type in it.
 type field struct {
 	key, comment string
-	value        any
+	value        any // a pointer
+	optional     bool
 }
 
-func (c *Config) fields(version *int) []field {
+// version is the file's format. It refuses any but this program's.
+type version int
+
+func (c *Config) fields() []field {
 	return []field{
-		{"version", "The same file goes on every machine. It holds no secret.", version},
-		{"roots", "Each root serves UDP and TCP on its one port.", &c.Roots},
-		{"nodes", "The rest is read once, when the cluster is created. Later changes go\nthrough commands such as `wattlease cap set`.", &c.Nodes},
-		{"cap", "", &c.Cap},
-		{"min", "", &c.Min},
-		{"max", "", &c.Max},
-		{"enclave_size", "", &c.EnclaveSize},
-		{"follow_jobs", "", &c.FollowJobs},
-		{"admin_token_sha256", "", &c.AdminHash},
+		{key: "version", value: new(version(formatVersion)), comment: "The same file goes on every machine. It holds no secret."},
+		{key: "roots", value: &c.Roots, comment: "Each root serves UDP and TCP on its one port."},
+		{key: "nodes", value: &c.Nodes, comment: "The roots read the rest once, when the cluster is created. Later changes go\nthrough commands such as `wattlease cap set`."},
+		{key: "cap", value: &c.Cap},
+		{key: "min", value: &c.Min},
+		{key: "max", value: &c.Max},
+		{key: "enclave_size", value: &c.EnclaveSize},
+		{key: "follow_jobs", value: &c.FollowJobs},
+		{key: "admin_token_sha256", value: &c.AdminHash},
+		{key: "feed", value: &c.Feed, optional: true},
+		{key: "device", value: (*datasheet.Spec)(&c.Device), optional: true},
+		{key: "types", value: &c.Types, optional: true},
 	}
 }
 
@@ -75,37 +84,49 @@ func (c *Config) parse(data []byte) error {
 	if len(document.Content) == 0 || document.Content[0].Kind != yaml.MappingNode {
 		return errors.New("this is not a cluster file; `wattlease init` writes one")
 	}
-	var version int
-	fields, lines := c.fields(&version), map[string]int{}
-	for pair := range slices.Chunk(document.Content[0].Content, 2) {
+	lines, err := decodeFields(document.Content[0], c.fields())
+	if err != nil {
+		return err
+	}
+	if fault, ok := errors.AsType[fieldError](c.Complete()); ok {
+		fault.line = cmp.Or(fault.line, lines[fault.field])
+		return fault
+	}
+	return nil
+}
+
+// decodeFields reads a mapping into fields, and returns the line of each key.
+func decodeFields(mapping *yaml.Node, fields []field) (map[string]int, error) {
+	lines := map[string]int{}
+	for pair := range slices.Chunk(mapping.Content, 2) {
 		key, value := pair[0], pair[1]
 		i := slices.IndexFunc(fields, func(f field) bool { return f.key == key.Value })
+		first, repeated := lines[key.Value]
 		var err error
 		switch {
 		case i < 0:
 			err = errors.New("unknown key")
-		case lines[key.Value] != 0:
-			err = fmt.Errorf("already given on line %d", lines[key.Value])
+		case repeated && first == 0:
+			err = errors.New("given twice")
+		case repeated:
+			err = fmt.Errorf("already given on line %d", first)
 		default:
 			err = decode(value, fields[i].value)
 		}
-		if key.Value == "version" && err == nil && version != formatVersion {
-			err = fmt.Errorf("this program reads version %d, not %d", formatVersion, version)
+		if _, placed := errors.AsType[fieldError](err); placed {
+			return nil, err
 		}
 		if err != nil {
-			return fmt.Errorf("line %d: %s: %w", key.Line, text.Printable(key.Value), err)
+			return nil, fieldError{text.Printable(key.Value), key.Line, err}
 		}
 		lines[key.Value] = key.Line
 	}
 	for _, f := range fields {
-		if lines[f.key] == 0 {
-			return fmt.Errorf("%s is missing", f.key)
+		if _, given := lines[f.key]; !given && !f.optional {
+			return nil, fmt.Errorf("%s is missing", f.key)
 		}
 	}
-	if fault, ok := errors.AsType[fieldError](c.check()); ok {
-		return fmt.Errorf("line %d: %w", lines[fault.field], fault)
-	}
-	return nil
+	return lines, nil
 }
 
 // decode reads one value, and words its errors for an operator.
@@ -115,6 +136,16 @@ func decode(value *yaml.Node, into any) error {
 	}
 	want := "one value"
 	switch into := into.(type) {
+	case *version:
+		var found int
+		if err := decode(value, &found); err != nil || found == formatVersion {
+			return err
+		}
+		return fmt.Errorf("this program reads version %d, not %d", formatVersion, found)
+	case *[]Type:
+		return decodeTypes(value, into)
+	case yaml.Unmarshaler:
+		return into.UnmarshalYAML(value)
 	case interface{ UnmarshalText(text []byte) error }:
 		if value.Kind == yaml.ScalarNode { // so that a bare number is refused, not taken as watts
 			return into.UnmarshalText([]byte(value.Value))
@@ -134,13 +165,24 @@ func decode(value *yaml.Node, into any) error {
 }
 
 func (c *Config) marshal() ([]byte, error) {
-	document := yaml.Node{Kind: yaml.MappingNode}
-	for _, f := range c.fields(new(formatVersion)) {
-		value := new(yaml.Node)
+	document, err := encodeFields(c.fields())
+	if err != nil {
+		return nil, err
+	}
+	return yaml.Marshal(document)
+}
+
+func encodeFields(fields []field) (*yaml.Node, error) {
+	mapping := &yaml.Node{Kind: yaml.MappingNode}
+	for _, f := range fields {
+		key, value := scalar(f.key), new(yaml.Node)
+		key.HeadComment = f.comment
 		if err := value.Encode(f.value); err != nil {
 			return nil, err
 		}
-		document.Content = append(document.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: f.key, HeadComment: f.comment}, value)
+		mapping.Content = append(mapping.Content, key, value)
 	}
-	return yaml.Marshal(&document)
+	return mapping, nil
 }
+
+func scalar(value string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: value} }

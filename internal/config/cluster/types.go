@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
+)
+
+// Type gives some nodes their own hardware. Load and Create fill what is left
+// at zero with the cluster's Min, Max and Device.
+type Type struct {
+	Name  string
+	Nodes string // a hostlist
+	datasheet.Sheet
+
+	line int // in the cluster file, until the type has been checked
+}
+
+var typeName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,62}$`)
+
+func (t *Type) fields() []field {
+	return []field{
+		{key: "name", value: &t.Name},
+		{key: "nodes", value: &t.Nodes},
+		{key: "min", value: &t.Min, optional: true},
+		{key: "max", value: &t.Max, optional: true},
+		{key: "device", value: (*datasheet.Spec)(&t.Device), optional: true},
+	}
+}
+
+// MarshalYAML writes a type as the cluster file has it.
+func (t Type) MarshalYAML() (any, error) { return encodeFields(t.fields()) }
+
+// UnmarshalText reads a type from a command line, where its keys are words such as min=300W.
+func (t *Type) UnmarshalText(text []byte) error {
+	mapping := yaml.Node{Kind: yaml.MappingNode}
+	for word := range strings.FieldsSeq(string(text)) {
+		key, value, found := strings.Cut(word, "=")
+		if !found {
+			return fmt.Errorf("%.40q is not KEY=VALUE; write a type like 'name=cpu nodes=n[65-96] min=300W max=900W device=bmc'", word)
+		}
+		mapping.Content = append(mapping.Content, scalar(key), scalar(value))
+	}
+	_, err := decodeFields(&mapping, t.fields())
+	return err
+}
+
+func decodeTypes(list *yaml.Node, into *[]Type) error {
+	if list.Kind != yaml.SequenceNode {
+		return errors.New("want a list, with a dash before each type")
+	}
+	for _, item := range list.Content {
+		t := Type{line: item.Line}
+		if item.Kind != yaml.MappingNode {
+			return fieldError{"types", item.Line, errors.New("a type needs a name and nodes, and may have min, max and device")}
+		}
+		if _, err := decodeFields(item, t.fields()); err != nil {
+			if _, placed := errors.AsType[fieldError](err); !placed {
+				err = fieldError{"types", item.Line, err}
+			}
+			return err
+		}
+		*into = append(*into, t)
+	}
+	return nil
+}
+
+// Sheet returns a node's hardware: its type's, or else the cluster's.
+func (c *Config) Sheet(node string) datasheet.Sheet {
+	if i, typed := c.typeOf[node]; typed {
+		return c.Types[i].Sheet
+	}
+	return datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: c.Device}
+}
+
+// checkTypes completes and validates the types, and indexes their nodes.
+func (c *Config) checkTypes() error {
+	c.typeOf = map[string]int{}
+	for i := range c.Types {
+		t := &c.Types[i]
+		t.Min, t.Max, t.Device = cmp.Or(t.Min, c.Min), cmp.Or(t.Max, c.Max), cmp.Or(t.Device, c.Device)
+		if err := c.addType(i); err != nil {
+			return fieldError{"types", t.line, fmt.Errorf("%.63q: %w", t.Name, err)}
+		}
+		t.line = 0
+	}
+	return nil
+}
+
+func (c *Config) addType(i int) error {
+	t := c.Types[i]
+	switch {
+	case i >= maxTypes:
+		return fmt.Errorf("a cluster has at most %d types", maxTypes)
+	case !typeName.MatchString(t.Name):
+		return errors.New("a name has 1 to 63 letters, digits, dots, dashes and underscores")
+	case slices.ContainsFunc(c.Types[:i], func(other Type) bool { return other.Name == t.Name }):
+		return errors.New("another type has this name")
+	case t.Max <= t.Min:
+		return fmt.Errorf("max, %v, must be above min, %v", t.Max, t.Min)
+	}
+	if err := t.Check(); err != nil {
+		return err
+	}
+	names, err := ExpandNodes(t.Nodes)
+	if err != nil {
+		return err
+	}
+	if len(c.typeOf)+len(names) > hostlist.MaxNames {
+		return fmt.Errorf("the types name more than %d nodes", hostlist.MaxNames)
+	}
+	for _, name := range names {
+		if other, taken := c.typeOf[name]; taken {
+			return fmt.Errorf("%q already has type %q", name, c.Types[other].Name)
+		}
+		c.typeOf[name] = i
+	}
+	return nil
+}
+
+// maxTypes keeps a hostile file quick to refuse. Real machines have a handful.
+const maxTypes = 1000
