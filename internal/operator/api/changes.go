@@ -40,7 +40,7 @@ type AddNodes struct {
 	To    string `json:"to,omitempty" maxLength:"63" doc:"Their enclave; by default the root chooses"`
 }
 
-// RemoveNodes gives up nodes and the floors reserved for them.
+// RemoveNodes gives up nodes. The floor of one that is not off stays reserved.
 type RemoveNodes struct {
 	Change
 	Nodes string `json:"nodes"`
@@ -121,6 +121,7 @@ type Preview struct {
 	FloorsW     int64    `json:"floors_w" doc:"After the change"`
 	DrawBeforeW int64    `json:"draw_before_w"`
 	DrawAfterW  int64    `json:"draw_after_w"`
+	Silent      int      `json:"silent" doc:"Nodes that do not answer. They are counted at their floors"`
 	Effects     []Effect `json:"effects" doc:"Losses, then gains; the largest of each first"`
 }
 
@@ -138,8 +139,12 @@ type Effect struct {
 type Progress struct {
 	Revision   uint64 `json:"revision"`
 	Enforced   bool   `json:"enforced"`
+	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
 }
+
+// Done reports whether there is nothing left to wait for.
+func (p Progress) Done() bool { return p.Enforced || p.ReplacedBy != 0 }
 
 // Entry is one request in the history.
 type Entry struct {
@@ -150,4 +155,6 @@ type Entry struct {
 	Summary  string    `json:"summary"`
 	Reason   string    `json:"reason,omitempty"`
 	Refusal  string    `json:"refusal,omitempty" doc:"Why it was refused; empty if it was saved"`
+
+	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect"`
 }

@@ -108,7 +108,7 @@ func TestStatusNamesTheNodesThatAChangeWaitsFor(t *testing.T) {
 	}
 	must(r.Admin.SetFloor(t.Context(), api.SetFloor{Nodes: "n[001-004]", FloorW: clustertest.Min}))
 	r.StartNodes()
-	if err := r.Admin.WaitEnforced(t.Context(), saved.Revision); err != nil {
+	if _, err := r.Admin.WaitDone(t.Context(), saved.Revision); err != nil {
 		t.Fatal(err)
 	}
 }

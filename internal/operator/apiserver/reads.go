@@ -76,7 +76,7 @@ func (s *server) registerReads() {
 	get(s, "enclaves", "The enclaves", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
 	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s.detail, func(d *detail) *answer[api.Readings] { return d.readings() }))
-	get(s, "jobs", "The announced jobs, the most throttled first", anyone, fromDetail(s.detailWithJobs, func(d *detail) *answer[api.Jobs] { return d.jobs() }))
+	get(s, "jobs", "The announced jobs, the most throttled first", anyone, fromDetail(s.settledDetail, func(d *detail) *answer[api.Jobs] { return d.jobs() }))
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		return encode(callerOf(ctx).seen.DescribeCap()), nil
 	})

@@ -17,6 +17,7 @@ const (
 	exitUnknown     = 4 // the change may or may not be saved
 	exitNotEnforced = 5 // saved, but the wait ended first
 	exitDenied      = 6
+	exitReplaced    = 7 // saved, but another change replaced it before it took effect
 )
 
 // exitError chooses the process's exit code. Its message may quote users' text.
@@ -36,7 +37,8 @@ func Report(err error, asJSON bool) error {
 		return nil
 	}
 	failure := classify(err)
-	if asJSON && failure.Code != exitNotEnforced {
+	printedProgress := failure.Code == exitNotEnforced || failure.Code == exitReplaced
+	if asJSON && !printedProgress {
 		_ = printJSON(os.Stdout, failure) // the failure itself matters more
 	}
 	return failure

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -138,6 +139,9 @@ func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64
 		if progress.Enforced {
 			return progress, nil
 		}
+		if progress.ReplacedBy != 0 {
+			return progress, &exitError{exitReplaced, fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", progress.ReplacedBy)}
+		}
 		if progress.WaitingFor != last.WaitingFor && progress.WaitingFor != "" {
 			notef("waiting for %s", brief(progress.WaitingFor))
 		}
@@ -164,6 +168,9 @@ func printPreview(p printer, saved api.Saved) {
 	}
 	if more := len(preview.Effects) - shown; more > 0 {
 		p.linef("and %d more; --json lists all", more)
+	}
+	if preview.Silent > 0 {
+		p.linef("%s not answer; each is counted at its floor", text.Count(preview.Silent, "node does", "nodes do"))
 	}
 	p.linef("nothing was changed; to go ahead, replace --dry-run with --if-revision %d", saved.Revision)
 }

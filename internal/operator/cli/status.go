@@ -138,6 +138,9 @@ func (cmd *historyCmd) Run(ctx context.Context) error {
 			if e.Refusal != "" {
 				outcome, what = "refused", what+": "+e.Refusal
 			}
+			if e.ReplacedBy != 0 {
+				outcome, what = "replaced", fmt.Sprintf("%s: revision %d replaced it before it took effect", what, e.ReplacedBy)
+			}
 			p.row(e.Revision, stamp(e.Time), e.Actor, outcome, what)
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"wattlease/internal/operator/api"
 )
 
-// pollWait is how long one request of WaitEnforced is held.
+// pollWait is how long one request of WaitDone is held.
 const pollWait = 5 * time.Second
 
 // change returns once a change is saved or refused. OutcomeOf classifies its error.
@@ -106,14 +106,21 @@ func (c *Client) Progress(ctx context.Context, revision uint64, wait time.Durati
 	return decode[api.Progress](c.do(ctx, &call{method: http.MethodGet, path: path}, wait+c.config.Timeout))
 }
 
-// WaitEnforced returns once the change saved at a revision is in force on every
-// node concerned. It outlasts any outage, so give ctx a deadline.
+// WaitEnforced is WaitDone without the outcome.
 func (c *Client) WaitEnforced(ctx context.Context, revision uint64) error {
+	_, err := c.WaitDone(ctx, revision)
+	return err
+}
+
+// WaitDone returns once the change saved at a revision is in force on every node
+// concerned, or a later one that replaced it is. It outlasts any outage, so give
+// ctx a deadline.
+func (c *Client) WaitDone(ctx context.Context, revision uint64) (api.Progress, error) {
 	for ctx.Err() == nil {
 		progress, err := c.Progress(ctx, revision, pollWait)
-		if _, outage := errors.AsType[*NoAnswerError](err); progress.Enforced || err != nil && !outage {
-			return err
+		if _, outage := errors.AsType[*NoAnswerError](err); progress.Done() || err != nil && !outage {
+			return progress, err
 		}
 	}
-	return ctx.Err()
+	return api.Progress{Revision: revision}, ctx.Err()
 }

@@ -164,7 +164,7 @@ func TestGivesUpOnAnotherClustersRoots(t *testing.T) {
 	}
 }
 
-func TestWaitEnforcedEndsWithItsContext(t *testing.T) {
+func TestWaitDoneEndsWithItsContext(t *testing.T) {
 	c, err := client.New(serve(t, &scripted{}))
 	if err != nil {
 		t.Fatal(err)
@@ -172,7 +172,7 @@ func TestWaitEnforcedEndsWithItsContext(t *testing.T) {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if err := c.WaitEnforced(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := c.WaitDone(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("got %v", err)
 	}
 }

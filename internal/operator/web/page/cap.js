@@ -1,5 +1,5 @@
 // Changing the cap: preview, confirm, then follow the change until it is enforced.
-import { count, exactWatts, timeOfDay, unitOf, watts } from "../plot/format.js";
+import { count, counted, exactWatts, timeOfDay, unitOf, watts } from "../plot/format.js";
 import { messageOf, Problem, sleep } from "./api.js";
 import { byId, element, number, setRows, setText, userText } from "./dom.js";
 import { waitingFor } from "./status.js";
@@ -106,7 +106,8 @@ export class CapDialog {
       ],
     })));
     const more = preview.effects.length > EFFECT_ROWS ? `${count(preview.effects.length - EFFECT_ROWS)} more jobs are affected. ` : "";
-    setText(byId("preview-note"), `${more}The change is refused if someone else changes anything after revision ${revision}.`);
+    const silent = preview.silent ? `${counted(preview.silent, "silent node")}: each is counted at its floor. ` : "";
+    setText(byId("preview-note"), `${more}${silent}The change is refused if someone else changes anything after revision ${revision}.`);
     setText(byId("cap-confirm"), `Set the cap to ${exactWatts(change.cap_w)}`);
     byId("preview-effects").hidden = !preview.effects.length;
     byId("preview").hidden = byId("cap-confirm").hidden = false;
@@ -139,6 +140,10 @@ export class CapDialog {
         if (progress.enforced) {
           say(`, and was enforced on every node by ${timeOfDay(new Date())}.`, "notice good");
           setTimeout(() => this.#followed === revision && setText(byId("progress"), "", "notice"), NOTICE_MS);
+          return this.#onChange();
+        }
+        if (progress.replaced_by) {
+          say(`, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`);
           return this.#onChange();
         }
         say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);

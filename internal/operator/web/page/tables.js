@@ -46,8 +46,14 @@ export function showHistory(entries, pending, limit) {
       { text: when(entry.time), className: "muted" },
       entry.actor,
       userText(entry.reason ? `${entry.summary}: “${entry.reason}”` : entry.summary),
-      entry.refusal ? { text: `refused: ${entry.refusal}`, className: "bad text" }
-        : waiting.has(entry.revision) ? { text: "saved, not yet enforced", className: "bad" } : "saved",
+      outcome(entry, waiting.has(entry.revision)),
     ],
   })));
+}
+
+/** @param {import("./types").Entry} entry @param {boolean} pending @returns {import("./dom.js").Cell} */
+function outcome(entry, pending) {
+  if (entry.refusal) return { text: `refused: ${entry.refusal}`, className: "bad text" };
+  if (entry.replaced_by) return { text: `replaced by revision ${entry.replaced_by} before it took effect`, className: "bad text" };
+  return pending ? { text: "saved, not yet enforced", className: "bad" } : "saved";
 }

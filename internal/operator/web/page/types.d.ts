@@ -3,7 +3,7 @@
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string }
-export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; refusal?: string }
+export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface Status extends Usage {
   time: string; cap_w: number; enforced_w: number; lowest_w: number; floors_w: number; min_w: number; max_w: number;
@@ -19,6 +19,6 @@ export interface Node {
 export interface Job extends Usage { id: string; name?: string; priority: string; members: string; started: string }
 export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes"; limits: { count: number; text: string }[] }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
-export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; effects: Effect[] }
+export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
-export interface Progress { enforced: boolean; waiting_for?: string }
+export interface Progress { enforced: boolean; replaced_by?: number; waiting_for?: string }
