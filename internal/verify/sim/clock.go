@@ -14,14 +14,14 @@ type localClock struct {
 	drift   float64    // 0.05 is 5% fast, and -1 is stopped
 }
 
-// read returns the reading at a true time.
-func (c *localClock) read(now clock.Time) clock.Time {
+// Reading returns the reading at a true time.
+func (c *localClock) Reading(now clock.Time) clock.Time {
 	elapsed := now - c.since
 	return c.reading + elapsed + clock.Time(float64(elapsed)*c.drift)
 }
 
-// when returns a true time at which the clock has just reached a reading, if its rate stays.
-func (c *localClock) when(reading clock.Time) clock.Time {
+// When returns a true time at which the clock has just reached a reading, if its rate stays.
+func (c *localClock) When(reading clock.Time) clock.Time {
 	switch {
 	case reading <= c.reading:
 		return c.since
@@ -34,5 +34,5 @@ func (c *localClock) when(reading clock.Time) clock.Time {
 }
 
 func (c *localClock) setDrift(now clock.Time, drift float64) {
-	*c = localClock{since: now, reading: c.read(now), drift: drift}
+	*c = localClock{since: now, reading: c.Reading(now), drift: drift}
 }

@@ -97,7 +97,10 @@ func (n *watchedNode) potential() potential {
 	p := potential{lowestFloor: n.setting.Floor}
 	p.add(&n.setting, now)
 	for i := range n.late {
-		p.add(&n.late[i].setting, now)
+		p.add(&n.late[i].Setting, now)
+	}
+	for _, queued := range n.device.Queued() {
+		p.add(&queued.Setting, now)
 	}
 	for i := range n.grants {
 		p.add(&n.grants[i].Setting, now)

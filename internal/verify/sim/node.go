@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/agent"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -19,58 +20,82 @@ var errDevice = errors.New("the device refused the write")
 // node is an agent's process and the device that outlives it. They share a clock.
 type node struct {
 	process
-	number    int // from 0
-	agent     *agent.Agent
-	run       uint64
-	refreshed bool // the agent has yet to hear of the latest reading
+	number int // from 0
+	agent  *agent.Agent
+	run    uint64
+	unseen bool // a write has landed since the agent's last step began
 
-	demand  func() power.Watts
-	reading device.Reading
-	setting device.Setting
-	serial  uint64  // of setting
-	writes  uint64  // asked for so far
-	late    []write // still to land, oldest first
-	flaws   flaws
+	sheet      datasheet.Sheet
+	device     model.Device
+	landing    clock.Time // the last that was scheduled
+	reading    device.Reading
+	nextSample clock.Time
+	setting    device.Setting // as it last landed
+	serial     uint64         // of setting
+	writes     uint64         // asked for so far
+	extensions uint64         // asked for so far
+	extended   uint64         // the newest of those that reached the device
+	late       []model.Write  // that a flaw keeps from the device for now, oldest first
+	flaws      flaws
 }
 
-type write struct {
-	setting device.Setting
-	serial  uint64
-}
-
-// flaws are the ways in which a device misbehaves. The zero value is a sound device.
+// flaws are the ways in which a device does worse than its sheet. The zero value is a
+// sound device.
 type flaws struct {
 	fail, ignore, late float64       // chances for each write; a failed one may land all the same
 	lateBy             time.Duration // at most
 	absurd             *device.Reading
+	stuck              bool // the sensor takes no new samples
 }
 
-func steady(w power.Watts) func() power.Watts { return func() power.Watts { return w } }
+// install gives the node its hardware, at the lowest setting.
+func (n *node) install(sheet datasheet.Sheet) {
+	config := model.Config{Device: sheet.Device, Dial: &n.clock, Demand: model.Steady(sheet.Min)}
+	if sheet.Error > 0 || sheet.Bias > 0 {
+		config.Seed = n.w.rng.Uint64()
+	}
+	if n.w.variedWrites && sheet.Write > 0 {
+		config.Delay = func() time.Duration { return pick(n.w, 0, sheet.Write, n.w.span(0, sheet.Write)) }
+	}
+	n.sheet, n.setting = sheet, device.Setting{Cap: sheet.Min, Floor: sheet.Min}
+	n.device = model.New(config, model.Write{Setting: n.setting})
+}
 
 // limit is the node's setting now.
-func (n *node) limit() power.Watts { return n.setting.At(n.now()) }
+func (n *node) limit() power.Watts { return n.device.Setting(n.w.now) }
 
-func (n *node) draw() power.Watts { return min(n.demand(), n.limit()) }
+// bound is the most that the node can draw now.
+func (n *node) bound() power.Watts { return n.device.Bound(n.w.now) }
+
+func (n *node) demand() power.Watts { return n.device.Demand(n.w.now) }
+
+func (n *node) draw() power.Watts { return min(n.demand(), n.bound()) }
 
 func (n *node) boot() {
-	// Opening a device settles the writes of the agent before.
-	for _, late := range n.late {
+	// By the time that a device is open, the writes of the agent before have landed or never will.
+	for len(n.late) > 0 {
 		if n.w.chance(0.5) {
-			n.land(late)
+			n.accept(n.late[0])
+		} else {
+			n.late = n.late[1:]
 		}
 	}
-	n.late, n.run = nil, n.w.rng.Uint64()
+	n.device.Abandon()
+	n.run = n.w.rng.Uint64()
 	n.agent = agent.New(agent.Config{Node: n.name, Run: n.run, Roots: n.w.rootAddrs}, n, &n.process)
 }
 
 func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) { n.agent.Receive(from, m) }
 
-func (n *node) step(clock.Time) clock.Time {
-	if n.refreshed {
-		n.refreshed = false
-		n.agent.Tick()
+func (n *node) step(clock.Time) (next clock.Time) {
+	for n.unseen = true; n.unseen; {
+		n.unseen = false
+		next = n.agent.Step()
 	}
-	return clock.Never
+	if n.clock.When(next) >= n.nextSample {
+		return clock.Never // the sample wakes it first, which saves an event
+	}
+	return next
 }
 
 // Now implements device.Device.
@@ -84,18 +109,7 @@ func (n *node) Sense() device.Reading { return n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
-	g := &n.w.genesis
-	return datasheet.Hardware{ID: uint64(n.number + 1), Sheet: datasheet.Sheet{Range: datasheet.Range{Min: g.Min, Max: g.Max}, Device: datasheet.Ideal}}
-}
-
-// Extend implements device.Device.
-func (n *node) Extend(serial uint64, s device.Setting) error {
-	n.effect()
-	if serial == n.serial && n.now() < n.setting.Until {
-		s.Cap, s.Floor = n.setting.Cap, n.setting.Floor
-		n.land(write{s, serial})
-	}
-	return nil
+	return datasheet.Hardware{ID: uint64(n.number + 1), Sheet: n.sheet}
 }
 
 // Read implements device.Device.
@@ -108,57 +122,137 @@ func (n *node) Read() (device.Setting, uint64) {
 func (n *node) Write(s device.Setting) (serial uint64, err error) {
 	n.effect()
 	n.writes++
-	w, asked := n.w, write{s, n.writes}
-	if w.chance(n.flaws.fail) {
-		err = errDevice
-	}
+	asked := model.Write{Setting: s, Serial: n.writes}
+	lost, delay, err := n.mishap()
 	switch {
-	case w.chance(n.flaws.ignore) || err != nil && w.chance(0.7):
-	case w.chance(n.flaws.late):
+	case lost:
+	case delay > 0:
 		n.late = append(n.late, asked)
-		w.after(w.span(0, n.flaws.lateBy), func() {
+		n.afterDelay(delay, func() {
 			if slices.Contains(n.late, asked) {
-				n.land(asked)
+				n.accept(asked)
 			}
 		})
 	default:
-		n.land(asked)
+		n.accept(asked)
 	}
-	return asked.serial, err
+	return asked.Serial, err
 }
 
-func (n *node) land(asked write) {
-	if w, old, s := n.w, n.setting, asked.setting; w.trace != nil && (w.verbose || n.limit() != s.At(n.now()) || old.Floor != s.Floor) {
-		w.note("%s is set to %d W for %v, then %d W, by manager:%d of %s", n, s.Cap, s.Until.Sub(n.now()), s.Floor, s.Manager, s.Enclave)
+// Extend implements device.Device.
+func (n *node) Extend(serial uint64, s device.Setting) error {
+	n.effect()
+	n.extensions++
+	lost, delay, err := n.mishap()
+	switch {
+	case lost:
+	case delay > 0:
+		life, number := n.life, n.extensions
+		n.afterDelay(delay, func() {
+			if n.life == life && n.extended < number {
+				n.extend(number, serial, s)
+			}
+		})
+	default:
+		n.extend(n.extensions, serial, s)
 	}
-	n.setting, n.serial = asked.setting, asked.serial
-	for len(n.late) > 0 && n.late[0].serial <= n.serial {
+	return err
+}
+
+// mishap draws what the device's flaws do to one write.
+func (n *node) mishap() (lost bool, delay time.Duration, err error) {
+	w := n.w
+	if w.chance(n.flaws.fail) {
+		err = errDevice
+	}
+	lost = w.chance(n.flaws.ignore) || err != nil && w.chance(0.7)
+	if !lost && w.chance(n.flaws.late) {
+		delay = w.span(0, n.flaws.lateBy)
+	}
+	return lost, delay, err
+}
+
+// afterDelay has the device do something by itself, and wakes the agent if a write lands.
+func (n *node) afterDelay(d time.Duration, f func()) {
+	n.w.after(d, func() {
+		f()
+		if n.unseen {
+			n.wake()
+		}
+	})
+}
+
+func (n *node) extend(number, serial uint64, s device.Setting) {
+	n.extended = number
+	if n.device.Extend(n.w.now, serial, s) {
+		n.landed()
+	}
+}
+
+// accept hands a write to the device. No earlier one can follow it.
+func (n *node) accept(asked model.Write) {
+	for len(n.late) > 0 && n.late[0].Serial <= asked.Serial {
 		n.late = n.late[1:]
 	}
-	for _, o := range n.w.observers {
+	n.device.Write(n.w.now, asked)
+	n.land()
+}
+
+// land lands the writes that are due, and comes back for the next.
+func (n *node) land() {
+	for n.device.Land(n.w.now) {
+		n.landed()
+	}
+	if due := n.device.Due(); due != clock.Never && due != n.landing {
+		n.landing = due
+		n.afterDelay(due.Sub(n.w.now), n.land)
+	}
+}
+
+func (n *node) landed() {
+	w, old, s := n.w, n.setting, n.device.Landed()
+	if w.trace != nil && (w.verbose || old.At(n.now()) != n.limit() || old.Floor != s.Floor) {
+		w.note("%s is set to %d W for %v, then %d W, by manager:%d of %s", n, s.Cap, s.Until.Sub(n.now()), s.Floor, s.Manager, s.Enclave)
+	}
+	n.setting, n.serial, n.unseen = s.Setting, s.Serial, true
+	for _, o := range w.observers {
 		o.landed(n)
 	}
 }
 
-// sensors are the nodes whose readings are refreshed at the same instants.
+// sensors are the nodes whose samples are taken at the same instants: those of one
+// process that have the same kind of device.
 type sensors []*node
 
 func (w *world) startSensors() {
-	for group := range slices.Chunk(w.nodes, max(w.nodesPerSensor, 1)) {
-		w.queue.push(w.now.Add(w.span(0, device.SensorPeriod)), new(sensors(group)))
+	for shared := range slices.Chunk(w.nodes, max(w.nodesPerSensor, 1)) {
+		groups := map[datasheet.Device]*sensors{}
+		for _, n := range shared {
+			kind := n.sheet.Device
+			if groups[kind] == nil {
+				groups[kind] = new(sensors)
+				w.queue.push(w.now.Add(w.span(0, kind.Sample)), groups[kind])
+			}
+			*groups[kind], n.nextSample = append(*groups[kind], n), clock.Never
+		}
 	}
 }
 
 func (s *sensors) happen() {
-	w := (*s)[0].w
+	first := (*s)[0]
+	w := first.w
+	next := w.now.Add(first.sheet.Sample)
 	for _, n := range *s {
-		demand, limit := n.demand(), n.limit()
-		n.reading = device.Reading{Draw: min(demand, limit), Throttled: demand > limit}
-		if n.flaws.absurd != nil {
+		switch {
+		case n.flaws.stuck:
+		case n.flaws.absurd != nil:
 			n.reading = *n.flaws.absurd
+			n.reading.At = n.now()
+		default:
+			n.reading = n.device.Sample(w.now)
 		}
-		n.reading.At, n.refreshed = n.now(), true
+		n.nextSample = next
 		n.wake()
 	}
-	w.queue.push(w.now.Add(device.SensorPeriod), s)
+	w.queue.push(next, s)
 }

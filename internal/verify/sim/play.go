@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/record"
@@ -41,10 +42,15 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	l := layout{roots: m.Roots, managers: m.Managers, nodesPerSensor: m.NodesPerProcess}
 	for node := range m.Nodes {
 		l.nodes = append(l.nodes, m.NodeName(node+1))
+		l.sheets = append(l.sheets, m.Sheet(node+1))
 	}
 	l.genesis = state.Genesis{
 		Epoch: 1, Cap: m.Cap, Nodes: fmt.Sprintf("n[%s-%s]", l.nodes[0][1:], l.nodes[m.Nodes-1][1:]),
 		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
+		Feed:   s.Feed(), Device: m.Device,
+	}
+	for _, t := range m.Types {
+		l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
 	}
 	p := &player{world: newWorld(seed, func(*world) layout { return l }), scenario: s, record: record.New(s), names: map[string]*int{}}
 	defer p.close()
@@ -52,8 +58,8 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 		server.costed = true
 	}
 	p.observers, p.trace = []observer{p}, trace
-	for _, n := range p.nodes {
-		n.demand = steady(m.Idle)
+	for i, trace := range s.Traces(1, m.Nodes) {
+		p.nodes[i].device.SetDemand(0, model.Steady(trace.Demand(-1))) // idle
 	}
 	p.startAll()
 	if !p.await(joinLimit, p.serving) && p.failure == nil {
@@ -83,13 +89,10 @@ func (p *player) begin() {
 	}
 	traces := p.scenario.Traces(1, len(p.nodes))
 	for i, n := range p.nodes {
-		var span scenario.Span
-		n.demand = func() power.Watts {
-			if at := p.now.Sub(p.zero); at >= span.Until {
-				span = traces[i].Span(at)
-			}
-			return span.Demand
-		}
+		n.device.SetDemand(p.zero, func(at clock.Time) (power.Watts, clock.Time) {
+			span := traces[i].Span(at.Sub(p.zero))
+			return span.Demand, at.Add(min(span.Until-at.Sub(p.zero), time.Hour))
+		})
 	}
 	for _, job := range p.scenario.Jobs {
 		if !job.Unannounced {
@@ -171,7 +174,7 @@ func (p *player) landed(n *node) {
 		*rows = slices.Grow(*rows, len(*rows)) // append would grow long lists by less, and copy them more often
 	}
 	*rows = append(*rows, record.Row{
-		TimeUS: p.now.Microseconds(), UntilUS: max(n.clock.when(s.Until), p.now).Microseconds(),
+		TimeUS: p.now.Microseconds(), UntilUS: n.device.Expires().Microseconds(),
 		Cap: int32(s.Cap), Floor: int32(s.Floor), Enclave: settings.EnclaveIndex(s.Enclave), Manager: s.Manager,
 	})
 }

@@ -82,7 +82,7 @@ func processesOf[T interface{ self() *process }](programs []T) []*process {
 	return processes
 }
 
-func (p *process) now() clock.Time { return p.clock.read(p.w.now) }
+func (p *process) now() clock.Time { return p.clock.Reading(p.w.now) }
 
 func (p *process) running() bool { return p.up && p.pauses == 0 }
 
@@ -161,6 +161,9 @@ func (p *process) effect() {
 func (p *process) setDrift(drift float64) {
 	p.w.note("%s drifts by %+.2f", p, drift)
 	p.clock.setDrift(p.w.now, drift)
+	if n, isNode := p.program.(*node); isNode {
+		n.device.Retime(p.w.now)
+	}
 	p.wake()
 }
 
@@ -243,14 +246,11 @@ func (p *process) turn() {
 	}
 	p.inbox = p.inbox[:copy(p.inbox, p.inbox[batch:])]
 	p.due = p.program.step(p.now())
-	if p.role == wire.RoleNode {
-		return
-	}
 	p.busyUntil = p.w.now.Add(max(turnTime, p.spent))
 	if p.clock.drift <= -1 && p.due <= p.now() {
 		p.setAlarm(p.w.now.Add(stoppedNap))
 	} else {
-		p.setAlarm(p.clock.when(p.due))
+		p.setAlarm(p.clock.When(p.due))
 	}
 }
 

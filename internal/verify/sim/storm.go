@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -76,7 +77,7 @@ func tinyLayout(prefix string, roots, managers, enclaves, size int, limit power.
 		l.nodes = append(l.nodes, fmt.Sprint(prefix, i+1))
 	}
 	l.genesis = state.Genesis{
-		Epoch: 1, Cap: limit, Nodes: fmt.Sprintf("%s[1-%d]", prefix, enclaves*size),
+		Epoch: 1, Cap: limit, Feed: power.Max, Nodes: fmt.Sprintf("%s[1-%d]", prefix, enclaves*size),
 		Limits: state.Limits{Min: lowest, Max: highest, MinEnclave: 1, MaxEnclave: 2 * size, EnclaveSize: size},
 	}
 	return l
@@ -160,7 +161,7 @@ func (s *storm) drawDemands() {
 
 func (w *world) setDemand(n *node, demand power.Watts) {
 	w.note("%s demands %d W", n, demand)
-	n.demand = steady(demand)
+	n.device.SetDemand(w.now, model.Steady(demand))
 }
 
 // blow runs the storm: plots around a few nodes, and other events anywhere.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -22,9 +23,18 @@ import (
 type layout struct {
 	genesis         state.Genesis
 	roots, managers int
-	nodes           []string // may include some that genesis does not register
-	nodesPerSensor  int      // consecutive nodes whose sensors are refreshed together
+	nodes           []string          // may include some that genesis does not register
+	nodesPerSensor  int               // consecutive nodes whose sensors are refreshed together
+	sheets          []datasheet.Sheet // by node; nil for ideal devices with the range in genesis
+	variedWrites    bool              // a write lands anywhere within its sheet's time, not at the end of it
 	snapshotAfter   int
+}
+
+func (l *layout) sheet(node int) datasheet.Sheet {
+	if l.sheets != nil {
+		return l.sheets[node]
+	}
+	return datasheet.Sheet{Range: datasheet.Range{Min: l.genesis.Min, Max: l.genesis.Max}, Device: datasheet.Ideal}
 }
 
 // observer is told what a witness outside the processes could see.
@@ -89,8 +99,9 @@ func newWorld(seed uint64, plan func(*world) layout) *world {
 	nodes := make([]node, len(l.nodes))
 	for i, name := range l.nodes {
 		n := &nodes[i]
-		n.number, n.setting.Floor, n.demand = i, l.genesis.Min, steady(l.genesis.Min)
+		n.number = i
 		w.add(&n.process, n, wire.RoleNode, name)
+		n.install(l.sheet(i))
 		w.nodes = append(w.nodes, n)
 	}
 	w.startSensors()
