@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -53,9 +54,10 @@ func Judge(r *record.Record) (*Report, error) {
 		return nil, err
 	}
 	var analysis *Analysis
+	w := a.world()
 	checks := []func(){
-		a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves,
-		func() { analysis = a.analyze(); a.checkReuse(analysis) },
+		a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, w.checkOwed,
+		func() { analysis = w.analyze(); a.checkShortfall(analysis) },
 	}
 	parallel(len(checks), func(i int) { checks[i]() })
 	return a.report(analysis), nil
@@ -68,7 +70,7 @@ func Score(r *record.Record) (*Analysis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.analyze(), nil
+	return a.world().analyze(), nil
 }
 
 // auditor is one record, prepared for the checks. They only read it, apart from
@@ -77,11 +79,14 @@ type auditor struct {
 	*record.Record
 	machine   *scenario.Machine
 	zero, end int64
-	slack     int64 // the clock error
+	slack     int64             // the clock error
+	sheets    []datasheet.Sheet // of node 1 first
+	levels    [][]level         // likewise
 	faults    []fault
 	history
 	findings
 	settingChanges func() signal // of the sum of all settings, in time order
+	unhealthyTimes func() []interval
 }
 
 func newAuditor(r *record.Record) (*auditor, error) {
@@ -89,7 +94,14 @@ func newAuditor(r *record.Record) (*auditor, error) {
 	if a.zero < dawn/2 || a.end > never/2 || a.end <= a.zero || a.end-a.zero > longestRun || a.slack > longestRun {
 		return nil, fmt.Errorf("a run must end within %v after its time zero: are the times in microseconds?", duration(longestRun))
 	}
-	a.promises, a.settingChanges = newPromises(), sync.OnceValue(a.sumSettings)
+	a.promises = newPromises()
+	a.settingChanges = sync.OnceValue(func() signal { return a.sumLevels(level.settingOf) })
+	a.unhealthyTimes = sync.OnceValue(a.unhealthy)
+	a.sheets = make([]datasheet.Sheet, a.machine.Nodes)
+	for i := range a.sheets {
+		a.sheets[i] = a.machine.Sheet(i + 1)
+	}
+	a.readLevels()
 	if err := a.readFaults(); err != nil {
 		return nil, err
 	}
@@ -118,7 +130,7 @@ func duration(us int64) time.Duration { return time.Duration(us) * time.Microsec
 
 // instant converts a time of the scenario to the record's clock.
 func (a *auditor) instant(at time.Duration) int64 {
-	return a.zero + int64((min(at, duration(2*longestRun))+time.Microsecond-1)/time.Microsecond)
+	return a.zero + microseconds(min(at, duration(2*longestRun)))
 }
 
 // parallel calls do with 0 to n-1, on all cores.

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
@@ -10,35 +11,19 @@ import (
 
 // checkCap sweeps every change and every expiry.
 func (a *auditor) checkCap() {
-	checks := []func(){a.checkSettingsFit, a.checkLedgerFits, a.checkFloorsFit, a.checkEnclavesFit}
+	checks := []func(){a.checkSettingsFit, a.checkBoundsFit, a.checkLedgerFits, a.checkFloorsFit, a.checkEnclavesFit}
 	parallel(len(checks), func(i int) { checks[i]() })
 }
 
 // perBatch builds one signal from each batch of nodes.
-func (a *auditor) perBatch(add func(s *signal, rows []record.Row)) []signal {
+func (a *auditor) perBatch(add func(s *signal, node int, rows []record.Row)) []signal {
 	parts := make([]signal, a.batches())
-	a.eachNode(func(batch, _ int, rows []record.Row) {
+	a.eachNode(func(batch, node int, rows []record.Row) {
 		s := parts[batch] // a copy, since neighbouring batches share a cache line
-		add(&s, rows)
+		add(&s, node, rows)
 		parts[batch] = s
 	})
 	return parts
-}
-
-// sumSettings returns the sum of all nodes' settings.
-func (a *auditor) sumSettings() signal {
-	return a.merge(a.perBatch(func(s *signal, rows []record.Row) {
-		setting := a.machine.Min
-		s.add(dawn, setting)
-		for row, tenure := range a.tenures(rows) {
-			s.add(tenure.from, row.At(tenure.from)-setting)
-			setting = row.At(tenure.from)
-			if tenure.holds(row.UntilUS) {
-				s.add(row.UntilUS, power.Watts(row.Floor)-setting)
-				setting = power.Watts(row.Floor)
-			}
-		}
-	})...)
 }
 
 // lessCap returns the cap in force, negated: the highest that has a claim.
@@ -64,14 +49,29 @@ func (a *auditor) lessCap(replaces func(*change) int64) signal {
 	return s
 }
 
-func (a *auditor) checkSettingsFit() {
-	deadline := func(c *change) int64 { return min(c.done, c.applied+lowerWithin) }
-	for _, e := range a.excesses(a.judged(), a.settingChanges(), a.lessCap(deadline)) {
-		a.exceed(Cap, e, "the machine", "the settings sum to as much as %v over the cap in force", e.peak)
+func (a *auditor) checkSettingsFit() { a.checkSumFits("settings", a.settingChanges(), LowerWithin) }
+
+// checkBoundsFit checks that no watt is granted again before it has settled.
+func (a *auditor) checkBoundsFit() {
+	var longest time.Duration
+	for _, sheet := range a.sheets {
+		longest = max(longest, sheet.Settle)
+	}
+	if longest > 0 { // or else the bounds are the settings
+		a.checkSumFits("bounds", a.sumLevels(level.boundOf), LowerWithin+longest)
+	}
+}
+
+// checkSumFits checks a sum against the cap in force, which a lowering takes over
+// once it is done, or some time after it was applied.
+func (a *auditor) checkSumFits(name string, sum signal, within time.Duration) {
+	deadline := func(c *change) int64 { return min(c.done, c.applied+microseconds(within)) }
+	for _, e := range a.excesses(a.judged(), sum, a.lessCap(deadline)) {
+		a.exceed(Cap, e, "the machine", "the %s sum to as much as %v over the cap in force", name, e.peak)
 		if c := a.capDue(e, deadline); c != nil && deadline(c) == c.done {
-			a.exceed(CapChange, e, a.describe(c), "called done while the settings were over it")
+			a.exceed(CapChange, e, a.describe(c), "called done while the %s were over it", name)
 		} else if c != nil {
-			a.exceed(CapChange, e, a.describe(c), "not enforced within %v of being saved", LowerWithin)
+			a.exceed(CapChange, e, a.describe(c), "the %s do not fit it %v after it was saved", name, within)
 		}
 	}
 }
@@ -115,16 +115,15 @@ func (a *auditor) ledgerSignal(before power.Watts, figure func(*record.Ledger) p
 }
 
 func (a *auditor) checkFloorsFit() {
-	parts := a.perBatch(func(s *signal, rows []record.Row) {
-		floor := a.machine.Min
+	parts := a.perBatch(func(s *signal, node int, rows []record.Row) {
+		floor := a.sheets[node-1].Min
 		s.add(dawn, floor)
 		for i := range rows {
 			s.add(rows[i].TimeUS, power.Watts(rows[i].Floor)-floor)
 			floor = power.Watts(rows[i].Floor)
 		}
 	})
-	first := a.machine.Min * power.Watts(a.machine.Nodes)
-	reserved := a.ledgerSignal(-first, func(line *record.Ledger) power.Watts { return -line.Floors })
+	reserved := a.ledgerSignal(-a.machine.FirstFloors(), func(line *record.Ledger) power.Watts { return -line.Floors })
 	for _, e := range a.excesses(interval{a.zero, a.end + 1}, append(parts, reserved)...) {
 		a.exceed(Cap, e, "the machine", "the nodes' floors sum to as much as %v over floors_w", e.peak)
 	}

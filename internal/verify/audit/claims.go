@@ -52,8 +52,7 @@ func (a *auditor) readClaims() {
 		eachNamed(a.doubtful, do, func(c *change, i int) { claims[i] = append(claims[i], claim{c, interval{c.sent, never}}) })
 		return claims
 	}
-	lowest := &change{watts: a.machine.Min, sent: dawn}
-	a.floors = build(scenario.SetFloor, func(int) *change { return lowest })
+	a.floors = build(scenario.SetFloor, func(node int) *change { return &change{watts: a.sheets[node-1].Min, sent: dawn} })
 	a.enclaves = build(scenario.Move, func(node int) *change { return &change{enclave: a.machine.EnclaveOf(node), sent: dawn} })
 }
 

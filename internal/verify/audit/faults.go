@@ -26,18 +26,24 @@ type fault struct {
 	target, other side // other is a cut's far side
 	hit           side // whom it is a fault of
 	stopsClock    bool
+	losesDisk     []bool // by root
 }
 
 func (a *auditor) readFaults() error {
 	for i, line := range a.Faults {
-		f := fault{do: line.Do, interval: interval{line.FromUS, max(line.ToUS, line.FromUS+1)}}
+		from := min(max(line.FromUS, dawn), never)
+		f := fault{do: line.Do, interval: interval{from, min(max(line.ToUS, from+1), never)}}
 		var errTarget, errOther error
 		f.target, errTarget = a.side(line.Target)
 		f.other, errOther = a.side(line.From)
 		if err := cmp.Or(errTarget, errOther); err != nil {
 			return fmt.Errorf("%s: fault %d: %w", record.FaultsFile, i+1, err)
 		}
-		f.hit, f.stopsClock = f.target, line.Do == scenario.Drift && a.rate(line) == scenario.StoppedClock
+		f.hit, f.stopsClock = f.target, line.Do == scenario.Drift && a.stopsClock(line)
+		f.losesDisk = make([]bool, len(f.target.roots))
+		for n, hit := range f.target.roots {
+			f.losesDisk[n] = hit && line.Do == scenario.Kill && a.losesDisk(line, n)
+		}
 		if line.Do == scenario.Cut {
 			rest := combine(f.target, f.target, func(in, _ bool) bool { return !in })
 			if len(line.From) == 0 {
@@ -89,17 +95,42 @@ func (a *auditor) side(items []string) (side, error) {
 	return s, nil
 }
 
-// rate returns a drift's rate. A line need not give it; then it is that of the
-// scenario's nearest drift, or the lowest if several start together.
-func (a *auditor) rate(line record.Fault) float64 {
-	rate, nearest := 0.0, never
-	for _, e := range a.Scenario.Events {
+// nearestEvents returns the events that match and start nearest to a fault. A line of the
+// record need not give more than its action, times and sides; the rest is then theirs.
+func (a *auditor) nearestEvents(line record.Fault, matches func(*scenario.Event) bool) (events []*scenario.Event) {
+	nearest := never
+	for i := range a.Scenario.Events {
+		e := &a.Scenario.Events[i]
 		apart := max(a.instant(e.At)-line.FromUS, line.FromUS-a.instant(e.At))
-		if e.Do == scenario.Drift && (apart < nearest || apart == nearest && e.Rate < rate) {
-			rate, nearest = e.Rate, apart
+		if e.Do != line.Do || apart > nearest || !matches(e) {
+			continue
 		}
+		if apart < nearest {
+			events, nearest = nil, apart
+		}
+		events = append(events, e)
 	}
-	return orElse(line.Rate, rate)
+	return events
+}
+
+func (a *auditor) stopsClock(line record.Fault) bool {
+	if line.Rate != nil {
+		return *line.Rate == scenario.StoppedClock
+	}
+	events := a.nearestEvents(line, func(*scenario.Event) bool { return true })
+	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return e.Rate == scenario.StoppedClock })
+}
+
+// losesDisk reports whether a root comes back from a kill with an empty or an old disk.
+func (a *auditor) losesDisk(line record.Fault, root int) bool {
+	isLoss := func(disk scenario.Disk) bool { return disk == scenario.DiskEmpty || disk == scenario.DiskOld }
+	if line.Disk != "" {
+		return isLoss(line.Disk)
+	}
+	events := a.nearestEvents(line, func(e *scenario.Event) bool {
+		return slices.ContainsFunc(e.Target, func(t scenario.Target) bool { return t.IsRoot() && (t.N == 0 || t.N == root) })
+	})
+	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return isLoss(e.Disk) })
 }
 
 // halts tells a fault under which a process does not run at all.

@@ -9,7 +9,7 @@ import (
 // the one that was asked for.
 func (a *auditor) checkFloors() {
 	a.eachNode(func(_, node int, rows []record.Row) {
-		floor, since := a.machine.Min, dawn
+		floor, since := a.sheets[node-1].Min, dawn
 		for row, tenure := range a.tenures(rows) {
 			if row.Cap < row.Floor && row.TimeUS < row.UntilUS {
 				a.breakAt(CapChange, row.TimeUS, a.machine.NodeName(node), "set to %v, under its floor of %v", power.Watts(row.Cap), power.Watts(row.Floor))

@@ -2,12 +2,10 @@ package audit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -18,15 +16,16 @@ var fillOrder = [...]power.Priority{power.High, power.Normal, power.Low}
 type nodeNow struct {
 	until                  int64 // nothing below changes before this, but for the floor
 	demandUntil            int64
-	demand, setting, floor int32
+	demand, setting, bound int32
+	floor, span            int32
 	job                    int32 // -1 when idle
-	rows                   int32 // how many have been written
+	levels                 int32 // how many have begun
 	class                  power.Priority
 }
 
 func (n *nodeNow) want() int32 { return max(n.demand-n.floor, 0) }
 
-func (n *nodeNow) draw() float64 { return float64(min(n.demand, n.setting)) }
+func (n *nodeNow) draw() float64 { return float64(min(n.demand, n.bound)) }
 
 // world is what every replay of a record shares.
 type world struct {
@@ -58,7 +57,7 @@ func (a *auditor) world() *world {
 func (a *auditor) firstCarried(c *change) int64 {
 	first := never
 	for _, node := range c.nodes {
-		floor := a.machine.Min
+		floor := a.sheets[node-1].Min
 		for _, row := range a.Settings.Rows[node-1] {
 			before := floor
 			if floor = power.Watts(row.Floor); floor == c.watts && floor != before && row.TimeUS >= c.sent-a.slack &&
@@ -70,34 +69,27 @@ func (a *auditor) firstCarried(c *change) int64 {
 	return first
 }
 
-// replay steps forward through a run, and keeps the ideal's water levels.
+// replay steps forward through a run, and keeps how far the ideal lifts each priority.
 type replay struct {
 	*world
 	pending     []*change
 	nodes       []nodeNow
 	cap, floors power.Watts
-	wants       [len(fillOrder)][]int32 // by priority, how many nodes want each number of watts above their floor
-	members     [len(fillOrder)]int32   // by priority
-	level       [len(fillOrder)]float64 // by priority, above the floor
+	wants       [len(fillOrder)]wants   // by priority
+	fraction    [len(fillOrder)]float64 // by priority: how much of its range a node may rise above its floor
 }
 
 func (w *world) replay() *replay {
 	m := w.machine
-	r := &replay{world: w, pending: w.changes, nodes: make([]nodeNow, m.Nodes), cap: m.Cap, floors: m.Min * power.Watts(m.Nodes)}
-	for class := range r.wants {
-		r.wants[class] = make([]int32, m.Max+1)
-	}
+	r := &replay{world: w, pending: w.changes, nodes: make([]nodeNow, m.Nodes), cap: m.Cap, floors: m.FirstFloors()}
 	for i := range r.nodes {
-		r.nodes[i] = nodeNow{until: dawn, demandUntil: dawn, floor: int32(m.Min)}
-		r.count(&r.nodes[i], +1)
+		sheet := &w.sheets[i]
+		r.nodes[i] = nodeNow{until: dawn, demandUntil: dawn, floor: int32(sheet.Min), span: int32(sheet.Span())}
 	}
 	return r
 }
 
-func (r *replay) count(n *nodeNow, by int32) {
-	r.wants[n.class][n.want()] += by
-	r.members[n.class] += by
-}
+func (r *replay) count(n *nodeNow, by power.Watts) { r.wants[n.class].count(n.want(), n.span, by) }
 
 // advance moves to a time that is not before the last.
 func (r *replay) advance(at int64) {
@@ -107,7 +99,7 @@ func (r *replay) advance(at int64) {
 			r.cap = c.watts
 		}
 		for _, node := range c.nodes {
-			n, floor := &r.nodes[node-1], min(max(c.watts, 0), r.machine.Max)
+			n, floor := &r.nodes[node-1], min(max(c.watts, r.sheets[node-1].Min), r.sheets[node-1].Max)
 			r.floors += floor - power.Watts(n.floor)
 			r.count(n, -1)
 			n.floor = int32(floor)
@@ -119,12 +111,12 @@ func (r *replay) advance(at int64) {
 			if at >= n.demandUntil {
 				r.readDemand(n, &r.traces[i], at)
 			}
-			r.readSetting(n, r.Settings.Rows[i], at)
+			n.readLevel(r.levels[i], at)
 		}
 	}
 	room := max(r.cap-r.floors, 0)
 	for _, class := range fillOrder {
-		r.level[class], room = fill(r.wants[class], r.members[class], room)
+		r.fraction[class], room = r.wants[class].fill(room)
 	}
 }
 
@@ -138,42 +130,22 @@ func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
 	r.count(n, +1)
 }
 
-func (r *replay) readSetting(n *nodeNow, rows []record.Row, at int64) {
-	if n.rows == 0 {
-		n.rows = int32(sort.Search(len(rows), func(i int) bool { return rows[i].TimeUS > at }))
+func (n *nodeNow) readLevel(levels []level, at int64) {
+	if n.levels == 0 {
+		n.levels = int32(sort.Search(len(levels), func(i int) bool { return levels[i].from > at }))
 	}
-	for int(n.rows) < len(rows) && rows[n.rows].TimeUS <= at {
-		n.rows++
+	for int(n.levels) < len(levels) && levels[n.levels].from <= at {
+		n.levels++
 	}
-	n.setting, n.until = int32(r.machine.Min), n.demandUntil
-	if n.rows > 0 {
-		row := &rows[n.rows-1]
-		if n.setting = int32(row.At(at)); row.UntilUS > at {
-			n.until = min(n.until, row.UntilUS)
-		}
+	n.setting, n.bound, n.until = levels[n.levels-1].setting, levels[n.levels-1].bound, n.demandUntil
+	if int(n.levels) < len(levels) {
+		n.until = min(n.until, levels[n.levels].from)
 	}
-	if int(n.rows) < len(rows) {
-		n.until = min(n.until, rows[n.rows].TimeUS)
-	}
-}
-
-// fill raises one level over nodes, counted by what they want, until room is
-// spent or none wants more. It returns the level and the room left.
-func fill(wants []int32, nodes int32, room power.Watts) (float64, power.Watts) {
-	rising := power.Watts(nodes - wants[0])
-	for level := 0; rising > 0; level++ {
-		if room < rising {
-			return float64(level) + float64(room)/float64(rising), 0
-		}
-		room -= rising
-		rising -= power.Watts(wants[level+1])
-	}
-	return math.Inf(1), room
 }
 
 // ideal is what a node would draw under a controller that knew all and acted at once.
 func (r *replay) ideal(n *nodeNow) float64 {
-	if limit := float64(n.floor) + r.level[n.class]; limit < float64(n.demand) {
+	if limit := float64(n.floor) + float64(r.fraction[n.class]*float64(n.span)); limit < float64(n.demand) {
 		return limit
 	}
 	return float64(n.demand)

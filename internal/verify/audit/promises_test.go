@@ -150,6 +150,14 @@ func TestCapChange(t *testing.T) {
 		{"a floor above the highest setting", CapChange, 25 * second, "set_floor", func(r run, by int64) {
 			r.ask(setFloor(1, 3100+power.Watts(by)), 25*second, r.books(25*second, 320_000, 192_000, 64_000, 64_000))
 		}},
+		{"a cap above the feed", CapChange, 5 * second, "set_cap", func(r run, by int64) {
+			r.Scenario.Machine.Feed, r.Scenario.Events = 330_000-power.Watts(by), []scenario.Event{setCap(330_000)}
+			r.ask(setCap(330_000), 5*second, r.books(5*second, 330_000, 192_000, 64_000, 64_000))
+			r.Scenario.Jobs = nil
+		}},
+		{"a refused cap within the feed", CapChange, 5 * second, "set_cap", func(r run, by int64) {
+			r.ask(setCap(320_001-power.Watts(by)), 5*second, 0)
+		}},
 		{"a floor carried late, beyond the clock error", CapChange, 6 * second, "n0001", func(r run, by int64) {
 			r.Run.ClockErrorUS = 200
 			askFloor(r, 6*second+200+by).DoneUS = new(zero + 6*second)

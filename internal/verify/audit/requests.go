@@ -77,7 +77,7 @@ func (a *auditor) checkSaved(c *change) {
 	case a.revisions[r].TimeUS < c.sent-a.slack:
 		a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: its revision, %d, was applied before it was sent", c.revision)
 	case !a.outcomes(c, c.position-1).saved, c.do == scenario.SetCap && a.revisions[r].Revision == c.revision && a.revisions[r].Floors > c.watts:
-		a.breakAt(CapChange, c.applied, a.describe(c), "saved as revision %d, but the floors or the enclaves' sizes do not allow it", c.revision)
+		a.breakAt(CapChange, c.applied, a.describe(c), "saved as revision %d, but the feed, the floors or the enclaves' sizes do not allow it", c.revision)
 	}
 }
 
@@ -121,9 +121,14 @@ func (a *auditor) outcomes(c *change, happened int) possible {
 	if c.do == scenario.Move {
 		return a.moveOutcomes(c, happened)
 	}
-	limit, m := c.watts, a.machine
+	limit, aboveFeed := c.watts, c.do == scenario.SetCap && c.watts > a.Scenario.Feed()
+	// A request from outside the scenario may follow a change of the feed, which no record shows.
+	if aboveFeed && slices.ContainsFunc(a.Scenario.Events, func(e scenario.Event) bool { return e.Cap == c.watts }) {
+		return possible{refused: true}
+	}
 	if c.do == scenario.SetFloor {
-		if c.watts < m.Min || c.watts > m.Max {
+		outOfRange := func(node int) bool { return c.watts < a.sheets[node-1].Min || c.watts > a.sheets[node-1].Max }
+		if slices.ContainsFunc(c.nodes, outOfRange) {
 			return possible{refused: true}
 		}
 		for _, saved := range a.caps {
@@ -145,7 +150,7 @@ func (a *auditor) outcomes(c *change, happened int) possible {
 		}
 		least, most = least+low, most+high
 	})
-	return possible{saved: least <= limit, refused: most > limit}
+	return possible{saved: least <= limit, refused: most > limit || aboveFeed}
 }
 
 // eachClaimed visits every node with the last change of it that has happened,

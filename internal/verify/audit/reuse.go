@@ -1,116 +1,136 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/verify/scenario"
 )
 
-// The most that may go unused for 10 s on end.
+// The most that nodes may be owed for 10 s on end.
+const (
+	owedShare     = 0.005 // of the cap
+	slowOwedShare = 0.04  // of the cap, if some device is slow
+	jobOwedShare  = 0.08  // of the ranges of a job's nodes, if none of their devices is slow
+
+	slowSettle = 500 * time.Millisecond // from which a device is slow
+)
+
+// The most that may go unused for 10 s on end, where devices are ideal and demand is calm.
 const (
 	shortfallShare = 0.005 // of the cap
 	jobShortfall   = 150   // watts a node
+
+	calmNoise = 0.1
 )
 
-// checkReuse checks that a healthy cluster leaves nobody waiting for free watts.
-func (a *auditor) checkReuse(scored *Analysis) {
-	unhealthy := a.unhealthy()
-	excuses := func(hits func(nodes []bool) bool) []interval {
-		all := slices.Clone(unhealthy)
-		for _, f := range a.faults {
-			if hits(f.hit.nodes) {
-				all = append(all, f.interval)
-			}
+// watched is one condition that must not last, sampled over some of the run.
+type watched struct {
+	job    *scenario.Job // nil for the whole machine
+	what   string
+	period time.Duration
+	first  int // the number of the first sample
+	bad    []bool
+}
+
+func marks[T any](samples []T, isBad func(T) bool) []bool {
+	bad := make([]bool, len(samples))
+	for i, s := range samples {
+		bad[i] = isBad(s)
+	}
+	return bad
+}
+
+func isSlow(s datasheet.Sheet) bool { return s.Settle >= slowSettle }
+
+// checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
+func (w *world) checkOwed() {
+	owed, allowed := w.sampleOwed(), owedShare
+	if slices.ContainsFunc(w.sheets, isSlow) {
+		allowed = slowOwedShare
+	}
+	w.checkPasses(watched{
+		what:   fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
+		period: owedPeriod, bad: marks(owed.share, func(share float64) bool { return share > allowed }),
+	})
+	for i := range w.Scenario.Jobs {
+		job := &w.Scenario.Jobs[i]
+		ranges, slow := 0.0, false
+		for _, node := range job.Nodes {
+			ranges, slow = ranges+float64(w.sheets[node-1].Span()), slow || isSlow(w.sheets[node-1])
 		}
-		return all
-	}
-	short := make([]bool, len(scored.Series))
-	for i, s := range scored.Series {
-		short[i] = float64(s.Ideal-s.Draw) > shortfallShare*float64(s.Cap)
-	}
-	for _, during := range a.longRuns(0, short, excuses(anyOf)) {
-		a.exceed(Reuse, excess{interval: during, certain: true}, "the machine", "the shortfall stays above %.1f%% of the cap", 100*shortfallShare)
-	}
-	for i, job := range a.Scenario.Jobs {
-		samples := &scored.jobs[i]
-		if len(a.longRuns(samples.first, samples.short, nil)) == 0 {
+		if slow {
 			continue
 		}
-		own := excuses(func(nodes []bool) bool { return slices.ContainsFunc(job.Nodes, func(n int) bool { return nodes[n] }) })
-		for _, during := range a.longRuns(samples.first, samples.short, own) {
-			a.exceed(Reuse, excess{interval: during, certain: true}, "job "+job.ID, "stays more than %d W a node under its ideal", jobShortfall)
-		}
+		w.checkPasses(watched{
+			job: job, what: fmt.Sprintf("stays owed more than %.0f%% of its nodes' ranges", 100*jobOwedShare),
+			period: owedPeriod, first: owed.jobs[i].first,
+			bad: marks(owed.jobs[i].watts, func(watts float32) bool { return float64(watts) > jobOwedShare*ranges }),
+		})
 	}
 }
 
-// longRuns finds the runs of bad samples that touch no excuse and outlast the
-// promise. bad starts at sample number first.
-func (a *auditor) longRuns(first int, bad []bool, excuses []interval) []interval {
+// checkShortfall asks for more than checkOwed does, where nothing stands in a controller's way.
+func (a *auditor) checkShortfall(scored *Analysis) {
+	hasRealDevice := slices.ContainsFunc(a.sheets, func(s datasheet.Sheet) bool { return s.Device != datasheet.Ideal })
+	isNoisy := slices.ContainsFunc(a.Scenario.Jobs, func(j scenario.Job) bool { return j.Noise > calmNoise })
+	if hasRealDevice || isNoisy {
+		return
+	}
+	a.checkPasses(watched{
+		what: fmt.Sprintf("the shortfall stays above %.1f%% of the cap", 100*shortfallShare), period: SamplePeriod,
+		bad: marks(scored.Series, func(s Sample) bool { return float64(s.Ideal-s.Draw) > shortfallShare*float64(s.Cap) }),
+	})
+	for i, samples := range scored.jobs {
+		a.checkPasses(watched{
+			job: &a.Scenario.Jobs[i], what: fmt.Sprintf("stays more than %d W a node under its ideal", jobShortfall),
+			period: SamplePeriod, first: samples.first, bad: samples.short,
+		})
+	}
+}
+
+// checkPasses reports each time that a condition lasts through a healthy 10 s.
+func (a *auditor) checkPasses(c watched) {
+	if len(a.longRuns(c)) == 0 {
+		return
+	}
+	where, hits := "the machine", anyOf
+	if c.job != nil {
+		where = "job " + c.job.ID
+		hits = func(nodes []bool) bool { return slices.ContainsFunc(c.job.Nodes, func(n int) bool { return nodes[n] }) }
+	}
+	excuses := slices.Clone(a.unhealthyTimes())
+	for _, f := range a.faults {
+		if hits(f.hit.nodes) {
+			excuses = append(excuses, f.interval)
+		}
+	}
+	for _, e := range excuses {
+		if e = e.within(interval{a.sampleTime(c.first, c.period), a.sampleTime(c.first+len(c.bad), c.period)}); !e.empty() {
+			clear(c.bad[int((e.from-a.zero)/c.period.Microseconds())-c.first : a.samplesBefore(e.to, c.period)-c.first])
+		}
+	}
+	for _, during := range a.longRuns(c) {
+		a.exceed(Reuse, excess{interval: during, certain: true}, where, "%s", c.what)
+	}
+}
+
+// longRuns finds the runs of bad samples that outlast the promise.
+func (a *auditor) longRuns(c watched) []interval {
 	var runs []interval
 	start := 0
-	for i := 0; i <= len(bad); i++ {
-		sample := interval{a.sampleTime(first + i), a.sampleTime(first + i + 1)}
-		if i < len(bad) && bad[i] && !slices.ContainsFunc(excuses, func(e interval) bool { return !e.within(sample).empty() }) {
+	for i := 0; i <= len(c.bad); i++ {
+		if i < len(c.bad) && c.bad[i] {
 			continue
 		}
 		// Watts that arrive on the last instant are in time; at the end none did.
-		run := interval{a.sampleTime(first + start), sample.from}
-		if length := run.to - run.from; length > reuseWithin || length == reuseWithin && run.to >= a.end {
+		run := interval{a.sampleTime(c.first+start, c.period), min(a.sampleTime(c.first+i, c.period), a.end)}
+		if length := run.to - run.from; length > reuseWithin || length == reuseWithin && run.to == a.end {
 			runs = append(runs, run)
 		}
 		start = i + 1
 	}
 	return runs
-}
-
-// unhealthy returns the times that no healthy window may touch.
-func (a *auditor) unhealthy() []interval {
-	var all []interval
-	var times []int64
-	for _, f := range a.faults {
-		times = append(times, f.from, f.to)
-		if f.hampers() && anyOf(f.hit.managers) {
-			all = append(all, f.interval)
-		}
-	}
-	slices.Sort(times)
-	times = append(slices.Compact(times), never)
-	restarted := make([]bool, a.machine.Roots+1)
-	for i, at := range times[:len(times)-1] {
-		if !a.works(at, restarted) {
-			all = append(all, interval{at, times[i+1]})
-		}
-	}
-	return all
-}
-
-// works reports whether a manager and a majority of roots work at a time. It
-// keeps restarted: the roots that have not yet been up with enough others.
-func (a *auditor) works(at int64, restarted []bool) bool {
-	out, _ := a.side(nil)
-	for _, f := range a.faults {
-		if !f.holds(at) || !f.halts() && !f.hampers() {
-			continue
-		}
-		for n, hit := range f.hit.roots {
-			out.roots[n] = out.roots[n] || hit
-			restarted[n] = restarted[n] || hit && f.do == scenario.Kill
-		}
-		for n, hit := range f.hit.managers {
-			out.managers[n] = out.managers[n] || hit
-		}
-	}
-	working := 0
-	for n := 1; n <= a.machine.Roots; n++ {
-		if !out.roots[n] && !restarted[n] {
-			working++
-		}
-	}
-	if working <= a.machine.Roots/2 && anyOf(out.roots) {
-		return false
-	}
-	for n := range restarted {
-		restarted[n] = restarted[n] && out.roots[n]
-	}
-	return slices.Contains(out.managers[1:], false)
 }

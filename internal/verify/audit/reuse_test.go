@@ -24,6 +24,51 @@ func TestReuse(t *testing.T) {
 	})
 }
 
+func TestOwed(t *testing.T) {
+	// On inband a fall at 5 s lowers the bound at 5.1 s, and on bmc at 6 s.
+	const fell, slowlyFell = 5*second + 100*millisecond, 6 * second
+	checkEdges(t, []edge{
+		{"for too long", Reuse, fell, "the machine", func(r run, by int64) {
+			r.device("inband", 1, nodes)
+			r.set(1, nodes, 5*second, fell+10*second+by, 1900)
+		}},
+		{"too much", Reuse, fell, "the machine", func(r run, by int64) {
+			r.device("inband", 1, nodes)
+			r.set(1, nodes, 5*second, onward, 1990)
+			r.set(1, 1, 5*second, onward, 1990-int32(by))
+		}},
+		{"too much where one device is slow", Reuse, slowlyFell, "the machine", func(r run, by int64) {
+			r.device("bmc", 1, 1)
+			r.set(1, nodes, 5*second, onward, 1920)
+			r.set(1, 1, 5*second, onward, 1920-int32(by))
+		}},
+		{"too much to one job", Reuse, fell, "job small", func(r run, by int64) {
+			r.device("inband", 159, 160)
+			r.device("bmc", 1, 158)
+			r.set(159, 160, 5*second, onward, 2000-152)
+			r.set(160, 160, 5*second, onward, 2000-152-int32(by))
+		}},
+		{"a job on a slow device is not judged", Reuse, slowlyFell - 900*millisecond, "job small", func(r run, by int64) {
+			r.device([]string{"bmc", "inband"}[by], 159, 160)
+			r.set(159, 160, 5*second, onward, 1200)
+		}},
+		{"a want that never lasts is not owed", Reuse, 5*second + 300*millisecond, "job small", func(r run, by int64) {
+			// Inband looks back 1.32 s, which is 14 samples, and the job wants its floor for one in every 14.
+			r.device("inband", 1, nodes)
+			r.set(159, 160, 5*second, onward, 1200)
+			small := &r.Scenario.Jobs[1]
+			small.Power, small.Period = []scenario.Step{{Power: 1200}, {At: 100 * time.Millisecond, Power: 3100}}, 1400*time.Millisecond
+			if by == 1 {
+				small.Power, small.Period = []scenario.Step{{Power: 1200}, {At: 4 * time.Second, Power: 3100}}, 0
+			}
+		}},
+		{"more is asked only where demand is calm", Reuse, 5 * second, "job small", func(r run, by int64) {
+			r.Scenario.Jobs[0].Noise = []float64{0.11, 0.1}[by]
+			r.set(159, 160, 5*second, onward, 1849)
+		}},
+	})
+}
+
 func TestExcuses(t *testing.T) {
 	at := func(do scenario.Action, from, to int64, target ...string) record.Fault {
 		return record.Fault{Do: do, FromUS: zero + from*second, ToUS: zero + to*second, Target: target}
@@ -31,6 +76,11 @@ func TestExcuses(t *testing.T) {
 	drift := func(rate float64) record.Fault {
 		f := at(scenario.Drift, 12, 13, "manager:1")
 		f.Rate = &rate
+		return f
+	}
+	wiped := func(from, to int64, target ...string) record.Fault {
+		f := at(scenario.Kill, from, to, target...)
+		f.Disk = scenario.DiskEmpty
 		return f
 	}
 	cut := func(target string, from ...string) record.Fault {
@@ -57,14 +107,19 @@ func TestExcuses(t *testing.T) {
 		"an isolated root":     {false, []record.Fault{at(scenario.Cut, 12, 13, "root:1")}},
 		"no majority":          {true, []record.Fault{at(scenario.Pause, 12, 13, "root:1", "root:2")}},
 		"a majority resumed":   {false, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Pause, 2, 3, "root:2")}},
-		"a majority restarted": {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 3, "root:2")}},
-		"all restarted":        {false, []record.Fault{at(scenario.Kill, 1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
+		"a majority restarted": {false, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 8, "root:2")}},
+		"a second to restart":  {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 9, "root:2")}},
+		"a disk lost":          {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), wiped(2, 3, "root:2")}},
+		"the scenario's disk":  {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 3, "root:1")}},
+		"a lost disk refilled": {false, []record.Fault{wiped(1, 2, "root:2"), at(scenario.Kill, 3, 30, "root:3")}},
+		"all up without disks": {false, []record.Fault{wiped(1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
 	} {
 		r := tightRun(t)
 		r.set(159, 160, 5*second, 20*second, 1200)
 		r.Faults, r.Scenario.Events = c.faults, []scenario.Event{
 			{At: 12 * time.Second, Do: scenario.Drift, Rate: 0.05},
 			{At: 12 * time.Second, Do: scenario.Drift, Rate: -1},
+			{At: 2 * time.Second, Do: scenario.Kill, Disk: scenario.DiskOld, Target: []scenario.Target{{Kind: scenario.TargetRoot, N: 1}}},
 			{At: 14 * time.Second, Do: scenario.Drift, Rate: 0.05},
 		}
 		if got := r.judge().Promises[Reuse].OK; got != c.excused {

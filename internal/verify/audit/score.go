@@ -62,20 +62,21 @@ type jobSamples struct {
 	short   []bool // it was too far under its ideal
 }
 
-func (a *auditor) sampleTime(i int) int64 { return a.zero + int64(i)*SamplePeriod.Microseconds() }
-
-// samplesBefore counts the samples taken before a time.
-func (a *auditor) samplesBefore(at int64) int {
-	period := SamplePeriod.Microseconds()
-	return int((min(at, a.end) - a.zero + period - 1) / period)
+func (a *auditor) sampleTime(i int, period time.Duration) int64 {
+	return a.zero + int64(i)*period.Microseconds()
 }
 
-func (a *auditor) analyze() *Analysis {
-	jobs, w := a.Scenario.Jobs, a.world()
-	out := &Analysis{Series: make([]Sample, a.samplesBefore(a.end)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
+// samplesBefore counts the samples taken before a time.
+func (a *auditor) samplesBefore(at int64, period time.Duration) int {
+	return int((min(at, a.end) - a.zero + period.Microseconds() - 1) / period.Microseconds())
+}
+
+func (w *world) analyze() *Analysis {
+	jobs := w.Scenario.Jobs
+	out := &Analysis{Series: make([]Sample, w.samplesBefore(w.end, SamplePeriod)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
 	for i, job := range jobs {
-		first := a.samplesBefore(a.instant(job.Start))
-		count := a.samplesBefore(a.instant(job.End)) - first
+		first := w.samplesBefore(w.instant(job.Start), SamplePeriod)
+		count := w.samplesBefore(w.instant(job.End), SamplePeriod) - first
 		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count), short: make([]bool, count)}
 	}
 	// Each second is replayed on its own, and they are added up in order so that
@@ -102,9 +103,9 @@ func (a *auditor) analyze() *Analysis {
 	}
 	out.Scores = Scores{
 		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
-		ReuseMS: w.reuseWaits(), StartMS: a.startWaits(out), LowerMS: a.lowerWaits(), SpreadW: spread / max(throttled, 1),
+		ReuseMS: w.reuseWaits(), StartMS: w.startWaits(out), LowerMS: w.lowerWaits(), SpreadW: spread / max(throttled, 1),
 	}
-	out.Scores.FloorDrops, out.Scores.ChangesPerS = a.countRows()
+	out.Scores.FloorDrops, out.Scores.ChangesPerS = w.countRows()
 	return out
 }
 
@@ -120,7 +121,7 @@ func (w *world) sampleSecond(number int, out *Analysis) map[int]*JobScore {
 	r, scores := w.replay(), map[int]*JobScore{}
 	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
 	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
-		r.advance(w.sampleTime(k))
+		r.advance(w.sampleTime(k, SamplePeriod))
 		settings := r.addUp(groups)
 		var all totals
 		for g := range groups {
@@ -186,16 +187,16 @@ func (j *jobSamples) note(k int, t *totals, nodes int) {
 func (a *auditor) countRows() (drops int, changesPerSecond float64) {
 	run := interval{a.zero, a.end}
 	counts := make([]struct{ drops, changes int }, a.batches())
-	a.eachNode(func(batch, _ int, rows []record.Row) {
-		count, before := counts[batch], int32(a.machine.Min)
+	a.eachNode(func(batch, node int, rows []record.Row) {
+		count, before := counts[batch], a.sheets[node-1].Min
 		for row, tenure := range a.tenures(rows) {
 			if row.Cap > row.Floor && tenure.holds(row.UntilUS) && row.UntilUS > row.TimeUS && run.holds(row.UntilUS) {
 				count.drops++
 			}
-			if row.Cap != before && run.holds(row.TimeUS) {
+			if row.At(row.TimeUS) != before && run.holds(row.TimeUS) {
 				count.changes++
 			}
-			before = row.Cap
+			before = row.At(max(tenure.to-1, tenure.from)) // the floor, if the lease ran out
 		}
 		counts[batch] = count
 	})

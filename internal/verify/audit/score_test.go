@@ -67,6 +67,7 @@ jobs:
 	near("urgent's ideal", got.Jobs[2].IdealJ, 80*2200*10)
 	near("urgent's draw", got.Jobs[2].DrawJ, 80*(2200*10-1000*0.2))
 	near("steady's spread", got.Jobs[0].SpreadW, 400*0.5/30)
+	near("changes_per_s", s.ChangesPerS, (5*80+1)/30.0) // the write after the lapse is one
 	if s.ReuseMS != (Waits{1, 40, 40, 40}) || s.LowerMS != (Waits{1, 30, 30, 30}) || s.StartMS != (Waits{1, 200, 200, 200}) || s.FloorDrops != 1 {
 		t.Errorf("got %+v", s)
 	}
@@ -93,63 +94,49 @@ jobs:
 	}
 }
 
-func TestFillSpendsExactlyTheRoom(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		counts := rapid.SliceOfN(rapid.Int32Range(0, 5), 1, 20).Draw(t, "counts")
-		room := rapid.IntRange(0, 500).Draw(t, "room")
-		var members int32
-		for _, count := range counts {
-			members += count
+func TestIdealOfMixedRanges(t *testing.T) {
+	r := emptyRun(t, `
+duration: 1s
+machine: {nodes: 64, cap: 77150, types: [{nodes: n0002, min: 300, max: 900, idle: 300, device: bmc}]}
+jobs:
+  - {id: wide, nodes: n0001, power: 3100}
+  - {id: narrow, nodes: n0002, power: 3100}
+`)
+	// The narrow node's setting falls at time zero, and it goes on drawing the old one.
+	r.Settings.Rows[1] = []record.Row{{TimeUS: zero - second, UntilUS: zero - 500*millisecond, Cap: 800, Floor: 300}}
+	got, err := Score(r.Record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range []JobScore{{IdealJ: 1200 + 1900/2, DrawJ: 1200}, {IdealJ: 300 + 600/2, DrawJ: (800 + 300) / 2}} {
+		if job := got.Jobs[i]; math.Abs(job.IdealJ-want.IdealJ) > 1e-6 || math.Abs(job.DrawJ-want.DrawJ) > 1e-6 {
+			t.Errorf("got %+v, want %+v", job, want)
 		}
-		level, left := fill(counts, members, power.Watts(room))
-		spent := float64(left)
-		for want, count := range counts {
-			spent += float64(count) * min(float64(want), level)
-		}
-		if math.Abs(spent-float64(room)) > 1e-9 || left > 0 && !math.IsInf(level, 1) {
-			t.Fatalf("level %v with %d left accounts for %v", level, left, spent)
-		}
-	})
+	}
 }
 
-// The sweep is compared with looking at every microsecond.
-func TestSweep(t *testing.T) {
-	const length = 40
+func TestFillSpendsTheRoom(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := record.New(&scenario.Scenario{Machine: scenario.NewMachine(3, 6000)})
-		r.Run.EndUS = length
-		for i := range r.Settings.Rows {
-			at := int64(0)
-			for _, gap := range rapid.SliceOfN(rapid.Int64Range(0, 6), 0, 12).Draw(t, "gaps") {
-				at += gap
-				r.Settings.Rows[i] = append(r.Settings.Rows[i], record.Row{
-					TimeUS: at, UntilUS: at + rapid.Int64Range(-1, 7).Draw(t, "lease"),
-					Cap: rapid.SampledFrom([]int32{1200, 2000, 2001, 2800}).Draw(t, "cap"), Floor: 1200,
-				})
+		ranges := rapid.SliceOfN(rapid.Int32Range(1, wantBuckets), 1, 3).Draw(t, "ranges")
+		var w wants
+		var nodes [][2]int32
+		for range rapid.IntRange(0, 20).Draw(t, "nodes") {
+			span := rapid.SampledFrom(ranges).Draw(t, "span")
+			want := rapid.Int32Range(0, span).Draw(t, "want")
+			nodes = append(nodes, [2]int32{want, span})
+			w.count(want, span, +1)
+		}
+		room := rapid.Int64Range(0, int64(w.total.want)+5).Draw(t, "room")
+		fraction, left := w.fill(power.Watts(room))
+		spent, allowed := float64(left), 1e-6
+		for _, n := range nodes {
+			spent += min(float64(n[0]), fraction*float64(n[1]))
+			if len(ranges) > 1 {
+				allowed += float64(n[1]) / wantBuckets
 			}
 		}
-		a, _ := newAuditor(r)
-		var swept, looked [length + 1]bool
-		for _, e := range a.settingChanges().over(6000, a.judged()) {
-			for at := e.from; at < e.to; at++ {
-				swept[at] = true
-			}
-		}
-		for at := range int64(length + 1) {
-			var sum power.Watts
-			for _, rows := range r.Settings.Rows {
-				setting := power.Watts(1200)
-				for _, row := range rows {
-					if row.TimeUS <= at {
-						setting = row.At(at)
-					}
-				}
-				sum += setting
-			}
-			looked[at] = sum > 6000
-		}
-		if swept != looked {
-			t.Fatalf("swept %v\nlooked %v", swept, looked)
+		if math.Abs(spent-float64(room)) > allowed || left > 0 && !math.IsInf(fraction, 1) {
+			t.Fatalf("a fraction of %v with %d left accounts for %v", fraction, left, spent)
 		}
 	})
 }

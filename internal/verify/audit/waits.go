@@ -41,7 +41,7 @@ func (a *auditor) startWaits(scored *Analysis) Waits {
 		if samples := scored.jobs[i]; job.Start > 0 && samples.lifted {
 			until := min(a.instant(job.End), a.end)
 			if k := slices.Index(samples.started, true); k >= 0 {
-				until = a.sampleTime(samples.first + k)
+				until = a.sampleTime(samples.first+k, SamplePeriod)
 			}
 			waits = append(waits, until-a.instant(job.Start))
 		}

@@ -70,6 +70,8 @@ type Request struct {
 	Nodes    *string          `json:"nodes"` // a hostlist
 	Floor    *power.Watts     `json:"floor_w"`
 	To       *string          `json:"to"`
+	Circuit  *string          `json:"circuit"` // this and Limit are always nil: there are no circuits yet
+	Limit    *power.Watts     `json:"limit_w"`
 	SentUS   int64            `json:"sent_us"`
 	SavedUS  *int64           `json:"saved_us"`
 	DoneUS   *int64           `json:"done_us"`
@@ -104,4 +106,5 @@ type Fault struct {
 	From   []string        `json:"from"` // of a cut; empty for every other process
 	OneWay bool            `json:"one_way,omitempty"`
 	Rate   *float64        `json:"rate,omitempty"` // of a drift
+	Disk   scenario.Disk   `json:"disk,omitempty"` // of a kill
 }

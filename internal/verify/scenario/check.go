@@ -116,13 +116,11 @@ func (p *parser) event(node *yaml.Node) {
 	m.fraction("loss", e.Loss)
 	m.fraction("duplicate", e.Duplicate)
 	m.require(math.Abs(e.Rate) <= MaxDrift || e.Rate == StoppedClock, "rate", "must be from -0.05 to 0.05, or -1 to stop the clock")
-	hits := func(kinds ...TargetKind) bool {
-		return slices.ContainsFunc(e.Target, func(t Target) bool { return slices.Contains(kinds, t.Kind) })
-	}
-	m.require(e.Rate != StoppedClock || !hits(TargetNodes), "rate", "only a root's or a manager's clock can be stopped")
+	hitsNodes := slices.ContainsFunc(e.Target, func(t Target) bool { return t.Kind == TargetNodes })
+	m.require(e.Rate != StoppedClock || !hitsNodes, "rate", "only a root's or a manager's clock can be stopped")
 	if e.Do == Kill {
 		e.Disk = cmp.Or(e.Disk, DiskKept)
-		m.require(e.Disk == DiskKept || hits(TargetRoot, TargetLeader, TargetFollower, TargetAllRoots), "disk", "only a root has one")
+		m.require(e.Disk == DiskKept || slices.ContainsFunc(e.Target, Target.IsRoot), "disk", "only a root has one")
 	}
 	if m.has("for") {
 		e.For = max(e.For, time.Nanosecond) // "for: 0s" is lifted at once, not never

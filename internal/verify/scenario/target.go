@@ -29,6 +29,11 @@ type Target struct {
 	Nodes   []int // ascending
 }
 
+// IsRoot reports whether the target picks roots.
+func (t Target) IsRoot() bool {
+	return t.Kind == TargetRoot || t.Kind == TargetLeader || t.Kind == TargetFollower || t.Kind == TargetAllRoots
+}
+
 var namedTargets = map[TargetKind]string{
 	TargetLeader: "root:leader", TargetFollower: "root:follower",
 	TargetAllRoots: "root:all", TargetAllManagers: "manager:all",

@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"slices"
+
+	"wattlease/internal/verify/scenario"
+)
+
+// restartTime is how long a root that kept its disk may take to work again.
+const restartTime = second
+
+// unhealthy returns the times that no healthy window may touch.
+func (a *auditor) unhealthy() []interval {
+	var all []interval
+	var times []int64
+	for _, f := range a.faults {
+		times = append(times, f.from, f.to, f.to+restartTime)
+		if f.hampers() && anyOf(f.hit.managers) {
+			all = append(all, f.interval)
+		}
+	}
+	slices.Sort(times)
+	times = append(slices.Compact(times), never)
+	lostDisk := make([]bool, a.machine.Roots+1)
+	for i, at := range times[:len(times)-1] {
+		rootsWork := a.rootsWork(at, lostDisk)
+		if !rootsWork || !a.aManagerWorks(at) {
+			all = append(all, interval{at, times[i+1]})
+		}
+	}
+	return all
+}
+
+// disables reports whether the processes that a fault hits cannot work at a time.
+func (f *fault) disables(at int64) bool { return f.holds(at) && (f.halts() || f.hampers()) }
+
+func (a *auditor) aManagerWorks(at int64) bool {
+	out := make([]bool, a.machine.Managers+1)
+	for i := range a.faults {
+		if f := &a.faults[i]; f.disables(at) {
+			for n, hit := range f.hit.managers {
+				out[n] = out[n] || hit
+			}
+		}
+	}
+	return slices.Contains(out[1:], false)
+}
+
+// rootsWork reports whether a majority of roots work at a time. It keeps lostDisk: the roots
+// that were killed with their disks, and have not since been up with enough others.
+func (a *auditor) rootsWork(at int64, lostDisk []bool) bool {
+	out, starting := make([]bool, len(lostDisk)), make([]bool, len(lostDisk))
+	for i := range a.faults {
+		f := &a.faults[i]
+		killed := f.do == scenario.Kill && interval{f.from, f.to + restartTime}.holds(at)
+		for n, hit := range f.hit.roots {
+			out[n] = out[n] || hit && f.disables(at)
+			starting[n] = starting[n] || hit && killed && !f.losesDisk[n]
+			lostDisk[n] = lostDisk[n] || f.losesDisk[n] && f.holds(at)
+		}
+	}
+	hasMajority := func() bool {
+		working := 0
+		for n := 1; n <= a.machine.Roots; n++ {
+			if !out[n] && !starting[n] && !lostDisk[n] {
+				working++
+			}
+		}
+		return working > a.machine.Roots/2
+	}
+	if hasMajority() || !anyOf(out) {
+		for n := range lostDisk {
+			lostDisk[n] = lostDisk[n] && out[n]
+		}
+	}
+	return hasMajority()
+}
