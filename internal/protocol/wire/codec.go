@@ -26,8 +26,11 @@ const (
 	pageBytes = MaxMessage - 130
 )
 
-// ErrMalformed is returned for bytes that no Encoder writes.
-var ErrMalformed = errors.New("malformed message")
+// The reasons for which a Decoder refuses bytes.
+var (
+	ErrMalformed   = errors.New("malformed message")       // no Encoder writes them
+	ErrUnknownKind = errors.New("unknown kind of message") // a later version's Encoder may
+)
 
 // Encoder encodes messages without allocating.
 type Encoder struct{ c codec }
@@ -40,32 +43,57 @@ func (e *Encoder) Append(buf []byte, m Message) []byte {
 }
 
 // Decoder decodes messages into storage that it reuses.
+//
+// A message, and an item of a list, may gain fields at its end, and a set of flags
+// may gain flags. An older Decoder skips them, and a newer one reads those that are
+// missing as zero. So a new field's zero must mean what its absence did. Parts that
+// messages share, such as Tenure, have no end of their own and cannot grow.
 type Decoder struct {
 	c        codec
-	messages [KindReadings + 1]Message
+	messages []Message // by kind
 }
 
 // Decode returns the message in data, which is valid until the next call.
 // Its strings may be kept.
 func (d *Decoder) Decode(data []byte) (Message, error) {
-	if d.messages[KindAnnounce] == nil {
-		for _, m := range []Message{
-			&Announce{}, &Call{}, &Report{}, &Grant{}, &Hello{}, &Welcome{},
-			&Summary{}, &Offer{}, &Revoke{}, &Roster{}, &Progress{}, &Readings{},
-		} {
-			d.messages[m.Route().Kind] = m
+	if len(data) == 0 || len(data) > MaxMessage {
+		return nil, ErrMalformed
+	}
+	m := d.read(data)
+	switch {
+	case m == nil:
+		return nil, ErrUnknownKind
+	case d.c.bad:
+		return nil, ErrMalformed
+	}
+	return m, nil
+}
+
+// Route returns the route of a message that another version may have encoded, or
+// the zero Route. Every message starts with its kind and its node or manager.
+func (d *Decoder) Route(data []byte) Route {
+	if m := d.read(data); m != nil {
+		return m.Route()
+	}
+	return Route{}
+}
+
+// read decodes as much as makes sense. It returns nil for an unknown kind.
+func (d *Decoder) read(data []byte) Message {
+	if d.messages == nil {
+		d.messages = []Message{
+			KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
+			KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
+			KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		}
 	}
-	if len(data) == 0 || len(data) > MaxMessage || data[0] == 0 || int(data[0]) >= len(d.messages) {
-		return nil, ErrMalformed
+	if len(data) == 0 || int(data[0]) >= len(d.messages) || d.messages[data[0]] == nil {
+		return nil
 	}
 	m := d.messages[data[0]]
 	d.c = codec{buf: data[1:], decoding: true}
 	m.fields(&d.c)
-	if d.c.bad || len(d.c.buf) > 0 {
-		return nil, ErrMalformed
-	}
-	return m, nil
+	return m
 }
 
 type item[T any] interface {
@@ -80,13 +108,13 @@ func Pages[T any, P item[T]](items []T) iter.Seq2[uint32, []T] {
 		c := codec{buf: make([]byte, 0, 2*pageBytes)}
 		first := 0
 		for i := range items {
-			before := len(c.buf)
-			P(&items[i]).fields(&c)
+			framed(&c, P(&items[i]))
 			if len(c.buf) > pageBytes {
 				if !yield(uint32(first), items[first:i]) {
 					return
 				}
-				first, c.buf = i, c.buf[:len(c.buf)-before]
+				first, c = i, codec{buf: c.buf[:0]}
+				framed(&c, P(&items[i])) // again, since it may be longer with no item before it
 			}
 		}
 		yield(uint32(first), items[first:])
@@ -98,6 +126,7 @@ type codec struct {
 	buf      []byte
 	decoding bool
 	bad      bool
+	previous hardware // of the last Member in this message
 }
 
 func number[T ~uint8 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, v *T) {
@@ -107,7 +136,8 @@ func number[T ~uint8 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, v *T) {
 	}
 	x, n := binary.Uvarint(c.buf)
 	*v = T(x)
-	if n <= 0 || uint64(*v) != x {
+	absent := len(c.buf) == 0 // the sender does not know this field, and x and n are 0
+	if n <= 0 && !absent || uint64(*v) != x {
 		c.fail()
 		return
 	}
@@ -149,7 +179,7 @@ func (c *codec) name(s *string) {
 }
 
 func (c *codec) flags(flags ...*bool) {
-	var bits uint8
+	var bits uint64
 	for i, f := range flags {
 		if *f {
 			bits |= 1 << i
@@ -169,6 +199,8 @@ func (c *codec) addr(a *netip.AddrPort) {
 	n := c.length(len(b), len(scratch))
 	if !c.decoding {
 		c.buf = append(c.buf, b...)
+	} else if n == 0 {
+		*a = netip.AddrPort{}
 	} else if a.UnmarshalBinary(c.take(n)) != nil {
 		c.fail()
 	}
@@ -207,6 +239,28 @@ func list[T any, P item[T]](c *codec, items *[]T) {
 		*items = slices.Grow((*items)[:0], n)[:n]
 	}
 	for i := range *items {
-		P(&(*items)[i]).fields(c)
+		framed(c, P(&(*items)[i]))
 	}
+}
+
+// framed codes a list's item after its length, so that a reader can skip fields that it does not know.
+func framed[T any, P item[T]](c *codec, item P) {
+	if c.decoding {
+		frame := c.take(c.length(0, MaxMessage))
+		rest := c.buf
+		c.buf = frame
+		item.fields(c)
+		c.buf = rest
+		return
+	}
+	start := len(c.buf)
+	c.buf = append(c.buf, 0) // nearly every length takes one byte
+	item.fields(c)
+	n := len(c.buf) - start - 1
+	if n < 0x80 {
+		c.buf[start] = byte(n)
+		return
+	}
+	var length [binary.MaxVarintLen16]byte
+	c.buf = slices.Replace(c.buf, start, start+1, binary.AppendUvarint(length[:0], uint64(n))...)
 }

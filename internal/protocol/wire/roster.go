@@ -1,11 +1,20 @@
 package wire
 
+import "wattlease/internal/base/datasheet"
+
+// hardware is what neighbours in a roster nearly always have in common.
+type hardware struct {
+	datasheet.Range
+	datasheet.Timing
+}
+
 func (m *Roster) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Page.fields(c)
 	list(c, &m.Members)
 }
 
+// A member has its range and timing only if they differ from those of the one before it.
 func (m *Member) fields(c *codec) {
 	c.name(&m.Node)
 	c.addr(&m.Addr)
@@ -13,10 +22,16 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.Leaving)
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
-	c.flags(&m.FloorPending)
+	differs := hardware{m.Range, m.Timing} != c.previous
+	c.flags(&m.FloorPending, &differs)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
-	c.settings(&m.Range)
-	c.timing(&m.Timing)
+	if differs {
+		c.settings(&m.Range)
+		c.timing(&m.Timing)
+		c.previous = hardware{m.Range, m.Timing}
+	} else if c.decoding {
+		m.Range, m.Timing = c.previous.Range, c.previous.Timing
+	}
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -10,7 +11,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
@@ -85,15 +88,15 @@ func encode(m Message) []byte { return new(Encoder).Append(nil, m) }
 func TestEveryFieldSurvivesARoundTrip(t *testing.T) {
 	f := filler{rand.New(rand.NewPCG(1, 2))}
 	var d Decoder // reused, so that nothing of one message may show in the next
-	if len(f.messages()) != len(d.messages)-1 {
-		t.Fatal("a kind of message is not tested")
-	}
 	for range 300 {
 		for _, m := range f.messages() {
 			if got, err := d.Decode(encode(m)); err != nil || !reflect.DeepEqual(got, m) {
 				t.Fatalf("%+v came back as %+v, %v", m, got, err)
 			}
 		}
+	}
+	if len(f.messages()) != len(d.messages)-1 {
+		t.Error("a kind of message is not tested")
 	}
 }
 
@@ -138,24 +141,163 @@ func TestPagesFitBesideTheLongestHeader(t *testing.T) {
 
 func TestMalformedMessagesAreRefused(t *testing.T) {
 	bad := [][]byte{
-		{0}, {255},
+		{}, {byte(KindCall), 3, 'a', 'b'}, {byte(KindCall), 1, 'a', 0x80},
+		append(encode(&Revoke{}), make([]byte, MaxMessage)...),
+		bytes.TrimSuffix(encode(&Progress{Steps: []Step{{Floor: 9}}}), []byte{9}),
 		encode(&Report{Want: -1}), encode(&Report{Draw: maxWatts + 1}),
 		encode(&Offer{Level: water.Level(math.NaN())}),
 		encode(&Summary{Wants: water.Curve{5, 4}}),
 		encode(&Call{Node: strings.Repeat("x", MaxName+1)}),
-	}
-	for _, m := range (filler{}).messages() {
-		whole := encode(m)
-		for n := range whole {
-			bad = append(bad, whole[:n])
-		}
-		bad = append(bad, append(slices.Clone(whole), 0))
 	}
 	var d Decoder
 	for _, data := range bad {
 		if m, err := d.Decode(data); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%x was taken for %+v", data, m)
 		}
+	}
+}
+
+func TestUnknownKindsAreToldApart(t *testing.T) {
+	for _, kind := range []byte{0, 255} {
+		if _, err := new(Decoder).Decode([]byte{kind, 1, 2}); !errors.Is(err, ErrUnknownKind) {
+			t.Errorf("kind %d: %v", kind, err)
+		}
+	}
+}
+
+// later is a Progress as a later version might have it, and laterStep its Step.
+type later struct {
+	Progress
+	Steps []laterStep
+	added
+}
+
+type laterStep struct {
+	Step
+	added
+}
+
+// added has a field of each encoding.
+type added struct {
+	Name  string
+	Addr  netip.AddrPort
+	Watts power.Watts
+	Level water.Level
+	Float float64
+	Flag  bool
+	Steps []Step
+}
+
+func (a *added) fields(c *codec) {
+	c.name(&a.Name)
+	c.addr(&a.Addr)
+	c.watts(&a.Watts)
+	c.level(&a.Level)
+	c.float(&a.Float)
+	c.flags(&a.Flag)
+	list(c, &a.Steps)
+}
+
+func (s *laterStep) fields(c *codec) {
+	s.Step.fields(c)
+	s.added.fields(c)
+}
+
+func (m *later) fields(c *codec) {
+	m.Tenure.fields(c)
+	list(c, &m.Steps)
+	m.added.fields(c)
+}
+
+func TestMessagesAndItemsCanGainFields(t *testing.T) {
+	old, extra := filled[Progress](filler{}), *filled[added](filler{})
+	newer := &later{Progress{Tenure: old.Tenure}, []laterStep{{old.Steps[0], extra}, {old.Steps[1], extra}}, extra}
+	if got, err := new(Decoder).Decode(encode(newer)); err != nil || !reflect.DeepEqual(got, old) {
+		t.Errorf("an older reader got %+v, %v", got, err)
+	}
+	c := codec{buf: encode(old)[1:], decoding: true}
+	newer.fields(&c) // over the values that it had, as a Decoder would
+	none := added{Steps: []Step{}}
+	want := &later{Progress{Tenure: old.Tenure}, []laterStep{{old.Steps[0], none}, {old.Steps[1], none}}, none}
+	if c.bad || !reflect.DeepEqual(newer, want) {
+		t.Errorf("a newer reader got %+v", newer)
+	}
+	for _, m := range (filler{}).messages() {
+		if got, err := new(Decoder).Decode(append(encode(m), 1, 2, 3)); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%T with more fields: %+v, %v", m, got, err)
+		}
+	}
+}
+
+func TestFlagsCanGainFlags(t *testing.T) {
+	var c codec
+	c.flags(slices.Repeat([]*bool{new(true)}, 20)...)
+	var first bool
+	c.decoding = true
+	if c.flags(&first); c.bad || !first || len(c.buf) > 0 {
+		t.Errorf("got %v, and left %+v", first, c)
+	}
+}
+
+// enclave returns the members of an ordinary enclave, in runs of one kind of hardware.
+func enclave(run int) []Member {
+	members := make([]Member, 256)
+	for i := range members {
+		members[i] = Member{
+			Node: fmt.Sprintf("n%04d", i), Addr: netip.MustParseAddrPort("10.0.0.1:7401"), Joined: 2, Floor: 1200, FloorVersion: 2, Job: 5000,
+			Hardware: math.MaxUint32, Range: datasheet.Range{Min: 1200, Max: 3100 + power.Watts(i/run)},
+			Timing: datasheet.Timing{Write: time.Second / 2, Settle: time.Second, Sample: time.Second, Window: time.Second},
+		}
+	}
+	return members
+}
+
+func rosterBytes(t *testing.T, members []Member) (total int) {
+	for _, page := range Pages(members) {
+		data := encode(&Roster{Members: page})
+		if got, err := new(Decoder).Decode(data); err != nil || !reflect.DeepEqual(got, &Roster{Members: page}) {
+			t.Fatalf("%+v came back as %+v, %v", page, got, err)
+		}
+		total += len(data)
+	}
+	return total
+}
+
+func TestNeighboursShareTheirHardware(t *testing.T) {
+	bare := enclave(256)
+	for i := range bare {
+		bare[i].Range, bare[i].Timing = datasheet.Range{}, datasheet.Timing{}
+	}
+	least := rosterBytes(t, bare)
+	for _, run := range []int{256, 100} {
+		if more := rosterBytes(t, enclave(run)) - least; more > 256*3/2 {
+			t.Errorf("in runs of %d, hardware takes %d bytes on top of %d", run, more, least)
+		}
+	}
+	t.Logf("%d bytes without hardware, %d with one kind, %d if all differ", least, rosterBytes(t, enclave(256)), rosterBytes(t, enclave(1)))
+}
+
+func recode(tb testing.TB) func() {
+	var e Encoder
+	var d Decoder
+	roster, buf := &Roster{Members: enclave(256)[:30]}, make([]byte, 0, MaxMessage)
+	return func() {
+		if _, err := d.Decode(e.Append(buf, roster)); err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
+func TestListsDoNotAllocate(t *testing.T) {
+	if n := testing.AllocsPerRun(100, recode(t)); n > 0 {
+		t.Errorf("%v allocations", n)
+	}
+}
+
+func BenchmarkRosterPage(b *testing.B) {
+	f := recode(b)
+	for b.Loop() {
+		f()
 	}
 }
 
