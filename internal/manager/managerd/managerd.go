@@ -16,20 +16,23 @@ import (
 )
 
 const (
-	lookEvery  = 500 * time.Millisecond
-	leaderless = time.Second // longer than an ordinary election
+	lookEvery    = 500 * time.Millisecond
+	leaderless   = time.Second // longer than an ordinary election
+	patientLooks = 10          // after which a new manager says that it has found no leader
 )
 
 // Config describes a manager process.
 type Config struct {
-	ID      uint32
-	Addr    netip.AddrPort
-	Secret  seal.Key
-	Roots   []netip.AddrPort
-	Monitor string       // TCP address for metrics and health; "" for none
-	Log     *slog.Logger // nil for none
+	ID        uint32
+	Addr      netip.AddrPort
+	Secret    seal.Key
+	RootHosts []string         // each root's IP:port or host:port
+	Roots     []netip.AddrPort // in place of RootHosts, until its callers have moved
+	Monitor   string           // TCP address for metrics and health; "" for none
+	Log       *slog.Logger     // nil for none
 
-	// Only the lab sets these.
+	// Only the lab and tests set these.
+	Lookup datagram.Lookup
 	Clock  clock.Clock
 	Filter datagram.Filter
 }
@@ -39,16 +42,20 @@ func Run(ctx context.Context, config Config) error {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	for _, addr := range config.Roots {
+		config.RootHosts = append(config.RootHosts, addr.String())
+	}
 	loop, err := datagram.Listen(datagram.Config{
 		Addrs: []netip.AddrPort{config.Addr}, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
+		Roots: config.RootHosts, Lookup: config.Lookup,
 	})
 	if err != nil {
 		return err
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: config.Roots}, loop.Outbox(0)), log: config.Log}
+	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, loop.Outbox(0)), log: config.Log}
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config.Monitor, loop, h)
 		if err != nil {
@@ -67,10 +74,11 @@ type status struct {
 }
 
 type handler struct {
-	manager  *manager.Manager
-	log      *slog.Logger
-	nextLook clock.Time
-	status   status
+	manager    *manager.Manager
+	log        *slog.Logger
+	nextLook   clock.Time
+	status     status
+	unledLooks int // since the start, until a root leader first answers
 }
 
 func (h *handler) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
@@ -95,6 +103,11 @@ func (h *handler) look(now clock.Time) {
 		h.log.Info("a root leader answers")
 	case old.led && !h.status.led:
 		h.log.Warn("no root leader answers; nodes fall to their floors unless one does within seconds")
+	case stats.Welcomed == 0:
+		h.unledLooks++
+		if h.unledLooks == patientLooks {
+			h.log.Warn("no root leader has answered yet; check that the roots run, can be reached, and have this version of wattlease")
+		}
 	}
 	if stats.Enclaves != old.Enclaves {
 		h.log.Info("serving", "enclaves", stats.Enclaves, "nodes", stats.Nodes)

@@ -1,6 +1,9 @@
 package managerd
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -8,6 +11,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"wattlease/internal/base/clock"
@@ -48,6 +52,7 @@ func call(t *testing.T, method, url string) (int, string) {
 }
 
 // start runs a manager under a root that does not lead yet, and returns its monitor's URL.
+// That root's name resolves only at the second try, and the other's never does.
 func start(t *testing.T) (root *leader, url string) {
 	secret, loopback := seal.Key{1}, netip.MustParseAddrPort("127.0.0.1:0")
 	loop, err := datagram.Listen(datagram.Config{Addrs: []netip.AddrPort{loopback}, Sealer: seal.ForRoot(secret)})
@@ -62,11 +67,21 @@ func start(t *testing.T) (root *leader, url string) {
 		}
 		return a
 	}}))
+	var asked atomic.Bool
+	lookup := func(_ context.Context, host string) ([]netip.Addr, error) {
+		if host == "late" && asked.Swap(true) {
+			return []netip.Addr{loopback.Addr()}, nil
+		}
+		return nil, errors.New("no such host")
+	}
 	var running sync.WaitGroup
 	running.Go(func() { _ = loop.Run(t.Context(), root) })
 	running.Go(func() {
 		defer close(monitor)
-		config := Config{ID: 1, Addr: loopback, Secret: secret, Roots: []netip.AddrPort{loop.Addr(0)}, Monitor: loopback.String(), Log: log}
+		config := Config{
+			ID: 1, Addr: loopback, Secret: secret, Monitor: loopback.String(), Log: log,
+			RootHosts: []string{"gone:1", fmt.Sprint("late:", loop.Addr(0).Port())}, Lookup: lookup,
+		}
 		if err := Run(t.Context(), config); err != nil {
 			t.Error(err)
 		}

@@ -4,6 +4,7 @@
 package datagram
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,10 @@ type Config struct {
 	Log    *slog.Logger // nil for none
 	Filter Filter
 
+	// Roots has each root's IP:port or host:port; see Loop.Roots.
+	Roots  []string
+	Lookup Lookup // nil for the system's resolver
+
 	// Commit, if set, is called after each turn and before any datagram leaves.
 	// An error ends the loop with nothing more sent.
 	Commit func() error
@@ -82,6 +87,9 @@ type Loop struct {
 	counters counters
 	delayed  delayLine
 	failure  error
+
+	roots     []netip.AddrPort
+	rootNames []rootName
 
 	in, out *batch
 	queued  int            // slots of out in use
@@ -101,16 +109,20 @@ func Listen(config Config) (*Loop, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Steady{}
 	}
+	if config.Lookup == nil {
+		config.Lookup = systemLookup
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	p, err := newPoller()
 	if err != nil {
 		return nil, fmt.Errorf("start the event loop: %w", err)
 	}
 	l := &Loop{
 		config: config, poller: p, in: newBatch(), out: newBatch(),
-		counters: counters{dropped: map[string]uint64{}, warned: map[string]time.Time{}},
+		counters: counters{dropped: map[string]*drops{}},
 		posts:    make(chan func(), maxPosts), stopped: make(chan struct{}),
 	}
-	if err := l.open(); err != nil {
+	if err := errors.Join(l.parseRoots(), l.open()); err != nil {
 		l.Close()
 		return nil, err
 	}
@@ -125,10 +137,8 @@ func (l *Loop) open() error {
 	}
 	for i, s := range l.sockets {
 		if s.buffer < l.config.Buffer {
-			if l.config.Log != nil {
-				l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
-					slog.Int("bytes", s.buffer), slog.Int("wanted", l.config.Buffer))
-			}
+			l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
+				slog.Int("bytes", s.buffer), slog.Int("wanted", l.config.Buffer))
 			if err := l.widen(i, min(l.config.Buffer/max(s.buffer, 1), widest)); err != nil {
 				return err
 			}
@@ -204,6 +214,9 @@ func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
 func (l *Loop) Run(ctx context.Context, h Handler) error {
 	defer close(l.stopped)
 	defer context.AfterFunc(ctx, l.Wake)()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.findRoots(ctx)
 	l.handler = h
 	err := l.poller.run(func() (stop bool) {
 		for turns := 1; ; turns++ {
@@ -270,7 +283,7 @@ func (l *Loop) receive(s *socket) int {
 func (l *Loop) deliver(p Packet, data []byte, now clock.Time) {
 	m, err := l.config.Sealer.Open(data)
 	if err != nil {
-		l.drop(err.Error(), p.Peer, err)
+		l.refuse(p.Peer, err)
 		return
 	}
 	l.counters.received.Add(1)

@@ -20,6 +20,9 @@ type outbox struct {
 }
 
 func (o outbox) Send(to netip.AddrPort, m wire.Message) {
+	if m.Route().To == wire.RoleRoot {
+		o.useRoots()
+	}
 	if !to.IsValid() { // the kernel would take the zero address for this machine
 		return
 	}

@@ -1,51 +1,125 @@
 package datagram
 
 import (
+	"errors"
 	"log/slog"
-	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"wattlease/internal/protocol/seal"
 )
 
-// warnEvery spaces the log lines about lost datagrams, which anyone can cause.
-const warnEvery = 10 * time.Second
+const (
+	// Anyone can cause a lost datagram, so the gap between log lines about one reason
+	// doubles from the first to the last. It starts again after a quiet lastWarnGap.
+	firstWarnGap, lastWarnGap = 10 * time.Second, time.Hour
+
+	// A peer of another version is listed until it has been silent for mismatchFor,
+	// which outlasts several of a node's announcements. maxMismatches are kept.
+	mismatchFor   = 15 * time.Second
+	maxMismatches = 32
+)
 
 // Stats counts a loop's datagrams since it started.
 type Stats struct {
 	Received uint64 // authentic and fresh
 	Sent     uint64
 	Dropped  map[string]uint64 // by reason, such as "replayed" or "unsent"
+
+	// Mismatches lists some of the peers that have lately sent authentic datagrams of
+	// another version.
+	Mismatches []Mismatch
+}
+
+// Mismatch is a peer that has the cluster's keys, but runs a version that cannot be understood.
+type Mismatch struct {
+	seal.VersionError
+	Peer netip.AddrPort
+
+	heard time.Time
 }
 
 type counters struct {
 	received, sent atomic.Uint64
 
-	mu      sync.Mutex
-	dropped map[string]uint64
-	warned  map[string]time.Time
+	mu         sync.Mutex
+	dropped    map[string]*drops
+	mismatches []Mismatch
+}
+
+// drops counts the datagrams lost for one reason.
+type drops struct {
+	total        uint64
+	last, warned time.Time
+	gap          time.Duration
 }
 
 // Stats may be called from any goroutine.
 func (l *Loop) Stats() Stats {
-	l.counters.mu.Lock()
-	defer l.counters.mu.Unlock()
-	return Stats{l.counters.received.Load(), l.counters.sent.Load(), maps.Clone(l.counters.dropped)}
+	c := &l.counters
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forgetMismatches(time.Now())
+	s := Stats{Received: c.received.Load(), Sent: c.sent.Load(), Dropped: map[string]uint64{}, Mismatches: slices.Clone(c.mismatches)}
+	for reason, d := range c.dropped {
+		s.Dropped[reason] = d.total
+	}
+	return s
+}
+
+// refuse counts a datagram that did not open.
+func (l *Loop) refuse(peer netip.AddrPort, cause error) {
+	if other, ok := errors.AsType[seal.VersionError](cause); ok {
+		l.counters.noteMismatch(Mismatch{other, peer, time.Now()})
+		l.drop("other version", peer, cause)
+		return
+	}
+	l.drop(cause.Error(), peer, cause)
 }
 
 // drop counts a lost datagram. It also logs one now and then, since a wrong key
-// or a missing route shows in no other way.
+// or a missing route shows in no other way. There are only a few reasons.
 func (l *Loop) drop(reason string, peer netip.AddrPort, cause error) {
-	c := &l.counters
-	c.mu.Lock()
-	c.dropped[reason]++
-	total, warn := c.dropped[reason], time.Since(c.warned[reason]) >= warnEvery
+	total, warn := l.counters.count(reason, time.Now())
 	if warn {
-		c.warned[reason] = time.Now()
-	}
-	c.mu.Unlock()
-	if warn && l.config.Log != nil {
 		l.config.Log.Warn("dropped a datagram", slog.Any("cause", cause), slog.Any("peer", peer), slog.Uint64("total", total))
 	}
+}
+
+func (c *counters) count(reason string, now time.Time) (total uint64, warn bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d := c.dropped[reason]
+	if d == nil {
+		d = new(drops)
+		c.dropped[reason] = d
+	}
+	if now.Sub(d.last) >= lastWarnGap {
+		d.gap = 0
+	}
+	d.total, d.last = d.total+1, now
+	if now.Sub(d.warned) < d.gap {
+		return d.total, false
+	}
+	d.warned, d.gap = now, min(max(2*d.gap, firstWarnGap), lastWarnGap)
+	return d.total, true
+}
+
+func (c *counters) noteMismatch(m Mismatch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forgetMismatches(m.heard)
+	i := slices.IndexFunc(c.mismatches, func(old Mismatch) bool { return old.Sender == m.Sender })
+	if i >= 0 {
+		c.mismatches[i] = m
+	} else if len(c.mismatches) < maxMismatches {
+		c.mismatches = append(c.mismatches, m)
+	}
+}
+
+func (c *counters) forgetMismatches(now time.Time) {
+	c.mismatches = slices.DeleteFunc(c.mismatches, func(m Mismatch) bool { return now.Sub(m.heard) > mismatchFor })
 }

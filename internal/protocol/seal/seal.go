@@ -3,6 +3,10 @@
 // A datagram is a version byte, the sender's run (8 bytes), a counter (8 bytes),
 // the encoded message, and the first 16 bytes of the HMAC-SHA256 of all that.
 // The key is that of the node or manager that the message's route names.
+//
+// Messages gain fields and kinds within one version. Across versions this layout
+// stays, as do a message's first two parts, its kind and its node or manager, so
+// that a peer of another version can be told from a stranger.
 package seal
 
 import (
@@ -10,9 +14,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"math/rand/v2"
 
+	"wattlease/internal/base/text"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -20,7 +26,7 @@ const (
 	// MaxDatagram is the longest datagram, in bytes. It fits any IPv6 path.
 	MaxDatagram = 1200
 
-	version    = 1
+	version    = 2
 	headerSize = 1 + 8 + 8
 	tagSize    = 16
 
@@ -31,11 +37,27 @@ const (
 var (
 	ErrOversized    = errors.New("oversized")
 	ErrVersion      = errors.New("unknown version")
+	ErrKind         = errors.New("unknown kind")
 	ErrMalformed    = errors.New("malformed")
 	ErrMisaddressed = errors.New("misaddressed")
 	ErrSignature    = errors.New("bad signature")
 	ErrReplayed     = errors.New("replayed")
 )
+
+// VersionError is the reason for refusing an authentic datagram of another version.
+// One that is not authentic gets ErrVersion.
+type VersionError struct {
+	Sender  string // such as "node n0001", "manager 3" or "a root"
+	Version uint8
+}
+
+func (e VersionError) Error() string {
+	age := "an older"
+	if e.Version > version {
+		age = "a newer"
+	}
+	return fmt.Sprintf("%s runs %s wattlease, with datagram version %d where this one has %d", e.Sender, age, e.Version, version)
+}
 
 // channel is the state kept for one key. Counting for each key, not for each
 // sender, keeps a receiver's window small however many others the sender has.
@@ -117,14 +139,34 @@ func (s *Sealer) Open(datagram []byte) (wire.Message, error) {
 	case len(datagram) <= headerSize+tagSize:
 		return nil, ErrMalformed
 	case datagram[0] != version:
-		return nil, ErrVersion
+		return nil, s.otherVersion(datagram)
 	}
-	signed, tag := datagram[:len(datagram)-tagSize], datagram[len(datagram)-tagSize:]
-	m, err := s.decoder.Decode(signed[headerSize:])
-	if err != nil {
+	m, err := s.decoder.Decode(body(datagram))
+	if errors.Is(err, wire.ErrUnknownKind) {
+		return nil, ErrKind
+	} else if err != nil {
 		return nil, ErrMalformed
 	}
 	route := m.Route()
+	c, err := s.verify(route, datagram)
+	if err != nil {
+		return nil, err
+	}
+	limits := managerMemory
+	if usesNodeKey(route) {
+		limits = nodeMemory
+	}
+	run, counter := binary.BigEndian.Uint64(datagram[1:]), binary.BigEndian.Uint64(datagram[9:])
+	if !c.heard.of(run, limits).admit(counter) {
+		return nil, ErrReplayed
+	}
+	return m, nil
+}
+
+func body(datagram []byte) []byte { return datagram[headerSize : len(datagram)-tagSize] }
+
+// verify checks that a datagram is meant for this process, and signed with its route's key.
+func (s *Sealer) verify(route wire.Route, datagram []byte) (*channel, error) {
 	if route.To != s.role {
 		return nil, ErrMisaddressed
 	}
@@ -132,21 +174,33 @@ func (s *Sealer) Open(datagram []byte) (wire.Message, error) {
 	if c == nil {
 		return nil, ErrMisaddressed
 	}
+	signed, tag := datagram[:len(datagram)-tagSize], datagram[len(datagram)-tagSize:]
 	if !hmac.Equal(tag, s.tag(c, signed)) {
 		return nil, ErrSignature
 	}
 	if !known { // only now, so that forged names take no memory
 		s.keep(route, c)
 	}
-	limits := managerMemory
-	if usesNodeKey(route) {
-		limits = nodeMemory
+	return c, nil
+}
+
+// otherVersion names the sender only if it holds a key. Otherwise any stray
+// datagram could make operators look for a machine that was never upgraded.
+func (s *Sealer) otherVersion(datagram []byte) error {
+	route := s.decoder.Route(body(datagram))
+	if _, err := s.verify(route, datagram); err != nil {
+		return ErrVersion
 	}
-	run, counter := binary.BigEndian.Uint64(signed[1:]), binary.BigEndian.Uint64(signed[9:])
-	if !c.heard.of(run, limits).admit(counter) {
-		return nil, ErrReplayed
+	sender := "a root"
+	switch {
+	case route.From == wire.RoleNode:
+		sender = "node " + text.Printable(route.Node)
+	case route.To == wire.RoleNode:
+		sender = "a manager"
+	case route.From == wire.RoleManager:
+		sender = fmt.Sprint("manager ", route.Manager)
 	}
-	return m, nil
+	return VersionError{sender, datagram[0]}
 }
 
 func usesNodeKey(r wire.Route) bool { return r.From == wire.RoleNode || r.To == wire.RoleNode }

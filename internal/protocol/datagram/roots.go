@@ -1,0 +1,139 @@
+package datagram
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// startWait is how long a starting loop waits for the roots' names. A working
+	// name server answers sooner, so the first messages reach every root; a silent
+	// one costs no more than this.
+	startWait = 50 * time.Millisecond
+
+	// A name is looked up again only when something has been sent to the roots since,
+	// so that thousands of nodes that hold leases ask the name server nothing. The gap
+	// doubles from the first to the last: it trades a quick find against its load.
+	firstLookupGap, lastLookupGap = 250 * time.Millisecond, 10 * time.Second
+)
+
+// Lookup returns a host's addresses.
+type Lookup func(ctx context.Context, host string) ([]netip.Addr, error)
+
+func systemLookup(ctx context.Context, host string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+}
+
+// rootName is a root that is known by its host's name.
+type rootName struct {
+	index      int // into Config.Roots
+	host, port string
+	used       chan struct{} // holds a token if a root was sent something since the last lookup
+}
+
+// Roots returns the addresses of Config.Roots, for use on the loop's goroutine.
+// The loop updates this very slice as names resolve or move, so keep it and not a
+// copy. A root that has not been found has the zero address, which an Outbox ignores.
+func (l *Loop) Roots() []netip.AddrPort { return l.roots }
+
+func (l *Loop) parseRoots() error {
+	l.roots = make([]netip.AddrPort, len(l.config.Roots))
+	for i, root := range l.config.Roots {
+		if addr, err := netip.ParseAddrPort(root); err == nil {
+			l.roots[i] = addr
+			continue
+		}
+		host, port, err := net.SplitHostPort(root)
+		if err != nil {
+			return err
+		}
+		l.rootNames = append(l.rootNames, rootName{i, host, port, make(chan struct{}, 1)})
+	}
+	return nil
+}
+
+// findRoots follows each name on a goroutine of its own, so that one which does
+// not resolve delays no other. They end with ctx.
+func (l *Loop) findRoots(ctx context.Context) {
+	starting, cancel := context.WithTimeout(ctx, startWait)
+	defer cancel()
+	tried := make(chan struct{}, len(l.rootNames))
+	for _, name := range l.rootNames {
+		go l.follow(ctx, name, sync.OnceFunc(func() { tried <- struct{}{} }))
+	}
+	for range l.rootNames {
+		select {
+		case <-tried:
+		case <-starting.Done():
+		}
+	}
+}
+
+// follow keeps one root's address up to date. While lookups fail, the last
+// address stays in use.
+func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
+	log := l.config.Log.With(slog.Int("root", name.index+1), slog.String("name", name.host))
+	var known netip.AddrPort
+	var failing bool
+	for gap := firstLookupGap; ; gap = min(2*gap, lastLookupGap) {
+		addr, err := name.resolve(ctx, l.config.Lookup)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil && !failing:
+			log.Warn("a root's name does not resolve; going on, and trying again", slog.Any("cause", err))
+		case err == nil && (failing || addr != known):
+			log.Info("found a root", slog.Any("address", addr))
+			known = addr
+			_ = l.Post(ctx, func() { l.roots[name.index] = addr }) // fails only if the loop has ended
+		}
+		failing = err != nil
+		tried()
+		if !name.await(ctx, gap) {
+			return
+		}
+	}
+}
+
+// resolve prefers IPv4.
+func (n rootName) resolve(ctx context.Context, lookup Lookup) (netip.AddrPort, error) {
+	ips, err := lookup(ctx, n.host)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	if len(ips) == 0 {
+		return netip.AddrPort{}, errors.New("it has no address")
+	}
+	first4 := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
+	return netip.ParseAddrPort(net.JoinHostPort(ips[max(first4, 0)].Unmap().String(), n.port))
+}
+
+// await returns once the gap has passed and the roots have been sent something,
+// or false if ctx ends first.
+func (n rootName) await(ctx context.Context, gap time.Duration) bool {
+	select {
+	case <-time.After(gap):
+	case <-ctx.Done():
+	}
+	select {
+	case <-n.used:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// useRoots notes that a message is meant for a root.
+func (l *Loop) useRoots() {
+	for _, name := range l.rootNames {
+		select {
+		case name.used <- struct{}{}:
+		default:
+		}
+	}
+}

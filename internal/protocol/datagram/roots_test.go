@@ -1,0 +1,66 @@
+package datagram
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/testutil/poll"
+)
+
+// rootsOf copies what the loop's handler sees.
+func rootsOf(t *testing.T, e *echo) (roots [3]netip.AddrPort) {
+	done := make(chan struct{})
+	_ = e.Post(t.Context(), func() {
+		copy(roots[:], e.Roots())
+		close(done)
+	})
+	await(t, done)
+	return roots
+}
+
+func TestRootsAreFollowedAsTheirNamesResolveAndMove(t *testing.T) {
+	var answer atomic.Pointer[netip.Addr]
+	e := start(t, Config{Roots: []string{"127.0.0.1:1", "late:2", "silent:3"}, Lookup: func(ctx context.Context, host string) ([]netip.Addr, error) {
+		if host == "silent" {
+			<-ctx.Done()
+		}
+		if ip := answer.Load(); ip != nil {
+			return []netip.Addr{netip.IPv6Loopback(), *ip}, nil
+		}
+		return nil, errors.New("no such host")
+	}}, nil)
+	want := [3]netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}
+	if got := rootsOf(t, e); got != want {
+		t.Fatalf("at the start: %v", got)
+	}
+	for _, ip := range []netip.Addr{netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")} {
+		answer.Store(&ip)
+		want[1] = netip.AddrPortFrom(ip, 2)
+		found := poll.Until(func() bool {
+			_ = e.Post(t.Context(), func() { e.Outbox(0).Send(netip.AddrPort{}, &wire.Hello{}) })
+			return rootsOf(t, e) == want
+		})
+		if !found {
+			t.Fatalf("got %v, want %v", rootsOf(t, e), want)
+		}
+	}
+}
+
+func TestAProcessThatLeavesTheRootsAloneAsksForNoNames(t *testing.T) {
+	var lookups atomic.Int32
+	start(t, Config{Roots: []string{"root:1"}, Lookup: func(context.Context, string) ([]netip.Addr, error) {
+		lookups.Add(1)
+		return []netip.Addr{loopback.Addr()}, nil
+	}}, func(now clock.Time) clock.Time { return now.Add(time.Millisecond) })
+	poll.Until(func() bool { return lookups.Load() > 0 })
+	time.Sleep(2 * firstLookupGap)
+	if n := lookups.Load(); n != 1 {
+		t.Errorf("%d lookups", n)
+	}
+}

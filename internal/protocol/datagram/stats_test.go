@@ -1,0 +1,69 @@
+package datagram
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/seal"
+)
+
+// asVersion signs a datagram of node a's again, as another version would.
+func asVersion(version byte, data []byte) []byte {
+	const tagSize = 16
+	key := secret.Node("a")
+	mac := hmac.New(sha256.New, key[:])
+	data[0] = version
+	mac.Write(data[:len(data)-tagSize])
+	copy(data[len(data)-tagSize:], mac.Sum(nil))
+	return data
+}
+
+func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
+	e, old, stranger := start(t, Config{}, nil), newPeer(t, loopback), newPeer(t, loopback)
+	forged := stranger.report(1)
+	forged[0] = 9
+	old.send(e.Addr(0), asVersion(1, old.report(1)), asVersion(1, old.report(2)))
+	stranger.send(e.Addr(0), forged, stranger.report(3))
+	stranger.grant()
+	s := e.Stats()
+	if len(s.Mismatches) != 1 || s.Dropped["other version"] != 2 || s.Dropped["unknown version"] != 1 || s.Received != 1 {
+		t.Fatalf("%+v", s)
+	}
+	if m := s.Mismatches[0]; m.Peer != old.addr() || m.VersionError != (seal.VersionError{Sender: "node a", Version: 1}) {
+		t.Errorf("%+v", m)
+	}
+}
+
+func TestMismatchesAreFewAndRecent(t *testing.T) {
+	var c counters
+	now := time.Now()
+	for i := range 1000 {
+		c.noteMismatch(Mismatch{VersionError: seal.VersionError{Sender: fmt.Sprint(i)}, heard: now})
+	}
+	if len(c.mismatches) != maxMismatches {
+		t.Errorf("%d are kept", len(c.mismatches))
+	}
+	c.noteMismatch(Mismatch{VersionError: seal.VersionError{Sender: "last"}, heard: now.Add(2 * mismatchFor)})
+	if len(c.mismatches) != 1 || c.mismatches[0].Sender != "last" {
+		t.Errorf("%+v", c.mismatches)
+	}
+}
+
+func TestADaysFloodFillsNoLog(t *testing.T) {
+	c, now, lines := counters{dropped: map[string]*drops{}}, time.Now(), 0
+	for range 24 * 3600 {
+		now = now.Add(time.Second)
+		if _, warn := c.count("malformed", now); warn {
+			lines++
+		}
+	}
+	if lines < 24 || lines > 40 {
+		t.Errorf("%d lines", lines)
+	}
+	if _, warn := c.count("bad signature", now); !warn {
+		t.Error("the flood hid another reason")
+	}
+}
