@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,83 +15,150 @@ import (
 )
 
 type removalsCommand struct {
-	Only     *regexp.Regexp `help:"Remove only the rules whose names match." placeholder:"REGEXP"`
-	Seeds    uint64         `help:"The most seeds to run without each rule." default:"20000"`
+	Only     *regexp.Regexp `help:"Remove only the rules whose names or files match." placeholder:"REGEXP"`
+	Seeds    uint64         `help:"The most seeds to run without each rule. With 0, only tests are run, and a removal that fails none is an error." default:"20000"`
 	Together bool           `help:"Remove all of those rules at once, to see whether they stand in for each other."`
 	Hostile  bool           `help:"Also make the sharing policy arbitrary, and check only safety."`
 }
 
-// enoughFailures gives a fair idea of how often seeds notice a removal.
-const enoughFailures = "10"
+const (
+	// enoughFailures gives a fair idea of how often seeds notice a removal.
+	enoughFailures = "10"
+
+	simPackage = "./internal/verify/sim"
+	none       = "none"
+)
 
 var (
-	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)|^(panic): `)
 	failedSeed = regexp.MustCompile(`(?m)^seed \d+: (\w+) broke`)
 	seedCount  = regexp.MustCompile(`(\d+ of \d+) seeds failed`)
 )
 
 func (c *removalsCommand) Run() error {
+	if c.Hostile && c.Seeds == 0 {
+		return errors.New("--hostile needs seeds, since every test demands fair shares")
+	}
 	dir, err := os.MkdirTemp("", "removals")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	fmt.Println("| rule removed | seeds that fail | what they break | scripts that fail |\n|---|---|---|---|")
-	chosen := slices.DeleteFunc(slices.Clone(rules), func(r rule) bool { return c.Only != nil && !c.Only.MatchString(r.name) })
-	if c.Together {
-		return c.try(fmt.Sprint(len(chosen), " at once"), chosen, dir)
+	chosen := slices.DeleteFunc(slices.Clone(rules), func(r rule) bool {
+		return c.Only != nil && !c.Only.MatchString(r.name) && !c.Only.MatchString(r.file)
+	})
+	if len(chosen) == 0 {
+		return errors.New("no rule matches --only")
 	}
-	if err := c.try("(none)", nil, dir); err != nil {
+	fmt.Println("| rule removed | seeds that fail | what they break | tests that fail |\n|---|---|---|---|")
+	failed, err := c.try("(none)", nil, testedPackages(chosen), dir)
+	if err != nil {
+		return err
+	} else if failed {
+		return errors.New("tests fail with every rule in place, so a removal would prove nothing")
+	}
+	if c.Together {
+		_, err := c.try(fmt.Sprint(len(chosen), " at once"), chosen, testedPackages(chosen), dir)
 		return err
 	}
+	return c.tryEach(chosen, dir)
+}
+
+func (c *removalsCommand) tryEach(chosen []rule, dir string) error {
+	var unnoticed []string
 	for _, r := range chosen {
-		if err := c.try(r.name, []rule{r}, dir); err != nil {
+		failed, err := c.try(r.name, []rule{r}, testedPackages([]rule{r}), dir)
+		if err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
+		} else if !failed {
+			unnoticed = append(unnoticed, r.name)
 		}
+	}
+	if c.Seeds == 0 && len(unnoticed) > 0 {
+		return fmt.Errorf("no test fails without: %s", strings.Join(unnoticed, "; "))
 	}
 	return nil
 }
 
-// try builds the simulator with some edits, and prints a row of the table.
-func (c *removalsCommand) try(name string, edits []rule, dir string) error {
-	args := []string{"seeds", "--count", strconv.FormatUint(c.Seeds, 10), "--failures", enoughFailures}
+// testedPackages returns the packages that the rules are in, and then the simulator.
+func testedPackages(edits []rule) (packages []string) {
+	for _, r := range edits {
+		packages = append(packages, "./internal/"+filepath.Dir(r.file))
+	}
+	slices.Sort(packages)
+	return append(slices.Compact(packages), simPackage)
+}
+
+// try runs seeds and tests with some edits, prints a row of the table, and reports
+// whether a test failed.
+func (c *removalsCommand) try(name string, edits []rule, packages []string, dir string) (failed bool, err error) {
 	if c.Hostile {
-		edits, args = append(edits, hostilePolicy...), append(args, "--ignore", "reuse,floor_drops")
+		edits, packages = slices.Concat(edits, hostilePolicy), nil
 	}
 	edited, err := overlay(edits, dir)
 	if err != nil {
-		return err
+		return false, err
+	}
+	seeds, err := c.runSeeds(edited, dir)
+	if err != nil {
+		return false, err
+	}
+	tests, err := c.runTests(edited, packages)
+	if err != nil {
+		return false, err
+	}
+	fmt.Printf("| %s | %s | %s |\n", name, seeds, tests)
+	return packages != nil && tests != none, nil
+}
+
+// runSeeds returns the table's two columns on seeds.
+func (c *removalsCommand) runSeeds(edited, dir string) (string, error) {
+	if c.Seeds == 0 {
+		return "not run | ", nil
 	}
 	simulate := filepath.Join(dir, "simulate")
 	if out, err := exec.Command("go", "build", "-overlay", edited, "-o", simulate, "./cmd/simulate").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
+		return "", fmt.Errorf("%w: %s", err, out)
 	}
-	// These commands are expected to fail; what they print says how.
-	seeds, _ := exec.Command(simulate, args...).CombinedOutput()
-	if !seedCount.Match(seeds) {
-		return fmt.Errorf("the seeds did not finish: %.2000s", seeds)
+	args := []string{"seeds", "--count", strconv.FormatUint(c.Seeds, 10), "--failures", enoughFailures}
+	if c.Hostile {
+		args = append(args, "--ignore", "reuse,floor_drops")
 	}
-	scripts := "not run" // every script demands fair shares
-	if !c.Hostile {
-		out, _ := exec.Command("go", "test", "-overlay", edited, "-vet=off", "-skip", "TestSeeds|Audit", "./internal/verify/sim").CombinedOutput()
-		scripts = found(failedTest, out)
+	out, _ := exec.Command(simulate, args...).CombinedOutput() // it is expected to fail; what it prints says how
+	if !seedCount.Match(out) {
+		return "", fmt.Errorf("the seeds did not finish: %.2000s", out)
 	}
-	fmt.Printf("| %s | %s | %s | %s |\n", name, found(seedCount, seeds), found(failedSeed, seeds), scripts)
-	return nil
+	return found(seedCount, out) + " | " + found(failedSeed, out), nil
 }
 
-// found lists the different texts that a pattern's group matches, or the first few.
+// runTests returns the table's column on tests. It stops at the first package that fails.
+func (c *removalsCommand) runTests(edited string, packages []string) (string, error) {
+	if packages == nil {
+		return "not run", nil
+	}
+	for _, name := range packages {
+		out, err := exec.Command("go", "test", "-overlay", edited, "-vet=off", "-failfast="+strconv.FormatBool(c.Seeds == 0), name).CombinedOutput()
+		if failedTest.Match(out) {
+			return found(failedTest, out), nil
+		} else if err != nil { // an edit that does not compile must not pass for one that was noticed
+			return "", fmt.Errorf("%w: %.2000s", err, out)
+		}
+	}
+	return none, nil
+}
+
+// found lists the different texts that a pattern's groups match, or the first few.
 func found(pattern *regexp.Regexp, output []byte) string {
 	const shown = 3
 	var texts []string
 	for _, match := range pattern.FindAllSubmatch(output, -1) {
-		texts = append(texts, string(match[1]))
+		texts = append(texts, string(slices.Concat(match[1:]...)))
 	}
 	slices.Sort(texts)
 	if texts = slices.Compact(texts); len(texts) > shown {
 		texts = append(texts[:shown-1], fmt.Sprint(len(texts)-shown+1, " more"))
 	}
-	return cmp.Or(strings.Join(texts, ", "), "none")
+	return cmp.Or(strings.Join(texts, ", "), none)
 }
 
 // edit returns the files that some edits change, by path, as they are afterwards.
@@ -106,7 +174,7 @@ func edit(repository string, edits []rule) (map[string]string, error) {
 			sources[path] = string(source)
 		}
 		if n := strings.Count(sources[path], r.old); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times, not once: update cmd/simulate/rules.go", r.file, r.old, n)
+			return nil, fmt.Errorf("%s has %q %d times, not once: update its rule in cmd/simulate", r.file, r.old, n)
 		}
 		sources[path] = strings.Replace(sources[path], r.old, r.new, 1)
 	}

@@ -20,9 +20,19 @@ import (
 // so a root can move to a new address.
 const ServerName = "root.wattlease"
 
-// certificateYears is long because a cluster whose certificates ran out would fall
-// to its floors.
-const certificateYears = 50
+// New certificates are valid at any time, for curl and browsers too: a cluster whose
+// certificates ran out would fall to its floors. Apple's limit of 825 days is only
+// for those that begin after July 2019.
+var (
+	validFrom  = time.Unix(0, 0)
+	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC) // RFC 5280's "no end"
+)
+
+// CertificateTime is the tls.Config.Time of whoever verifies a root. The CA has
+// signed one certificate for good, so dates protect nothing, and a wall clock that
+// a power cut has reset must not keep the roots apart. The date also lies within the
+// 50 years for which the first release issued certificates.
+func CertificateTime() time.Time { return time.Date(2060, time.January, 1, 0, 0, 0, 0, time.UTC) }
 
 // CA reads the certificate that roots are verified against.
 func (c *Config) CA() (*x509.CertPool, error) {
@@ -55,14 +65,12 @@ func (c *Config) RootCertificate() (tls.Certificate, error) {
 // issue makes a CA and the roots' certificate with its key, both as PEM. The CA's
 // key is thrown away, so there is none to steal.
 func issue(roots []string) (caPEM, rootPEM []byte, err error) {
-	// Valid from a month ago, for machines whose wall clocks are wrong.
-	from, until := time.Now().AddDate(0, -1, 0), time.Now().AddDate(certificateYears, 0, 0)
 	ca := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "wattlease CA"}, NotBefore: from, NotAfter: until,
+		Subject: pkix.Name{CommonName: "wattlease CA"}, NotBefore: validFrom, NotAfter: validUntil,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	root := &x509.Certificate{
-		Subject: pkix.Name{CommonName: ServerName}, NotBefore: from, NotAfter: until,
+		Subject: pkix.Name{CommonName: ServerName}, NotBefore: validFrom, NotAfter: validUntil,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{ServerName, "localhost"},

@@ -74,15 +74,15 @@ func TestCreateNeverOverwrites(t *testing.T) {
 
 func TestCreateRefusesWhatCannotRun(t *testing.T) {
 	for cause, spoil := range map[string]func(*Config){
-		"3 or 5 roots":                 func(c *Config) { c.Roots = c.Roots[:2] },
-		"listed twice":                 func(c *Config) { c.Roots[1] = "10.0.0.1:7400" },
-		"other machines can reach":     func(c *Config) { c.Roots[1] = "0.0.0.0" },
-		"port from 1":                  func(c *Config) { c.Roots[1] = "a:70000" },
-		"named twice":                  func(c *Config) { c.Nodes += ",gpu07" },
-		"longer than 63":               func(c *Config) { c.Nodes = strings.Repeat("n", 64) },
-		"no node":                      func(c *Config) { c.Nodes = " " },
-		"above min":                    func(c *Config) { c.Max = c.Min },
-		"64 to 512":                    func(c *Config) { c.EnclaveSize = 513 },
+		"3 or 5 roots":             func(c *Config) { c.Roots = c.Roots[:2] },
+		"listed twice":             func(c *Config) { c.Roots[1] = "10.0.0.1:7400" },
+		"other machines can reach": func(c *Config) { c.Roots[1] = "0.0.0.0" },
+		"port from 1":              func(c *Config) { c.Roots[1] = "a:70000" },
+		"named twice":              func(c *Config) { c.Nodes += ",gpu07" },
+		"longer than 63":           func(c *Config) { c.Nodes = strings.Repeat("n", 64) },
+		"no node":                  func(c *Config) { c.Nodes = " " },
+		"above min":                func(c *Config) { c.Max = c.Min },
+		"64 to 512":                func(c *Config) { c.EnclaveSize = 513 },
 	} {
 		c := sample(t)
 		spoil(&c)

@@ -27,12 +27,13 @@ type Message struct {
 
 // hello is what replicas tell each other outside raft.
 type hello struct {
-	Runs   [MaxReplicas]uint64 // the run of each replica, as the sender knows it
-	Term   uint64
-	Last   Position // the end of the sender's log
-	Admit  Position // from a leader: the bar at which the receiver may start
-	Phase  Phase
-	Sought bool // see Log.Sought
+	Runs    [MaxReplicas]uint64 // the run of each replica, as the sender knows it
+	Term    uint64
+	Last    Position // the end of the sender's log
+	Admit   Position // from a leader: the bar at which the receiver may start
+	Phase   Phase
+	Sought  bool // see Log.Sought
+	Stalled bool // see Member.Stalled
 
 	// The sender's Config, until it is trusted.
 	Create     uint64

@@ -144,7 +144,7 @@ func (r *Replica) sendHellos() {
 		return
 	}
 	r.greet = false
-	report := hello{Term: r.term, Last: r.last(), Phase: r.phase(), Sought: r.ticks < r.soughtUntil}
+	report := hello{Term: r.term, Last: r.last(), Phase: r.phase(), Sought: r.ticks < r.soughtUntil, Stalled: r.stalled()}
 	if report.Phase != Trusted {
 		report.Create, report.Without, report.AcceptLoss = r.config.Create, setOf(r.config.Without), r.config.AcceptLoss
 	}

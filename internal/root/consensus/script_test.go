@@ -117,6 +117,10 @@ func TestStalledMajorityCommitsNothingButStillConfirms(t *testing.T) {
 			h.stalledUntil = w.now.Add(4 * time.Second)
 		}
 		w.expectNoCommit(3 * time.Second)
+		leader, _ := w.roles()
+		if status := leader.run.Status(); status.CanCommit() || !status.Replicas[0].Stalled {
+			w.failf("the leader does not show the stalled disks: %+v", status)
+		}
 		confirmed := w.confirmed
 		w.await("barrier", 100*ms, func() bool { return w.confirmed > confirmed })
 		w.settle()

@@ -46,6 +46,22 @@ type Member struct {
 	ID    int
 	Phase Phase
 	Last  uint64 // the last index in its log, as lately reported
+
+	// Stalled means that its disk has been at one write for a second or more, as a
+	// full one is. It is false for a replica that is Missing.
+	Stalled bool
+}
+
+// CanCommit reports whether a majority of the replicas take part and can write
+// their disks. Without one a leader still renews leases, but saves nothing.
+func (s Status) CanCommit() bool {
+	writers := 0
+	for _, m := range s.Replicas {
+		if m.Phase >= CatchingUp && !m.Stalled {
+			writers++
+		}
+	}
+	return writers > len(s.Replicas)/2
 }
 
 // Phase returns the phase of the replica that gave the status. Unless that is
@@ -63,9 +79,9 @@ func (r *Replica) HungUp(id int) {
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
-		status.Replicas = append(status.Replicas, Member{p.id, p.phase(), p.report.Last.Index})
+		status.Replicas = append(status.Replicas, Member{p.id, p.phase(), p.report.Last.Index, p.report.Stalled && p.phase() != Missing})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.stalled()})
 	switch {
 	case r.node == nil:
 		status.Waiting = r.waiting()

@@ -16,7 +16,10 @@ func (c Config) genesis() state.Genesis {
 	g := state.Genesis{Epoch: uint64(time.Now().Unix()), Backup: c.Backup}
 	if file := c.Cluster; c.Backup == nil {
 		g.Limits = state.Limits{Min: file.Min, Max: file.Max, EnclaveSize: file.EnclaveSize, FollowJobs: file.FollowJobs}
-		g.Cap, g.Nodes = file.Cap, file.Nodes
+		g.Cap, g.Feed, g.Nodes, g.Device = file.Cap, file.Feed, file.Nodes, file.Device
+		for _, t := range file.Types {
+			g.Types = append(g.Types, state.NodeType{Nodes: t.Nodes, Sheet: t.Sheet})
+		}
 		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: file.AdminHash}}
 	}
 	return g

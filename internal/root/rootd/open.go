@@ -53,7 +53,8 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)
 	}
 	s.links = peers.New(peers.Config{
-		ID: c.ID, Addrs: c.Cluster.Roots, Certificate: certificate, CA: ca, ServerName: cluster.ServerName, Log: c.Log,
+		ID: c.ID, Addrs: c.Cluster.Roots, Certificate: certificate, Log: c.Log,
+		CA: ca, ServerName: cluster.ServerName, Time: cluster.CertificateTime,
 	})
 	return nil
 }

@@ -30,7 +30,7 @@ func (s *Server) Replicas() consensus.Status {
 }
 
 // Changed returns a channel that is closed when Replicas next shows another
-// leader or phase. Get it before calling Replicas.
+// leader, phase or stalled disk. Get it before calling Replicas.
 func (s *Server) Changed() <-chan struct{} {
 	s.watch.Lock()
 	defer s.watch.Unlock()
@@ -40,7 +40,7 @@ func (s *Server) Changed() <-chan struct{} {
 func (s *Server) publish() {
 	old, status := s.watch.status, s.replica.Status() // only this goroutine writes it
 	changed := old.Leader != status.Leader || old.Leading != status.Leading ||
-		!slices.EqualFunc(old.Replicas, status.Replicas, func(a, b consensus.Member) bool { return a.Phase == b.Phase })
+		!slices.EqualFunc(old.Replicas, status.Replicas, func(a, b consensus.Member) bool { return a.Phase == b.Phase && a.Stalled == b.Stalled })
 	s.watch.Lock()
 	s.watch.status = status
 	if changed {

@@ -44,6 +44,7 @@ type Config struct {
 	Certificate tls.Certificate
 	CA          *x509.CertPool
 	ServerName  string
+	Time        func() time.Time // at which certificates are verified
 
 	Log *slog.Logger
 }
@@ -72,7 +73,7 @@ func New(config Config) *Links {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Links{config: config, routes: map[int]*route{}, stop: stop}
 	client := &tls.Config{
-		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName,
+		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName, Time: config.Time,
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
 	preface := fmt.Sprintf(prefaceFormat, config.ID, config.Addrs[config.ID-1])
@@ -124,7 +125,7 @@ func (l *Links) Close() {
 func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver func(consensus.Message), hungUp func(id int)) error {
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
-		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA,
+		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
 	}
 	server.TLSConfig = &tls.Config{
