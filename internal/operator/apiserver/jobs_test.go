@@ -16,20 +16,24 @@ import (
 // Most of these reads fall between two detailed captures.
 func TestReadsShowEveryJobNotice(t *testing.T) {
 	r, ctx, random := start(t), t.Context(), rand.New(rand.NewPCG(1, 2))
-	want := map[string]string{} // jobs by node
+	var running []api.JobNotice // the oldest first
 	for range 40 {
 		id, first := fmt.Sprint("job", random.IntN(6)), 1+random.IntN(40)
-		maps.DeleteFunc(want, func(_, job string) bool { return job == id })
+		running = slices.DeleteFunc(running, func(j api.JobNotice) bool { return j.ID == id })
 		var saved api.Saved
 		if nodes := fmt.Sprintf("n[%03d-%03d]", first, first+random.IntN(20)); random.IntN(3) > 0 {
 			saved = must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: nodes}}))
-			for _, name := range must(hostlist.Expand(nodes)) {
-				want[name] = id
-			}
+			running = append(running, api.JobNotice{ID: id, Nodes: nodes})
 		} else {
 			saved = must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
 		}
 
+		want := map[string]string{} // the job that each node counts for
+		for _, j := range running {
+			for _, name := range must(hostlist.Expand(j.Nodes)) {
+				want[name] = j.ID
+			}
+		}
 		jobs, byJobs, byNodes := must(r.Admin.Jobs(ctx)), map[string]string{}, map[string]string{}
 		for _, j := range jobs.Jobs {
 			for _, name := range must(hostlist.Expand(j.Members)) {

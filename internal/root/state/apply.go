@@ -7,21 +7,28 @@ import (
 	"wattlease/internal/protocol/ledger"
 )
 
-// Command is one log entry. One field is set.
+// Command is one log entry. One of its pointers is set.
 type Command struct {
+	Format  int      `cbor:",omitempty"` // set by Encode; format 1 had no such field
 	Genesis *Genesis `cbor:",omitempty"`
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
 }
 
 // Encode returns the command as it is stored in the log.
-func (c Command) Encode() []byte { return encode(c) }
+func (c Command) Encode() []byte {
+	c.Format = Format
+	return encode(c)
+}
 
 // DecodeCommand reads what Encode wrote.
 func DecodeCommand(data []byte) (Command, error) {
 	var c Command
 	if err := decoder.Unmarshal(data, &c); err != nil {
 		return c, fmt.Errorf("log entry: %w", err)
+	}
+	if c.Request != nil {
+		c.Request.format1 = c.Format == 0
 	}
 	return c, nil
 }

@@ -9,42 +9,67 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// Job is an announced job. It ends when told to, or when later jobs have taken
-// all of its nodes.
+// spareJobs is how many more jobs than nodes may run. With MaxJobsPerNode, it
+// bounds what a scheduler that loses its end notices can leave in the state.
+const spareJobs = 10_000
+
+// Job is an announced job. It ends when told to, or when it has no node left.
+// Its exported fields never change, so a reader may keep it.
 type Job struct {
 	Name     string
 	Title    string // for people
 	Priority power.Priority
+	Pinned   bool   `cbor:",omitempty"` // an operator chose Priority, so no notice changes it
 	Started  uint64 // revision
 	At       int64  // Unix milliseconds
 
-	named   []*Node // those whose Job is another have been taken since
-	running int
+	named   []*Node // it may have lost some since
+	has     int     // nodes
+	counted int     // those of them that count for it
+	changed uint64
 }
 
-// Nodes yields the nodes that the job still has.
+// AllNodes yields the job's nodes.
+func (j *Job) AllNodes() iter.Seq[*Node] {
+	return j.nodesWhere(func(n *Node) bool { return n.runs(j) })
+}
+
+// Nodes yields the job's nodes, but for shared ones that count for another job.
 func (j *Job) Nodes() iter.Seq[*Node] {
+	return j.nodesWhere(func(n *Node) bool { return n.Job == j })
+}
+
+func (j *Job) nodesWhere(wanted func(*Node) bool) iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
 		for _, n := range j.named {
-			if n.Job == j && !yield(n) {
+			if wanted(n) && !yield(n) {
 				return
 			}
 		}
 	}
 }
 
+// Size returns how many nodes count for the job.
+func (j *Job) Size() int { return j.counted }
+
+// Shares reports whether some of the job's nodes count for another job.
+func (j *Job) Shares() bool { return j.counted < j.has }
+
+// ChangedSince reports whether the job or its nodes may differ from those of a revision.
+func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
+
 // Key tells the job from others in a few bytes, and is not 0. The revision alone
 // would not, since a scheduler's list starts many jobs at one.
 func (j *Job) Key() uint64 { return j.Started + uint64(crc32.ChecksumIEEE([]byte(j.Name))) }
-
-// Size returns how many nodes the job still has.
-func (j *Job) Size() int { return j.running }
 
 // Job returns the running job with that name, or nil.
 func (s *State) Job(name string) *Job { return s.jobs[name] }
 
 // Jobs yields the running jobs in no fixed order.
 func (s *State) Jobs() iter.Seq[*Job] { return maps.Values(s.jobs) }
+
+// JobCount returns the number of running jobs.
+func (s *State) JobCount() int { return len(s.jobs) }
 
 // jobNodes leaves out nodes that are not registered: a scheduler may have more
 // nodes than are under this cap.
@@ -53,7 +78,7 @@ func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
 		return nil, refuse(Invalid, "a job needs an id")
 	}
 	names, refusal := expand(list)
-	nodes := make([]*Node, 0, len(names))
+	nodes := make([]*Node, 0, min(len(names), len(s.nodes)))
 	for _, name := range names {
 		if n := s.nodes[name]; n != nil {
 			nodes = append(nodes, n)
@@ -62,47 +87,74 @@ func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
 	return nodes, refusal
 }
 
-func (s *State) planStartJob(r *Request) (func(), *Refusal) {
-	nodes, refusal := s.jobNodes(r.Name, r.Nodes)
-	if refusal == nil && len(nodes) == 0 {
-		refusal = refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
+func (s *State) checkJobCount(jobs int) *Refusal {
+	if most := len(s.nodes) + spareJobs; jobs > most {
+		return refuse(Conflict, "this cluster takes at most %d running jobs; end those that are over, or reconcile the list", most)
 	}
-	return func() { s.startJob(&Job{Name: r.Name, Title: r.Title, Priority: r.Priority, At: r.At, named: nodes}) }, refusal
+	return nil
 }
 
-func (s *State) startJob(j *Job) {
+func (s *State) planStartJob(r *Request) (func(), *Refusal) {
+	nodes, refusal := s.jobNodes(r.Name, r.Nodes)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if len(nodes) == 0 {
+		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
+	}
+	j := &Job{Name: r.Name, Title: r.Title, Priority: r.Priority, At: r.At, named: nodes}
+	old := s.jobs[r.Name]
+	if old == nil {
+		refusal = s.checkJobCount(len(s.jobs) + 1)
+	}
+	j.keepPin(old)
+	return func() { s.startJob(j, s.Revision, r.jobsPerNode()) }, refusal
+}
+
+func (j *Job) keepPin(old *Job) {
+	if old != nil && old.Pinned {
+		j.Priority, j.Pinned = old.Priority, true
+	}
+}
+
+// planJobPriority keeps the job's Key, so that managers see no new start.
+func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
+	old := s.jobs[name]
+	if old == nil {
+		return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
+	}
+	return func() {
+		j := &Job{
+			Name: name, Title: old.Title, Priority: priority, Pinned: true, Started: old.Started, At: old.At,
+			named: slices.Collect(old.AllNodes()),
+		}
+		s.jobs[name] = j
+		s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
+			jobs[slices.Index(jobs, old)] = j
+			return jobs
+		})
+	}, nil
+}
+
+// startJob replaces any job of j's name. On each node, j counts as older than the
+// jobs that started after the revision asOf, and the oldest beyond perNode lose it.
+func (s *State) startJob(j *Job, asOf uint64, perNode int) {
 	s.endJob(j.Name)
 	j.Started, s.jobs[j.Name] = s.Revision, j
-	s.assignJob(slices.Values(j.named), j)
+	s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
+		place := len(jobs)
+		for place > 0 && jobs[place-1].Started > asOf {
+			place--
+		}
+		jobs = slices.Insert(jobs, place, j)
+		return jobs[max(0, len(jobs)-perNode):]
+	})
 }
 
 func (s *State) endJob(name string) {
 	if j := s.jobs[name]; j != nil {
-		s.assignJob(j.Nodes(), nil)
+		s.editJobs(j.AllNodes(), func(jobs []*Job) []*Job {
+			return slices.DeleteFunc(jobs, func(other *Job) bool { return other == j })
+		})
 	}
 }
-
-// assignJob looks up an enclave once for each run of its nodes.
-func (s *State) assignJob(nodes iter.Seq[*Node], j *Job) {
-	touched := ""
-	for n := range nodes {
-		if s.setJob(n, j); n.Enclave != touched {
-			touched = n.Enclave
-			s.touch(n)
-		}
-	}
-}
-
-func (s *State) setJob(n *Node, j *Job) {
-	if old := n.Job; old != nil {
-		if old.running--; old.running == 0 {
-			delete(s.jobs, old.Name)
-		}
-	}
-	if n.Job = j; j != nil {
-		j.running++
-	}
-}
-
-// JobCount returns the number of running jobs.
-func (s *State) JobCount() int { return len(s.jobs) }

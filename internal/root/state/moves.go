@@ -137,7 +137,7 @@ func (s *State) transfer(released []*Node) {
 			continue
 		}
 		s.depart(n)
-		s.setJob(n, nil)
+		s.setJobs(n, nil)
 		delete(s.nodes, n.Name)
 	}
 	s.endEmptyEnclaves()

@@ -18,12 +18,13 @@ type ListedJob struct {
 
 // planReconcile makes the running jobs those of a list, and touches no job that
 // already agrees with it. The list is older than the notices after r.AsOf, so
-// those win; of two lines that name one node, the later does.
+// those win; of two lines that name one node, the later is the newer job.
 func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	settled := s.endedSince(asOf) // jobs whose line is not to be followed
-	taken := map[*Node]bool{}
+	ahead := map[*Node]int{}      // later lines that name the node
+	full := func(n *Node) bool { return ahead[n]+n.startedAfter(asOf) >= r.jobsPerNode() }
 	listed := map[string]bool{}
 	var starts []*Job
 	for _, line := range slices.Backward(r.Jobs) {
@@ -32,18 +33,19 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			return nil, refuse(Invalid, "job %q: %s", line.Name, refusal.Message)
 		}
 		old := s.jobs[line.Name]
-		nodes = slices.DeleteFunc(nodes, func(n *Node) bool { return taken[n] || newer(n.Job) })
+		nodes = slices.DeleteFunc(nodes, full)
 		if settled[line.Name] || newer(old) || len(nodes) == 0 {
 			continue
 		}
 		for _, n := range nodes {
-			taken[n] = true
+			ahead[n]++
 		}
 		settled[line.Name], listed[line.Name] = true, true
 		j := &Job{Name: line.Name, Title: line.Title, Priority: line.Priority, At: r.At, named: nodes}
 		if old != nil {
 			j.Title, j.At = cmp.Or(j.Title, old.Title), old.At
 		}
+		j.keepPin(old)
 		if !j.sameAs(old) {
 			starts = append(starts, j)
 		}
@@ -54,15 +56,27 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 				s.endJob(name)
 			}
 		}
-		for _, j := range starts {
-			s.startJob(j)
+		for _, j := range starts { // the last line first, so each goes behind those before it
+			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
 		}
-	}, nil
+	}, s.checkJobCount(len(listed))
 }
 
 func (j *Job) sameAs(old *Job) bool {
-	return old != nil && old.Title == j.Title && old.Priority == j.Priority && old.running == len(j.named) &&
-		!slices.ContainsFunc(j.named, func(n *Node) bool { return n.Job != old })
+	if old == nil || old.Title != j.Title || old.Priority != j.Priority {
+		return false
+	}
+	return old.has == len(j.named) && !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
+}
+
+// startedAfter counts the node's jobs that started after a revision.
+func (n *Node) startedAfter(revision uint64) (count int) {
+	for _, j := range n.appendJobs(make([]*Job, 0, MaxJobsPerNode)) {
+		if j.Started > revision {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *State) endedSince(revision uint64) map[string]bool {

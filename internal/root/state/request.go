@@ -29,6 +29,8 @@ const (
 	EndJob        Kind = "end_job"        // Name
 	ReconcileJobs Kind = "reconcile_jobs" // Jobs, AsOf
 
+	SetJobPriority Kind = "set_job_priority" // Name, Priority
+
 	AddToken    Kind = "add_token"    // Account
 	RevokeToken Kind = "revoke_token" // Name
 )
@@ -53,6 +55,8 @@ type Request struct {
 	Jobs     []ListedJob    `cbor:",omitempty"`
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
+
+	format1 bool // it was read from a log entry of format 1
 
 	sheets map[string]*datasheet.Sheet // by node, from a Genesis
 }
@@ -130,6 +134,8 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return s.planStartJob(r)
 	case ReconcileJobs:
 		return s.planReconcile(r)
+	case SetJobPriority:
+		return s.planJobPriority(r.Name, r.Priority)
 	case EndJob:
 		return func() { s.endJob(r.Name) }, nil
 	case AddToken:

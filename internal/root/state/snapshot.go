@@ -42,6 +42,7 @@ type storedFloor struct {
 type storedNode struct {
 	Node
 	JobName string `cbor:",omitempty"`
+	Sharing []int  `cbor:",omitempty"` // places in image.Jobs
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
@@ -83,6 +84,7 @@ func (s *State) Snapshot() func() []byte {
 	}
 	return func() []byte {
 		slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
+		img.storeSharing()
 		// Growing a buffer this large would hold up the whole process, for as long
 		// as the other roots wait before they elect a new leader.
 		buffer := bytes.NewBuffer(make([]byte, 0, len(img.Nodes)*storedNodeSize))
@@ -119,14 +121,14 @@ func Restore(data []byte) (*State, error) {
 		s.jobs[j.Name] = &j
 	}
 	for _, stored := range img.Nodes {
-		if err := s.restoreNode(stored.Node, s.jobs[stored.JobName]); err != nil {
+		if err := s.restoreNode(stored.Node); err != nil {
 			return nil, err
 		}
 	}
-	return s, nil
+	return s, s.restoreJobs(&img)
 }
 
-func (s *State) restoreNode(n Node, job *Job) error {
+func (s *State) restoreNode(n Node) error {
 	e, target := s.Enclave(n.Enclave), s.Enclave(n.Target)
 	if e == nil || target == nil && n.Target != "" {
 		return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)
@@ -140,10 +142,6 @@ func (s *State) restoreNode(n Node, job *Job) error {
 	s.needed += n.need()
 	if n.Floor > n.Reserved {
 		s.raising = append(s.raising, &n)
-	}
-	if job != nil {
-		job.named = append(job.named, &n)
-		s.setJob(&n, job)
 	}
 	return nil
 }

@@ -95,7 +95,8 @@ type Node struct {
 	Unconfirmed  bool        // the device may not have Published yet
 	FloorSince   uint64      // oldest request that waits for its floor
 
-	Job *Job `cbor:"-"`
+	Job     *Job   `cbor:"-"` // the one that it counts for
+	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
 }
 
 // New returns the state before the first entry.

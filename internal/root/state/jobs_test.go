@@ -1,0 +1,98 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"wattlease/internal/base/power"
+)
+
+// restored goes on from a snapshot of a.
+func (a asked) restored() asked { return asked{must(Restore(a.Snapshot()())), a.t} }
+
+func TestAJobOutlivesAnotherThatSharedItsNodes(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "long", Nodes: "n[001-002]"}, "")
+	a.ask(Request{Kind: StartJob, Name: "short", Nodes: "n[001-003]"}, "")
+	a.ask(Request{Kind: StartJob, Name: "filler", Nodes: "n[002-004]", Priority: power.Low}, "")
+	a.wantJobs(map[string]string{"long": "", "short": "n[001-003]", "filler": "n004"})
+	a = a.restored()
+	ended := a.ask(Request{Kind: EndJob, Name: "short"}, "")
+	a.wantJobs(map[string]string{"long": "n[001-002]", "filler": "n[003-004]"})
+	if a.Enclave("e001").Roster != ended || !a.Job("long").ChangedSince(ended-1) {
+		t.Error("the manager or a reader would not learn of the change")
+	}
+	a.ask(Request{Kind: EndJob, Name: "long"}, "")
+	a.wantJobs(map[string]string{"filler": "n[002-004]"})
+}
+
+func TestReconcilingKeepsJobsThatShareANode(t *testing.T) {
+	a := newAsked(t)
+	list := Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "first", Nodes: "n001"}, {Name: "second", Nodes: "n001"}}}
+	started := a.ask(list, "")
+	a.ask(list, "")
+	a.wantJobs(map[string]string{"first": "", "second": "n001"})
+	a.ask(Request{Kind: EndJob, Name: "second"}, "")
+	a.wantJobs(map[string]string{"first": "n001"})
+	if a.Job("first").Started != started {
+		t.Error("the same list restarted a job")
+	}
+}
+
+func TestJobsThatNeverEndAreBounded(t *testing.T) {
+	a := newAsked(t)
+	for i := range MaxJobsPerNode + 1 {
+		a.ask(Request{Kind: StartJob, Name: fmt.Sprint("job", i), Nodes: "n001"}, "")
+	}
+	if a.JobCount() != MaxJobsPerNode || a.Job("job0") != nil {
+		t.Errorf("one node has %d jobs", a.JobCount())
+	}
+	for i := 0; a.JobCount() < a.NodeCount()+spareJobs; i++ {
+		a.ask(Request{Kind: StartJob, Name: fmt.Sprint(i), Nodes: fmt.Sprintf("n%03d", 2+i%511)}, "")
+	}
+	a.ask(Request{Kind: StartJob, Name: "one more", Nodes: "n002"}, Conflict)
+	a.ask(Request{Kind: StartJob, Name: "job1", Nodes: "n002"}, "")
+}
+
+func TestAnOperatorsPriorityLastsUntilTheJobEnds(t *testing.T) {
+	a := newAsked(t)
+	start := Request{Kind: StartJob, Name: "climate", Nodes: "n[001-004]", Priority: power.Low}
+	a.ask(Request{Kind: SetJobPriority, Name: "climate", Priority: power.High}, NotFound)
+	a.ask(start, "")
+	a.ask(Request{Kind: StartJob, Name: "other", Nodes: "n004"}, "")
+	before := a.Job("climate")
+	set := a.ask(Request{Kind: SetJobPriority, Name: "climate", Priority: power.High}, "")
+	a.wantJobs(map[string]string{"climate": "n[001-004]", "other": ""})
+	if a.Job("climate").Key() != before.Key() || before.Priority != power.Low || a.Enclave("e001").Roster != set {
+		t.Error("the job restarted, a reader's copy changed, or the manager would not learn of it")
+	}
+	a = a.restored()
+	for _, notice := range []Request{
+		{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "climate", Nodes: "n[001-004]", Priority: power.Low}}},
+		{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "climate", Nodes: "n[001-008]"}}},
+		start,
+	} {
+		a.ask(notice, "")
+		if j := a.Node("n001").Job; j.Priority != power.High || !j.Pinned {
+			t.Errorf("after %+v the job is %+v", notice, j)
+		}
+	}
+	a.ask(Request{Kind: EndJob, Name: "climate"}, "")
+	a.ask(start, "")
+	if j := a.Job("climate"); j.Priority != power.Low || j.Pinned {
+		t.Errorf("a new job of the same id is %+v", j)
+	}
+}
+
+func TestEntriesOfFormat1TakeNodesAsTheyDid(t *testing.T) {
+	a := newAsked(t)
+	apply := func(r Request) { a.Apply(a.Revision+1, must(DecodeCommand(encode(Command{Request: &r})))) }
+	apply(Request{Kind: StartJob, Name: "last", Nodes: "n001", Priority: power.High})
+	apply(Request{Kind: StartJob, Name: "next", Nodes: "n001"})
+	a.wantJobs(map[string]string{"next": "n001"})
+	apply(Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "first", Nodes: "n001"}, {Name: "next", Nodes: "n001"}}})
+	a.wantJobs(map[string]string{"next": "n001"})
+
+	a.Apply(a.Revision+1, must(DecodeCommand(Command{Request: &Request{Kind: StartJob, Name: "new", Nodes: "n001"}}.Encode())))
+	a.wantJobs(map[string]string{"next": "", "new": "n001"})
+}

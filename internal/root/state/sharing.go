@@ -1,0 +1,151 @@
+package state
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// MaxJobsPerNode is how many jobs may share a node. One more takes it from the
+// oldest, whose end notice was most likely lost.
+const MaxJobsPerNode = 32
+
+// jobsPerNode applies an entry of format 1 as the version that wrote it did. Or a
+// root that replays the entry would keep a job that another's snapshot has ended.
+func (r *Request) jobsPerNode() int {
+	if r.format1 {
+		return 1
+	}
+	return MaxJobsPerNode
+}
+
+func (n *Node) runs(j *Job) bool { return n.Job == j || slices.Contains(n.sharing, j) }
+
+// appendJobs appends the node's jobs, the oldest first.
+func (n *Node) appendJobs(jobs []*Job) []*Job {
+	if n.sharing == nil && n.Job != nil {
+		return append(jobs, n.Job)
+	}
+	return append(jobs, n.sharing...)
+}
+
+// editJobs gives each node the jobs that edit makes of a copy of its own. edit is
+// called once for each run of nodes that have the same jobs, as neighbours mostly do.
+func (s *State) editJobs(nodes iter.Seq[*Node], edit func([]*Job) []*Job) {
+	var change *jobChange
+	touched := ""
+	for n := range nodes {
+		if change == nil || !change.fits(n) {
+			change.settle(s)
+			change = newJobChange(n, edit(n.appendJobs(nil)))
+		}
+		if change.apply(n); change.counts != change.counted && n.Enclave != touched {
+			touched = n.Enclave
+			s.touch(n)
+		}
+	}
+	change.settle(s)
+}
+
+// setJobs gives one node these jobs, the oldest first.
+func (s *State) setJobs(n *Node, jobs []*Job) {
+	change := newJobChange(n, jobs)
+	change.apply(n)
+	change.settle(s)
+}
+
+// jobChange takes some nodes from one list of jobs to another.
+type jobChange struct {
+	before, after   []*Job
+	counted, counts *Job // of before, and of after
+	nodes           int
+}
+
+func newJobChange(n *Node, after []*Job) *jobChange {
+	return &jobChange{before: n.appendJobs(nil), after: after, counted: n.Job, counts: foremost(after)}
+}
+
+func (c *jobChange) fits(n *Node) bool {
+	if n.sharing == nil {
+		return n.Job == c.counted && len(c.before) <= 1
+	}
+	return slices.Equal(n.sharing, c.before)
+}
+
+func (c *jobChange) apply(n *Node) {
+	c.nodes++
+	n.Job, n.sharing = c.counts, nil
+	if len(c.after) > 1 {
+		n.sharing = c.after
+	}
+}
+
+// settle updates the jobs' counts, and ends those that have no node left. c may be nil.
+func (c *jobChange) settle(s *State) {
+	if c == nil {
+		return
+	}
+	count := func(jobs []*Job, counted *Job, nodes int) {
+		for _, j := range jobs {
+			j.has, j.changed = j.has+nodes, s.Revision
+			if j == counted {
+				j.counted += nodes
+			}
+			if j.has == 0 && s.jobs[j.Name] == j {
+				delete(s.jobs, j.Name)
+			}
+		}
+	}
+	count(c.after, c.counts, c.nodes)
+	count(c.before, c.counted, -c.nodes)
+}
+
+// foremost returns the job that a node counts for: the newest of the highest priority.
+func foremost(jobs []*Job) (best *Job) {
+	rank := [...]int{power.Low: 0, power.Normal: 1, power.High: 2}
+	for _, j := range jobs {
+		if best == nil || rank[j.Priority] >= rank[best.Priority] {
+			best = j
+		}
+	}
+	return best
+}
+
+// storeSharing names the jobs of shared nodes by their places in the image.
+func (img *image) storeSharing() {
+	places := make(map[string]int, len(img.Jobs))
+	for i, j := range img.Jobs {
+		places[j.Name] = i
+	}
+	for i := range img.Nodes {
+		stored := &img.Nodes[i]
+		stored.Sharing = nil
+		for _, j := range stored.sharing {
+			stored.Sharing = append(stored.Sharing, places[j.Name])
+		}
+	}
+}
+
+// restoreJobs is called once the image's nodes and jobs are in the state.
+func (s *State) restoreJobs(img *image) error {
+	for _, stored := range img.Nodes {
+		var jobs []*Job
+		for _, place := range stored.Sharing {
+			if place < 0 || place >= len(img.Jobs) {
+				return fmt.Errorf("the snapshot lacks a job of node %q", stored.Name)
+			}
+			jobs = append(jobs, s.jobs[img.Jobs[place].Name])
+		}
+		if j := s.jobs[stored.JobName]; jobs == nil && j != nil {
+			jobs = []*Job{j}
+		}
+		n := s.nodes[stored.Name]
+		for _, j := range jobs {
+			j.named = append(j.named, n)
+		}
+		s.setJobs(n, jobs)
+	}
+	return nil
+}
