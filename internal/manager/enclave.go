@@ -78,10 +78,13 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 // reclaim frees what had lapsed when the root last confirmed this manager. Any
 // later, and a deposed manager could hand out watts that its successor is renewing.
 func (e *enclave) reclaim() {
+	var slowest time.Duration
 	for _, n := range e.members {
-		n.account.Lapse(e.confirmed.Sent)
+		// A node goes on drawing a lease that has run out, until it has settled.
+		n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))
+		slowest = max(slowest, n.Timing.Settle)
 	}
-	e.takeover.confirm(e.confirmed)
+	e.takeover.confirm(e.confirmed, slowest)
 }
 
 func (e *enclave) step(now clock.Time) clock.Time {
@@ -124,7 +127,7 @@ func (e *enclave) gather(now clock.Time) {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
-			e.pool.Add(place, allocate.Need{Priority: n.Priority, Span: n.Range.Span(), Has: n.account.Offer(), Want: n.estimate.Want - n.Floor, Most: most})
+			e.pool.Add(place, allocate.Need{Priority: n.Priority, Span: n.Range.Span(), Has: n.account.Offer(), Want: n.want() - n.Floor, Most: most})
 			e.sharing = append(e.sharing, n)
 		}
 	}

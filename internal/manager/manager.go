@@ -46,16 +46,14 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
-	lowest   power.Watts        // draw of any node that was not throttled; 0 until one is seen
 	pacer    pacer
 	load     allocate.Load
-	jobs     jobs
 	grant    wire.Grant
 }
 
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
-	return &Manager{config: config, out: out, members: map[string]*member{}, jobs: jobs{byKey: map[uint64]*job{}}, nextHello: -clock.Never}
+	return &Manager{config: config, out: out, members: map[string]*member{}, nextHello: -clock.Never}
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
@@ -63,7 +61,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	switch msg := msg.(type) {
 	case *wire.Report:
 		m.load.Count()
-		if n := m.members[msg.Node]; n != nil && msg.Fence == n.fence && msg.Run != 0 {
+		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
 		}
 	case *wire.Welcome:
@@ -89,7 +87,7 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 	if now >= m.nextHello {
 		m.hello(now)
 	}
-	next := min(m.nextHello, m.jobs.follow(now))
+	next := m.nextHello
 	for _, e := range m.enclaves {
 		next = min(next, e.step(now))
 	}
@@ -174,7 +172,6 @@ func (m *Manager) drop(e *enclave) {
 }
 
 func (m *Manager) forget(n *member) {
-	m.jobs.leave(n)
 	if m.members[n.Node] == n {
 		delete(m.members, n.Node)
 	}

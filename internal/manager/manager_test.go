@@ -50,7 +50,7 @@ func (d *desk) list(version uint64, m wire.Member) {
 }
 
 func (d *desk) report() {
-	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Draw: 1200, Throttled: true, Renew: true})
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Draw: 1200, Belief: wire.Belief{Want: 3100}, Renew: true})
 }
 
 // newDesk leaves the node heard, but not yet confirmed by the root.
@@ -80,10 +80,10 @@ func TestNoGrantBeforeTheRootHasConfirmedTheRun(t *testing.T) {
 
 func TestAJobsEndLeavesItsNodesWhatIdleNodesDraw(t *testing.T) {
 	d := newDesk()
-	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Draw: 1400, Fresh: true})
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Job: 3, Want: 3000, Idle: 1400}})
 	d.list(3, wire.Member{Floor: 1200, Job: 3})
 	d.list(4, wire.Member{Floor: 1200})
-	if want := d.members["n1"].estimate.Want; want != 1400 {
+	if want := d.members["n1"].want(); want != 1400 {
 		t.Fatalf("want %d W after the job", want)
 	}
 }

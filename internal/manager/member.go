@@ -1,12 +1,14 @@
 package manager
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
@@ -20,7 +22,7 @@ const (
 	// leap is the least raise that is sent a second time, unless a report has shown that it
 	// arrived. A node that misses a raise has no reason to ask before its next renewal.
 	leap power.Watts = 300
-	// overdue is the wait for an acknowledgement after which a node's watts count as stuck.
+	// overdue is how late an acknowledgement may be before a node's watts count as stuck.
 	overdue = 150 * time.Millisecond
 	// Calls start at the first gap and back off to the second.
 	minCallGap, maxCallGap = 50 * time.Millisecond, 400 * time.Millisecond
@@ -33,9 +35,6 @@ type member struct {
 	enclave   *enclave
 	fence     lease.Fence
 	account   *ledger.Account
-	estimate  allocate.Estimate
-	job       *job
-	place     int // in job
 	witness   bool
 	inherited bool // a predecessor may have granted it watts
 
@@ -47,7 +46,8 @@ type member struct {
 	callGap time.Duration
 
 	draw       power.Watts
-	throttled  bool
+	belief     wire.Belief
+	departing  bool
 	floorAcked uint64
 
 	sent     sentGrant
@@ -60,11 +60,18 @@ type sentGrant struct {
 	seq          uint64
 	at           clock.Time
 	headroom     power.Watts
-	want         power.Watts
+	job          uint32
 	floorVersion uint64
 	until        clock.Time
 	pace         time.Duration
 	repeat       bool // it is a leap that may have been lost, and the manager has time to send it again
+}
+
+// accepts reports whether a report comes from the node as this manager serves it. A second
+// machine under the same name must not be heard: its word that it holds nothing would free
+// the watts that the first is still drawing.
+func (n *member) accepts(r *wire.Report) bool {
+	return r.Fence == n.fence && r.Run != 0 && r.Hardware == n.Hardware
 }
 
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
@@ -81,14 +88,14 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		e.dirty = true
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
-	n.draw, n.throttled = r.Draw, r.Throttled
+	n.draw, n.departing = r.Draw, r.Departing
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.
 	if r.Acked != 0 {
 		n.acknowledge(now, r)
 	}
-	news := r.Fresh && n.observe(now, r)
+	news := n.observe(r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	if n.answer = n.answer || r.Renew; n.answer && !news && e.ledger.Offered() <= e.ledger.Limit() {
 		n.serve(now)
@@ -111,17 +118,14 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	if n.inherited {
 		e.takeover.claim(holding)
 	}
-	n.account.Inherit(holding, holding, now.Add(lease.Stretch(lease.NodeTerm)))
+	// Only the setting in the device may be renewed, not a higher one that is settling. That
+	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
+	n.sent.headroom = min(r.Landed, holding)
+	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
 	if e.takeover.fitted && !e.ledger.Fits() {
 		n.account.Lower(0) // renewing it would be a raise, in an enclave that may only lower
 	}
 	n.claimed = r.Until
-	n.estimate.Limit = n.Floor + holding
-	if r.Throttled && r.Want == 0 {
-		n.estimate.Assume(n.Range.Max, n.limits())
-	} else {
-		n.estimate.Assume(max(r.Want, r.Draw), n.limits())
-	}
 }
 
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {
@@ -140,23 +144,28 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	}
 }
 
-// observe reports whether a sample changed the node's want.
-func (n *member) observe(now clock.Time, r *wire.Report) bool {
-	e, want := n.enclave, n.estimate.Want
-	if m := e.manager; !r.Throttled && (m.lowest == 0 || r.Draw < m.lowest) {
-		m.lowest = max(r.Draw, 1)
-	}
-	if moved := n.estimate.Observe(now, r.Draw, r.Throttled, n.limits()); moved == allocate.Fell && n.Job == 0 {
-		e.manager.jobs.regroup(now, n, r.Draw <= n.limits().Idle)
-	} else if moved != allocate.Steady {
-		e.manager.jobs.suspect(n.job)
-	}
-	e.dirty = e.dirty || n.estimate.Want != want
-	return n.estimate.Want != want
+// observe reports whether a report changed the node's want.
+func (n *member) observe(r *wire.Report) bool {
+	old := n.want()
+	n.belief = r.Belief
+	changed := n.want() != old
+	n.enclave.dirty = n.enclave.dirty || changed
+	return changed
 }
 
-func (n *member) limits() allocate.Range {
-	return allocate.Range{Min: n.Range.Min, Max: n.Range.Max, Idle: max(n.enclave.manager.lowest, n.Range.Min)}
+func (n *member) want() power.Watts {
+	if n.belief.Job != n.jobTag() {
+		return estimate.Assume(n.belief, n.jobTag(), n.Range).Want
+	}
+	return n.belief.Want
+}
+
+// jobTag returns the short form of the job's key that grants carry.
+func (n *member) jobTag() uint32 { return uint32(min(n.Job, 1+n.Job%math.MaxUint32)) }
+
+// settling returns how long the node's device may take to obey a cut.
+func (n *member) settling() time.Duration {
+	return lease.Landing(n.Timing) + lease.Settling(n.Timing.Settle)
 }
 
 // most returns the headroom that takes the node to the hardware's highest setting.
@@ -174,12 +183,12 @@ func (n *member) heardLately(now clock.Time) bool {
 // for so long that it can have no use for its offer.
 func (n *member) lost(now clock.Time) bool {
 	term := lease.Stretch(lease.NodeTerm)
-	return now.Sub(n.heard) > term || n.awaited != 0 && now.Sub(n.awaited) > term
+	return now.Sub(n.heard) > term || n.awaited != 0 && now.Sub(n.awaited) > term+n.settling()
 }
 
 // answering reports whether the node's watts can be moved now.
 func (n *member) answering(now clock.Time) bool {
-	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < overdue+n.sent.pace)
+	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.sent.pace)
 }
 
 // serve sends the node whatever is due. The enclave's offers must fit its own.
@@ -192,15 +201,17 @@ func (n *member) serve(now clock.Time) {
 		return
 	}
 	until, ok := n.deadline()
-	if !ok {
+	if !ok || n.Floor < n.Range.Min { // its device takes no floor that low, and a higher one is not yet reserved
 		return
 	}
 	owed := n.owesAck()
 	if !owed {
 		n.awaited = 0
 	}
-	if n.answer || n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion ||
-		n.estimate.Want > n.sent.want || (owed || n.sent.repeat) && now.Sub(n.sent.at) > resend+n.sent.pace || until.Sub(n.sent.until) > silence {
+	changed := n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion || n.jobTag() != n.sent.job
+	waited := now.Sub(n.sent.at) - n.sent.pace
+	maybeLost := owed && waited > n.settling()+resend || n.sent.repeat && waited > resend
+	if n.answer || changed || maybeLost || until.Sub(n.sent.until) > silence {
 		n.grant(now, until, owed)
 	}
 }
@@ -220,9 +231,9 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	e, seq := n.enclave, n.sent.seq+1
 	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
 	pace := e.manager.pacer.pace()
-	leaps := min(headroom, n.estimate.Want-n.Floor) >= n.sent.headroom+leap
-	n.sent = sentGrant{seq, now, headroom, n.estimate.Want, n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == allocate.Inertia{}}
-	n.answer, n.estimate.Limit = false, n.Floor+headroom
+	leaps := min(headroom, n.want()-n.Floor) >= n.sent.headroom+leap
+	n.sent = sentGrant{seq, now, headroom, n.jobTag(), n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == allocate.Inertia{}}
+	n.answer = false
 	if owed && n.awaited == 0 {
 		n.awaited = now
 	}
@@ -230,7 +241,7 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	g := &e.manager.grant
 	*g = wire.Grant{
 		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
-		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.estimate.Want,
+		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed,
 	}
 	e.manager.out.Send(n.Addr, g)

@@ -79,7 +79,6 @@ func (e *enclave) admit(m wire.Member) *member {
 	if other := e.manager.members[m.Node]; other == nil || other.fence.Less(n.fence) {
 		e.manager.members[m.Node] = n
 	}
-	e.manager.jobs.join(n)
 	return n
 }
 
@@ -95,18 +94,5 @@ func (n *member) update(m wire.Member) {
 	} else {
 		m.Addr = n.Addr
 	}
-	if m.Job == n.Job {
-		n.Member = m
-		return
-	}
-	manager := n.enclave.manager
-	manager.jobs.leave(n)
 	n.Member = m
-	manager.jobs.join(n)
-	limits := n.limits()
-	if m.Job == 0 {
-		n.estimate.Assume(limits.Idle, limits)
-	} else {
-		n.estimate.Assume(limits.Max, limits)
-	}
 }

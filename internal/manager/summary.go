@@ -13,6 +13,9 @@ const (
 	renewal = 100 * time.Millisecond
 	// progressGap spaces reports of progress until the roster shows them.
 	progressGap = 5 * time.Millisecond
+	// A node counts as throttled if it lacks more than one part in throttledPart of its range.
+	// Less is within the steps that shares move in.
+	throttledPart = 50
 )
 
 // summarize renews the enclave's lease, at once if there is news for the root.
@@ -40,28 +43,20 @@ func (e *enclave) summarize(now clock.Time) {
 
 func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 	for _, n := range e.members {
-		r := n.reading(now)
-		t.Setting += r.Setting
-		t.Draw += r.Draw
-		t.Want += r.Want
-		if r.Answering {
-			t.Answering++
-		}
-		if r.Throttled {
-			t.Throttled++
-		}
+		t.Add(n.reading(now))
 	}
 	return t
 }
 
 func (n *member) reading(now clock.Time) wire.Reading {
-	if !n.heardLately(now) {
-		return wire.Reading{Setting: n.Floor + n.account.Held(), Want: n.estimate.Want}
+	r := wire.Reading{Setting: n.Floor + n.account.Held()}
+	if n.run != 0 {
+		r.Want = min(n.want(), n.Range.Max)
 	}
-	r := wire.Reading{Setting: n.estimate.Limit, Want: n.estimate.Want, Throttled: n.throttled, Answering: true}
-	if r.Draw = min(n.draw, r.Setting); n.throttled {
-		r.Draw = min(r.Want, r.Setting) // it follows its setting without reporting
+	if n.heardLately(now) {
+		r.Setting, r.Draw, r.Answering, r.Departing = n.Floor+n.sent.headroom, n.draw, true, n.departing
 	}
+	r.Throttled = r.Want-r.Setting > n.Range.Span()/throttledPart
 	return r
 }
 

@@ -1,8 +1,12 @@
 package manager
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 )
@@ -46,8 +50,13 @@ func (t *takeover) advance(l *ledger.Ledger, renewal uint64) bool {
 
 // confirm ends the takeover only on the root's word that this manager was still
 // in charge afterwards: a restarted agent answers a deposed manager's call too.
-func (t *takeover) confirm(r wire.Renewal) {
-	if t.complete != 0 && r.Number >= t.complete || r.Sent > t.expiry {
+// settle is the longest of the members' devices.
+func (t *takeover) confirm(r wire.Renewal, settle time.Duration) {
+	if !t.counted {
+		settle = datasheet.MaxSettle
+	}
+	allClaimed := t.complete != 0 && r.Number >= t.complete
+	if allClaimed || r.Sent > t.expiry.Add(lease.Aftermath(settle)) {
 		t.over = true
 		t.reserve.Ack(0, 0)
 	}

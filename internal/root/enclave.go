@@ -94,7 +94,8 @@ func (e *enclave) reclaim(now clock.Time) {
 	if now.Sub(e.renewed) > lease.Stretch(lease.RootTerm) && !e.heardLately(now) {
 		e.account.Lower(0)
 	}
-	e.account.Lapse(now)
+	// Its nodes go on drawing leases that have run out, until they have settled.
+	e.account.Lapse(now.Add(-lease.Aftermath(e.Settle())))
 }
 
 func (e *enclave) heardLately(now clock.Time) bool {

@@ -17,6 +17,7 @@ import (
 type bench struct {
 	*Agent
 	now       clock.Time
+	hardware  datasheet.Hardware
 	reading   device.Reading
 	writes    []device.Setting
 	landed    uint64
@@ -35,10 +36,14 @@ func (b *bench) Write(s device.Setting) (uint64, error) {
 	return uint64(len(b.writes) - 1), nil
 }
 
-func (b *bench) Describe() datasheet.Hardware        { return datasheet.Hardware{} }
-func (b *bench) Extend(uint64, device.Setting) error { return nil }
-func (b *bench) land()                               { b.landed = uint64(len(b.writes) - 1) }
-func (b *bench) Read() (device.Setting, uint64)      { return b.writes[b.landed], b.landed }
+func (b *bench) Describe() datasheet.Hardware   { return b.hardware }
+func (b *bench) land()                          { b.landed = uint64(len(b.writes) - 1) }
+func (b *bench) Read() (device.Setting, uint64) { return b.writes[b.landed], b.landed }
+
+func (b *bench) Extend(serial uint64, s device.Setting) error {
+	b.writes[serial].Until = s.Until
+	return nil
+}
 
 func (b *bench) Send(_ netip.AddrPort, m wire.Message) {
 	if r, ok := m.(*wire.Report); ok {
@@ -50,11 +55,28 @@ func (b *bench) Send(_ netip.AddrPort, m wire.Message) {
 
 var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
 
-func newBench() *bench {
-	b := &bench{now: 1e9, writes: []device.Setting{{Cap: 1200, Floor: 1200}}, reading: device.Reading{Draw: 2000}}
-	b.Agent = New(Config{Node: "n1", Run: 7, Roots: []netip.AddrPort{somewhere}}, b, b)
+// period is the time between the bench's samples.
+const period = 50 * time.Millisecond
+
+// settling is a device whose cuts take a second to settle.
+var settling = datasheet.Device{Timing: datasheet.Timing{Write: 500 * time.Millisecond, Settle: time.Second, Sample: period}}
+
+func newBench() *bench { return benchOf(datasheet.Ideal) }
+
+// benchOf returns a bench whose agent has answered a call under fence 5.
+func benchOf(d datasheet.Device) *bench {
+	b := &bench{
+		now: 1e9, writes: []device.Setting{{Cap: 1200, Floor: 1200}}, reading: device.Reading{Draw: 2000},
+		hardware: datasheet.Hardware{ID: 1, Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: d}},
+	}
+	b.restart()
+	b.now = b.ready
 	b.call(5)
 	return b
+}
+
+func (b *bench) restart() {
+	b.Agent = New(Config{Node: "n1", Run: 7, Roots: []netip.AddrPort{somewhere}}, b, b)
 }
 
 func (b *bench) call(fence uint64) {
@@ -64,13 +86,21 @@ func (b *bench) call(fence uint64) {
 func (b *bench) grant(run, fence, seq uint64, headroom power.Watts) {
 	b.Receive(somewhere, &wire.Grant{
 		Node: "n1", Run: run, Fence: lease.Fence{Revision: fence}, Seq: seq, Floor: 1200, Headroom: headroom,
-		Want: 2000, Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Ack: true,
+		Want: b.last().Belief.Want, Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Ack: true,
 	})
+	b.Step()
 }
 
 func (b *bench) tick() {
-	b.now = b.now.Add(device.SensorPeriod)
-	b.Tick()
+	b.now = b.now.Add(period)
+	b.reading.At = b.now
+	b.Step()
+}
+
+func (b *bench) wait(d time.Duration) {
+	for range d / period {
+		b.tick()
+	}
 }
 
 func (b *bench) last() wire.Report { return b.reports[len(b.reports)-1] }
@@ -120,9 +150,11 @@ func TestAClaimIncludesAWriteThatMayStillLand(t *testing.T) {
 
 func TestAQuietNodeReportsOnlyNewsAndRenewals(t *testing.T) {
 	b := newBench()
+	b.tick()
+	b.call(5)
 	b.grant(7, 5, 1, 800)
 	sent := len(b.reports)
-	for range lease.NodeRenewal/device.SensorPeriod - 1 {
+	for range lease.NodeRenewal/period - 1 {
 		b.tick()
 	}
 	if len(b.reports) != sent {
@@ -133,7 +165,7 @@ func TestAQuietNodeReportsOnlyNewsAndRenewals(t *testing.T) {
 	}
 	b.grant(7, 5, 2, 800)
 	b.reading.Throttled = true
-	if b.tick(); !b.last().Throttled || !b.last().Fresh {
+	if b.tick(); b.last().Belief.Want <= 2000 {
 		t.Fatal("did not report being throttled")
 	}
 }
@@ -174,10 +206,98 @@ func TestSlowAnswersKeepNewsBack(t *testing.T) {
 
 func TestAnOrphanAnnouncesItselfWithBackOff(t *testing.T) {
 	b := newBench()
-	for range time.Minute / device.SensorPeriod {
+	for range time.Minute / period {
 		b.tick()
 	}
 	if b.announces < 10 || b.announces > 25 {
 		t.Fatalf("%d announcements in a minute", b.announces)
+	}
+}
+
+func TestACutIsAcknowledgedOnlyOnceItHasSettled(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 1500)
+	b.wait(1100 * time.Millisecond)
+	b.grant(7, 5, 2, 800)
+	b.wait(time.Second) // on a fast clock, that is less than a second
+	if b.call(5); b.last().Acked != 1 || b.last().Holding != 1500 || b.last().Landed != 800 {
+		t.Fatalf("before settling: %+v", b.last())
+	}
+	if b.tick(); b.last().Acked != 2 || b.last().Holding != 800 {
+		t.Fatalf("after settling: %+v", b.last())
+	}
+}
+
+func TestALeaseThatRanOutIsHeldUntilItHasSettled(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 1500)
+	b.wait(lease.NodeTerm + time.Second)
+	if b.call(6); b.last().Holding != 1500 || b.last().Landed != 0 {
+		t.Fatalf("before settling: %+v", b.last())
+	}
+	b.tick()
+	if b.call(6); b.last().Holding != 0 {
+		t.Fatalf("after settling: %+v", b.last())
+	}
+}
+
+func TestARestartedAgentIsSilentUntilItsPredecessorsCutHasSettled(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 1500)
+	b.grant(7, 5, 2, 100)
+	b.restart()
+	sent := len(b.reports)
+	b.wait(time.Second)
+	if b.call(6); len(b.reports) != sent {
+		t.Fatalf("claimed too little: %+v", b.last())
+	}
+	b.tick()
+	if b.call(6); len(b.reports) == sent || b.last().Holding != 100 {
+		t.Fatalf("claim: %+v", b.last())
+	}
+}
+
+func TestRenewalsDoNotQueueBehindASlowWrite(t *testing.T) {
+	b := benchOf(settling)
+	b.slow = true
+	for seq := range uint64(5) {
+		b.grant(7, 5, seq+1, 800)
+		b.tick()
+	}
+	until := b.Agent.grant.Until
+	b.land()
+	if b.wait(1100 * time.Millisecond); len(b.writes) != 2 || b.writes[1].Until != until || b.last().Acked != 5 {
+		t.Fatalf("writes %+v, and report %+v", b.writes[1:], b.last())
+	}
+}
+
+func TestASettingAboveTheNewestGrantIsNotExtended(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 1500)
+	until := b.writes[1].Until
+	b.slow = true
+	b.tick()
+	if b.grant(7, 5, 2, 800); b.writes[1].Until != until {
+		t.Fatal("the cut's deadline went to the setting that it has yet to replace")
+	}
+	if b.grant(7, 5, 3, 1600); b.writes[1].Until == until {
+		t.Fatal("a setting within the newest grant was left to run out")
+	}
+}
+
+func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
+	for name, depart := range map[string]func(*bench){
+		"it draws more":      func(b *bench) { b.reading.Draw = 3100 },
+		"it takes no writes": func(b *bench) { b.slow = true; b.grant(7, 5, 2, 900) },
+	} {
+		b := newBench()
+		b.grant(7, 5, 1, 800)
+		if b.wait(500 * time.Millisecond); b.last().Departing {
+			t.Errorf("departing before %s", name)
+		}
+		depart(b)
+		if b.wait(2 * time.Second); !b.last().Departing || b.last().Draw != b.reading.Draw {
+			t.Errorf("%s: %+v", name, b.last())
+		}
 	}
 }

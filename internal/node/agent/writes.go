@@ -2,72 +2,171 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
-	"wattlease/internal/protocol/wire"
+	"wattlease/internal/protocol/lease"
 )
 
-// maxOpenWrites bounds what is remembered for a device that takes no writes.
-const maxOpenWrites = 64
+const (
+	// maxWrites bounds what is remembered for a device that takes no writes.
+	maxWrites = 256
+	// stalled is how overdue a write may be before operators are told. Less would
+	// report a device that only hiccups.
+	stalled = time.Second
+)
 
-// writes tracks grants on their way into the device. A grant is acknowledged
-// only once it has been read back, and until then it may land at any time.
+// writes tracks grants on their way into the device, and the settings that the node
+// may still be drawing after they were replaced.
 type writes struct {
-	open  []write // oldest first
-	acked write   // the newest that landed
+	device device.Device
+	timing datasheet.Timing
+
+	landed device.Setting // as last read back
+	serial uint64         // of landed
+	// recent are the writes that may yet land, the one in force, and those that have
+	// not settled, oldest first.
+	recent []write
+	// granted is the newest grant under the agent's fence. Its Until is 0 if there is none.
+	granted device.Setting
+	acked   receipt
+	behind  clock.Time // since when the device has not had the newest grant; Never if it has
 }
+
+// receipt names a grant. Its seq is 0 for none.
+type receipt struct{ seq, floorVersion uint64 }
 
 type write struct {
-	serial       uint64
-	seq          uint64 // 0 for a grant under an earlier fence
-	floorVersion uint64
-	headroom     power.Watts
-	until        clock.Time
+	device.Setting // with the latest deadline that it may have been given
+	receipt
+	serial   uint64
+	asked    clock.Time
+	replaced clock.Time // when a later write was seen to have landed; Never until then
 }
 
-func (w *writes) start(dev device.Device, now clock.Time, g *wire.Grant) {
-	w.settle(dev)
-	w.open = slices.DeleteFunc(w.open, func(o write) bool { return o.until <= now })
-	if len(w.open) == maxOpenWrites {
-		return
+func newWrites(dev device.Device) writes {
+	w := writes{device: dev, timing: dev.Describe().Timing, behind: clock.Never}
+	w.landed, w.serial = dev.Read()
+	w.recent = []write{{Setting: w.landed, serial: w.serial, replaced: clock.Never}}
+	return w
+}
+
+// take starts to put a grant into the device.
+func (w *writes) take(s device.Setting, r receipt) {
+	now := w.readBack()
+	w.granted = s
+	if last := len(w.recent) - 1; last >= 0 && w.serves(now, &w.recent[last]) {
+		// A renewal must not queue behind the slow write that it repeats.
+		w.recent[last].receipt = r
+	} else if len(w.recent) < maxWrites {
+		// An error changes nothing here: the write may land all the same.
+		serial, _ := w.device.Write(s)
+		w.recent = append(w.recent, write{s, r, serial, now, clock.Never})
 	}
-	// An error changes nothing here: the write may land all the same.
-	serial, _ := dev.Write(device.Setting{
-		Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager,
-	})
-	w.open = append(w.open, write{serial, g.Seq, g.FloorVersion, g.Headroom, g.Until})
 }
 
-// settle reads the device back, and closes the writes that can no longer land.
-func (w *writes) settle(dev device.Device) device.Setting {
-	setting, landed := dev.Read()
-	closed := 0
-	for ; closed < len(w.open) && w.open[closed].serial <= landed; closed++ {
-		if w.open[closed].serial == landed {
-			w.acked = w.open[closed]
+// serves reports whether a write gives the node its newest grant, or soon will.
+func (w *writes) serves(now clock.Time, o *write) bool {
+	if o.serial == w.serial {
+		return sameWatts(w.landed, w.granted) && now < w.landed.Until
+	}
+	return sameWatts(o.Setting, w.granted) && now.Sub(o.asked) < lease.Landing(w.timing)
+}
+
+func sameWatts(a, b device.Setting) bool { return a.Cap == b.Cap && a.Floor == b.Floor }
+
+// follow brings the account up to date with the device, and the device's deadline
+// with the newest grant. It reads the clock last, so that no landing is dated too early.
+func (w *writes) follow() (now clock.Time) {
+	now = w.readBack()
+	if w.extend(now) {
+		now = w.readBack()
+	}
+	return now
+}
+
+func (w *writes) readBack() (now clock.Time) {
+	w.landed, w.serial = w.device.Read()
+	now = w.device.Now()
+	for i := range w.recent {
+		if o := &w.recent[i]; o.serial < w.serial {
+			o.replaced = min(o.replaced, now)
 		}
 	}
-	w.open = slices.Delete(w.open, 0, closed)
-	return setting
+	settle := lease.Settling(w.timing.Settle)
+	w.recent = slices.DeleteFunc(w.recent, func(o write) bool {
+		tooLate := o.serial > w.serial && now.Sub(o.Until) >= settle
+		return tooLate || o.replaced <= now.Add(-settle)
+	})
+	// A grant is acknowledged only when it has landed and all before it have settled.
+	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
+	if len(w.recent) > 0 && w.recent[0].serial == w.serial {
+		w.acked = w.recent[0].receipt
+	}
+	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
+		w.behind = clock.Never
+	} else {
+		w.behind = min(w.behind, now)
+	}
+	return now
 }
 
-// holding returns the most above its floor that the node may have from now on.
-func (w *writes) holding(landed device.Setting, now clock.Time) power.Watts {
-	most := landed.At(now) - landed.Floor
-	for _, o := range w.open {
-		if now < o.until {
-			most = max(most, o.headroom)
+// extend gives the setting in force the newest grant's deadline, and reports whether
+// it asked the device to.
+func (w *writes) extend(now clock.Time) bool {
+	// A setting above the newest grant must run out on its old deadline. If the cut
+	// never landed, renewals would otherwise keep the old watts alive for good.
+	within := w.landed.Cap <= w.granted.Cap && w.landed.Floor == w.granted.Floor
+	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial })
+	if !within || i < 0 || w.landed.Until <= now || w.granted.Until <= w.recent[i].Until {
+		return false
+	}
+	w.recent[i].Until = w.granted.Until
+	_ = w.device.Extend(w.serial, w.granted) // the next renewal tries again
+	return true
+}
+
+// holding returns the most above its floor that the node may draw from now on.
+func (w *writes) holding(now clock.Time) power.Watts {
+	most := w.landed.At(now) - w.landed.Floor
+	for _, o := range w.recent {
+		if now.Sub(min(o.Until, o.replaced)) < lease.Settling(w.timing.Settle) {
+			most = max(most, o.Cap-o.Floor)
 		}
 	}
 	return most
 }
 
-// disown keeps an earlier manager's grants from being acknowledged to its successor.
+// highestFloor returns the highest floor that the node may draw from now on.
+func (w *writes) highestFloor() power.Watts {
+	highest := w.landed.Floor
+	for _, o := range w.recent {
+		highest = max(highest, o.Floor)
+	}
+	return highest
+}
+
+// nextSettled returns when the oldest replaced setting will have settled.
+func (w *writes) nextSettled() clock.Time {
+	if len(w.recent) == 0 || w.recent[0].replaced == clock.Never {
+		return clock.Never
+	}
+	return w.recent[0].replaced.Add(lease.Settling(w.timing.Settle))
+}
+
+// failing reports whether the device has long been without the newest grant.
+func (w *writes) failing(now clock.Time) bool {
+	return w.behind < now.Add(-lease.Landing(w.timing)-stalled)
+}
+
+// disown keeps an earlier manager's grants from being acknowledged to its successor,
+// or extended after the successor has been told what the node holds.
 func (w *writes) disown() {
-	w.acked = write{}
-	for i := range w.open {
-		w.open[i].seq, w.open[i].floorVersion = 0, 0
+	w.acked, w.granted = receipt{}, device.Setting{}
+	for i := range w.recent {
+		w.recent[i].receipt = receipt{}
 	}
 }

@@ -12,12 +12,7 @@ import (
 	"wattlease/internal/protocol/water"
 )
 
-const (
-	span    = 1900
-	highest = 3100
-)
-
-var hardware = Range{Min: highest - span, Max: highest, Idle: highest - span}
+const span = 1900
 
 func drawPool(t *rapid.T) *Pool {
 	p := &Pool{}
@@ -168,51 +163,4 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 	}
 }
 
-func TestProbesGrowUntilTheNodeIsNotThrottled(t *testing.T) {
-	var e Estimate
-	e.Assume(1500, hardware)
-	e.Observe(0, 1500, false, hardware)
-	probes := 0
-	for ; e.Want < 3000; probes++ {
-		e.Observe(0, e.Want, true, hardware)
-	}
-	if probes < 2 || probes > 3 {
-		t.Errorf("%d probes from 1500 W to 3000 W", probes)
-	}
-	if e.Observe(0, 2000, true, hardware); e.Want < 3000 {
-		t.Error("being throttled lowered the want")
-	}
-	if e.Observe(0, 1<<39, false, hardware); e.Want != highest {
-		t.Errorf("an absurd draw gave a want of %d", e.Want)
-	}
-}
-
-// staggered returns a job whose nodes were sampled one a millisecond, all at draw.
-func staggered(draw power.Watts) (job []*Estimate) {
-	for i := range 50 {
-		e := &Estimate{Limit: draw}
-		e.Assume(draw, hardware)
-		e.Observe(ms(i), draw, false, hardware)
-		job = append(job, e)
-	}
-	return job
-}
-
 func ms(n int) clock.Time { return clock.Time(time.Duration(n) * time.Millisecond) }
-
-func TestTheFirstNodesSampledSpeakForTheirJob(t *testing.T) {
-	rising, falling, noisy := staggered(1500), staggered(2800), staggered(1500)
-	for i := range 12 {
-		rising[i].Observe(ms(100+i), 1500, true, hardware)
-		falling[i].Observe(ms(100+i), 1500, false, hardware)
-	}
-	for i := 0; i < 48; i += 12 {
-		noisy[i].Observe(ms(100+i), 1500, true, hardware)
-	}
-	FollowSwing(ms(111), rising, hardware)
-	FollowSwing(ms(111), falling, hardware)
-	FollowSwing(ms(147), noisy, hardware)
-	if rising[40].Want != highest || falling[40].Want > 1700 || noisy[49].Want != 1500 {
-		t.Fatalf("wants of nodes not yet sampled: %d rising, %d falling, %d noisy", rising[40].Want, falling[40].Want, noisy[49].Want)
-	}
-}

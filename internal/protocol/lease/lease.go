@@ -1,7 +1,11 @@
 // Package lease holds the terms that every level of the tree agrees on.
 package lease
 
-import "time"
+import (
+	"time"
+
+	"wattlease/internal/base/datasheet"
+)
 
 const (
 	// NodeTerm is how long a grant outlasts the newest reading of the device's
@@ -23,6 +27,20 @@ const (
 // Stretch returns how long a parent whose clock is 5% fast must wait to be sure
 // that term has passed on a device whose clock is 5% slow.
 func Stretch(term time.Duration) time.Duration { return term*105/95 + time.Microsecond }
+
+// Settling returns how long a device whose clock is 5% fast must wait to be sure that
+// its settle time has passed.
+func Settling(settle time.Duration) time.Duration { return (settle*105 + 99) / 100 }
+
+// Landing returns the longest that a sound device takes over a write, on any clock
+// here: it may have to finish another first.
+func Landing(t datasheet.Timing) time.Duration { return Settling(2 * t.Write) }
+
+// Aftermath returns how long a parent must wait after a lease has run out, to be sure
+// that the node has settled and that its agent no longer counts those watts.
+func Aftermath(settle time.Duration) time.Duration {
+	return Stretch(Settling(settle)) - Stretch(0)
+}
 
 // Fence orders authority. A higher fence replaces every lower one.
 type Fence struct {

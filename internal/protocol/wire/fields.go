@@ -48,11 +48,14 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.Clock)
 	number(c, &m.Acked)
 	c.watts(&m.Holding)
+	c.watts(&m.Landed)
 	number(c, &m.Until)
 	number(c, &m.FloorVersion)
 	c.watts(&m.Draw)
-	c.watts(&m.Want)
-	c.flags(&m.Throttled, &m.Fresh, &m.Renew)
+	number(c, &m.Belief.Job)
+	c.watts(&m.Belief.Want)
+	c.watts(&m.Belief.Idle)
+	c.flags(&m.Departing, &m.Renew)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -66,6 +69,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.FloorVersion)
 	c.watts(&m.Headroom)
 	c.watts(&m.Want)
+	number(c, &m.Job)
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
@@ -116,6 +120,8 @@ func (m *Summary) fields(c *codec) {
 	number(c, &m.Totals.Answering)
 	number(c, &m.Totals.Throttled)
 	number(c, &m.Totals.Departing)
+	c.watts(&m.Totals.Unmeasured)
+	c.watts(&m.Totals.Excess)
 }
 
 func (m *Offer) fields(c *codec) {

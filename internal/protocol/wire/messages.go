@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -39,15 +40,23 @@ type Report struct {
 	Hardware     uint32 // datasheet.Hardware.Key
 	Fence        lease.Fence
 	Clock        clock.Time  // the device's, now
-	Acked        uint64      // newest grant under Fence that the device took in this run
-	Holding      power.Watts // the most above its floor that it may have without a newer grant
+	Acked        uint64      // newest grant under Fence that has landed in this run, with all before it settled
+	Holding      power.Watts // the most above its floor that it may draw without a newer grant
+	Landed       power.Watts // its setting now, above its floor
 	Until        clock.Time  // the deadline in the device
 	FloorVersion uint64      // carried by the grant Acked
-	Draw         power.Watts
-	Want         power.Watts // the last Grant.Want, for a successor
-	Throttled    bool
-	Fresh        bool // Draw and Throttled were sampled just now
+	Draw         power.Watts // the sensor's latest
+	Belief       Belief
+	Departing    bool // as in Reading
 	Renew        bool // answer with a grant
+}
+
+// Belief is an agent's estimate of what its node would draw with no limit. All powers
+// include the floor.
+type Belief struct {
+	Job  uint32 // the Grant.Job that it is for
+	Want power.Watts
+	Idle power.Watts // what the node wants with no job
 }
 
 // Grant is a node's lease.
@@ -61,7 +70,8 @@ type Grant struct {
 	Floor        power.Watts
 	FloorVersion uint64
 	Headroom     power.Watts   // above Floor
-	Want         power.Watts   // the manager's estimate, floor included; report what contradicts it
+	Want         power.Watts   // the last Belief.Want heard
+	Job          uint32        // changes when an announced job starts or ends; 0 for none
 	Until        clock.Time    // on the device's clock
 	Anchor       clock.Time    // the newest Report.Clock heard
 	Pace         time.Duration // the least time between reports, from an overloaded manager
@@ -119,12 +129,33 @@ type Summary struct {
 
 // Totals describes an enclave to operators. No decision depends on it.
 type Totals struct {
-	Setting   power.Watts // the sum of its nodes' Readings, as are Draw and Want
-	Draw      power.Watts
-	Want      power.Watts
-	Answering uint32 // nodes
-	Throttled uint32
-	Departing uint32
+	Setting    power.Watts // the sum of its nodes' Readings, as are Draw and Want
+	Draw       power.Watts
+	Want       power.Watts
+	Answering  uint32 // nodes
+	Throttled  uint32
+	Departing  uint32
+	Unmeasured power.Watts // the settings of the nodes that do not answer
+	Excess     power.Watts // what departing nodes draw above their settings
+}
+
+// Add counts one more node.
+func (t *Totals) Add(r Reading) {
+	t.Setting += r.Setting
+	t.Draw += r.Draw
+	t.Want += cmp.Or(r.Want, r.Setting)
+	if r.Answering {
+		t.Answering++
+	} else {
+		t.Unmeasured += r.Setting
+	}
+	if r.Throttled {
+		t.Throttled++
+	}
+	if r.Departing {
+		t.Departing++
+		t.Excess += max(r.Draw-r.Setting, 0)
+	}
 }
 
 // Offer is an enclave's lease.

@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// orphaned is the time without a grant after which a witness tells the roots, and
+	// forgotten that after which any node does.
+	orphaned, forgotten = time.Second, 6 * time.Second
+	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
+	maxAnnounceGap = 4 * time.Second
+)
+
+// announcer times a node's announcements to the roots. They go on until the run's first
+// grant, since no manager serves a device that the roots have not recorded.
+type announcer struct {
+	served    bool       // this run has had a grant
+	granted   clock.Time // when the newest arrived
+	announced clock.Time
+	gap       time.Duration // 0 until the first announcement since then
+}
+
+// announce sends an announcement if one is due, and returns when the next is.
+func (a *Agent) announce(now clock.Time) clock.Time {
+	s := &a.announcer
+	silence, gap := orphaned+2*a.pace, min(max(s.gap*3/2, orphaned/2), maxAnnounceGap)
+	if s.served && !a.grant.Witness {
+		silence, gap = forgotten, maxAnnounceGap
+	}
+	switch {
+	case s.served && now.Sub(s.granted) < silence:
+		return s.granted.Add(silence)
+	case s.gap > 0 && now.Sub(s.announced) < s.gap:
+		return s.announced.Add(s.gap)
+	}
+	s.announced, s.gap = now, gap
+	for _, root := range a.config.Roots {
+		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: a.grant.Witness, Hardware: a.hardware, Floor: a.writes.highestFloor()})
+	}
+	return now.Add(gap)
+}

@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+	"wattlease/internal/policy/estimate"
+	"wattlease/internal/protocol/lease"
+)
+
+const (
+	// A node is overdrawn once its readings have been above its bound for overdrawnAfter, by
+	// more than the sensor's figures and overshoot explain. Real caps bound an average,
+	// and are passed by about 1% for moments.
+	overshoot      = 0.02
+	overdrawnAfter = time.Second
+)
+
+// meter reads the sensor, and sets each reading beside the settings that it was taken under.
+type meter struct {
+	device  device.Device
+	sheet   datasheet.Sheet
+	gauge   estimate.Gauge
+	changes []change // of the setting, oldest first; the first began before any window still to come
+
+	sampled clock.Time
+	draw    power.Watts
+	over    clock.Time // since when every reading has been above the bound; Never if the last was not
+}
+
+type change struct {
+	at      clock.Time
+	setting power.Watts
+}
+
+func newMeter(now clock.Time, dev device.Device) meter {
+	sheet := dev.Describe().Sheet
+	landed, _ := dev.Read()
+	return meter{
+		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
+		changes: []change{{now, landed.At(now)}}, over: clock.Never,
+	}
+}
+
+// read notes the setting in force, and takes in the sensor's sample if it is new.
+func (m *meter) read(now clock.Time, landed device.Setting) {
+	if setting := landed.At(now); setting != m.changes[len(m.changes)-1].setting {
+		m.changes = append(m.changes, change{now, setting})
+	}
+	reach := m.sheet.Window + lease.Settling(m.sheet.Settle)
+	for len(m.changes) > 1 && m.changes[1].at < now.Add(-reach-2*m.sheet.Sample) {
+		m.changes = slices.Delete(m.changes, 0, 1)
+	}
+	r := m.device.Sense()
+	if r.At == m.sampled {
+		return
+	}
+	m.sampled, m.draw = r.At, min(max(r.Draw, 0), power.Max)
+	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
+	sample.Lowest, _ = m.settings(r.At.Add(-m.sheet.Window), r.At)
+	_, sample.Highest = m.settings(r.At.Add(-reach), r.At)
+	if explained := float64(sample.Highest) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
+		m.over = min(m.over, now)
+	} else {
+		m.over = clock.Never
+	}
+	m.gauge.Observe(sample)
+}
+
+// settings returns the lowest and the highest setting that were in force between two times.
+func (m *meter) settings(from, to clock.Time) (lowest, highest power.Watts) {
+	for i, c := range m.changes {
+		switch {
+		case i == 0 || c.at < from:
+			lowest, highest = c.setting, c.setting
+		case c.at < to:
+			lowest, highest = min(lowest, c.setting), max(highest, c.setting)
+		}
+	}
+	return lowest, highest
+}
+
+func (m *meter) overdrawn(now clock.Time) bool { return m.over < now.Add(-overdrawnAfter) }
