@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 	"wattlease/internal/verify/workload"
@@ -28,10 +29,15 @@ type importCommand struct {
 	PowerColumn string                    `placeholder:"NAME" help:"The CSV's column with a whole node's power, if its name does not say so."`
 	Nodes       int                       `placeholder:"N" help:"Scale the jobs to a machine of this size."`
 	Cap         power.Watts               `placeholder:"POWER" help:"The cap. Default: one that the jobs' mean demand just exceeds."`
+	Device      string                    `placeholder:"DEVICE" default:"ideal" help:"Every node's power hardware: ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
 	Priority    map[string]power.Priority `placeholder:"PARTITION=high|low" mapsep:"," help:"The priority of a partition's jobs."`
 }
 
 func (c *importCommand) Run() error {
+	device, err := datasheet.Parse(c.Device)
+	if err != nil {
+		return fmt.Errorf("--device: %w", err)
+	}
 	file, err := workload.Load(c.File, c.PowerColumn)
 	if err != nil {
 		return err
@@ -39,6 +45,7 @@ func (c *importCommand) Run() error {
 	options := workload.Options{
 		Name: strings.TrimSuffix(filepath.Base(c.File), filepath.Ext(c.File)),
 		From: c.From, Window: c.Window, SpeedUp: c.SpeedUp, Nodes: c.Nodes, Cap: c.Cap, Priorities: c.Priority,
+		Device: device,
 	}
 	if c.Shape != "" {
 		traced, err := workload.Load(c.Shape, c.PowerColumn)

@@ -65,6 +65,7 @@ func (im *importer) note(format string, args ...any) {
 // build sizes the machine, with no more processes than one computer runs well.
 func (im *importer) build(nodes int, duration time.Duration) {
 	m := scenario.NewMachine(nodes, 0)
+	m.Device = cmp.Or(im.Device, m.Device)
 	m.Managers = min(20, 2+nodes/500)
 	m.NodesPerProcess = max(10, (nodes+499)/500)
 	im.scenario = scenario.Scenario{Name: im.Name, Duration: duration, Machine: m}

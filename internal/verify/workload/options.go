@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 )
@@ -30,6 +31,8 @@ type Options struct {
 	// Nodes is the size of the machine that the jobs are scaled to.
 	Nodes int
 	Cap   power.Watts
+	// Device is every node's.
+	Device datasheet.Device
 	// Priorities maps partitions to their jobs' priority.
 	Priorities map[string]power.Priority
 	// Shape is the power of a log's jobs. It plays at its own speed, whatever SpeedUp is.

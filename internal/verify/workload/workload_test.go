@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 )
@@ -88,6 +89,17 @@ func TestSWF(t *testing.T) {
 	// 2,600 node-seconds at 1,745 W above the floor in 60 s, times 0.85, on 120 kW of floors.
 	if s.Machine.Nodes != 100 || s.Machine.Cap != 185*power.Kilowatt {
 		t.Errorf("machine is %+v", s.Machine)
+	}
+}
+
+func TestTheMachineHasTheDeviceAskedFor(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	for _, content := range []string{swfLog, powerCSV} {
+		for asked, want := range map[datasheet.Device]datasheet.Device{{}: datasheet.Ideal, bmc: bmc} {
+			if got := mustImport(t, content, Options{Device: asked}).Machine.Device; got != want {
+				t.Errorf("got %+v, want %+v", got, want)
+			}
+		}
 	}
 }
 
