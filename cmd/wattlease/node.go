@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +15,12 @@ import (
 	"syscall"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/hardware"
+	"wattlease/internal/node/hardware/model"
 )
 
 // nodeRun joins the operators' subcommands of `node`.
@@ -28,10 +31,13 @@ type nodeRun struct {
 type nodeAgentCommand struct {
 	clusterFlag
 	devicesFlag
-	Name   string      `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
-	Listen string      `help:"UDP address. Several nodes take consecutive ports; port 0 takes free ones." default:":7401" placeholder:"[IP]:PORT"`
-	Demand power.Watts `xor:"workload" help:"What the simulated node would draw if nothing limited it. The default is the hardware's highest setting." placeholder:"POWER"`
-	Trace  string      `xor:"workload" help:"File of rows such as '1.5s,3.1kW', played over and over as that demand." placeholder:"FILE"`
+	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
+	Listen string         `help:"UDP address. Several nodes take consecutive ports; port 0 takes free ones." default:":7401" placeholder:"[IP]:PORT"`
+	Device datasheet.Spec `help:"The simulated hardware: ideal, inband, bmc, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`
+	Min    power.Watts    `help:"Its lowest setting, if not that of the node's type." placeholder:"POWER"`
+	Max    power.Watts    `help:"Its highest setting, if not that of the node's type." placeholder:"POWER"`
+	Demand power.Watts    `xor:"workload" help:"What the simulated node would draw if nothing limited it. The default is the hardware's highest setting." placeholder:"POWER"`
+	Trace  string         `xor:"workload" help:"File of rows such as '1.5s,3.1kW', played over and over as that demand." placeholder:"FILE"`
 }
 
 func (c *nodeAgentCommand) Run(ctx context.Context) error {
@@ -44,35 +50,40 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	demand, err := c.demand(config.Max)
+	nodes, err := c.hardware(config, names)
 	if err != nil {
 		return err
 	}
-	agents := agentd.Config{Log: newLog()}
-	if agents.Addrs, err = listenAddrs(c.Listen, len(names)); err != nil {
+	agents := agentd.Config{Roots: config.Roots, Log: newLog()}
+	if agents.Nodes, err = c.nodes(config, names); err != nil {
 		return err
 	}
-	if agents.Roots, err = config.RootAddrs(ctx); err != nil {
-		return err
-	}
-	rack := hardware.Config{Dir: c.Devices, Min: config.Min, Max: config.Max}
-	for _, name := range names {
-		key, err := config.NodeKey(name)
-		if err != nil && c.Name == "" {
-			return fmt.Errorf("this starts an agent; to see the nodes, use `wattlease node list`: %w", err)
-		} else if err != nil {
-			return err
-		}
-		agents.Keys = append(agents.Keys, key)
-		rack.Nodes = append(rack.Nodes, hardware.Node{Name: name, Demand: demand})
-	}
-	if agents.Rack, err = hardware.Open(rack); errors.Is(err, fs.ErrPermission) {
+	drivers, release, err := hardware.OpenDrivers(c.Devices, nodes)
+	if errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("%w; choose another directory with --devices", err)
 	} else if err != nil {
 		return err
 	}
-	defer agents.Rack.Close()
+	defer release()
+	agents.Drivers = drivers
 	return adviseOnPort(agentd.Run(ctx, agents))
+}
+
+func (c *nodeAgentCommand) nodes(config *cluster.Config, names []string) (nodes []agentd.Node, err error) {
+	addrs, err := listenAddrs(c.Listen, len(names))
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range names {
+		key, err := config.NodeKey(name)
+		if err != nil && c.Name == "" {
+			return nil, fmt.Errorf("this starts an agent; to see the nodes, use `wattlease node list`: %w", err)
+		} else if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, agentd.Node{Name: name, Addr: addrs[i], Key: key})
+	}
+	return nodes, nil
 }
 
 func (c *nodeAgentCommand) names() ([]string, error) {
@@ -84,15 +95,28 @@ func (c *nodeAgentCommand) names() ([]string, error) {
 	return []string{short}, err
 }
 
-func (c *nodeAgentCommand) demand(highest power.Watts) (_ func(clock.Time) power.Watts, err error) {
-	trace := hardware.Trace{{Demand: highest}}
-	if c.Demand != 0 {
-		trace[0].Demand = c.Demand
-	} else if c.Trace != "" {
-		trace, err = hardware.LoadTrace(c.Trace)
+func (c *nodeAgentCommand) hardware(config *cluster.Config, names []string) (nodes []hardware.Node, err error) {
+	var trace hardware.Trace
+	if c.Trace != "" {
+		if trace, err = hardware.LoadTrace(c.Trace); err != nil {
+			return nil, err
+		}
 	}
 	start := clock.Uptime{}.Now()
-	return func(t clock.Time) power.Watts { return trace.At(t.Sub(start)) }, err
+	for _, name := range names {
+		sheet := config.Sheet(name)
+		sheet.Min, sheet.Max = cmp.Or(c.Min, sheet.Min), cmp.Or(c.Max, sheet.Max)
+		sheet.Device = cmp.Or(datasheet.Device(c.Device), sheet.Device)
+		if err := sheet.Check(); err != nil {
+			return nil, fmt.Errorf("%s would take %v to %v: %w; check --min and --max", name, sheet.Min, sheet.Max, err)
+		}
+		node := hardware.Node{Name: name, Sheet: sheet, Demand: model.Steady(cmp.Or(c.Demand, sheet.Max))}
+		if trace != nil {
+			node.Demand = trace.From(start)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
 }
 
 // listenAddrs reads a --listen flag, and returns n addresses from it on.

@@ -102,6 +102,9 @@ func (s *Spec) Set(text string) error {
 	return err
 }
 
+// UnmarshalText reads what Parse does, for flag parsers that do not know Set.
+func (s *Spec) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
 // Type names the flag's value in help texts.
 func (*Spec) Type() string { return "device" }
 

@@ -10,70 +10,124 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/node/agent"
-	"wattlease/internal/node/hardware"
+	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 )
 
-// Config describes an agent process. Addrs and Keys follow the order of the
-// rack's devices.
+// Config describes an agent process.
 type Config struct {
-	Rack   *hardware.Rack
-	Addrs  []netip.AddrPort
-	Keys   []seal.Key
-	Roots  []netip.AddrPort
+	Nodes []Node
+
+	// The nodes' hardware, in the same order: drivers, or else a rack, which never blocks.
+	Drivers []device.Driver
+	Rack    device.Rack
+
+	Roots  []string        // each root's IP:port or host:port
 	Log    *slog.Logger    // nil for none
 	Filter datagram.Filter // only the lab sets it
+}
+
+// Node is one of the process's nodes.
+type Node struct {
+	Name string
+	Addr netip.AddrPort
+	Key  seal.Key
 }
 
 // Run serves the nodes until ctx ends. Their leases then run out by themselves,
 // so an agent that is restarted quickly costs no watts.
 func Run(ctx context.Context, config Config) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	h := &handler{rack: config.Rack, devices: config.Rack.Devices()}
-	keys := make(map[string]seal.Key, len(h.devices))
-	for i, d := range h.devices {
-		keys[d.Name()] = config.Keys[i]
-	}
-	loop, err := datagram.Listen(datagram.Config{
-		Addrs: config.Addrs, Sealer: seal.ForNodes(keys), Clock: config.Rack,
-		Log: config.Log, Filter: config.Filter,
-		Commit: config.Rack.Commit, // so that no write is acknowledged before it lands
-	})
-	if err != nil {
+	h := &handler{rack: config.Rack, failures: &failures{log: config.Log, nodes: config.Nodes}}
+	if err := h.listen(config); err != nil {
 		return err
 	}
-	defer loop.Close()
-	for i, d := range h.devices {
-		h.agents = append(h.agents, agent.New(agent.Config{Node: d.Name(), Run: rand.Uint64() | 1, Roots: config.Roots}, d, loop.Outbox(i)))
+	defer h.Close()
+	if config.Rack == nil {
+		rack, err := device.Drive(ctx, config.Drivers, h)
+		if err != nil {
+			return err
+		}
+		h.rack = rack
 	}
-	config.Log.Info("agent started", "node", h.devices[0].Name(), "address", loop.Addr(0), "nodes", len(h.devices))
+	for i, d := range h.rack.Devices() {
+		own := agent.Config{Node: config.Nodes[i].Name, Run: rand.Uint64() | 1, Roots: h.Roots()}
+		h.agents = append(h.agents, hosted{Agent: agent.New(own, logged{d, i, h.failures}, h.Outbox(i)), clock: d})
+	}
+	config.Log.Info("agent started", "node", config.Nodes[0].Name, "address", h.Addr(0), "nodes", len(config.Nodes))
 	debug.FreeOSMemory() // an agent allocates so little from here on that start-up garbage would stay
-	return loop.Run(ctx, h)
+	return h.Run(ctx, h)
 }
 
+// handler steps each agent when it has news or has asked to be stepped.
 type handler struct {
-	rack    *hardware.Rack
-	devices []*hardware.Device
-	agents  []*agent.Agent
-	due     clock.Time
+	*datagram.Loop
+	*failures
+	rack    device.Rack
+	agents  []hosted
+	failure error // of the rack
 }
+
+type hosted struct {
+	*agent.Agent
+	clock clock.Clock // its device's
+	due   clock.Time  // of its next step, on the rack's clock; 0 if it has news
+}
+
+func (h *handler) listen(config Config) (err error) {
+	var addrs []netip.AddrPort
+	keys := make(map[string]seal.Key, len(config.Nodes))
+	for _, node := range config.Nodes {
+		addrs, keys[node.Name] = append(addrs, node.Addr), node.Key
+	}
+	h.Loop, err = datagram.Listen(datagram.Config{
+		Addrs: addrs, Sealer: seal.ForNodes(keys), Clock: h, Log: config.Log, Filter: config.Filter, Roots: config.Roots,
+		Commit: func() error { return h.failure },
+	})
+	return err
+}
+
+func (h *handler) Now() clock.Time { return h.rack.Now() }
 
 func (h *handler) Receive(_ clock.Time, socket int, from netip.AddrPort, m wire.Message) {
-	if m.Route().Node == h.devices[socket].Name() { // the process holds its other nodes' keys too
+	if m.Route().Node == h.nodes[socket].Name { // the process holds its other nodes' keys too
 		h.agents[socket].Receive(from, m)
+		h.agents[socket].due = 0
 	}
 }
 
-func (h *handler) Step(now clock.Time) clock.Time {
-	if now >= h.due {
-		h.due = h.rack.NextRefresh()
-		for _, a := range h.agents {
-			a.Tick()
+// Step goes round until no agent has news, so that a write which lands at once is
+// acknowledged in the same turn.
+func (h *handler) Step(now clock.Time) (next clock.Time) {
+	for first := true; ; first = false {
+		next, h.failure = h.rack.Advance(h.changed)
+		stepped := false
+		for i := range h.agents {
+			a := &h.agents[i]
+			if a.due == 0 || first && a.due <= now {
+				a.step(now)
+				stepped = true
+			}
+			next = min(next, a.due)
+		}
+		if !stepped || h.failure != nil {
+			return next
 		}
 	}
-	return h.due
+}
+
+func (h *handler) changed(index int) { h.agents[index].due = 0 }
+
+// step takes the device's clock to run at the rack's rate. If it drifts, the next step
+// is out by a few percent of the wait, which is at most the time between samples.
+func (a *hosted) step(now clock.Time) {
+	if a.due = a.Step(); a.due != clock.Never {
+		a.due = now.Add(max(a.due.Sub(a.clock.Now()), 0))
+	}
 }

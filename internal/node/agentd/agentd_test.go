@@ -2,13 +2,19 @@ package agentd
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/seal"
@@ -40,15 +46,35 @@ func listen(t *testing.T, s *seal.Sealer) *party {
 }
 
 func TestAGrantHasLandedWhenItIsAcknowledged(t *testing.T) {
+	for _, name := range []string{"ideal", "inband"} {
+		sheet := datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}}
+		sheet.Device, _ = datasheet.Named(name)
+		nodes := []hardware.Node{{Name: "a", Sheet: sheet, Demand: model.Steady(3000)}, {Name: "b", Sheet: sheet, Demand: model.Steady(3000)}}
+		t.Run("a rack of "+name, func(t *testing.T) {
+			dir := t.TempDir()
+			rack, err := hardware.Open(hardware.Config{Dir: dir, Nodes: nodes})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer rack.Close()
+			grantAndInspect(t, dir, Config{Rack: rack})
+		})
+		t.Run("drivers of "+name, func(t *testing.T) {
+			dir := t.TempDir()
+			drivers, release, err := hardware.OpenDrivers(dir, nodes)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer release()
+			grantAndInspect(t, dir, Config{Drivers: drivers})
+		})
+	}
+}
+
+// grantAndInspect runs agents a and b, and reads their devices as they acknowledge a grant.
+func grantAndInspect(t *testing.T, dir string, config Config) {
 	ctx, done := context.WithTimeout(t.Context(), 20*time.Second)
 	defer done()
-	dir, demand := t.TempDir(), func(clock.Time) power.Watts { return 3000 }
-	rack, err := hardware.Open(hardware.Config{Dir: dir, Min: 1200, Max: 3100, Nodes: []hardware.Node{{Name: "a", Demand: demand}, {Name: "b", Demand: demand}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer rack.Close()
-
 	root, manager := listen(t, seal.ForRoot(secret)), listen(t, seal.ForManager(secret, 1))
 	root.receive = func(from netip.AddrPort, m wire.Message) {
 		call := &wire.Call{Node: m.Route().Node, Fence: fence}
@@ -72,13 +98,27 @@ func TestAGrantHasLandedWhenItIsAcknowledged(t *testing.T) {
 	for _, p := range []*party{root, manager} {
 		go func() { _ = p.Run(ctx, p) }()
 	}
-	err = Run(ctx, Config{
-		Rack: rack, Addrs: []netip.AddrPort{loopback, loopback}, Keys: []seal.Key{secret.Node("a"), secret.Node("b")},
-		Roots: []netip.AddrPort{root.Addr(0)},
-	})
+	config.Nodes = []Node{{"a", loopback, secret.Node("a")}, {"b", loopback, secret.Node("b")}}
+	config.Roots = []string{root.Addr(0).String()}
+	err := Run(ctx, config)
 	<-root.Stopped()
 	<-manager.Stopped()
 	if err != nil || settings["a"] != 1500 || settings["b"] != 1900 {
 		t.Errorf("at their acknowledgements the devices held %v; %v", settings, err)
+	}
+}
+
+type rejecting struct{ device.Device }
+
+func (rejecting) Write(device.Setting) (uint64, error) { return 1, errors.New("out of range") }
+
+func TestAFailedWriteIsLoggedButNotEveryTime(t *testing.T) {
+	var log strings.Builder
+	d := logged{rejecting{}, 0, &failures{log: slog.New(slog.NewTextHandler(&log, nil)), nodes: []Node{{Name: "n7"}}}}
+	for range 3 {
+		_, _ = d.Write(device.Setting{})
+	}
+	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, `node=n7 error="out of range"`) {
+		t.Errorf("logged %q", text)
 	}
 }

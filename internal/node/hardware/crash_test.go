@@ -32,10 +32,10 @@ func TestMain(m *testing.M) {
 func writeUntilKilled(dir string) {
 	r, err := Open(testConfig(dir, writerNodes...))
 	for err == nil {
-		for _, d := range r.Devices() {
+		for _, d := range r.devices {
 			_, _ = d.Write(telltale(d.registers.issued + 1))
 		}
-		err = r.Commit()
+		_, err = r.Advance(func(int) {})
 	}
 	panic(err)
 }
@@ -46,7 +46,7 @@ func TestSignalsAtAnyInstructionTearNothing(t *testing.T) {
 	last := land(t, d, telltale(1))
 	r.Close()
 	for range 40 {
-		_ = os.Remove(config.Settings)
+		_ = os.Remove(settingsPath(config))
 		writer := exec.Command(os.Args[0])
 		writer.Env, writer.Stderr = append(os.Environ(), writerDir+"="+config.Dir), os.Stderr
 		writer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -75,9 +75,9 @@ func TestSignalsAtAnyInstructionTearNothing(t *testing.T) {
 		for _, row := range rows(t, config) {
 			recorded[row.Node] = row.Manager
 		}
-		for _, d := range r.Devices() {
-			if s, serial := d.Read(); s != telltale(serial) || recorded[d.Name()] != uint32(serial) {
-				t.Fatalf("%s holds %+v, but its last row is write %d", d.Name(), s, recorded[d.Name()])
+		for _, d := range r.devices {
+			if s, serial := d.Read(); s != telltale(serial) || recorded[d.node.Name] != uint32(serial) {
+				t.Fatalf("%s holds %+v, but its last row is write %d", d.node.Name, s, recorded[d.node.Name])
 			}
 		}
 		r.Close()
@@ -88,20 +88,20 @@ func TestSignalsAtAnyInstructionTearNothing(t *testing.T) {
 func TestAfterATornBatchExactlyTheWholeRowsHaveLanded(t *testing.T) {
 	config := testConfig(t.TempDir(), "a", "b")
 	r, _ := open(t, config)
-	for _, d := range r.Devices() {
+	for _, d := range r.devices {
 		_, _ = d.Write(lease(d, 2000, time.Hour))
 	}
-	_ = r.Commit()
-	for _, d := range r.Devices() { // back to the instant of dying inside write(2)
+	advance(t, r)
+	for _, d := range r.devices { // back to the instant of dying inside write(2)
 		d.registers.flips.Add(^uint64(0))
 	}
-	if err := os.Truncate(config.Settings, r.log.size-1); err != nil {
+	if err := os.Truncate(settingsPath(config), r.log.size-1); err != nil {
 		t.Fatal(err)
 	}
 	r.Close()
 	for range 2 { // the second time, the file has grown past where b's row would have ended
 		r, a := open(t, config)
-		if a, b := inspect(t, config.Dir, "a"), inspect(t, config.Dir, "b"); a.Setting != 2000 || b.Setting != config.Min {
+		if a, b := inspect(t, config.Dir, "a"), inspect(t, config.Dir, "b"); a.Setting != 2000 || b.Setting != lowest {
 			t.Fatalf("%+v, %+v", a, b)
 		}
 		land(t, a, lease(a, 2000, time.Hour))

@@ -1,68 +1,72 @@
 package hardware
 
 import (
-	"errors"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 )
 
-// Node describes one node's hardware. Times are on clock.Uptime.
+// Node describes one node's hardware. True time is clock.Uptime.
 type Node struct {
 	Name   string
-	Demand func(clock.Time) power.Watts
-	Dial   Dial          // nil for a clock that does not drift
-	Defect func() Defect // asked once for each write; nil for sound hardware
+	Sheet  datasheet.Sheet
+	Demand model.Demand
+
+	// Dial is nil for a clock that does not drift. It must know the drift in advance,
+	// because a deadline is converted when it is written.
+	Dial model.Dial
 }
 
-// Dial relates a drifting device's clock to clock.Uptime. It must know the drift
-// in advance, because a deadline is converted when it is written.
-type Dial interface {
-	Reading(uptime clock.Time) clock.Time
-	When(reading clock.Time) clock.Time
-}
-
-type exact struct{}
-
-func (exact) Reading(t clock.Time) clock.Time { return t }
-func (exact) When(t clock.Time) clock.Time    { return t }
-
-// Defect is what goes wrong with one write, in a test. The zero value is nothing.
-type Defect struct {
-	Error  bool          // Write returns an error, whether or not it lands
-	Ignore bool          // it never lands
-	Late   time.Duration // it lands at the first Commit this much later
-}
-
-var errDefect = errors.New("the device reported a failure")
-
-type write struct {
-	device.Setting
-	serial uint64
-}
-
-// Device is one node's simulated hardware.
+// Device is one node's simulated hardware: the model, and the files that keep its state.
 type Device struct {
 	node      Node
 	rack      *Rack
+	lock      int
 	registers *registers
+	history   *history // nil if the node forgets a setting as soon as it falls
+	model     model.Device
 
-	newest  write      // the last that landed, or that the next Commit lands
-	pending bool       // newest waits for Commit
-	latest  clock.Time // the highest reading of the device's clock
-	sampled clock.Time // when sample was taken, on clock.Uptime
+	write, extension request
+
+	landed  model.Write // as the file has it
+	latest  clock.Time  // the highest reading of the device's clock
+	sampled clock.Time  // when sample was taken, in true time
 	sample  device.Reading
 }
 
 var _ device.Device = (*Device)(nil)
 
-// Name returns the node's name.
-func (d *Device) Name() string { return d.node.Name }
+// digest turns a name into a number that looks random and is the same in every run.
+func digest(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// resume takes over from the last agent. logged is the size of the settings file.
+func (d *Device) resume(logged int64) (err error) {
+	rebooted, err := d.registers.resume(d.node.Sheet.Range, logged)
+	if err != nil {
+		return err
+	}
+	if sheet := &d.node.Sheet; sheet.Settle > 0 || sheet.Window > 0 {
+		if d.history, err = mapFile[history](historyPath(d.rack.config.Dir, d.node.Name)); err != nil {
+			return err
+		}
+		if rebooted {
+			*d.history = history{}
+		}
+	}
+	d.landed = d.registers.inForce().write()
+	config := model.Config{Device: d.node.Sheet.Device, Dial: d.node.Dial, Demand: d.node.Demand, Seed: digest(d.node.Name)}
+	d.model = d.history.replay(config, d.registers.flips.Load(), d.landed, d.rack.now)
+	return nil
+}
 
 // Now returns the device's clock as of the last Rack.Now. A late reading can only
 // shorten a lease, like a pause just after a fresh one.
@@ -71,70 +75,73 @@ func (d *Device) Now() clock.Time {
 	return d.latest
 }
 
-// Sense implements device.Device. The sample is worked out when first needed,
-// and always before a write lands, so it shows the setting of its own instant.
-func (d *Device) Sense() device.Reading {
-	if at := d.rack.refreshed; at != d.sampled {
-		demand, setting := d.node.Demand(at), d.registers.inForce().at(at)
-		d.sampled = at
-		d.sample = device.Reading{Draw: min(demand, setting), Throttled: demand > setting, At: d.node.Dial.Reading(at)}
-	}
-	return d.sample
-}
-
-// Write implements device.Device. The setting lands at the next Rack.Commit.
-func (d *Device) Write(s device.Setting) (serial uint64, err error) {
-	d.registers.issued++
-	w := write{s, d.registers.issued}
-	if c := &d.rack.config; s.Floor < c.Min || s.Cap < s.Floor || s.Cap > c.Max {
-		return w.serial, fmt.Errorf("a cap of %v over a floor of %v is outside the hardware's range, %v to %v", s.Cap, s.Floor, c.Min, c.Max)
-	}
-	if len(s.Enclave) > wire.MaxName {
-		return w.serial, fmt.Errorf("the enclave's name is over %d bytes", wire.MaxName)
-	}
-	var defect Defect
-	if d.node.Defect != nil {
-		defect = d.node.Defect()
-	}
-	switch {
-	case defect.Ignore:
-	case defect.Late > 0:
-		d.rack.late = append(d.rack.late, lateWrite{w, d, d.rack.now.Add(defect.Late)})
-	default:
-		d.accept(w)
-	}
-	if defect.Error {
-		return w.serial, errDefect
-	}
-	return w.serial, nil
-}
-
-func (d *Device) accept(w write) {
-	if w.serial < d.newest.serial {
-		return
-	}
-	if d.pending { // each write gets its own instant and its own row
-		d.rack.land()
-	}
-	d.newest, d.pending = w, true
-	d.rack.pending = append(d.rack.pending, d)
-}
-
 // Describe implements device.Device.
 func (d *Device) Describe() datasheet.Hardware {
-	c := &d.rack.config
-	return datasheet.Hardware{ID: 1, Sheet: datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: datasheet.Ideal}}
+	return datasheet.Hardware{ID: *d.registers.id(), Sheet: d.node.Sheet}
 }
 
-// Extend implements device.Device.
-func (d *Device) Extend(serial uint64, s device.Setting) error {
-	if serial == d.newest.serial && d.Now() < d.newest.Until {
-		s.Cap, s.Floor = d.newest.Cap, d.newest.Floor
-		d.accept(write{s, serial})
+// Sense implements device.Device.
+func (d *Device) Sense() device.Reading { return d.sample }
+
+// Read implements device.Device.
+func (d *Device) Read() (device.Setting, uint64) { return d.landed.Setting, d.landed.Serial }
+
+// Write implements device.Device. The write sets out at the next Rack.Advance.
+func (d *Device) Write(s device.Setting) (serial uint64, err error) {
+	serial = d.registers.issued + 1
+	return serial, d.writeAs(serial, s)
+}
+
+func (d *Device) writeAs(serial uint64, s device.Setting) error {
+	d.registers.issued = max(d.registers.issued, serial)
+	if r := d.node.Sheet.Range; s.Floor < r.Min || s.Cap < s.Floor || s.Cap > r.Max {
+		return fmt.Errorf("a cap of %v over a floor of %v is outside the hardware's range, %v to %v", s.Cap, s.Floor, r.Min, r.Max)
 	}
+	return d.ask(&d.write, serial, s)
+}
+
+// Extend implements device.Device. It lands at the next Rack.Advance, which reads the clock
+// afresh: by the last reading, a setting that has lapsed during a pause could be revived.
+func (d *Device) Extend(serial uint64, s device.Setting) error { return d.ask(&d.extension, serial, s) }
+
+func (d *Device) ask(r *request, serial uint64, s device.Setting) error {
+	if len(s.Enclave) > wire.MaxName {
+		return fmt.Errorf("the enclave's name is over %d bytes", wire.MaxName)
+	}
+	*r, d.rack.due = request{model.Write{Setting: s, Serial: serial}, true}, 0
 	return nil
 }
 
-// Read implements device.Device. It already shows a write that waits for
-// Rack.Commit, so what it returns must not leave the process before that.
-func (d *Device) Read() (device.Setting, uint64) { return d.newest.Setting, d.newest.serial }
+// request is a write or an extension that waits for Rack.Advance.
+type request struct {
+	model.Write
+	waiting bool
+}
+
+// prepare lets the model land one write, and if it does, fills the spare slot.
+func (d *Device) prepare(now clock.Time) (landed bool) {
+	if d.write.waiting {
+		d.write.waiting = false
+		d.model.Write(now, d.write.Write)
+	}
+	if d.extension.waiting {
+		d.extension.waiting = false
+		landed = d.model.Extend(now, d.extension.Serial, d.extension.Setting)
+	}
+	if !landed && !d.model.Land(now) {
+		return false
+	}
+	d.registers.spare().fill(d.model.Landed(), d.model.Expires())
+	d.history.add(d.registers.flips.Load()+1, now, d.model.Landed().Setting)
+	return true
+}
+
+// refresh takes the newest sample that is due, and returns when the next is.
+func (d *Device) refresh() (fresh bool, next clock.Time) {
+	period := d.node.Sheet.Sample
+	if now := d.rack.now; now >= d.sampled.Add(period) {
+		d.sampled, fresh = now-(now-d.sampled)%clock.Time(period), true
+		d.sample = d.model.Sample(d.sampled)
+	}
+	return fresh, d.sampled.Add(period)
+}

@@ -12,7 +12,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/node/device"
 )
 
 // State is a device as seen from outside.
@@ -59,9 +58,9 @@ func Inspect(dir, node string) (State, error) {
 	}
 	s, now := r.inForce(), clock.Uptime{}.Now()
 	if r.boot != boot {
-		s.fill(write{device.Setting{Cap: r.min, Floor: r.min}, r.issued}, 0)
+		s.fill(r.afterBoot(), 0)
 	}
-	held := s.setting()
+	held := s.write()
 	return State{
 		Node: node, Setting: s.at(now), Cap: held.Cap, Floor: held.Floor,
 		LeftUS:  int64(max(0, s.expires.Sub(now)) / time.Microsecond),

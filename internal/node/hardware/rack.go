@@ -1,187 +1,207 @@
-// Package hardware simulates nodes' power hardware: a cap with a dead-man timer,
-// kept in a file that outlives the agent, and a sensor.
+// Package hardware simulates nodes' power hardware in real time: a cap with a dead-man
+// timer, kept in a file that outlives the agent, and a sensor. Package model says how
+// they behave.
 package hardware
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/hardware/model"
 )
 
 // Config describes the hardware of one process's nodes.
 type Config struct {
-	Dir      string // for the devices' files
-	Min, Max power.Watts
-	Nodes    []Node
+	Dir   string // for the devices' files
+	Nodes []Node
 
-	// Settings, if set, is a settings file of the lab's record, which gets a row
-	// for every write. A restarted process must be given the same one.
-	Settings string
+	// Settings, if set, gets a row for every write. A restarted process must be given
+	// the same file.
+	Settings *SettingsFile
 
 	// Clock stands in for clock.Uptime in tests.
 	Clock clock.Clock
 }
 
-// Rack is the devices of one process. Their sensors refresh together, so that the
-// process wakes once for all. It is not safe for concurrent use.
+// Rack is the devices of one process. Sensors of one kind take their samples together, so
+// that the process wakes once for all. It is not safe for concurrent use.
+//
+// Writes land only while the process runs. A pause makes them late, and a kill loses them.
 type Rack struct {
 	config  Config
 	devices []*Device
-	locks   []int
 	log     *settingsLog // nil outside the lab
 	failure error        // of the log; nothing lands after it
 
-	phase     clock.Time // of the refreshes
-	now       clock.Time
-	refreshed clock.Time // the last refresh up to now
-	landed    clock.Time // when writes last landed
-
-	pending []*Device
-	late    []lateWrite
+	now      clock.Time
+	due      clock.Time // when a write next lands or sets out
+	sampling clock.Time // when a sample is next taken
+	landed   clock.Time // when writes last landed
+	landing  []int      // scratch space
 }
 
-type lateWrite struct {
-	write
-	device *Device
-	due    clock.Time
-}
+var _ device.Rack = (*Rack)(nil)
 
 // Open opens the devices, and creates at the lowest setting those that do not exist.
 func Open(config Config) (*Rack, error) {
 	if len(config.Nodes) == 0 {
 		return nil, errors.New("a rack needs a node")
 	}
+	return openInStepWith(config.Nodes[0].Name, config)
+}
+
+// openInStepWith takes the sensors' phase from a name. Real sensors are in step neither
+// with other machines' nor with any workload.
+func openInStepWith(name string, config Config) (*Rack, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Uptime{}
 	}
-	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
-		return nil, err
-	}
-	// Real sensors are in step neither with each other nor with any workload.
-	digest := sha256.Sum256([]byte(config.Nodes[0].Name))
-	r := &Rack{config: config, phase: clock.Time(binary.BigEndian.Uint64(digest[:]) % uint64(device.SensorPeriod))}
+	r := &Rack{config: config, due: clock.Never}
 	if err := r.open(); err != nil {
 		r.Close()
 		return nil, err
 	}
-	r.Now()
+	for _, d := range r.devices {
+		period := d.node.Sheet.Sample
+		d.sampled = clock.Time(digest(name) % uint64(period)).Add(-2 * period)
+		d.refresh()
+	}
 	return r, nil
 }
 
 func (r *Rack) open() (err error) {
+	if err := os.MkdirAll(r.config.Dir, 0o755); err != nil {
+		return err
+	}
 	for _, node := range r.config.Nodes {
-		if node.Dial == nil {
-			node.Dial = exact{}
+		if err := r.add(node); err != nil {
+			return fmt.Errorf("open %s: %w", Path(r.config.Dir, node.Name), err)
 		}
-		path := Path(r.config.Dir, node.Name)
-		held, err := lock(path)
-		if err != nil {
-			return fmt.Errorf("open %s: %w", path, err)
-		}
-		r.locks = append(r.locks, held)
-		registers, err := mapRegisters(path)
-		if err != nil {
-			return fmt.Errorf("open %s: %w", path, err)
-		}
-		r.devices = append(r.devices, &Device{node: node, rack: r, registers: registers, sampled: clock.Never})
 	}
 	var logged int64
-	if r.config.Settings != "" { // only now that the locks show the last agent to be gone
+	if r.config.Settings != nil { // only now that the locks show the last agent to be gone
 		if r.log, err = openSettingsLog(r.config.Settings); err != nil {
 			return err
 		}
 		logged = r.log.size
 	}
+	r.Now()
 	for _, d := range r.devices {
-		if err := d.registers.resume(r.config.Min, logged); err != nil {
-			return fmt.Errorf("open %s: %w", Path(r.config.Dir, d.Name()), err)
+		if err := d.resume(logged); err != nil {
+			return fmt.Errorf("open %s: %w", Path(r.config.Dir, d.node.Name), err)
 		}
-		s := d.registers.inForce()
-		d.newest = write{s.setting(), s.serial}
 	}
 	return nil
+}
+
+func (r *Rack) add(node Node) (err error) {
+	if err := node.Sheet.Check(); err != nil {
+		return err
+	}
+	if node.Dial == nil {
+		node.Dial = model.Exact{}
+	}
+	d, path := &Device{node: node, rack: r}, Path(r.config.Dir, node.Name)
+	if d.lock, err = lock(path); err != nil {
+		return err
+	}
+	r.devices = append(r.devices, d)
+	d.registers, err = mapFile[registers](path)
+	return err
 }
 
 // Close lets another agent open the devices. They keep their settings.
 func (r *Rack) Close() {
 	for _, d := range r.devices {
-		d.registers.unmap()
+		unmap(d.registers)
+		unmap(d.history)
+		_ = unix.Close(d.lock) // nothing was written through it
 	}
-	for _, fd := range r.locks {
-		_ = unix.Close(fd) // nothing was written through it
-	}
-	r.devices, r.locks = nil, nil
+	r.devices = nil
 	if r.log != nil {
 		_ = r.log.file.Close() // nothing is buffered
 	}
 }
 
 // Devices returns the devices, in the order of Config.Nodes.
-func (r *Rack) Devices() []*Device { return r.devices }
+func (r *Rack) Devices() []device.Device {
+	devices := make([]device.Device, len(r.devices))
+	for i, d := range r.devices {
+		devices[i] = d
+	}
+	return devices
+}
 
-// Now reads clock.Uptime, and brings every device's clock and sensor up to it.
-// One reading for the whole rack saves system calls.
+// Now reads clock.Uptime.
 func (r *Rack) Now() clock.Time {
-	const period = clock.Time(device.SensorPeriod)
 	r.now = r.config.Clock.Now()
-	r.refreshed = r.now - (r.now+period-r.phase)%period
 	return r.now
 }
 
-// NextRefresh returns when the sensors refresh next, as of the last Now.
-func (r *Rack) NextRefresh() clock.Time { return r.refreshed.Add(device.SensorPeriod) }
-
-// Commit lands the writes made since the last Commit. After an error none lands
-// any more, and the process must send nothing and end.
-func (r *Rack) Commit() error {
-	r.late = slices.DeleteFunc(r.late, func(w lateWrite) bool {
-		if w.due <= r.now {
-			w.device.accept(w.write)
+// Advance implements device.Rack.
+func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
+	for r.now >= r.due && r.failure == nil {
+		r.failure = r.land(changed)
+	}
+	if r.now >= r.sampling {
+		r.sampling = clock.Never
+		for i, d := range r.devices {
+			fresh, next := d.refresh()
+			if r.sampling = min(r.sampling, next); fresh {
+				changed(i)
+			}
 		}
-		return w.due <= r.now
-	})
-	r.land()
-	return r.failure
+	}
+	return min(r.due, r.sampling), r.failure
 }
 
-// land records the pending writes with one system call, and only then puts them
-// in force. If the process dies in between, the next one to open the devices
-// puts in force exactly those whose rows are in the file.
-func (r *Rack) land() {
-	if len(r.pending) == 0 || r.failure != nil {
-		return
-	}
+// land lands at most one write on each device. It records them with one system call, and
+// only then puts them in force. If the process dies in between, the next one to open the
+// devices puts in force exactly those whose rows are in the file.
+func (r *Rack) land(changed func(index int)) error {
 	r.Now()
 	for r.log != nil && r.now.Sub(r.landed) < time.Microsecond { // the record's resolution
 		r.Now()
 	}
-	r.landed = r.now
-	for _, d := range r.pending {
-		d.Sense()
-		spare := d.registers.spare()
-		spare.fill(d.newest, d.node.Dial.When(d.newest.Until))
-		if r.log != nil {
-			spare.rowEnd.Store(r.log.add(r.now, d.Name(), d.newest.Setting, spare.expires))
+	r.landed, r.due, r.landing = r.now, clock.Never, r.landing[:0]
+	for i, d := range r.devices {
+		if d.prepare(r.now) {
+			r.landing = append(r.landing, i)
 		}
+		r.due = min(r.due, d.model.Due())
 	}
-	if r.log != nil {
-		if r.failure = r.log.flush(); r.failure != nil {
-			return
-		}
+	if len(r.landing) == 0 {
+		return nil
 	}
-	for _, d := range r.pending {
+	if err := r.record(); err != nil {
+		return err
+	}
+	for _, i := range r.landing {
+		d := r.devices[i]
 		d.registers.flips.Add(1)
-		d.pending = false
+		d.landed = d.model.Landed()
+		changed(i)
 	}
-	r.pending = r.pending[:0]
+	// An agent counts a cut's settling from the time at which it first sees the cut. After
+	// a pause in here, the last reading would be from before the cut was in force.
+	r.Now()
+	return nil
+}
+
+func (r *Rack) record() error {
+	if r.log == nil {
+		return nil
+	}
+	for _, i := range r.landing {
+		d := r.devices[i]
+		row := Row{At: r.now, Node: d.node.Name, Setting: d.model.Landed().Setting, Expires: d.model.Expires()}
+		d.registers.spare().rowEnd.Store(r.log.add(row))
+	}
+	return r.log.flush()
 }

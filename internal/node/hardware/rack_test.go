@@ -1,6 +1,7 @@
 package hardware
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 	"unsafe"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/verify/record"
 )
 
@@ -20,12 +23,37 @@ type handClock struct{ clock.Time }
 
 func (c *handClock) Now() clock.Time { c.Time += 1000; return c.Time }
 
+const lowest, highest = 1200, 3100
+
+func settingsPath(config Config) string { return filepath.Join(config.Dir, "settings.csv") }
+
 func testConfig(dir string, names ...string) Config {
-	config := Config{Dir: dir, Min: 1200, Max: 3100, Settings: filepath.Join(dir, "settings.csv")}
+	config := Config{Dir: dir}
+	config.Settings = &SettingsFile{
+		Open: func() (*os.File, error) { return record.OpenSettings(settingsPath(config)) },
+		Append: func(rows []byte, r Row) []byte {
+			return record.AppendSetting(rows, record.Setting{
+				TimeUS: r.At.Microseconds(), UntilUS: r.Expires.Microseconds(), Node: r.Node, Cap: r.Setting.Cap, Floor: r.Setting.Floor,
+				Enclave: r.Setting.Enclave, Manager: r.Setting.Manager,
+			})
+		},
+	}
+	sheet := datasheet.Sheet{Range: datasheet.Range{Min: lowest, Max: highest}, Device: datasheet.Ideal}
 	for _, name := range names {
-		config.Nodes = append(config.Nodes, Node{Name: name, Demand: func(clock.Time) power.Watts { return 2500 }})
+		config.Nodes = append(config.Nodes, Node{Name: name, Sheet: sheet, Demand: model.Steady(2500)})
 	}
 	return config
+}
+
+// advance lands what is due, and returns when more is.
+func advance(t testing.TB, r *Rack) clock.Time {
+	t.Helper()
+	r.Now()
+	next, err := r.Advance(func(int) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
 }
 
 func open(t testing.TB, config Config) (*Rack, *Device) {
@@ -35,7 +63,7 @@ func open(t testing.TB, config Config) (*Rack, *Device) {
 		t.Fatal(err)
 	}
 	t.Cleanup(r.Close)
-	return r, r.Devices()[0]
+	return r, r.devices[0]
 }
 
 func lease(d *Device, limit power.Watts, term time.Duration) device.Setting {
@@ -45,15 +73,16 @@ func lease(d *Device, limit power.Watts, term time.Duration) device.Setting {
 func land(t testing.TB, d *Device, s device.Setting) uint64 {
 	t.Helper()
 	serial, err := d.Write(s)
-	if err := errors.Join(err, d.rack.Commit()); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
+	advance(t, d.rack)
 	return serial
 }
 
 func rows(t *testing.T, config Config) (all []record.Setting) {
 	t.Helper()
-	f, err := os.Open(config.Settings)
+	f, err := os.Open(settingsPath(config))
 	if err == nil {
 		defer f.Close()
 		_, err = record.ReadSettings(f, func(s record.Setting) error { all = append(all, s); return nil })
@@ -78,9 +107,9 @@ func TestLayoutIsAsDocumented(t *testing.T) {
 	var s slot
 	got := []uintptr{
 		unsafe.Offsetof(r.flips), unsafe.Offsetof(r.issued), unsafe.Offsetof(r.min), unsafe.Offsetof(r.boot), unsafe.Offsetof(r.slots), unsafe.Sizeof(r),
-		unsafe.Offsetof(s.floor), unsafe.Offsetof(s.until), unsafe.Offsetof(s.expires), unsafe.Offsetof(s.serial), unsafe.Offsetof(s.manager), unsafe.Offsetof(s.enclave), unsafe.Sizeof(s),
+		unsafe.Offsetof(s.floor), unsafe.Offsetof(s.until), unsafe.Offsetof(s.expires), unsafe.Offsetof(s.serial), unsafe.Offsetof(s.manager), unsafe.Offsetof(s.id), unsafe.Offsetof(s.enclave), unsafe.Sizeof(s),
 	}
-	if want := []uintptr{8, 16, 24, 32, 128, 384, 8, 16, 24, 32, 40, 64, 128}; !slices.Equal(got, want) {
+	if want := []uintptr{8, 16, 24, 32, 128, 384, 8, 16, 24, 32, 40, 56, 64, 128}; !slices.Equal(got, want) {
 		t.Errorf("offsets are %v, but docs/device.md says %v", got, want)
 	}
 }
@@ -88,11 +117,11 @@ func TestLayoutIsAsDocumented(t *testing.T) {
 func TestTheFloorTakesOverWithNoAgent(t *testing.T) {
 	config := testConfig(t.TempDir(), "rack/1 a")
 	r, d := open(t, config)
-	if s := inspect(t, config.Dir, d.Name()); s.Setting != config.Min {
+	if s := inspect(t, config.Dir, d.node.Name); s.Setting != lowest {
 		t.Errorf("a new device is at %v", s.Setting)
 	}
 	serial := land(t, d, lease(d, 2000, time.Hour))
-	if s := inspect(t, config.Dir, d.Name()); s != (State{d.Name(), 2000, 2000, 1300, s.LeftUS, "e001", 7, serial}) || s.LeftUS == 0 {
+	if s := inspect(t, config.Dir, d.node.Name); s != (State{d.node.Name, 2000, 2000, 1300, s.LeftUS, "e001", 7, serial}) || s.LeftUS == 0 {
 		t.Errorf("%+v", s)
 	}
 	land(t, d, lease(d, 2000, 20*time.Millisecond))
@@ -129,11 +158,11 @@ func TestARebootVoidsTheLease(t *testing.T) {
 	land(t, d, lease(d, 3000, time.Hour))
 	d.registers.boot[0]++
 	r.Close()
-	if s := inspect(t, config.Dir, "a"); s.Setting != config.Min || s.LeftUS != 0 {
+	if s := inspect(t, config.Dir, "a"); s.Setting != lowest || s.LeftUS != 0 {
 		t.Errorf("from outside: %+v", s)
 	}
 	_, d = open(t, config)
-	if s, _ := d.Read(); s.At(d.Now()) != config.Min {
+	if s, _ := d.Read(); s.At(d.Now()) != lowest {
 		t.Errorf("to the agent: %+v", s)
 	}
 }
@@ -146,8 +175,9 @@ func TestSettingsOutsideTheRangeAreRejected(t *testing.T) {
 			t.Errorf("%+v was taken", s)
 		}
 	}
-	if err := r.Commit(); err != nil || len(rows(t, config)) != 0 {
-		t.Errorf("a rejected write landed: %v", err)
+	advance(t, r)
+	if len(rows(t, config)) != 0 {
+		t.Error("a rejected write landed")
 	}
 	land(t, d, device.Setting{Cap: 3100, Floor: 1200})
 }
@@ -158,11 +188,11 @@ func TestTheSensorShowsTheSettingOfItsInstant(t *testing.T) {
 	r, d := open(t, config)
 	check := func(draw power.Watts, throttled bool) {
 		t.Helper()
-		if got := d.Sense(); got != (device.Reading{Draw: draw, Throttled: throttled, At: r.NextRefresh().Add(-device.SensorPeriod)}) {
+		if got := d.Sense(); got != (device.Reading{Draw: draw, Throttled: throttled, At: d.sampled}) {
 			t.Errorf("got %+v, want %v, %v", got, draw, throttled)
 		}
 	}
-	refresh := func() { c.Time = r.NextRefresh().Add(10 * time.Millisecond); r.Now() }
+	refresh := func() { c.Time = advance(t, r).Add(10 * time.Millisecond); advance(t, r) }
 	refresh()
 	land(t, d, lease(d, 2000, time.Second))
 	check(1200, true) // the write came after the refresh, though before the first look
@@ -179,7 +209,7 @@ func TestRacksRefreshOutOfStep(t *testing.T) {
 	phases := map[clock.Time]bool{}
 	for name := 'a'; name <= 'z'; name++ {
 		r, _ := open(t, testConfig(t.TempDir(), string(name)))
-		phases[r.NextRefresh()%clock.Time(device.SensorPeriod)/1e7] = true
+		phases[advance(t, r)%clock.Time(datasheet.Ideal.Sample)/1e7] = true
 	}
 	if len(phases) != 5 {
 		t.Errorf("the refreshes fall in %d fifths of the period", len(phases))
@@ -196,9 +226,7 @@ func TestRowsAreOnTheTrueClockAndStrictlyRising(t *testing.T) {
 	config := testConfig(t.TempDir(), "a")
 	config.Clock, config.Nodes[0].Dial = &handClock{5e8}, slow{}
 	_, d := open(t, config)
-	if _, err := d.Write(device.Setting{Cap: 1200, Floor: 1200}); err != nil {
-		t.Fatal(err)
-	}
+	land(t, d, device.Setting{Cap: 1200, Floor: 1200})
 	land(t, d, device.Setting{Cap: 2000, Floor: 1200, Until: 29e8, Enclave: "e002", Manager: 3})
 	got := rows(t, config)
 	if len(got) != 2 || got[1].TimeUS <= got[0].TimeUS ||
@@ -207,33 +235,91 @@ func TestRowsAreOnTheTrueClockAndStrictlyRising(t *testing.T) {
 	}
 }
 
-func TestDefects(t *testing.T) {
-	c, config := &handClock{1e9}, testConfig(t.TempDir(), "a")
-	var defect Defect
-	config.Clock, config.Nodes[0].Defect = c, func() Defect { return defect }
+func TestASlowDeviceGoesOnSettlingThroughARestart(t *testing.T) {
+	c, config := &handClock{10e9}, testConfig(t.TempDir(), "a")
+	config.Clock = c
+	config.Nodes[0].Sheet.Device, _ = datasheet.Named("bmc")
 	r, d := open(t, config)
-	for i, step := range []struct {
-		defect Defect
-		wait   time.Duration
-		want   int // the step whose write is in force, from 1
-	}{
-		{Defect{}, 0, 1},
-		{Defect{Ignore: true}, 0, 1},
-		{Defect{Ignore: true, Error: true}, 0, 1},
-		{Defect{Error: true}, 0, 4},
-		{Defect{Late: time.Second}, 0, 4},
-		{Defect{Late: 2 * time.Second}, time.Second, 5},
-		{Defect{}, 5 * time.Second, 7}, // the sixth is overtaken and never lands
-	} {
-		defect = step.defect
-		_, err := d.Write(lease(d, power.Watts(2001+i), time.Hour))
-		c.Time = c.Add(step.wait)
-		r.Now()
-		failure, recorded := r.Commit(), rows(t, config)
-		got, _ := d.Read()
-		if (err != nil) != defect.Error || failure != nil || got.Cap != power.Watts(2000+step.want) || recorded[len(recorded)-1].Cap != got.Cap {
-			t.Fatalf("step %d: %v, %v, %+v", i+1, err, failure, got)
+	wait := func(span time.Duration) { c.Time = c.Add(span); advance(t, r) }
+	for _, limit := range []power.Watts{3000, 1500} {
+		land(t, d, lease(d, limit, time.Hour))
+		wait(499 * time.Millisecond)
+		if s, _ := d.Read(); s.Cap == limit {
+			t.Fatalf("%v landed early", limit)
 		}
+		wait(time.Millisecond)
+		if s, _ := d.Read(); s.Cap != limit {
+			t.Fatalf("%v has not landed", limit)
+		}
+	}
+	r.Close()
+	r, d = open(t, config)
+	wait(990 * time.Millisecond)
+	before := d.model.Bound(r.now)
+	wait(10 * time.Millisecond)
+	if after := d.model.Bound(r.now); before != 3000 || after != 1500 {
+		t.Errorf("a second after the cut the bound went from %v to %v", before, after)
+	}
+}
+
+func TestAnExtensionNeitherWaitsForAWriteNorRevives(t *testing.T) {
+	c, config := &handClock{10e9}, testConfig(t.TempDir(), "a")
+	config.Clock, config.Nodes[0].Sheet.Write = c, datasheet.MaxWrite
+	r, d := open(t, config)
+	first := land(t, d, lease(d, 2000, time.Second))
+	c.Time = c.Add(datasheet.MaxWrite)
+	advance(t, r)
+	land(t, d, lease(d, 2500, time.Second))
+	longer := lease(d, 2500, 2*time.Second)
+	_ = d.Extend(first, longer)
+	advance(t, r)
+	if s, _ := d.Read(); s.Cap != 2000 || s.Until != longer.Until {
+		t.Errorf("during a write, the extension left %+v", s)
+	}
+	c.Time = c.Add(datasheet.MaxWrite)
+	advance(t, r)
+	lapsing, second := d.Read()
+	_ = d.Extend(second, lease(d, 2500, time.Hour))
+	c.Time = lapsing.Until // a pause between the call and its landing
+	advance(t, r)
+	if s, _ := d.Read(); s != lapsing {
+		t.Errorf("revived as %+v", s)
+	}
+}
+
+func TestTheIDOutlivesTheAgentAndDiffersBetweenMachines(t *testing.T) {
+	id := func(config Config) uint64 {
+		r, d := open(t, config)
+		defer r.Close()
+		for range 2 { // once into each slot
+			land(t, d, lease(d, 2000, time.Hour))
+		}
+		return d.Describe().ID
+	}
+	here, there := testConfig(t.TempDir(), "a"), testConfig(t.TempDir(), "a")
+	if first, again, other := id(here), id(here), id(there); first == 0 || again != first || other == first {
+		t.Errorf("%x, then %x, and on another machine %x", first, again, other)
+	}
+}
+
+func TestAFileOfTheFirstReleaseKeepsItsLease(t *testing.T) {
+	config := testConfig(t.TempDir(), "a")
+	file := make([]byte, 384)
+	boot, _ := thisBoot()
+	until := uint64(clock.Uptime{}.Now().Add(time.Hour))
+	copy(file, "wattdev1")
+	copy(file[32:], boot[:])
+	copy(file[256+64:], "e001")
+	for offset, value := range map[int]uint64{8: 1, 16: 9, 24: lowest, 256: 2000, 264: 1300, 272: until, 280: until, 288: 9, 296: 7} {
+		binary.NativeEndian.PutUint64(file[offset:], value)
+	}
+	if err := os.WriteFile(Path(config.Dir, "a"), file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, d := open(t, config)
+	want := device.Setting{Cap: 2000, Floor: 1300, Until: clock.Time(until), Enclave: "e001", Manager: 7}
+	if got, serial := d.Read(); got != want || serial != 9 || d.Describe().ID == 0 {
+		t.Errorf("%+v, serial %d, %+v", got, serial, d.Describe())
 	}
 }
 
@@ -242,8 +328,8 @@ func TestAWriteThatCannotBeRecordedDoesNotLand(t *testing.T) {
 	r, d := open(t, config)
 	r.log.fd = ^uintptr(0)
 	_, _ = d.Write(lease(d, 2000, time.Hour))
-	if err := r.Commit(); err == nil || inspect(t, config.Dir, "a").Setting != config.Min {
-		t.Errorf("Commit returned %v", err)
+	if _, err := r.Advance(func(int) {}); err == nil || inspect(t, config.Dir, "a").Setting != lowest {
+		t.Errorf("Advance returned %v", err)
 	}
 }
 
@@ -251,9 +337,12 @@ func BenchmarkWrite(b *testing.B) {
 	for name, nodes := range map[string][]string{"alone": {"a"}, "in tens": {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}} {
 		b.Run(name, func(b *testing.B) {
 			r, _ := open(b, testConfig(b.TempDir(), nodes...))
-			for i := 0; b.Loop(); i++ { // a device's second write lands the batch before it
+			for i := 1; b.Loop(); i++ {
 				d := r.devices[i%len(nodes)]
 				_, _ = d.Write(lease(d, 2000, time.Second))
+				if i%len(nodes) == 0 {
+					advance(b, r)
+				}
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -14,8 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -47,7 +50,7 @@ type slot struct {
 	serial     uint64
 	manager    uint64
 	rowEnd     atomic.Int64 // the size of the settings file with this write's row, or 0
-	_          [8]byte
+	id         uint64       // in the first slot only, and no part of a write
 	enclave    [wire.MaxName + 1]byte
 }
 
@@ -65,18 +68,26 @@ func Path(dir, node string) string { return filepath.Join(dir, url.PathEscape(no
 
 func (r *registers) inForce() *slot { return &r.slots[r.flips.Load()%2] }
 func (r *registers) spare() *slot   { return &r.slots[(r.flips.Load()+1)%2] }
+func (r *registers) id() *uint64    { return &r.slots[0].id }
 
 // fill prepares the spare slot.
-func (s *slot) fill(w write, expires clock.Time) {
+func (s *slot) fill(w model.Write, expires clock.Time) {
 	s.rowEnd.Store(0)
 	s.cap, s.floor, s.until, s.expires = w.Cap, w.Floor, w.Until, expires
-	s.serial, s.manager = w.serial, uint64(w.Manager)
+	s.serial, s.manager = w.Serial, uint64(w.Manager)
 	clear(s.enclave[copy(s.enclave[:], w.Enclave):])
 }
 
-func (s *slot) setting() device.Setting {
+func (s *slot) write() model.Write {
 	enclave, _, _ := bytes.Cut(s.enclave[:], []byte{0})
-	return device.Setting{Cap: s.cap, Floor: s.floor, Until: s.until, Enclave: string(enclave), Manager: uint32(s.manager)}
+	setting := device.Setting{Cap: s.cap, Floor: s.floor, Until: s.until, Enclave: string(enclave), Manager: uint32(s.manager)}
+	return model.Write{Setting: setting, Serial: s.serial}
+}
+
+// afterBoot is what the device holds once its machine has rebooted. Even the floor is dropped:
+// the file is never synced, so after a power cut it may hold one that is no longer reserved.
+func (r *registers) afterBoot() model.Write {
+	return model.Write{Setting: device.Setting{Cap: r.min, Floor: r.min}, Serial: r.issued}
 }
 
 // at returns the setting in force when clock.Uptime reads t.
@@ -100,8 +111,10 @@ func lock(path string) (fd int, err error) {
 	return fd, err
 }
 
-func mapRegisters(path string) (*registers, error) {
-	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0)
+// mapFile maps a file that holds a T, and creates it with zeros if need be.
+func mapFile[T any](path string) (*T, error) {
+	size := unsafe.Sizeof(*new(T))
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -111,43 +124,60 @@ func mapRegisters(path string) (*registers, error) {
 		return nil, err
 	}
 	if stat.Size == 0 { // written, not truncated, so that a full disk is an error now and no SIGBUS later
-		if _, err := unix.Write(fd, make([]byte, fileSize)); err != nil {
+		if _, err := unix.Write(fd, make([]byte, size)); err != nil {
 			return nil, err
 		}
-	} else if stat.Size != int64(fileSize) {
+	} else if stat.Size != int64(size) {
 		return nil, errNotDevice
 	}
-	memory, err := unix.MmapPtr(fd, 0, nil, uintptr(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return (*registers)(memory), err
+	memory, err := unix.MmapPtr(fd, 0, nil, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return (*T)(memory), err
 }
 
 var errNotDevice = errors.New("not a device file of this version")
 
-func (r *registers) unmap() {
-	_ = unix.MunmapPtr(unsafe.Pointer(r), uintptr(fileSize)) // fails only on a bad address
+func unmap[T any](mapped *T) {
+	if mapped != nil {
+		_ = unix.MunmapPtr(unsafe.Pointer(mapped), unsafe.Sizeof(*mapped)) // fails only on a bad address
+	}
 }
 
 // resume takes over from the last agent. logged is the size of the settings file.
-func (r *registers) resume(lowest power.Watts, logged int64) error {
+func (r *registers) resume(limits datasheet.Range, logged int64) (rebooted bool, err error) {
 	boot, err := thisBoot()
 	if err != nil {
-		return fmt.Errorf("read the boot id: %w", err)
+		return false, fmt.Errorf("read the boot id: %w", err)
 	}
 	if r.magic != [8]byte{} && string(r.magic[:]) != magic {
-		return errNotDevice
+		return false, errNotDevice
 	}
+	r.min, rebooted = limits.Min, r.boot != boot
 	spare := r.spare()
 	switch end := spare.rowEnd.Load(); {
-	case r.boot != boot:
-		// Even the floor is dropped: the file is never synced, so after a power cut
-		// it may hold one that is no longer reserved.
-		spare.fill(write{device.Setting{Cap: lowest, Floor: lowest}, r.issued}, 0)
+	case rebooted:
+		spare.fill(r.afterBoot(), 0)
 		r.flips.Add(1)
-	case spare.serial > r.inForce().serial && 0 < end && end <= logged:
+	case r.inForce().rowEnd.Load() < end && end <= logged:
 		r.flips.Add(1) // the last agent died just after recording this write
 	}
 	r.spare().rowEnd.Store(0)
-	r.min, r.boot = lowest, boot
+	r.inForce().rowEnd.Store(0) // from now on only rows of this agent's file are compared
+	r.clamp(limits)
+	if rebooted || *r.id() == 0 { // anew at each boot, so that machines with copies of one disk differ
+		*r.id() = rand.Uint64() | 1
+	}
+	r.boot = boot
 	copy(r.magic[:], magic)
-	return nil
+	return rebooted, nil
+}
+
+// clamp brings the setting within the range, which may not be the one that it was written for.
+func (r *registers) clamp(limits datasheet.Range) {
+	held := r.inForce().write()
+	fitted := held
+	fitted.Cap, fitted.Floor = min(max(held.Cap, limits.Min), limits.Max), min(max(held.Floor, limits.Min), limits.Max)
+	if fitted != held {
+		r.spare().fill(fitted, r.inForce().expires)
+		r.flips.Add(1)
+	}
 }

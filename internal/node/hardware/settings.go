@@ -5,26 +5,38 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/node/device"
-	"wattlease/internal/verify/record"
 )
 
-// settingsLog appends to a settings file of the lab's record.
+// SettingsFile is a file that gets a row for every write that lands.
+type SettingsFile struct {
+	Open   func() (*os.File, error)        // for appending, after its last whole row
+	Append func(rows []byte, r Row) []byte // the format
+}
+
+// Row is a write that has landed. Its times are true times.
+type Row struct {
+	At      clock.Time
+	Node    string
+	Setting device.Setting
+	Expires clock.Time // no earlier than At
+}
+
 type settingsLog struct {
+	*SettingsFile
 	file *os.File
 	fd   uintptr
 	size int64
 	rows []byte // not yet written
 }
 
-func openSettingsLog(path string) (*settingsLog, error) {
-	file, err := record.OpenSettings(path)
+func openSettingsLog(settings *SettingsFile) (*settingsLog, error) {
+	file, err := settings.Open()
 	if err != nil {
 		return nil, err
 	}
@@ -32,16 +44,12 @@ func openSettingsLog(path string) (*settingsLog, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &settingsLog{file: file, fd: file.Fd(), size: size}, nil
+	return &settingsLog{SettingsFile: settings, file: file, fd: file.Fd(), size: size}, nil
 }
 
 // add queues a row, and returns what the file's size will be with it.
-func (l *settingsLog) add(at clock.Time, node string, s device.Setting, expires clock.Time) int64 {
-	const microsecond = int64(time.Microsecond)
-	l.rows = record.AppendSetting(l.rows, record.Setting{
-		TimeUS: int64(at) / microsecond, UntilUS: int64(max(at, expires)) / microsecond,
-		Node: node, Cap: s.Cap, Floor: s.Floor, Enclave: s.Enclave, Manager: s.Manager,
-	})
+func (l *settingsLog) add(row Row) int64 {
+	l.rows = l.Append(l.rows, row)
 	return l.size + int64(len(l.rows))
 }
 

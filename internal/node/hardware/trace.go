@@ -11,8 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
+	"wattlease/internal/node/hardware/model"
 )
 
 const (
@@ -29,14 +31,28 @@ type Step struct {
 	Demand power.Watts
 }
 
-// At returns the demand at a time since the start. The trace repeats, and its
-// last step lasts as long as the one before it.
-func (t Trace) At(since time.Duration) power.Watts {
+// At returns the demand at a time since the start, and how much longer it lasts. The
+// trace repeats, and its last step lasts as long as the one before it.
+func (t Trace) At(since time.Duration) (demand power.Watts, lasts time.Duration) {
 	last := len(t) - 1
-	if last > 0 {
-		since = max(0, since) % (2*t[last].At - t[last-1].At)
+	if last == 0 {
+		return t[0].Demand, maxTraceSpan
 	}
-	return t[sort.Search(last, func(i int) bool { return t[i+1].At > since })].Demand
+	end := 2*t[last].At - t[last-1].At
+	since %= end
+	i := sort.Search(last, func(i int) bool { return t[i+1].At > since })
+	if i < last {
+		end = t[i+1].At
+	}
+	return t[i].Demand, end - since
+}
+
+// From returns the demand of a node that starts the trace at a time.
+func (t Trace) From(start clock.Time) model.Demand {
+	return func(at clock.Time) (power.Watts, clock.Time) {
+		demand, lasts := t.At(max(at, start).Sub(start))
+		return demand, max(at, start).Add(lasts)
+	}
 }
 
 // LoadTrace reads rows of a time and a demand, such as "1.5s, 3.1kW". Bare numbers

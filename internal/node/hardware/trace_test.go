@@ -33,7 +33,7 @@ func TestTracesAsPeopleSaveThem(t *testing.T) {
 		}
 	}
 	for at, demand := range map[int]power.Watts{0: 3100, 1499: 3100, 1500: 1600, 2999: 1600, 3000: 3100} {
-		if got := want.At(time.Duration(at) * time.Millisecond); got != demand {
+		if got, _ := want.At(time.Duration(at) * time.Millisecond); got != demand {
 			t.Errorf("at %d ms: %v, want %v", at, got, demand)
 		}
 	}
@@ -66,7 +66,7 @@ func FuzzTrace(f *testing.F) {
 			}
 		}
 		for _, step := range p.trace {
-			if got := p.trace.At(step.At); got != step.Demand {
+			if got, _ := p.trace.At(step.At); got != step.Demand {
 				t.Fatalf("%v plays as %v", step, got)
 			}
 		}

@@ -12,12 +12,12 @@ import (
 	"sync"
 	"testing"
 
-	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/manager/managerd"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/hardware"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/client"
@@ -131,21 +131,19 @@ func (c *Cluster) Await(what string, wanted func(api.Status) bool) (status api.S
 // StartNodes returns once the nodes draw within 1% of their demand.
 func (c *Cluster) StartNodes() {
 	anyPort := netip.MustParseAddrPort("127.0.0.1:0")
-	roots, err := c.Config.RootAddrs(c.tb.Context())
-	c.check(err)
 	secret, err := c.Config.ManagerSecret()
 	c.check(err)
 	names, err := c.Config.NodeNames()
 	c.check(err)
 	c.run(func(ctx context.Context) error {
-		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: roots})
+		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, RootHosts: c.Config.Roots})
 	})
 	for first := 0; first < Nodes; first += rackSize {
-		devices, agents := hardware.Config{Dir: c.Devices, Min: Min, Max: Max}, agentd.Config{Roots: roots}
-		demand := func(clock.Time) power.Watts { return [...]power.Watts{Max, Min}[2*first/Nodes] }
+		devices, agents := hardware.Config{Dir: c.Devices}, agentd.Config{Roots: c.Config.Roots}
+		demand := model.Steady([...]power.Watts{Max, Min}[2*first/Nodes])
 		for _, name := range names[first : first+rackSize] {
-			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Demand: demand})
-			agents.Addrs, agents.Keys = append(agents.Addrs, anyPort), append(agents.Keys, secret.Node(name))
+			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: demand})
+			agents.Nodes = append(agents.Nodes, agentd.Node{Name: name, Addr: anyPort, Key: secret.Node(name)})
 		}
 		c.racks = append(c.racks, &rack{hardware: devices, agents: agents})
 		c.StartRack(len(c.racks))
@@ -163,11 +161,11 @@ type rack struct {
 // StartRack starts agents that are stopped.
 func (c *Cluster) StartRack(number int) {
 	r := c.racks[number-1]
-	var err error
-	r.agents.Rack, err = hardware.Open(r.hardware)
+	opened, err := hardware.Open(r.hardware)
 	c.check(err)
+	r.agents.Rack = opened
 	r.stop = c.run(func(ctx context.Context) error {
-		defer r.agents.Rack.Close()
+		defer opened.Close()
 		return agentd.Run(ctx, r.agents)
 	})
 }

@@ -89,10 +89,7 @@ func (p *player) begin() {
 	}
 	traces := p.scenario.Traces(1, len(p.nodes))
 	for i, n := range p.nodes {
-		n.device.SetDemand(p.zero, func(at clock.Time) (power.Watts, clock.Time) {
-			span := traces[i].Span(at.Sub(p.zero))
-			return span.Demand, at.Add(min(span.Until-at.Sub(p.zero), time.Hour))
-		})
+		n.device.SetDemand(p.zero, func(at clock.Time) (power.Watts, clock.Time) { return traces[i].DemandAt(p.zero, at) })
 	}
 	for _, job := range p.scenario.Jobs {
 		if !job.Unannounced {

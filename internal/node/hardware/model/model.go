@@ -109,7 +109,7 @@ func (d *Device) Land(now clock.Time) bool {
 	if now < d.due {
 		return false
 	}
-	d.put(now, d.queue[0])
+	d.Put(now, d.queue[0])
 	d.queue[0], d.due = d.queue[1], clock.Never
 	if d.queued--; d.queued > 0 {
 		d.begin(now)
@@ -127,7 +127,7 @@ func (d *Device) Extend(now clock.Time, serial uint64, s device.Setting) bool {
 		return false
 	}
 	s.Cap, s.Floor = d.landed.Cap, d.landed.Floor
-	d.put(now, Write{s, serial})
+	d.Put(now, Write{s, serial})
 	return true
 }
 
@@ -138,7 +138,8 @@ func (d *Device) Retime(now clock.Time) {
 	}
 }
 
-func (d *Device) put(now clock.Time, w Write) {
+// Put lands a write at once, whatever the sheet says. It is for restoring a device's past.
+func (d *Device) Put(now clock.Time, w Write) {
 	if d.expires < now {
 		d.record(d.expires, d.landed.Floor)
 	}

@@ -2,36 +2,63 @@ package child
 
 import (
 	"context"
-	"net/netip"
+	"os"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/hardware"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
 )
+
+// zeroPoll is how late a sensor may learn that time zero has come.
+const zeroPoll = 10 * time.Millisecond
 
 func (c *child) nodes(ctx context.Context) error {
 	m := &c.Share.Machine
 	var nodes []hardware.Node
-	var addrs []netip.AddrPort
+	agents := agentd.Config{Log: c.log, Filter: c.board.Filter(c.Layout, c.First)}
+	for _, addr := range c.Layout.RootAddrs() {
+		agents.Roots = append(agents.Roots, addr.String())
+	}
 	for i, trace := range c.Share.Traces(c.n, c.n+len(c.Keys)-1) {
 		e := c.First + layout.Endpoint(i)
-		node := hardware.Node{Name: m.NodeName(c.n + i), Demand: func(t clock.Time) power.Watts {
-			return trace.Demand(t.Sub(c.board.Zero())) // idle until time zero
-		}}
+		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace)}
 		if c.Drifting[i] {
 			node.Dial = c.board.Clock(e)
 		}
-		nodes, addrs = append(nodes, node), append(addrs, c.Layout.Addr(e))
+		nodes = append(nodes, node)
+		agents.Nodes = append(agents.Nodes, agentd.Node{Name: node.Name, Addr: c.Layout.Addr(e), Key: c.Keys[i]})
 	}
-	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Min: m.Min, Max: m.Max, Nodes: nodes, Settings: c.Record})
+	settings := &hardware.SettingsFile{Open: func() (*os.File, error) { return record.OpenSettings(c.Record) }, Append: appendRow}
+	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Nodes: nodes, Settings: settings})
 	if err != nil {
 		return err
 	}
 	defer rack.Close()
-	return agentd.Run(ctx, agentd.Config{
-		Rack: rack, Addrs: addrs, Keys: c.Keys, Roots: c.Layout.RootAddrs(), Log: c.log,
-		Filter: c.board.Filter(c.Layout, c.First),
+	agents.Rack = rack
+	return agentd.Run(ctx, agents)
+}
+
+// demand is idle until time zero, which is not known in advance.
+func (c *child) demand(trace *scenario.Trace) model.Demand {
+	return func(at clock.Time) (power.Watts, clock.Time) {
+		zero := c.board.Zero()
+		if at < zero {
+			return trace.Demand(-1), min(zero, at.Add(zeroPoll))
+		}
+		return trace.DemandAt(zero, at)
+	}
+}
+
+func appendRow(rows []byte, r hardware.Row) []byte {
+	s := &r.Setting
+	return record.AppendSetting(rows, record.Setting{
+		TimeUS: r.At.Microseconds(), UntilUS: r.Expires.Microseconds(),
+		Node: r.Node, Cap: s.Cap, Floor: s.Floor, Enclave: s.Enclave, Manager: s.Manager,
 	})
 }
