@@ -54,7 +54,7 @@ func (p *Problem) GetStatus() int { return p.Status }
 // Health is what a root says of itself. It needs no token.
 type Health struct {
 	Root    int    `json:"root" doc:"This replica's number, from 1"`
-	Ready   bool   `json:"ready" doc:"It has caught up and knows a leader"`
+	Ready   bool   `json:"ready" doc:"It has caught up, knows a leader, and it and a majority can write their disks"`
 	Leading bool   `json:"leading"`
 	Roots   []Root `json:"roots"`
 }
@@ -74,6 +74,8 @@ type Root struct {
 	Address string `json:"address"`
 	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign"`
 	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
+
+	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 }
 
 // Account is a token without its secret.

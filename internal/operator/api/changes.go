@@ -1,6 +1,10 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"wattlease/internal/base/datasheet"
+)
 
 // Change holds what every request for a change may carry.
 type Change struct {
@@ -19,6 +23,12 @@ type SetCap struct {
 	CapW int64 `json:"cap_w"`
 }
 
+// SetFeed says what the building delivers. No cap may be higher.
+type SetFeed struct {
+	Change
+	FeedW int64 `json:"feed_w"`
+}
+
 // SetFloor changes the floor of some nodes.
 type SetFloor struct {
 	Change
@@ -33,11 +43,43 @@ type Move struct {
 	To    string `json:"to" minLength:"1" maxLength:"63"`
 }
 
-// AddNodes registers nodes, at the hardware's lowest floor.
+// HardwareChange gives some of the fields of Hardware.
+type HardwareChange struct {
+	MinW   int64  `json:"min_w,omitempty" minimum:"1" doc:"The lowest setting"`
+	MaxW   int64  `json:"max_w,omitempty" minimum:"1" doc:"The highest setting"`
+	Device Device `json:"device,omitempty" maxLength:"200" doc:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms"`
+}
+
+// Device is a device's name or its fields. It decodes only from text that describes one.
+type Device string
+
+// UnmarshalText checks the text, and keeps it as it is.
+func (d *Device) UnmarshalText(text []byte) error {
+	_, err := datasheet.Parse(string(text))
+	*d = Device(text)
+	return err
+}
+
+// SetNodes changes what is registered of some nodes' hardware. What it leaves out stays.
+type SetNodes struct {
+	Change
+	Nodes string `json:"nodes"`
+	HardwareChange
+}
+
+// SwitchNodes says that some nodes have been powered down, or are about to be powered up.
+type SwitchNodes struct {
+	Change
+	Nodes string `json:"nodes"`
+}
+
+// AddNodes registers nodes, each with its lowest setting as its floor. What it does
+// not say of their hardware is as the cluster file had it.
 type AddNodes struct {
 	Change
 	Nodes string `json:"nodes"`
-	To    string `json:"to,omitempty" maxLength:"63" doc:"Their enclave; by default the root chooses"`
+	HardwareChange
+	To string `json:"to,omitempty" maxLength:"63" doc:"Their enclave; by default the root chooses"`
 }
 
 // RemoveNodes gives up nodes. The floor of one that is not off stays reserved.
@@ -74,7 +116,7 @@ type JobNotice struct {
 	Priority string `json:"priority,omitempty" enum:"high,normal,low" doc:"normal by default"`
 }
 
-// StartJob announces a job. It takes its nodes from any job that still has them.
+// StartJob announces a job. A node that jobs share is served at the highest of their priorities.
 type StartJob struct {
 	Change
 	JobNotice
@@ -84,6 +126,14 @@ type StartJob struct {
 type EndJob struct {
 	Change
 	ID string `json:"id" minLength:"1" maxLength:"128"`
+}
+
+// SetJobPriority gives a running job a priority that lasts until it ends, whatever
+// its scheduler says.
+type SetJobPriority struct {
+	Change
+	ID       string `json:"id" minLength:"1" maxLength:"128"`
+	Priority string `json:"priority" enum:"high,normal,low"`
 }
 
 // ReconcileJobs replaces the list of running jobs.

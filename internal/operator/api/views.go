@@ -5,19 +5,24 @@ import "time"
 // Cap tells the cap that was asked for apart from the one that is enforced.
 type Cap struct {
 	CapW      int64  `json:"cap_w" doc:"As last saved"`
-	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now; above cap_w while a lowering is under way"`
+	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap is enforced only while this is not above cap_w"`
+	FeedW     int64  `json:"feed_w" doc:"What the building delivers, and so the highest cap"`
 	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors fit"`
 	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
 }
 
-// Usage sums the readings of some nodes. Each power includes their floors.
+// Usage sums the readings of some nodes. Each power includes their floors. A node
+// that does not answer counts with the most that it may draw, never as zero.
 type Usage struct {
 	Nodes     int   `json:"nodes"`
 	Answering int   `json:"answering" doc:"Nodes that their manager hears"`
 	Throttled int   `json:"throttled" doc:"Nodes that would draw more"`
 	SettingW  int64 `json:"setting_w"`
-	DrawW     int64 `json:"draw_w"`
+	DrawW     int64 `json:"draw_w" doc:"What the sensors say, plus unmeasured_w"`
 	WantW     int64 `json:"want_w"`
+
+	UnmeasuredW int64 `json:"unmeasured_w" doc:"The settings of the nodes that do not answer. They may draw less"`
+	Departing   int   `json:"departing" doc:"Nodes whose devices do not follow their grants"`
 }
 
 // Status describes the whole cluster.
@@ -27,8 +32,8 @@ type Status struct {
 	Usage
 	FloorsW  int64     `json:"floors_w" doc:"Reserved for floors"`
 	HeldW    int64     `json:"held_w" doc:"The most that the enclaves may have above their floors"`
-	MinW     int64     `json:"min_w" doc:"A node's lowest setting"`
-	MaxW     int64     `json:"max_w" doc:"A node's highest setting"`
+	MinW     int64     `json:"min_w" doc:"The lowest setting of a node that is added with none"`
+	MaxW     int64     `json:"max_w" doc:"The highest setting of a node that is added with none"`
 	Enclaves int       `json:"enclaves"`
 	Jobs     int       `json:"jobs"`
 	Roots    []Root    `json:"roots"`
@@ -51,8 +56,9 @@ type Pending struct {
 
 // Warning is something that an operator should look at. Its code is stable.
 type Warning struct {
-	Code string `json:"code"`
-	Text string `json:"text"`
+	Code  string `json:"code"`
+	Text  string `json:"text"`
+	Nodes string `json:"nodes,omitempty" doc:"The nodes that it is about, where the text may have room only for some"`
 }
 
 // Sample is one point of the recent past.
@@ -63,6 +69,8 @@ type Sample struct {
 	SettingW  int64 `json:"setting_w"`
 	DrawW     int64 `json:"draw_w"`
 	WantW     int64 `json:"want_w"`
+
+	UnmeasuredW int64 `json:"unmeasured_w" doc:"The part of draw_w that no sensor has read"`
 }
 
 // Enclave describes one enclave.
@@ -84,11 +92,13 @@ type Floor struct {
 	WaitingFor string `json:"waiting_for,omitempty" doc:"Those on which it is not yet enforced"`
 }
 
-// The states of a node. Readings gives their first letters.
+// The states of a node.
 const (
 	NodeOK        = "ok"
 	NodeThrottled = "throttled"
-	NodeSilent    = "silent" // its manager does not hear it, or it has no manager
+	NodeDeparting = "departing" // its device does not follow its grants
+	NodeSilent    = "silent"    // its manager does not hear it, or it has no manager
+	NodeOff       = "off"       // an operator has said that it is powered down
 )
 
 // Node describes one node.
@@ -97,27 +107,38 @@ type Node struct {
 	Enclave  string `json:"enclave"`
 	MovingTo string `json:"moving_to,omitempty"`
 	Job      string `json:"job,omitempty"`
-	State    string `json:"state" enum:"ok,throttled,silent"`
+	State    string `json:"state" enum:"ok,throttled,departing,silent,off"`
 	FloorW   int64  `json:"floor_w"`
-	SettingW int64  `json:"setting_w"`
-	DrawW    int64  `json:"draw_w"`
-	WantW    int64  `json:"want_w"`
+	SettingW int64  `json:"setting_w" doc:"As granted. For a silent node, the most that it may have"`
+	DrawW    *int64 `json:"draw_w" doc:"What its sensor says; null if it is silent"`
+	WantW    *int64 `json:"want_w" doc:"As last known; null if it is not"`
+	Hardware
+	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
+}
+
+// Hardware is a node's range of settings and its device.
+type Hardware struct {
+	MinW   int64  `json:"min_w"`
+	MaxW   int64  `json:"max_w"`
+	Device string `json:"device" doc:"A name such as inband, or fields such as write=20ms,settle=100ms"`
 }
 
 // Readings holds every node's reading, compactly.
 type Readings struct {
 	Time     time.Time         `json:"time"`
+	MinW     int64             `json:"min_w" doc:"The lowest setting of any node"`
+	MaxW     int64             `json:"max_w" doc:"The highest setting of any node"`
 	Enclaves []EnclaveReadings `json:"enclaves"`
 }
 
 // EnclaveReadings has one item in each list for each member, in the order in
 // which Members expands.
 type EnclaveReadings struct {
-	Name     string  `json:"name"`
-	Members  string  `json:"members"`
-	States   string  `json:"states" doc:"A letter a node: o for ok, t for throttled, s for silent"`
-	SettingW []int64 `json:"setting_w"`
-	DrawW    []int64 `json:"draw_w"`
+	Name     string   `json:"name"`
+	Members  string   `json:"members"`
+	States   string   `json:"states" doc:"A letter a node: o for ok, t for throttled, d for departing, s for silent"`
+	SettingW []int64  `json:"setting_w"`
+	DrawW    []*int64 `json:"draw_w" doc:"null for a silent node"`
 }
 
 // Job describes an announced job.
@@ -125,6 +146,7 @@ type Job struct {
 	ID       string    `json:"id"`
 	Name     string    `json:"name,omitempty"`
 	Priority string    `json:"priority" enum:"high,normal,low"`
+	Pinned   bool      `json:"pinned,omitempty" doc:"An operator chose the priority"`
 	Members  string    `json:"members"`
 	Started  time.Time `json:"started"`
 	Usage
@@ -146,7 +168,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,hardware,catching_up,silent,no_manager,moving,hold_off"`
+	Code  string `json:"code" enum:"none,cap,floors,hardware,catching_up,departing,silent,off,no_manager,moving,hold_off"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

@@ -44,6 +44,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/jobs/start", `{"id":"j","nodes":"n001"}`, "soa"},
 	{"/v1/jobs/end", `{"id":"j"}`, "soa"},
 	{"/v1/jobs/reconcile", `{"jobs":[]}`, "soa"},
+	{"/v1/jobs/priority", `{"id":"x","priority":"low"}`, "oa"},
 	{"/v1/tokens/create", `{"name":"admin","role":"admin","sha256":"` + strings.Repeat("0", 64) + `"}`, "a"},
 	{"/v1/tokens/revoke", `{"name":"x"}`, "a"},
 }

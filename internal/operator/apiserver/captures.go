@@ -141,7 +141,7 @@ func (s *server) captureSummary() (*summary, error) {
 	if earlier, ok := s.summaries.latest(); ok {
 		captured.Follow(earlier.Summary)
 	}
-	return &summary{captured, encodeOnce(func() api.Status { return captured.Status(s.roots(s.root.Replicas())) })}, nil
+	return &summary{captured, encodeOnce(func() api.Status { return captured.Status(s.surroundings()) })}, nil
 }
 
 // captureDetail waits for readings only when managers have just been asked for

@@ -48,6 +48,9 @@ func (s *server) registerChanges() {
 			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority)})
 		}
 	})
+	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", operators, func(in *api.SetJobPriority, r *state.Request) {
+		r.Name, r.Priority = in.ID, priority(in.Priority)
+	})
 	post(s, "/v1/tokens/create", state.AddToken, "Make an account", admins, func(in *api.CreateToken, r *state.Request) {
 		r.Account = &state.Account{Name: in.Name, Role: in.Role, At: r.At}
 		_, _ = hex.Decode(r.Account.Hash[:], []byte(in.SHA256))

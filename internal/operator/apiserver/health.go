@@ -8,6 +8,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/consensus"
 )
 
@@ -43,18 +44,25 @@ func (s *server) registerHealth() {
 		})
 	}
 	register("/healthz", "200 while this root's loop runs, and otherwise 503", func(api.Health) bool { return true })
-	register("/readyz", "200 while this root has caught up, knows a leader and can write its disk, and otherwise 503", func(h api.Health) bool { return h.Ready })
+	register("/readyz", "200 while this root has caught up, knows a leader, and it and a majority can write their disks, and otherwise 503", func(h api.Health) bool { return h.Ready })
 }
 
 func (s *server) health(status consensus.Status) api.Health {
-	ready := (status.Leading || canForward(status)) && !status.Stalled
+	led := status.Leading || canForward(status)
+	ready := led && !status.Stalled && status.CanCommit()
 	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Roots: s.roots(status)}
+}
+
+// surroundings is what a status needs that is not on the root's loop.
+func (s *server) surroundings() overview.Surroundings {
+	status := s.root.Replicas()
+	return overview.Surroundings{Roots: s.roots(status), CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
 }
 
 func (s *server) roots(status consensus.Status) []api.Root {
 	roots := make([]api.Root, len(status.Replicas))
 	for i, replica := range status.Replicas {
-		roots[i] = api.Root{ID: replica.ID, Address: s.root.Cluster().Roots[i], State: api.RootRecovering}
+		roots[i] = api.Root{ID: replica.ID, Address: s.root.Cluster().Roots[i], State: api.RootRecovering, DiskStalled: replica.Stalled}
 		switch {
 		case replica.Phase == consensus.Missing:
 			roots[i].State = api.RootMissing

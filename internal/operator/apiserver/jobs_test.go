@@ -28,27 +28,27 @@ func TestReadsShowEveryJobNotice(t *testing.T) {
 			saved = must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
 		}
 
-		want := map[string]string{} // the job that each node counts for
+		want, wantMembers := map[string]string{}, map[string]string{} // the job that each node counts for, and each job's nodes
 		for _, j := range running {
-			for _, name := range must(hostlist.Expand(j.Nodes)) {
+			names := must(hostlist.Expand(j.Nodes))
+			for _, name := range names {
 				want[name] = j.ID
 			}
+			wantMembers[j.ID] = hostlist.Compress(names)
 		}
 		jobs, byJobs, byNodes := must(r.Admin.Jobs(ctx)), map[string]string{}, map[string]string{}
 		for _, j := range jobs.Jobs {
-			for _, name := range must(hostlist.Expand(j.Members)) {
-				byJobs[name] = j.ID
-			}
+			byJobs[j.ID] = j.Members
 		}
 		for _, n := range must(r.Admin.Nodes(ctx, "", "")) {
 			if n.Job != "" {
 				byNodes[n.Name] = n.Job
 			}
 		}
-		if !maps.Equal(byJobs, want) || !maps.Equal(byNodes, want) || jobs.Revision < saved.Revision {
+		if !maps.Equal(byJobs, wantMembers) || !maps.Equal(byNodes, want) || jobs.Revision < saved.Revision {
 			t.Fatalf("after revision %d, the jobs at %d are\n%v, the nodes have\n%v, want\n%v", saved.Revision, jobs.Revision, byJobs, byNodes, want)
 		}
-		if _, err := r.Admin.Why(ctx, id); (err == nil) != slices.Contains(slices.Collect(maps.Values(want)), id) {
+		if _, err := r.Admin.Why(ctx, id); (err == nil) != (wantMembers[id] != "") {
 			t.Fatalf("why %s: %v, with the jobs %v", id, err, want)
 		}
 	}

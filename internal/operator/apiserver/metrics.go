@@ -147,20 +147,23 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for _, replica := range status.Replicas {
 		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
 	}
-	collectCluster(out, summary.Status(c.roots(status)))
+	collectCluster(out, summary.Status(c.surroundings()))
 }
 
 func collectCluster(out emitter, s api.Status) {
 	gauge(out, "cap_watts", "The cap as last saved.", s.CapW)
 	gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
+	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)
 	gauge(out, "held_watts", "The most that the enclaves may have above their floors.", s.HeldW)
 	gauge(out, "setting_watts", "Sum of the nodes' settings.", s.SettingW)
-	gauge(out, "draw_watts", "Sum of the nodes' draw.", s.DrawW)
+	gauge(out, "draw_watts", "Sum of the nodes' draw, with each node that does not answer at its setting.", s.DrawW)
+	gauge(out, "draw_unmeasured_watts", "The part of the draw that no sensor has read.", s.UnmeasuredW)
 	gauge(out, "want_watts", "Sum of the nodes' estimated wants.", s.WantW)
 	gauge(out, "nodes", "Registered nodes.", s.Nodes)
 	gauge(out, "nodes_answering", "Nodes that their manager hears.", s.Answering)
 	gauge(out, "nodes_throttled", "Nodes that would draw more.", s.Throttled)
+	gauge(out, "nodes_departing", "Nodes whose devices do not follow their grants.", s.Departing)
 	gauge(out, "enclaves", "Enclaves.", s.Enclaves)
 	gauge(out, "managers", "Managers that the leader hears.", len(s.Managers))
 	gauge(out, "jobs", "Announced jobs.", s.Jobs)

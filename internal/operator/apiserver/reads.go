@@ -106,7 +106,7 @@ func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], erro
 
 func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
-	State string `query:"state" enum:"ok,throttled,silent" doc:"Only nodes in this state"`
+	State string `query:"state" enum:"ok,throttled,departing,silent,off" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
 	return withDetail(ctx, s, func(d *detail) ([]api.Node, error) {
 		names, err := expand(in.Nodes)

@@ -9,9 +9,10 @@ import (
 )
 
 type jobCmd struct {
-	List  jobListCmd  `cmd:"" default:"withargs" help:"Show the announced jobs, the most throttled first."`
-	Start jobStartCmd `cmd:"" help:"Announce that a job has started."`
-	End   jobEndCmd   `cmd:"" help:"Announce that a job has ended."`
+	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the announced jobs, the most throttled first."`
+	Priority jobPriorityCmd `cmd:"" help:"Change a running job's priority. It lasts until the job ends, whatever the scheduler says."`
+	Start    jobStartCmd    `cmd:"" help:"Announce that a job has started."`
+	End      jobEndCmd      `cmd:"" help:"Announce that a job has ended."`
 }
 
 type jobListCmd struct{ common }
@@ -20,9 +21,22 @@ func (cmd *jobListCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Jobs, func(p printer, jobs api.Jobs) {
 		p.row("JOB", "PRIORITY", "NODES", "THROTTLED", "SETTING", "DRAW", "STARTED", "MEMBERS", "NAME")
 		for _, j := range jobs.Jobs {
-			p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), about(j.DrawW), stamp(j.Started), brief(j.Members), orDash(j.Name))
+			if j.Pinned {
+				j.Priority += " (pinned)"
+			}
+			p.row(j.ID, j.Priority, j.Nodes, j.Throttled, about(j.SettingW), drawOf(j.Usage), stamp(j.Started), brief(j.Members), orDash(j.Name))
 		}
 	})
+}
+
+type jobPriorityCmd struct {
+	changing
+	ID       string `arg:"" help:"The job's id."`
+	Priority string `arg:"" name:"class" enum:"high,normal,low" help:"Low jobs go short first: ${enum}."`
+}
+
+func (cmd *jobPriorityCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).SetJobPriority, api.SetJobPriority{Change: cmd.change(), ID: cmd.ID, Priority: cmd.Priority})
 }
 
 type jobStartCmd struct {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/alecthomas/kong"
 
@@ -20,7 +21,7 @@ type nodeCmd struct {
 type nodeListCmd struct {
 	common
 	Nodes string `arg:"" optional:"" help:"A hostlist; all nodes by default."`
-	State string `enum:"any,ok,throttled,silent" default:"any" help:"Show only nodes in this state: ${enum}."`
+	State string `enum:"any,ok,throttled,departing,silent,off" default:"any" help:"Show only nodes in this state: ${enum}."`
 }
 
 func (cmd *nodeListCmd) Run(ctx context.Context) error {
@@ -31,15 +32,22 @@ func (cmd *nodeListCmd) Run(ctx context.Context) error {
 		return c.Nodes(ctx, cmd.Nodes, cmd.State)
 	}
 	return query(ctx, &cmd.common, fetch, func(p printer, nodes []api.Node) {
-		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB")
+		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB", "RANGE", "DEVICE")
 		for _, n := range nodes {
 			if n.MovingTo != "" {
 				n.Enclave += " -> " + n.MovingTo
 			}
-			p.row(n.Name, n.Enclave, n.State, exact(n.FloorW), about(n.SettingW), about(n.DrawW), about(n.WantW), orDash(n.Job))
+			device := n.Device
+			if r := n.Reported; r != nil {
+				device += fmt.Sprintf(" (its agent reports %s %s)", rangeOf(*r), r.Device)
+			}
+			p.row(n.Name, n.Enclave, n.State, exact(n.FloorW), about(n.SettingW), aboutOrUnknown(n.DrawW), aboutOrUnknown(n.WantW),
+				orDash(n.Job), rangeOf(n.Hardware), device)
 		}
 	})
 }
+
+func rangeOf(h api.Hardware) string { return fmt.Sprintf("%s-%s", exact(h.MinW), exact(h.MaxW)) }
 
 type nodeAddCmd struct {
 	changing
@@ -88,7 +96,7 @@ func (cmd *enclaveListCmd) Run(ctx context.Context) error {
 			if e.Manager == 0 {
 				manager = "-"
 			}
-			p.row(e.Name, manager, e.Nodes, e.Answering, e.Throttled, about(e.FloorsW), about(e.OfferW), about(e.HeldW), about(e.DrawW), brief(e.Members))
+			p.row(e.Name, manager, e.Nodes, e.Answering, e.Throttled, about(e.FloorsW), about(e.OfferW), about(e.HeldW), drawOf(e.Usage), brief(e.Members))
 		}
 	})
 }

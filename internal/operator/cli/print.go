@@ -75,6 +75,25 @@ func exact(w int64) power.Watts { return power.Watts(w) }
 // about is for readings.
 func about(w int64) power.Watts { return power.Watts(w).Round() }
 
+// aboutOrUnknown is for a reading that may be missing.
+func aboutOrUnknown(w *int64) string {
+	if w == nil {
+		return "?"
+	}
+	return about(*w).String()
+}
+
+// drawOf gives a range where some nodes do not answer.
+func drawOf(u api.Usage) string {
+	switch u.UnmeasuredW {
+	case 0:
+		return about(u.DrawW).String()
+	case u.DrawW:
+		return fmt.Sprintf("at most %s", about(u.DrawW))
+	}
+	return fmt.Sprintf("%s to %s", about(u.DrawW-u.UnmeasuredW), about(u.DrawW))
+}
+
 // brief shortens a hostlist for a table; --json has all of it.
 func brief(nodes string) string { return api.Shorten(nodes, 60) }
 

@@ -51,6 +51,7 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 
 func printStatus(p printer, s api.Status) {
 	p.row("cap", describeCap(s.Cap))
+	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
 	p.row("nodes", fmt.Sprintf("%d in %s; %d answering, %d throttled", s.Nodes, text.Count(s.Enclaves, "enclave", "enclaves"), s.Answering, s.Throttled))
@@ -59,6 +60,9 @@ func printStatus(p printer, s api.Status) {
 	roots := make([]string, len(s.Roots))
 	for i, root := range s.Roots {
 		roots[i] = fmt.Sprintf("%d %s", root.ID, root.State)
+		if root.DiskStalled {
+			roots[i] += " (disk stalled)"
+		}
 	}
 	p.row("roots", strings.Join(roots, ", "))
 	p.row("revision", s.Revision)
@@ -71,11 +75,11 @@ func printStatus(p printer, s api.Status) {
 }
 
 func describeDraw(s api.Status) string {
-	if s.Answering == 0 && s.DrawW == 0 {
-		return "unknown, since no node answers"
+	if s.UnmeasuredW == s.DrawW {
+		return fmt.Sprintf("unknown, since no node answers; at most %s", about(s.DrawW))
 	}
 	return fmt.Sprintf("%s (%.1f%% of the cap); settings %s; wanted %s",
-		about(s.DrawW), 100*float64(s.DrawW)/float64(max(s.CapW, 1)), about(s.SettingW), about(s.WantW))
+		drawOf(s.Usage), 100*float64(s.DrawW)/float64(max(s.CapW, 1)), about(s.SettingW), about(s.WantW))
 }
 
 // RootList is the command that lists the root replicas.
@@ -107,7 +111,7 @@ type whyCmd struct {
 func (cmd *whyCmd) Run(ctx context.Context) error {
 	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
 	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
-		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), about(why.DrawW), about(why.SettingW), about(why.WantW))
+		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), drawOf(why.Usage), about(why.SettingW), about(why.WantW))
 		for _, limit := range why.Limits {
 			if why.Nodes == 1 {
 				p.linef("%s", limit.Text)

@@ -34,6 +34,11 @@ func (c *Client) SetCap(ctx context.Context, r api.SetCap) (api.Saved, error) {
 	return c.change(ctx, "/v1/cap", &r)
 }
 
+// SetFeed changes the feed.
+func (c *Client) SetFeed(ctx context.Context, r api.SetFeed) (api.Saved, error) {
+	return c.change(ctx, "/v1/feed", &r)
+}
+
 // SetFloor changes the floor of some nodes.
 func (c *Client) SetFloor(ctx context.Context, r api.SetFloor) (api.Saved, error) {
 	return c.change(ctx, "/v1/floors", &r)
@@ -47,6 +52,21 @@ func (c *Client) Move(ctx context.Context, r api.Move) (api.Saved, error) {
 // AddNodes registers nodes.
 func (c *Client) AddNodes(ctx context.Context, r api.AddNodes) (api.Saved, error) {
 	return c.change(ctx, "/v1/nodes/add", &r)
+}
+
+// SetNodes changes what is registered of some nodes' hardware.
+func (c *Client) SetNodes(ctx context.Context, r api.SetNodes) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/set", &r)
+}
+
+// NodesOff frees the floors of nodes that have been powered down.
+func (c *Client) NodesOff(ctx context.Context, r api.SwitchNodes) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/off", &r)
+}
+
+// NodesOn reserves the floors of nodes that are off, before they are powered up.
+func (c *Client) NodesOn(ctx context.Context, r api.SwitchNodes) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/on", &r)
 }
 
 // RemoveNodes gives up nodes.
@@ -82,6 +102,11 @@ func (c *Client) StartJob(ctx context.Context, r api.StartJob) (api.Saved, error
 // EndJob announces a job's end.
 func (c *Client) EndJob(ctx context.Context, r api.EndJob) (api.Saved, error) {
 	return c.change(ctx, "/v1/jobs/end", &r)
+}
+
+// SetJobPriority changes a running job's priority for good.
+func (c *Client) SetJobPriority(ctx context.Context, r api.SetJobPriority) (api.Saved, error) {
+	return c.change(ctx, "/v1/jobs/priority", &r)
 }
 
 // ReconcileJobs replaces the list of running jobs.

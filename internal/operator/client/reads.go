@@ -113,7 +113,7 @@ func (c *Client) Roots(ctx context.Context) []api.Root {
 			}
 			for _, root := range health.Roots {
 				if root.ID == health.Root {
-					roots[i].ID, roots[i].State, roots[i].Note = root.ID, root.State, root.Note
+					roots[i], roots[i].Address = root, address
 				}
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -34,13 +35,17 @@ type Detail struct {
 	inEnclave []group
 	inJob     map[*state.Job]group
 
-	newJob map[*member]*state.Job // set by With
+	newJobs map[*member]nodeJobs // set by With
 }
 
 type member struct {
 	name, target string
-	job          *state.Job // at the capture; see jobOf. Only its fields that never change are read
+	nodeJobs     // at the capture; see jobsOf
 	floor        power.Watts
+	reserved     power.Watts         // the highest floor that its device may have
+	limits       datasheet.Range     // what both of the next two allow
+	registered   *datasheet.Sheet    // never changed
+	reported     *datasheet.Hardware // never changed; nil until its agent has been heard
 	enclave      int32
 	floorPending bool
 	moving       bool
@@ -77,7 +82,8 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 		}
 		for _, n := range e.Members {
 			d.members = append(d.members, member{
-				name: n.Name, target: n.Target, job: n.Job, floor: n.Floor, enclave: int32(i),
+				name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.Floor, reserved: n.Reserved, enclave: int32(i),
+				limits: n.Range(), registered: n.Sheet, reported: n.Hardware,
 				floorPending: n.FloorSince != 0, moving: n.Leaving != 0,
 			})
 		}
@@ -98,10 +104,20 @@ func (m *member) state() string {
 	switch {
 	case !m.Answering:
 		return api.NodeSilent
-	case m.Throttled || m.Setting < m.Want: // the flag lags a cut until the node next reports
+	case m.Departing:
+		return api.NodeDeparting
+	case m.Throttled:
 		return api.NodeThrottled
 	}
 	return api.NodeOK
+}
+
+// draw returns nil if no sensor has been read.
+func (m *member) draw() *int64 {
+	if !m.Answering {
+		return nil
+	}
+	return (*int64)(&m.Draw)
 }
 
 func priorityOf(j *state.Job) power.Priority {
@@ -124,20 +140,18 @@ func (g group) names() []string {
 
 func (g group) hostlist() string { return hostlist.Compress(g.names()) }
 
-func (g group) usage() api.Usage {
-	u := api.Usage{Nodes: len(g)}
+// usage counts a job's node as throttled if nothing is known of its want: it is
+// held at its floor, and the job should not look well.
+func (d *Detail) usage(g group) api.Usage {
+	var totals wire.Totals
 	for _, m := range g {
-		if m.Answering {
-			u.Answering++
+		reading := m.Reading
+		if !m.Answering && m.Want == 0 {
+			reading.Throttled = d.jobOf(m) != nil
 		}
-		if m.state() == api.NodeThrottled {
-			u.Throttled++
-		}
-		u.SettingW += int64(m.Setting)
-		u.DrawW += int64(m.Draw)
-		u.WantW += int64(m.Want)
+		totals.Add(reading)
 	}
-	return u
+	return usageOf(len(g), totals)
 }
 
 // Enclaves lists the enclaves by name.
@@ -157,13 +171,17 @@ func (d *Detail) Enclaves() []api.Enclave {
 // Readings lists every node's reading.
 func (d *Detail) Readings() api.Readings {
 	readings := api.Readings{Time: d.Time, Enclaves: make([]api.EnclaveReadings, len(d.enclaves))}
+	for _, m := range d.all {
+		readings.MinW = min(cmp.Or(readings.MinW, int64(m.limits.Min)), int64(m.limits.Min))
+		readings.MaxW = max(readings.MaxW, int64(m.limits.Max))
+	}
 	for i, e := range d.enclaves {
 		listed := d.byEnclave[e.Name]
-		r := api.EnclaveReadings{Name: e.Name, Members: listed.hostlist(), SettingW: make([]int64, e.nodes), DrawW: make([]int64, e.nodes)}
+		r := api.EnclaveReadings{Name: e.Name, Members: listed.hostlist(), SettingW: make([]int64, e.nodes), DrawW: make([]*int64, e.nodes)}
 		states := make([]byte, e.nodes)
 		for k, place := range listed.order() {
 			m := d.inEnclave[i][place]
-			states[k], r.SettingW[k], r.DrawW[k] = m.state()[0], int64(m.Setting), int64(m.Draw)
+			states[k], r.SettingW[k], r.DrawW[k] = m.state()[0], int64(m.Setting), m.draw()
 		}
 		r.States = string(states)
 		readings.Enclaves[i] = r
@@ -197,10 +215,17 @@ func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown 
 		slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.name, b.name) })
 	}
 	nodes = make([]api.Node, len(members))
+	described := hardwareCache{}
 	for i, m := range members {
 		nodes[i] = api.Node{
 			Name: m.name, Enclave: d.enclaves[m.enclave].Name, State: m.state(),
-			FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: int64(m.Draw), WantW: int64(m.Want),
+			FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: m.draw(), Hardware: described.of(*m.registered),
+		}
+		if m.Want != 0 {
+			nodes[i].WantW = (*int64)(&m.Want)
+		}
+		if m.reported != nil && m.reported.Sheet != *m.registered {
+			nodes[i].Reported = new(described.of(m.reported.Sheet))
 		}
 		if m.moving {
 			nodes[i].MovingTo = cmp.Or(m.target, "(removal)")
@@ -210,4 +235,16 @@ func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown 
 		}
 	}
 	return nodes, ""
+}
+
+// hardwareCache writes each data sheet out once, since many nodes share few.
+type hardwareCache map[datasheet.Sheet]api.Hardware
+
+func (c hardwareCache) of(sheet datasheet.Sheet) api.Hardware {
+	described, found := c[sheet]
+	if !found {
+		described = api.Hardware{MinW: int64(sheet.Min), MaxW: int64(sheet.Max), Device: datasheet.Spec(sheet.Device).String()}
+		c[sheet] = described
+	}
+	return described
 }

@@ -27,7 +27,7 @@ func machine(enclaves, size int) *Detail {
 				job = &state.Job{Name: fmt.Sprint(n / 10)}
 			}
 			name := fmt.Sprintf("n%06d", n)
-			d.members = append(d.members, member{name: name, job: job, enclave: int32(e)})
+			d.members = append(d.members, member{name: name, nodeJobs: nodeJobs{job: job}, enclave: int32(e)})
 			sent.Names, sent.Nodes = append(sent.Names, name), append(sent.Nodes, wire.Reading{Draw: power.Watts(n), Answering: true})
 		}
 		d.sent = append(d.sent, sent)
@@ -70,7 +70,7 @@ func TestReadingsFollowTheHostlistAndAMovedNode(t *testing.T) {
 	d := machine(2, 2)
 	d.members[1].enclave, d.enclaves[0].nodes, d.enclaves[1].nodes = 1, 1, 3
 	d.Finish(nil)
-	want := api.EnclaveReadings{Name: "e001", Members: "n[000000,000002-000003]", States: "ooo", SettingW: make([]int64, 3), DrawW: []int64{0, 2, 3}}
+	want := api.EnclaveReadings{Name: "e001", Members: "n[000000,000002-000003]", States: "ooo", SettingW: make([]int64, 3), DrawW: []*int64{new(int64(0)), new(int64(2)), new(int64(3))}}
 	if got := d.Readings().Enclaves[1]; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

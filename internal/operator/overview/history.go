@@ -85,6 +85,8 @@ func Describe(r *state.Request) string {
 		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, nodes, r.Priority)
 	case state.EndJob:
 		return "end job " + r.Name
+	case state.SetJobPriority:
+		return fmt.Sprintf("give job %s %v priority", r.Name, r.Priority)
 	case state.ReconcileJobs:
 		return "replace the list of jobs"
 	case state.AddToken:

@@ -9,28 +9,49 @@ import (
 	"wattlease/internal/root/state"
 )
 
+// nodeJobs are the jobs that have a node. Only their fields that never change are read.
+type nodeJobs struct {
+	job     *state.Job   // the one whose priority the node gets
+	sharing []*state.Job // all of them, if there are several
+}
+
+func jobsOfNode(n *state.Node) nodeJobs { return nodeJobs{n.Job, n.Sharing()} }
+
+// groupByJob lists each node under every job that has it.
+func (d *Detail) groupByJob(nodes group) map[*state.Job]group {
+	groups := groupBy(nodes, d.jobOf)
+	delete(groups, nil)
+	for _, m := range nodes {
+		jobs := d.jobsOf(m)
+		for _, j := range jobs.sharing {
+			if j != jobs.job {
+				groups[j] = append(groups[j], m)
+			}
+		}
+	}
+	return groups
+}
+
 // JobChanges is how the running jobs differ from those of a Detail. Notices come
 // hundreds a second, and a Detail costs too much to take one after each.
 type JobChanges struct {
-	revision uint64
-	running  map[*state.Job]bool     // those that have not changed
-	changed  map[*state.Job][]string // the others, with their nodes
+	revision  uint64
+	unchanged map[*state.Job]bool
+	names     []string   // the nodes that count for the other jobs
+	jobs      []nodeJobs // of those nodes
 }
 
-// CaptureJobChanges costs a step for each job, and for each node of one that has
-// changed. A job never gains a node, so one of the same size is unchanged.
+// CaptureJobChanges costs a step for each job, and for each node of one that has changed.
 func (d *Detail) CaptureJobChanges(s *state.State) JobChanges {
-	changes := JobChanges{s.Revision, make(map[*state.Job]bool, len(d.inJob)), map[*state.Job][]string{}}
+	changes := JobChanges{revision: s.Revision, unchanged: make(map[*state.Job]bool, len(d.inJob))}
 	for j := range s.Jobs() {
-		if len(d.inJob[j]) == j.Size() {
-			changes.running[j] = true
+		if d.inJob[j] != nil && !j.ChangedSince(d.JobsRevision) {
+			changes.unchanged[j] = true
 			continue
 		}
-		names := make([]string, 0, j.Size())
 		for n := range j.Nodes() {
-			names = append(names, n.Name)
+			changes.names, changes.jobs = append(changes.names, n.Name), append(changes.jobs, jobsOfNode(n))
 		}
-		changes.changed[j] = names
 	}
 	return changes
 }
@@ -39,40 +60,55 @@ func (d *Detail) CaptureJobChanges(s *state.State) JobChanges {
 func (d *Detail) With(changes JobChanges) *Detail {
 	newer := *d
 	newer.JobsRevision, newer.inJob, newer.byJob = changes.revision, maps.Clone(d.inJob), maps.Clone(d.byJob)
-	newer.newJob = map[*member]*state.Job{}
+	newer.newJobs = make(map[*member]nodeJobs, len(changes.names))
+	var affected group // the nodes of the jobs that have changed
+	for i, name := range changes.names {
+		if m := d.node(name); m != nil {
+			newer.newJobs[m], affected = changes.jobs[i], append(affected, m)
+		}
+	}
 	for j, members := range d.inJob {
-		if changes.running[j] {
+		if changes.unchanged[j] {
 			continue
 		}
 		delete(newer.inJob, j)
 		for _, m := range members {
-			newer.newJob[m] = nil
+			if _, done := newer.newJobs[m]; done {
+				continue
+			}
+			// A change to a node's jobs counts as a change to each of them. So this
+			// node either has the jobs that it had, or has none left.
+			newer.newJobs[m] = nodeJobs{}
+			if changes.unchanged[m.job] {
+				newer.newJobs[m], affected = m.nodeJobs, append(affected, m)
+			}
 		}
 	}
-	for j, names := range changes.changed {
-		members, _ := d.named(names)
-		for _, m := range members {
-			newer.newJob[m] = j
+	for j, members := range newer.groupByJob(affected) {
+		if !changes.unchanged[j] {
+			newer.inJob[j], newer.byJob[j] = members, list(members, nil)
 		}
-		newer.inJob[j], newer.byJob[j] = members, list(members, nil)
 	}
 	return &newer
 }
 
-// jobOf returns the job that has a node, or nil.
-func (d *Detail) jobOf(m *member) *state.Job {
-	if j, changed := d.newJob[m]; changed {
-		return j
+func (d *Detail) jobsOf(m *member) nodeJobs {
+	if jobs, changed := d.newJobs[m]; changed {
+		return jobs
 	}
-	return m.job
+	return m.nodeJobs
 }
+
+// jobOf returns the job whose priority a node gets, or nil.
+func (d *Detail) jobOf(m *member) *state.Job { return d.jobsOf(m).job }
 
 // Jobs lists the announced jobs, the most throttled first.
 func (d *Detail) Jobs() api.Jobs {
 	jobs := make([]api.Job, 0, len(d.inJob))
 	for j, members := range d.inJob {
 		jobs = append(jobs, api.Job{
-			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: members.usage(),
+			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned,
+			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(members),
 		})
 	}
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })

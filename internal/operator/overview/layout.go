@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -69,12 +70,12 @@ func (d *Detail) Finish(earlier *Detail) {
 		d.inEnclave, rest = append(d.inEnclave, rest[:e.nodes]), rest[e.nodes:]
 		d.byEnclave[e.Name] = list(d.inEnclave[len(d.inEnclave)-1], earlier.byEnclave[e.Name])
 	}
-	d.inJob = groupBy(d.all, func(m *member) *state.Job { return m.job })
-	delete(d.inJob, nil)
+	d.inJob = d.groupByJob(d.all)
 	for j, members := range d.inJob {
 		d.byJob[j] = list(members, earlier.byJob[j])
 	}
 	d.takeReadings()
+	d.boundUnreported()
 }
 
 // takeReadings goes by name where a node has moved since its manager reported.
@@ -90,6 +91,16 @@ func (d *Detail) takeReadings() {
 			} else if m := d.node(name); m != nil && (!m.Answering || int(m.enclave) == e) {
 				m.Reading = readings.Nodes[i]
 			}
+		}
+	}
+}
+
+// boundUnreported gives each node that no manager has described the most that the
+// ledger lets it have.
+func (d *Detail) boundUnreported() {
+	for _, m := range d.all {
+		if m.Reading == (wire.Reading{}) {
+			m.Setting = max(m.reserved, min(m.reserved+d.enclaves[m.enclave].held, m.limits.Max))
 		}
 	}
 }

@@ -24,6 +24,9 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	old, changed := before.modelDraws(), after.modelDraws()
 	effects := map[*state.Job]*api.Effect{}
 	for i := range d.members {
+		if !d.members[i].Answering {
+			preview.Silent++
+		}
 		j := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
 		e := effects[j]
 		if e == nil {
@@ -56,8 +59,8 @@ func byImportance(a, b api.Effect) int {
 // model returns a copy that has only what modelDraws reads, and may be changed.
 func (d *Detail) model() *Detail {
 	model := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members)}
-	for m, j := range d.newJob {
-		model.members[d.places[m.name]].job = j
+	for m, jobs := range d.newJobs {
+		model.members[d.places[m.name]].nodeJobs = jobs
 	}
 	return model
 }
@@ -75,14 +78,17 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 	case state.AddNodes:
 		after.Lowest += power.Watts(len(named)) * d.Min
 	}
-	started := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
+	changed := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
 	for i := range after.members {
-		switch m := &after.members[i]; {
-		case r.Kind == state.EndJob && m.job != nil && m.job.Name == r.Name:
-			m.job = nil
+		m := &after.members[i]
+		switch {
+		case r.Kind == state.EndJob && m.has(r.Name):
+			m.job = m.foremost(r.Name, nil)
+		case r.Kind == state.SetJobPriority && m.has(r.Name):
+			m.job = m.foremost(r.Name, changed)
 		case !named[m.name]:
 		case r.Kind == state.StartJob:
-			m.job, m.Want = started, d.Max // as its manager will assume
+			m.job, m.Want = m.foremost(r.Name, changed), m.limits.Max // as its manager will assume
 		case r.Kind == state.SetFloor:
 			after.Lowest += r.Watts - m.floor
 			m.floor = r.Watts
@@ -94,16 +100,48 @@ func (d *Detail) after(r *state.Request, names []string) *Detail {
 	return after
 }
 
-// modelDraws returns what each node would draw once the cluster had settled.
+func (n nodeJobs) all() []*state.Job {
+	if n.sharing == nil && n.job != nil {
+		return []*state.Job{n.job}
+	}
+	return n.sharing
+}
+
+func (n nodeJobs) has(id string) bool {
+	return slices.ContainsFunc(n.all(), func(j *state.Job) bool { return j.Name == id })
+}
+
+// foremost returns the job whose priority the node would get, if the one with that id
+// were replaced by another, which may be nil.
+func (n nodeJobs) foremost(id string, replacement *state.Job) *state.Job {
+	jobs := slices.DeleteFunc(slices.Clone(n.all()), func(j *state.Job) bool { return j.Name == id })
+	if replacement != nil {
+		jobs = append(jobs, replacement)
+	}
+	return state.Foremost(jobs)
+}
+
+// modelDraws returns what each node would draw once the cluster had settled. A
+// silent node gets nothing above its floor, and may draw all of that.
 func (d *Detail) modelDraws() []power.Watts {
 	needs := make([]allocate.Need, len(d.members))
 	for i := range d.members {
 		m := &d.members[i]
-		needs[i] = allocate.Need{Priority: priorityOf(m.job), Span: d.Max - d.Min, Want: m.Want - m.floor, Most: d.Max - m.floor}
+		needs[i] = allocate.Need{Priority: priorityOf(m.job), Span: max(m.limits.Span(), 1)}
+		if m.Answering {
+			needs[i].Want, needs[i].Most = m.Want-m.floor, max(m.limits.Max-m.floor, 0)
+		}
 	}
-	draws := allocate.Share(needs, d.Cap-d.Lowest)
+	draws := allocate.Share(needs, max(d.Cap-d.Lowest, 0))
 	for i := range draws {
-		draws[i] = min(d.members[i].floor+draws[i], d.members[i].Want)
+		m := &d.members[i]
+		draws[i] += m.floor
+		switch {
+		case m.Departing:
+			draws[i] = m.Draw // no grant changes that
+		case m.Answering:
+			draws[i] = min(draws[i], m.Want)
+		}
 	}
 	return draws
 }

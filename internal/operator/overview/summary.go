@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
@@ -25,6 +26,7 @@ type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
 	Most                 power.Watts // every node at the hardware's highest setting
+	Excess               power.Watts // what devices draw above their grants; only a Summary has it
 	Noticed              uint64
 	Pending              []uint64 // revisions
 	Accounts             []state.Account
@@ -46,15 +48,24 @@ func CaptureStamp(s *state.State) Stamp {
 // Covers reports whether s shows every operator's change that other does, and
 // every change that other shows as enforced.
 func (s Stamp) Covers(other Stamp) bool {
-	return s.Revision >= other.Revision || s.Changed == other.Changed && len(s.Pending) == len(other.Pending)
+	return s.Revision >= other.Revision || s.lastRequest() == other.lastRequest() && len(s.Pending) == len(other.Pending)
 }
 
-// DescribeCap takes the enforced cap from the ledger, which bounds every setting.
+// lastRequest differs from Changed in that it counts jobs that were announced by hand.
+func (s Stamp) lastRequest() uint64 {
+	if len(s.history) == 0 {
+		return s.Changed
+	}
+	return max(s.Changed, s.history[len(s.history)-1].Result.Revision)
+}
+
+// DescribeCap takes the enforced cap from the ledger, which bounds every setting
+// of a device that obeys, and adds what the others are seen to draw beyond that.
 // After a restore the ledger counts a node's highest setting both as its floor and
 // as its lease, which is more than the hardware can take.
 func (s Stamp) DescribeCap() api.Cap {
-	enforced := max(s.Cap, min(s.Floors+s.Held, s.Most))
-	return api.Cap{CapW: int64(s.Cap), EnforcedW: int64(enforced), LowestW: int64(s.Lowest), Revision: s.Changed}
+	enforced := max(s.Cap, min(s.Floors+s.Held, s.Most)+s.Excess)
+	return api.Cap{CapW: int64(s.Cap), EnforcedW: int64(enforced), FeedW: int64(s.Feed), LowestW: int64(s.Lowest), Revision: s.Changed}
 }
 
 // Summary describes the cluster down to its enclaves.
@@ -66,6 +77,7 @@ type Summary struct {
 	enclaves    []enclave
 	nodes, jobs int
 	pending     []pending
+	departing   []string // those nodes that readings have named so far
 }
 
 type enclave struct {
@@ -81,7 +93,8 @@ type pending struct {
 	waiting []string
 }
 
-// CaptureSummary costs a step for each enclave, and for each node that a change waits for.
+// CaptureSummary costs a step for each enclave, for each node that a change waits
+// for, and for each node of an enclave that is in trouble.
 func CaptureSummary(now clock.Time, r *root.Root) *Summary {
 	s := r.State()
 	summary := &Summary{Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), jobs: s.JobCount()}
@@ -89,13 +102,38 @@ func CaptureSummary(now clock.Time, r *root.Root) *Summary {
 		view := root.EnclaveView{Name: e.Name}
 		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name && summary.view.Enclaves[i].Answering {
 			view = summary.view.Enclaves[i]
+		} else {
+			view.Totals = unreported(e)
 		}
+		if view.Totals.Departing > 0 {
+			r.Inspect(now) // only readings name the nodes
+			summary.departing = append(summary.departing, departingNodes(fresh(now, r.Readings(e.Name)))...)
+		}
+		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
 	for _, p := range s.Pending[:min(len(s.Pending), maxPending)] {
 		summary.pending = append(summary.pending, pending{p, CaptureWaiting(s, p.Revision)})
 	}
 	return summary
+}
+
+// unreported gives an enclave that no manager describes the most that the ledger lets it have.
+func unreported(e *state.Enclave) wire.Totals {
+	most := e.Held
+	for _, n := range e.Members {
+		most += n.Reserved
+	}
+	return wire.Totals{Setting: most, Want: most, Unmeasured: most}
+}
+
+func departingNodes(readings root.Readings) (names []string) {
+	for i, reading := range readings.Nodes {
+		if reading.Departing {
+			names = append(names, readings.Names[i])
+		}
+	}
+	return names
 }
 
 // CaptureWaiting lists the nodes that the change saved at a revision waits for.
@@ -132,18 +170,23 @@ func (s *Summary) Follow(earlier *Summary) {
 			continue
 		}
 		k, found := slices.BinarySearchFunc(earlier.enclaves, e.Name, func(e enclave, name string) int { return strings.Compare(e.Name, name) })
-		if found && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
+		if found && earlier.enclaves[k].measured() && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
 			old := earlier.enclaves[k]
-			e.heard, e.Totals = old.heard, wire.Totals{Setting: old.Totals.Setting, Draw: old.Totals.Draw, Want: old.Totals.Want}
+			e.heard, e.Totals = old.heard, old.Totals
+			e.Totals.Answering = 0
+			s.Excess += e.Totals.Excess
 		}
 	}
 }
 
-func (e enclave) usage() api.Usage {
-	t := e.Totals
+func (e enclave) measured() bool { return e.Totals.Draw > 0 }
+
+func (e enclave) usage() api.Usage { return usageOf(e.nodes, e.Totals) }
+
+func usageOf(nodes int, t wire.Totals) api.Usage {
 	return api.Usage{
-		Nodes: e.nodes, Answering: min(int(t.Answering), e.nodes), Throttled: int(t.Throttled),
-		SettingW: int64(t.Setting), DrawW: int64(t.Draw), WantW: int64(t.Want),
+		Nodes: nodes, Answering: min(int(t.Answering), nodes), Throttled: int(t.Throttled), Departing: int(t.Departing),
+		SettingW: int64(t.Setting), DrawW: int64(t.Draw + t.Unmeasured), WantW: int64(t.Want), UnmeasuredW: int64(t.Unmeasured),
 	}
 }
 
@@ -154,6 +197,8 @@ func add(sum *api.Usage, u api.Usage) {
 	sum.SettingW += u.SettingW
 	sum.DrawW += u.DrawW
 	sum.WantW += u.WantW
+	sum.UnmeasuredW += u.UnmeasuredW
+	sum.Departing += u.Departing
 }
 
 // Usage sums the enclaves.
@@ -167,15 +212,25 @@ func (s *Summary) Usage() (sum api.Usage) {
 // Sample returns the summary as a point of a time series.
 func (s *Summary) Sample() api.Sample {
 	c, u := s.DescribeCap(), s.Usage()
-	return api.Sample{UnixMS: s.Time.UnixMilli(), CapW: c.CapW, EnforcedW: c.EnforcedW, SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW}
+	return api.Sample{
+		UnixMS: s.Time.UnixMilli(), CapW: c.CapW, EnforcedW: c.EnforcedW,
+		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW,
+	}
+}
+
+// Surroundings is what the leader's process knows beyond its state machine.
+type Surroundings struct {
+	Roots     []api.Root
+	CanSave   bool // a majority of them can write their disks
+	Datagrams datagram.Stats
 }
 
 // Status describes the whole cluster.
-func (s *Summary) Status(roots []api.Root) api.Status {
+func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
 		Time: s.Time, Cap: s.DescribeCap(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
 		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Jobs: s.jobs,
-		Roots: roots, Managers: []api.Manager{}, Pending: []api.Pending{},
+		Roots: around.Roots, Managers: []api.Manager{}, Pending: []api.Pending{},
 	}
 	served := map[uint32]int{}
 	for _, e := range s.enclaves {
@@ -198,6 +253,6 @@ func (s *Summary) Status(roots []api.Root) api.Status {
 		}
 		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting)})
 	}
-	status.Warnings = s.warnings(status)
+	status.Warnings = s.warnings(status, around)
 	return status
 }

@@ -3,12 +3,14 @@ package overview
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/root/state"
 )
 
@@ -23,22 +25,80 @@ func (s *Summary) holdingOff() bool {
 	return s.Floors+s.Held > s.Cap && !lowering
 }
 
-// warnings are listed, by code, in docs/monitoring.md.
-func (s *Summary) warnings(status api.Status) []api.Warning {
-	warnings := []api.Warning{}
-	warn := func(code, format string, args ...any) {
-		warnings = append(warnings, api.Warning{Code: code, Text: fmt.Sprintf(format, args...)})
+// warnings collects them, the gravest first. Their codes are listed in docs/monitoring.md.
+type warnings []api.Warning
+
+func (w *warnings) add(code, format string, args ...any) {
+	*w = append(*w, api.Warning{Code: code, Text: fmt.Sprintf(format, args...)})
+}
+
+// about adds a warning that begins with some nodes' names, if there are any.
+func (w *warnings) about(names []string, code, format string, args ...any) {
+	if len(names) > 0 {
+		nodes := hostlist.Compress(names)
+		*w = append(*w, api.Warning{Code: code, Text: shorten(nodes) + ": " + fmt.Sprintf(format, args...), Nodes: nodes})
 	}
-	for _, r := range status.Roots {
+}
+
+func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning {
+	w := warnings{}
+	s.warnOfDevices(&w, status)
+	warnOfRoots(&w, around)
+	warnOfNetwork(&w, around.Datagrams)
+	s.warnOfSilence(&w, status)
+	s.warnOfChanges(&w, status)
+	return w
+}
+
+func (s *Summary) warnOfDevices(w *warnings, status api.Status) {
+	if status.Departing == 0 {
+		return
+	}
+	effect := "their agents' logs say why"
+	if s.Excess > 0 {
+		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
+	}
+	if len(s.departing) == 0 {
+		w.add("devices_departing", "%s not follow what was granted, and %s", text.Count(status.Departing, "device does", "devices do"), effect)
+	}
+	w.about(s.departing, "devices_departing", "the devices do not follow what was granted, and %s", effect)
+}
+
+func warnOfRoots(w *warnings, around Surroundings) {
+	if !around.CanSave {
+		w.add("cannot_save", "most roots cannot write their disks, so no change can be saved, not even a lower cap, and no freed watts are reused")
+	}
+	for _, r := range around.Roots {
 		switch r.State {
 		case api.RootMissing:
-			warn("root_missing", "root %d at %s is missing: start it, or see `wattlease root replace --help`", r.ID, r.Address)
+			w.add("root_missing", "root %d at %s is missing: start it, or see `wattlease root replace --help`", r.ID, r.Address)
 		case api.RootForeign:
-			warn("root_foreign", "root %d holds another cluster's data: see `wattlease root replace --help`", r.ID)
+			w.add("root_foreign", "root %d holds another cluster's data: see `wattlease root replace --help`", r.ID)
 		case api.RootRecovering:
-			warn("root_recovering", "root %d is catching up, and does not count yet", r.ID)
+			w.add("root_recovering", "root %d is catching up, and does not count yet", r.ID)
+		}
+		if r.DiskStalled {
+			w.add("root_disk_stalled", "the disk of root %d at %s is full or has stalled: make room in its data directory, and it goes on by itself", r.ID, r.Address)
 		}
 	}
+}
+
+func warnOfNetwork(w *warnings, stats datagram.Stats) {
+	if len(stats.Mismatches) == 0 {
+		return
+	}
+	first, others := stats.Mismatches[0], make([]string, len(stats.Mismatches)-1)
+	for i, m := range stats.Mismatches[1:] {
+		others[i] = m.Sender
+	}
+	also := ""
+	if len(others) > 0 {
+		also = "; also of another version are " + shorten(strings.Join(others, ", "))
+	}
+	w.add("version_mismatch", "at %v, %v, so it is ignored until both run the same%s", first.Peer, first.VersionError, also)
+}
+
+func (s *Summary) warnOfSilence(w *warnings, status api.Status) {
 	var unserved []string
 	silent := 0
 	for _, e := range s.enclaves {
@@ -49,29 +109,31 @@ func (s *Summary) warnings(status api.Status) []api.Warning {
 		}
 	}
 	if len(status.Managers) == 0 {
-		warn("no_managers", "no manager answers, so every node falls to its floor: start `wattlease manager`")
+		w.add("no_managers", "no manager answers, so every node falls to its floor: start `wattlease manager`")
 	} else if len(unserved) > 0 {
-		warn("enclaves_unserved", "no manager answers for %s yet, so the totals are old or leave those nodes out", shorten(hostlist.Compress(unserved)))
+		w.add("enclaves_unserved", "no manager answers for %s yet, so those nodes' readings are old or unknown", shorten(hostlist.Compress(unserved)))
 	}
 	if silent > 0 {
-		warn("nodes_silent", "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
+		w.add("nodes_silent", "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))
 	}
+}
+
+func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 	for _, p := range status.Pending {
 		if age := s.Time.Sub(p.Time); age > overdue && !p.Time.IsZero() {
 			code := "change_overdue"
 			if p.Action == string(state.SetCap) {
 				code = "cap_overdue"
 			}
-			warn(code, "revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
+			w.add(code, "revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
 		}
 	}
 	if s.holdingOff() {
-		warn("hold_off", "leases from before the restore may still be out, so nodes stay at their floors for a few seconds")
+		w.add("hold_off", "leases from before the restore may still be out, so nodes stay at their floors for a few seconds")
 	}
 	if s.Cap > s.Most {
-		warn("cap_above_hardware", limitsNothing, s.Cap, s.Most)
+		w.add("cap_above_hardware", limitsNothing, s.Cap, s.Most)
 	}
-	return warnings
 }
 
 const limitsNothing = "a cap of %v limits nothing: all nodes together take at most %v"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -13,7 +14,7 @@ import (
 // Why says what limits a node, a job, an enclave or the nodes of a hostlist.
 func (d *Detail) Why(subject string) (why api.Why, found bool) {
 	kind, members := d.find(subject)
-	why = api.Why{Subject: subject, Kind: kind, Usage: members.usage()}
+	why = api.Why{Subject: subject, Kind: kind, Usage: d.usage(members)}
 	for limit, g := range groupBy(members, d.limitOf) {
 		why.Limits = append(why.Limits, api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g), Text: d.explain(limit)})
 	}
@@ -46,13 +47,17 @@ func (d *Detail) find(subject string) (kind string, _ group) {
 // limit is what holds a node back.
 type limit struct {
 	code     string
-	priority power.Priority // only where the cap does
+	priority power.Priority  // only where the cap does
+	limits   datasheet.Range // only where the cap or the hardware does
 }
 
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m)}
 	if l.code == "cap" {
 		l.priority = priorityOf(d.jobOf(m))
+	}
+	if l.code == "cap" || l.code == "hardware" {
+		l.limits = m.limits
 	}
 	return l
 }
@@ -61,6 +66,10 @@ func (d *Detail) limitOf(m *member) limit {
 func servedBefore(a, b power.Priority) bool {
 	return a != b && (a == power.High || b == power.Low)
 }
+
+// floorsTakeTheCap reports whether they leave under a thousandth of it, which is
+// too little to make any priority worth blaming.
+func (s *Summary) floorsTakeTheCap() bool { return s.Cap-s.Lowest < s.Cap/1000 }
 
 func (d *Detail) limitCode(m *member) string {
 	filling, _, spare := d.view.Level.Split()
@@ -71,12 +80,16 @@ func (d *Detail) limitCode(m *member) string {
 		return "moving"
 	case !m.Answering:
 		return "silent"
-	case m.state() != api.NodeThrottled:
+	case m.Departing:
+		return "departing"
+	case !m.Throttled:
 		return "none"
-	case m.Setting >= d.Max-d.Max/100: // shares move in steps
+	case m.Setting >= m.limits.Max-m.limits.Max/100: // shares move in steps
 		return "hardware"
 	case d.holdingOff():
 		return "hold_off"
+	case d.floorsTakeTheCap():
+		return "floors"
 	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
 		return "catching_up"
 	}
@@ -90,13 +103,15 @@ func (d *Detail) explain(l limit) string {
 			"no_manager":  "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
 			"moving":      "at the floor while moving to another enclave",
 			"silent":      "at the floor because the agent does not answer; check `wattlease node` there, and the network",
-			"hardware":    fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", d.Max),
+			"hardware":    fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
+			"departing":   "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
+			"floors":      fmt.Sprintf("at the floor because the floors, %v, leave nothing of the cap of %v. For more, raise the cap or lower other nodes' floors", d.Lowest, d.Cap),
 			"hold_off":    "at the floor until the leases from before the restore have run out",
 			"catching_up": "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
 	filling, level, _ := d.view.Level.Split()
-	share := fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(level*float64(d.Max-d.Min)).Round())
+	share := fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(level*float64(l.limits.Span())).Round())
 	if filling != l.priority {
 		share = fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
 	}

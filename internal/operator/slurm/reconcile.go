@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 )
 
@@ -59,17 +58,16 @@ func squeue(ctx context.Context) (string, error) {
 	return string(listing), nil
 }
 
-// parseListing puts the highest priority last, because a shared node goes to the last job that names it.
 func parseListing(listing string, priorities Priorities) ([]api.JobNotice, error) {
-	byPriority := map[power.Priority][]api.JobNotice{}
+	jobs := []api.JobNotice{}
 	for line := range strings.Lines(listing) {
 		fields := strings.Split(strings.TrimSpace(line), "|")
 		if len(fields) != 3 {
 			return nil, fmt.Errorf("squeue printed %.80q, not id|partition|nodes, so no job was changed", line)
 		}
 		if id, priority, nodes := fields[0], priorities[fields[1]], fields[2]; nodes != "" {
-			byPriority[priority] = append(byPriority[priority], api.JobNotice{ID: id, Nodes: nodes, Priority: priority.String()})
+			jobs = append(jobs, api.JobNotice{ID: id, Nodes: nodes, Priority: priority.String()})
 		}
 	}
-	return append([]api.JobNotice{}, slices.Concat(byPriority[power.Low], byPriority[power.Normal], byPriority[power.High])...), nil
+	return jobs, nil
 }

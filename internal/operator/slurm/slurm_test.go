@@ -13,10 +13,10 @@ import (
 
 // The hook and the reconciliation meet a real slurmctld in the tests of packaging/.
 
-func TestListingPutsHighPriorityLast(t *testing.T) {
+func TestListingTakesPrioritiesFromPartitions(t *testing.T) {
 	got, err := parseListing("1|urgent|n[1-2]\n2|batch|n2\n3|spare|n2\n4|batch|\n", Priorities{"urgent": power.High, "spare": power.Low})
 	want := []api.JobNotice{
-		{ID: "3", Nodes: "n2", Priority: "low"}, {ID: "2", Nodes: "n2", Priority: "normal"}, {ID: "1", Nodes: "n[1-2]", Priority: "high"},
+		{ID: "1", Nodes: "n[1-2]", Priority: "high"}, {ID: "2", Nodes: "n2", Priority: "normal"}, {ID: "3", Nodes: "n2", Priority: "low"},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, %v", got, err)

@@ -49,7 +49,7 @@ func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func status(at time.Time, capW, enforcedW int64) api.Status {
 	return api.Status{
-		Time: at, Cap: api.Cap{CapW: capW, EnforcedW: enforcedW}, MinW: 1200, MaxW: 3100,
+		Time: at, Cap: api.Cap{CapW: capW, EnforcedW: enforcedW},
 		Roots: []api.Root{}, Managers: []api.Manager{}, Pending: []api.Pending{}, Warnings: []api.Warning{},
 	}
 }
@@ -64,7 +64,7 @@ func openScripted(t *testing.T, enclaves ...api.EnclaveReadings) (*script, *brow
 		"/v1/why":     always(api.Why{Kind: "node", Limits: []api.Limit{}}),
 		"/v1/nodes":   always([]api.Node{{State: api.NodeOK}}),
 		"/v1/readings": func(*http.Request) any {
-			return api.Readings{Time: time.Now(), Enclaves: append([]api.EnclaveReadings{}, enclaves...)}
+			return api.Readings{Time: time.Now(), MinW: 1200, MaxW: 3100, Enclaves: append([]api.EnclaveReadings{}, enclaves...)}
 		},
 	}}
 	server := httptest.NewServer(web.Handler(nil, s))
@@ -82,7 +82,7 @@ func TestMapOfAHundredThousandNodes(t *testing.T) {
 		readings := slices.Repeat([]int64{2000}, size)
 		enclaves = append(enclaves, api.EnclaveReadings{
 			Name: fmt.Sprintf("e%03d", len(enclaves)+1), Members: fmt.Sprintf("n[%06d-%06d]", first, first+size-1),
-			States: strings.Repeat("o", size), SettingW: readings, DrawW: readings,
+			States: strings.Repeat("o", size), SettingW: readings, DrawW: slices.Repeat([]*int64{&readings[0]}, size),
 		})
 	}
 	_, tab := openScripted(t, enclaves...)
@@ -176,7 +176,7 @@ func TestChangeWithALostAnswerIsFollowedUntilEnforced(t *testing.T) {
 	tab.See("#progress", "saved as revision 9, and is not yet enforced. Waiting for n[0001-0064]")
 	tab.See("#cap", "16.1 MW")
 	tab.See("#enforced", "24 MW")
-	tab.See("#enforced-note", "7.90 MW still to cut")
+	tab.See("#enforced-note", "7.90 MW over the cap")
 	s.on("/v1/revisions/9", always(api.Progress{Enforced: true}))
 	tab.See("#progress", "was enforced on every node")
 }

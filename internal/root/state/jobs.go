@@ -52,9 +52,6 @@ func (j *Job) nodesWhere(wanted func(*Node) bool) iter.Seq[*Node] {
 // Size returns how many nodes count for the job.
 func (j *Job) Size() int { return j.counted }
 
-// Shares reports whether some of the job's nodes count for another job.
-func (j *Job) Shares() bool { return j.counted < j.has }
-
 // ChangedSince reports whether the job or its nodes may differ from those of a revision.
 func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
 

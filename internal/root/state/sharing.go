@@ -21,6 +21,9 @@ func (r *Request) jobsPerNode() int {
 	return MaxJobsPerNode
 }
 
+// Sharing returns all the node's jobs if it has several, and otherwise nil. A reader may keep the list.
+func (n *Node) Sharing() []*Job { return n.sharing }
+
 func (n *Node) runs(j *Job) bool { return n.Job == j || slices.Contains(n.sharing, j) }
 
 // appendJobs appends the node's jobs, the oldest first.
@@ -64,7 +67,7 @@ type jobChange struct {
 }
 
 func newJobChange(n *Node, after []*Job) *jobChange {
-	return &jobChange{before: n.appendJobs(nil), after: after, counted: n.Job, counts: foremost(after)}
+	return &jobChange{before: n.appendJobs(nil), after: after, counted: n.Job, counts: Foremost(after)}
 }
 
 func (c *jobChange) fits(n *Node) bool {
@@ -102,8 +105,8 @@ func (c *jobChange) settle(s *State) {
 	count(c.before, c.counted, -c.nodes)
 }
 
-// foremost returns the job that a node counts for: the newest of the highest priority.
-func foremost(jobs []*Job) (best *Job) {
+// Foremost returns the job that a node counts for: the newest of the highest priority.
+func Foremost(jobs []*Job) (best *Job) {
 	rank := [...]int{power.Low: 0, power.Normal: 1, power.High: 2}
 	for _, j := range jobs {
 		if best == nil || rank[j.Priority] >= rank[best.Priority] {

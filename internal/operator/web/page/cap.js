@@ -54,7 +54,7 @@ export class CapDialog {
   offer(status) {
     this.#capW = status.cap_w;
     byId("change-cap").hidden = false;
-    setText(byId("cap-now"), `It is ${exactWatts(status.cap_w)} now. The floors allow no less than ${exactWatts(status.lowest_w)}.`);
+    setText(byId("cap-now"), `It is ${exactWatts(status.cap_w)} now. The floors allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`);
   }
 
   #open() {

@@ -51,7 +51,8 @@ export class Chart {
       }
       last = sample.unix_ms;
       times.push(last / 1000);
-      COLUMNS.forEach((column, i) => lines[i].push(sample[column] || null)); // a draw of 0 says that no node was heard
+      const unknown = sample.unmeasured_w === sample.draw_w;
+      COLUMNS.forEach((column, i) => lines[i].push(unknown && column === "draw_w" ? null : sample[column]));
     }
     this.#plot.setData([times, ...lines]);
   }

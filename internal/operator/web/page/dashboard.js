@@ -46,7 +46,6 @@ export function startDashboard(client, mayChange, onError) {
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
     capDialog?.offer(status);
-    map.setRange(status.min_w, status.max_w);
     mapFeed.everyMs = 1000 * Math.max(2, status.nodes / NODES_A_SECOND);
     if (first) feeds.slice(1).forEach((feed) => feed.refresh());
     return status.time;
@@ -54,6 +53,7 @@ export function startDashboard(client, mayChange, onError) {
   const mapFeed = new Feed("map", 2000, async () => {
     /** @type {import("./types").Readings} */
     const readings = await client.call("/v1/readings");
+    map.setRange(readings.min_w, readings.max_w);
     map.show(readings.enclaves);
     return readings.time;
   }, onError);

@@ -2,6 +2,7 @@
 import { count, counted, watts } from "../plot/format.js";
 import { Problem } from "./api.js";
 import { byId, element, setItems, setRows, setText, shorten, userText } from "./dom.js";
+import { drawOf, wattsOrUnknown } from "./readings.js";
 import { jobLabel, when } from "./tables.js";
 
 /**
@@ -17,10 +18,13 @@ import { jobLabel, when } from "./tables.js";
 function usageFacts(usage) {
   return {
     Nodes: `${count(usage.nodes)}: ${count(usage.throttled)} throttled, ${count(usage.nodes - usage.answering)} silent`,
-    Draw: watts(usage.draw_w),
+    Draw: drawOf(usage),
     Settings: watts(usage.setting_w),
   };
 }
+
+/** @param {import("./types").Hardware} h */
+const hardware = (h) => `${watts(h.min_w)} to ${watts(h.max_w)}, ${h.device}`;
 
 export class Detail {
   #client;
@@ -95,11 +99,13 @@ export class Detail {
     const [node] = await this.#client.call(`/v1/nodes?${new URLSearchParams({ nodes: name })}`);
     const { job } = node;
     const facts = {
-      State: { text: node.state, className: node.state === "silent" ? "bad" : "" },
-      Draw: watts(node.draw_w),
+      State: { text: node.state, className: ["silent", "departing"].includes(node.state) ? "bad" : "" },
+      Draw: wattsOrUnknown(node.draw_w),
       Setting: watts(node.setting_w),
-      Want: watts(node.want_w),
+      Want: wattsOrUnknown(node.want_w),
       Floor: watts(node.floor_w),
+      Hardware: userText(hardware(node)),
+      ...(node.reported && { "Its agent says": { text: hardware(node.reported), className: "bad text" } }),
       Enclave: userText(node.enclave + (node.moving_to ? `, moving to ${node.moving_to}` : ""), () => this.#onSelect(node.enclave, "enclave")),
       Job: job ? userText(jobLabel(job, this.#jobs().find((j) => j.id === job)?.name), () => this.#onSelect(job, "job")) : "none announced",
     };

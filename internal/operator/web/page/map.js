@@ -4,11 +4,17 @@ import { colour } from "../plot/plot.js";
 import { byId, element, setText } from "./dom.js";
 import { expand } from "./hostlist.js";
 import { ACROSS, layOut } from "./layout.js";
+import { wattsOrUnknown } from "./readings.js";
 
 /** @typedef {import("./types").EnclaveReadings & {names: string[]}} Enclave */
 
 /** By the letters of the API's readings. @type {Record<string, {name: string, colour: string}>} */
-const STATES = { o: { name: "ok", colour: "--blue" }, t: { name: "throttled", colour: "--orange" }, s: { name: "silent", colour: "--ink" } };
+const STATES = {
+  o: { name: "ok", colour: "--blue" },
+  t: { name: "throttled", colour: "--orange" },
+  d: { name: "departing", colour: "--red" },
+  s: { name: "silent", colour: "--ink" },
+};
 
 /** Steps from the lightest shade to the darkest. */
 const SHADES = 8;
@@ -97,7 +103,7 @@ export class NodeMap {
     const byPaint = new Map();
     this.#enclaves.forEach((enclave, tile) => enclave.names.forEach((name, node) => {
       const state = enclave.states[node];
-      const level = Math.min(Math.max((enclave[measure][node] - low) / (high - low || 1), 0), 1);
+      const level = Math.min(Math.max(((enclave[measure][node] ?? high) - low) / (high - low || 1), 0), 1);
       const lightest = { o: 0.14, t: 0.5 }[state] ?? 1; // a throttled node at its floor must not look idle
       const strength = (lightest + ((1 - lightest) * Math.round(level * SHADES)) / SHADES) * (this.#picked?.has(name) === false ? 0.2 : 1);
       const paint = state + Math.round(255 * strength).toString(16).padStart(2, "0");
@@ -119,11 +125,12 @@ export class NodeMap {
       const { x, y } = this.#layout.tiles[tile];
       const baseline = y - 4 * devicePixelRatio;
       const roomy = width >= 110 * devicePixelRatio;
-      const [silent, throttled] = ["s", "t"].map((letter) => enclave.states.split(letter).length - 1);
+      const [departing, silent, throttled] = ["d", "s", "t"].map((letter) => enclave.states.split(letter).length - 1);
       let note = "";
-      if (silent) note = `▲ ${count(silent)}${roomy ? " silent" : ""}`;
+      if (departing) note = `▲ ${count(departing)}${roomy ? " departing" : ""}`;
+      else if (silent) note = `▲ ${count(silent)}${roomy ? " silent" : ""}`;
       else if (throttled && roomy) note = `${count(throttled)} throttled`;
-      ctx.fillStyle = silent ? red : muted;
+      ctx.fillStyle = departing || silent ? red : muted;
       ctx.textAlign = "right";
       ctx.fillText(note, x + width, baseline);
       ctx.textAlign = "left";
@@ -160,7 +167,7 @@ export class NodeMap {
     const hit = this.#hit(event);
     if (!hit || hit.node < 0) return hit?.enclave.name ?? "";
     const { enclave, node } = hit;
-    return `${enclave.names[node]}: ${STATES[enclave.states[node]].name}, draw ${watts(enclave.draw_w[node])}, setting ${watts(enclave.setting_w[node])}`;
+    return `${enclave.names[node]}: ${STATES[enclave.states[node]].name}, draw ${wattsOrUnknown(enclave.draw_w[node])}, setting ${watts(enclave.setting_w[node])}`;
   }
 
   /** @param {KeyboardEvent} event */

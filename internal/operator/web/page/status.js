@@ -14,11 +14,13 @@ function figure(id, value, note, className) {
 /** @param {import("./types").Status} s */
 export function showStatus(s) {
   setText(byId("machine"), [counted(s.nodes, "node"), counted(s.enclaves, "enclave"), counted(s.jobs, "job")].join(" · "));
-  figure("cap", exactWatts(s.cap_w), `floors take ${watts(s.floors_w)}`);
-  if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(s.enforced_w), `${watts(s.enforced_w - s.cap_w)} still to cut`, "bad");
+  figure("cap", exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
+  if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(s.enforced_w), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
   else figure("enforced", exactWatts(s.enforced_w), "on every node", "good");
   figure("settings", watts(s.setting_w), `${percent(s.setting_w, s.cap_w)} of the cap`);
-  figure("draw", watts(s.draw_w), `${percent(s.draw_w, s.cap_w)} of the cap`);
+  const measured = s.draw_w - s.unmeasured_w;
+  if (!s.unmeasured_w) figure("draw", watts(measured), `${percent(measured, s.cap_w)} of the cap`);
+  else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}`);
   figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} would draw more`);
   const silent = s.nodes - s.answering;
   figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");

@@ -1,6 +1,7 @@
 // The lists of jobs and of past changes.
 import { count, counted, timeOfDay, watts } from "../plot/format.js";
 import { byId, element, number, setRows, setText, userText } from "./dom.js";
+import { drawOf } from "./readings.js";
 
 const JOB_ROWS = 50;
 
@@ -30,7 +31,7 @@ export function showJobs(jobs, onSelect) {
       userText(jobLabel(job.id, job.name), () => onSelect(job.id)),
       job.priority,
       number(`${count(job.throttled)} of ${count(job.nodes)}`),
-      number(watts(job.draw_w)),
+      number(drawOf(job)),
       number(watts(job.setting_w / Math.max(job.nodes, 1))),
     ],
   })));

@@ -1,20 +1,22 @@
 // The fields of internal/operator/api's types that the page reads.
 
-export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number }
+export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string }
 export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface Status extends Usage {
-  time: string; cap_w: number; enforced_w: number; lowest_w: number; floors_w: number; min_w: number; max_w: number;
+  time: string; cap_w: number; enforced_w: number; feed_w: number; lowest_w: number; floors_w: number;
   enclaves: number; jobs: number; roots: Root[]; managers: { id: number }[]; pending: Pending[]; warnings: { text: string }[];
 }
-export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number }
+export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Enclave extends Usage { name: string; members: string; manager: number; floors_w: number; offer_w: number; held_w: number }
-export interface EnclaveReadings { name: string; members: string; states: string; setting_w: number[]; draw_w: number[] }
-export interface Readings { time: string; enclaves: EnclaveReadings[] }
-export interface Node {
-  enclave: string; moving_to?: string; job?: string; state: string; floor_w: number; setting_w: number; draw_w: number; want_w: number;
+export interface EnclaveReadings { name: string; members: string; states: string; setting_w: number[]; draw_w: (number | null)[] }
+export interface Readings { time: string; min_w: number; max_w: number; enclaves: EnclaveReadings[] }
+export interface Hardware { min_w: number; max_w: number; device: string }
+export interface Node extends Hardware {
+  enclave: string; moving_to?: string; job?: string; state: string; floor_w: number; setting_w: number;
+  draw_w: number | null; want_w: number | null; reported?: Hardware;
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; members: string; started: string }
 export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes"; limits: { count: number; text: string }[] }

@@ -1,0 +1,11 @@
+// Readings in words. What no sensor has read is unknown, never zero.
+import { watts } from "../plot/format.js";
+
+/** @param {number | null} w */
+export const wattsOrUnknown = (w) => (w === null ? "unknown" : watts(w));
+
+/** A range where some nodes do not answer. @param {import("./types").Usage} usage */
+export function drawOf({ draw_w: most, unmeasured_w: unmeasured }) {
+  if (!unmeasured) return watts(most);
+  return unmeasured === most ? `at most ${watts(most)}` : `${watts(most - unmeasured)} to ${watts(most)}`;
+}
