@@ -62,10 +62,15 @@ func (r *run) localProcesses() []layout.Endpoint {
 	}).All())
 }
 
-func clusterConfig(dir string, m *scenario.Machine, l layout.Layout) cluster.Config {
+func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Config {
+	m := &s.Machine
 	config := cluster.Config{
 		Dir: dir, Nodes: fmt.Sprintf("n[%s-%s]", m.NodeName(1)[1:], m.NodeName(m.Nodes)[1:]),
 		Cap: m.Cap, Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
+		Feed: s.Feed(), Device: m.Device,
+	}
+	for i, t := range m.Types { // a scenario allows more names than a cluster file does
+		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
 	}
 	for _, addr := range l.RootAddrs() {
 		config.Roots = append(config.Roots, addr.String())
@@ -73,8 +78,8 @@ func clusterConfig(dir string, m *scenario.Machine, l layout.Layout) cluster.Con
 	return config
 }
 
-func createCluster(dir string, m *scenario.Machine, l layout.Layout) (*cluster.Config, error) {
-	created, _, err := cluster.Create(clusterConfig(dir, m, l))
+func createCluster(dir string, s *scenario.Scenario, l layout.Layout) (*cluster.Config, error) {
+	created, _, err := cluster.Create(clusterConfig(dir, s, l))
 	return created, err
 }
 

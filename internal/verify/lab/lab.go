@@ -126,7 +126,7 @@ func (r *run) alone(ctx context.Context) error {
 	if err := claimOut(r.Out); err != nil {
 		return err
 	}
-	if r.cluster, err = createCluster(filepath.Join(r.scratch, "cluster"), &r.Scenario.Machine, r.layout); err != nil {
+	if r.cluster, err = createCluster(filepath.Join(r.scratch, "cluster"), r.Scenario, r.layout); err != nil {
 		return err
 	}
 	if err := r.prepare(); err != nil {

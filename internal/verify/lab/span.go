@@ -48,7 +48,7 @@ func Prepare(ctx context.Context, s *scenario.Scenario, machines Machines, out i
 	if err != nil {
 		return err
 	}
-	if _, err := createCluster(machines.Cluster, &s.Machine, l); err != nil {
+	if _, err := createCluster(machines.Cluster, s, l); err != nil {
 		return err
 	}
 	for i, ip := range l.Machines {
@@ -134,7 +134,10 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	if r.cluster, err = cluster.Load(span.Cluster); err != nil {
 		return info, err
 	}
-	want := clusterConfig(r.cluster.Dir, &r.Scenario.Machine, r.layout)
+	want := clusterConfig(r.cluster.Dir, r.Scenario, r.layout)
+	if err := want.Complete(); err != nil {
+		return info, err
+	}
 	if want.AdminHash = r.cluster.AdminHash; !reflect.DeepEqual(&want, r.cluster) {
 		return info, fmt.Errorf("%s was made for other machines or another scenario; run `wattlease lab prepare` again", span.Cluster)
 	}
