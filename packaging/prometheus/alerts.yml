@@ -10,12 +10,19 @@ groups:
           summary: No root leads, so nodes are at their floors and the cap cannot be changed.
           action: Run "wattlease root list", and start the roots that are missing.
       - alert: WattleaseCapNotEnforced
-        expr: wattlease_warnings{code="cap_overdue"} > 0
+        expr: wattlease_cap_enforced_watts - wattlease_cap_watts > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The nodes may take {{ $value | humanize }}W more than the cap.
+          action: Run "wattlease status", which says why and names the nodes.
+      - alert: WattleaseCannotSave
+        expr: wattlease_warnings{code="cannot_save"} > 0
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: A lower cap was saved more than 5 seconds ago, and the ledger is still above it.
-          action: Run "wattlease status" to see which nodes it waits for.
+          summary: Most roots cannot write their disks, so the cap cannot be lowered.
+          action: Make room in the data directories that "wattlease status" names.
       - alert: WattleaseEnclavesUnserved
         expr: wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0
         for: 30s
@@ -43,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes do not answer, and stay at their floors."
           action: Run "wattlease node list --state silent".
+      - alert: WattleaseNodesNeedAttention
+        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|node_twins|node_heard_.*|version_mismatch|neighbour_table"} > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Some machines are not as the roots expect ({{ $labels.code }}).
+          action: Run "wattlease status", which names them.
       - alert: WattleaseWattsStranded
         expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts
         for: 5m

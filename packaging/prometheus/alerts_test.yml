@@ -28,3 +28,17 @@ tests:
             exp_annotations:
               summary: Root 3 does not count towards a majority.
               action: Start it, or see "wattlease root replace --help".
+  - name: a lowering passes, and devices that stay above the cap do not
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 128000x10}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 128000 160000 128000x2 160000x5}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: WattleaseCapNotEnforced, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WattleaseCapNotEnforced
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: The nodes may take 32kW more than the cap.
+              action: Run "wattlease status", which says why and names the nodes.

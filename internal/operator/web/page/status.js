@@ -34,9 +34,15 @@ export function showStatus(s) {
     : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);
   setRows(byId("roots"), s.roots.map((root) => ({
     key: root.id,
-    cells: [`Root ${root.id}`, userText(root.address), { text: root.state, className: ["leader", "follower"].includes(root.state) ? "" : "bad" }],
+    cells: [`Root ${root.id}`, userText(root.address), rootState(root)],
   })));
   setText(byId("managers"), `${counted(s.managers.length, "manager")} answering, for ${counted(s.enclaves, "enclave")}.`);
+}
+
+/** @param {import("./types").Root} root */
+function rootState({ state, disk_stalled: stalled }) {
+  if (stalled) return { text: `${state}, disk stalled`, className: "bad" };
+  return { text: state, className: ["leader", "follower"].includes(state) ? "" : "bad" };
 }
 
 /** @param {string} [nodes] */

@@ -29,7 +29,7 @@ export function showJobs(jobs, onSelect) {
     key: job.id,
     cells: [
       userText(jobLabel(job.id, job.name), () => onSelect(job.id)),
-      job.priority,
+      job.pinned ? `${job.priority} (pinned)` : job.priority,
       number(`${count(job.throttled)} of ${count(job.nodes)}`),
       number(drawOf(job)),
       number(watts(job.setting_w / Math.max(job.nodes, 1))),

@@ -2,7 +2,7 @@
 
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
-export interface Root { id: number; address: string; state: string }
+export interface Root { id: number; address: string; state: string; disk_stalled?: boolean }
 export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface Status extends Usage {
@@ -18,7 +18,7 @@ export interface Node extends Hardware {
   enclave: string; moving_to?: string; job?: string; state: string; floor_w: number; setting_w: number;
   draw_w: number | null; want_w: number | null; reported?: Hardware;
 }
-export interface Job extends Usage { id: string; name?: string; priority: string; members: string; started: string }
+export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes"; limits: { count: number; text: string }[] }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[] }

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+// These tests hold what operators are told against the devices, read from outside.
+
+func TestSilentNodesAreUnknownAndNotZero(t *testing.T) {
+	s := startRunningSite(t)
+	s.run(0, words("job", "start", "stuck", fewNodes))
+	s.few.signal(syscall.SIGSTOP)
+	defer s.few.signal(syscall.SIGCONT)
+	status := s.awaitStatus("the others have the watts of the silent nodes", func(status api.Status) bool {
+		return status.Answering == 80 && status.UnmeasuredW == 16*1200 && status.DrawW > int64(siteCap)*98/100
+	})
+	if devices := int64(sumOfSettings(s.mostDevices, s.fewDevices)); max(status.SettingW-devices, devices-status.SettingW) > devices/50 {
+		t.Errorf("status has settings of %d W, and the devices %d W", status.SettingW, devices)
+	}
+	s.run(0, words("status"), `draw +1[78]\d[.\d]*kW to (19\d|200)[.\d]*kW`, `16 nodes do not answer`)
+	eventually(t, "a silent node is listed at its floor, with no draw", func() bool {
+		n := ask[[]api.Node](s.site, "node", "list", "n96")[0]
+		return n.State == api.NodeSilent && n.SettingW == 1200 && n.DrawW == nil
+	})
+	s.run(0, words("job", "list"), `stuck +normal +16 +16 +19.2kW +at most 19.2kW`)
+	preview := ask[api.Saved](s.site, "cap", "set", "150kW", "--dry-run").Preview
+	if preview.Silent != 16 || preview.DrawBeforeW < 196_000 || preview.DrawAfterW < 147_000 || preview.DrawAfterW > 150_000 {
+		t.Errorf("the preview of a cap of 150 kW is %+v", preview)
+	}
+
+	s.manager.signal(syscall.SIGKILL)
+	s.awaitStatus("nothing is measured, and the floors are counted", func(status api.Status) bool {
+		return status.UnmeasuredW == status.DrawW && status.SettingW == 96*1200 && status.DrawW == 96*1200
+	})
+	s.run(0, words("status"), `draw +unknown.*at most 115.2kW`)
+	s.run(0, words("job", "list"), `stuck +normal +16 +16 `)
+}
+
+// limitFiles makes a process's writes to files fail beyond that size, as on a full disk.
+func (p *program) limitFiles(size uint64) {
+	must(0, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
+}
+
+func TestFullDisksAreNamedAndTheLeaderIsNotReady(t *testing.T) {
+	s := startRunningSite(t)
+	leader := s.leader()
+	web := &http.Client{Transport: client.NewTransport(must(must(cluster.Load(s.dir)).CA()))}
+	defer web.CloseIdleConnections()
+	ready := func() bool {
+		response := must(web.Get("https://" + s.addrs[leader] + "/readyz"))
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	}
+	eventually(t, "the leader is ready", ready)
+
+	followers := slices.Delete(slices.Clone(s.roots), leader, leader+1)
+	for _, root := range followers {
+		root.limitFiles(0)
+	}
+	lowering := s.start("cap", "set", "150kW")
+	s.awaitWarning("cannot_save", "")
+	if out := s.run(0, words("status")); strings.Count(out, "[root_disk_stalled]") != 2 || ready() {
+		t.Errorf("the leader is ready, or does not name both disks:\n%s", out)
+	}
+
+	for _, root := range followers {
+		root.limitFiles(unix.RLIM_INFINITY)
+	}
+	s.awaitNoWarning()
+	eventually(t, "the leader is ready again", ready)
+	<-lowering.ended
+}
+
+func TestJobListShowsAnEnforcedLowering(t *testing.T) {
+	s := startRunningSite(t)
+	s.run(0, words("job", "start", "all", "n[01-96]"))
+	for _, limit := range []int64{150_000, 120_000} {
+		s.run(0, words("job", "list"))
+		s.run(0, words("cap", "set", power.Watts(limit).String()), "enforced after")
+		if job := ask[api.Jobs](s.site, "job", "list").Jobs[0]; job.SettingW > limit {
+			t.Errorf("under an enforced cap of %d W, the job is listed with %d W", limit, job.SettingW)
+		}
+	}
+}
