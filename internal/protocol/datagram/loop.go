@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,7 @@ const (
 
 	turnPosts = 256
 
-	widest     = 40 // sockets for one address
+	widest     = 40 // sockets that one address starts with, if the machine allows only small buffers
 	maxPosts   = 1024
 	busyTurns  = 16 // without a pause, after which other goroutines get the core
 	longestNap = time.Hour
@@ -81,7 +82,8 @@ type Config struct {
 // Loop owns some sockets and the goroutine that serves them.
 type Loop struct {
 	config   Config
-	sockets  []socket
+	sockets  []socket  // one for each of config.Addrs, and then those that joined them
+	senders  []senders // for each of config.Addrs
 	poller   *poller
 	handler  Handler
 	counters counters
@@ -119,6 +121,7 @@ func Listen(config Config) (*Loop, error) {
 	}
 	l := &Loop{
 		config: config, poller: p, in: newBatch(), out: newBatch(),
+		senders:  make([]senders, len(config.Addrs)),
 		counters: counters{dropped: map[string]*drops{}},
 		posts:    make(chan func(), maxPosts), stopped: make(chan struct{}),
 	}
@@ -139,23 +142,12 @@ func (l *Loop) open() error {
 		if s.buffer < l.config.Buffer {
 			l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
 				slog.Int("bytes", s.buffer), slog.Int("wanted", l.config.Buffer))
-			if err := l.widen(i, min(l.config.Buffer/max(s.buffer, 1), widest)); err != nil {
+			if err := l.widen(i, min(l.config.Buffer/max(s.buffer, 1), widest)-1); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// widen makes up for a machine that allows only small buffers, by receiving
-// through several sockets. The first was bound unshared, so a second process
-// still finds the address taken.
-func (l *Loop) widen(index, sockets int) error {
-	err := l.sockets[index].share()
-	for ; sockets > 1 && err == nil; sockets-- {
-		err = l.add(index, l.Addr(index), true)
-	}
-	return err
 }
 
 func (l *Loop) add(index int, addr netip.AddrPort, join bool) error {
@@ -165,6 +157,7 @@ func (l *Loop) add(index int, addr netip.AddrPort, join bool) error {
 	}
 	s.index = index
 	l.sockets = append(l.sockets, s)
+	l.senders[index] = slices.Insert(l.senders[index], 0, s.fd)
 	return l.poller.watch(s.fd, len(l.sockets)-1, 0)
 }
 

@@ -58,7 +58,7 @@ func (l *Loop) flush() {
 			end++
 		}
 		for from < end {
-			n, err := l.out.send(l.sockets[l.via[from]].fd, from, end)
+			n, err := l.send(l.via[from], from, end)
 			l.counters.sent.Add(uint64(n))
 			if from += n; err != nil { // about the first datagram alone
 				l.drop(unsent, l.out.peers[from].get(), err)

@@ -4,11 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// BufferLimit lowers the size of buffers that the kernel is asked for. Only tests set
+// it: they need a stock kernel's limit, and that cannot be set for one namespace.
+var BufferLimit = math.MaxInt32
 
 // socket is a non-blocking UDP socket that Go's poller does not know of.
 type socket struct {
@@ -83,6 +88,7 @@ func (s *socket) share() error {
 // grow asks for a buffer size, and returns what it got. Only a privileged process
 // may pass the machine's limit; for others the kernel silently gives less.
 func (s *socket) grow(privileged, ordinary, size int) int {
+	size = min(size, BufferLimit)
 	if unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, privileged, size) != nil {
 		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, size)
 	}
