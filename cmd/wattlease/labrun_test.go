@@ -26,8 +26,11 @@ jobs:
 `
 
 func writeScenario(t *testing.T, duration string, events ...string) string {
+	return saveScenario(t, fmt.Sprintf("name: test\nduration: %s%sevents: [%s]\n", duration, smallMachine, strings.Join(events, ",\n")))
+}
+
+func saveScenario(t *testing.T, document string) string {
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	document := fmt.Sprintf("name: test\nduration: %s%sevents: [%s]\n", duration, smallMachine, strings.Join(events, ",\n"))
 	if err := os.WriteFile(path, []byte(document), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -185,6 +188,41 @@ func TestUnexpectedOutcomeFailsTheRun(t *testing.T) {
 	lab, _ := startLab(t, "1s", `{at: 0.5s, do: set_cap, cap: 1kW, expect: ok}`)
 	if output := lab.finish(1); !strings.Contains(output, "expected ok, got refused") {
 		t.Error(output)
+	}
+}
+
+func TestTheClusterHasTheScenariosFeedAndTypes(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	start(t, "lab", "run", "--out", out, saveScenario(t, `
+duration: 3s
+machine:
+  {nodes: 128, cap: 150kW, feed: 200kW, enclave_size: 64, nodes_per_process: 32, device: inband,
+   types: [{name: "small ones", nodes: "n[0061-0128]", min: 300W, max: 900W, idle: 300W, device: bmc}]}
+jobs: [{id: busy, nodes: "n[0001-0128]", power: 3kW}]
+events:
+  - {at: 1s, do: set_cap, cap: 200kW, expect: ok}
+  - {at: 1s, do: set_floor, nodes: n0128, floor: 400W, expect: ok}
+  - {at: 1s, do: set_floor, nodes: n0127, floor: 1.2kW, expect: refused}`)).finish(0)
+	r := must(record.Read(out))
+	if floors := r.Ledger[len(r.Ledger)-1].Floors; floors != 60*1200+68*300+100 {
+		t.Errorf("the ledger ends with floors of %v", floors)
+	}
+	for i, rows := range r.Settings.Rows {
+		if len(rows) == 0 || rows[0].TimeUS > r.Run.ZeroUS {
+			t.Fatalf("node %d has no grant at time zero", i+1)
+		}
+	}
+}
+
+func TestCircuitsAreRefused(t *testing.T) {
+	for _, path := range []string{
+		writeScenario(t, "1s", `{at: 0s, do: set_limit, circuit: a, limit: 2kW}`),
+		saveScenario(t, `{duration: 1s, machine: {nodes: 64, cap: 1MW, circuits: [{name: a, nodes: n0001, limit: 2kW}]}}`),
+	} {
+		if output := start(t, "lab", "run", path, "--out", t.TempDir()).finish(2); !strings.Contains(output, "circuits") {
+			t.Error(output)
+		}
 	}
 }
 

@@ -53,10 +53,7 @@ func (a *auditor) checkSettingsFit() { a.checkSumFits("settings", a.settingChang
 
 // checkBoundsFit checks that no watt is granted again before it has settled.
 func (a *auditor) checkBoundsFit() {
-	var longest time.Duration
-	for _, sheet := range a.sheets {
-		longest = max(longest, sheet.Settle)
-	}
+	longest := a.machine.Slowest().Settle
 	if longest > 0 { // or else the bounds are the settings
 		a.checkSumFits("bounds", a.sumLevels(level.boundOf), LowerWithin+longest)
 	}

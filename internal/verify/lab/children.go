@@ -66,10 +66,10 @@ func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Co
 	m := &s.Machine
 	config := cluster.Config{
 		Dir: dir, Nodes: fmt.Sprintf("n[%s-%s]", m.NodeName(1)[1:], m.NodeName(m.Nodes)[1:]),
-		Cap: m.Cap, Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
-		Feed: s.Feed(), Device: m.Device,
+		Cap: m.Cap, Feed: s.Feed(), Min: m.Min, Max: m.Max, Device: m.Device, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
 	}
-	for i, t := range m.Types { // a scenario allows more names than a cluster file does
+	for i, t := range m.Types {
+		// A scenario's types may have any name or none, and a cluster's may not.
 		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
 	}
 	for _, addr := range l.RootAddrs() {

@@ -18,8 +18,8 @@ const (
 	// longestLease is the longest that a promise lets a setting outlast its write.
 	longestLease = 3 * time.Second
 
-	// settling lets the last nodes to join get their first grants.
-	settling = 300 * time.Millisecond
+	// firstGrants lets the last nodes to join get their first grants.
+	firstGrants = 300 * time.Millisecond
 )
 
 func (r *run) faultCues() (cues []cue) {
@@ -50,12 +50,13 @@ func (r *run) driftedNodes(e *scenario.Event) layout.Set {
 // leadTime returns how far ahead time zero must be set. A device records each
 // deadline in true time as it is written, so it must know of a drift by then.
 func (r *run) leadTime() time.Duration {
+	landed := firstGrants + r.Scenario.Machine.Slowest().Write
 	for _, e := range r.Scenario.Events {
 		if len(r.driftedNodes(&e)) > 0 {
-			return settling + max(0, longestLease-e.At)
+			return landed + max(0, longestLease-e.At)
 		}
 	}
-	return settling
+	return landed
 }
 
 // setZero publishes time zero, and with it the whole course of every device's clock.

@@ -18,7 +18,10 @@ import (
 
 // doneGrace is how long a saved request can keep the run going to see it enforced.
 // It may never be, on a node that stays cut off.
-const doneGrace = time.Second
+func (r *run) doneGrace() time.Duration {
+	slowest := r.Scenario.Machine.Slowest()
+	return time.Second + slowest.Write + slowest.Settle
+}
 
 // UnexpectedError lists the requests whose outcome was not the one that the scenario
 // expects. The record is complete all the same.
@@ -41,8 +44,8 @@ func (r *run) requestCues() (cues []cue) {
 
 // request plays one operator: it sends a change, and follows it until it is enforced.
 func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Request) {
-	settle := sync.OnceFunc(r.open.Done)
-	defer settle()
+	letRunEnd := sync.OnceFunc(r.open.Done)
+	defer letRunEnd()
 	r.note(func(h *history) { line.SentUS, h.requests = nowMicros(), append(h.requests, line) })
 	what, saved, err := r.send(ctx, line)
 	answered := nowMicros()
@@ -64,14 +67,19 @@ func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Reque
 		r.tell("%s: %s (%s)", what, line.Outcome, text.Printable(line.Error))
 		return
 	}
-	defer time.AfterFunc(doneGrace, settle).Stop()
-	if r.client.WaitEnforced(ctx, saved.Revision) != nil {
+	defer time.AfterFunc(r.doneGrace(), letRunEnd).Stop()
+	progress, err := r.client.WaitDone(ctx, saved.Revision)
+	if err != nil {
 		r.tell("%s: saved in %d ms, and not seen enforced", what, (answered-line.SentUS)/1000)
 		return
 	}
 	done := nowMicros()
 	r.note(func(h *history) { line.DoneUS, h.settledUS = &done, max(h.settledUS, done) })
-	r.tell("%s: saved in %d ms, enforced in %d ms", what, (answered-line.SentUS)/1000, (done-line.SentUS)/1000)
+	outcome := "enforced"
+	if !progress.Enforced {
+		outcome = "replaced"
+	}
+	r.tell("%s: saved in %d ms, %s in %d ms", what, (answered-line.SentUS)/1000, outcome, (done-line.SentUS)/1000)
 }
 
 // refused reports whether the roots judged a request and said no. A token that

@@ -103,7 +103,7 @@ func (r *run) spanning(ctx context.Context) error {
 		return err
 	}
 	cues := r.cues(ctx)
-	if !r.missed(0) && sleepUntil(ctx, r.zero.Add(-settling)) {
+	if !r.missed(0) && sleepUntil(ctx, r.zero.Add(-firstGrants)) {
 		if err := r.keepOldDisks(); err != nil {
 			return err
 		}
@@ -135,10 +135,11 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 		return info, err
 	}
 	want := clusterConfig(r.cluster.Dir, r.Scenario, r.layout)
+	want.AdminHash = r.cluster.AdminHash
 	if err := want.Complete(); err != nil {
 		return info, err
 	}
-	if want.AdminHash = r.cluster.AdminHash; !reflect.DeepEqual(&want, r.cluster) {
+	if !reflect.DeepEqual(&want, r.cluster) {
 		return info, fmt.Errorf("%s was made for other machines or another scenario; run `wattlease lab prepare` again", span.Cluster)
 	}
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -210,7 +211,7 @@ func (r *run) join(ctx context.Context, info *part.Info, pulse *pulse) error {
 	if err := r.start(layout.Root, layout.Manager, layout.Node); err != nil || late {
 		return err
 	}
-	joining, cancel := context.WithTimeout(ctx, r.zero.Sub(fault.True.Now())-settling)
+	joining, cancel := context.WithTimeout(ctx, r.zero.Sub(fault.True.Now())-firstGrants)
 	defer cancel()
 	if err := r.awaitJoined(joining, r.layout.Nodes); err != nil {
 		return fmt.Errorf("%w; or give a later --start", err)
@@ -228,7 +229,7 @@ func (r *run) shareLength() time.Duration {
 	}
 	for _, e := range r.Scenario.Events {
 		if e.Do.IsRequest() {
-			length = max(length, e.At+client.DefaultTimeout+doneGrace)
+			length = max(length, e.At+client.DefaultTimeout+r.doneGrace())
 		}
 	}
 	return length + time.Second

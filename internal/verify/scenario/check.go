@@ -40,7 +40,9 @@ func (p *parser) machine(node *yaml.Node) {
 	c := &p.s.Machine
 	*c = NewMachine(0, 0)
 	m := p.mapping(node, "machine")
-	m.require(!m.has("circuits"), "circuits", "this version cannot enforce limits on circuits: remove them")
+	circuits := m.values["circuits"]
+	delete(m.values, "circuits")
+	m.require(len(resolve(&circuits).Content) == 0 && circuits.Kind != yaml.ScalarNode, "circuits", "this version cannot enforce limits on circuits: remove them")
 	m.read(c.fields())
 	between := func(key string, value, low, high int) {
 		m.require(low <= value && value <= high, key, "must be from %d to %d, not %d", low, high, value)

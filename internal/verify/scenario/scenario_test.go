@@ -128,7 +128,7 @@ func TestMistakes(t *testing.T) {
 		{"  idle: 0", "\tidle: 0", 7, "not tabs"},
 		{"idle: 0", "roots: 4", 7, "3 or 5"},
 		{"idle: 0", "feed: 700kW", 5, "above the feed"},
-		{"idle: 0", "circuits: []", 7, "circuits"},
+		{"idle: 0", "circuits: [{name: a, nodes: n0001, limit: 2kW}]", 7, "circuits"},
 		{"write: 20ms", "write: 2s", 8, "500ms"},
 		{"nodes: n0200", "nodes: n0201", 9, `already has the type "cpu"`},
 		{"max: 900W", "max: 300W", 9, "above min"},

@@ -33,6 +33,24 @@ func (m *Machine) typeOf(node int) Type {
 // Sheet returns a node's range and device. Its Min is the node's first floor.
 func (m *Machine) Sheet(node int) datasheet.Sheet { return m.typeOf(node).Sheet }
 
+// Slowest returns the longest of each of the nodes' delays.
+func (m *Machine) Slowest() datasheet.Timing {
+	var longest datasheet.Timing
+	add := func(t datasheet.Timing) {
+		longest.Write, longest.Settle = max(longest.Write, t.Write), max(longest.Settle, t.Settle)
+		longest.Sample, longest.Window = max(longest.Sample, t.Sample), max(longest.Window, t.Window)
+	}
+	untyped := m.Nodes
+	for _, t := range m.Types {
+		add(t.Timing)
+		untyped -= len(t.Nodes)
+	}
+	if untyped > 0 {
+		add(m.Device.Timing)
+	}
+	return longest
+}
+
 // FirstFloors sums every node's lowest setting.
 func (m *Machine) FirstFloors() power.Watts {
 	sum := m.Min * power.Watts(m.Nodes)
