@@ -81,7 +81,7 @@ func (s *site) startRoots() {
 	s.Cleanup(release)
 	args := []string{s.binary, "init", s.cluster, "--nodes", "n[0001-0064]", "--cap", "150kW"}
 	for _, addr := range ports.RootAddrs() {
-		args = append(args, "--roots", addr.String())
+		args = append(args, "--roots", addr)
 	}
 	run(s.T, args...)
 	s.Setenv("WATTLEASE_CLUSTER", s.cluster)

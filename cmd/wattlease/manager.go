@@ -40,7 +40,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := managerd.Config{ID: c.ID, Addr: addrs[0], RootHosts: config.Roots, Monitor: c.Monitor, Log: newLog()}
+	m := managerd.Config{ID: c.ID, Addr: addrs[0], Roots: config.Roots, Monitor: c.Monitor, Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}

@@ -23,10 +23,7 @@ type site struct {
 func newSite(t *testing.T, nodes, limit string) *site {
 	ports := layout.Layout{Roots: 3}
 	t.Cleanup(must(ports.ClaimLoopback()))
-	s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir()}
-	for _, addr := range ports.RootAddrs() {
-		s.addrs = append(s.addrs, addr.String())
-	}
+	s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir(), addrs: ports.RootAddrs()}
 	start(t, "init", s.dir, "--nodes", nodes, "--cap", limit, "--roots", strings.Join(s.addrs, ",")).finish(0)
 	return s
 }

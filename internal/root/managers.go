@@ -54,6 +54,8 @@ type manager struct {
 	up        bool
 	suspected bool
 	load      int // nodes
+
+	neighbourLimit uint64 // from its last heartbeat
 }
 
 // hear takes in a heartbeat and returns the stamp for its answer.
@@ -63,7 +65,7 @@ func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 		m = &manager{Session: h.Session, echoed: ms.time}
 		ms.list = append(ms.list, m)
 	}
-	m.addr = from
+	m.addr, m.neighbourLimit = from, h.NeighbourLimit
 	if h.Leader != leader {
 		return ms.time
 	}

@@ -28,6 +28,8 @@ type ManagerView struct {
 	wire.Session
 	Addr string
 	Up   bool
+
+	NeighbourLimit uint64 // see wire.Hello
 }
 
 // EnclaveView describes an enclave as its manager last reported it.
@@ -63,7 +65,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	for _, m := range l.managers.list {
 		// The managers' time stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up})
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.neighbourLimit})
 	}
 	for _, e := range l.enclaves {
 		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.tenure.summary.Stuck})

@@ -57,8 +57,8 @@ func TestWhatIsCreatedLoads(t *testing.T) {
 	if c.AdminHash != sha256.Sum256([]byte(token)) || strings.Contains(clean, token) {
 		t.Error("the cluster file must hold the token's hash and not the token")
 	}
-	if addrs := must(c.RootAddrs(t.Context())); addrs[0].String() != "10.0.0.1:7400" || addrs[1].String() != "127.0.0.1:9" {
-		t.Errorf("roots are at %v", addrs)
+	if c.Roots[0] != "10.0.0.1:7400" || c.Roots[1] != "localhost:9" {
+		t.Errorf("roots are at %v", c.Roots)
 	}
 }
 

@@ -4,7 +4,6 @@ package cluster
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -165,32 +164,4 @@ func ExpandNodes(list string) ([]string, error) {
 		seen[name] = struct{}{}
 	}
 	return names, nil
-}
-
-// RootAddrs resolves Roots, preferring IPv4.
-func (c *Config) RootAddrs(ctx context.Context) ([]netip.AddrPort, error) {
-	addrs := make([]netip.AddrPort, len(c.Roots))
-	for i, root := range c.Roots {
-		var err error
-		if addrs[i], err = resolve(ctx, root); err != nil {
-			return nil, fmt.Errorf("find root %d: %w; correct its name or give its IP address in %s", i+1, err, c.File())
-		}
-	}
-	return addrs, nil
-}
-
-func resolve(ctx context.Context, address string) (netip.AddrPort, error) {
-	if addr, err := netip.ParseAddrPort(address); err == nil {
-		return addr, nil
-	}
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	first4 := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
-	return netip.ParseAddrPort(net.JoinHostPort(ips[max(first4, 0)].Unmap().String(), port))
 }

@@ -23,13 +23,12 @@ const (
 
 // Config describes a manager process.
 type Config struct {
-	ID        uint32
-	Addr      netip.AddrPort
-	Secret    seal.Key
-	RootHosts []string         // each root's IP:port or host:port
-	Roots     []netip.AddrPort // in place of RootHosts, until its callers have moved
-	Monitor   string           // TCP address for metrics and health; "" for none
-	Log       *slog.Logger     // nil for none
+	ID      uint32
+	Addr    netip.AddrPort
+	Secret  seal.Key
+	Roots   []string     // each root's IP:port or host:port
+	Monitor string       // TCP address for metrics and health; "" for none
+	Log     *slog.Logger // nil for none
 
 	// Only the lab and tests set these.
 	Lookup datagram.Lookup
@@ -42,20 +41,17 @@ func Run(ctx context.Context, config Config) error {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	for _, addr := range config.Roots {
-		config.RootHosts = append(config.RootHosts, addr.String())
-	}
 	loop, err := datagram.Listen(datagram.Config{
 		Addrs: []netip.AddrPort{config.Addr}, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
-		Roots: config.RootHosts, Lookup: config.Lookup,
+		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true,
 	})
 	if err != nil {
 		return err
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, loop.Outbox(0)), log: config.Log}
+	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop.Outbox(0), loop}), log: config.Log}
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config.Monitor, loop, h)
 		if err != nil {
@@ -65,6 +61,19 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Log.Info("manager started", "id", config.ID, "address", loop.Addr(0))
 	return loop.Run(ctx, h)
+}
+
+// outbox adds to each heartbeat what only this shell knows of the machine.
+type outbox struct {
+	wire.Outbox
+	loop *datagram.Loop
+}
+
+func (o outbox) Send(to netip.AddrPort, m wire.Message) {
+	if hello, ok := m.(*wire.Hello); ok {
+		hello.NeighbourLimit = o.loop.NeighbourLimit()
+	}
+	o.Outbox.Send(to, m)
 }
 
 // status is a manager's state at the last look.

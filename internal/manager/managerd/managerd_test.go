@@ -80,7 +80,7 @@ func start(t *testing.T) (root *leader, url string) {
 		defer close(monitor)
 		config := Config{
 			ID: 1, Addr: loopback, Secret: secret, Monitor: loopback.String(), Log: log,
-			RootHosts: []string{"gone:1", fmt.Sprint("late:", loop.Addr(0).Port())}, Lookup: lookup,
+			Roots: []string{"gone:1", fmt.Sprint("late:", loop.Addr(0).Port())}, Lookup: lookup,
 		}
 		if err := Run(t.Context(), config); err != nil {
 			t.Error(err)

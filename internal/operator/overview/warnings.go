@@ -45,6 +45,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfDevices(&w, status)
 	warnOfRoots(&w, around)
 	warnOfNetwork(&w, around.Datagrams)
+	s.warnOfNeighbourTables(&w, around.Datagrams.NeighbourLimit)
 	s.warnOfSilence(&w, status)
 	s.warnOfChanges(&w, status)
 	return w
@@ -96,6 +97,21 @@ func warnOfNetwork(w *warnings, stats datagram.Stats) {
 		also = "; also of another version are " + shorten(strings.Join(others, ", "))
 	}
 	w.add("version_mismatch", "at %v, %v, so it is ignored until both run the same%s", first.Peer, first.VersionError, also)
+}
+
+func (s *Summary) warnOfNeighbourTables(w *warnings, leaderLimit uint64) {
+	var machines []string
+	if leaderLimit != 0 {
+		machines = append(machines, fmt.Sprintf("the leading root (%d entries)", leaderLimit))
+	}
+	for _, m := range s.view.Managers {
+		if m.Up && m.NeighbourLimit != 0 {
+			machines = append(machines, fmt.Sprintf("manager %d (%d entries)", m.Manager, m.NeighbourLimit))
+		}
+	}
+	if len(machines) > 0 {
+		w.add("neighbour_table_small", "the kernel's neighbour table is too small for %s: %s", shorten(strings.Join(machines, ", ")), datagram.NeighbourAdvice)
+	}
 }
 
 func (s *Summary) warnOfSilence(w *warnings, status api.Status) {

@@ -74,6 +74,9 @@ type Config struct {
 	Roots  []string
 	Lookup Lookup // nil for the system's resolver
 
+	// WatchNeighbours is for processes with many peers; see Loop.NeighbourLimit.
+	WatchNeighbours bool
+
 	// Commit, if set, is called after each turn and before any datagram leaves.
 	// An error ends the loop with nothing more sent.
 	Commit func() error
@@ -209,6 +212,9 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 	defer context.AfterFunc(ctx, l.Wake)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if l.config.WatchNeighbours {
+		go l.watchNeighbours(ctx)
+	}
 	l.findRoots(ctx)
 	l.handler = h
 	err := l.poller.run(func() (stop bool) {

@@ -32,6 +32,8 @@ type Stats struct {
 	// Mismatches lists some of the peers that have lately sent authentic datagrams of
 	// another version.
 	Mismatches []Mismatch
+
+	NeighbourLimit uint64 // see Loop.NeighbourLimit
 }
 
 // Mismatch is a peer that has the cluster's keys, but runs a version that cannot be understood.
@@ -44,6 +46,7 @@ type Mismatch struct {
 
 type counters struct {
 	received, sent atomic.Uint64
+	neighbourLimit atomic.Uint64
 
 	mu         sync.Mutex
 	dropped    map[string]*drops
@@ -63,7 +66,10 @@ func (l *Loop) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgetMismatches(time.Now())
-	s := Stats{Received: c.received.Load(), Sent: c.sent.Load(), Dropped: map[string]uint64{}, Mismatches: slices.Clone(c.mismatches)}
+	s := Stats{
+		Received: c.received.Load(), Sent: c.sent.Load(), Dropped: map[string]uint64{},
+		Mismatches: slices.Clone(c.mismatches), NeighbourLimit: l.NeighbourLimit(),
+	}
 	for reason, d := range c.dropped {
 		s.Dropped[reason] = d.total
 	}

@@ -85,6 +85,7 @@ func (m *Hello) fields(c *codec) {
 	m.Session.fields(c)
 	c.fence(&m.Leader)
 	number(c, &m.Stamp)
+	number(c, &m.NeighbourLimit)
 }
 
 func (m *Welcome) fields(c *codec) {

@@ -91,6 +91,8 @@ type Hello struct {
 	Session
 	Leader lease.Fence
 	Stamp  clock.Time
+
+	NeighbourLimit uint64 // the size of its machine's neighbour table, if that is too small
 }
 
 // Welcome is the root leader's answer to a Hello.

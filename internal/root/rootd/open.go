@@ -47,7 +47,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	}
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addrs: []netip.AddrPort{addr}, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
-		Clock: c.Clock, Log: c.Log, Filter: c.Filter,
+		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true,
 	})
 	if err != nil {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)

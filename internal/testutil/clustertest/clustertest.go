@@ -136,7 +136,7 @@ func (c *Cluster) StartNodes() {
 	names, err := c.Config.NodeNames()
 	c.check(err)
 	c.run(func(ctx context.Context) error {
-		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, RootHosts: c.Config.Roots})
+		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: c.Config.Roots})
 	})
 	for first := 0; first < Nodes; first += rackSize {
 		devices, agents := hardware.Config{Dir: c.Devices}, agentd.Config{Roots: c.Config.Roots}

@@ -72,9 +72,7 @@ func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Co
 		// A scenario's types may have any name or none, and a cluster's may not.
 		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
 	}
-	for _, addr := range l.RootAddrs() {
-		config.Roots = append(config.Roots, addr.String())
-	}
+	config.Roots = l.RootAddrs()
 	return config
 }
 

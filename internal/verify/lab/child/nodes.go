@@ -21,10 +21,7 @@ const zeroPoll = 10 * time.Millisecond
 func (c *child) nodes(ctx context.Context) error {
 	m := &c.Share.Machine
 	var nodes []hardware.Node
-	agents := agentd.Config{Log: c.log, Filter: c.board.Filter(c.Layout, c.First)}
-	for _, addr := range c.Layout.RootAddrs() {
-		agents.Roots = append(agents.Roots, addr.String())
-	}
+	agents := agentd.Config{Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
 	for i, trace := range c.Share.Traces(c.n, c.n+len(c.Keys)-1) {
 		e := c.First + layout.Endpoint(i)
 		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace)}

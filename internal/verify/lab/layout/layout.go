@@ -118,11 +118,11 @@ func (l Layout) Addr(e Endpoint) netip.AddrPort {
 	return l.slotAddr(m, slot)
 }
 
-// RootAddrs returns every root's address, in order.
-func (l Layout) RootAddrs() []netip.AddrPort {
-	addrs := make([]netip.AddrPort, l.Roots)
+// RootAddrs returns every root's address, in order, as a cluster file has them.
+func (l Layout) RootAddrs() []string {
+	addrs := make([]string, l.Roots)
 	for i := range addrs {
-		addrs[i] = l.Addr(l.Endpoint(Root, i+1))
+		addrs[i] = l.Addr(l.Endpoint(Root, i+1)).String()
 	}
 	return addrs
 }

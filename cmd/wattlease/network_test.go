@@ -1,24 +1,32 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/testutil/netns"
 )
 
-// stockKernel gives the programs that a test starts no larger buffers than a stock kernel would.
-const stockKernel = "WATTLEASE_TEST_STOCK_KERNEL"
+// These describe another kernel to the programs that a test starts.
+const (
+	stockKernel = "WATTLEASE_TEST_STOCK_KERNEL" // if set, socket buffers are no larger than a stock kernel's
+	otherProc   = "WATTLEASE_TEST_PROC"         // a directory that stands for /proc
+)
 
 func init() {
 	if os.Getenv(stockKernel) != "" {
 		datagram.BufferLimit = netns.StockBuffer
 	}
+	datagram.ProcDir = cmp.Or(os.Getenv(otherProc), datagram.ProcDir)
 }
 
 func TestAManagerWorksOnWithAThirdOfItsSubnetPoweredOff(t *testing.T) {
@@ -58,5 +66,37 @@ func TestAManagerWorksOnWithAThirdOfItsSubnetPoweredOff(t *testing.T) {
 		if log := manager.String(); strings.Contains(log, "resource temporarily unavailable") || strings.Contains(log, "send buffers") {
 			t.Errorf("the kernel refused datagrams:\n%s", log)
 		}
+	})
+}
+
+func TestAFullNeighbourTableIsLoggedAndShownInStatus(t *testing.T) {
+	t.Setenv(otherProc, netns.ProcWithFullNeighbourTable(t))
+	s := newSite(t, "n[01-64]", "150kW")
+	for _, p := range append(s.createRoots(), s.start("manager", "--id", "7", "--listen", "127.0.0.1:0")) {
+		p.await("neighbour table is too small.*gc_thresh3=1024")
+	}
+	eventually(t, "status names both machines", func() bool {
+		return slices.ContainsFunc(s.status().Warnings, func(w api.Warning) bool {
+			return w.Code == "neighbour_table_small" && strings.Contains(w.Text, "root (1024 entries), manager 7 (1024 entries)")
+		})
+	})
+}
+
+func TestARootsNameThatDoesNotResolveStopsNoAgentOrManager(t *testing.T) {
+	netns.Run(t, func() { // so that no name server is asked
+		s := newSite(t, "n[01-64]", "150kW")
+		s.createRoots()
+		lost := s.addrs[(s.leader()+1)%len(s.addrs)]
+		dir := machine(t, s.dir, "managers/lease.key", "nodes/n01.key")
+		file := filepath.Join(dir, "misspelt.yaml")
+		content := string(must(os.ReadFile(filepath.Join(dir, "cluster.yaml"))))
+		must(0, os.WriteFile(file, []byte(strings.Replace(content, lost, "gone.invalid", 1)), 0o600))
+
+		devices := t.TempDir()
+		manager := start(t, "manager", "--id", "1", "--cluster", file)
+		agent := start(t, "node", "--name", "n01", "--devices", devices, "--cluster", file)
+		manager.await("does not resolve.*gone.invalid")
+		agent.await("does not resolve.*gone.invalid")
+		eventually(t, "the node is above its floor", func() bool { return showDevice(t, devices, "n01").Setting > 1200 })
 	})
 }
