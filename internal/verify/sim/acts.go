@@ -33,7 +33,7 @@ func (s *storm) group(n *node) string {
 // shiftDemand makes watts flow from the node to all the others, or back.
 func (s *storm) shiftDemand(n *node) {
 	own, others := lowest, highest
-	if n.demand() < highest {
+	if n.demand() < n.sheet.Max {
 		own, others = highest, pick(s.world, lowest, highest)
 	}
 	for _, other := range s.world.nodes {
@@ -62,7 +62,7 @@ func (s *storm) anyCap(*node) {
 }
 
 func (s *storm) setFloor(n *node) {
-	s.request(state.Request{Kind: state.SetFloor, Nodes: s.group(n), Watts: pick(s.world, lowest, s.watts(lowest, highest))})
+	s.request(state.Request{Kind: state.SetFloor, Nodes: s.group(n), Watts: pick(s.world, n.sheet.Min, s.watts(n.sheet.Min, n.sheet.Max))})
 }
 
 // repeat does something a few times in quick succession, so that a late answer to
@@ -76,7 +76,7 @@ func (s *storm) repeat(do func(odd bool)) {
 }
 
 func (s *storm) flipFloor(n *node) {
-	floors := map[bool]power.Watts{false: s.watts(lowest, lowest+600), true: lowest}
+	floors := map[bool]power.Watts{false: rescale(s.watts(lowest, lowest+600), n.sheet.Range), true: n.sheet.Min}
 	s.repeat(func(odd bool) { s.request(state.Request{Kind: state.SetFloor, Nodes: n.name, Watts: floors[odd]}) })
 }
 
@@ -95,7 +95,9 @@ func (s *storm) shuttle(n *node) {
 }
 
 func (s *storm) addOrRemove(n *node) {
-	n = pick(s.world, n, s.world.nodes[len(s.nodes)-1])
+	if n.sheet.Range != usualRange || s.chance(0.5) { // a request cannot yet name a range
+		n = s.world.nodes[len(s.nodes)-1]
+	}
 	s.repeat(func(bool) {
 		kind := state.AddNodes
 		if s.log.state.Node(n.name) != nil {

@@ -24,7 +24,8 @@ const (
 //
 // It judges what each node may come to have, not only what it has: a grant that
 // is still on its way and a write that has yet to land both count. A run thus
-// fails as soon as some order of deliveries would break a promise.
+// fails as soon as some order of deliveries would break a promise. A setting that
+// has fallen counts too, until it has settled.
 type checker struct {
 	*world
 	state   *state.State // the last that was created; a restore leaves a gap
@@ -32,6 +33,7 @@ type checker struct {
 	nodes   []watchedNode
 	above   map[string]power.Watts // by enclave; scratch space
 	changed bool
+	settle  time.Duration // the longest of any device
 }
 
 type savedCap struct {
@@ -44,7 +46,7 @@ type savedCap struct {
 }
 
 func newChecker(w *world) *checker {
-	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), above: map[string]power.Watts{}}
+	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), above: map[string]power.Watts{}, settle: w.slowest().Settle}
 	for i, n := range w.nodes {
 		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.processes))}
 	}
@@ -61,6 +63,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	if c.state != s || r != nil && r.Kind == state.SetCap && result == (state.Result{Revision: s.Revision}) {
 		c.caps = append(c.caps, savedCap{s.Cap, s.Revision, c.now, restored})
 		c.after(loweringLimit, func() { c.changed = true })
+		c.after(loweringLimit+c.settle, func() { c.changed = true })
 	}
 	if restored {
 		c.forget()
@@ -82,7 +85,7 @@ func (c *checker) forget() {
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		before := c.state.Node(n.name)
-		n.floorRevision, n.outdated, n.stray = 0, c.now.Add(loweringLimit), n.stray || before == nil || before.Reserved == 0
+		n.floorRevision, n.outdated, n.stray = 0, c.now.Add(loweringLimit+c.settle), n.stray || before == nil || before.Reserved == 0
 		n.counted, n.unforeseen = false, n.unforeseen || n.stray && c.state.DepartedFloor(n.name) == 0
 	}
 }
@@ -105,8 +108,8 @@ func (c *checker) saved(r *state.Request) {
 	}
 }
 
-// capsInForce returns the caps that the settings and the ledger must fit.
-func (c *checker) capsInForce() (settings, ledger power.Watts) {
+// capsInForce returns the caps that the settings, the bounds and the ledger must fit.
+func (c *checker) capsInForce() (settings, bounds, ledger power.Watts) {
 	for i, saved := range slices.Backward(c.caps) {
 		if saved.restored && c.state.LowestCap()+c.state.Held() <= c.state.Cap || !saved.restored && c.state.Enforced(saved.revision) {
 			c.caps = c.caps[i:]
@@ -118,11 +121,18 @@ func (c *checker) capsInForce() (settings, ledger power.Watts) {
 		if ledger = max(ledger, saved.cap); saved.restored {
 			ledger = power.Max
 		}
-		if settings = max(settings, saved.cap); !saved.restored && c.now >= saved.at.Add(loweringLimit) {
-			settings = saved.cap
+	}
+	return c.capAfter(loweringLimit), c.capAfter(loweringLimit + c.settle), ledger
+}
+
+// capAfter returns the cap in force if each replaces those before it after a while.
+func (c *checker) capAfter(limit time.Duration) (inForce power.Watts) {
+	for _, saved := range c.caps {
+		if inForce = max(inForce, saved.cap); !saved.restored && c.now >= saved.at.Add(limit) {
+			inForce = saved.cap
 		}
 	}
-	return settings, ledger
+	return inForce
 }
 
 func (c *checker) check() {
@@ -131,28 +141,31 @@ func (c *checker) check() {
 	}
 	c.changed = false
 	clear(c.above)
-	var total, reserved, needed power.Watts
+	var settings, bounds, reserved, needed power.Watts
 	for i := range c.nodes {
 		n := &c.nodes[i]
-		most, saved := n.potential(), c.state.Node(n.name)
+		set, saved := n.potential(), c.state.Node(n.name)
+		most := n.withSettling(set)
 		if saved != nil {
 			reserved, needed = reserved+saved.Reserved, needed+max(saved.Reserved, saved.Floor)
 		}
 		kept := c.state.DepartedFloor(n.name)
 		reserved, needed = reserved+kept, needed+kept
 		if n.unforeseen = n.unforeseen && c.restoring(); !n.unforeseen {
-			total += min(most.setting, kept) // checkRemoved says when it may have more
+			settings, bounds = settings+min(set.setting, kept), bounds+min(most.setting, kept) // checkRemoved says when it may have more
 		}
 		c.checkRemoved(n, most, saved)
 		if c.checkEnclave(n, most, saved); c.outside(n, most, saved) {
 			continue
 		}
 		c.above[saved.Enclave] += most.headroom
-		if total += most.headroom; saved.Reserved > 0 { // else it is new, and its floor waits for room
-			total += most.setting - most.headroom
-			n.counted = !c.restoring()
-			c.checkFloor(n, most, saved)
+		if saved.Reserved == 0 { // it is new, and its floor waits for room
+			settings, bounds = settings+set.headroom, bounds+most.headroom
+			continue
 		}
+		settings, bounds = settings+set.setting, bounds+most.setting
+		n.counted = !c.restoring()
+		c.checkFloor(n, most, saved)
 	}
 	s := c.state
 	for _, e := range s.Enclaves {
@@ -160,9 +173,11 @@ func (c *checker) check() {
 			c.fail("cap", "the nodes of %s may have %d W above their floors, but the ledger holds %d W: %s", e.Name, c.above[e.Name], e.Held, c.potentials())
 		}
 	}
-	switch settings, ledger := c.capsInForce(); {
-	case total > settings:
-		c.fail("cap", "the settings may sum to %d W under a cap of %d W: %s", total, settings, c.potentials())
+	switch settingsCap, boundsCap, ledger := c.capsInForce(); {
+	case settings > settingsCap:
+		c.fail("cap", "the settings may sum to %d W under a cap of %d W: %s", settings, settingsCap, c.potentials())
+	case bounds > boundsCap:
+		c.fail("cap", "the bounds may sum to %d W under a cap of %d W: %s", bounds, boundsCap, c.potentials())
 	case reserved+s.Held() > ledger:
 		c.fail("cap", "the ledger holds %d W of floors and %d W above them under a cap of %d W", reserved, s.Held(), ledger)
 	case reserved != s.Floors():
@@ -176,7 +191,7 @@ func (c *checker) check() {
 // floor or a lease from an earlier time comes under it by taking a grant.
 func (c *checker) outside(n *watchedNode, most potential, saved *state.Node) bool {
 	if saved == nil {
-		n.stray = most.setting > c.genesis.Min
+		n.stray = most.setting > n.sheet.Min
 		return true
 	}
 	n.stray = n.stray && (c.restoring() || n.reportedSeq == 0 || n.reportedFence.Less(c.state.FenceAt(saved.Joined)))

@@ -198,6 +198,11 @@ func (s *storm) spoilDevice(n *node) {
 }
 
 func (s *storm) spoilSensor(n *node) {
+	if n.flaws.stuck = s.chance(0.2); n.flaws.stuck {
+		s.note("the sensor of %s is stuck", n)
+		s.lasting(s.duration(), func() { n.flaws.stuck = false })
+		return
+	}
 	n.flaws.absurd = &device.Reading{Draw: pick[power.Watts](s.world, -5000, 0, 1_000_000, 1<<62), Throttled: s.chance(0.5)}
 	s.note("the sensor of %s reads %+v", n, *n.flaws.absurd)
 	s.lasting(s.duration(), func() { n.flaws.absurd = nil })

@@ -19,7 +19,9 @@ const longestLease = time.Duration(float64(cutoffLimit) * (1 - maxDrift))
 // watchedNode is what the checker knows of one node.
 type watchedNode struct {
 	*node
-	grants []sentGrant // that its agent might yet take
+	grants   []sentGrant // that its agent might yet take
+	newest   sentGrant   // that it has taken
+	landings []landing   // that may not have settled, oldest first
 	// The latest report of its agent, which refuses anything older from then on.
 	reportedRun   uint64
 	reportedFence lease.Fence
@@ -40,6 +42,10 @@ type sentGrant struct {
 	run   uint64
 	fence lease.Fence
 	seq   uint64
+}
+
+func grantOf(m *wire.Grant) sentGrant {
+	return sentGrant{device.Setting{Cap: m.Floor + m.Headroom, Floor: m.Floor, Until: m.Until, Enclave: m.Enclave}, m.Run, m.Fence, m.Seq}
 }
 
 // potential is the most that a node has or may come to have, with no new grant.
@@ -65,8 +71,7 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		if lasts := m.Until.Sub(n.heard[from.index]); m.Headroom > 0 && lasts > longestLease {
 			c.fail("floor_on_cutoff", "%s sent %s a grant that outlasts its last report by %v", from, n, lasts)
 		}
-		setting := device.Setting{Cap: m.Floor + m.Headroom, Floor: m.Floor, Until: m.Until, Enclave: m.Enclave}
-		n.grants, c.changed = append(n.grants, sentGrant{setting, m.Run, m.Fence, m.Seq}), true
+		n.grants, c.changed = append(n.grants, grantOf(m)), true
 	}
 }
 
@@ -78,7 +83,8 @@ func (c *checker) received(from, to *process, message wire.Message) {
 }
 
 func (c *checker) landed(n *node) {
-	s, limits := n.setting, c.genesis.Limits
+	s, limits, watched := n.setting, n.sheet.Range, c.watched(n.self())
+	watched.landings = append(watched.landings, landing{s, c.now})
 	if lasts := s.Until.Sub(n.now()); s.Cap > s.Floor && lasts > longestLease {
 		c.fail("floor_on_cutoff", "%s was set above its floor for %v", n, lasts)
 	}
@@ -121,12 +127,12 @@ func (p *potential) add(s *device.Setting, now clock.Time) {
 	}
 }
 
-// potentials lists what each node has, and in brackets what it may come to have.
+// potentials lists what each node has, and in brackets what it may draw or come to have.
 func (c *checker) potentials() string {
 	var list []string
 	for i := range c.nodes {
 		n := &c.nodes[i]
-		most := n.potential()
+		most := n.withSettling(n.potential())
 		list = append(list, fmt.Sprintf("%s %d (%d+%d %s)", n, n.limit(), most.floor, most.headroom, most.enclave))
 	}
 	return strings.Join(list, ", ")

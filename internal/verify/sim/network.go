@@ -162,6 +162,9 @@ func (w *world) open(k *packet, p *process, now clock.Time) {
 				o.received(k.from, p, m)
 			}
 			p.program.receive(now, k.source, m)
+			for _, o := range w.observers {
+				o.handled(p, m)
+			}
 		}
 		w.decoders = append(w.decoders, decoder)
 	}

@@ -142,6 +142,9 @@ func (n *node) Write(s device.Setting) (serial uint64, err error) {
 // Extend implements device.Device.
 func (n *node) Extend(serial uint64, s device.Setting) error {
 	n.effect()
+	for _, o := range n.w.observers {
+		o.extending(n, serial, s)
+	}
 	n.extensions++
 	lost, delay, err := n.mishap()
 	switch {

@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -157,7 +158,9 @@ func (p *player) sent(_, _ *process, m wire.Message) {
 	**count++
 }
 
-func (p *player) received(_, _ *process, _ wire.Message) {}
+func (p *player) received(_, _ *process, _ wire.Message)  {}
+func (p *player) handled(*process, wire.Message)          {}
+func (p *player) extending(*node, uint64, device.Setting) {}
 
 func (p *player) landed(n *node) {
 	s, settings := &n.setting, p.record.Settings

@@ -5,30 +5,37 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
 
 const (
-	// allowedShortfall is the share of the cap that may go unused.
-	allowedShortfall = 0.005
+	// allowedShortfall is the share of the cap that may go unused, and slowShortfall that
+	// on a machine with a slow device.
+	allowedShortfall, slowShortfall = 0.005, 0.04
+	// slowSettle is the settle time from which a device is slow.
+	slowSettle = 500 * time.Millisecond
 	// In a machine as tiny as a seed's, that is less than the policy leaves by design:
 	// one step of a share in each enclave, and some slack for each node.
 	shareStep, nodeSlack = 24, 2
-	// allowedUnfairness is how far a node may be under its fair share.
-	allowedUnfairness = 150
+	// allowedUnfairness is the part of its range by which a node may be under its fair share.
+	// The promise does not judge a slow device, but none may be left behind for good.
+	allowedUnfairness, slowUnfairness = 0.079, 0.25
 )
 
-// demandRecovery fails a healed world unless it is wholly in order within reuseLimit.
+// demandRecovery fails a healed world unless it is wholly in order within reuseLimit,
+// once its devices have had time to show the last change of demand.
 func (c *checker) demandRecovery() {
 	c.demandEndOf(c.trouble)
 	c.checkHistory()
 }
 
 func (c *checker) demandEndOf(trouble func() string) {
-	if !c.await(reuseLimit, func() bool { return trouble() == "" }) {
-		c.fail("reuse", "after a healthy %v, %s: %s", reuseLimit, trouble(), c.potentials())
+	limit := reuseLimit + lag(c.slowest())
+	if !c.await(limit, func() bool { return trouble() == "" }) {
+		c.fail("reuse", "after a healthy %v, %s: %s", limit, trouble(), c.potentials())
 	}
 }
 
@@ -76,36 +83,63 @@ type share struct {
 func (c *checker) misallocation(faulty *node) string {
 	s := c.log.state
 	var shares []share
+	var doubt, widest power.Watts
 	for _, n := range c.world.nodes {
-		if saved := s.Node(n.name); saved != nil && n == faulty {
-			shares = append(shares, share{node: n, rank: rank(saved), wanted: s.Max - saved.Floor})
-		} else if saved != nil {
-			shares = append(shares, share{node: n, rank: rank(saved), has: max(n.draw()-saved.Floor, 0), wanted: max(n.demand()-saved.Floor, 0)})
+		saved := s.Node(n.name)
+		if saved == nil {
+			continue
 		}
+		own := share{node: n, rank: rank(saved), has: max(n.draw()-saved.Floor, 0), wanted: max(n.demand()-saved.Floor, 0)}
+		if n == faulty {
+			own.has, own.wanted = 0, n.sheet.Max-saved.Floor
+		}
+		shares, doubt, widest = append(shares, own), doubt+n.doubt(), max(widest, n.sheet.Span())
 	}
 	fillIdeals(shares, max(s.Cap-s.LowestCap(), 0))
 	var short power.Watts
 	for _, n := range shares {
-		if short += n.ideal - n.has; n.node != faulty && n.ideal-n.has > allowedUnfairness {
+		if short += n.ideal - n.has; n.node != faulty && n.ideal-n.has > n.unfairness()+doubt {
 			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.ideal)
 		}
 	}
-	byDesign := shareStep*len(s.Enclaves) + nodeSlack*len(shares)
-	if faulty == nil && float64(short) > max(allowedShortfall*float64(s.Cap), float64(byDesign)) {
+	allowed := allowedShortfall
+	if c.settle >= slowSettle {
+		allowed = slowShortfall
+	}
+	byDesign := power.Watts(shareStep*len(s.Enclaves)+nodeSlack*len(shares)) * max(widest, usualRange.Span()) / usualRange.Span()
+	if faulty == nil && short > max(power.Watts(allowed*float64(s.Cap)), byDesign+doubt) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""
 }
 
-// fillIdeals serves the ranks in turn, each to an equal level and none past its want.
+// doubt is the margin that a controller needs above a node's demand, to tell from its sensor
+// that it is not throttled. In a big machine, pooling shrinks it and many nodes share its cost.
+func (n *node) doubt() power.Watts {
+	return power.Watts(2 * (n.sheet.Error + n.sheet.Bias) * float64(n.draw()))
+}
+
+func (n *node) unfairness() power.Watts {
+	if n.sheet.Settle >= slowSettle {
+		return power.Watts(slowUnfairness * float64(n.sheet.Span()))
+	}
+	return power.Watts(allowedUnfairness * float64(n.sheet.Span()))
+}
+
+// fillIdeals serves the ranks in turn, each to an equal fraction of its nodes' ranges and
+// none past its want.
 func fillIdeals(shares []share, budget power.Watts) {
-	slices.SortFunc(shares, func(a, b share) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.wanted, b.wanted)) })
+	slices.SortFunc(shares, func(a, b share) int {
+		return cmp.Or(a.rank-b.rank, cmp.Compare(a.wanted*b.sheet.Span(), b.wanted*a.sheet.Span()))
+	})
 	for i := range shares {
-		peers := 1
-		for i+peers < len(shares) && shares[i+peers].rank == shares[i].rank {
-			peers++
+		var spans power.Watts // of the rank's nodes that have yet to be served
+		for _, peer := range shares[i:] {
+			if peer.rank == shares[i].rank {
+				spans += peer.sheet.Span()
+			}
 		}
-		shares[i].ideal = min(shares[i].wanted, budget/power.Watts(peers))
+		shares[i].ideal = min(shares[i].wanted, budget*shares[i].sheet.Span()/spans)
 		budget -= shares[i].ideal
 	}
 }

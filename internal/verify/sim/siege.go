@@ -45,7 +45,7 @@ func (s *storm) besiegeLowering(members []*node) {
 	news := lowering + s.span(2*time.Second, 3500*time.Millisecond)
 	s.soon(lowering, func() {
 		floors := s.log.state.Floors()
-		s.request(state.Request{Kind: state.SetCap, Watts: floors + s.watts(one.limit()-lowest, one.limit()+two.limit()-2*lowest)})
+		s.request(state.Request{Kind: state.SetCap, Watts: floors + s.watts(one.limit()-one.sheet.Min, one.limit()-one.sheet.Min+two.limit()-two.sheet.Min)})
 	})
 	s.likely(0, 0, func() { s.mislead(forGood) })
 	s.likely(lowering, lowering, func() {

@@ -7,16 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
-)
-
-// The hardware of a seed's cluster.
-const (
-	lowest  power.Watts = 1200
-	highest power.Watts = 3100
 )
 
 // forGood is the length of a fault that only healing ends.
@@ -50,6 +45,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		}
 		failure = s.failure
 	}()
+	for _, n := range s.world.nodes {
+		s.note("%s takes %d to %d W on a device that is %v", n, n.sheet.Min, n.sheet.Max, datasheet.Spec(n.sheet.Device))
+	}
 	s.setScene()
 	s.startAll()
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
@@ -88,8 +86,8 @@ func drawLayout(w *world) layout {
 	if w.chance(0.02) { // a roster then takes more than one datagram
 		prefix, enclaves, size = strings.Repeat("n", wire.MaxName-2), 2, 14
 	}
-	limit := power.Watts(enclaves*size) * w.watts(lowest+300, highest-400)
-	l := tinyLayout(prefix, pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, limit)
+	l := tinyLayout(prefix, pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, 0)
+	w.drawHardware(&l)
 	if l.snapshotAfter = pick(w, 0, 2000, 10_000); w.chance(0.15) {
 		// The root merges enclaves this small whenever operators make them.
 		l.genesis.FollowJobs, l.genesis.MaxEnclave = true, 0
@@ -159,7 +157,9 @@ func (s *storm) drawDemands() {
 	}
 }
 
+// setDemand takes a demand in the usual range, and gives the node as much of its own.
 func (w *world) setDemand(n *node, demand power.Watts) {
+	demand = rescale(demand, n.sheet.Range)
 	w.note("%s demands %d W", n, demand)
 	n.device.SetDemand(w.now, model.Steady(demand))
 }

@@ -15,6 +15,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -41,6 +42,8 @@ func (l *layout) sheet(node int) datasheet.Sheet {
 type observer interface {
 	sent(from, to *process, m wire.Message) // to is nil if no process has the address
 	received(from, to *process, m wire.Message)
+	handled(to *process, m wire.Message) // once the program has returned from it
+	extending(n *node, serial uint64, s device.Setting)
 	landed(n *node)
 	committed(c state.Command, result state.Result)
 }

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/node/device"
+	"wattlease/internal/protocol/wire"
+)
+
+// landing is a setting that was in force from a true time until the next landing.
+type landing struct {
+	device.Setting
+	at clock.Time
+}
+
+// withSettling adds to a potential the earlier settings that the node may still be drawing.
+// They count in full, under their own floors and enclaves, just as if they were in force.
+func (n *watchedNode) withSettling(p potential) potential {
+	horizon := n.w.now.Add(-n.sheet.Settle)
+	for len(n.landings) > 1 && n.landings[1].at <= horizon {
+		n.landings = slices.Delete(n.landings, 0, 1)
+	}
+	lowestFloor := p.lowestFloor
+	for i := range n.landings {
+		l := &n.landings[i]
+		if then := n.clock.Reading(max(horizon, l.at)); l.At(then) > n.limit() {
+			p.add(&l.Setting, then)
+		}
+	}
+	if p.lowestFloor = lowestFloor; p.setting < n.bound() {
+		n.w.fail("model", "%s has a bound of %d W, which none of its settings explains", n, n.bound())
+	}
+	return p
+}
+
+// handled notes the newest grant that an agent has taken.
+func (c *checker) handled(to *process, m wire.Message) {
+	g, isGrant := m.(*wire.Grant)
+	if !isGrant {
+		return
+	}
+	n := c.watched(to)
+	meant := g.Run == n.run && g.Run == n.reportedRun && g.Fence == n.reportedFence
+	newer := g.Run != n.newest.run || g.Fence != n.newest.fence || g.Seq > n.newest.seq
+	if meant && newer && g.Until > n.now() {
+		n.newest = grantOf(g)
+	}
+}
+
+// extending demands that a setting above the agent's newest grant is left to run out.
+// Were it renewed, a cut that the device never takes would never take effect.
+func (c *checker) extending(p *node, serial uint64, s device.Setting) {
+	n := c.watched(p.self())
+	if serial != n.serial || s.Until <= max(n.setting.Until, n.now()) {
+		return
+	}
+	if n.newest.run != n.run || n.setting.Cap > n.newest.Cap {
+		c.fail("extension", "%s extended a setting of %d W after a grant of %d W", n, n.setting.Cap, n.newest.Cap)
+	}
+}
