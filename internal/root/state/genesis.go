@@ -118,13 +118,15 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	var nodes []*Node
 	for _, e := range s.Enclaves {
 		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Roster: s.Revision}
-		e.Held = power.Watts(len(e.Members)) * (s.Max - s.Min)
+		for _, n := range e.Members {
+			e.Held += n.Sheet.Span()
+		}
 		nodes = append(nodes, e.Members...)
 	}
 	for _, n := range nodes {
 		n.Leaving = s.Revision // it may have been moved since, so it starts again from its floor
-		s.setFloors(n, n.Floor, s.Max)
-		n.Published, n.FloorVersion, n.Unconfirmed, n.FloorSince = s.Min, s.Revision, true, cmp.Or(n.FloorSince, s.Revision)
+		s.setFloors(n, n.Floor, n.Sheet.Max)
+		n.Published, n.FloorVersion, n.Unconfirmed, n.FloorSince = n.Sheet.Min, s.Revision, true, cmp.Or(n.FloorSince, s.Revision)
 	}
 	s.raising = nil
 	s.await(SetFloor, nodes)
