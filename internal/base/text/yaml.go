@@ -18,8 +18,7 @@ func ExplainYAML(err error, data []byte) (line int, cause string) {
 	}
 	line = cmp.Or(bad.Mark.Line, 1+bytes.Count(data[:min(bad.Mark.Index, len(data))], []byte("\n")))
 	cause = "not valid YAML: " + Printable(bad.Message)
-	lines := strings.Split(string(data), "\n")
-	source := strings.TrimSuffix(lines[min(line, len(lines))-1], "\r")
+	source := lineOf(data, line)
 	switch {
 	case strings.Contains(bad.Message, "expected ','"):
 		cause += ` (inside { } or [ ], put a hostlist in quotes: "n[0001-0064]")`
@@ -31,4 +30,15 @@ func ExplainYAML(err error, data []byte) (line int, cause string) {
 		cause += fmt.Sprintf(", in or just before %.40q", source)
 	}
 	return line, cause
+}
+
+// lineOf returns a line without its ending, counting from 1, or the last if there are fewer.
+func lineOf(data []byte, number int) string {
+	var line []byte
+	for line = range bytes.SplitSeq(data, []byte("\n")) {
+		if number--; number == 0 {
+			break
+		}
+	}
+	return strings.TrimSuffix(string(line), "\r")
 }

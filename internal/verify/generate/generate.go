@@ -20,7 +20,7 @@ const (
 	maxCount     = 200 // of faults, moves or operators
 	minDuration  = 5 * time.Second
 	maxDuration  = time.Hour
-	maxNodeHours = 5000
+	maxNodeHours = 4000
 
 	// calm is the end of a run that no fault reaches into, so that the auditor
 	// has a healthy 10 s in which to judge the recovery.

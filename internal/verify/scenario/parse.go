@@ -3,23 +3,19 @@ package scenario
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
 
 	"wattlease/internal/base/text"
-)
-
-// Limits on a scenario, so that a wrong file is refused quickly.
-const (
-	maxBytes = 32 << 20
-	maxItems = 20_000_000 // nodes and steps, summed over all jobs and events
 )
 
 // Error is a mistake in a scenario.
@@ -53,26 +49,62 @@ func read(r io.Reader) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > maxBytes {
-		return nil, fmt.Errorf("a scenario may be at most %d MiB", maxBytes>>20)
+	if err := checkText(data); err != nil {
+		return nil, err
 	}
-	var documents []yaml.Node
-	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
-		line, cause := text.ExplainYAML(err, data)
-		return nil, &Error{line, cause}
+	document, err := onlyDocument(joinSurrogates(data))
+	if err != nil {
+		return nil, err
 	}
-	if len(documents) == 0 {
-		return nil, &Error{1, "the scenario is empty: it needs at least a duration and a machine"}
-	}
-	if len(documents) > 1 {
-		return nil, &Error{documents[1].Line, "a second document starts here: keep one scenario to a file"}
+	if err := checkAliases(document); err != nil {
+		return nil, err
 	}
 	p := parser{typeOf: map[int]string{}}
-	p.scenario(documents[0].Content[0])
+	p.scenario(document.Content[0])
 	if p.err != nil {
 		return nil, p.err
 	}
 	return &p.s, nil
+}
+
+// escape matches an escaped backslash, or a character that JSON writes as two escapes.
+var escape = regexp.MustCompile(`\\\\|\\u[dD][89abAB][[:xdigit:]]{2}\\u[[:xdigit:]]{4}`)
+
+// joinSurrogates rewrites the one thing in JSON that is not YAML too.
+func joinSurrogates(data []byte) []byte {
+	if !bytes.Contains(data, []byte(`\u`)) || !json.Valid(data) {
+		return data
+	}
+	return escape.ReplaceAllFunc(data, func(match []byte) []byte {
+		var character string
+		if len(match) == 2 || json.Unmarshal(fmt.Appendf(nil, `"%s"`, match), &character) != nil {
+			return match
+		}
+		return []byte(character)
+	})
+}
+
+func onlyDocument(data []byte) (*yaml.Node, error) {
+	loader, err := yaml.NewLoader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	var first, second yaml.Node
+	err = loader.Load(&first)
+	if errors.Is(err, io.EOF) {
+		return nil, &Error{1, "the scenario is empty: it needs at least a duration and a machine"}
+	}
+	if err == nil {
+		err = loader.Load(&second)
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return &first, nil
+	case err == nil:
+		return nil, &Error{second.Line, "a second document starts here: keep one scenario to a file"}
+	}
+	line, cause := text.ExplainYAML(err, data)
+	return nil, &Error{line, cause}
 }
 
 // parser keeps its first mistake, and does no more work after it.

@@ -97,6 +97,13 @@ func TestParse(t *testing.T) {
 	}
 }
 
+func TestJSONMayEscapeAnyCharacter(t *testing.T) {
+	s, err := Parse([]byte(`{"name": "\ud83d\ude80 \\ud83d\\ude80 \u00e9", "duration": "1s", "machine": {"nodes": 64, "cap": 100000, "circuits": []}}`))
+	if err != nil || s.Name != `🚀 \ud83d\ude80 é` {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
 func TestShippedScenarios(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
 	if len(paths) == 0 {

@@ -90,7 +90,7 @@ func (p *parser) scalar(node *yaml.Node, into any) (err error) {
 		*v, err = power.ParsePriority(s)
 	case *[]int:
 		*v, err = p.s.Machine.ParseNodes(s)
-		p.items += len(*v)
+		p.items += cap(*v) // which counts repeats too
 	case *Action:
 		if s == "set_limit" {
 			return errors.New("set_limit changes a circuit's limit, and this version has no circuits: remove the event")
@@ -159,7 +159,7 @@ func (p *parser) targets(node *yaml.Node, into *[]Target) error {
 		if err != nil {
 			return err
 		}
-		*into, p.items = append(*into, target), p.items+1+len(target.Nodes)
+		*into, p.items = append(*into, target), p.items+1+cap(target.Nodes)
 	}
 	return nil
 }
