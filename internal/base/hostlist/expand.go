@@ -37,63 +37,101 @@ type part struct {
 // Expand lists the names in expr in the order written, repeats included.
 // Commas and white space separate patterns; an empty expr names nothing.
 func Expand(expr string) ([]string, error) {
-	var patterns [][]part
+	count, err := Count(expr)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, 0, count)
+	err = Each(expr, func(name []byte) { names = append(names, string(name)) })
+	return names, err
+}
+
+// Count returns how many names Expand would list, or its error. Its cost follows
+// the length of expr, and not the number of names.
+func Count(expr string) (int, error) { return eachPattern(expr, func([]part) {}) }
+
+// Each visits the names that Expand would list, without keeping them: a name is
+// valid until visit returns. Some names may be visited before an error.
+func Each(expr string, visit func(name []byte)) error {
+	var name [MaxNameLength]byte
+	_, err := eachPattern(expr, func(parts []part) { visitNames(name[:0], parts, visit) })
+	return err
+}
+
+// eachPattern visits each pattern that is within the limits, and counts the names.
+func eachPattern(expr string, visit func([]part)) (int, error) {
+	var parts []part
 	total := uint64(0)
 	for rest := strings.TrimLeftFunc(expr, isSeparator); rest != ""; rest = strings.TrimLeftFunc(rest, isSeparator) {
-		parts, after, err := parsePattern(rest)
 		var count uint64
-		if err == nil {
-			count, err = measure(parts)
-		}
+		var err error
+		parts, count, rest, err = parsePattern(rest, parts[:0])
 		if total += count; total > MaxNames {
 			err = errTooMany
 		}
 		if err != nil {
-			return nil, fmt.Errorf("hostlist %.60q: %w", expr, err)
+			return 0, fmt.Errorf("hostlist %.60q: %w", expr, err)
 		}
-		patterns, rest = append(patterns, parts), after
+		visit(parts)
 	}
-	names := make([]string, 0, total)
-	name := make([]byte, 0, MaxNameLength)
-	for _, parts := range patterns {
-		names = appendNames(names, name, parts)
-	}
-	return names, nil
+	return int(total), nil
 }
 
 func isSeparator(r rune) bool { return r == ',' || unicode.IsSpace(r) }
 
-// parsePattern reads up to the first separator outside brackets.
-func parsePattern(s string) (parts []part, rest string, err error) {
+// parsePattern reads up to the first separator outside brackets, appends to parts,
+// and counts the names. It stops at the first part that passes a limit.
+func parsePattern(s string, parts []part) (_ []part, count uint64, rest string, _ error) {
+	count, length := 1, 0
 	for {
-		end := strings.IndexFunc(s, func(r rune) bool { return r == '[' || r == ']' || isSeparator(r) })
-		if end < 0 {
-			end = len(s)
+		p, after, err := parsePart(s)
+		if err != nil {
+			return nil, 0, "", err
 		}
-		p := part{text: s[:end]}
-		if strings.ContainsFunc(p.text, func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) }) {
-			return nil, "", errors.New("a name has a character that cannot be printed")
-		}
-		s = s[end:]
-		if strings.HasPrefix(s, "]") {
-			return nil, "", errors.New("a ] has no [ before it")
-		}
-		if !strings.HasPrefix(s, "[") {
-			return append(parts, p), s, nil
-		}
-		inside, after, closed := strings.Cut(s[1:], "]")
-		if !closed {
-			return nil, "", errors.New("a [ is never closed: add ], and put quotes around a list that has commas")
-		}
-		if p.spans, err = parseSpans(inside); err != nil {
-			return nil, "", err
+		choices, longest := p.measure()
+		count, length = count*choices, length+longest
+		switch {
+		case count > MaxNames:
+			return nil, 0, "", errTooMany
+		case length > MaxNameLength:
+			return nil, 0, "", fmt.Errorf("a name is longer than %d bytes", MaxNameLength)
 		}
 		parts, s = append(parts, p), after
+		if p.spans == nil {
+			return parts, count, s, nil
+		}
 	}
 }
 
+func parsePart(s string) (p part, rest string, err error) {
+	end := strings.IndexFunc(s, func(r rune) bool { return r == '[' || r == ']' || isSeparator(r) })
+	if end < 0 {
+		end = len(s)
+	}
+	p.text, s = s[:end], s[end:]
+	if strings.ContainsFunc(p.text, func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) }) {
+		return p, "", errors.New("a name has a character that cannot be printed")
+	}
+	if strings.HasPrefix(s, "]") {
+		return p, "", errors.New("a ] has no [ before it")
+	}
+	if !strings.HasPrefix(s, "[") {
+		return p, s, nil
+	}
+	inside, after, closed := strings.Cut(s[1:], "]")
+	if !closed {
+		return p, "", errors.New("a [ is never closed: add ], and put quotes around a list that has commas")
+	}
+	p.spans, err = parseSpans(inside)
+	return p, after, err
+}
+
 func parseSpans(inside string) ([]span, error) {
-	var spans []span
+	items := strings.Count(inside, ",") + 1
+	if items > MaxNames {
+		return nil, errTooMany
+	}
+	spans := make([]span, 0, items)
 	for item := range strings.SplitSeq(inside, ",") {
 		first, last, isRange := strings.Cut(strings.TrimSpace(item), "-")
 		if !isRange {
@@ -112,38 +150,28 @@ func parseSpans(inside string) ([]span, error) {
 	return spans, nil
 }
 
-// measure counts a pattern's names without making them.
-func measure(parts []part) (uint64, error) {
-	count, length := uint64(1), 0
-	for _, p := range parts {
-		choices, digits := uint64(0), 0
-		for _, s := range p.spans {
-			if choices += s.high - s.low + 1; choices > MaxNames {
-				return 0, errTooMany
-			}
-			digits = max(digits, s.width, len(strconv.FormatUint(s.high, 10)))
-		}
-		if count *= max(choices, 1); count > MaxNames {
-			return 0, errTooMany
-		}
-		if length += len(p.text) + digits; length > MaxNameLength {
-			return 0, fmt.Errorf("a name is longer than %d bytes", MaxNameLength)
-		}
+// measure returns how many ways there are to write the part, up to one more than
+// MaxNames, and the length of the longest.
+func (p part) measure() (choices uint64, length int) {
+	var scratch [20]byte
+	for _, s := range p.spans {
+		choices = min(choices+s.high-s.low+1, MaxNames+1)
+		length = max(length, s.width, len(strconv.AppendUint(scratch[:0], s.high, 10)))
 	}
-	return count, nil
+	return max(choices, 1), len(p.text) + length
 }
 
-func appendNames(names []string, name []byte, parts []part) []string {
+func visitNames(name []byte, parts []part, visit func([]byte)) {
 	name = append(name, parts[0].text...)
 	if len(parts) == 1 {
-		return append(names, string(name))
+		visit(name)
+		return
 	}
 	for _, s := range parts[0].spans {
 		for n := s.low; n <= s.high; n++ {
-			names = appendNames(names, appendPadded(name, n, s.width), parts[1:])
+			visitNames(appendPadded(name, n, s.width), parts[1:], visit)
 		}
 	}
-	return names
 }
 
 func appendPadded(b []byte, n uint64, width int) []byte {

@@ -30,6 +30,15 @@ func TestExpand(t *testing.T) {
 	}
 }
 
+func TestCountMakesNoNames(t *testing.T) {
+	for expr, want := range map[string]int{"n[000001-250000]": 250_000, strings.Repeat("a,", 100_000): 100_000, "n" + strings.Repeat("[1]", 100_000): 0} {
+		count := 0
+		if allocations := testing.AllocsPerRun(1, func() { count, _ = Count(expr) }); count != want || allocations > 1000 {
+			t.Errorf("Count(%.30q) = %d with %.0f allocations; want %d", expr, count, allocations, want)
+		}
+	}
+}
+
 func TestCompress(t *testing.T) {
 	for names, want := range map[string]string{
 		"":                    "",

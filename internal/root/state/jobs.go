@@ -5,7 +5,9 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
 
@@ -23,9 +25,8 @@ type Job struct {
 	Started  uint64 // revision
 	At       int64  // Unix milliseconds
 
-	named   []*Node // it may have lost some since
+	named   []*Node // it may have lost up to half of them since
 	has     int     // nodes
-	counted int     // those of them that count for it
 	changed uint64
 }
 
@@ -49,9 +50,6 @@ func (j *Job) nodesWhere(wanted func(*Node) bool) iter.Seq[*Node] {
 	}
 }
 
-// Size returns how many nodes count for the job.
-func (j *Job) Size() int { return j.counted }
-
 // ChangedSince reports whether the job or its nodes may differ from those of a revision.
 func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
 
@@ -74,18 +72,22 @@ func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
 	if job == "" {
 		return nil, refuse(Invalid, "a job needs an id")
 	}
-	names, refusal := expand(list)
-	nodes := make([]*Node, 0, min(len(names), len(s.nodes)))
-	for _, name := range names {
-		if n := s.nodes[name]; n != nil {
+	var nodes []*Node
+	named := 0
+	err := hostlist.Each(list, func(name []byte) {
+		named++
+		if n := s.nodes[string(name)]; n != nil {
 			nodes = append(nodes, n)
 		}
-	}
-	return nodes, refusal
+	})
+	return withoutRepeats(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }), checkHostlist(named, err)
 }
 
+// MostJobs returns how many jobs may run on a cluster of that many nodes.
+func MostJobs(nodes int) int { return nodes + spareJobs }
+
 func (s *State) checkJobCount(jobs int) *Refusal {
-	if most := len(s.nodes) + spareJobs; jobs > most {
+	if most := MostJobs(len(s.nodes)); jobs > most {
 		return refuse(Conflict, "this cluster takes at most %d running jobs; end those that are over, or reconcile the list", most)
 	}
 	return nil
@@ -150,8 +152,11 @@ func (s *State) startJob(j *Job, asOf uint64, perNode int) {
 
 func (s *State) endJob(name string) {
 	if j := s.jobs[name]; j != nil {
-		s.editJobs(j.AllNodes(), func(jobs []*Job) []*Job {
-			return slices.DeleteFunc(jobs, func(other *Job) bool { return other == j })
-		})
+		s.endJobs(j.AllNodes(), func(other *Job) bool { return other == j })
 	}
+}
+
+// endJobs takes these nodes from the jobs that are over.
+func (s *State) endJobs(nodes iter.Seq[*Node], over func(*Job) bool) {
+	s.editJobs(nodes, func(jobs []*Job) []*Job { return slices.DeleteFunc(jobs, over) })
 }

@@ -96,3 +96,27 @@ func TestEntriesOfFormat1TakeNodesAsTheyDid(t *testing.T) {
 	a.Apply(a.Revision+1, must(DecodeCommand(Command{Request: &Request{Kind: StartJob, Name: "new", Nodes: "n001"}}.Encode())))
 	a.wantJobs(map[string]string{"next": "", "new": "n001"})
 }
+
+func TestAJobKeepsNoListOfNodesThatItHasLost(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "old", Nodes: "n[001-512],elsewhere[1-9999]"}, "")
+	for i := range MaxJobsPerNode {
+		a.ask(Request{Kind: StartJob, Name: fmt.Sprint(i), Nodes: "n[002-512]"}, "")
+	}
+	if j := a.Job("old"); j.has != 1 || cap(j.named) > 8 {
+		t.Errorf("a job of %d nodes keeps room for %d", j.has, cap(j.named))
+	}
+}
+
+// BenchmarkReconcile is what a scheduler's list for the largest cluster costs every root's loop.
+func BenchmarkReconcile(b *testing.B) {
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[000001-250000]"}})
+	list := Request{Kind: ReconcileJobs}
+	for first := 1; first < MaxNodes; first += 25 {
+		list.Jobs = append(list.Jobs, ListedJob{Name: fmt.Sprint(first), Nodes: fmt.Sprintf("n[%06d-%06d]", first, first+24)})
+	}
+	for b.Loop() {
+		s.Apply(s.Revision+1, Command{Request: &list})
+	}
+}

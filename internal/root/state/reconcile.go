@@ -22,10 +22,10 @@ type ListedJob struct {
 func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
-	settled := s.endedSince(asOf) // jobs whose line is not to be followed
-	ahead := map[*Node]int{}      // later lines that name the node
-	full := func(n *Node) bool { return ahead[n]+n.startedAfter(asOf) >= r.jobsPerNode() }
-	listed := map[string]bool{}
+	settled := s.endedSince(asOf)                // jobs whose line is not to be followed
+	ahead := make(map[*Node]uint8, len(s.nodes)) // later lines that name the node
+	full := func(n *Node) bool { return int(ahead[n])+n.startedAfter(asOf) >= r.jobsPerNode() }
+	kept := map[*Job]bool{} // running jobs that agree with their lines
 	var starts []*Job
 	for _, line := range slices.Backward(r.Jobs) {
 		nodes, refusal := s.jobNodes(line.Name, line.Nodes)
@@ -40,26 +40,41 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		for _, n := range nodes {
 			ahead[n]++
 		}
-		settled[line.Name], listed[line.Name] = true, true
+		settled[line.Name] = true
 		j := &Job{Name: line.Name, Title: line.Title, Priority: line.Priority, At: r.At, named: nodes}
 		if old != nil {
 			j.Title, j.At = cmp.Or(j.Title, old.Title), old.At
 		}
 		j.keepPin(old)
-		if !j.sameAs(old) {
+		if j.sameAs(old) {
+			kept[old] = true
+		} else {
 			starts = append(starts, j)
 		}
 	}
 	return func() {
-		for name, j := range s.jobs {
-			if !listed[name] && !newer(j) {
-				s.endJob(name)
-			}
-		}
+		s.endAll(func(j *Job) bool { return !kept[j] && !newer(j) })
 		for _, j := range starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
 		}
-	}, s.checkJobCount(len(listed))
+	}, s.checkJobCount(len(kept) + len(starts))
+}
+
+// endAll ends the jobs that are over in one pass over the nodes. A pass for each
+// job would visit a shared node up to MaxJobsPerNode times.
+func (s *State) endAll(over func(*Job) bool) {
+	ending := map[*Job]bool{}
+	for _, j := range s.jobs {
+		if over(j) {
+			ending[j] = true
+		}
+	}
+	if len(ending) == 0 {
+		return
+	}
+	for _, e := range s.Enclaves {
+		s.endJobs(slices.Values(e.Members), func(j *Job) bool { return ending[j] })
+	}
 }
 
 func (j *Job) sameAs(old *Job) bool {

@@ -2,10 +2,8 @@ package state
 
 import (
 	"fmt"
-	"slices"
 
 	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
 
@@ -175,23 +173,4 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	default:
 		return s.planCreate(nodes, r.To)
 	}
-}
-
-// expand returns each node of a hostlist once.
-func expand(nodes string) ([]string, *Refusal) {
-	names, err := hostlist.Expand(nodes)
-	if err != nil {
-		return nil, refuse(Invalid, "%v", err)
-	}
-	if len(names) == 0 {
-		return nil, refuse(Invalid, "the hostlist names no node")
-	}
-	if slices.IsSorted(names) { // as most are, which saves a large map on the root's loop
-		return slices.Compact(names), nil
-	}
-	seen := make(map[string]bool, len(names))
-	return slices.DeleteFunc(names, func(name string) (repeated bool) {
-		repeated, seen[name] = seen[name], true
-		return repeated
-	}), nil
 }

@@ -44,7 +44,8 @@ func (s *State) editJobs(nodes iter.Seq[*Node], edit func([]*Job) []*Job) {
 			change.settle(s)
 			change = newJobChange(n, edit(n.appendJobs(nil)))
 		}
-		if change.apply(n); change.counts != change.counted && n.Enclave != touched {
+		change.apply(n)
+		if change.counts != change.counted && n.Enclave != touched {
 			touched = n.Enclave
 			s.touch(n)
 		}
@@ -90,19 +91,18 @@ func (c *jobChange) settle(s *State) {
 	if c == nil {
 		return
 	}
-	count := func(jobs []*Job, counted *Job, nodes int) {
-		for _, j := range jobs {
-			j.has, j.changed = j.has+nodes, s.Revision
-			if j == counted {
-				j.counted += nodes
-			}
-			if j.has == 0 && s.jobs[j.Name] == j {
-				delete(s.jobs, j.Name)
-			}
+	for _, j := range c.after {
+		j.has, j.changed = j.has+c.nodes, s.Revision
+	}
+	for _, j := range c.before {
+		j.has, j.changed = j.has-c.nodes, s.Revision
+		if j.has == 0 && s.jobs[j.Name] == j {
+			delete(s.jobs, j.Name)
+		}
+		if j.has < len(j.named)/2 { // or thousands of jobs with one node left could each keep a list of all
+			j.named = slices.Collect(j.AllNodes())
 		}
 	}
-	count(c.after, c.counts, c.nodes)
-	count(c.before, c.counted, -c.nodes)
 }
 
 // Foremost returns the job that a node counts for: the newest of the highest priority.

@@ -1,0 +1,60 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/hostlist"
+)
+
+// expand returns each node of a hostlist once.
+func expand(nodes string) ([]string, *Refusal) {
+	names, err := hostlist.Expand(nodes)
+	return withoutRepeats(names, strings.Compare), checkHostlist(len(names), err)
+}
+
+// checkHostlist takes the outcome of reading a hostlist.
+func checkHostlist(names int, err error) *Refusal {
+	if err != nil {
+		return refuse(Invalid, "%v", err)
+	}
+	if names == 0 {
+		return refuse(Invalid, "the hostlist names no node")
+	}
+	return nil
+}
+
+// withoutRepeats keeps the first of each item.
+func withoutRepeats[T comparable](items []T, compare func(a, b T) int) []T {
+	if slices.IsSortedFunc(items, compare) { // as most are, which saves a large map on the root's loop
+		return slices.Compact(items)
+	}
+	seen := make(map[T]bool, len(items))
+	return slices.DeleteFunc(items, func(item T) (repeated bool) {
+		repeated, seen[item] = seen[item], true
+		return repeated
+	})
+}
+
+// NodeNames returns the registered nodes, in no fixed order.
+func (s *State) NodeNames() []string {
+	names := make([]string, 0, len(s.nodes))
+	for name := range s.nodes {
+		names = append(names, name)
+	}
+	return names
+}
+
+// Unnamed returns about how many nodes r would visit that its hostlists do not name.
+func (s *State) Unnamed(r *Request) int {
+	switch r.Kind {
+	case StartJob, EndJob, SetJobPriority:
+		if j := s.jobs[r.Name]; j != nil {
+			return j.has
+		}
+	case ReconcileJobs, SplitEnclave, MergeEnclaves, EndEnclave:
+		return len(s.nodes)
+	default:
+	}
+	return 0
+}
