@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/cli"
+	"wattlease/internal/node/hardware"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/part"
 	"wattlease/internal/verify/record"
@@ -51,7 +52,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 func (c *auditCommand) watch(ctx context.Context) error {
 	watcher := watch.Watcher{
 		Now:     time.Now,
-		Devices: (&deviceShowCommand{devicesFlag: c.devicesFlag}).read,
+		Devices: func() ([]hardware.State, error) { return c.read("") },
 		Cap:     func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
 	}
 	if c.Cap == 0 {

@@ -51,3 +51,27 @@ func TestRolesStartByHandWithOnlyTheirOwnKeys(t *testing.T) {
 	node("gpu-a")
 	eventually(t, "its next agent, on another port, has the watts back", func() bool { return device().Setting >= 2500 })
 }
+
+func TestADeviceIsChosenAndHeldByHand(t *testing.T) {
+	t.Parallel()
+	s, devices := newSite(t, "n[01-64]", "100kW"), t.TempDir()
+	node := func(flags ...string) *program {
+		return s.start(append([]string{"node", "--name", "n01", "--devices", devices, "--listen", "127.0.0.1:0"}, flags...)...)
+	}
+	for flag, advice := range map[string]string{"--device=rapl": "inband", "--device=settle=3s": "2s", "--max=1kW": "--max"} {
+		if out := node(flag).finish(exitBadInput); !strings.Contains(out, advice) {
+			t.Errorf("with %s: %s", flag, out)
+		}
+	}
+	s.createRoots()
+	s.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
+	node("--device", "inband", "--max", "2kW").await("agent started")
+	device := func() hardware.State { return showDevice(t, devices, "n01") }
+	eventually(t, "the node has all that its hardware takes", func() bool { return device().Setting == 2000 })
+	start(t, "device", "hold", "n01", "1.5kW", "--devices", devices).finish(0)
+	if d := device(); d.Setting != 1500 || d.Hold != 1500 || d.SettleUS != 100_000 {
+		t.Errorf("when held: %+v", d)
+	}
+	start(t, "device", "release", "--devices", devices).finish(0)
+	eventually(t, "the node obeys its grants again", func() bool { return device().Setting == 2000 })
+}

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/hardware"
@@ -17,8 +18,10 @@ import (
 func init() {
 	commands = append(commands, &struct {
 		Device struct {
-			Show deviceShowCommand `cmd:"" help:"Print devices' settings, whether their agents run or not."`
-		} `cmd:"" group:"Trying and testing" help:"Read this machine's simulated power hardware from outside."`
+			Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`
+			Hold    deviceHoldCommand    `cmd:"" help:"Make nodes obey this limit and not their grants, as if another controller had taken them over."`
+			Release deviceReleaseCommand `cmd:"" help:"Make held nodes obey their grants again."`
+		} `cmd:"" group:"Trying and testing" help:"Read or override this machine's simulated power hardware from outside."`
 	}{})
 }
 
@@ -34,7 +37,7 @@ type deviceShowCommand struct {
 }
 
 func (c *deviceShowCommand) Run() error {
-	states, err := c.read()
+	states, err := c.read(c.Nodes)
 	if err != nil {
 		return err
 	}
@@ -42,24 +45,65 @@ func (c *deviceShowCommand) Run() error {
 		return json.NewEncoder(os.Stdout).Encode(states)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSETTING\tFLOOR\tLEASE LEFT\tENCLAVE\tMANAGER\tSERIAL")
+	fmt.Fprintln(table, "NODE\tSETTING\tBOUND\tFLOOR\tLEASE LEFT\tENCLAVE\tMANAGER\tSERIAL")
 	for _, s := range states {
 		left := (time.Duration(s.LeftUS) * time.Microsecond).Round(time.Millisecond)
-		fmt.Fprintf(table, "%s\t%v\t%v\t%v\t%s\t%d\t%d\n",
-			text.Printable(s.Node), s.Setting, s.Floor, left, text.Printable(s.Enclave), s.Manager, s.Serial)
+		setting := s.Setting.String()
+		if s.Hold != 0 {
+			setting += " (held)"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%v\t%s\t%d\t%d\n",
+			text.Printable(s.Node), setting, s.Bound, s.Floor, left, text.Printable(s.Enclave), s.Manager, s.Serial)
 	}
 	return table.Flush()
 }
 
-func (c *deviceShowCommand) read() (_ []hardware.State, err error) {
+type deviceHoldCommand struct {
+	devicesFlag
+	Nodes string      `arg:"" help:"A hostlist."`
+	Limit power.Watts `arg:"" help:"Such as 3.1kW."`
+}
+
+func (c *deviceHoldCommand) Run() error {
+	if c.Nodes == "" {
+		return errors.New("name the nodes to hold")
+	}
+	if c.Limit <= 0 {
+		return errors.New("the limit must be above 0 W; to end a hold, use `wattlease device release`")
+	}
+	return c.hold(c.Nodes, c.Limit)
+}
+
+type deviceReleaseCommand struct {
+	devicesFlag
+	Nodes string `arg:"" optional:"" help:"A hostlist. The default is every device in the directory."`
+}
+
+func (c *deviceReleaseCommand) Run() error { return c.hold(c.Nodes, 0) }
+
+func (c devicesFlag) hold(nodes string, limit power.Watts) error {
+	states, err := c.read(nodes) // so that a mistyped name changes nothing
+	if err != nil {
+		return err
+	}
+	for _, s := range states {
+		if err := hardware.Hold(c.Devices, s.Node, limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read returns the devices of a hostlist, or all if it is empty.
+func (c devicesFlag) read(nodes string) (_ []hardware.State, err error) {
 	defer func() {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w; give the --devices directory that `wattlease node` was started with", err)
 		}
 	}()
 	names, err := hardware.Nodes(c.Devices)
-	if err == nil && c.Nodes != "" {
-		names, err = cluster.ExpandNodes(c.Nodes)
+	if err == nil && nodes != "" {
+		names, err = cluster.ExpandNodes(nodes)
 	}
 	if err != nil {
 		return nil, err

@@ -54,13 +54,8 @@ func (d *Device) resume(logged int64) (err error) {
 	if err != nil {
 		return err
 	}
-	if sheet := &d.node.Sheet; sheet.Settle > 0 || sheet.Window > 0 {
-		if d.history, err = mapFile[history](historyPath(d.rack.config.Dir, d.node.Name)); err != nil {
-			return err
-		}
-		if rebooted {
-			*d.history = history{}
-		}
+	if d.history, err = openHistory(historyPath(d.rack.config.Dir, d.node.Name), d.node.Sheet.Timing, rebooted); err != nil {
+		return err
 	}
 	d.landed = d.registers.inForce().write()
 	config := model.Config{Device: d.node.Sheet.Device, Dial: d.node.Dial, Demand: d.node.Demand, Seed: digest(d.node.Name)}
@@ -77,7 +72,7 @@ func (d *Device) Now() clock.Time {
 
 // Describe implements device.Device.
 func (d *Device) Describe() datasheet.Hardware {
-	return datasheet.Hardware{ID: *d.registers.id(), Sheet: d.node.Sheet}
+	return datasheet.Hardware{ID: d.registers.id().Load(), Sheet: d.node.Sheet}
 }
 
 // Sense implements device.Device.
@@ -132,7 +127,7 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 		return false
 	}
 	d.registers.spare().fill(d.model.Landed(), d.model.Expires())
-	d.history.add(d.registers.flips.Load()+1, now, d.model.Landed().Setting)
+	d.history.add(d.registers.flips.Load()+1, now, d.model.Expires(), d.model.Landed().Setting)
 	return true
 }
 
@@ -141,6 +136,7 @@ func (d *Device) refresh() (fresh bool, next clock.Time) {
 	period := d.node.Sheet.Sample
 	if now := d.rack.now; now >= d.sampled.Add(period) {
 		d.sampled, fresh = now-(now-d.sampled)%clock.Time(period), true
+		d.model.Hold(d.registers.heldAt())
 		d.sample = d.model.Sample(d.sampled)
 	}
 	return fresh, d.sampled.Add(period)

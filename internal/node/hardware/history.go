@@ -1,9 +1,14 @@
 package hardware
 
 import (
+	"errors"
+	"io/fs"
+	"os"
 	"strings"
+	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
@@ -11,25 +16,46 @@ import (
 
 // historyLength makes the file one page. At 30 writes a second that covers the longest
 // settle, window and sample together.
-const historyLength = 128
+const historyLength = 127
 
 // history is a file of the last writes that landed, so that a node goes on settling, and its
 // sensor on averaging, through a restart of its agent. The write that raised the registers'
 // flips to n is at n%historyLength. It is filled in first, and so counts only once it has landed.
-type history [historyLength]landing
+type history struct {
+	settle   time.Duration
+	landings [historyLength]landing
+}
 
 type landing struct {
-	at, until  clock.Time
-	cap, floor power.Watts
+	at, expires clock.Time // on clock.Uptime
+	cap, floor  power.Watts
 }
 
 func historyPath(dir, node string) string {
 	return strings.TrimSuffix(Path(dir, node), extension) + ".history"
 }
 
-func (h *history) add(flips uint64, at clock.Time, s device.Setting) {
+// openHistory returns nil for a device whose past does not matter.
+func openHistory(path string, timing datasheet.Timing, rebooted bool) (*history, error) {
+	needed := timing.Settle > 0 || timing.Window > 0
+	if rebooted || !needed {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if !needed {
+		return nil, nil
+	}
+	h, err := mapFile[history](path)
+	if err == nil {
+		h.settle = timing.Settle
+	}
+	return h, err
+}
+
+func (h *history) add(flips uint64, at, expires clock.Time, s device.Setting) {
 	if h != nil {
-		h[flips%historyLength] = landing{at, s.Until, s.Cap, s.Floor}
+		h.landings[flips%historyLength] = landing{at, expires, s.Cap, s.Floor}
 	}
 }
 
@@ -41,11 +67,11 @@ func (h *history) replay(config model.Config, flips uint64, held model.Write, no
 	var m model.Device
 	var last clock.Time
 	for n := flips + 2; n <= flips+historyLength; n++ { // the entry at flips+1 may be torn
-		l := h[n%historyLength]
+		l := h.landings[n%historyLength]
 		if l.at <= last || l.at > now {
 			continue // never filled in, or left from an earlier round
 		}
-		w := model.Write{Setting: device.Setting{Cap: l.cap, Floor: l.floor, Until: l.until}}
+		w := model.Write{Setting: device.Setting{Cap: l.cap, Floor: l.floor, Until: config.Dial.Reading(l.expires)}}
 		if last == 0 {
 			m = model.New(config, model.Write{Setting: device.Setting{Cap: l.floor, Floor: l.floor}})
 		}

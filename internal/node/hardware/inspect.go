@@ -1,17 +1,19 @@
 package hardware
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"strings"
-	"time"
 	"unsafe"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware/model"
 )
 
 // State is a device as seen from outside.
@@ -24,6 +26,11 @@ type State struct {
 	Enclave string      `json:"enclave"`
 	Manager uint32      `json:"manager"`
 	Serial  uint64      `json:"serial"`
+
+	Bound       power.Watts `json:"bound_w"`       // the most that the node can draw
+	BoundLeftUS int64       `json:"bound_left_us"` // how long Bound is sure not to fall
+	SettleUS    int64       `json:"settle_us"`
+	Hold        power.Watts `json:"hold_w"` // see Hold; if it is not 0, Setting and Bound are the same
 }
 
 // Nodes lists the nodes that have a device in dir.
@@ -42,48 +49,92 @@ func Nodes(dir string) ([]string, error) {
 
 // Inspect reads a node's device. It takes no lock, and works whether the agent
 // is running, stopped or dead.
-func Inspect(dir, node string) (State, error) {
-	f, err := os.Open(Path(dir, node))
-	if err != nil {
-		return State{}, err
-	}
-	defer f.Close()
-	r, err := snapshot(f)
-	if err != nil {
-		return State{}, fmt.Errorf("%s: %w", f.Name(), err)
-	}
+func Inspect(dir, node string) (State, error) { return inspectBy(clock.Uptime{}, dir, node) }
+
+func inspectBy(uptime clock.Clock, dir, node string) (State, error) {
 	boot, err := thisBoot()
 	if err != nil {
 		return State{}, err
 	}
-	s, now := r.inForce(), clock.Uptime{}.Now()
+	r, past, err := snapshot(dir, node)
+	if err != nil {
+		return State{}, err
+	}
+	s, now := r.inForce(), uptime.Now()
 	if r.boot != boot {
 		s.fill(r.afterBoot(), 0)
+		r.hold().Store(0)
+		past = nil
 	}
-	held := s.write()
+	held, config := s.write(), model.Config{Dial: model.Exact{}}
+	if held.Until = s.expires; past != nil {
+		config.Settle = past.settle
+	}
+	m := past.replay(config, r.flips.Load(), held, now)
+	m.Hold(r.heldAt())
 	return State{
-		Node: node, Setting: s.at(now), Cap: held.Cap, Floor: held.Floor,
-		LeftUS:  int64(max(0, s.expires.Sub(now)) / time.Microsecond),
+		Node: node, Setting: cmp.Or(r.heldAt(), m.Setting(now)), Cap: held.Cap, Floor: held.Floor,
+		LeftUS:  max(0, s.expires.Sub(now)).Microseconds(),
 		Enclave: held.Enclave, Manager: held.Manager, Serial: s.serial,
+		Bound: m.Bound(now), BoundLeftUS: m.BoundLasts(now).Microseconds(), SettleUS: config.Settle.Microseconds(), Hold: r.heldAt(),
 	}, nil
 }
 
-// snapshot copies the registers. The slot in force is whole if flips was the
-// same before and after the copy.
-func snapshot(f *os.File) (*registers, error) {
-	var copies [3]registers
-	for {
-		for i := range copies {
-			_, err := f.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&copies[i])), fileSize), 0)
-			if errors.Is(err, io.EOF) || err == nil && string(copies[i].magic[:]) != magic {
-				err = errNotDevice
-			}
-			if err != nil {
-				return nil, err
-			}
+// Hold makes a node obey a limit in place of its settings, as if another controller had
+// taken it over. A limit of 0 ends that, and so does a reboot. It takes no lock.
+func Hold(dir, node string, limit power.Watts) error {
+	r, _, err := snapshot(dir, node)
+	if err != nil {
+		return err
+	}
+	if limit != 0 && limit < r.min {
+		return fmt.Errorf("%s takes no limit under %v", node, r.min)
+	}
+	if r, err = mapFile[registers](Path(dir, node)); err != nil {
+		return fmt.Errorf("%s: %w", Path(dir, node), err)
+	}
+	defer unmap(r)
+	r.hold().Store(uint64(limit))
+	return nil
+}
+
+// snapshot copies the registers, and the history if there is one. The copies are whole if
+// flips was the same before and after them.
+func snapshot(dir, node string) (*registers, *history, error) {
+	f, err := os.Open(Path(dir, node))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer f.Close()
+	var past *history
+	pastFile, err := os.Open(historyPath(dir, node))
+	if err == nil {
+		defer pastFile.Close()
+		if info, err := pastFile.Stat(); err != nil || info.Size() > 0 { // an empty one is being created
+			past = new(history)
 		}
-		if copies[0].flips.Load() == copies[2].flips.Load() {
-			return &copies[1], nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	var before, r, after registers
+	for {
+		err := cmp.Or(copyFile(f, &before), copyFile(f, &r), copyFile(pastFile, past), copyFile(f, &after))
+		if errors.Is(err, io.EOF) || err == nil && string(r.magic[:]) != magic {
+			err = errNotDevice
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", f.Name(), err)
+		}
+		if before.flips.Load() == after.flips.Load() {
+			return &r, past, nil
 		}
 	}
+}
+
+func copyFile[T any](f *os.File, into *T) error {
+	if into == nil {
+		return nil
+	}
+	_, err := f.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(into)), unsafe.Sizeof(*into)), 0)
+	return err
 }

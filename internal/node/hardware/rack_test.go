@@ -107,7 +107,7 @@ func TestLayoutIsAsDocumented(t *testing.T) {
 	var s slot
 	got := []uintptr{
 		unsafe.Offsetof(r.flips), unsafe.Offsetof(r.issued), unsafe.Offsetof(r.min), unsafe.Offsetof(r.boot), unsafe.Offsetof(r.slots), unsafe.Sizeof(r),
-		unsafe.Offsetof(s.floor), unsafe.Offsetof(s.until), unsafe.Offsetof(s.expires), unsafe.Offsetof(s.serial), unsafe.Offsetof(s.manager), unsafe.Offsetof(s.id), unsafe.Offsetof(s.enclave), unsafe.Sizeof(s),
+		unsafe.Offsetof(s.floor), unsafe.Offsetof(s.until), unsafe.Offsetof(s.expires), unsafe.Offsetof(s.serial), unsafe.Offsetof(s.manager), unsafe.Offsetof(s.extra), unsafe.Offsetof(s.enclave), unsafe.Sizeof(s),
 	}
 	if want := []uintptr{8, 16, 24, 32, 128, 384, 8, 16, 24, 32, 40, 56, 64, 128}; !slices.Equal(got, want) {
 		t.Errorf("offsets are %v, but docs/device.md says %v", got, want)
@@ -121,7 +121,7 @@ func TestTheFloorTakesOverWithNoAgent(t *testing.T) {
 		t.Errorf("a new device is at %v", s.Setting)
 	}
 	serial := land(t, d, lease(d, 2000, time.Hour))
-	if s := inspect(t, config.Dir, d.node.Name); s != (State{d.node.Name, 2000, 2000, 1300, s.LeftUS, "e001", 7, serial}) || s.LeftUS == 0 {
+	if s := inspect(t, config.Dir, d.node.Name); s != (State{d.node.Name, 2000, 2000, 1300, s.LeftUS, "e001", 7, serial, 2000, 0, 0, 0}) || s.LeftUS == 0 {
 		t.Errorf("%+v", s)
 	}
 	land(t, d, lease(d, 2000, 20*time.Millisecond))
@@ -259,6 +259,49 @@ func TestASlowDeviceGoesOnSettlingThroughARestart(t *testing.T) {
 	wait(10 * time.Millisecond)
 	if after := d.model.Bound(r.now); before != 3000 || after != 1500 {
 		t.Errorf("a second after the cut the bound went from %v to %v", before, after)
+	}
+}
+
+func TestABoundShowsFromOutside(t *testing.T) {
+	c, config := &handClock{10e9}, testConfig(t.TempDir(), "a")
+	config.Clock, config.Nodes[0].Sheet.Settle = c, time.Second
+	check := func(setting, bound power.Watts, left time.Duration) {
+		t.Helper()
+		s, err := inspectBy(c, config.Dir, "a")
+		got := (time.Duration(s.BoundLeftUS) * time.Microsecond).Round(time.Millisecond)
+		if err != nil || s.Setting != setting || s.Bound != bound || got != left || s.SettleUS != config.Nodes[0].Sheet.Settle.Microseconds() {
+			t.Errorf("got %+v, %v; want %v under %v for %v", s, err, setting, bound, left)
+		}
+	}
+	r, d := open(t, config)
+	land(t, d, lease(d, 3000, time.Hour))
+	check(3000, 3000, time.Second)
+	land(t, d, lease(d, 1500, time.Hour))
+	r.Close()
+	c.Time = c.Add(300 * time.Millisecond)
+	check(1500, 3000, 700*time.Millisecond)
+	config.Nodes[0].Sheet.Settle = 0
+	open(t, config)
+	check(1500, 1500, 0)
+}
+
+func TestAHoldShowsInTheSensorAndNotInTheReadBack(t *testing.T) {
+	c, config := &handClock{clock.Uptime{}.Now()}, testConfig(t.TempDir(), "a")
+	config.Clock = c
+	r, d := open(t, config)
+	land(t, d, lease(d, 1500, time.Hour))
+	for _, step := range []struct{ hold, setting, draw power.Watts }{{highest, highest, 2500}, {lowest, lowest, lowest}, {0, 1500, 1500}} {
+		if err := Hold(config.Dir, "a", step.hold); err != nil {
+			t.Fatal(err)
+		}
+		c.Time = c.Add(time.Second)
+		advance(t, r)
+		if s, _ := d.Read(); s.Cap != 1500 || d.Sense().Draw != step.draw || inspect(t, config.Dir, "a").Setting != step.setting {
+			t.Errorf("held at %v: %+v, %+v, %+v", step.hold, s, d.Sense(), inspect(t, config.Dir, "a"))
+		}
+	}
+	if Hold(config.Dir, "a", lowest-1) == nil || !errors.Is(Hold(config.Dir, "b", highest), os.ErrNotExist) {
+		t.Error("a limit under the range, or a device that does not exist, was held")
 	}
 }
 

@@ -25,7 +25,6 @@ import (
 const (
 	extension = ".device"
 	magic     = "wattdev1"
-	fileSize  = int(unsafe.Sizeof(registers{}))
 )
 
 // ErrBusy is returned for a device that another agent has open.
@@ -49,8 +48,8 @@ type slot struct {
 	expires    clock.Time // the same instant on clock.Uptime
 	serial     uint64
 	manager    uint64
-	rowEnd     atomic.Int64 // the size of the settings file with this write's row, or 0
-	id         uint64       // in the first slot only, and no part of a write
+	rowEnd     atomic.Int64  // the size of the settings file with this write's row, or 0
+	extra      atomic.Uint64 // no part of a write: the first slot has the id, and the second the hold
 	enclave    [wire.MaxName + 1]byte
 }
 
@@ -68,7 +67,11 @@ func Path(dir, node string) string { return filepath.Join(dir, url.PathEscape(no
 
 func (r *registers) inForce() *slot { return &r.slots[r.flips.Load()%2] }
 func (r *registers) spare() *slot   { return &r.slots[(r.flips.Load()+1)%2] }
-func (r *registers) id() *uint64    { return &r.slots[0].id }
+
+func (r *registers) id() *atomic.Uint64   { return &r.slots[0].extra }
+func (r *registers) hold() *atomic.Uint64 { return &r.slots[1].extra }
+
+func (r *registers) heldAt() power.Watts { return power.Watts(r.hold().Load()) }
 
 // fill prepares the spare slot.
 func (s *slot) fill(w model.Write, expires clock.Time) {
@@ -88,11 +91,6 @@ func (s *slot) write() model.Write {
 // the file is never synced, so after a power cut it may hold one that is no longer reserved.
 func (r *registers) afterBoot() model.Write {
 	return model.Write{Setting: device.Setting{Cap: r.min, Floor: r.min}, Serial: r.issued}
-}
-
-// at returns the setting in force when clock.Uptime reads t.
-func (s *slot) at(t clock.Time) power.Watts {
-	return device.Setting{Cap: s.cap, Floor: s.floor, Until: s.expires}.At(t)
 }
 
 // lock takes a device's file, which it creates if need be, until the returned
@@ -155,6 +153,7 @@ func (r *registers) resume(limits datasheet.Range, logged int64) (rebooted bool,
 	spare := r.spare()
 	switch end := spare.rowEnd.Load(); {
 	case rebooted:
+		r.hold().Store(0)
 		spare.fill(r.afterBoot(), 0)
 		r.flips.Add(1)
 	case r.inForce().rowEnd.Load() < end && end <= logged:
@@ -163,8 +162,8 @@ func (r *registers) resume(limits datasheet.Range, logged int64) (rebooted bool,
 	r.spare().rowEnd.Store(0)
 	r.inForce().rowEnd.Store(0) // from now on only rows of this agent's file are compared
 	r.clamp(limits)
-	if rebooted || *r.id() == 0 { // anew at each boot, so that machines with copies of one disk differ
-		*r.id() = rand.Uint64() | 1
+	if rebooted || r.id().Load() == 0 { // anew at each boot, so that machines with copies of one disk differ
+		r.id().Store(rand.Uint64() | 1)
 	}
 	r.boot = boot
 	copy(r.magic[:], magic)

@@ -48,8 +48,28 @@ func (d *Device) Bound(now clock.Time) power.Watts {
 	return bound
 }
 
+// BoundLasts returns how long the bound is sure not to fall, whatever is written next.
+func (d *Device) BoundLasts(now clock.Time) time.Duration {
+	present, at := d.bound(now)
+	for at < now.Add(d.config.Settle) {
+		bound, until := d.bound(at)
+		if bound < present {
+			return at.Sub(now)
+		}
+		at = until
+	}
+	return d.config.Settle
+}
+
+// Hold makes the node obey a limit from outside in place of its settings, or obey them
+// again if that is 0. Writes still land and are read back, so only the sensor shows it.
+func (d *Device) Hold(limit power.Watts) { d.hold = limit }
+
 // bound returns the bound at a recent time, and when it may next change.
 func (d *Device) bound(at clock.Time) (bound power.Watts, until clock.Time) {
+	if d.hold > 0 {
+		return d.hold, clock.Never
+	}
 	until = clock.Never
 	if at < d.expires {
 		until = d.expires

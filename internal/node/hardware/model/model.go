@@ -11,6 +11,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 )
 
@@ -56,6 +57,7 @@ type Device struct {
 	queued int
 	due    clock.Time // when queue[0] lands
 
+	hold   power.Watts
 	bias   float64
 	demand demandSpan // the last that was looked up
 }
