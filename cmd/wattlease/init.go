@@ -23,7 +23,7 @@ type clusterFlag struct {
 
 type initCommand struct {
 	Dir         string         `arg:"" help:"Directory to create. It must be empty or absent."`
-	Nodes       string         `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'." placeholder:"HOSTLIST"`
+	Nodes       string         `required:"" help:"Every node, as a Slurm hostlist such as 'n[0001-9600]'. At most 250000." placeholder:"HOSTLIST"`
 	Cap         power.Watts    `required:"" help:"The first cap, such as 24MW." placeholder:"POWER"`
 	Feed        power.Watts    `help:"What the building can supply. No cap may be higher. The default is the first cap." placeholder:"POWER"`
 	Roots       []string       `required:"" help:"Addresses of the 3 or 5 roots. The default port is 7400." placeholder:"HOST[:PORT]"`

@@ -1,14 +1,18 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/rogpeppe/go-internal/txtar"
+
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/config/cluster"
+	"wattlease/internal/root/state"
 )
 
 func initArgs(dir string, flags ...string) []string {
@@ -37,6 +41,9 @@ func TestInitWritesFeedDeviceAndTypes(t *testing.T) {
 }
 
 func TestInitRefusesWhatRootsWould(t *testing.T) {
+	if help := start(t, "init", "--help").finish(0); !strings.Contains(help, fmt.Sprint(state.MaxNodes)) {
+		t.Errorf("the help does not give the most nodes:\n%s", help)
+	}
 	for cause, flags := range map[string][]string{
 		"at most 250000 nodes":       {"--nodes", "n[1-250001]", "--cap", "1GW"},
 		"76.8kW":                     {"--cap", "76kW"},
@@ -56,4 +63,27 @@ func TestInitRefusesWhatRootsWould(t *testing.T) {
 			t.Errorf("%v: the directory was made", flags)
 		}
 	}
+}
+
+func TestTheFirstReleasesDirectoryRunsACluster(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "n1", "2kW")
+	s.dir = t.TempDir()
+	moved := strings.NewReplacer("127.0.0.11:7400", s.addrs[0], "127.0.0.12:7400", s.addrs[1], "127.0.0.13:7400", s.addrs[2])
+	for _, f := range must(txtar.ParseFile("testdata/cluster-0.1.0.txtar")).Files {
+		path := filepath.Join(s.dir, f.Name)
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(0, os.WriteFile(path, []byte(moved.Replace(string(f.Data))), 0o600))
+	}
+	c := must(cluster.Load(s.dir))
+	if want := (datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}); c.Sheet("n01") != want || c.Feed != 150_000 {
+		t.Errorf("read %+v", c)
+	}
+	s.createRoots()
+	s.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
+	s.start("node", "--name", "n01", "--listen", "127.0.0.1:0", "--devices", t.TempDir())
+	eventually(t, "the old token sees the old key's node", func() bool {
+		status := s.status()
+		return status.Answering == 1 && status.Nodes == 64 && status.CapW == 150_000
+	})
 }

@@ -107,7 +107,10 @@ func TestErrorsGiveLineAndCause(t *testing.T) {
 		{"enclave_size: 64", "enclave_size: 64.5", "line 14: enclave_size: want a whole number"},
 		{"enclave_size: 64", "enclave_size: 8", "line 14: enclave_size: an enclave has"},
 		{"min: 1.2kW", "\tmin: 1.2kW", "12"},
+		{"types:", "---\ntypes:", "line 19: a second document"},
 		{clean, "", "not a cluster file"},
+		{clean, "---\n", "not a cluster file"},
+		{clean, "# nothing\n", "not a cluster file"},
 	} {
 		wantError(t, new(Config).parse([]byte(strings.Replace(clean, edit.old, edit.now, 1))), edit.cause)
 	}

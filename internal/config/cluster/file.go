@@ -76,15 +76,18 @@ func Load(path string) (*Config, error) {
 }
 
 func (c *Config) parse(data []byte) error {
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	var documents []yaml.Node
+	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
 		line, cause := text.ExplainYAML(err, data)
 		return fmt.Errorf("line %d: %s", line, cause)
 	}
-	if len(document.Content) == 0 || document.Content[0].Kind != yaml.MappingNode {
+	if len(documents) > 1 { // its types or feed would be left out without a word
+		return fmt.Errorf("line %d: a second document starts here; remove the ---", documents[1].Line)
+	}
+	if len(documents) == 0 || documents[0].Content[0].Kind != yaml.MappingNode {
 		return errors.New("this is not a cluster file; `wattlease init` writes one")
 	}
-	lines, err := decodeFields(document.Content[0], c.fields())
+	lines, err := decodeFields(documents[0].Content[0], c.fields())
 	if err != nil {
 		return err
 	}
@@ -152,7 +155,7 @@ func decode(value *yaml.Node, into any) error {
 		}
 		return errors.New("want " + want)
 	case *int:
-		want = "a whole number"
+		want = "a whole number, without quotes"
 	case *bool:
 		want = "true or false"
 	case *[]string:
