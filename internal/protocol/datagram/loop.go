@@ -285,7 +285,7 @@ func (l *Loop) deliver(p Packet, data []byte, now clock.Time) {
 		l.refuse(p.Peer, err)
 		return
 	}
-	l.counters.received.Add(1)
+	l.counters.accept(p.Peer)
 	l.handler.Receive(now, p.Socket, p.Peer, m)
 }
 

@@ -17,8 +17,8 @@ const (
 	// doubles from the first to the last. It starts again after a quiet lastWarnGap.
 	firstWarnGap, lastWarnGap = 10 * time.Second, time.Hour
 
-	// A peer of another version is listed until it has been silent for mismatchFor,
-	// which outlasts several of a node's announcements. maxMismatches are kept.
+	// A peer of another version is listed until it has been upgraded, or silent for
+	// mismatchFor, which outlasts several of a node's announcements. maxMismatches are kept.
 	mismatchFor   = 15 * time.Second
 	maxMismatches = 32
 )
@@ -47,6 +47,7 @@ type Mismatch struct {
 type counters struct {
 	received, sent atomic.Uint64
 	neighbourLimit atomic.Uint64
+	mismatched     atomic.Bool // mismatches may have some; it spares most datagrams the lock
 
 	mu         sync.Mutex
 	dropped    map[string]*drops
@@ -118,12 +119,26 @@ func (c *counters) noteMismatch(m Mismatch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgetMismatches(m.heard)
+	c.mismatched.Store(true)
 	i := slices.IndexFunc(c.mismatches, func(old Mismatch) bool { return old.Sender == m.Sender })
 	if i >= 0 {
 		c.mismatches[i] = m
 	} else if len(c.mismatches) < maxMismatches {
 		c.mismatches = append(c.mismatches, m)
 	}
+}
+
+// accept counts a datagram that opened, and so came from a peer of this version.
+func (c *counters) accept(peer netip.AddrPort) {
+	c.received.Add(1)
+	if !c.mismatched.Load() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forgetMismatches(time.Now())
+	c.mismatches = slices.DeleteFunc(c.mismatches, func(m Mismatch) bool { return m.Peer == peer })
+	c.mismatched.Store(len(c.mismatches) > 0)
 }
 
 func (c *counters) forgetMismatches(now time.Time) {

@@ -35,6 +35,11 @@ func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
 	if m := s.Mismatches[0]; m.Peer != old.addr() || m.VersionError != (seal.VersionError{Sender: "node a", Version: 1}) {
 		t.Errorf("%+v", m)
 	}
+	old.send(e.Addr(0), old.report(4))
+	old.grant()
+	if listed := e.Stats().Mismatches; len(listed) != 0 {
+		t.Errorf("after its upgrade: %+v", listed)
+	}
 }
 
 func TestMismatchesAreFewAndRecent(t *testing.T) {

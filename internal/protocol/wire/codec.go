@@ -199,9 +199,11 @@ func (c *codec) addr(a *netip.AddrPort) {
 	n := c.length(len(b), len(scratch))
 	if !c.decoding {
 		c.buf = append(c.buf, b...)
-	} else if n == 0 {
+		return
+	}
+	if n == 0 {
 		*a = netip.AddrPort{}
-	} else if a.UnmarshalBinary(c.take(n)) != nil {
+	} else if err := a.UnmarshalBinary(c.take(n)); err != nil {
 		c.fail()
 	}
 }
