@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/web"
+	"wattlease/internal/verify/generate"
 	"wattlease/internal/verify/lab"
 )
 
@@ -31,7 +32,7 @@ Commands:   export WATTLEASE_CLUSTER=%s WATTLEASE_DEVICES=%s
 `
 
 func (c *demoCommand) Run(ctx context.Context) error {
-	day, err := lab.Day(runtime.GOMAXPROCS(0), c.For)
+	day, err := generate.Demo(runtime.GOMAXPROCS(0), c.For)
 	if err != nil {
 		return err
 	}

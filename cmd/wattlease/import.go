@@ -10,7 +10,6 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/verify/scenario"
 	"wattlease/internal/verify/workload"
 )
 
@@ -60,16 +59,8 @@ func (c *importCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	document, err := scenario.Marshal(imported)
-	if err != nil {
-		return err
-	}
-	if _, err := scenario.Parse(document); err != nil {
-		return fmt.Errorf("the lab could not run the result: %w; choose a shorter --window", err)
-	}
 	for _, note := range notes {
 		fmt.Fprintln(os.Stderr, note)
 	}
-	_, err = os.Stdout.Write(document)
-	return err
+	return printScenario(imported, "choose a shorter --window")
 }

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/verify/generate"
 	"wattlease/internal/verify/scenario"
 )
 
 // TestChurn plays the announced jobs of a Halcyon-sized day. With -v it prints what regrouping cost.
 func TestChurn(t *testing.T) {
 	const tick = 100 * time.Millisecond
-	s, err := scenario.Load("../../../scenarios/churn.yaml")
+	s, err := generate.Day("churn", 1, "")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,24 +1,21 @@
 package audit
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/generate"
 	"wattlease/internal/verify/record"
-	"wattlease/internal/verify/scenario"
 )
 
-// BenchmarkDir audits a made-up record of halcyon-day, or of the scenario that
-// BENCH_SCENARIO names. It is heavier than a real one: every node's setting
+// BenchmarkDir audits a made-up record of halcyon-day, or of the day that
+// BENCH_DAY names. It is heavier than a real one: every node's setting
 // changes every 110 ms, and five replicas each write 440 revisions a second.
 func BenchmarkDir(b *testing.B) {
-	path := os.Getenv("BENCH_SCENARIO")
-	if path == "" {
-		path = "../../../scenarios/halcyon-day.yaml"
-	}
-	s, err := scenario.Load(path)
+	s, err := generate.Day(cmp.Or(os.Getenv("BENCH_DAY"), "halcyon-day"), 1, "")
 	if err != nil {
 		b.Fatal(err)
 	}

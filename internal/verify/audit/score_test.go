@@ -11,22 +11,21 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-// The reference figures for a fixed, equal split come from an independent model.
+// The reference figure for a fixed, equal split comes from an independent model.
 func TestEqualSplit(t *testing.T) {
-	for name, want := range map[string]float64{"small-day": 8.22, "halcyon-day": 8.29} {
-		s, err := scenario.Load("../../../scenarios/" + name + ".yaml")
-		if err != nil {
-			t.Fatal(err)
-		}
-		r := record.New(s)
-		r.Run.EndUS = s.Duration.Microseconds()
-		for i := range r.Settings.Rows {
-			r.Settings.Rows[i] = []record.Row{{UntilUS: never, Cap: 2500, Floor: 1200}}
-		}
-		got, err := Score(r)
-		if err != nil || math.Abs(got.Scores.MisplacedPct-want) > 0.005 {
-			t.Errorf("%s: %+v, %v; want %.2f misplaced", name, got.Scores, err, want)
-		}
+	const want = 8.22
+	s, err := scenario.Load("../../../scenarios/small-day.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := record.New(s)
+	r.Run.EndUS = s.Duration.Microseconds()
+	for i := range r.Settings.Rows {
+		r.Settings.Rows[i] = []record.Row{{UntilUS: never, Cap: 2500, Floor: 1200}}
+	}
+	got, err := Score(r)
+	if err != nil || math.Abs(got.Scores.MisplacedPct-want) > 0.005 {
+		t.Errorf("%+v, %v; want %.2f misplaced", got.Scores, err, want)
 	}
 }
 

@@ -123,7 +123,7 @@ func (g *generator) target(kind scenario.TargetKind) scenario.Target {
 	m := &g.Machine
 	switch {
 	case kind == scenario.TargetNodes:
-		return scenario.Target{Nodes: g.neighbours(pick(g, 0.02, 0.3))}
+		return scenario.Target{Nodes: g.neighbours(numbers(1, m.Nodes), pick(g, 0.02, 0.3))}
 	case kind == scenario.TargetRoot:
 		return scenario.Target{Kind: kind, N: 1 + g.rng.IntN(m.Roots)}
 	case kind == scenario.TargetEnclaveManager && !m.FollowJobs: // otherwise any enclave may have ended
@@ -152,25 +152,21 @@ const (
 var cases = map[Case]func(*generator){
 	Blackout: func(g *generator) {
 		const outage = 6 * time.Second
-		at, roots := g.reserve(outage), []scenario.Target{{Kind: scenario.TargetAllRoots}}
-		floors := g.each(g.Machine.Min)
-		g.Events = append(g.Events,
-			scenario.Event{At: at, Do: scenario.Cut, Target: []scenario.Target{g.target(scenario.TargetEnclaveManager)}, From: roots, For: outage},
-			scenario.Event{At: at, Do: scenario.SetCap, Cap: floors + (g.Machine.Cap-floors)/3},
-			scenario.Event{At: at + 100*time.Millisecond, Do: scenario.Kill, Target: roots, For: outage - 100*time.Millisecond, Disk: scenario.DiskKept})
+		at, floors := g.reserve(outage), g.Machine.FirstFloors()
+		g.addFault(at, scenario.Cut, outage, g.target(scenario.TargetEnclaveManager)).From = []scenario.Target{allRoots}
+		g.Events = append(g.Events, scenario.Event{At: at, Do: scenario.SetCap, Cap: floors + (g.Machine.Cap-floors)/3})
+		g.addFault(at+100*time.Millisecond, scenario.Kill, outage-100*time.Millisecond, allRoots)
 	},
 	ManagersRestart: func(g *generator) {
 		const outage = 5 * time.Second
-		g.Events = append(g.Events, scenario.Event{
-			At: g.reserve(outage), Do: scenario.Kill, Target: []scenario.Target{{Kind: scenario.TargetAllManagers}}, For: outage, Disk: scenario.DiskKept,
-		})
+		g.addFault(g.reserve(outage), scenario.Kill, outage, allManagers)
 	},
 }
 
 // reserve takes time from the end of the storm, and returns when it starts.
 func (g *generator) reserve(length time.Duration) time.Duration {
 	start := g.stormEnd - length
-	g.stormEnd = start - settle
+	g.stormEnd = start - promptly
 	return start
 }
 
@@ -181,7 +177,7 @@ func KillEvery(s *scenario.Scenario, period time.Duration) error {
 		return errors.New("the time between kills must be 1s or more, and shorter than the run")
 	}
 	for i := 0; time.Duration(i+1)*period < s.Duration; i++ {
-		target := scenario.Target{Kind: scenario.TargetLeader}
+		target := leader
 		if i%2 == 0 {
 			target = scenario.Target{Kind: scenario.TargetManager, N: 1 + i/2%s.Machine.Managers}
 		}

@@ -1,6 +1,6 @@
-// Package generate draws scenarios from a seed: a workload, operators' requests
-// and a schedule of faults. Every schedule stays within what the promises
-// assume, and expects an outcome only where no other is possible.
+// Package generate draws scenarios from a seed: the named days, or a workload with
+// operators' requests and a schedule of faults. Every schedule stays within what the
+// promises assume, and expects an outcome only where no other is possible.
 package generate
 
 import (
@@ -20,7 +20,7 @@ const (
 	maxCount     = 200 // of faults, moves or operators
 	minDuration  = 5 * time.Second
 	maxDuration  = time.Hour
-	maxNodeHours = 4000
+	maxNodeHours = 5000
 
 	// calm is the end of a run that no fault reaches into, so that the auditor
 	// has a healthy 10 s in which to judge the recovery.
@@ -36,6 +36,7 @@ type Options struct {
 	Nodes      int
 	Duration   time.Duration
 	Workload   Workload
+	Device     string // as datasheet.Parse takes it, or MixedDevices; by default ideal
 	FollowJobs bool
 	Operators  int // who change caps and floors, at the same instants and between them
 	Moves      int
@@ -72,15 +73,24 @@ type generator struct {
 	lostDisks int
 }
 
-// Scenario draws one scenario.
+func newGenerator(name string, duration time.Duration, seed, stream uint64) *generator {
+	return &generator{
+		Scenario: scenario.Scenario{Name: name, Duration: duration},
+		rng:      rand.New(rand.NewPCG(seed, stream)), stormEnd: duration - calm,
+	}
+}
+
+// Scenario draws jobs, requests and faults.
 func Scenario(o Options) (*scenario.Scenario, error) {
 	if err := o.check(); err != nil {
 		return nil, err
 	}
-	g := &generator{rng: rand.New(rand.NewPCG(o.Seed, 0)), stormEnd: o.Duration - calm}
-	g.Name, g.Duration = fmt.Sprintf("%s-%d", o.Workload, o.Seed), o.Duration
+	g := newGenerator(fmt.Sprintf("%s-%d", o.Workload, o.Seed), o.Duration, o.Seed, 0)
 	g.machine(o.Nodes, o.FollowJobs)
-	workloads[o.Workload](g)
+	if err := g.equip(o.Device); err != nil {
+		return nil, err
+	}
+	g.workload(o.Workload)
 	if o.Case != NoCase {
 		cases[o.Case](g)
 	}
@@ -99,7 +109,7 @@ func sortEvents(events []scenario.Event) {
 
 // machine draws a machine like Halcyon, in at most 1,000 agent processes.
 func (g *generator) machine(nodes int, followJobs bool) {
-	m := scenario.NewMachine(nodes, 2500*power.Watts(nodes))
+	m := scenario.NewMachine(nodes, 0)
 	m.FollowJobs = followJobs
 	m.NodesPerProcess = (nodes + 999) / 1000
 	m.EnclaveSize = min(max(nodes/pick(g, 8, 10, 12), scenario.MinEnclave), pick(g, 192, 256, 384))
@@ -121,13 +131,10 @@ func (g *generator) watts(low, high power.Watts) power.Watts {
 	return low + power.Watts(g.rng.Int64N(int64(high-low)+1))
 }
 
-// each scales one node's power to the whole machine.
-func (g *generator) each(w power.Watts) power.Watts { return w * power.Watts(g.Machine.Nodes) }
-
-// neighbours draws a run of consecutive nodes, at most a share of the machine.
-func (g *generator) neighbours(share float64) []int {
-	count := 1 + g.rng.IntN(int(share*float64(g.Machine.Nodes)))
-	return numbers(1+g.rng.IntN(g.Machine.Nodes-count+1), count)
+// neighbours draws a run of some consecutive nodes: at least one, and at most a share of them.
+func (g *generator) neighbours(nodes []int, share float64) []int {
+	count := 1 + g.rng.IntN(max(int(share*float64(len(nodes))), 1))
+	return nodes[g.rng.IntN(len(nodes)-count+1):][:count]
 }
 
 func numbers(first, count int) []int {

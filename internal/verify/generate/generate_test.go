@@ -20,6 +20,11 @@ func options(seed uint64) Options {
 func draw(t *testing.T, o Options) (*scenario.Scenario, []byte) {
 	t.Helper()
 	s, err := Scenario(o)
+	return asRead(t, s, err)
+}
+
+func asRead(t *testing.T, s *scenario.Scenario, err error) (*scenario.Scenario, []byte) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,10 +32,11 @@ func draw(t *testing.T, o Options) (*scenario.Scenario, []byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s, err = scenario.Parse(file); err != nil {
-		t.Fatalf("%+v: %v", o, err)
+	read, err := scenario.Parse(file)
+	if err != nil {
+		t.Fatalf("%s: %v", s.Name, err)
 	}
-	return s, file
+	return read, file
 }
 
 func TestEveryScenarioIsValidAndWithinTheAssumptions(t *testing.T) {
@@ -39,6 +45,7 @@ func TestEveryScenarioIsValidAndWithinTheAssumptions(t *testing.T) {
 		o := options(seed)
 		o.Nodes, o.Workload = []int{64, 130, 960, 1100, 700}[seed%5], kinds[seed%6]
 		o.Case, o.FollowJobs = []Case{NoCase, Blackout, NoCase, ManagersRestart}[seed%4], seed%7 == 0
+		o.Device = []string{"", "bmc", MixedDevices, "write=5ms", MixedDevices, "inband", MixedDevices}[seed%7]
 		o.Faults, o.Duration = int(seed), minFaultyDuration+time.Duration(seed%3)*time.Second
 		s, _ := draw(t, o)
 		lost := 0
@@ -107,7 +114,7 @@ func TestOutcomesAreExpectedOnlyWhenCertain(t *testing.T) {
 	g := &generator{}
 	g.Machine = scenario.NewMachine(128, 200_000) // the floors take 153,600 W
 	g.Machine.EnclaveSize = 64
-	leader := []scenario.Target{{Kind: scenario.TargetLeader}}
+	g.Machine.Feed = 200_000
 	g.Events = []scenario.Event{
 		{Do: scenario.SetCap, Cap: 153_599},
 		{Do: scenario.SetCap, Cap: 154_000},
@@ -116,14 +123,16 @@ func TestOutcomesAreExpectedOnlyWhenCertain(t *testing.T) {
 		{Do: scenario.SetFloor, Nodes: numbers(1, 128), Floor: 3100},
 		{Do: scenario.Move, Nodes: numbers(1, 1), To: "e002"},
 		{At: 3 * time.Second, Do: scenario.Move, Nodes: numbers(1, 64), To: "e002"},
-		{At: 20 * time.Second, Do: scenario.Kill, Target: leader, For: time.Second},
+		{At: 20 * time.Second, Do: scenario.Kill, Target: []scenario.Target{leader}, For: time.Second},
 		{At: 21 * time.Second, Do: scenario.SetCap, Cap: 200_000},
 		{At: 21 * time.Second, Do: scenario.Move, Nodes: numbers(1, 64), To: "e001"},
 		{At: 40 * time.Second, Do: scenario.Move, Nodes: numbers(1, 1), To: "e001"},
+		{At: 40 * time.Second, Do: scenario.SetCap, Cap: 200_001},
+		{At: 40 * time.Second, Do: scenario.SetFloor, Nodes: numbers(1, 1), Floor: 1199},
 	}
 	g.expectLimits()
 	g.expectMoves()
-	for i, want := range []scenario.Outcome{"refused", "", "ok", "", "refused", "refused", "ok", "", "", "", ""} {
+	for i, want := range []scenario.Outcome{"refused", "", "ok", "", "refused", "refused", "ok", "", "", "", "", "refused", "refused"} {
 		if got := g.Events[i].Expect; got != want {
 			t.Errorf("event %d expects %q, want %q", i, got, want)
 		}
@@ -155,6 +164,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"recovery":  func(o *Options) { o.Duration = 10 * time.Second },
 		"faults":    func(o *Options) { o.Faults = -1 },
 		"workload":  func(o *Options) { o.Workload = "x" },
+		"mixed":     func(o *Options) { o.Device = "x" },
 		"case":      func(o *Options) { o.Case = "x" },
 	} {
 		o := options(1)

@@ -10,8 +10,8 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-// settle is ample time for healthy roots to elect a leader or to answer a request.
-const settle = 2 * time.Second
+// promptly is ample time for healthy roots to elect a leader or to answer a request.
+const promptly = 2 * time.Second
 
 // newEnclave starts the name of an enclave that exactly one move makes.
 const newEnclave = "made"
@@ -20,22 +20,27 @@ const newEnclave = "made"
 // at a time of their own. Some requests are certain to be refused, and some may be.
 func (g *generator) operators(count int) {
 	m := &g.Machine
-	floors, headroom := g.each(m.Min), m.Cap-g.each(m.Min)
+	floors, headroom := m.FirstFloors(), m.Cap-m.FirstFloors()
+	m.Feed = floors + headroom*11/10
 	rushes := []time.Duration{g.requestTime(), g.requestTime()}
 	for range count {
 		for _, at := range append(rushes, g.requestTime()) {
-			e := scenario.Event{At: at, Do: scenario.SetCap, Cap: floors + g.watts(headroom/3, headroom*11/10)}
-			switch g.rng.IntN(16) {
+			e, p := scenario.Event{At: at, Do: scenario.SetCap}, pick(g, g.partitions()...)
+			switch g.rng.IntN(17) {
 			case 0:
 				e.Cap = floors - g.watts(1, 1000)
 			case 1:
 				e.Cap = floors + g.watts(0, headroom/10)
 			case 2:
-				e = scenario.Event{At: at, Do: scenario.SetFloor, Nodes: numbers(1, m.Nodes), Floor: m.Max}
-			case 3, 4, 5:
-				e = scenario.Event{At: at, Do: scenario.SetFloor, Nodes: g.neighbours(0.5), Floor: m.Min}
-			case 6, 7, 8, 9:
-				e = scenario.Event{At: at, Do: scenario.SetFloor, Nodes: g.neighbours(0.1), Floor: g.watts(m.Min, (m.Min+m.Max)/2)}
+				e.Cap = m.Feed + g.watts(1, 1000)
+			case 3:
+				e.Do, e.Nodes, e.Floor = scenario.SetFloor, numbers(1, m.Nodes), p.Max
+			case 4, 5, 6:
+				e.Do, e.Nodes, e.Floor = scenario.SetFloor, g.neighbours(p.Nodes, 0.5), p.Min
+			case 7, 8, 9, 10:
+				e.Do, e.Nodes, e.Floor = scenario.SetFloor, g.neighbours(p.Nodes, 0.1), g.watts(p.Min, (p.Min+p.Max)/2)
+			default:
+				e.Cap = g.watts(floors+headroom/3, m.Feed)
 			}
 			g.Events = append(g.Events, e)
 		}
@@ -81,7 +86,7 @@ func (g *generator) moves(count int) {
 func (g *generator) answered(at time.Duration) bool {
 	return !slices.ContainsFunc(g.Events, func(e scenario.Event) bool {
 		hitsRoot := slices.ContainsFunc(e.Target, func(t scenario.Target) bool { return isRoot(t.Kind) })
-		return hitsRoot && e.At-settle < at && at < e.At+e.For+2*settle
+		return hitsRoot && e.At-promptly < at && at < e.At+e.For+2*promptly
 	})
 }
 
@@ -89,33 +94,49 @@ func (g *generator) answered(at time.Duration) bool {
 // of the requests, and however long old floors stay reserved.
 func (g *generator) expectLimits() {
 	m := &g.Machine
-	least := g.each(m.Min)
 	lowestCap, highestCap := m.Cap, m.Cap
 	for _, e := range g.Events {
-		if e.Do == scenario.SetCap && e.Cap >= least {
+		if e.Do == scenario.SetCap && g.canBeCap(e.Cap) {
 			lowestCap, highestCap = min(lowestCap, e.Cap), max(highestCap, e.Cap)
 		}
 	}
-	neverFits := func(e *scenario.Event) bool { return least+power.Watts(len(e.Nodes))*(e.Floor-m.Min) > highestCap }
-	most, highest := least, slices.Repeat([]power.Watts{m.Min}, m.Nodes+1)
+	most, raised := m.FirstFloors(), make([]power.Watts, m.Nodes+1) // each node's highest floor, above its first
 	for _, e := range g.Events {
-		if e.Do != scenario.SetFloor || neverFits(&e) {
+		if e.Do != scenario.SetFloor || !g.canBeFloor(&e, highestCap) {
 			continue
 		}
 		for _, node := range e.Nodes {
-			most += max(e.Floor-highest[node], 0)
-			highest[node] = max(highest[node], e.Floor)
+			more := max(e.Floor-m.Sheet(node).Min-raised[node], 0)
+			most, raised[node] = most+more, raised[node]+more
 		}
 	}
 	for i := range g.Events {
 		switch e := &g.Events[i]; {
 		case !g.answered(e.At):
-		case e.Do == scenario.SetCap && e.Cap < least, e.Do == scenario.SetFloor && neverFits(e):
+		case e.Do == scenario.SetCap && !g.canBeCap(e.Cap), e.Do == scenario.SetFloor && !g.canBeFloor(e, highestCap):
 			e.Expect = scenario.Refused
 		case e.Do == scenario.SetCap && e.Cap >= most, e.Do == scenario.SetFloor && most <= lowestCap:
 			e.Expect = scenario.OK
 		}
 	}
+}
+
+// canBeCap reports whether a cap would be saved while every floor is at its lowest.
+func (g *generator) canBeCap(limit power.Watts) bool {
+	return g.Machine.FirstFloors() <= limit && limit <= g.Feed()
+}
+
+// canBeFloor reports whether a floor would be saved under a cap while every other is at its lowest.
+func (g *generator) canBeFloor(e *scenario.Event, limit power.Watts) bool {
+	floors := g.Machine.FirstFloors()
+	for _, node := range e.Nodes {
+		sheet := g.Machine.Sheet(node)
+		if e.Floor < sheet.Min || e.Floor > sheet.Max {
+			return false
+		}
+		floors += e.Floor - sheet.Min
+	}
+	return floors <= limit
 }
 
 // expectMoves follows the enclaves' members for as long as the moves' order is certain.
@@ -138,7 +159,7 @@ func (g *generator) expectMoves() {
 		homes[i] = m.EnclaveOf(i + 1)
 	}
 	for i, e := range moves {
-		if !g.answered(e.At) || i+1 < len(moves) && moves[i+1].At < e.At+settle {
+		if !g.answered(e.At) || i+1 < len(moves) && moves[i+1].At < e.At+promptly {
 			return
 		}
 		after := slices.Clone(homes)

@@ -106,10 +106,11 @@ func TestJSONMayEscapeAnyCharacter(t *testing.T) {
 
 func TestShippedScenarios(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
-	if len(paths) == 0 {
+	hard, _ := filepath.Glob("../../../scenarios/hard/*.yaml")
+	if len(paths) == 0 || len(hard) == 0 {
 		t.Fatal("no scenarios")
 	}
-	for _, path := range paths {
+	for _, path := range append(paths, hard...) {
 		s, err := Load(path)
 		if err != nil {
 			t.Fatal(err)
