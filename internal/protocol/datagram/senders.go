@@ -8,7 +8,7 @@ import (
 )
 
 // maxSenders bounds the sockets of one address. With stock buffers they hold about
-// half a million small datagrams: the calls to 25,000 dead nodes.
+// half a million small datagrams: the calls to over 20,000 dead nodes.
 const maxSenders = 1024
 
 var errAllFull = fmt.Errorf("the send buffers of %d sockets are full", maxSenders)
