@@ -3,64 +3,104 @@ package apiserver
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/time/rate"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/state"
 )
 
-// access says who may make a kind of call, and how often for each token.
+// access says who may make a kind of call, and how much of it.
 type access struct {
 	roles     []string
-	perSecond rate.Limit
+	perSecond rate.Limit // calls, for each token
 	burst     int
+
+	// These are for changes.
+	mostBody int
+	work     limit.Rate
 }
 
 var (
-	everyRole = []string{api.RoleViewer, api.RoleScheduler, api.RoleOperator, api.RoleAdmin}
+	everyRole   = []string{api.RoleViewer, api.RoleScheduler, api.RoleOperator, api.RoleAdmin}
+	readerRoles = []string{api.RoleViewer, api.RoleOperator, api.RoleAdmin}
+	capRoles    = []string{api.RoleOperator, api.RoleAdmin}
 
-	anyone    = &access{everyRole, 1000, 2000}
-	readers   = &access{[]string{api.RoleViewer, api.RoleOperator, api.RoleAdmin}, 1000, 2000}
-	notifiers = &access{[]string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, 5000, 20_000}
-	operators = &access{[]string{api.RoleOperator, api.RoleAdmin}, 200, 1000}
-	admins    = &access{[]string{api.RoleAdmin}, 20, 200}
+	anyone   = &access{roles: everyRole, perSecond: 1000, burst: 2000}
+	readers  = &access{roles: readerRoles, perSecond: 1000, burst: 2000}
+	scrapers = &access{roles: readerRoles, perSecond: 10, burst: 20}
+
+	notifiers = &access{
+		roles: []string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, perSecond: 5000, burst: 20_000,
+		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 400_000, Burst: 2_000_000, Together: 1.5},
+	}
+	operators = &access{
+		roles: capRoles, perSecond: 200, burst: 1000,
+		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 50_000, Burst: 500_000, Together: 1.5},
+	}
+	capSetters = &access{
+		roles: capRoles, perSecond: 200, burst: 1000,
+		mostBody: smallBody, work: limit.Rate{PerSecond: 20_000, Burst: 200_000},
+	}
+	admins = &access{
+		roles: []string{api.RoleAdmin}, perSecond: 20, burst: 200,
+		mostBody: smallBody, work: limit.Rate{PerSecond: 20_000, Burst: 200_000},
+	}
 )
 
 func (a *access) String() string { return strings.Join(a.roles, " or ") }
 
-func (a *access) allow(account api.Account) *api.Problem {
-	if slices.Contains(a.roles, account.Role) {
-		return nil
-	}
-	return problemf(api.CodeForbidden, "the token %s has the role %s, and this needs %v", account.Name, account.Role, a)
-}
+func (a *access) allow(role string) bool { return slices.Contains(a.roles, role) }
 
 type limiterKey struct {
 	*access
 	account string
 }
 
-func (s *server) limit(a *access, account string) error {
-	key := limiterKey{a, account}
+// permit checks a call's role and rate.
+func (s *server) permit(ctx context.Context, a *access, account api.Account) *api.Problem {
+	key := limiterKey{a, account.Name}
 	limiter, found := s.limiters.Load(key)
 	if !found {
 		limiter, _ = s.limiters.LoadOrStore(key, rate.NewLimiter(a.perSecond, a.burst))
 	}
-	if limiter.(*rate.Limiter).Allow() {
-		return nil
+	if !limiter.(*rate.Limiter).Allow() {
+		return overLimit(ctx, "a token may make %v such calls a second", a.perSecond)
 	}
-	return problemf(api.CodeRateLimited, "a token may make %v such calls a second; wait, and try again", a.perSecond)
+	if !a.allow(account.Role) {
+		return problemf(api.CodeForbidden, "the token %s has the role %s, and this needs %v", account.Name, account.Role, a)
+	}
+	return nil
+}
+
+// beforeParsing makes check run before huma reads a call's parameters and body.
+func beforeParsing(op *huma.Operation, check func(*http.Request) *api.Problem) {
+	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {
+		r, _ := humago.Unwrap(ctx)
+		problem := check(r)
+		if problem == nil {
+			next(ctx)
+			return
+		}
+		ctx.SetHeader("Content-Type", "application/json")
+		ctx.SetStatus(problem.Status)
+		_ = json.NewEncoder(ctx.BodyWriter()).Encode(problem) // the caller has gone
+	})
 }
 
 // caller is who made a request.
 type caller struct {
 	state.Account
 	seen overview.Stamp // for a read, taken after a barrier that began after it arrived
+	bill bill           // for a change
 }
 
 type callerKey struct{}
@@ -68,6 +108,12 @@ type callerKey struct{}
 func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
 func (c *caller) describe() api.Account { return overview.DescribeAccount(c.Account) }
+
+// isAmong reports whether the caller's account is unchanged in a later list.
+func (c *caller) isAmong(accounts []state.Account) bool {
+	account, _ := findAccount(accounts, c.Hash)
+	return account == c.Account
+}
 
 func badToken() *api.Problem {
 	return problemf(api.CodeUnauthorized, "the token is unknown or revoked; an admin can make one with `wattlease token create`")
@@ -81,15 +127,23 @@ func findAccount(accounts []state.Account, hash [sha256.Size]byte) (state.Accoun
 	return state.Account{}, false
 }
 
+func tokenHash(r *http.Request) (hash [sha256.Size]byte, given bool) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	token = strings.TrimSpace(token)
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return hash, false
+	}
+	return sha256.Sum256([]byte(token)), true
+}
+
 // authenticate checks a read's token after a barrier, so that a deposed leader
 // cannot honour a revoked one. A change with a known token skips the barrier: it
 // is checked again on the loop, and a deposed leader cannot commit it.
 func (s *server) authenticate(r *http.Request) (*caller, error) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+	hash, given := tokenHash(r)
+	if !given {
 		return nil, problemf(api.CodeUnauthorized, "this needs a token, in the header Authorization: Bearer TOKEN")
 	}
-	hash := sha256.Sum256([]byte(token))
 	seen, err := s.confirmed.get(r.Context(), func(last overview.Stamp) bool {
 		_, known := findAccount(last.Accounts, hash)
 		return known && r.Method == http.MethodPost
@@ -101,7 +155,8 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 	if !known {
 		return nil, badToken()
 	}
-	return &caller{account, seen}, nil
+	limit.ConnOf(r.Context()).Claim(account.Name)
+	return &caller{Account: account, seen: seen}, nil
 }
 
 func (s *server) authenticated(next http.Handler) http.Handler {

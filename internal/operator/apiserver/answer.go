@@ -4,21 +4,30 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 )
 
-// compressFrom is the size from which an answer is worth compressing.
-const compressFrom = 16 << 10
+const (
+	// compressFrom is the size from which an answer is worth compressing.
+	compressFrom = 16 << 10
+
+	// answerWait is how long a caller has to take an answer that is large.
+	answerWait = time.Minute
+)
 
 // answer is an encoded T that any number of callers can be sent.
 type answer[T any] struct {
 	contentType string
 	plain       []byte
-	compressed  func() []byte // nil if it is not worth it
+	compressed  func() []byte         // nil if it is not worth it
+	stream      func(io.Writer) error // if set, it writes the answer instead
 }
 
 func encode[T any](value T) *answer[T] {
@@ -36,6 +45,14 @@ func encode[T any](value T) *answer[T] {
 	return a
 }
 
+// ready compresses the answer now, so that this counts towards the turn that made it.
+func (a *answer[T]) ready() *answer[T] {
+	if a.compressed != nil {
+		a.compressed()
+	}
+	return a
+}
+
 func (a *answer[T]) response() *huma.StreamResponse {
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		body := a.plain
@@ -43,8 +60,16 @@ func (a *answer[T]) response() *huma.StreamResponse {
 			ctx.SetHeader("Content-Encoding", "gzip")
 			body = a.compressed()
 		}
+		_, w := humago.Unwrap(ctx)
+		if a.stream != nil || len(body) >= compressFrom {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait)) // both protocols have deadlines
+		}
 		ctx.SetHeader("Content-Type", a.contentType)
 		ctx.SetStatus(http.StatusOK)
-		_, _ = ctx.BodyWriter().Write(body) // the caller has gone
+		if a.stream != nil {
+			_ = a.stream(w) // the caller has gone
+		} else {
+			_, _ = w.Write(body) // likewise
+		}
 	}}
 }

@@ -80,6 +80,7 @@ func (s *server) shareCaptures() {
 	s.summaries.gap, s.summaries.fetch = 50*time.Millisecond, s.captureSummary
 	s.details.gap, s.details.fetch = detailGap, s.captureDetail
 	s.rejobbed.fetch = s.captureJobs
+	s.registered.gap, s.registered.fetch = 10*time.Millisecond, s.captureRegistry
 }
 
 // whileLeading runs f on the loop if this root leads.
@@ -211,15 +212,6 @@ func (s *server) detail(ctx context.Context) (*detail, error) {
 	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(seen) })
 }
 
-// detailWithJobs lacks none.
-func (s *server) detailWithJobs(ctx context.Context) (*detail, error) {
-	d, err := s.detail(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return s.withJobs(ctx, d)
-}
-
 // withJobs returns d or a later capture, with every notice that the caller's barrier saw.
 func (s *server) withJobs(ctx context.Context, d *detail) (*detail, error) {
 	willDo := func(c *detail) bool { return !c.Time.Before(d.Time) && c.JobsRevision >= callerOf(ctx).seen.Noticed }
@@ -245,13 +237,23 @@ func (s *server) settledDetail(ctx context.Context) (*detail, error) {
 	return s.withJobs(ctx, d)
 }
 
-// inTurn runs work that is heavy and not shared.
-func (s *server) inTurn(ctx context.Context, work func() error) error {
-	select {
-	case s.heavy <- struct{}{}:
-		defer func() { <-s.heavy }()
-		return work()
-	case <-ctx.Done():
-		return ctx.Err()
+// withDetail builds something from a settled capture, in the caller's turn. It takes
+// the newest capture then, so that callers that wait keep no old ones in memory.
+func (s *server) withDetail(ctx context.Context, build func(*detail) error) error {
+	if _, err := s.settledDetail(ctx); err != nil {
+		return err
 	}
+	return s.inTurn(ctx, func() error {
+		newest, _ := s.details.latest()
+		d, err := s.withJobs(ctx, newest)
+		if err != nil {
+			return err
+		}
+		return build(d)
+	})
+}
+
+// inTurn runs work whose cost follows the size of the cluster, its history or a hostlist.
+func (s *server) inTurn(ctx context.Context, work func() error) error {
+	return s.turns.Run(ctx, callerOf(ctx).Name, work)
 }

@@ -12,7 +12,7 @@ import (
 // registerChanges says how each body becomes a request. The schema has checked
 // its enums and patterns.
 func (s *server) registerChanges() {
-	post(s, "/v1/cap", state.SetCap, "Set the cap", operators, func(in *api.SetCap, r *state.Request) {
+	post(s, capPath, state.SetCap, "Set the cap", capSetters, func(in *api.SetCap, r *state.Request) {
 		r.Watts = power.Watts(in.CapW)
 	})
 	post(s, "/v1/floors", state.SetFloor, "Set the floor of some nodes", operators, func(in *api.SetFloor, r *state.Request) {

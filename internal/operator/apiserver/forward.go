@@ -67,8 +67,12 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		s.await(ctx, func(now consensus.Status) bool { return now.Leader != leader && now.Leader != 0 })
 		cancel()
 	}()
+	transport := s.peers
+	if r.URL.Path == capPath && r.ContentLength <= smallBody {
+		transport = s.capPeers
+	}
 	proxy := httputil.ReverseProxy{
-		Transport: s.peers,
+		Transport: transport,
 		ErrorLog:  slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(&url.URL{Scheme: "https", Host: s.root.Cluster().Roots[leader-1]})

@@ -54,13 +54,10 @@ func (m *metrics) observe(ctx huma.Context, next func(huma.Context)) {
 // serveMetrics gives this root's own metrics.
 func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	account, err := s.identify(r)
-	if err == nil {
-		err = s.limit(readers, account.Name)
-	}
 	if err != nil {
 		writeProblem(w, s.undone(err))
-	} else if denial := readers.allow(account); denial != nil {
-		writeProblem(w, denial)
+	} else if problem := s.permit(r.Context(), scrapers, account); problem != nil {
+		writeProblem(w, problem)
 	} else {
 		s.metrics.handler.ServeHTTP(w, r)
 	}

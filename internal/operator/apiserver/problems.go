@@ -36,10 +36,7 @@ func problemf(code, format string, args ...any) *api.Problem {
 // validationProblem leaves out the offending values, which may be megabytes long.
 func validationProblem(status int, message string, causes ...error) huma.StatusError {
 	const shown = 5
-	switch {
-	case status == http.StatusRequestEntityTooLarge:
-		return &api.Problem{Status: status, Code: api.CodeInvalid, Message: fmt.Sprintf("the request is over %d MiB; name nodes by ranges, as in n[0001-9600]", api.MaxBody>>20)}
-	case status >= http.StatusInternalServerError || status == http.StatusRequestTimeout:
+	if status >= http.StatusInternalServerError {
 		return problemf(api.CodeUnknown, "%s", message)
 	}
 	var faults []string

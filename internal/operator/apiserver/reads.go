@@ -21,17 +21,16 @@ type none = struct{}
 // reading describes a GET, and checks its caller before it is answered.
 func reading[In, Out any](s *server, op huma.Operation, who *access, read func(context.Context, *In) (*answer[Out], error)) {
 	op.Method, op.Description = http.MethodGet, "Roles: "+who.String()+"."
+	beforeParsing(&op, func(r *http.Request) *api.Problem {
+		return s.permit(r.Context(), who, callerOf(r.Context()).describe())
+	})
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
-		c := callerOf(ctx)
-		if denial := who.allow(c.describe()); denial != nil {
-			return nil, denial
-		}
-		if err := s.limit(who, c.Name); err != nil {
-			return nil, err
-		}
 		a, err := read(ctx, in)
 		if err != nil {
 			return nil, s.undone(err)
+		}
+		if problem := holdMemory(ctx, cap(a.plain)); problem != nil {
+			return nil, problem
 		}
 		return a.response(), nil
 	})
@@ -43,9 +42,9 @@ func get[In, Out any](s *server, name, summary string, who *access, read func(co
 }
 
 // fromDetail is a read whose answer all callers of one capture share.
-func fromDetail[Out any](capture func(context.Context) (*detail, error), pick func(*detail) *answer[Out]) func(context.Context, *none) (*answer[Out], error) {
+func fromDetail[Out any](s *server, pick func(*detail) *answer[Out]) func(context.Context, *none) (*answer[Out], error) {
 	return func(ctx context.Context, _ *none) (*answer[Out], error) {
-		d, err := capture(ctx)
+		d, err := s.detail(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -55,13 +54,9 @@ func fromDetail[Out any](capture func(context.Context) (*detail, error), pick fu
 
 // withDetail builds an answer for one caller.
 func withDetail[Out any](ctx context.Context, s *server, build func(*detail) (Out, error)) (a *answer[Out], _ error) {
-	d, err := s.settledDetail(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = s.inTurn(ctx, func() error {
+	err := s.withDetail(ctx, func(d *detail) error {
 		value, err := build(d)
-		a = encode(value)
+		a = encode(value).ready()
 		return err
 	})
 	return a, err
@@ -72,11 +67,11 @@ func (s *server) registerReads() {
 	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes that this root led", readers, s.series.since)
 	get(s, "nodes", "Nodes with their readings", readers, s.nodes)
 	get(s, "why", "What limits a node or a job now", readers, s.why)
-	get(s, "history", "Operators' requests, refusals included, the newest first", readers, history)
-	get(s, "enclaves", "The enclaves", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
-	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s.detail, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
-	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s.detail, func(d *detail) *answer[api.Readings] { return d.readings() }))
-	get(s, "jobs", "The announced jobs, the most throttled first", anyone, fromDetail(s.settledDetail, func(d *detail) *answer[api.Jobs] { return d.jobs() }))
+	get(s, "history", "Operators' requests, refusals included, the newest first", readers, s.history)
+	get(s, "enclaves", "The enclaves", readers, fromDetail(s, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
+	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
+	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
+	get(s, "jobs", "The announced jobs, the most throttled first", anyone, s.jobs)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		return encode(callerOf(ctx).seen.DescribeCap()), nil
 	})
@@ -133,11 +128,12 @@ func (s *server) why(ctx context.Context, in *struct {
 	})
 }
 
-func history(ctx context.Context, in *struct {
-	Limit  int    `query:"limit" default:"50" minimum:"1" maximum:"25000"`
-	Before uint64 `query:"before" doc:"Only requests with a lower revision"`
-}) (*answer[[]api.Entry], error) {
-	return encode(callerOf(ctx).seen.History(in.Limit, in.Before)), nil
+func (s *server) jobs(ctx context.Context, _ *none) (a *answer[api.Jobs], _ error) {
+	err := s.withDetail(ctx, func(d *detail) error {
+		a = d.jobs().ready()
+		return nil
+	})
+	return a, err
 }
 
 // progress needs no barrier after the caller's first: a change that any applied
@@ -166,12 +162,15 @@ func (s *server) progress(ctx context.Context, in *struct {
 }
 
 func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.Progress], error) {
-	var nodes []string
 	progress := api.Progress{Revision: revision}
-	err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
-		progress.Enforced, nodes = r.State().Enforced(revision), overview.CaptureWaiting(r.State(), revision)
+	err := s.inTurn(ctx, func() error {
+		var nodes []string
+		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
+			progress.Enforced, nodes = r.State().Enforced(revision), overview.CaptureWaiting(r.State(), revision)
+		})
+		progress.WaitingFor = hostlist.Compress(nodes)
+		return err
 	})
-	progress.WaitingFor = hostlist.Compress(nodes)
 	return encode(progress), err
 }
 

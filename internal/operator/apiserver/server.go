@@ -3,6 +3,7 @@
 package apiserver
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"reflect"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -27,39 +30,49 @@ import (
 const heavyAtOnce = 2
 
 type server struct {
-	root  *rootd.Server
-	log   *slog.Logger
-	api   huma.API
-	peers *http.Transport // to the other roots
+	root *rootd.Server
+	log  *slog.Logger
+	api  huma.API
 
-	confirmed shared[overview.Stamp]    // each taken after a read barrier
-	changed   atomic.Pointer[time.Time] // when one first showed the last change saved or enforced
-	applied   shared[overview.Stamp]
-	summaries shared[*summary]
-	details   shared[*detail]
-	rejobbed  shared[*detail] // the latest of details, under newer jobs
-	spell     spell           // belongs to the fetch of summaries
-	inspected inspection      // and this to that of details
-	heavy     chan struct{}
+	// These lead to the other roots. Caps have their own, so that they wait behind no other call's bytes.
+	peers, capPeers *http.Transport
 
-	limiters sync.Map // limiterKey to *rate.Limiter
-	denials  *rate.Limiter
-	series   series
-	metrics  *metrics
+	confirmed  shared[overview.Stamp]    // each taken after a read barrier
+	changed    atomic.Pointer[time.Time] // when one first showed the last change saved or enforced
+	applied    shared[overview.Stamp]
+	summaries  shared[*summary]
+	details    shared[*detail]
+	rejobbed   shared[*detail] // the latest of details, under newer jobs
+	spell      spell           // belongs to the fetch of summaries
+	inspected  inspection      // and this to that of details
+	registered shared[registry]
+
+	admission          admission
+	limiters           sync.Map // limiterKey to *rate.Limiter
+	budgets            sync.Map // *access to *limit.Budget
+	turns              *limit.Turns
+	changes, lowerings *semaphore.Weighted // of work on the loop
+	denials            *rate.Limiter
+	series             series
+	metrics            *metrics
 }
 
 // Handler returns a root's API and live page, for rootd.Config.
 func Handler(root *rootd.Server) http.Handler {
 	ca, _ := root.Cluster().CA() // the root has just read it
 	s := &server{
-		root: root, log: root.Log(), peers: client.NewTransport(ca),
-		heavy: make(chan struct{}, heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
+		root: root, log: root.Log(), peers: client.NewTransport(ca), capPeers: client.NewTransport(ca),
+		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
+		changes: semaphore.NewWeighted(loopWork), lowerings: semaphore.NewWeighted(loopWork),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
+	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName
+	context.AfterFunc(root.Context(), s.capPeers.CloseIdleConnections)
 	s.shareCaptures()
 	s.metrics = newMetrics(s)
 	go s.sample()
-	return web.Handler(root.Cluster().Roots, s.routes())
+	go s.followAccounts()
+	return s.admitted(web.Handler(root.Cluster().Roots, s.routes()))
 }
 
 func (s *server) routes() http.Handler {

@@ -28,6 +28,7 @@ type Stamp struct {
 	Most                 power.Watts // every node at the hardware's highest setting
 	Excess               power.Watts // what devices draw above their grants; only a Summary has it
 	Noticed              uint64
+	NodeCount            int
 	Pending              []uint64 // revisions
 	Accounts             []state.Account
 	history, denials     []state.Change
@@ -37,7 +38,7 @@ type Stamp struct {
 func CaptureStamp(s *state.State) Stamp {
 	stamp := Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), Most: power.Watts(s.NodeCount()) * s.Max,
-		Noticed: s.Noticed(), Accounts: s.Accounts, history: s.History, denials: s.Denials,
+		Noticed: s.Noticed(), NodeCount: s.NodeCount(), Accounts: s.Accounts, history: s.History, denials: s.Denials,
 	}
 	for _, p := range s.Pending {
 		stamp.Pending = append(stamp.Pending, p.Revision)

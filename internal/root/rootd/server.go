@@ -32,7 +32,13 @@ const (
 	idleFor        = 2 * time.Minute
 	maxHeaderBytes = 64 << 10
 	maxStreams     = 4096 // so that a burst of job notices fits one connection
+
+	// A connection's window is that of many requests, so that a few unread bodies do not block the others.
+	connectionWindow = 63 * RequestWindow
 )
+
+// RequestWindow is how much of a request's body can arrive before its handler reads it.
+const RequestWindow = 64 << 10
 
 // Config describes one root.
 type Config struct {
@@ -128,8 +134,11 @@ func (s *Server) start() error {
 	s.http = &http.Server{
 		Handler: http.NotFoundHandler(), ReadHeaderTimeout: readFor, IdleTimeout: idleFor, MaxHeaderBytes: maxHeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return s.ctx },
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
-		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10,
+			MaxReceiveBufferPerStream: RequestWindow, MaxReceiveBufferPerConnection: connectionWindow,
+		},
+		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	if s.config.notesCreation() {

@@ -47,6 +47,9 @@ func (s *State) NodeNames() []string {
 
 // Unnamed returns about how many nodes r would visit that its hostlists do not name.
 func (s *State) Unnamed(r *Request) int {
+	if r.Denied != "" {
+		return 0
+	}
 	switch r.Kind {
 	case StartJob, EndJob, SetJobPriority:
 		if j := s.jobs[r.Name]; j != nil {
@@ -57,4 +60,13 @@ func (s *State) Unnamed(r *Request) int {
 	default:
 	}
 	return 0
+}
+
+// TextSize returns about how many bytes of text r has.
+func (r *Request) TextSize() int {
+	size := len(r.Reason) + len(r.Nodes) + len(r.Name) + len(r.Title)
+	for _, j := range r.Jobs {
+		size += len(j.Name) + len(j.Title) + len(j.Nodes)
+	}
+	return size
 }

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/root/consensus"
 )
 
@@ -142,14 +143,14 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver fu
 	server.Protocols.SetHTTP2(true)
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			if s, ok := conn.NetConn().(*stream); ok {
-				s.rawReads = true
-			}
+			accepted := conn.NetConn().(*limit.Conn)
+			accepted.Exempt() // or a crowd of API clients could close it, and so cause an election
+			accepted.Conn.(*stream).rawReads = true
 			err := l.receive(bufio.NewReader(conn), deliver, hungUp)
 			l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 		},
 	}
-	return server.ServeTLS(streamListener{listener}, "", "")
+	return server.ServeTLS(limit.Connections(server, streamListener{listener}), "", "")
 }
 
 func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message), hungUp func(id int)) error {

@@ -1,0 +1,190 @@
+package limit
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A connection is anonymous until its peer has shown who it is.
+const (
+	// MaxAnonymous and MaxClaimed bound the open connections of each kind.
+	MaxAnonymous = 1024
+	MaxClaimed   = 2048
+
+	// An address may start this many handshakes a second for each of the server's
+	// cores. One that would have to wait longer than handshakeWait is closed.
+	handshakesPerCore = 100
+	handshakeWait     = 100 * time.Millisecond
+
+	// An anonymous connection may send freeBytes, which covers a handshake and the
+	// first record of a request. More is paced, since HTTP/2 frames that start no
+	// request cost time too.
+	freeBytes      = 24 << 10
+	bytesPerSecond = 256 << 10
+	bytesWait      = time.Second
+
+	addressesTogether = 3
+)
+
+var errTooFast = errors.New("too many connections or bytes from callers with no token")
+
+type listener struct {
+	net.Listener
+	handshakes, bytes *Budget
+
+	mu                 sync.Mutex
+	anonymous, claimed pool
+}
+
+type connKey struct{}
+
+// Connections bounds what inner accepts for server, which must serve it under TLS.
+func Connections(server *http.Server, inner net.Listener) net.Listener {
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn.(*tls.Conn).NetConn())
+	}
+	return &listener{
+		Listener:   inner,
+		handshakes: NewBudget(Rate{PerSecond: float64(handshakesPerCore * runtime.GOMAXPROCS(0)), Burst: 200, Together: addressesTogether}),
+		bytes:      NewBudget(Rate{PerSecond: bytesPerSecond, Burst: bytesPerSecond, Together: addressesTogether}),
+		anonymous:  pool{most: MaxAnonymous, owners: map[string][]*Conn{}},
+		claimed:    pool{most: MaxClaimed, owners: map[string][]*Conn{}},
+	}
+}
+
+// ConnOf returns the connection of a request to a server that Connections has set up.
+func ConnOf(ctx context.Context) *Conn { return ctx.Value(connKey{}).(*Conn) }
+
+// Accept never waits for room, or idle connections could keep out all others.
+func (l *listener) Accept() (net.Conn, error) {
+	inner, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: inner, listener: l, unpaced: make(chan struct{})}
+	c.Address, _, _ = net.SplitHostPort(inner.RemoteAddr().String())
+	c.move(&l.anonymous, c.Address)
+	return c, nil
+}
+
+// Conn is an accepted connection.
+type Conn struct {
+	net.Conn
+	Address string // the peer's, without its port
+
+	listener *listener
+	received int // bytes, while it is anonymous
+	once     sync.Once
+	unpaced  chan struct{} // closed once it is claimed, exempt or closed
+
+	// These belong to the listener's lock.
+	pool  *pool
+	owner string
+}
+
+// Claim counts an anonymous connection as an account's from now on.
+func (c *Conn) Claim(account string) { c.leaveAnonymous(&c.listener.claimed, account) }
+
+// Exempt frees an anonymous connection from all limits.
+func (c *Conn) Exempt() { c.leaveAnonymous(nil, "") }
+
+func (c *Conn) leaveAnonymous(to *pool, owner string) {
+	c.once.Do(func() {
+		close(c.unpaced)
+		c.move(to, owner)
+	})
+}
+
+// Close frees the connection's place.
+func (c *Conn) Close() error {
+	c.Exempt() // so that a request that is still under way cannot claim a place
+	c.move(nil, "")
+	return c.Conn.Close()
+}
+
+// Read paces an anonymous connection. The wait follows the read, so that a
+// connection that sends nothing uses up nothing.
+func (c *Conn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	select {
+	case <-c.unpaced:
+		return n, err
+	default:
+	}
+	wait, allowed := time.Duration(0), true
+	switch {
+	case n == 0:
+	case c.received == 0:
+		wait, allowed = c.listener.handshakes.Take(c.Address, 1, handshakeWait)
+	case c.received > freeBytes:
+		wait, allowed = c.listener.bytes.Take(c.Address, float64(n), bytesWait)
+	}
+	if !allowed {
+		return 0, errTooFast
+	}
+	c.received += n
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-c.unpaced:
+		}
+	}
+	return n, err
+}
+
+// move puts the connection in a pool, or in none, and makes room for it there.
+func (c *Conn) move(to *pool, owner string) {
+	var surplus *Conn
+	c.listener.mu.Lock()
+	c.leavePool()
+	if to != nil {
+		c.pool, c.owner = to, owner
+		to.owners[owner], to.size = append(to.owners[owner], c), to.size+1
+		surplus = to.takeSurplus()
+	}
+	c.listener.mu.Unlock()
+	if surplus != nil {
+		_ = surplus.Conn.Close() // its server notices, and calls Close
+	}
+}
+
+func (c *Conn) leavePool() {
+	p := c.pool
+	if p == nil {
+		return
+	}
+	c.pool, p.size = nil, p.size-1
+	p.owners[c.owner] = slices.DeleteFunc(p.owners[c.owner], func(other *Conn) bool { return other == c })
+	if len(p.owners[c.owner]) == 0 {
+		delete(p.owners, c.owner)
+	}
+}
+
+// pool is the open connections of one kind.
+type pool struct {
+	most, size int
+	owners     map[string][]*Conn // the oldest first
+}
+
+// takeSurplus removes the oldest connection of the owner that has most, if the pool is over its bound.
+func (p *pool) takeSurplus() *Conn {
+	if p.size <= p.most {
+		return nil
+	}
+	var longest []*Conn
+	for _, conns := range p.owners {
+		if len(conns) > len(longest) {
+			longest = conns
+		}
+	}
+	oldest := longest[0]
+	oldest.leavePool()
+	return oldest
+}

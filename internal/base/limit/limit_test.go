@@ -1,0 +1,170 @@
+package limit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestABudgetAdmitsAnySizeAndIsThenPaidOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(Rate{PerSecond: 10, Burst: 10, Together: 2})
+		want := func(caller string, work float64, taken bool) {
+			t.Helper()
+			if _, got := b.Take(caller, work, 0); got != taken {
+				t.Fatalf("%s took %v: %v, want %v", caller, work, got, taken)
+			}
+		}
+		want("large", 15, true)
+		want("large", 1, false)
+		want("other", 10, true)
+		want("third", 1, false) // the two have spent what all have
+		time.Sleep(500 * time.Millisecond)
+		want("large", 1, true)
+		want("large", 1, false)
+	})
+}
+
+func TestABudgetForgetsIdleCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(Rate{PerSecond: 10, Burst: 10})
+		for i := range 10_000 {
+			b.Take(fmt.Sprint(i), 1, 0)
+			time.Sleep(time.Second)
+		}
+		if len(b.full) > 100 {
+			t.Errorf("it remembers %d callers", len(b.full))
+		}
+	})
+}
+
+func TestAFullQuotaStillLetsACallerHoldALittle(t *testing.T) {
+	q := NewQuota(100, 5)
+	first, second, third := q.Hold("first"), q.Hold("second"), q.Hold("third")
+	got := fmt.Sprint(first.Grow(60), q.Hold("first").Grow(1), second.Grow(40), third.Grow(6), third.Grow(5), third.Grow(1))
+	if want := "true false true false true false"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	first.Release()
+	if !third.Grow(30) {
+		t.Error("a release made no room")
+	}
+}
+
+func TestOneCallersBacklogDelaysNoOtherAndRests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, began := NewTurns(2), time.Now()
+		second := func() error { time.Sleep(time.Second); return nil }
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error, 10)
+		for range cap(done) {
+			go func() { done <- turns.Run(ctx, "greedy", second) }()
+		}
+		synctest.Wait()
+		if err := turns.Run(ctx, "other", second); err != nil || time.Since(began) != time.Second {
+			t.Errorf("the other caller was done after %v, with %v", time.Since(began), err)
+		}
+		time.Sleep(4500 * time.Millisecond)
+		if len(done) != 3 {
+			t.Errorf("%d turns of a second fit in 5.5 s", len(done))
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}
+
+// pipes is a listener whose next connection comes from the address that is set.
+type pipes struct {
+	net.Listener
+	from   string
+	client net.Conn
+}
+
+type pipeFrom struct {
+	net.Conn
+	address string
+}
+
+func (p pipeFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(p.address)} }
+
+func (p *pipes) Accept() (net.Conn, error) {
+	server, client := net.Pipe()
+	p.client = client
+	return pipeFrom{server, p.from}, nil
+}
+
+func newDialer() func(from string) (server *Conn, client net.Conn) {
+	inner := &pipes{}
+	limited := Connections(&http.Server{}, inner)
+	return func(from string) (*Conn, net.Conn) {
+		inner.from = from
+		conn, _ := limited.Accept()
+		return conn.(*Conn), inner.client
+	}
+}
+
+func isOpen(client net.Conn) bool { return client.SetDeadline(time.Time{}) == nil }
+
+func TestACrowdOfConnectionsClosesOnlyItsOwnOldest(t *testing.T) {
+	dial := newDialer()
+	root, ofRoot := dial("127.0.0.9")
+	root.Exempt()
+	user, ofUser := dial("127.0.0.9")
+	user.Claim("ana")
+	_, neighbour := dial("127.0.0.8")
+	var anonymous, claimed []net.Conn
+	for range 2 * MaxClaimed {
+		server, client := dial("127.0.0.9")
+		server.Claim("greedy")
+		claimed = append(claimed, client)
+		_, client = dial("127.0.0.9")
+		anonymous = append(anonymous, client)
+	}
+	for most, clients := range map[int][]net.Conn{MaxAnonymous: anonymous, MaxClaimed: claimed} {
+		if last := len(clients) - 1; isOpen(clients[last-most]) || !isOpen(clients[last-most+2]) {
+			t.Errorf("the open connections are not the newest %d", most)
+		}
+	}
+	if !isOpen(ofRoot) || !isOpen(ofUser) || !isOpen(neighbour) {
+		t.Error("another's connection was closed")
+	}
+}
+
+func TestAnonymousConnectionsArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := newDialer()
+		send := func(server *Conn, client net.Conn, size int) (time.Duration, error) {
+			began := time.Now()
+			go func() {
+				_, _ = client.Write(make([]byte, size))
+				client.Close()
+			}()
+			_, err := io.Copy(io.Discard, server)
+			return time.Since(began), errors.Join(err, server.Close())
+		}
+		server, client := dial("127.0.0.9")
+		if took, err := send(server, client, 10*bytesPerSecond); took < 8*time.Second || err != nil {
+			t.Errorf("ten seconds' bytes took %v: %v", took, err)
+		}
+		server, client = dial("127.0.0.9")
+		server.Claim("ana")
+		if took, err := send(server, client, 10*bytesPerSecond); took != 0 || err != nil {
+			t.Errorf("with a token they took %v: %v", took, err)
+		}
+
+		handshakes := server.listener.handshakes
+		handshakes.Take("127.0.0.9", handshakes.rate.Burst+handshakes.rate.PerSecond/5, 0)
+		for from, want := range map[string]error{"127.0.0.9": errTooFast, "127.0.0.8": nil} {
+			server, client = dial(from)
+			if _, err := send(server, client, 1); !errors.Is(err, want) {
+				t.Errorf("a handshake from %s: %v, want %v", from, err, want)
+			}
+		}
+	})
+}

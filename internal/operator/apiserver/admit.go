@@ -1,0 +1,150 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/limit"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/rootd"
+	"wattlease/internal/root/state"
+)
+
+const (
+	// Calls in progress may hold this much memory. Each is counted at callBytes, plus
+	// its request and its answer. Any caller has room for a few small ones.
+	callsMemory  = 160 << 20
+	littleMemory = 128 << 10
+	callBytes    = 20 << 10
+
+	// A call counts against a rate once more for each callUnit bytes that can arrive before it is refused.
+	callUnit = 2 << 10
+
+	// refusalWait holds back the answer to a call that is over a rate, so that a
+	// client that retries at once costs little.
+	refusalWait = 200 * time.Millisecond
+
+	// accountsLife is how often a root copies its accounts when no call has done so.
+	accountsLife = 250 * time.Millisecond
+
+	capPath = "/v1/cap"
+)
+
+// admission bounds the calls that a root takes on, whatever they turn out to ask.
+type admission struct {
+	memory                    *limit.Quota
+	anonymous, urgent, others *limit.Budget
+}
+
+func newAdmission() admission {
+	return admission{
+		memory:    limit.NewQuota(callsMemory, littleMemory),
+		anonymous: limit.NewBudget(limit.Rate{PerSecond: 500, Burst: 1000, Together: 3}),
+		urgent:    limit.NewBudget(limit.Rate{PerSecond: 1000, Burst: 2000}),
+		others:    limit.NewBudget(limit.Rate{PerSecond: 6000, Burst: 24_000, Together: 2}),
+	}
+}
+
+type holdKey struct{}
+
+// holdMemory counts more bytes against a call until it ends.
+func holdMemory(ctx context.Context, bytes int) *api.Problem {
+	if ctx.Value(holdKey{}).(*limit.Hold).Grow(bytes) {
+		return nil
+	}
+	return overLimit(ctx, "this root holds too many requests and answers that are not yet through")
+}
+
+// overLimit returns a refusal after refusalWait.
+func overLimit(ctx context.Context, format string, args ...any) *api.Problem {
+	select {
+	case <-time.After(refusalWait):
+	case <-ctx.Done():
+	}
+	return problemf(api.CodeRateLimited, format+"; wait, and try again", args...)
+}
+
+// admitted comes before all else that a root does for a call, forwarding included.
+func (s *server) admitted(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, budget := s.classify(r)
+		hold, size := s.admission.memory.Hold(name), unreadSize(r)
+		defer hold.Release()
+		if !hold.Grow(callBytes + size) {
+			// There is no room to hold this refusal back. New connections are paced instead.
+			w.Header().Set("Connection", "close")
+			writeProblem(w, problemf(api.CodeRateLimited, "too many calls are in progress; wait, and try again"))
+			return
+		}
+		if r.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyWait)) // both protocols have deadlines
+		}
+		if _, taken := budget.Take(name, float64(1+size/callUnit), 0); !taken {
+			writeProblem(w, overLimit(r.Context(), "this root gets too many calls"))
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), holdKey{}, hold)))
+	})
+}
+
+// classify returns the name under which a call is counted, and its budget. It goes
+// by this root's own accounts, which may be stale, so it grants no right.
+func (s *server) classify(r *http.Request) (name string, _ *limit.Budget) {
+	conn := limit.ConnOf(r.Context())
+	account, known := s.recognize(r)
+	if !known {
+		return "address " + conn.Address, s.admission.anonymous
+	}
+	conn.Claim(account.Name)
+	if isUrgent(r.URL.Path) && operators.allow(account.Role) {
+		return "urgent " + account.Name, s.admission.urgent
+	}
+	return "token " + account.Name, s.admission.others
+}
+
+func (s *server) recognize(r *http.Request) (state.Account, bool) {
+	hash, given := tokenHash(r)
+	if !given {
+		return state.Account{}, false
+	}
+	stamp, _ := s.applied.latest()
+	if confirmed, _ := s.confirmed.latest(); confirmed.Revision > stamp.Revision {
+		stamp = confirmed
+	}
+	return findAccount(stamp.Accounts, hash)
+}
+
+// isUrgent reports whether a path is needed to find the leader, lower the cap and
+// follow that, or to end a token. No other call can use up an operator's room for these.
+func isUrgent(path string) bool {
+	switch path {
+	case "/healthz", capPath, "/v1/tokens/revoke":
+		return true
+	}
+	return strings.HasPrefix(path, "/v1/revisions/")
+}
+
+// unreadSize returns about how many bytes a request holds before its body is read.
+func unreadSize(r *http.Request) int {
+	const fieldBytes = 64 // what a header costs beyond its text
+	size := len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + fieldBytes
+		}
+	}
+	if r.ContentLength < 0 {
+		return size + rootd.RequestWindow
+	}
+	return size + int(min(r.ContentLength, rootd.RequestWindow))
+}
+
+// followAccounts lets classify know tokens on a root that does not lead. It runs until the root stops.
+func (s *server) followAccounts() {
+	ctx := s.root.Context()
+	for tick := time.Tick(accountsLife); ctx.Err() == nil; <-tick {
+		_, _ = s.applied.fresh(ctx) // a stuck loop leaves the last copy
+	}
+}

@@ -1,0 +1,165 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+const (
+	// longList is the length, in bytes, from which an operator's hostlist is rewritten
+	// with ranges, so that the history can show it.
+	longList = 200
+
+	// bytesPerName is the length of a hostlist, for each registered node, from which a notice's is rewritten.
+	bytesPerName = 16
+)
+
+// mostNamed is how many nodes one change may name on a cluster of that size.
+// Every root's loop visits them all in one go.
+func mostNamed(nodes int) int { return nodes + state.MostJobs(nodes) }
+
+// hostlistsOf returns the places where a request names nodes.
+func hostlistsOf(r *state.Request) []*string {
+	lists := []*string{&r.Nodes}
+	for i := range r.Jobs {
+		lists = append(lists, &r.Jobs[i].Nodes)
+	}
+	return lists
+}
+
+// countNamed counts repeats too. Its cost follows the length of the lists.
+func countNamed(lists []*string) (named, length int, _ error) {
+	for _, list := range lists {
+		count, err := countNodes(*list)
+		if err != nil {
+			return 0, 0, err
+		}
+		named, length = named+count, length+len(*list)
+		if named > hostlist.MaxNames {
+			return 0, 0, problemf(api.CodeInvalid, "the jobs together name over %d nodes", hostlist.MaxNames)
+		}
+	}
+	return named, length, nil
+}
+
+func countNodes(list string) (int, error) {
+	count, err := hostlist.Count(list)
+	if err != nil {
+		return 0, problemf(api.CodeInvalid, "%v", err)
+	}
+	if count > state.MaxNodes {
+		return 0, problemf(api.CodeInvalid, "the hostlist names %d nodes, and a cluster has at most %d", count, state.MaxNodes)
+	}
+	return count, nil
+}
+
+func expand(list string) ([]string, error) {
+	if _, err := countNodes(list); err != nil {
+		return nil, err
+	}
+	return hostlist.Expand(list)
+}
+
+// shortenLists pays for a request's hostlists, and rewrites those that would cost
+// the roots' loops more than they need. It returns how many nodes they then name.
+func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error) {
+	c, lists := callerOf(ctx), hostlistsOf(r)
+	named, length, err := countNamed(lists)
+	if err != nil || length == 0 {
+		return 0, err
+	}
+	if problem := c.bill.pay(ctx, named); problem != nil {
+		return 0, problem
+	}
+	switch nodes := c.seen.NodeCount; {
+	case r.Kind.IsNotice() && (named > nodes || length > nodes*bytesPerName):
+		err = s.keepRegistered(ctx, lists)
+	case !r.Kind.IsNotice() && length > longList:
+		err = s.inTurn(ctx, func() error { return rewriteWithRanges(&r.Nodes) })
+	}
+	if err != nil {
+		return 0, err
+	}
+	named, _, _ = countNamed(lists) // they were valid before
+	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return named <= mostNamed(nodes) })
+	if err == nil && named > mostNamed(nodes) {
+		err = problemf(api.CodeInvalid, "the request names %d nodes, and on this cluster one change may name %d; send it in parts", named, mostNamed(nodes))
+	}
+	return named, err
+}
+
+func rewriteWithRanges(list *string) error {
+	names, _ := hostlist.Expand(*list) // it has been counted
+	for _, name := range names {
+		if len(name) > wire.MaxName {
+			return problemf(api.CodeInvalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
+		}
+	}
+	if shorter := hostlist.Compress(names); len(shorter) < len(*list) {
+		*list = shorter
+	}
+	return nil
+}
+
+// keepRegistered leaves out repeats and the nodes that the state would skip. A
+// scheduler may have far more nodes than are under this cap.
+func (s *server) keepRegistered(ctx context.Context, lists []*string) error {
+	registered, err := s.registered.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	return s.inTurn(ctx, func() error {
+		isRegistered := registered.set()
+		for _, list := range lists {
+			*list = keepOnly(*list, isRegistered)
+		}
+		return nil
+	})
+}
+
+// keepOnly returns the first name if none is wanted, since an empty list would be invalid.
+func keepOnly(list string, wanted map[string]bool) string {
+	var kept []string
+	first := ""
+	_ = hostlist.Each(list, func(name []byte) { // it has been counted
+		if wanted[string(name)] {
+			kept = append(kept, string(name))
+		} else if first == "" {
+			first = string(name)
+		}
+	})
+	if len(kept) == 0 {
+		return first
+	}
+	return hostlist.Compress(kept)
+}
+
+// registry has at least the nodes that were registered after a change.
+type registry struct {
+	changed uint64
+	set     func() map[string]bool
+}
+
+// captureRegistry reads after a barrier, or a job could miss nodes whose addition was acknowledged before its notice.
+func (s *server) captureRegistry() (registry, error) {
+	last, _ := s.registered.latest()
+	return afterBarrier(s.root.Context(), s, func(r *root.Root) registry {
+		if r.State().Changed == last.changed {
+			return last
+		}
+		names := r.State().NodeNames()
+		return registry{r.State().Changed, sync.OnceValue(func() map[string]bool {
+			set := make(map[string]bool, len(names))
+			for _, name := range names {
+				set[name] = true
+			}
+			return set
+		})}
+	})
+}
