@@ -41,7 +41,7 @@ type Analysis struct {
 type Sample struct {
 	At                         time.Duration
 	Cap, Settings, Draw, Ideal power.Watts // Cap is the last one saved
-	Misplaced                  power.Watts
+	Bounds, Misplaced          power.Watts
 }
 
 // JobScore is one job's share of the energy, in joules.
@@ -122,7 +122,7 @@ func (w *world) sampleSecond(number int, out *Analysis) map[int]*JobScore {
 	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
 	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
 		r.advance(w.sampleTime(k, SamplePeriod))
-		settings := r.addUp(groups)
+		settings, bounds := r.addUp(groups)
 		var all totals
 		for g := range groups {
 			t := &groups[g]
@@ -136,22 +136,22 @@ func (w *world) sampleSecond(number int, out *Analysis) map[int]*JobScore {
 			}
 		}
 		out.Series[k] = Sample{
-			At: time.Duration(k) * SamplePeriod, Cap: r.cap, Settings: settings,
+			At: time.Duration(k) * SamplePeriod, Cap: r.cap, Settings: settings, Bounds: bounds,
 			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
 		}
 	}
 	return scores
 }
 
-// addUp totals the nodes by job, and returns the sum of their settings.
-func (r *replay) addUp(groups []totals) (settings power.Watts) {
+// addUp totals the nodes by job, and returns the sums of their settings and bounds.
+func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
 	for g := range groups {
 		groups[g] = totals{lowest: math.MaxInt32}
 	}
 	for i := range r.nodes {
 		n := &r.nodes[i]
 		t, draw, ideal, floor := &groups[n.job+1], n.draw(), r.ideal(n), float64(n.floor)
-		settings += power.Watts(n.setting)
+		settings, bounds = settings+power.Watts(n.setting), bounds+power.Watts(n.bound)
 		t.draw, t.ideal, t.misplaced = t.draw+draw, t.ideal+ideal, t.misplaced+positive(ideal-draw)
 		t.drawAbove, t.idealAbove = t.drawAbove+positive(draw-floor), t.idealAbove+positive(ideal-floor)
 		t.highest = max(t.highest, n.setting)
@@ -159,7 +159,7 @@ func (r *replay) addUp(groups []totals) (settings power.Watts) {
 			t.lowest = min(t.lowest, n.setting)
 		}
 	}
-	return settings
+	return settings, bounds
 }
 
 // positive is max(x, 0) without a branch.

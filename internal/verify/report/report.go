@@ -37,7 +37,7 @@ var (
 )
 
 var meanings = map[audit.Key]string{
-	audit.Cap:           "Settings and leases fit the cap at every instant",
+	audit.Cap:           "Settings, bounds and leases fit the cap at every instant",
 	audit.FloorOnCutoff: "A cut-off node is at its floor within 3 s",
 	audit.CapChange:     "Saved changes last, and a lowering takes at most 5 s",
 	audit.OneEnclave:    "A node draws from one enclave at a time",

@@ -6,10 +6,12 @@ const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 /** @type {{series: number[][], marks: import("../../operator/web/plot/plot.js").Mark[]}} */
 const run = JSON.parse(part("data").textContent);
-const [times, draw, ideal, settings, cap, misplaced] = run.series;
+const [times, draw, ideal, settings, bounds, cap, misplaced] = run.series;
 const stranded = ideal.map((w, i) => Math.max(w - draw[i], 0));
 
-powerPlot(part("power"), { lines: ["draw", "ideal", "settings", "cap"], height: 340, marks: run.marks }).setData([times, draw, ideal, settings, cap]);
+// On devices that settle at once, the bounds are the settings.
+const lines = bounds.some((w, i) => w !== settings[i]) ? { draw, ideal, settings, bounds, cap } : { draw, ideal, settings, cap };
+powerPlot(part("power"), { lines: Object.keys(lines), height: 340, marks: run.marks }).setData([times, ...Object.values(lines)]);
 powerPlot(part("loss"), { lines: ["misplaced", "stranded"], height: 200, marks: run.marks }).setData([times, misplaced, stranded]);
 
 const jobs = /** @type {HTMLTableElement} */ (part("jobs"));

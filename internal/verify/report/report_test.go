@@ -42,8 +42,7 @@ jobs:
 	return r
 }
 
-func TestReportShowsABrokenRunInABrowser(t *testing.T) {
-	r := halfServed(t)
+func open(t *testing.T, r *record.Record) *browsertest.Tab {
 	verdict, err := audit.Judge(r)
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +51,11 @@ func TestReportShowsABrokenRunInABrowser(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tab := browsertest.Open(t, "file://"+path)
+	return browsertest.Open(t, "file://"+path)
+}
+
+func TestReportShowsABrokenRunInABrowser(t *testing.T) {
+	tab := open(t, halfServed(t))
 	tab.See("#verdict", "the run broke reuse")
 	tab.See("#promises", "broken")
 	tab.See("#events", "pause root:2")
@@ -74,12 +77,25 @@ func TestReportShowsABrokenRunInABrowser(t *testing.T) {
 	tab.See("#jobs tbody tr", "modest")
 }
 
+func TestReportShowsBoundsThatHaveNotSettled(t *testing.T) {
+	r := halfServed(t)
+	r.Scenario.Machine.Device.Settle = 2 * time.Second
+	for _, rows := range r.Settings.Rows {
+		rows[len(rows)-1].Cap = 1500
+	}
+	tab := open(t, r)
+	tab.See("#power .u-legend", "192.0 kW") // the last settings
+	tab.See("#power .u-legend", "Bounds")
+	tab.See("#power .u-legend", "256.0 kW")
+	tab.See("main", "bounds have 2s more")
+}
+
 func TestThinningKeepsSingleBadSamples(t *testing.T) {
 	series := make([]audit.Sample, 180_001)
 	for i := range series {
-		series[i] = audit.Sample{At: time.Duration(i) * audit.SamplePeriod, Cap: 1000, Settings: 1000}
+		series[i] = audit.Sample{At: time.Duration(i) * audit.SamplePeriod, Cap: 1000, Bounds: 1000}
 	}
-	series[77_777].Settings++
+	series[77_777].Bounds++
 	series[77_778].Misplaced++
 	kept := thin(series)
 	if len(kept) > maxSamples || !slices.Contains(kept, series[77_777]) || !slices.Contains(kept, series[77_778]) {

@@ -8,11 +8,16 @@ import (
 	"fmt"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/verify/audit"
 )
+
+// boundsWithin is how long the bounds may take to follow a lowering. The promise adds the
+// cluster's longest settle, which may be that of a device on another machine.
+const boundsWithin = audit.LowerWithin + datasheet.MaxSettle
 
 // Watcher takes one look after another at a set of devices.
 type Watcher struct {
@@ -30,6 +35,7 @@ type Look struct {
 	Nodes    int         `json:"nodes"`
 	AtFloor  int         `json:"at_floor"`
 	Settings power.Watts `json:"settings_w"`
+	Bounds   power.Watts `json:"bounds_w"`
 	Cap      power.Watts `json:"cap_w"` // as last heard
 	// Unjudged says why the settings could not be compared with the cap.
 	Unjudged   string      `json:"unjudged,omitempty"`
@@ -46,7 +52,14 @@ type Violation struct {
 func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	before, errBefore := w.hear(ctx)
 	start := w.Now()
-	overdue := start.Sub(w.since) > audit.LowerWithin
+	// limit is the cap in force, for a sum that has some time to follow a lowering.
+	age := start.Sub(w.since)
+	limit := func(within time.Duration) power.Watts {
+		if age > within {
+			return power.Watts(before.CapW) // whatever the roots say is enforced
+		}
+		return power.Watts(max(before.CapW, before.EnforcedW))
+	}
 	first, err := w.Devices()
 	if err != nil {
 		return Look{}, err
@@ -56,24 +69,22 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 		return Look{}, err
 	}
 	look := Look{Time: start, Nodes: len(second)}
-	least := leastSum(first, second, w.Now().Sub(start))
+	settings, bounds := leastSums(first, second, w.Now().Sub(start))
 	look.checkDevices(second)
 	after, err := before, errBefore
 	if err == nil {
 		after, err = w.hear(ctx)
 	}
 	look.Cap = power.Watts(w.cap.CapW)
-	limit := power.Watts(max(before.CapW, before.EnforcedW))
-	if overdue {
-		limit = look.Cap // whatever the roots say is enforced
-	}
 	switch {
 	case err != nil:
 		look.Unjudged = "the cap is not known: " + err.Error()
 	case after.Revision != before.Revision:
 		look.Unjudged = "a change was saved during the look"
-	case least > limit:
-		look.broke(audit.Cap, "the settings sum to at least %v, over the cap in force of %v", least, limit)
+	case settings > limit(audit.LowerWithin):
+		look.broke(audit.Cap, "the settings sum to at least %v, over the cap in force of %v", settings, limit(audit.LowerWithin))
+	case bounds > limit(boundsWithin):
+		look.broke(audit.Cap, "the bounds sum to at least %v, over the cap in force of %v", bounds, limit(boundsWithin))
 	}
 	return look, nil
 }
@@ -90,28 +101,32 @@ func (w *Watcher) hear(ctx context.Context) (api.Cap, error) {
 	return heard, err
 }
 
-// leastSum is a sum that the settings are sure to have reached between two
-// passes. One pass could count the same watts on a node before they left it and
+// leastSums are sums that the settings and the bounds are sure to have reached between
+// two passes. One pass could count the same watts on a node before they left it and
 // on another after they arrived.
-func leastSum(first, second []hardware.State, took time.Duration) (sum power.Watts) {
+func leastSums(first, second []hardware.State, took time.Duration) (settings, bounds power.Watts) {
 	earlier := make(map[string]hardware.State, len(first))
 	for _, s := range first {
 		earlier[s.Node] = s
 	}
 	for _, now := range second {
 		was := earlier[now.Node]
+		least := min(was.Floor, now.Floor) // unseen, it may have been at its floor
 		if now.Serial-was.Serial <= 1 && was.LeftUS > took.Microseconds() {
-			sum += min(was.Setting, now.Setting)
-		} else { // unseen, it may have been at its floor
-			sum += min(was.Floor, now.Floor)
+			least = min(was.Setting, now.Setting)
 		}
+		settings += least
+		if was.BoundLeftUS > took.Microseconds() {
+			least = max(least, was.Bound)
+		}
+		bounds += least
 	}
-	return sum
+	return settings, bounds
 }
 
 func (l *Look) checkDevices(states []hardware.State) {
 	for _, s := range states {
-		l.Settings += s.Setting
+		l.Settings, l.Bounds = l.Settings+s.Setting, l.Bounds+s.Bound
 		switch left := time.Duration(s.LeftUS) * time.Microsecond; {
 		case s.Setting == s.Floor:
 			l.AtFloor++

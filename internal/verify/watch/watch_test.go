@@ -14,7 +14,7 @@ import (
 )
 
 func device(node string, setting power.Watts, serial uint64) hardware.State {
-	return hardware.State{Node: node, Setting: setting, Cap: setting, Floor: 1200, LeftUS: 2_000_000, Serial: serial}
+	return hardware.State{Node: node, Setting: setting, Bound: setting, Cap: setting, Floor: 1200, LeftUS: 2_000_000, Serial: serial}
 }
 
 func TestWatch(t *testing.T) {
@@ -22,6 +22,11 @@ func TestWatch(t *testing.T) {
 	steady := func(a hardware.State) [2]pass { return [2]pass{{a, device("b", 2000, 1)}, {a, device("b", 2000, 1)}} }
 	long := device("a", 2000, 1)
 	long.LeftUS = 3_000_001
+	settling := func(bound power.Watts, leftUS int64) [2]pass {
+		a := device("a", 1500, 1)
+		a.Bound, a.BoundLeftUS = bound, leftUS
+		return steady(a)
+	}
 	enforced, lowering := api.Cap{CapW: 4000, EnforcedW: 4000}, api.Cap{CapW: 3999, EnforcedW: 4000}
 	for name, c := range map[string]struct {
 		passes  [2]pass
@@ -29,14 +34,19 @@ func TestWatch(t *testing.T) {
 		seconds int
 		exit    int
 	}{
-		"at the cap":       {steady(device("a", 2000, 1)), enforced, 1, 0},
-		"a watt over":      {steady(device("a", 2001, 1)), enforced, 1, 1},
-		"under the floor":  {steady(device("a", 1199, 1)), enforced, 1, 1},
-		"a long lease":     {steady(long), enforced, 1, 1},
-		"a fresh lowering": {steady(device("a", 2000, 1)), lowering, 5, 0},
-		"a late lowering":  {steady(device("a", 2000, 1)), lowering, 6, 1},
-		"silent roots":     {steady(device("a", 2000, 1)), api.Cap{}, 1, 2},
-		"watts seen twice": {[2]pass{{device("a", 2800, 1), device("b", 2800, 2)}, {device("a", 1200, 2), device("b", 2800, 2)}}, enforced, 1, 0},
+		"at the cap":                        {steady(device("a", 2000, 1)), enforced, 1, 0},
+		"a watt over":                       {steady(device("a", 2001, 1)), enforced, 1, 1},
+		"under the floor":                   {steady(device("a", 1199, 1)), enforced, 1, 1},
+		"a long lease":                      {steady(long), enforced, 1, 1},
+		"a fresh lowering":                  {steady(device("a", 2000, 1)), lowering, 5, 0},
+		"a late lowering":                   {steady(device("a", 2000, 1)), lowering, 6, 1},
+		"bounds at the cap":                 {settling(2000, 1000), enforced, 1, 0},
+		"bounds a watt over":                {settling(2001, 1000), enforced, 1, 1},
+		"a bound that may have just fallen": {settling(2001, 0), enforced, 1, 0},
+		"bounds after a lowering":           {settling(2000, 1000), lowering, 7, 0},
+		"bounds late after a lowering":      {settling(2000, 1000), lowering, 8, 1},
+		"silent roots":                      {steady(device("a", 2000, 1)), api.Cap{}, 1, 2},
+		"watts seen twice":                  {[2]pass{{device("a", 2800, 1), device("b", 2800, 2)}, {device("a", 1200, 2), device("b", 2800, 2)}}, enforced, 1, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			reads := 0

@@ -16,6 +16,7 @@ const LINES = {
   cap: { label: "Cap", colour: "--ink", width: 2, steps: true },
   enforced: { label: "Enforced", colour: "--red", width: 2, style: "dotted", steps: true },
   settings: { label: "Settings", colour: "--orange", width: 1.5, style: "dashed" },
+  bounds: { label: "Bounds", colour: "--green", width: 1 },
   draw: { label: "Draw", colour: "--blue", width: 1.5, area: true },
   ideal: { label: "Ideal", colour: "--purple", width: 1.5, style: "dotted" },
   misplaced: { label: "Misplaced", colour: "--red", width: 1.25, area: true },
