@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/cli"
-	"wattlease/internal/node/hardware"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/part"
 	"wattlease/internal/verify/record"

@@ -177,7 +177,7 @@ func Demo(cores int, length time.Duration) (*scenario.Scenario, error) {
 		return nil, fmt.Errorf("the day must take from %v to %v, not %v", time.Second, maxDuration, length)
 	}
 	nodes := min(max(cores*nodesPerCore, fewestNodes), halcyon.nodes, int(maxNodeHours/length.Hours()))
-	at := func(percent time.Duration) time.Duration { return (length * percent / 100).Truncate(ms) }
+	at := func(percent int) time.Duration { return (length * time.Duration(percent) / 100).Truncate(ms) }
 	machine := size{nodes: nodes, enclaveSize: min(nodes/5, 160), roots: 3, managers: 2 + nodes/1000, nodesPerProcess: 32}
 	return day{machine, length, "ideal", func(g *generator) {
 		g.tidyDay()

@@ -9,7 +9,7 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-// MixedDevices, where a device is asked for, stands for a machine with three types of node.
+// MixedDevices may be given in place of a device, for a machine with three types of node.
 const MixedDevices = "mixed"
 
 // mixedTypes have their shares of a machine in fifteenths. The small nodes are slow to cap.
