@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,16 +20,22 @@ import (
 
 func main() {
 	var args struct {
-		Path string `arg:"" type:"path" help:"A scenario, or the directory of a run's record to show that run too."`
+		Path         string `arg:"" type:"path" help:"A scenario, or the directory of a run's record to show that run too."`
+		NoPriorities bool   `help:"Make every job of the scenario normal."`
 	}
 	command := kong.Parse(&args, kong.Description("Scores models of other power controllers, each at its best tuning."))
-	command.FatalIfErrorf(compare(args.Path))
+	command.FatalIfErrorf(compare(args.Path, args.NoPriorities))
 }
 
-func compare(path string) error {
+func compare(path string, noPriorities bool) error {
 	s, run, err := load(path)
 	if err != nil {
 		return err
+	}
+	if noPriorities && run != nil {
+		return errors.New("that run had its priorities; give a scenario, or leave out --no-priorities")
+	} else if noPriorities {
+		s = baseline.WithoutPriorities(s)
 	}
 	results := make([]baseline.Result, len(baseline.Controllers))
 	var all errgroup.Group

@@ -2,15 +2,10 @@
 package device
 
 import (
-	"time"
-
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
-
-// SensorPeriod is how often a sensor is refreshed.
-const SensorPeriod = 50 * time.Millisecond
 
 // Setting is what a device holds. It is written atomically.
 type Setting struct {

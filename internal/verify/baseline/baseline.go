@@ -1,9 +1,11 @@
 // Package baseline models the controllers that wattlease is compared with. They
-// follow the style of published ones and are not replicas. Every doubt goes in
-// their favour: they have no network, no faults, and writes that land at once.
+// follow the style of published ones and are not replicas. They drive the same devices as
+// wattlease, and raise a node only into watts that have settled. Every other doubt goes in
+// their favour: they have no network and no faults, and a poll always finds a fresh sample.
 package baseline
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -32,10 +34,17 @@ var Controllers = []Controller{
 
 // Tuning is how a poller guesses a node's want from its sensor.
 type Tuning struct {
-	Margin power.Watts // above the draw of a node that is not throttled
-	Raise  power.Watts // above the draw of one that is
-	Peak   bool        // heed every reading since the last poll, not just the newest
+	Margin float64 // of its range, above the draw of a node that is not throttled
+	Raise  float64 // of its range, above the setting of one that is
+	Memory int     // it heeds the highest reading of this many polls' time; 0 for the newest alone
 }
+
+// The values that Best tries.
+var (
+	margins  = []float64{0, 0.01, 0.025, 0.08, 0.2}
+	raises   = []float64{0.1, 0.3, 1}
+	memories = []int{0, 1, 2, 4, 8}
+)
 
 // Result is how a controller did with one tuning.
 type Result struct {
@@ -43,31 +52,44 @@ type Result struct {
 	audit.Scores
 }
 
-// Best tries a grid of tunings on the scenario itself, and returns the one that
-// misplaces the least. No real controller could be tuned with such hindsight.
-func (c Controller) Best(s *scenario.Scenario) (Result, error) {
-	var best Result
-	for i, tuning := range c.tunings(&s.Machine) {
-		scored, err := audit.Score(c.Play(s, tuning))
-		if err != nil {
-			return best, err
+// Best tunes a controller on the scenario itself, one value at a time, until no change of one
+// misplaces less. No real controller could be tuned with such hindsight.
+func (c Controller) Best(s *scenario.Scenario) (best Result, err error) {
+	tried := map[Tuning]bool{}
+	try := func(tuning Tuning) {
+		if tried[tuning] || err != nil {
+			return
 		}
-		if i == 0 || scored.Scores.MisplacedPct < best.MisplacedPct {
+		var scored *audit.Analysis
+		scored, err = audit.Score(c.Play(s, tuning))
+		if err == nil && (len(tried) == 0 || scored.Scores.MisplacedPct < best.MisplacedPct) {
 			best = Result{tuning, scored.Scores}
 		}
+		tried[tuning] = true
 	}
-	return best, nil
-}
-
-func (c Controller) tunings(m *scenario.Machine) []Tuning {
-	if c.Poll == 0 {
-		return []Tuning{{}}
-	}
-	var all []Tuning
-	for _, margin := range []power.Watts{0, 50, 150, 400} {
-		for _, raise := range []power.Watts{200, 600, m.Max} {
-			all = append(all, Tuning{margin, raise, false}, Tuning{margin, raise, true})
+	try(Tuning{Margin: 0.025, Raise: 0.3})
+	for before := 0; c.Poll > 0 && len(tried) > before; {
+		before = len(tried)
+		for _, memory := range memories {
+			try(Tuning{best.Margin, best.Raise, memory})
+		}
+		for _, margin := range margins {
+			try(Tuning{margin, best.Raise, best.Memory})
+		}
+		for _, raise := range raises {
+			try(Tuning{best.Margin, raise, best.Memory})
 		}
 	}
-	return all
+	return best, err
+}
+
+// WithoutPriorities returns the scenario with every job normal, which is the fair ground
+// for a controller that knows no priorities.
+func WithoutPriorities(s *scenario.Scenario) *scenario.Scenario {
+	plain := *s
+	plain.Jobs = slices.Clone(s.Jobs)
+	for i := range plain.Jobs {
+		plain.Jobs[i].Priority = power.Normal
+	}
+	return &plain
 }

@@ -4,7 +4,9 @@ import (
 	"math"
 	"testing"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -44,4 +46,56 @@ func TestControllers(t *testing.T) {
 	if worse > 0.2 {
 		t.Errorf("on steady demand the best poller still misplaces %.2f%%", worse)
 	}
+}
+
+// Both jobs want all that they can get in turn, so every watt changes hands again and again.
+const swinging = `
+duration: 20s
+machine:
+  nodes: 128
+  cap: 200kW
+  enclave_size: 64
+  device: inband
+  types: [{name: cpu, nodes: "n[0033-0064,0097-0128]", min: 300W, max: 900W, idle: 300W, device: {write: 300ms, settle: 2s}}]
+jobs:
+  - {id: a, nodes: "n[0001-0064]", power: [[0s, 3100], [4s, 300]], period: 7s, priority: high}
+  - {id: b, nodes: "n[0065-0128]", power: [[0s, 300], [3s, 3100]], period: 7s}
+`
+
+func TestNoNodeIsRaisedIntoWattsThatHaveNotSettled(t *testing.T) {
+	s, err := scenario.Parse([]byte(swinging))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range Controllers[1:] {
+		played, raises := c.Play(s, Tuning{Margin: 0.025, Raise: 1}), 0
+		for _, rows := range played.Settings.Rows {
+			for i := 1; i < len(rows); i++ {
+				if rows[i].Cap <= rows[i-1].Cap {
+					continue
+				}
+				raises++
+				if total := bounds(played, rows[i].TimeUS); total > s.Machine.Cap {
+					t.Fatalf("%s: the bounds sum to %v at %d us", c.Name, total, rows[i].TimeUS)
+				}
+			}
+		}
+		if raises < s.Machine.Nodes {
+			t.Errorf("%s raised only %d times", c.Name, raises)
+		}
+	}
+}
+
+func bounds(r *record.Record, us int64) (total power.Watts) {
+	for node, rows := range r.Settings.Rows {
+		var bound int32
+		for i, row := range rows {
+			settled := i+1 < len(rows) && rows[i+1].TimeUS+r.Scenario.Machine.Sheet(node+1).Settle.Microseconds() <= us
+			if row.TimeUS <= us && !settled {
+				bound = max(bound, row.Cap)
+			}
+		}
+		total += power.Watts(bound)
+	}
+	return total
 }

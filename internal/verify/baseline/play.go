@@ -1,22 +1,19 @@
 package baseline
 
 import (
-	"math"
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/node/device"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
-// node is all that a controller knows of one.
-type node struct {
-	floor, setting, want power.Watts
-	class                power.Priority
-	next                 power.Watts // the setting being worked out
-}
+// splitPoll is how often an equal split looks for a new cap or floor.
+const splitPoll = 50 * time.Millisecond
 
 // play is a controller's run through a scenario.
 type play struct {
@@ -31,117 +28,157 @@ type play struct {
 	groups  [][]node      // that each divide their own budget
 	budgets []power.Watts // of the groups
 	stale   bool          // a request has changed what there is to divide
+	behind  bool          // some node has not been asked for its target
 }
 
 // Play runs a controller through a scenario, and returns its settings and requests.
 func (c Controller) Play(s *scenario.Scenario, tuning Tuning) *record.Record {
-	m := &s.Machine
-	p := &play{
-		Controller: c, Tuning: tuning, Record: record.New(s), machine: m,
-		traces: s.Traces(1, m.Nodes), events: s.Events, cap: m.Cap, nodes: make([]node, m.Nodes),
+	p := newPlay(c, s, tuning)
+	period := cmp.Or(c.Poll, splitPoll)
+	first, retries := p.timing(period)
+	for since := time.Duration(0); first+since < s.Duration; since += period {
+		now := clock.Time(first + since)
+		p.takeRequests(first + since)
+		p.poll(now, c.Rebalance == 0 || since%c.Rebalance == 0)
+		for _, retry := range retries {
+			p.senseUntil(now, retry)
+			p.write(now.Add(retry))
+		}
+		p.senseUntil(now, period)
 	}
+	for i := range p.nodes {
+		p.nodes[i].advance(clock.Time(s.Duration))
+	}
+	return p.Record
+}
+
+func newPlay(c Controller, s *scenario.Scenario, tuning Tuning) *play {
+	m := &s.Machine
+	p := &play{Controller: c, Tuning: tuning, Record: record.New(s), machine: m, traces: s.Traces(1, m.Nodes), events: s.Events, cap: m.Cap}
 	p.Run.EndUS = s.Duration.Microseconds()
 	p.Settings.EnclaveIndex("")
-	for i := range p.nodes {
-		p.nodes[i].floor = m.Min
+	for i := range p.traces {
+		p.nodes = append(p.nodes, newNode(i+1, m.Sheet(i+1), &p.traces[i], &p.Settings.Rows[i]))
 	}
 	p.groups = [][]node{p.nodes}
 	if c.Rebalance > 0 {
 		p.groups = slices.Collect(slices.Chunk(p.nodes, m.EnclaveSize))
 	}
 	p.budgets = make([]power.Watts, len(p.groups))
-	p.splitEqually(0)
-	for now := time.Duration(0); now < s.Duration; now += device.SensorPeriod {
-		p.takeRequests(now)
-		p.step(now)
+	divide(p.nodes, p.cap) // no node wants anything yet, so all is spare
+	for i := range p.nodes {
+		p.nodes[i].start()
 	}
-	return p.Record
+	return p
 }
 
-func (p *play) step(now time.Duration) {
-	if p.Poll == 0 {
-		if p.stale {
-			p.splitEqually(now)
-		}
+// timing returns the time of the first poll, which comes with the first reading that shows the
+// jobs, and the times after each poll at which cuts have settled and raises are worth trying.
+func (p *play) timing(period time.Duration) (first time.Duration, retries []time.Duration) {
+	first = p.Scenario.Duration
+	times := map[time.Duration]bool{0: true}
+	for i := range p.nodes {
+		n := &p.nodes[i]
+		first, times[n.freeing()%period] = min(first, max(n.sheet.Sample, n.sheet.Window)), true
+	}
+	return first, slices.Sorted(maps.Keys(times))
+}
+
+// poll sets every node's target.
+func (p *play) poll(now clock.Time, rebalance bool) {
+	if p.Poll == 0 && !p.stale {
 		return
 	}
-	// The first poll comes with the first reading that shows the jobs.
-	since := now - device.SensorPeriod
-	polls := since >= 0 && since%p.Poll == 0
-	if polls || p.Peak {
-		p.sense(now)
+	if p.Poll > 0 {
+		p.learnWants(now)
 	}
-	if !polls {
-		return
-	}
-	if p.stale || p.Rebalance == 0 || since%p.Rebalance == 0 {
-		divide(p.nodes, p.cap, p.machine.Max)
+	if p.stale || rebalance {
+		divide(p.nodes, p.cap)
 		for g, group := range p.groups {
-			p.budgets[g] = sum(group, func(n *node) power.Watts { return n.next })
+			p.budgets[g] = sum(group, func(n *node) power.Watts { return n.target })
 		}
 	} else {
 		for g, group := range p.groups {
-			divide(group, p.budgets[g], p.machine.Max)
+			divide(group, p.budgets[g])
 		}
 	}
-	p.write(now)
+	p.stale, p.behind = false, true
 }
 
-func (p *play) splitEqually(now time.Duration) {
-	divide(p.nodes, p.cap, p.machine.Max) // no node wants anything, so all is spare
-	p.write(now)
-}
-
-// sense is the only use of demand, and keeps of it just what a sensor gives. The
-// priority is what the job's start notice said.
-func (p *play) sense(now time.Duration) {
-	for i := range p.nodes {
-		n, span := &p.nodes[i], p.traces[i].Span(now)
-		draw, throttled := min(span.Demand, n.setting), span.Demand > n.setting
-		want := draw + p.Margin
-		if throttled {
-			want = draw + p.Raise
-		}
-		if n.want, n.class = max(n.want, min(want, p.machine.Max)), power.Normal; p.Priorities && span.Job >= 0 {
-			n.class = p.Scenario.Jobs[span.Job].Class()
-		}
-	}
-}
-
-func (p *play) write(now time.Duration) {
+// learnWants takes each node's priority from its job's start notice.
+func (p *play) learnWants(now clock.Time) {
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		if n.next != n.setting {
-			row := record.Row{TimeUS: now.Microseconds(), UntilUS: math.MaxInt64, Cap: int32(n.next), Floor: int32(n.floor)}
-			p.Settings.Rows[i] = append(p.Settings.Rows[i], row)
+		n.sense(now, p.Tuning)
+		n.decide(p.Tuning)
+		n.class, n.sensed = power.Normal, 0
+		if job := p.traces[i].Span(time.Duration(now)).Job; p.Priorities && job >= 0 {
+			n.class = p.Scenario.Jobs[job].Class()
 		}
-		n.setting, n.want = n.next, 0
 	}
-	p.stale = false
+}
+
+// senseUntil takes the samples that fall before some time after a poll, if they are heeded.
+func (p *play) senseUntil(poll clock.Time, end time.Duration) {
+	if p.Poll == 0 || p.Memory == 0 {
+		return
+	}
+	for i := range p.nodes {
+		for n := &p.nodes[i]; n.sensed+n.sheet.Sample < end; {
+			n.sensed += n.sheet.Sample
+			n.sense(poll.Add(n.sensed), p.Tuning)
+		}
+	}
+}
+
+// write cuts nodes to their targets, and raises others as far as settled watts go.
+func (p *play) write(now clock.Time) {
+	if !p.behind {
+		return
+	}
+	for i := range p.nodes {
+		n := &p.nodes[i]
+		n.advance(now)
+		n.write(now, min(n.asked, n.target))
+		n.account(now)
+	}
+	p.behind = false
+	for i, afforded := range afford(p.nodes, p.cap) {
+		n := &p.nodes[i]
+		n.write(now, min(afforded.watts, n.target))
+		p.behind = p.behind || n.asked != n.target
+	}
 }
 
 // takeRequests saves each cap and floor that fits. Moves and faults are ignored.
 func (p *play) takeRequests(now time.Duration) {
 	for ; len(p.events) > 0 && p.events[0].At <= now; p.events = p.events[1:] {
-		e, limit := &p.events[0], p.cap
-		if e.Do == scenario.SetCap {
-			limit = e.Cap
-		} else if e.Do != scenario.SetFloor || e.Floor < p.machine.Min || e.Floor > p.machine.Max {
-			continue
-		}
-		floors := sum(p.nodes, func(n *node) power.Watts { return n.floor })
-		for _, number := range e.Nodes {
-			floors += e.Floor - p.nodes[number-1].floor
-		}
-		if floors > limit {
+		e := &p.events[0]
+		if e.Do != scenario.SetCap && e.Do != scenario.SetFloor || !p.fits(e) {
 			continue
 		}
 		for _, number := range e.Nodes {
 			p.nodes[number-1].floor = e.Floor
 		}
-		p.cap, p.stale = limit, true
+		p.cap, p.stale = cmp.Or(e.Cap, p.cap), true
 		q := record.NewRequest(p.machine, e, e.At.Microseconds())
 		q.Outcome, q.SavedUS, q.Revision = scenario.OK, new(q.SentUS), new(uint64(len(p.Requests)+1))
 		p.Requests = append(p.Requests, q)
 	}
+}
+
+func (p *play) fits(e *scenario.Event) bool {
+	floors := sum(p.nodes, func(n *node) power.Watts { return n.floor })
+	for _, number := range e.Nodes {
+		n := &p.nodes[number-1]
+		if e.Floor < n.sheet.Min || e.Floor > n.sheet.Max {
+			return false
+		}
+		floors += e.Floor - n.floor
+	}
+	limit := p.cap
+	if e.Do == scenario.SetCap {
+		limit = e.Cap
+	}
+	return floors <= limit && limit <= p.Scenario.Feed()
 }
