@@ -89,9 +89,6 @@ func (a *Agent) Step() clock.Time {
 	return min(next, a.nextRenewal(now).Add(leeway))
 }
 
-// Tick is Step.
-func (a *Agent) Tick() { a.Step() }
-
 // look reads the device, and returns its clock.
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
