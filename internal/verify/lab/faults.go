@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/process"
+	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -44,7 +45,7 @@ func (r *run) driftedNodes(e *scenario.Event) layout.Set {
 	if e.Do != scenario.Drift {
 		return nil
 	}
-	return r.resolve(slices.DeleteFunc(slices.Clone(e.Target), func(t scenario.Target) bool { return !namesNodes(t) }), nil)
+	return r.targets.Nodes(e.Target)
 }
 
 // leadTime returns how far ahead time zero must be set. A device records each
@@ -71,7 +72,7 @@ func (r *run) setZero(zero clock.Time) error {
 		}
 		drift := newDrift(&e, nodes, zero.Add(e.At))
 		drifts = append(drifts, drift)
-		if line := r.newFault(&e, r.localPart(nodes), nil); len(line.Target) > 0 {
+		if line := r.newLine(player.Fault{Event: &e, Hit: nodes}); len(line.Target) > 0 {
 			line.FromUS, line.ToUS = drift.From.Microseconds(), drift.To.Microseconds()
 			r.note(func(h *history) { h.faults = append(h.faults, line) })
 		}
@@ -91,42 +92,28 @@ func (r *run) localPart(set layout.Set) layout.Set {
 	return r.layout.Where(func(e layout.Endpoint) bool { return set.Has(e) && r.local(e) })
 }
 
-func (r *run) newFault(e *scenario.Event, target, from layout.Set) *record.Fault {
-	m := &r.Scenario.Machine
-	line := &record.Fault{Do: e.Do, ToUS: unlifted, Target: r.layout.Spell(m, target), From: r.layout.Spell(m, from), OneWay: e.OneWay}
-	if e.Do == scenario.Drift {
-		line.Rate = &e.Rate
-	}
-	return line
+// newLine returns the line of this machine's part of a fault.
+func (r *run) newLine(f player.Fault) *record.Fault {
+	f.Hit = r.localPart(f.Hit)
+	line := r.targets.Line(f)
+	line.ToUS = unlifted
+	return &line
 }
 
 // inject makes this machine's part of a fault, records it, and lifts it in time.
 func (r *run) inject(ctx context.Context, e *scenario.Event) error {
-	target := r.resolve(e.Target, nil)
-	if len(target) == 0 {
-		r.tell("%s: skipped, as its target has never been seen", e.Do)
+	f, skipped := r.targets.Aim(e)
+	if skipped != nil {
+		r.tell("%s: skipped, as %v", e.Do, skipped)
 		return nil
 	}
-	var from layout.Set
-	switch {
-	case e.Do == scenario.Kill || e.Do == scenario.Pause:
-		target = r.wholeProcesses(target)
-	case e.Do == scenario.Cut && len(e.From) == 0:
-		from = r.layout.Where(func(e layout.Endpoint) bool { return !target.Has(e) })
-	case e.Do == scenario.Cut:
-		if from = r.resolve(e.From, target); len(from) == 0 {
-			r.tell("cut: skipped, as its other side has never been seen")
-			return nil
-		}
-	}
-	r.countFault(target, 1)
-	mine, began := r.localPart(target), fault.True.Now()
-	lift, err := r.impose(e, target, mine, from, began)
+	mine, began := r.localPart(f.Hit), fault.True.Now()
+	lift, err := r.impose(e, f.Hit, mine, f.Others, began)
 	if err != nil {
 		return err
 	}
 	inEffect := fault.True.Now()
-	line := r.newFault(e, mine, from)
+	line := r.newLine(f)
 	line.FromUS = inEffect.Microseconds()
 	if len(mine) > 0 {
 		r.note(func(h *history) { h.faults = append(h.faults, line) })
@@ -140,7 +127,7 @@ func (r *run) inject(ctx context.Context, e *scenario.Event) error {
 		return nil
 	}
 	r.note(func(*history) { line.ToUS = end.Microseconds() })
-	r.countFault(target, -1)
+	r.targets.Lifted(f)
 	if len(mine) > 0 {
 		defer r.tell("end of %s %s", e.Do, briefly(line.Target))
 	}

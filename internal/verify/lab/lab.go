@@ -20,6 +20,7 @@ import (
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/process"
+	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -63,7 +64,7 @@ type run struct {
 	began   clock.Time // when a lab that rejoins started its processes; else 0
 
 	processes map[layout.Endpoint]*process.Process // by their first endpoint
-	view      view
+	targets   *player.Targets                      // it knows no more of the cluster than any client
 	history   history
 	meter     *meter
 
@@ -78,8 +79,8 @@ type run struct {
 func Run(ctx context.Context, config Config) error {
 	work, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &run{Config: config, layout: layoutOf(&config.Scenario.Machine), record: config.Out, fail: fail}
-	r.view.managers, r.view.faults = map[string]int{}, map[int]int{}
+	r := &run{Config: config, layout: player.Layout(&config.Scenario.Machine), record: config.Out, fail: fail}
+	r.targets = player.NewTargets(&config.Scenario.Machine)
 	scratch, remove, err := newScratch(memoryDir(config.Scenario.Machine.Nodes))
 	if err != nil {
 		return err
@@ -101,10 +102,6 @@ func Run(ctx context.Context, config Config) error {
 		return context.Cause(work)
 	}
 	return err
-}
-
-func layoutOf(m *scenario.Machine) layout.Layout {
-	return layout.Layout{Roots: m.Roots, Managers: m.Managers, Nodes: m.Nodes, NodesPerProcess: m.NodesPerProcess}
 }
 
 // alone runs the whole cluster on this machine's loopback.

@@ -12,6 +12,7 @@ import (
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/verify/lab/child"
+	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -51,16 +52,8 @@ func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Reque
 	answered := nowMicros()
 	r.note(func(h *history) {
 		h.settledUS = max(h.settledUS, answered)
-		switch {
-		case err == nil:
-			line.Outcome, line.SavedUS, line.Revision = scenario.OK, &answered, &saved.Revision
-		case refused(err):
-			line.Outcome, line.AnsweredUS, line.Error = scenario.Refused, &answered, err.Error()
-		default:
-			line.Error = err.Error()
-		}
-		if e.Expect != "" && e.Expect != line.Outcome {
-			h.unexpected = append(h.unexpected, fmt.Sprintf("%s at %v: expected %s, got %s", what, e.At, e.Expect, line.Outcome))
+		if err := answerOf(saved, err, answered).Record(e, line); err != nil {
+			h.unexpected = append(h.unexpected, fmt.Sprint(what, " ", err))
 		}
 	})
 	if err != nil {
@@ -80,6 +73,17 @@ func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Reque
 		outcome = "replaced"
 	}
 	r.tell("%s: saved in %d ms, %s in %d ms", what, (answered-line.SentUS)/1000, outcome, (done-line.SentUS)/1000)
+}
+
+func answerOf(saved api.Saved, err error, atUS int64) player.Answer {
+	switch {
+	case err == nil:
+		return player.Answer{Outcome: scenario.OK, AtUS: atUS, Revision: saved.Revision}
+	case refused(err):
+		return player.Answer{Outcome: scenario.Refused, AtUS: atUS, Error: err.Error()}
+	default:
+		return player.Answer{Outcome: scenario.Unknown, Error: err.Error()}
+	}
 }
 
 // refused reports whether the roots judged a request and said no. A token that

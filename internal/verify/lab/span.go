@@ -22,6 +22,7 @@ import (
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/part"
+	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -59,7 +60,7 @@ func Prepare(ctx context.Context, s *scenario.Scenario, machines Machines, out i
 }
 
 func (m Machines) layout(ctx context.Context, machine *scenario.Machine) (layout.Layout, error) {
-	l := layoutOf(machine)
+	l := player.Layout(machine)
 	l.FirstPort, l.Ports = m.FirstPort, lastPort+1-m.FirstPort
 	if len(m.Hosts) < 2 || m.FirstPort < 1 || l.Ports < 1 {
 		return l, fmt.Errorf("a run that spans machines needs two or more of them, and a --first-port from 1 to %d", lastPort)

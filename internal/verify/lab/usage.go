@@ -94,9 +94,7 @@ func (m *meter) sample(whole bool) {
 		m.usage.RaftMessages = append(m.usage.RaftMessages, peers-m.peers)
 	}
 	m.datagrams, m.peers = datagrams, peers
-	m.view.Lock()
-	leader := m.layout.Endpoint(layout.Root, m.view.leader)
-	m.view.Unlock()
+	leader := m.layout.Endpoint(layout.Root, m.targets.Leader())
 	for e := range layout.Endpoint(m.layout.Roots) {
 		if p := m.processes[e]; p != nil {
 			now := p.Usage()

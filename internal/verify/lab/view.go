@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -17,21 +16,11 @@ const (
 	quickPoll   = 20 * time.Millisecond
 )
 
-// view is what the lab last learned of the cluster. It knows no more than any client.
-type view struct {
-	sync.Mutex
-	leader   int
-	managers map[string]int // by enclave
-	faults   map[int]int    // how many each root is under, on any machine
-}
-
 // status asks for the cluster's state, and remembers who leads.
 func (r *run) status(ctx context.Context) (api.Status, error) {
 	status, err := r.client.Status(ctx)
 	if i := slices.IndexFunc(status.Roots, func(root api.Root) bool { return root.State == api.RootLeader }); i >= 0 {
-		r.view.Lock()
-		defer r.view.Unlock()
-		r.view.leader = status.Roots[i].ID
+		r.targets.SawLeader(status.Roots[i].ID)
 	}
 	return status, err
 }
@@ -39,12 +28,8 @@ func (r *run) status(ctx context.Context) (api.Status, error) {
 // lookUpManagers refreshes who serves each enclave. Without an answer, the last one stands.
 func (r *run) lookUpManagers(ctx context.Context) {
 	enclaves, _ := r.client.Enclaves(ctx)
-	r.view.Lock()
-	defer r.view.Unlock()
 	for _, e := range enclaves {
-		if e.Manager != 0 {
-			r.view.managers[e.Name] = e.Manager
-		}
+		r.targets.SawManager(e.Name, e.Manager)
 	}
 }
 

@@ -13,22 +13,21 @@ import (
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
+	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
-const (
-	joinLimit    = 30 * time.Second
-	requestLimit = 10 * time.Second
-)
+const joinLimit = 30 * time.Second
 
 // Counts is how often each kind of message was sent, and of write made, after time zero.
 type Counts map[string]int
 
-// player plays a scenario, and keeps the record that a lab would.
-type player struct {
+// stage carries out a scenario, and keeps the record that a lab would.
+type stage struct {
 	*world
 	scenario *scenario.Scenario
+	targets  *player.Targets
 	record   *record.Record
 	zero     clock.Time // 0 until every node has joined
 
@@ -53,7 +52,7 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	for _, t := range m.Types {
 		l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
 	}
-	p := &player{world: newWorld(seed, func(*world) layout { return l }), scenario: s, record: record.New(s), names: map[string]*int{}}
+	p := &stage{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
 	defer p.close()
 	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
 		server.costed = true
@@ -80,7 +79,7 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 }
 
 // begin makes this instant time zero.
-func (p *player) begin() {
+func (p *stage) begin() {
 	p.zero = p.now
 	for _, count := range p.names {
 		*count = 0
@@ -92,13 +91,7 @@ func (p *player) begin() {
 	for i, n := range p.nodes {
 		n.device.SetDemand(p.zero, func(at clock.Time) (power.Watts, clock.Time) { return traces[i].DemandAt(p.zero, at) })
 	}
-	for _, job := range p.scenario.Jobs {
-		if !job.Unannounced {
-			nodes := p.scenario.Machine.Hostlist(job.Nodes)
-			p.after(job.Start, func() { p.ask(state.Request{Kind: state.StartJob, Name: job.ID, Nodes: nodes, Priority: job.Priority}) })
-			p.after(job.End, func() { p.ask(state.Request{Kind: state.EndJob, Name: job.ID}) })
-		}
-	}
+	p.scheduleNotices()
 	for _, e := range p.scenario.Events {
 		p.after(e.At, func() {
 			if e.Do.IsRequest() {
@@ -110,47 +103,14 @@ func (p *player) begin() {
 	}
 }
 
-func (p *player) request(e *scenario.Event) {
-	m := &p.scenario.Machine
-	q := p.ask(state.Request{Kind: state.Kind(e.Do), Watts: e.Cap + e.Floor, Nodes: m.Hostlist(e.Nodes), To: e.To})
-	line := len(p.record.Requests)
-	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
-	p.follow(q, line)
-	p.after(min(requestLimit, p.scenario.Duration-e.At), func() {
-		q.dropped = true
-		if got := p.record.Requests[line].Outcome; e.Expect != "" && got != e.Expect {
-			p.fail("expect", "the %s at %v ended %s, not %s", e.Do, e.At, got, e.Expect)
-		}
-	})
-}
-
-// follow notes in the record when a request is saved and when it is done.
-func (p *player) follow(q *request, line int) {
-	switch r := &p.record.Requests[line]; {
-	case !q.answered && q.dropped:
-		return
-	case !q.answered:
-	case q.result.Refusal != nil:
-		r.Outcome, r.AnsweredUS = scenario.Refused, new(q.answeredAt.Microseconds())
-		return
-	default:
-		r.Outcome, r.SavedUS, r.Revision = scenario.OK, new(q.answeredAt.Microseconds()), new(q.result.Revision)
-		if p.log.state.Enforced(q.result.Revision) {
-			r.DoneUS = new(p.now.Microseconds())
-			return
-		}
-	}
-	p.after(time.Millisecond, func() { p.follow(q, line) })
-}
-
-func (p *player) counter(name string) *int {
+func (p *stage) counter(name string) *int {
 	if p.names[name] == nil {
 		p.names[name] = new(int)
 	}
 	return p.names[name]
 }
 
-func (p *player) sent(_, _ *process, m wire.Message) {
+func (p *stage) sent(_, _ *process, m wire.Message) {
 	count := &p.messages[m.Route().Kind]
 	if *count == nil {
 		*count = p.counter(kindName(m))
@@ -158,11 +118,11 @@ func (p *player) sent(_, _ *process, m wire.Message) {
 	**count++
 }
 
-func (p *player) received(_, _ *process, _ wire.Message)  {}
-func (p *player) handled(*process, wire.Message)          {}
-func (p *player) extending(*node, uint64, device.Setting) {}
+func (p *stage) received(_, _ *process, _ wire.Message)  {}
+func (p *stage) handled(*process, wire.Message)          {}
+func (p *stage) extending(*node, uint64, device.Setting) {}
 
-func (p *player) landed(n *node) {
+func (p *stage) landed(n *node) {
 	s, settings := &n.setting, p.record.Settings
 	rows := &settings.Rows[n.number]
 	if last := len(*rows) - 1; last >= 0 && (*rows)[last].At(p.now.Microseconds()) == s.Cap {
@@ -179,7 +139,7 @@ func (p *player) landed(n *node) {
 	})
 }
 
-func (p *player) committed(c state.Command, _ state.Result) {
+func (p *stage) committed(c state.Command, _ state.Result) {
 	if c.Request != nil {
 		*p.counter("log entry of a request")++
 	} else {

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"time"
+
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/player"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+// clientPoll is how often a client looks whether what it waits for has happened.
+const clientPoll = time.Millisecond
+
+// once calls f as soon as ready says so.
+func (p *stage) once(ready func() bool, f func()) {
+	if ready() {
+		f()
+	} else {
+		p.after(clientPoll, func() { p.once(ready, f) })
+	}
+}
+
+func (p *stage) scheduleNotices() {
+	listed, sent := p.log.state.Revision, map[*player.Notice]*request{}
+	through := func(n *player.Notice) bool {
+		return n == nil || p.now >= p.zero.Add(n.Until) || sent[n] != nil && sent[n].answered
+	}
+	send := func(n *player.Notice) {
+		if through(n) {
+			return
+		}
+		q := p.ask(p.notice(n, listed))
+		sent[n] = q
+		p.once(func() bool { return through(n) }, func() {
+			if q.dropped = true; q.result.Refusal != nil {
+				p.fail("expect", "a job notice of %v was refused: %s", n.Due, q.result.Refusal.Message)
+			}
+		})
+	}
+	for _, n := range player.Notices(p.scenario, false) {
+		p.after(n.Due, func() { p.once(func() bool { return through(n.After) }, func() { send(n) }) })
+	}
+}
+
+// notice returns a notice's request. The list of time zero was made at revision listed.
+func (p *stage) notice(n *player.Notice, listed uint64) state.Request {
+	m, job := &p.scenario.Machine, n.Jobs[0]
+	switch n.Kind {
+	case player.Started:
+		return state.Request{Kind: state.StartJob, Name: job.ID, Nodes: m.Hostlist(job.Nodes), Priority: job.Priority}
+	case player.Ended:
+		return state.Request{Kind: state.EndJob, Name: job.ID}
+	}
+	list := state.Request{Kind: state.ReconcileJobs, AsOf: listed}
+	for _, job := range n.Jobs {
+		list.Jobs = append(list.Jobs, state.ListedJob{Name: job.ID, Nodes: m.Hostlist(job.Nodes), Priority: job.Priority})
+	}
+	return list
+}
+
+// request plays one operator: it sends a change, and follows it until it is done.
+func (p *stage) request(e *scenario.Event) {
+	m, line := &p.scenario.Machine, len(p.record.Requests)
+	q := p.ask(state.Request{Kind: state.Kind(e.Do), Watts: e.Cap + e.Floor, Nodes: m.Hostlist(e.Nodes), To: e.To})
+	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
+	givenUp := p.now.Add(min(player.Patience, p.scenario.Duration-e.At))
+	p.once(func() bool { return q.answered || p.now >= givenUp }, func() {
+		q.dropped = true
+		answer := answerTo(q)
+		if err := answer.Record(e, &p.record.Requests[line]); err != nil {
+			p.fail("expect", "the %s %v", e.Do, err)
+		}
+		if answer.Outcome == scenario.OK {
+			done := func() bool { return p.log.state.Enforced(answer.Revision) }
+			p.once(done, func() { p.record.Requests[line].DoneUS = new(p.now.Microseconds()) })
+		}
+	})
+}
+
+func answerTo(q *request) player.Answer {
+	switch at := q.answeredAt.Microseconds(); {
+	case !q.answered:
+		return player.Answer{Outcome: scenario.Unknown}
+	case q.result.Refusal != nil:
+		return player.Answer{Outcome: scenario.Refused, AtUS: at, Error: q.result.Refusal.Message}
+	default:
+		return player.Answer{Outcome: scenario.OK, AtUS: at, Revision: q.result.Revision}
+	}
+}
