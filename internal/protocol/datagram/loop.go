@@ -85,8 +85,9 @@ type Config struct {
 // Loop owns some sockets and the goroutine that serves them.
 type Loop struct {
 	config   Config
-	sockets  []socket  // one for each of config.Addrs, and then those that joined them
-	senders  []senders // for each of config.Addrs
+	addrs    []netip.AddrPort // config.Addrs as they were bound
+	sockets  []socket         // one for each of config.Addrs, and then those that joined them
+	senders  []senders        // for each of config.Addrs
 	poller   *poller
 	handler  Handler
 	counters counters
@@ -140,6 +141,7 @@ func (l *Loop) open() error {
 		if err := l.add(i, addr, false); err != nil {
 			return err
 		}
+		l.addrs = append(l.addrs, l.sockets[i].addr)
 	}
 	for i, s := range l.sockets {
 		if s.buffer < l.config.Buffer {
@@ -164,8 +166,8 @@ func (l *Loop) add(index int, addr netip.AddrPort, join bool) error {
 	return l.poller.watch(s.fd, len(l.sockets)-1, 0)
 }
 
-// Addr returns a socket's address, with the port that it took.
-func (l *Loop) Addr(socket int) netip.AddrPort { return l.sockets[socket].addr }
+// Addr returns a socket's address, with the port that it took. Any goroutine may call it.
+func (l *Loop) Addr(socket int) netip.AddrPort { return l.addrs[socket] }
 
 // Close frees the sockets. It must not be called while Run runs.
 func (l *Loop) Close() {
