@@ -52,7 +52,8 @@ func (p *stage) processesIn(set labLayout.Set) (found []*process) {
 func (p *stage) strike(e *scenario.Event, target *process) (lift func()) {
 	switch e.Do {
 	case scenario.Pause:
-		return target.pause()
+		resume, allow := target.pause(), target.keepFromStarting() // a restart must not end a pause
+		return func() { resume(); allow() }
 	case scenario.Drift:
 		target.setDrift(e.Rate)
 		return func() { target.setDrift(0) }

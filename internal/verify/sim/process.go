@@ -115,6 +115,10 @@ func (p *process) kill() {
 // fault keeps it down.
 func (p *process) down() (restart func()) {
 	p.kill()
+	return p.keepFromStarting()
+}
+
+func (p *process) keepFromStarting() (allow func()) {
 	p.downs++
 	return func() {
 		if p.downs--; p.downs == 0 {

@@ -69,6 +69,22 @@ func TestADrawnScenarioPassesItsAudit(t *testing.T) {
 	}
 }
 
+func TestARestartWaitsForAPauseToEnd(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+duration: 8s
+machine: {nodes: 64, cap: 150kW, enclave_size: 64, roots: 3, managers: 1}
+jobs: [{id: a, nodes: "n[0001-0064]", power: 3kW}]
+events:
+  - {at: 1s, do: pause, target: "manager:all", for: 6s}
+  - {at: 4500ms, do: kill, target: "manager:1", for: 300ms}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	play(t, s)
+}
+
 // The times here are simulated, so they do not depend on the machine.
 func TestABigJobsWattsAreReusedWithoutFloodingTheRoot(t *testing.T) {
 	t.Parallel()
