@@ -1,7 +1,42 @@
 package main
 
+const (
+	comparisonFile = "root/consensus/comparison.go"
+	durabilityFile = "root/consensus/durability.go"
+	lossFile       = "root/consensus/loss.go"
+	recoveryFile   = "root/consensus/recovery.go"
+	replicaFile    = "root/consensus/replica.go"
+)
+
 // consensusRules are those of a replica.
 var consensusRules = []rule{
-	{"a root that restarts waits to be admitted (trap 3)", "root/consensus/replica.go", "r.compareLogs()", "r.compareLogs(); for _, p := range r.peers { if r.node == nil && p.report.Last.Index > 0 { r.admit(r.term, r.last()) } }"},
-	{"a root promises nothing before its disk has synced", "root/consensus/durability.go", "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.keep(promises)"},
+	{"a root whose disk is not vouched for waits to be admitted (trap 3)", recoveryFile, "waited && r.soundness == Vouched && r.lineage != 0", "waited && r.peers[0].lineage|r.peers[1].lineage != 0"},
+	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
+	{"a disk with no mark is not vouched for", "root/consensus/soundness.go", "min(s.Soundness, Unvouched)", "s.Soundness"},
+	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
+	{"a run moves the mark before it promises anything", durabilityFile, "stamped: r.node != nil}", "stamped: r.saved.stamped}"},
+	{"a vouched disk tries the others first", recoveryFile, "waited = r.silence >= missingTicks", "waited = true"},
+	{"a disk stays lost until it has caught up", recoveryFile, "r.term, r.bar = max(r.term, term), bar", "r.term, r.bar, r.soundness = max(r.term, term), bar, max(r.soundness, Unvouched)"},
+	{"a lost disk does not vote before it has caught up", recoveryFile, "r.voter || r.earlyVoter && !", "r.voter || !"},
+	{"an early voter elects no log below the bar", recoveryFile, " && !candidate.before(r.bar)", ""},
+	{"a root does not campaign before it has caught up", "root/consensus/election.go", "return r.voter && !r.stalled()", "return !r.stalled()"},
+	{"an admission waits for its entry's commit", recoveryFile, "p.admitAt != 0 && p.admitAt <= r.applied.Index", "p.admitAt != 0"},
+	{"an admission brings a term", recoveryFile, "r.term, r.bar = max(r.term, term), bar", "r.bar = bar"},
+	{"an admission is for one run", recoveryFile, "m.toRun == r.run && m.hello.Admit.Index > 0", "m.hello.Admit.Index > 0"},
+	{"reports name this run", comparisonFile, " || p.report.Runs[r.config.ID-1] != r.run", ""},
+	{"reports name the same runs", comparisonFile, "p.report.Runs[q.id-1] != q.run", "q == nil"},
+	{"reports count what is committed but not yet saved", recoveryFile, "later(r.saved.last, r.applied)", "r.saved.last"},
+	{"the roots wait when most disks are lost", comparisonFile, "c.whole > r.config.Replicas/2", "c.whole > 0"},
+	{"a lost disk goes on without nobody", comparisonFile, "r.soundness == Lost && len(awaited) < len(r.peers)", "false"},
+	{"a root that knows a cluster creates none", recoveryFile, "if r.lineage == 0 {\n\t\treport.Create", "if true {\n\t\treport.Create"},
+	{"an accepted loss is in every later leader's log", lossFile, "append([]byte{entryProposal}, r.config.LossEntry(acceptance.Terms)...)", "nil"},
+	{"an accepted loss starts a new lineage", lossFile, "r.succeed(r.run^r.lineage, position)", "r.succeed(r.lineage, position)"},
+	{"a root that was not told to create a cluster creates none", "root/rootd/genesis.go", "if s.mayCreate {", "if true {"},
+	{"messages to an earlier run are dropped", replicaFile, " || m.toRun != r.run", ""},
+	{"messages from another run are dropped", replicaFile, " || m.run != p.run", ""},
+	{"a leader forgets a restarted follower's progress", recoveryFile, "if r.leadTerm == 0 {\n\t\treturn", "if true {\n\t\treturn"},
+	{"no vote in the term in which a run starts", replicaFile, " Vote: new(uint64(MaxReplicas + 1)),", ""},
+	{"a candidate saves its term before it counts votes", replicaFile, "raftpb.MsgVoteResp && r.saved.term < r.term", "raftpb.MsgVoteResp && false"},
+	{"a root promises nothing before its disk has synced", durabilityFile, "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.keep(promises)"},
+	{"another cluster's disk is ignored", replicaFile, "if p.foreign {", "if false {"},
 }

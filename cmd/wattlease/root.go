@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/cli"
@@ -28,6 +29,7 @@ func init() {
 type rootFlags struct {
 	ID   int    `help:"This root's place in the cluster file's list, from 1. Required." placeholder:"N"`
 	Data string `help:"This root's data directory. The default is /var/lib/wattlease/root-N." env:"WATTLEASE_DATA" placeholder:"DIR"`
+	Mark string `help:"The file that shows the data directory to be no old copy. The default is roots/mark-N in the cluster's directory." env:"WATTLEASE_MARK" placeholder:"FILE"`
 }
 
 // errNoID is not left to kong, since `restore --dry-run` needs no id, and a bare
@@ -47,7 +49,7 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 		return errNoID
 	}
 	config.ID, config.DataDir, config.Handler = f.ID, f.dataDir(), apiserver.Handler
-	config.Log = newLog()
+	config.Mark, config.Log = f.Mark, newLog()
 	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
 		return err
 	}
@@ -62,13 +64,17 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 type rootCommand struct {
 	clusterFlag
 	rootFlags
-	Create     bool  `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
-	Without    []int `help:"After a power cut, go on without these roots. Give it to one root, for one start." placeholder:"N"`
-	AcceptLoss bool  `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes. Give it to one root, for one start."`
+	Create     bool        `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
+	Without    []int       `help:"If the roots wait because no mark vouches for their disks, go on without these roots. Give it to one root, for one start." placeholder:"N"`
+	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start."`
+	Cap        power.Watts `help:"The cap to go on under after --accept-loss. Without it, every node stays at its floor until 'cap set'." placeholder:"POWER"`
 }
 
 func (c *rootCommand) Run(ctx context.Context) error {
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss})
+	if c.Cap != 0 && !c.AcceptLoss {
+		return errors.New("--cap is only for --accept-loss; `wattlease cap set` changes the cap")
+	}
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss, Cap: c.Cap})
 }
 
 type restoreCommand struct {
@@ -82,7 +88,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil || c.DryRun {
 		return cli.Report(err, c.JSON)
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot})
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot, Cap: c.Cap})
 }
 
 type replaceCommand struct {

@@ -61,18 +61,19 @@ type Health struct {
 
 // The states of a root replica.
 const (
-	RootLeader     = "leader"
-	RootFollower   = "follower"
-	RootRecovering = "recovering" // running, but not caught up
-	RootMissing    = "missing"
-	RootForeign    = "foreign" // its disk holds another cluster
+	RootLeader       = "leader"
+	RootFollower     = "follower"
+	RootRecovering   = "recovering" // running, but not caught up
+	RootMissing      = "missing"
+	RootForeign      = "foreign"       // its disk holds another cluster
+	RootOtherVersion = "other-version" // it runs a version that this root cannot talk to
 )
 
 // Root is one replica, as another sees it.
 type Root struct {
 	ID      int    `json:"id"`
 	Address string `json:"address"`
-	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign"`
+	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign,other-version"`
 	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`

@@ -66,6 +66,8 @@ func (s *server) roots(status consensus.Status) []api.Root {
 		switch {
 		case replica.Phase == consensus.Missing:
 			roots[i].State = api.RootMissing
+		case replica.Phase == consensus.OtherVersion:
+			roots[i].State = api.RootOtherVersion
 		case replica.Phase == consensus.Foreign:
 			roots[i].State = api.RootForeign
 		case replica.Phase == consensus.Trusted && replica.ID == status.Leader:

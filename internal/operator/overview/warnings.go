@@ -75,6 +75,8 @@ func warnOfRoots(w *warnings, around Surroundings) {
 			w.add("root_missing", "root %d at %s is missing: start it, or see `wattlease root replace --help`", r.ID, r.Address)
 		case api.RootForeign:
 			w.add("root_foreign", "root %d holds another cluster's data: see `wattlease root replace --help`", r.ID)
+		case api.RootOtherVersion:
+			w.add("root_other_version", "root %d runs another version of wattlease, and takes no part: upgrade and restart it", r.ID)
 		case api.RootRecovering:
 			w.add("root_recovering", "root %d is catching up, and does not count yet", r.ID)
 		}

@@ -9,8 +9,9 @@ import (
 // Disk does a replica's slow work. Its methods must not block or call the
 // Replica, which has at most one call of each outstanding.
 type Disk interface {
-	// Write stores w, all of it or none. Replica.Written is to be called once it
-	// is synced, and never otherwise: a write that fails is tried again.
+	// Write stores w, all of it or none, and after that sets the mark, if there is
+	// one, to w.Stamps.Latest. Replica.Written is to be called once both are synced,
+	// and never otherwise: a write that fails is tried again.
 	Write(w Write)
 
 	// Encode runs encode, and passes its result to Replica.Encoded.
@@ -23,20 +24,27 @@ type Snapshot struct {
 	Data []byte
 }
 
+// Label is what every write replaces.
+type Label struct {
+	Lineage, Term uint64
+	Soundness     Soundness // at the time of writing
+	Stamps        Stamps
+}
+
 // Write is one change to a disk. Nothing that it points to is changed later.
 type Write struct {
-	Lineage, Term uint64
-	Snapshot      *Snapshot       // if set, replaces the old one and the entries that it covers
-	From          uint64          // entries from this index on are dropped
-	Entries       []*raftpb.Entry // and these take their place
+	Label
+	Snapshot *Snapshot       // if set, replaces the old one and the entries that it covers
+	From     uint64          // entries from this index on are dropped
+	Entries  []*raftpb.Entry // and these take their place
 }
 
 // Stored is what a disk holds. The zero value is an empty disk, and a copy is
 // that disk as it was then.
 type Stored struct {
-	Lineage, Term uint64
-	Snapshot      Snapshot
-	Entries       []*raftpb.Entry // from the snapshot on
+	Label
+	Snapshot Snapshot
+	Entries  []*raftpb.Entry // from the snapshot on
 }
 
 // After returns what the disk holds once w is stored.
@@ -46,5 +54,5 @@ func (s Stored) After(w Write) Stored {
 		kept = kept[min(uint64(len(kept)), w.Snapshot.Index-s.Snapshot.Index):]
 		s.Snapshot = *w.Snapshot
 	}
-	return Stored{w.Lineage, w.Term, s.Snapshot, slices.Concat(kept, w.Entries)}
+	return Stored{w.Label, s.Snapshot, slices.Concat(kept, w.Entries)}
 }

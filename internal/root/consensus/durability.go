@@ -35,12 +35,21 @@ type durability struct {
 	writing       bool
 	writeTicks    int
 	writePromises []Message
+	writeLast     Position // the end of the log that it leaves
 
-	savedTerm uint64
+	saved saved
 
 	encoding Position // of the snapshot being encoded, or zero
 	growth   int      // of the log since the last snapshot
 	spread   float64  // keeps the replicas from all taking their snapshots at once
+}
+
+// saved describes the disk as of the last write that was synced.
+type saved struct {
+	lineage, term uint64
+	soundness     Soundness
+	last          Position
+	stamped       bool // this run has written it
 }
 
 func (r *Replica) load(stored Stored, disk Disk) {
@@ -49,8 +58,9 @@ func (r *Replica) load(stored Stored, disk Disk) {
 	r.resetLog(stored.Snapshot)
 	must(r.log.Append(stored.Entries))
 	r.disk, r.spread = disk, r.config.Rand.Float64()
-	r.write = Write{Lineage: r.lineage, Term: r.term}
-	r.savedTerm, r.unsavedFrom = r.term, r.last().Index+1
+	r.soundness, r.unsavedFrom = stored.soundness(r.config.Mark), r.last().Index+1
+	r.saved = saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.last()}
+	r.write.Stamps.Latest = r.config.Mark
 }
 
 func (r *Replica) resetLog(snapshot Snapshot) {
@@ -101,8 +111,13 @@ func (r *Replica) append(m *raftpb.Message) {
 			promise = r.address(p) // now, as the peer may have another run by then
 		}
 		promise.raft = response
-		r.promises = append(r.promises[max(0, len(r.promises)-maxPromises+1):], promise)
+		r.promise(promise)
 	}
+}
+
+// promise holds a message back until all that is now in memory is saved.
+func (r *Replica) promise(m Message) {
+	r.promises = append(r.promises[max(0, len(r.promises)-maxPromises+1):], m)
 }
 
 // save starts a write of all that is unsaved, unless one is under way.
@@ -110,7 +125,7 @@ func (r *Replica) save() {
 	for !r.writing {
 		promises, last := r.promises, r.last().Index
 		r.promises = nil
-		if r.unsavedSnapshot || r.unsavedFrom <= last || r.write.Term != r.term || r.write.Lineage != r.lineage {
+		if r.unsavedSnapshot || r.unsavedFrom <= last || r.labelIsStale() {
 			r.writing, r.writePromises = true, promises
 			r.startWrite(last)
 			return
@@ -123,8 +138,17 @@ func (r *Replica) save() {
 	}
 }
 
+// labelIsStale also demands one write before a run's first promise. The mark may be
+// a write behind the disk. If the run acknowledged that write's entries as they are,
+// the mark would still vouch for a copy without them.
+func (r *Replica) labelIsStale() bool {
+	current := saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.saved.last, stamped: r.node != nil}
+	return r.saved != current
+}
+
 func (r *Replica) startWrite(last uint64) {
-	r.write = Write{Lineage: r.lineage, Term: r.term, From: r.unsavedFrom}
+	stamps := Stamps{Latest: r.config.Rand.Uint64() | 1, Previous: r.write.Stamps.Latest}
+	r.write, r.writeLast = Write{Label: Label{r.lineage, r.term, r.soundness, stamps}, From: r.unsavedFrom}, r.last()
 	if r.unsavedSnapshot {
 		r.write.Snapshot = new(r.snapshot)
 	}
@@ -139,7 +163,8 @@ func (r *Replica) startWrite(last uint64) {
 
 // Written says that the outstanding Write is synced.
 func (r *Replica) Written() {
-	r.savedTerm = r.write.Term
+	r.greet = r.greet || r.saved.soundness != r.write.Soundness || r.saved.lineage != r.write.Lineage
+	r.saved = saved{lineage: r.write.Lineage, term: r.write.Term, soundness: r.write.Soundness, last: r.writeLast, stamped: true}
 	r.keep(r.writePromises)
 	r.writing, r.writeTicks, r.writePromises = false, 0, nil
 }

@@ -24,7 +24,10 @@ const (
 	missingTicks  = 50 // a replica that is silent for this long is missing
 	stalledTicks  = 50 // a disk that takes this long over a write has stalled
 
-	// Each new term stretches the wait before a campaign, and calm shrinks it again.
+	// admissionTicks is how long a run with a vouched disk waits for the others to admit it.
+	admissionTicks = 15
+
+	// Election back-off: one step up for each new term, one down every 2 s.
 	maxUnrest = 4
 	calmTicks = 100
 
@@ -72,7 +75,7 @@ func (r *Replica) tick() {
 
 func (r *Replica) tickFollower() {
 	r.silence++
-	if r.savedTerm < r.term {
+	if r.saved.term < r.term {
 		return // an election is waiting for this disk, so another would not help
 	}
 	r.waited++
@@ -86,7 +89,7 @@ func (r *Replica) resetElection() {
 	r.waited, r.patience = 0, electionTicks+r.config.Rand.IntN(electionRange+1)
 }
 
-func (r *Replica) mayLead() bool { return !r.last().before(r.bar) && !r.stalled() }
+func (r *Replica) mayLead() bool { return r.voter && !r.stalled() }
 
 // heeds decides whether raft sees a message, and notes what the message shows.
 func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
@@ -112,7 +115,7 @@ func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
 		if loyal && string(m.GetContext()) != handover {
 			return false
 		}
-		return !Position{m.GetLogTerm(), m.GetIndex()}.before(r.bar)
+		return r.mayVoteFor(Position{m.GetLogTerm(), m.GetIndex()})
 	case raftpb.MsgTimeoutNow:
 		return r.mayLead()
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

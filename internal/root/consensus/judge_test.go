@@ -1,19 +1,72 @@
 package consensus_test
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"maps"
+
+	"wattlease/internal/root/consensus"
+)
 
 // judge holds what all the runs of a world have applied.
 type judge struct {
 	states    map[uint64]uint64 // by index, a hash of all that was applied up to it
 	spells    map[uint64]uint64 // by spell, how many of its proposals have been applied
+	spellAt   map[uint64]uint64 // by index, the spell that proposed it
+	leaders   map[uint64]int    // by term
 	newest    uint64            // index
 	proposed  uint64            // proposals are numbered from 1
 	committed uint64            // the highest number applied
 	confirmed int               // barriers
 	restored  int               // snapshots
+
+	mustAcceptLoss bool // nobody may lead before a loss is applied
+	losses         int
 }
 
-func newJudge() judge { return judge{states: map[uint64]uint64{}, spells: map[uint64]uint64{}} }
+func newJudge() judge {
+	return judge{states: map[uint64]uint64{}, spells: map[uint64]uint64{}, spellAt: map[uint64]uint64{}, leaders: map[uint64]int{}}
+}
+
+func (w *world) checkLeader(m consensus.Message) {
+	term, leads := m.LeadersTerm()
+	if !leads {
+		return
+	}
+	if w.hosts[m.From-1].stored.Term < term {
+		w.failf("replica %d leads in term %d, which a restart would let it win again", m.From, term)
+	}
+	if other, known := w.leaders[term]; known && other != m.From {
+		w.failf("replicas %d and %d both lead in term %d", other, m.From, term)
+	}
+	w.leaders[term] = m.From
+}
+
+const lossTerms = 42
+
+// lossEntry has the form of a request, of a spell of its own.
+func lossEntry(terms uint64) []byte { return order.AppendUint64(make([]byte, 16), terms) }
+
+// forgetWhatIsLost drops the changes that no host has applied, after most disks are lost.
+func (w *world) forgetWhatIsLost() {
+	w.newest, w.mustAcceptLoss = 0, true
+	var kept uint64
+	for _, h := range w.hosts {
+		kept = max(kept, h.stored.Snapshot.Index)
+		if h.run != nil {
+			kept = max(kept, h.run.index)
+		}
+	}
+	for index := range w.states {
+		if index <= kept {
+			w.newest = max(w.newest, index)
+			continue
+		}
+		w.spells[w.spellAt[index]]--
+		delete(w.states, index)
+	}
+	maps.DeleteFunc(w.spells, func(spell, _ uint64) bool { return spell > kept })
+	clear(w.leaders)
+}
 
 // machine is a run's consensus.Machine, which checks all that the interface promises.
 type machine struct {
@@ -24,7 +77,7 @@ type machine struct {
 var order = binary.BigEndian
 
 func (r *run) request() {
-	if w := r.host.world; r.spell != 0 {
+	if w := r.host.world; r.spell != 0 && !w.idle {
 		w.proposed++
 		r.count++
 		r.Propose(order.AppendUint64(order.AppendUint64(order.AppendUint64(nil, w.proposed), r.spell), r.count))
@@ -49,6 +102,10 @@ func (r *run) Apply(index uint64, data []byte) {
 	}
 	w.states[index], w.newest, w.committed = r.state, index, max(w.committed, order.Uint64(data))
 	spell, count := order.Uint64(data[8:]), order.Uint64(data[16:])
+	if w.spellAt[index] = spell; spell == 0 && count == lossTerms {
+		w.losses++
+		return
+	}
 	if w.spells[spell]++; w.spells[spell] != count {
 		w.failf("proposal %d of a spell was applied as its number %d", count, w.spells[spell])
 	}
@@ -61,7 +118,7 @@ func (r *run) Snapshot() func() []byte {
 
 func (r *run) Restore(data []byte) error {
 	w, index, state := r.host.world, order.Uint64(data), order.Uint64(data[8:])
-	if index < r.index || w.states[index] != state {
+	if !r.host.unjudged && (index < r.index || w.states[index] != state) {
 		w.failf("replica %d at %d was given a wrong snapshot of %d", r.host.config.ID, r.index, index)
 	}
 	r.index, r.state = index, state
@@ -73,6 +130,9 @@ func (r *run) Lead(index uint64) {
 	w := r.host.world
 	if _, twice := w.spells[index]; twice || r.spell != 0 || r.host.phase().String() != "trusted" {
 		w.failf("replica %d may not lead at %d", r.host.config.ID, index)
+	}
+	if w.mustAcceptLoss && w.losses == 0 {
+		w.failf("replica %d leads without having applied the loss", r.host.config.ID)
 	}
 	w.spells[index], r.spell, r.count = 0, index, 0
 }

@@ -99,9 +99,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 // reach notes how far the log has been applied.
 func (r *Replica) reach(position Position) {
 	r.applied, r.hedgeAt = position, 0
-	if !r.trusted && !position.before(r.bar) {
-		r.trusted, r.greet = true, true
-	}
+	r.checkTrust()
 	for _, p := range r.peers {
 		r.greet = r.greet || p.admitAt == position.Index
 	}
@@ -117,11 +115,10 @@ func (r *Replica) takeOffice() {
 	r.machine.Lead(r.applied.Index)
 }
 
-// found ends a cluster's creation, once every disk has an entry. A disk that was
+// found ends a cluster's creation, once every disk is whole. A disk that was
 // never written would later count as lost, and make one real loss a majority.
 func (r *Replica) found() {
-	everywhere := true
-	r.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { everywhere = everywhere && p.Match > 0 })
+	everywhere := r.compare(r.peers).whole == r.config.Replicas
 	if everywhere && !r.founding {
 		r.founding = true
 		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.run)))

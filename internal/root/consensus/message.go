@@ -29,16 +29,19 @@ type Message struct {
 type hello struct {
 	Runs    [MaxReplicas]uint64 // the run of each replica, as the sender knows it
 	Term    uint64
-	Last    Position // the end of the sender's log
+	Last    Position // the end of the sender's log, as far as it is saved or committed
 	Admit   Position // from a leader: the bar at which the receiver may start
 	Phase   Phase
 	Sought  bool // see Log.Sought
 	Stalled bool // see Member.Stalled
 
-	// The sender's Config, until it is trusted.
+	Soundness  Soundness  // of the sender's disk
+	Succession succession // one that the receiver may join
+
+	// The sender's Config, for as long as it matters.
 	Create     uint64
 	Without    replicaSet
-	AcceptLoss bool
+	Acceptance Acceptance
 }
 
 // Position is a place in a log.

@@ -11,7 +11,12 @@ type peer struct {
 	id      int
 	run     uint64 // of its latest hello; zero before the first
 	report  hello  // that hello
+	lineage uint64 // which came with it
 	foreign bool   // its disk is another cluster's
+
+	otherVersionUntil int  // the tick until which it is shown as OtherVersion
+	invited           bool // its run may join this run's succession
+	spent             bool // any Acceptance that its run has was acted on
 
 	clock clock.Time // the highest reading that it has sent
 	quiet int        // ticks since that reading

@@ -1,29 +1,80 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // recovery is how a run makes good the promises of earlier runs, which its disk
 // may have forgotten: the terms they left behind, and the entries they
 // acknowledged.
 //
 // A run stays out of raft until it is admitted, with a term and a bar: a log
-// position no earlier than any committed entry that its predecessors vouched
-// for. From then on it is an ordinary voter, except that it helps no log that
-// ends before the bar to win an election, its own included. There are two ways in.
+// position no earlier than any committed entry that its predecessors acknowledged.
+// It then follows a leader, and becomes an ordinary voter once its log reaches the
+// bar. There are three ways in.
 //
-// A leader that hears of the run appends an entry, and admits the run at that
-// entry once it is committed. The run took no part, so a majority of the others
-// hold an entry that is younger than the run. Any campaign that a predecessor
-// voted for lacks that entry, and so can no longer win.
-//
-// Or the run hears from every other replica, and takes the highest term and
-// position that any has. A campaign or an append that a predecessor answered is
-// either known to a run that reports, or was over before any of the reports. In
-// the second case what it achieved is on a majority of disks, of which one is good.
+//   - A leader that hears of the run appends an entry, and admits the run at that
+//     entry once it is committed. The run took no part, so a majority of the others
+//     hold an entry that is younger than the run. Any campaign that a predecessor
+//     voted for lacks that entry, and so can no longer win.
+//   - The run compares its log with those of all the others: see comparison.go.
+//   - The run's mark vouches for its disk, which has then forgotten nothing: see
+//     soundness.go.
 type recovery struct {
-	bar     Position
+	bar       Position
+	soundness Soundness // of the disk, once it holds all that is in memory
+
+	voter bool // it votes and campaigns as in plain Raft
+
+	// earlyVoter lets a run that is no voter yet vote for a log that reaches the bar.
+	// It is for the times when there can be no leader to catch up from otherwise.
+	earlyVoter bool
+
 	trusted bool // it has applied the log as far as the bar
 	greet   bool // there is news for the peers
+}
+
+// unknownBar is the bar of a run that has admitted itself. It votes, but does not
+// know how much it has missed until a leader or a comparison tells it.
+var unknownBar = Position{math.MaxUint64, math.MaxUint64}
+
+// advanceRecovery takes whichever steps of a recovery have become possible.
+func (r *Replica) advanceRecovery() {
+	if !r.trusted || r.acceptor() != nil {
+		r.compareLogs()
+	}
+	if r.node != nil && !r.last().before(r.bar) {
+		r.voter, r.soundness = true, Vouched
+	}
+	if !r.voter && r.mustRelyOnDisk() {
+		r.voter = true
+		if r.node == nil {
+			r.admit(r.term, unknownBar)
+		}
+	}
+}
+
+// mustRelyOnDisk reports whether a run with a vouched disk has waited long enough
+// for the others. It tries them first because a mark can be rolled back together
+// with its disk, in an image of the whole machine, and they are not deceived by that.
+//
+// Until the cluster has a lineage, only a comparison shows that all mean to create
+// the same one.
+func (r *Replica) mustRelyOnDisk() bool {
+	waited := r.ticks >= admissionTicks
+	if r.node != nil {
+		waited = r.silence >= missingTicks // for a leader to catch up from
+	}
+	return waited && r.soundness == Vouched && r.lineage != 0
+}
+
+// mayVoteFor keeps a run that may have forgotten an entry from helping a log without
+// that entry to win. A and B commit a change, B returns empty, A dies: B must not
+// elect C.
+func (r *Replica) mayVoteFor(candidate Position) bool {
+	return r.voter || r.earlyVoter && !candidate.before(r.bar)
 }
 
 func (r *Replica) receiveHello(p *peer, m Message) {
@@ -31,12 +82,15 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 		r.meet(p, m)
 	}
 	p.heard(m.clock)
-	p.report = *m.hello
+	p.report, p.lineage = *m.hello, m.lineage
+	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
+	case admitted && r.node == nil:
+		r.admit(m.hello.Admit.Term, m.hello.Admit)
+	case admitted && r.bar == unknownBar:
+		r.lowerBar(m.hello.Admit)
 	case r.node != nil:
 		r.sponsor(p)
-	case m.toRun == r.run && m.hello.Admit.Index > 0:
-		r.admit(m.hello.Admit.Term, m.hello.Admit)
 	}
 }
 
@@ -59,7 +113,7 @@ func (r *Replica) meet(p *peer, m Message) {
 
 // sponsor has a leader append the entry that will admit a peer's run.
 func (r *Replica) sponsor(p *peer) {
-	if p.report.Phase != Recovering || p.admitAt != 0 {
+	if p.report.Phase == Trusted || p.admitAt != 0 {
 		return
 	}
 	r.drain()
@@ -67,68 +121,6 @@ func (r *Replica) sponsor(p *peer) {
 		p.admitAt = r.last().Index + 1
 		r.propose(&raftpb.Entry{})
 	}
-}
-
-// compareLogs admits this run if all the others have reported. Each report must
-// name the same runs, which shows that it was made after all of them had begun.
-//
-// The bar that this gives may be an entry that was never committed, and is then
-// lost with its only holder. So a later comparison may lower it.
-func (r *Replica) compareLogs() {
-	term, bar := r.term, r.last()
-	awaited := r.awaited()
-	for _, p := range awaited {
-		if p.run == 0 || p.report.Runs[r.config.ID-1] != r.run {
-			return
-		}
-		for _, q := range awaited {
-			if p.report.Runs[q.id-1] != q.run {
-				return
-			}
-		}
-		term, bar = max(term, p.report.Term), later(bar, p.report.Last)
-	}
-	switch {
-	case !r.mayGoOn(awaited):
-	case r.node == nil:
-		r.admit(term, bar)
-	case bar.before(r.bar):
-		r.bar = bar
-	}
-}
-
-// mayGoOn reports whether this replica and these peers are enough to start from.
-// If most disks are blank, the last changes may be on none of the others, and a
-// lowered cap would come back up. So that takes an operator's word.
-func (r *Replica) mayGoOn(peers []*peer) bool {
-	create, accept := r.config.Create != 0 && len(peers) == len(r.peers), r.config.AcceptLoss
-	logged, used := r.last().Index > 0, min(r.term, 1) // a blank disk has no term
-	for _, p := range peers {
-		create = create && p.report.Create == r.config.Create
-		accept = accept || p.report.AcceptLoss
-		logged = logged || p.report.Last.Index > 0
-		used += min(p.report.Term, 1)
-	}
-	return create || logged && (accept || int(used) > r.config.Replicas/2)
-}
-
-// awaited returns the peers whose reports compareLogs needs: all, except for a
-// silent minority that an operator has given up.
-func (r *Replica) awaited() []*peer {
-	without := setOf(r.config.Without)
-	for _, p := range r.peers {
-		without |= p.report.Without
-	}
-	if without.size() > r.config.Replicas/2 {
-		return r.peers
-	}
-	var awaited []*peer
-	for _, p := range r.peers {
-		if !without.has(p.id) || p.quiet < missingTicks {
-			awaited = append(awaited, p)
-		}
-	}
-	return awaited
 }
 
 func (r *Replica) admit(term uint64, bar Position) {
@@ -139,24 +131,59 @@ func (r *Replica) admit(term uint64, bar Position) {
 	r.greet = true
 }
 
-func (r *Replica) sendHellos() {
-	if !r.greet {
-		return
+func (r *Replica) lowerBar(bar Position) {
+	if bar.before(r.bar) {
+		r.bar = bar
+		r.checkTrust()
 	}
-	r.greet = false
-	report := hello{Term: r.term, Last: r.last(), Phase: r.phase(), Sought: r.ticks < r.soughtUntil, Stalled: r.stalled()}
+}
+
+// checkTrust notes that all that was committed before this run began is applied.
+// A leader's own entry comes after all of that, whatever the bar.
+func (r *Replica) checkTrust() {
+	ownEntry := r.leadTerm != 0 && r.applied.Term == r.leadTerm
+	if !r.trusted && (ownEntry || !r.applied.before(r.bar)) {
+		r.trusted, r.greet = true, true
+	}
+}
+
+// report describes this run to the others.
+func (r *Replica) report() hello {
+	report := hello{
+		// Entries that are only in memory are no part of any promise. If they counted, a
+		// root with a full disk would set a bar that no root that can lead would reach.
+		Last: later(r.saved.last, r.applied),
+		Term: r.term, Soundness: r.saved.soundness,
+		Phase: r.phase(), Sought: r.ticks < r.soughtUntil, Stalled: r.stalled(),
+	}
+	if r.lineage == 0 {
+		report.Create = r.config.Create
+	}
 	if report.Phase != Trusted {
-		report.Create, report.Without, report.AcceptLoss = r.config.Create, setOf(r.config.Without), r.config.AcceptLoss
+		report.Without, report.Acceptance = setOf(r.config.Without), r.config.Acceptance
 	}
 	report.Runs[r.config.ID-1] = r.run
 	for _, p := range r.peers {
 		report.Runs[p.id-1] = p.run
 	}
+	return report
+}
+
+func (r *Replica) sendHellos() {
+	if !r.greet {
+		return
+	}
+	r.greet = false
+	report := r.report()
 	for _, p := range r.peers {
 		m := r.address(p)
 		m.hello = new(report)
 		if p.admitAt != 0 && p.admitAt <= r.applied.Index {
 			m.hello.Admit = Position{r.leadTerm, p.admitAt}
+		}
+		// A crash before the new lineage is saved would leave its other members without a log.
+		if p.invited && r.saved.lineage == r.lineage {
+			m.hello.Succession = r.succession
 		}
 		r.network.Send(m)
 	}

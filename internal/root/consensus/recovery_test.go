@@ -8,6 +8,26 @@ import (
 	"wattlease/internal/root/consensus"
 )
 
+// campaignHalfway has C campaign and get B's vote. The leader A stands still, so that it
+// never learns of that or gives up. D backs the campaign, but the request for its vote,
+// which is returned, does not arrive.
+func (w *world) campaignHalfway(a, b, c, d *host) (request consensus.Message) {
+	var voted bool
+	a.pausedUntil = w.now.Add(time.Second)
+	w.route = only(func(m consensus.Message) bool {
+		voted = voted || is(m, "MsgVoteResp") && m.From == b.config.ID
+		if is(m, "MsgVote") && m.To == d.config.ID {
+			request = m
+			return false
+		}
+		withC := among(m, b, c) || among(m, c, d)
+		return withC && (m.From == c.config.ID || !is(m, "MsgPreVote"))
+	})
+	w.await("vote", time.Second, func() bool { return voted })
+	w.run(ms)
+	return request
+}
+
 // B votes for C, restarts empty, and rejoins the old leader A. D's vote for C is
 // still to come. If B helps A and E to commit, C wins on B's forgotten vote and
 // overwrites the change.
@@ -16,22 +36,7 @@ func TestForgottenVote(t *testing.T) {
 		w := newCluster(t, seed, 5)
 		a, others := w.roles()
 		b, c, d, e := others[0], others[1], others[2], others[3]
-
-		// A stands still, so that it never learns of the campaign or gives up. D backs
-		// the campaign, but is not yet asked for its vote.
-		var voted bool
-		var late []consensus.Message
-		a.pausedUntil = w.now.Add(time.Second)
-		w.route = only(func(m consensus.Message) bool {
-			voted = voted || is(m, "MsgVoteResp") && m.From == b.config.ID
-			if is(m, "MsgVote") && m.To == d.config.ID {
-				late = append(late, m)
-				return false
-			}
-			return among(m, b, c) && !is(m, "MsgPreVote") || among(m, c, d) && !is(m, "MsgPreVote") || among(m, b, c, d) && m.From == c.config.ID
-		})
-		w.await("vote", time.Second, func() bool { return voted })
-		w.run(ms)
+		lateRequest := w.campaignHalfway(a, b, c, d)
 		c.pausedUntil = w.now.Add(2 * time.Second)
 
 		w.route = only(func(m consensus.Message) bool { return among(m, a, b, e) })
@@ -40,7 +45,7 @@ func TestForgottenVote(t *testing.T) {
 
 		w.route = only(func(m consensus.Message) bool { return among(m, c, d) })
 		w.run(50 * ms)
-		w.Send(late[len(late)-1])
+		w.Send(lateRequest)
 		w.run(20 * ms)
 		w.route = healthy
 		w.settle()
@@ -116,6 +121,7 @@ func TestReportsMustNameTheSameRuns(t *testing.T) {
 // that it then loses.
 func TestBarThatNoLogReachesIsLowered(t *testing.T) {
 	w := newCluster(t, 1, 3)
+	w.dropMarks()
 	leader, others := w.roles()
 	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
 	old := leader.stored
@@ -142,54 +148,150 @@ func TestReplicaReturnsWhileAnotherIsDown(t *testing.T) {
 	}
 }
 
-func TestPowerCutWaitsForEveryReplica(t *testing.T) {
-	eachSize(t, func(w *world) {
-		for _, h := range w.hosts {
-			h.crash()
-		}
-		w.hosts[0].stored = consensus.Stored{}
-		for _, h := range slices.Delete(slices.Clone(w.hosts), 1, 2) {
-			h.start()
-		}
-		w.expectNoCommit(5 * time.Second)
-		w.expectWaiting(w.hosts[2], "waiting for roots [2]")
-		if phase := w.hosts[0].run.Status().Replicas[1].Phase; phase != consensus.Missing {
-			w.failf("the replica that is down is %v", phase)
-		}
-		w.hosts[1].start()
-		w.progress(time.Second)
+// Five replicas. C is paused in mid-campaign, holding B's vote. B is replaced with an
+// empty disk and told to go without C. If B helps A and E to commit, C wakes, wins on
+// B's forgotten vote and D's, and overwrites the changes.
+func TestReplicaThatWasGivenUpMayOnlyBePaused(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newCluster(t, seed, 5)
+		a, others := w.roles()
+		b, c, d, e := others[0], others[1], others[2], others[3]
+		lateRequest := w.campaignHalfway(a, b, c, d)
+		a.pausedUntil, c.pausedUntil = w.now, w.now.Add(4*time.Second)
+
+		w.route = only(func(m consensus.Message) bool { return among(m, a, b, e) || among(m, a, b, d, e) && is(m, "hello") })
+		b.config.Without = []int{c.config.ID}
+		b.restartWith(consensus.Stored{})
+		w.run(10 * ms)
+		a.pausedUntil = w.now.Add(1100 * ms) // so that it stays in office while B waits out C
+		w.expectNoCommit(c.pausedUntil.Sub(w.now) - 150*ms)
+
+		w.route = only(func(m consensus.Message) bool { return among(m, c, d) })
+		w.run(50 * ms)
+		w.Send(lateRequest)
+		w.run(70 * ms)
+		w.route = healthy
 		w.settle()
-	})
+	}
 }
 
-func TestGoingOnWithoutAReplica(t *testing.T) {
-	eachSize(t, func(w *world) {
-		for _, h := range w.hosts {
-			h.crash()
-		}
-		w.hosts[2].config.Without = []int{1}
-		for _, h := range w.hosts[1:] {
-			h.start()
-		}
-		w.progress(2 * time.Second)
-		w.hosts[0].start()
+func TestEmptyReplicaDoesNotVoteBeforeItHasCaughtUp(t *testing.T) {
+	for _, admittedByLeader := range []bool{true, false} {
+		w := newCluster(t, 1, 3)
+		a, others := w.roles()
+		b, c := others[0], others[1]
+		w.route = only(func(m consensus.Message) bool {
+			if admittedByLeader {
+				return among(m, a, c) || among(m, a, b) && is(m, "hello")
+			}
+			return is(m, "hello")
+		})
+		b.restartWith(consensus.Stored{})
+		w.await("admission", time.Second, func() bool { return b.phase() == consensus.CatchingUp })
+		w.run(50 * ms)
+		a.crash()
+		w.route = only(func(m consensus.Message) bool {
+			if m.From == b.config.ID && (is(m, "MsgPreVoteResp") || is(m, "MsgVoteResp")) && b.savedIndex() == 0 {
+				w.failf("%v was sent with an empty log", m)
+			}
+			return true
+		})
+		w.expectNoCommit(2 * time.Second)
+		a.start()
 		w.settle()
-	})
+	}
 }
 
-func TestLosingMostDisksNeedsAnOperatorsWord(t *testing.T) {
-	eachSize(t, func(w *world) {
-		_, others := w.roles()
-		for _, h := range others[:len(w.hosts)/2+1] {
-			h.restartWith(consensus.Stored{}) // with Create left on
+// Without marks, replicas that lag must vote for there to be a leader. B has forgotten a
+// change that only A has now, and must not vote for C.
+func TestUnvouchedReplicaElectsNoShortLog(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	w.dropMarks()
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	old := b.stored
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.progress(time.Second)
+	w.progress(time.Second)
+
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") || among(m, b, c) })
+	b.restartWith(old)
+	w.expectNoCommit(3 * time.Second)
+	w.route = healthy
+	w.settle()
+}
+
+// The hello that admitted an earlier run of B arrives again, after B has lost a later change.
+func TestAdmissionIsForOneRun(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b := others[0]
+	b.restart()
+	w.settle()
+	oldDisk := b.stored
+	var admission consensus.Message
+	w.route = only(func(m consensus.Message) bool {
+		if is(m, "hello") && m.From == a.config.ID && m.To == b.config.ID {
+			admission = m
 		}
-		w.expectNoCommit(5 * time.Second)
-		w.expectWaiting(others[0], "--accept-loss")
-		others[0].config.AcceptLoss = true
-		others[0].restartWith(consensus.Stored{})
-		w.progress(2 * time.Second)
-		w.settle()
+		return true
 	})
+	w.run(300 * ms)
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.progress(time.Second)
+	a.crash()
+	b.restartWith(oldDisk)
+	w.route = healthy
+	w.Send(admission)
+	w.expectNoCommit(3 * time.Second)
+	a.start()
+	w.settle()
+}
+
+// B votes for A and restarts with its disk intact. C, which is slow, campaigns in the same
+// term and asks B's new run. A late hello switches A back to B's dead run, so that the
+// first vote counts too.
+func TestNoVoteInTheTermInWhichARunStarts(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newCluster(t, seed, 3)
+		b, others := w.roles()
+		a, c := others[0], others[1]
+		w.await("equal logs", time.Second, func() bool {
+			last := b.run.Status().Replicas[b.config.ID-1].Last
+			return a.savedIndex() == last && c.savedIndex() == last
+		})
+		var hello, vote, backsA, backsC consensus.Message
+		w.route = only(func(m consensus.Message) bool {
+			switch {
+			case is(m, "MsgPreVoteResp") && m.From == a.config.ID && m.To == c.config.ID:
+				backsC = m
+			case is(m, "MsgPreVoteResp") && m.From == b.config.ID && m.To == a.config.ID:
+				backsA = m
+			case is(m, "hello") && m.From == b.config.ID && m.To == a.config.ID:
+				hello = m
+			}
+			return is(m, "hello") || is(m, "MsgPreVote")
+		})
+		b.run.input(b.run.Resign)
+		w.await("pre-votes", time.Second, func() bool { return backsA.To != 0 && backsC.To != 0 && hello.To != 0 })
+		w.route = only(func(m consensus.Message) bool {
+			if is(m, "MsgVoteResp") {
+				vote = m
+			}
+			return is(m, "hello") && m.To != c.config.ID || is(m, "MsgVote") && m.To == b.config.ID
+		})
+		w.deliver(backsA)
+		w.await("vote", 50*ms, func() bool { return vote.To != 0 })
+		w.route = only(func(m consensus.Message) bool {
+			return is(m, "hello") || among(m, b, c) && (is(m, "MsgVote") || is(m, "MsgVoteResp"))
+		})
+		b.restart()
+		w.await("admission", 100*ms, func() bool { return b.phase() != consensus.Recovering })
+		w.deliver(backsC)
+		w.run(5 * ms)
+		w.deliver(hello)
+		w.deliver(vote) // Send fails if two replicas now lead in one term
+	}
 }
 
 func TestCreationNeedsEveryReplicaToAgree(t *testing.T) {
@@ -218,7 +320,7 @@ func TestARootThatMissedTheCreationDoesNotCountAsALostDisk(t *testing.T) {
 func TestDiskOfAnotherClusterIsIgnored(t *testing.T) {
 	other := newCluster(t, 99, 3)
 	eachSize(t, func(w *world) {
-		w.hosts[0].restartWith(consensus.Stored{Lineage: other.hosts[0].stored.Lineage, Term: 50})
+		w.hosts[0].restartWith(consensus.Stored{Label: consensus.Label{Lineage: other.hosts[0].stored.Lineage, Term: 50}})
 		w.run(2 * time.Second)
 		w.progress(100 * ms)
 		w.expectWaiting(w.hosts[0], "another cluster")

@@ -5,8 +5,8 @@
 // completions go in, and sends and disk writes come out. Given the same inputs
 // and the same Config.Rand it gives the same outputs.
 //
-// Raft assumes that a disk never forgets. A replica cannot tell whether its own
-// has, so every start is a recovery: see recovery.go.
+// Raft assumes that a disk never forgets. A replica's disk may be empty or an old
+// copy, so every start is a recovery: see recovery.go.
 package consensus
 
 import (
@@ -44,16 +44,24 @@ type Config struct {
 	Rand *rand.Rand
 
 	// Create, unless zero, allows a new cluster, and identifies its first state.
-	// One is made only if every replica has an empty log and the same value here.
+	// One is made only if no replica knows of a cluster, and all have the same value here.
 	Create uint64
 
-	// Without lists replicas that a restart of the cluster need not wait for.
-	// Their disks count as lost. It is enough to give it to one replica.
+	// Mark is the stamp of the last Write that reached the disk's mark, or zero if
+	// there is no mark.
+	Mark uint64
+
+	// Without lists replicas that unvouched disks need not wait for. It is enough to
+	// give it to one replica.
 	Without []int
 
-	// AcceptLoss lets the cluster go on from the longest log although most
-	// disks are blank. It is enough to give it to one replica.
-	AcceptLoss bool
+	// Acceptance lets the cluster go on although most disks are lost. It is enough to
+	// give it to one replica.
+	Acceptance Acceptance
+
+	// LossEntry returns the proposal that tells the Machine of an accepted loss. Every
+	// replica needs it.
+	LossEntry func(terms uint64) []byte
 
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
@@ -81,6 +89,8 @@ type Replica struct {
 	lineage uint64 // tells this cluster from any other; zero until known
 	applied Position
 	peers   []*peer
+
+	succession succession // zero unless this run began one
 
 	recovery
 	timers
@@ -143,9 +153,7 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 	}
 	r.now = now
 	r.drain()
-	if !r.trusted {
-		r.compareLogs()
-	}
+	r.advanceRecovery()
 	r.submit()
 	if now >= r.nextTick {
 		r.tick()
@@ -173,7 +181,12 @@ func (r *Replica) Receive(m Message) {
 	if p == nil || m.To != r.config.ID || r.err != nil {
 		return
 	}
-	if p.foreign = m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage; p.foreign {
+	if m.hello != nil {
+		r.joinSuccession(m)
+	}
+	p.otherVersionUntil = 0
+	p.foreign = m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
+	if p.foreign {
 		p.quiet = 0
 		return
 	}
@@ -190,6 +203,12 @@ func (r *Replica) Receive(m Message) {
 	}
 	if r.lineage == 0 {
 		r.lineage = m.lineage
+	}
+	if m.raft.GetType() == raftpb.MsgVoteResp && r.saved.term < r.term {
+		// The others alone could elect a candidate whose term is not saved yet. After a
+		// restart it could win that term again, and put other entries at the same places.
+		r.promise(Message{To: r.config.ID, raft: m.raft})
+		return
 	}
 	r.step(m.raft)
 }

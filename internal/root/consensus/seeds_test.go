@@ -3,7 +3,6 @@ package consensus_test
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,16 +17,44 @@ var (
 
 // storm throws random faults at a world. It loses any disks that it likes, but
 // never more than a minority at once: a disk counts as lost until its replica is
-// trusted and has saved what it had applied by then.
+// trusted.
 type storm struct {
 	*world
 	over     bool
 	cut      [consensus.MaxReplicas + 1][consensus.MaxReplicas + 1]bool
 	copies   map[*host][]consensus.Stored
-	lost     map[*host]uint64 // the index that it must save, once that is known
+	lost     map[*host]bool
 	loss     float64
 	late     float64 // the share of messages that take seconds
 	betrayal float64 // the share of votes and acknowledgements whose sender then loses its disk
+	replay   float64 // the share of messages that bring back an earlier one, of any run
+	sent     []consensus.Message
+	pace     float64 // the chance of a fault in each 20 ms
+
+	marks      marks
+	keepsDisks bool // no reboot loses a disk
+	passHellos bool // whatever else is cut
+}
+
+// marks says which hosts have one.
+type marks int
+
+const (
+	allMarks marks = iota
+	noMarks
+	fickleMarks // a reboot may lose one
+)
+
+func newStorm(t *testing.T, seed uint64) *storm {
+	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]consensus.Stored{}, lost: map[*host]bool{}}
+	s.loss, s.late, s.betrayal = s.oneOf(0, 0.01, 0.1), s.oneOf(0, 0.02, 0.2), s.oneOf(0, 0.1, 0.5)
+	s.batching, s.replay, s.pace = s.oneOf(0, 0.3, 0.7), s.oneOf(0, 0.02, 0.3), s.oneOf(0.03, 0.1, 0.2)
+	s.marks = []marks{allMarks, allMarks, noMarks, fickleMarks}[s.rand.IntN(4)]
+	for _, h := range s.hosts {
+		h.syncTakes = s.upTo(40*ms) >> s.rand.IntN(6)
+		h.config.SnapshotAfter = int(s.oneOf(600, 3000))
+	}
+	return s
 }
 
 func (s *storm) upTo(d time.Duration) time.Duration { return time.Duration(s.rand.Int64N(int64(d))) }
@@ -35,6 +62,13 @@ func (s *storm) chance(p float64) bool              { return s.rand.Float64() < 
 func (s *storm) oneOf(p ...float64) float64         { return p[s.rand.IntN(len(p))] }
 
 func (s *storm) route(m consensus.Message) (delays []time.Duration) {
+	if s.sent = append(s.sent, m); s.chance(s.replay) {
+		old := s.sent[max(0, len(s.sent)-1-s.rand.IntN(1<<s.rand.IntN(14)))]
+		s.after(s.upTo(5*ms), func() { s.deliver(old) })
+	}
+	if s.passHellos && is(m, "hello") {
+		return healthy(m)
+	}
 	text := m.String()
 	vote := strings.Contains(text, "MsgVoteResp")
 	if vote && s.chance(s.betrayal) || strings.Contains(text, "MsgAppResp") && s.chance(s.betrayal/50) {
@@ -58,9 +92,19 @@ func (s *storm) reboot(h *host, down time.Duration) {
 		return
 	}
 	h.crash()
-	if _, lost := s.lost[h]; lost || len(s.lost) < len(s.hosts)/2 && s.chance(0.8) {
+	mayLose := s.lost[h] || len(s.lost) < len(s.hosts)/2
+	if mayLose && !s.keepsDisks && s.chance(0.6) {
 		copies := s.copies[h]
-		h.stored, s.lost[h] = copies[max(0, len(copies)-1<<s.rand.IntN(8))], 0
+		h.stored, s.lost[h] = copies[max(0, len(copies)-1<<s.rand.IntN(8))], true
+	}
+	if s.marks == fickleMarks && s.chance(0.3) {
+		h.mark = 0
+	}
+	// An operator may give up a root that is only paused or cut off. With no mark to expose
+	// an old copy, that is the operator's word that there is none.
+	h.config.Without = nil
+	if other := 1 + s.rand.IntN(len(s.hosts)); other != h.config.ID && s.marks == allMarks && s.chance(0.3) {
+		h.config.Without = []int{other}
 	}
 	s.after(down, func() {
 		if !s.over && h.run == nil {
@@ -87,6 +131,7 @@ func (s *storm) strike() {
 	if h == nil || s.chance(0.6) {
 		h = s.hosts[s.rand.IntN(len(s.hosts))]
 	}
+	s.idle, s.passHellos = s.chance(0.2), s.chance(0.3)
 	switch s.rand.IntN(14) {
 	case 0, 1, 2:
 		s.reboot(h, s.upTo(time.Second)>>s.rand.IntN(8))
@@ -117,38 +162,54 @@ func (s *storm) strike() {
 func (s *storm) keepBooks() {
 	for _, h := range s.hosts {
 		s.copies[h] = append(s.copies[h], h.stored)
-		if needed, lost := s.lost[h]; lost && h.run != nil && h.phase() == consensus.Trusted {
-			if needed == 0 {
-				s.lost[h] = h.run.Status().Applied
-			} else if h.run.write == nil || needed < h.run.write.From && h.run.write.Snapshot == nil {
-				delete(s.lost, h)
-			}
+		if h.run != nil && h.phase() == consensus.Trusted {
+			delete(s.lost, h)
 		}
 	}
 }
 
-func runSeed(t *testing.T, seed uint64) *world {
-	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]consensus.Stored{}, lost: map[*host]uint64{}}
-	s.loss, s.late, s.betrayal = s.oneOf(0, 0.01, 0.1), s.oneOf(0, 0.02, 0.2), s.oneOf(0, 0.1, 0.5)
-	s.world.route, s.batching = s.route, s.oneOf(0, 0.3, 0.7)
-	for _, h := range s.hosts {
-		h.syncTakes = s.upTo(40*ms) >> s.rand.IntN(6)
-	}
-	s.startAll()
-	pace := s.oneOf(0.03, 0.1, 0.2)
-	for range 400 {
-		if s.keepBooks(); s.chance(pace) {
+// rage strikes for a number of turns of 20 ms.
+func (s *storm) rage(turns int) {
+	s.world.route = s.route
+	for range turns {
+		if s.keepBooks(); s.chance(s.pace) {
 			s.strike()
 		}
 		s.run(20 * ms)
 	}
+}
 
-	s.over, s.world.route = true, healthy
-	untrusted := func(h *host) bool { return h.run == nil || h.phase() != consensus.Trusted }
-	if len(slices.DeleteFunc(slices.Clone(s.hosts), untrusted)) > len(s.hosts)/2 {
+func (s *storm) calm() { s.over, s.idle, s.world.route = true, false, healthy }
+
+// working counts the hosts that are up and that should make a majority by themselves.
+func (s *storm) working() (count int) {
+	for _, h := range s.hosts {
+		intact := s.marks == allMarks && !s.lost[h] && h.stored.Lineage != 0
+		if h.run != nil && (intact || h.phase() == consensus.Trusted) {
+			count++
+		}
+	}
+	return count
+}
+
+func runSeed(t *testing.T, seed uint64) *world {
+	s := newStorm(t, seed)
+	if s.marks == noMarks {
+		s.dropMarks()
+	}
+	s.startAll()
+	s.rage(400)
+
+	s.calm()
+	if s.working() > len(s.hosts)/2 {
 		s.progress(6 * time.Second) // without those that are down
 	}
 	s.startAll()
+	if sick := s.hosts[s.rand.IntN(len(s.hosts))]; s.working() == len(s.hosts) {
+		sick.stalledUntil = s.now.Add(10 * time.Second)
+		s.progress(8 * time.Second)
+		s.run(sick.stalledUntil.Sub(s.now))
+	}
 	s.settle()
 	return s.world
 }

@@ -1,23 +1,21 @@
 package consensus
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // Phase says how far a replica has come since it started.
 type Phase uint8
 
 // The phases of a replica, as another sees it.
 const (
-	Missing    Phase = iota // not heard from for a second, or its clock has stopped
-	Foreign                 // its disk belongs to another cluster, so it is ignored
-	Recovering              // not yet admitted: it takes no part
-	CatchingUp              // admitted, but its state may be old
-	Trusted                 // it has applied all that was committed before it started
+	Missing      Phase = iota // not heard from for a second, or its clock has stopped
+	OtherVersion              // it runs a version whose messages this one cannot read
+	Foreign                   // its disk belongs to another cluster, so it is ignored
+	Recovering                // not yet admitted: it takes no part
+	CatchingUp                // admitted, but its state may be old
+	Trusted                   // it has applied all that was committed before it started, and its disk is whole
 )
 
-var phaseNames = []string{"missing", "foreign", "recovering", "catching-up", "trusted"}
+var phaseNames = []string{"missing", "other-version", "foreign", "recovering", "catching-up", "trusted"}
 
 func (p Phase) String() string {
 	if int(p) >= len(phaseNames) {
@@ -36,8 +34,8 @@ type Status struct {
 	Stalled  bool     // this replica's disk has been at one write for a second or more
 	Replicas []Member // by id, this replica too
 
-	// Waiting says what keeps this replica from taking part, and what to do about
-	// it. It is empty once the replica is admitted.
+	// Waiting says why this replica takes no part, or has had no leader for a second,
+	// and what to do about it. Otherwise it is empty.
 	Waiting string
 }
 
@@ -46,6 +44,7 @@ type Member struct {
 	ID    int
 	Phase Phase
 	Last  uint64 // the last index in its log, as lately reported
+	Disk  Soundness
 
 	// Stalled means that its disk has been at one write for a second or more, as a
 	// full one is. It is false for a replica that is Missing.
@@ -75,16 +74,25 @@ func (r *Replica) HungUp(id int) {
 	}
 }
 
+// CalledByOtherVersion says that a replica has called with another version of the
+// messages. It changes only Status.
+func (r *Replica) CalledByOtherVersion(id int) {
+	if p := r.peer(id); p != nil {
+		p.otherVersionUntil = r.ticks + missingTicks
+	}
+}
+
 // Status describes the cluster.
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
-		status.Replicas = append(status.Replicas, Member{p.id, p.phase(), p.report.Last.Index, p.report.Stalled && p.phase() != Missing})
+		phase := p.phase(r.ticks)
+		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && phase >= Recovering})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.stalled()})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled()})
 	switch {
-	case r.node == nil:
-		status.Waiting = r.waiting()
+	case r.node == nil || r.leadTerm == 0 && r.silence >= missingTicks:
+		status.Waiting = r.waiting(status.Replicas)
 	case r.leadTerm != 0 || r.silence < quorumTicks:
 		status.Leader = int(r.node.BasicStatus().Lead)
 	}
@@ -93,7 +101,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) phase() Phase {
 	switch {
-	case r.trusted && r.lineage != 0:
+	case r.trusted && r.lineage != 0 && r.saved.soundness == Vouched:
 		return Trusted
 	case r.node != nil:
 		return CatchingUp
@@ -102,41 +110,15 @@ func (r *Replica) phase() Phase {
 	}
 }
 
-func (p *peer) phase() Phase {
+func (p *peer) phase(ticks int) Phase {
 	switch {
+	case ticks < p.otherVersionUntil:
+		return OtherVersion
 	case p.quiet >= missingTicks || p.absent:
 		return Missing
 	case p.foreign:
 		return Foreign
 	default:
 		return p.report.Phase
-	}
-}
-
-func (r *Replica) waiting() string {
-	var missing, foreign []int
-	empty := r.last().Index == 0
-	for _, p := range r.peers {
-		empty = empty && p.report.Last.Index == 0
-		switch p.phase() {
-		case Missing:
-			missing = append(missing, p.id)
-		case Foreign:
-			foreign = append(foreign, p.id)
-		}
-	}
-	switch {
-	case len(foreign) > 0:
-		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
-	case len(missing) > 0 && empty || len(missing) > r.config.Replicas/2:
-		return fmt.Sprintf("waiting for roots %v: start them", missing)
-	case len(missing) > 0:
-		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if need be, or restart another root with --without", missing)
-	case r.mayGoOn(r.peers):
-		return "waiting to be admitted by a leader, or for all roots to hear each other"
-	case empty:
-		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
-	default:
-		return "most roots are empty, so saved changes may be lost: restore a backup, or restart one root with --accept-loss and check the cap"
 	}
 }

@@ -29,6 +29,7 @@ type world struct {
 	// route returns the delay of each copy of a message that arrives.
 	route func(consensus.Message) []time.Duration
 
+	idle       bool    // leaders propose nothing
 	batching   float64 // the share of inputs after which Step waits for more
 	transcript uint64  // a hash of every message and its time
 }
@@ -61,7 +62,7 @@ func newWorld(t testing.TB, seed uint64, replicas int) *world {
 	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), route: healthy, judge: newJudge()}
 	for id := 1; id <= replicas; id++ {
 		w.hosts = append(w.hosts, &host{world: w, syncTakes: ms, config: consensus.Config{
-			ID: id, Replicas: replicas, Rand: w.rand, Create: 1, SnapshotAfter: 3000,
+			ID: id, Replicas: replicas, Rand: w.rand, Create: 1, SnapshotAfter: 3000, LossEntry: lossEntry,
 		}})
 	}
 	return w
@@ -147,6 +148,12 @@ func (w *world) startAll() {
 	}
 }
 
+func (w *world) powerCut() {
+	for _, h := range w.hosts {
+		h.crash()
+	}
+}
+
 // roles returns the latest leader, if any, and the other hosts.
 func (w *world) roles() (leader *host, others []*host) {
 	for _, h := range w.hosts {
@@ -170,12 +177,15 @@ func (w *world) Send(m consensus.Message) {
 		w.failf("%v does not survive encoding", m)
 	}
 	w.transcript = mix(w.transcript+uint64(w.now), encoded)
+	w.checkLeader(m)
 	for _, delay := range w.route(m) {
-		w.after(delay, func() {
-			if r := w.hosts[m.To-1].run; r != nil {
-				r.input(func() { r.Receive(decoded) })
-			}
-		})
+		w.after(delay, func() { w.deliver(decoded) })
+	}
+}
+
+func (w *world) deliver(m consensus.Message) {
+	if r := w.hosts[m.To-1].run; r != nil {
+		r.input(func() { r.Receive(m) })
 	}
 }
 
@@ -192,6 +202,10 @@ type host struct {
 	stored consensus.Stored
 	run    *run // nil while down
 
+	mark     uint64
+	markless bool // it has nowhere to keep one
+	unjudged bool // its snapshot is from before a loss
+
 	syncTakes                          time.Duration
 	stalledUntil, pausedUntil, stopped clock.Time // the clock stands at stopped, unless that is zero
 	behind                             time.Duration
@@ -199,6 +213,7 @@ type host struct {
 
 func (h *host) start() {
 	r := &run{host: h}
+	h.config.Mark = h.mark
 	var err error
 	if r.Replica, err = consensus.New(h.config, h.stored, h.world, r); err == nil {
 		err = r.Start(r)
@@ -210,12 +225,37 @@ func (h *host) start() {
 	r.work()
 }
 
-// crash loses the write under way, or half the time only the news of it.
+// crash loses the write under way, or only its mark, or only the news of it.
 func (h *host) crash() {
-	if h.run != nil && h.run.write != nil && h.world.rand.IntN(2) == 0 {
-		h.stored = h.stored.After(*h.run.write)
+	if h.run != nil && h.run.write != nil {
+		switch h.world.rand.IntN(3) {
+		case 1:
+			h.stored = h.stored.After(*h.run.write)
+		case 2:
+			h.store(*h.run.write)
+		}
 	}
 	h.run = nil
+}
+
+func (h *host) store(write consensus.Write) {
+	h.stored = h.stored.After(write)
+	if !h.markless {
+		h.mark = write.Stamps.Latest
+	}
+}
+
+// restart keeps the disk as the crash leaves it.
+func (h *host) restart() {
+	h.crash()
+	h.start()
+}
+
+// dropMarks leaves every host without a mark from now on.
+func (w *world) dropMarks() {
+	for _, h := range w.hosts {
+		h.mark, h.markless = 0, true
+	}
 }
 
 func (h *host) restartWith(disk consensus.Stored) {
@@ -294,7 +334,8 @@ func (r *run) Write(write consensus.Write) {
 	r.write = &write
 	w.after(max(h.syncTakes, h.stalledUntil.Sub(w.now)), func() {
 		r.input(func() {
-			h.stored, r.write = h.stored.After(write), nil
+			h.store(write)
+			r.write = nil
 			r.Written()
 		})
 	})

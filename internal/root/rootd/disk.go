@@ -18,18 +18,26 @@ type disk struct{ *Server }
 func (d disk) Write(w consensus.Write) {
 	d.work.Go(func() {
 		for failures := 0; d.ctx.Err() == nil; failures++ {
-			err := d.store.Write(w)
+			err := d.write(w)
 			if err == nil {
 				d.post(d.replica.Written)
 				return
 			}
 			if failures%retriesPerLog == 0 {
-				d.config.Log.Error("cannot write the data directory; this root counts for nothing until there is room or the disk is mended",
+				d.config.Log.Error("cannot write the data directory or its mark; this root counts for nothing until there is room or the disk is mended",
 					"directory", d.config.DataDir, "cause", err)
 			}
 			time.Sleep(retryWriteAfter)
 		}
 	})
+}
+
+// write sets the mark last, so that it never vouches for more than the store holds.
+func (d disk) write(w consensus.Write) error {
+	if err := d.store.Write(w); err != nil || d.mark == nil {
+		return err
+	}
+	return d.mark.Set(w.Stamps.Latest)
 }
 
 func (d disk) Encode(encode func() []byte) {

@@ -7,22 +7,44 @@ import (
 	"fmt"
 	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
 
 // genesis returns the first state of a cluster that is created now.
 func (c Config) genesis() state.Genesis {
-	g := state.Genesis{Epoch: uint64(time.Now().Unix()), Backup: c.Backup}
+	g := state.Genesis{Epoch: newEpoch(), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed}
 	if file := c.Cluster; c.Backup == nil {
 		g.Limits = state.Limits{Min: file.Min, Max: file.Max, EnclaveSize: file.EnclaveSize, FollowJobs: file.FollowJobs}
-		g.Cap, g.Feed, g.Nodes, g.Device = file.Cap, file.Feed, file.Nodes, file.Device
+		g.Cap, g.Nodes, g.Device = file.Cap, file.Nodes, file.Device
 		for _, t := range file.Types {
 			g.Types = append(g.Types, state.NodeType{Nodes: t.Nodes, Sheet: t.Sheet})
 		}
 		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: file.AdminHash}}
 	}
 	return g
+}
+
+func newEpoch() uint64 { return uint64(time.Now().Unix()) }
+
+// genesis gives a root that was not told to create a cluster nothing to create one from.
+// If a restore is stopped before its first entry is saved, the plain starts that follow
+// must not bring back the cluster file's cap.
+func (s *Server) genesis() state.Genesis {
+	if s.mayCreate {
+		return s.config.genesis()
+	}
+	if !s.root.State().Created() {
+		s.config.Log.Error("a creation or a restore was stopped half-way: empty every root's data directory, and do it again")
+	}
+	return state.Genesis{Feed: s.config.Cluster.Feed}
+}
+
+// lossEntry has the state go on from an accepted loss as it would from a backup.
+func (c Config) lossEntry(namedCap uint64) []byte {
+	g := state.Genesis{Epoch: newEpoch(), Cap: power.Watts(namedCap), Feed: c.Cluster.Feed}
+	return state.Command{Genesis: &g}.Encode()
 }
 
 // creation returns the replica's Config.Create. It is a digest of the first
@@ -34,6 +56,7 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 	case stored.Lineage != 0 && s.config.Backup != nil:
 		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, run `wattlease root`", s.config.DataDir)
 	case stored.Lineage != 0:
+		s.mayCreate = s.config.Disposable || !s.config.Cluster.Created()
 		return 0, nil
 	case s.config.Backup == nil && !s.config.Disposable && s.config.Cluster.Created():
 		s.config.Log.Warn("not creating a cluster, since one was created before and its cap may have been lowered; "+
@@ -52,7 +75,7 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("cannot create the cluster: %w", err)
 	}
-	g.Epoch = 0
+	s.mayCreate, g.Epoch = true, 0
 	digest := sha256.New()
 	err = json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err
@@ -64,12 +87,10 @@ func (c Config) notesCreation() bool { return c.Create && !c.Disposable && !c.Cl
 // directory. Otherwise a Create that is left on would answer the loss of every
 // disk with the first day's cap.
 func (s *Server) noteCreation() {
-	for changed := s.Changed(); s.Replicas().Phase() != consensus.Trusted; changed = s.Changed() {
-		select {
-		case <-changed:
-		case <-s.ctx.Done():
-			return
-		}
+	select {
+	case <-s.created:
+	case <-s.ctx.Done():
+		return
 	}
 	if err := s.config.Cluster.NoteCreated(); err != nil {
 		s.stop(fmt.Errorf("%w; the cluster exists, so start this root without --create", err))

@@ -39,11 +39,16 @@ type network struct{ *Server }
 
 func (n network) Send(m consensus.Message) { n.filter(m, m.To, true, n.links.Send) }
 
-func (s *Server) receive(m consensus.Message) {
-	s.post(func() { s.filter(m, m.From, false, s.replica.Receive) })
+// receiver implements peers.Receiver.
+type receiver struct{ *Server }
+
+func (r receiver) Receive(m consensus.Message) {
+	r.post(func() { r.filter(m, m.From, false, r.replica.Receive) })
 }
 
-func (s *Server) hungUp(id int) { s.post(func() { s.replica.HungUp(id) }) }
+func (r receiver) CalledByOtherVersion(id int) { r.post(func() { r.replica.CalledByOtherVersion(id) }) }
+
+func (r receiver) HungUp(id int) { r.post(func() { r.replica.HungUp(id) }) }
 
 // filter passes m on as Config.PeerFilter says.
 func (s *Server) filter(m consensus.Message, peer int, outbound bool, pass func(consensus.Message)) {

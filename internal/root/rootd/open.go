@@ -1,10 +1,14 @@
 package rootd
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"path/filepath"
+	"sync"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
@@ -13,6 +17,7 @@ import (
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/state"
 )
 
 // listenAddr returns where a root with this address listens. For a host name
@@ -70,24 +75,58 @@ func (s *Server) load() (err error) {
 		c.Log.Error("the data file is damaged, so this root starts empty and copies the others",
 			"kept_as", store.DamagedName, "cause", s.store.Damage)
 	}
+	mark, err := s.openMark()
+	if err != nil {
+		return err
+	}
 	if len(c.Without) > 0 {
-		c.Log.Warn("a restart of the cluster will not wait for these roots; leave out --without next time", "roots", c.Without)
+		c.Log.Warn("disks that no mark vouches for will not wait for these roots; leave out --without next time", "roots", c.Without)
 	}
 	if c.AcceptLoss {
-		c.Log.Warn("the cluster will go on even if saved changes are lost; check the cap, and leave out --accept-loss next time; " +
-			"if managers or nodes do not answer then, take a backup and restore it")
+		c.Log.Warn("if most disks are lost, the cluster will go on without their changes; leave out --accept-loss next time")
 	}
 	create, err := s.creation(stored)
 	if err != nil {
 		return err
 	}
 	s.replica, err = consensus.New(consensus.Config{
-		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Without: c.Without, AcceptLoss: c.AcceptLoss,
+		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without,
+		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {
 		return err
 	}
-	s.root = root.New(root.Config{Genesis: c.genesis, Applied: c.Applied}, s.replica, s.loop.Outbox(0))
+	noteCreated := sync.OnceFunc(func() { close(s.created) })
+	applied := func(current *state.State) {
+		noteCreated()
+		if c.Applied != nil {
+			c.Applied(current)
+		}
+	}
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied}, s.replica, s.loop.Outbox(0))
 	return s.replica.Start(s.root)
+}
+
+// openMark returns the mark's stamp, or zero if there is none.
+func (s *Server) openMark() (stamp uint64, err error) {
+	c := s.config
+	path := cmp.Or(c.Mark, c.Cluster.MarkFile(c.ID))
+	if within(c.DataDir, path) {
+		err = fmt.Errorf("%w: %s is inside the data directory, and an old copy of that would bring it back too", store.ErrNoMark, path)
+	} else {
+		s.mark, stamp, err = store.OpenMark(path)
+	}
+	if errors.Is(err, store.ErrNoMark) && c.Mark == "" {
+		c.Log.Warn("after a restart this root will need a leader or every other root; name a writable file outside the data directory with --mark", "cause", err)
+		return 0, nil
+	}
+	return stamp, err
+}
+
+func within(dir, path string) bool {
+	dir, _ = filepath.Abs(dir) // they fail only without a working directory, and then Rel does
+	path, _ = filepath.Abs(path)
+	relative, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(relative)
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +20,8 @@ import (
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/consensus/store"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
@@ -56,6 +61,11 @@ func TestPowerCut(t *testing.T) {
 	r.stop(1, 2, 3, 4, 5)
 	check(t, os.RemoveAll(r.configs[1].DataDir))
 	r.start(1, 2, 3, 5)
+	r.expectCap(200_000)
+
+	r.stop(1, 2, 3, 5)
+	r.dropMarks()
+	r.start(1, 2, 3, 5)
 	r.await("root 4 to be named", func() bool {
 		return strings.Contains(r.servers[2].Replicas().Waiting, "waiting for roots [4]")
 	})
@@ -66,9 +76,100 @@ func TestPowerCut(t *testing.T) {
 	r.expectCap(200_000)
 
 	r.stop(1, 2, 3, 4, 5)
+	r.dropMarks()
 	r.configs[3].Without = []int{4}
 	r.start(1, 2, 3, 5)
 	r.expectCap(200_000)
+}
+
+// Roots 1 and 2 save a lowering while root 3 is down. Root 1 dies, and root 2 comes back
+// with a copy from before, which would make a majority with root 3.
+func TestOldCopyMakesNoMajority(t *testing.T) {
+	for name, markToo := range map[string]bool{"of the data": false, "of the data and the mark": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startRoots(t, 3, nil)
+			r.setCap(250_000)
+			r.expectCap(250_000)
+			r.stop(2, 3)
+			paths := []string{r.file(2)}
+			if markToo {
+				paths = append(paths, r.configs[2].Cluster.MarkFile(2))
+			}
+			copies := t.TempDir()
+			for i, path := range paths {
+				data, err := os.ReadFile(path)
+				check(t, errors.Join(err, os.WriteFile(filepath.Join(copies, fmt.Sprint(i)), data, 0o600)))
+			}
+			r.start(2)
+			r.setCap(200_000)
+			r.stop(1, 2)
+			for i, path := range paths {
+				check(t, os.Rename(filepath.Join(copies, fmt.Sprint(i)), path))
+			}
+			r.start(2, 3)
+			r.await("root 3 to give up on an election", func() bool {
+				status := r.servers[3].Replicas()
+				return status.Phase() == consensus.CatchingUp && strings.Contains(status.Waiting, "waiting for roots [1]")
+			})
+			if phase := r.servers[2].Replicas().Phase(); phase != consensus.Recovering {
+				t.Errorf("the old copy is %v", phase)
+			}
+			r.start(1)
+			r.expectCap(200_000)
+		})
+	}
+}
+
+func TestRootWithNowhereToKeepAMarkStillWorks(t *testing.T) {
+	r := startRoots(t, 3, func(c *rootd.Config) {
+		if c.ID == 1 {
+			c.DataDir = c.Cluster.Dir
+		}
+	})
+	r.setCap(200_000)
+	r.stop(1)
+	r.start(1)
+	r.expectCap(200_000)
+	if _, err := os.Stat(r.configs[1].Cluster.MarkFile(1)); err == nil {
+		t.Error("it keeps a mark inside its data directory")
+	}
+}
+
+// The roots have agreed on a lineage, but have not saved the backup.
+func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
+	var log lockedBuffer
+	r := newRoots(t, 3, func(c *rootd.Config) { c.Create, c.Log = false, slog.New(slog.NewTextHandler(&log, nil)) })
+	for _, c := range r.configs {
+		disk, _, err := store.Open(c.DataDir)
+		check(t, err)
+		label := consensus.Label{Lineage: 7, Term: 1, Soundness: consensus.Vouched}
+		check(t, errors.Join(disk.Write(consensus.Write{Label: label, From: 1}), disk.Close()))
+	}
+	r.start(1, 2, 3)
+	r.await("the roots to say so", func() bool { return strings.Contains(log.String(), "stopped half-way") })
+}
+
+// The first release speaks wattlease-root/1.
+func TestRootOfAnotherVersionIsNamed(t *testing.T) {
+	r := newRoots(t, 3, nil)
+	r.start(1)
+	file := r.configs[1].Cluster
+	ca, err := file.CA()
+	check(t, err)
+	certificate, err := file.RootCertificate()
+	check(t, err)
+	conn, err := tls.Dial("tcp", file.Roots[0], &tls.Config{
+		RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/1"}, Certificates: []tls.Certificate{certificate},
+	})
+	check(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "2 %s\n", file.Roots[1])
+	check(t, err)
+	r.await("the mismatch to be named", func() bool {
+		_, err := io.WriteString(conn, "\x00\x00\x00\x05hello")
+		check(t, err)
+		return strings.Contains(r.servers[1].Replicas().Waiting, "roots [2] run another version")
+	})
 }
 
 func TestRootMovesToNewAddress(t *testing.T) {
@@ -92,7 +193,7 @@ func TestRestore(t *testing.T) {
 	r.expectCap(200_000)
 	r.stop(1, 2, 3)
 	for _, config := range r.configs {
-		config.Backup = backup
+		config.Backup, config.Cap = backup, 200_000
 		if _, err := rootd.Start(*config); err == nil || !strings.Contains(err.Error(), "already holds a cluster") {
 			t.Errorf("restoring over a cluster gave %v", err)
 		}
@@ -216,7 +317,7 @@ func TestPortServesAPIAndOnlyRootsAsPeers(t *testing.T) {
 	check(t, err)
 	for _, certificate := range []tls.Certificate{{}, foreign} {
 		conn, err := tls.Dial("tcp", file.Roots[0], &tls.Config{
-			RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/1"},
+			RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/2"},
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil },
 		})
 		check(t, err)
@@ -236,6 +337,8 @@ func TestStartSaysWhatIsWrong(t *testing.T) {
 		"is its port free":   func(c *rootd.Config) { c.ID = 1 },
 		"another root":       func(c *rootd.Config) { c.DataDir = r.configs[1].DataDir },
 		"not a directory":    func(c *rootd.Config) { c.DataDir = r.file(1) },
+		"inside the data":    func(c *rootd.Config) { c.Mark = filepath.Join(c.DataDir, "mark") },
+		"mark writable":      func(c *rootd.Config) { c.Mark = t.TempDir() },
 		"without itself":     func(c *rootd.Config) { c.Without = []int{2} },
 		"not a snapshot":     func(c *rootd.Config) { c.DataDir, c.Backup = t.TempDir(), []byte("text") },
 	} {

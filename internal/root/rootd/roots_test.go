@@ -2,8 +2,10 @@ package rootd_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -84,6 +86,30 @@ func (r *roots) stop(ids ...int) {
 }
 
 func (r *roots) file(id int) string { return filepath.Join(r.configs[id].DataDir, store.FileName) }
+
+func (r *roots) dropMarks() {
+	for id, c := range r.configs {
+		check(r.t, os.RemoveAll(c.Cluster.MarkFile(id)))
+	}
+}
+
+// lockedBuffer collects a log.
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
+}
 
 func (r *roots) do(id int, f func(*root.Root)) {
 	check(r.t, r.servers[id].Do(r.t.Context(), func(_ clock.Time, r *root.Root) { f(r) }))

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/root"
@@ -45,6 +46,7 @@ type Config struct {
 	Cluster *cluster.Config
 	ID      int // from 1
 	DataDir string
+	Mark    string // the file that vouches for DataDir; empty for the one in the cluster directory
 
 	// Create makes a new cluster if every root is empty and has it set. Its first
 	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
@@ -55,11 +57,15 @@ type Config struct {
 	// every run. Its creation is not noted there.
 	Disposable bool
 
-	// Without lists roots that a restart of the cluster need not wait for.
+	// Without lists roots that unvouched disks need not wait for.
 	Without []int
 
-	// AcceptLoss lets the cluster go on although most roots are empty.
+	// AcceptLoss lets the cluster go on although most roots' disks are lost.
 	AcceptLoss bool
+
+	// Cap is the one that an operator has named for after Backup or AcceptLoss. With
+	// none, every node is held at its floor until a cap is set.
+	Cap power.Watts
 
 	Handler func(*Server) http.Handler // the API; nil for none
 	Applied func(*state.State)         // as in root.Config
@@ -80,12 +86,16 @@ type Server struct {
 
 	loop  *datagram.Loop
 	store *store.Store
+	mark  *store.Mark // nil if none can be kept
 	links *peers.Links
 	http  *http.Server
 
 	// These belong to the loop.
-	replica *consensus.Replica
-	root    *root.Root
+	replica   *consensus.Replica
+	root      *root.Root
+	mayCreate bool
+
+	created chan struct{} // closed once this root has applied the cluster's first entry
 
 	watch watch
 	close func() error
@@ -104,7 +114,7 @@ func Start(config Config) (*Server, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Steady{}
 	}
-	s := &Server{config: config}
+	s := &Server{config: config, created: make(chan struct{})}
 	s.close = sync.OnceValue(s.release)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	if err := s.start(); err != nil {
@@ -147,7 +157,7 @@ func (s *Server) start() error {
 	if s.config.Handler != nil {
 		s.http.Handler = s.config.Handler(s)
 	}
-	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, s.receive, s.hungUp)) })
+	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, receiver{s})) })
 	return nil
 }
 
@@ -217,6 +227,9 @@ func (s *Server) release() (err error) {
 	}
 	if s.store != nil {
 		err = errors.Join(err, s.store.Close())
+	}
+	if s.mark != nil {
+		err = errors.Join(err, s.mark.Close())
 	}
 	if s.loop != nil {
 		s.loop.Close()

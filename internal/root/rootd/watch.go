@@ -55,9 +55,11 @@ func (s *Server) publish() {
 
 func (s *Server) report(old, status consensus.Status) {
 	log := s.config.Log
-	if status.Waiting != "" && status.Waiting != s.watch.logged && time.Since(s.watch.started) > usualWait {
+	if status.Waiting != s.watch.logged && time.Since(s.watch.started) > usualWait {
 		s.watch.logged = status.Waiting
-		log.Warn(status.Waiting)
+		if status.Waiting != "" {
+			log.Warn(status.Waiting)
+		}
 	}
 	switch status.Leader {
 	case old.Leader:
@@ -71,7 +73,7 @@ func (s *Server) report(old, status consensus.Status) {
 	}
 	for i, before := range old.Replicas {
 		if now := status.Replicas[i]; now.Phase != before.Phase {
-			log.Info("a root's phase changed", "root", now.ID, "phase", now.Phase.String())
+			log.Info("a root's phase changed", "root", now.ID, "phase", now.Phase.String(), "disk", now.Disk.String())
 		}
 	}
 }

@@ -193,7 +193,7 @@ func (s *storm) deposeLeader(n *node) {
 func (s *storm) spoilDevice(n *node) {
 	often := func() float64 { return pick(s.world, 0, 0, 0.3, 1) }
 	n.flaws.fail, n.flaws.ignore, n.flaws.late, n.flaws.lateBy = often(), often()*often(), max(often(), often()), s.duration()
-	s.note("the device of %s has flaws: %+v", n, n.flaws)
+	s.note("the device of %s fails %v, ignores %v and is late with %v of its writes, by %v", n, n.flaws.fail, n.flaws.ignore, n.flaws.late, n.flaws.lateBy)
 	s.lasting(s.duration(), func() { n.flaws = flaws{absurd: n.flaws.absurd} })
 }
 

@@ -39,6 +39,7 @@ type rootProcess struct {
 
 	disk     consensus.Stored
 	oldDisk  consensus.Stored // an earlier copy
+	mark     uint64           // which no fault of the disk touches
 	diskLost bool             // it was swapped for an old or empty one, and may not be whole again
 	syncTime time.Duration    // a write takes from half of this to one and a half
 	stalls   int              // while above zero, no write is synced
@@ -47,7 +48,7 @@ type rootProcess struct {
 func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
-		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, SnapshotAfter: w.snapshotAfter,
+		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
 		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error
@@ -121,7 +122,12 @@ func (l replicaLinks) Write(write consensus.Write) {
 			w.after(20*time.Millisecond, sync)
 		default:
 			l.disk = l.disk.After(write)
-			w.after(l.syncTime/4, func() { l.postInLife(life, l.replica.Written) })
+			w.after(l.syncTime/4, func() {
+				if l.up && l.life == life {
+					l.mark = write.Stamps.Latest
+					l.post(l.replica.Written)
+				}
+			})
 		}
 	}
 	w.after(w.span(l.syncTime/4, l.syncTime*5/4), sync)

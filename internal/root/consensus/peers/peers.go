@@ -24,7 +24,10 @@ import (
 const (
 	// protocol is the ALPN name that tells a root from an API client. Its number is
 	// the version of the messages.
-	protocol = "wattlease-root/1"
+	protocol = "wattlease-root/2"
+
+	// earlierProtocol is answered only to learn which roots still speak it.
+	earlierProtocol = "wattlease-root/1"
 
 	// A connection begins with a line that gives the caller's id and address. Then
 	// come frames: a message's length in four bytes, and the message.
@@ -120,19 +123,25 @@ func (l *Links) Close() {
 	l.writers.Wait()
 }
 
+// Receiver is told what other roots send, on one goroutine for each connection.
+type Receiver interface {
+	Receive(m consensus.Message)
+	CalledByOtherVersion(id int) // for each message that cannot be read for that reason
+	HungUp(id int)
+}
+
 // Serve runs server under TLS until it is closed, for both HTTP clients and other
-// roots. Only roots are asked for a certificate. Their messages go to deliver, on
-// one goroutine for each connection, which ends by calling hungUp.
-func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver func(consensus.Message), hungUp func(id int)) error {
+// roots. Only roots are asked for a certificate.
+func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver Receiver) error {
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,
-		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		NextProtos: []string{protocol, earlierProtocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
 	}
 	server.TLSConfig = &tls.Config{
 		Certificates: certificates, MinVersion: tls.VersionTLS12,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
-			if slices.Contains(hello.SupportedProtos, protocol) {
+			if slices.Contains(hello.SupportedProtos, protocol) || slices.Contains(hello.SupportedProtos, earlierProtocol) {
 				config = mutual
 			}
 			return config, nil
@@ -141,19 +150,19 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, deliver fu
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
-	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
-		protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			accepted := conn.NetConn().(*limit.Conn)
-			accepted.Exempt() // or a crowd of API clients could close it, and so cause an election
-			accepted.Conn.(*stream).rawReads = true
-			err := l.receive(bufio.NewReader(conn), deliver, hungUp)
-			l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
-		},
+	serveRoot := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		accepted := conn.NetConn().(*limit.Conn)
+		accepted.Exempt() // or a crowd of API clients could close it, and so cause an election
+		accepted.Conn.(*stream).rawReads = true
+		err := l.receive(conn, receiver)
+		l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 	}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocol: serveRoot, earlierProtocol: serveRoot}
 	return server.ServeTLS(limit.Connections(server, streamListener{listener}), "", "")
 }
 
-func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message), hungUp func(id int)) error {
+func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
+	from, readable := bufio.NewReader(conn), conn.ConnectionState().NegotiatedProtocol == protocol
 	var id int
 	var claimed string
 	if _, err := fmt.Fscanf(from, prefaceFormat, &id, &claimed); err != nil {
@@ -161,7 +170,7 @@ func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message), hun
 	}
 	if r := l.routes[id]; r != nil {
 		r.claimed.Store(&claimed)
-		defer hungUp(id)
+		defer receiver.HungUp(id)
 	}
 	var frame []byte
 	for length := make([]byte, lengthSize); ; {
@@ -176,6 +185,10 @@ func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message), hun
 		if _, err := io.ReadFull(from, frame); err != nil {
 			return err
 		}
+		if !readable {
+			receiver.CalledByOtherVersion(id)
+			continue
+		}
 		var m consensus.Message
 		if err := m.UnmarshalBinary(frame); err != nil {
 			return err
@@ -186,7 +199,7 @@ func (l *Links) receive(from *bufio.Reader, deliver func(consensus.Message), hun
 			})
 			continue
 		}
-		deliver(m)
+		receiver.Receive(m)
 	}
 }
 

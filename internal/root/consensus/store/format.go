@@ -15,7 +15,7 @@ import (
 
 // Format is the version of the layout in this file, and of the entries and
 // snapshots in it. Every later version must keep the "format" record as it is.
-const Format = 1
+const Format = 2
 
 var (
 	metaBucket = []byte("meta")
@@ -32,10 +32,30 @@ const chunkSize = 64<<10 - 64
 
 // head says what the other buckets must hold, so that a lost record is noticed.
 type head struct {
+	consensus.Label
+	extent
+}
+
+type extent struct {
+	Snapshot     consensus.Position
+	SnapshotSize uint64
+	Last         uint64 // index
+}
+
+// headOfFormat1 has no stamps, and does not say whether the disk is whole.
+type headOfFormat1 struct {
 	Lineage, Term uint64
-	Snapshot      consensus.Position
-	SnapshotSize  uint64
-	Last          uint64 // index
+	extent
+}
+
+// upgrade takes a disk with a log for a whole one. A disk with only a term is one that
+// was lost, and admitted again just before it stopped.
+func (old headOfFormat1) upgrade() head {
+	h := head{consensus.Label{Lineage: old.Lineage, Term: old.Term}, old.extent}
+	if old.Last > 0 {
+		h.Soundness = consensus.Unvouched
+	}
+	return h
 }
 
 var (
@@ -78,7 +98,7 @@ func initialize(tx *bbolt.Tx) error {
 
 // after returns the head once w is stored.
 func (h head) after(w consensus.Write) head {
-	h.Lineage, h.Term, h.Last = w.Lineage, w.Term, w.From+uint64(len(w.Entries))-1
+	h.Label, h.Last = w.Label, w.From+uint64(len(w.Entries))-1
 	if w.Snapshot != nil {
 		h.Snapshot, h.SnapshotSize = w.Snapshot.Position, uint64(len(w.Snapshot.Data))
 	}
@@ -132,7 +152,7 @@ func read(tx *bbolt.Tx) (stored consensus.Stored, err error) {
 	if err != nil {
 		return stored, err
 	}
-	stored = consensus.Stored{Lineage: h.Lineage, Term: h.Term, Snapshot: consensus.Snapshot{Position: h.Snapshot}}
+	stored = consensus.Stored{Label: h.Label, Snapshot: consensus.Snapshot{Position: h.Snapshot}}
 	for chunks := tx.Bucket(snapshotBucket); uint64(len(stored.Snapshot.Data)) < h.SnapshotSize; {
 		chunk, err := get(chunks, number(uint64(len(stored.Snapshot.Data))))
 		if err != nil {
@@ -156,11 +176,18 @@ func readHead(meta *bbolt.Bucket) (h head, err error) {
 	if err != nil {
 		return h, err
 	}
-	if format := order.Uint64(value); format != Format {
-		return h, fmt.Errorf("it has format %d, and this program reads format %d: run a newer wattlease", format, Format)
+	format := order.Uint64(value)
+	if format > Format {
+		return h, fmt.Errorf("it has format %d, and this program reads up to format %d: run a newer wattlease", format, Format)
 	}
-	if value, err = get(meta, headKey); err == nil {
-		_, err = binary.Decode(value, order, &h)
+	if value, err = get(meta, headKey); err != nil {
+		return h, err
 	}
+	if format == 1 {
+		var old headOfFormat1
+		_, err = binary.Decode(value, order, &old)
+		return old.upgrade(), err
+	}
+	_, err = binary.Decode(value, order, &h)
 	return h, err
 }

@@ -1,4 +1,5 @@
-// Package store keeps a replica's term, snapshot and log in one bbolt file.
+// Package store keeps a replica's term, snapshot and log in one bbolt file, and
+// its mark in another file.
 package store
 
 import (
@@ -119,8 +120,7 @@ func (s *Store) rewrite(stored consensus.Stored) (err error) {
 		return err
 	}
 	if err := s.Write(consensus.Write{
-		Lineage: stored.Lineage, Term: stored.Term,
-		Snapshot: &stored.Snapshot, From: stored.Snapshot.Index + 1, Entries: stored.Entries,
+		Label: stored.Label, Snapshot: &stored.Snapshot, From: stored.Snapshot.Index + 1, Entries: stored.Entries,
 	}); err != nil {
 		return err
 	}

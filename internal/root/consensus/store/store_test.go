@@ -38,7 +38,8 @@ func noise(size int, seed uint64) []byte {
 }
 
 func appending(from uint64, count, size int) consensus.Write {
-	w := consensus.Write{Lineage: 7, Term: from, From: from}
+	label := consensus.Label{Lineage: 7, Term: from, Soundness: consensus.Vouched, Stamps: consensus.Stamps{Latest: from + 1, Previous: from}}
+	w := consensus.Write{Label: label, From: from}
 	for index := from; index < from+uint64(count); index++ {
 		w.Entries = append(w.Entries, &raftpb.Entry{Index: new(index), Term: new(from), Data: noise(size, index)})
 	}
@@ -62,7 +63,7 @@ func randomWrite(r *rand.Rand, s consensus.Stored) consensus.Write {
 }
 
 func equal(a, b consensus.Stored) bool {
-	return a.Lineage == b.Lineage && a.Term == b.Term && a.Snapshot.Position == b.Snapshot.Position &&
+	return a.Label == b.Label && a.Snapshot.Position == b.Snapshot.Position &&
 		bytes.Equal(a.Snapshot.Data, b.Snapshot.Data) &&
 		slices.EqualFunc(a.Entries, b.Entries, func(x, y *raftpb.Entry) bool {
 			return x.GetIndex() == y.GetIndex() && x.GetTerm() == y.GetTerm() && bytes.Equal(x.GetData(), y.GetData())

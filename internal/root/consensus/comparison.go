@@ -1,0 +1,110 @@
+package consensus
+
+// comparison sums up the reports of this replica and of some peers.
+//
+// A run that has heard from every other replica may start from the highest term and
+// position that any has. A campaign or an append that a predecessor answered is
+// either known to a run that reports, or was over before any of the reports. In the
+// second case what it achieved is on a majority of disks, of which one is good.
+type comparison struct {
+	term    uint64
+	last    Position // the end of the longest log
+	holder  int      // the lowest id that has that log
+	whole   int      // disks that are not lost
+	founded bool     // somebody knows the cluster's lineage
+	create  bool     // all would create the same cluster
+}
+
+func (r *Replica) compare(peers []*peer) comparison {
+	own := r.report()
+	c := comparison{founded: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
+	count := func(id int, report hello) {
+		c.term = max(c.term, report.Term)
+		c.create = c.create && report.Create == own.Create
+		if c.last.before(report.Last) || c.last == report.Last && id < c.holder {
+			c.last, c.holder = report.Last, id
+		}
+		if report.Soundness != Lost {
+			c.whole++
+		}
+	}
+	count(r.config.ID, own)
+	for _, p := range peers {
+		count(p.id, p.report)
+		c.founded = c.founded || p.lineage != 0
+	}
+	return c
+}
+
+// enough reports whether the longest log holds every saved change. If most disks are
+// lost, the last changes may be on none of the others, and a lowered cap would come
+// back up.
+func (r *Replica) enough(c comparison) bool { return c.founded && c.whole > r.config.Replicas/2 }
+
+// compareLogs goes on from the longest log, if all the others have reported.
+func (r *Replica) compareLogs() {
+	awaited := r.awaited()
+	if !r.haveReported(awaited) {
+		return
+	}
+	c := r.compare(awaited)
+	// A root that an operator has given up may only be paused, with a vote or an
+	// acknowledgement that a lost disk has forgotten. Such a disk waits for a leader.
+	mayHaveForgotten := r.soundness == Lost && len(awaited) < len(r.peers)
+	switch {
+	case c.create:
+		r.startFrom(c)
+		r.earlyVoter = true
+	case !r.enough(c):
+		r.acceptLoss(c, awaited)
+	case !mayHaveForgotten:
+		r.startFrom(c)
+		// The whole disks are a majority, so they can elect a leader without the lost ones.
+		r.earlyVoter = r.earlyVoter || r.soundness != Lost
+	}
+}
+
+// startFrom admits this run. The bar that this gives may be an entry that was never
+// committed, and is then lost with its only holder. So a later comparison may lower it.
+func (r *Replica) startFrom(c comparison) {
+	if r.node == nil {
+		r.admit(c.term, c.last)
+	} else {
+		r.lowerBar(c.last)
+	}
+}
+
+// haveReported demands that each report names the same runs, which shows that it was
+// made after all of them had begun.
+func (r *Replica) haveReported(peers []*peer) bool {
+	for _, p := range peers {
+		if p.run == 0 || p.report.Runs[r.config.ID-1] != r.run {
+			return false
+		}
+		for _, q := range peers {
+			if p.report.Runs[q.id-1] != q.run {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// awaited returns the peers whose reports compareLogs needs: all, except for a
+// silent minority that an operator has given up.
+func (r *Replica) awaited() []*peer {
+	without := setOf(r.config.Without)
+	for _, p := range r.peers {
+		without |= p.report.Without
+	}
+	if without.size() > r.config.Replicas/2 {
+		return r.peers
+	}
+	var awaited []*peer
+	for _, p := range r.peers {
+		if !without.has(p.id) || p.quiet < missingTicks {
+			awaited = append(awaited, p)
+		}
+	}
+	return awaited
+}

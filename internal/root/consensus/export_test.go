@@ -1,0 +1,9 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// LeadersTerm returns the term of a message that only a leader sends.
+func (m Message) LeadersTerm() (term uint64, ok bool) {
+	kind := m.raft.GetType()
+	return m.raft.GetTerm(), kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
+}

@@ -1,0 +1,77 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Acceptance is an operator's word that the cluster may go on from the longest log,
+// although most disks are lost.
+type Acceptance struct {
+	Given bool
+	Terms uint64 // for Config.LossEntry
+}
+
+// succession says that a cluster has gone on after a loss, under a new lineage.
+//
+// The holder of the longest log appends Config.LossEntry to it, in a new term and
+// outside raft. The lost disks vote only for a log that has this entry, so every
+// later leader's Machine applies it before it leads. The new lineage shuts out any
+// lost disk that turns up again, whose committed entries may differ.
+type succession struct {
+	From  uint64   // the old lineage
+	Entry Position // of Config.LossEntry
+}
+
+// acceptor returns the word of an operator that has not been acted on yet, or nil.
+func (r *Replica) acceptor() *Acceptance {
+	if r.config.Acceptance.Given && !r.trusted {
+		return &r.config.Acceptance
+	}
+	for _, p := range r.peers {
+		if p.report.Acceptance.Given && !p.spent && p.quiet < missingTicks {
+			return &p.report.Acceptance
+		}
+	}
+	return nil
+}
+
+// acceptLoss starts a succession, if an operator allows it and this replica has the
+// longest log.
+func (r *Replica) acceptLoss(c comparison, members []*peer) {
+	acceptance := r.acceptor()
+	if acceptance == nil || c.holder != r.config.ID || r.lineage == 0 {
+		return
+	}
+	r.leaveOffice()
+	position := Position{c.term + 1, r.last().Index + 1}
+	must(r.log.Append([]*raftpb.Entry{{
+		Term: new(position.Term), Index: new(position.Index),
+		Data: append([]byte{entryProposal}, r.config.LossEntry(acceptance.Terms)...),
+	}}))
+	r.succession = succession{r.lineage, position}
+	for _, p := range members {
+		p.invited = true
+	}
+	r.succeed(r.run^r.lineage, position)
+}
+
+// joinSuccession takes the new lineage from a hello that invites this run to it.
+func (r *Replica) joinSuccession(m Message) {
+	s := m.hello.Succession
+	invited := s.From != 0 && m.toRun == r.run
+	related := r.lineage == s.From || r.lineage == 0
+	if invited && related && r.applied.Index < s.Entry.Index {
+		r.drain()
+		r.leaveOffice()
+		r.succeed(m.lineage, s.Entry)
+	}
+}
+
+// succeed starts this run afresh in a new lineage. As at a creation, empty disks vote,
+// since they are the majority.
+func (r *Replica) succeed(lineage uint64, entry Position) {
+	r.lineage, r.config.Acceptance = lineage, Acceptance{}
+	for _, p := range r.peers {
+		p.spent = true
+	}
+	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
+	r.admit(entry.Term, entry)
+}

@@ -1,0 +1,177 @@
+package consensus_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+// B is admitted with an empty disk, and gets a term or part of the log but never
+// catches up. Then A, which alone has the last change, loses its disk too.
+func TestDiskThatNeverCaughtUpIsStillLost(t *testing.T) {
+	for _, partOfTheLog := range []bool{false, true} {
+		w := newCluster(t, 1, 3)
+		a, others := w.roles()
+		b, c := others[0], others[1]
+		var disk consensus.Stored
+		if partOfTheLog {
+			disk = b.stored
+		}
+		w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+		w.progress(time.Second)
+		w.progress(time.Second)
+
+		w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+		b.restartWith(disk)
+		w.await("admission", time.Second, func() bool { return b.phase() == consensus.CatchingUp })
+		w.run(50 * ms)
+		b.restart()
+		a.restartWith(consensus.Stored{})
+		w.route = healthy
+		w.expectNoCommit(3 * time.Second)
+		w.expectWaiting(c, "--accept-loss")
+	}
+}
+
+// loseMostDisks leaves the hosts down with empty or old disks, and returns the others.
+func (w *world) loseMostDisks(old map[*host]consensus.Stored) (lost, left []*host) {
+	hosts := slices.Clone(w.hosts)
+	w.rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	lost, left = hosts[:len(hosts)/2+1], hosts[len(hosts)/2+1:]
+	for _, h := range lost {
+		h.crash()
+		h.stored = old[h]
+	}
+	w.run(2 * time.Second) // for the messages that they have sent
+	return lost, left
+}
+
+func (h *host) acceptLoss() {
+	h.config.Acceptance = consensus.Acceptance{Given: true, Terms: lossTerms}
+	h.restart()
+	h.config.Acceptance = consensus.Acceptance{}
+}
+
+func TestLosingMostDisksNeedsAnOperatorsWord(t *testing.T) {
+	for _, kind := range []string{"empty", "old"} {
+		t.Run(kind, func(t *testing.T) {
+			eachSize(t, func(w *world) {
+				old := map[*host]consensus.Stored{}
+				for _, h := range w.hosts {
+					if kind == "old" {
+						old[h] = h.stored
+					}
+				}
+				w.settle()
+				w.settle()
+				lost, _ := w.loseMostDisks(old)
+				w.startAll() // with Create left on
+				w.expectNoCommit(5 * time.Second)
+				w.expectWaiting(lost[0], "--accept-loss")
+
+				w.forgetWhatIsLost()
+				w.hosts[w.rand.IntN(len(w.hosts))].acceptLoss()
+				w.progress(2 * time.Second)
+				w.settle()
+				if w.losses != 1 {
+					w.failf("the loss was applied %d times", w.losses)
+				}
+			})
+		})
+	}
+}
+
+func TestAcceptingALossWhereThereIsNoneChangesNothing(t *testing.T) {
+	eachSize(t, func(w *world) {
+		w.powerCut()
+		w.hosts[0].stored = consensus.Stored{}
+		w.hosts[0].acceptLoss()
+		w.startAll()
+		w.settle()
+		if w.losses != 0 {
+			w.failf("a loss was applied")
+		}
+	})
+}
+
+// The disk has entries that were committed, and that the cluster has since gone on without.
+func TestLostDiskThatTurnsUpAfterwardsIsIgnored(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	c.crash()
+	w.run(5 * time.Second)
+	a.crash()
+	b.crash()
+	found := a.stored
+	a.stored, b.stored = consensus.Stored{}, consensus.Stored{}
+	w.forgetWhatIsLost()
+	c.acceptLoss()
+	w.startAll()
+	w.settle()
+
+	a.crash()
+	a.stored, a.unjudged = found, true
+	a.start()
+	w.run(2 * time.Second)
+	w.progress(time.Second)
+	w.expectWaiting(a, "another cluster")
+}
+
+// Whoever leads after an accepted loss has told its Machine of it, whatever happens meanwhile.
+func TestAcceptingALossInAStorm(t *testing.T) {
+	for share := range uint64(4) {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstSeed + share; seed < *firstSeed+*seeds; seed += 4 {
+				acceptLossInAStorm(t, seed)
+			}
+		})
+	}
+}
+
+func acceptLossInAStorm(t *testing.T, seed uint64) {
+	s := newStorm(t, seed)
+	s.marks, s.replay, s.keepsDisks = allMarks, 0, true
+	s.startAll()
+	s.settle()
+	s.rage(50)
+	s.over = true
+	s.loseMostDisks(nil)
+	s.forgetWhatIsLost()
+
+	s.over = false
+	s.startAll()
+	s.hosts[s.rand.IntN(len(s.hosts))].acceptLoss()
+	s.rage(100)
+	s.calm()
+	s.startAll()
+	// The operator does what the roots say: gives the word again if its run was killed, and
+	// empties a survivor that was down when the others went on.
+	for range 3 {
+		s.run(3 * time.Second)
+		if leader, _ := s.roles(); leader != nil {
+			break
+		}
+		s.emptyForeignDisks()
+		s.hosts[0].acceptLoss()
+	}
+	s.emptyForeignDisks()
+	s.settle()
+}
+
+// emptyForeignDisks keeps the lineage of the disk with the highest term.
+func (w *world) emptyForeignDisks() {
+	newest := slices.MaxFunc(w.hosts, func(a, b *host) int { return int(a.stored.Term) - int(b.stored.Term) })
+	if leader, _ := w.roles(); leader != nil {
+		newest = leader
+	}
+	for _, h := range w.hosts {
+		if lineage := h.stored.Lineage; lineage != 0 && lineage != newest.stored.Lineage {
+			h.restartWith(consensus.Stored{})
+		}
+	}
+}

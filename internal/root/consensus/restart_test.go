@@ -1,0 +1,222 @@
+package consensus_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+func TestMajorityOfIntactDisksGoesOnByItself(t *testing.T) {
+	for _, c := range []struct {
+		replicas, dead, restarts int
+		gap                      time.Duration
+	}{
+		{3, 0, 3, 0}, {3, 0, 3, 100 * ms}, {3, 1, 1, 0}, {3, 1, 2, 0},
+		{5, 0, 5, 20 * ms}, {5, 2, 1, 0}, {5, 2, 3, 0}, {5, 1, 2, 0}, {5, 1, 4, 60 * ms}, {5, 1, 4, 500 * ms},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			var slowest time.Duration
+			for seed := range uint64(30) {
+				w := newCluster(t, seed, c.replicas)
+				order := w.rand.Perm(c.replicas)
+				for _, i := range order[:c.dead] {
+					w.hosts[i].crash()
+				}
+				w.run(10 * time.Second)
+				for turn, i := range order[c.dead : c.dead+c.restarts] {
+					h := w.hosts[i]
+					w.after(time.Duration(turn)*c.gap, func() { h.crash(); w.after(50*ms, h.start) })
+				}
+				w.run(time.Duration(c.restarts-1)*c.gap + 50*ms)
+				slowest = max(slowest, w.progress(time.Second))
+				w.settle()
+			}
+			t.Logf("the slowest first commit took %v", slowest)
+		})
+	}
+}
+
+// A and B commit a change while C is down. A dies, and B returns with a copy from before.
+func TestMarkExposesAnOldCopy(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	c.crash()
+	old := b.stored
+	w.progress(time.Second)
+	w.progress(time.Second)
+	a.crash()
+	b.restartWith(old)
+	c.start()
+	w.expectNoCommit(3 * time.Second)
+	w.expectWaiting(c, fmt.Sprintf("waiting for roots [%d]", a.config.ID))
+	a.start()
+	w.settle()
+}
+
+// B crashes with an entry on its disk but not yet in its mark. Its next run acknowledges
+// that entry as it is. The copy from before the entry must then be exposed.
+func TestMarkMovesBeforeARunPromisesAnything(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	c.crash()
+	w.run(time.Second)
+	w.await("an entry on its way to the disk", time.Second, func() bool { return b.run.write != nil && len(b.run.write.Entries) > 0 })
+	w.idle = true
+	old, newest := b.stored, w.newest
+	b.stored, b.run = b.stored.After(*b.run.write), nil
+
+	// The leader stands still until B has admitted itself, and so appends nothing for B's
+	// sake. It then hears only B's first hello and its answers.
+	a.pausedUntil = w.now.Add(350 * ms)
+	var promised bool
+	w.route = only(func(m consensus.Message) bool {
+		promised = promised || m.From == b.config.ID && is(m, "MsgAppResp") && b.mark == old.Stamps.Latest
+		return true
+	})
+	b.start()
+	w.await("the entry's commit", 2*time.Second, func() bool { return w.newest > newest })
+	if promised {
+		w.failf("B answered an append while its mark still vouched for the old copy")
+	}
+}
+
+// An image of the whole machine brings back the mark too. Others that are working still
+// have the first word.
+func TestOldImageIsAdmittedByTheOthersIfTheyCan(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	old, oldMark := b.stored, b.mark
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.progress(time.Second)
+	w.progress(time.Second)
+
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") || among(m, b, c) })
+	b.crash()
+	b.stored, b.mark = old, oldMark
+	a.crash()
+	w.run(time.Second)
+	a.start()
+	b.start()
+	w.expectNoCommit(200 * ms)
+	w.route = healthy
+	w.settle()
+}
+
+func TestUnvouchedDisksWaitForEveryReplica(t *testing.T) {
+	eachSize(t, func(w *world) {
+		w.powerCut()
+		w.dropMarks()
+		for _, h := range slices.Delete(slices.Clone(w.hosts), 1, 2) {
+			h.start()
+		}
+		w.expectNoCommit(5 * time.Second)
+		w.expectWaiting(w.hosts[2], "waiting for roots [2], since no mark vouches")
+		if phase := w.hosts[0].run.Status().Replicas[1].Phase; phase != consensus.Missing {
+			w.failf("the replica that is down is %v", phase)
+		}
+		w.hosts[1].stored = consensus.Stored{}
+		w.hosts[1].start()
+		w.progress(time.Second)
+		w.settle()
+	})
+}
+
+func TestGoingOnWithoutAReplica(t *testing.T) {
+	eachSize(t, func(w *world) {
+		w.powerCut()
+		w.dropMarks()
+		w.hosts[2].config.Without = []int{1}
+		for _, h := range w.hosts[1:] {
+			h.start()
+		}
+		w.progress(2 * time.Second)
+		w.hosts[0].start()
+		w.settle()
+	})
+}
+
+// The leader's disk fills while its followers restart, so that its memory holds entries
+// that no disk has.
+func TestFullDiskOfTheLeaderStopsNoRestart(t *testing.T) {
+	for _, markless := range []bool{false, true} {
+		t.Run(fmt.Sprint("markless=", markless), func(t *testing.T) {
+			eachSize(t, func(w *world) {
+				if markless {
+					w.dropMarks()
+				}
+				leader, others := w.roles()
+				leader.stalledUntil = w.now.Add(time.Hour)
+				w.run(100 * ms)
+				for _, h := range others {
+					h.crash()
+				}
+				w.run(time.Second)
+				w.startAll()
+				w.progress(2 * time.Second)
+			})
+		})
+	}
+}
+
+func TestFullDiskOfAFollowerStopsNoRestart(t *testing.T) {
+	for seed := range uint64(100) {
+		w := newCluster(t, seed, 3)
+		for _, h := range w.hosts {
+			h.syncTakes = 10 * ms
+		}
+		leader, others := w.roles()
+		others[0].stalledUntil = w.now.Add(time.Hour)
+		w.run(2*time.Second + time.Duration(w.rand.Int64N(int64(50*ms))))
+		leader.crash()
+		others[1].crash()
+		w.run(time.Second)
+		w.startAll()
+		w.progress(2 * time.Second)
+	}
+}
+
+// Two replicas take their bar from the third, which dies before they have its log.
+func TestDeathOfTheLongestLogStopsNoRestart(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newCluster(t, seed, 3)
+		leader, others := w.roles()
+		others[0].crash()
+		others[1].crash()
+		w.run(time.Second)
+		w.startAll()
+		w.await("admission", time.Second, func() bool {
+			return others[0].phase() != consensus.Recovering && others[1].phase() != consensus.Recovering
+		})
+		leader.crash()
+		w.progress(2 * time.Second)
+		w.settle()
+	}
+}
+
+func TestStatusNamesTheFullDiskThatKeepsAnyoneFromLeading(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	leader, others := w.roles()
+	others[0].stalledUntil = w.now.Add(time.Hour)
+	leader.crash()
+	w.expectNoCommit(3 * time.Second)
+	w.expectWaiting(others[1], fmt.Sprintf("roots [%d] cannot write their disks", others[0].config.ID))
+}
+
+// The other two would elect a candidate whose own vote is still on its way to the disk.
+// Send fails if it then leads.
+func TestCandidateWaitsForItsOwnDisk(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	leader, others := w.roles()
+	w.route = only(func(m consensus.Message) bool { return !is(m, "MsgPreVote") || m.From == others[0].config.ID })
+	others[0].stalledUntil = w.now.Add(800 * ms)
+	leader.restart()
+	w.run(10 * ms)
+	w.progress(3 * time.Second)
+}

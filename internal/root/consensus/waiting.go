@@ -1,0 +1,45 @@
+package consensus
+
+import "fmt"
+
+// waiting explains why there is no leader, and says what an operator can do.
+func (r *Replica) waiting(members []Member) string {
+	ids := func(match func(Member) bool) (found []int) {
+		for _, m := range members {
+			if match(m) {
+				found = append(found, m.ID)
+			}
+		}
+		return found
+	}
+	inPhase := func(phase Phase) []int { return ids(func(m Member) bool { return m.Phase == phase }) }
+	withDisk := func(disk Soundness) []int {
+		return ids(func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
+	}
+	otherVersion, foreign, missing := inPhase(OtherVersion), inPhase(Foreign), inPhase(Missing)
+	stalled := ids(func(m Member) bool { return m.Stalled })
+	lost, unvouched, vouched := withDisk(Lost), withDisk(Unvouched), withDisk(Vouched)
+	mostAreWhole := len(unvouched)+len(vouched) > len(members)/2
+	all := r.compare(r.peers)
+
+	switch {
+	case len(otherVersion) > 0:
+		return fmt.Sprintf("roots %v run another version of wattlease than root %d: upgrade and restart every root", otherVersion, r.config.ID)
+	case len(foreign) > 0:
+		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
+	case len(stalled) > 0:
+		return fmt.Sprintf("roots %v cannot write their disks, which are full or have stalled: make room on them", stalled)
+	case len(missing) > 0 && mostAreWhole && len(unvouched) > 0:
+		return fmt.Sprintf("waiting for roots %v, since no mark vouches for the disks of roots %v: "+
+			"start them or, if those disks are not old copies, restart another root with --without", missing, unvouched)
+	case len(missing) > 0 && !mostAreWhole:
+		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if theirs are lost", missing)
+	case all.create || r.enough(all):
+		return "waiting for a leader: check that the roots can reach each other"
+	case !all.founded:
+		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
+	default:
+		return fmt.Sprintf("the disks of roots %v are empty, old or incomplete, so saved changes may be lost: "+
+			"restore a backup, or restart one root with --accept-loss", lost)
+	}
+}
