@@ -17,7 +17,9 @@ var leaseRules = []rule{
 	{"a report includes a lease that has run out and not settled", "node/agent/writes.go", "now.Sub(min(o.Until, o.replaced)) < lease.Settling(w.timing.Settle)", "now < o.Until"},
 	{"an agent's wait for settling is stretched for drift", "protocol/lease/lease.go", "(settle*105 + 99) / 100", "settle"},
 	{"a setting above the newest grant is not extended", "node/agent/writes.go", "w.landed.Cap <= w.granted.Cap &&", ""},
-	{"a restarted agent is silent until its device has settled", "node/agent/agent.go", "if now < a.ready {", "if false {"},
+	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure &&", ""},
+	{"a restarted agent's claim waits until its device has settled", "manager/member.go", "n.run == 0 && r.Unsure", "false"},
+	{"a takeover fits only by cuts that have landed", "manager/member.go", "r.Obeying && !e.takeover.fitted {\n\t\tn.setting, e.dirty = r.Landed,", "!e.takeover.fitted {\n\t\tn.setting, e.dirty = 0,"},
 
 	{"a grant ends T_node after the newest report", "manager/member.go", "n.anchors.Newest().Add(lease.NodeTerm)", "clock.Never"},
 	{"a grant ends T_root after the newest confirmed report", "manager/member.go", "confirmed.Add(lease.RootTerm)", "max(confirmed, clock.Never)"},

@@ -42,6 +42,9 @@ type member struct {
 	heard   clock.Time
 	anchors lease.Anchors[clock.Time] // readings of its device's clock, in this run
 	claimed clock.Time                // the deadline in its first report
+	// setting is the most above its floor that it may be set to. It is kept only until the
+	// takeover has fitted: till then no grant is above the one before.
+	setting power.Watts
 	called  clock.Time
 	callGap time.Duration
 
@@ -80,6 +83,10 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		return
 	}
 	switch {
+	case n.run == 0 && r.Unsure:
+		// An agent that restarted just after a cut from 3 kW to 2 kW would claim 2 kW, and the
+		// difference would be given away while its node still draws it.
+		return
 	case r.Run != n.run:
 		n.meet(now, r)
 	case r.Clock < n.anchors.Newest():
@@ -94,6 +101,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	// that restarted and forgot that this manager has a successor.
 	if r.Acked != 0 {
 		n.acknowledge(now, r)
+	}
+	if r.Obeying && !e.takeover.fitted {
+		n.setting, e.dirty = r.Landed, e.dirty || r.Landed < n.setting
 	}
 	news := n.observe(r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
@@ -125,7 +135,7 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	if e.takeover.fitted && !e.ledger.Fits() {
 		n.account.Lower(0) // renewing it would be a raise, in an enclave that may only lower
 	}
-	n.claimed = r.Until
+	n.claimed, n.setting = r.Until, holding
 }
 
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {

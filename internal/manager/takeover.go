@@ -22,8 +22,9 @@ type takeover struct {
 	counted   bool
 	complete  uint64 // the first renewal sent with none unclaimed
 	over      bool   // no node has anything from a predecessor that it has not claimed
-	// fitted is set once all that nodes may hold has been within the offer. Before
-	// that, renewing one node could prolong watts that another still holds.
+	// fitted is set once all that nodes may be set to has been within the offer. Before
+	// that, renewing one node could prolong watts that another still holds. It does not wait
+	// for cuts to settle, as on a slow device every lease would run out first.
 	fitted bool
 }
 
@@ -39,13 +40,21 @@ func (t *takeover) claim(holding power.Watts) {
 }
 
 // advance reports whether the next renewal, which has that number, is urgent.
-func (t *takeover) advance(l *ledger.Ledger, renewal uint64) bool {
-	t.fitted = t.fitted || l.Fits()
+func (t *takeover) advance(l *ledger.Ledger, members []*member, renewal uint64) bool {
+	t.fitted = t.fitted || l.Held()-settling(members) <= l.Limit()
 	if t.counted && t.unclaimed == 0 && t.complete == 0 {
 		t.complete = renewal
 		return true
 	}
 	return false
+}
+
+// settling returns the watts that are held only because cuts which have landed have not settled.
+func settling(members []*member) (watts power.Watts) {
+	for _, n := range members {
+		watts += max(n.account.Held()-max(n.setting, n.account.Offer()), 0)
+	}
+	return watts
 }
 
 // confirm ends the takeover only on the root's word that this manager was still

@@ -37,9 +37,6 @@ type Agent struct {
 	out      wire.Outbox
 	hardware datasheet.Hardware
 	key      uint32 // of hardware
-	// ready is when all that an earlier agent replaced has settled. Until then this one
-	// cannot say what the node holds, so it answers no call.
-	ready clock.Time
 
 	manager netip.AddrPort
 	fence   lease.Fence
@@ -62,7 +59,7 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	hardware, writes := dev.Describe(), newWrites(dev)
 	now := dev.Now()
 	return &Agent{
-		config: config, out: out, hardware: hardware, key: hardware.Key(), ready: now.Add(lease.Settling(hardware.Settle)),
+		config: config, out: out, hardware: hardware, key: hardware.Key(),
 		writes: writes, meter: newMeter(now, dev),
 	}
 }
@@ -81,7 +78,7 @@ func (a *Agent) Step() clock.Time {
 		a.send(now, false)
 	}
 	if a.ackOwed {
-		next = min(next, a.writes.nextSettled())
+		next = min(next, a.writes.nextSettled(now))
 	}
 	if hurry := a.writes.landed.Until.Add(-lastChance); hurry >= now {
 		next = min(next, hurry.Add(leeway))
@@ -128,9 +125,6 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 // earlier managers can ever have granted.
 func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 	now := a.look()
-	if now < a.ready {
-		return
-	}
 	if fence != a.fence {
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
@@ -163,6 +157,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Node: a.config.Node, Run: a.config.Run, Hardware: a.key, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.draw, Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
+		Obeying: w.obeying(now), Unsure: now < w.sure,
 	}
 	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
 	if renew {

@@ -70,7 +70,7 @@ func benchOf(d datasheet.Device) *bench {
 		hardware: datasheet.Hardware{ID: 1, Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: d}},
 	}
 	b.restart()
-	b.now = b.ready
+	b.now = b.Agent.writes.sure
 	b.call(5)
 	return b
 }
@@ -241,18 +241,17 @@ func TestALeaseThatRanOutIsHeldUntilItHasSettled(t *testing.T) {
 	}
 }
 
-func TestARestartedAgentIsSilentUntilItsPredecessorsCutHasSettled(t *testing.T) {
+func TestARestartedAgentIsUnsureUntilItsPredecessorsCutHasSettled(t *testing.T) {
 	b := benchOf(settling)
 	b.grant(7, 5, 1, 1500)
 	b.grant(7, 5, 2, 100)
 	b.restart()
-	sent := len(b.reports)
 	b.wait(time.Second)
-	if b.call(6); len(b.reports) != sent {
+	if b.call(6); !b.last().Unsure {
 		t.Fatalf("claimed too little: %+v", b.last())
 	}
 	b.tick()
-	if b.call(6); len(b.reports) == sent || b.last().Holding != 100 {
+	if b.call(6); b.last().Unsure || b.last().Holding != 100 {
 		t.Fatalf("claim: %+v", b.last())
 	}
 }

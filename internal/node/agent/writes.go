@@ -24,6 +24,9 @@ const (
 type writes struct {
 	device device.Device
 	timing datasheet.Timing
+	// sure is when all that an earlier agent replaced has settled. Until then this one cannot
+	// say what the node holds, so it acknowledges nothing. It does ask for renewals.
+	sure clock.Time
 
 	landed device.Setting // as last read back
 	serial uint64         // of landed
@@ -50,6 +53,7 @@ type write struct {
 func newWrites(dev device.Device) writes {
 	w := writes{device: dev, timing: dev.Describe().Timing, behind: clock.Never}
 	w.landed, w.serial = dev.Read()
+	w.sure = dev.Now().Add(lease.Settling(w.timing.Settle))
 	w.recent = []write{{Setting: w.landed, serial: w.serial, replaced: clock.Never}}
 	return w
 }
@@ -103,7 +107,7 @@ func (w *writes) readBack() (now clock.Time) {
 	})
 	// A grant is acknowledged only when it has landed and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
-	if len(w.recent) > 0 && w.recent[0].serial == w.serial {
+	if now >= w.sure && len(w.recent) > 0 && w.recent[0].serial == w.serial {
 		w.acked = w.recent[0].receipt
 	}
 	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
@@ -140,6 +144,13 @@ func (w *writes) holding(now clock.Time) power.Watts {
 	return most
 }
 
+// obeying reports whether the setting in force is that of a grant under the agent's fence.
+// No write from before that grant can land any more.
+func (w *writes) obeying(now clock.Time) bool {
+	granted := func(o write) bool { return o.serial == w.serial && o.seq != 0 }
+	return now < w.landed.Until && slices.ContainsFunc(w.recent, granted)
+}
+
 // highestFloor returns the highest floor that the node may draw from now on.
 func (w *writes) highestFloor() power.Watts {
 	highest := w.landed.Floor
@@ -150,7 +161,10 @@ func (w *writes) highestFloor() power.Watts {
 }
 
 // nextSettled returns when the oldest replaced setting will have settled.
-func (w *writes) nextSettled() clock.Time {
+func (w *writes) nextSettled(now clock.Time) clock.Time {
+	if now < w.sure {
+		return w.sure
+	}
 	if len(w.recent) == 0 || w.recent[0].replaced == clock.Never {
 		return clock.Never
 	}

@@ -55,7 +55,7 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.Belief.Job)
 	c.watts(&m.Belief.Want)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure)
 }
 
 func (m *Grant) fields(c *codec) {

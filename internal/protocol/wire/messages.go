@@ -49,6 +49,8 @@ type Report struct {
 	Belief       Belief
 	Departing    bool // as in Reading
 	Renew        bool // answer with a grant
+	Obeying      bool // Landed is that of a grant under Fence, which has not run out
+	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

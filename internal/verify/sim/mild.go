@@ -21,7 +21,8 @@ var singleFailures = []struct {
 		s.takeDown(s.managerFor(n), s.duration())
 		s.takeDown(s.leader().self(), s.duration())
 	}},
-	{"a node is cut off for 2 s", func(s *storm, n *node) { s.cut(2*time.Second, []*process{n.self()}, nil) }},
+	// If its first grant afterwards is a cut, its lease is renewed only when that has landed.
+	{"a node is cut off for 2 s less its write time", func(s *storm, n *node) { s.cut(2*time.Second-n.sheet.Write, []*process{n.self()}, nil) }},
 	{"an agent restarts", (*storm).restartAgent},
 }
 
@@ -34,8 +35,7 @@ func (s *storm) rideThrough() {
 		s.soon(s.span(0, 3*time.Second), func() { pick(s.world, s.acts...)(s, pick(s.world, n, s.anyNode())) })
 	}
 	s.soon(s.span(0, time.Second), func() { single.strike(s, n) })
-	lapsed := func(n *node) bool { return n.limit() < n.setting.Cap }
-	if s.await(7*time.Second, func() bool { return slices.ContainsFunc(s.world.nodes, lapsed) }) {
+	if s.await(7*time.Second, func() bool { return slices.ContainsFunc(s.world.nodes, (*node).lapsed) }) {
 		s.fail("floor_drops", "a lease ran out when %s: %s", single.name, s.potentials())
 	}
 }

@@ -64,6 +64,9 @@ func (n *node) install(sheet datasheet.Sheet) {
 // limit is the node's setting now.
 func (n *node) limit() power.Watts { return n.device.Setting(n.w.now) }
 
+// lapsed reports whether a lease above the floor has run out.
+func (n *node) lapsed() bool { return n.limit() < n.setting.Cap }
+
 // bound is the most that the node can draw now.
 func (n *node) bound() power.Watts { return n.device.Bound(n.w.now) }
 

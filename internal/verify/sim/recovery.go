@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -107,7 +108,11 @@ func (c *checker) misallocation(faulty *node) string {
 		allowed = slowShortfall
 	}
 	byDesign := power.Watts(shareStep*len(s.Enclaves)+nodeSlack*len(shares)) * max(widest, usualRange.Span()) / usualRange.Span()
-	if faulty == nil && short > max(power.Watts(allowed*float64(s.Cap)), byDesign+doubt) {
+	margins := max(power.Watts(allowed*float64(s.Cap)), doubt)
+	if !slices.ContainsFunc(shares, func(n share) bool { return n.sheet.Sensor != datasheet.Ideal.Sensor }) && c.settle < slowSettle {
+		margins = max(margins-byDesign, 0) // exact sensors with a flag need none
+	}
+	if faulty == nil && short > byDesign+margins {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -22,8 +24,14 @@ type script struct {
 // Clocks drift as far as they may, and in the worst direction.
 func newScript(t *testing.T, roots int, headroom power.Watts) *script {
 	t.Helper()
+	return newScriptOn(t, datasheet.Ideal, roots, headroom)
+}
+
+func newScriptOn(t *testing.T, device datasheet.Device, roots int, headroom power.Watts) *script {
+	t.Helper()
 	t.Parallel()
 	l := tinyLayout("n", roots, 3, 2, 2, 4*lowest+headroom)
+	l.genesis.Device, l.sheets = device, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: device}}, len(l.nodes))
 	s := &script{&storm{checker: newChecker(newWorld(1, func(*world) layout { return l }))}, t}
 	var trace strings.Builder
 	s.trace = &trace

@@ -41,7 +41,7 @@ func (c *checker) handled(to *process, m wire.Message) {
 		return
 	}
 	n := c.watched(to)
-	meant := g.Run == n.run && g.Run == n.reportedRun && g.Fence == n.reportedFence
+	meant := g.Run == n.run && n.run == n.reportedRun && g.Fence == n.reportedFence
 	newer := g.Run != n.newest.run || g.Fence != n.newest.fence || g.Seq > n.newest.seq
 	if meant && newer && g.Until > n.now() {
 		n.newest = grantOf(g)

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+)
+
+// slowToObey has the longest write and settle, and a sensor that plays no part.
+var slowToObey = datasheet.Device{
+	Timing: datasheet.Timing{Write: datasheet.MaxWrite, Settle: datasheet.MaxSettle, Sample: datasheet.Ideal.Sample},
+	Sensor: datasheet.Ideal.Sensor,
+}
+
+// keepLeases lets time pass, and fails if a lease runs out.
+func (s *script) keepLeases(d time.Duration) {
+	s.t.Helper()
+	lapsed := s.await(d, func() bool { return slices.ContainsFunc(s.world.nodes, (*node).lapsed) })
+	if s.verdict(); lapsed {
+		s.t.Fatalf("a lease ran out: %s", s.potentials())
+	}
+}
+
+// cutFirstNode returns as a cut lands on n1, whose watts the other nodes want.
+func (s *script) cutFirstNode() *node {
+	n := s.node(1)
+	s.wait(3 * time.Second)
+	s.setDemand(n, lowest)
+	s.until("the cut lands", func() bool { return n.limit() < lowest+200 })
+	return n
+}
+
+func TestATakeoverDuringALoweringCostsSlowNodesNoLease(t *testing.T) {
+	s := newScriptOn(t, slowToObey, 3, 4000)
+	s.wait(3 * time.Second)
+	s.managerFor(s.node(1)).down()
+	s.save(capOf(3000))
+	s.keepLeases(700 * time.Millisecond)
+	s.save(capOf(2000))
+	s.keepLeases(6 * time.Second)
+}
+
+func TestARestartOfItsAgentCostsASlowNodeNoLease(t *testing.T) {
+	s := newScriptOn(t, slowToObey, 3, 4000)
+	for range 8 { // at every point between two renewals
+		s.keepLeases(4*time.Second + 50*time.Millisecond)
+		s.restart(s.node(1).self())
+		s.save(capOf(s.log.state.Cap - 4*lowest - 300))
+	}
+}
+
+func TestARestartedAgentFreesNoWattsThatAreSettling(t *testing.T) {
+	s := newScriptOn(t, slowToObey, 3, 4000)
+	s.restart(s.cutFirstNode().self())
+	s.finish()
+}
+
+func TestASuccessorTakesNoClaimFromAnAgentThatIsUnsure(t *testing.T) {
+	s := newScriptOn(t, slowToObey, 3, 4000)
+	n := s.cutFirstNode()
+	s.managerFor(n).down()
+	s.restart(n.self())
+	s.finish()
+}
