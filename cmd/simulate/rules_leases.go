@@ -19,7 +19,7 @@ var leaseRules = []rule{
 	{"a setting above the newest grant is not extended", "node/agent/writes.go", "w.landed.Cap <= w.granted.Cap &&", ""},
 	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure &&", ""},
 	{"a restarted agent's claim waits until its device has settled", "manager/member.go", "n.run == 0 && r.Unsure", "false"},
-	{"a takeover fits only by cuts that have landed", "manager/member.go", "r.Obeying && !e.takeover.fitted {\n\t\tn.setting, e.dirty = r.Landed,", "!e.takeover.fitted {\n\t\tn.setting, e.dirty = 0,"},
+	{"a takeover fits only by cuts that have landed", "manager/member.go", "r.Obeying &&", ""},
 
 	{"a grant ends T_node after the newest report", "manager/member.go", "n.anchors.Newest().Add(lease.NodeTerm)", "clock.Never"},
 	{"a grant ends T_root after the newest confirmed report", "manager/member.go", "confirmed.Add(lease.RootTerm)", "max(confirmed, clock.Never)"},

@@ -14,7 +14,7 @@ var stateRules = []rule{
 	{"a move breaks before it makes", "root/state/moves.go", "n.Leaving, n.MoveSince = s.Revision, s.Revision", "s.transfer([]*Node{n})"},
 	{"a retry gets the first result", "root/state/request.go", "s.results[r.ID]; seen", "s.results[r.ID]; seen && false"},
 	{"a restore raises the epoch", "root/state/genesis.go", "max(g.Epoch, s.Epoch+1)", "s.Epoch"},
-	{"a restore counts every lease as out", "root/state/genesis.go", "power.Watts(len(e.Members)) * (s.Max - s.Min)", "0"},
-	{"a restore trusts no floor", "root/state/genesis.go", "s.setFloors(n, n.Floor, s.Max)", ""},
+	{"a restore counts every lease as out", "root/state/genesis.go", "e.Held += n.Sheet.Span()", "_ = n"},
+	{"a restore trusts no floor", "root/state/genesis.go", "s.setFloors(n, n.Floor, n.Sheet.Max)", ""},
 	{"a restore trusts no membership", "root/state/genesis.go", "n.Leaving = s.Revision", ""},
 }
