@@ -43,11 +43,14 @@ func (r *run) checkLimits() error {
 	}
 	l := r.layout
 	processes, sockets := len(r.localProcesses()), min(l.NodesPerProcess, l.Nodes)
-	switch need := max(processes, sockets) + spareFiles; {
+	need, room := max(processes, sockets)+spareFiles, process.Room(os.DirFS("/proc"))
+	switch {
 	case l.Nodes > state.MaxNodes:
 		return fmt.Errorf("a cluster takes at most %d nodes, not %d", state.MaxNodes, l.Nodes)
 	case processes > mostProcesses:
 		return fmt.Errorf("this machine would run %d processes, and the most is %d; raise nodes_per_process", processes, mostProcesses)
+	case processes > room:
+		return fmt.Errorf("this machine would run %d processes, and has ids left for the threads of %d; raise nodes_per_process, or the sysctl kernel.pid_max", processes, room)
 	case uint64(need) > files.Max:
 		return fmt.Errorf("a process would need %d open files, and the limit is %d; raise `ulimit -n`, or change nodes_per_process", need, files.Max)
 	}
