@@ -59,7 +59,7 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	previewCap(tab, "50", "heat")
 	tab.See("#cap-problem", "floors")
 	previewCap(tab, "1280", "heat")
-	tab.See("#preview-doubt", "limits nothing")
+	tab.See("#cap-problem", "above the feed")
 	previewCap(tab, "128", "heat")
 	tab.See("#cap-confirm", "Set the cap to 128 kW")
 	tab.See("#effects", "nodes with no announced job")

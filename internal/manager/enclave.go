@@ -127,7 +127,7 @@ func (e *enclave) gather(now clock.Time) {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
-			e.pool.Add(place, allocate.Need{Priority: n.Priority, Span: n.Range.Span(), Has: n.account.Offer(), Want: n.want() - n.Floor, Most: most})
+			e.pool.Add(place, allocate.Need{Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: n.want() - n.Floor, Most: most})
 			e.sharing = append(e.sharing, n)
 		}
 	}

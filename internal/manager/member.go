@@ -124,7 +124,8 @@ func (n *member) meet(now clock.Time, r *wire.Report) {
 
 func (n *member) claim(now clock.Time, r *wire.Report) {
 	e := n.enclave
-	holding := min(r.Holding, n.Range.Span())
+	// Its range may have been narrowed since its last grant, so that alone is no limit.
+	holding := min(r.Holding, max(n.Range.Span(), e.takeover.reserve.Held()))
 	if n.inherited {
 		e.takeover.claim(holding)
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// lazy is how long cuts may stay out of the log when nothing waits for them.
 	lazy = 200 * time.Millisecond
-	// maxItems bounds each list of an entry. Whoever is left out sends again.
+	// maxItems bounds the steps in an entry. Whoever is left out sends again.
 	maxItems = 1 << 15
 )
 
@@ -33,19 +33,18 @@ func (b *batch) addProgress(s *state.State, m *wire.Progress) {
 	}
 }
 
-func (b *batch) addAnnouncement(a state.Announcement) {
-	if len(b.update.Heard) < maxItems {
-		b.update.Heard = append(b.update.Heard, a)
-	}
-}
-
 func (l *leader) propose(now clock.Time) {
 	b := &l.next
 	if b.open {
 		return
 	}
 	u := &b.update
-	u.Assignments, u.Moves, u.Gone = l.assign(now), l.regroup.plan(l, now), l.departures.silent(now, l.state)
+	u.Assignments, u.Moves = l.assign(now), l.regroup.plan(l, now)
+	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.census.quiet(now, l.state)
+	l.due = min(l.due, l.heard.due())
+	if l.state.Feed == 0 { // the state is from a version that had none
+		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
+	}
 	differs, raises := false, power.Watts(0)
 	for _, e := range l.enclaves {
 		differs = differs || e.uncommitted()
@@ -55,7 +54,7 @@ func (l *leader) propose(now clock.Time) {
 	if l.state.Held() > l.ledger.Limit() {
 		due = now
 	}
-	if (!differs || now < due) && len(u.Assignments)+len(u.Progress)+len(u.Heard)+len(u.Moves)+len(u.Gone) == 0 {
+	if (!differs || now < due) && u.Empty() {
 		if differs {
 			l.due = min(l.due, due)
 		}

@@ -30,14 +30,15 @@ const (
 // enclave is the leader's view of one enclave.
 type enclave struct {
 	*state.Enclave
-	leader     *leader
-	account    *ledger.Account
-	share      power.Watts // what the policy gives it
-	proposed   power.Watts // its offer in the entry under way
-	renewed    clock.Time  // when the newest confirmed renewal arrived, under any fence
-	fled       uint32      // a manager that could not reach its nodes
-	nextFlight clock.Time  // the earliest time to leave another for that reason
-	tenure     tenure
+	leader         *leader
+	account        *ledger.Account
+	share          power.Watts // what the policy gives it
+	proposed       power.Watts // its offer in the entry under way
+	renewed        clock.Time  // when the newest confirmed renewal arrived, under any fence
+	fled           uint32      // a manager that could not reach its nodes
+	nextFlight     clock.Time  // the earliest time to leave another for that reason
+	readingsWanted clock.Time  // when the leader itself last needed new readings; 0 for never
+	tenure         tenure
 }
 
 // tenure is what the leader knows of an enclave under its present fence.

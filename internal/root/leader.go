@@ -35,10 +35,12 @@ type leader struct {
 	seq      uint64 // of the newest offer to any enclave
 	answered uint64 // the newest barrier confirmed
 
-	managers   managers
-	next       batch
-	departures departures
-	regroup    regrouper
+	managers managers
+	next     batch
+	heard    announcements
+	twins    twins
+	census   census
+	regroup  regrouper
 
 	passed    clock.Time
 	due       clock.Time
@@ -71,9 +73,6 @@ func (l *leader) applied(c state.Command, result state.Result) {
 	}
 	if r := c.Request; r != nil && r.Kind == state.StartJob && result.Refusal == nil {
 		l.regroup.started(l.state, r.Name)
-	}
-	if r := c.Request; r != nil && r.Kind == state.AddNodes {
-		l.departures = departures{} // a node that is removed again starts its silence anew
 	}
 	l.sync()
 }
@@ -153,6 +152,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	if now >= l.managers.yieldAt {
 		l.root.log.Yield()
 	}
+	l.checkOff(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))
 	}

@@ -27,7 +27,8 @@ var (
 
 // Config connects a Root to its surroundings.
 type Config struct {
-	// Genesis is asked for the first entry if this replica leads an empty cluster.
+	// Genesis is asked for the first entry if this replica leads an empty cluster, and
+	// for the feed if it leads one that has none.
 	Genesis func() state.Genesis
 
 	// Applied, if set, is called after each change to the state, before anything
@@ -66,8 +67,12 @@ func (r *Root) Apply(index uint64, data []byte) {
 		// the entry could lose a saved change.
 		panic(err)
 	}
+	epoch := r.state.Epoch
 	result := r.state.Apply(index, command)
 	r.applied()
+	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew
+		r.leader = nil
+	}
 	if r.leader != nil {
 		r.leader.applied(command, result)
 	}
@@ -144,6 +149,10 @@ func (r *Root) Step(now clock.Time) clock.Time {
 func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 	if err := r.admit(); err != nil {
 		done(state.Result{}, err)
+		return
+	}
+	if request.Kind == state.NodesOff && request.Denied == "" {
+		r.leader.submitOff(request, done)
 		return
 	}
 	r.spell.propose(state.Command{Request: &request}, done)

@@ -29,7 +29,7 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 		m := wire.Member{
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
-			Hardware: n.Key, Range: n.Range(), Timing: n.Timing(),
+			Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 		}
 		if n.Job != nil {
 			if n.Job != job {

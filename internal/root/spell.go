@@ -23,6 +23,7 @@ type spell struct {
 
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
 	reads     []read                      // oldest first
+	offChecks []*offCheck
 
 	started clock.Time // of the newest barrier
 	open    bool       // it has not been confirmed
@@ -94,5 +95,8 @@ func (s *spell) end() {
 	}
 	for _, r := range s.reads {
 		r.done(ErrNotLeader)
+	}
+	for _, c := range s.offChecks {
+		c.done(state.Result{}, ErrNotLeader)
 	}
 }

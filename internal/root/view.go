@@ -90,12 +90,17 @@ func (r *Root) Readings(enclave string) Readings {
 	return r.leader.byName[enclave].tenure.readings.whole
 }
 
+// wantReadings has the enclave's manager send readings that are newer than now.
+func (e *enclave) wantReadings(now clock.Time) { e.readingsWanted = now }
+
 // inspect reports whether the next offer should ask for readings.
 func (e *enclave) inspect(now clock.Time) bool {
 	t := &e.tenure
+	whole := &t.readings.whole
+	forOperators := now < e.leader.inspected && (whole.Nodes == nil || now.Sub(whole.At) >= inspectionGap)
+	forLeader := whole.At < e.readingsWanted && now.Sub(e.readingsWanted) < inspection
 	// A roster that changes under way spoils the answer, so ask until one is whole.
-	if now >= e.leader.inspected || now.Sub(t.inspected) < renewal ||
-		t.readings.whole.Nodes != nil && now.Sub(t.readings.whole.At) < inspectionGap {
+	if !forOperators && !forLeader || now.Sub(t.inspected) < renewal {
 		return false
 	}
 	t.inspected, t.readings.version = now, 0

@@ -67,7 +67,7 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 // Restore holds what the command that restores a backup needs beside a root's flags.
 type Restore struct {
 	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
-	Cap       power.Watts `placeholder:"POWER" help:"Start under this cap instead of the backup's. Give every root the same."`
+	Cap       power.Watts `placeholder:"POWER" help:"The cap to start under. Without it, nodes stay at their floors until 'cap set'. Give every root the same."`
 	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
 	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
 	JSON      bool        `help:"Say what it holds as one line of JSON."`
@@ -75,9 +75,9 @@ type Restore struct {
 
 // Help is kong's longer description.
 func (*Restore) Help() string {
-	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for a few seconds, until the old leases have ended. Later starts are plain "wattlease root".
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for about 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
-Changes made after the backup are lost. If the cap has been lowered since, pass --cap.`
+Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap.`
 }
 
 // Snapshot says what the backup holds, and returns the state to start from.
@@ -92,9 +92,6 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", cmd.File, err)
 	}
 	var changes []state.Request
-	if cmd.Cap != 0 {
-		changes = append(changes, state.Request{Kind: state.SetCap, Watts: cmd.Cap})
-	}
 	if cmd.NewTokens {
 		config, err := cluster.Load(clusterDir)
 		if err != nil {

@@ -8,6 +8,9 @@ import (
 // AdminRole is the role that manages accounts.
 const AdminRole = "admin"
 
+// maxAccounts bounds the list, which each change copies.
+const maxAccounts = 1000
+
 // Account is a named token. Only the token's hash is stored.
 type Account struct {
 	Name string
@@ -25,6 +28,9 @@ func (s *State) findAccount(name string) (int, bool) {
 func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	if a == nil {
 		return nil, refuse(Invalid, "the request has no account")
+	}
+	if len(s.Accounts) >= maxAccounts && !s.format1 {
+		return nil, refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)
 	}
 	i, found := s.findAccount(a.Name)
 	if found {

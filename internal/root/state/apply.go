@@ -13,6 +13,8 @@ type Command struct {
 	Genesis *Genesis `cbor:",omitempty"`
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
+
+	format1 bool // it was read from a log entry of that format
 }
 
 // Encode returns the command as it is stored in the log.
@@ -27,21 +29,25 @@ func DecodeCommand(data []byte) (Command, error) {
 	if err := decoder.Unmarshal(data, &c); err != nil {
 		return c, fmt.Errorf("log entry: %w", err)
 	}
+	c.format1 = c.Format == 0
 	if c.Request != nil {
-		c.Request.format1 = c.Format == 0
+		c.Request.format1 = c.format1
+	}
+	if c.Genesis != nil {
+		c.Genesis.format1 = c.format1
 	}
 	return c, nil
 }
 
 // Apply carries out the log entry at index. The result is a Request's.
 func (s *State) Apply(index uint64, c Command) Result {
-	if c.Genesis != nil && !s.Created() {
-		s.create(index, c.Genesis)
+	if c.Genesis != nil {
+		s.begin(index, c.Genesis)
 	}
 	if !s.Created() {
 		return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
 	}
-	s.Revision = s.Base + index
+	s.Revision, s.format1 = s.Base+index, c.format1
 	var result Result
 	switch {
 	case c.Request != nil:
@@ -49,12 +55,13 @@ func (s *State) Apply(index uint64, c Command) Result {
 	case c.Update != nil:
 		s.update(c.Update)
 	}
+	s.format1 = false
 	s.fitOffers()
 	held := s.Held()
-	if s.needed+held <= s.Cap {
+	if s.needed+held <= s.Cap && !s.Recovering {
 		s.reserveFloors()
 	}
-	s.prunePending(s.reserved+held <= s.Cap)
+	s.prunePending(s.reserved + held)
 	return result
 }
 

@@ -4,94 +4,134 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// need is what the cap must leave for the node's floor.
-func (n *Node) need() power.Watts { return max(n.Reserved, n.Floor) }
+// TargetFloor returns the floor that was asked for, as near as the node's range allows.
+func (n *Node) TargetFloor() power.Watts { return clamp(n.Floor, n.Range()) }
 
-// setFloors changes a node's floors and keeps the totals.
-func (s *State) setFloors(n *Node, asked, reserved power.Watts) {
-	s.needed += max(asked, reserved) - n.need()
+// due returns what must be reserved for the node once there is room.
+func (n *Node) due() power.Watts { return max(n.TargetFloor(), n.Dormant) }
+
+// reserve sets what is reserved for a node. It keeps the totals, so it also follows
+// every change of the node's floors or range.
+func (s *State) reserve(n *Node, reserved power.Watts) {
+	need := max(reserved, n.Floor, n.due())
 	s.reserved += reserved - n.Reserved
-	n.Floor, n.Reserved = asked, reserved
-}
-
-func (s *State) planCap(limit power.Watts) (func(), *Refusal) {
-	if limit < s.needed {
-		return nil, s.underFloors(limit, s.needed)
+	s.needed += need - n.need
+	n.Reserved, n.need = reserved, need
+	if reserved < n.due() {
+		s.raising[n.Name] = n
+	} else {
+		delete(s.raising, n.Name)
 	}
-	return func() {
-		s.Cap = limit
-		s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: SetCap})
-	}, nil
 }
 
-func (s *State) underFloors(limit, needed power.Watts) *Refusal {
+// unreserve takes a node out of the totals. Its fields stay as they are.
+func (s *State) unreserve(n *Node) {
+	s.reserved -= n.Reserved
+	s.needed -= n.need
+	delete(s.raising, n.Name)
+}
+
+// checkGrowth refuses a request that makes the floors need more than the cap. One that
+// needs no more always passes: it may be the operator's way out of an excess. So does
+// any while the roots count floors that they do not know, since it is only reserved
+// once it fits.
+func (s *State) checkGrowth(growth power.Watts) *Refusal {
+	fits := s.needed+growth <= s.Cap
+	harmless := growth <= 0 || s.Recovering || s.CapUnnamed()
+	if fits || harmless && !s.format1 {
+		return nil
+	}
+	return underFloors(s.Cap, s.needed+growth)
+}
+
+func underFloors(limit, needed power.Watts) *Refusal {
 	r := refuse(UnderFloors, "a cap of %v does not fit the floors; the lowest cap that would fit is %v", limit, needed)
 	r.LowestCap = needed
 	return r
 }
 
 func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
-	needed := s.needed
+	var growth power.Watts
 	for _, n := range nodes {
-		if r := n.Sheet.Range; floor < r.Min || floor > r.Max {
+		if r := n.Range(); floor < r.Min || floor > r.Max {
 			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
 		}
-		needed += max(n.Reserved, floor) - n.need()
-	}
-	if needed > s.Cap {
-		return nil, s.underFloors(s.Cap, needed)
+		if n.member() {
+			growth += max(n.Reserved, n.Dormant, floor) - n.need
+		}
 	}
 	return func() {
+		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
 		for _, n := range nodes {
-			s.askFloor(n, floor)
+			n.Floor = floor
+			s.askFloor(n)
 		}
 		s.await(SetFloor, nodes)
-	}, nil
+	}, s.checkGrowth(growth)
 }
 
-func (s *State) askFloor(n *Node, floor power.Watts) {
+// askFloor follows an operator's change of a node's floor or range.
+func (s *State) askFloor(n *Node) {
+	if !n.member() {
+		return // it applies when the node is switched on
+	}
 	if n.FloorSince == 0 {
 		n.FloorSince = s.Revision
 	}
-	if floor > n.Reserved && n.Floor <= n.Reserved {
-		s.raising = append(s.raising, n)
-	}
-	s.setFloors(n, floor, n.Reserved)
-	if floor <= n.Reserved {
-		s.publishFloor(n)
+	s.pursueFloor(n)
+}
+
+// pursueFloor publishes the node's floor if that needs no more room. Otherwise
+// reserveFloors does so later.
+func (s *State) pursueFloor(n *Node) {
+	s.reserve(n, n.Reserved)
+	// A reserve is room under the cap only while the floors fit. After a restore it is a
+	// guess, and a backup's floor that went out under it could undo a lost lowering.
+	roomIsKnown := s.needed <= s.Cap && !s.Recovering
+	if target := n.TargetFloor(); target <= n.Published || target <= n.Reserved && roomIsKnown {
+		s.publishFloor(n, target)
 	}
 }
 
 // reserveFloors finishes raises once their headroom has been reclaimed.
 func (s *State) reserveFloors() {
-	for _, n := range s.raising {
-		if n.Floor > n.Reserved {
-			s.setFloors(n, n.Floor, n.Floor)
-			s.publishFloor(n)
+	for _, n := range s.raising { // in any order, as each changes only its own node
+		due := n.due()
+		n.Dormant = 0
+		s.reserve(n, due)
+		s.publishFloor(n, n.TargetFloor())
+		if n.Reserved > n.Published {
+			s.awaitConfirmation(n)
 		}
 	}
-	s.raising = nil
 }
 
 // publishFloor lets grants carry a floor that is reserved.
-func (s *State) publishFloor(n *Node) {
-	if n.Published != n.Floor {
-		n.Published, n.FloorVersion, n.Unconfirmed = n.Floor, s.Revision, true
-		s.touch(n)
+func (s *State) publishFloor(n *Node, floor power.Watts) {
+	if n.Published != floor {
+		n.Published = floor
+		s.awaitConfirmation(n)
 	}
-	if !n.Unconfirmed {
-		n.FloorSince = 0
-	}
+	n.noteFloorDone()
 }
 
-// confirmFloor frees an older, higher floor: the device can no longer fall to it.
+// awaitConfirmation keeps the node's reserve until it acknowledges a grant that is
+// made from now on. An earlier acknowledgement may be of a floor that it no longer has.
+func (s *State) awaitConfirmation(n *Node) {
+	n.FloorVersion, n.Unconfirmed = s.Revision, true
+	s.touch(n)
+}
+
+// confirmFloor frees an older, higher floor: the node has settled under the published one.
 func (s *State) confirmFloor(n *Node) {
-	if n.Unconfirmed = false; n.Published < n.Floor && n.Floor <= n.Reserved { // only after a restore
-		s.raising = append(s.raising, n)
-	}
-	s.setFloors(n, n.Floor, n.Published)
-	if n.Floor == n.Published {
+	n.Unconfirmed, n.FoundFloor, n.Dormant = false, 0, 0
+	s.reserve(n, n.Published)
+	n.noteFloorDone()
+	s.touch(n)
+}
+
+func (n *Node) noteFloorDone() {
+	if !n.Unconfirmed && n.Published == n.TargetFloor() && n.Reserved == n.Published {
 		n.FloorSince = 0
 	}
-	s.touch(n)
 }

@@ -10,14 +10,18 @@ import (
 	"wattlease/internal/protocol/lease"
 )
 
-// Genesis is a cluster's first entry. Later ones are ignored.
+// Genesis is a cluster's first entry. Later ones are ignored, unless they Recover.
 type Genesis struct {
 	// Epoch must be above that of any earlier cluster with the same keys, whose
-	// fences nodes may remember. The time of creation in Unix seconds serves.
+	// fences nodes may remember. It is the time in Unix seconds.
 	Epoch uint64
 
-	// Backup, if set, is a snapshot to start from, and the other fields are unused.
-	Backup []byte `cbor:",omitempty"`
+	// Backup, if set, is a snapshot to start from. Recover instead goes on from the
+	// state that the log gives, whose last entries may have been lost. With either, Cap is
+	// the one that an operator has named, or 0. Feed counts only if the state has none,
+	// and the other fields are unused.
+	Backup  []byte `cbor:",omitempty"`
+	Recover bool   `cbor:",omitempty"`
 
 	Limits
 	Cap      power.Watts
@@ -27,6 +31,8 @@ type Genesis struct {
 	Feed   power.Watts      // 0 means Cap
 	Device datasheet.Device // of nodes with no type; zero means datasheet.Ideal
 	Types  []NodeType       // where two name one node, the later counts
+
+	format1 bool // it was read from a log entry of that format
 }
 
 // NodeType gives some of a new cluster's nodes their own hardware.
@@ -59,8 +65,15 @@ func (g *Genesis) Check() error {
 	return err
 }
 
-// create leaves the state uncreated if g fails its Check.
-func (s *State) create(index uint64, g *Genesis) {
+// begin leaves the state uncreated if g fails its Check. A recovery in place always
+// happens, but without its cap if that is above the feed.
+func (s *State) begin(index uint64, g *Genesis) {
+	if s.Created() {
+		if g.Recover && s.recover(g, index) != nil {
+			_ = s.recover(&Genesis{Epoch: g.Epoch, Feed: g.Feed}, index) // with no cap it cannot fail
+		}
+		return
+	}
 	if built, err := g.build(index); err == nil {
 		*s = *built
 	}
@@ -77,6 +90,9 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	s.Feed, s.Device = cmp.Or(g.Feed, g.Cap), cmp.Or(g.Device, datasheet.Ideal)
 	if s.Cap > s.Feed {
 		return nil, fmt.Errorf("the cap of %v is above the feed of %v", s.Cap, s.Feed)
+	}
+	if g.format1 {
+		s.Feed = 0
 	}
 	sheets, err := g.sheets()
 	if err = errors.Join(err, s.defaultSheet().Check()); err != nil {
@@ -98,37 +114,5 @@ func (g *Genesis) build(index uint64) (*State, error) {
 			return nil, fmt.Errorf("node %s has a type, but is not one of the cluster's nodes", name)
 		}
 	}
-	return s, nil
-}
-
-// restore cannot know which leases and floors the old cluster left out, so it counts
-// every node as having all it could and offers nothing. The usual rules then free
-// those watts as nodes acknowledge the lowest floor, and raise the backup's floors
-// again as room appears.
-func (g *Genesis) restore(index uint64) (*State, error) {
-	s, err := Restore(g.Backup)
-	if err != nil {
-		return nil, err
-	}
-	if !s.Created() {
-		return nil, errors.New("the backup holds no cluster")
-	}
-	s.Epoch, s.Base = max(g.Epoch, s.Epoch+1), s.Revision
-	s.Revision += index
-	var nodes []*Node
-	for _, e := range s.Enclaves {
-		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Roster: s.Revision}
-		for _, n := range e.Members {
-			e.Held += n.Sheet.Span()
-		}
-		nodes = append(nodes, e.Members...)
-	}
-	for _, n := range nodes {
-		n.Leaving = s.Revision // it may have been moved since, so it starts again from its floor
-		s.setFloors(n, n.Floor, n.Sheet.Max)
-		n.Published, n.FloorVersion, n.Unconfirmed, n.FloorSince = n.Sheet.Min, s.Revision, true, cmp.Or(n.FloorSince, s.Revision)
-	}
-	s.raising = nil
-	s.await(SetFloor, nodes)
 	return s, nil
 }

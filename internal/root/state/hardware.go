@@ -1,28 +1,35 @@
 package state
 
 import (
-	"net/netip"
+	"cmp"
+	"iter"
+	"maps"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
-// Announcement is what an agent has said of itself, and from where.
-type Announcement struct {
-	_        struct{} `cbor:",toarray"`
-	Node     string
-	Addr     netip.AddrPort
-	Hardware datasheet.Hardware
-	Floor    power.Watts
-}
+func clamp(w power.Watts, r datasheet.Range) power.Watts { return min(max(w, r.Min), r.Max) }
 
 // Range returns the settings that both the registered and the reported hardware take.
+// If there are none, it is the device's nearest.
 func (n *Node) Range() datasheet.Range {
 	r := n.Sheet.Range
-	if n.Hardware != nil {
-		r.Min, r.Max = max(r.Min, n.Hardware.Min), min(r.Max, n.Hardware.Max)
+	if h := n.Hardware; h != nil {
+		return datasheet.Range{Min: clamp(r.Min, h.Range), Max: clamp(r.Max, h.Range)}
 	}
-	return datasheet.Range{Min: r.Min, Max: max(r.Max, r.Min)}
+	return r
+}
+
+// Grantable returns the range that the node's manager is told. A registered minimum that
+// has been raised counts only once the floor has followed it: a node whose floor is under
+// its range gets no grants, and so could not be told to make room for that floor.
+func (n *Node) Grantable() datasheet.Range {
+	r := n.Range()
+	if n.Hardware != nil && n.Published >= n.Hardware.Min {
+		r.Min = min(r.Min, n.Published)
+	}
+	return r
 }
 
 // Timing returns the slower of the registered and the reported timing, field by field.
@@ -34,9 +41,99 @@ func (n *Node) Timing() datasheet.Timing {
 	return t
 }
 
-func (s *State) hear(a Announcement) {
-	if n := s.nodes[a.Node]; n != nil && a.Hardware.Check() == nil {
-		n.Addr, n.Hardware, n.Key = a.Addr, &a.Hardware, a.Hardware.Key()
-		s.touch(n)
+// Mismatched yields, in no fixed order, the nodes whose agents report another range or
+// timing than is registered, or have a FoundFloor.
+func (s *State) Mismatched() iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		for n := range maps.Values(s.doubted) {
+			if n.mismatched() && !yield(n) {
+				return
+			}
+		}
 	}
+}
+
+func (n *Node) mismatched() bool {
+	h := n.Hardware
+	return h != nil && (h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0)
+}
+
+// noteMismatch follows every change that can make a node mismatched.
+func (s *State) noteMismatch(n *Node) {
+	if n.mismatched() {
+		s.doubted[n.Name] = n
+	} else {
+		delete(s.doubted, n.Name)
+	}
+}
+
+func (s *State) defaultSheet() *datasheet.Sheet {
+	return &datasheet.Sheet{Range: datasheet.Range{Min: s.Min, Max: s.Max}, Device: s.Device}
+}
+
+// amend returns a sheet with what the request says of hardware.
+func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
+	sheet.Min, sheet.Max = cmp.Or(r.Min, sheet.Min), cmp.Or(r.Max, sheet.Max)
+	if r.Device != nil {
+		sheet.Device = *r.Device
+	}
+	if sheet.Max > power.Max {
+		return nil, refuse(Invalid, "a node's highest setting is at most %v, not %v", power.Max, sheet.Max)
+	}
+	if err := sheet.Check(); err != nil {
+		return nil, refuse(Invalid, "no node can be set from %v to %v with that device: %v", sheet.Min, sheet.Max, err)
+	}
+	return &sheet, nil
+}
+
+func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
+	if r.Min == 0 && r.Max == 0 && r.Device == nil {
+		return nil, refuse(Invalid, "the request changes none of min, max and device")
+	}
+	amended := map[*datasheet.Sheet]*datasheet.Sheet{}
+	var growth power.Watts
+	for _, n := range nodes {
+		if amended[n.Sheet] == nil {
+			sheet, refusal := r.amend(*n.Sheet)
+			if refusal != nil {
+				return nil, refusal
+			}
+			amended[n.Sheet] = sheet
+		}
+		if n.member() {
+			after := Node{Sheet: amended[n.Sheet], Hardware: n.Hardware, Floor: n.floorUnder(amended[n.Sheet]), Dormant: n.Dormant}
+			growth += max(n.Reserved, after.Floor, after.due()) - n.need
+		}
+	}
+	return func() {
+		s.replacePending(SetHardware, nodes, func(n *Node) bool { return n.Sheet.Range != amended[n.Sheet].Range })
+		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != n.floorUnder(amended[n.Sheet]) })
+		for _, n := range nodes {
+			s.setSheet(n, amended[n.Sheet])
+		}
+		s.await(SetHardware, nodes)
+	}, s.checkGrowth(growth)
+}
+
+// floorUnder returns the node's floor once it has another sheet. A floor at the lowest
+// setting follows it, and any other stays as near as it can.
+func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
+	if n.Floor == n.Sheet.Min {
+		return sheet.Min
+	}
+	return clamp(n.Floor, sheet.Range)
+}
+
+func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
+	highest := n.Range().Max
+	n.Floor, n.Sheet = n.floorUnder(sheet), sheet
+	if !n.member() {
+		return
+	}
+	if n.Range().Max < highest { // the change is not enforced while an older grant may be above it
+		s.awaitConfirmation(n)
+	}
+	s.askFloor(n)
+	s.noteMismatch(n)
+	s.touch(n)
 }

@@ -1,5 +1,10 @@
 package state
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// MaxHistory is how many changes the history keeps.
 	MaxHistory = 20_000
@@ -19,6 +24,14 @@ const (
 type Change struct {
 	Request Request
 	Result  Result
+
+	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
+}
+
+func (s *State) findChange(revision uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.History, revision, func(c Change, revision uint64) int {
+		return cmp.Compare(c.Result.Revision, revision)
+	})
 }
 
 // notice is the outcome of a job notice. Those are too many for the history,
@@ -69,7 +82,7 @@ func (s *State) addToHistory(c Change) {
 }
 
 func record(r *Request, result Result) Change {
-	c := Change{*r, result}
+	c := Change{Request: *r, Result: result}
 	c.Request.Jobs = nil
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."

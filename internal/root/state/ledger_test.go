@@ -51,7 +51,7 @@ func TestAFloorIsReservedBeforeItIsPublishedAndUntilItIsReplaced(t *testing.T) {
 	if a.step(wire.Step{Node: "n001", Floor: high}); a.Floors() != floors+150 || a.Enforced(raised) {
 		t.Fatal("the confirmation of an earlier floor was taken for the present one")
 	}
-	if a.step(wire.Step{Node: "n001", Floor: n.FloorVersion}); a.Floors() != floors || !a.Enforced(raised) || !a.Enforced(lowered) {
+	if a.step(wire.Step{Node: "n001", Floor: n.FloorVersion}); a.Floors() != floors || a.Outcome(raised) != (Outcome{ReplacedBy: lowered}) || !a.Enforced(lowered) {
 		t.Fatalf("floors %d, pending %v", a.Floors(), a.Pending)
 	}
 }
@@ -130,8 +130,8 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 				t.Fatal("the restored replica went another way")
 			}
 			var offered, reserved power.Watts
-			for _, floor := range s.departed {
-				reserved += floor
+			for _, stray := range s.Strays() {
+				reserved += stray.Floor
 			}
 			for _, e := range s.Enclaves {
 				offered += e.Offer

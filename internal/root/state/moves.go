@@ -7,12 +7,8 @@ import (
 	"regexp"
 	"slices"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
 )
-
-// MaxNodes is the most nodes that a cluster takes.
-const MaxNodes = 250_000
 
 // Move sends a node to an enclave, which is made if it is new.
 type Move struct {
@@ -48,11 +44,14 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 	}
 	delete(growth, "")
 	for _, name := range slices.Sorted(maps.Keys(growth)) {
-		size := growth[name]
+		before, least := 0, min(s.MinEnclave, total)
 		if e := s.Enclave(name); e != nil {
-			size += e.Size
+			before = e.Size
 		}
-		if size != 0 && (size < min(s.MinEnclave, total) || size > s.MaxEnclave) {
+		if before != 0 && before < least && !s.format1 {
+			least = 1 // its other nodes are off, which must not freeze the rest
+		}
+		if size := before + growth[name]; size != 0 && (size < least || size > s.MaxEnclave) {
 			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, size, s.MinEnclave, s.MaxEnclave)
 		}
 	}
@@ -61,15 +60,31 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 
 // planMove also plans a removal, which is a move to no enclave.
 func (s *State) planMove(kind Kind, nodes []*Node, to string) (func(), *Refusal) {
-	moves := make([]Move, len(nodes))
-	for i, n := range nodes {
-		moves[i] = Move{Node: n.Name, To: to}
-	}
-	return s.planMoves(kind, nodes, moves)
+	return s.planMoves(kind, nodes, movesTo(to, nodes))
 }
 
+func movesTo(enclave string, nodes []*Node) []Move {
+	moves := make([]Move, len(nodes))
+	for i, n := range nodes {
+		moves[i] = Move{Node: n.Name, To: enclave}
+	}
+	return moves
+}
+
+// planMoves takes a move for each of the nodes, in the same order.
 func (s *State) planMoves(kind Kind, nodes []*Node, moves []Move) (func(), *Refusal) {
+	var redirected []*Node
+	for i, n := range nodes {
+		if moves[i].To != "" && (n.Home != "" || n.Down) {
+			return nil, refuse(Conflict, "node %s is off; `wattlease node on` brings it back", n.Name)
+		}
+		if n.Target != moves[i].To {
+			redirected = append(redirected, n)
+		}
+	}
 	return func() {
+		s.replacePending(MoveNodes, redirected, func(*Node) bool { return true })
+		s.replacePending(RemoveNodes, redirected, func(*Node) bool { return true })
 		s.move(moves)
 		s.await(kind, nodes)
 	}, s.checkSizes(moves)
@@ -95,12 +110,20 @@ func (s *State) move(moves []Move) {
 	for _, m := range moves {
 		n := s.nodes[m.Node]
 		s.setTarget(n, m.To)
-		if n.Leaving == 0 && n.Target != n.Enclave {
-			n.Leaving, n.MoveSince = s.Revision, s.Revision
-			s.touch(n)
+		if n.Target != n.Enclave {
+			n.MoveSince = cmp.Or(n.MoveSince, s.Revision)
+			s.leave(n)
 		}
 	}
 	s.endEmptyEnclaves()
+}
+
+// leave has the node's manager take back its lease, and report when that is done.
+func (s *State) leave(n *Node) {
+	if n.Leaving == 0 {
+		n.Leaving = s.Revision
+		s.touch(n)
+	}
 }
 
 func (s *State) setTarget(n *Node, to string) {
@@ -132,13 +155,14 @@ func (s *State) transfer(released []*Node) {
 		e.Members = slices.DeleteFunc(e.Members, func(n *Node) bool { return n.Enclave == "" })
 	}
 	for _, n := range released {
-		if n.Target != "" {
-			s.join(n)
+		if n.Target == "" {
+			s.depart(n)
 			continue
 		}
-		s.depart(n)
-		s.setJobs(n, nil)
-		delete(s.nodes, n.Name)
+		s.join(n)
+		if n.Successor != nil {
+			s.finishHandover(n)
+		}
 	}
 	s.endEmptyEnclaves()
 }
@@ -154,85 +178,4 @@ func (s *State) join(n *Node) {
 // it has been released.
 func (s *State) endEmptyEnclaves() {
 	s.Enclaves = slices.DeleteFunc(s.Enclaves, func(e *Enclave) bool { return e.Size == 0 && len(e.Members) == 0 })
-}
-
-func (s *State) defaultSheet() *datasheet.Sheet {
-	return &datasheet.Sheet{Range: datasheet.Range{Min: s.Min, Max: s.Max}, Device: s.Device}
-}
-
-func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
-	usual := s.defaultSheet()
-	sheet := func(name string) *datasheet.Sheet { return cmp.Or(r.sheets[name], usual) }
-	if len(s.nodes)+len(names) > MaxNodes {
-		return nil, refuse(Invalid, "a cluster takes at most %d nodes", MaxNodes)
-	}
-	for _, name := range names {
-		if s.nodes[name] != nil {
-			return nil, refuse(Invalid, "node %s is already registered", name)
-		}
-		if len(name) > wire.MaxName {
-			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
-		}
-	}
-	needed := s.needed
-	for _, name := range names {
-		needed += max(sheet(name).Min-s.departed[name], 0)
-	}
-	if needed > s.Cap {
-		return nil, s.underFloors(s.Cap, needed)
-	}
-	moves := s.place(names, r.To)
-	return func() { s.await(AddNodes, s.add(moves, sheet)) }, s.checkSizes(moves)
-}
-
-func (s *State) add(moves []Move, sheet func(string) *datasheet.Sheet) []*Node {
-	nodes := make([]*Node, len(moves))
-	for i, m := range moves {
-		kept := s.departed[m.Node] // its device may still have that floor
-		n := &Node{Name: m.Node, Sheet: sheet(m.Node), Published: max(kept, sheet(m.Node).Min)}
-		s.setDeparted(n.Name, 0)
-		s.setFloors(n, 0, kept)
-		s.nodes[n.Name], nodes[i] = n, n
-		s.setTarget(n, m.To)
-		s.join(n)
-		s.askFloor(n, n.Sheet.Min)
-	}
-	return nodes
-}
-
-// place chooses enclaves for new nodes unless to names one: new enclaves if
-// there are enough nodes, and otherwise the smallest.
-func (s *State) place(names []string, to string) []Move {
-	if to == "" && len(names) < s.MinEnclave && len(s.Enclaves) > 0 {
-		to = slices.MinFunc(s.Enclaves, func(a, b *Enclave) int { return a.Size - b.Size }).Name
-	}
-	moves := make([]Move, 0, len(names))
-	for number := 0; len(names) > 0; {
-		size, name := len(names), to
-		if to == "" {
-			size = s.nextSize(len(names))
-			for name == "" || s.Enclave(name) != nil {
-				number++
-				name = fmt.Sprintf("e%03d", number)
-			}
-		}
-		for _, node := range names[:size] {
-			moves = append(moves, Move{Node: node, To: name})
-		}
-		names = names[size:]
-	}
-	return moves
-}
-
-// nextSize returns how many of the remaining nodes the next new enclave takes,
-// so that the last is not too small.
-func (s *State) nextSize(remaining int) int {
-	switch {
-	case remaining-s.EnclaveSize >= s.MinEnclave:
-		return s.EnclaveSize
-	case remaining <= s.MaxEnclave:
-		return remaining
-	default:
-		return remaining - s.MinEnclave
-	}
 }

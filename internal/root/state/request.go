@@ -12,11 +12,17 @@ type Kind string
 
 // The kinds of request. Their values are stored on disk.
 const (
-	SetCap      Kind = "set_cap"      // Watts
+	SetCap   Kind = "set_cap"  // Watts
+	SetFeed  Kind = "set_feed" // Watts
+	Restored Kind = "restore"  // not a request, but a recovery's line in the history; Watts is its cap
+
 	SetFloor    Kind = "set_floor"    // Nodes, Watts
+	SetHardware Kind = "set_hardware" // Nodes, and any of Min, Max and Device
 	MoveNodes   Kind = "move"         // Nodes, To
-	AddNodes    Kind = "add_nodes"    // Nodes, and To if wanted
+	AddNodes    Kind = "add_nodes"    // Nodes, and any of To, Min, Max and Device
 	RemoveNodes Kind = "remove_nodes" // Nodes
+	NodesOff    Kind = "nodes_off"    // Nodes, Spare
+	NodesOn     Kind = "nodes_on"     // Nodes
 
 	CreateEnclave Kind = "create_enclave" // Nodes, To
 	SplitEnclave  Kind = "split_enclave"  // Name, To
@@ -54,6 +60,12 @@ type Request struct {
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 
+	Min    power.Watts       `cbor:",omitempty"`
+	Max    power.Watts       `cbor:",omitempty"`
+	Device *datasheet.Device `cbor:",omitempty"`
+	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
+	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
+
 	format1 bool // it was read from a log entry of format 1
 
 	sheets map[string]*datasheet.Sheet // by node, from a Genesis
@@ -81,6 +93,8 @@ const (
 	NotFound    Code = "not_found"
 	UnderFloors Code = "under_floors"
 	EnclaveSize Code = "enclave_size"
+	AboveFeed   Code = "above_feed"
+	StillHeard  Code = "still_heard"
 	Conflict    Code = "conflict"
 	Denied      Code = "denied"
 )
@@ -119,9 +133,14 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	if r.IfRevision != 0 && s.Changed > r.IfRevision {
 		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
 	}
+	if refusal := s.checkPending(r.Kind); refusal != nil {
+		return nil, refusal
+	}
 	switch r.Kind {
 	case SetCap:
 		return s.planCap(r.Watts)
+	case SetFeed:
+		return s.planFeed(r.Watts)
 	case SplitEnclave:
 		return s.planSplit(r.Name, r.To)
 	case MergeEnclaves:
@@ -140,7 +159,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return s.planAddToken(r.Account)
 	case RevokeToken:
 		return s.planRevokeToken(r.Name)
-	case SetFloor, MoveNodes, AddNodes, RemoveNodes, CreateEnclave:
+	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, CreateEnclave:
 		return s.planForNodes(r)
 	}
 	return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
@@ -154,22 +173,30 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	if r.Kind == AddNodes {
+	switch r.Kind {
+	case AddNodes:
 		return s.planAdd(names, r)
+	case NodesOff:
+		return s.planOff(names, r)
 	}
 	nodes := make([]*Node, len(names))
 	for i, name := range names {
-		if nodes[i] = s.nodes[name]; nodes[i] == nil {
+		nodes[i] = s.registered(name)
+		if nodes[i] == nil {
 			return nil, refuse(NotFound, "node %s is not registered", name)
 		}
 	}
 	switch r.Kind {
 	case SetFloor:
 		return s.planFloor(nodes, r.Watts)
+	case SetHardware:
+		return s.planHardware(nodes, r)
 	case MoveNodes:
 		return s.planMove(MoveNodes, nodes, r.To)
 	case RemoveNodes:
-		return s.planMove(RemoveNodes, nodes, "")
+		return s.planRemove(nodes)
+	case NodesOn:
+		return s.planOn(nodes)
 	default:
 		return s.planCreate(nodes, r.To)
 	}

@@ -3,11 +3,13 @@ package state
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"reflect"
 	"runtime"
 	"slices"
 	"testing"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
@@ -25,6 +27,10 @@ func newAsked(t *testing.T) asked {
 		Accounts: []Account{{Name: "first", Role: AdminRole}},
 	}})
 	return asked{s, t}
+}
+
+func address(host byte) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, host}), 7401)
 }
 
 // ask applies a request, and wants that refusal, or none if the code is empty.
@@ -147,6 +153,11 @@ func BenchmarkLargeJob(b *testing.B) {
 func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
 	s := New()
 	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[00001-20000]"}})
+	var heard []Announcement
+	for _, n := range s.nodes {
+		heard = append(heard, Announcement{Node: n.Name, Addr: address(1), Hardware: datasheet.Hardware{ID: 1 << 63, Sheet: *n.Sheet}})
+	}
+	s.Apply(2, Command{Update: &Update{Heard: Group(heard)}})
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	size := uint64(len(s.Snapshot()()))

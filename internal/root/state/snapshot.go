@@ -10,19 +10,22 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/power"
 )
 
-// Format is the version of snapshots and log entries that this code writes.
-const Format = 1
+// Format is the version of snapshots and log entries that this code writes. It also reads format 1.
+const Format = 2
 
 // image is a State as it is stored. It shares nothing that Apply changes.
 type image struct {
 	Format   int
 	Machine  Machine
 	Enclaves []Enclave
-	Nodes    []storedNode  // by enclave, in order of joining
-	Departed []storedFloor `cbor:",omitempty"`
+	Sheets   []datasheet.Sheet // each once
+	Nodes    []storedNode      // by enclave, in order of joining
+	Off      []storedNode      `cbor:",omitempty"` // by name
+	Strays   []Stray           `cbor:",omitempty"` // by name
+	Departed []storedFloor     `cbor:",omitempty"` // only in format 1
+	Gaps     []Gap             `cbor:",omitempty"`
 	Jobs     []Job
 	Pending  []Pending
 	History  []Change
@@ -32,17 +35,15 @@ type image struct {
 }
 
 // storedNodeSize is ample for an encoded node and its part of the rest.
-const storedNodeSize = 512
-
-type storedFloor struct {
-	Node  string
-	Floor power.Watts
-}
+const storedNodeSize = 320
 
 type storedNode struct {
 	Node
-	JobName string `cbor:",omitempty"`
-	Sharing []int  `cbor:",omitempty"` // places in image.Jobs
+	SheetAt    int    `cbor:",omitempty"` // its place in image.Sheets
+	ReportedAt int    `cbor:",omitempty"` // that of its Hardware's
+	ID         uint64 `cbor:",omitempty"` // of its Hardware; 0 if it has none
+	JobName    string `cbor:",omitempty"`
+	Sharing    []int  `cbor:",omitempty"` // places in image.Jobs
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
@@ -63,7 +64,7 @@ func must[T any](v T, err error) T {
 func (s *State) Snapshot() func() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
-		Pending: slices.Clone(s.Pending), Accounts: s.Accounts,
+		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.Strays(), Gaps: s.Gaps,
 		History: s.History, Denials: s.Denials, Notices: s.notices, // only ever appended to
 	}
 	for _, e := range s.Enclaves {
@@ -76,20 +77,57 @@ func (s *State) Snapshot() func() []byte {
 			img.Nodes = append(img.Nodes, stored)
 		}
 	}
-	for _, name := range s.Departed() {
-		img.Departed = append(img.Departed, storedFloor{name, s.departed[name]})
+	for _, n := range s.off {
+		img.Off = append(img.Off, storedNode{Node: *n})
 	}
 	for _, j := range s.jobs {
 		img.Jobs = append(img.Jobs, *j)
 	}
 	return func() []byte {
 		slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
+		slices.SortFunc(img.Off, func(a, b storedNode) int { return cmp.Compare(a.Name, b.Name) })
+		slices.SortStableFunc(img.Strays, func(a, b Stray) int { return cmp.Compare(a.Node, b.Node) })
+		img.storeSheets()
 		img.storeSharing()
 		// Growing a buffer this large would hold up the whole process, for as long
 		// as the other roots wait before they elect a new leader.
-		buffer := bytes.NewBuffer(make([]byte, 0, len(img.Nodes)*storedNodeSize))
+		buffer := bytes.NewBuffer(make([]byte, 0, (len(img.Nodes)+len(img.Off)+len(img.Strays))*storedNodeSize))
 		return must(buffer, cbor.MarshalToBuffer(img, buffer)).Bytes()
 	}
+}
+
+// storeSheets stores each data sheet once, as thousands of nodes have the same.
+func (img *image) storeSheets() {
+	img.Sheets = nil
+	places := map[datasheet.Sheet]int{}
+	place := func(sheet datasheet.Sheet) int {
+		if _, seen := places[sheet]; !seen {
+			places[sheet], img.Sheets = len(img.Sheets), append(img.Sheets, sheet)
+		}
+		return places[sheet]
+	}
+	for _, nodes := range [][]storedNode{img.Nodes, img.Off} {
+		for i := range nodes {
+			n := &nodes[i]
+			n.SheetAt = place(*n.Sheet)
+			if n.Hardware != nil {
+				n.ReportedAt, n.ID = place(n.Hardware.Sheet), n.Hardware.ID
+			}
+		}
+	}
+}
+
+// node undoes storeSheets for one node.
+func (img *image) node(stored *storedNode) (*Node, error) {
+	n := stored.Node
+	if min(stored.SheetAt, stored.ReportedAt) < 0 || max(stored.SheetAt, stored.ReportedAt) >= len(img.Sheets) {
+		return nil, fmt.Errorf("the snapshot lacks a data sheet of node %q", n.Name)
+	}
+	n.Sheet = &img.Sheets[stored.SheetAt]
+	if stored.ID != 0 {
+		n.Hardware = &datasheet.Hardware{ID: stored.ID, Sheet: img.Sheets[stored.ReportedAt]}
+	}
+	return &n, nil
 }
 
 // Restore reads a snapshot.
@@ -98,12 +136,11 @@ func Restore(data []byte) (*State, error) {
 	if err := decoder.Unmarshal(data, &img); err != nil {
 		return nil, fmt.Errorf("not a snapshot of wattlease: %w", err)
 	}
-	if img.Format != Format {
-		return nil, fmt.Errorf("the snapshot has format %d, and this version reads format %d", img.Format, Format)
+	if img.Format < 1 || img.Format > Format {
+		return nil, fmt.Errorf("the snapshot has format %d, and this version reads formats 1 to %d", img.Format, Format)
 	}
 	s := New()
-	s.Machine, s.Pending, s.Accounts = img.Machine, img.Pending, img.Accounts
-	s.Device = cmp.Or(s.Device, datasheet.Ideal)
+	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps
 	s.History, s.Denials, s.notices = img.History, img.Denials, img.Notices
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)
@@ -114,34 +151,45 @@ func Restore(data []byte) (*State, error) {
 	for _, e := range img.Enclaves {
 		s.Enclaves = append(s.Enclaves, &e)
 	}
-	for _, d := range img.Departed {
-		s.setDeparted(d.Node, d.Floor)
-	}
 	for _, j := range img.Jobs {
 		s.jobs[j.Name] = &j
 	}
-	for _, stored := range img.Nodes {
-		if err := s.restoreNode(stored.Node); err != nil {
-			return nil, err
-		}
+	if img.Format == 1 {
+		s.migrate(&img)
+	}
+	if err := s.restoreNodes(&img); err != nil {
+		return nil, err
+	}
+	for _, stray := range img.Strays {
+		s.addStray(stray)
 	}
 	return s, s.restoreJobs(&img)
 }
 
-func (s *State) restoreNode(n Node) error {
-	e, target := s.Enclave(n.Enclave), s.Enclave(n.Target)
-	if e == nil || target == nil && n.Target != "" {
-		return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)
+func (s *State) restoreNodes(img *image) error {
+	for i := range img.Off {
+		n, err := img.node(&img.Off[i])
+		if err != nil {
+			return err
+		}
+		s.off[n.Name] = n
 	}
-	n.Sheet = cmp.Or(n.Sheet, s.defaultSheet())
-	s.nodes[n.Name], e.Members = &n, append(e.Members, &n)
-	if target != nil {
-		target.Size++
-	}
-	s.reserved += n.Reserved
-	s.needed += n.need()
-	if n.Floor > n.Reserved {
-		s.raising = append(s.raising, &n)
+	for i := range img.Nodes {
+		n, err := img.node(&img.Nodes[i])
+		if err != nil {
+			return err
+		}
+		e, target := s.Enclave(n.Enclave), s.Enclave(n.Target)
+		if e == nil || target == nil && n.Target != "" {
+			return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)
+		}
+		s.nodes[n.Name], e.Members = n, append(e.Members, n)
+		if target != nil {
+			target.Size++
+		}
+		s.reserved += n.Reserved
+		s.reserve(n, n.Reserved)
+		s.noteMismatch(n)
 	}
 	return nil
 }

@@ -20,18 +20,22 @@ type State struct {
 	Machine
 	Enclaves []*Enclave // by name
 	Pending  []Pending  // saved but not yet enforced, oldest first
-	History  []Change   // oldest first
+	History  []Change   // oldest first; an entry is never changed in place, so a reader may keep it
 	Denials  []Change   // requests beyond their actors' roles, oldest first
 	Accounts []Account  // by name; replaced whole, so a reader may keep it
+	Gaps     []Gap      // oldest first
 
-	nodes    map[string]*Node
-	departed map[string]power.Watts // reserved for removed nodes that may still run
+	nodes    map[string]*Node // the members of enclaves
+	off      map[string]*Node
+	strays   map[string][]Stray
 	jobs     map[string]*Job
 	notices  []notice // the latest job notices, oldest first
 	results  map[string]Result
-	reserved power.Watts // sum of Node.Reserved, and of departed
-	needed   power.Watts // sum of Node.need, and of departed
-	raising  []*Node     // may wait for a floor to be reserved
+	reserved power.Watts      // sum of Node.Reserved, and of the strays' floors
+	needed   power.Watts      // sum of Node.need, and of the strays' floors
+	raising  map[string]*Node // those that wait for a floor to be reserved
+	doubted  map[string]*Node // every mismatched node, and some that no longer are
+	format1  bool             // the entry being applied has that format
 }
 
 // Machine holds the state's single values.
@@ -42,8 +46,13 @@ type Machine struct {
 	Revision uint64 // of the last entry applied
 	Changed  uint64 // revision of the last change that an operator made
 	Cap      power.Watts
-	Feed     power.Watts      // what the building delivers; no cap may be higher
+	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none
+
+	// What a recovery leaves; see State.recover.
+	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
+	LastFound  uint64      // revision that last recorded a machine not heard since; 0 for none
+	FormerCap  power.Watts // the last that was known before it
 }
 
 // Limits are fixed when a cluster is created.
@@ -78,15 +87,18 @@ type Node struct {
 	Addr netip.AddrPort
 
 	// What these point to is shared, and never changed.
-	Sheet    *datasheet.Sheet    // as registered
-	Hardware *datasheet.Hardware // as its agent reported; nil until then
-	Key      uint32              // of Hardware, or 0
+	Sheet     *datasheet.Sheet    `cbor:"-"` // as registered
+	Hardware  *datasheet.Hardware `cbor:"-"` // as its agent reported; nil until then
+	Key       uint32              // of Hardware, or 0
+	Successor *Stray              `cbor:",omitempty"` // the machine that gets its lease once it is released
 
-	Enclave   string // it draws from this one
-	Target    string // and ends up in this one; empty if it is being removed
+	Enclave   string // it draws from this one; empty while it is off
+	Target    string // and ends up in this one; empty if it is being removed or switched off
 	Joined    uint64
 	Leaving   uint64 // revision that told it to leave; 0 while it stays
 	MoveSince uint64 // oldest request that waits for it to move
+	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
+	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
 
 	Floor        power.Watts // as last asked
 	Published    power.Watts // what grants carry
@@ -94,14 +106,23 @@ type Node struct {
 	FloorVersion uint64      // revision that set Published
 	Unconfirmed  bool        // the device may not have Published yet
 	FloorSince   uint64      // oldest request that waits for its floor
+	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
+	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone
+	need         power.Watts // what the cap must leave for its floor
 
 	Job     *Job   `cbor:"-"` // the one that it counts for
 	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
 }
 
+// member reports whether the node is in an enclave, rather than off.
+func (n *Node) member() bool { return n.Enclave != "" }
+
 // New returns the state before the first entry.
 func New() *State {
-	return &State{nodes: map[string]*Node{}, departed: map[string]power.Watts{}, jobs: map[string]*Job{}, results: map[string]Result{}}
+	return &State{
+		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
+		results: map[string]Result{}, raising: map[string]*Node{}, doubted: map[string]*Node{},
+	}
 }
 
 // Created reports whether a Genesis has been applied.
@@ -112,10 +133,10 @@ func (s *State) FenceAt(revision uint64) lease.Fence {
 	return lease.Fence{Epoch: s.Epoch, Revision: revision}
 }
 
-// Node returns the node with that name, or nil.
+// Node returns the node with that name, or nil if there is none or it is off.
 func (s *State) Node(name string) *Node { return s.nodes[name] }
 
-// NodeCount returns the number of registered nodes.
+// NodeCount returns the number of registered nodes that are not off.
 func (s *State) NodeCount() int { return len(s.nodes) }
 
 // Enclave returns the enclave with that name, or nil.
@@ -130,25 +151,6 @@ func (s *State) findEnclave(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Enclaves, name, func(e *Enclave, name string) int {
 		return strings.Compare(e.Name, name)
 	})
-}
-
-// Floors returns the sum of all reserved floors.
-func (s *State) Floors() power.Watts { return s.reserved }
-
-// LowestCap returns the lowest cap that fits all floors, reserved or asked for.
-func (s *State) LowestCap() power.Watts { return s.needed }
-
-// Headroom returns what the root may lease out. Only after a restore can the floors
-// exceed the cap.
-func (s *State) Headroom() power.Watts { return max(s.Cap-s.needed, 0) }
-
-// Held returns the most that all nodes may still have above their floors.
-func (s *State) Held() power.Watts {
-	var held power.Watts
-	for _, e := range s.Enclaves {
-		held += e.Held
-	}
-	return held
 }
 
 // touch marks a change to a node that its manager must learn.

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"net/netip"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -10,13 +8,18 @@ import (
 // Update is the leader's own entry: a whole rebalance, and whatever else has
 // gathered since the last one.
 type Update struct {
-	Leases      []Lease        `cbor:",omitempty"`
-	Assignments []Assignment   `cbor:",omitempty"`
-	Progress    []Progress     `cbor:",omitempty"`
-	Addresses   []Address      `cbor:",omitempty"`
-	Heard       []Announcement `cbor:",omitempty"`
-	Gone        []string       `cbor:",omitempty"` // removed nodes that have fallen silent
-	Moves       []Move         `cbor:",omitempty"` // a regrouping: all or none
+	Leases      []Lease         `cbor:",omitempty"`
+	Assignments []Assignment    `cbor:",omitempty"`
+	Progress    []Progress      `cbor:",omitempty"`
+	Heard       []Announcements `cbor:",omitempty"`
+	Handovers   []Handover      `cbor:",omitempty"`
+	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
+	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
+	Quiet       uint64          `cbor:",omitempty"` // LastFound, once it has stood for long enough to end a recovery
+
+	// Only format 1 has these.
+	Addresses []Address `cbor:",omitempty"`
+	Gone      []string  `cbor:",omitempty"` // removed nodes that had fallen silent
 }
 
 // Lease sets an enclave's line of the ledger.
@@ -39,17 +42,19 @@ type Progress struct {
 	Step  wire.Step
 }
 
-// Address says where a node can be called.
-type Address struct {
-	_    struct{} `cbor:",toarray"`
-	Node string
-	Addr netip.AddrPort
+// Empty reports whether the update has nothing but leases.
+func (u *Update) Empty() bool {
+	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Handovers) + len(u.Moves)
+	return items == 0 && u.Feed == 0 && u.Quiet == 0
 }
 
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases)
 	for _, name := range u.Gone { // before any removal that this entry finishes
-		s.setDeparted(name, 0)
+		s.dropStrays(name)
+	}
+	for _, a := range u.Announcements() { // before any floor that this entry frees
+		s.hear(&a)
 	}
 	s.progress(u.Progress)
 	for _, a := range u.Assignments {
@@ -63,8 +68,14 @@ func (s *State) update(u *Update) {
 			s.touch(n)
 		}
 	}
-	for _, a := range u.Heard {
-		s.hear(a)
+	for _, h := range u.Handovers {
+		s.handOverToStray(h)
+	}
+	if u.Feed != 0 && s.Feed == 0 {
+		s.Feed = max(s.Cap, u.Feed)
+	}
+	if u.Quiet != 0 && u.Quiet == s.LastFound {
+		s.Recovering = false
 	}
 	if len(u.Moves) > 0 {
 		s.regroup(u.Moves)

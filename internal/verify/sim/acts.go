@@ -15,7 +15,7 @@ type act func(s *storm, n *node)
 var acts = []act{
 	(*storm).shiftDemand, (*storm).shiftDemand, (*storm).swingDemand, (*storm).lowerCap, (*storm).lowerCap, (*storm).anyCap,
 	(*storm).setFloor, (*storm).flipFloor, (*storm).move, (*storm).shuttle, (*storm).addOrRemove, (*storm).reshape,
-	(*storm).startJob, (*storm).readState, (*storm).copyDisks, (*storm).inspect,
+	(*storm).startJob, (*storm).readState, (*storm).copyDisks, (*storm).inspect, (*storm).setRange, (*storm).setFeed,
 }
 
 // request asks for a change, and sometimes misses the first answers.
@@ -94,16 +94,30 @@ func (s *storm) shuttle(n *node) {
 	s.repeat(func(odd bool) { s.request(state.Request{Kind: state.MoveNodes, Nodes: n.name, To: homes[odd]}) })
 }
 
+func (s *storm) setFeed(*node) {
+	s.request(state.Request{Kind: state.SetFeed, Watts: pick(s.world, s.log.state.Cap, s.watts(s.log.state.Floors(), 2*s.log.state.Cap))})
+}
+
+// setRange registers a range that the node's device may or may not have.
+func (s *storm) setRange(n *node) {
+	r := pick(s.world, n.sheet.Range, usualRange, pick(s.world, otherRanges...))
+	s.request(state.Request{Kind: state.SetHardware, Nodes: s.group(n), Min: pick(s.world, 0, r.Min), Max: pick(s.world, 0, r.Max, r.Max)})
+}
+
+// addOrRemove also powers the spare machine up, once it has been added.
 func (s *storm) addOrRemove(n *node) {
-	if n.sheet.Range != usualRange || s.chance(0.5) { // a request cannot yet name a range
-		n = s.world.nodes[len(s.nodes)-1]
-	}
+	n = pick(s.world, n, s.spare())
 	s.repeat(func(bool) {
-		kind := state.AddNodes
-		if s.log.state.Node(n.name) != nil {
-			kind = state.RemoveNodes
+		r := state.Request{Kind: state.RemoveNodes, Nodes: n.name}
+		if s.log.state.Node(n.name) == nil {
+			r.Kind = state.AddNodes
+			if s.chance(0.8) {
+				r.Min, r.Max, r.Device = n.sheet.Min, n.sheet.Max, &n.sheet.Device
+			}
+		} else if n == s.spare() {
+			s.powerUp(n)
 		}
-		s.request(state.Request{Kind: kind, Nodes: n.name})
+		s.request(r)
 	})
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -67,6 +68,10 @@ func (w *world) answer(q *request, r *rootProcess, result state.Result) {
 	if q.deaf--; q.deaf < 0 && !q.answered {
 		q.answered, q.answeredAt = true, w.now
 	}
+}
+
+func (w *world) unanswered() bool {
+	return slices.ContainsFunc(w.requests, func(q *request) bool { return !q.answered && !q.dropped })
 }
 
 func sameOutcome(a, b state.Result) bool {

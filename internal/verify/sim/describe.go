@@ -21,6 +21,12 @@ func describe(message wire.Message) string {
 
 func describeRequest(r *state.Request) string {
 	words := []string{r.ID, string(r.Kind), r.Name, r.Nodes, r.To}
+	if r.Spare {
+		words = append(words, "spare")
+	}
+	if r.Min != 0 || r.Max != 0 {
+		words = append(words, fmt.Sprintf("%d to %d W", r.Min, r.Max))
+	}
 	if r.Watts != 0 {
 		words = append(words, fmt.Sprintf("%d W", r.Watts))
 	}
@@ -44,6 +50,15 @@ func describeEntry(s *state.State, c state.Command, result state.Result) string 
 		}
 		for _, p := range c.Update.Progress {
 			fmt.Fprintf(&b, " %+v;", p.Step)
+		}
+		for _, a := range c.Update.Announcements() {
+			fmt.Fprintf(&b, " %s is heard at %v with a floor of %d W;", a.Node, a.Addr, a.Floor)
+		}
+		for _, h := range c.Update.Handovers {
+			fmt.Fprintf(&b, " %s goes to another machine;", h.Node)
+		}
+		if c.Update.Quiet != 0 {
+			b.WriteString(" no more machines are found;")
 		}
 		for _, m := range c.Update.Moves {
 			fmt.Fprintf(&b, " regroup %s to %s;", m.Node, m.To)

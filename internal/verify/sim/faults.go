@@ -19,6 +19,7 @@ var faults = []fault{
 	(*storm).deposeManager, (*storm).deposeManager, (*storm).deposeLeader, (*storm).restartAgent,
 	(*storm).spoilDevice, (*storm).spoilSensor, (*storm).stallDisk, (*storm).loseDisk, (*storm).blackout,
 	(*storm).backUpOrRestore, (*storm).loseCuts, (*storm).echo, (*storm).misleadManagers,
+	(*storm).replaceMachine, (*storm).maintain, (*storm).misinform, (*storm).plugIn,
 }
 
 // duration falls short of a suspicion, of a node's lease or of an enclave's, or outlasts them all.

@@ -43,7 +43,7 @@ func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
 	s.enforce(floorOf("n3", lowest))
 	s.enforce(floorOf("n1", 3000))
 	s.isolate(s.node(1).self())
-	s.restore(backup)
+	s.restore(backup, s.log.state.Cap)
 	s.finish()
 	if one, three := s.node(1).setting.Floor, s.node(3).setting.Floor; one != lowest || three != 2500 {
 		t.Errorf("the floors are %d W and %d W, not the backup's", one, three)
@@ -56,7 +56,7 @@ func TestARestoreTakesAMovedNodeThroughItsFloor(t *testing.T) {
 	s.enforce(moveOf("n1", "e002"))
 	s.settle()
 	s.lose(cutsTo(s.node(1)))
-	s.restore(backup)
+	s.restore(backup, s.log.state.Cap)
 	s.finish()
 }
 
@@ -160,40 +160,6 @@ func TestALoweringIsEnforcedWhileManagersHearNoRoot(t *testing.T) {
 	s.enforce(capOf(1000))
 }
 
-func TestARemovedNodesFloorIsReservedWhileItRuns(t *testing.T) {
-	s := newScript(t, 3, 4000)
-	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
-	s.wait(30 * time.Second)
-	if floors := s.log.state.Floors(); floors != 4*lowest {
-		t.Fatalf("floors of %v while the removed node runs", floors)
-	}
-	s.node(1).kill()
-	s.wait(10 * time.Second) // it may have been silent for 4 s already
-	if floors := s.log.state.Floors(); floors != 4*lowest {
-		t.Fatalf("floors of %v before it has been silent for 15 s", floors)
-	}
-	s.wait(7 * time.Second)
-	if floors := s.log.state.Floors(); floors != 3*lowest {
-		t.Fatalf("floors of %v once it is off", floors)
-	}
-}
-
-// The node runs unregistered, so the leases from before the restore need not leave room for it (seed 49399).
-func TestANodeThatOnlyARestoreKnowsCanBeRemoved(t *testing.T) {
-	s := newScript(t, 3, 1000)
-	backup := s.log.state.Snapshot()()
-	removal := state.Request{Kind: state.RemoveNodes, Nodes: "n1"}
-	s.enforce(removal)
-	s.node(1).kill()
-	s.wait(20 * time.Second)
-	s.node(1).start()
-	for i := 2; i <= 4; i++ {
-		s.lose(cutsTo(s.node(i)))
-	}
-	s.restore(backup)
-	s.enforce(removal)
-}
-
 func TestAnEnclaveIsNotMovedAgainAndAgainForADeafNode(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	s.lose(traffic(nil, s.node(1).self()))
@@ -201,25 +167,5 @@ func TestAnEnclaveIsNotMovedAgainAndAgainForADeafNode(t *testing.T) {
 	fence := s.log.state.Enclave("e001").Fence
 	if s.wait(20 * time.Second); s.log.state.Enclave("e001").Fence != fence {
 		t.Fatal("the enclave was moved again")
-	}
-}
-
-func TestAPauseOfTheRootsIsNotARemovedNodesSilence(t *testing.T) {
-	s := newScript(t, 3, 4000)
-	s.enforce(state.Request{Kind: state.RemoveNodes, Nodes: "n1"})
-	s.wait(2 * time.Second)
-	lift := s.isolate(s.node(1).self()) // so that nothing of it waits in a socket
-	var resumes []func()
-	for _, r := range s.roots {
-		resumes = append(resumes, r.pause())
-	}
-	s.wait(20 * time.Second)
-	lift()
-	for _, resume := range resumes {
-		resume()
-	}
-	s.wait(10 * time.Second)
-	if floors := s.log.state.Floors(); floors != 4*lowest {
-		t.Fatalf("floors of %v while the removed node runs", floors)
 	}
 }

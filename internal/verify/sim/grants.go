@@ -28,13 +28,13 @@ type watchedNode struct {
 	reportedSeq   uint64
 	heard         []clock.Time // by process: the newest reading of its clock that arrived there
 
-	floor         power.Watts // as last saved
-	floorRevision uint64
-	stray         bool       // it was outside the cluster with more than the lowest setting
-	outdated      clock.Time // until then its grants may come from before a restore
-	counted       bool       // it was under the cap when it was last registered
-	removed       clock.Time
-	unforeseen    bool // the leases from before a restore left no room for it
+	floor           power.Watts // as last saved
+	floorRevision   uint64
+	highest         power.Watts // as last saved; 0 for any
+	highestRevision uint64
+	outdated        clock.Time  // until then its grants may come from before a restore
+	counted         bool        // the roots have reserved its floor, and must go on doing so
+	announced       power.Watts // the highest floor that it has told the roots since the last restore
 }
 
 type sentGrant struct {
@@ -71,14 +71,19 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		if lasts := m.Until.Sub(n.heard[from.index]); m.Headroom > 0 && lasts > longestLease {
 			c.fail("floor_on_cutoff", "%s sent %s a grant that outlasts its last report by %v", from, n, lasts)
 		}
+		c.checkHeld(n, m)
 		n.grants, c.changed = append(n.grants, grantOf(m)), true
 	}
 }
 
 func (c *checker) received(from, to *process, message wire.Message) {
-	if m, ok := message.(*wire.Report); ok {
+	switch m := message.(type) {
+	case *wire.Report:
 		heard := &c.watched(from).heard[to.index]
 		*heard = max(*heard, m.Clock)
+	case *wire.Announce:
+		n := c.watched(from)
+		n.announced = max(n.announced, m.Floor)
 	}
 }
 

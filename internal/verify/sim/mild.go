@@ -52,6 +52,7 @@ func (s *storm) limpOn() {
 		p := s.managerFor(n)
 		repairs = append(repairs, pick(s.world, p.down, p.pause)())
 	}
+	s.rollCall(n)
 	s.demandEndOf(func() string { return s.service(n) })
 	s.lifts = repairs
 }

@@ -20,7 +20,8 @@ var errDevice = errors.New("the device refused the write")
 // node is an agent's process and the device that outlives it. They share a clock.
 type node struct {
 	process
-	number int // from 0
+	number int    // from 0
+	id     uint64 // of its hardware
 	agent  *agent.Agent
 	run    uint64
 	unseen bool // a write has landed since the agent's last step began
@@ -48,8 +49,8 @@ type flaws struct {
 	stuck              bool // the sensor takes no new samples
 }
 
-// install gives the node its hardware, at the lowest setting.
-func (n *node) install(sheet datasheet.Sheet) {
+// install gives the node its hardware, at that floor.
+func (n *node) install(sheet datasheet.Sheet, floor power.Watts) {
 	config := model.Config{Device: sheet.Device, Dial: &n.clock, Demand: model.Steady(sheet.Min)}
 	if sheet.Error > 0 || sheet.Bias > 0 {
 		config.Seed = n.w.rng.Uint64()
@@ -57,8 +58,8 @@ func (n *node) install(sheet datasheet.Sheet) {
 	if n.w.variedWrites && sheet.Write > 0 {
 		config.Delay = func() time.Duration { return pick(n.w, 0, sheet.Write, n.w.span(0, sheet.Write)) }
 	}
-	n.sheet, n.setting = sheet, device.Setting{Cap: sheet.Min, Floor: sheet.Min}
-	n.device = model.New(config, model.Write{Setting: n.setting})
+	n.sheet, n.setting, n.late = sheet, device.Setting{Cap: floor, Floor: floor}, nil
+	n.device = model.New(config, model.Write{Setting: n.setting, Serial: n.serial})
 }
 
 // limit is the node's setting now.
@@ -112,7 +113,7 @@ func (n *node) Sense() device.Reading { return n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
-	return datasheet.Hardware{ID: uint64(n.number + 1), Sheet: n.sheet}
+	return datasheet.Hardware{ID: n.id, Sheet: n.sheet}
 }
 
 // Read implements device.Device.

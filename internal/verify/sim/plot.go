@@ -85,6 +85,14 @@ var themes = []theme{
 		[]fault{(*storm).echo, (*storm).isolateNode, (*storm).spoilKind, (*storm).crashManager},
 		[]act{(*storm).shuttle, (*storm).flipFloor, (*storm).addOrRemove},
 	},
+	{ // machines that are not what the roots were told
+		[]fault{(*storm).replaceMachine, (*storm).maintain, (*storm).misinform, (*storm).plugIn, (*storm).isolateNode, (*storm).crashManager, (*storm).echo},
+		[]act{(*storm).setFloor, (*storm).setRange, (*storm).addOrRemove, (*storm).lowerCap, (*storm).move},
+	},
+	{ // backups that have missed changes
+		[]fault{(*storm).backUpOrRestore, (*storm).backUpOrRestore, (*storm).maintain, (*storm).plugIn, (*storm).isolateNode},
+		[]act{(*storm).setFloor, (*storm).flipFloor, (*storm).addOrRemove, (*storm).lowerCap, (*storm).anyCap, (*storm).setFeed},
+	},
 }
 
 // plot aims compound faults at one node. Each scene is a few acts and faults at

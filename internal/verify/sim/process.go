@@ -42,11 +42,12 @@ type process struct {
 	addr    netip.AddrPort
 	clock   localClock
 
-	up     bool
-	life   int // counts its starts
-	downs  int // faults that keep it from starting
-	pauses int // that are in force
-	inbox  []*packet
+	up        bool
+	unpowered bool // its machine is, so it cannot start
+	life      int  // counts its starts
+	downs     int  // faults that keep it from starting
+	pauses    int  // that are in force
+	inbox     []*packet
 
 	due       clock.Time // on its clock: when it asked for its next step
 	alarm     clock.Time // true time of its next turn
@@ -87,7 +88,7 @@ func (p *process) now() clock.Time { return p.clock.Reading(p.w.now) }
 func (p *process) running() bool { return p.up && p.pauses == 0 }
 
 func (p *process) start() {
-	if p.up {
+	if p.up || p.unpowered {
 		return
 	}
 	p.w.note("%s starts", p)

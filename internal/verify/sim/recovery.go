@@ -45,7 +45,7 @@ func (c *checker) service(faulty *node) string {
 	switch {
 	case !c.log.state.Created():
 		return "there is no cluster"
-	case slices.ContainsFunc(c.requests, func(q *request) bool { return !q.answered && !q.dropped }):
+	case c.unanswered():
 		return "a request has no answer"
 	}
 	return c.misallocation(faulty)
@@ -64,7 +64,7 @@ func (c *checker) trouble() string {
 		return "a root has not caught up"
 	}
 	for _, n := range c.world.nodes {
-		if saved := s.Node(n.name); saved != nil && (saved.Leaving != 0 || n.setting.Floor != saved.Floor) {
+		if _, saved := n.reserve(s); saved != nil && (saved.Leaving != 0 || n.setting.Floor != saved.TargetFloor()) {
 			return n.name + " has not finished a move or a change of floor"
 		}
 	}
@@ -76,6 +76,7 @@ type share struct {
 	*node
 	rank               int // 0 is served first
 	has, wanted, ideal power.Watts
+	span               power.Watts // of the range that both its sheet and its device allow
 }
 
 // misallocation compares draws with what a controller that knew all demand would
@@ -86,13 +87,18 @@ func (c *checker) misallocation(faulty *node) string {
 	var shares []share
 	var doubt, widest power.Watts
 	for _, n := range c.world.nodes {
-		saved := s.Node(n.name)
-		if saved == nil {
+		_, saved := n.reserve(s)
+		if n == faulty {
+			saved = s.Node(n.name)
+		}
+		if saved == nil || n != faulty && faulty != nil && n.name == faulty.name {
 			continue
 		}
-		own := share{node: n, rank: rank(saved), has: max(n.draw()-saved.Floor, 0), wanted: max(n.demand()-saved.Floor, 0)}
+		floor, limits := saved.TargetFloor(), saved.Range()
+		own := share{node: n, rank: rank(saved), span: max(limits.Span(), 1)}
+		own.has, own.wanted = max(n.draw()-floor, 0), max(min(n.demand(), limits.Max)-floor, 0)
 		if n == faulty {
-			own.has, own.wanted = 0, n.sheet.Max-saved.Floor
+			own.has, own.wanted = 0, limits.Max-floor
 		}
 		shares, doubt, widest = append(shares, own), doubt+n.doubt(), max(widest, n.sheet.Span())
 	}
@@ -135,16 +141,16 @@ func (n *node) unfairness() power.Watts {
 // none past its want.
 func fillIdeals(shares []share, budget power.Watts) {
 	slices.SortFunc(shares, func(a, b share) int {
-		return cmp.Or(a.rank-b.rank, cmp.Compare(a.wanted*b.sheet.Span(), b.wanted*a.sheet.Span()))
+		return cmp.Or(a.rank-b.rank, cmp.Compare(a.wanted*b.span, b.wanted*a.span))
 	})
 	for i := range shares {
 		var spans power.Watts // of the rank's nodes that have yet to be served
 		for _, peer := range shares[i:] {
 			if peer.rank == shares[i].rank {
-				spans += peer.sheet.Span()
+				spans += peer.span
 			}
 		}
-		shares[i].ideal = min(shares[i].wanted, budget*shares[i].sheet.Span()/spans)
+		shares[i].ideal = min(shares[i].wanted, budget*shares[i].span/spans)
 		budget -= shares[i].ideal
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/consensus"
 )
 
@@ -14,16 +15,20 @@ func (s *storm) backUpOrRestore(n *node) {
 		s.backup = s.log.state.Snapshot()()
 		s.soon(s.duration(), func() { s.backUpOrRestore(n) })
 	default:
-		s.restore(s.backup)
+		s.restore(s.backup, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
 	}
 }
 
 // restore restarts the roots from a backup, on empty disks.
-// Every change since the backup is lost.
-func (s *storm) restore(backup []byte) {
-	s.note("the backup is restored")
-	s.genesis.Backup = backup
+// Every change since the backup is lost. The operator names a cap, or 0 for none.
+func (s *storm) restore(backup []byte, limit power.Watts) {
+	s.note("the backup is restored with a cap of %d W", limit)
+	s.rearranged = true
+	s.genesis.Backup, s.genesis.Cap = backup, limit
 	s.genesis.Epoch++
+	if s.genesis.Check() != nil { // the backup's feed is lower
+		s.genesis.Cap = 0
+	}
 	s.log.reset()
 	for _, r := range s.roots {
 		s.takeDown(r.self(), s.span(0, 100*time.Millisecond))

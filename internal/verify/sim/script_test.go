@@ -20,7 +20,7 @@ type script struct {
 }
 
 // newScript returns a settled cluster with three managers, whose nodes all demand
-// the most. The enclaves e001 and e002 have n1, n2 and n3, n4; n5 is not registered.
+// the most. The enclaves e001 and e002 have n1, n2 and n3, n4; n5 is not registered, and is powered down.
 // Clocks drift as far as they may, and in the worst direction.
 func newScript(t *testing.T, roots int, headroom power.Watts) *script {
 	t.Helper()
@@ -88,6 +88,7 @@ func (s *script) finish() {
 	s.t.Helper()
 	s.wait(7 * time.Second)
 	s.heal()
+	s.rollCall(nil)
 	s.settle()
 }
 

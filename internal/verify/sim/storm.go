@@ -26,9 +26,11 @@ type Trace struct {
 // storm is one seed's faults, and the operators who work through them.
 type storm struct {
 	*checker
-	healed bool
-	lifts  []func()
-	backup []byte
+	healed     bool
+	lifts      []func()
+	backup     []byte
+	rearranged bool // machines were changed or the roots restored, so some may have to be found
+	tidying    bool
 	theme
 }
 
@@ -64,13 +66,14 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.blow()
 	}
 	s.heal()
+	s.rollCall(nil)
 	s.demandRecovery()
 	return nil
 }
 
 // tinyLayout is a cluster with enclaves of one size, and one node to spare.
 func tinyLayout(prefix string, roots, managers, enclaves, size int, limit power.Watts) layout {
-	l := layout{roots: roots, managers: managers}
+	l := layout{roots: roots, managers: managers, spareMachine: true}
 	for i := range enclaves*size + 1 {
 		l.nodes = append(l.nodes, fmt.Sprint(prefix, i+1))
 	}

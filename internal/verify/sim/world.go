@@ -24,7 +24,8 @@ import (
 type layout struct {
 	genesis         state.Genesis
 	roots, managers int
-	nodes           []string          // may include some that genesis does not register
+	nodes           []string
+	spareMachine    bool              // the last node is not registered, and is powered down
 	nodesPerSensor  int               // consecutive nodes whose sensors are refreshed together
 	sheets          []datasheet.Sheet // by node; nil for ideal devices with the range in genesis
 	variedWrites    bool              // a write lands anywhere within its sheet's time, not at the end of it
@@ -102,9 +103,10 @@ func newWorld(seed uint64, plan func(*world) layout) *world {
 	nodes := make([]node, len(l.nodes))
 	for i, name := range l.nodes {
 		n := &nodes[i]
-		n.number = i
+		n.number, n.id = i, uint64(i+1)
 		w.add(&n.process, n, wire.RoleNode, name)
-		n.install(l.sheet(i))
+		n.install(l.sheet(i), l.sheet(i).Min)
+		n.unpowered = l.spareMachine && i == len(l.nodes)-1
 		w.nodes = append(w.nodes, n)
 	}
 	w.startSensors()

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"net/netip"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+// credibleFloor is the highest floor that any agent is believed to have. Where nodes are
+// registered with more, it is twice their highest setting. Without a limit, one node's key
+// or one faulty driver could send the whole machine to its floors.
+const credibleFloor = 20 * power.Kilowatt
+
+// Announcement is what an agent has said of itself, and from where.
+type Announcement struct {
+	Node     string
+	Addr     netip.AddrPort
+	Hardware datasheet.Hardware
+	Floor    power.Watts // the highest that its device has
+}
+
+// Announcements are those of machines with one data sheet, as the log stores them.
+type Announcements struct {
+	Sheet    datasheet.Sheet
+	Machines []announced
+}
+
+type announced struct {
+	_     struct{} `cbor:",toarray"`
+	Node  string
+	Addr  netip.AddrPort
+	ID    uint64
+	Floor power.Watts
+}
+
+// Group packs announcements for an Update.
+func Group(all []Announcement) (groups []Announcements) {
+	places := map[datasheet.Sheet]int{}
+	for _, a := range all {
+		place, seen := places[a.Hardware.Sheet]
+		if !seen {
+			place = len(groups)
+			places[a.Hardware.Sheet], groups = place, append(groups, Announcements{Sheet: a.Hardware.Sheet})
+		}
+		groups[place].Machines = append(groups[place].Machines, announced{Node: a.Node, Addr: a.Addr, ID: a.Hardware.ID, Floor: a.Floor})
+	}
+	return groups
+}
+
+// Announcements unpacks what Group packed.
+func (u *Update) Announcements() (all []Announcement) {
+	for _, g := range u.Heard {
+		for _, m := range g.Machines {
+			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet}, m.Floor})
+		}
+	}
+	return all
+}
+
+// draws returns the least that the machine may be drawing with no lease.
+func (a *Announcement) draws() power.Watts { return max(a.Floor, a.Hardware.Min) }
+
+func (s *State) credibleFloor(name string) power.Watts {
+	highest := s.Max
+	if n := s.registered(name); n != nil {
+		highest = max(highest, n.Sheet.Max)
+	}
+	return max(credibleFloor, 2*highest)
+}
+
+// servable reports whether a manager could serve the hardware that an agent describes.
+func (s *State) servable(a *Announcement) bool {
+	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && a.draws() <= s.credibleFloor(a.Node)
+}
+
+// Speaker says which machine an announcement came from.
+type Speaker int
+
+// The speakers.
+const (
+	// OwnMachine is the one that the node's lease is for, or the first to be heard.
+	OwnMachine Speaker = iota
+	// NewMachine has another ID at the same address: the node was rebooted or replaced.
+	NewMachine
+	// StrayMachine is any other. It gets no lease.
+	StrayMachine
+)
+
+// Speaker tells the machines under one name apart.
+func (s *State) Speaker(a *Announcement) Speaker {
+	n := s.nodes[a.Node]
+	switch {
+	case n == nil || !s.servable(a):
+		return StrayMachine
+	case n.Hardware == nil || n.Hardware.ID == a.Hardware.ID:
+		return OwnMachine
+	case n.Addr == a.Addr && s.strayWithID(a.Node, a.Hardware.ID) < 0:
+		return NewMachine
+	}
+	return StrayMachine
+}
+
+// IsNews reports whether an announcement would change the state.
+func (s *State) IsNews(a *Announcement) bool {
+	speaker := s.Speaker(a)
+	if speaker == StrayMachine {
+		return s.isNewsOfStray(a)
+	}
+	n := s.nodes[a.Node]
+	if n.Down || a.draws() > n.Reserved {
+		return true
+	}
+	if speaker == NewMachine {
+		return n.Successor == nil || *n.Successor.Hardware != a.Hardware
+	}
+	described := n.Hardware != nil && *n.Hardware == a.Hardware
+	return !described || n.Addr != a.Addr || n.unheard()
+}
+
+func (s *State) hear(a *Announcement) {
+	if !s.IsNews(a) { // it was also in an earlier entry
+		return
+	}
+	speaker := s.Speaker(a)
+	if speaker == StrayMachine {
+		s.hearStray(a)
+		return
+	}
+	n := s.nodes[a.Node]
+	n.Down = false // whatever an operator has said, it runs
+	if n.unheard() {
+		s.LastFound = s.Revision
+	}
+	if speaker == OwnMachine {
+		s.describe(n, a)
+		return
+	}
+	s.handOver(n, s.strayFrom(a))
+	s.believeFloor(n, a.draws())
+}
+
+// describe takes in the word of the node's own machine.
+func (s *State) describe(n *Node, a *Announcement) {
+	floor := a.draws()
+	if i := s.findStray(a); i >= 0 && n.Hardware == nil {
+		floor = s.dropStray(a.Node, i).floorWith(floor)
+	}
+	hardware := a.Hardware
+	n.Addr, n.Hardware, n.Key, n.Dormant = a.Addr, &hardware, hardware.Key(), 0
+	s.believeFloor(n, floor)
+	if n.Published < hardware.Min || n.Published > n.Reserved {
+		// Until its own floor has room, it keeps the one that it has. That raises nothing.
+		s.publishFloor(n, min(n.TargetFloor(), a.draws()))
+	}
+	s.pursueFloor(n)
+	s.noteMismatch(n)
+	s.touch(n)
+}
+
+// believeFloor reserves a floor that a device holds, whether or not the cap has room: it
+// is being drawn. It stays reserved until the device has taken the published one.
+func (s *State) believeFloor(n *Node, floor power.Watts) {
+	if floor > max(n.Reserved, n.TargetFloor()) {
+		n.FoundFloor = floor
+	}
+	s.reserve(n, max(n.Reserved, floor))
+	if floor > n.Published {
+		s.awaitConfirmation(n)
+	}
+}

@@ -1,0 +1,77 @@
+package state
+
+import "wattlease/internal/base/power"
+
+func (s *State) planCap(limit power.Watts) (func(), *Refusal) {
+	if limit > s.Feed && !s.format1 {
+		return nil, aboveFeed(limit, s.Feed)
+	}
+	if lowest := s.LowestCap(); limit < lowest {
+		return nil, underFloors(limit, lowest)
+	}
+	return func() { s.setCap(SetCap, limit) }, nil
+}
+
+func (s *State) setCap(kind Kind, limit power.Watts) {
+	// A cap is never refused because others wait. If too many do, it replaces even higher ones.
+	crowded := len(s.Pending) >= 3*MaxPending
+	s.markReplaced(func(p Pending) bool {
+		undone := p.Cap != 0 && p.Cap < limit
+		return p.Kind.setsCap() && (undone || crowded)
+	})
+	s.Cap = limit
+	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind, Cap: limit})
+}
+
+func (k Kind) setsCap() bool { return k == SetCap || k == Restored }
+
+func aboveFeed(limit, feed power.Watts) *Refusal {
+	return refuse(AboveFeed, "a cap of %v is above the feed of %v; if the building delivers more, an admin can say so with `wattlease feed set`", limit, feed)
+}
+
+func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
+	switch {
+	case feed <= 0 || feed > power.Max:
+		return nil, refuse(Invalid, "a feed must be above 0 W and at most %v, not %v", power.Max, feed)
+	case feed < s.Cap:
+		return nil, refuse(AboveFeed, "a feed of %v is under the cap of %v; lower the cap first", feed, s.Cap)
+	}
+	return func() { s.Feed = feed }, nil
+}
+
+// LowestCap returns the lowest cap that a request may set: one that fits all floors,
+// reserved or asked for. Just after a restore the reserves are guesses, and are left out.
+func (s *State) LowestCap() power.Watts {
+	if !s.Recovering {
+		return s.needed
+	}
+	var asked power.Watts
+	for _, n := range s.nodes {
+		asked += n.TargetFloor()
+	}
+	return asked
+}
+
+// Floors returns the sum of all reserved floors.
+func (s *State) Floors() power.Watts { return s.reserved }
+
+// Excess returns by how much the reserved floors pass the cap. No request makes them;
+// a machine that is heard does, or a restore.
+func (s *State) Excess() power.Watts { return max(s.reserved-s.Cap, 0) }
+
+// Headroom returns what the root may lease out.
+func (s *State) Headroom() power.Watts {
+	if s.Recovering { // a node that was added after the backup may be drawing any of it
+		return 0
+	}
+	return max(s.Cap-s.needed, 0)
+}
+
+// Held returns the most that all nodes may still have above their floors.
+func (s *State) Held() power.Watts {
+	var held power.Watts
+	for _, e := range s.Enclaves {
+		held += e.Held
+	}
+	return held
+}

@@ -1,0 +1,51 @@
+package state
+
+// Handover gives a node's lease to one of the strays under its name.
+type Handover struct {
+	_    struct{} `cbor:",toarray"`
+	Node string
+	ID   uint64
+}
+
+func (s *State) handOverToStray(h Handover) {
+	n, i := s.nodes[h.Node], s.strayWithID(h.Node, h.ID)
+	if n == nil || n.Hardware == nil || i < 0 {
+		return
+	}
+	if stray := s.strays[h.Node][i]; stray.Cause != StrayRefused {
+		s.handOver(n, stray)
+	}
+}
+
+// handOver breaks before it makes, as a move does: the node leaves its enclave, and comes
+// back with the other machine. Served any sooner, that one's word that it holds nothing
+// would free a lease that the first machine may still be drawing.
+func (s *State) handOver(n *Node, successor Stray) {
+	n.Successor = &successor
+	s.leave(n)
+}
+
+// finishHandover is called once the node has been released.
+func (s *State) finishHandover(n *Node) {
+	former, next := n.asStray(), *n.Successor
+	if i := s.strayWithID(n.Name, next.Hardware.ID); i >= 0 {
+		next = s.dropStray(n.Name, i)
+	}
+	n.Successor = nil
+	s.adopt(n, next)
+	s.awaitConfirmation(n)
+	if former.Addr != next.Addr {
+		s.addStray(former)
+		return
+	}
+	// Only one machine is at that address. But the announcement may have been a late one
+	// from before a reboot, so the other's floor is kept until whichever it is has answered.
+	s.reserve(n, max(n.Reserved, former.Floor))
+}
+
+// cancelHandover keeps the node's lease from going to a stray that is said to be off.
+func (s *State) cancelHandover(n *Node) {
+	if n.Successor != nil && n.Successor.Addr != n.Addr {
+		n.Successor = nil
+	}
+}

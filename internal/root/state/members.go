@@ -1,0 +1,120 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// MaxNodes is the most nodes that a cluster takes, on and off together.
+const MaxNodes = 250_000
+
+func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
+	usual, refusal := r.amend(*s.defaultSheet())
+	if refusal != nil {
+		return nil, refusal
+	}
+	if len(s.nodes)+len(s.off)+len(names) > MaxNodes {
+		return nil, refuse(Invalid, "a cluster takes at most %d nodes", MaxNodes)
+	}
+	var growth power.Watts
+	for _, name := range names {
+		switch {
+		case s.nodes[name] != nil:
+			return nil, refuse(Invalid, "node %s is already registered", name)
+		case s.off[name] != nil:
+			return nil, refuse(Invalid, "node %s is already registered, and off; `wattlease node on` brings it back", name)
+		case len(name) > wire.MaxName:
+			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
+		}
+		growth += s.growthFrom(name, cmp.Or(r.sheets[name], usual).Min)
+	}
+	moves := s.place(names, r.To)
+	return func() {
+		nodes := make([]*Node, len(moves))
+		for i, m := range moves {
+			sheet := cmp.Or(r.sheets[m.Node], usual)
+			nodes[i] = &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min}
+			s.enter(nodes[i], m.To)
+		}
+		s.await(AddNodes, nodes)
+	}, cmp.Or(s.checkGrowth(growth), s.checkSizes(moves))
+}
+
+// growthFrom returns how much more the floors need once a node with that floor enters.
+func (s *State) growthFrom(name string, floor power.Watts) power.Watts {
+	if i := s.adoptable(name); i >= 0 {
+		return max(floor-s.strays[name][i].Floor, 0)
+	}
+	return floor
+}
+
+// enter makes a node a member of an enclave. Its floor is reserved once there is room.
+func (s *State) enter(n *Node, enclave string) {
+	s.nodes[n.Name], n.Published = n, n.Sheet.Min
+	s.setTarget(n, enclave)
+	s.join(n)
+	if i := s.adoptable(n.Name); i >= 0 { // its device may still have the floor that it had
+		s.adopt(n, s.dropStray(n.Name, i))
+	}
+	s.reserve(n, n.Reserved)
+}
+
+// planRemove forgets nodes. The floor of one that is not off stays reserved.
+func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
+	members := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.member() })
+	leave, refusal := s.planMove(RemoveNodes, members, "")
+	return func() {
+		for _, n := range nodes {
+			n.Home = ""
+			delete(s.off, n.Name)
+		}
+		leave()
+	}, refusal
+}
+
+// place chooses enclaves for new nodes unless to names one: new enclaves if
+// there are enough nodes, and otherwise the smallest.
+func (s *State) place(names []string, to string) []Move {
+	if to == "" && len(names) < s.MinEnclave && len(s.Enclaves) > 0 {
+		to = slices.MinFunc(s.Enclaves, func(a, b *Enclave) int { return a.Size - b.Size }).Name
+	}
+	moves := make([]Move, 0, len(names))
+	for number := 0; len(names) > 0; {
+		size, name := len(names), to
+		if to == "" {
+			size = s.nextSize(len(names))
+			name, number = nextEnclaveName(number, func(name string) bool { return s.Enclave(name) != nil })
+		}
+		for _, node := range names[:size] {
+			moves = append(moves, Move{Node: node, To: name})
+		}
+		names = names[size:]
+	}
+	return moves
+}
+
+// nextEnclaveName returns the first name after that number that is not taken, and its number.
+func nextEnclaveName(after int, taken func(string) bool) (string, int) {
+	for number := after + 1; ; number++ {
+		if name := fmt.Sprintf("e%03d", number); !taken(name) {
+			return name, number
+		}
+	}
+}
+
+// nextSize returns how many of the remaining nodes the next new enclave takes,
+// so that the last is not too small.
+func (s *State) nextSize(remaining int) int {
+	switch {
+	case remaining-s.EnclaveSize >= s.MinEnclave:
+		return s.EnclaveSize
+	case remaining <= s.MaxEnclave:
+		return remaining
+	default:
+		return remaining - s.MinEnclave
+	}
+}

@@ -1,0 +1,133 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+
+	"wattlease/internal/base/power"
+)
+
+// OffNode returns the node with that name if it is off, and otherwise nil.
+func (s *State) OffNode(name string) *Node { return s.off[name] }
+
+// OffNodes yields the nodes that are off, in no fixed order.
+func (s *State) OffNodes() iter.Seq[*Node] { return maps.Values(s.off) }
+
+// OffCount returns the number of nodes that are off.
+func (s *State) OffCount() int { return len(s.off) }
+
+// registered returns the node with that name, whether it is on or off, or nil.
+func (s *State) registered(name string) *Node { return cmp.Or(s.nodes[name], s.off[name]) }
+
+// planOff takes an operator's word that machines are powered down. The names may also
+// be those of removed or unknown machines. A node's floor is freed only once it has
+// left its enclave, since its last lease may still be live.
+func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
+	var members []*Node
+	for _, name := range names {
+		hasStrays := len(s.strays[name]) > 0
+		switch {
+		case r.Spare && !hasStrays:
+			return nil, refuse(NotFound, "no second machine is known under the name %s", name)
+		case s.registered(name) == nil && !hasStrays:
+			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
+		case s.nodes[name] != nil && !r.Spare:
+			members = append(members, s.nodes[name])
+		}
+	}
+	if r.Heard != "" {
+		return nil, refuse(StillHeard, "agents were heard in the last few seconds on %s; power those down first, or try again shortly", r.Heard)
+	}
+	return func() {
+		for _, name := range names {
+			if n := s.nodes[name]; n != nil {
+				s.cancelHandover(n)
+			}
+			s.dropStrays(name)
+		}
+		s.replacePending(MoveNodes, members, func(n *Node) bool { return n.Target != "" })
+		s.replacePending(NodesOn, members, func(*Node) bool { return true })
+		for _, n := range members {
+			n.Down, n.Home = true, cmp.Or(n.Target, n.Home)
+		}
+		s.move(movesTo("", members))
+		s.await(NodesOff, members)
+	}, nil
+}
+
+// depart takes a released node out of the cluster.
+func (s *State) depart(n *Node) {
+	stray := n.asStray()
+	if s.format1 && s.needed > s.Cap {
+		stray.Floor = min(stray.Floor, n.Floor)
+	}
+	s.unreserve(n)
+	s.setJobs(n, nil)
+	delete(s.nodes, n.Name)
+	delete(s.doubted, n.Name)
+	if n.Home != "" {
+		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: stray.Floor}
+	}
+	if !n.Down && stray.Floor > 0 { // nobody has said that it is powered down
+		s.addStray(stray)
+	}
+}
+
+// planOn reserves the floors of nodes that are off, before they are powered. Those that
+// are on already are left as they are.
+func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
+	var returning []*Node
+	var growth power.Watts
+	for _, n := range nodes {
+		switch {
+		case n.Home == "" && n.Target == "":
+			return nil, refuse(Conflict, "node %s is being removed; add it again once it has left", n.Name)
+		case n.Home == "":
+			continue
+		case !n.member():
+			growth += s.growthFrom(n.Name, n.due())
+		}
+		returning = append(returning, n)
+	}
+	return func() {
+		s.replacePending(NodesOff, returning, func(*Node) bool { return true })
+		for i, m := range s.placeAtHome(returning) {
+			n := returning[i]
+			n.Home, n.Down = "", false
+			if n.member() { // it had not left yet
+				s.setTarget(n, m.To)
+				continue
+			}
+			delete(s.off, n.Name)
+			s.enter(n, m.To)
+		}
+		s.await(NodesOn, returning)
+	}, s.checkGrowth(growth)
+}
+
+// placeAtHome sends each node back to its enclave, or to a new one if that has filled up.
+func (s *State) placeAtHome(nodes []*Node) []Move {
+	moves, sizes := make([]Move, len(nodes)), map[string]int{}
+	for _, e := range s.Enclaves {
+		sizes[e.Name] = e.Size
+	}
+	var homeless []int
+	for i, n := range nodes {
+		moves[i] = Move{Node: n.Name, To: n.Home}
+		if sizes[n.Home] < s.MaxEnclave {
+			sizes[n.Home]++
+		} else {
+			homeless = append(homeless, i)
+		}
+	}
+	spare, number := "", 0
+	for _, i := range homeless {
+		if spare == "" || sizes[spare] == s.MaxEnclave {
+			spare, number = nextEnclaveName(number, func(name string) bool { return sizes[name] > 0 || s.Enclave(name) != nil })
+		}
+		moves[i].To = spare
+		sizes[spare]++
+	}
+	return moves
+}

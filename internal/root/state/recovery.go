@@ -1,0 +1,108 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// revisionsPerSecond is far more entries than roots can commit.
+const revisionsPerSecond = 100_000
+
+// Gap is a run of revisions that a recovery skipped. Any that were used have been lost.
+type Gap struct {
+	_        struct{} `cbor:",toarray"`
+	After    uint64   // the last that was kept
+	Recovery uint64   // the recovery's own
+}
+
+// CapUnnamed reports whether a recovery holds all nodes at their floors until an operator sets a cap.
+func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
+
+// unheard reports whether the node's agent has not announced itself since a recovery.
+// No floor is published for it, so its device is left as it is.
+func (n *Node) unheard() bool { return n.Published == 0 }
+
+func (g *Genesis) restore(index uint64) (*State, error) {
+	s, err := Restore(g.Backup)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Created() {
+		return nil, errors.New("the backup holds no cluster")
+	}
+	if g.format1 {
+		s.restoreAsFormat1(g.Epoch, index)
+		return s, nil
+	}
+	return s, s.recover(g, index)
+}
+
+// recover goes on from a state that may have lost its last changes. Those may have lowered
+// the cap, changed floors, or brought in nodes, so none of these is trusted:
+//
+//   - The cap is the one that an operator names. Without one, no floor rises and nothing is leased.
+//   - Each machine that it knows counts at its highest setting, which covers any lease or floor
+//     from before, until it has taken a floor under the new epoch.
+//   - Nothing is leased until the machines that it does not know have had time to be heard.
+func (s *State) recover(g *Genesis, index uint64) error {
+	feed := cmp.Or(s.Feed, max(s.Cap, g.Feed))
+	if g.Cap > feed {
+		return errors.New(aboveFeed(g.Cap, feed).Message)
+	}
+	s.Feed = feed
+	s.beginEpoch(g.Epoch, index)
+	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
+	s.setCap(Restored, g.Cap)
+	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
+	s.remember(&request, Result{Revision: s.Revision})
+	s.distrustStrays()
+	for _, e := range s.Enclaves {
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, LongestSettle: e.LongestSettle}
+		for _, n := range e.Members {
+			n.Published, n.Down = 0, false
+			s.reserve(n, max(n.Reserved, s.highestSetting(n.asStray())))
+			s.awaitConfirmation(n)
+		}
+	}
+	return nil
+}
+
+// beginEpoch outranks every fence from before, and skips every revision that the old epoch
+// can have reached. A client that waits for a lost change is thus never told of another.
+func (s *State) beginEpoch(epoch, index uint64) {
+	epoch = max(epoch, s.Epoch+1)
+	s.Base = s.Revision + (epoch-s.Epoch)*revisionsPerSecond
+	s.Gaps = append(slices.Clip(s.Gaps), Gap{After: s.Revision, Recovery: s.Base + index})
+	s.Epoch, s.Revision = epoch, s.Base+index
+}
+
+// distrustStrays counts the machines that were off or outside as if they had come back.
+func (s *State) distrustStrays() {
+	for name := range s.off {
+		if len(s.strays[name]) == 0 {
+			s.addStray(Stray{Node: name})
+		}
+	}
+	for _, strays := range s.strays {
+		for i := range strays {
+			stray := &strays[i]
+			growth := max(s.highestSetting(*stray)-stray.Floor, 0)
+			stray.Floor, stray.Assumed, stray.Heard = stray.Floor+growth, true, false
+			s.reserved, s.needed = s.reserved+growth, s.needed+growth
+		}
+	}
+}
+
+// highestSetting returns the most that a machine can have been set to.
+func (s *State) highestSetting(machine Stray) power.Watts {
+	if machine.Hardware != nil {
+		return min(machine.Hardware.Max, s.credibleFloor(machine.Node))
+	}
+	if n := s.registered(machine.Node); n != nil {
+		return max(n.Sheet.Max, n.Dormant)
+	}
+	return s.Max
+}

@@ -1,0 +1,182 @@
+package state
+
+import (
+	"net/netip"
+	"slices"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+// MaxStraysPerName bounds what one node's key can have reserved.
+const MaxStraysPerName = 64
+
+// Stray is a machine that gets no lease, but may be drawing its floor. That floor stays
+// reserved until an operator says that the machine is off: silence may be a pause or a cut.
+type Stray struct {
+	Node     string
+	Addr     netip.AddrPort      // invalid if it never announced itself
+	Hardware *datasheet.Hardware `cbor:",omitempty"` // nil if it never did
+	Floor    power.Watts
+	Cause    StrayCause
+	Heard    bool `cbor:",omitempty"` // it has announced itself as a stray
+	Assumed  bool `cbor:",omitempty"` // Floor is the most that it could have been given since a backup
+}
+
+// StrayCause says why a machine gets no lease.
+type StrayCause string
+
+// The causes. Their values are stored on disk.
+const (
+	StrayRemoved StrayCause = "removed"
+	StrayOff     StrayCause = "off"     // its node is said to be off
+	StrayUnknown StrayCause = "unknown" // no node has its name
+	StrayTwin    StrayCause = "twin"    // another machine has its node's lease
+	StrayRefused StrayCause = "refused" // its agent describes hardware that cannot be served
+)
+
+// Strays returns a copy of all strays, in no fixed order of names.
+func (s *State) Strays() (all []Stray) {
+	for name, strays := range s.strays {
+		for _, stray := range strays {
+			stray.Cause = s.cause(name, stray.Cause)
+			all = append(all, stray)
+		}
+	}
+	return all
+}
+
+// StraysOf returns the strays under one name. The caller must not keep or change the list.
+func (s *State) StraysOf(name string) []Stray { return s.strays[name] }
+
+// cause brings a stray's cause up to date with what has become of its node.
+func (s *State) cause(name string, before StrayCause) StrayCause {
+	switch {
+	case before == StrayRefused:
+		return before
+	case s.nodes[name] != nil:
+		return StrayTwin
+	case s.off[name] != nil:
+		return StrayOff
+	case before == StrayUnknown:
+		return before
+	}
+	return StrayRemoved
+}
+
+func (s *State) strayWithID(name string, id uint64) int {
+	return slices.IndexFunc(s.strays[name], func(stray Stray) bool { return stray.Hardware != nil && stray.Hardware.ID == id })
+}
+
+// findStray returns the place of the stray that made an announcement, or -1.
+func (s *State) findStray(a *Announcement) int {
+	if i := s.strayWithID(a.Node, a.Hardware.ID); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(s.strays[a.Node], func(stray Stray) bool { return stray.Addr == a.Addr || stray.Hardware == nil })
+}
+
+func (s *State) strayFloor(a *Announcement) power.Watts {
+	return min(a.draws(), s.credibleFloor(a.Node))
+}
+
+func (s *State) isNewsOfStray(a *Announcement) bool {
+	i := s.findStray(a)
+	if i < 0 {
+		return len(s.strays[a.Node]) < MaxStraysPerName
+	}
+	stray := &s.strays[a.Node][i]
+	known := stray.Heard && stray.Addr == a.Addr && stray.Hardware.Key() == a.Hardware.Key()
+	return !known || s.strayFloor(a) > stray.Floor
+}
+
+func (s *State) strayFrom(a *Announcement) Stray {
+	hardware := a.Hardware
+	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Floor: s.strayFloor(a), Cause: StrayUnknown, Heard: true}
+}
+
+func (s *State) hearStray(a *Announcement) {
+	heard, i := s.strayFrom(a), s.findStray(a)
+	if i < 0 || s.strays[a.Node][i].Assumed {
+		s.LastFound = s.Revision
+	}
+	if i >= 0 {
+		before := s.dropStray(a.Node, i)
+		heard.Floor = before.floorWith(heard.Floor)
+		if before.Cause != StrayRefused {
+			heard.Cause = before.Cause
+		}
+	}
+	if !s.servable(a) {
+		heard.Cause = StrayRefused
+	}
+	s.addStray(heard)
+}
+
+// floorWith returns the stray's floor once it has announced one. That may be the older word.
+func (stray Stray) floorWith(announced power.Watts) power.Watts {
+	if stray.Assumed {
+		return announced
+	}
+	return max(stray.Floor, announced)
+}
+
+func (s *State) addStray(stray Stray) {
+	stray.Cause = s.cause(stray.Node, stray.Cause)
+	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
+	s.reserved += stray.Floor
+	s.needed += stray.Floor
+}
+
+func (s *State) dropStray(name string, i int) Stray {
+	stray := s.strays[name][i]
+	s.reserved -= stray.Floor
+	s.needed -= stray.Floor
+	s.strays[name] = slices.Delete(s.strays[name], i, i+1)
+	if len(s.strays[name]) == 0 {
+		delete(s.strays, name)
+	}
+	return stray
+}
+
+// dropStrays frees the floors of all the strays under a name.
+func (s *State) dropStrays(name string) {
+	for len(s.strays[name]) > 0 {
+		s.dropStray(name, 0)
+	}
+}
+
+// asStray returns the record of a node's machine once it has lost the node's lease.
+func (n *Node) asStray() Stray {
+	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: max(n.Reserved, n.Dormant), Assumed: n.unheard()}
+}
+
+// adoptable returns the place of the stray that becomes the machine of a node that is
+// added or switched on, or -1. One that has been heard comes first.
+func (s *State) adoptable(name string) int {
+	strays := s.strays[name]
+	if i := slices.IndexFunc(strays, func(stray Stray) bool { return stray.Heard && stray.Cause != StrayRefused }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(strays, func(stray Stray) bool { return stray.Cause != StrayRefused })
+}
+
+// adopt makes a stray the machine of a node that holds no lease. Its reserve goes with it.
+func (s *State) adopt(n *Node, stray Stray) {
+	n.Addr, n.Hardware, n.Key, n.FoundFloor = stray.Addr, stray.Hardware, 0, 0
+	if stray.Hardware != nil {
+		n.Key = stray.Hardware.Key()
+	}
+	if stray.Heard {
+		n.Dormant = 0
+	}
+	n.Published = min(n.TargetFloor(), stray.Floor)
+	if stray.Assumed {
+		n.Published = 0
+	}
+	s.reserve(n, stray.Floor)
+	if stray.Floor > n.Published {
+		s.awaitConfirmation(n)
+	}
+	s.noteMismatch(n)
+}
