@@ -34,7 +34,10 @@ queue behind the dead. Both were changes of a few lines that lost outright, and 
 **Choice.** The kernel counts buffers for each socket, and a port can have many. When a send is refused, the loop moves to the socket
 that has rested longest, and adds one only if that is full too. So the count follows what is waiting: 250 dead nodes needed none
 beyond the 39 that a stock kernel already gets for receiving, and 2,500 needed 50 more. It is in the one loop that all three roles use,
-and knows nothing of message kinds, so a root that writes to dead managers is covered too.
+and knows nothing of message kinds.
+
+Roots turned out to need it too. They write to no node, and hardly to a silent manager, until the cap is lowered: then each enclave's
+offer is repeated until it is answered. With every manager off, 16 enclaves kept up to 298 kB waiting, and 40 filled a stock buffer.
 
 | Not built | Why |
 |---|---|

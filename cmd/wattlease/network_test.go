@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,13 +19,13 @@ import (
 
 // These describe another kernel to the programs that a test starts.
 const (
-	stockKernel = "WATTLEASE_TEST_STOCK_KERNEL" // if set, socket buffers are no larger than a stock kernel's
+	bufferLimit = "WATTLEASE_TEST_BUFFER_LIMIT" // the largest socket buffer, in bytes
 	otherProc   = "WATTLEASE_TEST_PROC"         // a directory that stands for /proc
 )
 
 func init() {
-	if os.Getenv(stockKernel) != "" {
-		datagram.BufferLimit = netns.StockBuffer
+	if limit := os.Getenv(bufferLimit); limit != "" {
+		datagram.BufferLimit = must(strconv.Atoi(limit))
 	}
 	datagram.ProcDir = cmp.Or(os.Getenv(otherProc), datagram.ProcDir)
 }
@@ -34,7 +35,7 @@ func TestAManagerWorksOnWithAThirdOfItsSubnetPoweredOff(t *testing.T) {
 	// queues all their datagrams as it would for machines of their own.
 	const nodes, dead, perMachine, managerPort = 768, 250, 10, 7411
 	netns.Run(t, func() {
-		t.Setenv(stockKernel, "1")
+		t.Setenv(bufferLimit, strconv.Itoa(netns.StockBuffer))
 		s := newSite(t, fmt.Sprintf("n[001-%d]", nodes), "2MW")
 		s.createRoots()
 		agents := func(machine, first, last int) *program {
@@ -55,17 +56,13 @@ func TestAManagerWorksOnWithAThirdOfItsSubnetPoweredOff(t *testing.T) {
 			p.finish(-1)
 			netns.PowerOff(t, netns.Machine(machine))
 		}
-		eventually(t, "more waits for ARP than one socket holds", func() bool {
-			return netns.Waiting(t, managerPort) >= 2*netns.StockBuffer // the kernel allows twice what is asked
-		})
+		eventually(t, "more waits for ARP than one socket holds", func() bool { return overfull(t, managerPort, netns.StockBuffer) })
 		s.start("cap", "set", "1.5MW").finish(0)
 		eventually(t, "the living share what the floors of the dead leave", func() bool {
 			status := s.status()
 			return status.Answering == nodes-dead && status.DrawW > (1_500_000-dead*1200)*99/100
 		})
-		if log := manager.String(); strings.Contains(log, "resource temporarily unavailable") || strings.Contains(log, "send buffers") {
-			t.Errorf("the kernel refused datagrams:\n%s", log)
-		}
+		wantNothingRefused(t, manager)
 	})
 }
 
@@ -99,4 +96,62 @@ func TestARootsNameThatDoesNotResolveStopsNoAgentOrManager(t *testing.T) {
 		agent.await("does not resolve.*gone.invalid")
 		eventually(t, "the node is above its floor", func() bool { return showDevice(t, devices, "n01").Setting > 1200 })
 	})
+}
+
+// A root repeats a lower offer to each enclave until it is answered. About 25 enclaves
+// fill a stock buffer; this has four, and a buffer that is smaller still.
+func TestARootWorksOnWithItsManagersPoweredOff(t *testing.T) {
+	const nodes, names, buffer, managers, firstPort = 256, "n[001-256]", 8 << 10, 2, 7501
+	netns.Run(t, func() {
+		s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir()}
+		for i := range uint16(3) {
+			s.addrs = append(s.addrs, netip.AddrPortFrom(netns.Here, firstPort+i).String())
+		}
+		start(t, "init", s.dir, "--nodes", names, "--cap", "750kW", "--enclave-size", "64", "--roots", strings.Join(s.addrs, ",")).finish(0)
+		t.Setenv(bufferLimit, strconv.Itoa(buffer))
+		roots := s.createRoots()
+		t.Setenv(bufferLimit, "")
+		s.start("node", "--name", names, "--devices", t.TempDir(), "--listen", netip.AddrPortFrom(netns.Here, 20000).String())
+		manager := func(machine int) *program {
+			netns.PowerOn(t, netns.Machine(machine))
+			return s.start("manager", "--id", fmt.Sprint(machine+1), "--listen", netip.AddrPortFrom(netns.Machine(machine), 7410).String())
+		}
+		var doomed []*program
+		for machine := range managers {
+			doomed = append(doomed, manager(machine))
+		}
+		eventually(t, "every manager has work", func() bool {
+			status := s.status()
+			busy := slices.DeleteFunc(status.Managers, func(m api.Manager) bool { return m.Enclaves == 0 })
+			return len(busy) == managers && status.DrawW > 700_000
+		})
+		for _, p := range doomed { // all at once, or the root would move their enclaves
+			p.signal(syscall.SIGKILL)
+		}
+		for machine := range managers {
+			netns.PowerOff(t, netns.Machine(machine))
+		}
+		lowering := s.start("cap", "set", "500kW")
+		eventually(t, "more waits for ARP than one socket holds", func() bool {
+			return slices.ContainsFunc([]uint16{0, 1, 2}, func(i uint16) bool { return overfull(t, firstPort+i, buffer) })
+		})
+		manager(managers)
+		lowering.finish(0)
+		eventually(t, "the new manager serves every node", func() bool { return s.status().Answering == nodes })
+		wantNothingRefused(t, roots...)
+	})
+}
+
+// overfull reports whether a port has as much waiting to be sent as one socket takes.
+func overfull(t *testing.T, port uint16, buffer uint64) bool {
+	return netns.Waiting(t, port) >= 2*buffer // the kernel allows twice what is asked
+}
+
+func wantNothingRefused(t *testing.T, programs ...*program) {
+	t.Helper()
+	for _, p := range programs {
+		if log := p.String(); strings.Contains(log, syscall.EAGAIN.Error()) || strings.Contains(log, "send buffers") {
+			t.Errorf("the kernel refused datagrams:\n%s", log)
+		}
+	}
 }
