@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -58,15 +59,29 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if agents.Nodes, err = c.nodes(config, names); err != nil {
 		return err
 	}
-	drivers, release, err := hardware.OpenDrivers(c.Devices, nodes)
+	release, err := c.open(nodes, &agents)
 	if errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("%w; choose another directory with --devices", err)
 	} else if err != nil {
 		return err
 	}
 	defer release()
-	agents.Drivers = drivers
 	return adviseOnPort(agentd.Run(ctx, agents))
+}
+
+// open gives the agents their devices. Those whose writes take time go behind drivers, as real
+// ones would. The others never block, and a rack costs them a quarter of the CPU.
+func (c *nodeAgentCommand) open(nodes []hardware.Node, agents *agentd.Config) (release func(), err error) {
+	if slices.ContainsFunc(nodes, func(n hardware.Node) bool { return n.Sheet.Write > 0 }) {
+		agents.Drivers, release, err = hardware.OpenDrivers(c.Devices, nodes)
+		return release, err
+	}
+	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Nodes: nodes})
+	if err != nil {
+		return nil, err
+	}
+	agents.Rack = rack
+	return rack.Close, nil
 }
 
 func (c *nodeAgentCommand) nodes(config *cluster.Config, names []string) (nodes []agentd.Node, err error) {
