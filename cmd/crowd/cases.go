@@ -117,11 +117,11 @@ func reconcile(bodies ...string) func(int) (string, string) {
 
 func emptyObjects(count int) string { return `{"jobs":[` + strings.Repeat("{},", count-1) + "{}]}" }
 
-// longestList has the most jobs that the cluster takes, in nearly the largest body.
+// longestList has the most jobs that the cluster takes, with nearly the most text, in nearly the largest body.
 func longestList(prefix string) string {
 	jobs := make([]string, mostJobs)
 	for i := range jobs {
-		jobs[i] = fmt.Sprintf(`{"id":"%s%0127d","name":"%0250d","nodes":"n%04d"}`, prefix, i, i, 1+i%nodes)
+		jobs[i] = fmt.Sprintf(`{"id":"%s%044d","name":"%049d","nodes":"n%04d"%280s}`, prefix, i, i, 1+i%nodes, "")
 	}
 	return `{"jobs":[` + strings.Join(jobs, ",") + "]}"
 }

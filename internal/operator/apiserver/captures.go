@@ -37,7 +37,8 @@ const (
 // summary and detail are captures with the answers made from them, each encoded once.
 type summary struct {
 	*overview.Summary
-	status func() *answer[api.Status]
+	described func() api.Status
+	status    func() *answer[api.Status]
 }
 
 type detail struct {
@@ -142,7 +143,8 @@ func (s *server) captureSummary() (*summary, error) {
 	if earlier, ok := s.summaries.latest(); ok {
 		captured.Follow(earlier.Summary)
 	}
-	return &summary{captured, encodeOnce(func() api.Status { return captured.Status(s.surroundings()) })}, nil
+	described := sync.OnceValue(func() api.Status { return captured.Status(s.surroundings()) })
+	return &summary{captured, described, encodeOnce(described)}, nil
 }
 
 // captureDetail waits for readings only when managers have just been asked for

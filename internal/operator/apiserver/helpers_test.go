@@ -44,7 +44,17 @@ func (r rig) call(root int, token, path, body string) (status int, answer string
 	if body == "" {
 		method = http.MethodGet
 	}
-	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.Config.Roots[root-1]+path, strings.NewReader(body)))
+	return r.send(root, token, method, path, strings.NewReader(body))
+}
+
+func (r rig) send(root int, token, method, path string, body io.Reader) (status int, answer string) {
+	response := r.open(root, token, method, path, body)
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+func (r rig) open(root int, token, method, path string, body io.Reader) *http.Response {
+	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.Config.Roots[root-1]+path, body))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -53,8 +63,7 @@ func (r rig) call(root int, token, path, body string) (status int, answer string
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	defer response.Body.Close()
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	return response
 }
 
 // want makes a call that must get that status, and an answer that has that text.

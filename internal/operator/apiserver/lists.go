@@ -18,11 +18,10 @@ const (
 
 	// bytesPerName is the length of a hostlist, for each registered node, from which a notice's is rewritten.
 	bytesPerName = 16
-)
 
-// mostNamed is how many nodes one change may name on a cluster of that size.
-// Every root's loop visits them all in one go.
-func mostNamed(nodes int) int { return nodes + state.MostJobs(nodes) }
+	// bytesPerJob is how much text one change may have, for each job that the cluster takes.
+	bytesPerJob = 100
+)
 
 // hostlistsOf returns the places where a request names nodes.
 func hostlistsOf(r *state.Request) []*string {
@@ -71,8 +70,11 @@ func expand(list string) ([]string, error) {
 func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error) {
 	c, lists := callerOf(ctx), hostlistsOf(r)
 	named, length, err := countNamed(lists)
-	if err != nil || length == 0 {
+	if err != nil {
 		return 0, err
+	}
+	if length == 0 && r.Jobs == nil {
+		return 0, nil
 	}
 	if problem := c.bill.pay(ctx, named); problem != nil {
 		return 0, problem
@@ -87,11 +89,22 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 		return 0, err
 	}
 	named, _, _ = countNamed(lists) // they were valid before
-	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return named <= mostNamed(nodes) })
-	if err == nil && named > mostNamed(nodes) {
-		err = problemf(api.CodeInvalid, "the request names %d nodes, and on this cluster one change may name %d; send it in parts", named, mostNamed(nodes))
+	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return checkSize(r, named, nodes) == nil })
+	if err != nil {
+		return 0, err
 	}
-	return named, err
+	return named, checkSize(r, named, nodes)
+}
+
+// checkSize bounds one change on a cluster of that many nodes, since every root's loop applies it in one go.
+func checkSize(r *state.Request, named, nodes int) error {
+	if most := nodes + state.MostJobs(nodes); named > most {
+		return problemf(api.CodeInvalid, "the request names %d nodes, and on this cluster one change may name %d", named, most)
+	}
+	if size, most := r.TextSize(), state.MostJobs(nodes)*bytesPerJob; size > most {
+		return problemf(api.CodeInvalid, "the request has %d bytes of ids, names and hostlists, and on this cluster one change may have %d", size, most)
+	}
+	return nil
 }
 
 func rewriteWithRanges(list *string) error {

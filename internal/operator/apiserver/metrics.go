@@ -144,7 +144,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for _, replica := range status.Replicas {
 		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
 	}
-	collectCluster(out, summary.Status(c.surroundings()))
+	collectCluster(out, summary.described())
 }
 
 func collectCluster(out emitter, s api.Status) {

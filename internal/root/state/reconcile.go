@@ -30,7 +30,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	for _, line := range slices.Backward(r.Jobs) {
 		nodes, refusal := s.jobNodes(line.Name, line.Nodes)
 		if refusal != nil {
-			return nil, refuse(Invalid, "job %q: %s", line.Name, refusal.Message)
+			return nil, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
 		}
 		old := s.jobs[line.Name]
 		nodes = slices.DeleteFunc(nodes, full)

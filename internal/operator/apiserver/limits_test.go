@@ -1,0 +1,212 @@
+package apiserver_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"wattlease/internal/base/limit"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/clustertest"
+	"wattlease/internal/testutil/poll"
+)
+
+func emptyObjects(count int) string { return `{"jobs":[` + strings.Repeat("{},", count-1) + "{}]}" }
+
+// allocatedBy counts the whole process, so its test must not be parallel.
+func allocatedBy(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
+	r := newRig(t, clustertest.Start(t, nil))
+	body, leader := emptyObjects(api.MaxBody/3-10), r.leader()
+	for i, test := range []struct {
+		role, path string
+		status     int
+		text       string
+	}{
+		{api.RoleViewer, "/v1/jobs/reconcile", http.StatusForbidden, "has the role viewer"},
+		{api.RoleScheduler, "/v1/jobs/reconcile", http.StatusBadRequest, "takes at most 10256"},
+		{api.RoleOperator, "/v1/floors", http.StatusBadRequest, "far more than this call takes"},
+		{api.RoleOperator, "/v1/cap", http.StatusRequestEntityTooLarge, "16 KiB"},
+	} {
+		token := r.Token(fmt.Sprint("user", i), test.role)
+		if bytes := allocatedBy(func() { r.want(leader, token, test.path, body, test.status, test.text) }); bytes > 8*api.MaxBody {
+			t.Errorf("refusing %s to a %s allocated %d MB", test.path, test.role, bytes/1e6)
+		}
+	}
+}
+
+func TestABodyOfUnknownLengthIsTakenAndBounded(t *testing.T) {
+	r := start(t)
+	for spaces, want := range map[int]int{0: http.StatusOK, 100_000: http.StatusOK, api.MaxBody: http.StatusRequestEntityTooLarge} {
+		body := io.MultiReader(strings.NewReader(`{"id":"j"}` + strings.Repeat(" ", spaces)))
+		var got int
+		poll.Until(func() bool { // until the last one is paid off
+			got, _ = r.call(r.leader(), r.AdminToken, "/v1/jobs/end", `{"id":"j"}`)
+			return got == http.StatusOK
+		})
+		if got, answer := r.send(r.leader(), r.AdminToken, http.MethodPost, "/v1/jobs/end", body); got != want {
+			t.Errorf("with %d spaces: got %d %s, want %d", spaces, got, answer, want)
+		}
+	}
+}
+
+func TestANoticeReachesTheLogWithRegisteredNodesOnly(t *testing.T) {
+	r := start(t)
+	ctx := t.Context()
+	wide := api.StartJob{Change: api.Change{Reason: "by hand"}, JobNotice: api.JobNotice{ID: "wide", Nodes: "n[001-250000]"}}
+	for _, want := range []string{"n[001-256]", "n[001-320]"} {
+		must(r.Admin.StartJob(ctx, wide))
+		if logged := must(r.Admin.History(ctx, 1, 0))[0].Summary; !strings.Contains(logged, " on "+want+" ") {
+			t.Errorf("the log has %q, want %s", logged, want)
+		}
+		_, _ = r.Admin.AddNodes(ctx, api.AddNodes{Nodes: "n[257-320]"}) // the first time
+	}
+	r.want(r.leader(), r.AdminToken, "/v1/jobs/start", `{"id":"j","nodes":"x[1-9999]"}`, http.StatusNotFound, "is registered")
+}
+
+func TestWideNoticesUseUpOnlyTheirOwnTokensBudget(t *testing.T) {
+	r := start(t)
+	leader, greedy := r.leader(), r.Token("greedy", api.RoleOperator)
+	statuses := make([]int, 100)
+	var sent sync.WaitGroup
+	for i := range statuses {
+		sent.Go(func() {
+			statuses[i], _ = r.call(leader, greedy, "/v1/jobs/start", `{"id":"j","nodes":"n[001-250000]"}`)
+		})
+	}
+	sent.Wait()
+	if !slices.Contains(statuses, http.StatusOK) || !slices.Contains(statuses, http.StatusTooManyRequests) {
+		t.Errorf("25 million names got %v", statuses)
+	}
+	r.want(leader, r.AdminToken, "/v1/jobs/start", `{"id":"k","nodes":"n001"}`, http.StatusOK, "revision")
+	r.want(leader, greedy, "/v1/cap", `{"cap_w":500000}`, http.StatusOK, "revision")
+}
+
+func TestOneChangeIsBoundedByTheClustersSize(t *testing.T) {
+	r := start(t)
+	jobs := func(count int, name, nodes string) string {
+		var lines []string
+		for i := range count {
+			lines = append(lines, fmt.Sprintf(`{"id":"%d","name":%q,"nodes":%q}`, i, name, nodes))
+		}
+		return `{"jobs":[` + strings.Join(lines, ",") + "]}"
+	}
+	leader := r.leader()
+	r.want(leader, r.AdminToken, "/v1/floors", `{"nodes":"n[1-20000]","floor_w":1300}`, http.StatusBadRequest, "may name 10512")
+	r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(100, "", "n[001-256]"), http.StatusBadRequest, "may name 10512")
+	r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(5000, strings.Repeat("x", 250), "n001"), http.StatusBadRequest, "may have 1025600")
+	r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(2000, "mostly elsewhere", "n001,other[1-99]"), http.StatusOK, "revision")
+}
+
+func TestTheLargestClusterCanBeReconciled(t *testing.T) {
+	t.Parallel()
+	c := clustertest.StartSized(t, state.MaxNodes)
+	var list api.ReconcileJobs
+	for first := 1; first < state.MaxNodes; first += 25 {
+		list.Jobs = append(list.Jobs, api.JobNotice{ID: fmt.Sprint(first), Nodes: fmt.Sprintf("n[%03d-%03d]", first, first+24), Priority: "low"})
+	}
+	must(c.Admin.ReconcileJobs(t.Context(), list))
+	must(c.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "next", Nodes: "n001"}}))
+	c.Await("every job", func(s api.Status) bool { return s.Jobs == len(list.Jobs)+1 })
+}
+
+func TestALongHistoryComesWholeAndInOrder(t *testing.T) {
+	r := start(t)
+	leader := r.leader()
+	r.want(leader, r.AdminToken, "/v1/history", "", http.StatusOK, "[]")
+	var want []uint64
+	for i := range int64(300) {
+		want = slices.Insert(want, 0, must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000 + i})).Revision)
+	}
+	for _, limit := range []int{1, 100, 101, 250, 300, 25_000} {
+		var got []uint64
+		for _, e := range must(r.Admin.History(t.Context(), limit, 0)) {
+			got = append(got, e.Revision)
+		}
+		if !slices.Equal(got, want[:min(limit, len(want))]) {
+			t.Errorf("with a limit of %d, got %d entries: %v", limit, len(got), got)
+		}
+	}
+}
+
+func TestReadersThatTakeNoAnswerAreBoundedAndBlockNobodyElse(t *testing.T) {
+	r := start(t)
+	leader, viewer := r.leader(), r.Token("stuck", api.RoleViewer)
+	for range 50 {
+		must(r.Admin.SetCap(t.Context(), api.SetCap{Change: api.Change{Reason: strings.Repeat("x", 500)}, CapW: 500_000}))
+	}
+	r.http.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1024
+	for readers := 0; ; readers++ {
+		response := r.open(leader, viewer, http.MethodGet, "/v1/history?limit=25000", nil)
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusTooManyRequests {
+			break
+		}
+		if readers > 200 {
+			t.Fatal("no reader was refused")
+		}
+	}
+	must(r.Admin.History(t.Context(), 25_000, 0))
+}
+
+func TestCallsWithNoTokenAreLimitedAndThoseWithOneGoOn(t *testing.T) {
+	r := start(t)
+	leader, padding := r.leader(), "&"+strings.Repeat("x", 40_000) // which counts as 20 calls
+	r.want(leader, r.AdminToken, "/v1/whoami", "", http.StatusOK, "admin")
+	if !poll.Until(func() bool {
+		limited := make([]bool, 100)
+		var sent sync.WaitGroup
+		for i := range limited {
+			sent.Go(func() {
+				status, _ := r.call(leader, "", "/v1/status?"+padding, "")
+				limited[i] = status == http.StatusTooManyRequests
+			})
+		}
+		sent.Wait()
+		return slices.Contains(limited, true)
+	}) {
+		t.Error("no call was limited")
+	}
+	r.want(leader, r.AdminToken, "/healthz", "", http.StatusOK, "leading")
+}
+
+func TestIdleConnectionsPushOutNeitherRootsNorUsers(t *testing.T) {
+	r := start(t)
+	leader := r.leader()
+	secure := &tls.Config{RootCAs: must(r.Config.CA()), NextProtos: []string{"h2"}}
+	var oldest *tls.Conn
+	for open := 0; open <= limit.MaxAnonymous; {
+		conn, err := tls.Dial("tcp", r.Config.Roots[leader-1], secure)
+		if err != nil {
+			continue // it came too fast
+		}
+		defer conn.Close()
+		must(io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")) // HTTP/2's greeting
+		if open == 0 {
+			oldest = conn
+		}
+		open++
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), poll.Patience)
+	defer cancel()
+	context.AfterFunc(ctx, func() { oldest.Close() })
+	if _, _ = io.Copy(io.Discard, oldest); ctx.Err() != nil {
+		t.Error("the oldest connection stayed open")
+	}
+	must(r.Client(r.AdminToken).SetCap(t.Context(), api.SetCap{CapW: 500_000}))
+}
