@@ -50,7 +50,7 @@ func cases() []overloadCase {
 			{callers: 2000, call: get("/v1/status", "/"), padding: 60_000},
 		}},
 		{"history", []load{
-			{role: operator, tokens: 40, callers: 200, call: post("/v1/cap", `{"cap_w":1,"reason":"`+strings.Repeat("\U0001F50C", 500)+`"}`)},
+			{role: operator, tokens: 2, callers: 200, call: post("/v1/jobs/end", `{"id":"x","reason":"`+strings.Repeat("\U0001F50C", 200)+`"}`)},
 			{role: viewer, tokens: 4, callers: 40, call: get("/v1/history?limit=25000")},
 		}},
 		{"pending", []load{{role: operator, tokens: 2, callers: 50, call: floorsOfSilentNodes}}},
@@ -71,11 +71,11 @@ func cases() []overloadCase {
 	for _, c := range separate {
 		all = append(all, c.loads...)
 	}
-	// Raises replace the lowerings that are timed, so they are not among all the others.
-	raises := overloadCase{"raises", []load{{role: operator, tokens: 40, callers: 200, call: func(n int) (string, string) {
-		return "/v1/cap", fmt.Sprintf(`{"cap_w":%d,"reason":%q}`, capW-n%2*100_000, child.OwnReason)
+	// Other caps replace the lowerings that are timed, so they are not among all the others.
+	caps := overloadCase{"caps", []load{{role: operator, tokens: 40, callers: 200, call: func(n int) (string, string) {
+		return "/v1/cap", fmt.Sprintf(`{"cap_w":%d,"reason":%q}`, capW-n%1_000_000, child.OwnReason)
 	}}}}
-	return slices.Concat([]overloadCase{{name: quiet}}, separate, []overloadCase{raises, {"together", all}})
+	return slices.Concat([]overloadCase{{name: quiet}}, separate, []overloadCase{caps, {"together", all}})
 }
 
 func same(text string) func(int) string { return func(int) string { return text } }

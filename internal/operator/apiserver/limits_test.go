@@ -14,6 +14,7 @@ import (
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
 	"wattlease/internal/testutil/poll"
@@ -209,4 +210,24 @@ func TestIdleConnectionsPushOutNeitherRootsNorUsers(t *testing.T) {
 		t.Error("the oldest connection stayed open")
 	}
 	must(r.Client(r.AdminToken).SetCap(t.Context(), api.SetCap{CapW: 500_000}))
+}
+
+func TestALoweringPassesEveryChangeThatWaits(t *testing.T) {
+	r := start(t)
+	for id, config := range r.Roots {
+		r.StopRoot(id)
+		config.Handler = apiserver.JammedHandler
+		r.StartRoot(id)
+	}
+	leader := r.leader()
+	var waiting sync.WaitGroup
+	for path, body := range map[string]string{
+		"/v1/jobs/start": `{"id":"j","nodes":"n001"}`, "/v1/floors": `{"nodes":"n001","floor_w":1300}`, "/v1/cap": `{"cap_w":600000}`,
+	} {
+		waiting.Go(func() { r.want(leader, r.AdminToken, path, body, http.StatusTooManyRequests, "changes are waiting") })
+	}
+	for root := 1; root <= 3; root++ {
+		r.want(root, r.AdminToken, "/v1/cap", fmt.Sprintf(`{"cap_w":%d}`, 500_000-root), http.StatusOK, "revision")
+	}
+	waiting.Wait()
 }

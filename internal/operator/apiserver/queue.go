@@ -33,10 +33,17 @@ func (s *server) enqueue(ctx context.Context, request state.Request, named int) 
 		return q, nil
 	}
 	now, err := s.applied.fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if now.Lowest <= request.Watts && request.Watts < now.Cap {
 		q.queue = s.lowerings
+		return q, nil
 	}
-	return q, err
+	if _, taken := s.raises.Take(request.Actor, 1, 0); !taken {
+		return nil, overLimit(ctx, "too many caps that lower nothing have been set lately")
+	}
+	return q, nil
 }
 
 // visit runs f on the loop once the queue has room for the change. f must call
@@ -94,6 +101,9 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 		}
 		note = overview.Doubt(r.State(), &q.Request)
 		r.Submit(q.Request, finish)
+		if q.Kind == state.NodesOff { // it waits for managers' readings, and the root bounds how many do
+			done()
+		}
 	})
 	if err != nil {
 		return state.Result{}, "", err

@@ -48,8 +48,9 @@ type server struct {
 	registered shared[registry]
 
 	admission          admission
-	limiters           sync.Map // limiterKey to *rate.Limiter
-	budgets            sync.Map // *access to *limit.Budget
+	limiters           sync.Map      // limiterKey to *rate.Limiter
+	budgets            sync.Map      // *access to *limit.Budget
+	raises             *limit.Budget // caps that lower nothing
 	turns              *limit.Turns
 	changes, lowerings *semaphore.Weighted // of work on the loop
 	denials            *rate.Limiter
@@ -58,11 +59,14 @@ type server struct {
 }
 
 // Handler returns a root's API and live page, for rootd.Config.
-func Handler(root *rootd.Server) http.Handler {
+func Handler(root *rootd.Server) http.Handler { return start(root).handler() }
+
+func start(root *rootd.Server) *server {
 	ca, _ := root.Cluster().CA() // the root has just read it
 	s := &server{
 		root: root, log: root.Log(), peers: client.NewTransport(ca), capPeers: client.NewTransport(ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
+		raises:  limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
 		changes: semaphore.NewWeighted(loopWork), lowerings: semaphore.NewWeighted(loopWork),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
@@ -72,7 +76,11 @@ func Handler(root *rootd.Server) http.Handler {
 	s.metrics = newMetrics(s)
 	go s.sample()
 	go s.followAccounts()
-	return s.admitted(web.Handler(root.Cluster().Roots, s.routes()))
+	return s
+}
+
+func (s *server) handler() http.Handler {
+	return s.admitted(web.Handler(s.root.Cluster().Roots, s.routes()))
 }
 
 func (s *server) routes() http.Handler {

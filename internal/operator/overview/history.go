@@ -11,8 +11,8 @@ import (
 	"wattlease/internal/root/state"
 )
 
-func position(changes []state.Change, revision uint64) (int, bool) {
-	return slices.BinarySearchFunc(changes, revision, func(c state.Change, revision uint64) int {
+func position(changes []*state.Change, revision uint64) (int, bool) {
+	return slices.BinarySearchFunc(changes, revision, func(c *state.Change, revision uint64) int {
 		return cmp.Compare(c.Result.Revision, revision)
 	})
 }
@@ -28,7 +28,7 @@ func (s Stamp) Entry(revision uint64) (api.Entry, bool) {
 // History returns the newest requests before a revision, or of all if that is 0.
 func (s Stamp) History(limit int, before uint64) []api.Entry {
 	entries := []api.Entry{}
-	for _, changes := range [][]state.Change{s.history, s.denials} {
+	for _, changes := range [][]*state.Change{s.history, s.denials} {
 		end, _ := position(changes, cmp.Or(before, s.Revision+1))
 		for _, c := range changes[max(0, end-limit):end] {
 			entries = append(entries, entry(c))
@@ -38,7 +38,7 @@ func (s Stamp) History(limit int, before uint64) []api.Entry {
 	return entries[:min(limit, len(entries))]
 }
 
-func entry(c state.Change) api.Entry {
+func entry(c *state.Change) api.Entry {
 	r := &c.Request
 	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: r.Actor, Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
 	if c.Result.Refusal != nil {

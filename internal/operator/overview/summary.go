@@ -31,7 +31,7 @@ type Stamp struct {
 	NodeCount            int
 	Pending              []uint64 // revisions
 	Accounts             []state.Account
-	history, denials     []state.Change
+	history, denials     []*state.Change
 }
 
 // CaptureStamp costs a step for each enclave.

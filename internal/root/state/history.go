@@ -9,6 +9,10 @@ const (
 	// MaxHistory is how many changes the history keeps.
 	MaxHistory = 20_000
 
+	// maxHistoryText bounds the history's bytes too. 20,000 of the longest changes would
+	// make each snapshot 150 MB, and a root holds several copies while it writes one.
+	maxHistoryText = 16 << 20
+
 	// maxDenials is kept apart from the history, so that a token that may change
 	// nothing cannot push real changes out of it.
 	maxDenials = 1000
@@ -29,7 +33,7 @@ type Change struct {
 }
 
 func (s *State) findChange(revision uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.History, revision, func(c Change, revision uint64) int {
+	return slices.BinarySearchFunc(s.History, revision, func(c *Change, revision uint64) int {
 		return cmp.Compare(c.Result.Revision, revision)
 	})
 }
@@ -74,15 +78,26 @@ func (s *State) remember(r *Request, result Result) {
 	}
 }
 
-func (s *State) addToHistory(c Change) {
-	if s.History = append(s.History, c); len(s.History) > MaxHistory {
-		delete(s.results, s.History[0].Request.ID)
-		s.History = s.History[1:]
+func (s *State) addToHistory(c *Change) {
+	s.History, s.historyText = append(s.History, c), s.historyText+c.textSize()
+	for len(s.History) > MaxHistory || s.historyText > maxHistoryText {
+		oldest := s.History[0]
+		delete(s.results, oldest.Request.ID)
+		s.History, s.historyText = s.History[1:], s.historyText-oldest.textSize()
 	}
 }
 
-func record(r *Request, result Result) Change {
-	c := Change{Request: *r, Result: result}
+func (c *Change) textSize() int { return c.Request.TextSize() + c.Result.textSize() }
+
+func (r Result) textSize() int {
+	if r.Refusal == nil {
+		return 0
+	}
+	return len(r.Refusal.Message)
+}
+
+func record(r *Request, result Result) *Change {
+	c := &Change{Request: *r, Result: result}
 	c.Request.Jobs = nil
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."

@@ -46,20 +46,24 @@ func (s *State) NodeNames() []string {
 }
 
 // Unnamed returns about how many nodes r would visit that its hostlists do not name.
-func (s *State) Unnamed(r *Request) int {
+func (s *State) Unnamed(r *Request) (nodes int) {
+	const glancesPerVisit = 10 // whether a change still waits for a node is quickly seen
 	if r.Denied != "" {
 		return 0
+	}
+	if slices.Contains(bounded, r.Kind) {
+		nodes = s.listed() / glancesPerVisit
 	}
 	switch r.Kind {
 	case StartJob, EndJob, SetJobPriority:
 		if j := s.jobs[r.Name]; j != nil {
-			return j.has
+			nodes += j.has
 		}
 	case ReconcileJobs, SplitEnclave, MergeEnclaves, EndEnclave:
-		return len(s.nodes)
+		nodes += len(s.nodes)
 	default:
 	}
-	return 0
+	return nodes
 }
 
 // TextSize returns about how many bytes of text r has.

@@ -157,7 +157,8 @@ func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
 			if !copied { // snapshots and readers share the history
 				s.History, copied = slices.Clone(s.History), true
 			}
-			s.History[i].ReplacedBy = revision
+			marked := *s.History[i]
+			marked.ReplacedBy, s.History[i] = revision, &marked
 		}
 		return true
 	})

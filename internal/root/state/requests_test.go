@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/netip"
 	"reflect"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -158,11 +157,8 @@ func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
 		heard = append(heard, Announcement{Node: n.Name, Addr: address(1), Hardware: datasheet.Hardware{ID: 1 << 63, Sheet: *n.Sheet}})
 	}
 	s.Apply(2, Command{Update: &Update{Heard: Group(heard)}})
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	size := uint64(len(s.Snapshot()()))
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 4*size {
+	var size uint64
+	if allocated := allocatedBy(func() { size = uint64(len(s.Snapshot()())) }); allocated > 4*size {
 		t.Errorf("a snapshot of %d bytes allocated %d", size, allocated)
 	}
 }

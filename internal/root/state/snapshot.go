@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,8 +29,8 @@ type image struct {
 	Gaps     []Gap             `cbor:",omitempty"`
 	Jobs     []Job
 	Pending  []Pending
-	History  []Change
-	Denials  []Change
+	History  []*Change
+	Denials  []*Change
 	Notices  []notice
 	Accounts []Account
 }
@@ -91,9 +92,28 @@ func (s *State) Snapshot() func() []byte {
 		img.storeSharing()
 		// Growing a buffer this large would hold up the whole process, for as long
 		// as the other roots wait before they elect a new leader.
-		buffer := bytes.NewBuffer(make([]byte, 0, (len(img.Nodes)+len(img.Off)+len(img.Strays))*storedNodeSize))
+		buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
 		return must(buffer, cbor.MarshalToBuffer(img, buffer)).Bytes()
 	}
+}
+
+// roomNeeded returns a little more than the image's encoded size.
+func (img *image) roomNeeded() int {
+	const changeSize, jobSize, noticeSize = 200, 64, 48 // without their texts
+	room := (len(img.Nodes) + len(img.Off) + len(img.Strays)) * storedNodeSize
+	for _, n := range img.Nodes {
+		room += len(n.JobName) + 3*len(n.Sharing)
+	}
+	for _, j := range img.Jobs {
+		room += jobSize + len(j.Name) + len(j.Title)
+	}
+	for _, c := range slices.Concat(img.History, img.Denials) {
+		room += changeSize + c.textSize()
+	}
+	for _, n := range img.Notices {
+		room += noticeSize + len(n.Ended) + n.Result.textSize()
+	}
+	return room
 }
 
 // storeSheets stores each data sheet once, as thousands of nodes have the same.
@@ -139,11 +159,15 @@ func Restore(data []byte) (*State, error) {
 	if img.Format < 1 || img.Format > Format {
 		return nil, fmt.Errorf("the snapshot has format %d, and this version reads formats 1 to %d", img.Format, Format)
 	}
+	if slices.Contains(img.History, nil) || slices.Contains(img.Denials, nil) {
+		return nil, errors.New("the snapshot's history has an empty entry")
+	}
 	s := New()
 	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps
 	s.History, s.Denials, s.notices = img.History, img.Denials, img.Notices
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)
+		s.historyText += c.textSize()
 	}
 	for _, n := range s.notices {
 		s.index(n.ID, n.Result)

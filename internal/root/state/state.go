@@ -20,22 +20,23 @@ type State struct {
 	Machine
 	Enclaves []*Enclave // by name
 	Pending  []Pending  // saved but not yet enforced, oldest first
-	History  []Change   // oldest first; an entry is never changed in place, so a reader may keep it
-	Denials  []Change   // requests beyond their actors' roles, oldest first
+	History  []*Change  // oldest first; an entry is never changed in place, so a reader may keep it
+	Denials  []*Change  // requests beyond their actors' roles, oldest first
 	Accounts []Account  // by name; replaced whole, so a reader may keep it
 	Gaps     []Gap      // oldest first
 
-	nodes    map[string]*Node // the members of enclaves
-	off      map[string]*Node
-	strays   map[string][]Stray
-	jobs     map[string]*Job
-	notices  []notice // the latest job notices, oldest first
-	results  map[string]Result
-	reserved power.Watts      // sum of Node.Reserved, and of the strays' floors
-	needed   power.Watts      // sum of Node.need, and of the strays' floors
-	raising  map[string]*Node // those that wait for a floor to be reserved
-	doubted  map[string]*Node // every mismatched node, and some that no longer are
-	format1  bool             // the entry being applied has that format
+	nodes       map[string]*Node // the members of enclaves
+	off         map[string]*Node
+	strays      map[string][]Stray
+	jobs        map[string]*Job
+	notices     []notice // the latest job notices, oldest first
+	historyText int      // bytes
+	results     map[string]Result
+	reserved    power.Watts      // sum of Node.Reserved, and of the strays' floors
+	needed      power.Watts      // sum of Node.need, and of the strays' floors
+	raising     map[string]*Node // those that wait for a floor to be reserved
+	doubted     map[string]*Node // every mismatched node, and some that no longer are
+	format1     bool             // the entry being applied has that format
 }
 
 // Machine holds the state's single values.

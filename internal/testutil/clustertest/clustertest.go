@@ -50,12 +50,17 @@ type Cluster struct {
 }
 
 // Start returns once the roots answer; StartNodes adds the rest. log may be nil.
-func Start(tb testing.TB, log *slog.Logger) *Cluster {
+func Start(tb testing.TB, log *slog.Logger) *Cluster { return start(tb, log, Nodes) }
+
+// StartSized starts only the roots of a cluster with more nodes, and a cap in proportion.
+func StartSized(tb testing.TB, nodes int) *Cluster { return start(tb, nil, nodes) }
+
+func start(tb testing.TB, log *slog.Logger, nodes int) *Cluster {
 	c := &Cluster{tb: tb, Devices: tb.TempDir(), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
 	var err error
 	c.Config, c.AdminToken, err = cluster.Create(cluster.Config{
 		Dir: tb.TempDir(), Roots: []string{FreeAddress(tb), FreeAddress(tb), FreeAddress(tb)},
-		Nodes: fmt.Sprintf("n[001-%d]", Nodes), Cap: Cap, Min: Min, Max: Max, EnclaveSize: Nodes / 2,
+		Nodes: fmt.Sprintf("n[001-%d]", nodes), Cap: Cap * power.Watts(nodes) / Nodes, Min: Min, Max: Max, EnclaveSize: Nodes / 2,
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {

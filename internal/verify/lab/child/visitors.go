@@ -39,7 +39,7 @@ func visitorsChange(s *state.State, us int64) (line record.Request, ok bool) {
 	if len(s.History) == 0 {
 		return line, false
 	}
-	change := &s.History[len(s.History)-1]
+	change := s.History[len(s.History)-1]
 	if change.Result.Revision != s.Revision || change.Result.Refusal != nil || change.Request.Reason == OwnReason {
 		return line, false
 	}
