@@ -10,12 +10,19 @@ groups:
           summary: No root leads, so nodes are at their floors and the cap cannot be changed.
           action: Run "wattlease root list", and start the roots that are missing.
       - alert: WattleaseCapNotEnforced
-        expr: wattlease_cap_enforced_watts - wattlease_cap_watts > 0
+        expr: wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
+      - alert: WattleaseHeldAtFloors
+        expr: wattlease_warnings{code=~"cap_unnamed|hold_off"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The roots were recovered, and every node is held at its floor.
+          action: Run "wattlease status". It may be waiting for "wattlease cap set".
       - alert: WattleaseCannotSave
         expr: wattlease_warnings{code="cannot_save"} > 0
         for: 15s
@@ -51,12 +58,19 @@ groups:
           summary: "{{ $value }} nodes do not answer, and stay at their floors."
           action: Run "wattlease node list --state silent".
       - alert: WattleaseNodesNeedAttention
-        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|node_twins|node_heard_.*|version_mismatch|neighbour_table"} > 0
+        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|hardware_refused|floor_found|floors_assumed|node_twins|node_heard_.*|version_mismatch|neighbour_table_small"} > 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: Some machines are not as the roots expect ({{ $labels.code }}).
           action: Run "wattlease status", which names them.
+      - alert: WattleaseFloorsStranded
+        expr: wattlease_warnings{code="node_removed_not_off"} > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Floors are still reserved for nodes that were removed.
+          action: Once they are powered down, run "wattlease node off".
       - alert: WattleaseWattsStranded
         expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts
         for: 5m

@@ -67,8 +67,15 @@ type SetNodes struct {
 	HardwareChange
 }
 
-// SwitchNodes says that some nodes have been powered down, or are about to be powered up.
-type SwitchNodes struct {
+// NodesOff says that some nodes have been powered down.
+type NodesOff struct {
+	Change
+	Nodes string `json:"nodes" doc:"They may also be removed or unknown ones whose floors are reserved"`
+	Spare bool   `json:"spare,omitempty" doc:"Only the machines under these names that get no lease are down; the nodes stay on"`
+}
+
+// NodesOn says that some nodes which are off are about to be powered up.
+type NodesOn struct {
 	Change
 	Nodes string `json:"nodes"`
 }
@@ -190,6 +197,7 @@ type Progress struct {
 	Revision   uint64 `json:"revision"`
 	Enforced   bool   `json:"enforced"`
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
+	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
 }
 

@@ -1,14 +1,22 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"wattlease/internal/base/power"
+)
 
 // Cap tells the cap that was asked for apart from the one that is enforced.
 type Cap struct {
-	CapW      int64  `json:"cap_w" doc:"As last saved"`
+	CapW      int64  `json:"cap_w" doc:"As last saved; 0 after a recovery that named none"`
 	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap is enforced only while this is not above cap_w"`
 	FeedW     int64  `json:"feed_w" doc:"What the building delivers, and so the highest cap"`
 	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors fit"`
 	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
+
+	Recovering bool  `json:"recovering,omitempty" doc:"The roots are listening for machines that they may have lost, so enforced_w may leave some out"`
+	FormerW    int64 `json:"former_w,omitempty" doc:"While cap_w is 0, the last cap known before the recovery"`
 }
 
 // Usage sums the readings of some nodes. Each power includes their floors. A node
@@ -35,6 +43,7 @@ type Status struct {
 	MinW     int64     `json:"min_w" doc:"The lowest setting of a node that is added with none"`
 	MaxW     int64     `json:"max_w" doc:"The highest setting of a node that is added with none"`
 	Enclaves int       `json:"enclaves"`
+	Off      int       `json:"off" doc:"Nodes that are said to be powered down. They are not counted in nodes"`
 	Jobs     int       `json:"jobs"`
 	Roots    []Root    `json:"roots"`
 	Managers []Manager `json:"managers"`
@@ -99,21 +108,31 @@ const (
 	NodeDeparting = "departing" // its device does not follow its grants
 	NodeSilent    = "silent"    // its manager does not hear it, or it has no manager
 	NodeOff       = "off"       // an operator has said that it is powered down
+	NodeRemoved   = "removed"   // but not off, so its floor is still reserved
+	NodeUnknown   = "unknown"   // not registered, but its agent has been heard
 )
 
 // Node describes one node.
 type Node struct {
 	Name     string `json:"name"`
-	Enclave  string `json:"enclave"`
+	Enclave  string `json:"enclave" doc:"For a node that is off, the one that it returns to; empty if it is not registered"`
 	MovingTo string `json:"moving_to,omitempty"`
 	Job      string `json:"job,omitempty"`
-	State    string `json:"state" enum:"ok,throttled,departing,silent,off"`
+	State    string `json:"state" enum:"ok,throttled,departing,silent,off,removed,unknown"`
 	FloorW   int64  `json:"floor_w"`
 	SettingW int64  `json:"setting_w" doc:"As granted. For a silent node, the most that it may have"`
-	DrawW    *int64 `json:"draw_w" doc:"What its sensor says; null if it is silent"`
+	DrawW    *int64 `json:"draw_w" doc:"What its sensor says; null if it does not answer"`
 	WantW    *int64 `json:"want_w" doc:"As last known; null if it is not"`
 	Hardware
 	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
+	Address  string    `json:"address,omitempty" doc:"Of the agent that is served"`
+	Unserved []Machine `json:"unserved,omitempty" doc:"Machines under this name that get no lease"`
+}
+
+// Machine is one that may be running, and gets no lease.
+type Machine struct {
+	Address   string `json:"address,omitempty" doc:"Of its agent, if that has been heard"`
+	ReservedW int64  `json:"reserved_w"`
 }
 
 // Hardware is a node's range of settings and its device.
@@ -121,6 +140,11 @@ type Hardware struct {
 	MinW   int64  `json:"min_w"`
 	MaxW   int64  `json:"max_w"`
 	Device string `json:"device" doc:"A name such as inband, or fields such as write=20ms,settle=100ms"`
+}
+
+// Describe puts it into words.
+func (h Hardware) Describe() string {
+	return fmt.Sprintf("%v-%v %s", power.Watts(h.MinW), power.Watts(h.MaxW), h.Device)
 }
 
 // Readings holds every node's reading, compactly.
@@ -168,7 +192,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,floors,hardware,catching_up,departing,silent,off,no_manager,moving,hold_off"`
+	Code  string `json:"code" enum:"none,cap,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

@@ -131,17 +131,20 @@ func (s *server) captureSummary() (*summary, error) {
 	if term := s.root.Replicas().Term; term != s.spell.term {
 		s.spell.term, s.spell.began = term, time.Time{}
 	}
-	var captured *overview.Summary
+	var captured, earlier *overview.Summary
+	if last, ok := s.summaries.latest(); ok {
+		earlier = last.Summary
+	}
 	for ; ; time.Sleep(recheck) {
-		if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r) }); err != nil {
+		if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r, earlier) }); err != nil {
 			return nil, err
 		}
 		if s.spell.began = cmp.Or(s.spell.began, captured.Time); captured.Reported() || time.Since(s.spell.began) > reportsWait {
 			break
 		}
 	}
-	if earlier, ok := s.summaries.latest(); ok {
-		captured.Follow(earlier.Summary)
+	if earlier != nil {
+		captured.Follow(earlier)
 	}
 	described := sync.OnceValue(func() api.Status { return captured.Status(s.surroundings()) })
 	return &summary{captured, described, encodeOnce(described)}, nil

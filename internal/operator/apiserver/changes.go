@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -15,13 +16,27 @@ func (s *server) registerChanges() {
 	post(s, capPath, state.SetCap, "Set the cap", capSetters, func(in *api.SetCap, r *state.Request) {
 		r.Watts = power.Watts(in.CapW)
 	})
+	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", admins, func(in *api.SetFeed, r *state.Request) {
+		r.Watts = power.Watts(in.FeedW)
+	})
 	post(s, "/v1/floors", state.SetFloor, "Set the floor of some nodes", operators, func(in *api.SetFloor, r *state.Request) {
 		r.Nodes, r.Watts = in.Nodes, power.Watts(in.FloorW)
 	})
 	post(s, "/v1/nodes/add", state.AddNodes, "Register nodes", operators, func(in *api.AddNodes, r *state.Request) {
 		r.Nodes, r.To = in.Nodes, in.To
+		fillHardware(in.HardwareChange, r)
 	})
-	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes and their floors", operators, func(in *api.RemoveNodes, r *state.Request) {
+	post(s, "/v1/nodes/set", state.SetHardware, "Change the range or the device that is registered for nodes", operators, func(in *api.SetNodes, r *state.Request) {
+		r.Nodes = in.Nodes
+		fillHardware(in.HardwareChange, r)
+	})
+	post(s, "/v1/nodes/off", state.NodesOff, "Say that nodes are powered down, which frees their floors", operators, func(in *api.NodesOff, r *state.Request) {
+		r.Nodes, r.Spare = in.Nodes, in.Spare
+	})
+	post(s, "/v1/nodes/on", state.NodesOn, "Reserve the floors of nodes that are off, before they are powered", operators, func(in *api.NodesOn, r *state.Request) {
+		r.Nodes = in.Nodes
+	})
+	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes; each keeps its floor until it is off", operators, func(in *api.RemoveNodes, r *state.Request) {
 		r.Nodes = in.Nodes
 	})
 	move := func(in *api.Move, r *state.Request) { r.Nodes, r.To = in.Nodes, in.To }
@@ -58,6 +73,14 @@ func (s *server) registerChanges() {
 	post(s, "/v1/tokens/revoke", state.RevokeToken, "End an account", admins, func(in *api.RevokeToken, r *state.Request) {
 		r.Name = in.Name
 	})
+}
+
+func fillHardware(in api.HardwareChange, r *state.Request) {
+	r.Min, r.Max = power.Watts(in.MinW), power.Watts(in.MaxW)
+	if in.Device != "" {
+		device, _ := datasheet.Parse(string(in.Device)) // or the body would not have decoded
+		r.Device = &device
+	}
 }
 
 func priority(name string) power.Priority {

@@ -48,9 +48,12 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 	saved := api.Saved{Revision: now.Changed, Note: now.note}
 	err = s.withDetail(ctx, func(d *detail) error {
 		if !d.Complete() {
-			saved.Note = cmp.Or(saved.Note, "some managers have sent no readings, so the preview takes their nodes for idle")
+			saved.Note = cmp.Or(saved.Note, "some managers have sent no readings, so the preview keeps their nodes at their floors")
 		}
 		names, err := hostlist.Expand(q.Nodes)
+		if q.Kind == state.NodesOff && !q.Spare {
+			saved.Note = cmp.Or(d.StillHeard(names), saved.Note)
+		}
 		saved.Preview = d.Preview(&q.Request, names)
 		return err
 	})

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -86,7 +85,7 @@ func (s *server) registerReads() {
 		return encode(accounts), nil
 	})
 	reading(s, answering[api.Progress](s, huma.Operation{
-		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is",
+		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is, or has been replaced",
 	}), anyone, s.progress)
 	reading(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state, as a file for `wattlease restore`"}, admins, s.backup)
 }
@@ -101,7 +100,7 @@ func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], erro
 
 func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
-	State string `query:"state" enum:"ok,throttled,departing,silent,off" doc:"Only nodes in this state"`
+	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
 	return withDetail(ctx, s, func(d *detail) ([]api.Node, error) {
 		names, err := expand(in.Nodes)
@@ -137,7 +136,7 @@ func (s *server) jobs(ctx context.Context, _ *none) (a *answer[api.Jobs], _ erro
 }
 
 // progress needs no barrier after the caller's first: a change that any applied
-// state shows as enforced stays so. It looks less often the longer it has waited.
+// state shows as enforced or replaced stays so. It looks less often the longer it has waited.
 func (s *server) progress(ctx context.Context, in *struct {
 	Revision uint64 `path:"revision"`
 	Wait
@@ -148,7 +147,7 @@ func (s *server) progress(ctx context.Context, in *struct {
 	}
 	waiting, cancel := in.bound(ctx)
 	defer cancel()
-	for began := time.Now(); slices.Contains(seen.Pending, in.Revision); {
+	for began := time.Now(); !seen.Progress(in.Revision).Done(); {
 		time.Sleep(min(time.Since(began)/20, 100*time.Millisecond))
 		if waiting.Err() != nil || !s.root.Replicas().Leading {
 			return s.waitingFor(ctx, in.Revision)
@@ -158,15 +157,15 @@ func (s *server) progress(ctx context.Context, in *struct {
 			return nil, err
 		}
 	}
-	return encode(api.Progress{Revision: in.Revision, Enforced: true}), nil
+	return encode(seen.Progress(in.Revision)), nil
 }
 
 func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.Progress], error) {
-	progress := api.Progress{Revision: revision}
+	var progress api.Progress
 	err := s.inTurn(ctx, func() error {
 		var nodes []string
 		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
-			progress.Enforced, nodes = r.State().Enforced(revision), overview.CaptureWaiting(r.State(), revision)
+			progress, nodes = overview.CaptureStamp(r.State()).Progress(revision), overview.CaptureWaiting(r.State(), revision)
 		})
 		progress.WaitingFor = hostlist.Compress(nodes)
 		return err

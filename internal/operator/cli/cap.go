@@ -30,13 +30,19 @@ func (cmd *capGetCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Cap, func(p printer, c api.Cap) {
 		p.row("cap", describeCap(c))
 		p.row("lowest", fmt.Sprintf("%s, which the floors take", exact(c.LowestW)))
+		p.row("highest", fmt.Sprintf("%s, which is the feed", exact(c.FeedW)))
 		p.row("revision", c.Revision)
 	})
 }
 
 func describeCap(c api.Cap) string {
-	if c.EnforcedW > c.CapW {
-		return fmt.Sprintf("%s saved, but only %s enforced so far", exact(c.CapW), about(c.EnforcedW))
+	switch {
+	case c.FormerW != 0:
+		return fmt.Sprintf("none named since the recovery; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
+	case c.EnforcedW > c.CapW:
+		return fmt.Sprintf("%s saved, but NOT in force: the nodes may take %s, which is %s over", exact(c.CapW), about(c.EnforcedW), about(c.EnforcedW-c.CapW))
+	case c.Recovering:
+		return fmt.Sprintf("%s saved, but not yet known to be in force: the roots are listening for machines that they may have lost", exact(c.CapW))
 	}
 	return fmt.Sprintf("%s, enforced", exact(c.CapW))
 }
@@ -80,6 +86,9 @@ func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
 		if err != nil {
 			return api.Saved{}, err
 		}
+		if current.FormerW != 0 {
+			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; name one with `wattlease cap set`"}
+		}
 		if request.CapW = current.CapW + sign*amount; request.CapW <= 0 {
 			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
 				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
@@ -90,6 +99,35 @@ func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
 		}
 		return c.SetCap(ctx, request)
 	}, api.SetCap{Change: cmd.change()})
+}
+
+type feedCmd struct {
+	Get feedGetCmd `cmd:"" default:"withargs" help:"Show the feed."`
+	Set feedSetCmd `cmd:"" help:"Set the feed, as in: feed set 26MW. Only an admin may, and the cap stays as it is."`
+}
+
+type feedGetCmd struct{ common }
+
+func (cmd *feedGetCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Cap, func(p printer, c api.Cap) {
+		p.row("feed", exact(c.FeedW))
+		p.row("cap", describeCap(c))
+		p.row("revision", c.Revision)
+	})
+}
+
+type feedSetCmd struct {
+	changing
+	Power []string `arg:"" help:"What the building delivers, with its unit."`
+}
+
+func (cmd *feedSetCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetFeed) (_ api.Saved, err error) {
+		if request.FeedW, err = parsePower(cmd.Power); err != nil {
+			return api.Saved{}, err
+		}
+		return c.SetFeed(ctx, request)
+	}, api.SetFeed{Change: cmd.change()})
 }
 
 type floorCmd struct {

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -14,14 +18,17 @@ type nodeCmd struct {
 	kong.Plugins
 	List   nodeListCmd   `cmd:"" help:"Show nodes with their readings."`
 	Add    nodeAddCmd    `cmd:"" help:"Register nodes and reserve their floors."`
-	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Their floors stay reserved until their agents have been silent for 15 s."`
+	Set    nodeSetCmd    `cmd:"" help:"Change the range or the device that is registered for nodes."`
+	Off    nodeOffCmd    `cmd:"" help:"Say that nodes have been powered down, which frees their floors. Refused while their agents are heard."`
+	On     nodeOnCmd     `cmd:"" help:"Reserve the floors of nodes that are off. Power them up once this is enforced."`
+	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Each keeps its floor reserved until it is off; see 'node off'."`
 	Move   nodeMoveCmd   `cmd:"" help:"Move nodes to another enclave."`
 }
 
 type nodeListCmd struct {
 	common
 	Nodes string `arg:"" optional:"" help:"A hostlist; all nodes by default."`
-	State string `enum:"any,ok,throttled,departing,silent,off" default:"any" help:"Show only nodes in this state: ${enum}."`
+	State string `enum:"any,ok,throttled,departing,silent,off,removed,unknown" default:"any" help:"Show only nodes in this state: ${enum}."`
 }
 
 func (cmd *nodeListCmd) Run(ctx context.Context) error {
@@ -32,31 +39,84 @@ func (cmd *nodeListCmd) Run(ctx context.Context) error {
 		return c.Nodes(ctx, cmd.Nodes, cmd.State)
 	}
 	return query(ctx, &cmd.common, fetch, func(p printer, nodes []api.Node) {
-		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB", "RANGE", "DEVICE")
+		p.row("NODE", "ENCLAVE", "STATE", "FLOOR", "SETTING", "DRAW", "WANT", "JOB", "HARDWARE")
 		for _, n := range nodes {
 			if n.MovingTo != "" {
 				n.Enclave += " -> " + n.MovingTo
 			}
-			device := n.Device
-			if r := n.Reported; r != nil {
-				device += fmt.Sprintf(" (its agent reports %s %s)", rangeOf(*r), r.Device)
-			}
-			p.row(n.Name, n.Enclave, n.State, exact(n.FloorW), about(n.SettingW), aboutOrUnknown(n.DrawW), aboutOrUnknown(n.WantW),
-				orDash(n.Job), rangeOf(n.Hardware), device)
+			p.row(n.Name, orDash(n.Enclave), n.State, exact(n.FloorW), about(n.SettingW), aboutOrUnknown(n.DrawW), aboutOrUnknown(n.WantW),
+				orDash(n.Job), describeHardware(n))
 		}
 	})
 }
 
-func rangeOf(h api.Hardware) string { return fmt.Sprintf("%s-%s", exact(h.MinW), exact(h.MaxW)) }
+func describeHardware(n api.Node) string {
+	var notes []string
+	if n.Device != "" {
+		notes = append(notes, n.Describe())
+	}
+	if n.Reported != nil {
+		notes = append(notes, fmt.Sprintf("(its agent reports %s)", n.Reported.Describe()))
+	}
+	for _, m := range n.Unserved {
+		notes = append(notes, fmt.Sprintf("(%s reserved for a machine at %s)", exact(m.ReservedW), cmp.Or(m.Address, "an unknown address")))
+	}
+	return strings.Join(notes, " ")
+}
+
+// hardwareFlags describe nodes' hardware. Each may be left out.
+type hardwareFlags struct {
+	Min    power.Watts `placeholder:"POWER" help:"Each node's lowest setting."`
+	Max    power.Watts `placeholder:"POWER" help:"Each node's highest setting."`
+	Device api.Device  `placeholder:"DEVICE" help:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
+}
+
+func (f hardwareFlags) hardware() api.HardwareChange {
+	return api.HardwareChange{MinW: int64(f.Min), MaxW: int64(f.Max), Device: f.Device}
+}
 
 type nodeAddCmd struct {
 	changing
+	hardwareFlags
 	Nodes string `arg:"" help:"A hostlist."`
 	To    string `placeholder:"ENCLAVE" help:"Their enclave; by default the root chooses."`
 }
 
 func (cmd *nodeAddCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, (*client.Client).AddNodes, api.AddNodes{Change: cmd.change(), Nodes: cmd.Nodes, To: cmd.To})
+	request := api.AddNodes{Change: cmd.change(), Nodes: cmd.Nodes, To: cmd.To, HardwareChange: cmd.hardware()}
+	return apply(ctx, &cmd.changing, (*client.Client).AddNodes, request)
+}
+
+type nodeSetCmd struct {
+	changing
+	hardwareFlags
+	Nodes string `arg:"" help:"A hostlist."`
+}
+
+func (cmd *nodeSetCmd) Run(ctx context.Context) error {
+	if cmd.hardwareFlags == (hardwareFlags{}) {
+		return Report(errors.New("give --min, --max or --device; for a floor, see `wattlease floor set`"), cmd.JSON)
+	}
+	return apply(ctx, &cmd.changing, (*client.Client).SetNodes, api.SetNodes{Change: cmd.change(), Nodes: cmd.Nodes, HardwareChange: cmd.hardware()})
+}
+
+type nodeOffCmd struct {
+	changing
+	Nodes string `arg:"" help:"A hostlist. It may name removed or unknown nodes whose floors are reserved."`
+	Spare bool   `help:"Only the second machines under these names are down. The nodes stay on."`
+}
+
+func (cmd *nodeOffCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).NodesOff, api.NodesOff{Change: cmd.change(), Nodes: cmd.Nodes, Spare: cmd.Spare})
+}
+
+type nodeOnCmd struct {
+	changing
+	Nodes string `arg:"" help:"A hostlist."`
+}
+
+func (cmd *nodeOnCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).NodesOn, api.NodesOn{Change: cmd.change(), Nodes: cmd.Nodes})
 }
 
 type nodeRemoveCmd struct {

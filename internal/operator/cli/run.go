@@ -18,11 +18,12 @@ import (
 type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show the cap, the draw, what is not yet enforced and what is wrong."`
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
+	Feed    feedCmd    `cmd:"" group:"Operating" help:"Show or change what the building delivers, which no cap may pass."`
 	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what slows a job or limits a node now."`
 	Floor   floorCmd   `cmd:"" group:"Operating" help:"Show or change the power that nodes are sure to get."`
-	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, remove and move nodes."`
+	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, change, move, switch and remove nodes."`
 	Enclave enclaveCmd `cmd:"" group:"Operating" help:"List, create, split, merge and end enclaves."`
-	Job     jobCmd     `cmd:"" group:"Operating" help:"List jobs, or announce a start or an end."`
+	Job     jobCmd     `cmd:"" group:"Operating" help:"List jobs, change a priority, or announce a start or an end."`
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"List, create and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Save the cluster's state to a file."`
@@ -138,6 +139,9 @@ func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64
 		}
 		if progress.Enforced {
 			return progress, nil
+		}
+		if progress.Lost {
+			return progress, &exitError{exitReplaced, fmt.Sprintf("lost: the roots were recovered at revision %d without it; check `wattlease status`, and make the change again", progress.ReplacedBy)}
 		}
 		if progress.ReplacedBy != 0 {
 			return progress, &exitError{exitReplaced, fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", progress.ReplacedBy)}

@@ -54,7 +54,7 @@ func printStatus(p printer, s api.Status) {
 	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
-	p.row("nodes", fmt.Sprintf("%d in %s; %d answering, %d throttled", s.Nodes, text.Count(s.Enclaves, "enclave", "enclaves"), s.Answering, s.Throttled))
+	p.row("nodes", describeNodes(s))
 	p.row("jobs", s.Jobs)
 	p.row("managers", len(s.Managers))
 	roots := make([]string, len(s.Roots))
@@ -67,7 +67,11 @@ func printStatus(p printer, s api.Status) {
 	p.row("roots", strings.Join(roots, ", "))
 	p.row("revision", s.Revision)
 	for _, change := range s.Pending {
-		p.row("pending", fmt.Sprintf("revision %d by %s: %s; waits for %s", change.Revision, change.Actor, change.Summary, brief(change.WaitingFor)))
+		line := fmt.Sprintf("revision %d by %s: %s", change.Revision, change.Actor, change.Summary)
+		if change.WaitingFor != "" {
+			line += "; waits for " + brief(change.WaitingFor)
+		}
+		p.row("pending", line)
 	}
 	for _, warning := range s.Warnings {
 		p.row("warning", fmt.Sprintf("%s [%s]", warning.Text, warning.Code))
@@ -78,8 +82,19 @@ func describeDraw(s api.Status) string {
 	if s.UnmeasuredW == s.DrawW {
 		return fmt.Sprintf("unknown, since no node answers; at most %s", about(s.DrawW))
 	}
-	return fmt.Sprintf("%s (%.1f%% of the cap); settings %s; wanted %s",
-		drawOf(s.Usage), 100*float64(s.DrawW)/float64(max(s.CapW, 1)), about(s.SettingW), about(s.WantW))
+	draw := drawOf(s.Usage)
+	if s.CapW > 0 {
+		draw += fmt.Sprintf(" (%.1f%% of the cap)", 100*float64(s.DrawW)/float64(s.CapW))
+	}
+	return fmt.Sprintf("%s; settings %s; wanted %s", draw, about(s.SettingW), about(s.WantW))
+}
+
+func describeNodes(s api.Status) string {
+	nodes := fmt.Sprintf("%d in %s; %d answering, %d throttled", s.Nodes, text.Count(s.Enclaves, "enclave", "enclaves"), s.Answering, s.Throttled)
+	if s.Off > 0 {
+		nodes += fmt.Sprintf("; another %d off", s.Off)
+	}
+	return nodes
 }
 
 // RootList is the command that lists the root replicas.

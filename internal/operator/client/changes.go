@@ -60,12 +60,12 @@ func (c *Client) SetNodes(ctx context.Context, r api.SetNodes) (api.Saved, error
 }
 
 // NodesOff frees the floors of nodes that have been powered down.
-func (c *Client) NodesOff(ctx context.Context, r api.SwitchNodes) (api.Saved, error) {
+func (c *Client) NodesOff(ctx context.Context, r api.NodesOff) (api.Saved, error) {
 	return c.change(ctx, "/v1/nodes/off", &r)
 }
 
 // NodesOn reserves the floors of nodes that are off, before they are powered up.
-func (c *Client) NodesOn(ctx context.Context, r api.SwitchNodes) (api.Saved, error) {
+func (c *Client) NodesOn(ctx context.Context, r api.NodesOn) (api.Saved, error) {
 	return c.change(ctx, "/v1/nodes/on", &r)
 }
 

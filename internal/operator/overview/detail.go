@@ -3,6 +3,7 @@ package overview
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,14 +29,18 @@ type Detail struct {
 
 	members []member        // by enclave
 	sent    []root.Readings // by enclave
+	off     []member
 
 	// Finish sets these.
 	layout
 	all       group
 	inEnclave []group
+	outside   map[string]*member // the names that are in no enclave
 	inJob     map[*state.Job]group
 
 	newJobs map[*member]nodeJobs // set by With
+
+	unmodelled power.Watts // in a preview's model, the floors of machines that are not members
 }
 
 type member struct {
@@ -49,6 +54,10 @@ type member struct {
 	enclave      int32
 	floorPending bool
 	moving       bool
+	goingOff     bool
+	addr         netip.AddrPort
+	outsider     *outsider     // nil for a member of an enclave
+	strays       []state.Stray // the machines under its name that get no lease
 	wire.Reading
 }
 
@@ -73,7 +82,7 @@ func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes
 
 // Capture costs a step for each node. Call Finish afterwards.
 func (d *Detail) Capture(now clock.Time, r *root.Root) {
-	d.Summary = CaptureSummary(now, r)
+	d.Summary, d.off = CaptureSummary(now, r, nil), captureOff(r.State())
 	d.JobsRevision = d.Revision
 	for i, e := range r.State().Enclaves {
 		readings := fresh(now, r.Readings(e.Name))
@@ -82,9 +91,9 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 		}
 		for _, n := range e.Members {
 			d.members = append(d.members, member{
-				name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.Floor, reserved: n.Reserved, enclave: int32(i),
+				name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.TargetFloor(), reserved: n.Reserved, enclave: int32(i),
 				limits: n.Range(), registered: n.Sheet, reported: n.Hardware,
-				floorPending: n.FloorSince != 0, moving: n.Leaving != 0,
+				floorPending: n.FloorSince != 0, moving: n.Leaving != 0, goingOff: n.Home != "", addr: n.Addr,
 			})
 		}
 	}
@@ -102,6 +111,8 @@ func (d *Detail) Complete() bool {
 
 func (m *member) state() string {
 	switch {
+	case m.outsider != nil:
+		return m.outsider.state
 	case !m.Answering:
 		return api.NodeSilent
 	case m.Departing:
@@ -198,53 +209,4 @@ func (d *Detail) Floors() []api.Floor {
 		floors = append(floors, api.Floor{FloorW: int64(floor), Count: len(members), Nodes: members.hostlist(), WaitingFor: waiting.hostlist()})
 	}
 	return floors
-}
-
-// Nodes describes the named nodes, or all by name if none is named. A state that
-// is not empty leaves out the others. If a name is not registered, it returns that.
-func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown string) {
-	members, unknown := d.named(names)
-	if unknown != "" {
-		return nil, unknown
-	}
-	if len(names) == 0 {
-		members = slices.Clone(d.all)
-	}
-	members = slices.DeleteFunc(members, func(m *member) bool { return state != "" && m.state() != state })
-	if len(names) == 0 {
-		slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.name, b.name) })
-	}
-	nodes = make([]api.Node, len(members))
-	described := hardwareCache{}
-	for i, m := range members {
-		nodes[i] = api.Node{
-			Name: m.name, Enclave: d.enclaves[m.enclave].Name, State: m.state(),
-			FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: m.draw(), Hardware: described.of(*m.registered),
-		}
-		if m.Want != 0 {
-			nodes[i].WantW = (*int64)(&m.Want)
-		}
-		if m.reported != nil && m.reported.Sheet != *m.registered {
-			nodes[i].Reported = new(described.of(m.reported.Sheet))
-		}
-		if m.moving {
-			nodes[i].MovingTo = cmp.Or(m.target, "(removal)")
-		}
-		if j := d.jobOf(m); j != nil {
-			nodes[i].Job = j.Name
-		}
-	}
-	return nodes, ""
-}
-
-// hardwareCache writes each data sheet out once, since many nodes share few.
-type hardwareCache map[datasheet.Sheet]api.Hardware
-
-func (c hardwareCache) of(sheet datasheet.Sheet) api.Hardware {
-	described, found := c[sheet]
-	if !found {
-		described = api.Hardware{MinW: int64(sheet.Min), MaxW: int64(sheet.Max), Device: datasheet.Spec(sheet.Device).String()}
-		c[sheet] = described
-	}
-	return described
 }

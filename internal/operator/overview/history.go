@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
 )
@@ -41,6 +42,10 @@ func (s Stamp) History(limit int, before uint64) []api.Entry {
 func entry(c *state.Change) api.Entry {
 	r := &c.Request
 	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: r.Actor, Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
+	e.ReplacedBy = c.ReplacedBy
+	if r.Kind == state.Restored {
+		e.Actor = "the cluster"
+	}
 	if c.Result.Refusal != nil {
 		e.Refusal = c.Result.Refusal.Message
 	}
@@ -65,12 +70,28 @@ func Describe(r *state.Request) string {
 	switch r.Kind {
 	case state.SetCap:
 		return fmt.Sprintf("set the cap to %v", r.Watts)
+	case state.SetFeed:
+		return fmt.Sprintf("set the feed to %v", r.Watts)
+	case state.Restored:
+		if r.Watts == 0 {
+			return "recover from lost data, with no cap named"
+		}
+		return fmt.Sprintf("recover from lost data, with a cap of %v", r.Watts)
+	case state.SetHardware:
+		return "register " + nodes + describeHardware(r)
+	case state.NodesOff:
+		if r.Spare {
+			return "switch off the spare machines named " + nodes
+		}
+		return "switch off " + nodes
+	case state.NodesOn:
+		return "switch on " + nodes
 	case state.SetFloor:
 		return fmt.Sprintf("set the floor of %s to %v", nodes, r.Watts)
 	case state.MoveNodes:
 		return fmt.Sprintf("move %s to %s", nodes, r.To)
 	case state.AddNodes:
-		return fmt.Sprintf("add %s to %s", nodes, cmp.Or(r.To, "the cluster"))
+		return fmt.Sprintf("add %s to %s%s", nodes, cmp.Or(r.To, "the cluster"), describeHardware(r))
 	case state.RemoveNodes:
 		return "remove " + nodes
 	case state.CreateEnclave:
@@ -95,6 +116,24 @@ func Describe(r *state.Request) string {
 		return "revoke the token " + r.Name
 	}
 	return string(r.Kind)
+}
+
+// describeHardware begins with a space, unless the request says nothing of hardware.
+func describeHardware(r *state.Request) string {
+	var parts []string
+	if r.Min != 0 {
+		parts = append(parts, "min "+r.Min.String())
+	}
+	if r.Max != 0 {
+		parts = append(parts, "max "+r.Max.String())
+	}
+	if r.Device != nil {
+		parts = append(parts, "device "+datasheet.Spec(*r.Device).String())
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return " with " + strings.Join(parts, ", ")
 }
 
 func shorten(list string) string { return api.Shorten(list, 200) }

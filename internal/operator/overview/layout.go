@@ -76,6 +76,7 @@ func (d *Detail) Finish(earlier *Detail) {
 	}
 	d.takeReadings()
 	d.boundUnreported()
+	d.placeStrays()
 }
 
 // takeReadings goes by name where a node has moved since its manager reported.
@@ -113,11 +114,11 @@ func (d *Detail) node(name string) *member {
 	return nil
 }
 
-// named returns the nodes with those names, and the first name that none has.
+// named returns the nodes and outsiders with those names, and the first name that none has.
 func (d *Detail) named(names []string) (members group, unknown string) {
 	members = make(group, 0, len(names))
 	for _, name := range names {
-		if m := d.node(name); m != nil {
+		if m := d.entryOf(name); m != nil {
 			members = append(members, m)
 		} else {
 			unknown = cmp.Or(unknown, name)

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -18,9 +19,9 @@ const visible = 5
 // the change. Both sides come from the model, since measured draws would also show
 // whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
-	before := d.model()
-	after := before.after(r, names)
+	before, after := d.model(), d.after(r, names)
 	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.Cap), FloorsW: int64(after.Lowest), Effects: []api.Effect{}}
+	preview.DrawBeforeW, preview.DrawAfterW = int64(before.unmodelled), int64(after.unmodelled)
 	old, changed := before.modelDraws(), after.modelDraws()
 	effects := map[*state.Job]*api.Effect{}
 	for i := range d.members {
@@ -58,46 +59,81 @@ func byImportance(a, b api.Effect) int {
 
 // model returns a copy that has only what modelDraws reads, and may be changed.
 func (d *Detail) model() *Detail {
-	model := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members)}
+	model := &Detail{Summary: new(*d.Summary), members: slices.Clone(d.members), unmodelled: floorsOf(d.strays)}
 	for m, jobs := range d.newJobs {
 		model.members[d.places[m.name]].nodeJobs = jobs
 	}
 	return model
 }
 
-// after returns a model with the request's cap, floors and priorities.
+// after returns a model with the request's cap, floors, ranges and priorities.
 func (d *Detail) after(r *state.Request, names []string) *Detail {
 	after := d.model()
-	named := make(map[string]bool, len(names))
-	for _, name := range names {
-		named[name] = true
-	}
+	job := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
 	switch r.Kind {
 	case state.SetCap:
 		after.Cap = r.Watts
-	case state.AddNodes:
-		after.Lowest += power.Watts(len(named)) * d.Min
+	case state.EndJob:
+		after.replaceJob(r.Name, nil)
+	case state.SetJobPriority:
+		after.replaceJob(r.Name, job)
 	}
-	changed := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
-	for i := range after.members {
-		m := &after.members[i]
-		switch {
-		case r.Kind == state.EndJob && m.has(r.Name):
-			m.job = m.foremost(r.Name, nil)
-		case r.Kind == state.SetJobPriority && m.has(r.Name):
-			m.job = m.foremost(r.Name, changed)
-		case !named[m.name]:
-		case r.Kind == state.StartJob:
-			m.job, m.Want = m.foremost(r.Name, changed), m.limits.Max // as its manager will assume
-		case r.Kind == state.SetFloor:
-			after.Lowest += r.Watts - m.floor
-			m.floor = r.Watts
-		case r.Kind == state.RemoveNodes:
-			after.Lowest -= m.floor // once it is off
-			m.floor, m.Want = 0, 0
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		growth := d.growthOutside(r, d.entryOf(name))
+		after.Lowest += growth
+		after.unmodelled += growth
+		if place, found := d.places[name]; found {
+			m := &after.members[place]
+			floor := m.floor
+			m.change(r, job)
+			after.Lowest += m.floor - floor
 		}
 	}
 	return after
+}
+
+func (d *Detail) replaceJob(id string, replacement *state.Job) {
+	for i := range d.members {
+		if m := &d.members[i]; m.has(id) {
+			m.job = m.foremost(id, replacement)
+		}
+	}
+}
+
+// growthOutside returns how much more a request reserves under one name, for machines
+// that are not members yet or never will be. m is nil if the name is new.
+func (d *Detail) growthOutside(r *state.Request, m *member) power.Watts {
+	var reserved power.Watts
+	if m != nil {
+		reserved = floorsOf(m.strays)
+	}
+	switch {
+	case r.Kind == state.NodesOff:
+		return -reserved
+	case r.Kind == state.AddNodes:
+		return max(cmp.Or(r.Min, d.Min)-reserved, 0)
+	case r.Kind == state.NodesOn && m != nil && m.outsider != nil:
+		return max(m.floor-reserved, 0)
+	}
+	return 0
+}
+
+// change applies a request to a node that it names. job is the one that it starts, if any.
+func (m *member) change(r *state.Request, job *state.Job) {
+	switch {
+	case r.Kind == state.StartJob:
+		m.job, m.Want = m.foremost(r.Name, job), m.limits.Max // as its manager will assume
+	case r.Kind == state.SetFloor:
+		m.floor = r.Watts
+	case r.Kind == state.SetHardware:
+		before := state.Node{Sheet: m.registered, Hardware: m.reported, Floor: m.floor}
+		after := before.Amended(r)
+		m.floor, m.limits = after.TargetFloor(), after.Range()
+	case r.Kind == state.RemoveNodes: // it keeps its floor until it is off
+		m.Answering = false
+	case r.Kind == state.NodesOff && !r.Spare:
+		m.floor, m.Reading = 0, wire.Reading{}
+	}
 }
 
 func (n nodeJobs) all() []*state.Job {

@@ -21,64 +21,46 @@ import (
 // maxPending is how many of the oldest pending changes a status lists.
 const maxPending = 20
 
-// Stamp holds the saved state's single values and what never changes in place.
-type Stamp struct {
-	state.Machine
-	Floors, Lowest, Held power.Watts
-	Most                 power.Watts // every node at the hardware's highest setting
-	Excess               power.Watts // what devices draw above their grants; only a Summary has it
-	Noticed              uint64
-	NodeCount            int
-	Pending              []uint64 // revisions
-	Accounts             []state.Account
-	history, denials     []*state.Change
-}
-
-// CaptureStamp costs a step for each enclave.
-func CaptureStamp(s *state.State) Stamp {
-	stamp := Stamp{
-		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), Most: power.Watts(s.NodeCount()) * s.Max,
-		Noticed: s.Noticed(), NodeCount: s.NodeCount(), Accounts: s.Accounts, history: s.History, denials: s.Denials,
-	}
-	for _, p := range s.Pending {
-		stamp.Pending = append(stamp.Pending, p.Revision)
-	}
-	return stamp
-}
-
-// Covers reports whether s shows every operator's change that other does, and
-// every change that other shows as enforced.
-func (s Stamp) Covers(other Stamp) bool {
-	return s.Revision >= other.Revision || s.lastRequest() == other.lastRequest() && len(s.Pending) == len(other.Pending)
-}
-
-// lastRequest differs from Changed in that it counts jobs that were announced by hand.
-func (s Stamp) lastRequest() uint64 {
-	if len(s.history) == 0 {
-		return s.Changed
-	}
-	return max(s.Changed, s.history[len(s.history)-1].Result.Revision)
-}
-
-// DescribeCap takes the enforced cap from the ledger, which bounds every setting
-// of a device that obeys, and adds what the others are seen to draw beyond that.
-// After a restore the ledger counts a node's highest setting both as its floor and
-// as its lease, which is more than the hardware can take.
-func (s Stamp) DescribeCap() api.Cap {
-	enforced := max(s.Cap, min(s.Floors+s.Held, s.Most)+s.Excess)
-	return api.Cap{CapW: int64(s.Cap), EnforcedW: int64(enforced), FeedW: int64(s.Feed), LowestW: int64(s.Lowest), Revision: s.Changed}
-}
-
 // Summary describes the cluster down to its enclaves.
 type Summary struct {
 	Stamp
 	Time time.Time
 
-	view        root.View
-	enclaves    []enclave
-	nodes, jobs int
-	pending     []pending
-	departing   []string // those nodes that readings have named so far
+	view             root.View
+	enclaves         []enclave
+	nodes, off, jobs int
+	settle           time.Duration // the longest of any node
+	capacity         capacity
+	pending          []pending
+	surprises
+}
+
+// capacity is what all registered nodes can be set to together. It is worked out anew
+// only when they may have changed.
+type capacity struct {
+	most    power.Watts
+	changed uint64
+	nodes   int
+}
+
+func (c capacity) update(s *state.State) capacity {
+	nodes := s.NodeCount() + s.OffCount()
+	if c.changed == s.Changed && c.nodes == nodes {
+		return c
+	}
+	return capacity{sumOfMaxima(s), s.Changed, nodes}
+}
+
+func sumOfMaxima(s *state.State) (most power.Watts) {
+	for _, e := range s.Enclaves {
+		for _, n := range e.Members {
+			most += n.Sheet.Max
+		}
+	}
+	for n := range s.OffNodes() {
+		most += n.Sheet.Max
+	}
+	return most
 }
 
 type enclave struct {
@@ -95,10 +77,17 @@ type pending struct {
 }
 
 // CaptureSummary costs a step for each enclave, for each node that a change waits
-// for, and for each node of an enclave that is in trouble.
-func CaptureSummary(now clock.Time, r *root.Root) *Summary {
+// for, and for each node of an enclave that is in trouble. earlier may be nil.
+func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
-	summary := &Summary{Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), jobs: s.JobCount()}
+	summary := &Summary{
+		Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), off: s.OffCount(), jobs: s.JobCount(),
+		surprises: captureSurprises(s),
+	}
+	if earlier != nil {
+		summary.capacity = earlier.capacity
+	}
+	summary.capacity = summary.capacity.update(s)
 	for i, e := range s.Enclaves {
 		view := root.EnclaveView{Name: e.Name}
 		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name && summary.view.Enclaves[i].Answering {
@@ -108,8 +97,12 @@ func CaptureSummary(now clock.Time, r *root.Root) *Summary {
 		}
 		if view.Totals.Departing > 0 {
 			r.Inspect(now) // only readings name the nodes
-			summary.departing = append(summary.departing, departingNodes(fresh(now, r.Readings(e.Name)))...)
+			summary.addDeparting(fresh(now, r.Readings(e.Name)))
 		}
+		if len(s.Gaps) > 0 {
+			summary.addUnheard(e, view.Totals)
+		}
+		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
@@ -126,15 +119,6 @@ func unreported(e *state.Enclave) wire.Totals {
 		most += n.Reserved
 	}
 	return wire.Totals{Setting: most, Want: most, Unmeasured: most}
-}
-
-func departingNodes(readings root.Readings) (names []string) {
-	for i, reading := range readings.Nodes {
-		if reading.Departing {
-			names = append(names, readings.Names[i])
-		}
-	}
-	return names
 }
 
 // CaptureWaiting lists the nodes that the change saved at a revision waits for.
@@ -202,8 +186,10 @@ func add(sum *api.Usage, u api.Usage) {
 	sum.Departing += u.Departing
 }
 
-// Usage sums the enclaves.
-func (s *Summary) Usage() (sum api.Usage) {
+// Usage sums the enclaves, and the machines outside them that may be drawing their floors.
+func (s *Summary) Usage() api.Usage {
+	outside := floorsOf(s.strays)
+	sum := usageOf(0, wire.Totals{Setting: outside, Want: outside, Unmeasured: outside})
 	for _, e := range s.enclaves {
 		add(&sum, e.usage())
 	}
@@ -230,7 +216,7 @@ type Surroundings struct {
 func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
 		Time: s.Time, Cap: s.DescribeCap(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
-		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Jobs: s.jobs,
+		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs,
 		Roots: around.Roots, Managers: []api.Manager{}, Pending: []api.Pending{},
 	}
 	served := map[uint32]int{}
@@ -248,9 +234,6 @@ func (s *Summary) Status(around Surroundings) api.Status {
 		entry, found := s.Entry(p.Revision)
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: "the cluster", Action: string(p.Kind), Summary: "finish a change that is not in the history"}
-			if p.Kind == state.SetFloor && s.Base != 0 {
-				entry.Summary = "confirm floors after the restore, with the highest setting reserved for each node until it answers"
-			}
 		}
 		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting)})
 	}

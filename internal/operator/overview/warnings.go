@@ -2,12 +2,10 @@ package overview
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"wattlease/internal/base/hostlist"
-	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/datagram"
@@ -15,15 +13,8 @@ import (
 )
 
 // overdue is how long a change may be pending before it is worth a warning. It is
-// the bound that a lowering must meet.
+// the bound that a lowering must meet, but for the devices' time to settle.
 const overdue = 5 * time.Second
-
-// holdingOff reports whether a restored cluster still counts the old one's leases.
-// Nothing else puts the ledger above a cap that is not being lowered.
-func (s *Summary) holdingOff() bool {
-	lowering := slices.ContainsFunc(s.pending, func(p pending) bool { return p.Kind == state.SetCap })
-	return s.Floors+s.Held > s.Cap && !lowering
-}
 
 // warnings collects them, the gravest first. Their codes are listed in docs/monitoring.md.
 type warnings []api.Warning
@@ -42,7 +33,10 @@ func (w *warnings) about(names []string, code, format string, args ...any) {
 
 func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning {
 	w := warnings{}
-	s.warnOfDevices(&w, status)
+	s.warnOfCap(&w)
+	s.warnOfDepartures(&w, status)
+	s.warnOfStrays(&w)
+	s.warnOfHardware(&w)
 	warnOfRoots(&w, around)
 	warnOfNetwork(&w, around.Datagrams)
 	s.warnOfNeighbourTables(&w, around.Datagrams.NeighbourLimit)
@@ -51,18 +45,21 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	return w
 }
 
-func (s *Summary) warnOfDevices(w *warnings, status api.Status) {
-	if status.Departing == 0 {
-		return
+func (s *Summary) warnOfCap(w *warnings) {
+	switch {
+	case s.capUnnamed:
+		w.add("cap_unnamed", "the roots were recovered and may have lost a lowering, so all nodes stay at their floors until you name the cap "+
+			"with `wattlease cap set`. The last one known was %v", s.FormerCap)
+	case s.Floors > s.Cap && !s.Recovering:
+		w.add("floors_over_cap", "the reserved floors, %v, pass the cap by %v, so all nodes stay at their floors: "+
+			"lower some floors, power nodes down and say `wattlease node off`, or raise the cap", s.Floors, s.Floors-s.Cap)
 	}
-	effect := "their agents' logs say why"
-	if s.Excess > 0 {
-		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
+	if s.Recovering {
+		w.add("hold_off", "the roots were recovered, so all nodes stay at their floors until no new agent has been heard for about 12 s")
 	}
-	if len(s.departing) == 0 {
-		w.add("devices_departing", "%s not follow what was granted, and %s", text.Count(status.Departing, "device does", "devices do"), effect)
+	if s.Cap > s.capacity.most {
+		w.add("cap_above_hardware", limitsNothing, s.Cap, s.capacity.most)
 	}
-	w.about(s.departing, "devices_departing", "the devices do not follow what was granted, and %s", effect)
 }
 
 func warnOfRoots(w *warnings, around Surroundings) {
@@ -138,32 +135,15 @@ func (s *Summary) warnOfSilence(w *warnings, status api.Status) {
 
 func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 	for _, p := range status.Pending {
-		if age := s.Time.Sub(p.Time); age > overdue && !p.Time.IsZero() {
-			code := "change_overdue"
-			if p.Action == string(state.SetCap) {
-				code = "cap_overdue"
-			}
+		age, code := s.Time.Sub(p.Time), "change_overdue"
+		if p.Time.IsZero() || p.Action == string(state.Restored) { // a recovery has warnings of its own
+			continue
+		}
+		if p.Action == string(state.SetCap) {
+			code = "cap_overdue"
+		}
+		if age > overdue+s.settle {
 			w.add(code, "revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
 		}
 	}
-	if s.holdingOff() {
-		w.add("hold_off", "leases from before the restore may still be out, so nodes stay at their floors for a few seconds")
-	}
-	if s.Cap > s.Most {
-		w.add("cap_above_hardware", limitsNothing, s.Cap, s.Most)
-	}
-}
-
-const limitsNothing = "a cap of %v limits nothing: all nodes together take at most %v"
-
-// Doubt says why a valid request looks like a slip of the hand, or returns "". It
-// runs on the loop.
-func Doubt(s *state.State, r *state.Request) string {
-	switch most := power.Watts(s.NodeCount()) * s.Max; {
-	case r.Kind == state.SetCap && r.Watts > most:
-		return fmt.Sprintf(limitsNothing, r.Watts, most)
-	case r.Kind == state.EndJob && s.Job(r.Name) == nil:
-		return fmt.Sprintf("no running job has the id %q", r.Name)
-	}
-	return ""
 }

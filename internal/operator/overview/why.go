@@ -25,7 +25,7 @@ func (d *Detail) Why(subject string) (why api.Why, found bool) {
 }
 
 func (d *Detail) find(subject string) (kind string, _ group) {
-	if m := d.node(subject); m != nil {
+	if m := d.entryOf(subject); m != nil {
 		return "node", group{m}
 	}
 	for j, members := range d.inJob {
@@ -74,6 +74,10 @@ func (s *Summary) floorsTakeTheCap() bool { return s.Cap-s.Lowest < s.Cap/1000 }
 func (d *Detail) limitCode(m *member) string {
 	filling, _, spare := d.view.Level.Split()
 	switch {
+	case m.state() == api.NodeOff:
+		return "off"
+	case m.outsider != nil:
+		return "unregistered"
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"
 	case m.moving:
@@ -82,11 +86,11 @@ func (d *Detail) limitCode(m *member) string {
 		return "silent"
 	case m.Departing:
 		return "departing"
+	case min(m.Setting, m.Want) >= m.limits.Max-m.limits.Max/100: // shares move in steps
+		return "hardware"
 	case !m.Throttled:
 		return "none"
-	case m.Setting >= m.limits.Max-m.limits.Max/100: // shares move in steps
-		return "hardware"
-	case d.holdingOff():
+	case d.Recovering || d.capUnnamed:
 		return "hold_off"
 	case d.floorsTakeTheCap():
 		return "floors"
@@ -99,15 +103,17 @@ func (d *Detail) limitCode(m *member) string {
 func (d *Detail) explain(l limit) string {
 	if l.code != "cap" {
 		return map[string]string{
-			"none":        "not limited by power: nothing is being throttled",
-			"no_manager":  "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
-			"moving":      "at the floor while moving to another enclave",
-			"silent":      "at the floor because the agent does not answer; check `wattlease node` there, and the network",
-			"hardware":    fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
-			"departing":   "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
-			"floors":      fmt.Sprintf("at the floor because the floors, %v, leave nothing of the cap of %v. For more, raise the cap or lower other nodes' floors", d.Lowest, d.Cap),
-			"hold_off":    "at the floor until the leases from before the restore have run out",
-			"catching_up": "throttled for the moment: demand has just risen, and the watts for it are on their way",
+			"none":         "not limited by power: nothing is being throttled",
+			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
+			"moving":       "at the floor while moving to another enclave",
+			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",
+			"hardware":     fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
+			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
+			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of the cap of %v. For more, raise the cap or lower other nodes' floors", d.Lowest, d.Cap),
+			"hold_off":     "at the floor after a recovery of the roots; `wattlease status` says what ends that",
+			"off":          "an operator has said that it is powered down; `wattlease node on` brings it back",
+			"unregistered": "at the floor because it is not registered; see `wattlease node add`",
+			"catching_up":  "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
 	filling, level, _ := d.view.Level.Split()

@@ -115,7 +115,7 @@ func (s *State) IsNews(a *Announcement) bool {
 		return n.Successor == nil || *n.Successor.Hardware != a.Hardware
 	}
 	described := n.Hardware != nil && *n.Hardware == a.Hardware
-	return !described || n.Addr != a.Addr || n.unheard()
+	return !described || n.Addr != a.Addr || n.Unheard()
 }
 
 func (s *State) hear(a *Announcement) {
@@ -129,7 +129,7 @@ func (s *State) hear(a *Announcement) {
 	}
 	n := s.nodes[a.Node]
 	n.Down = false // whatever an operator has said, it runs
-	if n.unheard() {
+	if n.Unheard() {
 		s.LastFound = s.Revision
 	}
 	if speaker == OwnMachine {

@@ -115,6 +115,15 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 	}, s.checkGrowth(growth)
 }
 
+// Amended returns a copy of the node with the sheet and floor that a valid SetHardware would give it.
+func (n *Node) Amended(r *Request) *Node {
+	amended := *n
+	if sheet, refusal := r.amend(*n.Sheet); refusal == nil {
+		amended.Floor, amended.Sheet = n.floorUnder(sheet), sheet
+	}
+	return &amended
+}
+
 // floorUnder returns the node's floor once it has another sheet. A floor at the lowest
 // setting follows it, and any other stays as near as it can.
 func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {

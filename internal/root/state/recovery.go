@@ -21,9 +21,9 @@ type Gap struct {
 // CapUnnamed reports whether a recovery holds all nodes at their floors until an operator sets a cap.
 func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
 
-// unheard reports whether the node's agent has not announced itself since a recovery.
+// Unheard reports whether the node's agent has not announced itself since a recovery.
 // No floor is published for it, so its device is left as it is.
-func (n *Node) unheard() bool { return n.Published == 0 }
+func (n *Node) Unheard() bool { return n.Published == 0 }
 
 func (g *Genesis) restore(index uint64) (*State, error) {
 	s, err := Restore(g.Backup)

@@ -148,7 +148,7 @@ func (s *State) dropStrays(name string) {
 
 // asStray returns the record of a node's machine once it has lost the node's lease.
 func (n *Node) asStray() Stray {
-	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: max(n.Reserved, n.Dormant), Assumed: n.unheard()}
+	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: max(n.Reserved, n.Dormant), Assumed: n.Unheard()}
 }
 
 // adoptable returns the place of the stray that becomes the machine of a node that is

@@ -52,9 +52,10 @@ export class CapDialog {
 
   /** Shows the button, and keeps the dialog's figures current. @param {import("./types").Status} status */
   offer(status) {
-    this.#capW = status.cap_w;
+    this.#capW = status.former_w ?? status.cap_w;
+    const now = status.former_w ? `None has been named since the recovery; it was ${exactWatts(status.former_w)}.` : `It is ${exactWatts(status.cap_w)} now.`;
     byId("change-cap").hidden = false;
-    setText(byId("cap-now"), `It is ${exactWatts(status.cap_w)} now. The floors allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`);
+    setText(byId("cap-now"), `${now} The floors allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`);
   }
 
   #open() {
@@ -143,7 +144,8 @@ export class CapDialog {
           return this.#onChange();
         }
         if (progress.replaced_by) {
-          say(`, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`);
+          if (progress.lost) say(", but the roots have lost it in a recovery. Make the change again.");
+          else say(`, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`);
           return this.#onChange();
         }
         say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);

@@ -26,6 +26,9 @@ function usageFacts(usage) {
 /** @param {import("./types").Hardware} h */
 const hardware = (h) => `${watts(h.min_w)} to ${watts(h.max_w)}, ${h.device}`;
 
+/** @param {{address?: string, reserved_w: number}} m */
+const machine = (m) => `${m.address ?? "unknown address"}, ${watts(m.reserved_w)} reserved`;
+
 export class Detail {
   #client;
   #map;
@@ -98,15 +101,17 @@ export class Detail {
     /** @type {import("./types").Node[]} */
     const [node] = await this.#client.call(`/v1/nodes?${new URLSearchParams({ nodes: name })}`);
     const { job } = node;
+    const enclave = node.enclave + (node.moving_to ? `, moving to ${node.moving_to}` : "");
     const facts = {
-      State: { text: node.state, className: ["silent", "departing"].includes(node.state) ? "bad" : "" },
+      State: { text: node.state, className: ["ok", "throttled", "off"].includes(node.state) ? "" : "bad" },
       Draw: wattsOrUnknown(node.draw_w),
       Setting: watts(node.setting_w),
       Want: wattsOrUnknown(node.want_w),
       Floor: watts(node.floor_w),
-      Hardware: userText(hardware(node)),
+      ...(node.device && { Hardware: userText(hardware(node)) }),
       ...(node.reported && { "Its agent says": { text: hardware(node.reported), className: "bad text" } }),
-      Enclave: userText(node.enclave + (node.moving_to ? `, moving to ${node.moving_to}` : ""), () => this.#onSelect(node.enclave, "enclave")),
+      ...(node.unserved && { "Not served": { text: node.unserved.map(machine).join("; "), className: "bad text" } }),
+      Enclave: node.enclave ? userText(enclave, () => this.#onSelect(node.enclave, "enclave")) : "none",
       Job: job ? userText(jobLabel(job, this.#jobs().find((j) => j.id === job)?.name), () => this.#onSelect(job, "job")) : "none announced",
     };
     return { title: `Node ${name}`, notes, facts, marked: { node: name } };

@@ -5,6 +5,9 @@ import { byId, setItems, setRows, setText, shorten, userText } from "./dom.js";
 /** @param {number} part @param {number} whole */
 const percent = (part, whole) => `${whole ? ((100 * part) / whole).toFixed(1) : 0}%`;
 
+/** @param {number} w @param {number} capW */
+const shareOfCap = (w, capW) => (capW ? `${percent(w, capW)} of the cap` : "");
+
 /** @param {string} id @param {string} value @param {string} note @param {string} [className] */
 function figure(id, value, note, className) {
   setText(byId(id), value);
@@ -13,13 +16,15 @@ function figure(id, value, note, className) {
 
 /** @param {import("./types").Status} s */
 export function showStatus(s) {
-  setText(byId("machine"), [counted(s.nodes, "node"), counted(s.enclaves, "enclave"), counted(s.jobs, "job")].join(" · "));
-  figure("cap", exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
-  if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(s.enforced_w), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
+  setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), counted(s.jobs, "job")].join(" · "));
+  figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
+  if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
+  else if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(s.enforced_w), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
+  else if (s.recovering) figure("enforced", exactWatts(s.enforced_w), "on the nodes that are known so far", "bad");
   else figure("enforced", exactWatts(s.enforced_w), "on every node", "good");
-  figure("settings", watts(s.setting_w), `${percent(s.setting_w, s.cap_w)} of the cap`);
+  figure("settings", watts(s.setting_w), shareOfCap(s.setting_w, s.cap_w));
   const measured = s.draw_w - s.unmeasured_w;
-  if (!s.unmeasured_w) figure("draw", watts(measured), `${percent(measured, s.cap_w)} of the cap`);
+  if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCap(measured, s.cap_w));
   else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}`);
   figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} would draw more`);
   const silent = s.nodes - s.answering;

@@ -7,6 +7,7 @@ export interface Entry { revision: number; time: string; actor: string; summary:
 export interface Pending extends Entry { waiting_for: string }
 export interface Status extends Usage {
   time: string; cap_w: number; enforced_w: number; feed_w: number; lowest_w: number; floors_w: number;
+  recovering?: boolean; former_w?: number; off: number;
   enclaves: number; jobs: number; roots: Root[]; managers: { id: number }[]; pending: Pending[]; warnings: { text: string }[];
 }
 export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number; unmeasured_w: number }
@@ -16,11 +17,11 @@ export interface Readings { time: string; min_w: number; max_w: number; enclaves
 export interface Hardware { min_w: number; max_w: number; device: string }
 export interface Node extends Hardware {
   enclave: string; moving_to?: string; job?: string; state: string; floor_w: number; setting_w: number;
-  draw_w: number | null; want_w: number | null; reported?: Hardware;
+  draw_w: number | null; want_w: number | null; reported?: Hardware; unserved?: { address?: string; reserved_w: number }[];
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes"; limits: { count: number; text: string }[] }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
-export interface Progress { enforced: boolean; replaced_by?: number; waiting_for?: string }
+export interface Progress { enforced: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }

@@ -1,0 +1,140 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+// surprises are the machines that are not as operators have said.
+type surprises struct {
+	strays     []state.Stray
+	twins      []twin
+	mismatches []mismatch
+	foundFloor []string // nodes whose devices still have a higher floor than they should
+	unheard    []string // nodes that have not announced themselves since a recovery
+	departing  []string // those nodes that readings have named so far
+}
+
+// mismatch is a node whose agent reports other hardware than is registered.
+type mismatch struct {
+	node                 string
+	registered, reported *datasheet.Sheet
+}
+
+// captureSurprises costs a step for each of them. The enclaves add theirs afterwards.
+func captureSurprises(s *state.State) surprises {
+	found := surprises{strays: s.Strays()}
+	found.twins = captureTwins(s, found.strays)
+	for n := range s.Mismatched() {
+		if n.FoundFloor != 0 {
+			found.foundFloor = append(found.foundFloor, n.Name)
+		}
+		if n.Hardware.Range != n.Sheet.Range || n.Hardware.Timing != n.Sheet.Timing {
+			found.mismatches = append(found.mismatches, mismatch{n.Name, n.Sheet, &n.Hardware.Sheet})
+		}
+	}
+	return found
+}
+
+func (found *surprises) addDeparting(readings root.Readings) {
+	for i, reading := range readings.Nodes {
+		if reading.Departing {
+			found.departing = append(found.departing, readings.Names[i])
+		}
+	}
+}
+
+func (found *surprises) addUnheard(e *state.Enclave, totals wire.Totals) {
+	if int(totals.Answering) == len(e.Members) {
+		return
+	}
+	for _, n := range e.Members {
+		if n.Unheard() {
+			found.unheard = append(found.unheard, n.Name)
+		}
+	}
+}
+
+// strayAdvice has the warning for each kind of stray but twins. Each text takes their floors.
+var strayAdvice = []struct{ code, format string }{
+	{"node_heard_off", "said to be off, but an agent was heard, so %v is reserved. Say `wattlease node on`, or power down and say `wattlease node off` again"},
+	{"node_heard_removed", "removed, but an agent was heard, so %v stays reserved. Power down and say `wattlease node off`, or `wattlease node add` again"},
+	{"node_heard_unknown", "not registered, but an agent with a valid key was heard, so %v is reserved. Say `wattlease node add`, or power down and say `wattlease node off`"},
+	{"node_removed_not_off", "removed, but %v stays reserved until you have powered down and said `wattlease node off`"},
+	{"hardware_refused", "an agent describes hardware that cannot be served, so it gets no lease and %v is reserved. Mend it, then say `wattlease node off --spare`"},
+}
+
+func strayCode(stray state.Stray) string {
+	switch {
+	case stray.Assumed:
+		return "floors_assumed"
+	case stray.Cause == state.StrayTwin:
+		return "node_twins"
+	case stray.Cause == state.StrayRefused:
+		return "hardware_refused"
+	case stray.Cause == state.StrayOff:
+		return "node_heard_off"
+	case stray.Cause == state.StrayUnknown:
+		return "node_heard_unknown"
+	case stray.Heard:
+		return "node_heard_removed"
+	}
+	return "node_removed_not_off"
+}
+
+func (s *Summary) warnOfStrays(w *warnings) {
+	names, floors := map[string][]string{}, map[string]power.Watts{}
+	for _, stray := range s.strays {
+		code := strayCode(stray)
+		names[code] = append(names[code], stray.Node)
+		floors[code] += stray.Floor
+	}
+	w.about(names["node_twins"], "node_twins", "two machines have one name: %s. Only one gets a lease, and %v is reserved for the others. "+
+		"Power those down, then say `wattlease node off --spare`", describeTwins(s.twins), floors["node_twins"])
+	for _, advice := range strayAdvice {
+		w.about(names[advice.code], advice.code, advice.format, floors[advice.code])
+	}
+	w.about(slices.Concat(s.unheard, names["floors_assumed"]), "floors_assumed",
+		"not heard since the recovery, so each counts at its highest setting. Start the agents, or say `wattlease node off` for any that are down")
+}
+
+func (s *Summary) warnOfHardware(w *warnings) {
+	w.about(s.foundFloor, "floor_found", "the devices were found with higher floors than is registered. Those are reserved until the agents have lowered them")
+	if len(s.mismatches) == 0 {
+		return
+	}
+	names := make([]string, len(s.mismatches))
+	for i, m := range s.mismatches {
+		names[i] = m.node
+	}
+	first := slices.MinFunc(s.mismatches, func(a, b mismatch) int { return cmp.Compare(a.node, b.node) })
+	w.about(names, "hardware_mismatch", "the hardware is not as registered: %s reports %v, and is registered as %v. The safer of each figure is used; "+
+		"`wattlease node list` shows both, and `wattlease node set` corrects the record", first.node, describeSheet(*first.reported).Describe(), describeSheet(*first.registered).Describe())
+}
+
+func (s *Summary) warnOfDepartures(w *warnings, status api.Status) {
+	if status.Departing == 0 {
+		return
+	}
+	effect := "their agents' logs say why"
+	if s.Excess > 0 {
+		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
+	}
+	if len(s.departing) == 0 {
+		w.add("devices_departing", "%s not follow what was granted, and %s", text.Count(status.Departing, "device does", "devices do"), effect)
+	}
+	w.about(s.departing, "devices_departing", "the devices do not follow what was granted, and %s", effect)
+}
+
+func describeSheet(sheet datasheet.Sheet) api.Hardware {
+	return api.Hardware{MinW: int64(sheet.Min), MaxW: int64(sheet.Max), Device: datasheet.Spec(sheet.Device).String()}
+}

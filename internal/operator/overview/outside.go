@@ -1,0 +1,96 @@
+package overview
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+// outsider is a name that is in no enclave: a node that is off, or a machine whose floor
+// is reserved though it is not registered.
+type outsider struct {
+	state string // api.NodeOff, api.NodeRemoved or api.NodeUnknown
+	home  string // the enclave that a node which is off returns to
+}
+
+// captureOff costs a step for each node that is off.
+func captureOff(s *state.State) []member {
+	off := make([]member, 0, s.OffCount())
+	for n := range s.OffNodes() {
+		off = append(off, member{name: n.Name, floor: n.Floor, registered: n.Sheet, outsider: &outsider{api.NodeOff, n.Home}})
+	}
+	return off
+}
+
+// placeStrays gives the floor of each machine that has no lease to the entry of its name.
+func (d *Detail) placeStrays() {
+	d.outside = make(map[string]*member, len(d.off)+len(d.strays))
+	for i := range d.off {
+		d.outside[d.off[i].name] = &d.off[i]
+	}
+	for _, stray := range d.strays {
+		m := d.entryOf(stray.Node)
+		if m == nil {
+			m = &member{name: stray.Node, floor: stray.Floor, outsider: &outsider{state: api.NodeUnknown}}
+			d.outside[stray.Node] = m
+		}
+		if stray.Cause == state.StrayRemoved {
+			m.outsider.state = api.NodeRemoved
+		}
+		if m.outsider != nil {
+			m.Setting += stray.Floor
+		}
+		m.strays = append(m.strays, stray)
+	}
+}
+
+// entryOf returns the node or the outsider with that name, or nil.
+func (d *Detail) entryOf(name string) *member { return cmp.Or(d.node(name), d.outside[name]) }
+
+func floorsOf(strays []state.Stray) (sum power.Watts) {
+	for _, stray := range strays {
+		sum += stray.Floor
+	}
+	return sum
+}
+
+func addressOf(addr netip.AddrPort) string {
+	if !addr.IsValid() {
+		return ""
+	}
+	return addr.String()
+}
+
+// twin is a second machine under a node's name.
+type twin struct {
+	node          string
+	served, other netip.AddrPort
+}
+
+func captureTwins(s *state.State, strays []state.Stray) (twins []twin) {
+	for _, stray := range strays {
+		if stray.Cause == state.StrayTwin && !stray.Assumed {
+			twins = append(twins, twin{stray.Node, s.Node(stray.Node).Addr, stray.Addr})
+		}
+	}
+	return twins
+}
+
+// describeTwins gives the addresses of the first few.
+func describeTwins(twins []twin) string {
+	const shown = 3
+	twins = slices.SortedFunc(slices.Values(twins), func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
+	var pairs []string
+	for _, t := range twins[:min(shown, len(twins))] {
+		pairs = append(pairs, t.node+" is served at "+cmp.Or(addressOf(t.served), "no address yet")+" and also runs at "+cmp.Or(addressOf(t.other), "an unknown address"))
+	}
+	if len(twins) > shown {
+		pairs = append(pairs, "`wattlease node list --json` has the other addresses")
+	}
+	return strings.Join(pairs, "; ")
+}

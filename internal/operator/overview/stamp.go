@@ -1,0 +1,67 @@
+package overview
+
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+// Stamp holds the saved state's single values and what never changes in place.
+type Stamp struct {
+	state.Machine
+	Floors, Lowest, Held power.Watts
+	Excess               power.Watts // what devices draw above their grants; only a Summary has it
+	Noticed              uint64
+	NodeCount            int
+	Accounts             []state.Account
+
+	capUnnamed       bool
+	history, denials []*state.Change
+	awaited          []state.Pending // whose Nodes must not be read
+	gaps             []state.Gap
+}
+
+// CaptureStamp costs a step for each enclave and each pending change.
+func CaptureStamp(s *state.State) Stamp {
+	return Stamp{
+		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
+		Noticed: s.Noticed(), NodeCount: s.NodeCount(), Accounts: s.Accounts, capUnnamed: s.CapUnnamed(),
+		history: s.History, denials: s.Denials, awaited: slices.Clone(s.Pending), gaps: s.Gaps,
+	}
+}
+
+// Covers reports whether s shows every operator's change that other does, and
+// every change that other shows as enforced.
+func (s Stamp) Covers(other Stamp) bool {
+	return s.Revision >= other.Revision || s.lastRequest() == other.lastRequest() && len(s.awaited) == len(other.awaited)
+}
+
+// lastRequest differs from Changed in that it counts jobs that were announced by hand.
+func (s Stamp) lastRequest() uint64 {
+	if len(s.history) == 0 {
+		return s.Changed
+	}
+	return max(s.Changed, s.history[len(s.history)-1].Result.Revision)
+}
+
+// Progress says what has become of the change saved at a revision, but not what it waits for.
+func (s Stamp) Progress(revision uint64) api.Progress {
+	known := state.State{Machine: s.Machine, History: s.history, Pending: s.awaited, Gaps: s.gaps}
+	outcome := known.Outcome(revision)
+	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost}
+}
+
+// DescribeCap takes the enforced cap from the ledger, which bounds every setting
+// of a device that obeys, and adds what the others are seen to draw beyond that.
+func (s Stamp) DescribeCap() api.Cap {
+	c := api.Cap{
+		CapW: int64(s.Cap), EnforcedW: int64(max(s.Cap, s.Floors+s.Held+s.Excess)), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
+		Revision: s.Changed, Recovering: s.Recovering,
+	}
+	if s.capUnnamed {
+		c.FormerW = int64(s.FormerCap)
+	}
+	return c
+}
