@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -58,7 +59,10 @@ func TestFullDisksAreNamedAndTheLeaderIsNotReady(t *testing.T) {
 	web := &http.Client{Transport: client.NewTransport(must(must(cluster.Load(s.dir)).CA()))}
 	defer web.CloseIdleConnections()
 	ready := func() bool {
-		response := must(web.Get("https://" + s.addrs[leader] + "/readyz"))
+		response, err := web.Get("https://" + s.addrs[leader] + "/readyz")
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusOK
 	}
@@ -92,4 +96,34 @@ func TestJobListShowsAnEnforcedLowering(t *testing.T) {
 			t.Errorf("under an enforced cap of %d W, the job is listed with %d W", limit, job.SettingW)
 		}
 	}
+}
+
+func TestALoweringThatWasReplacedIsNotCalledEnforced(t *testing.T) {
+	s := startRunningSite(t, "--device", "settle=2s")
+	s.few.signal(syscall.SIGSTOP) // the lowering must wait for their leases to run out and settle
+	defer s.few.signal(syscall.SIGCONT)
+	lowering := s.start("cap", "set", "120kW")
+	revision := lowering.await(`saved at revision (\d+)`)[1]
+	raise := ask[api.Progress](s.site, "cap", "set", "200kW")
+	if out := lowering.finish(7); strings.Contains(out, "enforced") || !strings.Contains(out, fmt.Sprint("replaced by revision ", raise.Revision)) {
+		t.Errorf("the lowering printed:\n%s", out)
+	}
+	s.run(0, words("history"), revision+` .* replaced +set the cap to 120kW`, `saved +set the cap to 200kW`)
+}
+
+func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
+	s := startRunningSite(t)
+	start(t, "device", "hold", fewNodes, "3.1kW", "--devices", s.fewDevices).finish(0)
+	s.awaitWarning("devices_departing", fewNodes)
+	s.awaitStatus("status shows what the devices draw", func(status api.Status) bool {
+		devices := int64(sumOfSettings(s.mostDevices, s.fewDevices)) // every node draws all of its setting
+		return max(status.DrawW-devices, devices-status.DrawW) < devices/200 && status.EnforcedW >= devices
+	})
+	s.run(0, words("status"), "NOT in force")
+	s.run(0, words("node", "list", "--state", "departing"), `n81 +e001 +departing +1.2kW +\S+ +3.1kW`)
+	s.run(0, words("why", "n81"), "does not follow its grants")
+
+	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
+	s.awaitNoWarning()
+	s.run(0, words("status"), "200kW, enforced")
 }
