@@ -94,17 +94,19 @@ func TestEmptyReplicaFollowsNoDeposedLeader(t *testing.T) {
 	w.settle()
 }
 
-// X acknowledges a change and returns empty. D reports to X, and only then gets
+// X acknowledges a change and returns with an old disk. D reports to X, and only then gets
 // the change, which the leader commits before it loses its own disk. D's report
 // is older than the leader's new run, so X must not go by it.
 func TestReportsMustNameTheSameRuns(t *testing.T) {
 	w := newCluster(t, 1, 5)
+	w.dropMarks()
 	leader, others := w.roles()
 	x, d := others[0], others[1]
+	old := x.stored
 	w.route = only(func(m consensus.Message) bool { return among(m, leader, x) })
 	w.run(80 * ms)
 	w.route = only(func(m consensus.Message) bool { return is(m, "hello") && among(m, others...) })
-	x.restartWith(consensus.Stored{})
+	x.restartWith(old)
 	w.run(5 * ms)
 	w.route = only(func(m consensus.Message) bool { return among(m, leader, d) })
 	newest := w.newest
@@ -115,6 +117,55 @@ func TestReportsMustNameTheSameRuns(t *testing.T) {
 	w.expectNoCommit(2 * time.Second)
 	w.route = healthy
 	w.settle()
+}
+
+// Reports that were made for an earlier run of B arrive again, after B has lost a later change.
+func TestReportsMustNameThisRun(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	w.dropMarks()
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	reports := []consensus.Message{w.overhearHello(a, b), w.overhearHello(c, b)}
+	old := b.stored
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.progress(time.Second)
+	w.progress(time.Second)
+
+	a.crash()
+	b.restartWith(old)
+	for _, m := range reports {
+		w.deliver(m)
+	}
+	w.route = healthy
+	w.expectNoCommit(3 * time.Second)
+}
+
+// A's disk has stalled. B acknowledges a change and returns with an old disk. C reports to B,
+// and only then gets the change, which A commits. So A's report alone can tell B of it.
+func TestReportsCountWhatIsCommittedButNotSaved(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	w.idle = true
+	w.run(200 * ms)
+	old, newest := b.stored, w.newest
+	a.stalledUntil, w.idle = w.now.Add(time.Hour), false
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.run(80 * ms)
+
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") && among(m, b, c) })
+	b.restartWith(old)
+	w.run(5 * ms)
+	w.route = only(func(m consensus.Message) bool { return among(m, a, c) })
+	w.await("commit", 200*ms, func() bool { return w.newest > newest })
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") && among(m, a, b) })
+	w.await("admission", 200*ms, func() bool { return b.phase() != consensus.Recovering })
+
+	c.crash()
+	a.run, a.stalledUntil = nil, 0
+	a.start()
+	w.route = healthy
+	w.expectNoCommit(3 * time.Second)
 }
 
 // Both followers take their bar from entries that only the leader holds, and
@@ -229,14 +280,7 @@ func TestAdmissionIsForOneRun(t *testing.T) {
 	b.restart()
 	w.settle()
 	oldDisk := b.stored
-	var admission consensus.Message
-	w.route = only(func(m consensus.Message) bool {
-		if is(m, "hello") && m.From == a.config.ID && m.To == b.config.ID {
-			admission = m
-		}
-		return true
-	})
-	w.run(300 * ms)
+	admission := w.overhearHello(a, b)
 	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
 	w.progress(time.Second)
 	a.crash()

@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,25 +66,26 @@ func TestMarkMovesBeforeARunPromisesAnything(t *testing.T) {
 	a, others := w.roles()
 	b, c := others[0], others[1]
 	c.crash()
-	w.run(time.Second)
+	hello := w.overhearHello(a, b)
 	w.await("an entry on its way to the disk", time.Second, func() bool { return b.run.write != nil && len(b.run.write.Entries) > 0 })
 	w.idle = true
 	old, newest := b.stored, w.newest
 	b.stored, b.run = b.stored.After(*b.run.write), nil
 
-	// The leader stands still until B has admitted itself, and so appends nothing for B's
-	// sake. It then hears only B's first hello and its answers.
-	a.pausedUntil = w.now.Add(350 * ms)
-	var promised bool
-	w.route = only(func(m consensus.Message) bool {
-		promised = promised || m.From == b.config.ID && is(m, "MsgAppResp") && b.mark == old.Stamps.Latest
-		return true
-	})
+	// The leader stands still until B has admitted itself. Of its appends, only one with the
+	// entry that B has already gets through.
+	a.pausedUntil = w.now.Add(400 * ms)
+	repeat := fmt.Sprintf("index %d+1", b.savedIndex()-1)
+	w.route = only(func(m consensus.Message) bool { return !is(m, "MsgApp") || strings.HasSuffix(m.String(), repeat) })
 	b.start()
-	w.await("the entry's commit", 2*time.Second, func() bool { return w.newest > newest })
-	if promised {
-		w.failf("B answered an append while its mark still vouched for the old copy")
-	}
+	w.deliver(hello)
+	w.await("the entry's commit", time.Second, func() bool { return w.newest > newest })
+
+	a.crash()
+	b.restartWith(old)
+	c.start()
+	w.route, w.idle = healthy, false
+	w.expectNoCommit(3 * time.Second)
 }
 
 // An image of the whole machine brings back the mark too. Others that are working still

@@ -45,6 +45,18 @@ func (w *world) expectNoCommit(d time.Duration) {
 	}
 }
 
+// overhearHello runs a healthy network for a while, and returns the last hello between two hosts.
+func (w *world) overhearHello(from, to *host) (hello consensus.Message) {
+	w.route = only(func(m consensus.Message) bool {
+		if is(m, "hello") && m.From == from.config.ID && m.To == to.config.ID {
+			hello = m
+		}
+		return true
+	})
+	w.run(300 * ms)
+	return hello
+}
+
 func (w *world) expectWaiting(h *host, text string) {
 	w.t.Helper()
 	if waiting := h.run.Status().Waiting; !strings.Contains(waiting, text) {

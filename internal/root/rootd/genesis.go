@@ -43,7 +43,7 @@ func (s *Server) genesis() state.Genesis {
 
 // lossEntry has the state go on from an accepted loss as it would from a backup.
 func (c Config) lossEntry(namedCap uint64) []byte {
-	g := state.Genesis{Epoch: newEpoch(), Cap: power.Watts(namedCap), Feed: c.Cluster.Feed}
+	g := state.Genesis{Epoch: newEpoch(), Recover: true, Cap: power.Watts(namedCap), Feed: c.Cluster.Feed}
 	return state.Command{Genesis: &g}.Encode()
 }
 

@@ -18,7 +18,7 @@ var faults = []fault{
 	(*storm).partition, (*storm).isolateNode, (*storm).spoilKind, (*storm).spoilKind, (*storm).degrade,
 	(*storm).deposeManager, (*storm).deposeManager, (*storm).deposeLeader, (*storm).restartAgent,
 	(*storm).spoilDevice, (*storm).spoilSensor, (*storm).stallDisk, (*storm).loseDisk, (*storm).blackout,
-	(*storm).backUpOrRestore, (*storm).loseCuts, (*storm).echo, (*storm).misleadManagers,
+	(*storm).backUpOrRestore, (*storm).loseMostDisks, (*storm).loseCuts, (*storm).echo, (*storm).misleadManagers,
 	(*storm).replaceMachine, (*storm).maintain, (*storm).misinform, (*storm).plugIn,
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
@@ -16,6 +17,12 @@ type committedLog struct {
 	state   *state.State
 	leader  int    // index of the root that took office last
 	spell   uint64 // the index that it was given then
+
+	// After most disks are lost, nothing is known of the log until the entry that accepts that.
+	awaitsLoss   bool
+	capAfterLoss power.Watts
+	lostEpoch    uint64 // the surviving log may hold earlier such entries
+	first        uint64 // the index of that entry
 }
 
 type entry struct {
@@ -39,6 +46,9 @@ func (m watchedMachine) Apply(index uint64, data []byte) {
 func (m watchedMachine) Lead(index uint64) {
 	w := m.r.w
 	w.note("%s leads from index %d", m.r, index)
+	if w.log.awaitsLoss {
+		w.fail("cap_change", "%s leads although most disks are lost, and has not started a new epoch", m.r)
+	}
 	if index > w.log.spell {
 		w.log.leader, w.log.spell = m.r.id-1, index
 	}
@@ -54,6 +64,9 @@ func (m watchedMachine) Follow() {
 // same of the others.
 func (w *world) commit(r *rootProcess, index uint64, data []byte) {
 	l := &w.log
+	if index < l.first {
+		return
+	}
 	i, found := slices.BinarySearchFunc(l.entries, index, func(e entry, index uint64) int { return cmp.Compare(e.index, index) })
 	if i < len(l.entries) {
 		if !found || !bytes.Equal(l.entries[i].data, data) {
@@ -64,6 +77,11 @@ func (w *world) commit(r *rootProcess, index uint64, data []byte) {
 	command, err := state.DecodeCommand(data)
 	if err != nil {
 		w.fail("cap_change", "entry %d: %v", index, err)
+	}
+	if g := command.Genesis; g != nil && g.Recover && g.Epoch > l.lostEpoch {
+		w.goOnFrom(r, index)
+	} else if l.awaitsLoss {
+		return
 	}
 	l.entries = append(l.entries, entry{index, data})
 	result := l.state.Apply(index, command)

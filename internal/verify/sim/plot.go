@@ -90,7 +90,7 @@ var themes = []theme{
 		[]act{(*storm).setFloor, (*storm).setRange, (*storm).addOrRemove, (*storm).lowerCap, (*storm).move},
 	},
 	{ // backups that have missed changes
-		[]fault{(*storm).backUpOrRestore, (*storm).backUpOrRestore, (*storm).maintain, (*storm).plugIn, (*storm).isolateNode},
+		[]fault{(*storm).backUpOrRestore, (*storm).backUpOrRestore, (*storm).loseMostDisks, (*storm).maintain, (*storm).plugIn, (*storm).isolateNode},
 		[]act{(*storm).setFloor, (*storm).flipFloor, (*storm).addOrRemove, (*storm).lowerCap, (*storm).anyCap, (*storm).setFeed},
 	},
 }

@@ -23,12 +23,17 @@ func (s *storm) backUpOrRestore(n *node) {
 // Every change since the backup is lost. The operator names a cap, or 0 for none.
 func (s *storm) restore(backup []byte, limit power.Watts) {
 	s.note("the backup is restored with a cap of %d W", limit)
-	s.rearranged = true
 	s.genesis.Backup, s.genesis.Cap = backup, limit
 	s.genesis.Epoch++
 	if s.genesis.Check() != nil { // the backup's feed is lower
 		s.genesis.Cap = 0
 	}
+	s.wipeRoots()
+}
+
+// wipeRoots restarts every root on an empty disk. Clients give up what they have asked.
+func (s *storm) wipeRoots() {
+	s.rearranged = true
 	s.log.reset()
 	for _, r := range s.roots {
 		s.takeDown(r.self(), s.span(0, 100*time.Millisecond))

@@ -49,6 +49,7 @@ func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
 		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
+		Acceptance: w.acceptance(), LossEntry: w.lossEntry,
 		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/state"
+)
+
+// loseMostDisks later leaves the roots with one disk, which has missed all that happens from now on.
+func (s *storm) loseMostDisks(*node) {
+	survivor := pick(s.world, s.roots...)
+	if !survivor.repaired() || !survivor.root.State().Created() {
+		return
+	}
+	disk, mark, epoch := survivor.disk, survivor.mark, s.genesis.Epoch
+	s.soon(s.duration(), func() {
+		if s.genesis.Epoch == epoch && !s.log.awaitsLoss {
+			s.acceptLoss(survivor, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
+			survivor.disk, survivor.mark, survivor.diskLost = disk, mark, false
+		}
+	})
+}
+
+// acceptLoss restarts the roots on empty disks, with the operator's word and a cap, or 0 for none.
+func (s *storm) acceptLoss(survivor *rootProcess, limit power.Watts) {
+	s.note("only %s keeps a disk, and the loss is accepted with a cap of %d W", survivor, limit)
+	s.wipeRoots()
+	s.log.awaitsLoss, s.log.capAfterLoss, s.log.lostEpoch = true, limit, s.genesis.Epoch
+	for _, r := range s.roots {
+		r.diskLost = true
+	}
+	s.emptyForeignDisks()
+}
+
+// emptyForeignDisks does as the roots tell an operator to, if one of them was killed just as
+// the others went on. It looks again every second until all have caught up.
+func (s *storm) emptyForeignDisks() {
+	s.after(time.Second, func() {
+		newest := slices.MaxFunc(s.roots, func(a, b *rootProcess) int { return cmp.Compare(a.disk.Term, b.disk.Term) })
+		for _, r := range s.roots {
+			if !slices.Contains([]uint64{0, newest.disk.Lineage}, r.disk.Lineage) && newest.disk.Lineage != 0 {
+				restart := r.down()
+				r.disk, r.diskLost = consensus.Stored{}, true
+				restart()
+			}
+		}
+		if slices.ContainsFunc(s.roots, func(r *rootProcess) bool { return !r.caughtUp() }) {
+			s.emptyForeignDisks()
+		}
+	})
+}
+
+func (w *world) acceptance() consensus.Acceptance {
+	return consensus.Acceptance{Given: w.log.awaitsLoss, Terms: uint64(w.log.capAfterLoss)}
+}
+
+func (w *world) lossEntry(namedCap uint64) []byte {
+	w.genesis.Epoch++
+	return state.Command{Genesis: &state.Genesis{Epoch: w.genesis.Epoch, Recover: true, Cap: power.Watts(namedCap)}}.Encode()
+}
+
+// goOnFrom has the committed log begin again at an accepted loss, from the state of the first
+// root that applies it.
+func (w *world) goOnFrom(r *rootProcess, index uint64) {
+	kept, err := state.Restore(r.root.State().Snapshot()())
+	if err != nil {
+		panic(err) // the snapshot is the simulator's own
+	}
+	w.log.state, w.log.first, w.log.entries, w.log.awaitsLoss = kept, index, nil, false
+}
