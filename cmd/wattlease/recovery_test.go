@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/config/cluster"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+func (s *runningSite) killRoots(indexes ...int) {
+	for _, i := range indexes {
+		s.roots[i].signal(syscall.SIGKILL)
+		s.roots[i].finish(-1)
+	}
+}
+
+func (s *runningSite) disk(i int) string { return filepath.Join(s.disks, fmt.Sprint(i+1)) }
+
+// loseRoots kills roots, and empties their disks.
+func (s *runningSite) loseRoots(indexes ...int) {
+	s.killRoots(indexes...)
+	for _, i := range indexes {
+		must(0, os.RemoveAll(s.disk(i)))
+	}
+}
+
+func (s *runningSite) progress(revision uint64) api.Progress {
+	config := must(cluster.Load(s.dir))
+	token := strings.TrimSpace(string(must(os.ReadFile(config.AdminTokenFile()))))
+	c := must(client.New(client.Config{Roots: config.Roots, CA: must(config.CA()), Token: token}))
+	defer c.Close()
+	return must(c.Progress(s.t.Context(), revision, 0))
+}
+
+func (s *runningSite) backUp() (file string) {
+	file = filepath.Join(s.t.TempDir(), "backup")
+	s.run(0, words("backup", file))
+	return file
+}
+
+func (s *runningSite) restore(file string, flags ...string) {
+	s.loseRoots(0, 1, 2)
+	for i := range s.roots {
+		s.roots[i] = s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
+	}
+}
+
+func TestTwoRootsGoOnAfterOneIsRestartedWithTheThirdDead(t *testing.T) {
+	s := startRunningSite(t)
+	s.leader()
+	s.killRoots(2)
+	s.run(0, words("cap", "set", "150kW"))
+	s.guard(150*power.Kilowatt, s.mostDevices, s.fewDevices)
+	for _, restarted := range [][]int{{0}, {0, 1}} {
+		s.killRoots(restarted...)
+		for _, i := range restarted {
+			s.roots[i] = s.startRoot(i)
+		}
+		s.run(0, words("cap", "--timeout", "1m"), "150kW")
+	}
+	s.run(0, words("cap", "set", "140kW"))
+	s.awaitTaken(140*power.Kilowatt, s.mostDevices, s.fewDevices)
+}
+
+func TestRestoringABackupFromBeforeALoweringRaisesNothing(t *testing.T) {
+	const lowered, floors = 150 * power.Kilowatt, 96 * 1200
+	s := startRunningSite(t)
+	file := s.backUp()
+	s.run(0, words("cap", "set", lowered.String()))
+	s.guard(lowered, s.mostDevices, s.fewDevices)
+
+	s.restore(file)
+	s.awaitStatus("the recovery waits only for a cap", func(status api.Status) bool {
+		warns := func(code string) bool {
+			return slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == code })
+		}
+		return status.Answering == 96 && warns("cap_unnamed") && !warns("hold_off")
+	})
+	if sum := sumOfSettings(s.mostDevices, s.fewDevices); sum != floors {
+		t.Errorf("with no cap named, the devices are set to %v", sum)
+	}
+	s.run(0, words("cap", "set", lowered.String()))
+	s.awaitTaken(lowered, s.mostDevices, s.fewDevices)
+}
+
+func TestRestoringABackupFromBeforeAnAdditionCountsTheNewNodes(t *testing.T) {
+	const added = "n[101-132]"
+	s, devices := startRunningSite(t), t.TempDir()
+	file := s.backUp()
+	s.run(0, words("node", "add", added, "--no-wait"))
+	s.run(0, words("node-key", added))
+	s.startAgents(added, devices)
+	s.awaitStatus("the new nodes answer", func(status api.Status) bool { return status.Answering == 128 })
+	s.guard(siteCap, s.mostDevices, s.fewDevices, devices)
+
+	s.restore(file, "--cap", siteCap.String())
+	eventually(t, "the new nodes' leases have ended", func() bool { return sumOfSettings(devices) == 32*1200 })
+	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices, devices)
+}
+
+// The few have floors that the surviving root has never heard of, and their agents stand still.
+func TestAcceptingTheLossOfAFloorRaiseStartsANewEpoch(t *testing.T) {
+	s := startRunningSite(t)
+	s.leader()
+	s.killRoots(2)
+	raise := ask[api.Progress](s.site, "floor", "set", fewNodes, "3.1kW")
+	s.guard(siteCap, s.mostDevices, s.fewDevices)
+	s.few.signal(syscall.SIGSTOP)
+	defer s.few.signal(syscall.SIGCONT)
+
+	s.loseRoots(0, 1)
+	s.roots = []*program{s.startRoot(0, "--accept-loss", "--cap", siteCap.String()), s.startRoot(1), s.startRoot(2)}
+	eventually(t, "the others' leases have ended", func() bool { return sumOfSettings(s.mostDevices) == 80*1200 })
+	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices)
+	if lost := s.progress(raise.Revision); lost.Enforced {
+		t.Errorf("the lost change is shown as %+v", lost)
+	}
+
+	s.few.signal(syscall.SIGCONT)
+	s.awaitStatus("every node follows the new epoch", func(status api.Status) bool { return status.Answering == 96 && len(status.Pending) == 0 })
+	s.run(0, words("cap", "set", "150kW"))
+	s.awaitTaken(150*power.Kilowatt, s.mostDevices, s.fewDevices)
+}
