@@ -18,6 +18,20 @@ Parsing and sorting were expected to be the cost. They were not the largest: on 
 all the sweeps 3.2 s, and the scores 14.1 s. Working out demand only when it changes, and not at every write, brought the scores
 to 9.4 s (3c30458; the table is from before). All rows are held in memory at 32 bytes each, which is what will break first.
 
+## Bounds
+
+A slow node goes on drawing a setting that has fallen, so the cap is a promise about each node's highest setting of the last `settle`.
+The hardware could have written its bound into the record, but then the judge would believe the model that it is there to check, and
+outside programs' records have only settings. So bounds are worked out from the rows, with a queue of fallen settings for each node,
+and go through the same sweep. A test compares that with looking at every microsecond of random records, and others hold a raise exactly
+at, and 1 µs before, the end of a cut's or a lapse's settling.
+
+Owed watts are sampled every 100 ms, and a look-back such as `inband`'s 1.32 s is rounded down to whole samples. A shorter look-back can
+only find more owed, so the rounding is against the controller.
+
+`audit --watch` has no rows, and at one look a second it could not work out a bound that lasts 100 ms. There the device says what its
+bound is and for how long that is sure to hold, and the watch counts it only if that outlasts both of its passes over the devices.
+
 ## Linearizability: three tries
 
 | search | two refusals that each fit alone, but not in their order | 1,001 requests from 40 operators, one wrongly refused |

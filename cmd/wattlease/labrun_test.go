@@ -202,6 +202,7 @@ machine:
 jobs: [{id: busy, nodes: "n[0001-0128]", power: 3kW}]
 events:
   - {at: 1s, do: set_cap, cap: 200kW, expect: ok}
+  - {at: 1s, do: set_cap, cap: 200001, expect: refused}
   - {at: 1s, do: set_floor, nodes: n0128, floor: 400W, expect: ok}
   - {at: 1s, do: set_floor, nodes: n0127, floor: 1.2kW, expect: refused}`)).finish(0)
 	r := must(record.Read(out))
