@@ -85,13 +85,14 @@ func (s *State) askFloor(n *Node) {
 // reserveFloors does so later.
 func (s *State) pursueFloor(n *Node) {
 	s.reserve(n, n.Reserved)
-	// A reserve is room under the cap only while the floors fit. After a restore it is a
-	// guess, and a backup's floor that went out under it could undo a lost lowering.
-	roomIsKnown := s.needed <= s.Cap && !s.Recovering
-	if target := n.TargetFloor(); target <= n.Published || target <= n.Reserved && roomIsKnown {
+	if target := n.TargetFloor(); target <= n.Published || target <= n.Reserved && s.roomIsKnown() {
 		s.publishFloor(n, target)
 	}
 }
+
+// roomIsKnown reports whether a reserve is also room under the cap. After a restore it is
+// a guess, and a backup's floor that went out under it could undo a lost lowering.
+func (s *State) roomIsKnown() bool { return s.needed <= s.Cap && !s.Recovering }
 
 // reserveFloors finishes raises once their headroom has been reclaimed.
 func (s *State) reserveFloors() {

@@ -67,7 +67,7 @@ func (s *State) depart(n *Node) {
 	delete(s.nodes, n.Name)
 	delete(s.doubted, n.Name)
 	if n.Home != "" {
-		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: stray.Floor}
+		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant)}
 	}
 	if !n.Down && stray.Floor > 0 { // nobody has said that it is powered down
 		s.addStray(stray)

@@ -21,8 +21,8 @@ type Gap struct {
 // CapUnnamed reports whether a recovery holds all nodes at their floors until an operator sets a cap.
 func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
 
-// Unheard reports whether the node's agent has not announced itself since a recovery.
-// No floor is published for it, so its device is left as it is.
+// Unheard reports whether the node's agent has yet to say what floor it has, as after a
+// recovery. No floor is published for it, so its device is left as it is.
 func (n *Node) Unheard() bool { return n.Published == 0 }
 
 func (g *Genesis) restore(index uint64) (*State, error) {

@@ -148,7 +148,7 @@ func (s *State) dropStrays(name string) {
 
 // asStray returns the record of a node's machine once it has lost the node's lease.
 func (n *Node) asStray() Stray {
-	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: max(n.Reserved, n.Dormant), Assumed: n.Unheard()}
+	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Assumed: n.Unheard()}
 }
 
 // adoptable returns the place of the stray that becomes the machine of a node that is
@@ -171,7 +171,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 		n.Dormant = 0
 	}
 	n.Published = min(n.TargetFloor(), stray.Floor)
-	if stray.Assumed {
+	if stray.Assumed || !s.roomIsKnown() { // its reserve may be more than it has, so its next announcement must say
 		n.Published = 0
 	}
 	s.reserve(n, stray.Floor)

@@ -59,7 +59,7 @@ func (n *node) is(stray state.Stray) bool {
 func (c *checker) checkBelieved(u *state.Update) {
 	for _, a := range u.Announcements() {
 		p := c.processAt(a.Addr)
-		if p == nil {
+		if p == nil || p.name != a.Node {
 			continue
 		}
 		n := c.watched(p)
@@ -79,7 +79,7 @@ func (c *checker) saved(r *state.Request) {
 	names, _ := hostlist.Expand(r.Nodes) // the state has accepted it
 	for i := range c.nodes {
 		n := &c.nodes[i]
-		if !slices.Contains(names, n.name) {
+		if !slices.Contains(names, n.name) || n.unpowered {
 			continue
 		}
 		switch _, own := n.reserve(c.state); r.Kind {
