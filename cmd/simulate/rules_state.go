@@ -52,5 +52,6 @@ var stateRules = []rule{
 	{"a recovery leases nothing until it has listened", "root/state/cap.go", "if s.Recovering {", "if false {"},
 	{"a recovery listens for longer than agents are silent", "root/recovery.go", "c.looks < quietSeconds", "c.looks < 1"},
 	{"a recovery listens anew after each machine that it finds", "root/recovery.go", "*c = census{found: s.LastFound, looked: now}", "c.found = s.LastFound"},
+	{"a recovery does not end in the entry that finds a machine", "root/state/update.go", " && u.Quiet == s.LastFound", ""},
 	{"a lost revision is never used again", "root/state/recovery.go", "(epoch-s.Epoch)*revisionsPerSecond", "0"},
 }

@@ -143,7 +143,7 @@ func (s *State) hear(a *Announcement) {
 // describe takes in the word of the node's own machine.
 func (s *State) describe(n *Node, a *Announcement) {
 	floor := a.draws()
-	if i := s.findStray(a); i >= 0 && n.Hardware == nil {
+	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
 		floor = s.dropStray(a.Node, i).floorWith(floor)
 	}
 	hardware := a.Hardware

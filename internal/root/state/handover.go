@@ -28,10 +28,14 @@ func (s *State) handOver(n *Node, successor Stray) {
 // finishHandover is called once the node has been released.
 func (s *State) finishHandover(n *Node) {
 	former, next := n.asStray(), *n.Successor
-	if i := s.strayWithID(n.Name, next.Hardware.ID); i >= 0 {
+	n.Successor = nil
+	// Its record as a stray is the newer, and has followed it through any reboot.
+	if i := s.findStray(n.Name, next.Hardware.ID, next.Addr); i >= 0 && s.strays[n.Name][i].Hardware != nil {
+		if s.strays[n.Name][i].Cause == StrayRefused {
+			return
+		}
 		next = s.dropStray(n.Name, i)
 	}
-	n.Successor = nil
 	s.adopt(n, next)
 	s.awaitConfirmation(n)
 	if former.Addr != next.Addr {

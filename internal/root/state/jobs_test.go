@@ -86,14 +86,14 @@ func TestAnOperatorsPriorityLastsUntilTheJobEnds(t *testing.T) {
 
 func TestEntriesOfFormat1TakeNodesAsTheyDid(t *testing.T) {
 	a := newAsked(t)
-	apply := func(r Request) { a.Apply(a.Revision+1, must(DecodeCommand(encode(Command{Request: &r})))) }
+	apply := func(r Request) { a.Apply(a.Revision-a.Base+1, must(DecodeCommand(encode(Command{Request: &r})))) }
 	apply(Request{Kind: StartJob, Name: "last", Nodes: "n001", Priority: power.High})
 	apply(Request{Kind: StartJob, Name: "next", Nodes: "n001"})
 	a.wantJobs(map[string]string{"next": "n001"})
 	apply(Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "first", Nodes: "n001"}, {Name: "next", Nodes: "n001"}}})
 	a.wantJobs(map[string]string{"next": "n001"})
 
-	a.Apply(a.Revision+1, must(DecodeCommand(Command{Request: &Request{Kind: StartJob, Name: "new", Nodes: "n001"}}.Encode())))
+	a.Apply(a.Revision-a.Base+1, must(DecodeCommand(Command{Request: &Request{Kind: StartJob, Name: "new", Nodes: "n001"}}.Encode())))
 	a.wantJobs(map[string]string{"next": "", "new": "n001"})
 }
 

@@ -12,7 +12,7 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-func (a asked) tell(u Update) { a.Apply(a.Revision+1, Command{Update: &u}) }
+func (a asked) tell(u Update) { a.Apply(a.Revision-a.Base+1, Command{Update: &u}) }
 
 func (a asked) step(s wire.Step) {
 	a.tell(Update{Progress: []Progress{{Fence: a.Enclave(a.Node(s.Node).Enclave).Fence, Step: s}}})

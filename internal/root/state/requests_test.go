@@ -35,7 +35,7 @@ func address(host byte) netip.AddrPort {
 // ask applies a request, and wants that refusal, or none if the code is empty.
 func (a asked) ask(r Request, want Code) uint64 {
 	a.t.Helper()
-	result := a.Apply(a.Revision+1, Command{Request: &r})
+	result := a.Apply(a.Revision-a.Base+1, Command{Request: &r})
 	var got Code
 	if result.Refusal != nil {
 		got = result.Refusal.Code

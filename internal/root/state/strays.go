@@ -68,12 +68,13 @@ func (s *State) strayWithID(name string, id uint64) int {
 	return slices.IndexFunc(s.strays[name], func(stray Stray) bool { return stray.Hardware != nil && stray.Hardware.ID == id })
 }
 
-// findStray returns the place of the stray that made an announcement, or -1.
-func (s *State) findStray(a *Announcement) int {
-	if i := s.strayWithID(a.Node, a.Hardware.ID); i >= 0 {
+// findStray returns the place of a machine among the strays under a name, or -1. One with
+// another ID at its address is the same, as is one of which only the name is known.
+func (s *State) findStray(name string, id uint64, addr netip.AddrPort) int {
+	if i := s.strayWithID(name, id); i >= 0 {
 		return i
 	}
-	return slices.IndexFunc(s.strays[a.Node], func(stray Stray) bool { return stray.Addr == a.Addr || stray.Hardware == nil })
+	return slices.IndexFunc(s.strays[name], func(stray Stray) bool { return stray.Addr == addr || stray.Hardware == nil })
 }
 
 func (s *State) strayFloor(a *Announcement) power.Watts {
@@ -81,7 +82,7 @@ func (s *State) strayFloor(a *Announcement) power.Watts {
 }
 
 func (s *State) isNewsOfStray(a *Announcement) bool {
-	i := s.findStray(a)
+	i := s.findStray(a.Node, a.Hardware.ID, a.Addr)
 	if i < 0 {
 		return len(s.strays[a.Node]) < MaxStraysPerName
 	}
@@ -96,7 +97,7 @@ func (s *State) strayFrom(a *Announcement) Stray {
 }
 
 func (s *State) hearStray(a *Announcement) {
-	heard, i := s.strayFrom(a), s.findStray(a)
+	heard, i := s.strayFrom(a), s.findStray(a.Node, a.Hardware.ID, a.Addr)
 	if i < 0 || s.strays[a.Node][i].Assumed {
 		s.LastFound = s.Revision
 	}
@@ -169,6 +170,9 @@ func (s *State) adopt(n *Node, stray Stray) {
 	}
 	if stray.Heard {
 		n.Dormant = 0
+	}
+	if stray.Heard && stray.Floor > n.TargetFloor() {
+		n.FoundFloor = stray.Floor
 	}
 	n.Published = min(n.TargetFloor(), stray.Floor)
 	if stray.Assumed || !s.roomIsKnown() { // its reserve may be more than it has, so its next announcement must say

@@ -24,8 +24,11 @@ func describeRequest(r *state.Request) string {
 	if r.Spare {
 		words = append(words, "spare")
 	}
-	if r.Min != 0 || r.Max != 0 {
-		words = append(words, fmt.Sprintf("%d to %d W", r.Min, r.Max))
+	if r.Min != 0 {
+		words = append(words, fmt.Sprintf("min %d W", r.Min))
+	}
+	if r.Max != 0 {
+		words = append(words, fmt.Sprintf("max %d W", r.Max))
 	}
 	if r.Watts != 0 {
 		words = append(words, fmt.Sprintf("%d W", r.Watts))
