@@ -15,6 +15,7 @@ var stateRules = []rule{
 	{"a retry gets the first result", "root/state/request.go", "s.results[r.ID]; seen", "s.results[r.ID]; seen && false"},
 
 	{"a cap must fit the feed", "root/state/cap.go", "limit > s.Feed", "false"},
+	{"an old entry keeps the outcome that it had", "root/state/apply.go", "s.Base+index, c.format1", "s.Base+index, false"},
 	{"a feed must cover the cap", "root/state/cap.go", "feed < s.Cap", "false"},
 	{"a lowering that a raise overtakes is replaced", "root/state/cap.go", "p.Cap < limit", "false"},
 	{"a floor or a move that another overtakes is replaced", "root/state/pending.go", "len(undone) == 0", "true"},

@@ -44,6 +44,13 @@ func (s *State) restoreAsFormat1(epoch, index uint64) {
 	s.await(SetFloor, nodes)
 }
 
+func (s *State) strayAsFormat1(n *Node) Stray {
+	if s.needed > s.Cap {
+		return Stray{Node: n.Name, Floor: min(n.Reserved, n.Floor)}
+	}
+	return Stray{Node: n.Name, Floor: n.Reserved}
+}
+
 // migrate fills in what a snapshot of format 1 lacks, but for the feed: the first leader
 // takes that from its cluster file.
 func (s *State) migrate(img *image) {

@@ -34,7 +34,7 @@ func (a asked) leaseAll() {
 	a.tell(Update{Leases: []Lease{{Enclave: "e001", Offer: a.Headroom(), Held: a.Headroom()}}})
 }
 
-func (a asked) restored(limit power.Watts) asked {
+func (a asked) recovered(limit power.Watts) asked {
 	s := New()
 	s.Apply(1, Command{Genesis: &Genesis{Epoch: a.Epoch + 1, Backup: a.Snapshot()(), Cap: limit}})
 	return asked{s, a.t}
@@ -173,7 +173,7 @@ func TestPendingChangesAreBoundedButACapAlwaysPasses(t *testing.T) {
 func TestARecoveryPublishesNoFloorThatADeviceLacks(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: SetFloor, Nodes: "n[001-002]", Watts: 250}, "")
-	a = a.restored(power.Megawatt)
+	a = a.recovered(power.Megawatt)
 	a.hear(machine("n001", 1, 1, 100), machine("n002", 2, 2, 100))
 	a.ask(Request{Kind: RemoveNodes, Nodes: "n002"}, "")
 	a.release("n002")
@@ -184,7 +184,7 @@ func TestARecoveryPublishesNoFloorThatADeviceLacks(t *testing.T) {
 }
 
 func TestARecoveryDoesNotEndOnAStaleCount(t *testing.T) {
-	a := newAsked(t).restored(power.Megawatt)
+	a := newAsked(t).recovered(power.Megawatt)
 	a.hear(machine("n001", 1, 1, 100))
 	found := a.LastFound
 	a.tell(Update{Heard: Group([]Announcement{machine("unknown", 2, 2, 100)}), Quiet: found})
@@ -201,7 +201,7 @@ func TestARecoveryInPlaceIsARestore(t *testing.T) {
 	a := newAsked(t)
 	a.leaseAll()
 	saved := a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 250}, "")
-	want, before := a.restored(0), a.Revision
+	want, before := a.recovered(0), a.Revision
 	a.Apply(before+1, Command{Genesis: &Genesis{Epoch: a.Epoch + 1, Recover: true, Cap: power.Gigawatt}}) // above the feed
 	if !a.CapUnnamed() || a.Epoch != want.Epoch || a.Floors() != want.Floors() || a.Held() != 0 || !a.Recovering {
 		t.Fatalf("%+v, want %+v", a.Machine, want.Machine)

@@ -59,8 +59,8 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 // depart takes a released node out of the cluster.
 func (s *State) depart(n *Node) {
 	stray := n.asStray()
-	if s.format1 && s.needed > s.Cap {
-		stray.Floor = min(stray.Floor, n.Floor)
+	if s.format1 {
+		stray = s.strayAsFormat1(n)
 	}
 	s.unreserve(n)
 	s.setJobs(n, nil)
