@@ -60,6 +60,29 @@ On `30a09bc`, with all of these fixed, 200,000 seeds passed in 215 s on 16 busy 
 `86648b8`. Along the way, 128 drawn
 scenarios of 640 nodes, played in simulated time, passed their audits and met every `expect`.
 
+## Slow devices
+
+**A settling setting counts in full.** The contract asks only that bounds sum to the cap. A seed would break that only if the freed
+watts were also wanted elsewhere and the cap was tight. So the checker keeps a fallen setting in the node's account, with its enclave
+and its floor, and fails as soon as the ledger lets go of it. Each step also compares that account with the device model's bound.
+
+The first 40,000 seeds with drawn devices found no early reuse in the agent or the manager. They found:
+
+| Seeds | Broke | Cause |
+|---|---|---|
+| 338 of the first 20,000 | `cap`, `cap_change`, `reuse` | A restore took the cluster's default range for every node |
+| 3 | `cap` | A restore waited only for the settle times that the backup knew of |
+| 13 | `floor_drops` | [Two waits](drivers.md#what-slow-devices-broke) that were longer than a lease |
+| 113 | `reuse` | The first estimator's margins and probes, and an allowance that was too tight |
+
+That allowance took the greater of a tiny machine's rounding and the promise's 0.5%. On a sensor with no flag the 0.5% is needed for
+margins, so the two now add up. On `ideal` it is unchanged.
+
+**One player.** The simulator and the lab each read a scenario their own way. The simulator started the jobs of time zero one by one,
+could end a job before its start was saved, drew any follower, and restarted a process during its pause. What a scenario means is now in
+`internal/verify/player`. One loop for both was not built: the lab's waits are goroutines, on several machines, and the simulator's are
+events that must replay exactly.
+
 ## Not covered
 
 Signatures and replay windows, the shells' sockets and bbolt, overload, roots started with `--without`, and enclaves of real
