@@ -216,6 +216,26 @@ events:
 	}
 }
 
+// The roots say at once that a change was replaced, long before slow nodes have obeyed either.
+func TestAReplacedRequestIsNotDoneEarly(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	start(t, "lab", "run", "--out", out, saveScenario(t, `
+duration: 8s
+machine: {nodes: 128, cap: 320kW, enclave_size: 64, nodes_per_process: 32, device: {write: 500ms, settle: 2s}}
+jobs: [{id: busy, nodes: "n[0001-0128]", power: 3kW}]
+events:
+  - {at: 3s, do: set_cap, cap: 200kW, expect: ok}
+  - {at: 3s, do: set_floor, nodes: "n[0001-0010]", floor: 1.5kW, expect: ok}
+  - {at: 3.4s, do: set_cap, cap: 210kW, expect: ok}
+  - {at: 3.4s, do: set_floor, nodes: n0001, floor: 1.4kW, expect: ok}`)).finish(0)
+	for _, request := range must(record.Read(out)).Requests {
+		if request.Do == scenario.SetCap && request.DoneUS == nil {
+			t.Errorf("the cap of %v is never done", *request.Cap)
+		}
+	}
+}
+
 func TestCircuitsAreRefused(t *testing.T) {
 	for _, path := range []string{
 		writeScenario(t, "1s", `{at: 0s, do: set_limit, circuit: a, limit: 2kW}`),

@@ -131,15 +131,9 @@ func (c *Client) Progress(ctx context.Context, revision uint64, wait time.Durati
 	return decode[api.Progress](c.do(ctx, &call{method: http.MethodGet, path: path}, wait+c.config.Timeout))
 }
 
-// WaitEnforced is WaitDone without the outcome.
-func (c *Client) WaitEnforced(ctx context.Context, revision uint64) error {
-	_, err := c.WaitDone(ctx, revision)
-	return err
-}
-
 // WaitDone returns once the change saved at a revision is in force on every node
-// concerned, or a later one that replaced it is. It outlasts any outage, so give
-// ctx a deadline.
+// concerned, or has been replaced by one that may not be yet. It outlasts any outage,
+// so give ctx a deadline.
 func (c *Client) WaitDone(ctx context.Context, revision uint64) (api.Progress, error) {
 	for ctx.Err() == nil {
 		progress, err := c.Progress(ctx, revision, pollWait)

@@ -61,18 +61,34 @@ func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Reque
 		return
 	}
 	defer time.AfterFunc(r.doneGrace(), letRunEnd).Stop()
-	progress, err := r.client.WaitDone(ctx, saved.Revision)
-	if err != nil {
-		r.tell("%s: saved in %d ms, and not seen enforced", what, (answered-line.SentUS)/1000)
+	outcome, done := r.awaitDone(ctx, e.Do, saved.Revision)
+	savedMS := (answered - line.SentUS) / 1000
+	if !done {
+		r.tell("%s: saved in %d ms, and %s", what, savedMS, outcome)
 		return
 	}
-	done := nowMicros()
-	r.note(func(h *history) { line.DoneUS, h.settledUS = &done, max(h.settledUS, done) })
-	outcome := "enforced"
-	if !progress.Enforced {
-		outcome = "replaced"
+	doneUS := nowMicros()
+	r.note(func(h *history) { line.DoneUS, h.settledUS = &doneUS, max(h.settledUS, doneUS) })
+	r.tell("%s: saved in %d ms, %s in %d ms", what, savedMS, outcome, (doneUS-line.SentUS)/1000)
+}
+
+// awaitDone follows a saved change. The roots call one replaced as soon as its successor is
+// saved, when the nodes may have obeyed neither. A replaced cap is done once its successor is.
+// A replaced floor or move never is: its successor may name only some of its nodes.
+func (r *run) awaitDone(ctx context.Context, do scenario.Action, revision uint64) (outcome string, done bool) {
+	outcome = "enforced"
+	for {
+		progress, err := r.client.WaitDone(ctx, revision)
+		switch {
+		case err != nil || progress.Lost:
+			return "not seen enforced", false
+		case progress.Enforced:
+			return outcome, true
+		case do != scenario.SetCap:
+			return "replaced", false
+		}
+		outcome, revision = "replaced by one enforced", progress.ReplacedBy
 	}
-	r.tell("%s: saved in %d ms, %s in %d ms", what, (answered-line.SentUS)/1000, outcome, (done-line.SentUS)/1000)
 }
 
 func answerOf(saved api.Saved, err error, atUS int64) player.Answer {

@@ -72,10 +72,19 @@ func (p *stage) request(e *scenario.Event) {
 			p.fail("expect", "the %s %v", e.Do, err)
 		}
 		if answer.Outcome == scenario.OK {
-			done := func() bool { return p.log.state.Enforced(answer.Revision) }
+			done := func() bool { return p.isDone(e.Do, answer.Revision) }
 			p.once(done, func() { p.record.Requests[line].DoneUS = new(p.now.Microseconds()) })
 		}
 	})
+}
+
+// isDone reports whether a change is enforced or, for a cap, the one that replaced it.
+func (p *stage) isDone(do scenario.Action, revision uint64) bool {
+	outcome := p.log.state.Outcome(revision)
+	for do == scenario.SetCap && outcome.ReplacedBy != 0 && !outcome.Lost {
+		outcome = p.log.state.Outcome(outcome.ReplacedBy)
+	}
+	return outcome.Enforced
 }
 
 func answerTo(q *request) player.Answer {
