@@ -11,7 +11,7 @@ var leaseRules = []rule{
 	{"an agent refuses an older grant", "node/agent/agent.go", "m.Seq > a.grant.Seq", "m.Seq != a.grant.Seq"},
 	{"an agent refuses a grant that has run out", "node/agent/agent.go", "g.Until <= now", "false"},
 	{"an acknowledgement counts only under its grant's fence", "node/agent/agent.go", "a.writes.disown()", ""},
-	{"a grant is acknowledged only once it is read back", "node/agent/writes.go", "len(w.recent) > 0 && w.recent[0].serial == w.serial {\n\t\tw.acked = w.recent[0].receipt", "len(w.recent) > 0 {\n\t\tw.acked = w.recent[len(w.recent)-1].receipt"},
+	{"a grant is acknowledged only once it is read back", "node/agent/writes.go", "len(w.recent) > 0 && w.recent[0].serial <= w.serial {\n\t\tw.acked = w.recent[0].receipt", "len(w.recent) > 0 {\n\t\tw.acked = w.recent[len(w.recent)-1].receipt"},
 	{"a report includes writes that may still land", "node/agent/writes.go", "if now.Sub(min(o.Until, o.replaced)) <", "if o.serial <= w.serial && now.Sub(min(o.Until, o.replaced)) <"},
 	{"a cut is acknowledged only once it has settled", "node/agent/writes.go", "o.replaced <= now.Add(-settle)", "o.replaced <= now"},
 	{"a report includes a lease that has run out and not settled", "node/agent/writes.go", "now.Sub(min(o.Until, o.replaced)) < lease.Settling(w.timing.Settle)", "now < o.Until"},

@@ -31,6 +31,7 @@ type enclave struct {
 	leader    lease.Fence
 	seen      uint64
 	rootLevel water.Level
+	promised  power.Watts
 	confirmed wire.Renewal
 
 	ledger   ledger.Ledger
@@ -41,6 +42,7 @@ type enclave struct {
 	pool     allocate.Pool
 	sharing  []*member // those in pool
 	shares   []power.Watts
+	raises   ledger.Raises
 	stuck    power.Watts
 	level    water.Level
 	starved  bool       // a raise waits for room
@@ -60,11 +62,12 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
 		return
 	}
-	if o.Headroom != e.ledger.Limit() {
+	promised := max(o.Share, o.Headroom)
+	if promised != e.promised {
 		e.strained = 0
 	}
 	e.leader, e.seen, e.rootLevel, e.dirty = o.Leader, o.Seq, o.Level, true
-	e.counted = o.Held
+	e.promised, e.counted = promised, o.Held
 	e.ledger.SetLimit(o.Headroom)
 	if o.Confirmed.Number > e.confirmed.Number {
 		e.confirmed = o.Confirmed
@@ -127,14 +130,17 @@ func (e *enclave) gather(now clock.Time) {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
-			e.pool.Add(place, allocate.Need{Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: n.want() - n.Floor, Most: most})
+			belief := n.believed()
+			e.pool.Add(place, allocate.Need{
+				Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: belief.Want - n.Floor, Peak: belief.Peak - n.Floor, Most: most,
+			})
 			e.sharing = append(e.sharing, n)
 		}
 	}
 }
 
 func (e *enclave) share(now clock.Time) {
-	budget := max(e.ledger.Limit()-e.stuck, 0)
+	budget := max(e.promised-e.stuck, 0)
 	own := e.pool.Fill(e.level, e.rootLevel, budget)
 	near := allocate.Toward(e.level, own, e.rootLevel)
 	if e.level = own; near == own || e.pool.Taken(near) == e.pool.Taken(own) {
@@ -150,11 +156,11 @@ func (e *enclave) share(now clock.Time) {
 		e.cut()
 	}
 	e.ledger.Fit()
-	e.starved = false
+	e.raises = e.raises[:0]
 	for i, n := range e.sharing {
-		n.account.Raise(e.shares[i])
-		e.starved = e.starved || n.account.Offer() < e.shares[i]
+		e.raises.Add(n.account, e.shares[i])
 	}
+	e.starved = !e.raises.Make()
 }
 
 func (e *enclave) cut() {

@@ -155,21 +155,24 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	}
 }
 
-// observe reports whether a report changed the node's want.
+// observe reports whether a report changed what the node wants.
 func (n *member) observe(r *wire.Report) bool {
-	old := n.want()
+	old := n.believed()
 	n.belief = r.Belief
-	changed := n.want() != old
+	changed := n.believed() != old
 	n.enclave.dirty = n.enclave.dirty || changed
 	return changed
 }
 
-func (n *member) want() power.Watts {
+// believed returns the agent's belief, or what it will be once it has heard of the node's job.
+func (n *member) believed() wire.Belief {
 	if n.belief.Job != n.jobTag() {
-		return estimate.Assume(n.belief, n.jobTag(), n.Range).Want
+		return estimate.Assume(n.belief, n.jobTag(), n.Range, n.Timing)
 	}
-	return n.belief.Want
+	return n.belief
 }
+
+func (n *member) want() power.Watts { return n.believed().Want }
 
 // jobTag returns the short form of the job's key that grants carry.
 func (n *member) jobTag() uint32 { return uint32(min(n.Job, 1+n.Job%math.MaxUint32)) }

@@ -116,6 +116,14 @@ func (e *enclave) wants(now clock.Time) allocate.Enclave {
 // that is committed or may yet be.
 func (e *enclave) sendable() power.Watts { return min(e.Offer, e.proposed) }
 
+// awaited returns what an offer of that headroom will rise to.
+func (e *enclave) awaited(headroom power.Watts) power.Watts {
+	if e.account.Offer() < e.share {
+		return e.share
+	}
+	return max(headroom, min(e.tenure.offer.Share, e.share)) // the log is quick, so that wait is no news
+}
+
 // serve sends the enclave's manager whatever is due, and returns when more will be.
 func (e *enclave) serve(now clock.Time) clock.Time {
 	t := &e.tenure
@@ -126,7 +134,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
 	headroom := min(e.account.Offer(), e.sendable())
-	news := t.offer.Seq == 0 || headroom != t.offer.Headroom
+	news := t.offer.Seq == 0 || headroom != t.offer.Headroom || e.awaited(headroom) != t.offer.Share
 	newer := confirmed.Number > t.offer.Confirmed.Number
 	unseen := t.summary.Leader != e.leader.fence || t.summary.Seen < t.changed && e.account.Held() > e.account.Offer()
 	if waited := now.Sub(t.offered); news || unseen && waited > resend ||
@@ -147,7 +155,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	}
 	headroom := e.account.Send(l.seq, e.sendable(), confirmed.at.Add(lease.Stretch(lease.RootTerm)))
 	t.offer, t.offered = wire.Offer{
-		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: headroom, Held: e.account.Sent(),
+		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: headroom, Share: e.awaited(headroom), Held: e.account.Sent(),
 		Confirmed: confirmed.Renewal, Level: l.level, Inspect: e.inspect(now),
 	}, now
 	l.root.out.Send(t.addr, &t.offer)

@@ -30,6 +30,7 @@ type leader struct {
 	enclaves []*enclave // as in the state
 	byName   map[string]*enclave
 	shares   []allocate.Enclave
+	raises   ledger.Raises
 	members  []wire.Member // scratch space
 	level    water.Level
 	seq      uint64 // of the newest offer to any enclave
@@ -162,9 +163,11 @@ func (l *leader) step(now clock.Time) clock.Time {
 	}
 	if l.news {
 		l.news = false
+		l.raises = l.raises[:0]
 		for _, e := range l.enclaves {
-			e.account.Raise(e.share)
+			l.raises.Add(e.account, e.share)
 		}
+		l.raises.Make()
 		l.propose(now)
 		for _, e := range l.enclaves {
 			l.due = min(l.due, e.serve(now))

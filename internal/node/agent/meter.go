@@ -42,7 +42,8 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	landed, _ := dev.Read()
 	return meter{
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
-		changes: []change{{now, landed.At(now)}}, over: clock.Never,
+		changes: []change{{now, sheet.Max}, {now, landed.At(now)}}, // what came before is unknown, and may not have settled
+		over:    clock.Never,
 	}
 }
 

@@ -105,9 +105,9 @@ func (w *writes) readBack() (now clock.Time) {
 		tooLate := o.serial > w.serial && now.Sub(o.Until) >= settle
 		return tooLate || o.replaced <= now.Add(-settle)
 	})
-	// A grant is acknowledged only when it has landed and all before it have settled.
+	// A grant is acknowledged only when it or a later one has landed, and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
-	if now >= w.sure && len(w.recent) > 0 && w.recent[0].serial == w.serial {
+	if now >= w.sure && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
 		w.acked = w.recent[0].receipt
 	}
 	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {

@@ -19,7 +19,7 @@ func drawPool(t *rapid.T) *Pool {
 	p.Reset(Inertia{})
 	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
 		most := rapid.IntRange(0, span).Draw(t, "most")
-		p.Add(place, Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(most)})
+		p.Add(place, Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(rapid.IntRange(0, span).Draw(t, "peak")), power.Watts(most)})
 	}
 	return p
 }
@@ -29,7 +29,7 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 		p := drawPool(t)
 		all := p.Taken(2 * water.Top)
 		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
-		level := p.Fill(water.Level(rapid.IntRange(0, 4*span).Draw(t, "old"))/span, 0, budget)
+		level := p.Fill(water.Level(rapid.IntRange(0, water.Tiers*span).Draw(t, "old"))/span, 0, budget)
 		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > p.Slack()+part(span, 2*spareStep) {
 			t.Fatalf("%d W of %d W unused", unused, budget)
 		}
@@ -39,8 +39,13 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 			if share < power.Watts(n.want)-part(span, nodeStep)-1 {
 				short = min(short, n.tier)
 			}
-			if share > power.Watts(n.want) {
+			if share < power.Watts(n.peak)-part(span, spareStep)-1 {
+				short = min(short, water.TierPeak)
+			}
+			if share > power.Watts(n.peak) {
 				served = water.TierSpare
+			} else if share > power.Watts(n.want) {
+				served = max(served, water.TierPeak)
 			} else if share > 0 {
 				served = max(served, n.tier)
 			}
@@ -61,7 +66,7 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 		var p Pool
 		p.Reset(load.Inertia(0))
 		for place := range 400 {
-			p.Add(place, Need{power.Normal, span, 1000, span, span})
+			p.Add(place, Need{power.Normal, span, 1000, span, span, span})
 		}
 		level := p.Fill(0, 0, 400*950)
 		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
@@ -83,7 +88,7 @@ func TestSmallNodesGetFineSteps(t *testing.T) {
 	var p Pool
 	p.Reset(Inertia{})
 	for place := range 100 {
-		p.Add(place, Need{power.Normal, span / 10, 0, span / 10, span / 10})
+		p.Add(place, Need{power.Normal, span / 10, 0, span / 10, 0, span / 10})
 	}
 	shares := p.Shares(nil, p.Fill(0, 0, 100*100))
 	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
@@ -113,7 +118,7 @@ func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
 		var p Pool
 		p.Reset(load.Inertia(0))
 		for place, w := range has {
-			p.Add(place, Need{power.High, span, w, 1000, 1000})
+			p.Add(place, Need{power.High, span, w, 1000, 1000, 1000})
 		}
 		has = p.Shares(nil, 1)
 	}
@@ -127,11 +132,12 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 		p := drawPool(t)
 		var c water.Curve
 		p.Curve(&c)
-		level := power.Watts(rapid.IntRange(0, 4*span).Draw(t, "level"))
+		level := power.Watts(rapid.IntRange(0, water.Tiers*span).Draw(t, "level"))
 		var want power.Watts
 		for _, n := range p.needs {
 			want += min(max(level-power.Watts(n.tier)*span, 0), power.Watts(n.want))
-			want += min(max(level-water.TierSpare*span, 0), power.Watts(n.most-n.want))
+			want += min(max(level-water.TierPeak*span, 0), power.Watts(n.peak-n.want))
+			want += min(max(level-water.TierSpare*span, 0), power.Watts(n.most-n.peak))
 		}
 		// Between knots, a node is wrong by at most a quarter of their distance.
 		if got, bound := c.At(water.Level(level)/span), power.Watts(len(p.needs))*(span/water.KnotsPerTier/4+3); got < want-bound || got > want+bound {
@@ -145,7 +151,7 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 		var p Pool
 		p.Reset(Inertia{})
 		for place := range nodes {
-			p.Add(place, Need{power.Normal, span, 0, want, span})
+			p.Add(place, Need{power.Normal, span, 0, want, want, span})
 		}
 		c := &water.Curve{}
 		p.Curve(c)

@@ -52,7 +52,7 @@ func (e *Enclave) at(l water.Level, dither float64) power.Watts {
 		return e.Fixed
 	}
 	step := float64(e.Wants.Most()) * enclaveStep
-	if l > water.TierSpare+spareStep {
+	if l > water.TierPeak+spareStep {
 		step *= spareStep / nodeStep
 	}
 	wanted := e.Wants.At(l)

@@ -13,6 +13,7 @@ type Need struct {
 	Span     power.Watts // the width of its range, above 0
 	Has      power.Watts
 	Want     power.Watts
+	Peak     power.Watts
 	Most     power.Watts // takes it to its highest setting
 }
 
@@ -34,10 +35,10 @@ type Pool struct {
 
 // need is a Need packed for loops over many.
 type need struct {
-	span, want, most, has int32
-	inertia               int32 // the largest change that it skips
-	dither                uint16
-	tier                  uint8
+	span, want, peak, most, has int32
+	inertia                     int32 // the largest change that it skips
+	dither                      uint16
+	tier                        uint8
 }
 
 // whole is a node's range, in the fixed point that a waterline uses.
@@ -45,9 +46,10 @@ const whole = 1 << 16
 
 // waterline is a level made ready for fast use on many nodes.
 type waterline struct {
-	// In each tier, a node gets base of its range, and a step more if its dither is above from.
-	base, step [water.Tiers]int64
-	from       [water.Tiers]uint16
+	tier uint8 // the one being filled
+	// In it, a node gets base of its range, and a step more if its dither is above from.
+	base, step int64
+	from       uint16
 }
 
 // Reset empties the pool.
@@ -57,9 +59,10 @@ func (p *Pool) Reset(inertia Inertia) { p.inertia, p.needs, p.spans = inertia, p
 func (p *Pool) Add(place int, n Need) {
 	const golden = 40503 // 2^16 / phi, as in dither
 	dither, most := uint16(place*golden), min(n.Most, n.Span)
+	want := min(max(n.Want, 0), most)
 	p.spans += n.Span
 	p.needs = append(p.needs, need{
-		span: int32(n.Span), want: int32(min(max(n.Want, 0), most)), most: int32(most), has: int32(n.Has),
+		span: int32(n.Span), want: int32(want), peak: int32(min(max(n.Peak, want), most)), most: int32(most), has: int32(n.Has),
 		inertia: p.inertia.of(dither, n.Span), dither: dither, tier: water.TierOf(n.Priority),
 	})
 }
@@ -72,7 +75,8 @@ func (p *Pool) Curve(c *water.Curve) {
 	var h histogram
 	for _, n := range p.needs {
 		h.add(n.tier, n.want, n.span)
-		h.add(water.TierSpare, n.most-n.want, n.span)
+		h.add(water.TierPeak, n.peak-n.want, n.span)
+		h.add(water.TierSpare, n.most-n.peak, n.span)
 	}
 	h.curve(c)
 }
@@ -97,8 +101,8 @@ func (p *Pool) Fill(old, root water.Level, budget power.Watts) water.Level {
 func (p *Pool) Taken(l water.Level) power.Watts {
 	w := newWaterline(l)
 	var total int64
-	for _, n := range p.needs {
-		total += int64(w.share(n))
+	for i := range p.needs {
+		total += int64(w.share(&p.needs[i]))
 	}
 	return power.Watts(total)
 }
@@ -106,7 +110,8 @@ func (p *Pool) Taken(l water.Level) power.Watts {
 // Shares appends each node's share at a level, in the order added.
 func (p *Pool) Shares(shares []power.Watts, l water.Level) []power.Watts {
 	w := newWaterline(l)
-	for _, n := range p.needs {
+	for i := range p.needs {
+		n := &p.needs[i]
 		shares = append(shares, power.Watts(w.share(n)))
 	}
 	return shares
@@ -117,31 +122,38 @@ func Toward(l, aim, root water.Level) water.Level {
 	return max(min(aim, max(l, root+band)), min(l, root-band))
 }
 
-func newWaterline(l water.Level) (w waterline) {
-	for tier := range water.Tiers {
-		step := float64(nodeStep)
-		if tier == water.TierSpare {
-			step = spareStep
-		}
-		steps, fraction := math.Modf(max(float64(l)-float64(tier), 0) / step)
-		w.base[tier], w.step[tier] = int64(steps*step*whole), int64(step*whole)
-		w.from[tier] = uint16((1 - fraction) * math.MaxUint16)
+func newWaterline(l water.Level) waterline {
+	tier, step := min(max(int(l), 0), water.TierSpare), float64(nodeStep)
+	if tier >= water.TierPeak {
+		step = spareStep
 	}
-	return w
+	steps, fraction := math.Modf(max(float64(l)-float64(tier), 0) / step)
+	return waterline{uint8(tier), int64(steps * step * whole), int64(step * whole), uint16((1 - fraction) * math.MaxUint16)}
 }
 
-func (w *waterline) share(n need) int32 {
-	share := min(min(w.depth(n.tier, n), n.want)+w.depth(water.TierSpare, n), n.most)
+func (w *waterline) share(n *need) int32 {
+	var share int32
+	switch {
+	case w.tier < n.tier:
+	case w.tier == n.tier:
+		share = min(w.depth(n), n.want)
+	case w.tier < water.TierPeak:
+		share = n.want
+	case w.tier == water.TierPeak:
+		share = min(n.want+w.depth(n), n.peak)
+	default:
+		share = min(n.peak+w.depth(n), n.most)
+	}
 	if share > 0 && max(share-n.has, n.has-share) <= n.inertia {
 		return n.has
 	}
 	return share
 }
 
-func (w *waterline) depth(tier uint8, n need) int32 {
-	depth := w.base[tier%water.Tiers]
-	if n.dither > w.from[tier%water.Tiers] {
-		depth += w.step[tier%water.Tiers]
+func (w *waterline) depth(n *need) int32 {
+	depth := w.base
+	if n.dither > w.from {
+		depth += w.step
 	}
 	return int32(depth * int64(n.span) / whole)
 }

@@ -1,52 +1,76 @@
 // Package estimate works out what nodes want from what their sensors show. A mistake
 // here wastes watts but cannot break the cap.
+//
+// A node's demand is taken to be a level with noise about it. The level changes when the
+// job changes phase, and a fall that is expected to be undone is a dip. Each agent's Gauge
+// learns these for its own node.
 package estimate
 
 import (
+	"math"
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
-// These are fractions of a node's range.
-const (
-	// margin is left above a reading, so that noise does not look like a rise.
-	margin = 0.01
-	// probe is added for a node that looks throttled.
-	probe = 0.2
-)
-
-// Sample is a reading, with the settings that it was taken under.
-type Sample struct {
-	At        clock.Time
-	Draw      power.Watts
-	Throttled bool        // as the sensor says, if it has a flag
-	Lowest    power.Watts // setting in its window
-	Highest   power.Watts // bound in its window
-}
-
-// Gauge estimates one node's want: its reading plus a margin, or a large probe if it
-// looks throttled.
+// Gauge estimates one node's want.
 type Gauge struct {
-	sheet  datasheet.Sheet
-	belief wire.Belief
-	since  clock.Time // readings from before this are of another job
+	sheet    datasheet.Sheet
+	sensor   sensor
+	belief   wire.Belief
+	idleSeen bool // belief.Idle was measured
+	phases   phases
+	since    clock.Time // readings from before this are of another job
+	last     reading
+
+	pinnedFor time.Duration // at the level, since a margin last showed that it had not risen
+	watched   int           // readings in a row that were taken with a margin
 }
 
 // NewGauge returns the gauge of a node that has not been measured.
 func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
-	return Gauge{sheet: sheet, belief: wire.Belief{Want: sheet.Max, Idle: sheet.Min}, since: now}
+	return Gauge{
+		sheet: sheet, sensor: newSensor(sheet.Device), phases: newPhases(sheet, float64(sheet.Max)), since: now,
+		belief: wire.Belief{Want: sheet.Max, Peak: sheet.Max, Idle: sheet.Min},
+	}
 }
 
 // Belief returns the estimate.
 func (g *Gauge) Belief() wire.Belief { return g.belief }
 
+// News reports whether a manager that has heard of that want should be told the new one.
+// A node with watts to spare lets small changes wait for its next renewal.
+func (g *Gauge) News(heard, setting power.Watts) bool {
+	want := g.belief.Want
+	return max(want-heard, heard-want) > max((setting-max(want, heard))/4, 0)
+}
+
 // SetJob starts afresh if the node's job has changed.
 func (g *Gauge) SetJob(now clock.Time, job uint32) {
-	if job != g.belief.Job {
-		g.belief, g.since = Assume(g.belief, job, g.sheet.Range), now
+	if job == g.belief.Job {
+		return
 	}
+	g.belief, g.since, g.pinnedFor = Assume(g.belief, job, g.sheet.Range, g.sheet.Timing), now, 0
+	g.phases = newPhases(g.sheet, float64(g.belief.Want))
+	if job == 0 && g.belief.Want > g.belief.Idle {
+		// The gap between two jobs is a dip, and so ends the wait if no job has come.
+		g.phases.fall(now.Add(-g.sheet.Sample/2), float64(g.belief.Idle))
+		g.phases.dips.scatter = 0
+	}
+}
+
+// Assume returns what to believe of a node whose job has changed, until it is measured.
+func Assume(old wire.Belief, job uint32, r datasheet.Range, t datasheet.Timing) wire.Belief {
+	b := wire.Belief{Job: job, Want: old.Idle, Peak: old.Idle, Idle: old.Idle}
+	if job != 0 {
+		b.Want, b.Peak = r.Max, r.Max
+	} else if 2*handOver(t) > usualDip {
+		b.Want, b.Peak = old.Want, old.Peak // the next job would start before its watts could go and come back
+	}
+	return b
 }
 
 // Observe takes in a sample.
@@ -54,39 +78,91 @@ func (g *Gauge) Observe(s Sample) {
 	if s.At.Add(-g.sheet.Window) < g.since {
 		return
 	}
-	switch pinned := s.Throttled || !g.sheet.Flag && s.Draw >= s.Lowest-g.doubt(s.Lowest); {
-	case !pinned:
-		g.belief.Want = min(s.Draw+g.margin(s.Draw), g.sheet.Max)
-	case s.Lowest >= g.belief.Want-g.doubt(s.Lowest)-g.part(margin):
-		g.belief.Want = min(s.Lowest+g.part(probe), g.sheet.Max)
+	s.Draw = min(max(s.Draw, (g.sheet.Min+1)/2), 2*g.sheet.Max) // whatever a broken sensor says
+	r := g.sensor.read(s)
+	// A want that is less than worthTelling out of date still counts as the margin.
+	watching := r.setting >= math.Floor(g.ceiling()-worthTelling*g.phases.amplitude())
+	g.countPinned(r, watching)
+	g.phases.observe(r, g.last, r.pinned && watching && s.Lowest < g.sheet.Max)
+	g.last = r
+	if draw := max(power.Watts(r.watts), g.sheet.Min); g.belief.Job == 0 && !r.pinned && (!g.idleSeen || draw < g.belief.Idle) {
+		g.belief.Idle, g.idleSeen = draw, true
+	}
+	g.publish(r)
+}
+
+// ceiling returns the setting that the node stays under unless its level rises.
+func (g *Gauge) ceiling() float64 { return g.phases.level.mean + g.margin() }
+
+func (g *Gauge) margin() float64 {
+	return watchMargin*g.phases.amplitude() + g.sensor.clearance(g.phases.level.mean)
+}
+
+func (g *Gauge) countPinned(r reading, watching bool) {
+	if watching {
+		// One reading could fall between two peaks every time.
+		if g.watched++; g.watched >= 2 {
+			g.pinnedFor = 0
+		}
+		return
+	}
+	g.watched = 0
+	if r.pinned && r.setting >= g.phases.level.mean-g.phases.amplitude() {
+		g.pinnedFor += g.sheet.Sample
 	}
 }
 
-// News reports whether a manager that has heard of that want should be told the new one.
-func (g *Gauge) News(heard, setting power.Watts) bool {
-	want := g.belief.Want
-	return max(want-heard, heard-want) > max(g.doubt(want), g.part(margin)/2, (setting-max(want, heard))/4)
-}
-
-func (g *Gauge) margin(draw power.Watts) power.Watts {
-	if g.sheet.Flag {
-		return g.doubt(draw)
+func (g *Gauge) publish(r reading) {
+	p, most := &g.phases, float64(g.sheet.Max)
+	want := min(g.want(r), most)
+	moved := math.Abs(want-float64(g.belief.Want)) > worthTelling*p.amplitude()
+	if moved || p.dipping != g.belief.Dip || want == most {
+		peak := max(p.high.mean, p.level.mean) + g.margin()
+		g.belief.Want, g.belief.Peak, g.belief.Dip = power.Watts(want), power.Watts(min(peak, most)), p.dipping
 	}
-	return 2*g.doubt(draw) + g.part(margin)
 }
 
-func (g *Gauge) doubt(w power.Watts) power.Watts {
-	return power.Watts(float64(w) * (g.sheet.Error + g.sheet.Bias))
-}
-
-func (g *Gauge) part(fraction float64) power.Watts {
-	return power.Watts(float64(g.sheet.Span()) * fraction)
-}
-
-// Assume returns what to believe of a node whose job has changed, until it is measured.
-func Assume(old wire.Belief, job uint32, r datasheet.Range) wire.Belief {
-	if job == 0 {
-		return wire.Belief{Want: old.Idle, Idle: old.Idle}
+// want chooses between the node's level, its latest reading and a margin above them.
+//
+// A watt that sits unused costs as much as one that a node lacks, so a margin is dear. But
+// only a node that has one can show that it has risen.
+func (g *Gauge) want(r reading) float64 {
+	p := &g.phases
+	tracking := p.noise.trackable(g.sheet.Device)
+	switch {
+	case p.dipping && p.dips.ending(r.at.Sub(p.fell), g.sheet.Timing):
+		return p.high.mean
+	case tracking && (r.pinned || g.worthWatching(r.at, g.sheet.Sample)):
+		return g.ceiling()
+	case tracking:
+		return r.watts + 2*g.sensor.clearance(r.watts)
+	case g.worthWatching(r.at, g.probeDelay()) || g.probeDue():
+		return g.ceiling()
+	default:
+		return p.level.mean
 	}
-	return wire.Belief{Job: job, Want: r.Max, Idle: old.Idle}
+}
+
+// worthWatching reports whether a margin would pay, if without one a rise would be seen
+// that much later.
+func (g *Gauge) worthWatching(now clock.Time, delay time.Duration) bool {
+	p := &g.phases
+	pays := func(riseTo float64, wait time.Duration) bool {
+		return (riseTo-p.level.mean)*delay.Seconds() > g.margin()*wait.Seconds()
+	}
+	if age := now.Sub(p.fell); p.dipping && !p.dips.early(age, g.sheet.Timing) && pays(p.high.mean, max(p.dips.length, age)) {
+		return true
+	}
+	return pays(float64(g.sheet.Max), usualPhase)
+}
+
+// probeDelay returns how long a rise stays hidden from a node that has no margin.
+func (g *Gauge) probeDelay() time.Duration {
+	return probeAfter + 2*g.sheet.Sample + handOver(g.sheet.Timing)
+}
+
+// probeDue lets a node wait the longer, the less it could gain.
+func (g *Gauge) probeDue() bool {
+	room := max(float64(g.sheet.Max)-g.phases.level.mean, 1) / float64(g.sheet.Span())
+	return g.pinnedFor.Seconds()*math.Sqrt(room) > probeAfter.Seconds()
 }

@@ -4,12 +4,13 @@ package water
 
 import "wattlease/internal/base/power"
 
-// Tiers are filled in turn: high, normal and low jobs up to their wants, then
-// every node beyond its want, so that a burst needs no round trip.
+// Tiers are filled in turn: high, normal and low jobs up to their wants, then every
+// node up to its peak, and then beyond, so that a burst needs no round trip.
 const (
 	TierHigh = iota
 	TierNormal
 	TierLow
+	TierPeak
 	TierSpare
 	Tiers
 )
@@ -26,10 +27,12 @@ const Top Level = Tiers
 
 // Split returns the priority that is being filled at this level, and the fraction of
 // their ranges that its nodes get above their floors. If every want is met, spare is
-// true and the fraction is what they get beyond their wants.
+// true and the fraction says how far the level is from there to the Top.
 func (l Level) Split() (p power.Priority, fraction float64, spare bool) {
-	tier := min(int(l), TierSpare)
-	return [Tiers]power.Priority{power.High, power.Normal, power.Low, power.Low}[tier], float64(l) - float64(tier), tier == TierSpare
+	if l >= TierPeak {
+		return power.Low, float64(l-TierPeak) / (Tiers - TierPeak), true
+	}
+	return [...]power.Priority{power.High, power.Normal, power.Low}[int(l)], float64(l) - float64(int(l)), false
 }
 
 // TierOf returns the tier in which a priority's wants are met.

@@ -54,8 +54,9 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Draw)
 	number(c, &m.Belief.Job)
 	c.watts(&m.Belief.Want)
+	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -130,6 +131,7 @@ func (m *Offer) fields(c *codec) {
 	c.fence(&m.Leader)
 	number(c, &m.Seq)
 	c.watts(&m.Headroom)
+	c.watts(&m.Share)
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)

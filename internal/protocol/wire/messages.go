@@ -58,7 +58,9 @@ type Report struct {
 type Belief struct {
 	Job  uint32 // the Grant.Job that it is for
 	Want power.Watts
+	Peak power.Watts // the most that it is likely to want soon
 	Idle power.Watts // what the node wants with no job
+	Dip  bool        // its demand has fallen from Peak, and is expected back
 }
 
 // Grant is a node's lease.
@@ -168,6 +170,7 @@ type Offer struct {
 	Leader    lease.Fence
 	Seq       uint64
 	Headroom  power.Watts
+	Share     power.Watts // what Headroom will rise to, once other enclaves have made room
 	Held      power.Watts // what a successor inherits
 	Confirmed Renewal     // the newest that a quorum has confirmed
 	Level     water.Level

@@ -1,0 +1,46 @@
+package estimate
+
+import "time"
+
+// What is assumed of a job until it has been measured.
+const (
+	// usualNoise is a fraction of the level. More wastes watts on margins, and less takes
+	// noise for changes of phase.
+	usualNoise = 0.02
+	// usualDip also stands for the gap between two jobs. It decides which devices are too
+	// slow to chase a first dip, and how long they wait before they do.
+	usualDip = 2 * time.Second
+	// usualPhase is the time between rises that nothing foretells. Less keeps more nodes
+	// watching for them, with a margin.
+	usualPhase = time.Minute
+)
+
+// These trade quick learning against steady estimates.
+const (
+	memory       = 4 * time.Second
+	gainMemory   = 15 * time.Second
+	dipsAveraged = 6
+)
+
+// These are in amplitudes of a node's noise.
+const (
+	// A reading that is phaseStep from the level starts a new one. Less raises false
+	// alarms, and more leaves small changes to the slow average.
+	phaseStep = 2.5
+	// A node that is pinned watchMargin above its level has risen. Less raises false
+	// alarms, and more wastes watts.
+	watchMargin = 1.5
+	// A want must move by worthTelling to be worth a report and a write.
+	worthTelling = 0.2
+	// holdingLoss is about what a node misses, or wastes, when it is held at its mean.
+	holdingLoss = 0.2
+)
+
+const (
+	// leastNoise, a fraction of the level, and leastStep, one of the range, keep a demand
+	// that has been perfectly steady from making every watt a change of phase.
+	leastNoise, leastStep = 0.001, 0.03
+	// A node that is held at its level, and could want its whole range more, tries a margin
+	// after being pinned for probeAfter. Sooner wastes watts, and later finds a rise later.
+	probeAfter = 2 * time.Second
+)
