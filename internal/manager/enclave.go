@@ -6,6 +6,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/water"
@@ -38,6 +39,7 @@ type enclave struct {
 	takeover takeover
 	roster   roster
 	members  []*member
+	jobs     map[uint64]*estimate.Job
 
 	pool     allocate.Pool
 	sharing  []*member // those in pool
@@ -131,6 +133,9 @@ func (e *enclave) gather(now clock.Time) {
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
 			belief := n.believed()
+			if n.job != nil {
+				belief.Want = n.job.Want(now, belief, n.Timing)
+			}
 			e.pool.Add(place, allocate.Need{
 				Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: belief.Want - n.Floor, Peak: belief.Peak - n.Floor, Most: most,
 			})

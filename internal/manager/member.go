@@ -50,6 +50,7 @@ type member struct {
 
 	draw       power.Watts
 	belief     wire.Belief
+	job        *estimate.Job // nil if it has none
 	departing  bool
 	floorAcked uint64
 
@@ -105,7 +106,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if r.Obeying && !e.takeover.fitted {
 		n.setting, e.dirty = r.Landed, e.dirty || r.Landed < n.setting
 	}
-	news := n.observe(r)
+	news := n.observe(now, r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	if n.answer = n.answer || r.Renew; n.answer && !news && e.ledger.Offered() <= e.ledger.Limit() {
 		n.serve(now)
@@ -156,10 +157,13 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 }
 
 // observe reports whether a report changed what the node wants.
-func (n *member) observe(r *wire.Report) bool {
+func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	old := n.believed()
 	n.belief = r.Belief
 	changed := n.believed() != old
+	if changed && n.job != nil {
+		n.job.Hear(now, old, n.believed(), n.Timing)
+	}
 	n.enclave.dirty = n.enclave.dirty || changed
 	return changed
 }

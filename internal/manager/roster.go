@@ -1,8 +1,10 @@
 package manager
 
 import (
+	"cmp"
 	"slices"
 
+	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -68,6 +70,22 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 		e.dismiss(n)
 	}
 	e.members, e.takeover.counted, e.dirty = members, true, true
+	e.groupByJob()
+}
+
+// groupByJob keeps what is known of the jobs that still have members.
+func (e *enclave) groupByJob() {
+	known := e.jobs
+	e.jobs = map[uint64]*estimate.Job{}
+	for _, n := range e.members {
+		if n.Job != 0 && e.jobs[n.Job] == nil {
+			job := cmp.Or(known[n.Job], new(estimate.Job))
+			e.jobs[n.Job], job.Nodes = job, 0
+		}
+		if n.job = e.jobs[n.Job]; n.job != nil {
+			n.job.Nodes++
+		}
+	}
 }
 
 func (e *enclave) admit(m wire.Member) *member {

@@ -3,7 +3,8 @@
 //
 // A node's demand is taken to be a level with noise about it. The level changes when the
 // job changes phase, and a fall that is expected to be undone is a dip. Each agent's Gauge
-// learns these for its own node.
+// learns these for its own node. A manager's Job lets the nodes of one job profit from
+// what the first of them have seen.
 package estimate
 
 import (

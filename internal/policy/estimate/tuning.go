@@ -43,4 +43,8 @@ const (
 	// A node that is held at its level, and could want its whole range more, tries a margin
 	// after being pinned for probeAfter. Sooner wastes watts, and later finds a rise later.
 	probeAfter = 2 * time.Second
+	// A job's other nodes follow once this many have turned. Fewer follow false alarms.
+	quorum = 3
+	// depthStep rounds the depth of a dip, which trades writes against unused watts.
+	depthStep = 0.05
 )
