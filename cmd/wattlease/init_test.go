@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rogpeppe/go-internal/txtar"
-
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/root/state"
@@ -67,14 +65,7 @@ func TestInitRefusesWhatRootsWould(t *testing.T) {
 
 func TestTheFirstReleasesDirectoryRunsACluster(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, "n1", "2kW")
-	s.dir = t.TempDir()
-	moved := strings.NewReplacer("127.0.0.11:7400", s.addrs[0], "127.0.0.12:7400", s.addrs[1], "127.0.0.13:7400", s.addrs[2])
-	for _, f := range must(txtar.ParseFile("testdata/cluster-0.1.0.txtar")).Files {
-		path := filepath.Join(s.dir, f.Name)
-		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
-		must(0, os.WriteFile(path, []byte(moved.Replace(string(f.Data))), 0o600))
-	}
+	s := firstReleasesSite(t)
 	c := must(cluster.Load(s.dir))
 	if want := (datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}); c.Sheet("n01") != want || c.Feed != 150_000 {
 		t.Errorf("read %+v", c)

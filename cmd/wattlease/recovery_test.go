@@ -22,7 +22,7 @@ func (s *runningSite) killRoots(indexes ...int) {
 	}
 }
 
-func (s *runningSite) disk(i int) string { return filepath.Join(s.disks, fmt.Sprint(i+1)) }
+func (s *site) disk(i int) string { return filepath.Join(s.disks, fmt.Sprint(i+1)) }
 
 // loseRoots kills roots, and empties their disks.
 func (s *runningSite) loseRoots(indexes ...int) {
@@ -49,8 +49,12 @@ func (s *runningSite) backUp() (file string) {
 func (s *runningSite) restore(file string, flags ...string) {
 	s.loseRoots(0, 1, 2)
 	for i := range s.roots {
-		s.roots[i] = s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
+		s.roots[i] = s.startRestore(i, file, flags...)
 	}
+}
+
+func (s *site) startRestore(i int, file string, flags ...string) *program {
+	return s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
 }
 
 func TestTwoRootsGoOnAfterOneIsRestartedWithTheThirdDead(t *testing.T) {
@@ -104,6 +108,9 @@ func TestRestoringABackupFromBeforeAnAdditionCountsTheNewNodes(t *testing.T) {
 	s.restore(file, "--cap", siteCap.String())
 	eventually(t, "the new nodes' leases have ended", func() bool { return sumOfSettings(devices) == 32*1200 })
 	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices, devices)
+
+	s.run(0, words("node", "add", added))
+	eventually(t, "the new nodes have leases again", func() bool { return sumOfSettings(devices) > 32*1200 })
 }
 
 // The few have floors that the surviving root has never heard of, and their agents stand still.

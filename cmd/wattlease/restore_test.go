@@ -38,20 +38,6 @@ func readSaved(t *testing.T, c *client.Client) savedState {
 	return s
 }
 
-// leastSum reads every device twice, so that a watt that moves between two
-// readings is not counted at both of its nodes.
-func leastSum(dir string) (sum power.Watts) {
-	names := must(hardware.Nodes(dir))
-	first := make([]power.Watts, len(names))
-	for i, name := range names {
-		first[i] = must(hardware.Inspect(dir, name)).Setting
-	}
-	for i, name := range names {
-		sum += min(first[i], must(hardware.Inspect(dir, name)).Setting)
-	}
-	return sum
-}
-
 // The old leases are with nodes that can no longer be told to give them up, and the
 // backup favours others. A cluster that granted by it at once would break the cap.
 func TestRestoreUnderOldLeases(t *testing.T) {
@@ -82,7 +68,7 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 	}
 	underCapUntil := func(what string, done func() bool) {
 		eventually(t, what, func() bool {
-			if sum := leastSum(c.Devices); sum > limit {
+			if sum := sumOfSettings(c.Devices); sum > limit {
 				t.Fatalf("the settings sum to %v under a cap of %v", sum, limit)
 			}
 			return done()
@@ -102,6 +88,11 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 
 	if out := wattlease("restore", file, "--id", "1", "--cap", "400kW", "--dry-run").finish(0); !strings.Contains(out, "cap 440kW, 256 nodes, 3 enclaves") {
 		t.Errorf("a dry run says %s", out)
+	}
+	for named, cause := range map[string]string{"1kW": "floors", "2MW": "feed"} {
+		if out := wattlease("restore", file, "--cap", named, "--dry-run").finish(1); !strings.Contains(out, cause) {
+			t.Errorf("a cap of %s gets %s", named, out)
+		}
 	}
 	whole := must(os.ReadFile(file))
 	if err := os.WriteFile(file, whole[:len(whole)-1], 0o600); err != nil {

@@ -91,22 +91,35 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", cmd.File, err)
 	}
-	var changes []state.Request
+	if err := checkNamedCap(cmd.Cap, b.State); err != nil {
+		return nil, err
+	}
 	if cmd.NewTokens {
 		config, err := cluster.Load(clusterDir)
 		if err != nil {
 			return nil, err
 		}
 		b.State.Accounts = nil
-		admin := &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash}
-		changes = append(changes, state.Request{Kind: state.AddToken, Account: admin, Reason: "every earlier token was dropped"})
-	}
-	for _, request := range changes {
-		// Every root must arrive at the same bytes, so the entry has the backup's time.
-		request.Actor, request.At = "(restore)", b.Taken.UnixMilli()
+		request := state.Request{
+			Kind: state.AddToken, Account: &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash},
+			Actor: "(restore)", Reason: "every earlier token was dropped",
+			At: b.Taken.UnixMilli(), // not the present, since every root must arrive at the same bytes
+		}
 		if refusal := b.State.Apply(b.State.Revision-b.State.Base+1, state.Command{Request: &request}).Refusal; refusal != nil {
 			return nil, &exitError{exitRefused, refusal.Message}
 		}
 	}
 	return b.State.Snapshot()(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
+}
+
+// checkNamedCap refuses what `cap set` would. A backup of format 1 has no feed, so the roots check that.
+func checkNamedCap(named power.Watts, backup *state.State) error {
+	const advice = "leave out --cap, and set the cap once the roots are up"
+	switch {
+	case named != 0 && named < backup.LowestCap():
+		return &exitError{exitRefused, fmt.Sprintf("a cap of %v does not fit the backup's floors of %v: %s", named, backup.LowestCap(), advice)}
+	case backup.Feed != 0 && named > backup.Feed:
+		return &exitError{exitRefused, fmt.Sprintf("a cap of %v is above the backup's feed of %v: %s", named, backup.Feed, advice)}
+	}
+	return nil
 }

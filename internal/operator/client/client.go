@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"wattlease/internal/config/cluster"
 )
 
 // DefaultTimeout is how long a call is retried unless Config says otherwise.
@@ -53,7 +55,7 @@ func New(config Config) (*Client, error) {
 func NewTransport(ca *x509.CertPool) *http.Transport {
 	return &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: ca, MinVersion: tls.VersionTLS13},
+		TLSClientConfig:     &tls.Config{RootCAs: ca, MinVersion: tls.VersionTLS13, Time: cluster.CertificateTime},
 		TLSHandshakeTimeout: 5 * time.Second,
 		ForceAttemptHTTP2:   true,
 		MaxConnsPerHost:     2, // or every call of a burst dials, until the first handshake ends

@@ -142,8 +142,9 @@ func (r *Replica) save() {
 // a write behind the disk. If the run acknowledged that write's entries as they are,
 // the mark would still vouch for a copy without them.
 func (r *Replica) labelIsStale() bool {
-	current := saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.saved.last, stamped: r.node != nil}
-	return r.saved != current
+	firstWriteDue := r.node != nil && !r.saved.stamped
+	changed := r.saved.lineage != r.lineage || r.saved.term != r.term || r.saved.soundness != r.soundness
+	return firstWriteDue || changed
 }
 
 func (r *Replica) startWrite(last uint64) {

@@ -53,12 +53,16 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	r.succeed(r.run^r.lineage, position)
 }
 
-// joinSuccession takes the new lineage from a hello that invites this run to it.
+// joinSuccession takes the new lineage from a hello that invites this run to it. An
+// earlier run's invitation would let an empty disk vote long after the loss.
 func (r *Replica) joinSuccession(m Message) {
 	s := m.hello.Succession
 	invited := s.From != 0 && m.toRun == r.run
 	related := r.lineage == s.From || r.lineage == 0
-	if invited && related && r.applied.Index < s.Entry.Index {
+	// The holder may have gone by old reports, and the old cluster may have gone on since.
+	// What this replica has applied beyond the holder's log cannot be taken back.
+	fits := r.applied.Index < s.Entry.Index
+	if invited && related && fits {
 		r.drain()
 		r.leaveOffice()
 		r.succeed(m.lineage, s.Entry)

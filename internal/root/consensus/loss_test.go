@@ -175,3 +175,82 @@ func (w *world) emptyForeignDisks() {
 		}
 	}
 }
+
+func TestLossIsAcceptedOnTheLongestLog(t *testing.T) {
+	w := newCluster(t, 1, 5)
+	a, others := w.roles()
+	lagging := others[0]
+	lagging.crash()
+	w.settle()
+	w.settle()
+	w.powerCut()
+	for _, h := range others[1:] {
+		h.stored = consensus.Stored{}
+	}
+	w.mustAcceptLoss = true // and every change is still on A's disk, as the judge demands
+	lagging.acceptLoss()
+	a.start()
+	a.pausedUntil = w.now.Add(time.Second)
+	w.startAll()
+	w.settle()
+}
+
+// The hello that invited an earlier run of B arrives again, after B has lost a later change.
+func TestInvitationIsForOneRun(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	lost, left := w.loseMostDisks(nil)
+	a, b := left[0], lost[0]
+	w.forgetWhatIsLost()
+	w.startAll()
+	b.acceptLoss()
+	w.settle()
+	invitation := w.overhearHello(a, b)
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.progress(2 * time.Second)
+	w.progress(time.Second)
+
+	a.crash()
+	b.restartWith(consensus.Stored{})
+	w.deliver(invitation)
+	w.route = healthy
+	w.expectNoCommit(3 * time.Second)
+}
+
+// Three of five disks are lost, though two of them are already catching up. H accepts the loss
+// and is cut off. The leader goes on, and only then gets H's invitation.
+func TestReplicaThatHasGoneOnJoinsNoNewLineage(t *testing.T) {
+	w := newCluster(t, 1, 5)
+	h := w.hosts[0] // which wins a tie for the longest log
+	if leader, _ := w.roles(); leader == h {
+		h.restart()
+		w.settle()
+	}
+	a, others := w.roles()
+	b, c, d := others[1], others[2], others[3]
+	w.idle = true
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") || among(m, a, h, d) })
+	b.restartWith(consensus.Stored{})
+	c.restartWith(consensus.Stored{})
+	w.run(500 * ms)
+
+	lineage := a.stored.Lineage
+	a.stalledUntil = w.now.Add(300 * ms) // so that its log grows no longer than H's
+	w.route = only(func(m consensus.Message) bool {
+		reportOfH := m.To == d.config.ID && h.stored.Lineage == lineage
+		return is(m, "hello") && (m.From != h.config.ID || reportOfH)
+	})
+	d.crash()
+	d.stored = consensus.Stored{}
+	d.acceptLoss()
+	w.await("H's new lineage", 200*ms, func() bool { return h.stored.Lineage != lineage })
+
+	w.idle = false
+	w.route = only(func(m consensus.Message) bool { return among(m, a, b, c, d) })
+	for range 5 {
+		w.progress(2 * time.Second)
+	}
+	w.route = healthy
+	w.run(time.Second)
+	w.progress(time.Second)
+	w.expectWaiting(h, "another cluster")
+}

@@ -348,6 +348,18 @@ func TestCreationNeedsEveryReplicaToAgree(t *testing.T) {
 	}
 }
 
+// The replicas had begun to create one cluster, and one is started again to create another.
+func TestCreationThatWasStoppedStillNeedsAgreement(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+	w.startAll()
+	w.run(500 * ms)
+	w.powerCut()
+	w.route, w.hosts[1].config.Create = healthy, 2
+	w.startAll()
+	w.expectNoCommit(3 * time.Second)
+}
+
 func TestARootThatMissedTheCreationDoesNotCountAsALostDisk(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	w.startAll()

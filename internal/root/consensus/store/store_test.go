@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -161,6 +162,25 @@ func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 		if _, _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "run a newer wattlease") {
 			t.Fatalf("got %v", err)
 		}
+	}
+}
+
+func TestDiskOfFormat1IsWholeOnlyIfItHasALog(t *testing.T) {
+	for entries, want := range []consensus.Soundness{consensus.Lost, consensus.Unvouched} {
+		dir := t.TempDir()
+		s, _ := open(t, dir)
+		check(t, s.Write(appending(1, entries, 10)))
+		old, err := binary.Append(nil, order, headOfFormat1{7, 3, s.head.extent})
+		check(t, err)
+		check(t, s.db.Update(func(tx *bbolt.Tx) error {
+			return errors.Join(put(tx.Bucket(metaBucket), formatKey, number(1)), put(tx.Bucket(metaBucket), headKey, old))
+		}))
+		check(t, s.Close())
+		s, stored := open(t, dir)
+		if stored.Label != (consensus.Label{Lineage: 7, Term: 3, Soundness: want}) || len(stored.Entries) != entries {
+			t.Errorf("with %d entries, read %+v", entries, stored)
+		}
+		check(t, s.Close())
 	}
 }
 

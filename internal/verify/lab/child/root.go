@@ -32,6 +32,7 @@ func (c *child) root(ctx context.Context) error {
 	filter, traffic := c.board.Filter(c.Layout, c.First), c.board.Traffic(c.n)
 	server, err := rootd.Start(rootd.Config{
 		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: c.handler,
+		Mark:       c.Disk + ".mark",                  // on a real disk, which the cluster directory is not, so that its syncs count
 		Create:     fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
 		Disposable: true,
 		Clock:      c.board.Clock(c.First),
