@@ -81,6 +81,15 @@ func (r *Root) Inspect(now clock.Time) {
 	}
 }
 
+// Reinspect has every manager send readings at once, without waiting for its second to end.
+func (r *Root) Reinspect(now clock.Time) {
+	if r.leader != nil {
+		for _, e := range r.leader.enclaves {
+			e.wantReadings(now)
+		}
+	}
+}
+
 // Readings returns an enclave's latest readings, which nobody changes afterwards.
 // There are none unless Inspect has been called.
 func (r *Root) Readings(enclave string) Readings {

@@ -59,6 +59,7 @@ type spell struct {
 // inspection is the present run of detailed captures.
 type inspection struct {
 	began, last time.Time
+	hurried     time.Time // when managers were last asked for readings out of turn
 	complete    time.Time // of the last capture that had every enclave's readings
 	nodes       int
 	earlier     *overview.Detail
@@ -157,13 +158,19 @@ func (s *server) captureDetail() (*detail, error) {
 	if time.Since(run.last) > 4*time.Second {
 		run.began = time.Now()
 	}
+	since, err := s.reinspect()
+	if err != nil {
+		return nil, err
+	}
 	for ready := false; ; time.Sleep(recheck) {
 		if err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
-			ready, run.nodes = overview.Inspect(now, r), r.State().NodeCount()
+			ready, run.nodes = overview.Inspect(now, r, since), r.State().NodeCount()
 		}); err != nil {
 			return nil, err
 		}
-		if run.last = time.Now(); ready || run.last.Sub(run.began) > readingsWait {
+		run.last = time.Now()
+		overdue := run.last.Sub(run.began) > readingsWait && run.last.Sub(run.hurried) > reportsWait
+		if ready || overdue {
 			break
 		}
 	}
@@ -179,6 +186,21 @@ func (s *server) captureDetail() (*detail, error) {
 	}
 	interrupted := !d.Complete() && d.Time.Sub(run.complete) < 2*lease.NodeTerm
 	return &detail{d, interrupted, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
+}
+
+// reinspect asks for readings at once if there has been a change, so that an operator who
+// looks at its effect need not wait for the next second's. It returns when it asked, or 0.
+func (s *server) reinspect() (asked clock.Time, _ error) {
+	changed := s.changed.Load()
+	if changed == nil || changed.Before(s.inspected.hurried) {
+		return 0, nil
+	}
+	s.inspected.hurried = time.Now()
+	err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) {
+		asked = now
+		r.Reinspect(now)
+	})
+	return asked, err
 }
 
 func gapOf(d *overview.Detail) time.Duration {

@@ -62,11 +62,12 @@ type member struct {
 }
 
 // Inspect asks managers for readings, and reports whether all that answer have
-// sent fresh ones.
-func Inspect(now clock.Time, r *root.Root) bool {
+// sent fresh ones since a time.
+func Inspect(now clock.Time, r *root.Root, since clock.Time) bool {
 	r.Inspect(now)
 	return !slices.ContainsFunc(r.View(now).Enclaves, func(e root.EnclaveView) bool {
-		return e.Answering && fresh(now, r.Readings(e.Name)).Nodes == nil
+		readings := fresh(now, r.Readings(e.Name))
+		return e.Answering && (readings.Nodes == nil || readings.At < since)
 	})
 }
 
