@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,7 +14,9 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/cli"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/poll"
 )
 
 // These tests hold what operators are told against the devices, read from outside.
@@ -122,8 +125,38 @@ func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 	s.run(0, words("status"), "NOT in force")
 	s.run(0, words("node", "list", "--state", "departing"), `n81 +e001 +departing +1.2kW +\S+ +3.1kW`)
 	s.run(0, words("why", "n81"), "does not follow its grants")
+	s.run(5, words("cap", "set", "180kW", "--wait", "2s"), `waiting for n\[81-96\]`)
+	s.run(0, words("cap"), "180kW saved, but NOT in force")
 
 	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
 	s.awaitNoWarning()
-	s.run(0, words("status"), "200kW, enforced")
+	s.run(0, words("status"), "180kW, enforced")
+}
+
+func TestARecoverySaysWhatItWaitsFor(t *testing.T) {
+	s := startRunningSite(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	s.run(0, words("backup", backup))
+	s.run(0, words("floor", "set", fewNodes, "3kW"))
+	lost := ask[api.Progress](s.site, "cap", "set", "150kW").Revision
+	s.few.signal(syscall.SIGKILL)
+	for i, root := range s.roots {
+		root.signal(syscall.SIGKILL)
+		root.finish(-1)
+		s.start("restore", backup, "--id", fmt.Sprint(i+1), "--data", t.TempDir())
+	}
+	s.awaitWarning("hold_off", "")
+	s.awaitWarning("floors_assumed", fewNodes)
+	s.awaitStatus("the silent nodes count at their highest setting", func(status api.Status) bool { return status.UnmeasuredW == 16*3100 })
+	s.run(0, words("status"), "cap +none named", `last one known was 200kW \[cap_unnamed\]`)
+	s.run(0, words("node", "list", "n96"), `silent +1.2kW +3.1kW +\?`)
+	s.run(0, words("why", "n01"), "after a recovery")
+	s.run(1, words("cap", "raise", "150kW"), "no cap has been named")
+	s.run(0, words("history"), "the cluster +saved +recover from lost data")
+
+	c := must((&cli.Connection{Cluster: s.dir, Timeout: poll.Patience}).Client())
+	defer c.Close()
+	if progress := must(c.Progress(t.Context(), lost, 0)); progress.Enforced || !progress.Lost {
+		t.Errorf("of a lost change the roots say %+v", progress)
+	}
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -72,7 +73,7 @@ func (s *server) registerReads() {
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
 	get(s, "jobs", "The announced jobs, the most throttled first", anyone, s.jobs)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
-		return encode(callerOf(ctx).seen.DescribeCap()), nil
+		return encode(s.withDepartures(callerOf(ctx).seen).DescribeCap()), nil
 	})
 	get(s, "whoami", "The caller's account", anyone, func(ctx context.Context, _ *none) (*answer[api.Account], error) {
 		return encode(callerOf(ctx).describe()), nil
@@ -141,7 +142,7 @@ func (s *server) progress(ctx context.Context, in *struct {
 	Revision uint64 `path:"revision"`
 	Wait
 }) (*answer[api.Progress], error) {
-	seen := callerOf(ctx).seen
+	seen := s.withDepartures(callerOf(ctx).seen)
 	if entry, _ := seen.Entry(in.Revision); in.Revision > seen.Revision || entry.Refusal != "" {
 		return nil, problemf(api.CodeNotFound, "no change was saved at revision %d", in.Revision)
 	}
@@ -152,10 +153,11 @@ func (s *server) progress(ctx context.Context, in *struct {
 		if waiting.Err() != nil || !s.root.Replicas().Leading {
 			return s.waitingFor(ctx, in.Revision)
 		}
-		var err error
-		if seen, err = s.applied.fresh(ctx); err != nil {
+		applied, err := s.applied.fresh(ctx)
+		if err != nil {
 			return nil, err
 		}
+		seen = s.withDepartures(applied)
 	}
 	return encode(seen.Progress(in.Revision)), nil
 }
@@ -163,11 +165,13 @@ func (s *server) progress(ctx context.Context, in *struct {
 func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.Progress], error) {
 	var progress api.Progress
 	err := s.inTurn(ctx, func() error {
+		var stamp overview.Stamp
 		var nodes []string
 		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
-			progress, nodes = overview.CaptureStamp(r.State()).Progress(revision), overview.CaptureWaiting(r.State(), revision)
+			stamp, nodes = overview.CaptureStamp(r.State()), overview.CaptureWaiting(r.State(), revision)
 		})
-		progress.WaitingFor = hostlist.Compress(nodes)
+		progress = s.withDepartures(stamp).Progress(revision)
+		progress.WaitingFor = cmp.Or(progress.WaitingFor, hostlist.Compress(nodes))
 		return err
 	})
 	return encode(progress), err

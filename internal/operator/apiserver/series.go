@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
 )
 
 const (
@@ -38,6 +39,14 @@ func (s *server) sample() {
 			s.series.add(summary.Sample())
 		}
 	}
+}
+
+// withDepartures takes them from the last sample's summary, so that no caller waits for one.
+func (s *server) withDepartures(stamp overview.Stamp) overview.Stamp {
+	if recent, ok := s.summaries.latest(); ok && time.Since(recent.Time) < 4*samplePeriod {
+		return stamp.WithDepartures(recent.Summary)
+	}
+	return stamp
 }
 
 func (s *series) add(sample api.Sample) {

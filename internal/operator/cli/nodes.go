@@ -58,6 +58,9 @@ func describeHardware(n api.Node) string {
 	if n.Reported != nil {
 		notes = append(notes, fmt.Sprintf("(its agent reports %s)", n.Reported.Describe()))
 	}
+	if n.Unserved != nil && n.Address != "" {
+		notes = append(notes, fmt.Sprintf("(served at %s)", n.Address))
+	}
 	for _, m := range n.Unserved {
 		notes = append(notes, fmt.Sprintf("(%s reserved for a machine at %s)", exact(m.ReservedW), cmp.Or(m.Address, "an unknown address")))
 	}

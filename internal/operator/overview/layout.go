@@ -101,7 +101,10 @@ func (d *Detail) takeReadings() {
 func (d *Detail) boundUnreported() {
 	for _, m := range d.all {
 		if m.Reading == (wire.Reading{}) {
-			m.Setting = max(m.reserved, min(m.reserved+d.enclaves[m.enclave].held, m.limits.Max))
+			m.Setting = min(m.reserved+d.enclaves[m.enclave].held, m.limits.Max)
+		}
+		if !m.Answering { // its device may not have the floor that its manager knows of
+			m.Setting = max(m.Setting, m.reserved)
 		}
 	}
 }

@@ -21,7 +21,6 @@ type surprises struct {
 	mismatches []mismatch
 	foundFloor []string // nodes whose devices still have a higher floor than they should
 	unheard    []string // nodes that have not announced themselves since a recovery
-	departing  []string // those nodes that readings have named so far
 }
 
 // mismatch is a node whose agent reports other hardware than is registered.
@@ -45,21 +44,29 @@ func captureSurprises(s *state.State) surprises {
 	return found
 }
 
-func (found *surprises) addDeparting(readings root.Readings) {
+func (s *Summary) addDeparting(readings root.Readings) {
 	for i, reading := range readings.Nodes {
 		if reading.Departing {
-			found.departing = append(found.departing, readings.Names[i])
+			s.departing = append(s.departing, readings.Names[i])
 		}
 	}
 }
 
-func (found *surprises) addUnheard(e *state.Enclave, totals wire.Totals) {
-	if int(totals.Answering) == len(e.Members) {
+// addUnconfirmed looks for nodes that may have a higher floor than their manager knows of,
+// and adds the difference to the totals. Only a silent node stays like that for long.
+func (found *surprises) addUnconfirmed(e *state.Enclave, totals *wire.Totals) {
+	silent := len(e.Members) - int(totals.Answering)
+	if silent <= 0 {
 		return
 	}
 	for _, n := range e.Members {
 		if n.Unheard() {
 			found.unheard = append(found.unheard, n.Name)
+		}
+		if above := n.Reserved - n.Published; above > 0 && silent > 0 {
+			silent--
+			totals.Setting += above
+			totals.Unmeasured += above
 		}
 	}
 }

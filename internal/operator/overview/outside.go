@@ -2,9 +2,9 @@ package overview
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -81,16 +81,16 @@ func captureTwins(s *state.State, strays []state.Stray) (twins []twin) {
 	return twins
 }
 
-// describeTwins gives the addresses of the first few.
+// describeTwins gives the addresses of the first pair.
 func describeTwins(twins []twin) string {
-	const shown = 3
-	twins = slices.SortedFunc(slices.Values(twins), func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
-	var pairs []string
-	for _, t := range twins[:min(shown, len(twins))] {
-		pairs = append(pairs, t.node+" is served at "+cmp.Or(addressOf(t.served), "no address yet")+" and also runs at "+cmp.Or(addressOf(t.other), "an unknown address"))
+	if len(twins) == 0 {
+		return ""
 	}
-	if len(twins) > shown {
-		pairs = append(pairs, "`wattlease node list --json` has the other addresses")
+	first := slices.MinFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
+	described := fmt.Sprintf("%s is served at %s and also runs at %s",
+		first.node, cmp.Or(addressOf(first.served), "no address yet"), cmp.Or(addressOf(first.other), "an unknown address"))
+	if len(twins) > 1 {
+		described += ", and `wattlease node list` has the other addresses"
 	}
-	return strings.Join(pairs, "; ")
+	return described
 }

@@ -3,6 +3,7 @@ package overview
 import (
 	"slices"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -12,12 +13,13 @@ import (
 type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
-	Excess               power.Watts // what devices draw above their grants; only a Summary has it
+	Excess               power.Watts // what devices draw above their grants; see WithDepartures
 	Noticed              uint64
 	NodeCount            int
 	Accounts             []state.Account
 
 	capUnnamed       bool
+	departing        []string // those nodes that readings have named so far
 	history, denials []*state.Change
 	awaited          []state.Pending // whose Nodes must not be read
 	gaps             []state.Gap
@@ -46,11 +48,31 @@ func (s Stamp) lastRequest() uint64 {
 	return max(s.Changed, s.history[len(s.history)-1].Result.Revision)
 }
 
-// Progress says what has become of the change saved at a revision, but not what it waits for.
+// WithDepartures adds what a recent summary knows of devices that do not follow their grants.
+func (s Stamp) WithDepartures(recent *Summary) Stamp {
+	s.Excess, s.departing = recent.Excess, recent.departing
+	return s
+}
+
+// Progress says what has become of the change saved at a revision. It leaves out what
+// the ledger waits for.
 func (s Stamp) Progress(revision uint64) api.Progress {
 	known := state.State{Machine: s.Machine, History: s.history, Pending: s.awaited, Gaps: s.gaps}
 	outcome := known.Outcome(revision)
+	if outcome.Enforced && s.capIsPassed(revision) {
+		return api.Progress{Revision: revision, WaitingFor: hostlist.Compress(s.departing)}
+	}
 	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost}
+}
+
+// capIsPassed reports whether a revision set the present cap, and devices that depart from their grants draw more.
+func (s Stamp) capIsPassed(revision uint64) bool {
+	i, found := position(s.history, revision)
+	if !found || s.Excess == 0 {
+		return false
+	}
+	request := &s.history[i].Request
+	return request.Kind == state.SetCap && request.Watts == s.Cap && s.Floors+s.Held+s.Excess > s.Cap
 }
 
 // DescribeCap takes the enforced cap from the ledger, which bounds every setting

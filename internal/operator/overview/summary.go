@@ -95,12 +95,10 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		} else {
 			view.Totals = unreported(e)
 		}
+		summary.addUnconfirmed(e, &view.Totals)
 		if view.Totals.Departing > 0 {
 			r.Inspect(now) // only readings name the nodes
 			summary.addDeparting(fresh(now, r.Readings(e.Name)))
-		}
-		if len(s.Gaps) > 0 {
-			summary.addUnheard(e, view.Totals)
 		}
 		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
@@ -112,11 +110,11 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	return summary
 }
 
-// unreported gives an enclave that no manager describes the most that the ledger lets it have.
+// unreported gives an enclave that no manager describes the most that its manager would.
 func unreported(e *state.Enclave) wire.Totals {
 	most := e.Held
 	for _, n := range e.Members {
-		most += n.Reserved
+		most += n.Published
 	}
 	return wire.Totals{Setting: most, Want: most, Unmeasured: most}
 }

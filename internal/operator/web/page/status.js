@@ -19,7 +19,7 @@ export function showStatus(s) {
   setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), counted(s.jobs, "job")].join(" · "));
   figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
   if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
-  else if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(s.enforced_w), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
+  else if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
   else if (s.recovering) figure("enforced", exactWatts(s.enforced_w), "on the nodes that are known so far", "bad");
   else figure("enforced", exactWatts(s.enforced_w), "on every node", "good");
   figure("settings", watts(s.setting_w), shareOfCap(s.setting_w, s.cap_w));
