@@ -148,3 +148,15 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 		}
 	})
 }
+
+// A deposed manager's word may be of a node that its successor has served since.
+func TestProgressCountsOnlyUnderTheEnclavesFence(t *testing.T) {
+	a := newAsked(t)
+	move := a.ask(Request{Kind: MoveNodes, Nodes: "n001", To: "e002"}, "")
+	deposed := a.Enclave("e001").Fence
+	a.tell(Update{Assignments: []Assignment{{Enclave: "e001", Manager: wire.Session{Manager: 2}}}})
+	a.tell(Update{Progress: []Progress{{Fence: deposed, Step: wire.Step{Node: "n001", Released: move}}}})
+	if a.Enforced(move) {
+		t.Fatal("a deposed manager released the node")
+	}
+}
