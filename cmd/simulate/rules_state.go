@@ -33,9 +33,12 @@ var stateRules = []rule{
 	{"a stray's floor goes with it when its node is added", "root/state/strays.go", "s.reserve(n, stray.Floor)", "s.reserve(n, 0)"},
 
 	{"a device's floor is reserved when it is heard", "root/state/announcements.go", "max(n.Reserved, floor))", "n.Reserved)"},
-	{"a found floor is freed only by a later grant", "root/state/announcements.go", "floor > n.Published {", "floor > n.Published && !n.Unconfirmed {"},
+	{"a found floor is freed only by a later grant", "root/state/announcements.go", "floor != n.Published {", "floor != n.Published && !n.Unconfirmed {"},
 	{"a new node is granted no floor that is not reserved", "root/state/announcements.go", " || n.Published > n.Reserved", ""},
 	{"grants stay within the device's range", "root/state/hardware.go", "Max: clamp(r.Max, h.Range)", "Max: max(r.Max, h.Min)"},
+	{"an agent is not granted under another description of its device", "manager/roster.go", "n.heard = n.heard.Add(-lease.NodeTerm)", ""},
+	{"a claim may be above a range that has been narrowed", "manager/member.go", "max(n.Range.Span(), e.takeover.reserve.Held())", "n.Range.Span()"},
+	{"a floor waits for a device that was never heard", "root/state/floors.go", "n.Hardware == nil && !n.Unconfirmed", "false"},
 	{"a second machine gets no lease", "root/state/announcements.go", "n.Hardware == nil || n.Hardware.ID == a.Hardware.ID", "true"},
 	{"a machine at another address is a second one", "root/state/announcements.go", "n.Addr == a.Addr && s.strayWithID(a.Node, a.Hardware.ID) < 0", "true"},
 	{"a lease is waited out before another machine gets it", "root/state/handover.go", "s.leave(n)", "s.finishHandover(n)"},

@@ -107,6 +107,10 @@ func (e *enclave) dismiss(n *member) {
 }
 
 func (n *member) update(m wire.Member) {
+	if m.Hardware != n.Hardware {
+		// The agent that was heard may not take the new range, so it counts as silent.
+		n.heard = n.heard.Add(-lease.NodeTerm)
+	}
 	if m.Addr != n.listed {
 		n.listed, n.callGap = m.Addr, 0
 	} else {

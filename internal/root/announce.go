@@ -13,10 +13,10 @@ const (
 	// lately is longer than a running agent that gets no grants leaves between announcements.
 	lately = 5 * time.Second
 
-	// An entry takes at most maxAnnouncements, so that applying it never holds up renewals.
-	// Such entries are announcementGap apart, as each has rosters sent again.
-	maxAnnouncements = 4096
-	announcementGap  = 10 * time.Millisecond
+	// An entry takes at most maxAnnouncements, from at most maxEnclavesHeard, so that neither
+	// applying it nor sending its rosters holds up renewals. Such entries are announcementGap apart.
+	maxAnnouncements, maxEnclavesHeard = 4096, 32
+	announcementGap                    = 10 * time.Millisecond
 
 	// maxQueued is enough for every node of the largest cluster to start at once.
 	maxQueued = 2 * state.MaxNodes
@@ -24,9 +24,12 @@ const (
 
 // announcements are what the leader has heard from agents.
 type announcements struct {
-	queue   []state.Announcement // news that no entry has yet, oldest first
-	queued  map[source]bool
-	drained clock.Time
+	// News that no entry has yet, by enclave. An entry takes whole enclaves where it can,
+	// since each one that it touches has its whole roster sent again.
+	queues   map[string][]state.Announcement
+	enclaves []string // that have a queue, the oldest first
+	queued   map[source]bool
+	drained  clock.Time
 
 	// Who was heard, in two generations so that old names are dropped in one step.
 	current, previous map[speaker]sighting
@@ -57,7 +60,11 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.An
 	n := l.state.Node(a.Node)
 	switch {
 	case l.state.IsNews(&a):
-		l.heard.enqueue(a)
+		enclave := ""
+		if n != nil {
+			enclave = n.Enclave
+		}
+		l.heard.enqueue(enclave, a)
 		l.news = true
 	case !stray && m.Orphaned && n.Leaving == 0:
 		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
@@ -84,20 +91,23 @@ func (as *announcements) recently(now clock.Time, who speaker) (id uint64, heard
 }
 
 // enqueue may drop an announcement, since its agent sends it again.
-func (as *announcements) enqueue(a state.Announcement) {
+func (as *announcements) enqueue(enclave string, a state.Announcement) {
 	from := source{a.Node, a.Addr}
-	if as.queued[from] || len(as.queue) >= maxQueued {
+	if as.queued[from] || len(as.queued) >= maxQueued {
 		return
 	}
 	if as.queued == nil {
-		as.queued = map[source]bool{}
+		as.queued, as.queues = map[source]bool{}, map[string][]state.Announcement{}
 	}
-	as.queued[from], as.queue = true, append(as.queue, a)
+	if as.queues[enclave] == nil {
+		as.enclaves = append(as.enclaves, enclave)
+	}
+	as.queued[from], as.queues[enclave] = true, append(as.queues[enclave], a)
 }
 
 // due returns when the next entry should take announcements.
 func (as *announcements) due() clock.Time {
-	if len(as.queue) == 0 {
+	if len(as.enclaves) == 0 {
 		return clock.Never
 	}
 	return as.drained.Add(announcementGap)
@@ -108,13 +118,29 @@ func (as *announcements) drain(now clock.Time) []state.Announcements {
 	if now < as.due() {
 		return nil
 	}
-	taken := as.queue[:min(len(as.queue), maxAnnouncements)]
+	var taken []state.Announcement
+	for touched := 0; len(as.enclaves) > 0 && len(taken) < maxAnnouncements && touched < maxEnclavesHeard; touched++ {
+		taken = append(taken, as.take(maxAnnouncements-len(taken))...)
+	}
 	for _, a := range taken {
 		delete(as.queued, source{a.Node, a.Addr})
 	}
-	as.queue, as.drained = as.queue[len(taken):], now
-	if len(as.queue) == 0 {
-		as.queue, as.queued = nil, nil // which frees what a whole machine's start took
+	if len(as.enclaves) == 0 {
+		as.queues, as.queued = nil, nil // which frees what a whole machine's start took
 	}
+	as.drained = now
 	return state.Group(taken)
+}
+
+// take returns at most that many from the oldest queue. What is left of it goes to the back.
+func (as *announcements) take(most int) []state.Announcement {
+	enclave := as.enclaves[0]
+	queue := as.queues[enclave]
+	as.enclaves = as.enclaves[1:]
+	if len(queue) <= most {
+		delete(as.queues, enclave)
+		return queue
+	}
+	as.queues[enclave], as.enclaves = queue[most:], append(as.enclaves, enclave)
+	return queue[:most]
 }

@@ -165,7 +165,7 @@ func (s *State) believeFloor(n *Node, floor power.Watts) {
 		n.FoundFloor = floor
 	}
 	s.reserve(n, max(n.Reserved, floor))
-	if floor > n.Published {
+	if floor != n.Published {
 		s.awaitConfirmation(n)
 	}
 }

@@ -78,6 +78,9 @@ func (s *State) askFloor(n *Node) {
 	if n.FloorSince == 0 {
 		n.FloorSince = s.Revision
 	}
+	if n.Hardware == nil && !n.Unconfirmed && !s.format1 { // nobody knows yet what floor its device has
+		s.awaitConfirmation(n)
+	}
 	s.pursueFloor(n)
 }
 

@@ -231,3 +231,15 @@ func BenchmarkStartUp(b *testing.B) {
 		b.ReportMetric(float64(size)/MaxNodes, "B/node")
 	}
 }
+
+func TestAFloorIsNotEnforcedOnADeviceThatWasNeverHeard(t *testing.T) {
+	a := newAsked(t)
+	same := a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 100}, "")
+	if a.Enforced(same) {
+		t.Fatal("it is enforced, though the device may have any floor")
+	}
+	a.confirm("n001")
+	if !a.Enforced(same) {
+		t.Fatal("it is not enforced")
+	}
+}

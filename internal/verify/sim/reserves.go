@@ -82,13 +82,15 @@ func (c *checker) saved(r *state.Request) {
 		if !slices.Contains(names, n.name) || n.unpowered {
 			continue
 		}
-		switch _, own := n.reserve(c.state); r.Kind {
-		case state.SetFloor:
-			n.floor, n.floorRevision = r.Watts, c.state.Revision
-		case state.SetHardware:
-			n.floorRevision, n.highest, n.highestRevision = 0, r.Max, c.state.Revision
-		case state.NodesOff:
+		_, own := n.reserve(c.state)
+		switch {
+		case r.Kind == state.NodesOff:
 			n.counted = n.counted && r.Spare && own != nil
+		case own == nil || !n.counted || *own.Hardware != n.Describe(): // the roots have yet to hear of this machine
+		case r.Kind == state.SetFloor:
+			n.floor, n.floorRevision = r.Watts, c.state.Revision
+		case r.Kind == state.SetHardware:
+			n.floorRevision, n.highest, n.highestRevision = 0, r.Max, c.state.Revision
 		}
 	}
 }

@@ -1,0 +1,42 @@
+# Counting machines, not names
+
+**Problem.** The ledger counted registered names, and guessed the rest. On 480 nodes under 1,000 kW, while `status` said "enforced":
+80 removed nodes that paused for 20 s put it 95 kW over for good; old floors in devices, 30 kW; two machines under one name, 28 kW.
+The simulator missed all three, because its checker excused a node that was outside the cluster and had one machine for each name.
+
+**Decision.** A floor is reserved for every *machine* that may be running. A machine is an agent's hardware ID. One that has no lease
+is a *stray*: removed, said to be off, unknown, or a second one under a name. These are one record with one rule: it is reserved when
+it is heard, and freed only by `node off`. The checker now follows machines too. Once the roots have reserved one's floor they must go
+on doing so, whatever else happens.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What frees a floor | A longer silence; the operator's word | The word. Any silence is a pause that somebody can make longer. |
+| How `node off` knows that an agent is heard | Take the lease away and wait for announcements, which takes 6 to 10 s and hurts a node that was named by mistake; report each node's silence to the roots all the time; ask the managers for readings | Readings, only when asked. The leader writes what it heard into the entry, so replay and retries agree. |
+| Who gets a shared name's lease | The newest machine; the first, for good; the first while it answers | The last. The newest would take the lease from a running job. The first for good would leave a replacement at its floor. |
+| A new ID at the same address | A second machine; the same one | The same. IDs change at a boot, so a machine-wide reboot would otherwise double the floors. The lease is still waited out. |
+| How far an agent is believed | Fully; up to a limit | A floor of 20 kW or twice the registered maximum, and 64 machines a name. One key could otherwise send every node to its floor. |
+
+**Start-up.** Every agent's hardware must be committed before it is served. Simulated, with the roots' and managers' datagrams costed and
+all agents starting within one second, the time from the first start until all have a grant:
+
+| Queue of announcements | 9,600 nodes | 96,000 | 250,000 | Roster datagrams at 250,000 |
+|---|---|---|---|---|
+| In order of arrival, 4,096 an entry | 1.02 s | 1.11 s | 6.2 s | 478,000 |
+| By enclave, 32 enclaves an entry | 1.02 s | 1.08 s | 2.0 s | 30,000 |
+
+Each entry has the roster of every enclave that it touches sent again, and arrival order touches them all. The simulator does not cost
+the entries themselves. They take 27 bytes a node, and `BenchmarkStartUp` applies all 250,000 in 0.36 s, or 6 ms an entry.
+
+**What the seeds found.**
+
+- A node that was switched on and removed at once had its kept floor reserved with no room for it.
+- A second machine that rebooted while the lease was on its way to it was counted twice.
+- A late announcement of an older description had the manager grant a floor under the device's minimum.
+- A device whose range shares no setting with the registered one leaves a range of no width, which the manager divided by.
+
+**Wrong guess.** A node whose machine was replaced was at first left vacant for the next announcement to fill. A twin could then take the
+place and the reserve of the machine that had just been heard. The successor is now named when the handover begins.
+
+**What is left.** A machine draws its floor from power-up until its first announcement is committed. Two machines with one ID, or
+taking turns at one address and port, are one machine to the roots. `node off` on a running node that is cut off is believed until it is heard.

@@ -1,0 +1,31 @@
+# A recovery raises nothing
+
+**Problem.** A restore trusted the backup's cap and members. On 480 nodes under 1,000 kW, a backup older than a lowering put the machine
+249 kW over, and one older than an addition 325 kW. Accepting a loss started no new epoch at all: 121 kW. Lost revision numbers were
+used again, so a client that waited for one was told "enforced".
+
+**Decision.** A restore and an accepted loss run one function, `State.recover`. It trusts nothing that a lost entry could have changed.
+
+| May be lost | Answer | Rejected |
+|---|---|---|
+| A lower cap | The cap is the one that an operator names, and 0 until then. | The sum of the settings that agents report. Leases have run out by the time that most restores happen. |
+| A higher floor, or a lease | Each known machine counts at its highest setting until it has taken a floor under the new epoch. | Believing its announcement: an old manager can still raise its floor afterwards. |
+| A lower floor | No floor is published until the agent has said what it has, and none above that until there is a cap with room. | Sending all nodes to the lowest setting first, as before. That starves the nodes whose floors matter most. |
+| `node on` | Nodes that were off or removed count at their highest settings too, until heard or said to be off again. | |
+| `node add` | Nothing is leased until 12 s have passed with no further machine found. | A fixed wait from the restore. It would run out while the roots are still cut off from the nodes. |
+| Revisions | Numbers jump by 100,000 for each second since the backup's epoch began, and the gap answers "lost". | A fixed jump. Restoring one backup twice would use the same numbers twice. |
+
+**Why 12 s.** Old managers can grant for 4.6 s after their roots stop, and an agent announces itself 6 s after its last grant, or 6.3 s
+on a slow clock. Twelve seconds on a fast clock are 11.4. Agents repeat themselves every 4 s, so a usual restore keeps nodes at their
+floors for about 16 s and gives each three chances. The count starts again with each new leader.
+
+**What the seeds found.** A node that was removed and added again during a recovery was granted the backup's floor, because its guessed
+reserve was taken for the floor in its device.
+
+**What is left.** A node that was added after the backup, and is cut off from the roots for the whole wait, is unreserved until it is
+first heard. An operator who knows of such nodes restores without a cap, adds them, and then sets the cap.
+
+**Old logs.** Upgraded roots replay entries of format 1 from snapshots at different places. Had those entries followed the new rules,
+a floor that silence once freed would stay reserved, and a later lowering that was reported saved would be refused on replay. So they
+keep their old outcomes. 3,000 random logs of 120 entries from 32c9820, half of them beginning with a restore, replay to the same states
+from every snapshot; eight are the fixture of `format1_test.go`.
