@@ -6,7 +6,11 @@ func (s *State) planCap(limit power.Watts) (func(), *Refusal) {
 	if limit > s.Feed && !s.format1 {
 		return nil, aboveFeed(limit, s.Feed)
 	}
-	if lowest := s.LowestCap(); limit < lowest {
+	lowest := s.LowestCap()
+	if !s.format1 {
+		lowest = max(lowest, 1) // 0 stands for a cap that nobody has named
+	}
+	if limit < lowest {
 		return nil, underFloors(limit, lowest)
 	}
 	return func() { s.setCap(SetCap, limit) }, nil

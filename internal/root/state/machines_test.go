@@ -197,6 +197,16 @@ func TestARecoveryDoesNotEndOnAStaleCount(t *testing.T) {
 	}
 }
 
+func TestNoRequestSetsACapOfZero(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: NodesOff, Nodes: "n[001-512]"}, "")
+	for i := 1; i <= 512; i++ {
+		a.release(fmt.Sprintf("n%03d", i))
+	}
+	a.ask(Request{Kind: SetCap}, UnderFloors)
+	a.ask(Request{Kind: SetCap, Watts: 1}, "")
+}
+
 func TestARecoveryInPlaceIsARestore(t *testing.T) {
 	a := newAsked(t)
 	a.leaseAll()

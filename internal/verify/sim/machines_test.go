@@ -33,7 +33,7 @@ import (
 func TestMachines(t *testing.T) {
 	datadriven.Walk(t, "testdata/machines", func(t *testing.T, path string) {
 		s := &transcript{script: newScript(t, 3, 4000)}
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			s.out.Reset()
 			for line := range strings.Lines(d.Input) {
 				s.do(strings.Fields(line))
