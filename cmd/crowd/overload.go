@@ -140,13 +140,13 @@ func timeLowerings(operator client.Config, length time.Duration) (took []time.Du
 			_, err = fresh.WaitDone(ctx, saved.Revision)
 		}
 		took = append(took, time.Since(began))
-		if err == nil {
-			_, err = fresh.SetCap(ctx, api.SetCap{CapW: capW})
-		}
 		late := ctx.Err() != nil
 		cancel()
+		if err == nil || late {
+			_, err = fresh.SetCap(context.Background(), api.SetCap{CapW: capW})
+		}
 		fresh.Close()
-		if err != nil && !late {
+		if err != nil && client.OutcomeOf(err) != client.Unknown {
 			return nil, err
 		}
 	}

@@ -53,14 +53,14 @@ func Count(expr string) (int, error) { return eachPattern(expr, func([]part) {})
 // Each visits the names that Expand would list, without keeping them: a name is
 // valid until visit returns. Some names may be visited before an error.
 func Each(expr string, visit func(name []byte)) error {
-	var name [MaxNameLength]byte
-	_, err := eachPattern(expr, func(parts []part) { visitNames(name[:0], parts, visit) })
+	name := make([]byte, 0, min(len(expr), MaxNameLength))
+	_, err := eachPattern(expr, func(parts []part) { visitNames(name, parts, visit) })
 	return err
 }
 
 // eachPattern visits each pattern that is within the limits, and counts the names.
 func eachPattern(expr string, visit func([]part)) (int, error) {
-	var parts []part
+	parts := make([]part, 0, 2)
 	total := uint64(0)
 	for rest := strings.TrimLeftFunc(expr, isSeparator); rest != ""; rest = strings.TrimLeftFunc(rest, isSeparator) {
 		var count uint64

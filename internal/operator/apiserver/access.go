@@ -40,11 +40,11 @@ var (
 
 	notifiers = &access{
 		roles: []string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, perSecond: 5000, burst: 20_000,
-		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 400_000, Burst: 2_000_000, Together: 1.5},
+		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 250_000, Burst: 1_500_000, Together: 1.25},
 	}
 	operators = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,
-		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 50_000, Burst: 500_000, Together: 1.5},
+		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 50_000, Burst: 300_000, Together: 1.25},
 	}
 	capSetters = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,

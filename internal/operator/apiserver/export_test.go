@@ -6,9 +6,11 @@ import (
 	"wattlease/internal/root/rootd"
 )
 
-// JammedHandler is a Handler whose ordinary queue of changes is full for good.
+// JammedHandler is a Handler whose ordinary queues of changes are full for good.
 func JammedHandler(root *rootd.Server) http.Handler {
 	s := start(root)
-	s.changes.TryAcquire(loopWork)
+	for _, who := range []*access{notifiers, operators, capSetters, admins} {
+		s.laneOf(who).queue.TryAcquire(queueWork)
+	}
 	return s.handler()
 }

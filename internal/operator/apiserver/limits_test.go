@@ -222,7 +222,7 @@ func TestALoweringPassesEveryChangeThatWaits(t *testing.T) {
 	leader := r.leader()
 	var waiting sync.WaitGroup
 	for path, body := range map[string]string{
-		"/v1/jobs/start": `{"id":"j","nodes":"n001"}`, "/v1/floors": `{"nodes":"n001","floor_w":1300}`, "/v1/cap": `{"cap_w":600000}`,
+		"/v1/jobs/start": `{"id":"j","nodes":"n001"}`, "/v1/floors": `{"nodes":"n001","floor_w":1300}`, "/v1/cap": `{"cap_w":600001}`,
 	} {
 		waiting.Go(func() { r.want(leader, r.AdminToken, path, body, http.StatusTooManyRequests, "changes are waiting") })
 	}

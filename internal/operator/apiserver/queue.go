@@ -15,9 +15,13 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// commitWait is how long a change may take to be saved before its outcome is
-// called unknown.
-const commitWait = 5 * time.Second
+const (
+	// commitWait is how long a change may take to be saved before its outcome is called unknown.
+	commitWait = 5 * time.Second
+
+	// longestRest keeps a change that an outage held up from blocking its queue afterwards.
+	longestRest = 200 * time.Millisecond
+)
 
 // queued is a change on its way to the loop.
 type queued struct {
@@ -26,9 +30,9 @@ type queued struct {
 	queue *semaphore.Weighted
 }
 
-// enqueue gives lowerings of the cap a queue of their own, so that they pass all that waits in the other.
+// enqueue gives lowerings of the cap a queue of their own, so that they pass all that waits in the others.
 func (s *server) enqueue(ctx context.Context, request state.Request, named int) (*queued, error) {
-	q := &queued{Request: request, work: changeWork + named + request.TextSize()/bytesPerWork, queue: s.changes}
+	q := &queued{Request: request, work: changeWork + named + request.TextSize()/bytesPerWork, queue: callerOf(ctx).bill.queue}
 	if request.Kind != state.SetCap {
 		return q, nil
 	}
@@ -36,7 +40,7 @@ func (s *server) enqueue(ctx context.Context, request state.Request, named int) 
 	if err != nil {
 		return nil, err
 	}
-	if now.Lowest <= request.Watts && request.Watts < now.Cap {
+	if now.Lowest <= request.Watts && request.Watts <= now.Cap { // the same cap may be a lowering's retry
 		q.queue = s.lowerings
 		return q, nil
 	}
@@ -46,18 +50,31 @@ func (s *server) enqueue(ctx context.Context, request state.Request, named int) 
 	return q, nil
 }
 
+// enter waits for room in the queue. A change that needs all of it keeps it for twice
+// as long as it took, so that a run of such changes leaves the loop time for leases.
+func (q *queued) enter(ctx context.Context, work int) (leave func(), _ error) {
+	room := int64(min(work, queueWork))
+	if q.queue.Acquire(ctx, room) != nil {
+		return nil, problemf(api.CodeRateLimited, "too many changes are waiting; try again")
+	}
+	began, release := time.Now(), func() { q.queue.Release(room) }
+	if room < queueWork {
+		return sync.OnceFunc(release), nil
+	}
+	return sync.OnceFunc(func() { time.AfterFunc(min(time.Since(began), longestRest), release) }), nil
+}
+
 // visit runs f on the loop once the queue has room for the change. f must call
 // done when the loop has no more to do for it. An error means that f has not run.
 func (s *server) visit(ctx context.Context, q *queued, f func(r *root.Root, done func())) error {
 	const slack = 500 // of work, which is not worth a second wait
 	for paid := 0; ; {
-		room := int64(min(q.work+paid, loopWork))
-		if q.queue.Acquire(ctx, room) != nil {
-			return problemf(api.CodeRateLimited, "too many changes are waiting; try again")
+		done, err := q.enter(ctx, q.work+paid)
+		if err != nil {
+			return err
 		}
-		done := sync.OnceFunc(func() { q.queue.Release(room) })
 		unnamed, ran := 0, false
-		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
+		err = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
 			unnamed = r.State().Unnamed(&q.Request) // such as the nodes of a job that it ends
 			if unnamed <= paid+slack {
 				ran = true

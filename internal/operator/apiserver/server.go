@@ -47,15 +47,15 @@ type server struct {
 	inspected  inspection      // and this to that of details
 	registered shared[registry]
 
-	admission          admission
-	limiters           sync.Map      // limiterKey to *rate.Limiter
-	budgets            sync.Map      // *access to *limit.Budget
-	raises             *limit.Budget // caps that lower nothing
-	turns              *limit.Turns
-	changes, lowerings *semaphore.Weighted // of work on the loop
-	denials            *rate.Limiter
-	series             series
-	metrics            *metrics
+	admission admission
+	limiters  sync.Map      // limiterKey to *rate.Limiter
+	lanes     sync.Map      // *access to *lane
+	raises    *limit.Budget // caps that lower nothing
+	turns     *limit.Turns
+	lowerings *semaphore.Weighted // their own queue
+	denials   *rate.Limiter
+	series    series
+	metrics   *metrics
 }
 
 // Handler returns a root's API and live page, for rootd.Config.
@@ -66,8 +66,8 @@ func start(root *rootd.Server) *server {
 	s := &server{
 		root: root, log: root.Log(), peers: client.NewTransport(ca), capPeers: client.NewTransport(ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
-		raises:  limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
-		changes: semaphore.NewWeighted(loopWork), lowerings: semaphore.NewWeighted(loopWork),
+		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
+		lowerings: semaphore.NewWeighted(queueWork),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
 	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName

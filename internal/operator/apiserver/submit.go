@@ -39,7 +39,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	}
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		ctx, c := r.Context(), callerOf(r.Context())
-		c.bill = s.newBill(who, c.Name)
+		c.bill = bill{lane: s.laneOf(who), account: c.Name}
 		problem := s.permit(ctx, who, c.describe())
 		if problem == nil {
 			return s.screenBody(r, who, kind)
@@ -108,7 +108,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 func (s *server) deny(ctx context.Context, request state.Request, denial *api.Problem) *api.Problem {
 	s.log.Warn("a change was denied", "actor", request.Actor, "change", overview.Describe(&request))
 	request.ID, request.Denied, request.Jobs, request.Nodes = "", denial.Message, nil, api.Shorten(request.Nodes, 200)
-	_, _, err := s.submit(ctx, &queued{Request: request, work: changeWork, queue: s.changes})
+	_, _, err := s.submit(ctx, &queued{Request: request, work: changeWork, queue: s.laneOf(operators).queue})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
 		return problem
 	}

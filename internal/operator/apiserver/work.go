@@ -3,36 +3,57 @@ package apiserver
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
 )
 
-// A change is charged for the work that it causes. The unit is one node that it
-// names or visits, which costs each root's loop from 0.05 to 0.5 microseconds.
+// A change is charged for the work that it causes. The unit is one node that a
+// notice names or visits, which costs each root's loop from 0.05 to 0.5 microseconds.
 const (
 	changeWork   = 40 // for any change
 	bytesPerWork = 4  // of its body
 	valueWork    = 2  // for each value in its body
 
-	// loopWork bounds the changes that are between the API and the applied state.
-	// That is all that a lowering, a heartbeat or a renewal can find ahead of it.
-	loopWork = 10_000
+	// nodeWork is for each node of an operator's change, which goes to the node and back through the log.
+	nodeWork = 10
+
+	// queueWork bounds the changes of one kind that are between the API and the applied
+	// state. That is all that a lowering, a heartbeat or a renewal can find ahead of it.
+	queueWork = 5000
 )
+
+// lane is what the changes of one access share.
+type lane struct {
+	rate   limit.Rate
+	budget *limit.Budget
+	queue  *semaphore.Weighted
+}
+
+func (s *server) laneOf(who *access) *lane {
+	stored, found := s.lanes.Load(who)
+	if !found {
+		stored, _ = s.lanes.LoadOrStore(who, &lane{who.work, limit.NewBudget(who.work), semaphore.NewWeighted(queueWork)})
+	}
+	return stored.(*lane)
+}
 
 // bill is what one change has been charged. Its work becomes known in steps, and
 // each step is paid for before it is taken.
 type bill struct {
-	budget  *limit.Budget
+	*lane
 	account string
 	paid    int
 }
 
-func (s *server) newBill(who *access, account string) bill {
-	budget, found := s.budgets.Load(who)
-	if !found {
-		budget, _ = s.budgets.LoadOrStore(who, limit.NewBudget(who.work))
+// payForNodes charges an operator at most one burst, or a change of a very large machine would shut out others for a minute.
+func (b *bill) payForNodes(ctx context.Context, kind state.Kind, nodes int) *api.Problem {
+	if kind.IsNotice() {
+		return b.pay(ctx, nodes)
 	}
-	return bill{budget: budget.(*limit.Budget), account: account}
+	return b.pay(ctx, min(nodes*nodeWork, int(b.rate.Burst)))
 }
 
 // pay overlooks the debt of the change's own earlier steps, or a large one could never pass.

@@ -120,3 +120,18 @@ func BenchmarkReconcile(b *testing.B) {
 		s.Apply(s.Revision+1, Command{Request: &list})
 	}
 }
+
+// BenchmarkLongestList is the most that one change costs the loops of Halcyon's roots.
+func BenchmarkLongestList(b *testing.B) {
+	const nodes = 9600
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Gigawatt, Nodes: "n[0001-9600]"}})
+	lists := [2]Request{{Kind: ReconcileJobs}, {Kind: ReconcileJobs}}
+	for i := range 2 * MostJobs(nodes) {
+		job := ListedJob{Name: fmt.Sprintf("%045d", i), Title: fmt.Sprintf("%049d", i), Nodes: fmt.Sprintf("n%04d", 1+i/2%nodes)}
+		lists[i%2].Jobs = append(lists[i%2].Jobs, job)
+	}
+	for b.Loop() {
+		s.Apply(s.Revision+1, must(DecodeCommand(Command{Request: &lists[s.Revision%2]}.Encode())))
+	}
+}

@@ -22,11 +22,12 @@ type ListedJob struct {
 func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
-	settled := s.endedSince(asOf)                // jobs whose line is not to be followed
-	ahead := make(map[*Node]uint8, len(s.nodes)) // later lines that name the node
+	settled := make(map[string]bool, len(r.Jobs)) // jobs whose line is not to be followed
+	ahead := make(map[*Node]uint8, len(s.nodes))  // later lines that name the node
 	full := func(n *Node) bool { return int(ahead[n])+n.startedAfter(asOf) >= r.jobsPerNode() }
-	kept := map[*Job]bool{} // running jobs that agree with their lines
+	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines
 	var starts []*Job
+	s.markEndedSince(asOf, settled)
 	for _, line := range slices.Backward(r.Jobs) {
 		nodes, refusal := s.jobNodes(line.Name, line.Nodes)
 		if refusal != nil {
@@ -63,17 +64,11 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 // endAll ends the jobs that are over in one pass over the nodes. A pass for each
 // job would visit a shared node up to MaxJobsPerNode times.
 func (s *State) endAll(over func(*Job) bool) {
-	ending := map[*Job]bool{}
-	for _, j := range s.jobs {
-		if over(j) {
-			ending[j] = true
-		}
-	}
-	if len(ending) == 0 {
+	if !slices.ContainsFunc(slices.Collect(s.Jobs()), over) {
 		return
 	}
 	for _, e := range s.Enclaves {
-		s.endJobs(slices.Values(e.Members), func(j *Job) bool { return ending[j] })
+		s.endJobs(slices.Values(e.Members), over)
 	}
 }
 
@@ -94,13 +89,11 @@ func (n *Node) startedAfter(revision uint64) (count int) {
 	return count
 }
 
-func (s *State) endedSince(revision uint64) map[string]bool {
-	ended := map[string]bool{}
+func (s *State) markEndedSince(revision uint64, ended map[string]bool) {
 	for _, n := range slices.Backward(s.notices) {
 		if n.Result.Revision <= revision {
 			break
 		}
 		ended[n.Ended] = true
 	}
-	return ended
 }

@@ -99,7 +99,7 @@ func (c *jobChange) settle(s *State) {
 		if j.has == 0 && s.jobs[j.Name] == j {
 			delete(s.jobs, j.Name)
 		}
-		if j.has < len(j.named)/2 { // or thousands of jobs with one node left could each keep a list of all
+		if j.has > 0 && j.has < len(j.named)/2 { // or thousands of jobs with one node left could each keep a list of all
 			j.named = slices.Collect(j.AllNodes())
 		}
 	}
