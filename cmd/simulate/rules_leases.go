@@ -17,6 +17,8 @@ var leaseRules = []rule{
 	{"a report includes a lease that has run out and not settled", "node/agent/writes.go", "now.Sub(min(o.Until, o.replaced)) < lease.Settling(w.timing.Settle)", "now < o.Until"},
 	{"an agent's wait for settling is stretched for drift", "protocol/lease/lease.go", "(settle*105 + 99) / 100", "settle"},
 	{"a setting above the newest grant is not extended", "node/agent/writes.go", "w.landed.Cap <= w.granted.Cap &&", ""},
+	{"a write past its deadline is remembered for its floor", "node/agent/writes.go", "o.serial < newest.serial && o.Floor <= newest.Floor", "newest.serial > 0"},
+	{"a successor gives a later deadline only to a setting that is no higher", "manager/member.go", "n.account.Offer() <= r.Landed", "true"},
 	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure &&", ""},
 	{"a restarted agent's claim waits until its device has settled", "manager/member.go", "n.run == 0 && r.Unsure", "false"},
 	{"a takeover fits only by cuts that have landed", "manager/member.go", "r.Obeying &&", ""},
@@ -40,7 +42,7 @@ var leaseRules = []rule{
 	{"a node's fence is at least that of its join", "manager/roster.go", "max(n.fence.Revision, m.Joined)", "n.fence.Revision + 0"},
 
 	{"a successor reserves what no node has claimed", "manager/takeover.go", "Inherit(0, inherited, expiry)", "Inherit(0, 0, expiry)"},
-	{"a successor extends no deadline until it has fitted (trap 1)", "manager/member.go", "if !e.takeover.fitted {", "if false {"},
+	{"a successor extends no deadline until it has fitted (trap 1)", "manager/member.go", "until = min(until, n.claimed)", ""},
 	{"the reserve waits for every member", "manager/takeover.go", "t.unclaimed == 0 &&", ""},
 	{"the reserve waits for the roster", "manager/takeover.go", "t.counted &&", ""},
 	{"the reserve waits until the root has confirmed the manager (trap 6)", "manager/takeover.go", "t.complete = renewal", "t.complete = renewal; t.confirm(wire.Renewal{Number: renewal})"},

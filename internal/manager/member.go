@@ -103,8 +103,8 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if r.Acked != 0 {
 		n.acknowledge(now, r)
 	}
-	if r.Obeying && !e.takeover.fitted {
-		n.setting, e.dirty = r.Landed, e.dirty || r.Landed < n.setting
+	if !e.takeover.fitted {
+		n.followClaim(r)
 	}
 	news := n.observe(now, r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
@@ -138,6 +138,18 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 		n.account.Lower(0) // renewing it would be a raise, in an enclave that may only lower
 	}
 	n.claimed, n.setting = r.Until, holding
+}
+
+// followClaim takes in the writes that have landed since the claim.
+func (n *member) followClaim(r *wire.Report) {
+	if r.Obeying && r.Landed < n.setting {
+		n.setting, n.enclave.dirty = r.Landed, true
+	}
+	// A predecessor's last write may bring a later deadline. A grant that is no higher
+	// prolongs nothing by taking it, and without it a cut might not be sent at all.
+	if n.account.Offer() <= r.Landed {
+		n.claimed = max(n.claimed, r.Until)
+	}
 }
 
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {

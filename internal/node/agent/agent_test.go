@@ -300,3 +300,26 @@ func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatLandsAfterItsDeadlineStillHasAFloorToSettle(t *testing.T) {
+	b := benchOf(settling)
+	grantFloor := func(seq uint64, floor power.Watts) {
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq, Floor: floor, Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Ack: true,
+		})
+		b.Step()
+	}
+	b.slow = true
+	grantFloor(1, 2000)
+	b.wait(5 * time.Second)
+	b.land()
+	b.wait(2 * time.Second)
+	b.slow = false
+	grantFloor(2, 1200)
+	if b.wait(time.Second); b.last().Acked == 2 {
+		t.Fatal("the lower floor was acknowledged while the higher one settles")
+	}
+	if b.tick(); b.last().Acked != 2 {
+		t.Fatalf("once it has settled: %+v", b.last())
+	}
+}

@@ -101,9 +101,16 @@ func (w *writes) readBack() (now clock.Time) {
 		}
 	}
 	settle := lease.Settling(w.timing.Settle)
+	var newest write
+	if len(w.recent) > 0 {
+		newest = w.recent[len(w.recent)-1]
+	}
 	w.recent = slices.DeleteFunc(w.recent, func(o write) bool {
+		// A write that lands after its deadline still sets its floor. If it were forgotten, the next
+		// lowering of the floor would be acknowledged at once, with the old one still settling.
+		covered := o.serial < newest.serial && o.Floor <= newest.Floor
 		tooLate := o.serial > w.serial && now.Sub(o.Until) >= settle
-		return tooLate || o.replaced <= now.Add(-settle)
+		return tooLate && covered || o.replaced <= now.Add(-settle)
 	})
 	// A grant is acknowledged only when it or a later one has landed, and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
