@@ -75,7 +75,10 @@ The first 40,000 seeds with drawn devices found no early reuse in the agent or t
 | 13 | `floor_drops` | [Two waits](drivers.md#what-slow-devices-broke) that were longer than a lease |
 | 113 | `reuse` | The first estimator's margins and probes, and an allowance that was too tight |
 
-That allowance took the greater of a tiny machine's rounding and the promise's 0.5%. On a sensor with no flag the 0.5% is needed for
+200,000 seeds then found one early reuse, in 2 of them. An agent forgot a write once its deadline had passed. Such a write can still land
+and set its *floor*, so a later lowering of that floor was acknowledged while the old one settled (`779d852`).
+
+The allowance in the table's last row took the greater of a tiny machine's rounding and the promise's 0.5%. On a sensor with no flag the 0.5% is needed for
 margins, so the two now add up. On `ideal` it is unchanged.
 
 **One player.** The simulator and the lab each read a scenario their own way. The simulator started the jobs of time zero one by one,
