@@ -44,6 +44,11 @@ func TestMetricsAndAlertRules(t *testing.T) {
 	r := start(t)
 	leader := r.leader()
 	metrics := r.want(leader, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_cap_watts 600000\n")
+	for _, unknown := range []string{"draw_watts", "draw_unmeasured_watts", "setting_watts"} { // no node runs
+		if !strings.Contains(metrics, "\nwattlease_"+unknown+" 307200\n") {
+			t.Errorf("%s is not the sum of the floors", unknown)
+		}
+	}
 	if follower := r.want(1+leader%3, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_root_leading 0\n"); strings.Contains(follower, "wattlease_cap_watts") {
 		t.Error("a follower describes the cluster")
 	}

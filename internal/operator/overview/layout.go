@@ -103,7 +103,7 @@ func (d *Detail) boundUnreported() {
 		if m.Reading == (wire.Reading{}) {
 			m.Setting = min(m.reserved+d.enclaves[m.enclave].held, m.limits.Max)
 		}
-		if !m.Answering { // its device may not have the floor that its manager knows of
+		if !m.Answering || m.Setting == 0 { // its device may not have the floor that its manager knows of
 			m.Setting = max(m.Setting, m.reserved)
 		}
 	}

@@ -53,19 +53,21 @@ func (s *Summary) addDeparting(readings root.Readings) {
 }
 
 // addUnconfirmed looks for nodes that may have a higher floor than their manager knows of,
-// and adds the difference to the totals. Only a silent node stays like that for long.
-func (found *surprises) addUnconfirmed(e *state.Enclave, totals *wire.Totals) {
+// and adds the difference to the totals. Outside a recovery, only a silent node stays
+// like that for long.
+func (s *Summary) addUnconfirmed(e *state.Enclave, totals *wire.Totals) {
 	silent := len(e.Members) - int(totals.Answering)
-	if silent <= 0 {
+	if silent <= 0 && !s.Recovering {
 		return
 	}
 	for _, n := range e.Members {
 		if n.Unheard() {
-			found.unheard = append(found.unheard, n.Name)
+			s.unheard = append(s.unheard, n.Name)
 		}
-		if above := n.Reserved - n.Published; above > 0 && silent > 0 {
+		above := max(n.Reserved-n.Published, 0)
+		totals.Setting += above
+		if above > 0 && silent > 0 {
 			silent--
-			totals.Setting += above
 			totals.Unmeasured += above
 		}
 	}

@@ -180,3 +180,34 @@ func TestChangeWithALostAnswerIsFollowedUntilEnforced(t *testing.T) {
 	s.on("/v1/revisions/9", always(api.Progress{Enforced: true}))
 	tab.See("#progress", "was enforced on every node")
 }
+
+func TestAReplacedChangeIsNotCalledEnforced(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
+	s.on("/v1/revisions/9", always(api.Progress{ReplacedBy: 12}))
+	s.on("/v1/history", always([]api.Entry{{Revision: 9, Time: time.Now(), ReplacedBy: 12}}))
+	tab.Click("#change-cap")
+	tab.Fill("#cap-amount", "16")
+	tab.Fill("#cap-reason", "heat"+kb.Enter)
+	tab.Click("#cap-confirm")
+	tab.See("#progress", "revision 12 replaced it before it took effect")
+	tab.See("#history", "replaced")
+}
+
+func TestWhatNoSensorHasReadIsUnknown(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t, api.EnclaveReadings{Name: "e001", Members: "n1", States: "s", SettingW: []int64{1200}, DrawW: []*int64{nil}})
+	s.on("/v1/status", func(*http.Request) any {
+		silent := status(time.Now(), 2000, 2000)
+		silent.Usage = api.Usage{Nodes: 1, SettingW: 1200, DrawW: 1200, UnmeasuredW: 1200}
+		silent.Warnings = []api.Warning{{Code: "nodes_silent", Text: "1 node does not answer"}}
+		return silent
+	})
+	s.on("/v1/nodes", always([]api.Node{{State: api.NodeSilent, SettingW: 1200}}))
+	tab.See("#draw", "unknown")
+	tab.See("#draw-note", "at most 1.20 kW")
+	tab.See("#trouble-count", "1 warning")
+	tab.Fill("#subject", "n1"+kb.Enter)
+	tab.See("#facts", "unknown")
+}

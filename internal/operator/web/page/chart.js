@@ -51,8 +51,9 @@ export class Chart {
       }
       last = sample.unix_ms;
       times.push(last / 1000);
-      const unknown = sample.unmeasured_w === sample.draw_w;
-      COLUMNS.forEach((column, i) => lines[i].push(unknown && column === "draw_w" ? null : sample[column]));
+      // No sensor may have been read, and after a recovery no cap may have been named.
+      const known = { ...sample, draw_w: sample.unmeasured_w === sample.draw_w ? null : sample.draw_w, cap_w: sample.cap_w || null };
+      COLUMNS.forEach((column, i) => lines[i].push(known[column]));
     }
     this.#plot.setData([times, ...lines]);
   }

@@ -34,6 +34,7 @@ export function showStatus(s) {
     ...s.warnings.map((warning) => warning.text),
     ...s.pending.map((change) => `Saved, not yet enforced: ${change.summary}. ${waitingFor(change.waiting_for)}`),
   ];
+  setText(byId("trouble-count"), troubles.length ? counted(troubles.length, "warning") : "", troubles.length ? "bad" : "");
   setItems(byId("warnings"), troubles.length
     ? troubles.map((text) => ({ text, className: "bad" }))
     : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);

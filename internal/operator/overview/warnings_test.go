@@ -1,0 +1,72 @@
+package overview
+
+import (
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/root/state"
+)
+
+func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
+	first, second := netip.MustParseAddrPort("10.0.0.1:7401"), netip.MustParseAddrPort("10.0.0.2:7401")
+	s := &Summary{Stamp: Stamp{Machine: state.Machine{Cap: 100_000}, Floors: 109_000}, capacity: capacity{most: 200_000}}
+	s.surprises = surprises{
+		strays: []state.Stray{
+			{Node: "n1", Floor: 1200, Cause: state.StrayOff, Heard: true},
+			{Node: "n2", Floor: 3100, Cause: state.StrayOff, Heard: true},
+			{Node: "n3", Floor: 1200, Cause: state.StrayRemoved, Heard: true},
+			{Node: "n4", Floor: 1200, Cause: state.StrayRemoved},
+			{Node: "n5", Floor: 1200, Cause: state.StrayUnknown, Heard: true},
+			{Node: "n6", Floor: 1200, Cause: state.StrayTwin, Heard: true},
+			{Node: "n7", Floor: 1200, Cause: state.StrayRefused, Heard: true},
+			{Node: "n8", Floor: 3100, Cause: state.StrayOff, Assumed: true},
+		},
+		twins: []twin{{"n6", first, second}}, unheard: []string{"n9"}, foundFloor: []string{"m1"},
+		mismatches: []mismatch{{"m2", &datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}}, &datasheet.Sheet{Range: datasheet.Range{Min: 400, Max: 900}}}},
+	}
+	status := s.Status(Surroundings{
+		Roots:     []api.Root{{ID: 2, State: api.RootFollower, DiskStalled: true}},
+		Datagrams: datagram.Stats{Mismatches: []datagram.Mismatch{{VersionError: seal.VersionError{Sender: "manager 3", Version: 1}, Peer: first}}},
+	})
+	want := map[string]string{
+		"floors_over_cap":      "by 9kW",
+		"node_heard_off":       "n[1-2]: said to be off, but an agent was heard, so 4.3kW",
+		"node_heard_removed":   "n3: ",
+		"node_removed_not_off": "n4: ",
+		"node_heard_unknown":   "n5: ",
+		"node_twins":           "n6 is served at 10.0.0.1:7401 and also runs at 10.0.0.2:7401",
+		"hardware_refused":     "n7: ",
+		"floors_assumed":       "n[8-9]: ",
+		"floor_found":          "m1: ",
+		"hardware_mismatch":    "m2 reports 400W-900W",
+		"cannot_save":          "not even a lower cap",
+		"root_disk_stalled":    "root 2",
+		"version_mismatch":     "10.0.0.1:7401, manager 3 runs an older",
+		"no_managers":          "wattlease manager",
+	}
+	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	if err != nil || len(status.Warnings) != len(want) {
+		t.Fatalf("%v; the warnings are %+v", err, status.Warnings)
+	}
+	for _, w := range status.Warnings {
+		if part, found := want[w.Code]; !found || !strings.Contains(w.Text, part) {
+			t.Errorf("%s says %q, which lacks %q", w.Code, w.Text, part)
+		}
+		if !strings.Contains(string(manual), "`"+w.Code+"`") {
+			t.Errorf("the manual lacks %s", w.Code)
+		}
+	}
+}
+
+func TestAnExcessOnNodesLargerThanTheDefaultIsShown(t *testing.T) {
+	s := Stamp{Machine: state.Machine{Limits: state.Limits{Max: 900}, Cap: 100_000}, NodeCount: 64, Floors: 76_800, Held: 60_000}
+	if got := s.DescribeCap().EnforcedW; got != 136_800 {
+		t.Errorf("%d W are called enforced", got)
+	}
+}

@@ -1,0 +1,54 @@
+# What operators are told
+
+## The problem
+
+Each of these was seen with real processes, by reading the devices from outside:
+
+| Case | Shown | True |
+|---|---|---|
+| Devices held at 3.1 kW from outside | 128 kW, "enforced" | 160 kW |
+| Silent nodes | 0 W of draw and setting | their floors |
+| A lowering raised again before it took effect | "enforced", exit 0 | never in force |
+| Most roots' disks full | no warning, leader ready | nothing can be saved |
+
+They had one cause: every answer was read off the ledger, which says what obedient, answering nodes may have.
+
+## Unknown readings
+
+The options for a total that includes silent nodes were weighed on paper; only the third was built.
+
+| Option | Why not |
+|---|---|
+| Leave them out, and count them apart | every alert and graph on `draw_watts` still falls when nodes go silent, which is the dangerous direction |
+| `null` for the whole total | among 9,600 nodes one is nearly always silent |
+| The most that they may draw, with that part given apart | chosen. Old consumers err on the safe side, and the CLI and the page show a range |
+
+One node's draw is `null`. Machines outside the enclaves (removed, unknown, twins) count at their reserved floors.
+
+## "Enforced"
+
+The ledger decides, and sensors can veto: what departing devices draw above their grants is added to `enforced_w`, and a cap's revision is
+not enforced while that passes it. The veto is not in the log, so a revision can go back from enforced to waiting. Storing it would have put
+sensor noise on the roots' disks. It is read from the last half-second sample, so a lowering waits for no extra capture.
+
+What is left: a device that acknowledges a setting and ignores it is known only from its sensor, a second or two later. A lowering
+that finishes first is called enforced, and `status` then takes that back.
+
+## Reads after a change
+
+`job list`, `node list` and `why` wait for readings from after the last change. Managers sent those once a second, which made these the slowest
+of the operators' commands that wait for no lease. The leader now asks for them at once, at most once for each capture.
+
+| Nodes | Before: median, worst | After |
+|---|---|---|
+| 480 | 835, 1,243 ms | 103, 179 ms |
+| 9,600 | 1,237, 1,353 ms | 186, 271 ms |
+
+These are 20 lowerings each, on 32 cores with other work, with the CLI's start included. The 9,600 nodes sampled twice a second.
+
+## Wrong guesses
+
+- Adding the excess to `status` was thought to be enough. In a run by hand, `cap set` still printed "enforced after 150ms" beside it.
+- `enforced_w` was clipped to nodes × the default maximum. With node types, that hides an excess on larger nodes.
+- A manager's figure for a silent node was taken as a bound. After a recovery the manager knows no floor for it, so it was 0 W again.
+- Once wants were clipped to a node's range, no node at its maximum was "throttled", and `why` never named the hardware.
