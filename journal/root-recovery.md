@@ -15,9 +15,9 @@ The first three were thought through and not built.
 | Recovery from a majority's reports alone | It falls to the forgotten vote unless every vote and acknowledgement carries the runs that its sender knows, and those need an order that a lost disk cannot supply. |
 | **Fixed ids; a run stays outside raft until it has a term and a bar** | Chosen. |
 
-A run need not *hold* what its predecessors acknowledged. It is enough that it votes as if it did. So recovery only has to learn a log
-position, the bar, and raft's quorums stay as they are. `recovery.go` gives the two ways to learn it and why each is safe. A returning
-root can so help to elect a leader a few round trips after it starts, even while a snapshot is still on its way. No vote is stored at all.
+So a run that cannot rely on its disk learns a log position, the bar, from a leader or from all the others, and raft's quorums stay as
+they are. `recovery.go` and `comparison.go` say why each way is safe. No vote is stored at all. [root-marks](root-marks.md) is about
+telling which disks need this, and [root-loss](root-loss.md) about losing most of them.
 
 ## What went wrong
 
@@ -25,48 +25,37 @@ The first version (`08f596d`) never lost a change, but stuck for good at seed 53
 comparison of logs the bar was an entry that one replica alone held, which then lost it. Replicas also reported their bars as their
 logs, so the bar outlived every run that had taken it. Reports now give the real log, and a later comparison may lower a bar.
 
+`32c9820` passed 60,000 seeds and still had these faults, which scripts found. The seeds never used `--without`, never ended with a
+full disk, and demanded progress only of roots that were already trusted.
+
+| fault in `32c9820` | how often | now |
+|---|---|---|
+| An empty root voted, for any log that reached its bar. | always | A lost disk votes only once its own log reaches the bar. Whole disks are a majority, so none is needed sooner. |
+| A disk with a term counted as good, so two disks lost in turn undid a saved change. | always | The file says whether it has caught up. Counting disks with a log would have missed one with half a log. |
+| With `--without C`, an empty root forgot its vote for a paused C. | 20 of 20: 10 stale reads, 10 panics | A lost disk does not use the option. |
+| A leader with a full disk reported entries that were only in its memory, and nobody who could lead reached that bar. | 40 of 40 stuck | Reports give what is saved or committed. |
+| The bar's only holder died within 200 ms. I had written "within the next round trip". | 50 of 50 stuck at 1 ms, 5 at 200 ms | A vouched disk drops its bar after a second with no leader. |
+
+Two other cures for `--without` were thought through and not built. The others could first move to a far higher term, as a promise to
+ignore C; that would also cover an old copy with no mark, at the price of a second round and an election. Or C could be made foreign,
+and then it could not come back.
+
 ## Evidence
 
-`9c929a6` passed 60,000 seeds, half with 3 replicas and half with 5: 7.1 million changes, 6.6 million reads, 262,000 leaders and 505,000
-restored snapshots. A seed has loss, duplication, long delays, one-way cuts, pauses, stopped clocks, stalled disks, lost unsynced writes,
-power cuts and a minority of old or empty disks, some lost just after a vote. Then it heals and demands progress.
+SEEDS A seed has loss, duplication, long delays, replays from dead runs, one-way cuts, pauses, stopped clocks, stalled and
+full disks, lost unsynced writes and marks, power cuts, `--without`, and a minority of old or empty disks, some lost just after a vote. Then
+it heals and demands progress, from the intact disks alone if they are a majority.
 
-Each rule was then removed from `f9be867`, and the scripts and 2,000 seeds were run.
+Each of the 36 rules in `cmd/simulate/rules_consensus.go` fails a test when it is removed:
 
-| rule removed | scripts that fail | first failing seed |
-|---|---|---|
-| a root distrusts its own disk | 2 | 1 |
-| admission waits for the commit | `TestForgottenVote` | raft panics |
-| no vote for a log below the bar | 2 | 5 |
-| no campaign from below the bar | none | 14 |
-| admission brings a term | `TestEmptyReplicaFollowsNoDeposedLeader` | none |
-| reports name the same runs | `TestReportsMustNameTheSameRuns` | none |
-| reports name this run | none | 92 |
-| messages to an earlier run are dropped | none | raft panics |
-| messages from another run are dropped | none | raft panics |
-| the leader forgets a restarted follower's progress | 1 | raft panics |
-| promises wait for the sync | 1 | 50 |
-| a bar can be lowered | `TestBarThatNoLogReachesIsLowered` | 771 |
-| an admission is for one run | none | none (1604 in an earlier form of the test) |
-| no vote in the term in which a run starts | none | none |
-| raft is drained before switching runs | none | none |
+    go run ./cmd/simulate removals --seeds 0 --only 'root/consensus|root/rootd'
 
-Two rules that the argument needs never showed in the seeds, and got their scripts for that reason. The last two are overlapped by
-the checks on runs, and I could write no script that needs them; they stay because the argument is simpler with them.
+At the first try four did not. One was `TestReportsMustNameTheSameRuns`, whose empty root no longer voted, so that the script passed for
+the wrong reason. It now uses an old disk with no mark. The other three got scripts.
 
-## Losing most disks
+## Creating once
 
-At first a cluster with a majority of disks empty went on from the best log left, so that all roots together always made progress.
-With every disk empty and `--create` left on, it started again from the cluster file. Both could undo a saved lowering without a word,
-and nodes at their floors cost less than a tripped breaker. Now the first needs `--accept-loss`, and `--create` serves once.
-
-The first try counted disks with an empty log as lost, and stuck at seeds 457 and 1179: a root that had been admitted but had got no
-entry since the creation looked wiped. Counting only disks with no term passed 6,000 seeds. A root that was never admitted still
-looks wiped, so just after a creation the loss of a minority can need `--accept-loss` too.
-
-On real processes, a survivor that had missed a lowering and an election came back with the first day's cap, as feared, and the manager
-ignored it for its lower fence. A backup and a restore cured that. Starting a new epoch by itself would be better, and is not built.
-
+With every disk empty and `--create` left on, an early version started again from the cluster file, and undid a saved lowering.
 Of these ways to make `--create` serve once, only the last was built.
 
 | way | why not |
@@ -75,12 +64,12 @@ Of these ways to make `--create` serve once, only the last was built.
 | Ask the nodes for their last fence | They forget it in the same power cut. |
 | **A note beside the roots' keys** | Chosen. It is lost only with the keys, and then an operator is at work anyway. |
 
-## Limits
+## A root that missed the creation
 
-- A root that is admitted by comparing logs takes the longest log as its bar. If that log's only holder dies within the next round
-  trip, the root votes for no one until the holder is back or another leader is elected.
-- Old copies of a majority of disks cannot be told from good ones.
-- Runs of one id must not overlap in time.
+Waiting for an operator when most disks are blank made 3 of 200,000 simulator seeds stop for good (98880, 183580, 184784). In each, one root had died
+before it wrote anything, the other two created the cluster, and one of those then lost its disk. The two blank disks cannot be told from two lost ones.
+So a cluster now exists only once every disk is whole, and until then `--create` still counts and no root shows as trusted. The first try left that last
+part out, and the replica's own seed 995 found a trusted majority that committed nothing.
 
 ## Read against raft v3.7.0's source
 
@@ -94,10 +83,4 @@ Of these ways to make `--create` serve once, only the last was built.
 | a leader can be told to step down | No. A new `RawNode` is made on the same storage. |
 | a proposal is never dropped silently | `Step` returns an error at `MaxUncommittedEntriesSize`; the leader then resigns. |
 | a read is confirmed only by answers sent after it | Yes: heartbeats carry a count of reads, which is reset with each term. |
-
-## A root that missed the creation
-
-Waiting for an operator when most disks are blank made 3 of 200,000 simulator seeds stop for good (98880, 183580, 184784). In each, one root had died
-before it wrote anything, the other two created the cluster, and one of those then lost its disk. The two blank disks cannot be told from two lost ones.
-So a cluster now exists only once every disk holds an entry, and until then `--create` still counts and no root shows as trusted. The first try left that last
-part out, and the replica's own seed 995 found a trusted majority that committed nothing.
+| a candidate's own vote is saved before it leads | No. The others' votes alone can elect it: see [root-marks](root-marks.md#what-went-wrong). |

@@ -8,7 +8,7 @@ every record and copies them to a new one.
 
 ## Measured
 
-`go test ./internal/consensus/store -bench .` on ext4 in a busy virtual machine. One 200-byte append, after three 15 MiB snapshots, three runs each:
+`go test ./internal/root/consensus/store -bench .` on ext4 in a busy virtual machine. One 200-byte append, after three 15 MiB snapshots, three runs each:
 
 | bbolt option | µs |
 |---|---|
@@ -34,7 +34,7 @@ misplaces and flips 3,000 times; each read gave an error or a state that the fil
 | assumed | found |
 |---|---|
 | a commit is synced when it returns | Yes: the pages, `fdatasync`, the meta page, `fdatasync`. The directory is never synced, so `Open` does that. |
-| damage is reported | Only the meta pages have a checksum, and a bad one silently gives the previous transaction, which is an old disk. |
+| damage is reported | Only the meta pages have a checksum, and a bad one silently gives the previous transaction, which is an old disk. The [mark](root-marks.md) exposes it. |
 | a damaged file can be opened under `recover` | Not for writing: rebuilding the free list walks the pages on another goroutine. A read-only open skips that. Hence the copy. |
 | a failed commit can be tried again | It is rolled back. But if only the last sync failed, the mapping already shows the new meta page, and the retry may reuse pages of the last durable one. A power cut just then damages the file, which the checksums find. |
 

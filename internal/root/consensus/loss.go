@@ -50,7 +50,7 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	for _, p := range members {
 		p.invited = true
 	}
-	r.succeed(r.run^r.lineage, position)
+	r.succeed(r.config.Rand.Uint64()|1, position)
 }
 
 // joinSuccession takes the new lineage from a hello that invites this run to it. An

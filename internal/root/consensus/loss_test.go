@@ -20,9 +20,7 @@ func TestDiskThatNeverCaughtUpIsStillLost(t *testing.T) {
 		if partOfTheLog {
 			disk = b.stored
 		}
-		w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-		w.progress(time.Second)
-		w.progress(time.Second)
+		w.commitAmong(a, b)
 
 		w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
 		b.restartWith(disk)
@@ -205,9 +203,7 @@ func TestInvitationIsForOneRun(t *testing.T) {
 	b.acceptLoss()
 	w.settle()
 	invitation := w.overhearHello(a, b)
-	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-	w.progress(2 * time.Second)
-	w.progress(time.Second)
+	w.commitAmong(a, b)
 
 	a.crash()
 	b.restartWith(consensus.Stored{})
@@ -253,4 +249,46 @@ func TestReplicaThatHasGoneOnJoinsNoNewLineage(t *testing.T) {
 	w.run(time.Second)
 	w.progress(time.Second)
 	w.expectWaiting(h, "another cluster")
+}
+
+func TestRunThatFoundedTheClusterCanOutliveALoss(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	founder, others := w.roles()
+	old := founder.stored.Lineage
+	for _, h := range others {
+		h.crash()
+		h.stored = consensus.Stored{}
+	}
+	w.run(time.Second)
+	w.forgetWhatIsLost()
+	others[0].acceptLoss()
+	w.startAll()
+	w.settle()
+	for _, h := range w.hosts {
+		if lineage := h.stored.Lineage; lineage == 0 || lineage == old || lineage != founder.stored.Lineage {
+			w.failf("replica %d went from lineage %x to %x", h.config.ID, old, lineage)
+		}
+	}
+}
+
+// A and B have changes that C lacks. B loses its disk, and A is given up though it is only paused.
+func TestLossIsAcceptedWithoutAPausedLeader(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	w.commitAmong(a, b)
+	b.crash()
+	w.run(50 * ms)
+	paused := a.run
+	a.run = nil // so that the judge forgets what it alone has
+	w.forgetWhatIsLost()
+	a.run, a.pausedUntil = paused, w.now.Add(3*time.Second)
+
+	w.route = healthy
+	b.stored, b.config.Without = consensus.Stored{}, []int{a.config.ID}
+	b.acceptLoss()
+	w.await("a leader", 2500*ms, func() bool { return b.run.spell != 0 || c.run.spell != 0 })
+	w.run(5 * time.Second)
+	w.progress(time.Second)
+	w.expectWaiting(a, "another cluster")
 }

@@ -58,8 +58,7 @@ func TestEmptyReplicaElectsNoShortLog(t *testing.T) {
 	w := newCluster(t, 1, 3)
 	a, others := w.roles()
 	b, c := others[0], others[1]
-	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-	w.progress(time.Second)
+	w.commitAmong(a, b)
 
 	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
 	b.restartWith(consensus.Stored{})
@@ -127,9 +126,7 @@ func TestReportsMustNameThisRun(t *testing.T) {
 	b, c := others[0], others[1]
 	reports := []consensus.Message{w.overhearHello(a, b), w.overhearHello(c, b)}
 	old := b.stored
-	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-	w.progress(time.Second)
-	w.progress(time.Second)
+	w.commitAmong(a, b)
 
 	a.crash()
 	b.restartWith(old)
@@ -261,9 +258,7 @@ func TestUnvouchedReplicaElectsNoShortLog(t *testing.T) {
 	a, others := w.roles()
 	b, c := others[0], others[1]
 	old := b.stored
-	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-	w.progress(time.Second)
-	w.progress(time.Second)
+	w.commitAmong(a, b)
 
 	w.route = only(func(m consensus.Message) bool { return is(m, "hello") || among(m, b, c) })
 	b.restartWith(old)
@@ -281,8 +276,7 @@ func TestAdmissionIsForOneRun(t *testing.T) {
 	w.settle()
 	oldDisk := b.stored
 	admission := w.overhearHello(a, b)
-	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-	w.progress(time.Second)
+	w.commitAmong(a, b)
 	a.crash()
 	b.restartWith(oldDisk)
 	w.route = healthy

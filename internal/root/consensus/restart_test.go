@@ -95,9 +95,7 @@ func TestOldImageIsAdmittedByTheOthersIfTheyCan(t *testing.T) {
 	a, others := w.roles()
 	b, c := others[0], others[1]
 	old, oldMark := b.stored, b.mark
-	w.route = only(func(m consensus.Message) bool { return among(m, a, b) })
-	w.progress(time.Second)
-	w.progress(time.Second)
+	w.commitAmong(a, b)
 
 	w.route = only(func(m consensus.Message) bool { return is(m, "hello") || among(m, b, c) })
 	b.crash()

@@ -45,6 +45,14 @@ func (w *world) expectNoCommit(d time.Duration) {
 	}
 }
 
+// commitAmong cuts off all other hosts, and waits for changes that they will lack.
+func (w *world) commitAmong(hosts ...*host) {
+	w.t.Helper()
+	w.route = only(func(m consensus.Message) bool { return among(m, hosts...) })
+	w.progress(2 * time.Second)
+	w.progress(time.Second)
+}
+
 // overhearHello runs a healthy network for a while, and returns the last hello between two hosts.
 func (w *world) overhearHello(from, to *host) (hello consensus.Message) {
 	w.route = only(func(m consensus.Message) bool {

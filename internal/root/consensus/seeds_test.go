@@ -32,7 +32,7 @@ type storm struct {
 	pace     float64 // the chance of a fault in each 20 ms
 
 	marks      marks
-	keepsDisks bool // no reboot loses a disk
+	keepsDisks bool // no reboot loses a disk, or gives one up
 	passHellos bool // whatever else is cut
 }
 
@@ -103,7 +103,8 @@ func (s *storm) reboot(h *host, down time.Duration) {
 	// An operator may give up a root that is only paused or cut off. With no mark to expose
 	// an old copy, that is the operator's word that there is none.
 	h.config.Without = nil
-	if other := 1 + s.rand.IntN(len(s.hosts)); other != h.config.ID && s.marks == allMarks && s.chance(0.3) {
+	mayGiveUp := s.marks == allMarks && !s.keepsDisks
+	if other := 1 + s.rand.IntN(len(s.hosts)); other != h.config.ID && s.chance(0.3) && mayGiveUp {
 		h.config.Without = []int{other}
 	}
 	s.after(down, func() {

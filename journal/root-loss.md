@@ -1,0 +1,36 @@
+# Going on after most disks are lost
+
+**Problem.** In `32c9820`, `--accept-loss` let raft go on from the longest log as if nothing had happened. No new epoch began and the
+survivor's floors were trusted, so the loss of one floor raise put 480 nodes 121 kW over the cap. A restore had its own, safer rules.
+Both must run the same code, and no leader may act on the old state before it has.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| Drop the option: read the survivor's disk into a backup, and restore that on every root | An operator must find the longest log and copy a file to every machine, during an outage. |
+| The root that has the option turns its own state into a backup, and creates a cluster | It may not have the longest log, and the option left on would wreck a healthy cluster. |
+| The first leader proposes the recovery | If it dies first, the next leader does not know that one is due. |
+| **The holder of the longest log appends the recovery to it, before any election** | Chosen. The lost disks vote only for a log that has the entry, so the duty is in the log. |
+
+The entry is the same command as a restore's, without the backup.
+
+The cluster also takes a new lineage. Without that, a lost disk that turns up again has committed entries that the cluster has since
+replaced, and raft panics (`TestLostDiskThatTurnsUpAfterwardsIsIgnored`). The price is that a root that is killed just then
+stays `foreign` until its disk is emptied.
+
+Empty disks vote here before they have caught up, as they do at a creation. They are the majority, so the only other way is to copy
+logs outside raft.
+
+## Evidence
+
+LOSSSEEDS The simulator's seeds accept losses under running managers and nodes, and `cmd/wattlease/recovery_test.go` reads real
+devices through a lost lowering, a lost addition of nodes and a lost floor raise.
+
+The first new lineage was the old one XOR the run's id. A cluster's first lineage *is* its founder's run id, so a founder that outlived
+the loss got zero, and a second acceptance got the old lineage back. The default 80 seeds missed it; the first to fail was 4,038.
+
+Reading the code for this turned up a neighbour: a restore that was stopped after the roots had agreed on a lineage, but before the backup was
+saved, was finished by the next plain start *from the cluster file*, with the first day's cap. A root that was not told to create a cluster now refuses to.
