@@ -63,8 +63,8 @@ func (m *meter) read(now clock.Time, landed device.Setting) {
 	m.sampled, m.draw = r.At, min(max(r.Draw, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings(r.At.Add(-m.sheet.Window), r.At)
-	_, sample.Highest = m.settings(r.At.Add(-reach), r.At)
-	if explained := float64(sample.Highest) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
+	_, bound := m.settings(r.At.Add(-reach), r.At)
+	if explained := float64(bound) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
 		m.over = min(m.over, now)
 	} else {
 		m.over = clock.Never

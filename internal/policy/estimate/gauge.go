@@ -20,7 +20,6 @@ import (
 // Gauge estimates one node's want.
 type Gauge struct {
 	sheet    datasheet.Sheet
-	sensor   sensor
 	belief   wire.Belief
 	idleSeen bool // belief.Idle was measured
 	phases   phases
@@ -33,8 +32,10 @@ type Gauge struct {
 
 // NewGauge returns the gauge of a node that has not been measured.
 func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
+	// Readings whose windows mostly overlap would show a step as a slow slope, so some are skipped.
+	sheet.Sample *= max(sheet.Window/2/sheet.Sample, 1)
 	return Gauge{
-		sheet: sheet, sensor: newSensor(sheet.Device), phases: newPhases(sheet, float64(sheet.Max)), since: now,
+		sheet: sheet, phases: newPhases(sheet, float64(sheet.Max)), since: now,
 		belief: wire.Belief{Want: sheet.Max, Peak: sheet.Max, Idle: sheet.Min},
 	}
 }
@@ -76,15 +77,20 @@ func Assume(old wire.Belief, job uint32, r datasheet.Range, t datasheet.Timing) 
 
 // Observe takes in a sample.
 func (g *Gauge) Observe(s Sample) {
-	if s.At.Add(-g.sheet.Window) < g.since {
+	if s.At.Add(-g.sheet.Window) < g.since || s.At.Sub(g.last.at).Abs() < g.sheet.Window*2/5 {
 		return
 	}
 	s.Draw = min(max(s.Draw, (g.sheet.Min+1)/2), 2*g.sheet.Max) // whatever a broken sensor says
-	r := g.sensor.read(s)
+	r := read(s, g.sheet.Sensor)
 	// A want that is less than worthTelling out of date still counts as the margin.
 	watching := r.setting >= math.Floor(g.ceiling()-worthTelling*g.phases.amplitude())
 	g.countPinned(r, watching)
-	g.phases.observe(r, g.last, r.pinned && watching && s.Lowest < g.sheet.Max)
+	// A margin that is long in coming may be too small for the sharing to notice.
+	outgrown := r.pinned && s.Lowest < g.sheet.Max && (watching || g.probeAge() > g.probeDelay()+probeAfter/2)
+	if outgrown {
+		g.pinnedFor = 0
+	}
+	g.phases.observe(r, g.last, outgrown)
 	g.last = r
 	if draw := max(power.Watts(r.watts), g.sheet.Min); g.belief.Job == 0 && !r.pinned && (!g.idleSeen || draw < g.belief.Idle) {
 		g.belief.Idle, g.idleSeen = draw, true
@@ -95,8 +101,14 @@ func (g *Gauge) Observe(s Sample) {
 // ceiling returns the setting that the node stays under unless its level rises.
 func (g *Gauge) ceiling() float64 { return g.phases.level.mean + g.margin() }
 
+// margin covers the demand's own noise with room to spare, since that is only estimated. It
+// also covers the sensor's error, and what that leaves unknown of the level.
 func (g *Gauge) margin() float64 {
-	return watchMargin*g.phases.amplitude() + g.sensor.clearance(g.phases.level.mean)
+	p := &g.phases
+	sensed, all := g.sheet.Error*p.level.mean, p.amplitude()
+	own := math.Sqrt(max(all*all-sensed*sensed, 0))
+	readings := float64(1 + p.level.age/g.sheet.Sample)
+	return max(watchMargin*own, 2*sensed/math.Sqrt(readings)) + sensed*(1-own/all) + clearance(p.level.mean, g.sheet.Sensor)
 }
 
 func (g *Gauge) countPinned(r reading, watching bool) {
@@ -136,8 +148,8 @@ func (g *Gauge) want(r reading) float64 {
 	case tracking && (r.pinned || g.worthWatching(r.at, g.sheet.Sample)):
 		return g.ceiling()
 	case tracking:
-		return r.watts + 2*g.sensor.clearance(r.watts)
-	case g.worthWatching(r.at, g.probeDelay()) || g.probeDue():
+		return r.watts + 2*clearance(r.watts, g.sheet.Sensor)
+	case g.worthWatching(r.at, g.probeDelay()) || g.probeAge() > probeAfter:
 		return g.ceiling()
 	default:
 		return p.level.mean
@@ -162,8 +174,9 @@ func (g *Gauge) probeDelay() time.Duration {
 	return probeAfter + 2*g.sheet.Sample + handOver(g.sheet.Timing)
 }
 
-// probeDue lets a node wait the longer, the less it could gain.
-func (g *Gauge) probeDue() bool {
+// probeAge returns for how long the node has been pinned. It counts the slower, the less the
+// node could gain.
+func (g *Gauge) probeAge() time.Duration {
 	room := max(float64(g.sheet.Max)-g.phases.level.mean, 1) / float64(g.sheet.Span())
-	return g.pinnedFor.Seconds()*math.Sqrt(room) > probeAfter.Seconds()
+	return time.Duration(float64(g.pinnedFor) * math.Sqrt(room))
 }

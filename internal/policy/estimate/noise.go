@@ -24,7 +24,7 @@ type noise struct {
 const shortfallsPerSquare = 6
 
 func newNoise() noise {
-	return noise{shortfall: usualNoise * usualNoise / shortfallsPerSquare, learned: memory / 2}
+	return noise{shortfall: usualNoise * usualNoise / shortfallsPerSquare, learned: memory / 4}
 }
 
 func (n *noise) amplitude(s datasheet.Sensor) float64 {
@@ -45,7 +45,7 @@ func (n *noise) shrinkIfCalm(r reading, amplitude float64, sample time.Duration)
 		n.calmAt, n.calmReadings = r.watts, 0
 		return
 	}
-	if n.calmReadings++; n.calmReadings >= max(int(memory/2/sample), 3) {
+	if n.calmReadings++; n.calmReadings >= max(int(memory/2/sample), 5) {
 		n.shortfall, n.calmReadings = n.shortfall/4, 0
 	}
 }

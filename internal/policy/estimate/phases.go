@@ -13,6 +13,8 @@ type phases struct {
 	level level
 	noise noise
 	dips  dips
+	// Until blurred, windows hold the level before the last fall too.
+	blurred clock.Time
 
 	dipping bool
 	high    level      // the level before the dip
@@ -48,6 +50,8 @@ func (p *phases) observe(r, last reading, outgrown bool) {
 	switch {
 	case !r.pinned && r.watts < p.level.known()-p.step():
 		p.fall(r.at, r.watts)
+	case p.level.measured && !r.pinned && r.at < p.blurred:
+		p.level.mean = r.watts
 	case p.level.measured:
 		p.learn(r, last)
 	case r.pinned:
@@ -64,8 +68,7 @@ func (p *phases) fall(now clock.Time, to float64) {
 	if !p.dipping {
 		p.dipping, p.high, p.fell = true, p.level, now
 	}
-	// A window that holds the fall shows only part of it.
-	p.level = level{mean: to, measured: p.sheet.Window == 0}
+	p.level, p.blurred = level{mean: to, measured: true}, now.Add(p.sheet.Window+p.sheet.Sample/2)
 }
 
 // rise guesses that the node is back where it was before its dip, or else wants all it can have.
@@ -125,7 +128,7 @@ func (p *phases) learn(r, last reading) {
 		return
 	}
 	if r.setting >= l.mean-amplitude/2 {
-		p.noise.learn(r.watts/l.mean-1, p.sheet.Sample)
+		p.noise.learn(max(r.watts-l.mean, -1.25*amplitude)/l.mean, p.sheet.Sample)
 	}
 	demand := r.watts
 	if !tracking {

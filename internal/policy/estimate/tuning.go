@@ -18,7 +18,6 @@ const (
 // These trade quick learning against steady estimates.
 const (
 	memory       = 4 * time.Second
-	gainMemory   = 15 * time.Second
 	dipsAveraged = 6
 )
 
