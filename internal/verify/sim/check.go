@@ -27,6 +27,7 @@ type checker struct {
 	state   *state.State // the last that was created; a restore leaves a gap
 	caps    []savedCap   // that no later cap has replaced, oldest first
 	nodes   []watchedNode
+	lagged  *Failure               // see Lagged
 	above   map[string]power.Watts // by enclave; scratch space
 	changed bool
 	settle  time.Duration // the longest of any device

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,8 +57,8 @@ func (s *script) node(number int) *node { return s.world.nodes[number-1] }
 
 func (s *script) verdict() {
 	s.t.Helper()
-	if s.failure != nil {
-		s.t.Fatal(s.failure)
+	if failure := cmp.Or(s.failure, s.lagged); failure != nil {
+		s.t.Fatal(failure)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime/debug"
@@ -45,7 +46,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		} else {
 			s.close()
 		}
-		failure = s.failure
+		failure = cmp.Or(s.failure, s.lagged)
 	}()
 	for _, n := range s.world.nodes {
 		s.note("%s takes %d to %d W on a device that is %v", n, n.sheet.Min, n.sheet.Max, datasheet.Spec(n.sheet.Device))
