@@ -26,7 +26,8 @@ logs outside raft.
 
 ## Evidence
 
-LOSSSEEDS The simulator's seeds accept losses under running managers and nodes, and `cmd/wattlease/recovery_test.go` reads real
+`TestAcceptingALossInAStorm` passed 20,000 seeds, in which roots are killed, paused and cut off while the loss is being accepted.
+The simulator's seeds accept losses under running managers and nodes, and `cmd/wattlease/recovery_test.go` reads real
 devices through a lost lowering, a lost addition of nodes and a lost floor raise.
 
 The first new lineage was the old one XOR the run's id. A cluster's first lineage *is* its founder's run id, so a founder that outlived

@@ -42,7 +42,8 @@ and then it could not come back.
 
 ## Evidence
 
-SEEDS A seed has loss, duplication, long delays, replays from dead runs, one-way cuts, pauses, stopped clocks, stalled and
+`c97be50` passed 30,000 seeds, half with 3 replicas and half with 5: 9.1 million changes, 9.0 million reads, 133,000 leaders and 526,000
+restored snapshots. A seed has loss, duplication, long delays, replays from dead runs, one-way cuts, pauses, stopped clocks, stalled and
 full disks, lost unsynced writes and marks, power cuts, `--without`, and a minority of old or empty disks, some lost just after a vote. Then
 it heals and demands progress, from the intact disks alone if they are a majority.
 

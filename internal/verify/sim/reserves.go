@@ -147,6 +147,9 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	}
 	c.lost = slices.DeleteFunc(c.lost, func(revision uint64) bool { return revision <= s.Gaps[len(s.Gaps)-1].After })
 	c.cap, c.feed, c.caps = g.Cap, s.Feed, []savedCap{{cap: power.Max}}
+	if g.Recover && g.Cap > s.Feed { // the raise of the feed was lost too, so the cap counts as not named
+		c.cap = 0
+	}
 	c.saveCap(0)
 	for i := range c.nodes {
 		n := &c.nodes[i]
