@@ -211,9 +211,9 @@ func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
 // Run drives h until ctx ends, which is not an error. It may be called once.
 func (l *Loop) Run(ctx context.Context, h Handler) error {
 	defer close(l.stopped)
-	defer context.AfterFunc(ctx, l.Wake)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(ctx, l.Wake)() // on the context that the turns look at, or the wake could come too soon
 	if l.config.WatchNeighbours {
 		go l.watchNeighbours(ctx)
 	}

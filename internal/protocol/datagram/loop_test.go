@@ -365,3 +365,25 @@ func TestSmallBuffersAddUpAndKeepThePortTaken(t *testing.T) {
 		t.Errorf("%v; %+v", err, s)
 	}
 }
+
+// A context ends its children one by one. With many, a loop that was woken through one
+// child and then looked at another would find it still live, and sleep for ever.
+func TestAnIdleLoopEndsWithItsContext(t *testing.T) {
+	for range 20 {
+		l, err := Listen(Config{Addrs: []netip.AddrPort{loopback}, Sealer: seal.ForManager(secret, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 10_000 {
+			_, cancelSibling := context.WithCancel(ctx)
+			t.Cleanup(cancelSibling)
+		}
+		e := &echo{Loop: l}
+		go func() { _ = l.Run(ctx, e) }()
+		socketsOf(t, e) // returns once the loop runs
+		cancel()
+		await(t, l.Stopped())
+		l.Close()
+	}
+}
