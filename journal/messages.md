@@ -44,5 +44,5 @@ Settings were read from the devices when the lowering was reported enforced.
 | manager, agents | 4.7 s | 76.8 kW | manager's log |
 | all | 0.3 s | 99.9 kW | |
 
-The last row found a fault: status went on naming the manager for 15 s after its upgrade. A good datagram from the same address now
+The last row found a fault: status went on naming the manager for 15 s after its upgrade. A good datagram from the same address or name now
 clears the warning.

@@ -287,7 +287,7 @@ func (l *Loop) deliver(p Packet, data []byte, now clock.Time) {
 		l.refuse(p.Peer, err)
 		return
 	}
-	l.counters.accept(p.Peer)
+	l.counters.accept(p.Peer, m)
 	l.handler.Receive(now, p.Socket, p.Peer, m)
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
 )
 
 const (
@@ -128,8 +129,9 @@ func (c *counters) noteMismatch(m Mismatch) {
 	}
 }
 
-// accept counts a datagram that opened, and so came from a peer of this version.
-func (c *counters) accept(peer netip.AddrPort) {
+// accept counts a datagram that opened, and so came from a peer of this version. An
+// upgraded peer may have a new port, so it is known by its name too.
+func (c *counters) accept(peer netip.AddrPort, message wire.Message) {
 	c.received.Add(1)
 	if !c.mismatched.Load() {
 		return
@@ -137,7 +139,8 @@ func (c *counters) accept(peer netip.AddrPort) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgetMismatches(time.Now())
-	c.mismatches = slices.DeleteFunc(c.mismatches, func(m Mismatch) bool { return m.Peer == peer })
+	sender := seal.Sender(message.Route())
+	c.mismatches = slices.DeleteFunc(c.mismatches, func(m Mismatch) bool { return m.Peer == peer || m.Sender == sender })
 	c.mismatched.Store(len(c.mismatches) > 0)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/protocol/seal"
+	"wattlease/internal/testutil/poll"
 )
 
 // asVersion signs a datagram of node a's again, as another version would.
@@ -25,9 +26,10 @@ func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
 	e, old, stranger := start(t, Config{}, nil), newPeer(t, loopback), newPeer(t, loopback)
 	forged := stranger.report(1)
 	forged[0] = 9
-	old.send(e.Addr(0), asVersion(1, old.report(1)), asVersion(1, old.report(2)))
 	stranger.send(e.Addr(0), forged, stranger.report(3))
 	stranger.grant()
+	old.send(e.Addr(0), asVersion(1, old.report(1)), asVersion(1, old.report(2)))
+	poll.Until(func() bool { return e.Stats().Dropped["other version"] == 2 })
 	s := e.Stats()
 	if len(s.Mismatches) != 1 || s.Dropped["other version"] != 2 || s.Dropped["unknown version"] != 1 || s.Received != 1 {
 		t.Fatalf("%+v", s)
@@ -35,8 +37,9 @@ func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
 	if m := s.Mismatches[0]; m.Peer != old.addr() || m.VersionError != (seal.VersionError{Sender: "node a", Version: 1}) {
 		t.Errorf("%+v", m)
 	}
-	old.send(e.Addr(0), old.report(4))
-	old.grant()
+	upgraded := newPeer(t, loopback) // the same node, on another port
+	upgraded.send(e.Addr(0), upgraded.report(4))
+	upgraded.grant()
 	if listed := e.Stats().Mismatches; len(listed) != 0 {
 		t.Errorf("after its upgrade: %+v", listed)
 	}

@@ -191,16 +191,20 @@ func (s *Sealer) otherVersion(datagram []byte) error {
 	if _, err := s.verify(route, datagram); err != nil {
 		return ErrVersion
 	}
-	sender := "a root"
+	return VersionError{Sender(route), datagram[0]}
+}
+
+// Sender names who sends on a route, as a VersionError does.
+func Sender(route wire.Route) string {
 	switch {
 	case route.From == wire.RoleNode:
-		sender = "node " + text.Printable(route.Node)
+		return "node " + text.Printable(route.Node)
 	case route.To == wire.RoleNode:
-		sender = "a manager"
+		return "a manager"
 	case route.From == wire.RoleManager:
-		sender = fmt.Sprint("manager ", route.Manager)
+		return fmt.Sprint("manager ", route.Manager)
 	}
-	return VersionError{sender, datagram[0]}
+	return "a root"
 }
 
 func usesNodeKey(r wire.Route) bool { return r.From == wire.RoleNode || r.To == wire.RoleNode }
