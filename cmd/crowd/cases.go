@@ -18,6 +18,9 @@ const (
 	quiet = "quiet"
 
 	mostJobs = nodes + 10_000
+
+	// silentNodes are registered before each load, and have no agents.
+	silentNodes = "silent[001-256]"
 )
 
 type overloadCase struct {
@@ -53,7 +56,8 @@ func cases() []overloadCase {
 			{role: operator, tokens: 2, callers: 200, call: post("/v1/jobs/end", `{"id":"x","reason":"`+strings.Repeat("\U0001F50C", 200)+`"}`)},
 			{role: viewer, tokens: 4, callers: 40, call: get("/v1/history?limit=25000")},
 		}},
-		{"pending", []load{{role: operator, tokens: 2, callers: 50, call: floorsOfSilentNodes}}},
+		{"wide-floors", []load{{role: operator, tokens: 2, callers: 50, call: floorsOfSilentNodes}}},
+		{"pending", []load{{role: operator, tokens: 2, callers: 50, call: floorOfOneSilentNode}}},
 		{"moves", []load{{role: operator, tokens: 2, callers: 50, call: move}}},
 		{"small-notices", []load{{role: scheduler, tokens: 3, callers: 6000, call: start(scattered(38))}}},
 		{"large-notices", []load{{role: scheduler, tokens: 3, callers: 100, call: start(scattered(nodes / 2))}}},
@@ -126,13 +130,14 @@ func longestList(prefix string) string {
 	return `{"jobs":[` + strings.Join(jobs, ",") + "]}"
 }
 
-// floorsOfSilentNodes registers nodes that never answer, and then changes every floor, which can never be enforced.
+// floorsOfSilentNodes changes every floor, which can never be enforced.
 func floorsOfSilentNodes(n int) (path, body string) {
-	const silent = "silent[001-256]"
-	if n%20 == 1 { // until it is admitted
-		return "/v1/nodes/add", fmt.Sprintf(`{"nodes":%q}`, silent)
-	}
-	return "/v1/floors", fmt.Sprintf(`{"nodes":"%s,%s","floor_w":%d,"reason":%q}`, silent, allNodes, 1201+n%50, child.OwnReason)
+	return "/v1/floors", fmt.Sprintf(`{"nodes":"%s,%s","floor_w":%d,"reason":%q}`, silentNodes, allNodes, 1201+n%50, child.OwnReason)
+}
+
+// floorOfOneSilentNode adds as many pending changes as it can.
+func floorOfOneSilentNode(n int) (path, body string) {
+	return "/v1/floors", fmt.Sprintf(`{"nodes":"silent%03d","floor_w":1300,"reason":%q}`, 1+n%256, child.OwnReason)
 }
 
 // move sends 128 nodes of some enclave to another and back.

@@ -58,11 +58,15 @@ func (s *sender) Run() (err error) {
 			return errors.New("these loads are only for a cluster on loopback")
 		}
 	}
+	s.admin.UserAgent = child.OwnAgent
 	admin, err := client.New(s.admin)
 	if err != nil {
 		return err
 	}
 	if s.status, err = admin.Status(context.Background()); err != nil {
+		return err
+	}
+	if _, err := admin.AddNodes(context.Background(), api.AddNodes{Nodes: silentNodes}); err != nil {
 		return err
 	}
 	loads := casesByName()[s.Case]
