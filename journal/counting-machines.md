@@ -34,6 +34,8 @@ the entries themselves. They take 27 bytes a node, and `BenchmarkStartUp` applie
 - A second machine that rebooted while the lease was on its way to it was counted twice.
 - A late announcement of an older description had the manager grant a floor under the device's minimum.
 - A device whose range shares no setting with the registered one leaves a range of no width, which the manager divided by.
+- A snapshot stored a stray's cause as it read at that moment, so replicas could come to differ in it. One seed in 200,000 showed that.
+- Evening the managers' load restarted the wait for a dead node that was being switched off.
 
 **Wrong guess.** A node whose machine was replaced was at first left vacant for the next announcement to fill. A twin could then take the
 place and the reserve of the machine that had just been heard. The successor is now named when the handover begins.

@@ -188,8 +188,15 @@ func (l *leader) surplus(now clock.Time, idle *manager) (best *enclave) {
 }
 
 func (e *enclave) movable(now clock.Time) bool {
+	if e.hasLeavers() { // a successor would begin the wait for a silent one anew
+		return false
+	}
 	t := &e.tenure
 	return e.settled(now) && (int(t.summary.Totals.Answering) == len(e.Members) || now.Sub(t.stuck) > steady)
+}
+
+func (e *enclave) hasLeavers() bool {
+	return slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Leaving != 0 })
 }
 
 // settled reports whether the enclave's manager is in touch with it and has no watts stuck.

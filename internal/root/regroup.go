@@ -62,7 +62,7 @@ func (m machine) Enclaves() []regroup.Enclave {
 	enclaves := make([]regroup.Enclave, len(m.enclaves))
 	for i, e := range m.enclaves {
 		busy := !e.settled(m.now) || e.Size != len(e.Members) || int(e.tenure.summary.Totals.Answering) != e.Size ||
-			slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Leaving != 0 })
+			e.hasLeavers()
 		enclaves[i] = regroup.Enclave{Name: e.Name, Size: e.Size, Busy: busy}
 	}
 	return enclaves

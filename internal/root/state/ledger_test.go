@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -109,6 +110,48 @@ func drawCommand(t *rapid.T, s *State) Command {
 		}
 	}
 	return Command{Update: &u}
+}
+
+// drawMachines draws what concerns machines, on few enough nodes that they meet.
+func drawMachines(t *rapid.T, s *State) Command {
+	small := func(label string) int { return rapid.IntRange(1, 3).Draw(t, label) }
+	node := fmt.Sprint("n", 10+small("node")) // the last is not registered
+	switch rapid.IntRange(0, 9).Draw(t, "what") {
+	case 0, 1, 2:
+		sheet := datasheet.Sheet{Range: datasheet.Range{Min: 5 * power.Watts(small("min")), Max: 30}, Device: datasheet.Ideal}
+		hardware := datasheet.Hardware{ID: uint64(small("id")), Sheet: sheet}
+		return Command{Update: &Update{Heard: Group([]Announcement{{node, address(byte(small("host"))), hardware, 10 * power.Watts(small("floor"))}})}}
+	case 3:
+		return Command{Update: &Update{Handovers: []Handover{{Node: node, ID: uint64(small("id"))}}, Quiet: s.LastFound}}
+	case 4, 5:
+		var u Update
+		if n := s.Node(node); n != nil {
+			u.Progress = []Progress{{Fence: s.Enclave(n.Enclave).Fence, Step: wire.Step{Node: node, Released: n.Leaving, Floor: n.FloorVersion}}}
+		}
+		return Command{Update: &u}
+	case 6:
+		return Command{Genesis: &Genesis{Recover: small("recover") == 1, Cap: 300}}
+	}
+	kind := rapid.SampledFrom([]Kind{NodesOff, NodesOn, AddNodes, RemoveNodes, SetHardware, SetFloor}).Draw(t, "kind")
+	return Command{Request: &Request{Kind: kind, Nodes: node, Min: 5 * power.Watts(small("min")), Watts: 20, Spare: small("spare") == 1}}
+}
+
+func TestSnapshotsKeepAllThatIsKnownOfMachines(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := New()
+		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 10, Max: 30, MinEnclave: 1, MaxEnclave: 8}, Cap: 300, Nodes: "n[1-12]"}})
+		restored := must(Restore(s.Snapshot()()))
+		for index := uint64(2); index < 80; index++ {
+			command := must(DecodeCommand(drawMachines(t, s).Encode()))
+			s.Apply(index, command)
+			restored.Apply(index, command)
+			restored = must(Restore(restored.Snapshot()()))
+			sameTotals := s.Floors() == restored.Floors() && s.needed == restored.needed
+			if !sameTotals || !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
+				t.Fatal("the restored replica went another way")
+			}
+		}
+	})
 }
 
 func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {

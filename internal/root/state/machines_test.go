@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -95,6 +96,21 @@ func TestOneNodesKeyCanReserveOnlySoMuch(t *testing.T) {
 	a.wantFloors(MaxStraysPerName * credibleFloor)
 	if cause, n := a.Strays()[0].Cause, a.Node("n001"); cause != StrayRefused || n.Leaving != 0 {
 		t.Fatalf("the cause is %q, and the node leaves at %d", cause, n.Leaving)
+	}
+}
+
+// A snapshot once stored the cause as it read at that moment (seed 197127).
+func TestASnapshotDoesNotChangeWhatAStrayBecomes(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("new", 1, 1, 100), machine("new", 2, 2, 100))
+	a.ask(Request{Kind: AddNodes, Nodes: "new"}, "")
+	b := a.restored()
+	for _, replica := range []asked{a, b} {
+		replica.ask(Request{Kind: RemoveNodes, Nodes: "new"}, "")
+		replica.release("new")
+	}
+	if !bytes.Equal(a.Snapshot()(), b.Snapshot()()) {
+		t.Fatalf("%+v, but after a snapshot %+v", a.Strays(), b.Strays())
 	}
 }
 

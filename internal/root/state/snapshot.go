@@ -65,7 +65,7 @@ func must[T any](v T, err error) T {
 func (s *State) Snapshot() func() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
-		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.Strays(), Gaps: s.Gaps,
+		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps,
 		History: s.History, Denials: s.Denials, Notices: s.notices, // only ever appended to
 	}
 	for _, e := range s.Enclaves {

@@ -26,7 +26,7 @@ type Stray struct {
 // StrayCause says why a machine gets no lease.
 type StrayCause string
 
-// The causes. Their values are stored on disk.
+// The causes. Only the first, the third and the last are stored; the others follow from the node.
 const (
 	StrayRemoved StrayCause = "removed"
 	StrayOff     StrayCause = "off"     // its node is said to be off
@@ -36,17 +36,22 @@ const (
 )
 
 // Strays returns a copy of all strays, in no fixed order of names.
-func (s *State) Strays() (all []Stray) {
-	for name, strays := range s.strays {
-		for _, stray := range strays {
-			stray.Cause = s.cause(name, stray.Cause)
-			all = append(all, stray)
-		}
+func (s *State) Strays() []Stray {
+	all := s.storedStrays()
+	for i, stray := range all {
+		all[i].Cause = s.cause(stray.Node, stray.Cause)
 	}
 	return all
 }
 
-// StraysOf returns the strays under one name. The caller must not keep or change the list.
+func (s *State) storedStrays() (all []Stray) {
+	for _, strays := range s.strays {
+		all = append(all, strays...)
+	}
+	return all
+}
+
+// StraysOf returns the strays under one name, as stored. The caller must not keep or change the list.
 func (s *State) StraysOf(name string) []Stray { return s.strays[name] }
 
 // cause brings a stray's cause up to date with what has become of its node.
@@ -92,8 +97,11 @@ func (s *State) isNewsOfStray(a *Announcement) bool {
 }
 
 func (s *State) strayFrom(a *Announcement) Stray {
-	hardware := a.Hardware
-	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Floor: s.strayFloor(a), Cause: StrayUnknown, Heard: true}
+	hardware, cause := a.Hardware, StrayUnknown
+	if s.registered(a.Node) != nil {
+		cause = StrayRemoved // should it outlast its node
+	}
+	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Floor: s.strayFloor(a), Cause: cause, Heard: true}
 }
 
 func (s *State) hearStray(a *Announcement) {
@@ -123,7 +131,6 @@ func (stray Stray) floorWith(announced power.Watts) power.Watts {
 }
 
 func (s *State) addStray(stray Stray) {
-	stray.Cause = s.cause(stray.Node, stray.Cause)
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
 	s.reserved += stray.Floor
 	s.needed += stray.Floor
@@ -149,7 +156,7 @@ func (s *State) dropStrays(name string) {
 
 // asStray returns the record of a node's machine once it has lost the node's lease.
 func (n *Node) asStray() Stray {
-	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Assumed: n.Unheard()}
+	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Cause: StrayRemoved, Assumed: n.Unheard()}
 }
 
 // adoptable returns the place of the stray that becomes the machine of a node that is

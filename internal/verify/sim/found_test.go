@@ -169,3 +169,25 @@ func TestAnEnclaveIsNotMovedAgainAndAgainForADeafNode(t *testing.T) {
 		t.Fatal("the enclave was moved again")
 	}
 }
+
+// Each new manager must wait out the dead node anew (seed 99497).
+func TestEveningTheLoadDoesNotDelayANodesRelease(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.powerDown(s.node(1))
+	s.powerDown(s.node(2)) // so that the enclave holds nothing, and looks settled
+	s.wait(7 * time.Second)
+	busy := s.managerFor(s.node(3))
+	var restarts []func()
+	for _, m := range s.managers {
+		if m.self() != busy {
+			restarts = append(restarts, m.down())
+		}
+	}
+	s.until("one manager serves all", func() bool { return s.managerFor(s.node(1)) == busy })
+	off, fence := s.save(state.Request{Kind: state.NodesOff, Nodes: "n1"}), s.log.state.Enclave("e001").Fence
+	restarts[0]()
+	s.until("the node is off", func() bool { return s.log.state.Enforced(off) })
+	if s.log.state.Enclave("e001").Fence != fence {
+		t.Fatal("the enclave was moved first")
+	}
+}

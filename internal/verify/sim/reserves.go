@@ -150,6 +150,9 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	if g.Recover && g.Cap > s.Feed { // the raise of the feed was lost too, so the cap counts as not named
 		c.cap = 0
 	}
+	if g.Cap > s.Feed { // a higher feed was lost too
+		c.cap = 0
+	}
 	c.saveCap(0)
 	for i := range c.nodes {
 		n := &c.nodes[i]
