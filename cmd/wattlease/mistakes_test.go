@@ -48,11 +48,9 @@ func TestSilenceFreesNoFloor(t *testing.T) {
 		t.Errorf("after a silence the floors are %d W", floors)
 	}
 	s.run(0, words("node", "list", "--state", "removed"), `n96 +- +removed +1.2kW`)
-	s.few.signal(syscall.SIGKILL)
-	s.few.finish(-1)
 	stop()
 
-	s.switchOff(fewNodes)
+	s.switchOffTheFew()
 	s.awaitTaken(siteCap, s.mostDevices)
 	s.awaitNoWarning()
 
@@ -61,10 +59,12 @@ func TestSilenceFreesNoFloor(t *testing.T) {
 	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices)
 }
 
-// switchOff waits until the roots no longer hear agents that have been stopped.
-func (s *site) switchOff(nodes string) {
-	eventually(s.t, nodes+" may be switched off", func() bool {
-		off := s.start("node", "off", nodes)
+// switchOffTheFew kills their agents, and says `node off` until the roots no longer hear them.
+func (s *runningSite) switchOffTheFew() {
+	s.few.signal(syscall.SIGKILL)
+	s.few.finish(-1)
+	eventually(s.t, "the few may be switched off", func() bool {
+		off := s.start("node", "off", fewNodes)
 		<-off.ended
 		return off.cmd.ProcessState.Success()
 	})
@@ -73,9 +73,7 @@ func (s *site) switchOff(nodes string) {
 func TestNodesGoOffForMaintenance(t *testing.T) {
 	s := startRunningSite(t)
 	s.run(0, words("floor", "set", fewNodes, "2kW"))
-	s.few.signal(syscall.SIGKILL)
-	s.few.finish(-1)
-	s.switchOff(fewNodes)
+	s.switchOffTheFew()
 	s.awaitTaken(siteCap, s.mostDevices)
 	s.awaitNoWarning()
 	s.run(0, words("status"), `16 off`)
@@ -105,9 +103,7 @@ func TestNodesGoOffForMaintenance(t *testing.T) {
 func TestAnOldFloorInADeviceIsReserved(t *testing.T) {
 	s := startRunningSite(t)
 	s.run(0, words("floor", "set", fewNodes, "3.1kW"))
-	s.few.signal(syscall.SIGKILL)
-	s.few.finish(-1)
-	s.switchOff(fewNodes)
+	s.switchOffTheFew()
 	s.run(0, words("node", "remove", fewNodes))
 	s.run(0, words("node", "add", fewNodes, "--no-wait"))
 
