@@ -28,6 +28,16 @@ func (w *world) campaignHalfway(a, b, c, d *host) (request consensus.Message) {
 	return request
 }
 
+// finishCampaign lets D's vote reach C before anyone else is heard, and then heals.
+func (w *world) finishCampaign(c, d *host, request consensus.Message) {
+	w.route = only(func(m consensus.Message) bool { return among(m, c, d) })
+	w.run(50 * ms)
+	w.Send(request)
+	w.run(70 * ms)
+	w.route = healthy
+	w.settle()
+}
+
 // B votes for C, restarts empty, and rejoins the old leader A. D's vote for C is
 // still to come. If B helps A and E to commit, C wins on B's forgotten vote and
 // overwrites the change.
@@ -43,12 +53,7 @@ func TestForgottenVote(t *testing.T) {
 		b.restartWith(consensus.Stored{})
 		w.expectNoCommit(c.pausedUntil.Sub(w.now) - 100*ms)
 
-		w.route = only(func(m consensus.Message) bool { return among(m, c, d) })
-		w.run(50 * ms)
-		w.Send(lateRequest)
-		w.run(20 * ms)
-		w.route = healthy
-		w.settle()
+		w.finishCampaign(c, d, lateRequest)
 	}
 }
 
@@ -214,12 +219,7 @@ func TestReplicaThatWasGivenUpMayOnlyBePaused(t *testing.T) {
 		a.pausedUntil = w.now.Add(1100 * ms) // so that it stays in office while B waits out C
 		w.expectNoCommit(c.pausedUntil.Sub(w.now) - 150*ms)
 
-		w.route = only(func(m consensus.Message) bool { return among(m, c, d) })
-		w.run(50 * ms)
-		w.Send(lateRequest)
-		w.run(70 * ms)
-		w.route = healthy
-		w.settle()
+		w.finishCampaign(c, d, lateRequest)
 	}
 }
 
