@@ -60,3 +60,9 @@ ledger lacks, and cutting it off would fail an `expect` for no fault of the clus
   with "applied before it was sent". They are now known by their reason (8671343).
 - **"Only settings can be torn by SIGKILL."** A ledger line of 200 enclaves spans pages more often than a row does. This was found by
   reading, not in a run. Every appended file is now trimmed when it is reopened and at the end.
+- **"A replaced request is done."** The roots say "replaced" as soon as the next change is saved, and the lab wrote that time as
+  `done_us`. On slow devices 18 of 60 drawn schedules then failed their audit, by up to 750 kW, while the simulator, which left such
+  requests undone, passed 300. A replaced cap is now done when its successor is, and a replaced floor or move never. The same 60
+  then passed (97224f2), and so did 60 fresh ones (7cdc5fd).
+- **"Cores decide how many runs fit on a machine."** Process ids ran out first: an agent has about six threads, and three runs of 960
+  agents beside 18 small ones passed a `kernel.pid_max` of 32,768. The lab now refuses a run for which too few ids are left.
