@@ -11,7 +11,7 @@ used again, so a client that waited for one was told "enforced".
 | A lower cap | The cap is the one that an operator names, and 0 until then. | The sum of the settings that agents report. Leases have run out by the time that most restores happen. |
 | A higher floor, or a lease | Each known machine counts at its highest setting until it has taken a floor under the new epoch. | Believing its announcement: an old manager can still raise its floor afterwards. |
 | A lower floor | No floor is published until the agent has said what it has, and none above that until there is a cap with room. | Sending all nodes to the lowest setting first, as before. That starves the nodes whose floors matter most. |
-| `node on` | Nodes that were off or removed count at their highest settings too, until heard or said to be off again. | |
+| `node on` | Nodes that were off or removed count at their highest settings too, until they are heard after the wait, or said to be off again. So do unknown ones that are heard during it. | |
 | `node add` | Nothing is leased until 12 s have passed with no further machine found. | A fixed wait from the restore. It would run out while the roots are still cut off from the nodes. |
 | Revisions | Numbers jump by 100,000 for each second since the backup's epoch began, and the gap answers "lost". | A fixed jump. Restoring one backup twice would use the same numbers twice. |
 
@@ -20,7 +20,7 @@ on a slow clock. Twelve seconds on a fast clock are 11.4. Agents repeat themselv
 floors for about 16 s and gives each three chances. The count starts again with each new leader.
 
 **What the seeds found.** A node that was removed and added again during a recovery was granted the backup's floor, because its guessed
-reserve was taken for the floor in its device.
+reserve was taken for the floor in its device. A stray's announcement was believed while an old manager's grant of a higher floor was still on its way to it.
 
 **What is left.** A node that was added after the backup, and is cut off from the roots for the whole wait, is unreserved until it is
 first heard. An operator who knows of such nodes restores without a cap, adds them, and then sets the cap.

@@ -51,6 +51,7 @@ var stateRules = []rule{
 	{"a recovery publishes no floor of the backup's", "root/state/recovery.go", "n.Published, n.Down = 0, false", "n.Down = false"},
 	{"a guessed reserve is no room for a floor", "root/state/floors.go", "s.needed <= s.Cap && !s.Recovering", "true"},
 	{"a stray's reserve is not taken for its floor", "root/state/strays.go", " || !s.roomIsKnown()", ""},
+	{"a stray is believed only after a recovery", "root/state/strays.go", "if s.Recovering {", "if false {"},
 	{"no floor rises before a recovery is over", "root/state/apply.go", " && !s.Recovering", ""},
 	{"a recovery trusts no node to be off", "root/state/recovery.go", "\ts.distrustStrays()", ""},
 	{"a recovery leases nothing until it has listened", "root/state/cap.go", "if s.Recovering {", "if false {"},

@@ -84,7 +84,7 @@ var strayAdvice = []struct{ code, format string }{
 
 func strayCode(stray state.Stray) string {
 	switch {
-	case stray.Assumed:
+	case stray.Assumed && !stray.Heard:
 		return "floors_assumed"
 	case stray.Cause == state.StrayTwin:
 		return "node_twins"

@@ -74,7 +74,7 @@ type twin struct {
 
 func captureTwins(s *state.State, strays []state.Stray) (twins []twin) {
 	for _, stray := range strays {
-		if stray.Cause == state.StrayTwin && !stray.Assumed {
+		if stray.Cause == state.StrayTwin && (stray.Heard || !stray.Assumed) {
 			twins = append(twins, twin{stray.Node, s.Node(stray.Node).Addr, stray.Addr})
 		}
 	}

@@ -72,6 +72,15 @@ func TestANewNodeKeepsItsLowerFloorUntilItsOwnHasRoom(t *testing.T) {
 	}
 }
 
+func TestAConfirmationReservesNothing(t *testing.T) {
+	a := newAsked(t)
+	a.leaseAll()
+	a.ask(Request{Kind: AddNodes, Nodes: "new"}, "")
+	a.ask(Request{Kind: SetFloor, Nodes: "new", Watts: 150}, "")
+	a.confirm("new")
+	a.wantFloors(0)
+}
+
 func TestALateAnnouncementLowersNoReserve(t *testing.T) {
 	a := newAsked(t)
 	a.hear(machine("unknown", 1, 1, 250))
@@ -210,6 +219,20 @@ func TestARecoveryDoesNotEndOnAStaleCount(t *testing.T) {
 	a.tell(Update{Quiet: a.LastFound})
 	if a.Recovering || a.Headroom() == 0 {
 		t.Fatal("it did not end")
+	}
+}
+
+func TestAStraysWordCountsOnlyAfterARecovery(t *testing.T) {
+	a := newAsked(t).recovered(power.Megawatt)
+	assumed, stray := a.Floors(), machine("unknown", 1, 1, 100)
+	a.hear(stray)
+	if a.Floors() != assumed+300 || a.IsNews(&stray) {
+		t.Fatalf("%d W is reserved while an old manager may still grant it more", a.Floors()-assumed)
+	}
+	a.tell(Update{Quiet: a.LastFound})
+	a.hear(stray)
+	if a.Floors() != assumed+100 {
+		t.Fatalf("%d W is reserved afterwards", a.Floors()-assumed)
 	}
 }
 

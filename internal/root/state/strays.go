@@ -20,7 +20,7 @@ type Stray struct {
 	Floor    power.Watts
 	Cause    StrayCause
 	Heard    bool `cbor:",omitempty"` // it has announced itself as a stray
-	Assumed  bool `cbor:",omitempty"` // Floor is the most that it could have been given since a backup
+	Assumed  bool `cbor:",omitempty"` // Floor is the most that it can have, until it is heard after a recovery
 }
 
 // StrayCause says why a machine gets no lease.
@@ -93,7 +93,7 @@ func (s *State) isNewsOfStray(a *Announcement) bool {
 	}
 	stray := &s.strays[a.Node][i]
 	known := stray.Heard && stray.Addr == a.Addr && stray.Hardware.Key() == a.Hardware.Key()
-	return !known || s.strayFloor(a) > stray.Floor
+	return !known || s.strayFloor(a) > stray.Floor || stray.Assumed && !s.Recovering
 }
 
 func (s *State) strayFrom(a *Announcement) Stray {
@@ -106,7 +106,7 @@ func (s *State) strayFrom(a *Announcement) Stray {
 
 func (s *State) hearStray(a *Announcement) {
 	heard, i := s.strayFrom(a), s.findStray(a.Node, a.Hardware.ID, a.Addr)
-	if i < 0 || s.strays[a.Node][i].Assumed {
+	if i < 0 || !s.strays[a.Node][i].Heard {
 		s.LastFound = s.Revision
 	}
 	if i >= 0 {
@@ -118,6 +118,11 @@ func (s *State) hearStray(a *Announcement) {
 	}
 	if !s.servable(a) {
 		heard.Cause = StrayRefused
+	}
+	if s.Recovering {
+		// A manager of the old epoch may raise its floor just after this announcement, and it
+		// may then be cut off. So its word counts only once the recovery is over.
+		heard.Floor, heard.Assumed = max(heard.Floor, s.highestSetting(heard)), true
 	}
 	s.addStray(heard)
 }
@@ -178,7 +183,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 	if stray.Heard {
 		n.Dormant = 0
 	}
-	if stray.Heard && stray.Floor > n.TargetFloor() {
+	if stray.Heard && !stray.Assumed && stray.Floor > n.TargetFloor() {
 		n.FoundFloor = stray.Floor
 	}
 	n.Published = min(n.TargetFloor(), stray.Floor)
