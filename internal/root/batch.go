@@ -20,6 +20,7 @@ const (
 // batch gathers the leader's next entry. Only one is under way at a time.
 type batch struct {
 	update   state.Update
+	steps    map[state.Progress]bool // those in update
 	open     bool
 	proposed clock.Time
 }
@@ -27,8 +28,15 @@ type batch struct {
 func (b *batch) addProgress(s *state.State, m *wire.Progress) {
 	for _, step := range m.Steps {
 		p := state.Progress{Fence: m.Fence.Revision, Step: step}
-		if floor, release := s.Awaits(p); (floor || release) && len(b.update.Progress) < maxItems {
-			b.update.Progress = append(b.update.Progress, p)
+		// Managers repeat a step until it is applied, so copies would make a slow loop slower.
+		if b.steps[p] || len(b.update.Progress) >= maxItems {
+			continue
+		}
+		if floor, release := s.Awaits(p); floor || release {
+			if b.steps == nil {
+				b.steps = map[state.Progress]bool{}
+			}
+			b.update.Progress, b.steps[p] = append(b.update.Progress, p), true
 		}
 	}
 }

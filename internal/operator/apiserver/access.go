@@ -39,12 +39,12 @@ var (
 	scrapers = &access{roles: readerRoles, perSecond: 10, burst: 20}
 
 	notifiers = &access{
-		roles: []string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, perSecond: 5000, burst: 20_000,
-		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 250_000, Burst: 1_500_000, Together: 1.25},
+		roles: []string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, perSecond: 3000, burst: 4000,
+		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 250_000, Burst: 1_000_000, Together: 1.25},
 	}
 	operators = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,
-		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 50_000, Burst: 300_000, Together: 1.25},
+		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 50_000, Burst: 150_000, Together: 1.25},
 	}
 	capSetters = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,

@@ -15,7 +15,7 @@ import (
 const (
 	// Calls in progress may hold this much memory. Each is counted at callBytes, plus
 	// its request and its answer. Any caller has room for a few small ones.
-	callsMemory  = 160 << 20
+	callsMemory  = 128 << 20
 	littleMemory = 128 << 10
 	callBytes    = 20 << 10
 
@@ -43,7 +43,7 @@ func newAdmission() admission {
 		memory:    limit.NewQuota(callsMemory, littleMemory),
 		anonymous: limit.NewBudget(limit.Rate{PerSecond: 500, Burst: 1000, Together: 3}),
 		urgent:    limit.NewBudget(limit.Rate{PerSecond: 1000, Burst: 2000}),
-		others:    limit.NewBudget(limit.Rate{PerSecond: 6000, Burst: 24_000, Together: 2}),
+		others:    limit.NewBudget(limit.Rate{PerSecond: 4000, Burst: 4000, Together: 1.5}),
 	}
 }
 

@@ -21,6 +21,10 @@ const (
 	summaryLife = 250 * time.Millisecond
 	detailLife  = time.Second
 
+	// Summaries are this far apart, or this many times what the last took of the loop.
+	summaryGap  = 50 * time.Millisecond
+	summaryRest = 50
+
 	// Detailed captures are this far apart, or further on a large machine.
 	detailGap  = 400 * time.Millisecond
 	gapPerNode = 10 * time.Microsecond
@@ -79,7 +83,7 @@ func (s *server) shareCaptures() {
 		err = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { stamp = overview.CaptureStamp(r.State()) })
 		return stamp, err
 	}
-	s.summaries.gap, s.summaries.fetch = 50*time.Millisecond, s.captureSummary
+	s.summaries.gap, s.summaries.fetch = summaryGap, s.captureSummary
 	s.details.gap, s.details.fetch = detailGap, s.captureDetail
 	s.rejobbed.fetch = s.captureJobs
 	s.registered.gap, s.registered.fetch = 10*time.Millisecond, s.captureRegistry
@@ -137,7 +141,12 @@ func (s *server) captureSummary() (*summary, error) {
 		earlier = last.Summary
 	}
 	for ; ; time.Sleep(recheck) {
-		if err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) { captured = overview.CaptureSummary(now, r, earlier) }); err != nil {
+		err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) {
+			began := time.Now()
+			captured = overview.CaptureSummary(now, r, earlier)
+			s.summaries.gap = min(max(summaryGap, time.Since(began)*summaryRest), summaryLife)
+		})
+		if err != nil {
 			return nil, err
 		}
 		if s.spell.began = cmp.Or(s.spell.began, captured.Time); captured.Reported() || time.Since(s.spell.began) > reportsWait {

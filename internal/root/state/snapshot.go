@@ -65,6 +65,7 @@ func must[T any](v T, err error) T {
 func (s *State) Snapshot() func() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
+		Jobs:    make([]Job, 0, len(s.jobs)),
 		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps,
 		History: s.History, Denials: s.Denials, Notices: s.notices, // only ever appended to
 	}
