@@ -33,5 +33,8 @@ devices through a lost lowering, a lost addition of nodes and a lost floor raise
 The first new lineage was the old one XOR the run's id. A cluster's first lineage *is* its founder's run id, so a founder that outlived
 the loss got zero, and a second acceptance got the old lineage back. The default 80 seeds missed it; the first to fail was 4,038.
 
+A root that missed the invitation but caught up all the same kept the operator's word, and on late reports accepted the loss again,
+alone (one simulator seed in some hundred thousand). A word is now dropped as soon as the cluster can go on.
+
 Reading the code for this turned up a neighbour: a restore that was stopped after the roots had agreed on a lineage, but before the backup was
 saved, was finished by the next plain start *from the cluster file*, with the first day's cap. A root that was not told to create a cluster now refuses to.

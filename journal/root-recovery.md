@@ -47,7 +47,7 @@ restored snapshots. A seed has loss, duplication, long delays, replays from dead
 full disks, lost unsynced writes and marks, power cuts, `--without`, and a minority of old or empty disks, some lost just after a vote. Then
 it heals and demands progress, from the intact disks alone if they are a majority.
 
-Each of the 36 rules in `cmd/simulate/rules_consensus.go` fails a test when it is removed:
+Each of the 37 rules in `cmd/simulate/rules_consensus.go` fails a test when it is removed:
 
     go run ./cmd/simulate removals --seeds 0 --only 'root/consensus|root/rootd'
 

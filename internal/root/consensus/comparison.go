@@ -48,6 +48,9 @@ func (r *Replica) compareLogs() {
 		return
 	}
 	c := r.compare(awaited)
+	if r.enough(c) {
+		r.spendAcceptances()
+	}
 	// A root that an operator has given up may only be paused, with a vote or an
 	// acknowledgement that a lost disk has forgotten. Such a disk waits for a leader.
 	mayHaveForgotten := r.soundness == Lost && len(awaited) < len(r.peers)

@@ -33,6 +33,16 @@ func (r *Replica) acceptor() *Acceptance {
 	return nil
 }
 
+// spendAcceptances drops every word that has been given, once the cluster can go on. Otherwise
+// reports from before, arriving late, could make a replica that has caught up accept the loss
+// again, and so leave the others.
+func (r *Replica) spendAcceptances() {
+	r.config.Acceptance = Acceptance{}
+	for _, p := range r.peers {
+		p.spent = true
+	}
+}
+
 // acceptLoss starts a succession, if an operator allows it and this replica has the
 // longest log.
 func (r *Replica) acceptLoss(c comparison, members []*peer) {
@@ -72,10 +82,8 @@ func (r *Replica) joinSuccession(m Message) {
 // succeed starts this run afresh in a new lineage. As at a creation, empty disks vote,
 // since they are the majority.
 func (r *Replica) succeed(lineage uint64, entry Position) {
-	r.lineage, r.config.Acceptance = lineage, Acceptance{}
-	for _, p := range r.peers {
-		p.spent = true
-	}
+	r.lineage = lineage
+	r.spendAcceptances()
 	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
 	r.admit(entry.Term, entry)
 }

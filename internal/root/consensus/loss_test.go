@@ -292,3 +292,19 @@ func TestLossIsAcceptedWithoutAPausedLeader(t *testing.T) {
 	w.progress(time.Second)
 	w.expectWaiting(a, "another cluster")
 }
+
+// B is given the word, but finds two whole disks. It has not caught up when C's is lost too.
+func TestWordThatWasNotNeededIsNotKept(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b, c := others[0], others[1]
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+	b.crash()
+	b.stored = consensus.Stored{}
+	b.acceptLoss()
+	w.run(time.Second)
+	c.restartWith(consensus.Stored{})
+	w.route = healthy
+	w.expectNoCommit(3 * time.Second)
+	w.expectWaiting(a, "--accept-loss")
+}

@@ -86,6 +86,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
 	case admitted && r.node == nil:
+		r.spendAcceptances()
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
 	case admitted && r.bar == unknownBar:
 		r.lowerBar(m.hello.Admit)

@@ -37,10 +37,13 @@ func (s *storm) acceptLoss(survivor *rootProcess, limit power.Watts) {
 }
 
 // emptyForeignDisks does as the roots tell an operator to, if one of them was killed just as
-// the others went on. It looks again every second until all have caught up.
+// the others went on, or is given a disk from before. It looks again every second.
 func (s *storm) emptyForeignDisks() {
 	s.after(time.Second, func() {
 		newest := slices.MaxFunc(s.roots, func(a, b *rootProcess) int { return cmp.Compare(a.disk.Term, b.disk.Term) })
+		if leader := s.leader(); leader.up && leader.replica.Status().Leading {
+			newest = leader
+		}
 		for _, r := range s.roots {
 			if !slices.Contains([]uint64{0, newest.disk.Lineage}, r.disk.Lineage) && newest.disk.Lineage != 0 {
 				restart := r.down()
@@ -48,9 +51,7 @@ func (s *storm) emptyForeignDisks() {
 				restart()
 			}
 		}
-		if slices.ContainsFunc(s.roots, func(r *rootProcess) bool { return !r.caughtUp() }) {
-			s.emptyForeignDisks()
-		}
+		s.emptyForeignDisks()
 	})
 }
 
