@@ -10,22 +10,41 @@ import (
 const (
 	// orphanWindow is how long an orphaned node's announcement counts.
 	orphanWindow = 5 * time.Second
+	// An orphan counts once it has announced itself again, at least orphanGap later. A node
+	// that was cut off from everybody announces as it returns, and is served a moment later.
+	// A takeover just then could cost it what is left of its lease.
+	orphanGap = 250 * time.Millisecond
 	// flightGap spaces an enclave's moves on its orphans' behalf. If one did not help,
 	// the fault is probably the nodes', and each move reserves their watts again.
 	flightGap = 30 * time.Second
 )
 
-// orphans are the witnesses of an enclave that reach the root but get no grants.
-type orphans struct {
-	since clock.Time
-	nodes map[string]struct{}
-}
+// orphans are the witnesses of an enclave that reach the root but get no grants, by name.
+type orphans map[string]orphan
+
+// orphan has the arrival times of a run of announcements.
+type orphan struct{ first, last clock.Time }
 
 func (o *orphans) add(now clock.Time, node string) {
-	if o.nodes == nil || now.Sub(o.since) > orphanWindow {
-		o.since, o.nodes = now, map[string]struct{}{}
+	if *o == nil {
+		*o = orphans{}
 	}
-	o.nodes[node] = struct{}{}
+	heard, known := (*o)[node]
+	if !known || now.Sub(heard.last) > orphanWindow {
+		heard.first = now
+	}
+	(*o)[node] = orphan{heard.first, now}
+}
+
+func (o *orphans) count(now clock.Time) (lasting int) {
+	for node, heard := range *o {
+		if now.Sub(heard.last) > orphanWindow {
+			delete(*o, node)
+		} else if heard.last.Sub(heard.first) >= orphanGap {
+			lasting++
+		}
+	}
+	return lasting
 }
 
 // abandoned reports whether the enclave's manager, though the root confirms it,
@@ -33,12 +52,14 @@ func (o *orphans) add(now clock.Time, node string) {
 func (e *enclave) abandoned(now clock.Time) bool {
 	t := &e.tenure
 	if t.since == 0 || now.Sub(t.since) < suspicion {
-		t.orphans = orphans{} // they were waiting for the root, or for this manager to begin
+		t.orphans = nil // they were waiting for the root, or for this manager to begin
 	}
-	// A successor reserves the watts of nodes that it cannot reach, for a term. If
-	// no manager can reach them, moving on any sooner would never free those watts.
-	if e.leader.fence.Less(t.Fence) && now.Sub(t.since) < lease.Stretch(lease.RootTerm)+time.Second {
+	// A successor reserves the watts of nodes that it cannot reach, until their leases have
+	// run out and settled. If no manager can reach them, moving on before those watts have
+	// been freed and handed on would have the next one reserve them for as long again.
+	reserving := lease.Stretch(lease.RootTerm) + lease.Aftermath(e.Settle()) + steady
+	if e.leader.fence.Less(t.Fence) && now.Sub(t.since) < reserving {
 		return false
 	}
-	return (e.fled == 0 || now >= e.nextFlight) && now.Sub(t.orphans.since) < orphanWindow && len(t.orphans.nodes) > min(len(e.Members), lease.Witnesses)/4
+	return (e.fled == 0 || now >= e.nextFlight) && t.orphans.count(now) > min(len(e.Members), lease.Witnesses)/4
 }
