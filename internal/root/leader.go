@@ -190,5 +190,4 @@ func (l *leader) rebalance(now clock.Time) {
 			e.account.Lower(e.share)
 		}
 	}
-	l.ledger.Fit()
 }

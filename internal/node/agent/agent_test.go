@@ -24,6 +24,7 @@ type bench struct {
 	slow      bool
 	reports   []wire.Report
 	announces int
+	announced wire.Announce // the last
 }
 
 func (b *bench) Now() clock.Time       { return b.now }
@@ -46,10 +47,11 @@ func (b *bench) Extend(serial uint64, s device.Setting) error {
 }
 
 func (b *bench) Send(_ netip.AddrPort, m wire.Message) {
-	if r, ok := m.(*wire.Report); ok {
-		b.reports = append(b.reports, *r)
-	} else {
-		b.announces++
+	switch m := m.(type) {
+	case *wire.Report:
+		b.reports = append(b.reports, *m)
+	case *wire.Announce:
+		b.announces, b.announced = b.announces+1, *m
 	}
 }
 
@@ -321,5 +323,39 @@ func TestAWriteThatLandsAfterItsDeadlineStillHasAFloorToSettle(t *testing.T) {
 	}
 	if b.tick(); b.last().Acked != 2 {
 		t.Fatalf("once it has settled: %+v", b.last())
+	}
+}
+
+// It would put back a floor that may no longer be reserved.
+func TestAGrantThatHasRunOutIsNotWritten(t *testing.T) {
+	b := newBench()
+	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 2000, Until: b.now})
+	if b.Step(); len(b.writes) != 1 {
+		t.Fatalf("writes: %v", b.writes[1:])
+	}
+}
+
+func TestARestartedAgentAcknowledgesNothingUntilItsPredecessorsCutHasSettled(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 1500)
+	b.grant(7, 5, 2, 100)
+	b.restart()
+	b.call(5)
+	b.grant(7, 5, 3, 100)
+	b.wait(time.Second - period)
+	if b.call(5); b.last().Acked != 0 {
+		t.Fatalf("before settling: %+v", b.last())
+	}
+	if b.wait(2 * period); b.last().Acked != 3 {
+		t.Fatalf("after settling: %+v", b.last())
+	}
+}
+
+func TestAnAnnouncementIncludesAFloorThatMayStillLand(t *testing.T) {
+	b := benchOf(settling)
+	b.slow = true
+	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 2000, Until: b.now.Add(lease.NodeTerm)})
+	if b.wait(2 * forgotten); b.announced.Floor != 2000 {
+		t.Fatalf("announced %+v", b.announced)
 	}
 }

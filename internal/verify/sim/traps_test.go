@@ -62,11 +62,16 @@ func lostCut(t *testing.T, phase time.Duration) {
 // the entry commits, and a read barrier does not wait for it.
 func TestTrap2ARenewalDoesNotOvertakeItsLapse(t *testing.T) {
 	s := newScript(t, 3, 4000)
-	reconnect := s.lose(s.between(processesOf(s.managers), processesOf(s.roots), false))
+	spell := s.log.spell
+	// Heartbeats still pass, or the leader would hand over and the race would not be run.
+	reconnect := s.lose(traffic(nil, nil, wire.KindSummary))
 	s.wait(4 * time.Second)
 	s.stall(s.roots, 2*time.Second)
 	s.wait(time.Second)
 	reconnect()
+	if s.wait(900 * time.Millisecond); s.log.spell != spell {
+		t.Fatal("the leader changed while the lapse was under way")
+	}
 	s.finish()
 }
 
