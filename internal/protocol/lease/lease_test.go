@@ -3,6 +3,8 @@ package lease
 import (
 	"testing"
 	"time"
+
+	"wattlease/internal/base/datasheet"
 )
 
 func TestTermsKeepThePromisesOnASlowDevice(t *testing.T) {
@@ -30,5 +32,17 @@ func TestAnchorsConfirmOnlyWhatWasHeardBeforeTheQuestion(t *testing.T) {
 	}
 	if got, _ := a.Confirmed(7); got != "third" || a.Newest() != "third" {
 		t.Fatalf("confirmed %q, want the newest", got)
+	}
+}
+
+func TestWaitsOnAFastClockOutlastSettling(t *testing.T) {
+	for _, settle := range []time.Duration{time.Millisecond, 100 * time.Millisecond, datasheet.MaxSettle} {
+		if waited := Settling(settle) * 100 / 105; waited < settle {
+			t.Errorf("an agent waits %v for a device that takes %v", waited, settle)
+		}
+		// The agent's own wait is on its clock, which may be slow.
+		if waited, needed := Aftermath(settle)*100/105, Settling(settle)*100/95; waited < needed-time.Microsecond {
+			t.Errorf("a parent waits %v for an agent that takes %v", waited, needed)
+		}
 	}
 }

@@ -31,3 +31,13 @@ func TestALateAnnouncementDoesNotTakeADeviceOutOfItsRange(t *testing.T) {
 	s.wait(5 * time.Second)
 	s.finish()
 }
+
+func TestADeviceThatTakesLessThanIsRegisteredGetsAllThatItTakes(t *testing.T) {
+	s := newScript(t, 3, 4*(highest-lowest))
+	n := s.node(1)
+	n.kill()
+	s.reinstall(n, datasheet.Sheet{Range: datasheet.Range{Min: lowest, Max: 2000}, Device: n.sheet.Device}, lowest)
+	n.start()
+	s.until("it is at its highest setting", func() bool { return n.limit() == 2000 })
+	s.finish()
+}
