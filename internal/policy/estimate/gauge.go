@@ -108,7 +108,12 @@ func (g *Gauge) margin() float64 {
 	sensed, all := g.sheet.Error*p.level.mean, p.amplitude()
 	own := math.Sqrt(max(all*all-sensed*sensed, 0))
 	readings := float64(1 + p.level.age/g.sheet.Sample)
-	return max(watchMargin*own, 2*sensed/math.Sqrt(readings)) + sensed*(1-own/all) + clearance(p.level.mean, g.sheet.Sensor)
+	margin := max(watchMargin*own, 2*sensed/math.Sqrt(readings)) + sensed*(1-own/all)
+	if g.sheet.Flag {
+		return margin
+	}
+	// Wants are rounded down. A node that lost the last watt of its clearance would read as pinned.
+	return max(margin, 1) + clearance(p.level.mean, g.sheet.Sensor)
 }
 
 func (g *Gauge) countPinned(r reading, watching bool) {
