@@ -34,8 +34,11 @@ func (c *checker) demandRecovery() {
 }
 
 // Lagged is the Check of a run that broke nothing, but whose estimates took longer than
-// reuseLimit to come right. At most one seed in LaggedOdds may.
-const Lagged, LaggedOdds = "lagged", 1000
+// reuseLimit to come right.
+const Lagged = "lagged"
+
+// LaggedOdds says that at most one seed in so many may be Lagged.
+const LaggedOdds = 1000
 
 // A yardstick gives what a node has, and what it should have if there were room.
 type yardstick func(*watchedNode) (has, wanted power.Watts)
