@@ -1,13 +1,13 @@
 package limit
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 )
@@ -54,8 +54,8 @@ func Connections(server *http.Server, inner net.Listener) net.Listener {
 		Listener:   inner,
 		handshakes: NewBudget(Rate{PerSecond: float64(handshakesPerCore * runtime.GOMAXPROCS(0)), Burst: 200, Together: addressesTogether}),
 		bytes:      NewBudget(Rate{PerSecond: bytesPerSecond, Burst: bytesPerSecond, Together: addressesTogether}),
-		anonymous:  pool{most: MaxAnonymous, owners: map[string][]*Conn{}},
-		claimed:    pool{most: MaxClaimed, owners: map[string][]*Conn{}},
+		anonymous:  pool{most: MaxAnonymous, owners: map[string]*list.List{}},
+		claimed:    pool{most: MaxClaimed, owners: map[string]*list.List{}},
 	}
 }
 
@@ -87,6 +87,7 @@ type Conn struct {
 	// These belong to the listener's lock.
 	pool  *pool
 	owner string
+	place *list.Element
 }
 
 // Claim counts an anonymous connection as an account's from now on.
@@ -145,13 +146,18 @@ func (c *Conn) move(to *pool, owner string) {
 	c.listener.mu.Lock()
 	c.leavePool()
 	if to != nil {
-		c.pool, c.owner = to, owner
-		to.owners[owner], to.size = append(to.owners[owner], c), to.size+1
+		if to.owners[owner] == nil {
+			to.owners[owner] = list.New()
+		}
+		c.pool, c.owner, c.place = to, owner, to.owners[owner].PushBack(c)
+		to.size++
 		surplus = to.takeSurplus()
 	}
 	c.listener.mu.Unlock()
 	if surplus != nil {
-		_ = surplus.Conn.Close() // its server notices, and calls Close
+		// Closing waits for the connection's reader, and Accept must not: an operator's
+		// connection may be behind thousands in the kernel's queue. The server then calls Close.
+		go func() { _ = surplus.Conn.Close() }()
 	}
 }
 
@@ -161,8 +167,8 @@ func (c *Conn) leavePool() {
 		return
 	}
 	c.pool, p.size = nil, p.size-1
-	p.owners[c.owner] = slices.DeleteFunc(p.owners[c.owner], func(other *Conn) bool { return other == c })
-	if len(p.owners[c.owner]) == 0 {
+	p.owners[c.owner].Remove(c.place)
+	if p.owners[c.owner].Len() == 0 {
 		delete(p.owners, c.owner)
 	}
 }
@@ -170,7 +176,7 @@ func (c *Conn) leavePool() {
 // pool is the open connections of one kind.
 type pool struct {
 	most, size int
-	owners     map[string][]*Conn // the oldest first
+	owners     map[string]*list.List // of *Conn, the oldest first
 }
 
 // takeSurplus removes the oldest connection of the owner that has most, if the pool is over its bound.
@@ -178,13 +184,13 @@ func (p *pool) takeSurplus() *Conn {
 	if p.size <= p.most {
 		return nil
 	}
-	var longest []*Conn
+	longest := list.New()
 	for _, conns := range p.owners {
-		if len(conns) > len(longest) {
+		if conns.Len() > longest.Len() {
 			longest = conns
 		}
 	}
-	oldest := longest[0]
+	oldest := longest.Front().Value.(*Conn)
 	oldest.leavePool()
 	return oldest
 }

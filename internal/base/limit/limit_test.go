@@ -112,6 +112,10 @@ func newDialer() func(from string) (server *Conn, client net.Conn) {
 func isOpen(client net.Conn) bool { return client.SetDeadline(time.Time{}) == nil }
 
 func TestACrowdOfConnectionsClosesOnlyItsOwnOldest(t *testing.T) {
+	synctest.Test(t, crowdOfConnections)
+}
+
+func crowdOfConnections(t *testing.T) {
 	dial := newDialer()
 	root, ofRoot := dial("127.0.0.9")
 	root.Exempt()
@@ -126,6 +130,7 @@ func TestACrowdOfConnectionsClosesOnlyItsOwnOldest(t *testing.T) {
 		_, client = dial("127.0.0.9")
 		anonymous = append(anonymous, client)
 	}
+	synctest.Wait()
 	for most, clients := range map[int][]net.Conn{MaxAnonymous: anonymous, MaxClaimed: claimed} {
 		if last := len(clients) - 1; isOpen(clients[last-most]) || !isOpen(clients[last-most+2]) {
 			t.Errorf("the open connections are not the newest %d", most)
