@@ -112,8 +112,9 @@ func (g *Gauge) margin() float64 {
 	if g.sheet.Flag {
 		return margin
 	}
-	// Wants are rounded down. A node that lost the last watt of its clearance would read as pinned.
-	return max(margin, 1) + clearance(p.level.mean, g.sheet.Sensor)
+	// Readings and wants are whole watts. Without a watt for each, the highest reading that
+	// the sensor's error allows would pass for a pinned one.
+	return max(margin, sensed+2) + clearance(p.level.mean, g.sheet.Sensor)
 }
 
 func (g *Gauge) countPinned(r reading, watching bool) {

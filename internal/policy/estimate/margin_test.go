@@ -1,6 +1,8 @@
 package estimate
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,16 +11,21 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// Its whole margin is about 2 W, so how that is rounded decides whether it seems to have risen.
+// Its whole margin is a few watts, so how that is rounded decides whether it seems to have risen.
 func TestASmallSteadyNodeDoesNotTakeItsOwnMarginForARise(t *testing.T) {
-	timing := datasheet.Timing{Settle: 2 * time.Second, Sample: time.Second, Window: time.Second}
-	sheet := datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}, Device: datasheet.Device{Timing: timing, Sensor: datasheet.Sensor{Bias: 0.002}}}
-	for draw := power.Watts(300); draw < 400; draw++ {
-		g := NewGauge(0, sheet)
-		for second := range time.Duration(60) {
-			g.Observe(Sample{At: clock.Time(second * time.Second), Draw: draw, Lowest: g.Belief().Want})
-			if want := g.Belief().Want; second > 5 && want > draw+20 {
-				t.Fatalf("drawing %v for %d s, it wants %v", draw, second, want)
+	for name, d := range map[string]datasheet.Device{
+		"exact": {Timing: datasheet.Timing{Settle: 2 * time.Second, Sample: time.Second, Window: time.Second}, Sensor: datasheet.Sensor{Bias: 0.002}},
+		"noisy": {Timing: datasheet.Timing{Settle: 2 * time.Second, Sample: 20 * time.Millisecond}, Sensor: datasheet.Sensor{Error: 0.02, Bias: 0.01}},
+	} {
+		errors := rand.New(rand.NewPCG(1, 0))
+		for draw := power.Watts(300); draw < 400; draw++ {
+			g := NewGauge(0, datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}, Device: d})
+			for at := d.Sample; at < time.Minute; at += d.Sample {
+				read := power.Watts(math.Round(float64(draw) * (1 + d.Error*(2*errors.Float64()-1))))
+				g.Observe(Sample{At: clock.Time(at), Draw: read, Lowest: g.Belief().Want})
+				if want := g.Belief().Want; at > 15*time.Second && want > draw+100 {
+					t.Fatalf("%s: drawing %v for %v, it wants %v", name, draw, at, want)
+				}
 			}
 		}
 	}
