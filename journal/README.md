@@ -17,6 +17,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [regrouping](regrouping.md) | Should enclaves follow jobs, and how? |
 | Roots | [root-recovery](root-recovery.md) | What may a root with an old or empty disk do? |
 | | [root-elections](root-elections.md) | How is a leader replaced fast, and only when needed? |
+| | [api-overload](api-overload.md) | How much may callers of the API make a root do? |
 | | [root-storage](root-storage.md) | What is in the data file? |
 | | [commit-cost](commit-cost.md) | What does a commit cost the leader? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
