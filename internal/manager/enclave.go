@@ -6,7 +6,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
-	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/water"
@@ -32,14 +31,14 @@ type enclave struct {
 	leader    lease.Fence
 	seen      uint64
 	rootLevel water.Level
-	promised  power.Watts
+	promised  power.Watts // what the offer will rise to
 	confirmed wire.Renewal
 
 	ledger   ledger.Ledger
 	takeover takeover
 	roster   roster
 	members  []*member
-	jobs     map[uint64]*estimate.Job
+	habits
 
 	pool     allocate.Pool
 	sharing  []*member // those in pool
@@ -132,13 +131,7 @@ func (e *enclave) gather(now clock.Time) {
 		case !n.answering(now):
 			e.stuck += n.account.Held()
 		case n.Leaving == 0:
-			belief := n.believed()
-			if n.job != nil {
-				belief.Want = n.job.Want(now, belief, n.Timing)
-			}
-			e.pool.Add(place, allocate.Need{
-				Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: belief.Want - n.Floor, Peak: belief.Peak - n.Floor, Most: most,
-			})
+			e.pool.Add(place, n.need(now, most))
 			e.sharing = append(e.sharing, n)
 		}
 	}

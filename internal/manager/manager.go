@@ -72,7 +72,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 		}
 	case *wire.Roster:
 		if e := m.serving(msg.Tenure); e != nil {
-			e.receiveRoster(msg)
+			e.receiveRoster(now, msg)
 		}
 	case *wire.Revoke:
 		if e := m.serving(msg.Tenure); e != nil {

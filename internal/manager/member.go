@@ -1,14 +1,12 @@
 package manager
 
 import (
-	"math"
 	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
-	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
@@ -48,9 +46,8 @@ type member struct {
 	called  clock.Time
 	callGap time.Duration
 
-	draw       power.Watts
-	belief     wire.Belief
-	job        *estimate.Job // nil if it has none
+	draw power.Watts
+	outlook
 	departing  bool
 	floorAcked uint64
 
@@ -167,31 +164,6 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 		n.awaited = now
 	}
 }
-
-// observe reports whether a report changed what the node wants.
-func (n *member) observe(now clock.Time, r *wire.Report) bool {
-	old := n.believed()
-	n.belief = r.Belief
-	changed := n.believed() != old
-	if changed && n.job != nil {
-		n.job.Hear(now, old, n.believed(), n.Timing)
-	}
-	n.enclave.dirty = n.enclave.dirty || changed
-	return changed
-}
-
-// believed returns the agent's belief, or what it will be once it has heard of the node's job.
-func (n *member) believed() wire.Belief {
-	if n.belief.Job != n.jobTag() {
-		return estimate.Assume(n.belief, n.jobTag(), n.Range, n.Timing)
-	}
-	return n.belief
-}
-
-func (n *member) want() power.Watts { return n.believed().Want }
-
-// jobTag returns the short form of the job's key that grants carry.
-func (n *member) jobTag() uint32 { return uint32(min(n.Job, 1+n.Job%math.MaxUint32)) }
 
 // settling returns how long the node's device may take to obey a cut.
 func (n *member) settling() time.Duration {

@@ -1,10 +1,9 @@
 package manager
 
 import (
-	"cmp"
 	"slices"
 
-	"wattlease/internal/policy/estimate"
+	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -45,7 +44,7 @@ func (r *roster) add(page *wire.Roster) bool {
 	return r.missing == 0
 }
 
-func (e *enclave) receiveRoster(page *wire.Roster) {
+func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	if !e.roster.add(page) {
 		return
 	}
@@ -59,9 +58,10 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 		var n *member
 		if len(old) > 0 {
 			n, old = old[0], old[1:]
-			n.update(m)
+			n.update(now, m)
 		} else {
 			n = e.admit(m)
+			n.jobStarted = now
 		}
 		n.witness = len(members)%max(len(e.roster.members)/lease.Witnesses, 1) == 0
 		members = append(members, n)
@@ -71,21 +71,6 @@ func (e *enclave) receiveRoster(page *wire.Roster) {
 	}
 	e.members, e.takeover.counted, e.dirty = members, true, true
 	e.groupByJob()
-}
-
-// groupByJob keeps what is known of the jobs that still have members.
-func (e *enclave) groupByJob() {
-	known := e.jobs
-	e.jobs = map[uint64]*estimate.Job{}
-	for _, n := range e.members {
-		if n.Job != 0 && e.jobs[n.Job] == nil {
-			job := cmp.Or(known[n.Job], new(estimate.Job))
-			e.jobs[n.Job], job.Nodes = job, 0
-		}
-		if n.job = e.jobs[n.Job]; n.job != nil {
-			n.job.Nodes++
-		}
-	}
 }
 
 func (e *enclave) admit(m wire.Member) *member {
@@ -106,7 +91,10 @@ func (e *enclave) dismiss(n *member) {
 	e.manager.forget(n)
 }
 
-func (n *member) update(m wire.Member) {
+func (n *member) update(now clock.Time, m wire.Member) {
+	if m.Job != n.Job {
+		n.leaveJob(now)
+	}
 	if m.Hardware != n.Hardware {
 		// The agent that was heard may not take the new range, so it counts as silent.
 		n.heard = n.heard.Add(-lease.NodeTerm)

@@ -42,6 +42,7 @@ type leader struct {
 	twins    twins
 	census   census
 	regroup  regrouper
+	cold     coldStart
 
 	passed    clock.Time
 	due       clock.Time
@@ -183,7 +184,7 @@ func (l *leader) rebalance(now clock.Time) {
 		e.reclaim(now)
 		l.shares = append(l.shares, e.wants(now))
 	}
-	l.level = allocate.Divide(l.shares, l.ledger.Limit(), l.level)
+	l.level = allocate.Divide(l.shares, l.ledger.Limit(), l.level, l.highestLevel(now))
 	for i, e := range l.enclaves {
 		if e.share = e.account.Offer(); l.shares[i].Wants != nil {
 			e.share = l.shares[i].Share

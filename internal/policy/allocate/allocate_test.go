@@ -42,11 +42,12 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 			if share < power.Watts(n.peak)-part(span, spareStep)-1 {
 				short = min(short, water.TierPeak)
 			}
-			if share > power.Watts(n.peak) {
+			switch {
+			case share > power.Watts(n.peak):
 				served = water.TierSpare
-			} else if share > power.Watts(n.want) {
+			case share > power.Watts(n.want):
 				served = max(served, water.TierPeak)
-			} else if share > 0 {
+			case share > 0:
 				served = max(served, n.tier)
 			}
 		}
@@ -161,7 +162,7 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 		{Wants: curve(100, span)}, {Wants: curve(300, span)},
 		{Wants: curve(100, 200)}, {Fixed: 80_000},
 	}
-	Divide(enclaves, 500_000, 0)
+	Divide(enclaves, 500_000, 0, water.Top)
 	for i, each := range []power.Watts{1000, 1000, 200, 800} {
 		if got := enclaves[i].Share / []power.Watts{100, 300, 100, 100}[i]; got < each-5 || got > each+5 {
 			t.Errorf("enclave %d: %d W a node, want %d", i, got, each)

@@ -15,9 +15,9 @@ type Enclave struct {
 	Share power.Watts  // set by Divide
 }
 
-// Divide finds the machine's water level, starting from the old one, and sets
-// each enclave's share of the budget.
-func Divide(enclaves []Enclave, budget power.Watts, old water.Level) water.Level {
+// Divide finds the machine's water level, at most top and starting from the old one, and
+// sets each enclave's share of the budget.
+func Divide(enclaves []Enclave, budget power.Watts, old, top water.Level) water.Level {
 	taken := func(l water.Level) (total power.Watts) {
 		for i := range enclaves {
 			e := &enclaves[i]
@@ -26,7 +26,7 @@ func Divide(enclaves []Enclave, budget power.Watts, old water.Level) water.Level
 		}
 		return total
 	}
-	level := fill(old, water.Top, budget, part(movable(enclaves), rootSlack), taken)
+	level := fill(min(old, top), top, budget, part(movable(enclaves), rootSlack), taken)
 	taken(level)
 	return level
 }

@@ -4,7 +4,7 @@
 // A node's demand is taken to be a level with noise about it. The level changes when the
 // job changes phase, and a fall that is expected to be undone is a dip. Each agent's Gauge
 // learns these for its own node. A manager's Job lets the nodes of one job profit from
-// what the first of them have seen.
+// what the first of them have seen, and its Patience learns what no single node lives to see.
 package estimate
 
 import (
@@ -33,7 +33,7 @@ type Gauge struct {
 // NewGauge returns the gauge of a node that has not been measured.
 func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
 	// Readings whose windows mostly overlap would show a step as a slow slope, so some are skipped.
-	sheet.Sample *= max(sheet.Window/2/sheet.Sample, 1)
+	sheet.Sample = max((sheet.Window / 2).Truncate(sheet.Sample), sheet.Sample)
 	return Gauge{
 		sheet: sheet, phases: newPhases(sheet, float64(sheet.Max)), since: now,
 		belief: wire.Belief{Want: sheet.Max, Peak: sheet.Max, Idle: sheet.Min},
@@ -55,24 +55,16 @@ func (g *Gauge) SetJob(now clock.Time, job uint32) {
 	if job == g.belief.Job {
 		return
 	}
-	g.belief, g.since, g.pinnedFor = Assume(g.belief, job, g.sheet.Range, g.sheet.Timing), now, 0
+	g.belief, g.since, g.pinnedFor = Assume(g.belief, job, g.sheet.Range), now, 0
 	g.phases = newPhases(g.sheet, float64(g.belief.Want))
-	if job == 0 && g.belief.Want > g.belief.Idle {
-		// The gap between two jobs is a dip, and so ends the wait if no job has come.
-		g.phases.fall(now.Add(-g.sheet.Sample/2), float64(g.belief.Idle))
-		g.phases.dips.scatter = 0
-	}
 }
 
 // Assume returns what to believe of a node whose job has changed, until it is measured.
-func Assume(old wire.Belief, job uint32, r datasheet.Range, t datasheet.Timing) wire.Belief {
-	b := wire.Belief{Job: job, Want: old.Idle, Peak: old.Idle, Idle: old.Idle}
-	if job != 0 {
-		b.Want, b.Peak = r.Max, r.Max
-	} else if 2*handOver(t) > usualDip {
-		b.Want, b.Peak = old.Want, old.Peak // the next job would start before its watts could go and come back
+func Assume(old wire.Belief, job uint32, r datasheet.Range) wire.Belief {
+	if job == 0 {
+		return wire.Belief{Want: old.Idle, Peak: old.Idle, Idle: old.Idle}
 	}
-	return b
+	return wire.Belief{Job: job, Want: r.Max, Peak: r.Max, Idle: old.Idle}
 }
 
 // Observe takes in a sample.
@@ -138,6 +130,7 @@ func (g *Gauge) publish(r reading) {
 	if moved || p.dipping != g.belief.Dip || want == most {
 		peak := max(p.high.mean, p.level.mean) + g.margin()
 		g.belief.Want, g.belief.Peak, g.belief.Dip = power.Watts(want), power.Watts(min(peak, most)), p.dipping
+		g.belief.FirstDip = p.dipping && p.dips.count == 0
 	}
 }
 
@@ -149,7 +142,7 @@ func (g *Gauge) want(r reading) float64 {
 	p := &g.phases
 	tracking := p.noise.trackable(g.sheet.Device)
 	switch {
-	case p.dipping && p.dips.ending(r.at.Sub(p.fell), g.sheet.Timing):
+	case p.dipping && p.dips.ending(r.at.Sub(p.fell), p.high.mean-p.level.mean, g.sheet.Timing):
 		return p.high.mean
 	case tracking && (r.pinned || g.worthWatching(r.at, g.sheet.Sample)):
 		return g.ceiling()

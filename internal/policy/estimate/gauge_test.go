@@ -211,16 +211,3 @@ func TestNoiseThatCannotBeFollowedIsNotChased(t *testing.T) {
 		t.Errorf("%+v", o)
 	}
 }
-
-func TestAnEndedJobKeepsItsWattsOnlyOnASlowDevice(t *testing.T) {
-	for name, kept := range map[string]bool{"inband": false, "bmc": true} {
-		r := newRig(named(name), 1, swing(3000, 1200, 10*time.Second, time.Hour))
-		r.run(10 * time.Second)
-		if r.SetJob(r.now, 0); r.Belief().Want > 2900 != kept {
-			t.Errorf("%s, at the end: %+v", name, r.Belief())
-		}
-		if r.run(3 * time.Second); r.Belief().Want > 1300 {
-			t.Errorf("%s, 3 s later: %+v", name, r.Belief())
-		}
-	}
-}

@@ -20,9 +20,8 @@ type Job struct {
 	// apart is set while the nodes do not fall together, so that following would mislead.
 	apart bool
 	// Depths are wants in a dip, as fractions of the peak.
-	depth   float64 // the latest reported
-	deepest float64 // in this dip
-	usual   float64 // the deepest in the one before; 0 if there was none
+	depth float64 // the lowest reported in this dip
+	usual float64 // that of the dip before; 0 if there was none
 }
 
 // wave is a run of reports of the same turn, each soon after the last.
@@ -57,15 +56,14 @@ func (j *Job) Hear(now clock.Time, old, b wire.Belief, t datasheet.Timing) {
 		j.rises.hear(now, t)
 	case b.Dip && !old.Dip:
 		if ended := j.falls.hear(now, t); ended >= quorum {
-			j.apart, j.usual = 3*ended < 2*j.Nodes, j.deepest
+			j.apart, j.usual = 3*ended < 2*j.Nodes, j.depth
 		}
 		if j.falls.prompt == 1 {
-			j.deepest = 1
+			j.depth = 1
 		}
 	}
 	if b.Dip && now < j.falls.until {
-		j.depth = math.Ceil(float64(b.Want)/float64(max(b.Peak, 1))/depthStep+0.5) * depthStep
-		j.deepest = min(j.deepest, j.depth)
+		j.depth = min(j.depth, math.Ceil(depthOf(b)/depthStep+0.5)*depthStep)
 	}
 }
 
@@ -76,7 +74,7 @@ func (j *Job) Want(now clock.Time, b wire.Belief, t datasheet.Timing) power.Watt
 		return b.Want
 	case b.Dip && j.rises.leads(now, &j.falls):
 		return b.Peak
-	case !j.falls.leads(now, &j.rises) || j.depth >= 1:
+	case !j.falls.leads(now, &j.rises) || j.depth >= 1 || b.Dip && depthOf(b) > 1-2*depthStep:
 		return b.Want
 	case j.usual > 0 && j.blurred(now, t.Window):
 		return dipped(b, min(j.depth, j.usual+depthStep/2))
@@ -91,6 +89,8 @@ func (j *Job) Want(now clock.Time, b wire.Belief, t datasheet.Timing) power.Watt
 func (j *Job) blurred(now clock.Time, window time.Duration) bool {
 	return now.Sub(j.falls.began) < window*3/2
 }
+
+func depthOf(b wire.Belief) float64 { return float64(b.Want) / float64(max(b.Peak, 1)) }
 
 // dipped returns a node's want at that depth.
 func dipped(b wire.Belief, depth float64) power.Watts {

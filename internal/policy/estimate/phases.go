@@ -56,7 +56,7 @@ func (p *phases) observe(r, last reading, outgrown bool) {
 		p.learn(r, last)
 	case r.pinned:
 		p.level.least = max(p.level.least, min(r.watts, r.setting))
-	case p.sheet.Window < p.sheet.Sample && p.level.age == 0:
+	case p.sheet.Window < p.sheet.Sample && p.level.age == 0 && (p.low == 0 || r.watts < p.low+p.step()):
 		// This sensor does not see all that happens, and one reading may fall between two peaks.
 		p.level.least, p.level.age = r.watts, p.sheet.Sample
 	default:
@@ -79,7 +79,7 @@ func (p *phases) rise(r reading) {
 		if r.pinned {
 			length -= p.sheet.Window // a whole window had to be pinned
 		}
-		p.dips.learn(max(length, 0))
+		p.dips.learn(max(length, 0), max(p.high.mean-p.level.mean, 1))
 		if p.high.mean+watchMargin*p.amplitude() > r.watts {
 			next = p.high
 		}

@@ -7,8 +7,7 @@ const (
 	// usualNoise is a fraction of the level. More wastes watts on margins, and less takes
 	// noise for changes of phase.
 	usualNoise = 0.02
-	// usualDip also stands for the gap between two jobs. It decides which devices are too
-	// slow to chase a first dip, and how long they wait before they do.
+	// usualDip decides whether a first dip is worth a margin.
 	usualDip = 2 * time.Second
 	// usualPhase is the time between rises that nothing foretells. Less keeps more nodes
 	// watching for them, with a margin.
@@ -17,20 +16,20 @@ const (
 
 // These trade quick learning against steady estimates.
 const (
-	memory       = 4 * time.Second
-	dipsAveraged = 6
+	memory   = 4 * time.Second
+	averaged = 6 // dips, or falls
 )
 
 // These are in amplitudes of a node's noise.
 const (
 	// A reading that is phaseStep from the level starts a new one. Less raises false
 	// alarms, and more leaves small changes to the slow average.
-	phaseStep = 2.5
+	phaseStep = 2
 	// A node that is pinned watchMargin above its level has risen. Less raises false
 	// alarms, and more wastes watts.
 	watchMargin = 1.5
 	// A want must move by worthTelling to be worth a report and a write.
-	worthTelling = 0.2
+	worthTelling = 0.125
 	// holdingLoss is about what a node misses, or wastes, when it is held at its mean.
 	holdingLoss = 0.2
 )
@@ -44,6 +43,9 @@ const (
 	probeAfter = 2 * time.Second
 	// A job's other nodes follow once this many have turned. Fewer follow false alarms.
 	quorum = 3
+	// Watts are waited for only on a device whose handOver is this long. On a quicker one a
+	// wait saves little, and delays the reuse of every watt.
+	slowHandOver = time.Second
 	// depthStep rounds the depth of a dip, which trades writes against unused watts.
 	depthStep = 0.05
 )

@@ -56,11 +56,12 @@ type Report struct {
 // Belief is an agent's estimate of what its node would draw with no limit. All powers
 // include the floor.
 type Belief struct {
-	Job  uint32 // the Grant.Job that it is for
-	Want power.Watts
-	Peak power.Watts // the most that it is likely to want soon
-	Idle power.Watts // what the node wants with no job
-	Dip  bool        // its demand has fallen from Peak, and is expected back
+	Job      uint32 // the Grant.Job that it is for
+	Want     power.Watts
+	Peak     power.Watts // the most that it is likely to want soon
+	Idle     power.Watts // what the node wants with no job
+	Dip      bool        // its demand has fallen from Peak, and is expected back
+	FirstDip bool        // and its job has had no dip before, so nothing says for how long
 }
 
 // Grant is a node's lease.
@@ -133,7 +134,7 @@ type Summary struct {
 	Totals  Totals
 }
 
-// Totals describes an enclave to operators. No decision depends on it.
+// Totals describes an enclave to operators. No promise depends on it.
 type Totals struct {
 	Setting    power.Watts // the sum of its nodes' Readings, as are Draw and Want
 	Draw       power.Watts

@@ -1,0 +1,107 @@
+package manager
+
+import (
+	"cmp"
+	"math"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/policy/estimate"
+	"wattlease/internal/protocol/wire"
+)
+
+// unannouncedPeers stands for the size of a job that the manager has not been told of.
+const unannouncedPeers = 16
+
+// habits is what a manager has learned of an enclave's jobs.
+type habits struct {
+	jobs            map[uint64]*estimate.Job
+	gaps, firstDips estimate.Patience
+}
+
+// outlook is what a manager knows of one node's want.
+type outlook struct {
+	belief        wire.Belief   // as its agent last reported
+	job           *estimate.Job // nil if it has none
+	jobStarted    clock.Time
+	gap, firstDip estimate.Fall
+}
+
+// groupByJob keeps what is known of the jobs that still have members.
+func (e *enclave) groupByJob() {
+	known := e.jobs
+	e.jobs = map[uint64]*estimate.Job{}
+	for _, n := range e.members {
+		if n.Job != 0 && e.jobs[n.Job] == nil {
+			job := cmp.Or(known[n.Job], new(estimate.Job))
+			e.jobs[n.Job], job.Nodes = job, 0
+		}
+		if n.job = e.jobs[n.Job]; n.job != nil {
+			n.job.Nodes++
+		}
+	}
+}
+
+// leaveJob must be called before the node's job changes.
+func (n *member) leaveJob(now clock.Time) {
+	// Between jobs that are shorter than the wait, the watts would sit idle most of the time.
+	if n.Job != 0 && now.Sub(n.jobStarted) > estimate.Wait(n.Timing) {
+		n.gap = n.fallFrom(now, n.want())
+	}
+	n.jobStarted, n.firstDip = now, estimate.Fall{}
+}
+
+// observe reports whether a report changed what the node wants.
+func (n *member) observe(now clock.Time, r *wire.Report) bool {
+	old := n.believed()
+	n.belief = r.Belief
+	belief := n.believed()
+	if belief == old {
+		return false
+	}
+	if belief.FirstDip && !old.Dip {
+		n.firstDip = n.fallFrom(now, old.Want)
+	}
+	if n.job != nil {
+		n.job.Hear(now, old, belief, n.Timing)
+	}
+	n.enclave.dirty = true
+	return true
+}
+
+func (n *member) fallFrom(now clock.Time, want power.Watts) estimate.Fall {
+	peers := unannouncedPeers
+	if n.job != nil {
+		peers = n.job.Nodes
+	}
+	return estimate.NewFall(now, min(want, n.Floor+n.account.Offer()), peers, n.Range, n.Timing)
+}
+
+// believed returns the agent's belief, or what it will be once it has heard of the node's job.
+func (n *member) believed() wire.Belief {
+	if n.belief.Job != n.jobTag() {
+		return estimate.Assume(n.belief, n.jobTag(), n.Range)
+	}
+	return n.belief
+}
+
+func (n *member) want() power.Watts { return n.believed().Want }
+
+// jobTag returns the short form of the job's key that grants carry.
+func (n *member) jobTag() uint32 { return uint32(min(n.Job, 1+n.Job%math.MaxUint32)) }
+
+// need returns the node's part in the sharing: its agent's belief, corrected by what its
+// neighbours have shown.
+func (n *member) need(now clock.Time, most power.Watts) allocate.Need {
+	belief := n.believed()
+	want := belief.Want
+	if n.job != nil {
+		want = n.job.Want(now, belief, n.Timing)
+	}
+	want = n.enclave.gaps.Want(now, &n.gap, want, n.Job != 0)
+	want = n.enclave.firstDips.Want(now, &n.firstDip, want, !belief.Dip)
+	return allocate.Need{
+		Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: want - n.Floor, Peak: belief.Peak - n.Floor, Most: most,
+	}
+}

@@ -1,0 +1,53 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/water"
+)
+
+// coldStart keeps the nodes that answer first, when all are at their floors, from taking the
+// watts of those that answer a moment later. A slow device would take seconds to give them back.
+type coldStart struct {
+	until clock.Time
+	even  water.Level // at which every node has an equal part of its range; 0 until it is needed
+}
+
+// highestLevel returns how far the level may rise for now.
+func (l *leader) highestLevel(now clock.Time) water.Level {
+	c := &l.cold
+	if l.ledger.Held() == 0 {
+		*c = coldStart{until: clock.Never}
+	}
+	if now >= c.until {
+		return water.Top
+	}
+	var members, answering int
+	var settle time.Duration
+	for _, e := range l.enclaves {
+		members, answering = members+len(e.Members), answering+int(e.tenure.summary.Totals.Answering)
+		settle = max(settle, e.Settle())
+	}
+	if l.ledger.Held() > 0 {
+		c.until = min(c.until, now.Add(2*settle))
+	}
+	if answering == 0 || answering >= members || settle == 0 || l.ledger.Limit() == 0 {
+		return water.Top
+	}
+	if c.even == 0 {
+		c.even = water.TierNormal + water.Level(l.ledger.Limit())/water.Level(l.spans())
+	}
+	return min(c.even, water.Top)
+}
+
+// spans returns the sum of all members' ranges, or 1 W if that is more.
+func (l *leader) spans() (sum power.Watts) {
+	for _, e := range l.enclaves {
+		for _, n := range e.Members {
+			sum += n.Range().Span()
+		}
+	}
+	return max(sum, 1)
+}
