@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -16,20 +15,12 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/allocated"
 	"wattlease/internal/testutil/clustertest"
 	"wattlease/internal/testutil/poll"
 )
 
 func emptyObjects(count int) string { return `{"jobs":[` + strings.Repeat("{},", count-1) + "{}]}" }
-
-// allocatedBy counts the whole process, so its test must not be parallel.
-func allocatedBy(f func()) uint64 {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	f()
-	runtime.ReadMemStats(&after)
-	return after.TotalAlloc - before.TotalAlloc
-}
 
 func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
 	r := newRig(t, clustertest.Start(t, nil))
@@ -45,7 +36,7 @@ func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
 		{api.RoleOperator, "/v1/cap", http.StatusRequestEntityTooLarge, "16 KiB"},
 	} {
 		token := r.Token(fmt.Sprint("user", i), test.role)
-		if bytes := allocatedBy(func() { r.want(leader, token, test.path, body, test.status, test.text) }); bytes > 8*api.MaxBody {
+		if bytes := allocated.By(func() { r.want(leader, token, test.path, body, test.status, test.text) }); bytes > 8*api.MaxBody {
 			t.Errorf("refusing %s to a %s allocated %d MB", test.path, test.role, bytes/1e6)
 		}
 	}

@@ -1,20 +1,12 @@
 package state
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/testutil/allocated"
 )
-
-func allocatedBy(f func()) uint64 {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	f()
-	runtime.ReadMemStats(&after)
-	return after.TotalAlloc - before.TotalAlloc
-}
 
 func TestAHistoryOfLongChangesKeepsSnapshotsSmall(t *testing.T) {
 	a := newAsked(t)
@@ -26,9 +18,9 @@ func TestAHistoryOfLongChangesKeepsSnapshotsSmall(t *testing.T) {
 		a.ask(long, UnderFloors)
 	}
 	size := 0
-	allocated := allocatedBy(func() { size = len(a.Snapshot()()) })
-	if size < maxHistoryText || size > maxHistoryText*5/4 || allocated > uint64(size)*3/2 {
-		t.Errorf("a snapshot of %d bytes allocated %d", size, allocated)
+	bytes := allocated.By(func() { size = len(a.Snapshot()()) })
+	if size < maxHistoryText || size > maxHistoryText*5/4 || bytes > uint64(size)*3/2 {
+		t.Errorf("a snapshot of %d bytes allocated %d", size, bytes)
 	}
 }
 
@@ -40,8 +32,8 @@ func TestReplacingACapCopiesLittleOfAFullHistory(t *testing.T) {
 	a.Apply(a.Revision+1, Command{Update: &Update{Leases: []Lease{{Enclave: "e001", Offer: 20_000, Held: 20_000}}}})
 	lowering := a.ask(Request{Kind: SetCap, Watts: a.LowestCap()}, "")
 	read := a.History
-	allocated := allocatedBy(func() { a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "") })
-	if a.Outcome(lowering).ReplacedBy == 0 || read[len(read)-1].ReplacedBy != 0 || allocated > 1<<20 {
-		t.Errorf("the lowering is %+v, a reader has %+v, and %d bytes were allocated", a.Outcome(lowering), read[len(read)-1], allocated)
+	bytes := allocated.By(func() { a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "") })
+	if a.Outcome(lowering).ReplacedBy == 0 || read[len(read)-1].ReplacedBy != 0 || bytes > 1<<20 {
+		t.Errorf("the lowering is %+v, a reader has %+v, and %d bytes were allocated", a.Outcome(lowering), read[len(read)-1], bytes)
 	}
 }

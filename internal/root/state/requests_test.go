@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
+	"wattlease/internal/testutil/allocated"
 )
 
 // asked is a cluster of 512 nodes in four enclaves that requests are applied to.
@@ -158,7 +159,7 @@ func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
 	}
 	s.Apply(2, Command{Update: &Update{Heard: Group(heard)}})
 	var size uint64
-	if allocated := allocatedBy(func() { size = uint64(len(s.Snapshot()())) }); allocated > 4*size {
-		t.Errorf("a snapshot of %d bytes allocated %d", size, allocated)
+	if bytes := allocated.By(func() { size = uint64(len(s.Snapshot()())) }); bytes > 4*size {
+		t.Errorf("a snapshot of %d bytes allocated %d", size, bytes)
 	}
 }
