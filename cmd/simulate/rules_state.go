@@ -43,6 +43,7 @@ var stateRules = []rule{
 	{"a machine at another address is a second one", "root/state/announcements.go", "n.Addr == a.Addr && s.strayWithID(a.Node, a.Hardware.ID) < 0", "true"},
 	{"a lease is waited out before another machine gets it", "root/state/handover.go", "s.leave(n)", "s.finishHandover(n)"},
 	{"a machine that loses the lease keeps its floor", "root/state/handover.go", "s.addStray(former)", ""},
+	{"a machine that is losing the lease confirms no floor", "root/state/update.go", " && n.Successor == nil", ""},
 	{"a late announcement from before a reboot frees no floor", "root/state/handover.go", "s.reserve(n, max(n.Reserved, former.Floor))", ""},
 
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},

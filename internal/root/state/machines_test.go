@@ -292,3 +292,18 @@ func TestAFloorIsNotEnforcedOnADeviceThatWasNeverHeard(t *testing.T) {
 		t.Fatal("it is not enforced")
 	}
 }
+
+// The announcement is a late one from before a reboot, and the machine that runs answers first.
+func TestAConfirmationDoesNotFreeTheFloorOfTheMachineThatComesNext(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("n001", 2, 1, 100))
+	a.hear(machine("n001", 1, 1, 300))
+	a.confirm("n001")
+	a.leaseAll()
+	a.release("n001")
+	if over := a.Floors() + a.Held() - a.Cap; over > 0 {
+		t.Fatalf("the ledger is %d W over the cap", over)
+	}
+	a.confirm("n001")
+	a.wantFloors(0)
+}

@@ -109,7 +109,10 @@ func (s *State) Awaits(p Progress) (floor, release bool) {
 	if n == nil || s.Enclave(n.Enclave).Fence != p.Fence {
 		return false, false
 	}
-	return n.Unconfirmed && p.Step.Floor == n.FloorVersion, n.Leaving != 0 && p.Step.Released == n.Leaving
+	// A machine that is about to lose the lease cannot free the floor that was reserved for the
+	// next. Those watts would be leased out, and then reserved again with no room for them.
+	pending := n.Unconfirmed && n.Successor == nil
+	return pending && p.Step.Floor == n.FloorVersion, n.Leaving != 0 && p.Step.Released == n.Leaving
 }
 
 func (s *State) progress(steps []Progress) {
