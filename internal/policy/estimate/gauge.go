@@ -104,9 +104,9 @@ func (g *Gauge) margin() float64 {
 	if g.sheet.Flag {
 		return margin
 	}
-	// Readings and wants are whole watts. Without a watt for each, the highest reading that
-	// the sensor's error allows would pass for a pinned one.
-	return max(margin, sensed+2) + clearance(p.level.mean, g.sheet.Sensor)
+	// The highest reading that the sensor's error allows must not pass for a pinned one, even if
+	// the level is a little low. Readings and wants are whole watts, which costs one for each.
+	return max(margin, sensed+sensed/math.Sqrt(readings)+2) + clearance(p.level.mean, g.sheet.Sensor)
 }
 
 func (g *Gauge) countPinned(r reading, watching bool) {
