@@ -5,12 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"wattlease/internal/testutil/clustertest"
+	"wattlease/internal/testutil/poll"
 )
 
 // TestOperating runs each script against a cluster of its own. Besides the usual
@@ -18,6 +20,7 @@ import (
 //
 //	wattlease ARG...     run the program, which must succeed
 //	exits CODE ARG...    the same, but it must exit with CODE
+//	await REGEXP ARG...  run it until its output matches
 //	start-nodes          start the manager and the nodes
 //	stop-root N, start-root N
 func TestOperating(t *testing.T) {
@@ -41,6 +44,7 @@ func TestOperating(t *testing.T) {
 					"exits": func(ts *testscript.TestScript, _ bool, args []string) {
 						exits(ts, must(strconv.Atoi(args[0])), args[1:])
 					},
+					"await":       func(ts *testscript.TestScript, _ bool, args []string) { awaitOutput(ts, args[0], args[1:]) },
 					"start-nodes": func(*testscript.TestScript, bool, []string) { c.StartNodes() },
 					"stop-root":   root(c.StopRoot),
 					"start-root":  root(c.StartRoot),
@@ -59,5 +63,15 @@ func exits(ts *testscript.TestScript, want int, args []string) {
 	}
 	if got != want {
 		ts.Fatalf("exit code %d, want %d", got, want)
+	}
+}
+
+func awaitOutput(ts *testscript.TestScript, pattern string, args []string) {
+	matches := func() bool {
+		exits(ts, 0, args)
+		return regexp.MustCompile(pattern).MatchString(ts.ReadFile("stdout"))
+	}
+	if !poll.Until(matches) {
+		ts.Fatalf("gave up waiting for %s", pattern)
 	}
 }
