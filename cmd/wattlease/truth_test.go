@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/cli"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/poll"
 )
 
@@ -112,6 +114,32 @@ func TestALoweringThatWasReplacedIsNotCalledEnforced(t *testing.T) {
 		t.Errorf("the lowering printed:\n%s", out)
 	}
 	s.run(0, words("history"), revision+` .* replaced +set the cap to 120kW`, `saved +set the cap to 200kW`)
+}
+
+func TestAChangeThatWasReplacedAfterItLeftTheHistoryIsNotCalledEnforced(t *testing.T) {
+	s := startRunningSite(t)
+	s.few.signal(syscall.SIGSTOP) // so that their floors cannot change
+	defer s.few.signal(syscall.SIGCONT)
+	first := s.start("floor", "set", fewNodes, "1.3kW", "--wait", "10m")
+	first.await(`saved at revision`)
+
+	c := must((&cli.Connection{Cluster: s.dir, Timeout: poll.Patience}).Client())
+	defer c.Close()
+	const senders = 100
+	var sent sync.WaitGroup
+	for range senders {
+		sent.Go(func() {
+			for range state.MaxHistory / senders {
+				must(c.EndJob(t.Context(), api.EndJob{Change: api.Change{Reason: "filler"}, ID: "none"}))
+			}
+		})
+	}
+	sent.Wait()
+
+	s.run(0, words("floor", "set", fewNodes, "1.4kW", "--no-wait"))
+	if out := first.finish(8); strings.Contains(out, "enforced after") || !strings.Contains(out, "no longer kept") {
+		t.Errorf("the first change printed:\n%s", out)
+	}
 }
 
 func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {

@@ -198,11 +198,12 @@ type Progress struct {
 	Enforced   bool   `json:"enforced"`
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
 	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
+	Forgotten  bool   `json:"forgotten,omitempty" doc:"It has left the history, so whether it was enforced or replaced is no longer kept"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
 }
 
 // Done reports whether there is nothing left to wait for.
-func (p Progress) Done() bool { return p.Enforced || p.ReplacedBy != 0 }
+func (p Progress) Done() bool { return p.Enforced || p.ReplacedBy != 0 || p.Forgotten }
 
 // Entry is one request in the history.
 type Entry struct {

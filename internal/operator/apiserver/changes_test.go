@@ -134,3 +134,11 @@ func TestPreviewMatchesWhatHappens(t *testing.T) {
 		return near(filler.DrawW) && filler.Limits[0].Code == "cap" && vital.DrawW > 64*clustertest.Max*99/100 && vital.Limits[0].Code != "cap"
 	})
 }
+
+func TestADeniedChangeIsNotCalledEnforced(t *testing.T) {
+	r := start(t)
+	leader := r.leader()
+	r.want(leader, r.Token("watcher", api.RoleViewer), "/v1/cap", `{"cap_w":500000}`, http.StatusForbidden, "has the role viewer")
+	denied := must(r.Admin.History(t.Context(), 1, 0))[0].Revision
+	r.want(leader, r.AdminToken, fmt.Sprint("/v1/revisions/", denied), "", http.StatusNotFound, "no change was saved")
+}

@@ -86,7 +86,7 @@ func (s *server) registerReads() {
 		return encode(accounts), nil
 	})
 	reading(s, answering[api.Progress](s, huma.Operation{
-		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is, or has been replaced",
+		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is, or has been replaced or forgotten",
 	}), anyone, s.progress)
 	reading(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state, as a file for `wattlease restore`"}, admins, s.backup)
 }
@@ -137,7 +137,7 @@ func (s *server) jobs(ctx context.Context, _ *none) (a *answer[api.Jobs], _ erro
 }
 
 // progress needs no barrier after the caller's first: a change that any applied
-// state shows as enforced or replaced stays so. It looks less often the longer it has waited.
+// state shows as enforced or replaced never waits again. It looks less often the longer it has waited.
 func (s *server) progress(ctx context.Context, in *struct {
 	Revision uint64 `path:"revision"`
 	Wait

@@ -18,6 +18,7 @@ const (
 	exitNotEnforced = 5 // saved, but the wait ended first
 	exitDenied      = 6
 	exitReplaced    = 7 // saved, but another change replaced it before it took effect
+	exitForgotten   = 8 // saved, but its outcome is no longer kept
 )
 
 // exitError chooses the process's exit code. Its message may quote users' text.
@@ -37,7 +38,7 @@ func Report(err error, asJSON bool) error {
 		return nil
 	}
 	failure := classify(err)
-	printedProgress := failure.Code == exitNotEnforced || failure.Code == exitReplaced
+	printedProgress := failure.Code == exitNotEnforced || failure.Code == exitReplaced || failure.Code == exitForgotten
 	if asJSON && !printedProgress {
 		_ = printJSON(os.Stdout, failure) // the failure itself matters more
 	}

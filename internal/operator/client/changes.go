@@ -132,8 +132,8 @@ func (c *Client) Progress(ctx context.Context, revision uint64, wait time.Durati
 }
 
 // WaitDone returns once the change saved at a revision is in force on every node
-// concerned, or has been replaced by one that may not be yet. It outlasts any outage,
-// so give ctx a deadline.
+// concerned, has been replaced by one that may not be yet, or is too old for the roots
+// to know which. It outlasts any outage, so give ctx a deadline.
 func (c *Client) WaitDone(ctx context.Context, revision uint64) (api.Progress, error) {
 	for ctx.Err() == nil {
 		progress, err := c.Progress(ctx, revision, pollWait)

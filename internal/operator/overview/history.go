@@ -20,8 +20,10 @@ func position(changes []*state.Change, revision uint64) (int, bool) {
 
 // Entry returns the operator's request at a revision.
 func (s Stamp) Entry(revision uint64) (api.Entry, bool) {
-	if i, found := position(s.history, revision); found {
-		return entry(s.history[i]), true
+	for _, changes := range [][]*state.Change{s.history, s.denials} {
+		if i, found := position(changes, revision); found {
+			return entry(changes[i]), true
+		}
 	}
 	return api.Entry{}, false
 }

@@ -62,7 +62,7 @@ func (s Stamp) Progress(revision uint64) api.Progress {
 	if outcome.Enforced && s.capIsPassed(revision) {
 		return api.Progress{Revision: revision, WaitingFor: hostlist.Compress(s.departing)}
 	}
-	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost}
+	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
 }
 
 // capIsPassed reports whether a revision set the present cap, and devices that depart from their grants draw more.

@@ -195,6 +195,18 @@ func TestAReplacedChangeIsNotCalledEnforced(t *testing.T) {
 	tab.See("#history", "replaced")
 }
 
+func TestAForgottenChangeIsNotCalledEnforced(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
+	s.on("/v1/revisions/9", always(api.Progress{Forgotten: true}))
+	tab.Click("#change-cap")
+	tab.Fill("#cap-amount", "16")
+	tab.Fill("#cap-reason", "heat"+kb.Enter)
+	tab.Click("#cap-confirm")
+	tab.See("#progress", "no longer kept")
+}
+
 func TestWhatNoSensorHasReadIsUnknown(t *testing.T) {
 	t.Parallel()
 	s, tab := openScripted(t, api.EnclaveReadings{Name: "e001", Members: "n1", States: "s", SettingW: []int64{1200}, DrawW: []*int64{nil}})

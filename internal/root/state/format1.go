@@ -56,6 +56,9 @@ func (s *State) strayAsFormat1(n *Node) Stray {
 func (s *State) migrate(img *image) {
 	s.Device = datasheet.Ideal
 	img.Sheets = []datasheet.Sheet{*s.defaultSheet()}
+	if len(s.History) == MaxHistory { // so older changes may have left it
+		s.Dropped = s.History[0].Result.Revision - 1
+	}
 	for _, d := range img.Departed {
 		s.addStray(Stray{Node: d.Node, Floor: d.Floor})
 	}

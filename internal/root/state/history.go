@@ -83,6 +83,7 @@ func (s *State) addToHistory(c *Change) {
 	for len(s.History) > MaxHistory || s.historyText > maxHistoryText {
 		oldest := s.History[0]
 		delete(s.results, oldest.Request.ID)
+		s.Dropped = oldest.Result.Revision
 		s.History, s.historyText = s.History[1:], s.historyText-oldest.textSize()
 	}
 }

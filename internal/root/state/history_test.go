@@ -37,3 +37,20 @@ func TestReplacingACapCopiesLittleOfAFullHistory(t *testing.T) {
 		t.Errorf("the lowering is %+v, a reader has %+v, and %d bytes were allocated", a.Outcome(lowering), read[len(read)-1], bytes)
 	}
 }
+
+func TestAChangeThatHasLeftTheHistoryIsNotCalledEnforced(t *testing.T) {
+	a := newAsked(t)
+	a.Apply(a.Revision+1, Command{Update: &Update{Leases: []Lease{{Enclave: "e001", Offer: 20_000, Held: 20_000}}}})
+	replaced := a.ask(Request{Kind: SetCap, Watts: a.LowestCap()}, "")
+	waiting := a.ask(Request{Kind: MoveNodes, Nodes: "n001", To: "e002"}, "")
+	kept := a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "")
+	for range MaxHistory - 1 {
+		a.ask(Request{Kind: SetCap, Watts: 1}, UnderFloors)
+	}
+	a = a.restored()
+	for revision, want := range map[uint64]Outcome{replaced: {Forgotten: true}, waiting: {}, kept: {Enforced: true}} {
+		if got := a.Outcome(revision); got != want {
+			t.Errorf("revision %d is %+v, want %+v", revision, got, want)
+		}
+	}
+}

@@ -27,6 +27,7 @@ type Outcome struct {
 	Enforced   bool   // every node concerned has obeyed it, and has settled
 	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
 	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
+	Forgotten  bool   // it is older than the history, and was either enforced or replaced
 }
 
 // Outcome returns what has become of the change that was saved at revision.
@@ -40,7 +41,15 @@ func (s *State) Outcome(revision uint64) Outcome {
 		return Outcome{ReplacedBy: s.History[i].ReplacedBy}
 	}
 	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
-	return Outcome{Enforced: revision <= s.Revision && !waits}
+	if waits || revision > s.Revision {
+		return Outcome{}
+	}
+	// Only its entry says that a change was replaced or refused. Without that, a lowering
+	// that never took effect would look enforced.
+	if revision <= s.Dropped {
+		return Outcome{Forgotten: true}
+	}
+	return Outcome{Enforced: true}
 }
 
 // Enforced is short for Outcome(revision).Enforced.

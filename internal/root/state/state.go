@@ -46,6 +46,7 @@ type Machine struct {
 	Base     uint64 // a revision is Base plus a log index
 	Revision uint64 // of the last entry applied
 	Changed  uint64 // revision of the last change that an operator made
+	Dropped  uint64 `cbor:",omitempty"` // revision of the last change that has left the history
 	Cap      power.Watts
 	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none

@@ -148,6 +148,10 @@ export class CapDialog {
           else say(`, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`);
           return this.#onChange();
         }
+        if (progress.forgotten) {
+          say(". It has left the history, so whether it was enforced or replaced is no longer kept.");
+          return this.#onChange();
+        }
         say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
       } catch (error) {
         say(`. Whether it is enforced is not known yet. ${messageOf(error)}`);

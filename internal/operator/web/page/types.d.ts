@@ -24,4 +24,4 @@ export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes";
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
-export interface Progress { enforced: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
+export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
