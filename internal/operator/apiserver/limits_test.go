@@ -117,6 +117,27 @@ func TestTheLargestClusterCanBeReconciled(t *testing.T) {
 	c.Await("every job", func(s api.Status) bool { return s.Jobs == len(list.Jobs)+1 })
 }
 
+func TestAListThatWouldStallTheLargestClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, clustertest.StartSized(t, state.MaxNodes))
+	for size, want := range map[int]string{1: "takes at most 50000", 10: "may come to 300000"} {
+		var lines []string
+		for first := 1; first <= state.MaxNodes; first += size {
+			nodes := fmt.Sprintf("n%03d", first)
+			if size > 1 {
+				nodes = fmt.Sprintf("n[%03d-%03d]", first, first+size-1)
+			}
+			lines = append(lines, fmt.Sprintf(`{"id":"%x","nodes":%q}`, first, nodes))
+		}
+		scheduler := r.Token(fmt.Sprint("scheduler", size), api.RoleScheduler)
+		poll.Until(func() bool { // until the last list is paid off
+			status, _ := r.call(r.leader(), scheduler, "/v1/jobs/end", `{"id":"j"}`)
+			return status == http.StatusOK
+		})
+		r.want(r.leader(), scheduler, "/v1/jobs/reconcile", `{"jobs":[`+strings.Join(lines, ",")+"]}", http.StatusBadRequest, want)
+	}
+}
+
 func TestALongHistoryComesWholeAndInOrder(t *testing.T) {
 	r := start(t)
 	leader := r.leader()

@@ -21,6 +21,11 @@ const (
 
 	// bytesPerJob is how much text one change may have, for each job that the cluster takes.
 	bytesPerJob = 100
+
+	// A reconciliation's nodes, and nodesPerLine for each of its jobs, come to at most longestList.
+	// A longer one would stall the leader's loop until the other roots elect a new leader.
+	nodesPerLine = 5
+	longestList  = 300_000
 )
 
 // hostlistsOf returns the places where a request names nodes.
@@ -100,6 +105,10 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 func checkSize(r *state.Request, named, nodes int) error {
 	if most := nodes + state.MostJobs(nodes); named > most {
 		return problemf(api.CodeInvalid, "the request names %d nodes, and on this cluster one change may name %d", named, most)
+	}
+	if size := named + nodesPerLine*len(r.Jobs); size > longestList {
+		return problemf(api.CodeInvalid, "the list has %d jobs on %d nodes; its nodes plus %d for each job may come to %d, so leave out the smallest jobs",
+			len(r.Jobs), named, nodesPerLine, longestList)
 	}
 	if size, most := r.TextSize(), state.MostJobs(nodes)*bytesPerJob; size > most {
 		return problemf(api.CodeInvalid, "the request has %d bytes of ids, names and hostlists, and on this cluster one change may have %d", size, most)

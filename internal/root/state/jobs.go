@@ -15,6 +15,10 @@ import (
 // bounds what a scheduler that loses its end notices can leave in the state.
 const spareJobs = 10_000
 
+// maxJobs bounds the jobs of even the largest cluster. One entry may end them all, and
+// a snapshot copies them all, on the loop that sends the leader's heartbeats.
+const maxJobs = 50_000
+
 // Job is an announced job. It ends when told to, or when it has no node left.
 // Its exported fields never change, so a reader may keep it.
 type Job struct {
@@ -84,10 +88,10 @@ func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
 }
 
 // MostJobs returns how many jobs may run on a cluster of that many nodes.
-func MostJobs(nodes int) int { return nodes + spareJobs }
+func MostJobs(nodes int) int { return min(nodes+spareJobs, maxJobs) }
 
 func (s *State) checkJobCount(jobs int) *Refusal {
-	if most := MostJobs(len(s.nodes)); jobs > most {
+	if most := MostJobs(len(s.nodes)); jobs > most && !s.format1 {
 		return refuse(Conflict, "this cluster takes at most %d running jobs; end those that are over, or reconcile the list", most)
 	}
 	return nil
