@@ -29,16 +29,20 @@ func (s *State) handOver(n *Node, successor Stray) {
 func (s *State) finishHandover(n *Node) {
 	former, next := n.asStray(), *n.Successor
 	n.Successor = nil
+	// With no record as a stray it was heard at the node's own address. A late announcement may
+	// have put an older port back since, and the one machine's floor would be reserved twice.
+	sameMachine := former.Addr.Addr() == next.Addr.Addr()
 	// Its record as a stray is the newer, and has followed it through any reboot.
 	if i := s.findStray(n.Name, next.Hardware.ID, next.Addr); i >= 0 && s.strays[n.Name][i].Hardware != nil {
 		if s.strays[n.Name][i].Cause == StrayRefused {
 			return
 		}
 		next = s.dropStray(n.Name, i)
+		sameMachine = former.Addr == next.Addr
 	}
 	s.adopt(n, next)
 	s.awaitConfirmation(n)
-	if former.Addr != next.Addr {
+	if !sameMachine {
 		s.addStray(former)
 		return
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -306,4 +307,15 @@ func TestAConfirmationDoesNotFreeTheFloorOfTheMachineThatComesNext(t *testing.T)
 	}
 	a.confirm("n001")
 	a.wantFloors(0)
+}
+
+func TestALateAnnouncementFromAnOldPortDoesNotMakeARebootASecondMachine(t *testing.T) {
+	a := newAsked(t)
+	late := machine("n001", 1, 1, 100)
+	late.Addr = netip.AddrPortFrom(late.Addr.Addr(), late.Addr.Port()+1)
+	a.hear(machine("n001", 1, 1, 100))
+	a.hear(machine("n001", 2, 1, 300))
+	a.hear(late)
+	a.release("n001")
+	a.wantFloors(200)
 }
