@@ -20,8 +20,10 @@ and the simulator covers it. A whole roster is sent again for any change: 390 pa
   from 5,000 a second to over 20,000 at 9,600 nodes, just when there was no CPU for them. Now about 16 witnesses in each enclave do so, and the rest wait 6 s (99b1467).
 - **Moving an enclave whose nodes complain.** It is right when the manager is cut off from them. When no manager can reach them, the enclave
   moved every 4 s and its reserve never ended (fc44ff0). Waiting for the reserve to end was not enough: the deaf node got the freed watts, and the
-  next move reserved them again (3 of 200,000 seeds). Such a move is now made at most once in 30 s.
-
+  next move reserved them again (3 of 200,000 seeds). Such a move is now made at most once in 30 s. On slow devices the wait before it also
+  has to include `settle`, or it comes just before the reserve ends (4 of 100,000 seeds).
+- **Counting an orphan's first announcement.** A node that was cut off from everybody announces as it returns. The takeover then came when its
+  lease had least time left, and on `bmc` it ran out. An orphan now counts from its second, which delays a move that is needed by 500 ms.
 - **Two more ways to strand watts beside a deaf node,** from 4 of 400,000 seeds. An enclave with no answering node let its level drift to the top, so the
   deaf node got far more than its share when it was first heard. And an enclave was moved to even the load just as its reserve ended, before the freed watts had
   left it, so the successor reserved them again.
