@@ -111,6 +111,7 @@ func (g *Gauge) margin() float64 {
 
 func (g *Gauge) countPinned(r reading, watching bool) {
 	if watching {
+		g.phases.level.watched += g.sheet.Sample
 		// One reading could fall between two peaks every time.
 		if g.watched++; g.watched >= 2 {
 			g.pinnedFor = 0
@@ -148,7 +149,9 @@ func (g *Gauge) want(r reading) float64 {
 		return g.ceiling()
 	case tracking:
 		return r.watts + 2*clearance(r.watts, g.sheet.Sensor)
-	case g.worthWatching(r.at, g.probeDelay()) || g.probeAge() > probeAfter:
+	case g.probeAge() > probeAfter:
+		return g.ceiling()
+	case p.level.watched < longestWatch && g.worthWatching(r.at, g.probeDelay()):
 		return g.ceiling()
 	default:
 		return p.level.mean

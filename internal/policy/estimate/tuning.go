@@ -41,6 +41,9 @@ const (
 	// A node that is held at its level, and could want its whole range more, tries a margin
 	// after being pinned for probeAfter. Sooner wastes watts, and later finds a rise later.
 	probeAfter = 2 * time.Second
+	// After longestWatch with a margin and no rise, a node only tries one now and then. The margins of
+	// many idle nodes are more than the promise of reuse lets stay unused for 11 s.
+	longestWatch = 10400 * time.Millisecond
 	// A job's other nodes follow once this many have turned. Fewer follow false alarms.
 	quorum = 3
 	// Watts are waited for only on a device whose handOver is this long. On a quicker one a

@@ -108,3 +108,17 @@ func TestABigJobsWattsAreReusedWithoutFloodingTheRoot(t *testing.T) {
 		t.Errorf("the root's load follows the number of nodes: %v", summaries)
 	}
 }
+
+// Each idle node's margin is 32 W. Kept for good, they would be 0.9% of the cap.
+func TestTheMarginsOfIdleNodesDoNotStayUnused(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+duration: 30s
+machine: {nodes: 64, cap: 115kW, enclave_size: 64, roots: 3, managers: 1, device: inband}
+jobs: [{id: a, nodes: "n[0001-0032]", power: 3kW}]
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	play(t, s)
+}
