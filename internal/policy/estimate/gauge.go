@@ -78,7 +78,7 @@ func (g *Gauge) Observe(s Sample) {
 	watching := r.setting >= math.Floor(g.ceiling()-worthTelling*g.phases.amplitude())
 	g.countPinned(r, watching)
 	// A margin that is long in coming may be too small for the sharing to notice.
-	outgrown := r.pinned && s.Lowest < g.sheet.Max && (watching || g.probeAge() > g.probeDelay()+probeAfter/2)
+	outgrown := r.pinned && s.Lowest < g.sheet.Max && (watching || g.pinnedFor > g.probeGap()+g.probeDelay()-probeAfter/2)
 	if outgrown {
 		g.pinnedFor = 0
 	}
@@ -112,14 +112,16 @@ func (g *Gauge) margin() float64 {
 func (g *Gauge) countPinned(r reading, watching bool) {
 	if watching {
 		g.phases.level.watched += g.sheet.Sample
-		// One reading could fall between two peaks every time.
-		if g.watched++; g.watched >= 2 {
+		// One reading that does not see all that happens could fall between two peaks every time.
+		g.watched++
+		if g.pinnedFor > 0 && (g.watched >= 2 || g.sheet.Window >= g.sheet.Sample) {
 			g.pinnedFor = 0
+			g.phases.level.probes++
 		}
 		return
 	}
 	g.watched = 0
-	if r.pinned && r.setting >= g.phases.level.mean-g.phases.amplitude() {
+	if r.pinned && r.setting >= g.held()-g.phases.amplitude() {
 		g.pinnedFor += g.sheet.Sample
 	}
 }
@@ -149,13 +151,24 @@ func (g *Gauge) want(r reading) float64 {
 		return g.ceiling()
 	case tracking:
 		return r.watts + 2*clearance(r.watts, g.sheet.Sensor)
-	case g.probeAge() > probeAfter:
+	case g.pinnedFor > g.probeGap():
 		return g.ceiling()
-	case p.level.watched < longestWatch && g.worthWatching(r.at, g.probeDelay()):
+	case p.level.watched < longestWatch+2*handOver(g.sheet.Timing) && g.worthWatching(r.at, g.probeDelay()):
 		return g.ceiling()
 	default:
-		return p.level.mean
+		return g.held()
 	}
+}
+
+// held returns the setting at which the node lacks about as many watts as it wastes, with
+// what its probes waste counted in.
+func (g *Gauge) held() float64 {
+	l := g.phases.level
+	if !l.measured {
+		return l.mean
+	}
+	// Readings were corrected for the worst bias, and are too high by half of that on average.
+	return l.mean*(1-g.sheet.Bias) - holdUnder*g.phases.amplitude()
 }
 
 // worthWatching reports whether a margin would pay, if without one a rise would be seen
@@ -176,9 +189,11 @@ func (g *Gauge) probeDelay() time.Duration {
 	return probeAfter + 2*g.sheet.Sample + handOver(g.sheet.Timing)
 }
 
-// probeAge returns for how long the node has been pinned. It counts the slower, the less the
-// node could gain.
-func (g *Gauge) probeAge() time.Duration {
-	room := max(float64(g.sheet.Max)-g.phases.level.mean, 1) / float64(g.sheet.Span())
-	return time.Duration(float64(g.pinnedFor) * math.Sqrt(room))
+// probeGap returns for how long the node may be pinned before it tries a margin. That is the
+// longer, the less it could gain and the more often it has tried in vain.
+func (g *Gauge) probeGap() time.Duration {
+	l := g.phases.level
+	room := max(float64(g.sheet.Max)-l.mean, 1) / float64(g.sheet.Span())
+	first := time.Duration(float64(probeAfter) / math.Sqrt(room))
+	return max(first, min(first<<min(l.probes, 2), longestProbeGap-2*handOver(g.sheet.Timing)))
 }

@@ -124,7 +124,7 @@ func TestASteadyNodeIsNeitherStarvedNorPampered(t *testing.T) {
 		if d.Settle >= 500*time.Millisecond {
 			allowed += 36
 		}
-		if o := r.run(2 * time.Minute); o.lacked > 24 || o.wasted > allowed || o.writes > 6 {
+		if o := r.run(2 * time.Minute); o.lacked > 30+d.Bias*2400 || o.wasted > allowed || o.writes > 6 {
 			t.Errorf("%+v", o)
 		}
 	})
@@ -133,8 +133,8 @@ func TestASteadyNodeIsNeitherStarvedNorPampered(t *testing.T) {
 func TestARiseIsFoundWithNoWarning(t *testing.T) {
 	onEachDevice(t, func(t *testing.T, d datasheet.Device, seed uint64) {
 		r := newRig(d, seed, noisy(swing(1700, 2900, time.Minute, time.Hour), 0.02, 500*time.Millisecond, seed))
-		r.run(time.Minute + 4*time.Second + 8*d.Sample)
-		if o := r.run(10 * time.Second); o.lacked > 50 {
+		r.run(time.Minute + 9*time.Second + 4*d.Sample)
+		if o := r.run(10 * time.Second); o.lacked > 50+d.Bias*2900 {
 			t.Errorf("%+v", o)
 		}
 	})
@@ -145,7 +145,7 @@ func TestAThrottledNodeDoesNotForgetItsWant(t *testing.T) {
 		r := newRig(d, seed, steady(2800))
 		r.run(10 * time.Second)
 		r.limit = 2000
-		if r.run(time.Minute); r.Belief().Want < 2770 {
+		if r.run(time.Minute); float64(r.Belief().Want) < 2770-d.Bias*2800 {
 			t.Errorf("%+v", r.Belief())
 		}
 	})

@@ -10,6 +10,7 @@ type level struct {
 	measured bool
 	least    float64
 	age      time.Duration // of the readings in mean
+	probes   int           // margins that it has tried at this level
 	watched  time.Duration // for how long the node has had a margin at this level
 }
 

@@ -128,7 +128,7 @@ func (p *phases) learn(r, last reading) {
 		return
 	}
 	if r.setting >= l.mean-amplitude/2 {
-		p.noise.learn(max(r.watts-l.mean, -1.25*amplitude)/l.mean, p.sheet.Sample)
+		p.noise.learn(max(r.watts-min(l.mean, r.setting), -1.25*amplitude)/l.mean, p.sheet.Sample)
 	}
 	demand := r.watts
 	if !tracking {

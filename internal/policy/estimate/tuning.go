@@ -28,6 +28,9 @@ const (
 	// A node that is pinned watchMargin above its level has risen. Less raises false
 	// alarms, and more wastes watts.
 	watchMargin = 1.5
+	// A node is held holdUnder below its level. Less leaves watts unused for good, and more
+	// leaves the node short.
+	holdUnder = 0.25
 	// A want must move by worthTelling to be worth a report and a write.
 	worthTelling = 0.125
 	// holdingLoss is about what a node misses, or wastes, when it is held at its mean.
@@ -41,9 +44,11 @@ const (
 	// A node that is held at its level, and could want its whole range more, tries a margin
 	// after being pinned for probeAfter. Sooner wastes watts, and later finds a rise later.
 	probeAfter = 2 * time.Second
+	// The gap doubles after each try, but a rise must be served within the 10 s of the promise of reuse.
+	longestProbeGap = 7 * time.Second
 	// After longestWatch with a margin and no rise, a node only tries one now and then. The margins of
-	// many idle nodes are more than the promise of reuse lets stay unused for 11 s.
-	longestWatch = 10400 * time.Millisecond
+	// many idle nodes are more than the promise of reuse lets stay unused.
+	longestWatch = 8 * time.Second
 	// A job's other nodes follow once this many have turned. Fewer follow false alarms.
 	quorum = 3
 	// Watts are waited for only on a device whose handOver is this long. On a quicker one a

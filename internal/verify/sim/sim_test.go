@@ -122,3 +122,20 @@ jobs: [{id: a, nodes: "n[0001-0032]", power: 3kW}]
 	}
 	play(t, s)
 }
+
+// Nodes that are held at their level try a margin now and then. That must not keep 0.5% of the
+// cap from the nodes that are throttled.
+func TestTheProbesOfSteadyNodesDoNotStarveTheRest(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+duration: 30s
+machine: {nodes: 256, cap: 550kW, enclave_size: 128, roots: 3, managers: 1, device: inband}
+jobs:
+  - {id: a, nodes: "n[0001-0200]", power: 2.2kW, spread: 0.03}
+  - {id: b, nodes: "n[0201-0256]", power: 3kW, priority: low}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	play(t, s)
+}
