@@ -47,8 +47,8 @@ const (
 	// The gap doubles after each try, but a rise must be served within the 10 s of the promise of reuse.
 	longestProbeGap = 7 * time.Second
 	// After longestWatch with a margin and no rise, a node only tries one now and then. The margins of
-	// many idle nodes are more than the promise of reuse lets stay unused.
-	longestWatch = 8 * time.Second
+	// many idle nodes are more than the promise of reuse lets stay unused for longer.
+	longestWatch = 10 * time.Second
 	// A job's other nodes follow once this many have turned. Fewer follow false alarms.
 	quorum = 3
 	// Watts are waited for only on a device whose handOver is this long. On a quicker one a
