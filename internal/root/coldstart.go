@@ -11,6 +11,7 @@ import (
 // coldStart keeps the nodes that answer first, when all are at their floors, from taking the
 // watts of those that answer a moment later. A slow device would take seconds to give them back.
 type coldStart struct {
+	begun bool // and nothing has been leased since
 	until clock.Time
 	even  water.Level // at which every node has an equal part of its range; 0 until it is needed
 }
@@ -18,8 +19,10 @@ type coldStart struct {
 // highestLevel returns how far the level may rise for now.
 func (l *leader) highestLevel(now clock.Time) water.Level {
 	c := &l.cold
-	if l.ledger.Held() == 0 {
-		*c = coldStart{until: clock.Never}
+	if l.ledger.Held() > 0 {
+		c.begun = false
+	} else if !c.begun {
+		*c = coldStart{begun: true, until: clock.Never}
 	}
 	if now >= c.until {
 		return water.Top
@@ -30,10 +33,12 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 		members, answering = members+len(e.Members), answering+int(e.tenure.summary.Totals.Answering)
 		settle = max(settle, e.Settle())
 	}
-	if l.ledger.Held() > 0 {
-		c.until = min(c.until, now.Add(2*settle))
+	if answering == 0 || l.ledger.Limit() == 0 {
+		return water.Top
 	}
-	if answering == 0 || answering >= members || settle == 0 || l.ledger.Limit() == 0 {
+	// The wait cannot count from the first lease: if only low jobs run, none is made during it.
+	c.until = min(c.until, now.Add(2*settle))
+	if answering >= members || settle == 0 {
 		return water.Top
 	}
 	if c.even == 0 {

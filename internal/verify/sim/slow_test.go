@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 )
 
 // slowToObey has the longest write and settle, and a sensor that plays no part.
@@ -63,4 +64,14 @@ func TestASuccessorTakesNoClaimFromAnAgentThatIsUnsure(t *testing.T) {
 	s.managerFor(n).down()
 	s.restart(n.self())
 	s.finish()
+}
+
+// A cold start keeps to an even share of normal priority, of which low jobs get nothing.
+func TestASilentNodeDoesNotKeepLowJobsAtTheirFloorsAfterAColdStart(t *testing.T) {
+	s := newScriptOn(t, slowToObey, 3, 0)
+	s.startJob("n[1-4]", power.Low)
+	s.isolate(s.node(1).self())
+	s.wait(5 * time.Second)
+	s.save(capOf(4000))
+	s.until("n3 has its share", func() bool { return s.node(3).limit() > lowest+1000 })
 }
