@@ -12,10 +12,17 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
-| Policy | [estimating-wants](estimating-wants.md) | What does a throttled node want? |
+| | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
+| | [counting-machines](counting-machines.md) | Whose floor is reserved, and what frees it? |
+| | [recovering-state](recovering-state.md) | What may a recovery believe? |
+| Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
+| | [patience](patience.md) | Should a slow device keep its watts through a fall? |
+| | [estimating-wants](estimating-wants.md) | What did the first estimator, for exact sensors, teach? |
 | | [writes](writes.md) | How closely should settings follow the level? |
 | | [regrouping](regrouping.md) | Should enclaves follow jobs, and how? |
 | Roots | [root-recovery](root-recovery.md) | What may a root with an old or empty disk do? |
+| | [root-marks](root-marks.md) | How does a root know that its disk is intact? |
+| | [root-loss](root-loss.md) | How do the roots go on after most disks are lost? |
 | | [root-elections](root-elections.md) | How is a leader replaced fast, and only when needed? |
 | | [api-overload](api-overload.md) | How much may callers of the API make a root do? |
 | | [root-storage](root-storage.md) | What is in the data file? |
@@ -23,13 +30,18 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [device](device.md) | How does a setting outlive its agent? |
+| | [drivers](drivers.md) | How does a loop that must not wait drive slow hardware? |
+| | [dead-nodes](dead-nodes.md) | What happens to datagrams for machines that are off? |
+| | [messages](messages.md) | How do messages gain fields, and what does a mix of versions do? |
 | Interfaces | [api-client](api-client.md) | How does a client find the leader and learn an outcome? |
 | | [api-reads](api-reads.md) | How do reads stay current and cheap? |
+| | [telling-operators](telling-operators.md) | How are unknown, replaced and departing told apart? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [slurm](slurm.md) | How is a job heard of without being harmed? |
 | | [importing](importing.md) | How do real logs become scenarios? |
 | | [packaging](packaging.md) | What is shipped? |
 | Checks | [auditor](auditor.md) | Why believe the audit? |
+| | [one-generator](one-generator.md) | How are days drawn, and are they the same as before? |
 | | [lab](lab.md) | How are faults made below the protocol? |
 | | [lab-across-machines](lab-across-machines.md) | How does one run span machines? |
 | | [separate-machines](separate-machines.md) | What did real machines show? |

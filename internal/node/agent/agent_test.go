@@ -359,3 +359,15 @@ func TestAnAnnouncementIncludesAFloorThatMayStillLand(t *testing.T) {
 		t.Fatalf("announced %+v", b.announced)
 	}
 }
+
+func TestCutsAreAcknowledgedAsTheySettleWhileMoreKeepComing(t *testing.T) {
+	b := benchOf(settling)
+	for seq := range uint64(30) {
+		b.grant(7, 5, seq+1, 1500-10*power.Watts(seq))
+		b.tick()
+	}
+	// The last 1.05 s hold 21 of the 30 grants.
+	if r := b.last(); r.Acked < 8 || r.Acked > 10 || r.Holding != 1510-10*power.Watts(r.Acked) {
+		t.Fatalf("%+v", r)
+	}
+}

@@ -124,3 +124,15 @@ func TestALongRunOfCutsStaysBounded(t *testing.T) {
 		t.Fatalf("held %d after the last cut was acknowledged", a.Held())
 	}
 }
+
+func TestTheLargestRaisesGetRoomFirst(t *testing.T) {
+	var l Ledger
+	l.SetLimit(1000)
+	small, large := l.Open(), l.Open()
+	var raises Raises
+	raises.Add(small, 50)
+	raises.Add(large, 980)
+	if all := raises.Make(); all || large.Offer() != 980 || small.Offer() != 20 {
+		t.Fatalf("offers of %v and %v; all made: %v", small.Offer(), large.Offer(), all)
+	}
+}

@@ -139,3 +139,20 @@ jobs:
 	}
 	play(t, s)
 }
+
+// Jobs start the moment that every node has a grant. If the first enclaves to report had taken
+// all the watts, the last would be at their floors for the 2 s that slow devices take to hand over.
+func TestAColdStartSharesEvenly(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+duration: 2s
+machine: {nodes: 1280, cap: 2.56MW, enclave_size: 128, roots: 3, managers: 5, device: bmc}
+jobs: [{id: a, nodes: "n[0001-1280]", power: 3kW}]
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report, _ := play(t, s); report.Scores.MisplacedPct > 15 { // that would be 25%
+		t.Errorf("%.1f%% misplaced", report.Scores.MisplacedPct)
+	}
+}
