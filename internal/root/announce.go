@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// lately is longer than a running agent that gets no grants leaves between announcements.
-	lately = 5 * time.Second
-
 	// An entry takes at most maxAnnouncements, from at most maxEnclavesHeard, so that neither
 	// applying it nor sending its rosters holds up renewals. Such entries are announcementGap apart.
 	maxAnnouncements, maxEnclavesHeard = 4096, 32
@@ -22,7 +19,7 @@ const (
 	maxQueued = 2 * state.MaxNodes
 )
 
-// announcements are what the leader has heard from agents.
+// announcements are what agents have told the leader, on its way to the log.
 type announcements struct {
 	// News that no entry has yet, by enclave. An entry takes whole enclaves where it can,
 	// since each one that it touches has its whole roster sent again.
@@ -30,10 +27,6 @@ type announcements struct {
 	enclaves []string // that have a queue, the oldest first
 	queued   map[source]bool
 	drained  clock.Time
-
-	// Who was heard, in two generations so that old names are dropped in one step.
-	current, previous map[speaker]sighting
-	rotated           clock.Time
 }
 
 // source is one agent's socket.
@@ -42,21 +35,10 @@ type source struct {
 	addr netip.AddrPort
 }
 
-// speaker is a node's own machine, or any of the strays under its name.
-type speaker struct {
-	node  string
-	stray bool
-}
-
-type sighting struct {
-	at clock.Time
-	id uint64
-}
-
 func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor}
 	stray := l.state.Speaker(&a) == state.StrayMachine
-	l.heard.note(now, speaker{a.Node, stray}, a.Hardware.ID)
+	l.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	n := l.state.Node(a.Node)
 	switch {
 	case l.state.IsNews(&a):
@@ -72,22 +54,6 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.An
 	if stray && n != nil {
 		l.twins.watch(n.Name)
 	}
-}
-
-func (as *announcements) note(now clock.Time, who speaker, id uint64) {
-	if as.current == nil || now.Sub(as.rotated) > lately {
-		as.previous, as.current, as.rotated = as.current, map[speaker]sighting{}, now
-	}
-	as.current[who] = sighting{now, id}
-}
-
-// recently returns the ID of the machine that was last heard, if that was lately.
-func (as *announcements) recently(now clock.Time, who speaker) (id uint64, heard bool) {
-	last, heard := as.current[who]
-	if !heard {
-		last, heard = as.previous[who]
-	}
-	return last.id, heard && now.Sub(last.at) < lately
 }
 
 // enqueue may drop an announcement, since its agent sends it again.

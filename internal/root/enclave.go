@@ -45,6 +45,7 @@ type enclave struct {
 type tenure struct {
 	wire.Tenure
 	since   clock.Time // of the first offer that confirmed a renewal
+	inTouch clock.Time // since when its summaries have come with no break
 	addr    netip.AddrPort
 	summary wire.Summary
 	anchors lease.Anchors[heardRenewal]
@@ -70,6 +71,9 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	l, t := e.leader, &e.tenure
 	if s.Renewal.Number <= t.summary.Renewal.Number {
 		return
+	}
+	if !e.heardLately(now) {
+		t.inTouch = now
 	}
 	t.addr, t.summary, l.dirty = from, *s, true
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)

@@ -39,6 +39,7 @@ type leader struct {
 	managers managers
 	next     batch
 	heard    announcements
+	hearing  hearing
 	twins    twins
 	census   census
 	regroup  regrouper
@@ -54,7 +55,7 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.spell.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now,
+		passed: now, due: now, inspected: now, hearing: hearing{advanced: now},
 	}
 	l.managers.yieldAt = now.Add(lease.Stretch(lease.RootTerm) + deserted)
 	l.sync()
@@ -69,6 +70,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 func (l *leader) applied(c state.Command, result state.Result) {
 	if c.Update != nil {
 		l.next.open = false
+		l.hearing.noteReleases(c.Update.Progress)
 		for _, e := range l.enclaves {
 			e.proposed = unlimited
 		}
@@ -154,6 +156,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	if now >= l.managers.yieldAt {
 		l.root.log.Yield()
 	}
+	l.hearing.advance(now)
 	l.checkOff(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))

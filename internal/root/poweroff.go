@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
@@ -13,6 +14,8 @@ const (
 	// offPatience is how long a request to switch nodes off waits for their managers'
 	// readings. It outlasts a takeover.
 	offPatience = 2 * time.Second
+	// offPause is the least that it waits, which spaces the retries after ErrListening.
+	offPause = 100 * time.Millisecond
 	// maxOffChecks bounds the requests that wait for that.
 	maxOffChecks = 16
 	// maxNamedHeard bounds the nodes that a refusal names.
@@ -45,10 +48,15 @@ func (l *leader) checkOff(now clock.Time) {
 		if c.enclaves == nil {
 			l.askForReadings(now, c)
 		}
-		if now.Sub(c.asked) < offPatience && l.lacksReadings(c) {
+		waited := now.Sub(c.asked)
+		if waited < offPause || waited < offPatience && l.lacksReadings(c) {
 			return false
 		}
-		c.request.Heard = l.heardOf(now, c)
+		c.request.Heard = l.heardOf(c)
+		if c.request.Heard == "" && !l.believesSilence(now, c) {
+			c.done(state.Result{}, ErrListening)
+			return true
+		}
 		s.propose(state.Command{Request: &c.request}, c.done)
 		return true
 	})
@@ -76,8 +84,36 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 	return false
 }
 
+// believesSilence reports whether any of the request's machines that runs would have been heard.
+// Without it, a request just after an election frees the floors of running strays, which
+// announce themselves only every 4 s, and their watts are leased to others until they do.
+func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
+	for _, name := range c.names {
+		if l.state.HasFloor(name) && !l.hearing.wouldHaveHeard(name) {
+			return false
+		}
+	}
+	for name := range c.enclaves {
+		if e := l.byName[name]; e != nil && !e.wouldHaveHeard(now, c.asked) {
+			return false
+		}
+	}
+	return true
+}
+
+// wouldHaveHeard reports whether the enclave's running nodes show in readings from after a time,
+// or else have announced themselves for want of grants. A manager that has just taken over, or
+// was paused, shows all as silent until they have answered its calls.
+func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
+	t := &e.tenure
+	if e.heardLately(now) {
+		return t.readings.whole.At >= max(asked, t.inTouch.Add(steady))
+	}
+	return now.Sub(e.renewed) > lease.Stretch(lease.RootTerm)+firstAnnouncement
+}
+
 // heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.
-func (l *leader) heardOf(now clock.Time, c *offCheck) string {
+func (l *leader) heardOf(c *offCheck) string {
 	answering := map[string]bool{}
 	for name := range c.enclaves {
 		if e := l.byName[name]; e != nil && e.tenure.readings.whole.At >= c.asked {
@@ -89,8 +125,8 @@ func (l *leader) heardOf(now clock.Time, c *offCheck) string {
 	}
 	var heard []string
 	for _, name := range c.names {
-		_, own := l.heard.recently(now, speaker{name, false})
-		_, stray := l.heard.recently(now, speaker{name, true})
+		_, own := l.hearing.recently(speaker{name, false})
+		_, stray := l.hearing.recently(speaker{name, true})
 		if stray || !c.request.Spare && (own || answering[name]) {
 			heard = append(heard, name)
 		}

@@ -23,6 +23,10 @@ var (
 
 	// ErrBusy means that nothing was done, because too many requests are waiting.
 	ErrBusy = errors.New("too many requests are waiting")
+
+	// ErrListening means that nothing was done, because the leader cannot tell yet whether
+	// nodes that are said to be off still run. It can within seconds.
+	ErrListening = errors.New("the roots have not yet listened for those nodes' agents for long enough")
 )
 
 // Config connects a Root to its surroundings.

@@ -38,14 +38,14 @@ func (t *twins) handovers(l *leader, now clock.Time) (handovers []state.Handover
 	t.looked = now
 	for _, name := range slices.Sorted(maps.Keys(t.silentSince)) {
 		n := l.state.Node(name)
-		id, heard := l.heard.recently(now, speaker{name, true})
+		id, heard := l.hearing.recently(speaker{name, true})
 		if n == nil || !heard {
 			delete(t.silentSince, name)
 			continue
 		}
 		e := l.byName[n.Enclave]
 		e.wantReadings(now)
-		_, announced := l.heard.recently(now, speaker{name, false})
+		_, announced := l.hearing.recently(speaker{name, false})
 		if announced || n.Leaving != 0 || !e.showsSilent(now, name) {
 			t.silentSince[name] = clock.Never
 			continue

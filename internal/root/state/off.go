@@ -17,6 +17,9 @@ func (s *State) OffNodes() iter.Seq[*Node] { return maps.Values(s.off) }
 // OffCount returns the number of nodes that are off.
 func (s *State) OffCount() int { return len(s.off) }
 
+// HasFloor reports whether a floor is reserved for any machine under that name.
+func (s *State) HasFloor(name string) bool { return s.nodes[name] != nil || len(s.strays[name]) > 0 }
+
 // registered returns the node with that name, whether it is on or off, or nil.
 func (s *State) registered(name string) *Node { return cmp.Or(s.nodes[name], s.off[name]) }
 

@@ -1,0 +1,83 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root/state"
+)
+
+const (
+	// lately is longer than a running agent that gets no grants leaves between announcements.
+	lately = 5 * time.Second
+	// firstAnnouncement is longer than an agent takes from its last grant to the first of those.
+	firstAnnouncement = 7 * time.Second
+)
+
+// hearing records which agents have announced themselves to this leader.
+//
+// Its time starts at 0 and runs only while the leader does. Otherwise a leader that was
+// paused for 5 s would take every agent for silent, before it had read its socket.
+type hearing struct {
+	time     clock.Time
+	advanced clock.Time // on the leader's clock
+
+	// Who was heard, in two generations so that old names are dropped in one step.
+	current, previous map[speaker]sighting
+	rotated           clock.Time
+
+	released    map[string]clock.Time // when nodes left their enclaves, and so had their last grants
+	lastRelease clock.Time
+}
+
+// speaker is a node's own machine, or any of the strays under its name.
+type speaker struct {
+	node  string
+	stray bool
+}
+
+type sighting struct {
+	at clock.Time
+	id uint64
+}
+
+func (h *hearing) advance(now clock.Time) {
+	h.time, h.advanced = h.time.Add(min(now.Sub(h.advanced), maxLeap)), now
+	if h.time.Sub(h.lastRelease) >= firstAnnouncement {
+		h.released = nil
+	}
+}
+
+func (h *hearing) note(who speaker, id uint64) {
+	if h.current == nil || h.time.Sub(h.rotated) > lately {
+		h.previous, h.current, h.rotated = h.current, map[speaker]sighting{}, h.time
+	}
+	h.current[who] = sighting{h.time, id}
+}
+
+// recently returns the ID of the machine that was last heard, if that was lately.
+func (h *hearing) recently(who speaker) (id uint64, heard bool) {
+	last, heard := h.current[who]
+	if !heard {
+		last, heard = h.previous[who]
+	}
+	return last.id, heard && h.time.Sub(last.at) < lately
+}
+
+func (h *hearing) noteReleases(steps []state.Progress) {
+	for _, p := range steps {
+		if p.Step.Released == 0 {
+			continue
+		}
+		if h.released == nil {
+			h.released = map[string]clock.Time{}
+		}
+		h.released[p.Step.Node], h.lastRelease = h.time, h.time
+	}
+}
+
+// wouldHaveHeard reports whether a running agent with no manager would have announced itself
+// by now. It need not have if the leader is new, or if the node has just left its enclave.
+func (h *hearing) wouldHaveHeard(node string) bool {
+	return h.time.Sub(h.released[node]) >= firstAnnouncement
+}
