@@ -28,10 +28,22 @@ One node's draw is `null`. Machines outside the enclaves (removed, unknown, twin
 ## "Enforced"
 
 The ledger decides, and sensors can veto: what departing devices draw above their grants is added to `enforced_w`, and a cap's revision is
-not enforced while that passes it. The veto is not in the log, so a revision can go back from enforced to waiting. Storing it would have put
-sensor noise on the roots' disks. It is read from the last half-second sample, so a lowering waits for no extra capture.
+not enforced while that passes it. So a revision can go back from enforced to waiting.
+The excess is read from the last half-second sample, so a lowering waits for no extra capture unless the leader is new or some device departs.
 
-What is left: a device that acknowledges a setting and ignores it is known only from its sensor, a second or two later. A lowering
+At first the veto was kept out of the log, for fear of sensor noise on the roots' disks. It was then forgotten too easily: with devices
+at 215.7 kW under 190 kW, the cap was "enforced" after an election, for 1 to 4 s after their agent restarted, and while it was paused.
+
+| Where to remember an overdraw (weighed on paper) | What loses it |
+|---|---|
+| The manager | a takeover while the agent is silent |
+| The manager and the leader | a takeover and an election, in either order, while the agent is silent |
+| The log (chosen) | nothing but a recovery from older data. Only its start, its end and changes of 5% are written |
+
+A record ends when the agent reports a reading within settings that it has seen for a whole window. "Not departing" would not do: a new
+agent says that too.
+
+What is left: a removed node has no readings, and counts at its floor even if it was held higher. And a device that acknowledges a setting and ignores it is known only from its sensor, a second or two later. A lowering
 that finishes first is called enforced, and `status` then takes that back.
 
 ## Reads after a change

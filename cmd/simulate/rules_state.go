@@ -52,6 +52,10 @@ var stateRules = []rule{
 	{"a machine that is losing the lease confirms no floor", "root/state/update.go", " && n.Successor == nil", ""},
 	{"a late announcement from before a reboot frees no floor", "root/state/handover.go", "s.reserve(n, max(n.Reserved, former.Floor))", ""},
 
+	{"an overdraw stands until a sensor clears it", "root/overdraws.go", "case r.Within:", "case !r.Departing:"},
+	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},
+	{"a new agent clears no overdraw", "node/agent/meter.go", " && m.began < r.At.Add(-reach)", ""},
+
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},
 	{"a recovery has only the cap that is named", "root/state/recovery.go", "s.setCap(Restored, g.Cap)", "s.setCap(Restored, cmp.Or(g.Cap, s.Cap))"},
 	{"a recovery counts each node at its highest setting", "root/state/recovery.go", "s.reserve(n, max(n.Reserved, s.highestSetting(n.asStray())))", ""},

@@ -161,6 +161,29 @@ func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 	s.run(0, words("status"), "180kW, enforced")
 }
 
+func TestHeldDevicesAreRememberedThroughSilenceAndAnElection(t *testing.T) {
+	s := startRunningSite(t)
+	start(t, "device", "hold", fewNodes, "3.1kW", "--devices", s.fewDevices).finish(0)
+	s.awaitWarning("devices_departing", fewNodes)
+	revision := ask[api.Progress](s.site, "cap", "set", "180kW", "--no-wait").Revision
+
+	s.few.signal(syscall.SIGSTOP)
+	defer s.few.signal(syscall.SIGCONT)
+	s.awaitStatus("the others have the watts of the silent nodes", func(status api.Status) bool {
+		return status.Answering == 80 && status.SettingW > 175_000 && status.SettingW <= 180_000
+	})
+	s.run(0, words("status"), "NOT in force")
+	s.killRoots(s.leader())
+	if progress := s.progress(revision); progress.Enforced {
+		t.Errorf("a new leader says %+v", progress)
+	}
+	s.awaitWarning("devices_departing", fewNodes)
+
+	s.few.signal(syscall.SIGCONT)
+	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
+	eventually(t, "the cap is enforced", func() bool { return s.progress(revision).Enforced })
+}
+
 func TestARecoverySaysWhatItWaitsFor(t *testing.T) {
 	s := startRunningSite(t)
 	backup := filepath.Join(t.TempDir(), "backup")

@@ -49,6 +49,7 @@ type member struct {
 	draw power.Watts
 	outlook
 	departing  bool
+	within     bool
 	floorAcked uint64
 
 	sent     sentGrant
@@ -93,7 +94,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		e.dirty = true
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
-	n.draw, n.departing = r.Draw, r.Departing
+	n.draw, n.departing, n.within = r.Draw, r.Departing, r.Within
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.

@@ -54,7 +54,8 @@ func (n *member) reading(now clock.Time) wire.Reading {
 		r.Want = min(n.want(), n.Range.Max)
 	}
 	if n.heardLately(now) {
-		r.Setting, r.Draw, r.Answering, r.Departing = n.Floor+n.sent.headroom, n.draw, true, n.departing
+		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
+		r.Departing, r.Within = n.departing, n.within
 	}
 	r.Throttled = r.Want-r.Setting > n.Range.Span()/throttledPart
 	return r

@@ -50,6 +50,7 @@ type leader struct {
 	dirty     bool       // a rebalance is needed
 	news      bool       // there may be something to send or to propose
 	inspected clock.Time // until when operators want readings
+	watched   clock.Time // when readings of overdrawn nodes were last asked for
 }
 
 func newLeader(r *Root, now clock.Time) *leader {
@@ -158,6 +159,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	}
 	l.hearing.advance(now)
 	l.checkOff(now)
+	l.watchOverdrawn(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))
 	}

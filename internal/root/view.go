@@ -106,10 +106,11 @@ func (e *enclave) wantReadings(now clock.Time) { e.readingsWanted = now }
 func (e *enclave) inspect(now clock.Time) bool {
 	t := &e.tenure
 	whole := &t.readings.whole
-	forOperators := now < e.leader.inspected && (whole.Nodes == nil || now.Sub(whole.At) >= inspectionGap)
+	watched := now < e.leader.inspected || t.summary.Totals.Departing > 0 // only readings name those nodes
+	periodic := watched && (whole.Nodes == nil || now.Sub(whole.At) >= inspectionGap)
 	forLeader := whole.At < e.readingsWanted && now.Sub(e.readingsWanted) < inspection
 	// A roster that changes under way spoils the answer, so ask until one is whole.
-	if !forOperators && !forLeader || now.Sub(t.inspected) < renewal {
+	if !periodic && !forLeader || now.Sub(t.inspected) < renewal {
 		return false
 	}
 	t.inspected, t.readings.version = now, 0
@@ -132,5 +133,6 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 	}
 	if r.received == len(r.next.Nodes) {
 		r.whole, r.version = r.next, 0
+		e.noteOverdraws()
 	}
 }

@@ -371,3 +371,19 @@ func TestCutsAreAcknowledgedAsTheySettleWhileMoreKeepComing(t *testing.T) {
 		t.Fatalf("%+v", r)
 	}
 }
+
+// A restarted agent would otherwise clear the record of a device that is still held from outside.
+func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
+	b := benchOf(settling)
+	b.reading.Draw = 3100
+	b.grant(7, 5, 1, 800)
+	for range 20 {
+		if b.wait(100 * time.Millisecond); b.meter.within {
+			t.Fatal("3.1 kW is within a setting of 2 kW")
+		}
+	}
+	b.reading.Draw = 1200
+	if b.wait(2 * time.Second); !b.last().Within {
+		t.Errorf("%+v", b.last())
+	}
+}

@@ -27,9 +27,11 @@ type meter struct {
 	gauge   estimate.Gauge
 	changes []change // of the setting, oldest first; the first began before any window still to come
 
+	began   clock.Time
 	sampled clock.Time
 	draw    power.Watts
 	over    clock.Time // since when every reading has been above the bound; Never if the last was not
+	within  bool       // the last reading was not above the bound, and all the settings behind that are known
 }
 
 type change struct {
@@ -43,7 +45,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	return meter{
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
 		changes: []change{{now, sheet.Max}, {now, landed.At(now)}}, // what came before is unknown, and may not have settled
-		over:    clock.Never,
+		began:   now, over: clock.Never,
 	}
 }
 
@@ -69,6 +71,7 @@ func (m *meter) read(now clock.Time, landed device.Setting) {
 	} else {
 		m.over = clock.Never
 	}
+	m.within = m.over == clock.Never && m.began < r.At.Add(-reach)
 	m.gauge.Observe(sample)
 }
 

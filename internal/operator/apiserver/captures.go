@@ -41,6 +41,7 @@ const (
 // summary and detail are captures with the answers made from them, each encoded once.
 type summary struct {
 	*overview.Summary
+	term      uint64
 	described func() api.Status
 	status    func() *answer[api.Status]
 }
@@ -157,7 +158,7 @@ func (s *server) captureSummary() (*summary, error) {
 		captured.Follow(earlier)
 	}
 	described := sync.OnceValue(func() api.Status { return captured.Status(s.surroundings()) })
-	return &summary{captured, described, encodeOnce(described)}, nil
+	return &summary{captured, s.spell.term, described, encodeOnce(described)}, nil
 }
 
 // captureDetail waits for readings only when managers have just been asked for

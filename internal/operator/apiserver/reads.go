@@ -73,7 +73,8 @@ func (s *server) registerReads() {
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
 	get(s, "jobs", "The announced jobs, the most throttled first", anyone, s.jobs)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
-		return encode(s.withDepartures(callerOf(ctx).seen).DescribeCap()), nil
+		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
+		return encode(seen.DescribeCap()), err
 	})
 	get(s, "whoami", "The caller's account", anyone, func(ctx context.Context, _ *none) (*answer[api.Account], error) {
 		return encode(callerOf(ctx).describe()), nil
@@ -142,7 +143,10 @@ func (s *server) progress(ctx context.Context, in *struct {
 	Revision uint64 `path:"revision"`
 	Wait
 }) (*answer[api.Progress], error) {
-	seen := s.withDepartures(callerOf(ctx).seen)
+	seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
+	if err != nil {
+		return nil, err
+	}
 	if entry, _ := seen.Entry(in.Revision); in.Revision > seen.Revision || entry.Refusal != "" {
 		return nil, problemf(api.CodeNotFound, "no change was saved at revision %d", in.Revision)
 	}
@@ -157,7 +161,10 @@ func (s *server) progress(ctx context.Context, in *struct {
 		if err != nil {
 			return nil, err
 		}
-		seen = s.withDepartures(applied)
+		seen, err = s.withDepartures(ctx, applied)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return encode(seen.Progress(in.Revision)), nil
 }
@@ -170,7 +177,11 @@ func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.P
 		err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
 			stamp, nodes = overview.CaptureStamp(r.State()), overview.CaptureWaiting(r.State(), revision)
 		})
-		progress = s.withDepartures(stamp).Progress(revision)
+		if err != nil {
+			return err
+		}
+		stamp, err = s.withDepartures(ctx, stamp)
+		progress = stamp.Progress(revision)
 		progress.WaitingFor = cmp.Or(progress.WaitingFor, hostlist.Compress(nodes))
 		return err
 	})

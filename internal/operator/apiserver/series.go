@@ -41,12 +41,21 @@ func (s *server) sample() {
 	}
 }
 
-// withDepartures takes them from the last sample's summary, so that no caller waits for one.
-func (s *server) withDepartures(stamp overview.Stamp) overview.Stamp {
-	if recent, ok := s.summaries.latest(); ok && time.Since(recent.Time) < 4*samplePeriod {
-		return stamp.WithDepartures(recent.Summary)
+// withDepartures takes them from the last sample's summary, so that a lowering waits for no
+// capture. That will not do for a new leader, which must hear the managers first, nor while
+// devices are known to draw above their grants, since the excess changes with those.
+func (s *server) withDepartures(ctx context.Context, stamp overview.Stamp) (overview.Stamp, error) {
+	term := s.root.Replicas().Term
+	recent, err := s.summaries.get(ctx, func(c *summary) bool {
+		if stamp.Overdrawn || c.Excess > 0 {
+			return c.Revision >= stamp.Revision && time.Since(c.Time) < summaryLife
+		}
+		return c.term == term && time.Since(c.Time) < 4*samplePeriod
+	})
+	if err != nil {
+		return stamp, err
 	}
-	return stamp
+	return stamp.WithDepartures(recent.Summary), nil
 }
 
 func (s *series) add(sample api.Sample) {

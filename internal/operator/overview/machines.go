@@ -10,7 +10,6 @@ import (
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
 
@@ -42,14 +41,6 @@ func captureSurprises(s *state.State) surprises {
 		}
 	}
 	return found
-}
-
-func (s *Summary) addDeparting(readings root.Readings) {
-	for i, reading := range readings.Nodes {
-		if reading.Departing {
-			s.departing = append(s.departing, readings.Names[i])
-		}
-	}
 }
 
 // addUnconfirmed looks for nodes that may have a higher floor than their manager knows of,

@@ -18,8 +18,10 @@ type Stamp struct {
 	NodeCount            int
 	Accounts             []state.Account
 
+	Overdrawn bool // some node was last seen above its grant
+
 	capUnnamed       bool
-	departing        []string // those nodes that readings have named so far
+	departing        []string // the nodes that readings or the state name
 	history, denials []*state.Change
 	awaited          []state.Pending // whose Nodes must not be read
 	gaps             []state.Gap
@@ -29,7 +31,7 @@ type Stamp struct {
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
-		Noticed: s.Noticed(), NodeCount: s.NodeCount(), Accounts: s.Accounts, capUnnamed: s.CapUnnamed(),
+		Noticed: s.Noticed(), NodeCount: s.NodeCount(), Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, awaited: slices.Clone(s.Pending), gaps: s.Gaps,
 	}
 }

@@ -88,6 +88,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.capacity = earlier.capacity
 	}
 	summary.capacity = summary.capacity.update(s)
+	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
 		view := root.EnclaveView{Name: e.Name}
 		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name && summary.view.Enclaves[i].Answering {
@@ -96,9 +97,8 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 			view.Totals = unreported(e)
 		}
 		summary.addUnconfirmed(e, &view.Totals)
-		if view.Totals.Departing > 0 {
-			r.Inspect(now) // only readings name the nodes
-			summary.addDeparting(fresh(now, r.Readings(e.Name)))
+		if view.Totals.Departing > 0 || overdrawn[e.Name] {
+			summary.addDepartures(e, fresh(now, r.Readings(e.Name)), &view.Totals)
 		}
 		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
@@ -155,9 +155,10 @@ func (s *Summary) Follow(earlier *Summary) {
 		k, found := slices.BinarySearchFunc(earlier.enclaves, e.Name, func(e enclave, name string) int { return strings.Compare(e.Name, name) })
 		if found && earlier.enclaves[k].measured() && s.Time.Sub(earlier.enclaves[k].heard) < lease.NodeTerm {
 			old := earlier.enclaves[k]
+			excess := max(e.Totals.Excess, old.Totals.Excess)
+			s.Excess += excess - e.Totals.Excess
 			e.heard, e.Totals = old.heard, old.Totals
-			e.Totals.Answering = 0
-			s.Excess += e.Totals.Excess
+			e.Totals.Answering, e.Totals.Excess = 0, excess
 		}
 	}
 }

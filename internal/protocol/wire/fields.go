@@ -56,7 +56,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Want)
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -165,5 +165,5 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within)
 }

@@ -48,6 +48,7 @@ type Report struct {
 	Draw         power.Watts // the sensor's latest
 	Belief       Belief
 	Departing    bool // as in Reading
+	Within       bool // as in Reading
 	Renew        bool // answer with a grant
 	Obeying      bool // Landed is that of a grant under Fence, which has not run out
 	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
@@ -245,4 +246,5 @@ type Reading struct {
 	Throttled bool
 	Answering bool
 	Departing bool // its device does not follow its grants: it draws more, or takes no writes
+	Within    bool // its sensor shows that it draws no more than its settings allow. A new agent cannot tell yet
 }

@@ -69,6 +69,7 @@ func (s *State) depart(n *Node) {
 	s.setJobs(n, nil)
 	delete(s.nodes, n.Name)
 	delete(s.doubted, n.Name)
+	delete(s.overdrawn, n.Name)
 	if n.Home != "" {
 		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant)}
 	}

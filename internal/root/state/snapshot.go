@@ -215,6 +215,7 @@ func (s *State) restoreNodes(img *image) error {
 		s.reserved += n.Reserved
 		s.reserve(n, n.Reserved)
 		s.noteMismatch(n)
+		s.setOverdraw(n, n.Overdraw)
 	}
 	return nil
 }

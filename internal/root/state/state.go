@@ -36,6 +36,7 @@ type State struct {
 	needed      power.Watts      // sum of Node.need, and of the strays' floors
 	raising     map[string]*Node // those that wait for a floor to be reserved
 	doubted     map[string]*Node // every mismatched node, and some that no longer are
+	overdrawn   map[string]*Node // those that have an Overdraw
 	format1     bool             // the entry being applied has that format
 }
 
@@ -110,6 +111,7 @@ type Node struct {
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone
+	Overdraw     power.Watts `cbor:",omitempty"` // what it drew when last seen above its grant, until it is seen within one
 	need         power.Watts // what the cap must leave for its floor
 
 	Job     *Job   `cbor:"-"` // the one that it counts for
@@ -123,7 +125,7 @@ func (n *Node) member() bool { return n.Enclave != "" }
 func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
-		results: map[string]Result{}, raising: map[string]*Node{}, doubted: map[string]*Node{},
+		results: map[string]Result{}, raising: map[string]*Node{}, doubted: map[string]*Node{}, overdrawn: map[string]*Node{},
 	}
 }
 

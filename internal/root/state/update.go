@@ -13,6 +13,7 @@ type Update struct {
 	Progress    []Progress      `cbor:",omitempty"`
 	Heard       []Announcements `cbor:",omitempty"`
 	Handovers   []Handover      `cbor:",omitempty"`
+	Overdraws   []Overdraw      `cbor:",omitempty"`
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
 	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
 	Quiet       uint64          `cbor:",omitempty"` // LastFound, once it has stood for long enough to end a recovery
@@ -44,7 +45,7 @@ type Progress struct {
 
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
-	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Handovers) + len(u.Moves)
+	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
 	return items == 0 && u.Feed == 0 && u.Quiet == 0
 }
 
@@ -71,6 +72,7 @@ func (s *State) update(u *Update) {
 	for _, h := range u.Handovers {
 		s.handOverToStray(h)
 	}
+	s.recordOverdraws(u.Overdraws)
 	if u.Feed != 0 && s.Feed == 0 {
 		s.Feed = max(s.Cap, u.Feed)
 	}

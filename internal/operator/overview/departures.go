@@ -1,0 +1,44 @@
+package overview
+
+import (
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+// withOverdraws returns the enclaves in which some node was last seen above its grant.
+func withOverdraws(s *state.State) map[string]bool {
+	enclaves := map[string]bool{}
+	for n := range s.Overdrawn() {
+		enclaves[n.Enclave] = true
+	}
+	return enclaves
+}
+
+// addDepartures names an enclave's departing nodes. A manager's totals have only those whose
+// agents say so now, so it also raises them to cover those that the roots have on record.
+func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals *wire.Totals) {
+	var departing uint32
+	var excess power.Watts
+	for i, n := range e.Members {
+		reading, read := wire.Reading{Setting: n.Published}, i < len(readings.Names) && readings.Names[i] == n.Name
+		if read {
+			reading = readings.Nodes[i]
+		}
+		if !reading.Departing && n.Overdraw == 0 {
+			continue
+		}
+		s.departing, departing = append(s.departing, n.Name), departing+1
+		draw := n.Overdraw
+		if reading.Departing {
+			draw = reading.Draw
+		}
+		above := max(draw-reading.Setting, 0)
+		excess += above
+		if read && !reading.Answering {
+			totals.Unmeasured += above
+		}
+	}
+	totals.Departing, totals.Excess = max(totals.Departing, departing), max(totals.Excess, excess)
+}
