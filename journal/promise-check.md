@@ -143,3 +143,46 @@ wrongly, by counting a node that ran unregistered against leases from before a r
 | that plus 25 W for each enclave | none, but it adds two allowances for the same watts |
 | the larger of those two | 8 of 60,000, by 1 or 2 W: the policy's slack for each node |
 | the larger of 0.5%, and 24 W for each enclave plus 2 W for each node | chosen: 0 of 60,000, on 94736cf |
+
+## Slow devices, operators' mistakes and recoveries
+
+A second check covers what came after 0.1.0. A model wrote it, from the documents and the binary alone, so its verdicts are model-labelled.
+Its scripts are not in the repository. It has 27 cases, each a cluster of 64 to 512 nodes in a network namespace of its own, and takes
+about two minutes on a shared 32-core machine.
+
+It records every change and its answer, and reads the devices' files about 60 times a second. It works out bounds and the cap in force by itself,
+and uses neither the lab nor the auditor. Four cases are storms, on `ideal`, `inband`, `bmc` and mixed machines: nine clients change caps, floors,
+ranges, enclaves and jobs, read, and power nodes down and up. Meanwhile agents, managers and roots are killed, paused and cut off, and roots come back
+with old and empty disks. The other cases are scripted.
+
+| promise | how it was checked | result, 270fd28 to 0570cac |
+|---|---|---|
+| Settings and bounds fit the cap; a lowering takes at most 5 s | every sample of every case, but for the seconds after an unannounced power-up and while a device is held | held in the storms; **broken by `node off`, below** |
+| At the floor within 3 s | every lease's time left, and the devices 3 s into a fault | held |
+| Saved changes survive, and reads are fresh | 12 storms: about 1,700 kills, pauses and cuts, 2,362 saved changes, 17,000 reads | held |
+| Enforced means obeyed; one enclave after a move | the devices, as soon as a floor, range or move was called enforced | held; **not for held devices, below** |
+| Freed watts are reused within 10 s | the sum of settings after a raise, a `node off` and a restart | **one failure, below** |
+| The feed; silence frees no floor; a device's own range counts; one lease a name | the mistakes that broke 0.1.0, and variants on `bmc` | held |
+| No recovery raises power | restores and accepted losses, with and without a cap, twice over, with nodes paused or cut off | held |
+| Intact roots go on; lost disks wait; full disks are named | 3 and 5 roots, with `--without` and a paused root | held |
+| Replaced changes, unknown readings, job priority, an upgrade from 0.1.0 | the commands' output beside the devices | held |
+
+Sampling can miss an excess of a few milliseconds, or a node's stop at its floor during a move. A cut root could still open connections. A wrong
+wall clock and stock socket buffers were not tried, and the API's overload only at 128 nodes.
+
+| found | size | then |
+|---|---|---|
+| Just after an election, `node off` was accepted for running machines that were removed or second under a name | 19 kW over 260 kW, for up to 3 s | held at 315c722 |
+| A cold start never ended if all jobs were low, a node was silent and devices had a `settle` | every node at its floor for good. Seeds 800823 and 817187 showed it first | held at 315c722 |
+| A cap was called enforced while held devices passed it, after an election, or while their agent restarted or was silent | 216 kW under a cap of 190 kW | still so at 315c722 |
+
+### Checks that had been loosened
+
+The simulator of 1ca1975 was run on seeds 800000 to 849999, with each check as it stood and, for the first and last, as it had been.
+
+| loosened | measured | verdict |
+|---|---|---|
+| More unused watts on inexact sensors | the earlier allowance gave the same verdict on every seed | not needed |
+| One seed in 1,000 may take twice the reuse limit | 2 seeds did, by under 1.8 s. In one, reported wants were unserved at the limit, but counted as served for having once been | too wide |
+| 35 s to find all machines | the longest took 30 s. The slow ones that were read were restores, but any change of machines earned it | right for restores only |
+| A cut is ridden through for 2 s less `write` | 3 seeds fail the full 2 s. On real `bmc` nodes under a falling cap, 8 of 12 cuts of 2 s dropped nodes, and none of 1.5 s | a real limit, now in the promises |
