@@ -174,7 +174,7 @@ wall clock and stock socket buffers were not tried, and the API's overload only 
 |---|---|---|
 | Just after an election, `node off` was accepted for running machines that were removed or second under a name | 19 kW over 260 kW, for up to 3 s | held at 315c722 |
 | A cold start never ended if all jobs were low, a node was silent and devices had a `settle` | every node at its floor for good. Seeds 800823 and 817187 showed it first | held at 315c722 |
-| A cap was called enforced while held devices passed it, after an election, or while their agent restarted or was silent | 216 kW under a cap of 190 kW | still so at 315c722 |
+| A cap was called enforced while held devices passed it, after an election, or while their agent restarted or was silent | 216 kW under a cap of 190 kW | held at cf3db07, as did every other case |
 
 ### Checks that had been loosened
 
