@@ -43,7 +43,7 @@ place and the reserve of the machine that had just been heard. The successor is 
 **Silence that nobody listened to.** `node off` was accepted for running second machines just after an election, and the cap broke by
 19 kW for 0.9 s: a new leader has heard nobody. A paused leader, a node just removed (its agent says nothing for 6 s), and a manager that is
 new, paused or silent had the same hole. The request is now put off until a running agent would have been heard, which is 7 s of the
-leader's running time. Holding it in the leader would outlast the API's 5 s for a commit, so clients are told to try again, as they do when it is busy.
+leader's running time. A node that answered as it left counts as heard for that long; waiting there too took 8 seeds in 30,000 past their 10 s for an answer. Holding it in the leader would outlast the API's 5 s for a commit, so clients are told to try again, as they do when it is busy.
 
 **What is left.** A machine draws its floor from power-up until its first announcement is committed. Two machines with one ID, or
 taking turns at one address and port, are one machine to the roots. `node off` on a running node that is cut off is believed until it is heard.

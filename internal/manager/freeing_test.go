@@ -76,7 +76,7 @@ func TestANodeIsReleasedOnlyWhenItHoldsNothing(t *testing.T) {
 		t.Fatal("released before it acknowledged its cut")
 	}
 	d.reportThat(wire.Report{Acked: d.granted().Seq})
-	if d.wait(renewal); d.progress.Released != 3 {
+	if d.wait(renewal); d.progress.Released != 3 || !d.progress.Answering {
 		t.Fatal("not released")
 	}
 }

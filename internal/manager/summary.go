@@ -81,7 +81,7 @@ func (e *enclave) reportProgress(now clock.Time) {
 		}
 		step := wire.Step{Node: n.Node}
 		if n.release() {
-			step.Released = n.Leaving
+			step.Released, step.Answering = n.Leaving, n.heardLately(now)
 		}
 		if n.FloorPending && n.floorAcked == n.FloorVersion {
 			step.Floor = n.FloorVersion

@@ -26,7 +26,7 @@ type hearing struct {
 	current, previous map[speaker]sighting
 	rotated           clock.Time
 
-	released    map[string]clock.Time // when nodes left their enclaves, and so had their last grants
+	released    map[string]clock.Time // when running nodes left their enclaves, and so had their last grants
 	lastRelease clock.Time
 }
 
@@ -66,7 +66,7 @@ func (h *hearing) recently(who speaker) (id uint64, heard bool) {
 
 func (h *hearing) noteReleases(steps []state.Progress) {
 	for _, p := range steps {
-		if p.Step.Released == 0 {
+		if !p.Step.Answering {
 			continue
 		}
 		if h.released == nil {
@@ -76,8 +76,12 @@ func (h *hearing) noteReleases(steps []state.Progress) {
 	}
 }
 
-// wouldHaveHeard reports whether a running agent with no manager would have announced itself
-// by now. It need not have if the leader is new, or if the node has just left its enclave.
-func (h *hearing) wouldHaveHeard(node string) bool {
-	return h.time.Sub(h.released[node]) >= firstAnnouncement
+// justReleased reports whether a node's agent ran as it left its enclave, and may not have
+// announced itself yet. Neither a manager nor the leader hears it in between.
+func (h *hearing) justReleased(node string) bool {
+	at, released := h.released[node]
+	return released && h.time.Sub(at) < firstAnnouncement
 }
+
+// longEnough reports whether each running agent with no manager has announced itself to this leader.
+func (h *hearing) longEnough() bool { return h.time.Sub(0) >= firstAnnouncement }

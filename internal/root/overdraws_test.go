@@ -7,7 +7,6 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 var heldNode = wire.Reading{Setting: 1200, Draw: 3100, Answering: true, Departing: true}
@@ -16,11 +15,7 @@ func TestAnOverdrawStandsUntilAReadingClearsIt(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	expect := func(when string, want int) {
 		t.Helper()
-		restored, err := state.Restore(d.Snapshot()())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := len(slices.Collect(restored.Overdrawn())); got != want {
+		if got := len(slices.Collect(d.state.Overdrawn())); got != want {
 			t.Fatalf("%s, %d nodes are overdrawn", when, got)
 		}
 	}

@@ -88,10 +88,8 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 // Without it, a request just after an election frees the floors of running strays, which
 // announce themselves only every 4 s, and their watts are leased to others until they do.
 func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
-	for _, name := range c.names {
-		if l.state.HasFloor(name) && !l.hearing.wouldHaveHeard(name) {
-			return false
-		}
+	if !l.hearing.longEnough() && slices.ContainsFunc(c.names, l.state.HasFloor) {
+		return false
 	}
 	for name := range c.enclaves {
 		if e := l.byName[name]; e != nil && !e.wouldHaveHeard(now, c.asked) {
@@ -127,6 +125,7 @@ func (l *leader) heardOf(c *offCheck) string {
 	for _, name := range c.names {
 		_, own := l.hearing.recently(speaker{name, false})
 		_, stray := l.hearing.recently(speaker{name, true})
+		stray = stray || l.hearing.justReleased(name)
 		if stray || !c.request.Spare && (own || answering[name]) {
 			heard = append(heard, name)
 		}

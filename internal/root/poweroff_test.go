@@ -74,16 +74,6 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 			d.elect()
 			return "n9"
 		},
-		"a removal": func(d *desk) string {
-			d.announce("n1")
-			d.manageSilent(2 * lately)
-			d.Submit(state.Request{Kind: state.RemoveNodes, Nodes: "n1"}, func(state.Result, error) {})
-			d.commit()
-			step := wire.Step{Node: "n1", Released: d.state.Node("n1").Leaving}
-			d.Receive(d.now, agentAddr, &wire.Progress{Tenure: d.leader.enclaves[0].tenure.Tenure, Steps: []wire.Step{step}})
-			d.manageSilent(time.Second)
-			return "n1"
-		},
 		"a manager's pause": func(d *desk) string {
 			d.wait(time.Second)
 			return "n1"
@@ -132,5 +122,40 @@ func TestANewLeaderRefusesAsSoonAsItHearsTheAgent(t *testing.T) {
 	d.announce("n9")
 	if got := d.off("n9", d.wait); got != "refused" {
 		t.Fatal(got)
+	}
+}
+
+func TestARetryGetsItsFirstAnswerWithoutListening(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	var revisions []uint64
+	for range 2 {
+		d.Submit(state.Request{ID: "r1", Kind: state.NodesOff, Nodes: "n9"}, func(r state.Result, _ error) { revisions = append(revisions, r.Revision) })
+		d.wait(time.Second)
+		d.announce("n9")
+		d.wait(time.Second)
+		d.elect()
+	}
+	if len(revisions) != 2 || revisions[0] != revisions[1] {
+		t.Fatalf("answered with revisions %v", revisions)
+	}
+}
+
+func TestARunningNodeThatWasJustRemovedCountsAsHeard(t *testing.T) {
+	for answering, want := range map[bool]string{true: "refused", false: "saved"} {
+		d := newDesk(datasheet.Ideal)
+		d.announce("n1")
+		d.manageSilent(2 * firstAnnouncement)
+		d.Submit(state.Request{Kind: state.RemoveNodes, Nodes: "n1"}, func(state.Result, error) {})
+		d.commit()
+		step := wire.Step{Node: "n1", Released: d.state.Node("n1").Leaving, Answering: answering}
+		d.Receive(d.now, agentAddr, &wire.Progress{Tenure: d.leader.enclaves[0].tenure.Tenure, Steps: []wire.Step{step}})
+		d.manageSilent(lately + time.Second)
+		if got := d.off("n1", d.manageSilent); got != want {
+			t.Errorf("answering %v: %s", answering, got)
+		}
+		d.manageSilent(time.Second)
+		if got := d.off("n1", d.manageSilent); answering && got != "saved" {
+			t.Errorf("once it would have announced itself: %s", got)
+		}
 	}
 }

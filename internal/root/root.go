@@ -155,7 +155,7 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 		done(state.Result{}, err)
 		return
 	}
-	if request.Kind == state.NodesOff && request.Denied == "" {
+	if request.Kind == state.NodesOff && request.Denied == "" && !r.state.Answered(request.ID) {
 		r.leader.submitOff(request, done)
 		return
 	}

@@ -376,6 +376,8 @@ func TestCutsAreAcknowledgedAsTheySettleWhileMoreKeepComing(t *testing.T) {
 func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 	b := benchOf(settling)
 	b.reading.Draw = 3100
+	b.restart()
+	b.call(5)
 	b.grant(7, 5, 1, 800)
 	for range 20 {
 		if b.wait(100 * time.Millisecond); b.meter.within {

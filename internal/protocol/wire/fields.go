@@ -152,6 +152,7 @@ func (m *Progress) fields(c *codec) {
 func (s *Step) fields(c *codec) {
 	c.name(&s.Node)
 	number(c, &s.Released)
+	c.flags(&s.Answering)
 	number(c, &s.Floor)
 }
 

@@ -229,6 +229,8 @@ type Step struct {
 	Node     string
 	Released uint64 // Member.Leaving: the node holds nothing and gets no more grants
 	Floor    uint64 // Member.FloorVersion: the device has that floor
+
+	Answering bool `cbor:",omitempty"` // with Released: its agent is still heard
 }
 
 // Readings is a page of node readings, in roster order, for operators.

@@ -319,3 +319,15 @@ func TestALateAnnouncementFromAnOldPortDoesNotMakeARebootASecondMachine(t *testi
 	a.release("n001")
 	a.wantFloors(200)
 }
+
+func TestAnOverdrawIsInSnapshotsUntilItsNodeIsOff(t *testing.T) {
+	a := newAsked(t)
+	a.tell(Update{Overdraws: []Overdraw{{Node: "n001", Draw: 300}}})
+	if restored, err := Restore(a.Snapshot()()); err != nil || !restored.AnyOverdrawn() {
+		t.Fatalf("it is not in the snapshot: %v", err)
+	}
+	a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
+	if a.release("n001"); a.AnyOverdrawn() {
+		t.Fatal("a node that is off overdraws")
+	}
+}

@@ -109,6 +109,12 @@ func (s *State) Check(r *Request) *Refusal {
 	return refusal
 }
 
+// Answered reports whether a request with that ID would get an earlier one's result.
+func (s *State) Answered(id string) bool {
+	_, seen := s.results[id]
+	return seen
+}
+
 func (s *State) request(r *Request) Result {
 	if result, seen := s.results[r.ID]; seen {
 		return result
