@@ -105,8 +105,9 @@ func (g *Gauge) margin() float64 {
 		return margin
 	}
 	// The highest reading that the sensor's error allows must not pass for a pinned one, even if
-	// the level is a little low. Readings and wants are whole watts, which costs one for each.
-	return max(margin, sensed+sensed/math.Sqrt(readings)+2) + clearance(p.level.mean, g.sheet.Sensor)
+	// the level is a little low and the want out of date. Both readings and wants are whole watts.
+	least := sensed + sensed/math.Sqrt(readings) + worthTelling*all + 2
+	return max(margin, least) + clearance(p.level.mean, g.sheet.Sensor)
 }
 
 func (g *Gauge) countPinned(r reading, watching bool) {

@@ -30,3 +30,15 @@ func TestASmallSteadyNodeDoesNotTakeItsOwnMarginForARise(t *testing.T) {
 		}
 	}
 }
+
+// Each probe ends with a cut to under the reading that it gave. That is no change of demand.
+func TestANodeThatHasCalmedDownFollowsItsDemandAgain(t *testing.T) {
+	r := newRig(datasheet.Ideal, 1, steady(2175))
+	r.run(time.Second)
+	r.phases.level.mean, r.phases.noise.churn = 1900, 0.1
+	r.phases.noise.widen(0.3)
+	r.run(10 * time.Second)
+	if o := r.run(time.Second); o.lacked > 10 {
+		t.Errorf("%+v", o)
+	}
+}

@@ -110,13 +110,7 @@ func (p *phases) confirm(r reading) {
 // learn takes in a reading that belongs to the present level.
 func (p *phases) learn(r, last reading) {
 	l, amplitude := &p.level, p.amplitude()
-	change := math.Abs(r.watts - last.watts)
-	if r.pinned {
-		change = 0
-		if !last.pinned {
-			change = amplitude
-		}
-	}
+	change := demandChange(r, last, amplitude)
 	if change < p.step() {
 		p.noise.learnChurn(change/l.mean, p.sheet.Sample)
 	}
@@ -135,4 +129,19 @@ func (p *phases) learn(r, last reading) {
 		demand = min(r.watts, r.setting*(1+p.sheet.Error)) + l.unseen(r.setting, amplitude)
 	}
 	l.average(min(demand, float64(p.sheet.Max)+amplitude), p.sheet.Sample)
+}
+
+// demandChange returns how far the demand is seen to have moved between two readings. What a change
+// of setting explains is left out, or a node's own probes would keep it from ever following its demand again.
+func demandChange(r, last reading, amplitude float64) float64 {
+	switch {
+	case r.pinned && (last.pinned || r.setting < last.watts):
+		return 0
+	case r.pinned:
+		return amplitude
+	case last.pinned && r.setting > last.setting:
+		return max(last.watts-r.watts, 0)
+	default:
+		return math.Abs(r.watts - last.watts)
+	}
 }
