@@ -122,7 +122,7 @@ func (c *removalsCommand) runSeeds(edited, dir string) (string, error) {
 	}
 	args := []string{"seeds", "--count", strconv.FormatUint(c.Seeds, 10), "--failures", enoughFailures}
 	if c.Hostile {
-		args = append(args, "--ignore", "reuse,lagged,floor_drops")
+		args = append(args, "--ignore", "reuse,floor_drops")
 	}
 	out, _ := exec.Command(simulate, args...).CombinedOutput() // it is expected to fail; what it prints says how
 	if !seedCount.Match(out) {

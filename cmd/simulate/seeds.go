@@ -26,7 +26,7 @@ func (c *seedsCommand) Run() error {
 	// A seed keeps little alive, so by default the collector would run all the time.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(512 << 20)
-	var started, failed, lagged atomic.Uint64
+	var started, failed atomic.Uint64
 	var workers sync.WaitGroup
 	begun := time.Now()
 	for range runtime.GOMAXPROCS(0) {
@@ -36,20 +36,15 @@ func (c *seedsCommand) Run() error {
 				if i >= c.Count {
 					return
 				}
-				failure := sim.Run(c.First+i, sim.Trace{})
-				if failure == nil || slices.Contains(c.Ignore, failure.Check) {
-					continue
+				if failure := sim.Run(c.First+i, sim.Trace{}); failure != nil && !slices.Contains(c.Ignore, failure.Check) {
+					failed.Add(1)
+					fmt.Printf("seed %d: %v\n", c.First+i, failure)
 				}
-				if failure.Check == sim.Lagged && lagged.Add(1) <= 1+c.Count/sim.LaggedOdds {
-					continue
-				}
-				failed.Add(1)
-				fmt.Printf("seed %d: %v\n", c.First+i, failure)
 			}
 		})
 	}
 	workers.Wait()
-	fmt.Printf("%d of %d seeds failed and %d lagged, in %.0fs\n", failed.Load(), min(started.Load(), c.Count), lagged.Load(), time.Since(begun).Seconds())
+	fmt.Printf("%d of %d seeds failed, in %.0fs\n", failed.Load(), min(started.Load(), c.Count), time.Since(begun).Seconds())
 	if failed.Load() > 0 {
 		return errors.New("to see what happened, run: simulate replay SEED")
 	}

@@ -27,10 +27,11 @@ type checker struct {
 	state   *state.State // the last that was created; a restore leaves a gap
 	caps    []savedCap   // that no later cap has replaced, oldest first
 	nodes   []watchedNode
-	lagged  *Failure               // see Lagged
 	above   map[string]power.Watts // by enclave; scratch space
 	changed bool
 	settle  time.Duration // the longest of any device
+
+	absentee func(faulty *node) string // names a machine that the roots must yet find; nil if none was changed
 
 	cap, feed      power.Watts // as last saved
 	floors, needed power.Watts // after the last entry

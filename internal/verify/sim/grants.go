@@ -23,7 +23,6 @@ type watchedNode struct {
 	newest   sentGrant   // that it has taken
 	landings []landing   // that may not have settled, oldest first
 	// The latest report of its agent, which refuses anything older from then on.
-	reportedWant  power.Watts
 	reportedRun   uint64
 	reportedFence lease.Fence
 	reportedSeq   uint64
@@ -63,7 +62,6 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 	case *wire.Report:
 		n := c.watched(from)
 		n.reportedRun, n.reportedFence, n.reportedSeq = m.Run, m.Fence, m.Acked
-		n.reportedWant = m.Belief.Want
 	case *wire.Grant:
 		if to == nil {
 			return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -120,18 +121,32 @@ func (s *storm) plugIn(n *node) {
 	}
 }
 
-// rollCallLimit is how long the roots may take to find every machine once the faults have
-// ended: after a restore they listen for 12 s more, and a lease goes to a second machine
-// only after the first has been silent, and then waited out.
+// rollCallLimit is how long the roots may take over two waits that are longer than the limit on
+// reuse by design. After a recovery they listen for 12 s. And a lease goes to another
+// machine only after the first has been silent for 8 s, and then waited out.
 const rollCallLimit = 35 * time.Second
 
-// rollCall demands that the roots come to know every running machine but for a faulty one.
-// Then it does what only an operator can.
+// rollCall demands that the roots come to know every running machine but for a faulty one,
+// and does what only an operator can. It takes time only for one of those waits: otherwise the
+// machines must be found while the limit on reuse runs.
 func (s *storm) rollCall(faulty *node) {
-	if s.rearranged && !s.await(rollCallLimit, func() bool { return s.missing(faulty) == "" }) {
+	waits := s.recovered || s.rearranged && slices.ContainsFunc(s.world.nodes, s.awaitsLease)
+	if waits && !s.await(rollCallLimit, func() bool { return s.missing(faulty) == "" }) {
 		s.fail("cap", "after a healthy %v, %s: %s", rollCallLimit, s.missing(faulty), s.potentials())
 	}
+	if s.rearranged {
+		s.absentee = s.missing
+	}
 	s.tidy()
+}
+
+// awaitsLease reports whether a machine runs under a name whose lease is another machine's, or is passing on.
+func (s *storm) awaitsLease(n *node) bool {
+	saved := s.log.state.Node(n.name)
+	if n.unpowered || saved == nil || saved.Hardware == nil {
+		return false
+	}
+	return saved.Hardware.ID != n.id || saved.Successor != nil
 }
 
 func (s *storm) missing(faulty *node) string {

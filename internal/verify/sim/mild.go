@@ -53,7 +53,7 @@ func (s *storm) limpOn() {
 		repairs = append(repairs, pick(s.world, p.down, p.pause)())
 	}
 	s.rollCall(n)
-	s.demandEndOf(func(by yardstick) string { return s.service(n, by) })
+	s.demandEndOf(func() string { return s.service(n) })
 	s.lifts = repairs
 }
 

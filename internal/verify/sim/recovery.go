@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -33,60 +32,30 @@ func (c *checker) demandRecovery() {
 	c.checkHistory()
 }
 
-// Lagged is the Check of a run that broke nothing, but whose estimates took longer than
-// reuseLimit to come right.
-const Lagged = "lagged"
-
-// LaggedOdds says that at most one seed in so many may be Lagged.
-const LaggedOdds = 1000
-
-// A yardstick gives what a node has, and what it should have if there were room.
-type yardstick func(*watchedNode) (has, wanted power.Watts)
-
-func trueDemand(n *watchedNode) (has, wanted power.Watts) { return n.draw(), n.demand() }
-
-func reportedWant(n *watchedNode) (has, wanted power.Watts) { return n.limit(), n.reportedWant }
-
-// demandEndOf waits for an end to some trouble.
-//
-// Unless its device is ideal, an agent can only guess its node's demand, and now and then
-// guesses wrong twice running. In a real machine that costs a few watts of many, but a
-// seed's has so few nodes that it decides the verdict. So the protocol must always serve
-// what agents ask for in time, while their guesses may lag, seldom and not for long.
-func (c *checker) demandEndOf(trouble func(yardstick) string) {
+func (c *checker) demandEndOf(trouble func() string) {
 	limit := reuseLimit + lag(c.slowest())
-	guessing := slices.ContainsFunc(c.world.nodes, func(n *node) bool { return n.sheet.Device != datasheet.Ideal })
-	served := false
-	right := func() bool {
-		served = served || guessing && trouble(reportedWant) == ""
-		return trouble(trueDemand) == ""
+	if !c.await(limit, func() bool { return trouble() == "" }) {
+		c.fail("reuse", "after a healthy %v, %s: %s", limit, trouble(), c.potentials())
 	}
-	if c.await(limit, right) {
-		return
-	}
-	detail := fmt.Sprintf("after a healthy %v, %s: %s", limit, trouble(trueDemand), c.potentials())
-	if at := c.now; served && c.await(limit, right) {
-		c.lagged = &Failure{time.Duration(at), Lagged, detail}
-		return
-	}
-	c.fail("reuse", "%s", detail)
 }
 
 // service names what is amiss for clients or sound nodes, if anything is.
-func (c *checker) service(faulty *node, by yardstick) string {
+func (c *checker) service(faulty *node) string {
 	switch {
 	case !c.log.state.Created():
 		return "there is no cluster"
 	case c.unanswered():
 		return "a request has no answer"
+	case c.absentee != nil && c.absentee(faulty) != "":
+		return c.absentee(faulty)
 	}
-	return c.misallocation(faulty, by)
+	return c.misallocation(faulty)
 }
 
 // trouble names something that is not yet in order, if anything is.
-func (c *checker) trouble(by yardstick) string {
+func (c *checker) trouble() string {
 	s := c.log.state
-	if trouble := c.service(nil, by); trouble != "" {
+	if trouble := c.service(nil); trouble != "" {
 		return trouble
 	}
 	if len(s.Pending) > 0 {
@@ -114,7 +83,7 @@ type share struct {
 // misallocation compares draws with what a controller that knew all demand would
 // allow. A faulty node counts as wanting all it could, and excuses only itself
 // and the shortfall.
-func (c *checker) misallocation(faulty *node, by yardstick) string {
+func (c *checker) misallocation(faulty *node) string {
 	s := c.log.state
 	var shares []share
 	var doubt, widest power.Watts
@@ -128,8 +97,7 @@ func (c *checker) misallocation(faulty *node, by yardstick) string {
 		}
 		floor, limits := saved.TargetFloor(), saved.Range()
 		own := share{node: n, rank: rank(saved), span: max(limits.Span(), 1)}
-		has, wanted := by(c.watched(n.self()))
-		own.has, own.wanted = max(min(has, wanted)-floor, 0), max(min(wanted, limits.Max)-floor, 0)
+		own.has, own.wanted = max(n.draw()-floor, 0), max(min(n.demand(), limits.Max)-floor, 0)
 		if n == faulty {
 			own.has, own.wanted = 0, limits.Max-floor
 		}
@@ -147,11 +115,7 @@ func (c *checker) misallocation(faulty *node, by yardstick) string {
 		allowed = slowShortfall
 	}
 	byDesign := power.Watts(shareStep*len(s.Enclaves)+nodeSlack*len(shares)) * max(widest, usualRange.Span()) / usualRange.Span()
-	margins := max(power.Watts(allowed*float64(s.Cap)), doubt)
-	if !slices.ContainsFunc(shares, func(n share) bool { return n.sheet.Sensor != datasheet.Ideal.Sensor }) && c.settle < slowSettle {
-		margins = max(margins-byDesign, 0) // exact sensors with a flag need none
-	}
-	if faulty == nil && short > byDesign+margins {
+	if faulty == nil && short > max(power.Watts(allowed*float64(s.Cap)), byDesign+doubt) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""

@@ -33,7 +33,7 @@ func (s *storm) restore(backup []byte, limit power.Watts) {
 
 // wipeRoots restarts every root on an empty disk. Clients give up what they have asked.
 func (s *storm) wipeRoots() {
-	s.rearranged = true
+	s.rearranged, s.recovered = true, true
 	s.log.reset()
 	for _, r := range s.roots {
 		s.takeDown(r.self(), s.span(0, 100*time.Millisecond))

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,8 +56,8 @@ func (s *script) node(number int) *node { return s.world.nodes[number-1] }
 
 func (s *script) verdict() {
 	s.t.Helper()
-	if failure := cmp.Or(s.failure, s.lagged); failure != nil {
-		s.t.Fatal(failure)
+	if s.failure != nil {
+		s.t.Fatal(s.failure)
 	}
 }
 

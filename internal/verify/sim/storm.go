@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"runtime/debug"
@@ -31,6 +30,7 @@ type storm struct {
 	lifts      []func()
 	backup     []byte
 	rearranged bool // machines were changed or the roots restored, so some may have to be found
+	recovered  bool // the roots were restored, or a loss was accepted
 	tidying    bool
 	theme
 }
@@ -46,7 +46,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		} else {
 			s.close()
 		}
-		failure = cmp.Or(s.failure, s.lagged)
+		failure = s.failure
 	}()
 	for _, n := range s.world.nodes {
 		s.note("%s takes %d to %d W on a device that is %v", n, n.sheet.Min, n.sheet.Max, datasheet.Spec(n.sheet.Device))
