@@ -27,13 +27,16 @@ func (c *checker) saveCap(revision uint64) {
 // excuseFound lets the machine be over each cap in force by the floors that an entry has
 // found, until it has made room for them.
 func (c *checker) excuseFound(u *state.Update) {
-	found := c.state.Floors() - c.floors
-	if len(u.Progress) > 0 { // the same entry may have freed others
-		found = 0
-		for _, a := range u.Announcements() {
-			found += max(a.Floor, a.Hardware.Min)
+	// The same entry may have freed other floors, so the total may have grown by less.
+	var grown power.Watts
+	seen := map[string]bool{}
+	for _, a := range u.Announcements() {
+		if !seen[a.Node] {
+			grown += max(reservedUnder(c.state, a.Node)-c.reserved[a.Node], 0)
 		}
+		seen[a.Node] = true
 	}
+	found := max(grown, c.state.Floors()-c.floors)
 	if found <= 0 {
 		return
 	}
@@ -41,6 +44,25 @@ func (c *checker) excuseFound(u *state.Update) {
 		c.caps[i].excused += found
 	}
 	c.saveCap(0)
+}
+
+// noteFloors is called after each entry.
+func (c *checker) noteFloors() {
+	c.floors = c.state.Floors()
+	for _, n := range c.world.nodes {
+		c.reserved[n.name] = reservedUnder(c.state, n.name)
+	}
+}
+
+// reservedUnder returns what is reserved for all the machines with a name.
+func reservedUnder(s *state.State, name string) (sum power.Watts) {
+	if n := s.Node(name); n != nil {
+		sum = n.Reserved
+	}
+	for _, stray := range s.StraysOf(name) {
+		sum += stray.Floor
+	}
+	return sum
 }
 
 // followCaps is called after each entry. A cap replaces those before it as soon as it is

@@ -36,10 +36,13 @@ type checker struct {
 	cap, feed      power.Watts // as last saved
 	floors, needed power.Watts // after the last entry
 	lost           []uint64    // revisions of changes that restores have lost
+
+	reserved map[string]power.Watts // floors, by name
 }
 
 func newChecker(w *world) *checker {
 	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), above: map[string]power.Watts{}, settle: w.slowest().Settle}
+	c.reserved = map[string]power.Watts{}
 	for i, n := range w.nodes {
 		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.processes))}
 	}
@@ -69,7 +72,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	}
 	c.checkFloorsFit(request)
 	c.followCaps(request)
-	c.floors = s.Floors()
+	c.noteFloors()
 }
 
 func (c *checker) check() {
