@@ -44,6 +44,7 @@ var stateRules = []rule{
 	{"grants stay within the device's range", "root/state/hardware.go", "Max: clamp(r.Max, h.Range)", "Max: max(r.Max, h.Min)"},
 	{"an agent is not granted under another description of its device", "manager/roster.go", "n.heard = n.heard.Add(-lease.NodeTerm)", ""},
 	{"a claim may be above a range that has been narrowed", "manager/member.go", "max(n.Range.Span(), e.takeover.reserve.Held())", "n.Range.Span()"},
+	{"a range that the device cannot take is refused", "root/state/hardware.go", "h == nil || r.Min <= h.Max", "true || r.Min <= h.Max"},
 	{"a floor waits for a device that was never heard", "root/state/floors.go", "n.Hardware == nil && !n.Unconfirmed", "false"},
 	{"a second machine gets no lease", "root/state/announcements.go", "n.Hardware == nil || n.Hardware.ID == a.Hardware.ID", "true"},
 	{"a machine at another address is a second one", "root/state/announcements.go", "n.Addr == a.Addr && s.strayWithID(a.Node, a.Hardware.ID) < 0", "true"},
@@ -58,6 +59,7 @@ var stateRules = []rule{
 
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},
 	{"a recovery has only the cap that is named", "root/state/recovery.go", "s.setCap(Restored, g.Cap)", "s.setCap(Restored, cmp.Or(g.Cap, s.Cap))"},
+	{"a recovery trusts no feed", "root/state/recovery.go", "s.Feed, s.FeedInDoubt = feed, true", "s.Feed = feed"},
 	{"a recovery counts each node at its highest setting", "root/state/recovery.go", "s.reserve(n, max(n.Reserved, s.highestSetting(n.asStray())))", ""},
 	{"a recovery publishes no floor of the backup's", "root/state/recovery.go", "n.Published, n.Down = 0, false", "n.Down = false"},
 	{"a guessed reserve is no room for a floor", "root/state/floors.go", "s.needed <= s.Cap && !s.Recovering", "true"},

@@ -84,6 +84,8 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 		t.Errorf("restored\n%+v, want\n%+v", got, want)
 	}
 	must(viewer.Status(ctx))
+	wattlease("cap", "set", "500kW").finish(1) // the cap that was named is the feed too
+	wattlease("feed", "set", "500kW").finish(0)
 	wattlease("cap", "set", "500kW").finish(0)
 
 	if out := wattlease("restore", file, "--id", "1", "--cap", "400kW", "--dry-run").finish(0); !strings.Contains(out, "cap 440kW, 256 nodes, 3 enclaves") {

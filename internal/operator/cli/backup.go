@@ -67,7 +67,7 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 // Restore holds what the command that restores a backup needs beside a root's flags.
 type Restore struct {
 	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
-	Cap       power.Watts `placeholder:"POWER" help:"The cap to start under. Without it, nodes stay at their floors until 'cap set'. Give every root the same."`
+	Cap       power.Watts `placeholder:"POWER" help:"The cap to start under, and the new feed. Without it, nodes stay at their floors until 'cap set'. Give every root the same."`
 	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
 	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
 	JSON      bool        `help:"Say what it holds as one line of JSON."`

@@ -13,6 +13,8 @@ const limitsNothing = "a cap of %v limits nothing: all nodes together take at mo
 // runs on the loop.
 func Doubt(s *state.State, r *state.Request) string {
 	switch {
+	case r.Kind == state.SetCap && s.FeedInDoubt:
+		return "the first cap after a recovery is also the feed; if the building delivers more, an admin can say so with `wattlease feed set`"
 	case r.Kind == state.SetCap && r.Watts > s.Cap: // a lowering must not wait for the sum
 		if most := sumOfMaxima(s); r.Watts > most {
 			return fmt.Sprintf(limitsNothing, r.Watts, most)

@@ -78,7 +78,7 @@ func Describe(r *state.Request) string {
 		if r.Watts == 0 {
 			return "recover from lost data, with no cap named"
 		}
-		return fmt.Sprintf("recover from lost data, with a cap of %v", r.Watts)
+		return fmt.Sprintf("recover from lost data, with a cap and a feed of %v", r.Watts)
 	case state.SetHardware:
 		return "register " + nodes + describeHardware(r)
 	case state.NodesOff:

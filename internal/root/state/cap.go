@@ -24,6 +24,10 @@ func (s *State) setCap(kind Kind, limit power.Watts) {
 		return p.Kind.setsCap() && (undone || crowded)
 	})
 	s.Cap = limit
+	// A backup from before a lowering of the feed would otherwise let the next cap pass the true one.
+	if s.FeedInDoubt && limit != 0 {
+		s.Feed, s.FeedInDoubt = limit, false
+	}
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind, Cap: limit})
 }
 
@@ -40,7 +44,7 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 	case feed < s.Cap:
 		return nil, refuse(AboveFeed, "a feed of %v is under the cap of %v; lower the cap first", feed, s.Cap)
 	}
-	return func() { s.Feed = feed }, nil
+	return func() { s.Feed, s.FeedInDoubt = feed, false }, nil
 }
 
 // LowestCap returns the lowest cap that a request may set: one that fits all floors,

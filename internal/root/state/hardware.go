@@ -100,6 +100,9 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 			}
 			amended[n.Sheet] = sheet
 		}
+		if refusal := n.refuseRange(amended[n.Sheet].Range); refusal != nil && (r.Min != 0 || r.Max != 0) {
+			return nil, refusal
+		}
 		if n.member() {
 			after := Node{Sheet: amended[n.Sheet], Hardware: n.Hardware, Floor: n.floorUnder(amended[n.Sheet]), Dormant: n.Dormant}
 			growth += max(n.Reserved, after.Floor, after.due()) - n.need
@@ -113,6 +116,15 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		}
 		s.await(SetHardware, nodes)
 	}, s.checkGrowth(growth)
+}
+
+// refuseRange refuses a range that shares no setting with the node's device, since it could never be enforced.
+func (n *Node) refuseRange(r datasheet.Range) *Refusal {
+	h := n.Hardware
+	if h == nil || r.Min <= h.Max && h.Min <= r.Max {
+		return nil
+	}
+	return refuse(Invalid, "the device of %s takes %v to %v, and so nothing from %v to %v; before a change of hardware, say `wattlease node off`", n.Name, h.Min, h.Max, r.Min, r.Max)
 }
 
 // Amended returns a copy of the node with the sheet and floor that a valid SetHardware would give it.

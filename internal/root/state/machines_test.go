@@ -331,3 +331,27 @@ func TestAnOverdrawIsInSnapshotsUntilItsNodeIsOff(t *testing.T) {
 		t.Fatal("a node that is off overdraws")
 	}
 }
+
+func TestARangeThatTheDeviceCannotTakeIsRefused(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("n001", 1, 1, 100))
+	a.ask(Request{Kind: SetHardware, Nodes: "n[001-002]", Min: 50, Max: 99}, Invalid)
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Min: 301, Max: 400}, Invalid)
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Min: 50, Max: 100}, "")
+	a.ask(Request{Kind: SetHardware, Nodes: "n002", Min: 50, Max: 99}, "") // its device is not known
+}
+
+func TestARecoveryBringsBackNoHigherFeed(t *testing.T) {
+	const named = 300_000
+	a := newAsked(t)
+	a.recovered(named).ask(Request{Kind: SetCap, Watts: named + 1}, AboveFeed)
+
+	later := a.recovered(0)
+	later.ask(Request{Kind: SetCap, Watts: named}, "")
+	later.ask(Request{Kind: SetCap, Watts: named + 1}, AboveFeed)
+
+	vouched := a.recovered(0)
+	vouched.ask(Request{Kind: SetFeed, Watts: 2 * named}, "")
+	vouched.ask(Request{Kind: SetCap, Watts: named}, "")
+	vouched.ask(Request{Kind: SetCap, Watts: 2 * named}, "")
+}

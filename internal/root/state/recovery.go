@@ -41,9 +41,10 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 }
 
 // recover goes on from a state that may have lost its last changes. Those may have lowered
-// the cap, changed floors, or brought in nodes, so none of these is trusted:
+// the cap or the feed, changed floors, or brought in nodes, so none of these is trusted:
 //
 //   - The cap is the one that an operator names. Without one, no floor rises and nothing is leased.
+//   - That cap is the feed too, unless an admin sets one first.
 //   - Each machine that it knows counts at its highest setting, which covers any lease or floor
 //     from before, until it has taken a floor under the new epoch.
 //   - Nothing is leased until the machines that it does not know have had time to be heard.
@@ -52,7 +53,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	if g.Cap > feed {
 		return errors.New(aboveFeed(g.Cap, feed).Message)
 	}
-	s.Feed = feed
+	s.Feed, s.FeedInDoubt = feed, true
 	s.beginEpoch(g.Epoch, index)
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.setCap(Restored, g.Cap)

@@ -53,9 +53,10 @@ type Machine struct {
 	Device   datasheet.Device // of nodes that are added with none
 
 	// What a recovery leaves; see State.recover.
-	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
-	LastFound  uint64      // revision that last recorded a machine not heard since; 0 for none
-	FormerCap  power.Watts // the last that was known before it
+	Recovering  bool        // nothing is leased, as machines may be running that nobody has heard
+	LastFound   uint64      // revision that last recorded a machine not heard since; 0 for none
+	FormerCap   power.Watts // the last that was known before it
+	FeedInDoubt bool        `cbor:",omitempty"` // a lowering of it may have been lost, and no cap or feed has been named since
 }
 
 // Limits are fixed when a cluster is created.
