@@ -39,14 +39,27 @@ The options not chosen were reasoned about, not built. A refusal is held for 0.2
 | `forwarded`: notices through a follower | 0 | 0 | 203 | 101, 118 | not run |
 | `caps`: 40 tokens | 0 | 0 | 195 | 37, 42 | not run |
 | `together`: all but `caps`, three runs | 0 | 0 | 435 to 535 | 57 to 59; **399**, 134 and 147 | 7; 7,808; 4,843; 184, over 3,000 |
+| `together`, five later runs on 6391e00 | 0 | 0 | 463 to 514 | 36 to 54; 58, 113, 69, 52 and 83 | |
 
 Method: `crowd overload --binary wattlease --for 8s` on 62f889b (6 s for 32c9820), on a virtual machine with 32 AMD EPYC cores and no other work, whose
 host had other tenants. One run of each unless stated. Each load gets a new lab of 9,600 nodes, 5 roots and 20 managers on loopback, and its callers
 call again as soon as they are answered. A lowering from 24 to 22 MW is timed twice a second, from a new client's start until "enforced", so a run
 has about 13 of them. One that takes 3 s counts as that long.
 
-**One miss.** With every load at once, about 32,000 callers, the worst lowering in one run of three was 362 ms later than the quiet median, where the aim is 200 ms.
-Its cause was not isolated; the callers share the cluster's cores, and in earlier runs the worst lowerings came as all loads began.
+**Two misses, both with every load at once** (about 32,000 callers). The five later runs, whose quiet medians were 24 to 38 ms, kept to every bound, though other work
+shared the machine. The 399 ms was followed up in 15 more runs, traced, most with 12 to 20 cores taken by other work. One had a lowering of 415 ms, and another had an election.
+
+| Traced lowering | Took, ms | Idle cores | Most that a root's thread ran; waited for a core, ms | The same for a manager |
+|---|---|---|---|---|
+| quiet | 30 | 16.5 | 4; 6 | 7; 8 |
+| usual under `together` | 56 | 7.1 | 27; 38 | 5; 29 |
+| the slowest | 415 | 1.0 | 56; 278 | 23; 159 |
+| in a second cluster that had no callers, during the same run | 113 | 1.1 | 4; 71 | 11; 88 |
+
+So the slowest lowering waited for cores, not in the root's queues: the leader's loop is at most a fifth busy, and a cluster with no callers became four times slower too.
+The times are from `/proc/PID/task/*/schedstat`. The run with the election had about 3 idle cores throughout, but no thread times, so its cause is inferred, as is that of the 399 ms.
+The product and the benchmark are unchanged. Under this load the leader takes about 6 cores and the callers up to 10, so the bounds hold only while a root has cores to spare.
+A wrong guess was that the callers' system calls take more than their 12 cores.
 
 ## What went wrong
 
@@ -60,8 +73,22 @@ Its cause was not isolated; the callers share the cluster's cores, and in earlie
 - Marking a cap as replaced copied the whole history, 7 MB, on every root's loop. The history now holds pointers.
 - The benchmark first counted the leader's handover at shutdown as an election, and one version of `pending` never got its silent nodes registered.
 
+## The longest list
+
+One change is applied in one go, on the loop that sends heartbeats. The longest list costs it 37 ms at 9,600 nodes (`BenchmarkLongestList`).
+These were sent to three roots of 250,000 nodes, in one process on a busy machine, each list replacing every job:
+
+| Jobs; nodes named | The leader's stall, ms | Lists that caused an election | Now |
+|---|---|---|---|
+| 250,000; 250,000 | 405 to 589 | 4 of 4 | refused |
+| 25,000; 250,000 | 133 to 205 | 1 of 4 | refused |
+| 10,000; 250,000 | 111 to 173 | 0 of 6 | the limit |
+| 50,000; 50,000 | 72 to 98 | 0 of 6 | the limit |
+
+A list's nodes plus 5 for each job may come to 300,000. At most 50,000 jobs run, since even an empty list took 81 ms to end 250,000.
+Applying a list in parts would lift the limit, but it would no longer be accepted or refused whole; that was not built.
+
 ## Left
 
-- One change is applied in one go. The longest list costs each loop 37 ms at 9,600 nodes (`BenchmarkLongestList`), and 10,000 jobs on 250,000 nodes
-  68 ms (`BenchmarkReconcile`). A list of 250,000 one-node jobs would by proportion take long enough to cause an election; it was not run.
+- The longest list on 250,000 nodes stalls the loop for about as long as an election timeout, so its margin is thin. Over half of that time is looking up names.
 - No load ran for longer than 20 s, or on a root with few cores.
