@@ -94,6 +94,9 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 	if err := checkNamedCap(cmd.Cap, b.State); err != nil {
 		return nil, err
 	}
+	if cmd.Cap != 0 && !cmd.JSON {
+		notef("the feed will be %s too, since a lowering of it may have been lost; `wattlease feed set` changes it", exact(int64(cmd.Cap)))
+	}
 	if cmd.NewTokens {
 		config, err := cluster.Load(clusterDir)
 		if err != nil {
