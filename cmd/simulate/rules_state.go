@@ -36,6 +36,7 @@ var stateRules = []rule{
 	{"switching on reserves the floor that the device may have kept", "root/state/off.go", "Dormant: max(stray.Floor, n.Dormant)", "Dormant: 0"},
 	{"a stray's floor is reserved when it is heard", "root/state/announcements.go", "s.hearStray(a)", ""},
 	{"a late announcement does not lower a stray's floor", "root/state/strays.go", "max(stray.Floor, announced)", "announced"},
+	{"only a recovery's guess is lowered by an announcement", "root/state/strays.go", " && n.Guessed", ""},
 	{"a stray's floor goes with it when its node is added", "root/state/strays.go", "s.reserve(n, stray.Floor)", "s.reserve(n, 0)"},
 
 	{"a device's floor is reserved when it is heard", "root/state/announcements.go", "max(n.Reserved, floor))", "n.Reserved)"},

@@ -49,6 +49,7 @@ func (s *State) finishHandover(n *Node) {
 	// Only one machine is at that address. But the announcement may have been a late one
 	// from before a reboot, so the other's floor is kept until whichever it is has answered.
 	s.reserve(n, max(n.Reserved, former.Floor))
+	n.Guessed = n.Guessed || former.Assumed
 }
 
 // cancelHandover keeps the node's lease from going to a stray that is said to be off.

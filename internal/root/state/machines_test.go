@@ -355,3 +355,16 @@ func TestARecoveryBringsBackNoHigherFeed(t *testing.T) {
 	vouched.ask(Request{Kind: SetCap, Watts: named}, "")
 	vouched.ask(Request{Kind: SetCap, Watts: 2 * named}, "")
 }
+
+// While floors pass the cap a new machine has no published floor, as after a recovery. But its reserve is no guess.
+func TestALateAnnouncementDoesNotLowerTheFloorOfAMachineRemovedDuringAnExcess(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetCap, Watts: a.Floors()}, "")
+	a.hear(machine("n001", 1, 1, 100))
+	a.hear(machine("n001", 2, 1, 300))
+	a.release("n001")
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n001"}, "")
+	a.release("n001")
+	a.hear(machine("n001", 1, 1, 100))
+	a.wantFloors(200)
+}

@@ -64,6 +64,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, LongestSettle: e.LongestSettle}
 		for _, n := range e.Members {
 			n.Published, n.Down = 0, false
+			n.Guessed = true
 			s.reserve(n, max(n.Reserved, s.highestSetting(n.asStray())))
 			s.awaitConfirmation(n)
 		}

@@ -111,6 +111,7 @@ type Node struct {
 	Unconfirmed  bool        // the device may not have Published yet
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
+	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"` // what it drew when last seen above its grant, until it is seen within one
 	need         power.Watts // what the cap must leave for its floor

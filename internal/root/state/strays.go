@@ -161,7 +161,7 @@ func (s *State) dropStrays(name string) {
 
 // asStray returns the record of a node's machine once it has lost the node's lease.
 func (n *Node) asStray() Stray {
-	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Cause: StrayRemoved, Assumed: n.Unheard()}
+	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Cause: StrayRemoved, Assumed: n.Unheard() && n.Guessed}
 }
 
 // adoptable returns the place of the stray that becomes the machine of a node that is
@@ -177,6 +177,7 @@ func (s *State) adoptable(name string) int {
 // adopt makes a stray the machine of a node that holds no lease. Its reserve goes with it.
 func (s *State) adopt(n *Node, stray Stray) {
 	n.Addr, n.Hardware, n.Key, n.FoundFloor = stray.Addr, stray.Hardware, 0, 0
+	n.Guessed = stray.Assumed
 	if stray.Hardware != nil {
 		n.Key = stray.Hardware.Key()
 	}
