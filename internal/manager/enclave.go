@@ -107,7 +107,7 @@ func (e *enclave) pass(now clock.Time) {
 	e.passed, e.due, e.dirty = now, now.Add(sweep), false
 	e.gather(now)
 	e.share(now)
-	e.urgent = e.takeover.advance(&e.ledger, e.members, e.manager.renewals+1) || e.urgent
+	e.urgent = e.takeover.advance(now, &e.ledger, e.members, e.manager.renewals+1) || e.urgent
 	// The root goes first: its answer has further to travel than the grants.
 	e.summarize(now)
 	for _, n := range e.members {

@@ -40,13 +40,26 @@ func (t *takeover) claim(holding power.Watts) {
 }
 
 // advance reports whether the next renewal, which has that number, is urgent.
-func (t *takeover) advance(l *ledger.Ledger, members []*member, renewal uint64) bool {
+func (t *takeover) advance(now clock.Time, l *ledger.Ledger, members []*member, renewal uint64) bool {
+	if !t.fitted && !l.Fits() {
+		dropEndedClaims(now, members)
+	}
 	t.fitted = t.fitted || l.Held()-settling(members) <= l.Limit()
 	if t.counted && t.unclaimed == 0 && t.complete == 0 {
 		t.complete = renewal
 		return true
 	}
 	return false
+}
+
+// dropEndedClaims makes a node whose lease has run out wait for room, like any raise. The root
+// may have freed those watts since. Renewed while a neighbour's cut settles, they would be drawn twice.
+func dropEndedClaims(now clock.Time, members []*member) {
+	for _, n := range members {
+		if n.run != 0 && n.anchors.Newest().Add(lease.Stretch(now.Sub(n.heard))) >= n.claimed {
+			n.account.Lower(0)
+		}
+	}
 }
 
 // settling returns the watts that are held only because cuts which have landed have not settled.

@@ -47,3 +47,13 @@ func TestAPredecessorsLateWriteLendsItsDeadlineOnlyToLowerGrants(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorRevivesNoLeaseWhileCutsSettle(t *testing.T) {
+	exchange := newSuccessor()
+	const ending = clock.Time(1030 * time.Millisecond) // just after the first exchange
+	exchange(wire.Report{Landed: 500, Until: ending})
+	exchange(wire.Report{Until: ending})
+	if g := exchange(wire.Report{Until: ending, Obeying: true}); g.Headroom > 0 && g.Until > ending {
+		t.Errorf("granted %+v while more than the offer is held", g)
+	}
+}
