@@ -45,7 +45,8 @@ var leaseRules = []rule{
 
 	{"a successor reserves what no node has claimed", "manager/takeover.go", "Inherit(0, inherited, expiry)", "Inherit(0, 0, expiry)"},
 	{"a successor extends no deadline until it has fitted (trap 1)", "manager/member.go", "until = min(until, n.claimed)", ""},
-	{"a successor revives no lease while cuts settle", "manager/takeover.go", "\t\tdropEndedClaims(now, members)\n", ""},
+	{"a successor revives no lease while cuts settle", "manager/takeover.go", "\t\tt.dropEndedClaims(now, members)\n", ""},
+	{"a claim may be as old as the takeover", "manager/takeover.go", "now.Sub(t.began)", "0"},
 	{"the reserve waits for every member", "manager/takeover.go", "t.unclaimed == 0 &&", ""},
 	{"the reserve waits for the roster", "manager/takeover.go", "t.counted &&", ""},
 	{"the reserve waits until the root has confirmed the manager (trap 6)", "manager/takeover.go", "t.complete = renewal", "t.complete = renewal; t.confirm(wire.Renewal{Number: renewal}, 0)"},

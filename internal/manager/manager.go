@@ -159,7 +159,7 @@ func (m *Manager) takeUp(now clock.Time, o *wire.Offer) *enclave {
 		m.drop(m.enclaves[i])
 	}
 	e := &enclave{manager: m, tenure: o.Tenure, level: o.Level, due: now}
-	e.takeover.begin(&e.ledger, o.Held, now.Add(lease.Stretch(lease.RootTerm)))
+	e.takeover.begin(now, &e.ledger, o.Held, now.Add(lease.Stretch(lease.RootTerm)))
 	m.enclaves = append(m.enclaves, e)
 	return e
 }

@@ -36,10 +36,11 @@ type member struct {
 	witness   bool
 	inherited bool // a predecessor may have granted it watts
 
-	run     uint64 // 0 until it has answered
-	heard   clock.Time
-	anchors lease.Anchors[clock.Time] // readings of its device's clock, in this run
-	claimed clock.Time                // the deadline in its first report
+	run       uint64 // 0 until it has answered
+	heard     clock.Time
+	anchors   lease.Anchors[clock.Time] // readings of its device's clock, in this run
+	claimed   clock.Time                // the deadline in its first report
+	claimedAt clock.Time                // its device's clock in that report
 	// setting is the most above its floor that it may be set to. It is kept only until the
 	// takeover has fitted: till then no grant is above the one before.
 	setting power.Watts
@@ -135,7 +136,7 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	if e.takeover.fitted && !e.ledger.Fits() {
 		n.account.Lower(0) // renewing it would be a raise, in an enclave that may only lower
 	}
-	n.claimed, n.setting = r.Until, holding
+	n.claimed, n.claimedAt, n.setting = r.Until, r.Clock, holding
 }
 
 // followClaim takes in the writes that have landed since the claim.

@@ -15,6 +15,7 @@ import (
 type takeover struct {
 	// reserve holds what no node has claimed yet.
 	reserve *ledger.Account
+	began   clock.Time
 	expiry  clock.Time // by then, every grant of a predecessor has run out
 	// unclaimed counts the members that a predecessor may have served and that have
 	// not answered. It is known once the roster is.
@@ -28,8 +29,8 @@ type takeover struct {
 	fitted bool
 }
 
-func (t *takeover) begin(l *ledger.Ledger, inherited power.Watts, expiry clock.Time) {
-	t.reserve, t.expiry = l.Open(), expiry
+func (t *takeover) begin(now clock.Time, l *ledger.Ledger, inherited power.Watts, expiry clock.Time) {
+	t.reserve, t.began, t.expiry = l.Open(), now, expiry
 	t.reserve.Inherit(0, inherited, expiry)
 }
 
@@ -42,7 +43,7 @@ func (t *takeover) claim(holding power.Watts) {
 // advance reports whether the next renewal, which has that number, is urgent.
 func (t *takeover) advance(now clock.Time, l *ledger.Ledger, members []*member, renewal uint64) bool {
 	if !t.fitted && !l.Fits() {
-		dropEndedClaims(now, members)
+		t.dropEndedClaims(now, members)
 	}
 	t.fitted = t.fitted || l.Held()-settling(members) <= l.Limit()
 	if t.counted && t.unclaimed == 0 && t.complete == 0 {
@@ -54,9 +55,11 @@ func (t *takeover) advance(now clock.Time, l *ledger.Ledger, members []*member, 
 
 // dropEndedClaims makes a node whose lease has run out wait for room, like any raise. The root
 // may have freed those watts since. Renewed while a neighbour's cut settles, they would be drawn twice.
-func dropEndedClaims(now clock.Time, members []*member) {
+func (t *takeover) dropEndedClaims(now clock.Time, members []*member) {
+	// A claim may have been long on its way, but it was not made before the takeover began.
+	sinceClaim := lease.Stretch(now.Sub(t.began))
 	for _, n := range members {
-		if n.run != 0 && n.anchors.Newest().Add(lease.Stretch(now.Sub(n.heard))) >= n.claimed {
+		if n.run != 0 && n.claimedAt.Add(sinceClaim) >= n.claimed {
 			n.account.Lower(0)
 		}
 	}

@@ -57,3 +57,19 @@ func TestASuccessorRevivesNoLeaseWhileCutsSettle(t *testing.T) {
 		t.Errorf("granted %+v while more than the offer is held", g)
 	}
 }
+
+// The claim says that 200 ms of the lease are left, but it may have taken 500 ms to come.
+func TestASuccessorRevivesNoLeaseOnTheWordOfALateClaim(t *testing.T) {
+	d := newInheritingDesk(1900)
+	d.offer.Headroom = 1000
+	d.list(2, wire.Member{Floor: 1200})
+	d.wait(500 * time.Millisecond)
+	ending := d.now.Add(200 * time.Millisecond)
+	for range 3 {
+		d.reportThat(wire.Report{Landed: 500, Holding: 1900, Until: ending, Obeying: true})
+		d.wait(2 * tick)
+	}
+	if g := d.granted(); g.Headroom > 0 && g.Until > ending {
+		t.Errorf("granted %+v while more than the offer is held", g)
+	}
+}
