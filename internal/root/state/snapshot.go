@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/wire"
 )
 
 // Format is the version of snapshots and log entries that this code writes. It also reads format 1.
@@ -35,7 +36,7 @@ type image struct {
 	Accounts []Account
 }
 
-// storedNodeSize is ample for an encoded node and its part of the rest.
+// storedNodeSize is ample for an encoded node and its part of the rest, if its name is the longest.
 const storedNodeSize = 320
 
 type storedNode struct {
@@ -103,7 +104,7 @@ func (img *image) roomNeeded() int {
 	const changeSize, jobSize, noticeSize = 200, 64, 48 // without their texts
 	room := (len(img.Nodes) + len(img.Off) + len(img.Strays)) * storedNodeSize
 	for _, n := range img.Nodes {
-		room += len(n.JobName) + 3*len(n.Sharing)
+		room += len(n.Name) - wire.MaxName + len(n.JobName) + 3*len(n.Sharing)
 	}
 	for _, j := range img.Jobs {
 		room += jobSize + len(j.Name) + len(j.Title)
