@@ -61,6 +61,27 @@ The chosen one is best on the days, and the only one that keeps `reuse` on all o
 - **Aurora's demand is nearly flat,** so an equal split is almost ideal, and wattlease is 0.1 to 0.15 points worse than leaving things alone.
   Shares move in steps, which alone accounts for about 0.1.
 
+## On real processes
+
+0570cac and the release, run in turn on one idle machine. [Performance](../docs/performance.md) has the medians.
+
+| `misplaced_pct`, seeds 101 to 105 | | | | | |
+|---|---|---|---|---|---|
+| `inband-day` | 1.45 | 1.46 | 1.55 | 1.70 | 1.67 |
+| `mixed-day` | 2.91 | 2.63 | 3.01 | 2.93 | 2.74 |
+| `bmc-day`, on a busy machine | 5.40 | 5.57 | 5.68 | 5.65 | 5.17 |
+| `rough-day` | 0.36 | 0.34 | 0.36 | 0.51 | 0.45 |
+| `halcyon-day` | 0.34 | 0.39 | 0.35 | 0.38 | 0.34 |
+| the same at 32c9820 | 0.33 | 0.36 | 0.34 | | |
+
+On `halcyon-day` the new code is no better than the release, takes a third more CPU, and has a `start_ms` p99 of 120 to 170 against 70. The
+finer steps that gained 0.02 in the simulator cost about a quarter more writes. One `huge-day` each gave 0.75 against the release's 0.68.
+
+**`fast-swing` got worse, and the simulator hid it.** It scored 2.52 on real processes at 7abdeec, and 4.19 to 4.49 at 0570cac, while the
+simulator showed no such change. In between, ideal devices stopped asking for their watts a sample early, and the steps became finer.
+Asking early again gave 3.17, 3.33 and 3.38, but `flicker` then scored 11.52 at 10 changes a node a second in its one run, so that was not
+kept. The steps are the next suspect. Policy for fast swings must be tuned on real processes.
+
 ## Where the rest goes
 
 On `inband`, about 0.4 points are margins and noise, 0.3 the time to see a fall, 0.3 the settling after it, and 0.15 watts in passing from
