@@ -56,7 +56,7 @@ little with 20 managers (0.31). With one manager for all 9,600 nodes it did, in 
 |---|---|---|
 | 8 MiB | 0.59, 0.81 | 0, 0 |
 | 208 KiB | 5.0, 6.8 | 1,279, 4,702 |
-| 39 sockets of 208 KiB on one port (c3d149b; second sitting) | 0.82 | 0 |
+| 39 sockets of 208 KiB on one port (c3d149b; measured later) | 0.82 | 0 |
 
 The second small run failed its audit. Two more, made to see why, scored 9.7 and 8.0 and broke `reuse` alone; the cap held.
 
