@@ -18,7 +18,8 @@ func newDips() dips { return dips{length: usualDip} }
 
 // learn gives a dip the more weight the deeper it was.
 func (d *dips) learn(length time.Duration, depth float64) {
-	if d.count++; d.count == 1 {
+	d.count++
+	if d.count == 1 {
 		d.length, d.scatter, d.depth = length, length/averaged, depth
 		return
 	}

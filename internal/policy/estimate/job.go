@@ -37,7 +37,8 @@ func (w *wave) hear(now clock.Time, t datasheet.Timing) (ended int) {
 	if w.prompt == 0 || now.Sub(w.last) > horizon {
 		ended, *w = w.prompt, wave{began: now, until: now.Add(horizon)}
 	}
-	if w.last = now; now < w.until {
+	w.last = now
+	if now < w.until {
 		w.prompt++
 	}
 	return ended

@@ -58,7 +58,8 @@ func (p *Patience) Want(now clock.Time, f *Fall, want power.Watts, over bool) po
 		*f = Fall{}
 		return want
 	}
-	if f.depth = max(f.depth, f.had-want); p.lasting >= 0 {
+	f.depth = max(f.depth, f.had-want)
+	if p.lasting >= 0 {
 		return want
 	}
 	return max(want, f.had)

@@ -39,6 +39,15 @@ func TestSeedsReplayExactly(t *testing.T) {
 	}
 }
 
+func parse(t *testing.T, text string) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
 func play(t *testing.T, s *scenario.Scenario) (*audit.Report, Counts) {
 	t.Helper()
 	record, counts, err := Play(s, 1, nil)
@@ -71,17 +80,14 @@ func TestADrawnScenarioPassesItsAudit(t *testing.T) {
 
 func TestARestartWaitsForAPauseToEnd(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(`
+	s := parse(t, `
 duration: 8s
 machine: {nodes: 64, cap: 150kW, enclave_size: 64, roots: 3, managers: 1}
 jobs: [{id: a, nodes: "n[0001-0064]", power: 3kW}]
 events:
   - {at: 1s, do: pause, target: "manager:all", for: 6s}
   - {at: 4500ms, do: kill, target: "manager:1", for: 300ms}
-`))
-	if err != nil {
-		t.Fatal(err)
-	}
+`)
 	play(t, s)
 }
 
@@ -112,14 +118,11 @@ func TestABigJobsWattsAreReusedWithoutFloodingTheRoot(t *testing.T) {
 // Each idle node's margin is 32 W. Kept for good, they would be 0.9% of the cap.
 func TestTheMarginsOfIdleNodesDoNotStayUnused(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(`
+	s := parse(t, `
 duration: 30s
 machine: {nodes: 64, cap: 115kW, enclave_size: 64, roots: 3, managers: 1, device: inband}
 jobs: [{id: a, nodes: "n[0001-0032]", power: 3kW}]
-`))
-	if err != nil {
-		t.Fatal(err)
-	}
+`)
 	play(t, s)
 }
 
@@ -127,16 +130,13 @@ jobs: [{id: a, nodes: "n[0001-0032]", power: 3kW}]
 // cap from the nodes that are throttled.
 func TestTheProbesOfSteadyNodesDoNotStarveTheRest(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(`
+	s := parse(t, `
 duration: 30s
 machine: {nodes: 256, cap: 550kW, enclave_size: 128, roots: 3, managers: 1, device: inband}
 jobs:
   - {id: a, nodes: "n[0001-0200]", power: 2.2kW, spread: 0.03}
   - {id: b, nodes: "n[0201-0256]", power: 3kW, priority: low}
-`))
-	if err != nil {
-		t.Fatal(err)
-	}
+`)
 	play(t, s)
 }
 
@@ -144,14 +144,11 @@ jobs:
 // all the watts, the last would be at their floors for the 2 s that slow devices take to hand over.
 func TestAColdStartSharesEvenly(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(`
+	s := parse(t, `
 duration: 2s
 machine: {nodes: 1280, cap: 2.56MW, enclave_size: 128, roots: 3, managers: 5, device: bmc}
 jobs: [{id: a, nodes: "n[0001-1280]", power: 3kW}]
-`))
-	if err != nil {
-		t.Fatal(err)
-	}
+`)
 	if report, _ := play(t, s); report.Scores.MisplacedPct > 15 { // that would be 25%
 		t.Errorf("%.1f%% misplaced", report.Scores.MisplacedPct)
 	}
