@@ -127,6 +127,9 @@ func (c *nodeAgentCommand) hardware(config *cluster.Config, names []string) (nod
 		}
 		node := hardware.Node{Name: name, Sheet: sheet, Demand: model.Steady(cmp.Or(c.Demand, sheet.Max))}
 		if trace != nil {
+			if err := trace.Check(sheet.Min); err != nil {
+				return nil, fmt.Errorf("%s: %w", c.Trace, err)
+			}
 			node.Demand = trace.From(start)
 		}
 		nodes = append(nodes, node)

@@ -4,6 +4,7 @@ package power
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/big"
 	"regexp"
 	"strconv"
@@ -40,9 +41,35 @@ func Parse(s string) (Watts, error) { return parse(s, 0) }
 // ParseBare is Parse for files whose format says that a bare number is watts.
 func ParseBare(s string) (Watts, error) { return parse(s, 1) }
 
+// ParseMeasured reads a meter's reading, which may be zero or have a fraction, to the nearest watt. A bare number is watts.
+func ParseMeasured(s string) (Watts, error) {
+	exact, err := parseExact(s, 1)
+	if err != nil {
+		return 0, err
+	}
+	if exact.Sign() < 0 {
+		return 0, fmt.Errorf("power %.40q must not be below zero", s)
+	}
+	watts, _ := exact.Float64()
+	return Watts(math.Round(watts)), nil
+}
+
 // parse takes the unit of a bare number, or 0 to refuse one.
 func parse(s string, unit Watts) (Watts, error) {
-	refuse := func(why string) (Watts, error) { return 0, fmt.Errorf("power %.40q %s", s, why) }
+	exact, err := parseExact(s, unit)
+	switch {
+	case err != nil:
+		return 0, err
+	case exact.Sign() <= 0:
+		return 0, fmt.Errorf("power %.40q must be above zero", s)
+	case !exact.IsInt():
+		return 0, fmt.Errorf("power %.40q is not a whole number of watts: check the unit, or round it", s)
+	}
+	return Watts(exact.Num().Int64()), nil
+}
+
+func parseExact(s string, unit Watts) (*big.Rat, error) {
+	refuse := func(why string) (*big.Rat, error) { return nil, fmt.Errorf("power %.40q %s", s, why) }
 	if strings.Contains(s, ",") {
 		return refuse("has a comma, which could mark decimals or thousands: write it like 24.5MW or 24500kW")
 	}
@@ -65,15 +92,10 @@ func parse(s string, unit Watts) (Watts, error) {
 	// Exact arithmetic, so that 1.1kW is 1100 W and not a watt less.
 	exact, _ := new(big.Rat).SetString(number)
 	exact.Mul(exact, big.NewRat(int64(unit), 1))
-	switch {
-	case exact.Sign() <= 0:
-		return refuse("must be above zero")
-	case exact.Cmp(big.NewRat(int64(Max), 1)) > 0:
+	if exact.Cmp(big.NewRat(int64(Max), 1)) > 0 {
 		return refuse("is above the limit of " + Max.String() + ": check the unit")
-	case !exact.IsInt():
-		return refuse("is not a whole number of watts: check the unit, or round it")
 	}
-	return Watts(exact.Num().Int64()), nil
+	return exact, nil
 }
 
 // String gives the exact value in the largest unit that it fills: 3.1kW.

@@ -1,19 +1,19 @@
 package hardware
 
 import (
-	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sort"
 	"strconv"
-	"strings"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/text"
+	"wattlease/internal/base/table"
 	"wattlease/internal/node/hardware/model"
 )
 
@@ -47,6 +47,15 @@ func (t Trace) At(since time.Duration) (demand power.Watts, lasts time.Duration)
 	return t[i].Demand, end - since
 }
 
+// Check refuses a trace that lies far under a node's range, as one does whose bare numbers are kilowatts or fractions.
+func (t Trace) Check(lowest power.Watts) error {
+	peak := slices.MaxFunc(t, func(a, b Step) int { return cmp.Compare(a.Demand, b.Demand) }).Demand
+	if peak < lowest/10 {
+		return fmt.Errorf("its highest demand is %v, and the node's range starts at %v; bare numbers are watts, so write kilowatts as 3kW", peak, lowest)
+	}
+	return nil
+}
+
 // From returns the demand of a node that starts the trace at a time.
 func (t Trace) From(start clock.Time) model.Demand {
 	return func(at clock.Time) (power.Watts, clock.Time) {
@@ -63,51 +72,37 @@ func LoadTrace(path string) (Trace, error) {
 		return nil, err
 	}
 	defer file.Close()
-	var p traceParser
-	scanner := bufio.NewScanner(text.Reader(file))
-	for line := 1; scanner.Scan(); line++ {
-		for row := range strings.SplitSeq(scanner.Text(), "\r") {
-			if err := p.row(row); err != nil {
-				return nil, fmt.Errorf("%s: line %d: %w", path, line, err)
-			}
-		}
-	}
-	if err = scanner.Err(); err == nil && len(p.trace) == 0 {
-		err = errors.New("no row has a time and a demand, such as 1.5s,3.1kW")
-	}
+	trace, err := readTrace(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return p.trace, nil
+	return trace, nil
+}
+
+func readTrace(r io.Reader) (Trace, error) {
+	// Other names may stand for other units.
+	isHeader := func(h table.Header) bool {
+		return h.Column("time", "time_s") >= 0 && h.Column("demand", "demand_w") >= 0
+	}
+	t, err := table.Open(r, isHeader, "time", "demand")
+	if err != nil {
+		return nil, err
+	}
+	when, demand := t.Column("time", "time_s"), t.Column("demand", "demand_w")
+	var p traceParser
+	err = t.Rows(func(cells []string) error { return p.step(cells[when], cells[demand]) })
+	switch {
+	case err != nil && t.Assumed && len(p.trace) == 0:
+		return nil, fmt.Errorf("%w; the header, if any, must name the columns time and demand", err)
+	case err == nil && len(p.trace) == 0:
+		return nil, errors.New("no row has a time and a demand, such as 1.5s,3.1kW")
+	}
+	return p.trace, err
 }
 
 type traceParser struct {
-	header []string // nil if there is none
-	trace  Trace
-	first  time.Duration
-}
-
-func (p *traceParser) row(line string) error {
-	fields := splitRow(line)
-	if strings.Join(fields, "") == "" || strings.HasPrefix(line+" ", "# ") { // #DIV/0! is no comment
-		return nil
-	}
-	if p.header == nil && len(p.trace) == 0 && !strings.ContainsAny(fields[0], "0123456789") {
-		// Other names may stand for other units.
-		p.header = splitRow(strings.ToLower(line))
-		if !slices.Contains(p.header, "time") || !slices.Contains(p.header, "demand") {
-			return fmt.Errorf("the header, if any, must name the columns time and demand, not %.60q", line)
-		}
-		return nil
-	}
-	header := p.header
-	if header == nil {
-		header = []string{"time", "demand"}
-	}
-	if len(fields) < len(header) || strings.Join(fields[len(header):], "") != "" {
-		return fmt.Errorf("want the columns %.60q, not %.60q", strings.Join(header, ","), line)
-	}
-	return p.step(fields[slices.Index(header, "time")], fields[slices.Index(header, "demand")])
+	trace Trace
+	first time.Duration
 }
 
 func (p *traceParser) step(when, watts string) error {
@@ -118,7 +113,7 @@ func (p *traceParser) step(when, watts string) error {
 	if err != nil || at < 0 {
 		return fmt.Errorf("%.40q is not a time; write 1.5s, 200ms or a number of seconds", when)
 	}
-	demand, err := power.ParseBare(watts)
+	demand, err := power.ParseMeasured(watts)
 	switch {
 	case err != nil:
 		return err
@@ -131,19 +126,4 @@ func (p *traceParser) step(when, watts string) error {
 	}
 	p.trace = append(p.trace, Step{at - p.first, demand})
 	return nil
-}
-
-// splitRow splits at the first kind of separator that the line has, and drops quotes.
-func splitRow(line string) []string {
-	fields := strings.Fields(line)
-	for _, separator := range []string{";", "\t", "|", ","} {
-		if strings.Contains(line, separator) {
-			fields = strings.Split(line, separator)
-			break
-		}
-	}
-	for i := range fields {
-		fields[i] = strings.Trim(strings.TrimSpace(fields[i]), `"`)
-	}
-	return fields
 }

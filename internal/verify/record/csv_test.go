@@ -22,8 +22,11 @@ func TestRowsCostNoAllocation(t *testing.T) {
 	if n := testing.AllocsPerRun(10, func() { buffer = AppendSetting(buffer[:0], someRow) }); n != 0 {
 		t.Errorf("writing a row allocates %v times", n)
 	}
-	file := SettingsHeader + strings.Repeat(string(buffer), 10_000)
-	if n := testing.AllocsPerRun(1, func() { _, _ = ReadSettings(strings.NewReader(file), func(Setting) error { return nil }) }); n > 50 {
+	reading := func(rows int) float64 {
+		file := SettingsHeader + strings.Repeat(string(buffer), rows)
+		return testing.AllocsPerRun(1, func() { _, _ = ReadSettings(strings.NewReader(file), func(Setting) error { return nil }) })
+	}
+	if n := reading(10_001) - reading(1); n > 40 {
 		t.Errorf("reading 10,000 rows allocates %v times", n)
 	}
 }
@@ -34,7 +37,7 @@ func TestReadSettings(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 	for text, cause := range map[string]string{
-		"t_us;node\n":                                "line 1: the header has no column t_us",
+		"t_us;node\n":                                "line 1: the header has no column cap_w",
 		SettingsHeader + "\n5,n0001,2000":            "line 3: the row has 3 fields",
 		SettingsHeader + "5,n0001,2kW,1200,9,e001,3": `line 2: cap_w is "2kW"`,
 	} {
