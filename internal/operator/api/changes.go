@@ -180,6 +180,8 @@ type Preview struct {
 	DrawAfterW  int64    `json:"draw_after_w"`
 	Silent      int      `json:"silent" doc:"Nodes that do not answer. They are counted at their floors"`
 	Effects     []Effect `json:"effects" doc:"Losses, then gains; the largest of each first"`
+
+	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`
 }
 
 // Effect is what a change would do to one job.

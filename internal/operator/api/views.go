@@ -45,6 +45,8 @@ type Status struct {
 	Enclaves int       `json:"enclaves"`
 	Off      int       `json:"off" doc:"Nodes that are said to be powered down. They are not counted in nodes"`
 	Jobs     int       `json:"jobs"`
+	Circuits int       `json:"circuits"`
+	Binding  int       `json:"binding" doc:"Circuits whose own limits hold nodes back"`
 	Roots    []Root    `json:"roots"`
 	Managers []Manager `json:"managers"`
 	Pending  []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
@@ -118,6 +120,7 @@ type Node struct {
 	Enclave  string `json:"enclave" doc:"For a node that is off, the one that it returns to; empty if it is not registered"`
 	MovingTo string `json:"moving_to,omitempty"`
 	Job      string `json:"job,omitempty"`
+	Circuit  string `json:"circuit,omitempty" doc:"The smallest that contains it"`
 	State    string `json:"state" enum:"ok,throttled,departing,silent,off,removed,unknown"`
 	FloorW   int64  `json:"floor_w"`
 	SettingW int64  `json:"setting_w" doc:"As granted. For a silent node, the most that it may have"`
@@ -185,17 +188,20 @@ type Jobs struct {
 // Why says what limits some nodes now.
 type Why struct {
 	Subject string `json:"subject"`
-	Kind    string `json:"kind" enum:"node,job,enclave,nodes"`
+	Kind    string `json:"kind" enum:"node,job,enclave,circuit,nodes"`
+	Members string `json:"members" doc:"The nodes that the subject stands for"`
 	Usage
 	Limits []Limit `json:"limits" doc:"The one that touches most nodes first"`
 }
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off"`
+	Code  string `json:"code" enum:"none,cap,circuit,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`
+
+	Circuits string `json:"circuits,omitempty" doc:"With the code circuit: the names of those that bind, as a hostlist"`
 }
 
 // MaxSubject is the most characters that /v1/why takes.

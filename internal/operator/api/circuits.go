@@ -1,0 +1,36 @@
+package api
+
+import "time"
+
+// Circuit describes a fixed set of nodes with a limit of its own, such as a rack. Its usage includes the circuits inside it.
+type Circuit struct {
+	Name    string `json:"name"`
+	Parent  string `json:"parent,omitempty" doc:"The smallest circuit that contains it"`
+	Depth   int    `json:"depth" doc:"How many circuits contain it"`
+	Members string `json:"members"`
+
+	LimitW    int64 `json:"limit_w" doc:"As last saved"`
+	EnforcedW int64 `json:"enforced_w" doc:"The most that its nodes can be set to now. The limit is enforced only while this is not above limit_w"`
+	FloorsW   int64 `json:"floors_w" doc:"Reserved for floors"`
+	HeldW     int64 `json:"held_w" doc:"The most that its nodes may have above their floors"`
+	Usage
+	MarginW int64 `json:"margin_w" doc:"limit_w less draw_w. The true margin may be up to unmeasured_w more"`
+	Binds   bool  `json:"binds" doc:"Its own limit holds some of its nodes under their wants"`
+}
+
+// Circuits lists circuits as a tree: each is followed by those inside it, by name.
+type Circuits struct {
+	Time     time.Time `json:"time" doc:"When the readings were taken"`
+	Revision uint64    `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
+	Circuits []Circuit `json:"circuits"`
+}
+
+// CircuitEffect is a circuit as a change would leave it.
+type CircuitEffect struct {
+	Name    string `json:"name"`
+	LimitW  int64  `json:"limit_w"`
+	FloorsW int64  `json:"floors_w"`
+	BeforeW int64  `json:"before_w" doc:"Its nodes' draw without the change"`
+	AfterW  int64  `json:"after_w"`
+	Binds   bool   `json:"binds" doc:"Its limit would hold some of its nodes under their wants"`
+}
