@@ -40,7 +40,8 @@ var leaseRules = []rule{
 	{"a manager acknowledges only what it really fits", "manager/summary.go", "max(e.ledger.Held(), e.ledger.Limit())", "e.ledger.Limit()"},
 	{"a manager counts its unused offer as held", "manager/summary.go", "max(e.ledger.Held(), e.ledger.Limit())", "e.ledger.Held()"},
 	{"a restarted manager is a new one", "manager/manager.go", "o.Session != m.config.Session", "o.Manager != m.config.Session.Manager"},
-	{"a manager ignores an older roster", "manager/roster.go", "page.Version <= r.version || page.Version < r.next || page.Total > maxRoster {\n\t\treturn false\n\t}", "page.Version == r.version {\n\t\treturn false\n\t}\n\tr.next = min(r.next, page.Version-1)"},
+	{"a manager ignores an older roster", "manager/roster.go", "page.Version <= inUse || page.Version < p.version || page.Total > maxRoster {\n\t\treturn false\n\t}", "page.Version == inUse {\n\t\treturn false\n\t}\n\tp.version = min(p.version, page.Version-1)"},
+	{"a manager takes jobs only for the roster that it has", "manager/roster.go", "r.version < page.Since ||", ""},
 	{"a node's fence is at least that of its join", "manager/roster.go", "max(n.fence.Revision, m.Joined)", "n.fence.Revision + 0"},
 
 	{"a successor reserves what no node has claimed", "manager/takeover.go", "Inherit(0, inherited, expiry)", "Inherit(0, 0, expiry)"},

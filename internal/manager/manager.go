@@ -74,6 +74,10 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 		if e := m.serving(msg.Tenure); e != nil {
 			e.receiveRoster(now, msg)
 		}
+	case *wire.Jobs:
+		if e := m.serving(msg.Tenure); e != nil {
+			e.receiveJobs(now, msg)
+		}
 	case *wire.Revoke:
 		if e := m.serving(msg.Tenure); e != nil {
 			m.drop(e)

@@ -11,46 +11,73 @@ import (
 // maxRoster is well above what an enclave can have, leaving nodes included.
 const maxRoster = 1 << 18
 
-// roster collects the pages of the newest list of members.
+// roster is what a manager has been told of an enclave's members.
 type roster struct {
 	version uint64 // of the list in use
-	next    uint64 // of the list being collected
-	members []wire.Member
+	members pages[wire.Member]
+	jobs    pages[wire.JobRun]
+}
+
+// pages collects the pages of the newest list.
+type pages[T any] struct {
+	version uint64
+	items   []T
+	have    []bool
 	missing int
 }
 
 // add reports whether the page completes a list that is newer than the one in use.
-func (r *roster) add(page *wire.Roster) bool {
-	if page.Version <= r.version || page.Version < r.next || page.Total > maxRoster {
+func (p *pages[T]) add(page wire.Page, items []T, inUse uint64) bool {
+	if page.Version <= inUse || page.Version < p.version || page.Total > maxRoster {
 		return false
 	}
-	if page.Version > r.next {
-		r.next, r.missing = page.Version, int(page.Total)
-		r.members = slices.Grow(r.members[:0], r.missing)[:r.missing]
-		clear(r.members)
+	if total := int(page.Total); page.Version > p.version {
+		*p = pages[T]{page.Version, slices.Grow(p.items[:0], total)[:total], make([]bool, total), total}
 	}
-	if int(page.First)+len(page.Members) > len(r.members) {
+	if int(page.First)+len(items) > len(p.items) {
 		return false
 	}
-	for i, m := range page.Members {
-		if slot := &r.members[int(page.First)+i]; slot.Joined == 0 {
-			*slot = m
-			r.missing--
+	for i, item := range items {
+		if place := int(page.First) + i; !p.have[place] {
+			p.items[place], p.have[place] = item, true
+			p.missing--
 		}
 	}
-	if r.missing == 0 {
-		r.version = r.next
+	return p.missing == 0
+}
+
+// receiveJobs takes jobs only for the members that it has. Under the new version the root would
+// never send the changes that it had missed, such as a node's move.
+func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
+	r := &e.roster
+	if r.version < page.Since || !r.jobs.add(page.Page, page.Runs, r.version) {
+		return
 	}
-	return r.missing == 0
+	rest := e.members
+	for _, run := range r.jobs.items {
+		count := min(int(run.Members), len(rest))
+		for _, n := range rest[:count] {
+			if n.Job != run.Job || n.Priority != run.Priority {
+				m := n.Member
+				m.Addr, m.Job, m.Priority = n.listed, run.Job, run.Priority
+				n.update(now, m)
+			}
+		}
+		rest = rest[count:]
+	}
+	r.version, e.dirty = page.Version, true
+	e.groupByJob()
 }
 
 func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
-	if !e.roster.add(page) {
+	if !e.roster.members.add(page.Page, page.Members, e.roster.version) {
 		return
 	}
+	e.roster.version = page.Version
+	listed := e.roster.members.items
 	// Both lists are in order of joining, so one walk matches them.
-	old, members := e.members, make([]*member, 0, len(e.roster.members))
-	for _, m := range e.roster.members {
+	old, members := e.members, make([]*member, 0, len(listed))
+	for _, m := range listed {
 		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
 			e.dismiss(old[0])
 			old = old[1:]
@@ -63,7 +90,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 			n = e.admit(m)
 			n.jobStarted = now
 		}
-		n.witness = len(members)%max(len(e.roster.members)/lease.Witnesses, 1) == 0
+		n.witness = len(members)%max(len(listed)/lease.Witnesses, 1) == 0
 		members = append(members, n)
 	}
 	for _, n := range old {

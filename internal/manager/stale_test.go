@@ -43,6 +43,18 @@ func TestAnOlderRosterDoesNotPutAFloorBack(t *testing.T) {
 	}
 }
 
+// The manager would name the jobs' version, and so never be sent the floor.
+func TestJobsDoNotPassForARosterThatWasLost(t *testing.T) {
+	d := newServingDesk(0)
+	jobs := &wire.Jobs{Tenure: d.tenure, Page: wire.Page{Version: 5, Total: 1}, Since: 4, Runs: []wire.JobRun{{Members: 1, Job: 7}}}
+	d.hear(jobs)
+	d.list(4, wire.Member{Floor: 1300, FloorVersion: 4})
+	d.hear(jobs)
+	if d.report(); d.granted().Floor != 1300 || d.granted().Job != 7 {
+		t.Fatalf("granted %+v", d.granted())
+	}
+}
+
 // Under another fence, its number is that of another manager's grant.
 func TestAReportUnderAnotherFenceFreesNothing(t *testing.T) {
 	d := newServingDesk(0)

@@ -19,8 +19,6 @@ const (
 	renewal = 100 * time.Millisecond
 	// resend spaces offers and rosters that have not been acknowledged.
 	resend = 30 * time.Millisecond
-	// rosterGap is the least time between two rosters of one enclave.
-	rosterGap = 2 * time.Millisecond
 	// silence is how long an enclave may be unheard before its watts count as stuck.
 	silence = 250 * time.Millisecond
 
@@ -56,8 +54,7 @@ type tenure struct {
 	offer     wire.Offer // the last one sent
 	offered   clock.Time
 	changed   uint64 // the first offer that carried its watts
-	roster    uint64 // the last version sent
-	rostered  clock.Time
+	roster    sentRoster
 	inspected clock.Time
 	readings  readings
 }

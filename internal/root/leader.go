@@ -31,7 +31,7 @@ type leader struct {
 	byName   map[string]*enclave
 	shares   []allocate.Enclave
 	raises   ledger.Raises
-	members  []wire.Member // scratch space
+	rosters  rosters
 	level    water.Level
 	seq      uint64 // of the newest offer to any enclave
 	answered uint64 // the newest barrier confirmed

@@ -1,49 +1,128 @@
 package root
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
+const (
+	// rosterGap is the least time between two rosters of one enclave, and between two turns.
+	rosterGap = 2 * time.Millisecond
+	// membersPerTurn take about a millisecond to send. When a whole machine starts, or gets
+	// new floors, all its rosters at once would keep the leader from its heartbeats.
+	membersPerTurn = 2000
+)
+
+// rosters is what the leader needs to send all enclaves their rosters.
+type rosters struct {
+	turn   clock.Time // the last one given out
+	booked int        // members in that turn
+
+	// Scratch space.
+	members []wire.Member
+	runs    []wire.JobRun
+}
+
+// book returns when a whole roster of that many members may be sent.
+func (r *rosters) book(now clock.Time, members int) clock.Time {
+	if next := r.turn.Add(rosterGap); now >= next || r.booked >= membersPerTurn {
+		r.turn, r.booked = max(now, next), 0
+	}
+	r.booked += members
+	return r.turn
+}
+
+// sentRoster is the last roster that a tenure was sent.
+type sentRoster struct {
+	version uint64
+	at      clock.Time
+	turn    clock.Time // booked for the next; 0 if none is
+}
+
+// serveRoster tells the manager what it lacks of its members, and returns when it will next do so.
 func (e *enclave) serveRoster(now clock.Time) clock.Time {
-	t := &e.tenure
-	if t.summary.Roster >= e.Roster || t.summary.Renewal.Number == 0 && t.roster == e.Roster {
-		return clock.Never
+	t, sent := &e.tenure, &e.tenure.roster
+	if due := e.rosterDue(now); now < due {
+		return due
 	}
-	next := t.rostered.Add(rosterGap)
-	if t.roster == e.Roster {
-		if !e.heardLately(now) {
-			return clock.Never
+	if t.summary.Roster >= e.Roster {
+		e.sendJobs()
+	} else {
+		if sent.turn == 0 {
+			sent.turn = e.leader.rosters.book(now, len(e.Members))
 		}
-		next = t.rostered.Add(resend)
+		if now < sent.turn {
+			return sent.turn
+		}
+		e.sendMembers()
 	}
-	if t.roster != 0 && now < next {
-		return next
+	*sent = sentRoster{version: e.rosterVersion(), at: now}
+	return clock.Never
+}
+
+func (e *enclave) rosterVersion() uint64 { return max(e.Roster, e.Jobs) }
+
+func (e *enclave) rosterDue(now clock.Time) clock.Time {
+	t, version := &e.tenure, e.rosterVersion()
+	// A manager that an earlier leader chose most likely has the roster, and will say so.
+	mayHaveIt := t.summary.Renewal.Number == 0 && t.Fence.Less(e.leader.fence)
+	switch {
+	case t.summary.Roster >= version || mayHaveIt:
+		return clock.Never
+	case t.roster.version == 0:
+		return now
+	case t.roster.version != version:
+		return t.roster.at.Add(rosterGap)
+	case e.heardLately(now):
+		return t.roster.at.Add(resend)
 	}
-	t.roster, t.rostered = e.Roster, now
-	members := e.leader.members[:0]
-	var job *state.Job // the last one seen, as neighbours mostly share theirs
-	var key uint64
+	return clock.Never
+}
+
+func (e *enclave) sendMembers() {
+	t, members := &e.tenure, e.leader.rosters.members[:0]
 	for _, n := range e.Members {
 		m := wire.Member{
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
 			Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 		}
-		if n.Job != nil {
-			if n.Job != job {
-				job, key = n.Job, n.Job.Key()
-			}
-			m.Job, m.Priority = key, job.Priority
-		}
+		m.Job, m.Priority = describeJob(n.Job)
 		members = append(members, m)
 	}
-	e.leader.members = members
+	e.leader.rosters.members = members
 	for first, page := range wire.Pages(members) {
-		e.leader.root.out.Send(t.addr, &wire.Roster{
-			Tenure: t.Tenure, Page: wire.Page{Version: e.Roster, First: first, Total: uint32(len(members))}, Members: page,
-		})
+		e.leader.root.out.Send(t.addr, &wire.Roster{Tenure: t.Tenure, Page: e.page(first, len(members)), Members: page})
 	}
-	return clock.Never
+}
+
+func (e *enclave) sendJobs() {
+	t, runs := &e.tenure, e.leader.rosters.runs[:0]
+	for i, n := range e.Members {
+		if i == 0 || n.Job != e.Members[i-1].Job {
+			key, priority := describeJob(n.Job)
+			runs = append(runs, wire.JobRun{Job: key, Priority: priority})
+		}
+		runs[len(runs)-1].Members++
+	}
+	e.leader.rosters.runs = runs
+	for first, page := range wire.Pages(runs) {
+		e.leader.root.out.Send(t.addr, &wire.Jobs{Tenure: t.Tenure, Page: e.page(first, len(runs)), Since: e.Roster, Runs: page})
+	}
+}
+
+func (e *enclave) page(first uint32, total int) wire.Page {
+	return wire.Page{Version: e.rosterVersion(), First: first, Total: uint32(total)}
+}
+
+// describeJob takes nil for no job.
+func describeJob(j *state.Job) (key uint64, priority power.Priority) {
+	if j == nil {
+		return 0, power.Normal
+	}
+	return j.Key(), j.Priority
 }

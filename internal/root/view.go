@@ -119,7 +119,7 @@ func (e *enclave) inspect(now clock.Time) bool {
 
 func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 	r := &e.tenure.readings
-	if page.Version != e.Roster || int(page.Total) != len(e.Members) || int(page.First)+len(page.Nodes) > len(e.Members) {
+	if page.Version < e.Roster || int(page.Total) != len(e.Members) || int(page.First)+len(page.Nodes) > len(e.Members) {
 		return
 	}
 	if r.version != page.Version {

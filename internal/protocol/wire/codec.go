@@ -85,6 +85,7 @@ func (d *Decoder) read(data []byte) Message {
 			KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
 			KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
 			KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
+			KindJobs: &Jobs{},
 		}
 	}
 	if len(data) == 0 || int(data[0]) >= len(d.messages) || d.messages[data[0]] == nil {

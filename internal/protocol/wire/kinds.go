@@ -17,6 +17,7 @@ const (
 	KindRoster
 	KindProgress
 	KindReadings
+	KindJobs
 )
 
 // Role is a kind of process.
@@ -82,3 +83,6 @@ func (m *Progress) Route() Route { return m.up(KindProgress) }
 
 // Route implements Message.
 func (m *Readings) Route() Route { return m.up(KindReadings) }
+
+// Route implements Message.
+func (m *Jobs) Route() Route { return m.down(KindJobs) }

@@ -217,6 +217,22 @@ type Member struct {
 	Timing   datasheet.Timing // of that hardware, or slower
 }
 
+// Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the
+// Roster of its Version, which is twenty times as long, if nothing else has changed.
+type Jobs struct {
+	Tenure
+	Page
+	Since uint64 // the oldest version of the roster that differs only in jobs
+	Runs  []JobRun
+}
+
+// JobRun gives the same Job and Priority to the next members.
+type JobRun struct {
+	Members  uint32
+	Job      uint64
+	Priority power.Priority
+}
+
 // Progress reports steps that the root waits for.
 type Progress struct {
 	Tenure

@@ -35,3 +35,16 @@ func (m *Member) fields(c *codec) {
 		m.Range, m.Timing = c.previous.Range, c.previous.Timing
 	}
 }
+
+func (m *Jobs) fields(c *codec) {
+	m.Tenure.fields(c)
+	m.Page.fields(c)
+	number(c, &m.Since)
+	list(c, &m.Runs)
+}
+
+func (r *JobRun) fields(c *codec) {
+	number(c, &r.Members)
+	number(c, &r.Job)
+	number(c, &r.Priority)
+}

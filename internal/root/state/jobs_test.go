@@ -19,7 +19,7 @@ func TestAJobOutlivesAnotherThatSharedItsNodes(t *testing.T) {
 	a = a.restored()
 	ended := a.ask(Request{Kind: EndJob, Name: "short"}, "")
 	a.wantJobs(map[string]string{"long": "n[001-002]", "filler": "n[003-004]"})
-	if a.Enclave("e001").Roster != ended || !a.Job("long").ChangedSince(ended-1) {
+	if a.Enclave("e001").Jobs != ended || !a.Job("long").ChangedSince(ended-1) {
 		t.Error("the manager or a reader would not learn of the change")
 	}
 	a.ask(Request{Kind: EndJob, Name: "long"}, "")
@@ -63,7 +63,7 @@ func TestAnOperatorsPriorityLastsUntilTheJobEnds(t *testing.T) {
 	before := a.Job("climate")
 	set := a.ask(Request{Kind: SetJobPriority, Name: "climate", Priority: power.High}, "")
 	a.wantJobs(map[string]string{"climate": "n[001-004]", "other": ""})
-	if a.Job("climate").Key() != before.Key() || before.Priority != power.Low || a.Enclave("e001").Roster != set {
+	if a.Job("climate").Key() != before.Key() || before.Priority != power.Low || a.Enclave("e001").Jobs != set {
 		t.Error("the job restarted, a reader's copy changed, or the manager would not learn of it")
 	}
 	a = a.restored()

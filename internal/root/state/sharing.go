@@ -47,7 +47,7 @@ func (s *State) editJobs(nodes iter.Seq[*Node], edit func([]*Job) []*Job) {
 		change.apply(n)
 		if change.counts != change.counted && n.Enclave != touched {
 			touched = n.Enclave
-			s.touch(n)
+			s.Enclave(touched).Jobs = s.Revision
 		}
 	}
 	change.settle(s)

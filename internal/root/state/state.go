@@ -72,7 +72,8 @@ type Enclave struct {
 	Name    string
 	Manager wire.Session // zero until one is assigned
 	Fence   uint64       // revision that assigned Manager
-	Roster  uint64       // revision of the last change that its manager must learn
+	Roster  uint64       // revision of the last change that its manager must learn, but for those of jobs
+	Jobs    uint64       `cbor:",omitempty"` // revision of the last of those
 	Offer   power.Watts  // no lease sent from now on carries more
 	Held    power.Watts  // the most that its nodes may still have above their floors
 

@@ -93,19 +93,17 @@ func TestANodeThatNeverTakesItsNewFloorDoesNotKeepItsShare(t *testing.T) {
 
 func TestJobsStartedByOneListAreNotTakenForOneJob(t *testing.T) {
 	s := newScript(t, 3, 4000)
-	jobs := map[string]uint64{}
+	jobs := map[string]uint32{}
 	s.lose(func(_, _ *process, m wire.Message) bool {
-		if roster, ok := m.(*wire.Roster); ok {
-			for _, member := range roster.Members {
-				jobs[member.Node] = member.Job
-			}
+		if grant, ok := m.(*wire.Grant); ok {
+			jobs[grant.Node] = grant.Job
 		}
 		return false
 	})
 	s.save(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "a", Nodes: "n[1,3]"}, {Name: "b", Nodes: "n[2,4]"}}})
 	s.wait(time.Second)
 	if jobs["n1"] != jobs["n3"] || jobs["n2"] != jobs["n4"] || jobs["n1"] == jobs["n2"] {
-		t.Errorf("the managers were told the jobs %v", jobs)
+		t.Errorf("the nodes were told the jobs %v", jobs)
 	}
 }
 

@@ -1,0 +1,87 @@
+package root
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// rosterDesk is a desk of many enclaves, which counts the members and runs of jobs that it is sent.
+type rosterDesk struct {
+	*desk
+	members, runs int
+}
+
+func (d *rosterDesk) Send(_ netip.AddrPort, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Roster:
+		d.members += len(m.Members)
+	case *wire.Jobs:
+		d.runs += len(m.Runs)
+	}
+}
+
+const rosterDeskNodes = 10_000
+
+// newRosterDesk has a new leader, which has heard the one manager of all enclaves.
+func newRosterDesk() *rosterDesk {
+	d := &rosterDesk{desk: &desk{now: 1e9}}
+	d.Root = New(Config{}, d.desk, d)
+	d.Propose(state.Command{Genesis: &state.Genesis{
+		Limits: state.Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2000 * rosterDeskNodes, Nodes: fmt.Sprintf("n[1-%d]", rosterDeskNodes),
+	}}.Encode())
+	d.commit()
+	var update state.Update
+	manager := wire.Session{Manager: 1, Run: 1}
+	for _, e := range d.state.Enclaves {
+		update.Assignments = append(update.Assignments, state.Assignment{Enclave: e.Name, Manager: manager})
+	}
+	d.Propose(state.Command{Update: &update}.Encode())
+	d.commit()
+	d.index++
+	d.Lead(d.index)
+	d.step()
+	d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Hello{Session: manager})
+	d.step()
+	return d
+}
+
+// summarizeAll has the manager say which version of each roster it has.
+func (d *rosterDesk) summarizeAll(version uint64) {
+	for _, e := range d.leader.enclaves {
+		d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Summary{Tenure: e.tenure.Tenure, Renewal: wire.Renewal{Number: 1}, Roster: version})
+	}
+}
+
+func TestANewLeaderSendsNoRosterThatAManagerHas(t *testing.T) {
+	d := newRosterDesk()
+	d.summarizeAll(d.state.Revision)
+	if d.step(); d.members != 0 {
+		t.Fatalf("sent %d members", d.members)
+	}
+}
+
+func TestAJobsStartSendsOnlyJobs(t *testing.T) {
+	d := newRosterDesk()
+	d.summarizeAll(d.state.Revision)
+	d.Submit(state.Request{Kind: state.StartJob, Name: "wide", Nodes: "n[1-750]"}, func(state.Result, error) {})
+	d.commit()
+	if d.step(); d.members != 0 || d.runs != 3 {
+		t.Fatalf("sent %d members and %d runs for a job on one enclave and a half", d.members, d.runs)
+	}
+}
+
+func TestWholeRostersTakeTurns(t *testing.T) {
+	d := newRosterDesk()
+	d.summarizeAll(0)
+	for d.members < rosterDeskNodes {
+		before := d.members
+		d.now = d.now.Add(rosterGap)
+		if d.Step(d.now); d.members-before != membersPerTurn {
+			t.Fatalf("one step sent %d members, after %d", d.members-before, before)
+		}
+	}
+}
