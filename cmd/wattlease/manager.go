@@ -32,7 +32,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if c.Listen == "" {
 		c.Listen = fmt.Sprint(":", cluster.ManagerPorts+c.ID)
 	}
-	addrs, err := listenAddrs(c.Listen, 1)
+	addr, err := listenAddr(c.Listen)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := managerd.Config{ID: c.ID, Addr: addrs[0], Roots: config.Roots, Monitor: c.Monitor, Log: newLog()}
+	m := managerd.Config{ID: c.ID, Addr: addr, Roots: config.Roots, Monitor: c.Monitor, Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}

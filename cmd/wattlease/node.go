@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -33,7 +32,7 @@ type nodeAgentCommand struct {
 	clusterFlag
 	devicesFlag
 	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
-	Listen string         `help:"UDP address. Several nodes take consecutive ports; port 0 takes free ones." default:":7401" placeholder:"[IP]:PORT"`
+	Listen string         `help:"UDP address, which several nodes share. Port 0 takes a free one." default:":7401" placeholder:"[IP]:PORT"`
 	Device datasheet.Spec `help:"The simulated hardware: ideal, inband, bmc, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`
 	Min    power.Watts    `help:"Its lowest setting, if not that of the node's type." placeholder:"POWER"`
 	Max    power.Watts    `help:"Its highest setting, if not that of the node's type." placeholder:"POWER"`
@@ -56,6 +55,9 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	agents := agentd.Config{Roots: config.Roots, Log: newLog()}
+	if agents.Addr, err = listenAddr(c.Listen); err != nil {
+		return err
+	}
 	if agents.Nodes, err = c.nodes(config, names); err != nil {
 		return err
 	}
@@ -85,18 +87,14 @@ func (c *nodeAgentCommand) open(nodes []hardware.Node, agents *agentd.Config) (r
 }
 
 func (c *nodeAgentCommand) nodes(config *cluster.Config, names []string) (nodes []agentd.Node, err error) {
-	addrs, err := listenAddrs(c.Listen, len(names))
-	if err != nil {
-		return nil, err
-	}
-	for i, name := range names {
+	for _, name := range names {
 		key, err := config.NodeKey(name)
 		if err != nil && c.Name == "" {
 			return nil, fmt.Errorf("this starts an agent; to see the nodes, use `wattlease node list`: %w", err)
 		} else if err != nil {
 			return nil, err
 		}
-		nodes = append(nodes, agentd.Node{Name: name, Addr: addrs[i], Key: key})
+		nodes = append(nodes, agentd.Node{Name: name, Key: key})
 	}
 	return nodes, nil
 }
@@ -137,22 +135,13 @@ func (c *nodeAgentCommand) hardware(config *cluster.Config, names []string) (nod
 	return nodes, nil
 }
 
-// listenAddrs reads a --listen flag, and returns n addresses from it on.
-func listenAddrs(flag string, n int) ([]netip.AddrPort, error) {
-	first, err := net.ResolveUDPAddr("udp", flag)
-	if err == nil && first.Port+n-1 > math.MaxUint16 {
-		err = fmt.Errorf("%d ports from %d on do not exist", n, first.Port)
-	}
+// listenAddr reads a --listen flag.
+func listenAddr(flag string) (netip.AddrPort, error) {
+	addr, err := net.ResolveUDPAddr("udp", flag)
 	if err != nil {
-		return nil, fmt.Errorf("--listen: %w; write IP:PORT, or :PORT for every address", err)
+		return netip.AddrPort{}, fmt.Errorf("--listen: %w; write IP:PORT, or :PORT for every address", err)
 	}
-	addrs := make([]netip.AddrPort, n)
-	for i := range addrs {
-		if addrs[i] = first.AddrPort(); first.Port != 0 {
-			first.Port++
-		}
-	}
-	return addrs, nil
+	return addr.AddrPort(), nil
 }
 
 func adviseOnPort(err error) error {

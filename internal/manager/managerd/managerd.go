@@ -42,7 +42,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	loop, err := datagram.Listen(datagram.Config{
-		Addrs: []netip.AddrPort{config.Addr}, Sealer: seal.ForManager(config.Secret, config.ID),
+		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
 		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true,
 	})
@@ -51,7 +51,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop.Outbox(0), loop}), log: config.Log}
+	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), log: config.Log}
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config.Monitor, loop, h)
 		if err != nil {
@@ -59,21 +59,18 @@ func Run(ctx context.Context, config Config) error {
 		}
 		defer stop()
 	}
-	config.Log.Info("manager started", "id", config.ID, "address", loop.Addr(0))
+	config.Log.Info("manager started", "id", config.ID, "address", loop.Addr())
 	return loop.Run(ctx, h)
 }
 
 // outbox adds to each heartbeat what only this shell knows of the machine.
-type outbox struct {
-	wire.Outbox
-	loop *datagram.Loop
-}
+type outbox struct{ loop *datagram.Loop }
 
 func (o outbox) Send(to netip.AddrPort, m wire.Message) {
 	if hello, ok := m.(*wire.Hello); ok {
 		hello.NeighbourLimit = o.loop.NeighbourLimit()
 	}
-	o.Outbox.Send(to, m)
+	o.loop.Send(to, m)
 }
 
 // status is a manager's state at the last look.
@@ -90,7 +87,7 @@ type handler struct {
 	unledLooks int // since the start, until a root leader first answers
 }
 
-func (h *handler) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
+func (h *handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	h.manager.Receive(now, from, m)
 }
 

@@ -32,10 +32,10 @@ type leader struct {
 
 func (*leader) Step(clock.Time) clock.Time { return clock.Never }
 
-func (l *leader) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
+func (l *leader) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	if hello, ok := m.(*wire.Hello); ok && l.elected {
-		l.Outbox(0).Send(from, &wire.Welcome{Session: wire.Session{Manager: 2}})
-		l.Outbox(0).Send(from, &wire.Welcome{Session: hello.Session, Leader: lease.Fence{Epoch: 1}, Stamp: now})
+		l.Send(from, &wire.Welcome{Session: wire.Session{Manager: 2}})
+		l.Send(from, &wire.Welcome{Session: hello.Session, Leader: lease.Fence{Epoch: 1}, Stamp: now})
 	}
 }
 
@@ -55,7 +55,7 @@ func call(t *testing.T, method, url string) (int, string) {
 // That root's name resolves only at the second try, and the other's never does.
 func start(t *testing.T) (root *leader, url string) {
 	secret, loopback := seal.Key{1}, netip.MustParseAddrPort("127.0.0.1:0")
-	loop, err := datagram.Listen(datagram.Config{Addrs: []netip.AddrPort{loopback}, Sealer: seal.ForRoot(secret)})
+	loop, err := datagram.Listen(datagram.Config{Addr: loopback, Sealer: seal.ForRoot(secret)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func start(t *testing.T) (root *leader, url string) {
 		defer close(monitor)
 		config := Config{
 			ID: 1, Addr: loopback, Secret: secret, Monitor: loopback.String(), Log: log,
-			Roots: []string{"gone:1", fmt.Sprint("late:", loop.Addr(0).Port())}, Lookup: lookup,
+			Roots: []string{"gone:1", fmt.Sprint("late:", loop.Addr().Port())}, Lookup: lookup,
 		}
 		if err := Run(t.Context(), config); err != nil {
 			t.Error(err)

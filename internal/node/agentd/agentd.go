@@ -16,8 +16,13 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
+// bufferPerNode is room in the socket for a few grants, with the kernel's overhead. Up to
+// fewNodes, the system's default buffer is more.
+const bufferPerNode, fewNodes = 2 << 10, 50
+
 // Config describes an agent process.
 type Config struct {
+	Addr  netip.AddrPort // shared by all the nodes
 	Nodes []Node
 
 	// The nodes' hardware, in the same order: drivers, or else a rack, which never blocks.
@@ -32,7 +37,6 @@ type Config struct {
 // Node is one of the process's nodes.
 type Node struct {
 	Name string
-	Addr netip.AddrPort
 	Key  seal.Key
 }
 
@@ -58,9 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	for i, d := range h.rack.Devices() {
 		own := agent.Config{Node: config.Nodes[i].Name, Run: rand.Uint64() | 1, Roots: h.Roots()}
-		h.agents = append(h.agents, hosted{Agent: agent.New(own, logged{d, i, h.failures}, h.Outbox(i)), clock: d})
+		h.agents = append(h.agents, hosted{Agent: agent.New(own, logged{d, i, h.failures}, h.Loop), clock: d})
 	}
-	config.Log.Info("agent started", "node", config.Nodes[0].Name, "address", h.Addr(0), "nodes", len(config.Nodes))
+	config.Log.Info("agent started", "node", config.Nodes[0].Name, "address", h.Addr(), "nodes", len(config.Nodes))
 	debug.FreeOSMemory() // an agent allocates so little from here on that start-up garbage would stay
 	return h.Run(ctx, h)
 }
@@ -71,7 +75,8 @@ type handler struct {
 	*failures
 	rack    device.Rack
 	agents  []hosted
-	failure error // of the rack
+	places  map[string]int // in agents, by node
+	failure error          // of the rack
 }
 
 type hosted struct {
@@ -81,13 +86,17 @@ type hosted struct {
 }
 
 func (h *handler) listen(config Config) (err error) {
-	var addrs []netip.AddrPort
+	h.places = make(map[string]int, len(config.Nodes))
 	keys := make(map[string]seal.Key, len(config.Nodes))
-	for _, node := range config.Nodes {
-		addrs, keys[node.Name] = append(addrs, node.Addr), node.Key
+	for i, node := range config.Nodes {
+		h.places[node.Name], keys[node.Name] = i, node.Key
+	}
+	var buffer int
+	if len(config.Nodes) > fewNodes {
+		buffer = min(len(config.Nodes)*bufferPerNode, datagram.LargeBuffer)
 	}
 	h.Loop, err = datagram.Listen(datagram.Config{
-		Addrs: addrs, Sealer: seal.ForNodes(keys), Clock: h, Log: config.Log, Filter: config.Filter, Roots: config.Roots,
+		Addr: config.Addr, Buffer: buffer, Sealer: seal.ForNodes(keys), Clock: h, Log: config.Log, Filter: config.Filter, Roots: config.Roots,
 		Commit: func() error { return h.failure },
 	})
 	return err
@@ -95,11 +104,11 @@ func (h *handler) listen(config Config) (err error) {
 
 func (h *handler) Now() clock.Time { return h.rack.Now() }
 
-func (h *handler) Receive(_ clock.Time, socket int, from netip.AddrPort, m wire.Message) {
-	if m.Route().Node == h.nodes[socket].Name { // the process holds its other nodes' keys too
-		h.agents[socket].Receive(from, m)
-		h.agents[socket].due = 0
-	}
+// Receive gets messages only for nodes whose keys the process holds.
+func (h *handler) Receive(_ clock.Time, from netip.AddrPort, m wire.Message) {
+	a := &h.agents[h.places[m.Route().Node]]
+	a.Receive(from, m)
+	a.due = 0
 }
 
 // Step goes round until no agent has news, so that a write which lands at once is

@@ -33,11 +33,11 @@ type party struct {
 	receive func(from netip.AddrPort, m wire.Message)
 }
 
-func (p *party) Receive(_ clock.Time, _ int, from netip.AddrPort, m wire.Message) { p.receive(from, m) }
-func (p *party) Step(clock.Time) clock.Time                                       { return clock.Never }
+func (p *party) Receive(_ clock.Time, from netip.AddrPort, m wire.Message) { p.receive(from, m) }
+func (p *party) Step(clock.Time) clock.Time                                { return clock.Never }
 
 func listen(t *testing.T, s *seal.Sealer) *party {
-	l, err := datagram.Listen(datagram.Config{Addrs: []netip.AddrPort{loopback}, Sealer: s})
+	l, err := datagram.Listen(datagram.Config{Addr: loopback, Sealer: s})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,13 +78,13 @@ func grantAndInspect(t *testing.T, dir string, config Config) {
 	root, manager := listen(t, seal.ForRoot(secret)), listen(t, seal.ForManager(secret, 1))
 	root.receive = func(from netip.AddrPort, m wire.Message) {
 		call := &wire.Call{Node: m.Route().Node, Fence: fence}
-		_ = manager.Post(ctx, func() { manager.Outbox(0).Send(from, call) })
+		_ = manager.Post(ctx, func() { manager.Send(from, call) })
 	}
 	headroom, settings := map[string]power.Watts{"a": 300, "b": 700}, map[string]power.Watts{}
 	manager.receive = func(from netip.AddrPort, m wire.Message) {
 		r := m.(*wire.Report)
 		if r.Acked == 0 {
-			manager.Outbox(0).Send(from, &wire.Grant{
+			manager.Send(from, &wire.Grant{
 				Node: r.Node, Run: r.Run, Fence: fence, Seq: 1, Floor: 1200, Headroom: headroom[r.Node],
 				Until: r.Clock.Add(lease.NodeTerm), Anchor: r.Clock, Ack: true,
 			})
@@ -98,8 +98,9 @@ func grantAndInspect(t *testing.T, dir string, config Config) {
 	for _, p := range []*party{root, manager} {
 		go func() { _ = p.Run(ctx, p) }()
 	}
-	config.Nodes = []Node{{"a", loopback, secret.Node("a")}, {"b", loopback, secret.Node("b")}}
-	config.Roots = []string{root.Addr(0).String()}
+	config.Nodes = []Node{{"a", secret.Node("a")}, {"b", secret.Node("b")}}
+	config.Addr = loopback
+	config.Roots = []string{root.Addr().String()}
 	err := Run(ctx, config)
 	<-root.Stopped()
 	<-manager.Stopped()

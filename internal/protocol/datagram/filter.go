@@ -9,17 +9,18 @@ import (
 	"wattlease/internal/base/clock"
 )
 
-// maxDelayed bounds the datagrams that a Filter may have waiting. More are lost.
+// maxDelayed bounds the messages that a Filter may have waiting. More are lost.
 const maxDelayed = 1 << 18
 
-// Packet is what a Filter knows of a datagram.
+// Packet is what a Filter knows of a message.
 type Packet struct {
-	Socket   int // index into Config.Addrs
 	Peer     netip.AddrPort
 	Outbound bool
+	Sealed   []byte // valid during the call
+	Joined   bool   // it shares a datagram with an earlier message
 }
 
-// Verdict is a datagram's fate. The zero value lets it pass.
+// Verdict is a message's fate. The zero value lets it pass.
 type Verdict struct {
 	Drop           bool
 	Delay          time.Duration // of real time, whatever the loop's clock does
@@ -27,17 +28,17 @@ type Verdict struct {
 	DuplicateDelay time.Duration
 }
 
-// Filter stands for a faulty network, below authentication. It is called on the
-// loop's goroutine. Only the lab sets one.
+// Filter stands for a faulty network, below authentication. It judges each message alone,
+// so that a fault can hit some of an agent's nodes. It is called on the loop's goroutine.
+// Only the lab sets one.
 type Filter func(Packet) Verdict
 
 type delayed struct {
 	Packet
-	due  clock.Time // on clock.Steady
-	data []byte
+	due clock.Time // on clock.Steady
 }
 
-// delayLine is a heap of datagrams, the first due first.
+// delayLine is a heap of messages, the first due first.
 type delayLine []delayed
 
 func (d delayLine) Len() int           { return len(d) }
@@ -52,9 +53,9 @@ func (d *delayLine) Pop() any {
 	return x
 }
 
-// passes reports whether the datagram goes on at once, and keeps any copy that
+// passes reports whether the message goes on at once, and keeps any copy that
 // is to go on later.
-func (l *Loop) passes(p Packet, data []byte) bool {
+func (l *Loop) passes(p Packet) bool {
 	if l.config.Filter == nil {
 		return true
 	}
@@ -63,21 +64,22 @@ func (l *Loop) passes(p Packet, data []byte) bool {
 		return false
 	}
 	if v.Duplicate {
-		l.hold(p, data, v.DuplicateDelay)
+		l.hold(p, v.DuplicateDelay)
 	}
 	if v.Delay > 0 {
-		l.hold(p, data, v.Delay)
+		l.hold(p, v.Delay)
 	}
 	return v.Delay <= 0
 }
 
-func (l *Loop) hold(p Packet, data []byte, delay time.Duration) {
+func (l *Loop) hold(p Packet, delay time.Duration) {
 	if len(l.delayed) < maxDelayed {
-		heap.Push(&l.delayed, delayed{p, clock.Steady{}.Now().Add(delay), slices.Clone(data)})
+		p.Sealed = slices.Clone(p.Sealed)
+		heap.Push(&l.delayed, delayed{p, clock.Steady{}.Now().Add(delay)})
 	}
 }
 
-// release passes on the delayed datagrams that are due.
+// release passes on the delayed messages that are due.
 func (l *Loop) release() {
 	if len(l.delayed) == 0 {
 		return
@@ -87,9 +89,9 @@ func (l *Loop) release() {
 		d := l.delayed[0]
 		heap.Pop(&l.delayed)
 		if d.Outbound {
-			l.enqueue(d.Packet, copy(l.out.data[l.queued][:], d.data))
-		} else {
-			l.deliver(d.Packet, d.data, l.config.Clock.Now())
+			l.enqueue(d.Packet, l.out.room(d.Peer, len(d.Sealed)))
+		} else if l.deliver(d.Packet, l.config.Clock.Now()) && !d.Joined {
+			l.counters.received.Add(1)
 		}
 	}
 }

@@ -38,7 +38,7 @@ const (
 
 	turnPosts = 256
 
-	widest     = 40 // sockets that one address starts with, if the machine allows only small buffers
+	widest     = 40 // sockets that a loop starts with, if the machine allows only small buffers
 	maxPosts   = 1024
 	busyTurns  = 16 // without a pause, after which other goroutines get the core
 	longestNap = time.Hour
@@ -51,8 +51,8 @@ var ErrStopped = errors.New("the process is stopping")
 // Handler is what a loop drives. All calls come from the loop's goroutine.
 type Handler interface {
 	// Receive takes an authentic message, which arrived no later than now and is
-	// valid until Receive returns. Socket indexes Config.Addrs.
-	Receive(now clock.Time, socket int, from netip.AddrPort, m wire.Message)
+	// valid until Receive returns.
+	Receive(now clock.Time, from netip.AddrPort, m wire.Message)
 
 	// Step is called at the start, after every batch of messages and posted
 	// functions, and at the time that it last returned.
@@ -61,9 +61,8 @@ type Handler interface {
 
 // Config describes a loop.
 type Config struct {
-	// Addrs has one address for each socket. Port 0 takes a free port, and an
-	// invalid IP every address of the machine.
-	Addrs  []netip.AddrPort
+	// Port 0 in Addr takes a free port, and an invalid IP every address of the machine.
+	Addr   netip.AddrPort
 	Sealer *seal.Sealer
 	Buffer int          // bytes for each socket, each way; 0 for the system's default
 	Clock  clock.Clock  // nil for clock.Steady
@@ -82,12 +81,12 @@ type Config struct {
 	Commit func() error
 }
 
-// Loop owns some sockets and the goroutine that serves them.
+// Loop owns an address and the goroutine that serves it.
 type Loop struct {
 	config   Config
-	addrs    []netip.AddrPort // config.Addrs as they were bound
-	sockets  []socket         // one for each of config.Addrs, and then those that joined them
-	senders  []senders        // for each of config.Addrs
+	addr     netip.AddrPort // as it was bound
+	sockets  []socket       // the first, and those that joined it for their buffers
+	senders  senders
 	poller   *poller
 	handler  Handler
 	counters counters
@@ -97,9 +96,9 @@ type Loop struct {
 	roots     []netip.AddrPort
 	rootNames []rootName
 
-	in, out *batch
-	queued  int            // slots of out in use
-	via     [batchSize]int // each slot's socket
+	in     *batch
+	out    *outgoing
+	sealed []byte // scratch space
 
 	armed    clock.Time // what the timer is set for; 0 once it has fired
 	lastStep clock.Time
@@ -110,7 +109,7 @@ type Loop struct {
 	stopped chan struct{}
 }
 
-// Listen opens the sockets. The caller must Close the loop.
+// Listen binds the address. The caller must Close the loop.
 func Listen(config Config) (*Loop, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Steady{}
@@ -124,8 +123,7 @@ func Listen(config Config) (*Loop, error) {
 		return nil, fmt.Errorf("start the event loop: %w", err)
 	}
 	l := &Loop{
-		config: config, poller: p, in: newBatch(), out: newBatch(),
-		senders:  make([]senders, len(config.Addrs)),
+		config: config, poller: p, in: newBatch(), out: &outgoing{batch: newBatch()},
 		counters: counters{dropped: map[string]*drops{}},
 		posts:    make(chan func(), maxPosts), stopped: make(chan struct{}),
 	}
@@ -137,37 +135,31 @@ func Listen(config Config) (*Loop, error) {
 }
 
 func (l *Loop) open() error {
-	for i, addr := range l.config.Addrs {
-		if err := l.add(i, addr, false); err != nil {
-			return err
-		}
-		l.addrs = append(l.addrs, l.sockets[i].addr)
+	if err := l.add(l.config.Addr, false); err != nil {
+		return err
 	}
-	for i, s := range l.sockets {
-		if s.buffer < l.config.Buffer {
-			l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
-				slog.Int("bytes", s.buffer), slog.Int("wanted", l.config.Buffer))
-			if err := l.widen(i, min(l.config.Buffer/max(s.buffer, 1), widest)-1); err != nil {
-				return err
-			}
-		}
+	l.addr = l.sockets[0].addr
+	buffer := l.sockets[0].buffer
+	if buffer >= l.config.Buffer {
+		return nil
 	}
-	return nil
+	l.config.Log.Info("socket buffers are limited; for the best speed raise the sysctls net.core.rmem_max and wmem_max",
+		slog.Int("bytes", buffer), slog.Int("wanted", l.config.Buffer))
+	return l.widen(min(l.config.Buffer/max(buffer, 1), widest) - 1)
 }
 
-func (l *Loop) add(index int, addr netip.AddrPort, join bool) error {
+func (l *Loop) add(addr netip.AddrPort, join bool) error {
 	s, err := listen(addr, l.config.Buffer, join)
 	if err != nil {
 		return err
 	}
-	s.index = index
 	l.sockets = append(l.sockets, s)
-	l.senders[index] = slices.Insert(l.senders[index], 0, s.fd)
+	l.senders = slices.Insert(l.senders, 0, s.fd)
 	return l.poller.watch(s.fd, len(l.sockets)-1, 0)
 }
 
-// Addr returns a socket's address, with the port that it took. Any goroutine may call it.
-func (l *Loop) Addr(socket int) netip.AddrPort { return l.addrs[socket] }
+// Addr returns the address, with the port that it took. Any goroutine may call it.
+func (l *Loop) Addr() netip.AddrPort { return l.addr }
 
 // Close frees the sockets. It must not be called while Run runs.
 func (l *Loop) Close() {
@@ -273,22 +265,34 @@ func (l *Loop) receive(s *socket) int {
 	n := l.in.receive(s.fd)
 	now := l.config.Clock.Now() // after the read: leases are timed from arrival
 	for i := range n {
-		p, data := Packet{Socket: s.index, Peer: l.in.peers[i].get()}, l.in.data[i][:l.in.headers[i].length]
-		if l.passes(p, data) {
-			l.deliver(p, data, now)
-		}
+		l.unpack(l.in.peers[i].get(), l.in.data[i][:l.in.headers[i].length], now)
 	}
 	return n
 }
 
-func (l *Loop) deliver(p Packet, data []byte, now clock.Time) {
-	m, err := l.config.Sealer.Open(data)
+// unpack delivers a datagram's messages. One that is refused does not spoil the others.
+func (l *Loop) unpack(peer netip.AddrPort, datagram []byte, now clock.Time) {
+	accepted := false
+	for p := (Packet{Peer: peer}); !p.Joined || len(datagram) > 0; p.Joined = true {
+		p.Sealed, datagram = seal.Split(datagram)
+		if l.passes(p) {
+			accepted = l.deliver(p, now) || accepted
+		}
+	}
+	if accepted {
+		l.counters.received.Add(1)
+	}
+}
+
+func (l *Loop) deliver(p Packet, now clock.Time) (accepted bool) {
+	m, err := l.config.Sealer.Open(p.Sealed)
 	if err != nil {
 		l.refuse(p.Peer, err)
-		return
+		return false
 	}
 	l.counters.accept(p.Peer, m)
-	l.handler.Receive(now, p.Socket, p.Peer, m)
+	l.handler.Receive(now, p.Peer, m)
+	return true
 }
 
 // schedule sets the timer for next, or for a delayed datagram that is due

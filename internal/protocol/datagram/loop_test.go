@@ -33,9 +33,9 @@ type echo struct {
 	done chan error
 }
 
-func (e *echo) Receive(_ clock.Time, socket int, from netip.AddrPort, m wire.Message) {
+func (e *echo) Receive(_ clock.Time, from netip.AddrPort, m wire.Message) {
 	if r, ok := m.(*wire.Report); ok {
-		e.Outbox(socket).Send(from, &wire.Grant{Node: r.Node, Seq: r.Acked})
+		e.Send(from, &wire.Grant{Node: r.Node, Seq: r.Acked})
 	}
 }
 
@@ -48,9 +48,14 @@ func (e *echo) Step(now clock.Time) clock.Time {
 
 func start(t *testing.T, config Config, step func(clock.Time) clock.Time) *echo {
 	t.Helper()
-	if config.Sealer = seal.ForManager(secret, 1); config.Addrs == nil {
-		config.Addrs = []netip.AddrPort{loopback}
+	if config.Sealer = seal.ForManager(secret, 1); !config.Addr.IsValid() {
+		config.Addr = loopback
 	}
+	return run(t, config, step)
+}
+
+func run(t *testing.T, config Config, step func(clock.Time) clock.Time) *echo {
+	t.Helper()
 	l, err := Listen(config)
 	if err != nil {
 		t.Fatal(err)
@@ -66,9 +71,11 @@ type peer struct {
 	t      *testing.T
 	conn   *net.UDPConn
 	sealer *seal.Sealer
+	unread []byte // of the last datagram
+	from   netip.AddrPort
 }
 
-func newPeer(t *testing.T, addr netip.AddrPort) peer {
+func newPeer(t *testing.T, addr netip.AddrPort) *peer {
 	t.Helper()
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil && addr.Addr().Is6() {
@@ -78,17 +85,17 @@ func newPeer(t *testing.T, addr netip.AddrPort) peer {
 	}
 	t.Cleanup(func() { conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(patience))
-	return peer{t, conn, seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})}
+	return &peer{t: t, conn: conn, sealer: seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})}
 }
 
-func (p peer) addr() netip.AddrPort { return netip.MustParseAddrPort(p.conn.LocalAddr().String()) }
+func (p *peer) addr() netip.AddrPort { return netip.MustParseAddrPort(p.conn.LocalAddr().String()) }
 
-func (p peer) report(n uint64) []byte {
+func (p *peer) report(n uint64) []byte {
 	data, _ := p.sealer.Seal(nil, &wire.Report{Node: "a", Acked: n})
 	return data
 }
 
-func (p peer) send(to netip.AddrPort, datagrams ...[]byte) {
+func (p *peer) send(to netip.AddrPort, datagrams ...[]byte) {
 	for _, data := range datagrams {
 		if _, err := p.conn.WriteToUDPAddrPort(data, to); err != nil {
 			p.t.Error(err)
@@ -96,17 +103,22 @@ func (p peer) send(to netip.AddrPort, datagrams ...[]byte) {
 	}
 }
 
-func (p peer) grant() (seq uint64, from netip.AddrPort) {
+func (p *peer) grant() (seq uint64, from netip.AddrPort) {
 	p.t.Helper()
-	buf := make([]byte, slotSize)
 	for {
-		n, from, err := p.conn.ReadFromUDPAddrPort(buf)
-		if err != nil {
-			p.t.Fatal(err)
+		if len(p.unread) == 0 {
+			buf := make([]byte, slotSize)
+			n, from, err := p.conn.ReadFromUDPAddrPort(buf)
+			if err != nil {
+				p.t.Fatal(err)
+			}
+			p.unread, p.from = buf[:n], from
 		}
-		m, _ := p.sealer.Open(buf[:n])
+		var sealed []byte
+		sealed, p.unread = seal.Split(p.unread)
+		m, _ := p.sealer.Open(sealed)
 		if g, ok := m.(*wire.Grant); ok {
-			return g.Seq, from
+			return g.Seq, p.from
 		}
 	}
 }
@@ -121,31 +133,53 @@ func await[T any](t *testing.T, c <-chan T) (v T) {
 	return v
 }
 
-func TestEachOfManySocketsAnswersForItself(t *testing.T) {
-	const sockets = 150 // more than a turn takes
-	gate := make(chan struct{})
-	e := start(t, Config{Addrs: slices.Repeat([]netip.AddrPort{loopback}, sockets)}, func(clock.Time) clock.Time {
-		<-gate
-		return clock.Never
-	})
-	p := newPeer(t, loopback)
-	for i := range sockets {
-		p.send(e.Addr(i), p.report(uint64(i)))
-	}
-	close(gate)
-	for range sockets {
-		if i, from := p.grant(); from != e.Addr(int(i)) {
-			t.Fatalf("socket %d answered from %v", i, from)
+func TestMessagesForOneAddressShareDatagramsAndKeepTheirOrder(t *testing.T) {
+	const each = 1000 // more than a batch takes
+	e, peers := start(t, Config{}, nil), []*peer{newPeer(t, loopback), newPeer(t, loopback)}
+	_ = e.Post(t.Context(), func() {
+		for seq := range uint64(each) {
+			for _, p := range peers {
+				e.Send(p.addr(), &wire.Grant{Node: "a", Seq: seq, Enclave: strings.Repeat("e", int(seq%30))})
+			}
 		}
+	})
+	for _, p := range peers {
+		for want := range uint64(each) {
+			if seq, _ := p.grant(); seq != want {
+				t.Fatalf("got %d, want %d", seq, want)
+			}
+		}
+	}
+	if sent := e.Stats().Sent; sent > 2*each/15 {
+		t.Errorf("%d datagrams", sent)
+	}
+}
+
+func TestEachMessageOfADatagramIsJudgedAlone(t *testing.T) {
+	e := start(t, Config{Filter: func(p Packet) Verdict { return Verdict{Drop: string(seal.Node(p.Sealed)) == "cut"} }}, nil)
+	p := newPeer(t, loopback)
+	others := seal.ForNodes(map[string]seal.Key{"b": secret.Node("a"), "cut": secret.Node("cut")})
+	forged, _ := others.Seal(nil, &wire.Report{Node: "b"})
+	cut, _ := others.Seal(nil, &wire.Report{Node: "cut"})
+	first := p.report(1)
+	p.send(e.Addr(), slices.Concat(first, forged, cut, first, p.report(2), []byte("garbage")), p.report(3))
+	for _, want := range []uint64{1, 2, 3} {
+		if seq, _ := p.grant(); seq != want {
+			t.Fatalf("got %d, want %d", seq, want)
+		}
+	}
+	want := map[string]uint64{"replayed": 1, "bad signature": 1, "malformed": 1}
+	if s := e.Stats(); s.Received != 2 || !maps.Equal(s.Dropped, want) {
+		t.Errorf("%+v", s)
 	}
 }
 
 func TestAWildcardSocketServesBothFamilies(t *testing.T) {
-	e := start(t, Config{Addrs: []netip.AddrPort{{}}}, nil)
+	e := run(t, Config{Sealer: seal.ForManager(secret, 1)}, nil)
 	for _, ip := range []string{"127.0.0.1", "::1"} {
 		t.Run(ip, func(t *testing.T) {
 			p := newPeer(t, netip.AddrPortFrom(netip.MustParseAddr(ip), 0))
-			p.send(netip.AddrPortFrom(netip.MustParseAddr(ip), e.Addr(0).Port()), p.report(5))
+			p.send(netip.AddrPortFrom(netip.MustParseAddr(ip), e.Addr().Port()), p.report(5))
 			if seq, _ := p.grant(); seq != 5 {
 				t.Errorf("got %d", seq)
 			}
@@ -157,7 +191,7 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	e, p := start(t, Config{}, nil), newPeer(t, loopback)
 	good, forged := p.report(1), p.report(2)
 	forged[len(forged)-1]++
-	p.send(e.Addr(0), good, good, forged, nil, []byte("garbage"), make([]byte, 5000), p.report(3))
+	p.send(e.Addr(), good, good, forged, nil, []byte("garbage"), make([]byte, 5000), p.report(3))
 	for _, want := range []uint64{1, 3} {
 		if seq, _ := p.grant(); seq != want {
 			t.Fatalf("got %d, want %d", seq, want)
@@ -174,7 +208,7 @@ func TestARefusedDatagramDoesNotHoldUpItsBatch(t *testing.T) {
 	to := p.addr()
 	_ = e.Post(t.Context(), func() {
 		for seq, addr := range []netip.AddrPort{to, loopback /* port 0 is refused */, to} {
-			e.Outbox(0).Send(addr, &wire.Grant{Node: "a", Seq: uint64(seq)})
+			e.Send(addr, &wire.Grant{Node: "a", Seq: uint64(seq)})
 		}
 	})
 	first, _ := p.grant()
@@ -189,8 +223,8 @@ func TestADeadPeerCostsOthersNothing(t *testing.T) {
 	e, live, dead := start(t, Config{}, nil), newPeer(t, loopback), newPeer(t, loopback)
 	dead.conn.Close()
 	_ = e.Post(t.Context(), func() {
-		for _, p := range []peer{dead, live} {
-			e.Outbox(0).Send(p.addr(), &wire.Grant{Node: "a", Seq: 1})
+		for _, p := range []*peer{dead, live} {
+			e.Send(p.addr(), &wire.Grant{Node: "a", Seq: 1})
 		}
 	})
 	live.grant()
@@ -212,7 +246,7 @@ func TestNothingLeavesAfterCommitFails(t *testing.T) {
 	_ = e.Post(t.Context(), func() {
 		fail = true
 		for range 3 * batchSize {
-			e.Outbox(0).Send(to, &wire.Grant{Node: "a"})
+			e.Send(to, &wire.Grant{Node: "a"})
 		}
 	})
 	if err := await(t, e.done); !errors.Is(err, full) || e.Stats().Sent != 0 {
@@ -234,7 +268,7 @@ func TestFilterDropsDelaysAndDuplicates(t *testing.T) {
 		return v
 	}}, nil)
 	p, began := newPeer(t, loopback), clock.Steady{}.Now()
-	p.send(e.Addr(0), p.report(1), p.report(2), p.report(3))
+	p.send(e.Addr(), p.report(1), p.report(2), p.report(3))
 	first, _ := p.grant()
 	second, _ := p.grant()
 	if took := (clock.Steady{}).Now().Sub(began); first+second != 5 || took < 2*delay || e.Stats().Dropped["replayed"] != 1 {
@@ -264,7 +298,7 @@ func TestTimersRunUnderAnEndlessFlood(t *testing.T) {
 	var seen int
 	e := start(t, Config{Buffer: LargeBuffer, Filter: func(Packet) Verdict { // each datagram begets the next
 		seen++
-		p.send(flooded.Load().Addr(0), []byte{0})
+		p.send(flooded.Load().Addr(), []byte{0})
 		return Verdict{}
 	}}, func(now clock.Time) clock.Time {
 		if seen < 4*batchSize {
@@ -273,7 +307,7 @@ func TestTimersRunUnderAnEndlessFlood(t *testing.T) {
 		return tick(now)
 	})
 	flooded.Store(e)
-	p.send(e.Addr(0), slices.Repeat([][]byte{{0}}, 2*batchSize)...)
+	p.send(e.Addr(), slices.Repeat([][]byte{{0}}, 2*batchSize)...)
 	await(t, ticked)
 }
 
@@ -328,29 +362,29 @@ func TestAStoppedClockNeitherSpinsNorSticks(t *testing.T) {
 }
 
 func TestATakenPortIsNamed(t *testing.T) {
-	taken := start(t, Config{}, nil).Addr(0)
-	if _, err := Listen(Config{Addrs: []netip.AddrPort{loopback, taken}}); err == nil || !strings.Contains(err.Error(), taken.String()) {
+	taken := start(t, Config{}, nil).Addr()
+	if _, err := Listen(Config{Addr: taken}); err == nil || !strings.Contains(err.Error(), taken.String()) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestSmallBuffersAddUpAndKeepThePortTaken(t *testing.T) {
 	const senders, each = 100, 3 // a 16 KiB buffer holds about 40
-	l, err := Listen(Config{Addrs: []netip.AddrPort{loopback}, Buffer: 16 << 10, Sealer: seal.ForManager(secret, 1)})
+	l, err := Listen(Config{Addr: loopback, Buffer: 16 << 10, Sealer: seal.ForManager(secret, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	if err := l.widen(0, widest); err != nil {
+	if err := l.widen(widest); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Listen(Config{Addrs: []netip.AddrPort{l.Addr(0)}}); err == nil {
+	if _, err := Listen(Config{Addr: l.Addr()}); err == nil {
 		t.Error("a second loop could take the address")
 	}
 	for range senders {
 		p := newPeer(t, loopback)
 		for range each {
-			p.send(l.Addr(0), p.report(1))
+			p.send(l.Addr(), p.report(1))
 		}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -370,7 +404,7 @@ func TestSmallBuffersAddUpAndKeepThePortTaken(t *testing.T) {
 // child and then looked at another would find it still live, and sleep for ever.
 func TestAnIdleLoopEndsWithItsContext(t *testing.T) {
 	for range 20 {
-		l, err := Listen(Config{Addrs: []netip.AddrPort{loopback}, Sealer: seal.ForManager(secret, 1)})
+		l, err := Listen(Config{Addr: loopback, Sealer: seal.ForManager(secret, 1)})
 		if err != nil {
 			t.Fatal(err)
 		}

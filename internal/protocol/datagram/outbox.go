@@ -3,6 +3,7 @@ package datagram
 import (
 	"net/netip"
 
+	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -10,60 +11,80 @@ import (
 // the kernel refused.
 const unsent = "unsent"
 
-// Outbox returns the outbox of one socket, for use on the loop's goroutine.
-// Messages leave at the end of the turn, or sooner when a batch is full.
-func (l *Loop) Outbox(socket int) wire.Outbox { return outbox{l, socket} }
-
-type outbox struct {
-	*Loop
-	socket int
+// outgoing is the datagrams that have been begun and not sent.
+type outgoing struct {
+	*batch
+	to    [batchSize]netip.AddrPort
+	begun int
 }
 
-func (o outbox) Send(to netip.AddrPort, m wire.Message) {
+// room returns the datagram that a message of that length can join, or else the next to begin.
+// Only a peer's last is joined, which keeps its messages in order.
+func (o *outgoing) room(to netip.AddrPort, length int) int {
+	for i := o.begun - 1; i >= 0; i-- {
+		if o.to[i] != to {
+			continue
+		}
+		if int(o.vectors[i].Len)+length <= seal.MaxDatagram {
+			return i
+		}
+		break
+	}
+	return o.begun
+}
+
+// Send implements wire.Outbox, on the loop's goroutine. Messages for one address share
+// datagrams. They leave at the end of the turn, or sooner when a batch is full.
+func (l *Loop) Send(to netip.AddrPort, m wire.Message) {
 	if m.Route().To == wire.RoleRoot {
-		o.useRoots()
+		l.useRoots()
 	}
 	if !to.IsValid() { // the kernel would take the zero address for this machine
 		return
 	}
-	data, err := o.config.Sealer.Seal(o.out.data[o.queued][:0], m)
+	var err error
+	l.sealed, err = l.config.Sealer.Seal(l.sealed[:0], m)
 	if err != nil {
-		o.drop(unsent, to, err)
+		l.drop(unsent, to, err)
 		return
 	}
-	if p := (Packet{Socket: o.socket, Peer: to, Outbound: true}); o.passes(p, data) {
-		o.enqueue(p, len(data))
+	slot := l.out.room(to, len(l.sealed))
+	p := Packet{Peer: to, Outbound: true, Sealed: l.sealed, Joined: slot < l.out.begun}
+	if l.passes(p) {
+		l.enqueue(p, slot)
 	}
 }
 
-// enqueue takes the datagram that was written into the first free slot.
-func (l *Loop) enqueue(p Packet, length int) {
-	l.out.peers[l.queued].set(p.Peer)
-	l.out.vectors[l.queued].SetLen(length)
-	l.via[l.queued] = p.Socket
-	if l.queued++; l.queued == batchSize {
+// enqueue adds a message to the datagram that room has found for it.
+func (l *Loop) enqueue(p Packet, slot int) {
+	o := l.out
+	if slot == batchSize {
 		l.flush()
+		slot = 0
 	}
+	if slot == o.begun {
+		o.begun++
+		o.to[slot] = p.Peer
+		o.peers[slot].set(p.Peer)
+		o.vectors[slot].SetLen(0)
+	}
+	used := int(o.vectors[slot].Len)
+	o.vectors[slot].SetLen(used + copy(o.data[slot][used:], p.Sealed))
 }
 
 func (l *Loop) flush() {
-	queued := l.queued
-	l.queued = 0
+	begun := l.out.begun
+	l.out.begun = 0
 	if l.failure == nil && l.config.Commit != nil {
 		l.failure = l.config.Commit()
 	}
-	for from := 0; from < queued && l.failure == nil; {
-		end := from + 1
-		for end < queued && l.via[end] == l.via[from] {
-			end++
-		}
-		for from < end {
-			n, err := l.send(l.via[from], from, end)
-			l.counters.sent.Add(uint64(n))
-			if from += n; err != nil { // about the first datagram alone
-				l.drop(unsent, l.out.peers[from].get(), err)
-				from++
-			}
+	for from := 0; from < begun && l.failure == nil; {
+		n, err := l.send(from, begun)
+		l.counters.sent.Add(uint64(n))
+		from += n
+		if err != nil { // about the first datagram alone
+			l.drop(unsent, l.out.to[from], err)
+			from++
 		}
 	}
 }

@@ -39,7 +39,7 @@ type rootName struct {
 
 // Roots returns the addresses of Config.Roots, for use on the loop's goroutine.
 // The loop updates this very slice as names resolve or move, so keep it and not a
-// copy. A root that has not been found has the zero address, which an Outbox ignores.
+// copy. A root that has not been found has the zero address, which Send ignores.
 func (l *Loop) Roots() []netip.AddrPort { return l.roots }
 
 func (l *Loop) parseRoots() error {

@@ -43,7 +43,7 @@ func TestRootsAreFollowedAsTheirNamesResolveAndMove(t *testing.T) {
 		answer.Store(&ip)
 		want[1] = netip.AddrPortFrom(ip, 2)
 		found := poll.Until(func() bool {
-			_ = e.Post(t.Context(), func() { e.Outbox(0).Send(netip.AddrPort{}, &wire.Hello{}) })
+			_ = e.Post(t.Context(), func() { e.Send(netip.AddrPort{}, &wire.Hello{}) })
 			return rootsOf(t, e) == want
 		})
 		if !found {

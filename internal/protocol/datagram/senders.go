@@ -31,32 +31,32 @@ func (s senders) rotate() {
 
 // send sends some of the slots from up to end, and returns how many. An error is
 // about the first slot alone.
-func (l *Loop) send(index, from, end int) (int, error) {
-	n, err := l.out.send(l.senders[index][0], from, end)
+func (l *Loop) send(from, end int) (int, error) {
+	n, err := l.out.send(l.senders[0], from, end)
 	if !errors.Is(err, unix.EAGAIN) {
 		return n, err
 	}
-	l.senders[index].rotate()
-	n, err = l.out.send(l.senders[index][0], from, end)
+	l.senders.rotate()
+	n, err = l.out.send(l.senders[0], from, end)
 	if !errors.Is(err, unix.EAGAIN) {
 		return n, err
 	}
 	// Even the socket that has rested longest is full.
-	if len(l.senders[index]) == maxSenders {
+	if len(l.senders) == maxSenders {
 		return 0, errAllFull
 	}
-	if err := l.widen(index, 1); err != nil {
+	if err := l.widen(1); err != nil {
 		return 0, err
 	}
-	return l.out.send(l.senders[index][0], from, end)
+	return l.out.send(l.senders[0], from, end)
 }
 
-// widen adds sockets to an address, for their buffers. The first was bound
+// widen adds sockets to the address, for their buffers. The first was bound
 // unshared, so a second process still finds the address taken.
-func (l *Loop) widen(index, more int) error {
-	err := l.sockets[index].share()
+func (l *Loop) widen(more int) error {
+	err := l.sockets[0].share()
 	for ; more > 0 && err == nil; more-- {
-		err = l.add(index, l.Addr(index), true)
+		err = l.add(l.addr, true)
 	}
 	return err
 }

@@ -11,15 +11,15 @@ import (
 
 const deadMachines = 250
 
-var onSubnet = []netip.AddrPort{netip.AddrPortFrom(netns.Here, 0)}
+var onSubnet = netip.AddrPortFrom(netns.Here, 0)
 
 // callTheDead sends to every dead machine, rounds times over, and then a grant to one that lives.
-func callTheDead(t *testing.T, e *echo, rounds int, living peer, seq uint64) {
+func callTheDead(t *testing.T, e *echo, rounds int, living *peer, seq uint64) {
 	_ = e.Post(t.Context(), func() {
 		for n := range rounds * deadMachines {
-			e.Outbox(0).Send(netip.AddrPortFrom(netns.Machine(n%deadMachines), 7401), &wire.Call{Node: "gone"})
+			e.Send(netip.AddrPortFrom(netns.Machine(n%deadMachines), 7401), &wire.Call{Node: "gone"})
 		}
-		e.Outbox(0).Send(living.addr(), &wire.Grant{Node: "a", Seq: seq})
+		e.Send(living.addr(), &wire.Grant{Node: "a", Seq: seq})
 	})
 }
 
@@ -33,30 +33,30 @@ func socketsOf(t *testing.T, e *echo) int {
 // datagrams, which is what 2,000 dead nodes draw after a takeover.
 func TestPoweredOffPeersDoNotBlockTheLiving(t *testing.T) {
 	netns.Run(t, func() {
-		e, living := start(t, Config{Addrs: onSubnet, Buffer: netns.StockBuffer}, nil), newPeer(t, loopback)
+		e, living := start(t, Config{Addr: onSubnet, Buffer: netns.StockBuffer}, nil), newPeer(t, loopback)
 		for seq := range uint64(40) {
 			callTheDead(t, e, 4, living, seq)
-			if got, from := living.grant(); got != seq || from != e.Addr(0) {
+			if got, from := living.grant(); got != seq || from != e.Addr() {
 				t.Fatalf("grant %d came as %d from %v", seq, got, from)
 			}
 		}
-		if waiting := netns.Waiting(t, e.Addr(0).Port()); waiting <= 2*netns.StockBuffer {
+		if waiting := netns.Waiting(t, e.Addr().Port()); waiting <= 2*netns.StockBuffer {
 			t.Fatalf("only %d bytes wait for ARP, which proves nothing", waiting)
 		}
 		for seq := range uint64(100) { // the kernel deals these peers out among all the sockets
 			p := newPeer(t, loopback)
-			p.send(e.Addr(0), p.report(seq))
+			p.send(e.Addr(), p.report(seq))
 			p.grant()
 		}
 		if dropped := e.Stats().Dropped; len(dropped) != 0 {
 			t.Error(dropped)
 		}
-		if _, err := Listen(Config{Addrs: []netip.AddrPort{e.Addr(0)}}); err == nil {
+		if _, err := Listen(Config{Addr: e.Addr()}); err == nil {
 			t.Error("a second loop could take the address")
 		}
 
 		opened := socketsOf(t, e)
-		poll.Until(func() bool { return netns.Waiting(t, e.Addr(0).Port()) == 0 })
+		poll.Until(func() bool { return netns.Waiting(t, e.Addr().Port()) == 0 })
 		callTheDead(t, e, 4, living, 0)
 		living.grant()
 		if now := socketsOf(t, e); now != opened {
@@ -67,12 +67,12 @@ func TestPoweredOffPeersDoNotBlockTheLiving(t *testing.T) {
 
 func TestSocketsForSendingAreBounded(t *testing.T) {
 	netns.Run(t, func() {
-		e, living := start(t, Config{Addrs: onSubnet, Buffer: 1}, nil), newPeer(t, loopback) // the kernel's least holds a few datagrams
+		e, living := start(t, Config{Addr: onSubnet, Buffer: 1}, nil), newPeer(t, loopback) // the kernel's least holds a few datagrams
 		callTheDead(t, e, 100, living, 0)
 		if n, lost := socketsOf(t, e), e.Stats().Dropped[unsent]; n != maxSenders || lost == 0 {
 			t.Errorf("%d sockets, and %d datagrams counted as unsent", n, lost)
 		}
-		poll.Until(func() bool { return netns.Waiting(t, e.Addr(0).Port()) == 0 })
+		poll.Until(func() bool { return netns.Waiting(t, e.Addr().Port()) == 0 })
 		callTheDead(t, e, 0, living, 1)
 		for seq := uint64(0); seq != 1; {
 			seq, _ = living.grant()

@@ -18,7 +18,6 @@ var BufferLimit = math.MaxInt32
 // socket is a non-blocking UDP socket that Go's poller does not know of.
 type socket struct {
 	fd     int
-	index  int // into Config.Addrs
 	addr   netip.AddrPort
 	buffer int // the smaller of the two that the kernel gave, if any were asked for
 }

@@ -26,9 +26,9 @@ const (
 
 // Stats counts a loop's datagrams since it started.
 type Stats struct {
-	Received uint64 // authentic and fresh
+	Received uint64 // with an authentic, fresh message
 	Sent     uint64
-	Dropped  map[string]uint64 // by reason, such as "replayed" or "unsent"
+	Dropped  map[string]uint64 // datagrams or messages in them, by reason, such as "replayed" or "unsent"
 
 	// Mismatches lists some of the peers that have lately sent authentic datagrams of
 	// another version.
@@ -78,7 +78,7 @@ func (l *Loop) Stats() Stats {
 	return s
 }
 
-// refuse counts a datagram that did not open.
+// refuse counts a message that did not open.
 func (l *Loop) refuse(peer netip.AddrPort, cause error) {
 	if other, ok := errors.AsType[seal.VersionError](cause); ok {
 		l.counters.noteMismatch(Mismatch{other, peer, time.Now()})
@@ -129,10 +129,9 @@ func (c *counters) noteMismatch(m Mismatch) {
 	}
 }
 
-// accept counts a datagram that opened, and so came from a peer of this version. An
+// accept notes a message that opened, and so came from a peer of this version. An
 // upgraded peer may have a new port, so it is known by its name too.
 func (c *counters) accept(peer netip.AddrPort, message wire.Message) {
-	c.received.Add(1)
 	if !c.mismatched.Load() {
 		return
 	}

@@ -26,9 +26,9 @@ func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
 	e, old, stranger := start(t, Config{}, nil), newPeer(t, loopback), newPeer(t, loopback)
 	forged := stranger.report(1)
 	forged[0] = 9
-	stranger.send(e.Addr(0), forged, stranger.report(3))
+	stranger.send(e.Addr(), forged, stranger.report(3))
 	stranger.grant()
-	old.send(e.Addr(0), asVersion(1, old.report(1)), asVersion(1, old.report(2)))
+	old.send(e.Addr(), asVersion(1, old.report(1)), asVersion(1, old.report(2)))
 	poll.Until(func() bool { return e.Stats().Dropped["other version"] == 2 })
 	s := e.Stats()
 	if len(s.Mismatches) != 1 || s.Dropped["other version"] != 2 || s.Dropped["unknown version"] != 1 || s.Received != 1 {
@@ -38,7 +38,7 @@ func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
 		t.Errorf("%+v", m)
 	}
 	upgraded := newPeer(t, loopback) // the same node, on another port
-	upgraded.send(e.Addr(0), upgraded.report(4))
+	upgraded.send(e.Addr(), upgraded.report(4))
 	upgraded.grant()
 	if listed := e.Stats().Mismatches; len(listed) != 0 {
 		t.Errorf("after its upgrade: %+v", listed)

@@ -1,8 +1,11 @@
-// Package seal turns messages into authenticated datagrams and back.
+// Package seal signs messages and checks them.
 //
-// A datagram is a version byte, the sender's run (8 bytes), a counter (8 bytes),
-// the encoded message, and the first 16 bytes of the HMAC-SHA256 of all that.
-// The key is that of the node or manager that the message's route names.
+// A sealed message is a version byte, the sender's run (8 bytes), its own length (2 bytes),
+// a counter (6 bytes), the encoded message, and the first 16 bytes of the HMAC-SHA256 of
+// all that. The key is that of the node or manager that the message's route names.
+//
+// A datagram is one or more of them. Each stands alone, so nodes that share an agent share
+// datagrams, and still no node's key is good for another.
 //
 // Messages gain fields and kinds within one version. Across versions this layout
 // stays, as do a message's first two parts, its kind and its node or manager, so
@@ -26,14 +29,15 @@ const (
 	// MaxDatagram is the longest datagram, in bytes. It fits any IPv6 path.
 	MaxDatagram = 1200
 
-	version    = 2
-	headerSize = 1 + 8 + 8
-	tagSize    = 16
+	version                     = 2
+	runAt, lengthAt, headerSize = 1, 9, 17
+	counterBits                 = 48 // after the length. They last a century at 80,000 messages a second
+	tagSize                     = 16
 
 	_ = uint(MaxDatagram - headerSize - wire.MaxMessage - tagSize) // every message fits
 )
 
-// The reasons for which Open refuses a datagram.
+// The reasons for which Open refuses a message.
 var (
 	ErrOversized    = errors.New("oversized")
 	ErrVersion      = errors.New("unknown version")
@@ -44,7 +48,7 @@ var (
 	ErrReplayed     = errors.New("replayed")
 )
 
-// VersionError is the reason for refusing an authentic datagram of another version.
+// VersionError is the reason for refusing an authentic message of another version.
 // One that is not authentic gets ErrVersion.
 type VersionError struct {
 	Sender  string // such as "node n0001", "manager 3" or "a root"
@@ -62,12 +66,17 @@ func (e VersionError) Error() string {
 // channel is the state kept for one key. Counting for each key, not for each
 // sender, keeps a receiver's window small however many others the sender has.
 type channel struct {
+	node  string // "" for a manager's key
 	mac   hash.Hash
 	sent  uint64
 	heard windows
 }
 
-// Sealer seals and opens one process's datagrams. It is not safe for concurrent use.
+func newChannel(node string, key Key) *channel {
+	return &channel{node: node, mac: hmac.New(sha256.New, key[:])}
+}
+
+// Sealer seals and opens one process's messages. It is not safe for concurrent use.
 type Sealer struct {
 	role     wire.Role
 	manager  uint32 // this manager's id
@@ -84,7 +93,7 @@ type Sealer struct {
 func ForNodes(keys map[string]Key) *Sealer {
 	s := newSealer(wire.RoleNode, nil)
 	for name, key := range keys {
-		s.nodes[name] = &channel{mac: hmac.New(sha256.New, key[:])}
+		s.nodes[name] = newChannel(name, key)
 	}
 	return s
 }
@@ -107,91 +116,113 @@ func newSealer(role wire.Role, secret *Key) *Sealer {
 	}
 }
 
-// Seal appends m's datagram to buf. It fails if m is too long, or is not this
-// process's to send.
+// Seal appends m to buf, sealed. It fails if m is too long, or is not this process's to send.
 func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 	route := m.Route()
-	c, known := s.channel(route)
+	c, known := channelOf(s, route, route.Node)
 	if c == nil || route.From != s.role {
 		return buf, ErrMisaddressed
 	}
 	if !known {
 		s.keep(route, c)
 	}
-	c.sent++
 	start := len(buf)
-	buf = append(buf, version)
-	buf = binary.BigEndian.AppendUint64(buf, s.run)
-	buf = binary.BigEndian.AppendUint64(buf, c.sent)
-	buf = s.encoder.Append(buf, m)
-	if len(buf)-start > headerSize+wire.MaxMessage {
+	buf = s.encoder.Append(append(buf, make([]byte, headerSize)...), m)
+	signed := buf[start:]
+	if len(signed) > headerSize+wire.MaxMessage {
 		return buf[:start], ErrOversized
 	}
-	return append(buf, s.tag(c, buf[start:])...), nil
+	c.sent++
+	signed[0] = version
+	binary.BigEndian.PutUint64(signed[runAt:], s.run)
+	binary.BigEndian.PutUint64(signed[lengthAt:], uint64(len(signed)+tagSize)<<counterBits|c.sent)
+	return append(buf, s.tag(c, signed)...), nil
 }
 
-// Open returns the message in an authentic, fresh datagram that is meant for
-// this process. The message is valid until the next call.
-func (s *Sealer) Open(datagram []byte) (wire.Message, error) {
+// Split takes the first sealed message off a datagram. If the datagram makes no sense,
+// that is all of it, and Open refuses it. Version 1 has 0 for the length, and one message.
+func Split(datagram []byte) (first, rest []byte) {
+	if len(datagram) < headerSize || len(datagram) > MaxDatagram {
+		return datagram, nil
+	}
+	length := int(binary.BigEndian.Uint16(datagram[lengthAt:]))
+	if length <= headerSize+tagSize || length > len(datagram) {
+		return datagram, nil
+	}
+	return datagram[:length], datagram[length:]
+}
+
+// Node returns the name of the node that a sealed message claims to be to or from, if any.
+func Node(sealed []byte) []byte {
+	if len(sealed) <= headerSize {
+		return nil
+	}
+	_, node, _ := wire.Peek(sealed[headerSize:]) // nil on an error
+	return node
+}
+
+// Open returns a sealed message if it is authentic, fresh and meant for this process.
+// The message is valid until the next call.
+func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	switch {
-	case len(datagram) > MaxDatagram:
+	case len(sealed) > MaxDatagram:
 		return nil, ErrOversized
-	case len(datagram) <= headerSize+tagSize:
-		return nil, ErrMalformed
-	case datagram[0] != version:
-		return nil, s.otherVersion(datagram)
-	}
-	m, err := s.decoder.Decode(body(datagram))
-	if errors.Is(err, wire.ErrUnknownKind) {
-		return nil, ErrKind
-	} else if err != nil {
+	case len(sealed) <= headerSize+tagSize:
 		return nil, ErrMalformed
 	}
-	route := m.Route()
-	c, err := s.verify(route, datagram)
-	if err != nil {
+	route, c, err := s.verify(sealed)
+	switch {
+	case sealed[0] != version && err == nil:
+		return nil, VersionError{Sender(route), sealed[0]}
+	case sealed[0] != version:
+		// Its sender is not named, or any stray datagram could make operators look for
+		// a machine that was never upgraded.
+		return nil, ErrVersion
+	case err != nil:
 		return nil, err
 	}
+	s.decoder.Known = c.node
+	m, err := s.decoder.Decode(body(sealed))
+	if err != nil {
+		return nil, ErrMalformed
+	}
 	limits := managerMemory
-	if usesNodeKey(route) {
+	if route.HasNode() {
 		limits = nodeMemory
 	}
-	run, counter := binary.BigEndian.Uint64(datagram[1:]), binary.BigEndian.Uint64(datagram[9:])
+	run, counter := binary.BigEndian.Uint64(sealed[runAt:]), binary.BigEndian.Uint64(sealed[lengthAt:])%(1<<counterBits)
 	if !c.heard.of(run, limits).admit(counter) {
 		return nil, ErrReplayed
 	}
 	return m, nil
 }
 
-func body(datagram []byte) []byte { return datagram[headerSize : len(datagram)-tagSize] }
+func body(sealed []byte) []byte { return sealed[headerSize : len(sealed)-tagSize] }
 
-// verify checks that a datagram is meant for this process, and signed with its route's key.
-func (s *Sealer) verify(route wire.Route, datagram []byte) (*channel, error) {
-	if route.To != s.role {
-		return nil, ErrMisaddressed
+// verify checks that a message is meant for this process, and signed with its route's key.
+func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
+	route, node, err := wire.Peek(body(sealed))
+	switch {
+	case errors.Is(err, wire.ErrUnknownKind):
+		return route, nil, ErrKind
+	case err != nil:
+		return route, nil, ErrMalformed
+	case route.To != s.role:
+		return route, nil, ErrMisaddressed
 	}
-	c, known := s.channel(route)
+	c, known := channelOf(s, route, node)
 	if c == nil {
-		return nil, ErrMisaddressed
+		return route, nil, ErrMisaddressed
 	}
-	signed, tag := datagram[:len(datagram)-tagSize], datagram[len(datagram)-tagSize:]
+	signed, tag := sealed[:len(sealed)-tagSize], sealed[len(sealed)-tagSize:]
 	if !hmac.Equal(tag, s.tag(c, signed)) {
-		return nil, ErrSignature
+		return route, nil, ErrSignature
 	}
 	if !known { // only now, so that forged names take no memory
 		s.keep(route, c)
 	}
-	return c, nil
-}
-
-// otherVersion names the sender only if it holds a key. Otherwise any stray
-// datagram could make operators look for a machine that was never upgraded.
-func (s *Sealer) otherVersion(datagram []byte) error {
-	route := s.decoder.Route(body(datagram))
-	if _, err := s.verify(route, datagram); err != nil {
-		return ErrVersion
-	}
-	return VersionError{Sender(route), datagram[0]}
+	route.Node = c.node
+	return route, c, nil
 }
 
 // Sender names who sends on a route, as a VersionError does.
@@ -207,34 +238,29 @@ func Sender(route wire.Route) string {
 	return "a root"
 }
 
-func usesNodeKey(r wire.Route) bool { return r.From == wire.RoleNode || r.To == wire.RoleNode }
-
-// channel returns the state for the route's key, or nil if that key is not this
-// process's to use. A channel that is not yet known has still to be kept.
-func (s *Sealer) channel(r wire.Route) (c *channel, known bool) {
-	if usesNodeKey(r) {
-		c = s.nodes[r.Node]
+// channelOf returns the state for the key of a route with that node, or nil if that key is
+// not this process's to use. A channel that is not yet known has still to be kept.
+func channelOf[Name string | []byte](s *Sealer, r wire.Route, node Name) (c *channel, known bool) {
+	if r.HasNode() {
+		c = s.nodes[string(node)]
 	} else {
 		c = s.managers[r.Manager]
 	}
-	if c != nil || s.secret == nil {
-		return c, true
-	}
-	var key Key
 	switch {
-	case usesNodeKey(r):
-		key = s.secret.Node(r.Node)
+	case c != nil || s.secret == nil:
+		return c, true
+	case r.HasNode():
+		name := string(node)
+		return newChannel(name, s.secret.Node(name)), false
 	case s.role == wire.RoleRoot || r.Manager == s.manager:
-		key = s.secret.manager(r.Manager)
-	default:
-		return nil, true
+		return newChannel("", s.secret.manager(r.Manager)), false
 	}
-	return &channel{mac: hmac.New(sha256.New, key[:])}, false
+	return nil, true
 }
 
 func (s *Sealer) keep(r wire.Route, c *channel) {
-	if usesNodeKey(r) {
-		s.nodes[r.Node] = c
+	if r.HasNode() {
+		s.nodes[c.node] = c
 	} else {
 		s.managers[r.Manager] = c
 	}

@@ -99,6 +99,7 @@ func TestAnotherVersionIsNamedOnlyIfAuthentic(t *testing.T) {
 		"manager 3":  "01302ad17b7b7a9907000000000000000105030700000072a2ade17f1931eab7336d8f52ad8a43",
 	} {
 		data, _ := hex.DecodeString(released)
+		data, _ = Split(data)
 		expect(t, ForRoot(secret), data, VersionError{sender, 1})
 		expect(t, ForRoot(Key{2}), data, ErrVersion)
 	}
@@ -185,9 +186,12 @@ func TestKeysDoNotPrint(t *testing.T) {
 }
 
 func exchange(t testing.TB) func() {
-	a, manager := node("n0001"), ForManager(secret, 1)
+	names := []string{"n0001", "n0002"}
+	a, manager := ForNodes(map[string]Key{"n0001": secret.Node("n0001"), "n0002": secret.Node("n0002")}), ForManager(secret, 1)
 	report, buf := &wire.Report{Node: "n0001", Run: 1 << 63, Clock: 1 << 50, Until: 1 << 50}, make([]byte, 0, MaxDatagram)
 	return func() {
+		report.Acked++
+		report.Node = names[report.Acked%2]
 		data, _ := a.Seal(buf, report)
 		if _, err := manager.Open(data); err != nil {
 			t.Fatal(err)
@@ -218,7 +222,8 @@ func FuzzOpen(f *testing.F) {
 	receivers := []*Sealer{ForRoot(other), ForManager(other, 1), ForNodes(map[string]Key{"a": other})}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, s := range receivers {
-			if m, err := s.Open(data); err == nil || len(s.nodes) > 1 || len(s.managers) > 0 {
+			first, _ := Split(data)
+			if m, err := s.Open(first); err == nil || len(s.nodes) > 1 || len(s.managers) > 0 {
 				t.Fatalf("opened %+v, or kept state for it", m)
 			}
 		}

@@ -9,7 +9,7 @@ type memory struct {
 }
 
 var (
-	// A node's key carries tens of datagrams a second, among one node and the
+	// A node's key carries tens of messages a second, among one node and the
 	// few managers that have lately served it.
 	nodeMemory = memory{runs: 4, words: 8}
 

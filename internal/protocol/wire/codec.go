@@ -51,6 +51,9 @@ func (e *Encoder) Append(buf []byte, m Message) []byte {
 type Decoder struct {
 	c        codec
 	messages []Message // by kind
+
+	// Known is a name that the next message is likely to have, and that then needs no copy.
+	Known string
 }
 
 // Decode returns the message in data, which is valid until the next call.
@@ -59,42 +62,40 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	if len(data) == 0 || len(data) > MaxMessage {
 		return nil, ErrMalformed
 	}
-	m := d.read(data)
-	switch {
-	case m == nil:
+	if !Kind(data[0]).known() {
 		return nil, ErrUnknownKind
-	case d.c.bad:
+	}
+	if d.messages == nil {
+		d.messages = blanks()
+	}
+	m := d.messages[data[0]]
+	d.c = codec{buf: data[1:], decoding: true, known: d.Known}
+	m.fields(&d.c)
+	if d.c.bad {
 		return nil, ErrMalformed
 	}
 	return m, nil
 }
 
-// Route returns the route of a message that another version may have encoded, or
-// the zero Route. Every message starts with its kind and its node or manager.
-func (d *Decoder) Route(data []byte) Route {
-	if m := d.read(data); m != nil {
-		return m.Route()
+// Peek reads only what every message of every version starts with: its kind, and its node
+// or manager. The node's name is returned as part of data, and the Route has none.
+func Peek(data []byte) (route Route, node []byte, err error) {
+	if len(data) == 0 {
+		return Route{}, nil, ErrMalformed
 	}
-	return Route{}
-}
-
-// read decodes as much as makes sense. It returns nil for an unknown kind.
-func (d *Decoder) read(data []byte) Message {
-	if d.messages == nil {
-		d.messages = []Message{
-			KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
-			KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
-			KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
-			KindJobs: &Jobs{},
-		}
+	if !Kind(data[0]).known() {
+		return Route{}, nil, ErrUnknownKind
 	}
-	if len(data) == 0 || int(data[0]) >= len(d.messages) || d.messages[data[0]] == nil {
-		return nil
+	route, c := blank[data[0]].Route(), codec{buf: data[1:], decoding: true}
+	if route.HasNode() {
+		node = c.take(c.length(0, MaxName))
+	} else {
+		number(&c, &route.Manager)
 	}
-	m := d.messages[data[0]]
-	d.c = codec{buf: data[1:], decoding: true}
-	m.fields(&d.c)
-	return m
+	if c.bad {
+		return Route{}, nil, ErrMalformed
+	}
+	return route, node, nil
 }
 
 type item[T any] interface {
@@ -127,6 +128,7 @@ type codec struct {
 	buf      []byte
 	decoding bool
 	bad      bool
+	known    string   // Decoder.Known
 	previous hardware // of the last Member in this message
 }
 
@@ -174,7 +176,13 @@ func (c *codec) name(s *string) {
 	n := c.length(len(*s), MaxName)
 	if !c.decoding {
 		c.buf = append(c.buf, *s...)
-	} else if b := c.take(n); string(b) != *s {
+		return
+	}
+	switch b := c.take(n); string(b) {
+	case *s:
+	case c.known:
+		*s = c.known
+	default:
 		*s = string(b)
 	}
 }

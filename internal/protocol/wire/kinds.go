@@ -20,6 +20,21 @@ const (
 	KindJobs
 )
 
+// blanks returns a new message of each kind, indexed by it.
+func blanks() []Message {
+	return []Message{
+		KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
+		KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
+		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
+		KindJobs: &Jobs{},
+	}
+}
+
+// blank is only read.
+var blank = blanks()
+
+func (k Kind) known() bool { return int(k) < len(blank) && blank[k] != nil }
+
 // Role is a kind of process.
 type Role uint8
 
@@ -38,6 +53,9 @@ type Route struct {
 	Node     string
 	Manager  uint32
 }
+
+// HasNode reports whether either end is a node.
+func (r Route) HasNode() bool { return r.From == RoleNode || r.To == RoleNode }
 
 // Message is a pointer to one of this package's message types.
 type Message interface {

@@ -12,7 +12,7 @@ import (
 // handler implements datagram.Handler.
 type handler struct{ *Server }
 
-func (h handler) Receive(now clock.Time, _ int, from netip.AddrPort, m wire.Message) {
+func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	h.root.Receive(now, from, m)
 }
 

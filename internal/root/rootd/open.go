@@ -51,7 +51,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		return err
 	}
 	s.loop, err = datagram.Listen(datagram.Config{
-		Addrs: []netip.AddrPort{addr}, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
+		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
 		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true,
 	})
 	if err != nil {
@@ -104,7 +104,7 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied}, s.replica, s.loop.Outbox(0))
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied}, s.replica, s.loop)
 	return s.replica.Start(s.root)
 }
 

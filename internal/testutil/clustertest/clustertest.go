@@ -144,11 +144,11 @@ func (c *Cluster) StartNodes() {
 		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: c.Config.Roots})
 	})
 	for first := 0; first < Nodes; first += rackSize {
-		devices, agents := hardware.Config{Dir: c.Devices}, agentd.Config{Roots: c.Config.Roots}
+		devices, agents := hardware.Config{Dir: c.Devices}, agentd.Config{Addr: anyPort, Roots: c.Config.Roots}
 		demand := model.Steady([...]power.Watts{Max, Min}[2*first/Nodes])
 		for _, name := range names[first : first+rackSize] {
 			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: demand})
-			agents.Nodes = append(agents.Nodes, agentd.Node{Name: name, Addr: anyPort, Key: secret.Node(name)})
+			agents.Nodes = append(agents.Nodes, agentd.Node{Name: name, Key: secret.Node(name)})
 		}
 		c.racks = append(c.racks, &rack{hardware: devices, agents: agents})
 		c.StartRack(len(c.racks))

@@ -23,6 +23,8 @@ type usage struct {
 	Roles   map[string]*cost `json:"roles"`
 	Notices map[string]int64 `json:"notice_us,omitempty"` // from a job's start or end until that is saved
 
+	NodeDatagrams float64 `json:"node_datagrams_per_s"` // to and from agents, for each of their nodes
+
 	// The roots' messages, sent and received, in each second from time zero.
 	RootDatagrams []uint64 `json:"root_datagrams"`
 	RaftMessages  []uint64 `json:"raft_messages"`
@@ -45,9 +47,10 @@ func (c *cost) add(cpu, over time.Duration, peakRSS uint64) {
 // meter gathers a usage.
 type meter struct {
 	*run
-	since  clock.Time
-	before map[layout.Endpoint]time.Duration
-	own    time.Duration
+	since          clock.Time
+	before         map[layout.Endpoint]time.Duration
+	own            time.Duration
+	agentDatagrams uint64 // before
 
 	mu               sync.Mutex
 	usage            usage
@@ -67,6 +70,7 @@ func (r *run) newMeter() *meter {
 		m.roots[e] = m.before[e]
 	}
 	m.datagrams, m.peers = m.messages()
+	m.agentDatagrams = r.board.AgentDatagrams()
 	return m
 }
 
@@ -117,8 +121,12 @@ func (m *meter) report() error {
 	m.sample(false)
 	over := fault.True.Now().Sub(m.since)
 	roles := map[string]*cost{"root": {}, "root_leader": {}, "manager": {}, "node": {}, "lab": {}}
+	nodes := 0
 	for e, p := range m.processes {
 		role, _ := m.layout.Role(e)
+		if first, last := m.layout.Process(e); role == layout.Node {
+			nodes += int(last-first) + 1
+		}
 		now := p.Usage()
 		roles[string(role)].add(now.CPU-m.before[e], over, now.PeakRSS)
 	}
@@ -127,6 +135,8 @@ func (m *meter) report() error {
 	roles["lab"].add(own.CPU-m.own, over, own.PeakRSS)
 	m.printf("cores used: roots %.2f (the leader %.2f), managers %.2f, nodes %.2f",
 		roles["root"].Cores, roles["root_leader"].Cores, roles["manager"].Cores, roles["node"].Cores)
+	m.usage.NodeDatagrams = float64(m.board.AgentDatagrams()-m.agentDatagrams) / over.Seconds() / float64(max(nodes, 1))
+	m.printf("datagrams to and from a node each second: %.1f", m.usage.NodeDatagrams)
 	m.usage.Seconds, m.usage.Roles = over.Seconds(), roles
 	if n := len(m.notices); n > 0 {
 		slices.Sort(m.notices)

@@ -21,7 +21,7 @@ const zeroPoll = 10 * time.Millisecond
 func (c *child) nodes(ctx context.Context) error {
 	m := &c.Share.Machine
 	var nodes []hardware.Node
-	agents := agentd.Config{Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
+	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
 	for i, trace := range c.Share.Traces(c.n, c.n+len(c.Keys)-1) {
 		e := c.First + layout.Endpoint(i)
 		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace)}
@@ -29,7 +29,7 @@ func (c *child) nodes(ctx context.Context) error {
 			node.Dial = c.board.Clock(e)
 		}
 		nodes = append(nodes, node)
-		agents.Nodes = append(agents.Nodes, agentd.Node{Name: node.Name, Addr: c.Layout.Addr(e), Key: c.Keys[i]})
+		agents.Nodes = append(agents.Nodes, agentd.Node{Name: node.Name, Key: c.Keys[i]})
 	}
 	settings := &hardware.SettingsFile{Open: func() (*os.File, error) { return record.OpenSettings(c.Record) }, Append: appendRow}
 	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Nodes: nodes, Settings: settings})

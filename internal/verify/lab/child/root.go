@@ -29,17 +29,14 @@ func (c *child) root(ctx context.Context) error {
 	}
 	defer visitors.Close()
 	var encoder ledgerEncoder
-	filter, traffic := c.board.Filter(c.Layout, c.First), c.board.Traffic(c.n)
+	traffic := c.board.Traffic(c.n)
 	server, err := rootd.Start(rootd.Config{
 		Cluster: config, ID: c.n, DataDir: c.Disk, Log: c.log, Handler: c.handler,
 		Mark:       c.Disk + ".mark",                  // on a real disk, which the cluster directory is not, so that its syncs count
 		Create:     fault.True.Now() < c.board.Zero(), // later, an empty disk is a fault
 		Disposable: true,
 		Clock:      c.board.Clock(c.First),
-		Filter: func(p datagram.Packet) datagram.Verdict {
-			traffic.Datagrams.Add(1)
-			return filter(p)
-		},
+		Filter:     c.board.Filter(c.Layout, c.First),
 		PeerFilter: func(peer int, outbound bool) datagram.Verdict {
 			traffic.Peer.Add(1)
 			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, peer), outbound)

@@ -29,9 +29,10 @@ type page struct {
 	zero       atomic.Int64
 	_          [48]byte // keeps the counters off the cache line that everyone reads
 	roots      [mostRoots]Traffic
+	agents     [1024]Traffic // many, so that few processes share a cache line
 }
 
-// Traffic counts one root's messages, over all its restarts.
+// Traffic counts a process's messages, over all its restarts.
 type Traffic struct {
 	Datagrams atomic.Uint64 // of the lease protocol, sent and received
 	Peer      atomic.Uint64 // to and from other roots
@@ -93,6 +94,14 @@ func (b *Board) Zero() clock.Time {
 
 // Traffic returns the counters of root n, counted from 1.
 func (b *Board) Traffic(n int) *Traffic { return &b.page.roots[n-1] }
+
+// AgentDatagrams returns how many datagrams this machine's agents have sent and received.
+func (b *Board) AgentDatagrams() (sum uint64) {
+	for i := range b.page.agents {
+		sum += b.page.agents[i].Datagrams.Load()
+	}
+	return sum
+}
 
 // Change edits the rules. Only the lab calls it, and edit must replace a slice
 // rather than shift its elements.

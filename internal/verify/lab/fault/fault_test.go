@@ -8,6 +8,8 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/verify/lab/layout"
 )
 
@@ -125,5 +127,24 @@ func BenchmarkFilter(b *testing.B) {
 				filter(packet)
 			}
 		})
+	}
+}
+
+func TestACutHitsOnlyTheNamedNodeOfAProcess(t *testing.T) {
+	l := layout.Layout{Roots: 1, Managers: 1, Nodes: 4, NodesPerProcess: 2,
+		Machines: []netip.Addr{netip.MustParseAddr("127.0.0.2")}, FirstPort: 20000, Ports: 128}
+	manager, agent := l.Endpoint(layout.Manager, 1), l.Endpoint(layout.Node, 3)
+	lab, child := boards(t)
+	publish(t, lab, Rules{Cuts: []*Cut{{set(l.Endpoint(layout.Node, 4)), set(manager), false}}})
+	for name, cut := range map[string]bool{"n0003": false, "n0004": true} {
+		grant, _ := seal.ForManager(seal.Key{}, 1).Seal(nil, &wire.Grant{Node: name})
+		sending := child.Filter(l, manager)(datagram.Packet{Peer: l.Addr(agent), Outbound: true, Sealed: grant})
+		receiving := child.Filter(l, agent)(datagram.Packet{Peer: l.Addr(manager), Sealed: grant, Joined: cut})
+		if sending.Drop != cut || receiving.Drop != cut {
+			t.Errorf("%s: %+v when sent, and %+v when received", name, sending, receiving)
+		}
+	}
+	if n := lab.AgentDatagrams(); n != 1 {
+		t.Errorf("%d datagrams were counted", n)
 	}
 }

@@ -2,9 +2,13 @@ package fault
 
 import (
 	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/seal"
 	"wattlease/internal/verify/lab/layout"
 )
 
@@ -39,9 +43,21 @@ func (d *Degrade) spoil(v *datagram.Verdict) {
 	}
 }
 
-// Filter returns the filter of a process whose sockets are the endpoints from first on.
+// Filter returns the filter of the process that starts with endpoint first. It also counts
+// the datagrams of roots and agents.
 func (b *Board) Filter(l layout.Layout, first layout.Endpoint) datagram.Filter {
+	role, n := l.Role(first)
+	datagrams := new(atomic.Uint64)
+	switch role {
+	case layout.Root:
+		datagrams = &b.Traffic(n).Datagrams
+	case layout.Node:
+		datagrams = &b.page.agents[(n-1)/l.NodesPerProcess%len(b.page.agents)].Datagrams
+	}
 	return func(p datagram.Packet) datagram.Verdict {
+		if !p.Joined {
+			datagrams.Add(1)
+		}
 		if r := b.rules(); len(r.Cuts)+len(r.Degrades) == 0 {
 			return datagram.Verdict{}
 		}
@@ -49,8 +65,18 @@ func (b *Board) Filter(l layout.Layout, first layout.Endpoint) datagram.Filter {
 		if !ours {
 			return datagram.Verdict{}
 		}
-		return b.Judge(first+layout.Endpoint(p.Socket), peer, p.Outbound)
+		return b.Judge(party(l, first, p), party(l, peer, p), p.Outbound)
 	}
+}
+
+// party returns who sends or receives a message in the process that starts with endpoint
+// first. An agent's nodes share its address, so the message has to say which is meant.
+func party(l layout.Layout, first layout.Endpoint, p datagram.Packet) layout.Endpoint {
+	n, err := strconv.Atoi(strings.TrimPrefix(string(seal.Node(p.Sealed)), "n"))
+	if role, _ := l.Role(first); role != layout.Node || err != nil {
+		return first
+	}
+	return l.Endpoint(layout.Node, n)
 }
 
 // Judge returns the fate of a message that self sends to peer, or receives from

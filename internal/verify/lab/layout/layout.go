@@ -109,7 +109,7 @@ func (l Layout) Slots(m int) int {
 // LabAddr returns where machine m's lab answers clock probes.
 func (l Layout) LabAddr(m int) netip.AddrPort { return l.slotAddr(m, 0) }
 
-// Addr returns where e listens.
+// Addr returns where e listens. The nodes of a process all use that of the first.
 func (l Layout) Addr(e Endpoint) netip.AddrPort {
 	m, slot := l.MachineOf(e), 1+int(e)
 	if role, _ := l.Role(e); role == Node {
