@@ -71,3 +71,18 @@ func appendBracket(out []byte, group []numbered) []byte {
 	}
 	return append(out, ']')
 }
+
+// Brief is Compress for a message. Of a long list it gives the start, and the number of names.
+func Brief(names []string) string {
+	const mostNames, mostBytes = 10_000, 400
+	shown := min(len(names), mostNames)
+	text := Compress(names[:shown])
+	for len(text) > mostBytes && shown > 1 {
+		shown /= 2
+		text = Compress(names[:shown])
+	}
+	if shown < len(names) {
+		text += " and " + strconv.Itoa(len(names)-shown) + " more"
+	}
+	return text
+}

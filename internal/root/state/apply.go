@@ -1,11 +1,6 @@
 package state
 
-import (
-	"fmt"
-
-	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/ledger"
-)
+import "fmt"
 
 // Command is one log entry. One of its pointers is set.
 type Command struct {
@@ -56,25 +51,12 @@ func (s *State) Apply(index uint64, c Command) Result {
 		s.update(c.Update)
 	}
 	s.format1 = false
-	s.fitOffers()
-	held := s.Held()
-	if s.needed+held <= s.Cap && !s.Recovering {
+	fitOffers(s.Enclaves, s.Headroom())
+	s.fitCircuitOffers()
+	if s.capBudget().hasRoom() && !s.frozen() {
 		s.reserveFloors()
 	}
-	s.prunePending(s.reserved + held)
+	s.prunePending()
+	s.touched = nil
 	return result
-}
-
-// fitOffers runs in the same entry that takes headroom away, so that a lowering
-// takes effect even if no root runs afterwards.
-func (s *State) fitOffers() {
-	var offered power.Watts
-	for _, e := range s.Enclaves {
-		offered += e.Offer
-	}
-	if offered > s.Headroom() {
-		for _, e := range s.Enclaves {
-			e.Offer = ledger.Scale(e.Offer, s.Headroom(), offered)
-		}
-	}
 }

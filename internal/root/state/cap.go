@@ -17,11 +17,9 @@ func (s *State) planCap(limit power.Watts) (func(), *Refusal) {
 }
 
 func (s *State) setCap(kind Kind, limit power.Watts) {
-	// A cap is never refused because others wait. If too many do, it replaces even higher ones.
-	crowded := len(s.Pending) >= 3*MaxPending
 	s.markReplaced(func(p Pending) bool {
 		undone := p.Cap != 0 && p.Cap < limit
-		return p.Kind.setsCap() && (undone || crowded)
+		return p.Kind.setsCap() && (undone || s.crowded())
 	})
 	s.Cap = limit
 	// A backup from before a lowering of the feed would otherwise let the next cap pass the true one.
@@ -47,33 +45,18 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 	return func() { s.Feed, s.FeedInDoubt = feed, false }, nil
 }
 
-// LowestCap returns the lowest cap that a request may set: one that fits all floors,
-// reserved or asked for. Just after a restore the reserves are guesses, and are left out.
-func (s *State) LowestCap() power.Watts {
-	if !s.Recovering {
-		return s.needed
-	}
-	var asked power.Watts
-	for _, n := range s.nodes {
-		asked += n.TargetFloor()
-	}
-	return asked
-}
+// LowestCap returns the lowest cap that a request may set.
+func (s *State) LowestCap() power.Watts { return s.lowestLimit(s.floors) }
 
 // Floors returns the sum of all reserved floors.
-func (s *State) Floors() power.Watts { return s.reserved }
+func (s *State) Floors() power.Watts { return s.floors.reserved }
 
 // Excess returns by how much the reserved floors pass the cap. No request makes them;
 // a machine that is heard does, or a restore.
-func (s *State) Excess() power.Watts { return max(s.reserved-s.Cap, 0) }
+func (s *State) Excess() power.Watts { return max(s.floors.reserved-s.Cap, 0) }
 
 // Headroom returns what the root may lease out.
-func (s *State) Headroom() power.Watts {
-	if s.Recovering { // a node that was added after the backup may be drawing any of it
-		return 0
-	}
-	return max(s.Cap-s.needed, 0)
-}
+func (s *State) Headroom() power.Watts { return s.headroom(s.Cap, s.floors) }
 
 // Held returns the most that all nodes may still have above their floors.
 func (s *State) Held() power.Watts {

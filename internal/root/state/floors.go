@@ -13,51 +13,29 @@ func (n *Node) due() power.Watts { return max(n.TargetFloor(), n.Dormant) }
 // reserve sets what is reserved for a node. It keeps the totals, so it also follows
 // every change of the node's floors or range.
 func (s *State) reserve(n *Node, reserved power.Watts) {
-	need := max(reserved, n.Floor, n.due())
-	s.reserved += reserved - n.Reserved
-	s.needed += need - n.need
-	n.Reserved, n.need = reserved, need
+	s.unreserve(n)
+	n.Reserved, n.counted = reserved, floorSums{reserved, max(reserved, n.Floor, n.due()), n.TargetFloor()}
+	s.countFloors(n.Circuit, n.counted)
 	if reserved < n.due() {
 		s.raising[n.Name] = n
-	} else {
-		delete(s.raising, n.Name)
 	}
 }
 
-// unreserve takes a node out of the totals. Its fields stay as they are.
+// unreserve takes a node out of the totals. Its floors stay as they are.
 func (s *State) unreserve(n *Node) {
-	s.reserved -= n.Reserved
-	s.needed -= n.need
+	s.countFloors(n.Circuit, n.counted.negated())
+	n.counted = floorSums{}
 	delete(s.raising, n.Name)
 }
 
-// checkGrowth refuses a request that makes the floors need more than the cap. One that
-// needs no more always passes: it may be the operator's way out of an excess. So does
-// any while the roots count floors that they do not know, since it is only reserved
-// once it fits.
-func (s *State) checkGrowth(growth power.Watts) *Refusal {
-	fits := s.needed+growth <= s.Cap
-	harmless := growth <= 0 || s.Recovering || s.CapUnnamed()
-	if fits || harmless && !s.format1 {
-		return nil
-	}
-	return underFloors(s.Cap, s.needed+growth)
-}
-
-func underFloors(limit, needed power.Watts) *Refusal {
-	r := refuse(UnderFloors, "a cap of %v does not fit the floors; the lowest cap that would fit is %v", limit, needed)
-	r.LowestCap = needed
-	return r
-}
-
 func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
-	var growth power.Watts
+	var growth growth
 	for _, n := range nodes {
 		if r := n.Range(); floor < r.Min || floor > r.Max {
 			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
 		}
 		if n.member() {
-			growth += max(n.Reserved, n.Dormant, floor) - n.need
+			growth.add(n.Circuit, max(n.Reserved, n.Dormant, floor)-n.counted.needed)
 		}
 	}
 	return func() {
@@ -88,18 +66,25 @@ func (s *State) askFloor(n *Node) {
 // reserveFloors does so later.
 func (s *State) pursueFloor(n *Node) {
 	s.reserve(n, n.Reserved)
-	if target := n.TargetFloor(); target <= n.Published || target <= n.Reserved && s.roomIsKnown() {
+	if target := n.TargetFloor(); target <= n.Published || target <= n.Reserved && s.roomIsKnown(n) {
 		s.publishFloor(n, target)
 	}
 }
 
-// roomIsKnown reports whether a reserve is also room under the cap. After a restore it is
-// a guess, and a backup's floor that went out under it could undo a lost lowering.
-func (s *State) roomIsKnown() bool { return s.needed <= s.Cap && !s.Recovering }
+// roomIsKnown reports whether a reserve is also room under the cap and the node's circuits.
+// After a restore it is a guess, and a backup's floor that went out under it could undo a lost lowering.
+func (s *State) roomIsKnown(n *Node) bool {
+	fits := func(b budget) bool { return b.needed <= b.limit }
+	return !s.frozen() && s.floors.needed <= s.Cap && allCircuits(n.Circuit, fits)
+}
 
-// reserveFloors finishes raises once their headroom has been reclaimed.
+// reserveFloors finishes raises once their headroom has been reclaimed, under the cap and in each
+// of the node's circuits. Any sooner, a floor would rise in a rack whose other nodes still have those watts.
 func (s *State) reserveFloors() {
 	for _, n := range s.raising { // in any order, as each changes only its own node
+		if !allCircuits(n.Circuit, budget.hasRoom) {
+			continue
+		}
 		due := n.due()
 		n.Dormant = 0
 		s.reserve(n, due)

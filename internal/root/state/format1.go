@@ -45,7 +45,7 @@ func (s *State) restoreAsFormat1(epoch, index uint64) {
 }
 
 func (s *State) strayAsFormat1(n *Node) Stray {
-	if s.needed > s.Cap {
+	if s.floors.needed > s.Cap {
 		return Stray{Node: n.Name, Floor: min(n.Reserved, n.Floor)}
 	}
 	return Stray{Node: n.Name, Floor: n.Reserved}

@@ -32,6 +32,8 @@ type Genesis struct {
 	Device datasheet.Device // of nodes with no type; zero means datasheet.Ideal
 	Types  []NodeType       // where two name one node, the later counts
 
+	Circuits []ListedCircuit `cbor:",omitempty"`
+
 	format1 bool // it was read from a log entry of that format
 }
 
@@ -99,6 +101,9 @@ func (g *Genesis) build(index uint64) (*State, error) {
 		return nil, err
 	}
 	steps := []Request{{Kind: AddNodes, Nodes: g.Nodes, sheets: sheets}}
+	if len(g.Circuits) > 0 {
+		steps = append(steps, Request{Kind: ImportCircuits, Circuits: g.Circuits})
+	}
 	for _, a := range g.Accounts {
 		steps = append(steps, Request{Kind: AddToken, Account: &a})
 	}

@@ -91,7 +91,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		return nil, refuse(Invalid, "the request changes none of min, max and device")
 	}
 	amended := map[*datasheet.Sheet]*datasheet.Sheet{}
-	var growth power.Watts
+	var growth growth
 	for _, n := range nodes {
 		if amended[n.Sheet] == nil {
 			sheet, refusal := r.amend(*n.Sheet)
@@ -105,7 +105,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		}
 		if n.member() {
 			after := Node{Sheet: amended[n.Sheet], Hardware: n.Hardware, Floor: n.floorUnder(amended[n.Sheet]), Dormant: n.Dormant}
-			growth += max(n.Reserved, after.Floor, after.due()) - n.need
+			growth.add(n.Circuit, max(n.Reserved, after.Floor, after.due())-n.counted.needed)
 		}
 	}
 	return func() {

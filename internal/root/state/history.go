@@ -99,7 +99,7 @@ func (r Result) textSize() int {
 
 func record(r *Request, result Result) *Change {
 	c := &Change{Request: *r, Result: result}
-	c.Request.Jobs = nil
+	c.Request.Jobs, c.Request.Circuits = nil, nil
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."
 	}

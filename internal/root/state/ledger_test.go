@@ -146,7 +146,7 @@ func TestSnapshotsKeepAllThatIsKnownOfMachines(t *testing.T) {
 			s.Apply(index, command)
 			restored.Apply(index, command)
 			restored = must(Restore(restored.Snapshot()()))
-			sameTotals := s.Floors() == restored.Floors() && s.needed == restored.needed
+			sameTotals := s.floors == restored.floors
 			if !sameTotals || !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
 				t.Fatal("the restored replica went another way")
 			}

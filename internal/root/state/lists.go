@@ -72,5 +72,8 @@ func (r *Request) TextSize() int {
 	for _, j := range r.Jobs {
 		size += len(j.Name) + len(j.Title) + len(j.Nodes)
 	}
+	for _, c := range r.Circuits {
+		size += len(c.Name) + len(c.Nodes)
+	}
 	return size
 }

@@ -20,7 +20,7 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 	if len(s.nodes)+len(s.off)+len(names) > MaxNodes {
 		return nil, refuse(Invalid, "a cluster takes at most %d nodes", MaxNodes)
 	}
-	var growth power.Watts
+	var growth growth
 	for _, name := range names {
 		switch {
 		case s.nodes[name] != nil:
@@ -30,14 +30,15 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 		case len(name) > wire.MaxName:
 			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
 		}
-		growth += s.growthFrom(name, cmp.Or(r.sheets[name], usual).Min)
+		growth.add(s.vacant[name], s.growthFrom(name, cmp.Or(r.sheets[name], usual).Min))
 	}
 	moves := s.place(names, r.To)
 	return func() {
 		nodes := make([]*Node, len(moves))
 		for i, m := range moves {
 			sheet := cmp.Or(r.sheets[m.Node], usual)
-			nodes[i] = &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min}
+			nodes[i] = &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
+			delete(s.vacant, m.Node)
 			s.enter(nodes[i], m.To)
 		}
 		s.await(AddNodes, nodes)
@@ -70,7 +71,10 @@ func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
 	return func() {
 		for _, n := range nodes {
 			n.Home = ""
-			delete(s.off, n.Name)
+			if !n.member() {
+				delete(s.off, n.Name)
+				s.vacate(n)
+			}
 		}
 		leave()
 	}, refusal

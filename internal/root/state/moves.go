@@ -19,11 +19,13 @@ type Move struct {
 
 var namePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9][A-Za-z0-9._-]{0,%d}$`, wire.MaxName-1))
 
-func checkEnclaveName(name string) *Refusal {
+func checkEnclaveName(name string) *Refusal { return checkName("an enclave", name) }
+
+func checkName(of, name string) *Refusal {
 	if namePattern.MatchString(name) {
 		return nil
 	}
-	return refuse(Invalid, "an enclave's name is 1 to %d letters, digits, dots, dashes and underscores, not %q", wire.MaxName, name)
+	return refuse(Invalid, "%s's name is 1 to %d letters, digits, dots, dashes and underscores, not %.80q", of, wire.MaxName, name)
 }
 
 // checkSizes refuses moves that would leave an enclave too small or too large.
@@ -148,6 +150,7 @@ func (s *State) transfer(released []*Node) {
 	left := map[string]bool{}
 	for _, n := range released {
 		s.touch(n)
+		s.Enclave(n.Enclave).leaveParts(n)
 		left[n.Enclave], n.Enclave = true, ""
 	}
 	for name := range left {
@@ -170,6 +173,7 @@ func (s *State) transfer(released []*Node) {
 func (s *State) join(n *Node) {
 	e := s.Enclave(n.Target)
 	e.Members = append(e.Members, n)
+	e.joinParts(n)
 	n.Enclave, n.Joined, n.MoveSince = n.Target, s.Revision, 0
 	s.touch(n)
 }

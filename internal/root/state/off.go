@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-
-	"wattlease/internal/base/power"
 )
 
 // OffNode returns the node with that name if it is off, and otherwise nil.
@@ -71,7 +69,9 @@ func (s *State) depart(n *Node) {
 	delete(s.doubted, n.Name)
 	delete(s.overdrawn, n.Name)
 	if n.Home != "" {
-		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant)}
+		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant), Circuit: n.Circuit}
+	} else {
+		s.vacate(n)
 	}
 	if !n.Down && stray.Floor > 0 { // nobody has said that it is powered down
 		s.addStray(stray)
@@ -82,7 +82,7 @@ func (s *State) depart(n *Node) {
 // are on already are left as they are.
 func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 	var returning []*Node
-	var growth power.Watts
+	var growth growth
 	for _, n := range nodes {
 		switch {
 		case n.Home == "" && n.Target == "":
@@ -90,7 +90,7 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 		case n.Home == "":
 			continue
 		case !n.member():
-			growth += s.growthFrom(n.Name, n.due())
+			growth.add(n.Circuit, s.growthFrom(n.Name, n.due()))
 		}
 		returning = append(returning, n)
 	}

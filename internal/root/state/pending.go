@@ -18,8 +18,9 @@ const (
 type Pending struct {
 	Revision uint64
 	Kind     Kind
-	Nodes    []string    // may include some that are done; Waiting leaves those out
-	Cap      power.Watts `cbor:",omitempty"` // that it set
+	Nodes    []string       // may include some that are done; Waiting leaves those out
+	Cap      power.Watts    `cbor:",omitempty"` // that it set
+	Limits   []AwaitedLimit `cbor:",omitempty"` // likewise; WaitingLimits leaves out those that are done
 }
 
 // Outcome says what has become of a revision. If no field is set, it is still under way.
@@ -68,7 +69,7 @@ func (s *State) Waiting(p Pending) []string {
 }
 
 // bounded are the kinds that wait for nodes.
-var bounded = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave}
+var bounded = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
 
 func (s *State) checkPending(kind Kind) *Refusal {
 	if s.format1 || !slices.Contains(bounded, kind) {
@@ -82,7 +83,7 @@ func (s *State) checkPending(kind Kind) *Refusal {
 	if awaited >= allowance*s.maxListed() {
 		awaited = 0
 		for _, p := range s.Pending {
-			awaited += len(s.Waiting(p))
+			awaited += len(s.Waiting(p)) + len(s.WaitingLimits(p))
 		}
 	}
 	if len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxListed() {
@@ -91,10 +92,14 @@ func (s *State) checkPending(kind Kind) *Refusal {
 	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", len(s.Pending))
 }
 
+// crowded reports whether a new cap or limit replaces even the higher ones that wait. It is
+// never refused because others do.
+func (s *State) crowded() bool { return len(s.Pending) >= 3*MaxPending }
+
 // listed returns how many names the pending changes have between them.
 func (s *State) listed() (names int) {
 	for _, p := range s.Pending {
-		names += len(p.Nodes)
+		names += len(p.Nodes) + len(p.Limits)
 	}
 	return names
 }
@@ -105,7 +110,7 @@ func (s *State) maxListed() int { return 4*len(s.nodes) + 10_000 }
 // shortenLists drops the nodes that are done.
 func (s *State) shortenLists() {
 	for i, p := range s.Pending {
-		s.Pending[i].Nodes = s.Waiting(p)
+		s.Pending[i].Nodes, s.Pending[i].Limits = s.Waiting(p), s.WaitingLimits(p)
 	}
 }
 
@@ -176,24 +181,22 @@ func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
 // prunePending looks at each change only as far as its first waiting node, so
 // that an entry's cost does not grow with the changes' sizes. Now and then it looks
 // at all, or one dead node would keep a long list for good.
-func (s *State) prunePending(committed power.Watts) {
+func (s *State) prunePending() {
 	if s.Revision%thoroughEvery == 0 {
 		s.shortenLists()
 	}
-	kept := s.Pending[:0]
+	kept, machine := s.Pending[:0], s.capBudget()
 	for _, p := range s.Pending {
 		for len(p.Nodes) > 0 && !s.waitsFor(p, p.Nodes[0]) {
 			p.Nodes = p.Nodes[1:]
 		}
-		if len(p.Nodes) > 0 || p.Kind.setsCap() && !s.holds(p.Cap, committed) {
+		for len(p.Limits) > 0 && !s.awaitsLimit(p.Limits[0]) {
+			p.Limits = p.Limits[1:]
+		}
+		if len(p.Nodes)+len(p.Limits) > 0 || p.Kind.setsCap() && !s.holds(p.Cap, machine) {
 			kept = append(kept, p)
 		}
 	}
 	clear(s.Pending[len(kept):])
 	s.Pending = kept
-}
-
-// holds reports whether a cap is in force. One that was not named only waits for the recovery.
-func (s *State) holds(limit, committed power.Watts) bool {
-	return !s.Recovering && (limit == 0 || committed <= limit)
 }

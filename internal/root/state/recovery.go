@@ -41,9 +41,10 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 }
 
 // recover goes on from a state that may have lost its last changes. Those may have lowered
-// the cap or the feed, changed floors, or brought in nodes, so none of these is trusted:
+// the cap or the feed, changed floors or circuits, or brought in nodes, so none of these is trusted:
 //
 //   - The cap is the one that an operator names. Without one, no floor rises and nothing is leased.
+//   - If there are circuits, the same holds until an operator has confirmed them.
 //   - That cap is the feed too, unless an admin sets one first.
 //   - Each machine that it knows counts at its highest setting, which covers any lease or floor
 //     from before, until it has taken a floor under the new epoch.
@@ -56,12 +57,17 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.Feed, s.FeedInDoubt = feed, true
 	s.beginEpoch(g.Epoch, index)
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
+	s.CircuitsInDoubt = s.CircuitsInDoubt || len(s.Circuits) > 0
+	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
 	s.remember(&request, Result{Revision: s.Revision})
 	s.distrustStrays()
 	for _, e := range s.Enclaves {
-		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, LongestSettle: e.LongestSettle}
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle}
+		for _, p := range e.Parts {
+			p.set(0, 0)
+		}
 		for _, n := range e.Members {
 			n.Published, n.Down = 0, false
 			n.Guessed = true
@@ -93,7 +99,7 @@ func (s *State) distrustStrays() {
 			stray := &strays[i]
 			growth := max(s.highestSetting(*stray)-stray.Floor, 0)
 			stray.Floor, stray.Assumed, stray.Heard = stray.Floor+growth, true, false
-			s.reserved, s.needed = s.reserved+growth, s.needed+growth
+			s.countFloors(s.CircuitOf(stray.Node), Stray{Floor: growth}.sums())
 		}
 	}
 }

@@ -29,6 +29,12 @@ const (
 	MergeEnclaves Kind = "merge_enclaves" // Names, To
 	EndEnclave    Kind = "end_enclave"    // Name
 
+	AddCircuit      Kind = "add_circuit"      // Name, Nodes, Watts
+	SetLimit        Kind = "set_limit"        // Name, Watts
+	RemoveCircuit   Kind = "remove_circuit"   // Name
+	ImportCircuits  Kind = "import_circuits"  // Circuits, Prune
+	ConfirmCircuits Kind = "confirm_circuits" // after a recovery
+
 	StartJob      Kind = "start_job"      // Name, Title, Nodes, Priority
 	EndJob        Kind = "end_job"        // Name
 	ReconcileJobs Kind = "reconcile_jobs" // Jobs, AsOf
@@ -60,6 +66,9 @@ type Request struct {
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 
+	Circuits []ListedCircuit `cbor:",omitempty"`
+	Prune    bool            `cbor:",omitempty"` // remove the circuits that are not listed
+
 	Min    power.Watts       `cbor:",omitempty"`
 	Max    power.Watts       `cbor:",omitempty"`
 	Device *datasheet.Device `cbor:",omitempty"`
@@ -81,7 +90,10 @@ type Result struct {
 type Refusal struct {
 	Code      Code
 	Message   string
-	LowestCap power.Watts `cbor:",omitempty"` // with UnderFloors
+	LowestCap power.Watts `cbor:",omitempty"` // with UnderFloors, if they do not fit the cap
+
+	Circuit     string      `cbor:",omitempty"` // with UnderFloors, if they do not fit this one's limit
+	LowestLimit power.Watts `cbor:",omitempty"`
 }
 
 // Code is the stable name of a cause for refusal.
@@ -93,6 +105,7 @@ const (
 	NotFound    Code = "not_found"
 	UnderFloors Code = "under_floors"
 	EnclaveSize Code = "enclave_size"
+	Overlap     Code = "overlap"
 	AboveFeed   Code = "above_feed"
 	StillHeard  Code = "still_heard"
 	Conflict    Code = "conflict"
@@ -147,6 +160,14 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return s.planCap(r.Watts)
 	case SetFeed:
 		return s.planFeed(r.Watts)
+	case AddCircuit, ImportCircuits:
+		return s.planCircuits(r)
+	case SetLimit:
+		return s.planLimit(r.Name, r.Watts)
+	case RemoveCircuit:
+		return s.planRemoveCircuit(r.Name)
+	case ConfirmCircuits:
+		return s.confirmCircuits, nil
 	case SplitEnclave:
 		return s.planSplit(r.Name, r.To)
 	case MergeEnclaves:

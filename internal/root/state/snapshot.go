@@ -28,6 +28,7 @@ type image struct {
 	Strays   []Stray           `cbor:",omitempty"` // by name
 	Departed []storedFloor     `cbor:",omitempty"` // only in format 1
 	Gaps     []Gap             `cbor:",omitempty"`
+	Wiring   storedWiring      `cbor:",omitempty"`
 	Jobs     []Job
 	Pending  []Pending
 	History  []*Change
@@ -67,7 +68,7 @@ func (s *State) Snapshot() func() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
 		Jobs:    make([]Job, 0, len(s.jobs)),
-		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps,
+		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(),
 		History: s.History, Denials: s.Denials, Notices: s.notices, // only ever appended to
 	}
 	for _, e := range s.Enclaves {
@@ -115,7 +116,7 @@ func (img *image) roomNeeded() int {
 	for _, n := range img.Notices {
 		room += noticeSize + len(n.Ended) + n.Result.textSize()
 	}
-	return room
+	return room + img.Wiring.roomNeeded()
 }
 
 // storeSheets stores each data sheet once, as thousands of nodes have the same.
@@ -189,7 +190,7 @@ func Restore(data []byte) (*State, error) {
 	for _, stray := range img.Strays {
 		s.addStray(stray)
 	}
-	return s, s.restoreJobs(&img)
+	return s, errors.Join(s.restoreWiring(img.Wiring), s.restoreJobs(&img))
 }
 
 func (s *State) restoreNodes(img *image) error {
@@ -213,7 +214,6 @@ func (s *State) restoreNodes(img *image) error {
 		if target != nil {
 			target.Size++
 		}
-		s.reserved += n.Reserved
 		s.reserve(n, n.Reserved)
 		s.noteMismatch(n)
 		s.setOverdraw(n, n.Overdraw)

@@ -19,6 +19,7 @@ import (
 type State struct {
 	Machine
 	Enclaves []*Enclave // by name
+	Circuits []*Circuit // by name
 	Pending  []Pending  // saved but not yet enforced, oldest first
 	History  []*Change  // oldest first; an entry is never changed in place, so a reader may keep it
 	Denials  []*Change  // requests beyond their actors' roles, oldest first
@@ -32,12 +33,13 @@ type State struct {
 	notices     []notice // the latest job notices, oldest first
 	historyText int      // bytes
 	results     map[string]Result
-	reserved    power.Watts      // sum of Node.Reserved, and of the strays' floors
-	needed      power.Watts      // sum of Node.need, and of the strays' floors
-	raising     map[string]*Node // those that wait for a floor to be reserved
-	doubted     map[string]*Node // every mismatched node, and some that no longer are
-	overdrawn   map[string]*Node // those that have an Overdraw
-	format1     bool             // the entry being applied has that format
+	floors      floorSums           // of all members and strays
+	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
+	touched     []*Circuit          // by the entry being applied
+	raising     map[string]*Node    // those that wait for a floor to be reserved
+	doubted     map[string]*Node    // every mismatched node, and some that no longer are
+	overdrawn   map[string]*Node    // those that have an Overdraw
+	format1     bool                // the entry being applied has that format
 }
 
 // Machine holds the state's single values.
@@ -48,6 +50,7 @@ type Machine struct {
 	Revision uint64 // of the last entry applied
 	Changed  uint64 // revision of the last change that an operator made
 	Dropped  uint64 `cbor:",omitempty"` // revision of the last change that has left the history
+	Wiring   uint64 `cbor:",omitempty"` // revision that last changed which circuits or parts there are, or any one's headroom, members or ranges
 	Cap      power.Watts
 	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none
@@ -57,6 +60,8 @@ type Machine struct {
 	LastFound   uint64      // revision that last recorded a machine not heard since; 0 for none
 	FormerCap   power.Watts // the last that was known before it
 	FeedInDoubt bool        `cbor:",omitempty"` // a lowering of it may have been lost, and no cap or feed has been named since
+
+	CircuitsInDoubt bool `cbor:",omitempty"` // a change of them may have been lost, so nothing is leased until an operator confirms them
 }
 
 // Limits are fixed when a cluster is created.
@@ -79,6 +84,10 @@ type Enclave struct {
 
 	Members []*Node `cbor:"-"` // in order of joining, those leaving included
 	Size    int     `cbor:"-"` // nodes that it has once all moves are done
+
+	Parts    []*Part `cbor:"-"`          // by ID
+	LastPart uint32  `cbor:",omitempty"` // the highest ID that a part has had
+	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit
 
 	LongestSettle time.Duration // of all the members that it has had
 }
@@ -115,7 +124,9 @@ type Node struct {
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"` // what it drew when last seen above its grant, until it is seen within one
-	need         power.Watts // what the cap must leave for its floor
+	counted      floorSums   // its share of the totals
+
+	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil
 
 	Job     *Job   `cbor:"-"` // the one that it counts for
 	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
@@ -129,6 +140,7 @@ func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
 		results: map[string]Result{}, raising: map[string]*Node{}, doubted: map[string]*Node{}, overdrawn: map[string]*Node{},
+		vacant: map[string]*Circuit{},
 	}
 }
 
@@ -164,4 +176,5 @@ func (s *State) findEnclave(name string) (int, bool) {
 func (s *State) touch(n *Node) {
 	e := s.Enclave(n.Enclave)
 	e.Roster, e.LongestSettle = s.Revision, max(e.LongestSettle, n.Timing().Settle)
+	s.touchCircuits(n.Circuit)
 }

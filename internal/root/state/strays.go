@@ -135,16 +135,16 @@ func (stray Stray) floorWith(announced power.Watts) power.Watts {
 	return max(stray.Floor, announced)
 }
 
+func (stray Stray) sums() floorSums { return floorSums{reserved: stray.Floor, needed: stray.Floor} }
+
 func (s *State) addStray(stray Stray) {
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
-	s.reserved += stray.Floor
-	s.needed += stray.Floor
+	s.countFloors(s.CircuitOf(stray.Node), stray.sums())
 }
 
 func (s *State) dropStray(name string, i int) Stray {
 	stray := s.strays[name][i]
-	s.reserved -= stray.Floor
-	s.needed -= stray.Floor
+	s.countFloors(s.CircuitOf(name), stray.sums().negated())
 	s.strays[name] = slices.Delete(s.strays[name], i, i+1)
 	if len(s.strays[name]) == 0 {
 		delete(s.strays, name)
@@ -188,7 +188,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 		n.FoundFloor = stray.Floor
 	}
 	n.Published = min(n.TargetFloor(), stray.Floor)
-	if stray.Assumed || !s.roomIsKnown() { // its reserve may be more than it has, so its next announcement must say
+	if stray.Assumed || !s.roomIsKnown(n) { // its reserve may be more than it has, so its next announcement must say
 		n.Published = 0
 	}
 	s.reserve(n, stray.Floor)

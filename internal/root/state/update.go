@@ -9,6 +9,7 @@ import (
 // gathered since the last one.
 type Update struct {
 	Leases      []Lease         `cbor:",omitempty"`
+	PartLeases  []PartLease     `cbor:",omitempty"`
 	Assignments []Assignment    `cbor:",omitempty"`
 	Progress    []Progress      `cbor:",omitempty"`
 	Heard       []Announcements `cbor:",omitempty"`
@@ -27,6 +28,14 @@ type Update struct {
 type Lease struct {
 	_           struct{} `cbor:",toarray"`
 	Enclave     string
+	Offer, Held power.Watts
+}
+
+// PartLease sets a part's line of its circuit's ledger.
+type PartLease struct {
+	_           struct{} `cbor:",toarray"`
+	Enclave     string
+	Part        uint32
 	Offer, Held power.Watts
 }
 
@@ -50,7 +59,7 @@ func (u *Update) Empty() bool {
 }
 
 func (s *State) update(u *Update) {
-	s.setLeases(u.Leases)
+	s.setLeases(u.Leases, u.PartLeases)
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)
 	}
@@ -78,23 +87,38 @@ func (s *State) update(u *Update) {
 	}
 	if u.Quiet != 0 && u.Quiet == s.LastFound {
 		s.Recovering = false
+		s.touchAllCircuits()
 	}
 	if len(u.Moves) > 0 {
 		s.regroup(u.Moves)
 	}
 }
 
+// rebalance sums up the lines that an entry has for one ledger.
+type rebalance struct {
+	held   power.Watts // how much more will be
+	raises bool
+}
+
+func (r rebalance) with(moreOffer, moreHeld power.Watts) rebalance {
+	return rebalance{r.held + moreHeld, r.raises || moreOffer > 0 || moreHeld > 0}
+}
+
+func (r rebalance) overruns(held, headroom power.Watts) bool {
+	return r.raises && held+r.held > headroom
+}
+
 // setLeases applies all of the lines or none. The leader may have proposed them
 // before it saw an entry that took headroom away, so raises are checked again.
-func (s *State) setLeases(leases []Lease) {
-	held, raises := s.Held(), false
+func (s *State) setLeases(leases []Lease, partLeases []PartLease) {
+	var machine rebalance
 	for _, l := range leases {
 		if e := s.Enclave(l.Enclave); e != nil {
-			held += l.Held - e.Held
-			raises = raises || l.Offer > e.Offer || l.Held > e.Held
+			machine = machine.with(l.Offer-e.Offer, l.Held-e.Held)
 		}
 	}
-	if raises && held > s.Headroom() {
+	parts := s.partsOf(partLeases)
+	if machine.overruns(s.Held(), s.Headroom()) || s.overrunsCircuit(parts, partLeases) {
 		return
 	}
 	for _, l := range leases {
@@ -102,6 +126,37 @@ func (s *State) setLeases(leases []Lease) {
 			e.Offer, e.Held = l.Offer, l.Held
 		}
 	}
+	for i, p := range parts {
+		if p != nil {
+			p.set(partLeases[i].Offer, partLeases[i].Held)
+		}
+	}
+}
+
+// partsOf returns the part of each line, or nil if that has ended.
+func (s *State) partsOf(leases []PartLease) []*Part {
+	parts := make([]*Part, len(leases))
+	for i, l := range leases {
+		if e := s.Enclave(l.Enclave); e != nil {
+			parts[i] = e.PartByID(l.Part)
+		}
+	}
+	return parts
+}
+
+func (s *State) overrunsCircuit(parts []*Part, leases []PartLease) bool {
+	circuits := map[*Circuit]rebalance{}
+	for i, p := range parts {
+		if p != nil {
+			circuits[p.Circuit] = circuits[p.Circuit].with(leases[i].Offer-p.Offer, leases[i].Held-p.Held)
+		}
+	}
+	for c, r := range circuits {
+		if r.overruns(c.held, s.CircuitHeadroom(c)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Awaits reports whether the state is waiting for a step. Steps name the revision

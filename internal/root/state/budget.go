@@ -1,0 +1,154 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/ledger"
+)
+
+// The cap and each circuit's limit obey the same rules, which are in this file.
+
+// floorSums are the floors of some machines.
+type floorSums struct {
+	reserved power.Watts // the highest that their devices may have
+	needed   power.Watts // what a limit must leave for them: reserved, or asked for if that is more
+	asked    power.Watts // what operators have asked for; strays have none
+}
+
+func (f *floorSums) add(more floorSums) {
+	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked}
+}
+
+func (f floorSums) negated() floorSums { return floorSums{-f.reserved, -f.needed, -f.asked} }
+
+// budget is a limit, the floors under it, and the most that is held above those.
+type budget struct {
+	limit power.Watts
+	floorSums
+	held power.Watts
+}
+
+func (s *State) capBudget() budget { return budget{s.Cap, s.floors, s.Held()} }
+
+func (c *Circuit) budget() budget { return budget{c.Limit, c.floors, c.held} }
+
+// committed returns the most that the nodes may be set to.
+func (b budget) committed() power.Watts { return b.reserved + b.held }
+
+// hasRoom reports whether all the floors that were asked for can be reserved now.
+func (b budget) hasRoom() bool { return b.needed+b.held <= b.limit }
+
+// countFloors adds to the floors of the machine, of a circuit, and of those around that.
+func (s *State) countFloors(innermost *Circuit, change floorSums) {
+	s.floors.add(change)
+	for c := range innermost.Outward() {
+		c.floors.add(change)
+	}
+	s.touchCircuits(innermost)
+}
+
+// frozen reports whether nothing may be leased and no floor may rise. A node that was added
+// after a backup may be drawing any of the headroom, and a circuit's limit may have been lower.
+func (s *State) frozen() bool { return s.Recovering || s.CircuitsInDoubt }
+
+func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
+	if s.frozen() {
+		return 0
+	}
+	return max(limit-floors.needed, 0)
+}
+
+// lowestLimit returns the lowest limit that a request may set: one that fits all floors,
+// reserved or asked for. Just after a restore the reserves are guesses, and are left out.
+func (s *State) lowestLimit(floors floorSums) power.Watts {
+	if s.Recovering {
+		return floors.asked
+	}
+	return floors.needed
+}
+
+// holds reports whether a limit is in force. A cap that was not named only waits for the recovery.
+func (s *State) holds(limit power.Watts, b budget) bool {
+	return !s.Recovering && (limit == 0 || b.committed() <= limit)
+}
+
+// leased is a line of a ledger: an enclave under the cap, or a part under a circuit's limit.
+type leased interface{ offer() *power.Watts }
+
+func (e *Enclave) offer() *power.Watts { return &e.Offer }
+
+func (p *Part) offer() *power.Watts { return &p.Offer }
+
+// fitOffers runs in the same entry that takes headroom away, so that a lowering
+// takes effect even if no root runs afterwards.
+func fitOffers[L leased](lines []L, headroom power.Watts) {
+	var offered power.Watts
+	for _, line := range lines {
+		offered += *line.offer()
+	}
+	if offered > headroom {
+		for _, line := range lines {
+			*line.offer() = ledger.Scale(*line.offer(), headroom, offered)
+		}
+	}
+}
+
+// growth is how much more the floors would need after a request.
+type growth struct {
+	total    power.Watts
+	circuits map[*Circuit]power.Watts // by the nodes' innermost
+}
+
+func (g *growth) add(innermost *Circuit, more power.Watts) {
+	g.total += more
+	if innermost == nil {
+		return
+	}
+	if g.circuits == nil {
+		g.circuits = map[*Circuit]power.Watts{}
+	}
+	g.circuits[innermost] += more
+}
+
+// checkGrowth refuses a request that makes the floors need more than the cap or a circuit's limit.
+func (s *State) checkGrowth(g growth) *Refusal {
+	if !s.allows(s.capBudget(), g.total) {
+		return underFloors(s.Cap, s.floors.needed+g.total)
+	}
+	all := map[*Circuit]power.Watts{}
+	for innermost, more := range g.circuits {
+		for c := range innermost.Outward() {
+			all[c] += more
+		}
+	}
+	maps.DeleteFunc(all, func(c *Circuit, more power.Watts) bool { return s.allows(c.budget(), more) })
+	if len(all) == 0 {
+		return nil
+	}
+	c := slices.MinFunc(slices.Collect(maps.Keys(all)), func(a, b *Circuit) int { return cmp.Or(a.Size-b.Size, byName(a, b)) })
+	return circuitUnderFloors(c.Name, c.Limit, c.floors.needed+all[c])
+}
+
+// allows always passes a request that needs no more: it may be the operator's way out of an
+// excess. So it does while the roots count floors that they do not know, since a floor is only
+// reserved once it fits.
+func (s *State) allows(b budget, more power.Watts) bool {
+	fits := b.needed+more <= b.limit
+	harmless := more <= 0 || s.Recovering || s.CapUnnamed()
+	return fits || harmless && !s.format1
+}
+
+func underFloors(limit, needed power.Watts) *Refusal {
+	r := refuse(UnderFloors, "a cap of %v does not fit the floors; the lowest cap that would fit is %v", limit, needed)
+	r.LowestCap = needed
+	return r
+}
+
+func circuitUnderFloors(name string, limit, needed power.Watts) *Refusal {
+	r := refuse(UnderFloors, "a limit of %v does not fit the floors in circuit %s; the lowest limit that would fit is %v", limit, name, needed)
+	r.Circuit, r.LowestLimit = name, needed
+	return r
+}

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// AwaitedLimit is a circuit's limit that a change has set.
+type AwaitedLimit struct {
+	_       struct{} `cbor:",toarray"`
+	Circuit string
+	Limit   power.Watts
+}
+
+func noSuchCircuit(name string) *Refusal {
+	return refuse(NotFound, "no circuit is named %.60q; `wattlease circuit list` shows them", name)
+}
+
+func (s *State) planLimit(name string, limit power.Watts) (func(), *Refusal) {
+	c := s.Circuit(name)
+	if c == nil {
+		return nil, noSuchCircuit(name)
+	}
+	return func() { s.setLimits(SetLimit, []AwaitedLimit{{Circuit: name, Limit: limit}}) }, s.checkLimit(c, limit)
+}
+
+func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
+	switch lowest := s.LowestLimit(c); {
+	case limit <= 0 || limit > power.Max:
+		return refuse(Invalid, "the limit of circuit %s must be above 0 W and at most %v, not %v", c.Name, power.Max, limit)
+	case limit < lowest:
+		return circuitUnderFloors(c.Name, limit, lowest)
+	}
+	return nil
+}
+
+func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
+	next := make(map[string]power.Watts, len(limits))
+	for _, l := range limits {
+		next[l.Circuit] = l.Limit
+	}
+	s.replaceLimits(func(earlier AwaitedLimit) bool {
+		limit, set := next[earlier.Circuit]
+		return set && (earlier.Limit < limit || s.crowded())
+	})
+	for _, l := range limits {
+		c := s.Circuit(l.Circuit)
+		c.Limit, c.LimitSet = l.Limit, s.Revision
+		s.touchCircuit(c)
+	}
+	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind, Limits: limits})
+}
+
+// replaceLimits marks the changes that still wait for a limit which this entry undoes.
+func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
+	s.markReplaced(func(p Pending) bool {
+		return slices.ContainsFunc(p.Limits, func(l AwaitedLimit) bool { return undone(l) && s.awaitsLimit(l) })
+	})
+}
+
+func (s *State) awaitsLimit(l AwaitedLimit) bool {
+	c := s.Circuit(l.Circuit)
+	return c != nil && !s.holds(l.Limit, c.budget())
+}
+
+// WaitingLimits returns the limits that p still waits for.
+func (s *State) WaitingLimits(p Pending) []AwaitedLimit {
+	var waiting []AwaitedLimit
+	for _, l := range p.Limits {
+		if s.awaitsLimit(l) {
+			waiting = append(waiting, l)
+		}
+	}
+	return waiting
+}
+
+// confirmCircuits takes an operator's word that a recovery has left the circuits as they should be.
+func (s *State) confirmCircuits() {
+	s.CircuitsInDoubt = false
+	s.touchAllCircuits()
+}
