@@ -76,15 +76,17 @@ func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
 	if job == "" {
 		return nil, refuse(Invalid, "a job needs an id")
 	}
-	var nodes []*Node
-	named := 0
-	err := hostlist.Each(list, func(name []byte) {
-		named++
-		if n := s.nodes[string(name)]; n != nil {
+	named, err := hostlist.Count(list)
+	if refusal := checkHostlist(named, err); refusal != nil {
+		return nil, refusal
+	}
+	nodes, find := make([]*Node, 0, min(named, len(s.nodes))), finder{state: s}
+	_ = hostlist.Each(list, func(name []byte) { // it has been counted
+		if n := find.member(string(name)); n != nil {
 			nodes = append(nodes, n)
 		}
 	})
-	return withoutRepeats(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }), checkHostlist(named, err)
+	return withoutRepeats(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
 // MostJobs returns how many jobs may run on a cluster of that many nodes.

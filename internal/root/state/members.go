@@ -55,7 +55,8 @@ func (s *State) growthFrom(name string, floor power.Watts) power.Watts {
 
 // enter makes a node a member of an enclave. Its floor is reserved once there is room.
 func (s *State) enter(n *Node, enclave string) {
-	s.nodes[n.Name], n.Published = n, n.Sheet.Min
+	s.addMember(n)
+	n.Published = n.Sheet.Min
 	s.setTarget(n, enclave)
 	s.join(n)
 	if i := s.adoptable(n.Name); i >= 0 { // its device may still have the floor that it had

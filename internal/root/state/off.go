@@ -65,7 +65,7 @@ func (s *State) depart(n *Node) {
 	}
 	s.unreserve(n)
 	s.setJobs(n, nil)
-	delete(s.nodes, n.Name)
+	s.dropMember(n)
 	delete(s.doubted, n.Name)
 	delete(s.overdrawn, n.Name)
 	if n.Home != "" {

@@ -23,8 +23,8 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	settled := make(map[string]bool, len(r.Jobs)) // jobs whose line is not to be followed
-	ahead := make(map[*Node]uint8, len(s.nodes))  // later lines that name the node
-	full := func(n *Node) bool { return int(ahead[n])+n.startedAfter(asOf) >= r.jobsPerNode() }
+	ahead := make([]uint8, len(s.nodes))          // later lines that name the node, by its place
+	full := func(n *Node) bool { return int(ahead[n.place])+n.startedAfter(asOf) >= r.jobsPerNode() }
 	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines
 	var starts []*Job
 	s.markEndedSince(asOf, settled)
@@ -39,7 +39,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			continue
 		}
 		for _, n := range nodes {
-			ahead[n]++
+			ahead[n.place]++
 		}
 		settled[line.Name] = true
 		j := &Job{Name: line.Name, Title: line.Title, Priority: line.Priority, At: r.At, named: nodes}
@@ -81,7 +81,7 @@ func (j *Job) sameAs(old *Job) bool {
 
 // startedAfter counts the node's jobs that started after a revision.
 func (n *Node) startedAfter(revision uint64) (count int) {
-	for _, j := range n.appendJobs(make([]*Job, 0, MaxJobsPerNode)) {
+	for _, j := range n.appendJobs(make([]*Job, 0, 1)) {
 		if j.Started > revision {
 			count++
 		}

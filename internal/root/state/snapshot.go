@@ -210,7 +210,8 @@ func (s *State) restoreNodes(img *image) error {
 		if e == nil || target == nil && n.Target != "" {
 			return fmt.Errorf("the snapshot lacks an enclave of node %q", n.Name)
 		}
-		s.nodes[n.Name], e.Members = n, append(e.Members, n)
+		s.addMember(n)
+		e.Members = append(e.Members, n)
 		if target != nil {
 			target.Size++
 		}

@@ -27,6 +27,7 @@ type State struct {
 	Gaps     []Gap      // oldest first
 
 	nodes       map[string]*Node // the members of enclaves
+	ordered     []*Node          // the same; see order.go
 	off         map[string]*Node
 	strays      map[string][]Stray
 	jobs        map[string]*Job
@@ -97,7 +98,13 @@ func (e *Enclave) Settle() time.Duration { return e.LongestSettle }
 
 // Node is one registered node.
 type Node struct {
-	Name string
+	// A job notice visits only these, so they lie together in memory.
+	Name    string
+	place   int    // in State.ordered, while it is a member
+	Job     *Job   `cbor:"-"` // the one that it counts for
+	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
+	Enclave string // it draws from this one; empty while it is off
+
 	Addr netip.AddrPort
 
 	// What these point to is shared, and never changed.
@@ -106,8 +113,7 @@ type Node struct {
 	Key       uint32              // of Hardware, or 0
 	Successor *Stray              `cbor:",omitempty"` // the machine that gets its lease once it is released
 
-	Enclave   string // it draws from this one; empty while it is off
-	Target    string // and ends up in this one; empty if it is being removed or switched off
+	Target    string // the enclave that it ends up in; empty if it is being removed or switched off
 	Joined    uint64
 	Leaving   uint64 // revision that told it to leave; 0 while it stays
 	MoveSince uint64 // oldest request that waits for it to move
@@ -127,9 +133,6 @@ type Node struct {
 	counted      floorSums   // its share of the totals
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil
-
-	Job     *Job   `cbor:"-"` // the one that it counts for
-	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
 }
 
 // member reports whether the node is in an enclave, rather than off.
