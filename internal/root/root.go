@@ -46,6 +46,7 @@ type Root struct {
 	log    consensus.Log
 	out    wire.Outbox
 	state  *state.State
+	replay replay
 
 	spell    *spell  // nil unless it leads
 	leader   *leader // nil until its first Step as the leader of a created cluster
@@ -65,12 +66,8 @@ func (r *Root) Leading() bool { return r.leader != nil }
 
 // Apply implements consensus.Machine.
 func (r *Root) Apply(index uint64, data []byte) {
-	command, err := state.DecodeCommand(data)
-	if err != nil {
-		// The log is checksummed and its format checked, so this is a bug. Skipping
-		// the entry could lose a saved change.
-		panic(err)
-	}
+	command := mustRead(state.DecodeCommand(data))
+	r.replay.entries = append(r.replay.entries, entry{index, data})
 	epoch := r.state.Epoch
 	result := r.state.Apply(index, command)
 	r.applied()
@@ -86,7 +83,7 @@ func (r *Root) Apply(index uint64, data []byte) {
 }
 
 // Snapshot implements consensus.Machine.
-func (r *Root) Snapshot() func() []byte { return r.state.Snapshot() }
+func (r *Root) Snapshot() func() []byte { return r.replay.snapshot() }
 
 // Restore implements consensus.Machine.
 func (r *Root) Restore(data []byte) error {
@@ -94,7 +91,7 @@ func (r *Root) Restore(data []byte) error {
 	if err != nil {
 		return err
 	}
-	r.state = s
+	r.state, r.replay = s, replay{base: func() []byte { return data }}
 	r.applied()
 	return nil
 }
