@@ -29,7 +29,7 @@ type Layout struct {
 	NodesPerProcess        int
 
 	// Each machine has a row of slots: its lab's, one for every root and manager,
-	// whether it runs there or not, then one for each of its own nodes. They take
+	// whether it runs there or not, then one for each of its agents. They take
 	// Ports ports from FirstPort on, and then the same ports of the next address.
 	Machines  []netip.Addr // IPv4
 	FirstPort int
@@ -81,7 +81,7 @@ func (l Layout) MachineOf(e Endpoint) int {
 	case Manager:
 		return l.rootsOnly() + (n-1)%(len(l.Machines)-l.rootsOnly())
 	default:
-		return sort.Search(len(l.Machines), func(m int) bool { return l.nodesBefore(m+1) >= n })
+		return sort.Search(len(l.Machines), func(m int) bool { return l.agentsBefore(m+1) > (n-1)/l.NodesPerProcess })
 	}
 }
 
@@ -94,26 +94,25 @@ func (l Layout) rootsOnly() int {
 	return 0
 }
 
-// nodesBefore counts the nodes on the machines before m.
-func (l Layout) nodesBefore(m int) int {
+// agentsBefore counts the nodes' processes on the machines before m.
+func (l Layout) agentsBefore(m int) int {
 	processes := (l.Nodes + l.NodesPerProcess - 1) / l.NodesPerProcess
-	before := processes * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
-	return min(l.Nodes, before*l.NodesPerProcess)
+	return processes * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
 }
 
 // Slots returns the length of machine m's row.
 func (l Layout) Slots(m int) int {
-	return 1 + l.Roots + l.Managers + l.nodesBefore(m+1) - l.nodesBefore(m)
+	return 1 + l.Roots + l.Managers + l.agentsBefore(m+1) - l.agentsBefore(m)
 }
 
 // LabAddr returns where machine m's lab answers clock probes.
 func (l Layout) LabAddr(m int) netip.AddrPort { return l.slotAddr(m, 0) }
 
-// Addr returns where e listens. The nodes of a process all use that of the first.
+// Addr returns where e listens. The nodes of a process share an address.
 func (l Layout) Addr(e Endpoint) netip.AddrPort {
 	m, slot := l.MachineOf(e), 1+int(e)
-	if role, _ := l.Role(e); role == Node {
-		slot -= l.nodesBefore(m)
+	if role, n := l.Role(e); role == Node {
+		slot = 1 + l.Roots + l.Managers + (n-1)/l.NodesPerProcess - l.agentsBefore(m)
 	}
 	return l.slotAddr(m, slot)
 }
@@ -127,7 +126,7 @@ func (l Layout) RootAddrs() []string {
 	return addrs
 }
 
-// At is the inverse of Addr.
+// At returns the first endpoint of the process that listens on addr.
 func (l Layout) At(addr netip.AddrPort) (Endpoint, bool) {
 	ip, port := addr.Addr().Unmap(), int(addr.Port())-l.FirstPort
 	if !ip.Is4() || port < 0 || port >= l.Ports {
@@ -139,8 +138,8 @@ func (l Layout) At(addr netip.AddrPort) (Endpoint, bool) {
 			continue
 		}
 		e := Endpoint(slot - 1)
-		if role, _ := l.Role(e); role == Node {
-			e += Endpoint(l.nodesBefore(m))
+		if role, agent := l.Role(e); role == Node {
+			e = l.Endpoint(Node, 1+(l.agentsBefore(m)+agent-1)*l.NodesPerProcess)
 		}
 		return e, true
 	}

@@ -21,10 +21,11 @@ func TestAddressesNameTheirEndpoints(t *testing.T) {
 			l.Ports = 16
 		}
 		for e := range Endpoint(l.Endpoints()) {
-			if got, ok := l.At(l.Addr(e)); !ok || got != e {
+			first, last := l.Process(e)
+			if got, ok := l.At(l.Addr(e)); !ok || got != first {
 				t.Fatalf("%d listens on %v, which is taken for %d", e, l.Addr(e), got)
 			}
-			if first, last := l.Process(e); first > e || last < e || l.MachineOf(first) != l.MachineOf(last) {
+			if first > e || last < e || l.MachineOf(first) != l.MachineOf(last) {
 				t.Fatalf("%d is in the process of %d to %d", e, first, last)
 			}
 		}
