@@ -77,12 +77,15 @@ func Score(r *record.Record) (*Analysis, error) {
 // adding to findings.
 type auditor struct {
 	*record.Record
-	machine   *scenario.Machine
-	zero, end int64
-	slack     int64             // the clock error
-	sheets    []datasheet.Sheet // of node 1 first
-	levels    [][]level         // likewise
-	faults    []fault
+	machine        *scenario.Machine
+	zero, end      int64
+	slack          int64             // the clock error
+	sheets         []datasheet.Sheet // of node 1 first
+	levels         [][]level         // likewise
+	faults         []fault
+	wiring         *scenario.Wiring
+	circuitNumbers map[string]int
+	margins        []CircuitMargin
 	history
 	findings
 	settingChanges func() signal // of the sum of all settings, in time order
@@ -95,13 +98,14 @@ func newAuditor(r *record.Record) (*auditor, error) {
 		return nil, fmt.Errorf("a run must end within %v after its time zero: are the times in microseconds?", duration(longestRun))
 	}
 	a.promises = newPromises()
-	a.settingChanges = sync.OnceValue(func() signal { return a.sumLevels(level.settingOf) })
+	a.settingChanges = sync.OnceValue(func() signal { return a.sumLevels(a.theCap().nodes, level.settingOf) })
 	a.unhealthyTimes = sync.OnceValue(a.unhealthy)
 	a.sheets = make([]datasheet.Sheet, a.machine.Nodes)
 	for i := range a.sheets {
 		a.sheets[i] = a.machine.Sheet(i + 1)
 	}
 	a.readLevels()
+	a.readLimits()
 	if err := a.readFaults(); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -83,15 +84,26 @@ func (s *settling) add(at int64, setting int32) {
 	}
 }
 
-// sumLevels returns the sum over all nodes of their settings or of their bounds, in time order.
-func (a *auditor) sumLevels(figure func(level) int32) signal {
-	return a.merge(a.perBatch(func(s *signal, node int, _ []record.Row) {
-		var before int32
-		for _, l := range a.levels[node-1] {
-			s.add(l.from, power.Watts(figure(l)-before))
-			before = figure(l)
+// sumLevels returns the sum of some nodes' settings or of their bounds, in time order.
+func (a *auditor) sumLevels(nodes []int, figure func(level) int32) signal {
+	batches := slices.Collect(slices.Chunk(nodes, nodesPerBatch))
+	parts := make([]signal, len(batches))
+	parallel(len(batches), func(batch int) {
+		size := 0
+		for _, node := range batches[batch] {
+			size += len(a.levels[node-1])
 		}
-	})...)
+		s := make(signal, 0, size)
+		for _, node := range batches[batch] {
+			var before int32
+			for _, l := range a.levels[node-1] {
+				s.add(l.from, power.Watts(figure(l)-before))
+				before = figure(l)
+			}
+		}
+		parts[batch] = s
+	})
+	return a.merge(parts...)
 }
 
 func (l level) settingOf() int32 { return l.setting }

@@ -83,7 +83,7 @@ func TestSweep(t *testing.T) {
 			}
 		}
 		a, _ := newAuditor(r)
-		for back, sum := range map[int64]signal{0: a.settingChanges(), settle: a.sumLevels(level.boundOf)} {
+		for back, sum := range map[int64]signal{0: a.settingChanges(), settle: a.sumLevels(a.theCap().nodes, level.boundOf)} {
 			var swept, looked [length + 1]bool
 			for _, e := range sum.over(6000, a.judged()) {
 				for at := e.from; at < e.to; at++ {

@@ -2,8 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
@@ -11,7 +9,11 @@ import (
 
 // checkCap sweeps every change and every expiry.
 func (a *auditor) checkCap() {
-	checks := []func(){a.checkSettingsFit, a.checkBoundsFit, a.checkLedgerFits, a.checkFloorsFit, a.checkEnclavesFit}
+	checks := []func(){a.checkLedgerFits, a.checkFloorsFit, a.checkEnclavesFit}
+	longestSettle := a.machine.Slowest().Settle
+	for circuit := range a.limits {
+		checks = append(checks, func() { a.checkLimit(circuit, longestSettle) })
+	}
 	parallel(len(checks), func(i int) { checks[i]() })
 }
 
@@ -26,54 +28,7 @@ func (a *auditor) perBatch(add func(s *signal, node int, rows []record.Row)) []s
 	return parts
 }
 
-// lessCap returns the cap in force, negated: the highest that has a claim.
-func (a *auditor) lessCap(replaces func(*change) int64) signal {
-	claims := claimsOf(a.caps, replaces)
-	var times []int64
-	for _, c := range claims {
-		times = append(times, c.from, c.to)
-	}
-	slices.Sort(times)
-	var s signal
-	var before power.Watts
-	for _, at := range slices.Compact(times) {
-		var highest power.Watts
-		for _, c := range claims {
-			if c.holds(at) {
-				highest = max(highest, c.watts)
-			}
-		}
-		s.add(at, before-highest)
-		before = highest
-	}
-	return s
-}
-
-func (a *auditor) checkSettingsFit() { a.checkSumFits("settings", a.settingChanges(), LowerWithin) }
-
-// checkBoundsFit checks that no watt is granted again before it has settled.
-func (a *auditor) checkBoundsFit() {
-	longest := a.machine.Slowest().Settle
-	if longest > 0 { // or else the bounds are the settings
-		a.checkSumFits("bounds", a.sumLevels(level.boundOf), LowerWithin+longest)
-	}
-}
-
-// checkSumFits checks a sum against the cap in force, which a lowering takes over
-// once it is done, or some time after it was applied.
-func (a *auditor) checkSumFits(name string, sum signal, within time.Duration) {
-	deadline := func(c *change) int64 { return min(c.done, c.applied+microseconds(within)) }
-	for _, e := range a.excesses(a.judged(), sum, a.lessCap(deadline)) {
-		a.exceed(Cap, e, "the machine", "the %s sum to as much as %v over the cap in force", name, e.peak)
-		if c := a.capDue(e, deadline); c != nil && deadline(c) == c.done {
-			a.exceed(CapChange, e, a.describe(c), "called done while the %s were over it", name)
-		} else if c != nil {
-			a.exceed(CapChange, e, a.describe(c), "the %s do not fit it %v after it was saved", name, within)
-		}
-	}
-}
-
-// checkLedgerFits allows more time than checkSettingsFit does, since a new
+// checkLedgerFits allows more time than checkLimit does, since a new
 // leader counts every lease as just renewed.
 func (a *auditor) checkLedgerFits() {
 	deadline := func(c *change) int64 { return c.done }
@@ -84,20 +39,12 @@ func (a *auditor) checkLedgerFits() {
 		}
 		return sum
 	})
-	for _, e := range a.excesses(a.judged(), promised, a.lessCap(deadline)) {
+	for _, e := range a.excesses(a.judged(), promised, a.theCap().lessInForce(deadline)) {
 		a.exceed(Cap, e, "the ledger", "floors_w and held_w sum to as much as %v over the cap in force", e.peak)
-		if c := a.capDue(e, deadline); c != nil {
+		if c := a.theCap().due(e, deadline); c != nil {
 			a.exceed(CapChange, e, a.describe(c), "called done while the ledger was over it")
 		}
 	}
-}
-
-// capDue returns a request whose deadline falls within an excess, or nil.
-func (a *auditor) capDue(e excess, deadline func(*change) int64) *change {
-	if i := slices.IndexFunc(a.caps[1:], func(c *change) bool { return e.holds(deadline(c)) }); i >= 0 {
-		return a.caps[1+i]
-	}
-	return nil
 }
 
 // ledgerSignal follows one figure through the revisions.

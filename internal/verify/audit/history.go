@@ -16,11 +16,13 @@ import (
 
 // change is a request, with what the whole record says of it.
 type change struct {
-	do      scenario.Action
-	outcome scenario.Outcome
-	watts   power.Watts // the cap or the floor
-	nodes   []int
-	enclave string // that a move is to
+	do          scenario.Action
+	outcome     scenario.Outcome
+	watts       power.Watts // the cap, the limit or the floor
+	circuit     int         // whose limit it sets, by its number in the wiring
+	circuitName string
+	nodes       []int
+	enclave     string // that a move is to
 
 	revision uint64
 	position int // among the saved changes, from 1; 0 for what holds at the start
@@ -28,6 +30,9 @@ type change struct {
 	// Each of these is never if it was not reached.
 	sent, answered, applied, done int64
 }
+
+// setsLimit tells a change of the cap, or of the limit of one of the machine's circuits.
+func (c *change) setsLimit() bool { return c.circuit != noCircuit }
 
 func bySent(x, y *change) int { return cmp.Compare(x.sent, y.sent) }
 
@@ -38,13 +43,13 @@ type history struct {
 	refused   []*change
 	doubtful  []*change // floors and moves that may or may not have been saved
 
-	caps             []*change // the scenario's, then the saved ones
+	limits           []limit   // by circuit, so the cap is first
 	floors, enclaves [][]claim // of node 1 first
 }
 
 func (a *auditor) readHistory() error {
 	a.readRevisions()
-	var unknownCaps []*change
+	var unknownLimits []*change
 	for i := range a.Requests {
 		c, err := a.newChange(&a.Requests[i])
 		switch {
@@ -52,8 +57,8 @@ func (a *auditor) readHistory() error {
 			return fmt.Errorf("%s: request %d: %w", record.RequestsFile, i+1, err)
 		case c.outcome == scenario.Refused:
 			a.refused = append(a.refused, c)
-		case c.outcome == scenario.Unknown && c.do == scenario.SetCap:
-			unknownCaps = append(unknownCaps, c)
+		case c.outcome == scenario.Unknown && c.setsLimit():
+			unknownLimits = append(unknownLimits, c)
 		case c.outcome == scenario.OK || c.revision != 0:
 			a.saved = append(a.saved, c)
 		default:
@@ -64,7 +69,7 @@ func (a *auditor) readHistory() error {
 		return cmp.Or(cmp.Compare(x.revision, y.revision), bySent(x, y))
 	}
 	slices.SortFunc(a.saved, byRevision)
-	a.saved = append(a.saved, a.followCaps(unknownCaps)...)
+	a.saved = append(a.saved, a.followLimits(unknownLimits)...)
 	slices.SortFunc(a.saved, byRevision)
 	a.placeSaved()
 	a.readClaims()
@@ -84,6 +89,8 @@ func (a *auditor) readRevisions() {
 			a.revisions = append(a.revisions, line)
 		} else if !sameBooks(a.revisions[last], line) {
 			a.breakAt(CapChange, line.TimeUS, "the ledger", "two lines of revision %d differ, so a saved change was overwritten", line.Revision)
+		} else if len(line.Limits) > len(a.revisions[last].Limits) {
+			a.revisions[last].Limits = line.Limits
 		}
 	}
 	for i := len(a.revisions) - 2; i >= 0; i-- { // applying a revision implies those before it
@@ -91,7 +98,14 @@ func (a *auditor) readRevisions() {
 	}
 }
 
+// sameBooks lets one line give limits that the other leaves out, since a replica that
+// skips to a revision may give all of them, or none.
 func sameBooks(x, y record.Ledger) bool {
+	for name, limit := range x.Limits {
+		if other, given := y.Limits[name]; given && other != limit {
+			return false
+		}
+	}
 	// Equal lines read from files share one map, which spares comparing it.
 	shared := reflect.ValueOf(x.Held).Pointer() == reflect.ValueOf(y.Held).Pointer()
 	return x.Cap == y.Cap && x.Floors == y.Floors && (shared || maps.Equal(x.Held, y.Held))
@@ -106,7 +120,7 @@ func orElse[T any](given *T, otherwise T) T {
 
 func (a *auditor) newChange(r *record.Request) (c *change, err error) {
 	c = &change{
-		do: r.Do, outcome: r.Outcome, enclave: orElse(r.To, ""), revision: orElse(r.Revision, 0),
+		do: r.Do, outcome: r.Outcome, enclave: orElse(r.To, ""), revision: orElse(r.Revision, 0), circuit: noCircuit,
 		sent: r.SentUS, answered: orElse(r.SavedUS, orElse(r.AnsweredUS, never)), applied: never, done: orElse(r.DoneUS, never),
 	}
 	switch {
@@ -115,42 +129,19 @@ func (a *auditor) newChange(r *record.Request) (c *change, err error) {
 	case r.Outcome == scenario.OK && r.Revision == nil:
 		return nil, errors.New("it is ok, but has no revision")
 	case r.Do == scenario.SetCap && r.Cap != nil:
-		c.watts = *r.Cap
+		c.watts, c.circuit = *r.Cap, scenario.WholeMachine
+	case r.Do == scenario.SetLimit && r.Circuit != nil && r.Limit != nil:
+		c.watts, c.circuitName, c.circuit = *r.Limit, *r.Circuit, cmp.Or(a.circuitNumbers[*r.Circuit], noCircuit)
 	case r.Do == scenario.SetFloor && r.Nodes != nil && r.Floor != nil, r.Do == scenario.Move && r.Nodes != nil && r.To != nil:
 		c.watts = orElse(r.Floor, 0)
 		c.nodes, err = a.machine.ParseNodes(*r.Nodes)
 	default:
-		return nil, errors.New("it must be a set_cap with cap_w, a set_floor with nodes and floor_w, or a move with nodes and to")
+		return nil, errors.New("it must be a set_cap with cap_w, a set_limit with circuit and limit_w, a set_floor with nodes and floor_w, or a move with nodes and to")
 	}
 	if c.outcome == scenario.Unknown {
 		c.answered = never // it may still land after its client gave up
 	}
 	return c, err
-}
-
-// followCaps checks that every revision shows the last cap saved, and returns
-// the unknown requests that the ledger turns out to show.
-func (a *auditor) followCaps(unknown []*change) (shown []*change) {
-	slices.SortFunc(unknown, bySent)
-	want, saved := a.machine.Cap, a.saved
-	for _, line := range a.revisions {
-		for ; len(saved) > 0 && saved[0].revision <= line.Revision; saved = saved[1:] {
-			if saved[0].do == scenario.SetCap {
-				want = saved[0].watts
-			}
-		}
-		if line.Cap == want {
-			continue
-		}
-		if i := slices.IndexFunc(unknown, func(c *change) bool { return c.watts == line.Cap && c.sent <= line.TimeUS+a.slack }); i >= 0 {
-			unknown[i].revision = line.Revision
-			shown, unknown = append(shown, unknown[i]), slices.Delete(unknown, i, i+1)
-		} else {
-			a.breakAt(CapChange, line.TimeUS, "the ledger", "revision %d has a cap of %v, but the last one saved is %v", line.Revision, line.Cap, want)
-		}
-		want = line.Cap
-	}
-	return shown
 }
 
 // placeSaved numbers the saved changes, and finds when each was first applied.
@@ -163,10 +154,9 @@ func (a *auditor) placeSaved() {
 		applied = min(applied, c.answered)
 		c.position, c.applied = i+1, applied
 	}
-	a.caps = []*change{{do: scenario.SetCap, watts: a.machine.Cap, sent: dawn, applied: dawn, done: dawn}}
 	for _, c := range a.saved {
-		if c.do == scenario.SetCap {
-			a.caps = append(a.caps, c)
+		if c.setsLimit() {
+			a.limits[c.circuit].changes = append(a.limits[c.circuit].changes, c)
 		}
 	}
 }
@@ -181,6 +171,8 @@ func (a *auditor) describe(c *change) string {
 	switch c.do {
 	case scenario.SetCap:
 		return fmt.Sprintf("set_cap %v", c.watts)
+	case scenario.SetLimit:
+		return fmt.Sprintf("set_limit %v on %.60s", c.watts, c.circuitName)
 	case scenario.SetFloor:
 		return fmt.Sprintf("set_floor %v on %.60s", c.watts, a.machine.Hostlist(c.nodes))
 	default:

@@ -6,32 +6,27 @@ import (
 	"sort"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/ideal"
 	"wattlease/internal/verify/scenario"
 )
 
-// fillOrder is the order in which the ideal serves the priorities.
-var fillOrder = [...]power.Priority{power.High, power.Normal, power.Low}
-
 // nodeNow is one node at the time that a replay has reached.
 type nodeNow struct {
-	until                  int64 // nothing below changes before this, but for the floor
-	demandUntil            int64
-	demand, setting, bound int32
-	floor, span            int32
-	job                    int32 // -1 when idle
-	levels                 int32 // how many have begun
-	class                  power.Priority
+	ideal.Node
+	until          int64 // only the floor and the ideal change before this
+	demandUntil    int64
+	setting, bound int32
+	job            int32 // -1 when idle
+	levels         int32 // how many have begun
 }
 
-func (n *nodeNow) want() int32 { return max(n.demand-n.floor, 0) }
-
-func (n *nodeNow) draw() float64 { return float64(min(n.demand, n.bound)) }
+func (n *nodeNow) draw() float64 { return float64(min(n.Demand, n.bound)) }
 
 // world is what every replay of a record shares.
 type world struct {
 	*auditor
 	traces  []scenario.Trace
-	changes []*change // of the cap and of floors, by the time applied
+	changes []*change // of the cap, limits and floors, by the time applied
 }
 
 func (a *auditor) world() *world {
@@ -69,41 +64,38 @@ func (a *auditor) firstCarried(c *change) int64 {
 	return first
 }
 
-// replay steps forward through a run, and keeps how far the ideal lifts each priority.
+// replay steps forward through a run, and keeps every node's ideal.
 type replay struct {
 	*world
-	pending     []*change
-	nodes       []nodeNow
-	cap, floors power.Watts
-	wants       [len(fillOrder)]wants   // by priority
-	fraction    [len(fillOrder)]float64 // by priority: how much of its range a node may rise above its floor
+	pending []*change
+	nodes   []nodeNow
+	asSaved []power.Watts // the cap and the limits, by circuit
+	solver  *ideal.Solver
 }
 
 func (w *world) replay() *replay {
-	m := w.machine
-	r := &replay{world: w, pending: w.changes, nodes: make([]nodeNow, m.Nodes), cap: m.Cap, floors: m.FirstFloors()}
+	r := &replay{world: w, pending: w.changes, nodes: make([]nodeNow, w.machine.Nodes), asSaved: w.firstLimits()}
+	nodes := make([]*ideal.Node, len(r.nodes))
 	for i := range r.nodes {
 		sheet := &w.sheets[i]
-		r.nodes[i] = nodeNow{until: dawn, demandUntil: dawn, floor: int32(sheet.Min), span: int32(sheet.Span())}
+		r.nodes[i] = nodeNow{Node: ideal.Node{Floor: int32(sheet.Min), Span: int32(sheet.Span())}, until: dawn, demandUntil: dawn}
+		nodes[i] = &r.nodes[i].Node
 	}
+	r.solver = ideal.New(w.wiring, nodes)
 	return r
 }
 
-func (r *replay) count(n *nodeNow, by power.Watts) { r.wants[n.class].count(n.want(), n.span, by) }
+func (r *replay) cap() power.Watts { return r.asSaved[scenario.WholeMachine] }
 
 // advance moves to a time that is not before the last.
 func (r *replay) advance(at int64) {
 	for ; len(r.pending) > 0 && r.pending[0].applied <= at; r.pending = r.pending[1:] {
 		c := r.pending[0]
-		if c.do == scenario.SetCap {
-			r.cap = c.watts
+		if c.setsLimit() {
+			r.asSaved[c.circuit] = c.watts
 		}
 		for _, node := range c.nodes {
-			n, floor := &r.nodes[node-1], min(max(c.watts, r.sheets[node-1].Min), r.sheets[node-1].Max)
-			r.floors += floor - power.Watts(n.floor)
-			r.count(n, -1)
-			n.floor = int32(floor)
-			r.count(n, +1)
+			r.nodes[node-1].Floor = int32(min(max(c.watts, r.sheets[node-1].Min), r.sheets[node-1].Max))
 		}
 	}
 	for i := range r.nodes {
@@ -114,20 +106,15 @@ func (r *replay) advance(at int64) {
 			n.readLevel(r.levels[i], at)
 		}
 	}
-	room := max(r.cap-r.floors, 0)
-	for _, class := range fillOrder {
-		r.fraction[class], room = r.wants[class].fill(room)
-	}
+	r.solver.Solve(r.asSaved)
 }
 
 func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
-	r.count(n, -1)
 	span := trace.Span(duration(at - r.zero))
-	n.demand, n.job, n.class, n.demandUntil = int32(span.Demand), int32(span.Job), power.Normal, r.instant(span.Until)
+	n.Demand, n.job, n.Class, n.demandUntil = int32(span.Demand), int32(span.Job), power.Normal, r.instant(span.Until)
 	if span.Job >= 0 {
-		n.class = r.Scenario.Jobs[span.Job].Class()
+		n.Class = r.Scenario.Jobs[span.Job].Class()
 	}
-	r.count(n, +1)
 }
 
 func (n *nodeNow) readLevel(levels []level, at int64) {
@@ -141,12 +128,4 @@ func (n *nodeNow) readLevel(levels []level, at int64) {
 	if int(n.levels) < len(levels) {
 		n.until = min(n.until, levels[n.levels].from)
 	}
-}
-
-// ideal is what a node would draw under a controller that knew all and acted at once.
-func (r *replay) ideal(n *nodeNow) float64 {
-	if limit := float64(n.floor) + float64(r.fraction[n.class]*float64(n.span)); limit < float64(n.demand) {
-		return limit
-	}
-	return float64(n.demand)
 }

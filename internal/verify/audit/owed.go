@@ -62,7 +62,7 @@ func (w *world) sampleOwedPart(first, end int, backs []int, out *owedSamples) {
 		copy(ideals[1:], ideals)
 		ideals[0] = oldest
 		for i := range r.nodes {
-			ideals[0][i] = float32(r.ideal(&r.nodes[i]))
+			ideals[0][i] = float32(r.nodes[i].Ideal)
 		}
 		if k < first {
 			continue
@@ -83,6 +83,6 @@ func (w *world) sampleOwedPart(first, end int, backs []int, out *owedSamples) {
 				job.watts[k-job.first] += lowest - bound
 			}
 		}
-		out.share[k] = sum / float64(r.cap)
+		out.share[k] = sum / float64(r.cap())
 	}
 }

@@ -33,8 +33,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	s := r.Scores
 	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
-		"floor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
-		s.MisplacedPct, s.StrandedPct, s.ReuseMS, s.StartMS, s.LowerMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
+		"limit_ms         %v\nfloor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
+		s.MisplacedPct, s.StrandedPct, s.ReuseMS, s.StartMS, s.LowerMS, s.LimitMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
 }
 
 func printSome(w io.Writer, prefix string, list []Violation) {

@@ -34,6 +34,7 @@ type Report struct {
 	Scores     Scores           `json:"scores"`
 	Incomplete []string         `json:"incomplete,omitempty"` // signs that the record was cut off
 	Analysis   *Analysis        `json:"-"`
+	Circuits   []CircuitMargin  `json:"-"`
 }
 
 // Promise is the verdict on one promise.
@@ -137,7 +138,7 @@ func (a *auditor) report(analysis *Analysis) *Report {
 	for _, p := range a.promises {
 		p.Violations, p.WithinClockError = earliest(p.Violations), earliest(p.WithinClockError)
 	}
-	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Analysis: analysis}
+	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Analysis: analysis, Circuits: a.margins}
 	r.OK = r.Err() == nil
 	return r
 }

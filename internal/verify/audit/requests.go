@@ -77,7 +77,7 @@ func (a *auditor) checkSaved(c *change) {
 	case a.revisions[r].TimeUS < c.sent-a.slack:
 		a.breakAt(CapChange, c.sent, a.describe(c), "not linearizable: its revision, %d, was applied before it was sent", c.revision)
 	case !a.outcomes(c, c.position-1).saved, c.do == scenario.SetCap && a.revisions[r].Revision == c.revision && a.revisions[r].Floors > c.watts:
-		a.breakAt(CapChange, c.applied, a.describe(c), "saved as revision %d, but the feed, the floors or the enclaves' sizes do not allow it", c.revision)
+		a.breakAt(CapChange, c.applied, a.describe(c), "saved as revision %d, but the feed, the floors, the circuits or the enclaves' sizes do not allow it", c.revision)
 	}
 }
 
@@ -118,45 +118,70 @@ type possible struct{ saved, refused bool }
 
 // outcomes judges a request as if the given number of saved changes had happened.
 func (a *auditor) outcomes(c *change, happened int) possible {
-	if c.do == scenario.Move {
+	switch c.do {
+	case scenario.Move:
 		return a.moveOutcomes(c, happened)
+	case scenario.SetFloor:
+		return a.floorOutcomes(c, happened)
 	}
-	limit, aboveFeed := c.watts, c.do == scenario.SetCap && c.watts > a.Scenario.Feed()
+	aboveFeed := c.do == scenario.SetCap && c.watts > a.Scenario.Feed()
 	// A request from outside the scenario may follow a change of the feed, which no record shows.
 	if aboveFeed && slices.ContainsFunc(a.Scenario.Events, func(e scenario.Event) bool { return e.Cap == c.watts }) {
 		return possible{refused: true}
 	}
-	if c.do == scenario.SetFloor {
-		outOfRange := func(node int) bool { return c.watts < a.sheets[node-1].Min || c.watts > a.sheets[node-1].Max }
-		if slices.ContainsFunc(c.nodes, outOfRange) {
-			return possible{refused: true}
-		}
-		for _, saved := range a.caps {
-			if saved.position <= happened {
-				limit = saved.watts
-			}
+	if c.circuit == noCircuit {
+		return possible{refused: true}
+	}
+	floors := a.floorsAfter(c, happened)[c.circuit]
+	return possible{saved: floors.least <= c.watts, refused: floors.most > c.watts || aboveFeed}
+}
+
+// floorOutcomes judges a floor by the cap, and by every circuit around its nodes.
+func (a *auditor) floorOutcomes(c *change, happened int) possible {
+	outOfRange := func(node int) bool { return c.watts < a.sheets[node-1].Min || c.watts > a.sheets[node-1].Max }
+	if slices.ContainsFunc(c.nodes, outOfRange) {
+		return possible{refused: true}
+	}
+	p, floors := possible{saved: true}, a.floorsAfter(c, happened)
+	for _, node := range c.nodes {
+		for circuit := range a.wiring.Around(node) {
+			limit := a.limits[circuit].after(happened)
+			p.saved = p.saved && floors[circuit].least <= limit
+			p.refused = p.refused || floors[circuit].most > limit
 		}
 	}
-	var least, most power.Watts
-	a.eachClaimed(a.floors, c, happened, func(named bool, last *change, others []*change) {
+	return p
+}
+
+// reserved is what a circuit's reserved floors may sum to.
+type reserved struct{ least, most power.Watts }
+
+// floorsAfter returns each circuit's floors if a request is saved after so many changes.
+func (a *auditor) floorsAfter(c *change, happened int) []reserved {
+	sums := make([]reserved, len(a.limits))
+	a.eachClaimed(a.floors, c, happened, func(node int, named bool, last *change, others []*change) {
 		low, high := last.watts, last.watts
 		for _, other := range others {
-			if high = max(high, other.watts); other.isDoubtful() {
+			high = max(high, other.watts)
+			if other.isDoubtful() {
 				low = min(low, other.watts)
 			}
 		}
 		if named {
 			low, high = c.watts, max(high, c.watts)
 		}
-		least, most = least+low, most+high
+		for circuit := range a.wiring.Around(node) {
+			sums[circuit].least += low
+			sums[circuit].most += high
+		}
 	})
-	return possible{saved: least <= limit, refused: most > limit || aboveFeed}
+	return sums
 }
 
 // eachClaimed visits every node with the last change of it that has happened,
 // and the others that may count while c is under way: doubtful ones, and earlier
 // ones that were not yet replaced.
-func (a *auditor) eachClaimed(all [][]claim, c *change, happened int, visit func(named bool, last *change, others []*change)) {
+func (a *auditor) eachClaimed(all [][]claim, c *change, happened int, visit func(node int, named bool, last *change, others []*change)) {
 	var others []*change
 	nodes, latest := c.nodes, a.latest(c)
 	for i, claims := range all {
@@ -177,7 +202,7 @@ func (a *auditor) eachClaimed(all [][]claim, c *change, happened int, visit func
 				others = append(others, other.change)
 			}
 		}
-		visit(named, last, others)
+		visit(i+1, named, last, others)
 	}
 }
 
@@ -189,7 +214,7 @@ func (a *auditor) moveOutcomes(c *change, happened int) possible {
 		return possible{saved: len(c.nodes) <= scenario.MaxEnclave, refused: true}
 	}
 	least, most, touched := map[string]int{}, map[string]int{}, map[string]bool{c.enclave: true}
-	a.eachClaimed(a.enclaves, c, happened, func(named bool, last *change, others []*change) {
+	a.eachClaimed(a.enclaves, c, happened, func(_ int, named bool, last *change, others []*change) {
 		places := []string{last.enclave}
 		for _, other := range others {
 			if other.isDoubtful() && !slices.Contains(places, other.enclave) {

@@ -23,6 +23,7 @@ type Scores struct {
 	ReuseMS      Waits   `json:"reuse_ms"`
 	StartMS      Waits   `json:"start_ms"`
 	LowerMS      Waits   `json:"lower_ms"`
+	LimitMS      Waits   `json:"limit_ms"` // as LowerMS, for circuits
 	FloorDrops   int     `json:"floor_drops"`
 	SpreadW      float64 `json:"spread_w"`      // the jobs' SpreadW, weighted by their nodes and their time throttled
 	ChangesPerS  float64 `json:"changes_per_s"` // of settings; a renewal is none
@@ -103,7 +104,8 @@ func (w *world) analyze() *Analysis {
 	}
 	out.Scores = Scores{
 		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
-		ReuseMS: w.reuseWaits(), StartMS: w.startWaits(out), LowerMS: w.lowerWaits(), SpreadW: spread / max(throttled, 1),
+		ReuseMS: w.reuseWaits(), StartMS: w.startWaits(out), SpreadW: spread / max(throttled, 1),
+		LowerMS: w.lowerWaits(w.limits[:1]), LimitMS: w.lowerWaits(w.limits[1:]),
 	}
 	out.Scores.FloorDrops, out.Scores.ChangesPerS = w.countRows()
 	return out
@@ -136,7 +138,7 @@ func (w *world) sampleSecond(number int, out *Analysis) map[int]*JobScore {
 			}
 		}
 		out.Series[k] = Sample{
-			At: time.Duration(k) * SamplePeriod, Cap: r.cap, Settings: settings, Bounds: bounds,
+			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds,
 			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
 		}
 	}
@@ -150,12 +152,12 @@ func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
 	}
 	for i := range r.nodes {
 		n := &r.nodes[i]
-		t, draw, ideal, floor := &groups[n.job+1], n.draw(), r.ideal(n), float64(n.floor)
+		t, draw, ideal, floor := &groups[n.job+1], n.draw(), n.Ideal, float64(n.Floor)
 		settings, bounds = settings+power.Watts(n.setting), bounds+power.Watts(n.bound)
 		t.draw, t.ideal, t.misplaced = t.draw+draw, t.ideal+ideal, t.misplaced+positive(ideal-draw)
 		t.drawAbove, t.idealAbove = t.drawAbove+positive(draw-floor), t.idealAbove+positive(ideal-floor)
 		t.highest = max(t.highest, n.setting)
-		if n.demand > n.setting {
+		if n.Demand > n.setting {
 			t.lowest = min(t.lowest, n.setting)
 		}
 	}

@@ -4,9 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"pgregory.net/rapid"
-
-	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -112,30 +109,4 @@ jobs:
 			t.Errorf("got %+v, want %+v", job, want)
 		}
 	}
-}
-
-func TestFillSpendsTheRoom(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		ranges := rapid.SliceOfN(rapid.Int32Range(1, wantBuckets), 1, 3).Draw(t, "ranges")
-		var w wants
-		var nodes [][2]int32
-		for range rapid.IntRange(0, 20).Draw(t, "nodes") {
-			span := rapid.SampledFrom(ranges).Draw(t, "span")
-			want := rapid.Int32Range(0, span).Draw(t, "want")
-			nodes = append(nodes, [2]int32{want, span})
-			w.count(want, span, +1)
-		}
-		room := rapid.Int64Range(0, int64(w.total.want)+5).Draw(t, "room")
-		fraction, left := w.fill(power.Watts(room))
-		spent, allowed := float64(left), 1e-6
-		for _, n := range nodes {
-			spent += min(float64(n[0]), fraction*float64(n[1]))
-			if len(ranges) > 1 {
-				allowed += float64(n[1]) / wantBuckets
-			}
-		}
-		if math.Abs(spent-float64(room)) > allowed || left > 0 && !math.IsInf(fraction, 1) {
-			t.Fatalf("a fraction of %v with %d left accounts for %v", fraction, left, spent)
-		}
-	})
 }

@@ -2,7 +2,9 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sort"
 
 	"wattlease/internal/base/power"
 )
@@ -72,6 +74,37 @@ func (a *auditor) merge(parts ...signal) signal {
 	return all
 }
 
+// plus adds two signals that are in time order. It is quick if the second is short.
+func (s signal) plus(other signal) signal {
+	sum := make(signal, 0, len(s)+len(other))
+	for _, d := range other {
+		before := sort.Search(len(s), func(i int) bool { return s[i].at >= d.at })
+		sum, s = append(append(sum, s[:before]...), d), s[before:]
+	}
+	return append(sum, s...)
+}
+
+// lasts returns the time from one delta of a signal in time order until the next.
+func (s signal) lasts(i int) interval {
+	if i+1 < len(s) {
+		return interval{s[i].at, s[i+1].at}
+	}
+	return interval{s[i].at, never}
+}
+
+// highest returns the most that a signal in time order comes to within a window.
+func (s signal) highest(window interval) power.Watts {
+	var sum power.Watts
+	most := power.Watts(math.MinInt64)
+	for i, d := range s {
+		sum += d.watts
+		if sum > most && !s.lasts(i).within(window).empty() {
+			most = sum
+		}
+	}
+	return most
+}
+
 // excess is an unbroken time for which a sum was above its limit.
 type excess struct {
 	interval
@@ -85,11 +118,8 @@ func (s signal) over(limit power.Watts, window interval) []excess {
 	sum := -limit
 	for i, d := range s {
 		sum += d.watts
-		during := interval{d.at, never}
-		if i+1 < len(s) {
-			during.to = s[i+1].at
-		}
-		if during = during.within(window); sum <= 0 || during.empty() {
+		during := s.lasts(i).within(window)
+		if sum <= 0 || during.empty() {
 			continue
 		}
 		if last := len(all) - 1; last >= 0 && all[last].to == during.from {
@@ -101,11 +131,15 @@ func (s signal) over(limit power.Watts, window interval) []excess {
 	return all
 }
 
-// excesses returns where the sum of parts is above zero. One is certain if some
-// of it is left when every rise is put off by the clock error, which is the
-// most forgiving order that the machines' clocks allow.
+// excesses returns where the sum of parts is above zero.
 func (a *auditor) excesses(window interval, parts ...signal) []excess {
-	sum := a.merge(parts...)
+	return a.excessesOf(a.merge(parts...), window)
+}
+
+// excessesOf returns where a signal in time order is above zero, and spoils the signal.
+// An excess is certain if some of it is left when every rise is put off by the clock
+// error, which is the most forgiving order that the machines' clocks allow.
+func (a *auditor) excessesOf(sum signal, window interval) []excess {
 	all := sum.over(0, window)
 	if a.slack == 0 || len(all) == 0 {
 		return all

@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"sort"
+	"sync"
 )
 
 // What counts as freeing watts, and as having reused them.
@@ -49,27 +50,37 @@ func (a *auditor) startWaits(scored *Analysis) Waits {
 	return summarize(waits)
 }
 
-// lowerWaits takes "for good" to end when a higher cap is asked for.
-func (a *auditor) lowerWaits() Waits {
-	waits := make([]int64, len(a.caps)-1)
-	parallel(len(waits), func(i int) {
-		c := a.caps[i+1]
-		if waits[i] = notAWait; c.watts >= a.caps[i].watts {
-			return
-		}
-		window := interval{c.sent, a.end}
-		for _, later := range a.caps[i+2:] {
-			if later.watts > c.watts {
-				window.to = min(window.to, later.sent)
-			}
-		}
-		sum := a.settingChanges()
-		sum = sum[:sort.Search(len(sum), func(k int) bool { return sum[k].at >= window.to })]
-		if over := sum.over(c.watts, window); len(over) > 0 {
-			waits[i] = over[len(over)-1].to - c.sent
-		}
+// lowerWaits sums up how long the settings took to follow the lowerings of some limits.
+func (a *auditor) lowerWaits(limits []limit) Waits {
+	waits := make([][]int64, len(limits))
+	parallel(len(limits), func(i int) {
+		l := &limits[i]
+		settings := sync.OnceValue(func() signal { return a.settingsUnder(l) })
+		waits[i] = make([]int64, len(l.changes)-1)
+		parallel(len(waits[i]), func(k int) { waits[i][k] = a.lowerWait(l.changes[k:], settings) })
 	})
-	return summarize(waits)
+	return summarize(slices.Concat(waits...))
+}
+
+// lowerWait measures the second of a limit's changes. It takes "for good" to end when a
+// higher limit is asked for.
+func (a *auditor) lowerWait(changes []*change, settings func() signal) int64 {
+	c := changes[1]
+	if c.watts >= changes[0].watts {
+		return notAWait
+	}
+	window := interval{c.sent, a.end}
+	for _, later := range changes[2:] {
+		if later.watts > c.watts {
+			window.to = min(window.to, later.sent)
+		}
+	}
+	sum := settings()
+	sum = sum[:sort.Search(len(sum), func(k int) bool { return sum[k].at >= window.to })]
+	if over := sum.over(c.watts, window); len(over) > 0 {
+		return over[len(over)-1].to - c.sent
+	}
+	return notAWait
 }
 
 func (w *world) reuseWaits() Waits {
@@ -78,8 +89,9 @@ func (w *world) reuseWaits() Waits {
 		nodes []int // of the job that ended
 	}
 	var events []freeing
-	for i, c := range w.caps[1:] {
-		if c.watts > w.caps[i].watts {
+	caps := w.theCap().changes
+	for i, c := range caps[1:] {
+		if c.watts > caps[i].watts {
 			events = append(events, freeing{at: c.applied})
 		}
 	}
@@ -102,7 +114,7 @@ func (w *world) reuseWait(at int64, freed []int) int64 {
 	r.advance(at - 1)
 	before := make([]struct{ ideal, gap float64 }, len(r.nodes))
 	for i := range r.nodes {
-		before[i].ideal = r.ideal(&r.nodes[i])
+		before[i].ideal = r.nodes[i].Ideal
 		before[i].gap = positive(before[i].ideal - r.nodes[i].draw())
 	}
 	r.advance(at)
@@ -110,11 +122,11 @@ func (w *world) reuseWait(at int64, freed []int) int64 {
 	var lift, usualGap float64
 	for i := range r.nodes {
 		_, own := slices.BinarySearch(freed, i+1)
-		if rise := r.ideal(&r.nodes[i]) - before[i].ideal; rise > 0 && !own {
+		if rise := r.nodes[i].Ideal - before[i].ideal; rise > 0 && !own {
 			lifted, lift, usualGap = append(lifted, &r.nodes[i]), lift+rise, usualGap+before[i].gap
 		}
 	}
-	if lift < liftShare*float64(r.cap) {
+	if lift < liftShare*float64(r.cap()) {
 		return notAWait
 	}
 	// A wait is timed to a millisecond at first, and to a sample once it is long.
@@ -122,7 +134,7 @@ func (w *world) reuseWait(at int64, freed []int) int64 {
 		r.advance(now)
 		gap := 0.0
 		for _, n := range lifted {
-			gap += positive(r.ideal(n) - n.draw())
+			gap += positive(n.Ideal - n.draw())
 		}
 		if gap <= usualGap+reusedShare*lift {
 			return now - at

@@ -48,6 +48,48 @@ func TestControllers(t *testing.T) {
 	}
 }
 
+// The urgent job's rack straddles the enclaves, and cannot take all that the job wants.
+const wired = `
+duration: 20s
+machine:
+  nodes: 128
+  cap: 260kW
+  enclave_size: 64
+  circuits: [{name: rack, nodes: "n[0049-0080]", limit: 80kW}, {name: row, nodes: "n[0033-0096]", limit: 150kW}]
+jobs:
+  - {id: urgent, nodes: "n[0049-0080]", power: 3000, priority: high}
+  - {id: patient, nodes: "n[0001-0048]", power: 3000, priority: low}
+events:
+  - {at: 9s, do: set_limit, circuit: rack, limit: 50kW}
+  - {at: 9s, do: set_limit, circuit: rack, limit: 1kW}
+  - {at: 9s, do: set_floor, nodes: "n[0049-0080]", floor: 2kW}
+`
+
+func TestControllersKeepToCircuits(t *testing.T) {
+	s, err := scenario.Parse([]byte(wired))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var best Result
+	for _, c := range Controllers {
+		if best, err = c.Best(s); err != nil {
+			t.Fatal(err)
+		}
+		played := c.Play(s, best.Tuning)
+		played.Ledger = []record.Ledger{{Cap: s.Machine.Cap}} // without one there is no verdict
+		verdict, err := audit.Judge(played)
+		if err != nil || len(played.Requests) != 1 || best.LimitMS.Max > 50 {
+			t.Fatalf("%s saved %d requests, and lowered in %v: %v", c.Name, len(played.Requests), best.LimitMS, err)
+		}
+		if rack, row := verdict.Circuits[0].Least, verdict.Circuits[1].Least; min(rack, row) < 0 {
+			t.Errorf("%s has margins of %v and %v", c.Name, rack, row)
+		}
+	}
+	if best.MisplacedPct > 0.2 {
+		t.Errorf("on steady demand the best poller still misplaces %.2f%%", best.MisplacedPct)
+	}
+}
+
 // Both jobs want all that they can get in turn, so every watt changes hands again and again.
 const swinging = `
 duration: 20s

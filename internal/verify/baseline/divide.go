@@ -13,28 +13,30 @@ var classes = []power.Priority{power.High, power.Normal, power.Low}
 
 // divide sets each node's target: its floor, then its want by priority, and then an equal
 // share of what nobody wants.
-func divide(nodes []node, budget power.Watts) {
+func (g *group) divide() {
+	nodes := g.nodes
 	shares := make([]share, len(nodes))
 	for i := range nodes {
 		n := &nodes[i]
 		shares[i] = share{watts: n.floor, span: n.sheet.Span()}
 	}
-	fill(nodes, shares, budget, func(n *node) power.Watts { return n.sheet.Max })
+	g.fill(shares, func(n *node) power.Watts { return n.sheet.Max })
 	for i := range nodes {
 		nodes[i].target = shares[i].watts
 	}
 }
 
 // afford returns how far each node can be raised towards its target while all that the
-// nodes may still draw fits the cap. It is never less than what the node may draw.
-func afford(nodes []node, limit power.Watts) []share {
+// nodes may still draw fits the cap and the circuits. It is never less than what the node may draw.
+func (g *group) afford() []share {
+	nodes := g.nodes
 	shares := make([]share, len(nodes))
 	for i := range nodes {
 		n := &nodes[i]
 		shares[i] = share{watts: n.held, span: n.sheet.Span(), most: n.floor}
 	}
-	raiseEqually(shares, limit)
-	fill(nodes, shares, limit, func(n *node) power.Watts { return n.target })
+	g.raiseEqually(shares)
+	g.fill(shares, func(n *node) power.Watts { return n.target })
 	return shares
 }
 
@@ -42,7 +44,8 @@ func afford(nodes []node, limit power.Watts) []share {
 type share struct{ watts, span, most power.Watts }
 
 // fill raises the classes to their wants in turn, and then all nodes, but none past its ceiling.
-func fill(nodes []node, shares []share, budget power.Watts, ceiling func(*node) power.Watts) {
+func (g *group) fill(shares []share, ceiling func(*node) power.Watts) {
+	nodes := g.nodes
 	for _, class := range classes {
 		for i := range nodes {
 			shares[i].most = 0
@@ -50,36 +53,34 @@ func fill(nodes []node, shares []share, budget power.Watts, ceiling func(*node) 
 				shares[i].most = min(n.want, ceiling(n))
 			}
 		}
-		raiseEqually(shares, budget)
+		g.raiseEqually(shares)
 	}
 	for i := range nodes {
 		shares[i].most = ceiling(&nodes[i])
 	}
-	raiseEqually(shares, budget)
+	g.raiseEqually(shares)
 }
 
 // raiseEqually adds to every share the same part of its span, up to its most, as far as
-// the budget allows.
-func raiseEqually(shares []share, budget power.Watts) {
-	level := sort.Search(levels, func(level int) bool {
-		var total power.Watts
-		for _, s := range shares {
-			total += s.raised(level + 1)
+// its breakers allow.
+func (g *group) raiseEqually(shares []share) {
+	for _, b := range g.breakers {
+		level := sort.Search(levels, func(level int) bool {
+			var total power.Watts
+			for _, i := range b.nodes {
+				total += shares[i].raised(level + 1)
+			}
+			return total > b.limit
+		})
+		for _, i := range b.nodes {
+			shares[i].most = shares[i].raised(level)
 		}
-		return total > budget
-	})
-	for i, s := range shares {
-		shares[i].watts = s.raised(level)
+	}
+	for i := range shares {
+		shares[i].watts = shares[i].most
 	}
 }
 
 func (s share) raised(level int) power.Watts {
 	return max(s.watts, min(s.watts+s.span*power.Watts(level)/levels, s.most))
-}
-
-func sum(nodes []node, of func(*node) power.Watts) (total power.Watts) {
-	for i := range nodes {
-		total += of(&nodes[i])
-	}
-	return total
 }

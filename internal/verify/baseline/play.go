@@ -23,12 +23,12 @@ type play struct {
 	machine *scenario.Machine
 	traces  []scenario.Trace
 	events  []scenario.Event // still to come
-	cap     power.Watts
+	wiring  *scenario.Wiring
 	nodes   []node
-	groups  [][]node      // that each divide their own budget
-	budgets []power.Watts // of the groups
-	stale   bool          // a request has changed what there is to divide
-	behind  bool          // some node has not been asked for its target
+	whole   group   // with the cap and the limits as last saved
+	groups  []group // that each divide their own budgets between two rebalances
+	stale   bool    // a request has changed what there is to divide
+	behind  bool    // some node has not been asked for its target
 }
 
 // Play runs a controller through a scenario, and returns its settings and requests.
@@ -54,18 +54,21 @@ func (c Controller) Play(s *scenario.Scenario, tuning Tuning) *record.Record {
 
 func newPlay(c Controller, s *scenario.Scenario, tuning Tuning) *play {
 	m := &s.Machine
-	p := &play{Controller: c, Tuning: tuning, Record: record.New(s), machine: m, traces: s.Traces(1, m.Nodes), events: s.Events, cap: m.Cap}
+	p := &play{Controller: c, Tuning: tuning, Record: record.New(s), machine: m, traces: s.Traces(1, m.Nodes), events: s.Events, wiring: m.Wiring()}
 	p.Run.EndUS = s.Duration.Microseconds()
 	p.Settings.EnclaveIndex("")
 	for i := range p.traces {
 		p.nodes = append(p.nodes, newNode(i+1, m.Sheet(i+1), &p.traces[i], &p.Settings.Rows[i]))
 	}
-	p.groups = [][]node{p.nodes}
-	if c.Rebalance > 0 {
-		p.groups = slices.Collect(slices.Chunk(p.nodes, m.EnclaveSize))
+	p.whole = p.newGroup(0, m.Nodes)
+	p.breakerOf(scenario.WholeMachine).limit = m.Cap
+	for i, circuit := range m.Circuits {
+		p.breakerOf(i + 1).limit = circuit.Limit
 	}
-	p.budgets = make([]power.Watts, len(p.groups))
-	divide(p.nodes, p.cap) // no node wants anything yet, so all is spare
+	for first := 0; c.Rebalance > 0 && first < m.Nodes; first += m.EnclaveSize {
+		p.groups = append(p.groups, p.newGroup(first, m.EnclaveSize))
+	}
+	p.whole.divide() // no node wants anything yet, so all is spare
 	for i := range p.nodes {
 		p.nodes[i].start()
 	}
@@ -93,13 +96,11 @@ func (p *play) poll(now clock.Time, rebalance bool) {
 		p.learnWants(now)
 	}
 	if p.stale || rebalance {
-		divide(p.nodes, p.cap)
-		for g, group := range p.groups {
-			p.budgets[g] = sum(group, func(n *node) power.Watts { return n.target })
-		}
+		p.whole.divide()
+		p.setBudgets()
 	} else {
-		for g, group := range p.groups {
-			divide(group, p.budgets[g])
+		for _, g := range p.groups {
+			g.divide()
 		}
 	}
 	p.stale, p.behind = false, true
@@ -143,42 +144,69 @@ func (p *play) write(now clock.Time) {
 		n.account(now)
 	}
 	p.behind = false
-	for i, afforded := range afford(p.nodes, p.cap) {
+	for i, afforded := range p.whole.afford() {
 		n := &p.nodes[i]
 		n.write(now, min(afforded.watts, n.target))
 		p.behind = p.behind || n.asked != n.target
 	}
 }
 
-// takeRequests saves each cap and floor that fits. Moves and faults are ignored.
+// takeRequests saves each cap, limit and floor that fits. Moves and faults are ignored.
 func (p *play) takeRequests(now time.Duration) {
 	for ; len(p.events) > 0 && p.events[0].At <= now; p.events = p.events[1:] {
 		e := &p.events[0]
-		if e.Do != scenario.SetCap && e.Do != scenario.SetFloor || !p.fits(e) {
+		if !p.save(e) {
 			continue
 		}
-		for _, number := range e.Nodes {
-			p.nodes[number-1].floor = e.Floor
-		}
-		p.cap, p.stale = cmp.Or(e.Cap, p.cap), true
 		q := record.NewRequest(p.machine, e, e.At.Microseconds())
 		q.Outcome, q.SavedUS, q.Revision = scenario.OK, new(q.SentUS), new(uint64(len(p.Requests)+1))
-		p.Requests = append(p.Requests, q)
+		p.Requests, p.stale = append(p.Requests, q), true
 	}
 }
 
-func (p *play) fits(e *scenario.Event) bool {
-	floors := sum(p.nodes, func(n *node) power.Watts { return n.floor })
-	for _, number := range e.Nodes {
+// save makes a change, and reports whether it could.
+func (p *play) save(e *scenario.Event) bool {
+	switch e.Do {
+	case scenario.SetCap:
+		return e.Cap <= p.Scenario.Feed() && p.setLimit(scenario.WholeMachine, e.Cap)
+	case scenario.SetLimit:
+		circuit, known := p.machine.CircuitNumbers()[e.Circuit]
+		return known && p.setLimit(circuit, e.Limit)
+	case scenario.SetFloor:
+		return p.setFloor(e.Nodes, e.Floor)
+	}
+	return false
+}
+
+func (p *play) floorsUnder(b *breaker) power.Watts {
+	return p.whole.sum(b, func(n *node) power.Watts { return n.floor })
+}
+
+func (p *play) setLimit(circuit int, limit power.Watts) bool {
+	b := p.breakerOf(circuit)
+	if p.floorsUnder(b) > limit {
+		return false
+	}
+	b.limit = limit
+	return true
+}
+
+func (p *play) setFloor(numbers []int, floor power.Watts) bool {
+	rises := make([]power.Watts, len(p.whole.breakers)) // by circuit
+	for _, number := range numbers {
 		n := &p.nodes[number-1]
-		if e.Floor < n.sheet.Min || e.Floor > n.sheet.Max {
+		if floor < n.sheet.Min || floor > n.sheet.Max {
 			return false
 		}
-		floors += e.Floor - n.floor
+		for circuit := range p.wiring.Around(number) {
+			rises[circuit] += floor - n.floor
+		}
 	}
-	limit := p.cap
-	if e.Do == scenario.SetCap {
-		limit = e.Cap
+	if slices.ContainsFunc(p.whole.breakers, func(b breaker) bool { return p.floorsUnder(&b)+rises[b.circuit] > b.limit }) {
+		return false
 	}
-	return floors <= limit && limit <= p.Scenario.Feed()
+	for _, number := range numbers {
+		p.nodes[number-1].floor = floor
+	}
+	return true
 }

@@ -2,7 +2,6 @@ package generate
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -41,6 +40,8 @@ var days = map[string]day{
 	"inband-day":     {halcyon, 90 * time.Second, "inband", (*generator).roughDay},
 	"bmc-day":        {halcyon, 90 * time.Second, "bmc", (*generator).roughDay},
 	"mixed-day":      {halcyon, 90 * time.Second, MixedDevices, (*generator).roughDay},
+	"wired-day":      {halcyon, 90 * time.Second, "ideal", func(g *generator) { g.wiredDay(960) }},
+	"huge-wired-day": {huge, 45 * time.Second, "ideal", func(g *generator) { g.wiredDay(1000) }},
 	"big-job-ends":   {halcyon, 40 * time.Second, "ideal", (*generator).bigJobEnds},
 	"ride-through":   {small, 30 * time.Second, "ideal", (*generator).rideThrough},
 	"three-failures": {small, 30 * time.Second, "ideal", (*generator).threeFailures},
@@ -60,10 +61,7 @@ func Days() []string { return slices.Sorted(maps.Keys(days)) }
 // Day draws a named scenario. A device that is not empty replaces the day's own.
 func Day(name string, seed uint64, device string) (*scenario.Scenario, error) {
 	d, known := days[name]
-	switch {
-	case name == "wired-day":
-		return nil, errors.New("wired-day has circuits, and this version cannot enforce their limits")
-	case !known:
+	if !known {
 		return nil, fmt.Errorf("no day is named %.40q; the names are %s", name, strings.Join(Days(), ", "))
 	}
 	d.device = cmp.Or(device, d.device)
@@ -169,7 +167,7 @@ func (g *generator) threeFailures() {
 	sortEvents(g.Events)
 }
 
-// Demo returns a day that is sized to a number of cores. Between the end of one big job and
+// Demo returns a day that is sized to a number of cores. First a rack is derated. Between the end of one big job and
 // the start of the next, the cap is lowered and a manager is killed; then the root leader is.
 func Demo(cores int, length time.Duration) (*scenario.Scenario, error) {
 	const nodesPerCore, fewestNodes = 160, 320
@@ -181,6 +179,8 @@ func Demo(cores int, length time.Duration) (*scenario.Scenario, error) {
 	machine := size{nodes: nodes, enclaveSize: min(nodes/5, 160), roots: 3, managers: 2 + nodes/1000, nodesPerProcess: 32}
 	return day{machine, length, "ideal", func(g *generator) {
 		g.tidyDay()
+		_, racks := g.wire(nodes/2+1, 48)
+		g.Events = append(g.Events, setLimit(at(15), racks[1], g.eachOf(racks[1].Nodes, 1700), ""))
 		g.Events = append(g.Events, scenario.Event{At: at(45), Do: scenario.SetCap, Cap: g.each(1875)})
 		g.addFault(at(58), scenario.Kill, at(10), managerOf("e001"))
 		g.addFault(at(78), scenario.Kill, at(10), leader)

@@ -88,8 +88,18 @@ func TestTheDemoFitsAnyMachineAndLength(t *testing.T) {
 	}
 }
 
+func TestTheWiredDaysHaveTheirRowsAndRacks(t *testing.T) {
+	for name, last := range map[string][2]string{"wired-day": {"row010", "rack150"}, "huge-wired-day": {"row100", "rack1600"}} {
+		s, _ := drawDay(t, name, 1, "")
+		numbers := s.Machine.CircuitNumbers()
+		if rows := numbers[last[0]]; numbers["rack001"] != rows+1 || numbers[last[1]] != len(numbers) {
+			t.Errorf("%s has %d circuits, and should end with %v", name, len(numbers), last)
+		}
+	}
+}
+
 func TestUnknownDaysAreRefused(t *testing.T) {
-	for _, c := range [][2]string{{"wired-day", ""}, {"monday", ""}, {"small-day", "rapl"}} {
+	for _, c := range [][2]string{{"monday", ""}, {"small-day", "rapl"}} {
 		if _, err := Day(c[0], 1, c[1]); err == nil {
 			t.Errorf("%q was drawn", c)
 		}

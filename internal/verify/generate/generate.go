@@ -40,6 +40,7 @@ type Options struct {
 	FollowJobs bool
 	Operators  int // who change caps and floors, at the same instants and between them
 	Moves      int
+	Circuits   bool // the machine has some, and operators change their limits too
 	Faults     int
 	Case       Case
 }
@@ -94,7 +95,14 @@ func Scenario(o Options) (*scenario.Scenario, error) {
 	if o.Case != NoCase {
 		cases[o.Case](g)
 	}
+	limitChanges := 0
+	if o.Circuits {
+		g.drawCircuits(numbers(1, o.Nodes), 1)
+		limitChanges = o.Operators
+	}
+	g.limitChanges(2 * limitChanges) // faults and moves are aimed at these
 	g.faults(o.Seed, o.Faults)
+	g.limitChanges(limitChanges) // and these at faults
 	g.operators(o.Operators)
 	g.moves(o.Moves)
 	sortEvents(g.Events)

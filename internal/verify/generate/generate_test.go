@@ -46,6 +46,7 @@ func TestEveryScenarioIsValidAndWithinTheAssumptions(t *testing.T) {
 		o.Nodes, o.Workload = []int{64, 130, 960, 1100, 700}[seed%5], kinds[seed%6]
 		o.Case, o.FollowJobs = []Case{NoCase, Blackout, NoCase, ManagersRestart}[seed%4], seed%7 == 0
 		o.Device = []string{"", "bmc", MixedDevices, "write=5ms", MixedDevices, "inband", MixedDevices}[seed%7]
+		o.Circuits = seed%2 == 1
 		o.Faults, o.Duration = int(seed), minFaultyDuration+time.Duration(seed%3)*time.Second
 		s, _ := draw(t, o)
 		lost := 0
@@ -133,6 +134,24 @@ func TestOutcomesAreExpectedOnlyWhenCertain(t *testing.T) {
 	g.expectLimits()
 	g.expectMoves()
 	for i, want := range []scenario.Outcome{"refused", "", "ok", "", "refused", "refused", "ok", "", "", "", "", "refused", "refused"} {
+		if got := g.Events[i].Expect; got != want {
+			t.Errorf("event %d expects %q, want %q", i, got, want)
+		}
+	}
+}
+
+func TestOutcomesUnderCircuitsAreExpectedOnlyWhenCertain(t *testing.T) {
+	g := &generator{}
+	g.Machine = scenario.NewMachine(128, 300_000)
+	g.addCircuit("rack", numbers(1, 10), 2000) // its floors take 12,000 W
+	rack := g.Machine.Circuits[0]
+	g.Events = []scenario.Event{
+		setLimit(0, rack, 11_999, ""), setLimit(0, rack, 12_099, ""), setLimit(0, rack, 12_100, ""), setLimit(0, rack, 900_000, ""),
+		{Do: scenario.SetFloor, Nodes: numbers(10, 2), Floor: 1300},
+		{Do: scenario.SetFloor, Nodes: numbers(11, 2), Floor: 1300},
+	}
+	g.expectLimits()
+	for i, want := range []scenario.Outcome{"refused", "", "ok", "ok", "", "ok"} {
 		if got := g.Events[i].Expect; got != want {
 			t.Errorf("event %d expects %q, want %q", i, got, want)
 		}

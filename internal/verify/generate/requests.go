@@ -2,6 +2,7 @@ package generate
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -90,40 +91,76 @@ func (g *generator) answered(at time.Duration) bool {
 	})
 }
 
-// expectLimits marks the caps and floors whose outcome is the same in every order
+// expectLimits marks the caps, limits and floors whose outcome is the same in every order
 // of the requests, and however long old floors stay reserved.
 func (g *generator) expectLimits() {
-	m := &g.Machine
-	lowestCap, highestCap := m.Cap, m.Cap
-	for _, e := range g.Events {
-		if e.Do == scenario.SetCap && g.canBeCap(e.Cap) {
-			lowestCap, highestCap = min(lowestCap, e.Cap), max(highestCap, e.Cap)
+	wiring, numbers := g.Machine.Wiring(), g.Machine.CircuitNumbers()
+	limits := g.limitRanges(wiring, numbers)
+	floorsFit := func(nodes []int) bool {
+		for _, node := range nodes {
+			for circuit := range wiring.Around(node) {
+				if limits[circuit].mostFloors > limits[circuit].lowest {
+					return false
+				}
+			}
 		}
-	}
-	most, raised := m.FirstFloors(), make([]power.Watts, m.Nodes+1) // each node's highest floor, above its first
-	for _, e := range g.Events {
-		if e.Do != scenario.SetFloor || !g.canBeFloor(&e, highestCap) {
-			continue
-		}
-		for _, node := range e.Nodes {
-			more := max(e.Floor-m.Sheet(node).Min-raised[node], 0)
-			most, raised[node] = most+more, raised[node]+more
-		}
+		return true
 	}
 	for i := range g.Events {
-		switch e := &g.Events[i]; {
+		e := &g.Events[i]
+		circuit, watts, setsLimit := numbers[e.Circuit], e.Cap+e.Limit, e.Do == scenario.SetCap || e.Do == scenario.SetLimit
+		switch {
 		case !g.answered(e.At):
-		case e.Do == scenario.SetCap && !g.canBeCap(e.Cap), e.Do == scenario.SetFloor && !g.canBeFloor(e, highestCap):
+		case setsLimit && !limits[circuit].allows(watts):
 			e.Expect = scenario.Refused
-		case e.Do == scenario.SetCap && e.Cap >= most, e.Do == scenario.SetFloor && most <= lowestCap:
+		case setsLimit && watts >= limits[circuit].mostFloors:
+			e.Expect = scenario.OK
+		case e.Do == scenario.SetFloor && !g.canBeFloor(e, limits[scenario.WholeMachine].highest):
+			e.Expect = scenario.Refused
+		case e.Do == scenario.SetFloor && floorsFit(e.Nodes):
 			e.Expect = scenario.OK
 		}
 	}
 }
 
-// canBeCap reports whether a cap would be saved while every floor is at its lowest.
-func (g *generator) canBeCap(limit power.Watts) bool {
-	return g.Machine.FirstFloors() <= limit && limit <= g.Feed()
+// limitRange is what the cap or a circuit's limit, and the floors under it, may come to in a run.
+type limitRange struct {
+	lowest, highest         power.Watts
+	firstFloors, mostFloors power.Watts
+	ceiling                 power.Watts // above which it is refused
+}
+
+// allows reports whether a limit would be saved while every floor is at its lowest.
+func (r *limitRange) allows(limit power.Watts) bool {
+	return r.firstFloors <= limit && limit <= r.ceiling
+}
+
+// limitRanges returns the range of each circuit of the wiring.
+func (g *generator) limitRanges(wiring *scenario.Wiring, numbers map[string]int) []limitRange {
+	m := &g.Machine
+	ranges := []limitRange{{lowest: m.Cap, highest: m.Cap, firstFloors: m.FirstFloors(), ceiling: g.Feed()}}
+	for _, c := range m.Circuits {
+		ranges = append(ranges, limitRange{lowest: c.Limit, highest: c.Limit, firstFloors: g.eachOf(c.Nodes, usual.Min), ceiling: math.MaxInt64})
+	}
+	for _, e := range g.Events {
+		if r, watts := &ranges[numbers[e.Circuit]], e.Cap+e.Limit; r.allows(watts) {
+			r.lowest, r.highest = min(r.lowest, watts), max(r.highest, watts)
+		}
+	}
+	highestFloors := make([]power.Watts, m.Nodes+1)
+	for _, e := range g.Events {
+		if e.Do == scenario.SetFloor && g.canBeFloor(&e, ranges[scenario.WholeMachine].highest) {
+			for _, node := range e.Nodes {
+				highestFloors[node] = max(highestFloors[node], e.Floor)
+			}
+		}
+	}
+	for node := 1; node <= m.Nodes; node++ {
+		for circuit := range wiring.Around(node) {
+			ranges[circuit].mostFloors += max(highestFloors[node], m.Sheet(node).Min)
+		}
+	}
+	return ranges
 }
 
 // canBeFloor reports whether a floor would be saved under a cap while every other is at its lowest.

@@ -60,6 +60,7 @@ type Ledger struct {
 	Cap      power.Watts            `json:"cap_w"`
 	Floors   power.Watts            `json:"floors_w"`
 	Held     map[string]power.Watts `json:"held_w"`
+	Limits   map[string]power.Watts `json:"limits_w,omitempty"` // of the circuits whose limits the change set
 }
 
 // Request is what a client sent and got. What does not apply, or was not
@@ -70,7 +71,7 @@ type Request struct {
 	Nodes    *string          `json:"nodes"` // a hostlist
 	Floor    *power.Watts     `json:"floor_w"`
 	To       *string          `json:"to"`
-	Circuit  *string          `json:"circuit"` // this and Limit are always nil: there are no circuits yet
+	Circuit  *string          `json:"circuit"`
 	Limit    *power.Watts     `json:"limit_w"`
 	SentUS   int64            `json:"sent_us"`
 	SavedUS  *int64           `json:"saved_us"`
@@ -91,6 +92,8 @@ func NewRequest(m *scenario.Machine, e *scenario.Event, sentUS int64) Request {
 		r.Cap = new(e.Cap)
 	case scenario.SetFloor:
 		r.Nodes, r.Floor = new(m.Hostlist(e.Nodes)), new(e.Floor)
+	case scenario.SetLimit:
+		r.Circuit, r.Limit = new(e.Circuit), new(e.Limit)
 	default:
 		r.Nodes, r.To = new(m.Hostlist(e.Nodes)), new(e.To)
 	}

@@ -66,6 +66,8 @@ func describeRequest(q record.Request) string {
 	switch {
 	case q.Do == scenario.SetCap && q.Cap != nil:
 		return fmt.Sprintf("set the cap to %v", *q.Cap)
+	case q.Do == scenario.SetLimit && q.Circuit != nil && q.Limit != nil:
+		return fmt.Sprintf("set the limit of %.200s to %v", *q.Circuit, *q.Limit)
 	case q.Do == scenario.SetFloor && q.Nodes != nil && q.Floor != nil:
 		return fmt.Sprintf("set the floor to %v on %.200s", *q.Floor, *q.Nodes)
 	case q.Do == scenario.Move && q.Nodes != nil && q.To != nil:

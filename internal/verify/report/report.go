@@ -37,7 +37,7 @@ var (
 )
 
 var meanings = map[audit.Key]string{
-	audit.Cap:           "Settings, bounds and leases fit the cap at every instant",
+	audit.Cap:           "Settings, bounds and leases fit the cap and each circuit at every instant",
 	audit.FloorOnCutoff: "A cut-off node is at its floor within 3 s",
 	audit.CapChange:     "Saved changes last, and a lowering takes at most 5 s",
 	audit.OneEnclave:    "A node draws from one enclave at a time",
@@ -53,6 +53,7 @@ type page struct {
 	Series   [][]float64
 	Events   []event
 	Jobs     []job
+	Tightest []audit.CircuitMargin
 
 	Policy        string
 	Style         template.CSS
@@ -72,7 +73,7 @@ type job struct {
 func Write(dir string, r *record.Record, verdict *audit.Report) (string, error) {
 	p := page{
 		Record: r, Report: verdict, Keys: audit.Keys, Meanings: meanings,
-		Series: columns(thin(verdict.Analysis.Series)), Events: events(r), Jobs: jobs(r, verdict.Analysis),
+		Series: columns(thin(verdict.Analysis.Series)), Events: events(r), Jobs: jobs(r, verdict.Analysis), Tightest: tightest(verdict.Circuits),
 	}
 	if err := p.inline(); err != nil {
 		return "", err
@@ -104,6 +105,15 @@ func jobs(r *record.Record, analysis *audit.Analysis) []job {
 	}
 	slices.SortStableFunc(list, func(a, b job) int { return cmp.Compare(b.Short, a.Short) })
 	return list
+}
+
+// circuitsShown bounds the size of the report of a machine with thousands of circuits.
+const circuitsShown = 200
+
+// tightest lists the circuits that came nearest to their limits, or furthest over them.
+func tightest(circuits []audit.CircuitMargin) []audit.CircuitMargin {
+	sorted := slices.SortedStableFunc(slices.Values(circuits), func(a, b audit.CircuitMargin) int { return cmp.Compare(a.Least, b.Least) })
+	return sorted[:min(len(sorted), circuitsShown)]
 }
 
 var importLine = regexp.MustCompile(`(?m)^import .*$`)

@@ -90,6 +90,15 @@ func TestReportShowsBoundsThatHaveNotSettled(t *testing.T) {
 	tab.See("main", "bounds have 2s more")
 }
 
+func TestReportShowsTheTightestCircuitFirst(t *testing.T) {
+	r := halfServed(t)
+	r.Scenario.Machine.Circuits = []scenario.Circuit{{Name: "roomy", Nodes: []int{1}, Limit: 3000}, {Name: markupName, Nodes: []int{2, 3}, Limit: 3999}}
+	tab := open(t, r)
+	tab.See("#scores", "Lowering of a circuit")
+	tab.See("#circuits tbody tr", "<img src=x")
+	tab.See("#circuits .bad", "-1W")
+}
+
 func TestThinningKeepsSingleBadSamples(t *testing.T) {
 	series := make([]audit.Sample, 180_001)
 	for i := range series {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -40,9 +41,6 @@ func (p *parser) machine(node *yaml.Node) {
 	c := &p.s.Machine
 	*c = NewMachine(0, 0)
 	m := p.mapping(node, "machine")
-	circuits := m.values["circuits"]
-	delete(m.values, "circuits")
-	m.require(len(resolve(&circuits).Content) == 0 && circuits.Kind != yaml.ScalarNode, "circuits", "this version cannot enforce limits on circuits: remove them")
 	m.read(c.fields())
 	between := func(key string, value, low, high int) {
 		m.require(low <= value && value <= high, key, "must be from %d to %d, not %d", low, high, value)
@@ -76,12 +74,60 @@ func (p *parser) nodeType(node *yaml.Node) {
 	m.require(len(c.Types) < maxTypes, "name", "a machine may have at most %d types", maxTypes)
 	for _, number := range t.Nodes {
 		if other, taken := p.typeOf[number]; taken {
-			m.require(false, "nodes", "%s already has the type %.40q", c.NodeName(number), other)
+			m.require(false, "nodes", "%s already has the type %.40q", c.NodeName(number), c.Types[other].Name)
 			return
 		}
-		p.typeOf[number] = t.Name
+		p.typeOf[number] = len(c.Types)
 	}
 	c.Types = append(c.Types, t)
+}
+
+// circuits reads the machine's circuits, and refuses any that do not nest.
+func (p *parser) circuits(list *yaml.Node) error {
+	c := &p.s.Machine
+	if len(list.Content) > MaxCircuits {
+		return fmt.Errorf("a machine may have at most %d, not %d", MaxCircuits, len(list.Content))
+	}
+	if c.Nodes < MinEnclave || c.Nodes > hostlist.MaxNames {
+		return nil // the machine is refused for that
+	}
+	if err := p.each(list, p.circuit); err != nil || p.err != nil {
+		return err
+	}
+	_, err := Nest(c.Nodes, c.Circuits)
+	bad, found := errors.AsType[*NestingError](err)
+	if !found {
+		return nil
+	}
+	circuit, line := c.Circuits[bad.Circuit-1], list.Content[bad.Circuit-1].Line
+	if bad.Other == 0 {
+		p.fail(line, "circuit %.40q lies inside %d others: circuits nest at most %d deep", circuit.Name, MaxDepth, MaxDepth)
+		return nil
+	}
+	other := c.Circuits[bad.Other-1]
+	shared := slices.DeleteFunc(circuit.Nodes, func(node int) bool {
+		_, both := slices.BinarySearch(other.Nodes, node)
+		return !both
+	})
+	p.fail(line, "circuits %.40q and %.40q share %.80s, but neither holds all of the other: any two must be nested or disjoint", circuit.Name, other.Name, c.Hostlist(shared))
+	return nil
+}
+
+func (p *parser) circuit(node *yaml.Node) {
+	c := &p.s.Machine
+	var circuit Circuit
+	m := p.mapping(node, "circuit")
+	m.read(circuit.fields())
+	m.require(circuit.Name != "", "name", "is empty")
+	m.require(!p.hasCircuit[circuit.Name], "name", "another circuit is called %.40q", circuit.Name)
+	floors := c.Min * power.Watts(len(circuit.Nodes))
+	for _, number := range circuit.Nodes {
+		if t, listed := p.typeOf[number]; listed {
+			floors += c.Types[t].Min - c.Min
+		}
+	}
+	m.require(circuit.Limit >= floors, "limit", "%s is under the floors of %.40q: the lowest limit that fits is %s", circuit.Limit, circuit.Name, floors)
+	p.hasCircuit[circuit.Name], c.Circuits = true, append(c.Circuits, circuit)
 }
 
 func (p *parser) job(node *yaml.Node) {
@@ -115,6 +161,9 @@ func (p *parser) event(node *yaml.Node) {
 	m.read(e.fields())
 	m.require(e.At <= p.s.Duration, "at", "%s is after the end of the run, %s", e.At, p.s.Duration)
 	m.require(e.Do != Move || e.To != "", "to", "is empty")
+	if e.Do == SetLimit && e.Expect != Refused {
+		m.require(p.hasCircuit[e.Circuit], "circuit", "the machine has no circuit %.40q", e.Circuit)
+	}
 	m.fraction("loss", e.Loss)
 	m.fraction("duplicate", e.Duplicate)
 	m.require(math.Abs(e.Rate) <= MaxDrift || e.Rate == StoppedClock, "rate", "must be from -0.05 to 0.05, or -1 to stop the clock")

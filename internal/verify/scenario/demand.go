@@ -19,7 +19,7 @@ const (
 // and only its own part of the types and jobs. It is small, and survives JSON and gob.
 func (s *Scenario) Share(first, last int) *Scenario {
 	share := &Scenario{Name: s.Name, Duration: s.Duration, Machine: s.Machine}
-	share.Machine.Types = nil
+	share.Machine.Types, share.Machine.Circuits = nil, nil
 	for _, t := range s.Machine.Types {
 		if t.Nodes = within(t.Nodes, first, last); len(t.Nodes) > 0 {
 			share.Machine.Types = append(share.Machine.Types, t)

@@ -48,7 +48,8 @@ func (m *Machine) fields() []field {
 		{"nodes_per_process", &m.NodesPerProcess, defaulted},
 		{"feed", &m.Feed, optional},
 		{"device", (*datasheet.Spec)(&m.Device), defaulted},
-		{"types", &m.Types, optional}, // last, since a type's defaults are the fields above
+		{"types", &m.Types, optional},       // after the fields that are a type's defaults
+		{"circuits", &m.Circuits, optional}, // after the types, whose floors they must fit
 	}
 }
 
@@ -60,6 +61,14 @@ func (t *Type) fields() []field {
 		{"idle", (*demand)(&t.Idle), defaulted},
 		{"device", (*datasheet.Spec)(&t.Device), defaulted},
 		{"nodes", &t.Nodes, required},
+	}
+}
+
+func (c *Circuit) fields() []field {
+	return []field{
+		{"name", &c.Name, required},
+		{"nodes", &c.Nodes, required},
+		{"limit", &c.Limit, required},
 	}
 }
 
@@ -84,6 +93,7 @@ func (e *Event) fields() []field {
 	own, known := map[Action][]field{
 		SetCap:   {{"cap", &e.Cap, required}},
 		SetFloor: {{"nodes", &e.Nodes, required}, {"floor", &e.Floor, required}},
+		SetLimit: {{"circuit", &e.Circuit, required}, {"limit", &e.Limit, required}},
 		Move:     {{"nodes", &e.Nodes, required}, {"to", &e.To, required}},
 		Kill:     {{"disk", &e.Disk, optional}},
 		Pause:    {},

@@ -26,6 +26,7 @@ type Machine struct {
 	Idle            power.Watts      // the demand of such a node with no job
 	Device          datasheet.Device // of such a node
 	Types           []Type
+	Circuits        []Circuit
 	EnclaveSize     int
 	FollowJobs      bool
 	Roots, Managers int

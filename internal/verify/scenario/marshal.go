@@ -35,6 +35,8 @@ func (s *Scenario) valueNode(value any) *yaml.Node {
 		return v.YAML()
 	case []Type:
 		return list(v, 0, func(t Type) *yaml.Node { return s.mappingNode(t.fields(), yaml.FlowStyle) })
+	case []Circuit:
+		return list(v, 0, func(c Circuit) *yaml.Node { return s.mappingNode(c.fields(), yaml.FlowStyle) })
 	case []Job:
 		return list(v, 0, func(j Job) *yaml.Node { return s.mappingNode(j.fields(), yaml.FlowStyle) })
 	case []Event:

@@ -59,7 +59,7 @@ func read(r io.Reader) (*Scenario, error) {
 	if err := checkAliases(document); err != nil {
 		return nil, err
 	}
-	p := parser{typeOf: map[int]string{}}
+	p := parser{typeOf: map[int]int{}, hasCircuit: map[string]bool{}}
 	p.scenario(document.Content[0])
 	if p.err != nil {
 		return nil, p.err
@@ -109,10 +109,11 @@ func onlyDocument(data []byte) (*yaml.Node, error) {
 
 // parser keeps its first mistake, and does no more work after it.
 type parser struct {
-	s      Scenario
-	err    error
-	items  int
-	typeOf map[int]string // the name of each listed node's type
+	s          Scenario
+	err        error
+	items      int
+	typeOf     map[int]int // each listed node's index in the machine's types
+	hasCircuit map[string]bool
 }
 
 func (p *parser) fail(line int, format string, args ...any) {

@@ -55,6 +55,7 @@ type Action string
 const (
 	SetCap   Action = "set_cap"
 	SetFloor Action = "set_floor"
+	SetLimit Action = "set_limit"
 	Move     Action = "move"
 	Kill     Action = "kill"
 	Pause    Action = "pause"
@@ -64,7 +65,7 @@ const (
 )
 
 // IsRequest tells an operator's request from a fault.
-func (a Action) IsRequest() bool { return a == SetCap || a == SetFloor || a == Move }
+func (a Action) IsRequest() bool { return a == SetCap || a == SetFloor || a == SetLimit || a == Move }
 
 // Outcome is how a request ended for its client.
 type Outcome string
@@ -97,11 +98,13 @@ type Event struct {
 	At time.Duration
 	Do Action
 
-	Cap    power.Watts
-	Nodes  []int // ascending
-	Floor  power.Watts
-	To     string
-	Expect Outcome // empty when any outcome will do
+	Cap     power.Watts
+	Nodes   []int // ascending
+	Floor   power.Watts
+	To      string
+	Circuit string
+	Limit   power.Watts
+	Expect  Outcome // empty when any outcome will do
 
 	Target          []Target
 	From            []Target      // of a cut; empty for every other process

@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
 	"reflect"
@@ -20,6 +21,7 @@ machine:
   idle: 0
   device: {write: 20ms, flag: false}
   types: [{name: cpu, nodes: "n[0201-0300]", min: 300W, max: 900W, idle: 300W, device: bmc}, {nodes: n0200, idle: 5W}]
+  circuits: [{name: rack, nodes: "n[0199-0202]", limit: 3kW}, {name: row, nodes: "n[0101-0300]", limit: 400kW}]
 jobs:
   - &first
     id: "null"
@@ -44,6 +46,8 @@ events:
   - {at: 5s, do: cut, target: n0007, from: ["root:2", "manager:all"], for: 2s, one_way: true}
   - {at: 6s, do: degrade, target: "manager:1", for: 1s, loss: 0.1, duplicate: 0.2, delay: 5ms, jitter: 250us}
   - {at: 7s, do: drift, target: "root:all", rate: -1, for: 1s}
+  - {at: 8s, do: set_limit, circuit: rack, limit: 9kW}
+  - {at: 9.5s, do: set_limit, circuit: none, limit: 9kW, expect: refused}
 `
 
 func mustParse(t testing.TB, text string) *Scenario {
@@ -120,6 +124,10 @@ func TestShippedScenarios(t *testing.T) {
 }
 
 func TestMistakes(t *testing.T) {
+	sixDeep := ""
+	for _, name := range "abcde" {
+		sixDeep += fmt.Sprintf(`{name: %c, nodes: "n[0101-0300]", limit: 1MW}, `, name)
+	}
 	for _, c := range []struct {
 		old, new string
 		line     int
@@ -136,25 +144,30 @@ func TestMistakes(t *testing.T) {
 		{"  idle: 0", "\tidle: 0", 7, "not tabs"},
 		{"idle: 0", "roots: 4", 7, "3 or 5"},
 		{"idle: 0", "feed: 700kW", 5, "above the feed"},
-		{"idle: 0", "circuits: [{name: a, nodes: n0001, limit: 2kW}]", 7, "circuits"},
+		{"limit: 3kW", "limit: 2999W", 10, "lowest limit that fits is 3kW"},
+		{"name: row", "name: rack", 10, "another circuit"},
+		{"n[0101-0300]", "n[0201-0300]", 10, `"rack" and "row" share n[0201-0202],`},
+		{"n[0101-0300]", "n[0101-0200]", 10, `"rack" and "row" share n[0199-0200],`},
+		{"circuits: [", "circuits: [" + sixDeep, 10, `"rack" lies inside 6 others`},
+		{"circuits: [", "circuits: [" + strings.Repeat("{},", MaxCircuits), 10, "at most 10000"},
 		{"write: 20ms", "write: 2s", 8, "500ms"},
 		{"nodes: n0200", "nodes: n0201", 9, `already has the type "cpu"`},
 		{"max: 900W", "max: 300W", 9, "above min"},
-		{"do: set_cap", "do: set_limit", 26, "no circuits"},
-		{"n[0001-0010]", "n[1-10]", 13, "n0001 to n0300"},
-		{"priority: high", "priority: top", 16, "priority"},
-		{"[4s, 1600]", "[0s, 1600]", 18, "later"},
-		{"period: 5s", "period: 4s", 19, "longer"},
-		{"spread: 0.03", "spread: 3", 20, "fraction"},
-		{"start: 20s", "start: 19s", 24, `job "null" has until 20s`},
-		{"at: 9s", "at: 61s", 26, "after the end"},
-		{"expect: ok", "for: 1s", 26, `no key "for"`},
-		{`"n[0001-0064]"`, "n[0001-0064]", 28, "quotes"},
-		{"manager:east", "manager:west", 29, "no enclave"},
-		{"do: pause", "do: freeze", 30, "not one of"},
-		{"root:2", "root:4", 31, "root:1 to root:3"},
-		{"rate: -1", "rate: 0.06", 33, "0.05"},
-		{`"root:all"`, "n0001", 33, "stopped"},
+		{"circuit: rack", "circuit: reck", 35, `no circuit "reck"`},
+		{"n[0001-0010]", "n[1-10]", 14, "n0001 to n0300"},
+		{"priority: high", "priority: top", 17, "priority"},
+		{"[4s, 1600]", "[0s, 1600]", 19, "later"},
+		{"period: 5s", "period: 4s", 20, "longer"},
+		{"spread: 0.03", "spread: 3", 21, "fraction"},
+		{"start: 20s", "start: 19s", 25, `job "null" has until 20s`},
+		{"at: 9s", "at: 61s", 27, "after the end"},
+		{"expect: ok", "for: 1s", 27, `no key "for"`},
+		{`"n[0001-0064]"`, "n[0001-0064]", 29, "quotes"},
+		{"manager:east", "manager:west", 30, "no enclave"},
+		{"do: pause", "do: freeze", 31, "not one of"},
+		{"root:2", "root:4", 32, "root:1 to root:3"},
+		{"rate: -1", "rate: 0.06", 34, "0.05"},
+		{`"root:all"`, "n0001", 34, "stopped"},
 	} {
 		_, err := Parse([]byte(strings.Replace(everything, c.old, c.new, 1)))
 		if bad, ok := errors.AsType[*Error](err); !ok || bad.Line != c.line || !strings.Contains(bad.Cause, c.cause) {

@@ -27,6 +27,8 @@ func (p *parser) value(node *yaml.Node, into any) error {
 		return v.UnmarshalYAML(node)
 	case *[]Type:
 		return p.each(node, p.nodeType)
+	case *[]Circuit:
+		return p.circuits(node)
 	case *[]Job:
 		return p.each(node, p.job)
 	case *[]Event:
@@ -92,10 +94,7 @@ func (p *parser) scalar(node *yaml.Node, into any) (err error) {
 		*v, err = p.s.Machine.ParseNodes(s)
 		p.items += cap(*v) // which counts repeats too
 	case *Action:
-		if s == "set_limit" {
-			return errors.New("set_limit changes a circuit's limit, and this version has no circuits: remove the event")
-		}
-		return oneOf(v, s, SetCap, SetFloor, Move, Kill, Pause, Cut, Degrade, Drift)
+		return oneOf(v, s, SetCap, SetFloor, SetLimit, Move, Kill, Pause, Cut, Degrade, Drift)
 	case *Outcome:
 		return oneOf(v, s, OK, Refused)
 	case *Disk:

@@ -1,0 +1,177 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/scenario"
+)
+
+// noCircuit is the number of a circuit that the machine does not have.
+const noCircuit = -1
+
+// limit is the cap, or a circuit's limit. Both follow the same rules.
+type limit struct {
+	where, noun string // in violations
+	nodes       []int
+	changes     []*change // what the scenario starts with, then the saved ones
+}
+
+// CircuitMargin is how near one circuit came to its limit.
+type CircuitMargin struct {
+	scenario.Circuit
+	Least power.Watts // that the bounds were under the limit in force; negative if they passed it
+}
+
+func (a *auditor) readLimits() {
+	m := a.machine
+	first := func(watts power.Watts) []*change {
+		return []*change{{watts: watts, sent: dawn, applied: dawn, done: dawn}}
+	}
+	everyNode := make([]int, m.Nodes)
+	for i := range everyNode {
+		everyNode[i] = i + 1
+	}
+	a.wiring, a.circuitNumbers = m.Wiring(), m.CircuitNumbers()
+	a.limits = []limit{{"the machine", "cap", everyNode, first(m.Cap)}}
+	for _, c := range m.Circuits {
+		a.limits = append(a.limits, limit{"circuit " + c.Name, "limit", c.Nodes, first(c.Limit)})
+		a.margins = append(a.margins, CircuitMargin{Circuit: c})
+	}
+}
+
+func (a *auditor) theCap() *limit { return &a.limits[scenario.WholeMachine] }
+
+// firstLimits returns the scenario's cap and limits, by circuit.
+func (a *auditor) firstLimits() []power.Watts {
+	all := make([]power.Watts, len(a.limits))
+	for i := range all {
+		all[i] = a.limits[i].changes[0].watts
+	}
+	return all
+}
+
+// after returns the limit once so many saved changes have happened.
+func (l *limit) after(happened int) power.Watts {
+	next, _ := slices.BinarySearchFunc(l.changes, happened+1, func(c *change, position int) int { return cmp.Compare(c.position, position) })
+	return l.changes[next-1].watts
+}
+
+// lessInForce returns the limit in force, negated: the highest that has a claim.
+func (l *limit) lessInForce(replaces func(*change) int64) signal {
+	claims := claimsOf(l.changes, replaces)
+	var times []int64
+	for _, c := range claims {
+		times = append(times, c.from, c.to)
+	}
+	slices.Sort(times)
+	var s signal
+	var before power.Watts
+	for _, at := range slices.Compact(times) {
+		var highest power.Watts
+		for _, c := range claims {
+			if c.holds(at) {
+				highest = max(highest, c.watts)
+			}
+		}
+		s.add(at, before-highest)
+		before = highest
+	}
+	return s
+}
+
+// due returns a request whose deadline falls within an excess, or nil.
+func (l *limit) due(e excess, deadline func(*change) int64) *change {
+	if i := slices.IndexFunc(l.changes[1:], func(c *change) bool { return e.holds(deadline(c)) }); i >= 0 {
+		return l.changes[1+i]
+	}
+	return nil
+}
+
+// checkLimit checks that the settings fit the cap or a circuit's limit. So must the bounds,
+// which shows that no watt is granted again before it has settled.
+func (a *auditor) checkLimit(circuit int, longestSettle time.Duration) {
+	l := &a.limits[circuit]
+	margin := a.checkSumFits(l, "settings", a.settingsUnder(l), LowerWithin)
+	if longestSettle > 0 { // or else the bounds are the settings
+		margin = a.checkSumFits(l, "bounds", a.sumLevels(l.nodes, level.boundOf), LowerWithin+longestSettle)
+	}
+	if circuit != scenario.WholeMachine {
+		a.margins[circuit-1].Least = margin
+	}
+}
+
+// settingsUnder returns the sum of the settings of a limit's nodes, in time order.
+func (a *auditor) settingsUnder(l *limit) signal {
+	if l == a.theCap() {
+		return a.settingChanges()
+	}
+	return a.sumLevels(l.nodes, level.settingOf)
+}
+
+// checkSumFits checks a sum against the limit in force, which a lowering takes over once it
+// is done, or some time after it was applied. It returns the least margin between the two.
+func (a *auditor) checkSumFits(l *limit, name string, sum signal, within time.Duration) power.Watts {
+	deadline := func(c *change) int64 { return min(c.done, c.applied+microseconds(within)) }
+	over := sum.plus(l.lessInForce(deadline))
+	margin := -over.highest(a.judged())
+	for _, e := range a.excessesOf(over, a.judged()) {
+		a.exceed(Cap, e, l.where, "the %s sum to as much as %v over the %s in force", name, e.peak, l.noun)
+		if c := l.due(e, deadline); c != nil && deadline(c) == c.done {
+			a.exceed(CapChange, e, a.describe(c), "called done while the %s were over it", name)
+		} else if c != nil {
+			a.exceed(CapChange, e, a.describe(c), "the %s do not fit it %v after it was saved", name, within)
+		}
+	}
+	return margin
+}
+
+// followLimits checks that the ledger always shows the cap and the limits that were last
+// saved, and returns the unknown requests that it turns out to show. A line gives a circuit's
+// limit only if its change sets that, so the last one given stands.
+func (a *auditor) followLimits(unknown []*change) (landed []*change) {
+	slices.SortFunc(unknown, bySent)
+	want, shown, saved := a.firstLimits(), a.firstLimits(), a.saved
+	for i := range a.revisions {
+		line := &a.revisions[i]
+		touched := a.show(line, shown)
+		for ; len(saved) > 0 && saved[0].revision <= line.Revision; saved = saved[1:] {
+			if c := saved[0]; c.setsLimit() {
+				want[c.circuit], touched = c.watts, append(touched, c.circuit)
+			}
+		}
+		for _, circuit := range touched {
+			if shown[circuit] == want[circuit] {
+				continue
+			}
+			explains := func(c *change) bool {
+				return c.circuit == circuit && c.watts == shown[circuit] && c.sent <= line.TimeUS+a.slack
+			}
+			if k := slices.IndexFunc(unknown, explains); k >= 0 {
+				unknown[k].revision = line.Revision
+				landed, unknown = append(landed, unknown[k]), slices.Delete(unknown, k, k+1)
+			} else {
+				a.breakAt(CapChange, line.TimeUS, "the ledger", "revision %d gives %s a %s of %v, but the last one saved is %v",
+					line.Revision, a.limits[circuit].where, a.limits[circuit].noun, shown[circuit], want[circuit])
+			}
+			want[circuit] = shown[circuit]
+		}
+	}
+	return landed
+}
+
+// show copies a line's cap and limits into shown, and returns their circuits.
+func (a *auditor) show(line *record.Ledger, shown []power.Watts) []int {
+	shown[scenario.WholeMachine] = line.Cap
+	circuits := []int{scenario.WholeMachine}
+	for _, name := range slices.Sorted(maps.Keys(line.Limits)) {
+		if circuit, known := a.circuitNumbers[name]; known {
+			shown[circuit], circuits = line.Limits[name], append(circuits, circuit)
+		}
+	}
+	return circuits
+}

@@ -1,0 +1,109 @@
+package ideal
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/scenario"
+)
+
+// plainIdeal follows the definition: a class rises together until the next node has its demand
+// or the next circuit is full, and those who are stopped by that drop out.
+func plainIdeal(nodes []*Node, circuits []scenario.Circuit) []float64 {
+	has := make([]float64, len(nodes))
+	for i, n := range nodes {
+		has[i] = float64(n.Floor)
+	}
+	for _, class := range []power.Priority{power.High, power.Normal, power.Low} {
+		rising := map[int]bool{}
+		for i, n := range nodes {
+			if n.Class == class && n.Demand > n.Floor {
+				rising[i] = true
+			}
+		}
+		for len(rising) > 0 {
+			step, stopped := math.Inf(1), []int(nil)
+			for i := range rising {
+				if own := (float64(nodes[i].Demand) - has[i]) / float64(nodes[i].Span); own < step {
+					step, stopped = own, []int{i + 1}
+				}
+			}
+			for _, c := range circuits {
+				room, spans := float64(c.Limit), 0.0
+				for _, node := range c.Nodes {
+					room -= has[node-1]
+					if rising[node-1] {
+						spans += float64(nodes[node-1].Span)
+					}
+				}
+				if spans > 0 && max(room, 0)/spans < step {
+					step, stopped = max(room, 0)/spans, c.Nodes
+				}
+			}
+			for i := range rising {
+				has[i] += step * float64(nodes[i].Span)
+			}
+			for _, node := range stopped {
+				delete(rising, node-1)
+			}
+		}
+	}
+	for i, n := range nodes {
+		has[i] = min(has[i], float64(n.Demand))
+	}
+	return has
+}
+
+// drawCircuits draws circuits that nest, inside some nodes that need not be neighbours.
+func drawCircuits(t *rapid.T, nodes []int, depth int) (circuits []scenario.Circuit) {
+	for depth < scenario.MaxDepth && len(nodes) > 0 && rapid.IntRange(0, 2).Draw(t, "another") > 0 {
+		size := rapid.IntRange(1, len(nodes)).Draw(t, "size")
+		circuits = append(circuits, scenario.Circuit{Nodes: slices.Sorted(slices.Values(nodes[:size]))})
+		circuits = append(circuits, drawCircuits(t, nodes[:size], depth+1)...)
+		nodes = nodes[size:]
+	}
+	return circuits
+}
+
+func TestSolveAgreesWithThePlainDefinition(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := make([]*Node, rapid.IntRange(1, 24).Draw(t, "nodes"))
+		var numbers []int
+		for i := range nodes {
+			nodes[i], numbers = new(Node), append(numbers, i+1)
+		}
+		circuits := drawCircuits(t, rapid.Permutation(numbers).Draw(t, "places"), 0)
+		circuits = rapid.Permutation(circuits).Draw(t, "order")
+		wiring, err := scenario.Nest(len(nodes), circuits)
+		if err != nil {
+			t.Fatal(err)
+		}
+		solver, all := New(wiring, nodes), append([]scenario.Circuit{{Nodes: numbers}}, circuits...)
+		for range 3 { // a solver is used again
+			for _, n := range nodes {
+				n.Span = rapid.SampledFrom([]int32{1900, 600, 7}).Draw(t, "span")
+				n.Floor, n.Demand = 300+rapid.Int32Range(0, n.Span/3).Draw(t, "floor"), 300+n.Span-rapid.Int32Range(0, n.Span).Draw(t, "unwanted")
+				n.Class = rapid.SampledFrom(fillOrder[:]).Draw(t, "class")
+			}
+			var limits []power.Watts
+			for i := range all {
+				c, tenths := &all[i], rapid.SampledFrom([]int32{5, 7, 3, 9, 10, 1, 0}).Draw(t, "tenths")
+				c.Limit = 0
+				for _, node := range c.Nodes {
+					c.Limit += power.Watts(300 + nodes[node-1].Span*tenths/10)
+				}
+				limits = append(limits, c.Limit)
+			}
+			solver.Solve(limits)
+			for i, want := range plainIdeal(nodes, all) {
+				if math.Abs(nodes[i].Ideal-want) > 0.01 {
+					t.Fatalf("node %d, %+v, should have %v under %+v", i+1, *nodes[i], want, all)
+				}
+			}
+		}
+	})
+}
