@@ -236,17 +236,6 @@ events:
 	}
 }
 
-func TestCircuitsAreRefused(t *testing.T) {
-	for _, path := range []string{
-		writeScenario(t, "1s", `{at: 0s, do: set_limit, circuit: a, limit: 2kW}`),
-		saveScenario(t, `{duration: 1s, machine: {nodes: 64, cap: 1MW, circuits: [{name: a, nodes: n0001, limit: 2kW}]}}`),
-	} {
-		if output := start(t, "lab", "run", path, "--out", t.TempDir()).finish(2); !strings.Contains(output, "circuits") {
-			t.Error(output)
-		}
-	}
-}
-
 func TestBadInputStartsNothing(t *testing.T) {
 	lab, out := startLab(t, "1s", `{at: 0s, do: kill, target: "root:4"}`)
 	if output := lab.finish(2); !strings.Contains(output, "line 6") || listing(out) != "absent" {

@@ -73,8 +73,7 @@ func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Reque
 }
 
 // awaitDone follows a saved change. The roots call one replaced as soon as its successor is
-// saved, when the nodes may have obeyed neither. A replaced cap is done once its successor is.
-// A replaced floor or move never is: its successor may name only some of its nodes.
+// saved, when the nodes may have obeyed neither, so the successor is followed in its place.
 func (r *run) awaitDone(ctx context.Context, do scenario.Action, revision uint64) (outcome string, done bool) {
 	outcome = "enforced"
 	for {
@@ -84,7 +83,7 @@ func (r *run) awaitDone(ctx context.Context, do scenario.Action, revision uint64
 			return "not seen enforced", false
 		case progress.Enforced:
 			return outcome, true
-		case do != scenario.SetCap:
+		case !player.Replaceable(do):
 			return "replaced", false
 		}
 		outcome, revision = "replaced by one enforced", progress.ReplacedBy

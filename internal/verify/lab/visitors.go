@@ -14,7 +14,7 @@ import (
 
 // ErrChangedByHand says that the record is complete, but its scenario no longer
 // describes the cluster. A promise may then seem broken though it held.
-var ErrChangedByHand = errors.New("jobs, nodes or enclaves were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
+var ErrChangedByHand = errors.New("jobs, nodes, enclaves or circuits were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
 
 func (r *run) unrecordedFile() string { return filepath.Join(r.scratch, "unrecorded") }
 

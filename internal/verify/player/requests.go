@@ -3,9 +3,37 @@ package player
 import (
 	"fmt"
 
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
+
+// Circuits returns a machine's circuits as the roots take them.
+func Circuits(m *scenario.Machine) (listed []state.ListedCircuit) {
+	for _, c := range m.Circuits {
+		listed = append(listed, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
+	}
+	return listed
+}
+
+// LimitsSet returns the limits that a state's last entry set, for its ledger line.
+func LimitsSet(s *state.State) map[string]power.Watts {
+	if s.Wiring != s.Revision {
+		return nil
+	}
+	limits := map[string]power.Watts{}
+	for _, c := range s.Circuits {
+		if c.LimitSet == s.Revision {
+			limits[c.Name] = c.Limit
+		}
+	}
+	return limits
+}
+
+// Replaceable reports whether a change is done once a later one that replaced it is. A floor
+// or a move is not: its successor may name only some of its nodes.
+func Replaceable(do scenario.Action) bool { return do == scenario.SetCap || do == scenario.SetLimit }
 
 // Answer is how a request ended for its client.
 type Answer struct {

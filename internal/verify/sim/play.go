@@ -47,7 +47,7 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	l.genesis = state.Genesis{
 		Epoch: 1, Cap: m.Cap, Nodes: fmt.Sprintf("n[%s-%s]", l.nodes[0][1:], l.nodes[m.Nodes-1][1:]),
 		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
-		Feed:   s.Feed(), Device: m.Device,
+		Feed:   s.Feed(), Device: m.Device, Circuits: player.Circuits(m),
 	}
 	for _, t := range m.Types {
 		l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
@@ -147,6 +147,7 @@ func (p *stage) committed(c state.Command, _ state.Result) {
 	}
 	s := p.log.state
 	line := record.Ledger{TimeUS: p.now.Microseconds(), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
+	line.Limits = player.LimitsSet(s)
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}

@@ -62,7 +62,7 @@ func (p *stage) notice(n *player.Notice, listed uint64) state.Request {
 // request plays one operator: it sends a change, and follows it until it is done.
 func (p *stage) request(e *scenario.Event) {
 	m, line := &p.scenario.Machine, len(p.record.Requests)
-	q := p.ask(state.Request{Kind: state.Kind(e.Do), Watts: e.Cap + e.Floor, Nodes: m.Hostlist(e.Nodes), To: e.To})
+	q := p.ask(state.Request{Kind: state.Kind(e.Do), Name: e.Circuit, Watts: e.Cap + e.Floor + e.Limit, Nodes: m.Hostlist(e.Nodes), To: e.To})
 	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
 	givenUp := p.now.Add(min(player.Patience, p.scenario.Duration-e.At))
 	p.once(func() bool { return q.answered || p.now >= givenUp }, func() {
@@ -78,10 +78,10 @@ func (p *stage) request(e *scenario.Event) {
 	})
 }
 
-// isDone reports whether a change is enforced or, for a cap, the one that replaced it.
+// isDone reports whether a change is enforced or, for a cap or a limit, the one that replaced it.
 func (p *stage) isDone(do scenario.Action, revision uint64) bool {
 	outcome := p.log.state.Outcome(revision)
-	for do == scenario.SetCap && outcome.ReplacedBy != 0 && !outcome.Lost {
+	for player.Replaceable(do) && outcome.ReplacedBy != 0 && !outcome.Lost {
 		outcome = p.log.state.Outcome(outcome.ReplacedBy)
 	}
 	return outcome.Enforced

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"wattlease/internal/root/state"
+	"wattlease/internal/verify/player"
 )
 
 // ledgerEncoder writes a record.Ledger without reflection. It runs on the root's
@@ -37,7 +38,12 @@ func (l *ledgerEncoder) line(s *state.State, us int64) []byte {
 		}
 		b = strconv.AppendInt(append(append(b, k.quoted...), ':'), int64(e.Held), 10)
 	}
-	b = append(b, "}}\n"...)
+	b = append(b, '}')
+	if limits := player.LimitsSet(s); len(limits) > 0 {
+		encoded, _ := json.Marshal(limits) // every such map has an encoding
+		b = append(append(b, `,"limits_w":`...), encoded...)
+	}
+	b = append(b, "}\n"...)
 	l.buffer = b
 	return b
 }

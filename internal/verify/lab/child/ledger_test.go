@@ -25,6 +25,9 @@ func plainLine(s *state.State, us int64) []byte {
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}
+	if s.Wiring == s.Revision {
+		line.Limits = map[string]power.Watts{"set now": 9000}
+	}
 	data, _ := json.Marshal(line)
 	return append(data, '\n')
 }
@@ -33,7 +36,12 @@ func TestLedgerLinesMatchPlainJSON(t *testing.T) {
 	var encoder ledgerEncoder
 	renamed := stateWith(3)
 	renamed.Enclaves[0].Name = "a\"\x1b<é"
-	for _, s := range []*state.State{stateWith(0), stateWith(5), renamed, stateWith(9)} {
+	wired := stateWith(2)
+	wired.Wiring, wired.Circuits = wired.Revision, []*state.Circuit{
+		{ListedCircuit: state.ListedCircuit{Name: "set before", Limit: 8000}, LimitSet: 1},
+		{ListedCircuit: state.ListedCircuit{Name: "set now", Limit: 9000}, LimitSet: wired.Revision},
+	}
+	for _, s := range []*state.State{wired, stateWith(0), stateWith(5), renamed, stateWith(9)} {
 		if got, want := string(encoder.line(s, 7)), string(plainLine(s, 7)); got != want {
 			t.Errorf("got  %swant %s", got, want)
 		}

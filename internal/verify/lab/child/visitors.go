@@ -33,7 +33,7 @@ func (c *child) handler(root *rootd.Server) http.Handler {
 	})
 }
 
-// visitorsChange returns the cap or floor that was just saved, unless the lab asked
+// visitorsChange returns the cap, limit or floor that was just saved, unless the lab asked
 // for it. All that is known of its times is when it was applied.
 func visitorsChange(s *state.State, us int64) (line record.Request, ok bool) {
 	if len(s.History) == 0 {
@@ -47,6 +47,8 @@ func visitorsChange(s *state.State, us int64) (line record.Request, ok bool) {
 	switch r := &change.Request; r.Kind {
 	case state.SetCap:
 		line.Do, line.Cap = scenario.SetCap, &r.Watts
+	case state.SetLimit:
+		line.Do, line.Circuit, line.Limit = scenario.SetLimit, &r.Name, &r.Watts
 	case state.SetFloor:
 		line.Do, line.Nodes, line.Floor = scenario.SetFloor, &r.Nodes, &r.Watts
 		if strings.HasSuffix(r.Nodes, "...") { // the history has cut it short
