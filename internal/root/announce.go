@@ -48,8 +48,11 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.An
 		}
 		l.heard.enqueue(enclave, a)
 		l.news = true
+		if stray {
+			l.census.noteStray()
+		}
 	case !stray && m.Orphaned && n.Leaving == 0:
-		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
+		l.byName[n.Enclave].noteOrphan(now, n.Name)
 	}
 	if stray && n != nil {
 		l.twins.watch(n.Name)

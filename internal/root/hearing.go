@@ -12,6 +12,9 @@ const (
 	lately = 5 * time.Second
 	// firstAnnouncement is longer than an agent takes from its last grant to the first of those.
 	firstAnnouncement = 7 * time.Second
+	// afterRecovery allows for the old epoch's grants too, and for two more announcements:
+	// a backup may lack the address at which a machine could be probed.
+	afterRecovery = 20 * time.Second
 )
 
 // hearing records which agents have announced themselves to this leader.
@@ -84,4 +87,9 @@ func (h *hearing) justReleased(node string) bool {
 }
 
 // longEnough reports whether each running agent with no manager has announced itself to this leader.
-func (h *hearing) longEnough() bool { return h.time.Sub(0) >= firstAnnouncement }
+func (h *hearing) longEnough(recovering bool) bool {
+	if recovering {
+		return h.time.Sub(0) >= afterRecovery
+	}
+	return h.time.Sub(0) >= firstAnnouncement
+}

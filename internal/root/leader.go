@@ -40,6 +40,7 @@ type leader struct {
 	next     batch
 	heard    announcements
 	hearing  hearing
+	probes   probes
 	twins    twins
 	census   census
 	regroup  regrouper

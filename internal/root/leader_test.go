@@ -21,6 +21,7 @@ type desk struct {
 	index    uint64
 	proposed [][]byte
 	barrier  uint64
+	probed   []string   // the node of each probe
 	offer    wire.Offer // the last one sent
 }
 
@@ -32,6 +33,9 @@ func (d *desk) Yield()              {}
 func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
 	if offer, ok := m.(*wire.Offer); ok {
 		d.offer = *offer
+	}
+	if probe, ok := m.(*wire.Probe); ok {
+		d.probed = append(d.probed, probe.Node)
 	}
 }
 

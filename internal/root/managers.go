@@ -188,7 +188,7 @@ func (l *leader) surplus(now clock.Time, idle *manager) (best *enclave) {
 }
 
 func (e *enclave) movable(now clock.Time) bool {
-	if e.hasLeavers() { // a successor would begin the wait for a silent one anew
+	if e.hasLeavers() || e.leader.probes.concern(e.Name) { // a successor would begin the wait for a silent one anew
 		return false
 	}
 	t := &e.tenure

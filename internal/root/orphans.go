@@ -54,12 +54,25 @@ func (e *enclave) abandoned(now clock.Time) bool {
 	if t.since == 0 || now.Sub(t.since) < suspicion {
 		t.orphans = nil // they were waiting for the root, or for this manager to begin
 	}
-	// A successor reserves the watts of nodes that it cannot reach, until their leases have
-	// run out and settled. If no manager can reach them, moving on before those watts have
-	// been freed and handed on would have the next one reserve them for as long again.
-	reserving := lease.Stretch(lease.RootTerm) + lease.Aftermath(e.Settle()) + steady
-	if e.leader.fence.Less(t.Fence) && now.Sub(t.since) < reserving {
+	// If no manager can reach the nodes, moving on before their watts have been freed and
+	// handed on would have the next one reserve them for as long again.
+	if e.reserving(now) {
 		return false
 	}
 	return (e.fled == 0 || now >= e.nextFlight) && t.orphans.count(now) > min(len(e.Members), lease.Witnesses)/4
+}
+
+// reserving reports whether a successor may still reserve the watts of nodes that it cannot
+// reach, as it does until their leases have run out and settled.
+func (e *enclave) reserving(now clock.Time) bool {
+	longest := lease.Stretch(lease.RootTerm) + lease.Aftermath(e.Settle()) + steady
+	return e.leader.fence.Less(e.tenure.Fence) && now.Sub(e.tenure.since) < longest
+}
+
+// noteOrphan ignores the nodes of a successor that is over its offer. It may renew no lease
+// until it fits, and another would only begin that wait again.
+func (e *enclave) noteOrphan(now clock.Time, node string) {
+	if !e.reserving(now) || e.account.Held() <= e.account.Offer() {
+		e.tenure.orphans.add(now, node)
+	}
 }

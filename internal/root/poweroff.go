@@ -12,10 +12,12 @@ import (
 
 const (
 	// offPatience is how long a request to switch nodes off waits for their managers'
-	// readings. It outlasts a takeover.
+	// readings and for its probes, before its client must ask again. It outlasts a takeover.
 	offPatience = 2 * time.Second
-	// offPause is the least that it waits, which spaces the retries after ErrListening.
+	// offPause spaces the looks at which of its nodes are heard.
 	offPause = 100 * time.Millisecond
+	// probeDelay lets managers answer first, so that nodes which they hear need no probes.
+	probeDelay = 300 * time.Millisecond
 	// maxOffChecks bounds the requests that wait for that.
 	maxOffChecks = 16
 	// maxNamedHeard bounds the nodes that a refusal names.
@@ -25,11 +27,11 @@ const (
 // offCheck is a request to switch nodes off that is not yet in the log. Agents that have
 // grants talk only to their managers, so the leader must ask those whether they are heard.
 type offCheck struct {
-	request  state.Request
-	done     func(state.Result, error)
-	names    []string
-	enclaves map[string]bool // of the nodes; nil until their readings have been asked for
-	asked    clock.Time
+	request       state.Request
+	done          func(state.Result, error)
+	names         []string
+	*probing      // nil until the first step after its arrival
+	asked, looked clock.Time
 }
 
 func (l *leader) submitOff(request state.Request, done func(state.Result, error)) {
@@ -41,36 +43,55 @@ func (l *leader) submitOff(request state.Request, done func(state.Result, error)
 	l.root.spell.offChecks = append(l.root.spell.offChecks, &offCheck{request: request, done: done, names: names})
 }
 
-// checkOff proposes the requests whose readings have come, with the nodes that are heard.
+// checkOff proposes each request, with the nodes that are heard, as soon as that is known.
 func (l *leader) checkOff(now clock.Time) {
 	s := l.root.spell
-	s.offChecks = slices.DeleteFunc(s.offChecks, func(c *offCheck) bool {
-		if c.enclaves == nil {
-			l.askForReadings(now, c)
+	s.offChecks = slices.DeleteFunc(s.offChecks, func(c *offCheck) bool { return l.decideOff(now, c) })
+	l.probes.dropUnwanted(l.hearing.time)
+}
+
+// decideOff reports whether it has proposed the request or answered it.
+func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
+	if c.probing == nil {
+		l.beginOff(now, c)
+	}
+	if c.sent > 0 || now.Sub(c.asked) >= probeDelay {
+		l.probes.send(l.hearing.time, c.probing, l.root.out)
+	}
+	patient := now.Sub(c.asked) < offPatience
+	if now.Sub(max(c.asked, c.looked)) < offPause || patient && l.lacksReadings(c) {
+		return false
+	}
+	c.request.Heard, c.looked = l.heardOf(c), now
+	switch {
+	case c.request.Heard != "" || l.believesSilence(now, c):
+		c.probing.sent = 0 // a later request must probe anew
+		l.root.spell.propose(state.Command{Request: &c.request}, c.done)
+	case patient:
+		l.askForReadings(now, c)
+		return false
+	default:
+		c.done(state.Result{}, ErrListening)
+	}
+	return true
+}
+
+func (l *leader) beginOff(now clock.Time, c *offCheck) {
+	c.probing, c.asked = l.probes.of(l.state, &c.request, c.names), now
+	c.enclaves = map[string]bool{}
+	for _, name := range c.names {
+		if n := l.state.Node(name); n != nil && !c.request.Spare {
+			c.enclaves[n.Enclave] = true
 		}
-		waited := now.Sub(c.asked)
-		if waited < offPause || waited < offPatience && l.lacksReadings(c) {
-			return false
-		}
-		c.request.Heard = l.heardOf(c)
-		if c.request.Heard == "" && !l.believesSilence(now, c) {
-			c.done(state.Result{}, ErrListening)
-			return true
-		}
-		s.propose(state.Command{Request: &c.request}, c.done)
-		return true
-	})
+	}
+	c.wanted = l.hearing.time
+	l.askForReadings(now, c)
 }
 
 func (l *leader) askForReadings(now clock.Time, c *offCheck) {
-	c.enclaves, c.asked = map[string]bool{}, now
-	if c.request.Spare {
-		return
-	}
-	for _, name := range c.names {
-		if n := l.state.Node(name); n != nil && !c.enclaves[n.Enclave] {
-			c.enclaves[n.Enclave] = true
-			l.byName[n.Enclave].wantReadings(now)
+	for name := range c.enclaves {
+		if e := l.byName[name]; e != nil {
+			e.wantReadings(now)
 		}
 	}
 }
@@ -88,7 +109,10 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 // Without it, a request just after an election frees the floors of running strays, which
 // announce themselves only every 4 s, and their watts are leased to others until they do.
 func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
-	if !l.hearing.longEnough() && slices.ContainsFunc(c.names, l.state.HasFloor) {
+	if !c.probing.complete() {
+		return false
+	}
+	if !l.hearing.longEnough(l.state.Recovering) && slices.ContainsFunc(c.names, l.state.HasFloor) {
 		return false
 	}
 	for name := range c.enclaves {

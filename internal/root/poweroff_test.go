@@ -2,6 +2,7 @@ package root
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -67,28 +68,28 @@ func (d *desk) off(node string, pass func(time.Duration)) string {
 func (d *desk) manageSilent(length time.Duration) { d.manage(length, silentNode) }
 
 func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
-	for name, interrupt := range map[string]func(*desk) (node string){
-		"an election": func(d *desk) string {
+	for name, interrupt := range map[string]func(*desk) (node string, least time.Duration){
+		"an election": func(d *desk) (string, time.Duration) {
 			d.announce("n9")
 			d.manageSilent(time.Second)
 			d.elect()
-			return "n9"
+			return "n9", firstAnnouncement
 		},
-		"a manager's pause": func(d *desk) string {
+		"a manager's pause": func(d *desk) (string, time.Duration) {
 			d.wait(time.Second)
-			return "n1"
+			return "n1", steady
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(datasheet.Ideal)
 			d.manageSilent(2 * firstAnnouncement)
-			node := interrupt(d)
-			if got := d.off(node, d.manageSilent); got != "listening" {
-				t.Fatalf("at once: %s", got)
+			node, least := interrupt(d)
+			began, got := d.now, "listening"
+			for got == "listening" && d.now.Sub(began) < least+time.Second {
+				got = d.off(node, d.manageSilent)
 			}
-			d.manageSilent(firstAnnouncement)
-			if got := d.off(node, d.manageSilent); got != "saved" {
-				t.Fatalf("after listening: %s", got)
+			if took := d.now.Sub(began); got != "saved" || took < least {
+				t.Fatalf("%s after %v", got, took)
 			}
 		})
 	}
@@ -157,5 +158,95 @@ func TestARunningNodeThatWasJustRemovedCountsAsHeard(t *testing.T) {
 		if got := d.off("n1", d.manageSilent); answering && got != "saved" {
 			t.Errorf("once it would have announced itself: %s", got)
 		}
+	}
+}
+
+// The stray's announcements are all lost, and so are its answers to all probes but one.
+func TestOneAnsweredProbeShowsThatAStrayRuns(t *testing.T) {
+	for answered := 1; answered <= probeRounds; answered++ {
+		d := newDesk(datasheet.Ideal)
+		d.announce("n9")
+		d.wait(2 * firstAnnouncement)
+		got := d.off("n9", func(length time.Duration) {
+			if d.wait(length); len(d.probed) == answered {
+				d.announce("n9")
+			}
+		})
+		if got != "refused" {
+			t.Errorf("with an answer to probe %d: %s", answered, got)
+		}
+	}
+}
+
+func TestEachDecisionProbesAnew(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announce("n9")
+	d.wait(2 * firstAnnouncement)
+	d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9", IfRevision: 1}, func(state.Result, error) {})
+	d.Submit(state.Request{Kind: state.SetCap, Watts: 4000}, func(state.Result, error) {}) // so that the first is refused
+	d.wait(offPatience)
+	d.probed = nil
+	if got := d.off("n9", d.wait); got != "saved" || len(d.probed) < probeRounds {
+		t.Fatalf("%s after %d probes", got, len(d.probed))
+	}
+}
+
+func TestALargeRequestIsProbedAtAPaceAndAcrossItsRetries(t *testing.T) {
+	const machines = 5000
+	d := newDesk(datasheet.Ideal)
+	for i := range machines {
+		d.announce(fmt.Sprint("s", i))
+	}
+	d.wait(2 * firstAnnouncement)
+	pass := func(length time.Duration) {
+		before := len(d.probed)
+		if d.wait(length); len(d.probed)-before > probesPerSweep {
+			t.Fatalf("%d probes at once", len(d.probed)-before)
+		}
+	}
+	all := fmt.Sprintf("s[0-%d]", machines-1)
+	if first, second := d.off(all, pass), d.off(all, pass); first != "listening" || second != "saved" {
+		t.Fatalf("%s, and then %s", first, second)
+	}
+	if len(d.probed) < probeRounds*machines {
+		t.Fatalf("%d probes", len(d.probed))
+	}
+}
+
+// A successor would wait a whole root term for the silent node before it released it.
+func TestAnEnclaveIsNotMovedForBalanceWhileItsNodeIsSaidToBeOff(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.manageSilent(2 * time.Second)
+	movable := func() bool {
+		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}, Roster: 1})
+		return d.leader.enclaves[0].movable(d.now)
+	}
+	if got := d.off("n1", d.manageSilent); got != "listening" || movable() {
+		t.Fatalf("%s, and movable is %v", got, movable())
+	}
+	if d.manageSilent(2 * probingLife); !movable() {
+		t.Fatal("it stays where it is, though nobody asks any more")
+	}
+}
+
+func (d *desk) acceptLoss() {
+	d.Follow()
+	d.proposed = nil
+	d.Propose(state.Command{Genesis: &state.Genesis{Epoch: 2, Recover: true}}.Encode())
+	d.commit()
+	d.elect()
+}
+
+// An old manager can serve the node for 4.6 s, and it announces itself 6 s after that.
+func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.acceptLoss()
+	d.manageSilent(firstAnnouncement + time.Second)
+	if got := d.off("n1", d.manageSilent); got != "listening" {
+		t.Fatalf("at first: %s", got)
+	}
+	d.manageSilent(afterRecovery)
+	if got := d.off("n1", d.manageSilent); got != "saved" {
+		t.Fatalf("after listening: %s", got)
 	}
 }

@@ -108,6 +108,10 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 // Receive takes in an authenticated message. Call Step after a batch of them.
 func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
+	case *wire.Probe:
+		if m.Node == a.config.Node {
+			a.out.Send(from, a.announcement(false))
+		}
 	case *wire.Call:
 		if m.Node == a.config.Node && !m.Fence.Less(a.fence) {
 			a.answerCall(from, m.Fence)

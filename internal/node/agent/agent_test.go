@@ -206,8 +206,31 @@ func TestSlowAnswersKeepNewsBack(t *testing.T) {
 	}
 }
 
+func TestAProbeIsAnsweredAtOnce(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 100)
+	before := b.announces
+	b.Receive(somewhere, &wire.Probe{Node: "n1"})
+	if b.announces != before+1 || b.announced.Orphaned {
+		t.Fatalf("%d answers, the last %+v", b.announces-before, b.announced)
+	}
+}
+
+// A new leader listens for 7 s before it believes that a machine with no known address is off.
+func TestARunWithNoGrantIsHeardThriceInSevenSeconds(t *testing.T) {
+	b := newBench()
+	for range 10 {
+		b.announces = 0
+		if b.wait(7 * time.Second); b.announces < 3 || b.announces > 7 {
+			t.Fatalf("%d announcements", b.announces)
+		}
+	}
+}
+
 func TestAnOrphanAnnouncesItselfWithBackOff(t *testing.T) {
 	b := newBench()
+	b.grant(7, 5, 1, 100)
+	b.announces = 0
 	for range time.Minute / period {
 		b.tick()
 	}

@@ -13,6 +13,9 @@ const (
 	orphaned, forgotten = time.Second, 6 * time.Second
 	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
 	maxAnnounceGap = 4 * time.Second
+	// unservedGap is that bound for a run that has had no grant. The roots may not have its
+	// address to probe, and must hear it several times while they listen for a `node off`.
+	unservedGap = 2 * time.Second
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
@@ -28,7 +31,9 @@ type announcer struct {
 func (a *Agent) announce(now clock.Time) clock.Time {
 	s := &a.announcer
 	silence, gap := orphaned+2*a.pace, min(max(s.gap*3/2, orphaned/2), maxAnnounceGap)
-	if s.served && !a.grant.Witness {
+	if !s.served {
+		gap = min(gap, unservedGap)
+	} else if !a.grant.Witness {
 		silence, gap = forgotten, maxAnnounceGap
 	}
 	switch {
@@ -39,7 +44,11 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 	}
 	s.announced, s.gap = now, gap
 	for _, root := range a.config.Roots {
-		a.out.Send(root, &wire.Announce{Node: a.config.Node, Orphaned: a.grant.Witness, Hardware: a.hardware, Floor: a.writes.highestFloor()})
+		a.out.Send(root, a.announcement(a.grant.Witness))
 	}
 	return now.Add(gap)
+}
+
+func (a *Agent) announcement(orphaned bool) *wire.Announce {
+	return &wire.Announce{Node: a.config.Node, Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor()}
 }

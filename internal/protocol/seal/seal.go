@@ -230,7 +230,7 @@ func Sender(route wire.Route) string {
 	switch {
 	case route.From == wire.RoleNode:
 		return "node " + text.Printable(route.Node)
-	case route.To == wire.RoleNode:
+	case route.From == wire.RoleManager && route.To == wire.RoleNode:
 		return "a manager"
 	case route.From == wire.RoleManager:
 		return fmt.Sprint("manager ", route.Manager)

@@ -35,6 +35,8 @@ func (m *Announce) fields(c *codec) {
 	c.watts(&m.Floor)
 }
 
+func (m *Probe) fields(c *codec) { c.name(&m.Node) }
+
 func (m *Call) fields(c *codec) {
 	c.name(&m.Node)
 	c.fence(&m.Fence)

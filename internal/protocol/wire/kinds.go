@@ -18,6 +18,7 @@ const (
 	KindProgress
 	KindReadings
 	KindJobs
+	KindProbe
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -26,7 +27,7 @@ func blanks() []Message {
 		KindAnnounce: &Announce{}, KindCall: &Call{}, KindReport: &Report{}, KindGrant: &Grant{},
 		KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
-		KindJobs: &Jobs{},
+		KindJobs: &Jobs{}, KindProbe: &Probe{},
 	}
 }
 
@@ -68,6 +69,9 @@ func (s Session) down(k Kind) Route { return Route{k, RoleRoot, RoleManager, "",
 
 // Route implements Message.
 func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot, m.Node, 0} }
+
+// Route implements Message.
+func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.Node, 0} }
 
 // Route implements Message.
 func (m *Call) Route() Route { return Route{KindCall, RoleManager, RoleNode, m.Node, 0} }

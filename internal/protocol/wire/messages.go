@@ -27,6 +27,11 @@ type Announce struct {
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 }
 
+// Probe asks a node that is said to be off for an Announce.
+type Probe struct {
+	Node string
+}
+
 // Call asks a node to adopt a fence and to report to the caller.
 type Call struct {
 	Node  string

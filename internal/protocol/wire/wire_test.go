@@ -78,7 +78,7 @@ func filled[T any](f filler) *T {
 
 func (f filler) messages() []Message {
 	return []Message{
-		filled[Announce](f), filled[Call](f), filled[Report](f), filled[Grant](f), filled[Hello](f), filled[Welcome](f),
+		filled[Announce](f), filled[Probe](f), filled[Call](f), filled[Report](f), filled[Grant](f), filled[Hello](f), filled[Welcome](f),
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Jobs](f),
 	}

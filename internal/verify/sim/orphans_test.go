@@ -42,3 +42,18 @@ func TestASlowNodeThatNoManagerReachesCostsTheOthersOneWait(t *testing.T) {
 	s.managerFor(s.node(1)).down()
 	s.until("the others have the watts of n1", func() bool { return s.node(3).limit() > lowest+1250 })
 }
+
+// Until the dead node's watts are freed, the successor is over its offer and may renew no lease.
+func TestLeasesThatASuccessorMayNotRenewDoNotMoveItsEnclave(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.wait(10 * time.Second)
+	first := s.managerFor(s.node(1))
+	s.powerDown(s.node(2))
+	first.down()
+	s.save(capOf(0))
+	s.until("e001 has a successor", func() bool { return s.managerFor(s.node(1)) != first })
+	fence := s.log.state.Enclave("e001").Fence
+	if s.wait(10 * time.Second); s.log.state.Enclave("e001").Fence != fence {
+		t.Fatal("the enclave was moved again")
+	}
+}

@@ -1,0 +1,30 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/root/state"
+)
+
+// Another node is heard every 11 s, as when their links are bad.
+func TestStragglersDoNotProlongARecoveryForGood(t *testing.T) {
+	var c census
+	s := state.New()
+	s.Recovering = true
+	now := c.looked
+	for second := range 40 {
+		if second%11 == 0 {
+			s.LastFound++
+		}
+		now = now.Add(time.Second)
+		if c.quiet(now, s) == 0 {
+			continue
+		}
+		if second < longSeconds {
+			t.Fatalf("it ended after %d s", second)
+		}
+		return
+	}
+	t.Fatal("it has not ended")
+}
