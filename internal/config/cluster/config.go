@@ -38,6 +38,7 @@ type Config struct {
 	Min, Max    power.Watts      // the range of a node with no type; its first floor is Min
 	Device      datasheet.Device // of a node with no type; by default datasheet.Ideal
 	Types       []Type
+	Circuits    []Circuit
 	EnclaveSize int
 	FollowJobs  bool
 	AdminHash   TokenHash

@@ -21,7 +21,7 @@ const (
 	maxFileSize   = 16 << 20
 )
 
-// field is one key of the cluster file, or of a type in it.
+// field is one key of the cluster file, or of a type or a circuit in it.
 type field struct {
 	key, comment string
 	value        any // a pointer
@@ -45,6 +45,7 @@ func (c *Config) fields() []field {
 		{key: "feed", value: &c.Feed, optional: true},
 		{key: "device", value: (*datasheet.Spec)(&c.Device), optional: true},
 		{key: "types", value: &c.Types, optional: true},
+		{key: "circuits", value: &c.Circuits, optional: true},
 	}
 }
 
@@ -146,7 +147,12 @@ func decode(value *yaml.Node, into any) error {
 		}
 		return fmt.Errorf("this program reads version %d, not %d", formatVersion, found)
 	case *[]Type:
-		return decodeTypes(value, into)
+		return decodeList(value, into, "type", "a name and nodes, and may have min, max and device", func(t *Type, line int) []field {
+			t.line = line
+			return t.fields()
+		})
+	case *[]Circuit:
+		return decodeList(value, into, "circuit", "a name, nodes and a limit", func(c *Circuit, _ int) []field { return c.fields() })
 	case yaml.Unmarshaler:
 		return into.UnmarshalYAML(value)
 	case interface{ UnmarshalText(text []byte) error }:
@@ -167,8 +173,33 @@ func decode(value *yaml.Node, into any) error {
 	return nil
 }
 
+// decodeList reads a list of mappings, each of which is a what that needs some keys.
+func decodeList[T any](list *yaml.Node, into *[]T, what, needs string, fields func(item *T, line int) []field) error {
+	if list.Kind != yaml.SequenceNode {
+		return fmt.Errorf("want a list, with a dash before each %s", what)
+	}
+	for _, item := range list.Content {
+		if item.Kind != yaml.MappingNode {
+			return fieldError{what + "s", item.Line, fmt.Errorf("a %s needs %s", what, needs)}
+		}
+		var value T
+		if _, err := decodeFields(item, fields(&value, item.Line)); err != nil {
+			if _, placed := errors.AsType[fieldError](err); !placed {
+				err = fieldError{what + "s", item.Line, err}
+			}
+			return err
+		}
+		*into = append(*into, value)
+	}
+	return nil
+}
+
 func (c *Config) marshal() ([]byte, error) {
-	document, err := encodeFields(c.fields())
+	fields := c.fields()
+	if len(c.Circuits) == 0 { // programs from before circuits can then read the file too
+		fields = slices.DeleteFunc(fields, func(f field) bool { return f.key == "circuits" })
+	}
+	document, err := encodeFields(fields)
 	if err != nil {
 		return nil, err
 	}

@@ -53,26 +53,6 @@ func (t *Type) UnmarshalText(text []byte) error {
 	return err
 }
 
-func decodeTypes(list *yaml.Node, into *[]Type) error {
-	if list.Kind != yaml.SequenceNode {
-		return errors.New("want a list, with a dash before each type")
-	}
-	for _, item := range list.Content {
-		t := Type{line: item.Line}
-		if item.Kind != yaml.MappingNode {
-			return fieldError{"types", item.Line, errors.New("a type needs a name and nodes, and may have min, max and device")}
-		}
-		if _, err := decodeFields(item, t.fields()); err != nil {
-			if _, placed := errors.AsType[fieldError](err); !placed {
-				err = fieldError{"types", item.Line, err}
-			}
-			return err
-		}
-		*into = append(*into, t)
-	}
-	return nil
-}
-
 // Sheet returns a node's hardware: its type's, or else the cluster's.
 func (c *Config) Sheet(node string) datasheet.Sheet {
 	if i, typed := c.typeOf[node]; typed {

@@ -19,7 +19,7 @@ const HeaderDirect = "Wattlease-Direct"
 const (
 	RoleViewer    = "viewer"    // reads
 	RoleScheduler = "scheduler" // job notices and nothing else
-	RoleOperator  = "operator"  // reads, job notices, cap, floors, nodes and enclaves
+	RoleOperator  = "operator"  // reads, job notices, cap, circuits, floors, nodes and enclaves
 	RoleAdmin     = "admin"     // all that, and the feed, tokens, roots and backups
 )
 
@@ -40,10 +40,14 @@ type Problem struct { //nolint:errname // the published schema's name for it
 	Status     int    `json:"status" doc:"The HTTP status"`
 	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,not_leader,unknown"`
 	Message    string `json:"message" doc:"What went wrong and what to do next"`
-	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,enclave_size,above_feed,still_heard,conflict" doc:"Set when the cluster's state refused a change"`
+	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,overlap,enclave_size,above_feed,still_heard,conflict" doc:"Set when the cluster's state refused a change"`
 	LowestCapW int64  `json:"lowest_cap_w,omitempty" doc:"With under_floors: the lowest cap that would fit"`
-	Revision   uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
-	Roots      []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
+
+	Circuit      string `json:"circuit,omitempty" doc:"With under_floors, in place of lowest_cap_w: the circuit that the floors do not fit"`
+	LowestLimitW int64  `json:"lowest_limit_w,omitempty" doc:"The lowest limit of that circuit that would fit"`
+
+	Revision uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
+	Roots    []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
 }
 
 func (p *Problem) Error() string { return p.Message }

@@ -115,6 +115,44 @@ type EndEnclave struct {
 	Enclave string `json:"enclave" minLength:"1" maxLength:"63"`
 }
 
+// ListedCircuit is a circuit as an operator gives it.
+type ListedCircuit struct {
+	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Nodes  string `json:"nodes" example:"n[0001-0064]"`
+	LimitW int64  `json:"limit_w"`
+}
+
+// AddCircuit gives some registered nodes a limit of their own.
+type AddCircuit struct {
+	Change
+	ListedCircuit
+}
+
+// SetLimit changes a circuit's limit.
+type SetLimit struct {
+	Change
+	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	LimitW int64  `json:"limit_w"`
+}
+
+// RemoveCircuit ends a circuit. Those inside it stay.
+type RemoveCircuit struct {
+	Change
+	Name string `json:"name" minLength:"1" maxLength:"63"`
+}
+
+// ImportCircuits adds circuits, and gives those that exist the listed nodes and limits.
+type ImportCircuits struct {
+	Change
+	Circuits []ListedCircuit `json:"circuits" minItems:"1" maxItems:"10000"`
+	Prune    bool            `json:"prune,omitempty" doc:"Remove the circuits that are not listed"`
+}
+
+// ConfirmCircuits says that the circuits are as they should be after a recovery.
+type ConfirmCircuits struct {
+	Change
+}
+
 // JobNotice names a running job.
 type JobNotice struct {
 	ID       string `json:"id" minLength:"1" maxLength:"128"`

@@ -29,7 +29,8 @@ const (
 	// accountsLife is how often a root copies its accounts when no call has done so.
 	accountsLife = 250 * time.Millisecond
 
-	capPath = "/v1/cap"
+	capPath   = "/v1/cap"
+	limitPath = "/v1/circuits/set"
 )
 
 // admission bounds the calls that a root takes on, whatever they turn out to ask.
@@ -116,11 +117,11 @@ func (s *server) recognize(r *http.Request) (state.Account, bool) {
 	return findAccount(stamp.Accounts, hash)
 }
 
-// isUrgent reports whether a path is needed to find the leader, lower the cap and
+// isUrgent reports whether a path is needed to find the leader, lower the cap or a limit and
 // follow that, or to end a token. No other call can use up an operator's room for these.
 func isUrgent(path string) bool {
 	switch path {
-	case "/healthz", capPath, "/v1/tokens/revoke":
+	case "/healthz", capPath, limitPath, "/v1/tokens/revoke":
 		return true
 	}
 	return strings.HasPrefix(path, "/v1/revisions/")

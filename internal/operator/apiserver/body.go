@@ -49,20 +49,31 @@ func (s *server) screenBody(r *http.Request, who *access, kind state.Kind) *api.
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	objects, values := measureJSON(body)
-	needed := max(objects, values/jobFields) - spareObjects
-	if needed > 0 && kind != state.ReconcileJobs {
-		return problemf(api.CodeInvalid, "the body has about %d values, far more than this call takes", values)
-	}
-	if needed > 0 {
-		nodes, err := s.nodeCount(ctx, func(nodes int) bool { return needed <= state.MostJobs(nodes) })
-		if err != nil {
-			return s.undone(err)
-		}
-		if most := state.MostJobs(nodes); needed > most {
-			return problemf(api.CodeInvalid, "the body lists about %d jobs, and this cluster takes at most %d", needed, most)
-		}
+	if problem := s.checkValues(ctx, kind, objects, values); problem != nil {
+		return problem
 	}
 	return bill.pay(ctx, values*valueWork)
+}
+
+// checkValues refuses a body with more objects or values than a change of that kind can have.
+func (s *server) checkValues(ctx context.Context, kind state.Kind, objects, values int) *api.Problem {
+	needed := max(objects, values/jobFields) - spareObjects
+	switch {
+	case needed <= 0, kind == state.ImportCircuits && needed <= state.MaxCircuits:
+		return nil
+	case kind == state.ImportCircuits:
+		return problemf(api.CodeInvalid, "the body lists about %d circuits, and a cluster takes at most %d", needed, state.MaxCircuits)
+	case kind != state.ReconcileJobs:
+		return problemf(api.CodeInvalid, "the body has about %d values, far more than this call takes", values)
+	}
+	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return needed <= state.MostJobs(nodes) })
+	if err != nil {
+		return s.undone(err)
+	}
+	if most := state.MostJobs(nodes); needed > most {
+		return problemf(api.CodeInvalid, "the body lists about %d jobs, and this cluster takes at most %d", needed, most)
+	}
+	return nil
 }
 
 // nodeCount returns the number of registered nodes: a recent one if that is enough, and otherwise the present one.

@@ -51,6 +51,22 @@ func (s *server) registerChanges() {
 	post(s, "/v1/enclaves/end", state.EndEnclave, "Spread an enclave over the others", operators, func(in *api.EndEnclave, r *state.Request) {
 		r.Name = in.Enclave
 	})
+	post(s, "/v1/circuits/add", state.AddCircuit, "Give some nodes a limit of their own", operators, func(in *api.AddCircuit, r *state.Request) {
+		r.Name, r.Nodes, r.Watts = in.Name, in.Nodes, power.Watts(in.LimitW)
+	})
+	post(s, limitPath, state.SetLimit, "Set a circuit's limit", capSetters, func(in *api.SetLimit, r *state.Request) {
+		r.Name, r.Watts = in.Name, power.Watts(in.LimitW)
+	})
+	post(s, "/v1/circuits/remove", state.RemoveCircuit, "End a circuit; those inside it stay", operators, func(in *api.RemoveCircuit, r *state.Request) {
+		r.Name = in.Name
+	})
+	post(s, "/v1/circuits/import", state.ImportCircuits, "Add and change many circuits as one change", operators, func(in *api.ImportCircuits, r *state.Request) {
+		r.Prune = in.Prune
+		for _, c := range in.Circuits {
+			r.Circuits = append(r.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: power.Watts(c.LimitW)})
+		}
+	})
+	post(s, "/v1/circuits/confirm", state.ConfirmCircuits, "Say that the circuits are right after a recovery", operators, func(*api.ConfirmCircuits, *state.Request) {})
 	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", notifiers, func(in *api.StartJob, r *state.Request) {
 		r.Name, r.Title, r.Nodes, r.Priority = in.ID, in.Name, in.Nodes, priority(in.Priority)
 	})

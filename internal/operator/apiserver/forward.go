@@ -68,7 +68,8 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		cancel()
 	}()
 	transport := s.peers
-	if r.URL.Path == capPath && r.ContentLength <= smallBody {
+	mayLower := r.URL.Path == capPath || r.URL.Path == limitPath
+	if mayLower && r.ContentLength <= smallBody {
 		transport = s.capPeers
 	}
 	proxy := httputil.ReverseProxy{

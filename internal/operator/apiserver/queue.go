@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
@@ -30,24 +31,38 @@ type queued struct {
 	queue *semaphore.Weighted
 }
 
-// enqueue gives lowerings of the cap a queue of their own, so that they pass all that waits in the others.
+// enqueue gives lowerings of the cap and of limits a queue of their own, so that they pass all that waits in the others.
 func (s *server) enqueue(ctx context.Context, request state.Request, named int) (*queued, error) {
 	q := &queued{Request: request, work: changeWork + named + request.TextSize()/bytesPerWork, queue: callerOf(ctx).bill.queue}
-	if request.Kind != state.SetCap {
+	if request.Kind != state.SetCap && request.Kind != state.SetLimit {
 		return q, nil
 	}
-	now, err := s.applied.fresh(ctx)
+	lowest, present, err := s.limitOf(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
-	if now.Lowest <= request.Watts && request.Watts <= now.Cap { // the same cap may be a lowering's retry
+	if lowest <= request.Watts && request.Watts <= present { // the same one may be a lowering's retry
 		q.queue = s.lowerings
 		return q, nil
 	}
 	if _, taken := s.raises.Take(request.Actor, 1, 0); !taken {
-		return nil, overLimit(ctx, "too many caps that lower nothing have been set lately")
+		return nil, overLimit(ctx, "too many caps and limits that lower nothing have been set lately")
 	}
 	return q, nil
+}
+
+// limitOf returns the cap or the limit that a request sets, and the lowest that it may be.
+func (s *server) limitOf(ctx context.Context, request *state.Request) (lowest, present power.Watts, err error) {
+	if request.Kind == state.SetCap {
+		now, err := s.applied.fresh(ctx)
+		return now.Lowest, now.Cap, err
+	}
+	err = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
+		if c := r.State().Circuit(request.Name); c != nil {
+			lowest, present = r.State().LowestLimit(c), c.Limit
+		}
+	})
+	return lowest, present, err
 }
 
 // enter waits for room in the queue. A change that needs all of it keeps it for twice

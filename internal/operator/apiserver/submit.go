@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -107,7 +108,8 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 // deny puts an attempt beyond the caller's role in the history.
 func (s *server) deny(ctx context.Context, request state.Request, denial *api.Problem) *api.Problem {
 	s.log.Warn("a change was denied", "actor", request.Actor, "change", overview.Describe(&request))
-	request.ID, request.Denied, request.Jobs, request.Nodes = "", denial.Message, nil, api.Shorten(request.Nodes, 200)
+	request.ID, request.Denied, request.Nodes = "", denial.Message, api.Shorten(request.Nodes, 200)
+	request.Jobs, request.Circuits = nil, nil
 	_, _, err := s.submit(ctx, &queued{Request: request, work: changeWork, queue: s.laneOf(operators).queue})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
 		return problem
@@ -117,7 +119,8 @@ func (s *server) deny(ctx context.Context, request state.Request, denial *api.Pr
 
 // checkWatts keeps out of the log what could be right in no state.
 func checkWatts(r *state.Request) error {
-	if (r.Kind == state.SetCap || r.Kind == state.SetFloor) && (r.Watts <= 0 || r.Watts > power.Max) {
+	hasWatts := slices.Contains([]state.Kind{state.SetCap, state.SetFloor, state.AddCircuit, state.SetLimit}, r.Kind)
+	if hasWatts && (r.Watts <= 0 || r.Watts > power.Max) {
 		return problemf(api.CodeInvalid, "power must be above zero and at most %v, not %d W", power.Max, r.Watts)
 	}
 	return nil

@@ -94,6 +94,31 @@ func (c *Client) EndEnclave(ctx context.Context, r api.EndEnclave) (api.Saved, e
 	return c.change(ctx, "/v1/enclaves/end", &r)
 }
 
+// AddCircuit gives some nodes a limit of their own.
+func (c *Client) AddCircuit(ctx context.Context, r api.AddCircuit) (api.Saved, error) {
+	return c.change(ctx, "/v1/circuits/add", &r)
+}
+
+// SetLimit changes a circuit's limit.
+func (c *Client) SetLimit(ctx context.Context, r api.SetLimit) (api.Saved, error) {
+	return c.change(ctx, "/v1/circuits/set", &r)
+}
+
+// RemoveCircuit ends a circuit.
+func (c *Client) RemoveCircuit(ctx context.Context, r api.RemoveCircuit) (api.Saved, error) {
+	return c.change(ctx, "/v1/circuits/remove", &r)
+}
+
+// ImportCircuits adds and changes many circuits as one change.
+func (c *Client) ImportCircuits(ctx context.Context, r api.ImportCircuits) (api.Saved, error) {
+	return c.change(ctx, "/v1/circuits/import", &r)
+}
+
+// ConfirmCircuits lets a recovered cluster lease watts under the circuits that it has.
+func (c *Client) ConfirmCircuits(ctx context.Context, r api.ConfirmCircuits) (api.Saved, error) {
+	return c.change(ctx, "/v1/circuits/confirm", &r)
+}
+
 // StartJob announces a job.
 func (c *Client) StartJob(ctx context.Context, r api.StartJob) (api.Saved, error) {
 	return c.change(ctx, "/v1/jobs/start", &r)

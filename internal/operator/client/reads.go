@@ -64,6 +64,11 @@ func (c *Client) Enclaves(ctx context.Context) ([]api.Enclave, error) {
 	return get[[]api.Enclave](ctx, c, "/v1/enclaves")
 }
 
+// Circuits lists one circuit and those inside it, or all if name is empty.
+func (c *Client) Circuits(ctx context.Context, name string) (api.Circuits, error) {
+	return get[api.Circuits](ctx, c, "/v1/circuits?name="+url.QueryEscape(name))
+}
+
 // Jobs lists the announced jobs.
 func (c *Client) Jobs(ctx context.Context) (api.Jobs, error) {
 	return get[api.Jobs](ctx, c, "/v1/jobs")

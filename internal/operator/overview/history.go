@@ -104,6 +104,16 @@ func Describe(r *state.Request) string {
 		return fmt.Sprintf("merge %s into %s", shorten(strings.Join(r.Names, ", ")), r.To)
 	case state.EndEnclave:
 		return "end enclave " + r.Name
+	case state.AddCircuit:
+		return fmt.Sprintf("add circuit %s of %s with a limit of %v", r.Name, nodes, r.Watts)
+	case state.SetLimit:
+		return fmt.Sprintf("set the limit of %s to %v", r.Name, r.Watts)
+	case state.RemoveCircuit:
+		return "remove circuit " + r.Name
+	case state.ImportCircuits:
+		return "import circuits"
+	case state.ConfirmCircuits:
+		return "confirm the circuits after a recovery"
 	case state.StartJob:
 		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, nodes, r.Priority)
 	case state.EndJob:

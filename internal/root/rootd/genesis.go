@@ -21,6 +21,9 @@ func (c Config) genesis() state.Genesis {
 		for _, t := range file.Types {
 			g.Types = append(g.Types, state.NodeType{Nodes: t.Nodes, Sheet: t.Sheet})
 		}
+		for _, c := range file.Circuits {
+			g.Circuits = append(g.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: c.Limit})
+		}
 		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: file.AdminHash}}
 	}
 	return g

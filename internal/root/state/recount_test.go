@@ -98,12 +98,14 @@ func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 			for _, c := range s.Circuits {
 				before[c] = c.budget()
 			}
+			// The floors of machines that are heard count whether or not they fit.
+			handsOver := slices.ContainsFunc(s.NodeNames(), func(name string) bool { return s.Node(name).Successor != nil })
+			found := command.Genesis != nil || command.Update != nil && (command.Update.Heard != nil || handsOver)
 			s.Apply(index, command)
 			restored.Apply(index, command)
 			if !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
 				t.Fatal("the restored replica went another way")
 			}
-			found := command.Genesis != nil || command.Update != nil && command.Update.Heard != nil // floors that are drawn already
 			for _, c := range s.Circuits {
 				recount(t, s, c)
 				recount(t, restored, restored.Circuit(c.Name))
