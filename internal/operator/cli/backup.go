@@ -32,18 +32,23 @@ type contents struct {
 	CapW     int64     `json:"cap_w"`
 	Nodes    int       `json:"nodes"`
 	Enclaves int       `json:"enclaves"`
+	Circuits int       `json:"circuits"`
 	Tokens   int       `json:"tokens"`
 	History  int       `json:"history"`
 }
 
 func contentsOf(file string, b backup.Backup) contents {
 	s := b.State
-	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Accounts), len(s.History) + len(s.Denials)}
+	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials)}
 }
 
 func printContents(p printer, c contents) {
+	groups := text.Count(c.Enclaves, "enclave", "enclaves")
+	if c.Circuits > 0 {
+		groups += ", " + text.Count(c.Circuits, "circuit", "circuits")
+	}
 	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %s, %s, %s", c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes,
-		text.Count(c.Enclaves, "enclave", "enclaves"), text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"))
+		groups, text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"))
 }
 
 func (cmd *backupCmd) Run(ctx context.Context) error {
@@ -77,7 +82,7 @@ type Restore struct {
 func (*Restore) Help() string {
 	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for about 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
-Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap.`
+Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor are its circuits: nodes stay at their floors until "wattlease circuit confirm".`
 }
 
 // Snapshot says what the backup holds, and returns the state to start from.
@@ -96,6 +101,9 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 	}
 	if cmd.Cap != 0 && !cmd.JSON {
 		notef("the feed will be %s too, since a lowering of it may have been lost; `wattlease feed set` changes it", exact(int64(cmd.Cap)))
+	}
+	if len(b.State.Circuits) > 0 && !cmd.JSON {
+		notef("nodes will stay at their floors until you have checked the circuits and said `wattlease circuit confirm`, since a change of them may have been lost")
 	}
 	if cmd.NewTokens {
 		config, err := cluster.Load(clusterDir)

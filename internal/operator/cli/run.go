@@ -19,6 +19,7 @@ type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show the cap, the draw, what is not yet enforced and what is wrong."`
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
 	Feed    feedCmd    `cmd:"" group:"Operating" help:"Show or change what the building delivers, which no cap may pass."`
+	Circuit circuitCmd `cmd:"" group:"Operating" help:"Show or change the limits of racks, rows and other fixed sets of nodes."`
 	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what slows a job or limits a node now."`
 	Floor   floorCmd   `cmd:"" group:"Operating" help:"Show or change the power that nodes are sure to get."`
 	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, change, move, switch and remove nodes."`
@@ -164,6 +165,7 @@ func printPreview(p printer, saved api.Saved) {
 	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}
+	printCircuitEffects(p, preview.Circuits, shown)
 	if len(preview.Effects) == 0 {
 		p.linef("no job would lose or gain power")
 	} else {

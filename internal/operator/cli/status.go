@@ -55,6 +55,9 @@ func printStatus(p printer, s api.Status) {
 	p.row("draw", describeDraw(s))
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
 	p.row("nodes", describeNodes(s))
+	if s.Circuits > 0 {
+		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
+	}
 	p.row("jobs", s.Jobs)
 	p.row("managers", len(s.Managers))
 	roots := make([]string, len(s.Roots))
@@ -120,7 +123,7 @@ func printRoots(p printer, roots []api.Root) {
 
 type whyCmd struct {
 	common
-	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's name or a hostlist."`
+	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's or a circuit's name, or a hostlist."`
 }
 
 func (cmd *whyCmd) Run(ctx context.Context) error {

@@ -39,20 +39,28 @@ func checkLines(lines []ListedCircuit) *Refusal {
 	}
 	seen, mentions := make(map[string]bool, len(lines)), 0
 	for _, line := range lines {
-		if refusal := checkName("a circuit", line.Name); refusal != nil {
+		if refusal := CheckCircuit(line.Name, line.Nodes); refusal != nil {
 			return refusal
 		}
 		if seen[line.Name] {
 			return refuse(Invalid, "circuit %s is listed twice", line.Name)
 		}
-		count, err := hostlist.Count(line.Nodes)
-		if refusal := checkHostlist(count, err); refusal != nil {
-			return refuse(Invalid, "circuit %s: %s", line.Name, refusal.Message)
-		}
+		count, _ := hostlist.Count(line.Nodes)
 		seen[line.Name], mentions = true, mentions+count
 	}
 	if mentions > MaxDepth*MaxNodes {
 		return refuse(Invalid, "the circuits name %d nodes between them; a cluster has at most %d, each in at most %d circuits", mentions, MaxNodes, MaxDepth)
+	}
+	return nil
+}
+
+// CheckCircuit returns why no state would take a circuit with that name and hostlist, or nil.
+func CheckCircuit(name, nodes string) *Refusal {
+	if refusal := checkName("a circuit", name); refusal != nil {
+		return refusal
+	}
+	if refusal := checkHostlist(hostlist.Count(nodes)); refusal != nil {
+		return refuse(Invalid, "circuit %s: %s", name, refusal.Message)
 	}
 	return nil
 }

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/base/table"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+var (
+	nameColumns  = []string{"name", "circuit", "circuit_name"}
+	nodesColumns = []string{"nodes", "hostlist", "nodelist", "node_list", "members"}
+
+	// limitColumn matches a header's key, and captures what it has after the word, such as a unit.
+	limitColumn = regexp.MustCompile(`^(?:power_)?limit(?:_in)?(?:_(.+))?$`)
+	headerUnits = map[string]string{"": "", "w": "W", "watts": "W", "kw": "kW", "mw": "MW"}
+
+	// decimalComma cannot mark thousands, which takes three digits.
+	decimalComma = regexp.MustCompile(`^(\d+),(\d{1,2}(?:\D*))$`)
+)
+
+func readCircuitFile(path string) ([]api.ListedCircuit, error) {
+	file := os.Stdin
+	if path != "-" {
+		var err error
+		file, err = os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	circuits, err := readCircuits(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return circuits, nil
+}
+
+// circuitReader turns a table's rows into circuits.
+type circuitReader struct {
+	*table.Table
+	name, nodes, limit int    // columns
+	unit               string // of a limit that is a bare number, if the header names one
+
+	circuits []api.ListedCircuit
+	lines    map[string]int // by name
+	size     int            // of the hostlists, in bytes
+}
+
+func readCircuits(file io.Reader) ([]api.ListedCircuit, error) {
+	isHeader := func(h table.Header) bool {
+		return h.Column(nameColumns...) >= 0 && h.Column(nodesColumns...) >= 0 && slices.ContainsFunc(h.Keys, limitColumn.MatchString)
+	}
+	t, err := table.Open(file, isHeader, "name", "nodes", "limit")
+	if err != nil {
+		return nil, err
+	}
+	r := circuitReader{Table: t, name: t.Column(nameColumns...), nodes: t.Column(nodesColumns...), lines: map[string]int{}}
+	if err := r.findLimit(); err != nil {
+		return nil, err
+	}
+	t.Mend = joinRanges
+	err = t.Rows(r.read)
+	switch {
+	case err != nil && t.Assumed && len(r.circuits) == 0:
+		return nil, fmt.Errorf("%w; the header, if any, must name the columns name, nodes and limit", err)
+	case err == nil && len(r.circuits) == 0:
+		return nil, errors.New("no row has a circuit, such as rack001,n[0001-0064],178kW")
+	}
+	return r.circuits, err
+}
+
+// findLimit refuses to choose between two columns, or to take amperes or kVA for watts.
+func (r *circuitReader) findLimit() error {
+	var found, others []string
+	for i, key := range r.Keys {
+		match := limitColumn.FindStringSubmatch(key)
+		if match == nil {
+			continue
+		}
+		if unit, inWatts := headerUnits[match[1]]; inWatts {
+			r.limit, r.unit, found = i, unit, append(found, r.Names[i])
+		} else {
+			others = append(others, r.Names[i])
+		}
+	}
+	switch {
+	case len(found) == 0:
+		return fmt.Errorf("line %d: column %.40q is not in watts; give the limits in W, kW or MW, under a header such as \"limit (kW)\"", r.Line, others[0])
+	case len(found) > 1:
+		return fmt.Errorf("line %d: both %.40q and %.40q could be the limit; rename one", r.Line, found[0], found[1])
+	}
+	return nil
+}
+
+func (r *circuitReader) read(cells []string) error {
+	name, nodes := cells[r.name], cells[r.nodes]
+	if refusal := state.CheckCircuit(name, nodes); refusal != nil {
+		return errors.New(refusal.Message)
+	}
+	limit, err := r.parseLimit(cells[r.limit])
+	r.size += len(nodes)
+	switch {
+	case err != nil:
+		return fmt.Errorf("circuit %s: %w", name, err)
+	case r.lines[name] != 0:
+		return fmt.Errorf("circuit %s is on line %d too; give each circuit one row, with all its nodes", name, r.lines[name])
+	case len(r.circuits) == state.MaxCircuits:
+		return fmt.Errorf("a cluster takes at most %d circuits", state.MaxCircuits)
+	case r.size > api.MaxBody:
+		return fmt.Errorf("the hostlists take more than %d MiB; write them with ranges, as in n[0001-0064]", api.MaxBody>>20)
+	}
+	r.circuits, r.lines[name] = append(r.circuits, api.ListedCircuit{Name: name, Nodes: nodes, LimitW: int64(limit)}), r.Line
+	return nil
+}
+
+func (r *circuitReader) parseLimit(cell string) (power.Watts, error) {
+	if table.IsAbsent(cell) {
+		return 0, errors.New("it has no limit")
+	}
+	cell = decimalComma.ReplaceAllString(cell, "$1.$2")
+	if last := cell[len(cell)-1]; last < '0' || last > '9' {
+		return power.Parse(cell)
+	}
+	if r.unit == "" {
+		return 0, fmt.Errorf("limit %.40q has no unit: add W, kW or MW, or name the unit in the header, as in \"limit (kW)\"", cell)
+	}
+	return power.Parse(cell + r.unit)
+}
+
+// joinRanges mends a row in which a hostlist such as n[1-4,9] has no quotes.
+func joinRanges(cells []string) (joined []string, _ error) {
+	start, open := 0, 0
+	for i, cell := range cells {
+		open += strings.Count(cell, "[") - strings.Count(cell, "]")
+		if open <= 0 || i == len(cells)-1 {
+			joined, start, open = append(joined, strings.Join(cells[start:i+1], ",")), i+1, 0
+		}
+	}
+	return joined, nil
+}

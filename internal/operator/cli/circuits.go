@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type circuitCmd struct {
+	List    circuitListCmd    `cmd:"" default:"withargs" help:"Show the circuits as a tree, with their draws and margins."`
+	Add     circuitAddCmd     `cmd:"" help:"Give some nodes a limit of their own, as in: circuit add rack001 'n[0001-0064]' 178kW"`
+	Set     circuitSetCmd     `cmd:"" help:"Set a circuit's limit, as in: circuit set rack001 150kW"`
+	Remove  circuitRemoveCmd  `cmd:"" help:"End a circuit. Those inside it stay."`
+	Import  circuitImportCmd  `cmd:"" help:"Add and change circuits from a CSV file of name, nodes and limit, as one change."`
+	Confirm circuitConfirmCmd `cmd:"" help:"Say that the circuits are right after a recovery. Until then, nodes stay at their floors."`
+}
+
+type circuitListCmd struct {
+	common
+	Name string `arg:"" optional:"" help:"Show only this circuit and those inside it."`
+}
+
+func (cmd *circuitListCmd) Run(ctx context.Context) error {
+	fetch := func(c *client.Client, ctx context.Context) (api.Circuits, error) { return c.Circuits(ctx, cmd.Name) }
+	return query(ctx, &cmd.common, fetch, func(p printer, list api.Circuits) {
+		if len(list.Circuits) == 0 {
+			p.linef("there are no circuits; `wattlease circuit add` and `wattlease circuit import` make them")
+			return
+		}
+		p.row("CIRCUIT", "LIMIT", "DRAW", "MARGIN", "FLOORS", "STATE", "NODES")
+		for _, c := range list.Circuits {
+			indent := strings.Repeat("  ", max(c.Depth-list.Circuits[0].Depth, 0))
+			p.row(indent+c.Name, exact(c.LimitW), drawOf(c.Usage), marginOf(c), about(c.FloorsW), stateOf(c), brief(c.Members))
+		}
+	})
+}
+
+// marginOf gives only the least where some nodes do not answer.
+func marginOf(c api.Circuit) string {
+	if c.UnmeasuredW > 0 {
+		return fmt.Sprintf("at least %s", about(c.MarginW))
+	}
+	return about(c.MarginW).String()
+}
+
+func stateOf(c api.Circuit) string {
+	switch {
+	case c.EnforcedW > c.LimitW:
+		return fmt.Sprintf("NOT in force: may take %s", about(c.EnforcedW))
+	case c.Binds:
+		return "binds"
+	}
+	return "ok"
+}
+
+type circuitAddCmd struct {
+	changing
+	Name  string   `arg:"" help:"A name for it."`
+	Nodes string   `arg:"" help:"A hostlist of registered nodes."`
+	Power []string `arg:"" name:"limit" help:"The most that they may draw together, with its unit."`
+}
+
+func (cmd *circuitAddCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.AddCircuit) (_ api.Saved, err error) {
+		request.LimitW, err = parsePower(cmd.Power)
+		if err != nil {
+			return api.Saved{}, err
+		}
+		return c.AddCircuit(ctx, request)
+	}, api.AddCircuit{Change: cmd.change(), ListedCircuit: api.ListedCircuit{Name: cmd.Name, Nodes: cmd.Nodes}})
+}
+
+type circuitSetCmd struct {
+	changing
+	Name  string   `arg:"" help:"The circuit."`
+	Power []string `arg:"" name:"limit" help:"Its new limit, with its unit."`
+}
+
+func (cmd *circuitSetCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetLimit) (_ api.Saved, err error) {
+		request.LimitW, err = parsePower(cmd.Power)
+		if err != nil {
+			return api.Saved{}, err
+		}
+		return c.SetLimit(ctx, request)
+	}, api.SetLimit{Change: cmd.change(), Name: cmd.Name})
+}
+
+type circuitRemoveCmd struct {
+	changing
+	Name string `arg:"" help:"The circuit."`
+}
+
+func (cmd *circuitRemoveCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).RemoveCircuit, api.RemoveCircuit{Change: cmd.change(), Name: cmd.Name})
+}
+
+type circuitImportCmd struct {
+	changing
+	File  string `arg:"" help:"The file, or - for standard input."`
+	Prune bool   `help:"Remove the circuits that the file does not list."`
+}
+
+// Help is kong's longer description.
+func (*circuitImportCmd) Help() string {
+	return `The file has a row for each circuit, in any order:
+
+  name,nodes,limit
+  row001,n[0001-0960],2.48MW
+  rack001,n[0001-0064],178kW
+
+Other columns are ignored. A limit needs its unit, in the cell or in the header, as in "limit (kW)". A circuit that exists takes the file's nodes and limit. If any row is refused, nothing is changed.`
+}
+
+func (cmd *circuitImportCmd) Run(ctx context.Context) error {
+	circuits, err := readCircuitFile(cmd.File)
+	if err != nil {
+		return Report(err, cmd.JSON)
+	}
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.ImportCircuits) (api.Saved, error) {
+		if cmd.JSON {
+			return c.ImportCircuits(ctx, request)
+		}
+		before, err := c.Circuits(ctx, "")
+		if err != nil {
+			return api.Saved{}, err
+		}
+		saved, err := c.ImportCircuits(ctx, request)
+		if err != nil {
+			return saved, err
+		}
+		return saved, show(&cmd.common, compareCircuits(before.Circuits, request), printDifferences)
+	}, api.ImportCircuits{Change: cmd.change(), Circuits: circuits, Prune: cmd.Prune})
+}
+
+type circuitConfirmCmd struct{ changing }
+
+func (cmd *circuitConfirmCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).ConfirmCircuits, api.ConfirmCircuits{Change: cmd.change()})
+}
+
+func printCircuitEffects(p printer, effects []api.CircuitEffect, shown int) {
+	if len(effects) == 0 {
+		return
+	}
+	p.row("CIRCUIT", "LIMIT", "FLOORS", "NOW", "AFTER", "WOULD BIND")
+	for _, e := range effects[:min(shown, len(effects))] {
+		binds := "no"
+		if e.Binds {
+			binds = "yes"
+		}
+		p.row(e.Name, exact(e.LimitW), about(e.FloorsW), about(e.BeforeW), about(e.AfterW), binds)
+	}
+	if len(effects) > shown {
+		p.linef("and more; --json lists up to 100")
+	}
+	p.linef("")
+}
