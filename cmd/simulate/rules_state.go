@@ -19,6 +19,7 @@ var stateRules = []rule{
 	{"a feed must cover the cap", "root/state/cap.go", "feed < s.Cap", "false"},
 	{"a lowering that a raise overtakes is replaced", "root/state/cap.go", "p.Cap < limit", "false"},
 	{"a change that has left the history is not called enforced", "root/state/pending.go", "revision <= s.Dropped", "false"},
+	{"an old change that may have been replaced is not called enforced", "root/state/format1.go", "s.doubtOvertaken(img.Nodes)", ""},
 	{"a floor or a move that another overtakes is replaced", "root/state/pending.go", "len(undone) == 0", "true"},
 	{"a lower highest setting waits for the node", "root/state/hardware.go", "n.Range().Max < highest", "highest < 0"},
 

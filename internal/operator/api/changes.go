@@ -238,7 +238,7 @@ type Progress struct {
 	Enforced   bool   `json:"enforced"`
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
 	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
-	Forgotten  bool   `json:"forgotten,omitempty" doc:"It has left the history, so whether it was enforced or replaced is no longer kept"`
+	Forgotten  bool   `json:"forgotten,omitempty" doc:"It was either enforced or replaced. It has left the history, or is from version 0.1.0, which kept no record of that"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
 }
 

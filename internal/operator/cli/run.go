@@ -148,7 +148,7 @@ func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64
 			return progress, &exitError{exitReplaced, fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", progress.ReplacedBy)}
 		}
 		if progress.Forgotten {
-			return progress, &exitError{exitForgotten, "saved, but it has left the history, and whether it was enforced or replaced is no longer kept; `wattlease status` shows what holds now"}
+			return progress, &exitError{exitForgotten, "saved, but whether it was enforced or replaced is no longer kept; `wattlease status` shows what holds now"}
 		}
 		if progress.WaitingFor != last.WaitingFor && progress.WaitingFor != "" {
 			notef("waiting for %s", brief(progress.WaitingFor))

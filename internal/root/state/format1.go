@@ -59,6 +59,7 @@ func (s *State) migrate(img *image) {
 	if len(s.History) == MaxHistory { // so older changes may have left it
 		s.Dropped = s.History[0].Result.Revision - 1
 	}
+	s.doubtOvertaken(img.Nodes)
 	for _, d := range img.Departed {
 		s.addStray(Stray{Node: d.Node, Floor: d.Floor})
 	}

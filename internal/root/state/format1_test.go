@@ -88,3 +88,36 @@ func TestAnUpgradedFeedIsTheHigherOfTheCapAndTheClusterFiles(t *testing.T) {
 		}
 	}
 }
+
+// Replayed from the start, the old log shows which changes were replaced. A snapshot does not.
+func TestAnOldSnapshotCallsNoReplacedChangeEnforced(t *testing.T) {
+	replaced, enforced := map[Kind]int{}, map[Kind]int{}
+	for number, log := range readOldLogs(t) {
+		replayed := New()
+		for i, old := range log {
+			replayed.Apply(uint64(i+1), must(DecodeCommand(old.Entry)))
+			if old.Snapshot == nil {
+				continue
+			}
+			upgraded := must(Restore(must(Restore(old.Snapshot)).Snapshot()())) // and stored in today's format
+			for _, c := range upgraded.History {
+				revision := c.Result.Revision
+				truth, answer := replayed.Outcome(revision), upgraded.Outcome(revision)
+				if answer.Enforced && !truth.Enforced {
+					t.Errorf("log %d: revision %d (%s) answers enforced, and is %+v", number, revision, c.Request.Kind, truth)
+				}
+				if truth.ReplacedBy != 0 {
+					replaced[c.Request.Kind]++
+				}
+				if answer.Enforced && c.Result.Refusal == nil {
+					enforced[c.Request.Kind]++
+				}
+			}
+		}
+	}
+	for _, kind := range []Kind{SetCap, SetFloor, MoveNodes} {
+		if replaced[kind] == 0 || enforced[kind] == 0 {
+			t.Errorf("%s: %d were replaced, and %d still answer enforced", kind, replaced[kind], enforced[kind])
+		}
+	}
+}

@@ -30,6 +30,7 @@ type Change struct {
 	Result  Result
 
 	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
+	Doubted    bool   `cbor:",omitempty"` // it is from format 1, and may have been replaced
 }
 
 func (s *State) findChange(revision uint64) (int, bool) {

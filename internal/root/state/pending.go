@@ -28,7 +28,7 @@ type Outcome struct {
 	Enforced   bool   // every node concerned has obeyed it, and has settled
 	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
 	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
-	Forgotten  bool   // it is older than the history, and was either enforced or replaced
+	Forgotten  bool   // it was either enforced or replaced, and the history does not say which
 }
 
 // Outcome returns what has become of the change that was saved at revision.
@@ -38,7 +38,8 @@ func (s *State) Outcome(revision uint64) Outcome {
 			return Outcome{ReplacedBy: gap.Recovery, Lost: true}
 		}
 	}
-	if i, found := s.findChange(revision); found && s.History[i].ReplacedBy != 0 {
+	i, found := s.findChange(revision)
+	if found && s.History[i].ReplacedBy != 0 {
 		return Outcome{ReplacedBy: s.History[i].ReplacedBy}
 	}
 	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
@@ -47,7 +48,7 @@ func (s *State) Outcome(revision uint64) Outcome {
 	}
 	// Only its entry says that a change was replaced or refused. Without that, a lowering
 	// that never took effect would look enforced.
-	if revision <= s.Dropped {
+	if revision <= s.Dropped || found && s.History[i].Doubted {
 		return Outcome{Forgotten: true}
 	}
 	return Outcome{Enforced: true}

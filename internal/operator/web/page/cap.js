@@ -149,7 +149,7 @@ export class CapDialog {
           return this.#onChange();
         }
         if (progress.forgotten) {
-          say(". It has left the history, so whether it was enforced or replaced is no longer kept.");
+          say(". Whether it was enforced or replaced is no longer kept.");
           return this.#onChange();
         }
         say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
