@@ -75,6 +75,9 @@ func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Co
 		// A scenario's types may have any name or none, and a cluster's may not.
 		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
 	}
+	for _, c := range m.Circuits {
+		config.Circuits = append(config.Circuits, cluster.Circuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
+	}
 	config.Roots = l.RootAddrs()
 	return config
 }

@@ -115,6 +115,9 @@ func (r *run) send(ctx context.Context, line *record.Request) (what string, save
 	case scenario.SetCap:
 		saved, err = r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
 		return fmt.Sprintf("set the cap to %v", *line.Cap), saved, err
+	case scenario.SetLimit:
+		saved, err = r.client.SetLimit(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
+		return fmt.Sprintf("set the limit of %s to %v", brief(*line.Circuit), *line.Limit), saved, err
 	case scenario.SetFloor:
 		saved, err = r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
 		return fmt.Sprintf("set the floor of %s to %v", brief(*line.Nodes), *line.Floor), saved, err

@@ -9,14 +9,6 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-// Circuits returns a machine's circuits as the roots take them.
-func Circuits(m *scenario.Machine) (listed []state.ListedCircuit) {
-	for _, c := range m.Circuits {
-		listed = append(listed, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
-	}
-	return listed
-}
-
 // LimitsSet returns the limits that a state's last entry set, for its ledger line.
 func LimitsSet(s *state.State) map[string]power.Watts {
 	if s.Wiring != s.Revision {

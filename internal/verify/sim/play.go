@@ -47,10 +47,13 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	l.genesis = state.Genesis{
 		Epoch: 1, Cap: m.Cap, Nodes: fmt.Sprintf("n[%s-%s]", l.nodes[0][1:], l.nodes[m.Nodes-1][1:]),
 		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
-		Feed:   s.Feed(), Device: m.Device, Circuits: player.Circuits(m),
+		Feed:   s.Feed(), Device: m.Device,
 	}
 	for _, t := range m.Types {
 		l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
+	}
+	for _, c := range m.Circuits {
+		l.genesis.Circuits = append(l.genesis.Circuits, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
 	}
 	p := &stage{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
 	defer p.close()
