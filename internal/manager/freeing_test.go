@@ -49,8 +49,8 @@ func TestALoweringReachesANodeThatAcknowledgesNothing(t *testing.T) {
 
 func TestTheRootIsToldOfAnOfferThatIsNotUsed(t *testing.T) {
 	d := newServingDesk(0)
-	if d.wait(2 * renewal); d.summary.Holding != 5000 {
-		t.Fatalf("holding %v, though it may grant 5 kW at any moment", d.summary.Holding)
+	if d.wait(2 * renewal); d.summary.Uses[0].Holding != 5000 {
+		t.Fatalf("holding %v, though it may grant 5 kW at any moment", d.summary.Uses[0].Holding)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -46,6 +45,7 @@ type Manager struct {
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
+	paged    pagedOffers
 	pacer    pacer
 	load     allocate.Load
 	grant    wire.Grant
@@ -53,7 +53,7 @@ type Manager struct {
 
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
-	return &Manager{config: config, out: out, members: map[string]*member{}, nextHello: -clock.Never}
+	return &Manager{config: config, out: out, members: map[string]*member{}, paged: pagedOffers{}, nextHello: -clock.Never}
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
@@ -67,9 +67,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
 	case *wire.Offer:
-		if e := m.takeUp(now, msg); e != nil {
-			e.receiveOffer(now, msg)
-		}
+		m.receiveOffer(now, msg)
 	case *wire.Roster:
 		if e := m.serving(msg.Tenure); e != nil {
 			e.receiveRoster(now, msg)
@@ -104,8 +102,8 @@ func (m *Manager) Stats() Stats {
 	for _, e := range m.enclaves {
 		s.Nodes += len(e.members)
 		s.Answering += int(e.summary.Totals.Answering)
-		s.Offer += e.ledger.Limit()
-		s.Held += e.ledger.Held()
+		s.Offer += e.whole().ledger.Limit()
+		s.Held += e.whole().ledger.Held()
 	}
 	return s
 }
@@ -148,6 +146,16 @@ func (m *Manager) serving(t wire.Tenure) *enclave {
 	return nil
 }
 
+func (m *Manager) receiveOffer(now clock.Time, page *wire.Offer) {
+	o := m.paged.complete(page)
+	if o == nil {
+		return
+	}
+	if e := m.takeUp(now, o); e != nil {
+		e.receiveOffer(now, o)
+	}
+}
+
 // takeUp returns the enclave that an offer is for, and starts to serve it if it is new.
 func (m *Manager) takeUp(now clock.Time, o *wire.Offer) *enclave {
 	if e := m.serving(o.Tenure); e != nil {
@@ -162,8 +170,7 @@ func (m *Manager) takeUp(now clock.Time, o *wire.Offer) *enclave {
 		}
 		m.drop(m.enclaves[i])
 	}
-	e := &enclave{manager: m, tenure: o.Tenure, level: o.Level, due: now}
-	e.takeover.begin(now, &e.ledger, o.Held, now.Add(lease.Stretch(lease.RootTerm)))
+	e := newEnclave(m, now, o)
 	m.enclaves = append(m.enclaves, e)
 	return e
 }

@@ -32,8 +32,8 @@ func TestAReportWithNoRunIsIgnored(t *testing.T) {
 	for range 2 { // it would make each later report a claim
 		d.hear(&wire.Report{Node: "n1", Fence: d.tenure.Fence, Clock: d.now, Holding: 1000})
 	}
-	if held := d.Stats().Held; held != 1900 || d.enclaves[0].takeover.unclaimed != 0 {
-		t.Fatalf("held %d, %d unclaimed", held, d.enclaves[0].takeover.unclaimed)
+	if held, unclaimed := d.Stats().Held, d.members["n1"].unclaimed(); held != 1900 || unclaimed {
+		t.Fatalf("held %d; unclaimed: %v", held, unclaimed)
 	}
 }
 

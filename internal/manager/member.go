@@ -2,6 +2,7 @@ package manager
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -33,8 +34,15 @@ type member struct {
 	enclave   *enclave
 	fence     lease.Fence
 	account   *ledger.Account
+	parts     wire.Parts // that limits follows
+	limits    []*limit   // the enclave's own first, and the innermost last
 	witness   bool
 	inherited bool // a predecessor may have granted it watts
+
+	awake   bool // it is in the enclave's list of those
+	sharing bool // its watts can be moved, as of the last pass that looked at it
+	seat    allocate.Seat
+	stuck   power.Watts // what its limits count for it
 
 	run       uint64 // 0 until it has answered
 	heard     clock.Time
@@ -92,7 +100,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	case r.Clock < n.anchors.Newest():
 		return
 	case !n.answering(now):
-		e.dirty = true
+		n.wake()
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
 	n.draw, n.departing, n.within = r.Draw, r.Departing, r.Within
@@ -102,13 +110,17 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if r.Acked != 0 {
 		n.acknowledge(now, r)
 	}
-	if !e.takeover.fitted {
+	if !n.fitted() {
 		n.followClaim(r)
 	}
 	news := n.observe(now, r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
-	if n.answer = n.answer || r.Renew; n.answer && !news && e.ledger.Offered() <= e.ledger.Limit() {
+	n.answer = n.answer || r.Renew
+	if n.answer && !news && n.account.Sendable() {
 		n.serve(now)
+	}
+	if n.answer {
+		n.list()
 	}
 }
 
@@ -119,36 +131,8 @@ func (n *member) meet(now clock.Time, r *wire.Report) {
 		n.claim(now, r)
 	}
 	n.run, n.anchors = r.Run, lease.Anchors[clock.Time]{}
-	e.dirty, e.urgent = true, true
-}
-
-func (n *member) claim(now clock.Time, r *wire.Report) {
-	e := n.enclave
-	// Its range may have been narrowed since its last grant, so that alone is no limit.
-	holding := min(r.Holding, max(n.Range.Span(), e.takeover.reserve.Held()))
-	if n.inherited {
-		e.takeover.claim(holding)
-	}
-	// Only the setting in the device may be renewed, not a higher one that is settling. That
-	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
-	n.sent.headroom = min(r.Landed, holding)
-	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
-	if e.takeover.fitted && !e.ledger.Fits() {
-		n.account.Lower(0) // renewing it would be a raise, in an enclave that may only lower
-	}
-	n.claimed, n.claimedAt, n.setting = r.Until, r.Clock, holding
-}
-
-// followClaim takes in the writes that have landed since the claim.
-func (n *member) followClaim(r *wire.Report) {
-	if r.Obeying && r.Landed < n.setting {
-		n.setting, n.enclave.dirty = r.Landed, true
-	}
-	// A predecessor's last write may bring a later deadline. A grant that is no higher
-	// prolongs nothing by taking it, and without it a cut might not be sent at all.
-	if n.account.Offer() <= r.Landed {
-		n.claimed = max(n.claimed, r.Until)
-	}
+	n.wake()
+	e.urgent = true
 }
 
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {
@@ -156,7 +140,8 @@ func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	n.account.Ack(r.Acked, r.Holding)
 	n.sent.repeat = n.sent.repeat && r.Acked != n.sent.seq
 	freed := n.account.Held() < held
-	if freed && (e.starved || n.Leaving != 0 || e.counted > e.ledger.Limit()) || r.FloorVersion > n.floorAcked && n.FloorPending {
+	awaited := e.starved || n.Leaving != 0 || slices.ContainsFunc(n.limits, (*limit).awaited)
+	if freed && awaited || r.FloorVersion > n.floorAcked && n.FloorPending {
 		e.dirty = true
 	}
 	n.floorAcked = max(n.floorAcked, r.FloorVersion)
@@ -195,7 +180,7 @@ func (n *member) answering(now clock.Time) bool {
 	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.sent.pace)
 }
 
-// serve sends the node whatever is due. The enclave's offers must fit its own.
+// serve sends the node whatever is due. The offers must fit under each of its limits.
 func (n *member) serve(now clock.Time) {
 	if n.released {
 		return
@@ -212,12 +197,16 @@ func (n *member) serve(now clock.Time) {
 	if !owed {
 		n.awaited = 0
 	}
-	changed := n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion || n.jobTag() != n.sent.job
 	waited := now.Sub(n.sent.at) - n.sent.pace
 	maybeLost := owed && waited > n.settling()+resend || n.sent.repeat && waited > resend
-	if n.answer || changed || maybeLost || until.Sub(n.sent.until) > silence {
+	if n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence {
 		n.grant(now, until, owed)
 	}
+}
+
+// changed reports whether the node's last grant is out of date.
+func (n *member) changed() bool {
+	return n.account.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion || n.jobTag() != n.sent.job
 }
 
 // deadline returns how far the node's lease may run, on its device's clock.
@@ -225,10 +214,10 @@ func (n *member) deadline() (clock.Time, bool) {
 	e := n.enclave
 	confirmed, ok := n.anchors.Confirmed(e.confirmed.Number)
 	until := min(n.anchors.Newest().Add(lease.NodeTerm), confirmed.Add(lease.RootTerm))
-	if !e.takeover.fitted {
+	if !n.fitted() {
 		until = min(until, n.claimed)
 	}
-	return until, ok && until > n.anchors.Newest()
+	return until, ok && e.wired() && until > n.anchors.Newest()
 }
 
 func (n *member) grant(now, until clock.Time, owed bool) {
@@ -265,7 +254,7 @@ func (n *member) call(now clock.Time) {
 // release reports whether a leaving node is known to hold nothing. From then on
 // it gets no grant, not even of its floor, which its next enclave may change.
 func (n *member) release() bool {
-	known := n.run != 0 || !n.inherited || n.enclave.takeover.over
+	known := !n.unclaimed() || n.enclave.whole().takeover.over
 	n.released = n.released || n.Leaving != 0 && known && n.account.Held() == 0
 	return n.released
 }

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -65,7 +66,8 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 		}
 		rest = rest[count:]
 	}
-	r.version, e.dirty = page.Version, true
+	r.version = page.Version
+	e.wakeAll()
 	e.groupByJob()
 }
 
@@ -96,16 +98,15 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	for _, n := range old {
 		e.dismiss(n)
 	}
-	e.members, e.takeover.counted, e.dirty = members, true, true
+	e.members = members
+	e.rewire()
 	e.groupByJob()
 }
 
 func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: e.ledger.Open()}
+	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: new(ledger.Account)}
 	n.fence.Revision = max(n.fence.Revision, m.Joined)
-	if n.inherited = m.Joined <= e.tenure.Fence.Revision; n.inherited {
-		e.takeover.unclaimed++
-	}
+	n.inherited = m.Joined <= e.tenure.Fence.Revision
 	if other := e.manager.members[m.Node]; other == nil || other.fence.Less(n.fence) {
 		e.manager.members[m.Node] = n
 	}

@@ -1,10 +1,11 @@
 package manager
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/water"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -21,24 +22,52 @@ const (
 // summarize renews the enclave's lease, at once if there is news for the root.
 func (e *enclave) summarize(now clock.Time) {
 	m, last := e.manager, &e.summary
-	var wants water.Curve
-	e.pool.Curve(&wants)
-	holding := max(e.ledger.Held(), e.ledger.Limit())
-	slack := e.pool.Slack()
-	moved := e.stuck + wants.At(e.level) - last.Stuck - last.Wants.At(e.level)
-	news := max(moved, -moved) > slack/2 || wants.Distance(&last.Wants) > 16*slack ||
-		holding < e.counted || e.roster.version != last.Roster
-	if !news && !e.urgent && now.Sub(last.Renewal.Sent) < renewal {
+	// Without the roster, a new part would seem to hold nothing.
+	limits := e.limits
+	if !e.wired() {
+		limits = limits[:1]
+	}
+	due := e.urgent || now.Sub(last.Renewal.Sent) >= renewal || e.roster.version != last.Roster
+	if !due && !slices.ContainsFunc(limits, (*limit).hasNews) {
 		return
+	}
+	uses := last.Uses[:0]
+	for _, l := range limits {
+		uses = append(uses, l.report())
 	}
 	m.renewals++
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent,
-		Leader: e.leader, Seen: e.seen, Holding: holding, Roster: e.roster.version,
-		Stuck: e.stuck, Wants: wants, Totals: e.totals(now),
+		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: e.totals(now),
 	}
-	e.urgent, e.counted = false, holding
-	m.out.Send(m.root, last)
+	for _, last.Uses = range wire.Pages(uses) {
+		m.out.Send(m.root, last)
+	}
+	last.Uses, e.urgent = uses, false
+}
+
+func (l *limit) holding() power.Watts { return max(l.ledger.Held(), l.ledger.Limit()) }
+
+// hasNews reports whether the root could free or move watts if it knew more of the limit.
+func (l *limit) hasNews() bool {
+	if l.holding() < l.counted || l.shared != (l.reported.Wants != nil) {
+		return true
+	}
+	if !l.shared {
+		return false
+	}
+	wants, last, level, slack := l.pool.Curve(), l.reported.Wants, l.pool.Level(), l.pool.Slack()
+	moved := l.outOfReach() + wants.At(level) - l.reported.Stuck - last.At(level)
+	return max(moved, -moved) > slack/2 || wants.Distance(last) > 16*slack
+}
+
+func (l *limit) report() wire.Use {
+	l.counted = l.holding()
+	l.reported = wire.Use{Part: l.part, Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds()}
+	if l.shared {
+		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants
+	}
+	return l.reported
 }
 
 func (e *enclave) totals(now clock.Time) (t wire.Totals) {
@@ -73,10 +102,13 @@ func (e *enclave) sendReadings(now clock.Time) {
 	}
 }
 
+// inProgress reports whether the root waits for a step of the node's.
+func (n *member) inProgress() bool { return n.Leaving != 0 || n.FloorPending }
+
 func (e *enclave) reportProgress(now clock.Time) {
 	var steps []wire.Step
-	for _, n := range e.members {
-		if n.Leaving == 0 && !n.FloorPending {
+	for _, n := range e.awake {
+		if !n.inProgress() {
 			continue
 		}
 		step := wire.Step{Node: n.Node}

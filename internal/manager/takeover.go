@@ -1,7 +1,7 @@
 package manager
 
 import (
-	"time"
+	"slices"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -11,46 +11,89 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// takeover accounts for the watts that a predecessor left with the nodes.
+// takeover accounts for the watts that a predecessor left with the nodes under one limit.
 type takeover struct {
 	// reserve holds what no node has claimed yet.
-	reserve *ledger.Account
-	began   clock.Time
-	expiry  clock.Time // by then, every grant of a predecessor has run out
-	// unclaimed counts the members that a predecessor may have served and that have
-	// not answered. It is known once the roster is.
-	unclaimed int
-	counted   bool
-	complete  uint64 // the first renewal sent with none unclaimed
-	over      bool   // no node has anything from a predecessor that it has not claimed
+	reserve  *ledger.Account
+	began    clock.Time
+	complete uint64 // the first renewal sent with none unclaimed
+	over     bool   // no node has anything from a predecessor that it has not claimed
 	// fitted is set once all that nodes may be set to has been within the offer. Before
 	// that, renewing one node could prolong watts that another still holds. It does not wait
 	// for cuts to settle, as on a slow device every lease would run out first.
 	fitted bool
 }
 
-func (t *takeover) begin(now clock.Time, l *ledger.Ledger, inherited power.Watts, expiry clock.Time) {
-	t.reserve, t.began, t.expiry = l.Open(), now, expiry
-	t.reserve.Inherit(0, inherited, expiry)
+func (t *takeover) begin(now clock.Time, l *ledger.Ledger, inherited power.Watts) {
+	t.reserve, t.began = l.Open(), now
+	t.reserve.Inherit(0, inherited, t.expiry())
 }
 
-// claim takes a node's first report out of the reserve.
-func (t *takeover) claim(holding power.Watts) {
-	t.unclaimed--
-	t.reserve.Ack(0, max(t.reserve.Held()-holding, 0))
+// expiry returns the time by which every grant of a predecessor has run out.
+func (t *takeover) expiry() clock.Time { return t.began.Add(lease.Stretch(lease.RootTerm)) }
+
+// shrink records that at most w is left unclaimed.
+func (t *takeover) shrink(w power.Watts) { t.reserve.Ack(0, max(w, 0)) }
+
+// takingOver reports whether some takeover may move on without any news of a node.
+func (e *enclave) takingOver() bool {
+	return slices.ContainsFunc(e.limits, func(l *limit) bool { return !l.takeover.fitted })
 }
 
-// advance reports whether the next renewal, which has that number, is urgent.
-func (t *takeover) advance(now clock.Time, l *ledger.Ledger, members []*member, renewal uint64) bool {
-	if !t.fitted && !l.Fits() {
-		t.dropEndedClaims(now, members)
+func (e *enclave) advanceTakeovers(now clock.Time) {
+	for _, l := range e.limits {
+		t := &l.takeover
+		t.shrink(e.whole().takeover.reserve.Held()) // a part's nodes are among the enclave's
+		if !t.fitted && !l.ledger.Fits() {
+			t.dropEndedClaims(now, l.members)
+		}
+		t.fitted = t.fitted || l.ledger.Held()-settling(l.members) <= l.ledger.Limit()
+		if t.over || t.complete != 0 {
+			continue
+		}
+		if e.wired() && !slices.ContainsFunc(l.members, (*member).unclaimed) {
+			t.complete, e.urgent = e.manager.renewals+1, true
+		}
 	}
-	t.fitted = t.fitted || l.Held()-settling(members) <= l.Limit()
-	if t.counted && t.unclaimed == 0 && t.complete == 0 {
-		t.complete = renewal
-		return true
+}
+
+// unclaimed reports whether the node may have watts from a predecessor that it has not told of.
+func (n *member) unclaimed() bool { return n.inherited && n.run == 0 }
+
+// fitted reports whether the takeovers of all the node's limits have fitted.
+func (n *member) fitted() bool {
+	return !slices.ContainsFunc(n.limits, func(l *limit) bool { return !l.takeover.fitted })
+}
+
+func (n *member) claim(now clock.Time, r *wire.Report) {
+	// Its range may have been narrowed since its last grant, so that alone is no limit.
+	holding := min(r.Holding, max(n.Range.Span(), n.enclave.whole().takeover.reserve.Held()))
+	// Only the setting in the device may be renewed, not a higher one that is settling. That
+	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
+	n.sent.headroom = min(r.Landed, holding)
+	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
+	for _, l := range n.limits {
+		if n.inherited {
+			l.takeover.shrink(l.takeover.reserve.Held() - holding)
+		}
+		if l.takeover.fitted && !l.ledger.Fits() {
+			n.account.Lower(0) // renewing it would be a raise, under a limit that may only lower
+		}
 	}
-	return false
+	n.claimed, n.claimedAt, n.setting = r.Until, r.Clock, holding
+}
+
+// followClaim takes in the writes that have landed since the claim.
+func (n *member) followClaim(r *wire.Report) {
+	if r.Obeying && r.Landed < n.setting {
+		n.setting = r.Landed
+		n.wake()
+	}
+	// A predecessor's last write may bring a later deadline. A grant that is no higher
+	// prolongs nothing by taking it, and without it a cut might not be sent at all.
+	if n.account.Offer() <= r.Landed {
+		n.claimed = max(n.claimed, r.Until)
+	}
 }
 
 // dropEndedClaims makes a node whose lease has run out wait for room, like any raise. The root
@@ -73,16 +116,22 @@ func settling(members []*member) (watts power.Watts) {
 	return watts
 }
 
-// confirm ends the takeover only on the root's word that this manager was still
+// confirmTakeovers ends a takeover only on the root's word that this manager was still
 // in charge afterwards: a restarted agent answers a deposed manager's call too.
-// settle is the longest of the members' devices.
-func (t *takeover) confirm(r wire.Renewal, settle time.Duration) {
-	if !t.counted {
+func (e *enclave) confirmTakeovers() {
+	if e.whole().takeover.over {
+		return
+	}
+	settle := e.slowestSettle()
+	if e.roster.version == 0 {
 		settle = datasheet.MaxSettle
 	}
-	allClaimed := t.complete != 0 && r.Number >= t.complete
-	if allClaimed || r.Sent > t.expiry.Add(lease.Aftermath(settle)) {
-		t.over = true
-		t.reserve.Ack(0, 0)
+	for _, l := range e.limits {
+		t := &l.takeover
+		allClaimed := t.complete != 0 && e.confirmed.Number >= t.complete
+		if allClaimed || e.confirmed.Sent > t.expiry().Add(lease.Aftermath(settle)) {
+			t.over = true
+			t.shrink(0)
+		}
 	}
 }

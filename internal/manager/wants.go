@@ -16,14 +16,22 @@ const unannouncedPeers = 16
 
 // habits is what a manager has learned of an enclave's jobs.
 type habits struct {
-	jobs            map[uint64]*estimate.Job
+	jobs            map[uint64]*job
+	stirred         []*job
 	gaps, firstDips estimate.Patience
+}
+
+// job is one job's nodes in an enclave.
+type job struct {
+	estimate.Job
+	members []*member
+	stirred bool // what one of them has shown may change what the others want
 }
 
 // outlook is what a manager knows of one node's want.
 type outlook struct {
-	belief        wire.Belief   // as its agent last reported
-	job           *estimate.Job // nil if it has none
+	belief        wire.Belief // as its agent last reported
+	job           *job        // nil if it has none
 	jobStarted    clock.Time
 	gap, firstDip estimate.Fall
 }
@@ -31,16 +39,28 @@ type outlook struct {
 // groupByJob keeps what is known of the jobs that still have members.
 func (e *enclave) groupByJob() {
 	known := e.jobs
-	e.jobs = map[uint64]*estimate.Job{}
+	e.jobs = map[uint64]*job{}
 	for _, n := range e.members {
 		if n.Job != 0 && e.jobs[n.Job] == nil {
-			job := cmp.Or(known[n.Job], new(estimate.Job))
-			e.jobs[n.Job], job.Nodes = job, 0
+			j := cmp.Or(known[n.Job], new(job))
+			e.jobs[n.Job], j.members = j, j.members[:0]
 		}
 		if n.job = e.jobs[n.Job]; n.job != nil {
-			n.job.Nodes++
+			n.job.members = append(n.job.members, n)
+			n.job.Nodes = len(n.job.members)
 		}
 	}
+}
+
+// followJobs has this pass look at all the nodes of the jobs that were stirred.
+func (e *enclave) followJobs() {
+	for _, j := range e.stirred {
+		for _, n := range j.members {
+			n.list()
+		}
+		j.stirred = false
+	}
+	e.stirred = e.stirred[:0]
 }
 
 // leaveJob must be called before the node's job changes.
@@ -65,8 +85,11 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 	}
 	if n.job != nil {
 		n.job.Hear(now, old, belief, n.Timing)
+		if (old.Dip || belief.Dip) && !n.job.stirred {
+			n.job.stirred, n.enclave.stirred = true, append(n.enclave.stirred, n.job)
+		}
 	}
-	n.enclave.dirty = true
+	n.wake()
 	return true
 }
 
@@ -102,6 +125,6 @@ func (n *member) need(now clock.Time, most power.Watts) allocate.Need {
 	want = n.enclave.gaps.Want(now, &n.gap, want, n.Job != 0)
 	want = n.enclave.firstDips.Want(now, &n.firstDip, want, !belief.Dip)
 	return allocate.Need{
-		Priority: n.Priority, Span: max(n.Range.Span(), 1), Has: n.account.Offer(), Want: want - n.Floor, Peak: belief.Peak - n.Floor, Most: most,
+		Priority: n.Priority, Span: max(n.Range.Span(), 1), Want: want - n.Floor, Peak: belief.Peak - n.Floor, Most: most,
 	}
 }

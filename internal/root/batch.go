@@ -1,6 +1,7 @@
 package root
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -54,12 +55,12 @@ func (l *leader) propose(now clock.Time) {
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
 	differs, raises := false, power.Watts(0)
-	for _, e := range l.enclaves {
-		differs = differs || e.uncommitted()
-		raises += max(e.account.Offer()-e.Offer, 0)
+	for n := range l.lines {
+		differs = differs || n.uncommitted()
+		raises += max(n.account.Offer()-n.saved.Offer, 0)
 	}
-	due := b.proposed.Add(min(allocate.Worth(raises, l.shares), lazy))
-	if l.state.Held() > l.ledger.Limit() {
+	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
+	if l.lowering() {
 		due = now
 	}
 	if (!differs || now < due) && u.Empty() {
@@ -68,15 +69,26 @@ func (l *leader) propose(now clock.Time) {
 		}
 		return
 	}
-	for _, e := range l.enclaves {
-		if e.proposed = e.account.Offer(); e.uncommitted() {
-			u.Leases = append(u.Leases, state.Lease{Enclave: e.Name, Offer: e.proposed, Held: e.account.Held()})
-		}
+	for n := range l.lines {
+		n.propose(u)
 	}
 	l.root.spell.propose(state.Command{Update: u}, nil)
-	*b = batch{update: state.Update{Leases: u.Leases[:0]}, open: true, proposed: now}
+	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, open: true, proposed: now}
 }
 
-func (e *enclave) uncommitted() bool {
-	return e.account.Offer() != e.Offer || e.account.Held() != e.Held
+// lowering reports whether the state holds more than the cap or a circuit has room for.
+func (l *leader) lowering() bool {
+	over := func(c *circuit) bool { return c.Held() > c.ledger.Limit() }
+	return l.state.Held() > l.cap.ledger.Limit() || slices.ContainsFunc(l.circuits.list, over)
+}
+
+func (n *line) propose(u *state.Update) {
+	n.proposed = n.account.Offer()
+	switch name, held := n.enclave.Name, n.account.Held(); {
+	case !n.uncommitted():
+	case n.part == wire.Whole:
+		u.Leases = append(u.Leases, state.Lease{Enclave: name, Offer: n.proposed, Held: held})
+	default:
+		u.PartLeases = append(u.PartLeases, state.PartLease{Enclave: name, Part: n.part, Offer: n.proposed, Held: held})
+	}
 }

@@ -1,15 +1,14 @@
 package root
 
 import (
-	"math"
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -21,21 +20,18 @@ const (
 	resend = 30 * time.Millisecond
 	// silence is how long an enclave may be unheard before its watts count as stuck.
 	silence = 250 * time.Millisecond
-
-	unlimited power.Watts = math.MaxInt64
 )
 
 // enclave is the leader's view of one enclave.
 type enclave struct {
 	*state.Enclave
 	leader         *leader
-	account        *ledger.Account
-	share          power.Watts // what the policy gives it
-	proposed       power.Watts // its offer in the entry under way
-	renewed        clock.Time  // when the newest confirmed renewal arrived, under any fence
-	fled           uint32      // a manager that could not reach its nodes
-	nextFlight     clock.Time  // the earliest time to leave another for that reason
-	readingsWanted clock.Time  // when the leader itself last needed new readings; 0 for never
+	lines          []*line    // its own, and then its parts' by ID
+	measured       uint64     // the roster that their most is for
+	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
+	fled           uint32     // a manager that could not reach its nodes
+	nextFlight     clock.Time // the earliest time to leave another for that reason
+	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 }
 
@@ -45,7 +41,7 @@ type tenure struct {
 	since   clock.Time // of the first offer that confirmed a renewal
 	inTouch clock.Time // since when its summaries have come with no break
 	addr    netip.AddrPort
-	summary wire.Summary
+	summary wire.Summary // the newest, less its uses
 	anchors lease.Anchors[heardRenewal]
 	urgent  uint64     // the newest renewal that something waits for
 	stuck   clock.Time // when a summary last showed stuck watts
@@ -64,26 +60,49 @@ type heardRenewal struct {
 	at clock.Time
 }
 
+// whole returns the enclave's line under the cap.
+func (e *enclave) whole() *line { return e.lines[0] }
+
+// stuck returns the watts that its manager cannot move.
+func (e *enclave) stuck() power.Watts { return e.whole().use.Stuck }
+
 func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Summary) {
 	l, t := e.leader, &e.tenure
-	if s.Renewal.Number <= t.summary.Renewal.Number {
+	if s.Renewal.Number < t.summary.Renewal.Number {
+		return
+	}
+	for i := range s.Uses {
+		e.receiveUse(s, &s.Uses[i])
+	}
+	l.dirty = true
+	if s.Renewal.Number == t.summary.Renewal.Number { // another page, or a copy
 		return
 	}
 	if !e.heardLately(now) {
 		t.inTouch = now
 	}
-	t.addr, t.summary, l.dirty = from, *s, true
+	t.addr, t.summary = from, *s
+	t.summary.Uses = nil
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)
-	if s.Stuck > 0 {
+	if e.stuck() > 0 {
 		t.stuck = now
 	}
 	if s.Urgent || t.offer.Confirmed.Number == 0 {
 		t.urgent, l.root.spell.hurry = s.Renewal.Number, true
 	}
+}
+
+func (e *enclave) receiveUse(s *wire.Summary, use *wire.Use) {
+	i, found := slices.BinarySearchFunc(e.lines, use.Part, func(n *line, part uint32) int { return cmp.Compare(n.part, part) })
+	if !found {
+		return
+	}
+	l, n := e.leader, e.lines[i]
+	n.hear(use)
 	if s.Leader == l.fence {
-		held := e.account.Held()
-		e.account.Ack(s.Seen, s.Holding)
-		l.news = l.news || e.account.Held() < held
+		held := n.account.Held()
+		n.account.Ack(s.Seen, use.Holding)
+		l.news = l.news || n.account.Held() < held
 	}
 }
 
@@ -93,36 +112,20 @@ func (e *enclave) reclaim(now clock.Time) {
 	if e.renewed == 0 {
 		e.renewed = now
 	}
-	if now.Sub(e.renewed) > lease.Stretch(lease.RootTerm) && !e.heardLately(now) {
-		e.account.Lower(0)
-	}
+	gone := now.Sub(e.renewed) > lease.Stretch(lease.RootTerm) && !e.heardLately(now)
 	// Its nodes go on drawing leases that have run out, until they have settled.
-	e.account.Lapse(now.Add(-lease.Aftermath(e.Settle())))
+	settled := now.Add(-lease.Aftermath(e.Settle()))
+	for _, n := range e.lines {
+		if gone {
+			n.account.Lower(0)
+		}
+		n.account.Lapse(settled)
+	}
 }
 
 func (e *enclave) heardLately(now clock.Time) bool {
 	heard := e.tenure.anchors.Newest()
 	return heard.Number != 0 && now.Sub(heard.at) < silence
-}
-
-func (e *enclave) wants(now clock.Time) allocate.Enclave {
-	t := &e.tenure
-	if !e.heardLately(now) {
-		return allocate.Enclave{Fixed: e.account.Held()}
-	}
-	return allocate.Enclave{Fixed: t.summary.Stuck, Wants: &t.summary.Wants}
-}
-
-// sendable returns the most that an offer may carry now: no more than any entry
-// that is committed or may yet be.
-func (e *enclave) sendable() power.Watts { return min(e.Offer, e.proposed) }
-
-// awaited returns what an offer of that headroom will rise to.
-func (e *enclave) awaited(headroom power.Watts) power.Watts {
-	if e.account.Offer() < e.share {
-		return e.share
-	}
-	return max(headroom, min(e.tenure.offer.Share, e.share)) // the log is quick, so that wait is no news
 }
 
 // serve sends the enclave's manager whatever is due, and returns when more will be.
@@ -134,10 +137,9 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 		}
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
-	headroom := min(e.account.Offer(), e.sendable())
-	news := t.offer.Seq == 0 || headroom != t.offer.Headroom || e.awaited(headroom) != t.offer.Share
+	news := t.offer.Seq == 0 || slices.ContainsFunc(e.lines, (*line).hasNews)
 	newer := confirmed.Number > t.offer.Confirmed.Number
-	unseen := t.summary.Leader != e.leader.fence || t.summary.Seen < t.changed && e.account.Held() > e.account.Offer()
+	unseen := t.summary.Leader != e.leader.fence || t.summary.Seen < t.changed && slices.ContainsFunc(e.lines, (*line).owesAck)
 	if waited := now.Sub(t.offered); news || unseen && waited > resend ||
 		newer && (t.offer.Confirmed.Number < t.urgent || now.Sub(e.renewed) > renewal*3/2 && waited > resend) {
 		e.sendOffer(now, confirmed, news)
@@ -154,10 +156,17 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	if e.renewed = max(e.renewed, confirmed.at); t.since == 0 && confirmed.Number != 0 {
 		t.since = now
 	}
-	headroom := e.account.Send(l.seq, e.sendable(), confirmed.at.Add(lease.Stretch(lease.RootTerm)))
+	expiry := confirmed.at.Add(lease.Stretch(lease.RootTerm))
+	whole, parts := e.whole().send(l.seq, expiry), t.offer.Parts[:0]
+	for _, n := range e.lines[1:] {
+		parts = append(parts, n.send(l.seq, expiry))
+	}
 	t.offer, t.offered = wire.Offer{
-		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: headroom, Share: e.awaited(headroom), Held: e.account.Sent(),
-		Confirmed: confirmed.Renewal, Level: l.level, Inspect: e.inspect(now),
+		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
+		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
 	}, now
-	l.root.out.Send(t.addr, &t.offer)
+	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
+		l.root.out.Send(t.addr, &t.offer)
+	}
+	t.offer.Parts = parts
 }

@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
-	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -26,13 +24,12 @@ type leader struct {
 	state *state.State
 	fence lease.Fence
 
-	ledger   ledger.Ledger
+	cap      budget
+	circuits circuits
 	enclaves []*enclave // as in the state
 	byName   map[string]*enclave
-	shares   []allocate.Enclave
 	raises   ledger.Raises
 	rosters  rosters
-	level    water.Level
 	seq      uint64 // of the newest offer to any enclave
 	answered uint64 // the newest barrier confirmed
 
@@ -61,9 +58,8 @@ func newLeader(r *Root, now clock.Time) *leader {
 	}
 	l.managers.yieldAt = now.Add(lease.Stretch(lease.RootTerm) + deserted)
 	l.sync()
-	// An earlier leader may have confirmed a renewal of any of these a moment ago.
-	for _, e := range l.enclaves {
-		e.account.Inherit(e.Offer, e.Held, now.Add(lease.Stretch(lease.RootTerm)))
+	for _, n := range l.cap.lines {
+		n.inherit(now)
 	}
 	l.regroup.begin(l.state)
 	return l
@@ -73,8 +69,8 @@ func (l *leader) applied(c state.Command, result state.Result) {
 	if c.Update != nil {
 		l.next.open = false
 		l.hearing.noteReleases(c.Update.Progress)
-		for _, e := range l.enclaves {
-			e.proposed = unlimited
+		for n := range l.lines {
+			n.proposed = unlimited
 		}
 	}
 	if r := c.Request; r != nil && r.Kind == state.StartJob && result.Refusal == nil {
@@ -87,32 +83,40 @@ func (l *leader) applied(c state.Command, result state.Result) {
 func (l *leader) sync() {
 	for _, e := range l.enclaves {
 		if l.state.Enclave(e.Name) != e.Enclave {
-			e.account.Close()
+			e.whole().account.Close()
 			delete(l.byName, e.Name)
 		}
 	}
-	l.enclaves = l.enclaves[:0]
+	l.enclaves, l.cap.lines = l.enclaves[:0], l.cap.lines[:0]
 	for _, saved := range l.state.Enclaves {
 		e := l.byName[saved.Name]
 		if e == nil {
-			e = &enclave{Enclave: saved, leader: l, account: l.ledger.Open(), proposed: unlimited}
+			e = &enclave{Enclave: saved, leader: l}
+			e.lines = []*line{l.cap.open(e, wire.Whole, &saved.Line)}
+			e.whole().shared = true
 			l.byName[e.Name] = e
 		}
 		if e.tenure.Fence.Revision != e.Fence {
 			e.tenure = tenure{Tenure: wire.Tenure{Session: e.Manager, Enclave: e.Name, Fence: l.state.FenceAt(e.Fence)}}
 			l.dirty = true
 		}
-		l.enclaves = append(l.enclaves, e)
+		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
 	}
-	if headroom := l.state.Headroom(); headroom != l.ledger.Limit() {
-		// Raises that were not committed lose their room.
-		l.ledger.SetLimit(headroom)
-		for _, e := range l.enclaves {
-			e.account.Lower(e.sendable())
-		}
+	if l.cap.setHeadroom(l.state.Headroom()) {
 		l.dirty = true
 	}
 	l.news = true
+}
+
+// lines yields all enclaves' lines.
+func (l *leader) lines(yield func(*line) bool) {
+	for _, e := range l.enclaves {
+		for _, n := range e.lines {
+			if !yield(n) {
+				return
+			}
+		}
+	}
 }
 
 func (l *leader) confirmed(barrier uint64) {
@@ -158,6 +162,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	if now >= l.managers.yieldAt {
 		l.root.log.Yield()
 	}
+	l.syncCircuits(now)
 	l.hearing.advance(now)
 	l.checkOff(now)
 	l.watchOverdrawn(now)
@@ -171,8 +176,8 @@ func (l *leader) step(now clock.Time) clock.Time {
 	if l.news {
 		l.news = false
 		l.raises = l.raises[:0]
-		for _, e := range l.enclaves {
-			l.raises.Add(e.account, e.share)
+		for n := range l.lines {
+			l.raises.Add(n.account, n.share)
 		}
 		l.raises.Make()
 		l.propose(now)
@@ -183,18 +188,15 @@ func (l *leader) step(now clock.Time) clock.Time {
 	return l.due
 }
 
-// rebalance finds the level and makes its cuts. Raises follow as room appears.
+// rebalance divides the circuits from the innermost outwards, and then the cap. So the watts
+// that a full circuit cannot use go to nodes elsewhere.
 func (l *leader) rebalance(now clock.Time) {
-	l.shares = l.shares[:0]
 	for _, e := range l.enclaves {
 		e.reclaim(now)
-		l.shares = append(l.shares, e.wants(now))
+		e.gatherZones()
 	}
-	l.level = allocate.Divide(l.shares, l.ledger.Limit(), l.level, l.highestLevel(now))
-	for i, e := range l.enclaves {
-		if e.share = e.account.Offer(); l.shares[i].Wants != nil {
-			e.share = l.shares[i].Share
-			e.account.Lower(e.share)
-		}
+	for _, c := range l.circuits.list {
+		c.rebalance(now)
 	}
+	l.cap.divide(now, l.highestLevel(now))
 }

@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -80,8 +81,14 @@ func (d *desk) wait(length time.Duration) {
 
 func (d *desk) summarize(s wire.Summary) {
 	s.Tenure, s.Urgent = d.leader.enclaves[0].tenure.Tenure, true
+	if s.Uses == nil {
+		s.Uses = stuck(0)
+	}
 	d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &s)
 }
+
+// stuck describes an enclave that wants nothing but the watts that it cannot move.
+func stuck(w power.Watts) []wire.Use { return []wire.Use{{Stuck: w, Wants: new(water.Curve)}} }
 
 func (d *desk) setHeadroom(headroom power.Watts) {
 	d.Submit(state.Request{ID: "r1", Kind: state.SetCap, Watts: 2400 + headroom}, func(state.Result, error) {})
@@ -131,8 +138,8 @@ func TestAnAcknowledgementOfAnotherLeadersOfferFreesNothing(t *testing.T) {
 
 func TestALateSummaryDoesNotPutOldWantsBack(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
-	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Stuck: 1500})
-	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Stuck: 100})
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(1500)})
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Uses: stuck(100)})
 	if d.wait(5 * sweep); d.offer.Headroom != 1500 || d.offer.Confirmed.Number != 2 {
 		t.Fatalf("offered %+v", d.offer)
 	}
@@ -159,8 +166,8 @@ func TestALoweringCutsTheOfferOfASilentEnclave(t *testing.T) {
 	if saved := d.state.Enclaves[0].Offer; saved != 500 {
 		t.Fatalf("the entry that lowered the cap left an offer of %v", saved)
 	}
-	if d.step(); d.leader.ledger.Offered() != 500 {
-		t.Fatalf("the leader offers %v", d.leader.ledger.Offered())
+	if d.step(); d.leader.cap.ledger.Offered() != 500 {
+		t.Fatalf("the leader offers %v", d.leader.cap.ledger.Offered())
 	}
 }
 
@@ -168,7 +175,7 @@ func TestALoweringCutsTheOfferOfASilentEnclave(t *testing.T) {
 func TestASuccessorIsToldAllThatTheEnclaveHolds(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.setHeadroom(500)
-	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Stuck: 2000})
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Uses: stuck(2000)})
 	if d.step(); d.offer.Headroom != 500 || d.offer.Held != 2000 {
 		t.Fatalf("offered %+v", d.offer)
 	}

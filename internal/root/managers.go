@@ -201,5 +201,5 @@ func (e *enclave) hasLeavers() bool {
 
 // settled reports whether the enclave's manager is in touch with it and has no watts stuck.
 func (e *enclave) settled(now clock.Time) bool {
-	return e.heardLately(now) && e.tenure.summary.Stuck == 0 && e.tenure.summary.Roster != 0
+	return e.heardLately(now) && e.stuck() == 0 && e.tenure.summary.Roster != 0
 }

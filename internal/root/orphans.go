@@ -72,7 +72,7 @@ func (e *enclave) reserving(now clock.Time) bool {
 // noteOrphan ignores the nodes of a successor that is over its offer. It may renew no lease
 // until it fits, and another would only begin that wait again.
 func (e *enclave) noteOrphan(now clock.Time, node string) {
-	if !e.reserving(now) || e.account.Held() <= e.account.Offer() {
+	if !e.reserving(now) || e.whole().account.Held() <= e.whole().account.Offer() {
 		e.tenure.orphans.add(now, node)
 	}
 }

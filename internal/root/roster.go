@@ -92,6 +92,11 @@ func (e *enclave) sendMembers() {
 			Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 		}
 		m.Job, m.Priority = describeJob(n.Job)
+		depth := n.Circuit.Depth()
+		for c := range n.Circuit.Outward() {
+			depth--
+			m.Parts[depth] = e.Part(c).ID
+		}
 		members = append(members, m)
 	}
 	e.leader.rosters.members = members

@@ -21,6 +21,14 @@ type View struct {
 	Level    water.Level
 	Managers []ManagerView
 	Enclaves []EnclaveView // in the state's order
+	Circuits []CircuitView
+}
+
+// CircuitView describes one circuit. It binds if its level is under the machine's and
+// under those of the circuits around it.
+type CircuitView struct {
+	Name  string
+	Level water.Level
 }
 
 // ManagerView describes one run of a manager.
@@ -61,14 +69,17 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level = l.level
+	v.Level = l.cap.level
+	for _, c := range l.circuits.list {
+		v.Circuits = append(v.Circuits, CircuitView{c.Name, c.binds()})
+	}
 	for _, m := range l.managers.list {
 		// The managers' time stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
 		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.neighbourLimit})
 	}
 	for _, e := range l.enclaves {
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.tenure.summary.Stuck})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.stuck()})
 	}
 	return v
 }

@@ -14,14 +14,40 @@ import (
 
 const span = 1900
 
+func drawNeed(t *rapid.T) Need {
+	watts := func(low, high int) power.Watts { return power.Watts(rapid.IntRange(low, high).Draw(t, "watts")) }
+	return Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, watts(-100, 5000), watts(0, span), watts(0, span)}
+}
+
 func drawPool(t *rapid.T) *Pool {
-	p := &Pool{}
-	p.Reset(Inertia{})
-	for place := range rapid.IntRange(1, 512).Draw(t, "nodes") {
-		most := rapid.IntRange(0, span).Draw(t, "most")
-		p.Add(place, Need{power.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), span, 0, power.Watts(rapid.IntRange(-100, 5000).Draw(t, "want")), power.Watts(rapid.IntRange(0, span).Draw(t, "peak")), power.Watts(most)})
+	p, nodes := &Pool{}, rapid.IntRange(1, 512).Draw(t, "nodes")
+	for place := range nodes {
+		p.Add(place, nodes, 0).Set(drawNeed(t))
 	}
 	return p
+}
+
+// alike returns a pool at a level, whose nodes all have the same need.
+func alike(nodes int, n Need, level water.Level) *Pool {
+	p := &Pool{}
+	for place := range nodes {
+		p.Add(place, nodes, 0).Set(n)
+	}
+	pour(p, level)
+	return p
+}
+
+func pour(p *Pool, level water.Level) (shares []power.Watts) {
+	p.Pour(level, func(int, power.Watts) {})
+	for _, n := range p.needs {
+		shares = append(shares, power.Watts(n.share))
+	}
+	return shares
+}
+
+func fillTo(p *Pool, budget power.Watts) water.Level {
+	p.SetBudget(budget)
+	return p.Alone(0)
 }
 
 func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
@@ -29,12 +55,13 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 		p := drawPool(t)
 		all := p.Taken(2 * water.Top)
 		budget := power.Watts(rapid.Int64Range(0, int64(all)+1000).Draw(t, "budget"))
-		level := p.Fill(water.Level(rapid.IntRange(0, water.Tiers*span).Draw(t, "old"))/span, 0, budget)
+		pour(p, water.Level(rapid.IntRange(0, water.Tiers*span).Draw(t, "old"))/span)
+		level := fillTo(p, budget)
 		if unused := min(budget, all) - p.Taken(level); unused < 0 || unused > p.Slack()+part(span, 2*spareStep) {
 			t.Fatalf("%d W of %d W unused", unused, budget)
 		}
 		short, served := uint8(water.Tiers), uint8(0)
-		for i, share := range p.Shares(nil, level) {
+		for i, share := range pour(p, level) {
 			n := p.needs[i]
 			if share < power.Watts(n.want)-part(span, nodeStep)-1 {
 				short = min(short, n.tier)
@@ -64,16 +91,17 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 			load.Count()
 		}
 		load.Turn(0)
-		var p Pool
-		p.Reset(load.Inertia(0))
-		for place := range 400 {
-			p.Add(place, Need{power.Normal, span, 1000, span, span, span})
+		p := alike(400, Need{power.Normal, span, 1000, 1000, 1000}, 2)
+		p.SetInertia(Inertia{most: 1 << 30}) // so that they keep 1000 W while they come to want more
+		for i := range 400 {
+			Seat{p, i}.Set(Need{power.Normal, span, span, span, span})
 		}
-		level := p.Fill(0, 0, 400*950)
+		p.SetInertia(load.Inertia(0))
+		level := fillTo(p, 400*950)
 		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
 			t.Errorf("%d W taken of %d", taken, 400*950)
 		}
-		for _, share := range p.Shares(nil, level) {
+		for _, share := range pour(p, level) {
 			if share != 1000 {
 				nodes++
 			}
@@ -86,44 +114,35 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 }
 
 func TestSmallNodesGetFineSteps(t *testing.T) {
-	var p Pool
-	p.Reset(Inertia{})
-	for place := range 100 {
-		p.Add(place, Need{power.Normal, span / 10, 0, span / 10, 0, span / 10})
-	}
-	shares := p.Shares(nil, p.Fill(0, 0, 100*100))
+	p := alike(100, Need{power.Normal, span / 10, span / 10, 0, span / 10}, 0)
+	shares := pour(p, fillTo(p, 100*100))
 	if low, high := slices.Min(shares), slices.Max(shares); low < 97 || high > 103 {
 		t.Fatalf("shares from %d W to %d W, want about 100 W", low, high)
 	}
 }
 
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
-	var p Pool
-	p.Reset(Inertia{})
-	if level := p.Fill(water.Top, 1.3, 100_000); level > 1.3+band {
+	p := alike(0, Need{}, water.Top)
+	p.SetBudget(100_000)
+	if level := p.Alone(1.3); level > 1.3+band {
 		t.Fatalf("an empty pool is at level %v", level)
 	}
 }
 
 func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
-	has := make([]power.Watts, 100)
-	for i := range has {
-		has[i] = 700
-	}
+	p := alike(100, Need{power.High, span, 700, 700, 1000}, 1)
 	var load Load
 	for now := ms(0); now <= clock.Time(inertiaRound); now += ms(50) {
 		for range 5000 {
 			load.Count()
 		}
 		load.Turn(now)
-		var p Pool
-		p.Reset(load.Inertia(0))
-		for place, w := range has {
-			p.Add(place, Need{power.High, span, w, 1000, 1000, 1000})
+		p.SetInertia(load.Inertia(0))
+		for i := range 100 {
+			Seat{p, i}.Set(Need{power.High, span, 1000, 1000, 1000})
 		}
-		has = p.Shares(nil, 1)
 	}
-	if least := slices.Min(has); least != 1000 {
+	if least := slices.Min(pour(p, 1)); least != 1000 {
 		t.Fatalf("a node still has %d W of 1000 W", least)
 	}
 }
@@ -131,8 +150,7 @@ func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
 func TestCurveAgainstAPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)
-		var c water.Curve
-		p.Curve(&c)
+		c := p.Curve()
 		level := power.Watts(rapid.IntRange(0, water.Tiers*span).Draw(t, "level"))
 		var want power.Watts
 		for _, n := range p.needs {
@@ -147,21 +165,85 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 	})
 }
 
-func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
-	curve := func(nodes int, want power.Watts) *water.Curve {
-		var p Pool
-		p.Reset(Inertia{})
-		for place := range nodes {
-			p.Add(place, Need{power.Normal, span, 0, want, want, span})
+func claim(nodes int, want power.Watts) Claim {
+	return Claim{Zones: []*Zone{{alike(nodes, Need{power.Normal, span, want, want, span}, 0).Curve(), water.Top}}}
+}
+
+func TestWattsThatAFullCircuitCannotUseGoElsewhere(t *testing.T) {
+	enclaves := []Claim{claim(100, span), claim(100, span), claim(100, span)}
+	Divide(slices.Clone(enclaves[:2]), 100_000, 0, water.Top)
+	Divide(enclaves, 250_000, 0, water.Top)
+	for i, each := range []power.Watts{500, 500, 1500} {
+		if got := enclaves[i].Share / 100; got < each-5 || got > each+5 {
+			t.Errorf("enclave %d: %d W a node, want %d", i, got, each)
 		}
-		c := &water.Curve{}
-		p.Curve(c)
-		return c
 	}
-	enclaves := []Enclave{
-		{Wants: curve(100, span)}, {Wants: curve(300, span)},
-		{Wants: curve(100, 200)}, {Fixed: 80_000},
+}
+
+// plainShares raises all nodes a watt at a time, each until it has its want or a pool that it is in is full.
+func plainShares(wants []power.Watts, within []*Pool) []power.Watts {
+	shares, used := make([]power.Watts, len(wants)), map[*Pool]power.Watts{}
+	for range span {
+		for i := range wants {
+			room := shares[i] < wants[i]
+			for p := within[i]; p != nil; p = p.outer {
+				room = room && used[p] < p.budget
+			}
+			for p := within[i]; room && p != nil; p = p.outer {
+				used[p]++
+			}
+			if room {
+				shares[i]++
+			}
+		}
 	}
+	return shares
+}
+
+func TestNestedPoolsAgainstAPlainFill(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pools := []*Pool{{}}
+		for range rapid.IntRange(1, 5).Draw(t, "circuits") {
+			p := &Pool{}
+			p.Reset(rapid.SampledFrom(pools).Draw(t, "outer"))
+			pools = append(pools, p)
+		}
+		const nodes = 60
+		wants, within, seats := make([]power.Watts, nodes), make([]*Pool, nodes), make([]Seat, nodes)
+		for i := range nodes {
+			within[i] = pools[i*len(pools)/nodes]
+			seats[i] = within[i].Add(i, nodes, 0)
+		}
+		for range 3 { // each round starts from what the last has left
+			for i := range nodes {
+				wants[i] = power.Watts(rapid.IntRange(0, span).Draw(t, "want"))
+				seats[i].Set(Need{power.Normal, span, wants[i], wants[i], wants[i]})
+			}
+			for _, p := range pools {
+				p.SetBudget(power.Watts(rapid.IntRange(0, nodes*span/2).Draw(t, "budget")))
+			}
+			pour(pools[0], pools[0].Alone(0))
+			used := map[*Pool]power.Watts{}
+			for i, plain := range plainShares(wants, within) {
+				// Each pool may leave its slack unused, and one node may be all that lacks it.
+				if got := seats[i].Share(); max(got-plain, plain-got) > 2*pools[0].Slack()+part(span, 2*nodeStep) {
+					t.Fatalf("node %d has %d W, and %d W in a plain fill", i, got, plain)
+				}
+				for p := within[i]; p != nil; p = p.outer {
+					used[p] += seats[i].Share()
+				}
+			}
+			for _, p := range pools {
+				if used[p] > p.budget {
+					t.Fatalf("a pool takes %d W of %d W", used[p], p.budget)
+				}
+			}
+		}
+	})
+}
+
+func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
+	enclaves := []Claim{claim(100, span), claim(300, span), claim(100, 200), {Fixed: 80_000}}
 	Divide(enclaves, 500_000, 0, water.Top)
 	for i, each := range []power.Watts{1000, 1000, 200, 800} {
 		if got := enclaves[i].Share / []power.Watts{100, 300, 100, 100}[i]; got < each-5 || got > each+5 {

@@ -8,10 +8,19 @@ import "wattlease/internal/protocol/water"
 // histogram groups nodes by the first knot at which they have all that they take in a tier.
 type histogram [water.Tiers][water.KnotsPerTier]struct{ spans, amounts int64 }
 
-func (h *histogram) add(tier uint8, amount, span int32) {
-	bin := &h[tier][min(uint64(amount)*water.KnotsPerTier/uint64(span), water.KnotsPerTier-1)]
-	bin.spans += int64(span)
-	bin.amounts += int64(amount)
+// count adds a node, or with a sign of -1 takes it out again.
+func (h *histogram) count(n *need, sign int64) {
+	if n.span == 0 {
+		return
+	}
+	add := func(tier uint8, amount int32) {
+		bin := &h[tier][min(int64(amount)*water.KnotsPerTier/int64(n.span), water.KnotsPerTier-1)]
+		bin.spans += sign * int64(n.span)
+		bin.amounts += sign * int64(amount)
+	}
+	add(n.tier, n.want)
+	add(water.TierPeak, n.peak-n.want)
+	add(water.TierSpare, n.most-n.peak)
 }
 
 func (h *histogram) curve(c *water.Curve) {
@@ -27,4 +36,23 @@ func (h *histogram) curve(c *water.Curve) {
 			c[tier*water.KnotsPerTier+k] = filled + rising*int64(k+1)/water.KnotsPerTier
 		}
 	}
+}
+
+// Curve returns what the pool takes at each level, less what it has in pools that are Apart.
+// The result changes with the pool.
+func (p *Pool) Curve() *water.Curve {
+	if !p.curveStale {
+		return &p.curve
+	}
+	p.histogram.curve(&p.curve)
+	for _, inner := range p.inner {
+		if inner.apart {
+			continue
+		}
+		for knot, watts := range inner.Curve() {
+			p.curve[knot] += min(watts, int64(inner.budget))
+		}
+	}
+	p.curveStale = false
+	return &p.curve
 }

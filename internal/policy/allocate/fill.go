@@ -13,16 +13,16 @@ const resolution = 1e-5
 // firstStride is how far from the old level the search looks first.
 const firstStride = 1e-3
 
-// fill returns a level, at most top, at which taken leaves between nothing and
+// fill returns a level from low to top at which taken leaves between nothing and
 // slack of the budget unused. It keeps the old level if that one does, so small
 // changes of wants move nobody else's watts. taken must not fall as the level rises.
-func fill(old, top water.Level, budget, slack power.Watts, taken func(water.Level) power.Watts) water.Level {
+func fill(old, low, top water.Level, budget, slack power.Watts, taken func(water.Level) power.Watts) water.Level {
 	unused := budget - taken(old)
 	if unused >= 0 && unused <= slack {
 		return old
 	}
 	// Gallop away from the old level until the aim is bracketed, then bisect.
-	low, high := water.Level(0), top
+	high := top
 	level, stride := old, water.Level(firstStride)
 	for {
 		if unused >= slack/2 {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 )
 
 // Load measures how far behind a manager is, by the messages that pile up in one
@@ -29,7 +28,7 @@ func (l *Load) Turn(now clock.Time) {
 // Inertia lets nodes skip changes, some larger and some smaller, so that fewer of
 // them carry a change of the budget. The zero value skips none.
 type Inertia struct {
-	most float64 // the largest change that any node skips, as a fraction of its range
+	most int64 // the largest change that any node skips, in parts of a whole range
 	// turn rotates who skips most. Under lasting load, the same nodes would otherwise
 	// stay short for good.
 	turn uint16
@@ -41,10 +40,11 @@ func (l *Load) Inertia(pace time.Duration) Inertia {
 	if most == 0 {
 		return Inertia{}
 	}
-	return Inertia{most, uint16(l.at.Sub(0) / (inertiaRound >> 16))}
+	return Inertia{int64(most * whole), uint16(l.at.Sub(0) / (inertiaRound >> 16))}
 }
 
-// of returns the largest change that a node skips.
-func (i Inertia) of(dither uint16, span power.Watts) int32 {
-	return int32(part(span, i.most) * power.Watts(dither-i.turn) >> 16)
+// skips reports whether a node keeps the share that it has instead of taking this one.
+func (i Inertia) skips(n *need, share int32) bool {
+	largest := int64(n.span) * i.most * int64(n.dither-i.turn) >> 32
+	return n.share <= n.most && int64(max(share-n.share, n.share-share)) <= largest
 }

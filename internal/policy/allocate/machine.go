@@ -8,54 +8,79 @@ import (
 	"wattlease/internal/protocol/water"
 )
 
-// Enclave is the root's view of one enclave's wants.
-type Enclave struct {
-	Fixed power.Watts  // out of reach for now, whatever the level
-	Wants *water.Curve // nil if it cannot be changed at all
-	Share power.Watts  // set by Divide
+// Zone is the nodes of one enclave that lie in the same shared circuits.
+type Zone struct {
+	Wants *water.Curve
+	Top   water.Level // the lowest level of the circuits that have been divided so far
 }
 
-// Divide finds the machine's water level, at most top and starting from the old one, and
-// sets each enclave's share of the budget.
-func Divide(enclaves []Enclave, budget power.Watts, old, top water.Level) water.Level {
+// Claim is the root's view of what an enclave wants of the cap, or of one circuit.
+type Claim struct {
+	Fixed power.Watts // out of reach for now, whatever the level
+	Zones []*Zone     // none if it cannot be changed at all
+	Share power.Watts // set by Divide
+	most  power.Watts // that its zones take at any level
+}
+
+// Divide finds the water level of the machine or of a circuit, at most top and starting from the old
+// one. It sets each claim's share of the budget, and holds their zones to that level from then on.
+// So a circuit must be divided before those around it.
+func Divide(claims []Claim, budget power.Watts, old, top water.Level) water.Level {
+	for i := range claims {
+		c := &claims[i]
+		c.most = 0
+		for _, z := range c.Zones {
+			c.most += z.Wants.Most()
+		}
+	}
 	taken := func(l water.Level) (total power.Watts) {
-		for i := range enclaves {
-			e := &enclaves[i]
-			e.Share = e.at(l, dither(i))
-			total += e.Share
+		for i := range claims {
+			c := &claims[i]
+			c.Share = c.at(l, dither(i))
+			total += c.Share
 		}
 		return total
 	}
-	level := fill(min(old, top), top, budget, part(movable(enclaves), rootSlack), taken)
+	level := fill(min(old, top), 0, top, budget, part(movable(claims), rootSlack), taken)
 	taken(level)
+	for _, c := range claims {
+		for _, z := range c.Zones {
+			z.Top = min(z.Top, level)
+		}
+	}
 	return level
 }
 
 // Worth returns how long after the last log entry another is worth its cost, if it
-// would move that many watts among these enclaves.
-func Worth(watts power.Watts, enclaves []Enclave) time.Duration {
-	return time.Duration(float64(entryCost) * float64(movable(enclaves)) / max(float64(watts), 1))
+// would move that many watts in a machine with these claims, which have been divided.
+func Worth(watts power.Watts, claims []Claim) time.Duration {
+	return time.Duration(float64(entryCost) * float64(movable(claims)) / max(float64(watts), 1))
 }
 
-// movable returns the most that the enclaves' shares can differ by.
-func movable(enclaves []Enclave) (total power.Watts) {
-	for _, e := range enclaves {
-		if e.Wants != nil {
-			total += e.Wants.Most()
-		}
+// movable returns the most that the shares can differ by.
+func movable(claims []Claim) (total power.Watts) {
+	for i := range claims {
+		total += claims[i].most
 	}
 	return total
 }
 
-func (e *Enclave) at(l water.Level, dither float64) power.Watts {
-	if e.Wants == nil {
-		return e.Fixed
+// Wanted returns what the claim takes at a level.
+func (c *Claim) Wanted(l water.Level) power.Watts {
+	wanted := c.Fixed
+	for _, z := range c.Zones {
+		wanted += z.Wants.At(min(l, z.Top))
 	}
-	step := float64(e.Wants.Most()) * enclaveStep
+	return wanted
+}
+
+func (c *Claim) at(l water.Level, dither float64) power.Watts {
+	step := float64(c.most) * enclaveStep
 	if l > water.TierPeak+spareStep {
 		step *= spareStep / nodeStep
 	}
-	wanted := e.Wants.At(l)
-	steps := math.Floor(float64(wanted+part(e.Wants.Most(), nodeSlack/2))/max(step, 1) + dither)
-	return e.Fixed + max(power.Watts(steps*max(step, 1)), wanted)
+	step = max(step, 1)
+	wanted := c.Wanted(l) - c.Fixed
+	steps := math.Floor(float64(wanted+part(c.most, nodeSlack/2))/step + dither)
+	return c.Fixed + max(power.Watts(steps*step), wanted)
 }

@@ -1,17 +1,14 @@
 package allocate
 
 import (
-	"math"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
 
-// Need is one node's part in a Pool. Its watts are above its floor.
+// Need is one node's part in a Pool. Its watts are above its floor. The zero value takes nothing.
 type Need struct {
 	Priority power.Priority
-	Span     power.Watts // the width of its range, above 0
-	Has      power.Watts
+	Span     power.Watts // the width of its range
 	Want     power.Watts
 	Peak     power.Watts
 	Most     power.Watts // takes it to its highest setting
@@ -21,139 +18,167 @@ type Need struct {
 func Share(needs []Need, budget power.Watts) []power.Watts {
 	var p Pool
 	for place, n := range needs {
-		p.Add(place, n)
+		p.Add(place, len(needs), 0).Set(n)
 	}
-	return p.Shares(nil, p.Fill(0, 0, budget))
+	p.SetBudget(budget)
+	shares := make([]power.Watts, len(needs))
+	p.Pour(p.Fill(0, Highest), func(place int, share power.Watts) { shares[place] = share })
+	return shares
 }
 
-// Pool shares one enclave's watts among the nodes that can be reached.
+// Pool shares a budget among nodes. A circuit's nodes are a pool within it, which follows
+// the outer level until its own budget is used up.
+//
+// A pool keeps its sums up to date, so a change of one node's need costs the same in a pool
+// of any size. Only a change of level walks the nodes. The zero value is empty.
 type Pool struct {
-	inertia Inertia
+	outer  *Pool
+	inner  []*Pool
+	budget power.Watts
+	apart  bool
+
+	level   water.Level
+	line    waterline   // for level
+	ceiling water.Level // the outer level when this one was last found
 	needs   []need
-	spans   power.Watts
+	taken   power.Watts // by needs, at level
+	spans   power.Watts // of needs, and of the inner pools'
+	widest  power.Watts // at least the widest of those
+
+	histogram histogram
+	curve     water.Curve
+	// These say that something in the pool has changed since its level, or its curve, was found.
+	levelStale, curveStale bool
 }
 
-// need is a Need packed for loops over many.
-type need struct {
-	span, want, peak, most, has int32
-	inertia                     int32 // the largest change that it skips
-	dither                      uint16
-	tier                        uint8
+// Seat is a node's place in a Pool.
+type Seat struct {
+	pool  *Pool
+	index int
 }
 
-// whole is a node's range, in the fixed point that a waterline uses.
-const whole = 1 << 16
-
-// waterline is a level made ready for fast use on many nodes.
-type waterline struct {
-	tier uint8 // the one being filled
-	// In it, a node gets base of its range, and a step more if its dither is above from.
-	base, step int64
-	from       uint16
+// Reset takes out all nodes and inner pools, and puts the pool within outer, which may be nil.
+// outer must have been reset first.
+func (p *Pool) Reset(outer *Pool) {
+	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, apart: p.apart, level: p.level, line: p.line, needs: p.needs[:0]}
+	p.line.inertia = Inertia{}
+	if outer != nil {
+		outer.inner = append(outer.inner, p)
+	}
+	p.touch(0, 0)
 }
 
-// Reset empties the pool.
-func (p *Pool) Reset(inertia Inertia) { p.inertia, p.needs, p.spans = inertia, p.needs[:0], 0 }
+// Add seats a node that has some watts and no need yet. It is at place among the enclave's nodes.
+// Neighbours take their turns at a step together, since their grants may share a datagram.
+func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
+	p.needs = append(p.needs, need{place: int32(place), dither: uint16((2*place + 1) * whole / (2 * nodes)), share: int32(has)})
+	p.taken += has
+	return Seat{p, len(p.needs) - 1}
+}
 
-// Add adds a node. Its place in the enclave decides when it takes its turn at a step.
-func (p *Pool) Add(place int, n Need) {
-	const golden = 40503 // 2^16 / phi, as in dither
-	dither, most := uint16(place*golden), min(n.Most, n.Span)
-	want := min(max(n.Want, 0), most)
-	p.spans += n.Span
-	p.needs = append(p.needs, need{
-		span: int32(n.Span), want: int32(want), peak: int32(min(max(n.Peak, want), most)), most: int32(most), has: int32(n.Has),
-		inertia: p.inertia.of(dither, n.Span), dither: dither, tier: water.TierOf(n.Priority),
-	})
+// Set changes the node's need, and its share with it.
+func (s Seat) Set(to Need) {
+	p, n := s.pool, &s.pool.needs[s.index]
+	old, most := *n, min(to.Most, to.Span)
+	want := min(max(to.Want, 0), most)
+	n.span, n.tier = int32(to.Span), water.TierOf(to.Priority)
+	n.want, n.peak, n.most = int32(want), int32(min(max(to.Peak, want), most)), int32(most)
+	n.share = p.line.share(n)
+	if *n == old {
+		return
+	}
+	p.histogram.count(&old, -1)
+	p.histogram.count(n, 1)
+	p.taken += power.Watts(n.share - old.share)
+	p.touch(power.Watts(n.span-old.span), to.Span)
+}
+
+// Share returns what the node should have.
+func (s Seat) Share() power.Watts { return power.Watts(s.pool.needs[s.index].share) }
+
+// SetBudget sets the most that the pool's nodes should have together.
+func (p *Pool) SetBudget(budget power.Watts) {
+	if budget != p.budget {
+		p.budget = budget
+		p.touch(0, 0)
+	}
+}
+
+// SetApart says whether the pool's curve is left out of the outer one's. It is if the budget
+// is a share of a circuit, which the root would raise if it knew that more was wanted.
+func (p *Pool) SetApart(apart bool) {
+	if apart != p.apart {
+		p.apart = apart
+		p.touch(0, 0)
+	}
+}
+
+// SetInertia lets nodes skip small changes. It applies to a node from when its need is next set or
+// the level changes.
+func (p *Pool) SetInertia(inertia Inertia) {
+	if inertia == p.line.inertia {
+		return
+	}
+	p.line.inertia = inertia
+	for _, inner := range p.inner {
+		inner.SetInertia(inertia)
+	}
+}
+
+// touch notes a change in the pool and all around it.
+func (p *Pool) touch(spans, span power.Watts) {
+	for ; p != nil; p = p.outer {
+		p.spans, p.widest = p.spans+spans, max(p.widest, span)
+		p.levelStale, p.curveStale = true, true
+	}
+}
+
+// Level returns the level that was last poured.
+func (p *Pool) Level() water.Level { return p.level }
+
+// Binds returns the level at which an inner pool's budget holds its nodes back, or the Top if it does not.
+func (p *Pool) Binds() water.Level {
+	if p.level < p.ceiling {
+		return min(p.level, water.Top)
+	}
+	return water.Top
 }
 
 // Slack returns the watts that the pool may leave unused.
 func (p *Pool) Slack() power.Watts { return part(p.spans, nodeSlack) }
 
-// Curve sets c to what the pool takes at each level.
-func (p *Pool) Curve(c *water.Curve) {
-	var h histogram
-	for _, n := range p.needs {
-		h.add(n.tier, n.want, n.span)
-		h.add(water.TierPeak, n.peak-n.want, n.span)
-		h.add(water.TierSpare, n.most-n.peak, n.span)
-	}
-	h.curve(c)
-}
-
-// Fill returns the level at which the pool takes the budget, starting from the old one.
-func (p *Pool) Fill(old, root water.Level, budget power.Watts) water.Level {
-	level := fill(old, water.Top+spareStep, budget, p.Slack(), p.Taken)
-	// The slack can keep a node just short of its want. Such a node never shows that it
-	// wants more, however far above it the root's level is.
-	if least := root - band; level < least && p.Taken(least) <= budget {
-		return least
-	}
-	// Where no node's share depends on the level, it could be anything. A node that
-	// came next would then take more than its share, and might not give it back.
-	if most := root + band; level > most && p.Taken(most) == p.Taken(level) {
-		return most
-	}
-	return level
-}
-
 // Taken returns the sum of the shares at a level.
 func (p *Pool) Taken(l water.Level) power.Watts {
-	w := newWaterline(l)
-	var total int64
-	for i := range p.needs {
-		total += int64(w.share(&p.needs[i]))
+	total := p.taken
+	if l != p.level {
+		w, sum := newWaterline(l, p.line.inertia), int64(0)
+		for i := range p.needs {
+			sum += int64(w.share(&p.needs[i]))
+		}
+		total = power.Watts(sum)
 	}
-	return power.Watts(total)
+	for _, inner := range p.inner {
+		total += min(inner.Taken(l), inner.budget)
+	}
+	return total
 }
 
-// Shares appends each node's share at a level, in the order added.
-func (p *Pool) Shares(shares []power.Watts, l water.Level) []power.Watts {
-	w := newWaterline(l)
-	for i := range p.needs {
-		n := &p.needs[i]
-		shares = append(shares, power.Watts(w.share(n)))
+// Pour sets the level, and calls changed for each node whose share that changes.
+func (p *Pool) Pour(l water.Level, changed func(place int, share power.Watts)) {
+	if l != p.level {
+		p.level, p.line = l, newWaterline(l, p.line.inertia)
+		for i := range p.needs {
+			n := &p.needs[i]
+			if share := p.line.share(n); share != n.share {
+				p.taken, n.share = p.taken+power.Watts(share-n.share), share
+				changed(int(n.place), power.Watts(share))
+			}
+		}
 	}
-	return shares
-}
-
-// Toward moves l towards aim, but not outwards past the band around the root's level.
-func Toward(l, aim, root water.Level) water.Level {
-	return max(min(aim, max(l, root+band)), min(l, root-band))
-}
-
-func newWaterline(l water.Level) waterline {
-	tier, step := min(max(int(l), 0), water.TierSpare), float64(nodeStep)
-	if tier >= water.TierPeak {
-		step = spareStep
+	for _, inner := range p.inner {
+		if inner.levelStale || inner.ceiling != l {
+			inner.levelStale, inner.ceiling = false, l
+			inner.Pour(inner.levelUnder(l), changed)
+		}
 	}
-	steps, fraction := math.Modf(max(float64(l)-float64(tier), 0) / step)
-	return waterline{uint8(tier), int64(steps * step * whole), int64(step * whole), uint16((1 - fraction) * math.MaxUint16)}
-}
-
-func (w *waterline) share(n *need) int32 {
-	var share int32
-	switch {
-	case w.tier < n.tier:
-	case w.tier == n.tier:
-		share = min(w.depth(n), n.want)
-	case w.tier < water.TierPeak:
-		share = n.want
-	case w.tier == water.TierPeak:
-		share = min(n.want+w.depth(n), n.peak)
-	default:
-		share = min(n.peak+w.depth(n), n.most)
-	}
-	if share > 0 && max(share-n.has, n.has-share) <= n.inertia {
-		return n.has
-	}
-	return share
-}
-
-func (w *waterline) depth(n *need) int32 {
-	depth := w.base
-	if n.dither > w.from {
-		depth += w.step
-	}
-	return int32(depth * int64(n.span) / whole)
 }

@@ -58,3 +58,6 @@ const (
 	MinEnclave = 64
 	MaxEnclave = 512
 )
+
+// MaxCircuitDepth is the most circuits that one node lies in.
+const MaxCircuitDepth = 6

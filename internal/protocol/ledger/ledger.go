@@ -2,6 +2,9 @@
 // root uses it for enclaves and each manager for nodes. All amounts are
 // headroom: watts above the floors.
 //
+// Each limit has a ledger of its own. A child under several limits, such as a node
+// in an enclave, a row and a rack, has one account that is entered in all of theirs.
+//
 // The ledger never knows less than a child may have. Its invariant: the highest
 // live leases sent since the parent received some offer sum to at most the
 // highest offer that the parent has received since.
@@ -26,11 +29,11 @@ type Ledger struct {
 	accounts []*Account
 }
 
-// Account is one child's entry in a Ledger.
+// Account is one child's entry in one or more ledgers.
 type Account struct {
-	ledger *Ledger
-	offer  power.Watts
-	held   power.Watts
+	ledgers []*Ledger
+	offer   power.Watts
+	held    power.Watts
 	// steps are the leases that the child may still be using, oldest first.
 	// Watts fall along it, while sequence numbers and expiries rise.
 	steps  []step
@@ -77,17 +80,30 @@ func Scale(part, limit, total power.Watts) power.Watts {
 
 // Open adds a child that holds nothing.
 func (l *Ledger) Open() *Account {
-	a := &Account{ledger: l}
-	l.accounts = append(l.accounts, a)
+	a := &Account{}
+	a.Enter(l)
 	return a
+}
+
+// Enter puts the child under one more limit, with all that it holds. Call that ledger's
+// Fit before the next Send.
+func (a *Account) Enter(l *Ledger) {
+	a.ledgers, l.accounts = append(a.ledgers, l), append(l.accounts, a)
+	l.offered, l.held = l.offered+a.offer, l.held+a.held
+}
+
+// Leave takes the child out from under a limit.
+func (a *Account) Leave(l *Ledger) {
+	a.ledgers = slices.DeleteFunc(a.ledgers, func(other *Ledger) bool { return other == l })
+	l.accounts = slices.DeleteFunc(l.accounts, func(other *Account) bool { return other == a })
+	l.offered, l.held = l.offered-a.offer, l.held-a.held
 }
 
 // Close forgets a child that is known to hold nothing.
 func (a *Account) Close() {
-	a.steps = nil
-	a.setOffer(0)
-	i := slices.Index(a.ledger.accounts, a)
-	a.ledger.accounts = slices.Delete(a.ledger.accounts, i, i+1)
+	for len(a.ledgers) > 0 {
+		a.Leave(a.ledgers[0])
+	}
 }
 
 // Inherit records what a predecessor left: the child may hold held until expiry,
@@ -118,12 +134,29 @@ func (a *Account) Lower(w power.Watts) {
 	}
 }
 
-// Raise lifts the offer towards w, as far as there is room. A parent that is
-// over its limit only lowers.
+// Raise lifts the offer towards w, as far as there is room under all of its limits.
 func (a *Account) Raise(w power.Watts) {
-	if l := a.ledger; w > a.offer && l.Fits() {
-		a.setOffer(min(w, a.held+l.limit-l.held))
+	if w = a.reach(w); w > a.offer {
+		a.setOffer(w)
 	}
+}
+
+// reach returns how near to w the offer may rise. A parent that is over a limit only lowers,
+// not even raising one child within what it holds: a second child's cut may have been lost, and
+// the first would get a fresh lease on watts that both then have past the 5 s of a lowering.
+func (a *Account) reach(w power.Watts) power.Watts {
+	for _, l := range a.ledgers {
+		if !l.Fits() {
+			return a.offer
+		}
+		w = min(w, a.held+l.limit-l.held)
+	}
+	return w
+}
+
+// Sendable reports whether the offers fit in every ledger that the child is in.
+func (a *Account) Sendable() bool {
+	return !slices.ContainsFunc(a.ledgers, func(l *Ledger) bool { return l.offered > l.limit })
 }
 
 // Send records a lease before it is sent, and returns its watts: the offer, or
@@ -185,10 +218,12 @@ func (a *Account) drop(oldest int) {
 	a.setOffer(a.offer)
 }
 
-// setOffer also brings held and the ledger's totals up to date.
+// setOffer also brings held and the ledgers' totals up to date.
 func (a *Account) setOffer(offer power.Watts) {
 	held := max(offer, a.Sent())
-	a.ledger.offered += offer - a.offer
-	a.ledger.held += held - a.held
+	for _, l := range a.ledgers {
+		l.offered += offer - a.offer
+		l.held += held - a.held
+	}
 	a.offer, a.held = offer, held
 }

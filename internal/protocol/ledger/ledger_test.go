@@ -132,7 +132,28 @@ func TestTheLargestRaisesGetRoomFirst(t *testing.T) {
 	var raises Raises
 	raises.Add(small, 50)
 	raises.Add(large, 980)
-	if all := raises.Make(); all || large.Offer() != 980 || small.Offer() != 20 {
-		t.Fatalf("offers of %v and %v; all made: %v", small.Offer(), large.Offer(), all)
+	raises.Make()
+	if large.Offer() != 980 || small.Offer() != 20 {
+		t.Fatalf("offers of %v and %v", small.Offer(), large.Offer())
+	}
+}
+
+func TestARaiseTakesTheLeastRoomOfItsLimits(t *testing.T) {
+	_, a, b := twoChildren(100, 30, 20)
+	var rack Ledger
+	rack.SetLimit(40)
+	a.Enter(&rack)
+	a.Raise(90)
+	b.Raise(90)
+	if a.Offer() != 40 || b.Offer() != 60 {
+		t.Fatalf("offers of %v and %v, want 40 W and 60 W", a.Offer(), b.Offer())
+	}
+	rack.SetLimit(10)
+	if a.Sendable() || !b.Sendable() {
+		t.Fatal("only the child in the rack should have to wait for the offers to fit")
+	}
+	a.Leave(&rack)
+	if !a.Sendable() || rack.Held() != 0 {
+		t.Fatalf("the rack still counts %v", rack.Held())
 	}
 }

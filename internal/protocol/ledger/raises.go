@@ -15,22 +15,19 @@ type raise struct {
 	to      power.Watts
 }
 
-// Add lists an account if its offer is below w.
+// Add lists an account if its offer is below w and has room to rise.
 func (r *Raises) Add(a *Account, w power.Watts) {
-	if w > a.offer {
+	if a.reach(w) > a.offer {
 		*r = append(*r, raise{a, w})
 	}
 }
 
-// Make makes the raises as far as there is room, and reports whether that was all of them.
+// Make makes the raises as far as there is room.
 // The largest go first. While cuts settle there is never room for all, and in any fixed
 // order the small steps of the first would keep the last waiting for good.
-func (r Raises) Make() (all bool) {
+func (r Raises) Make() {
 	slices.SortStableFunc(r, func(x, y raise) int { return cmp.Compare(y.to-y.account.offer, x.to-x.account.offer) })
-	all = true
 	for _, x := range r {
 		x.account.Raise(x.to)
-		all = all && x.account.offer == x.to
 	}
-	return all
 }

@@ -22,8 +22,8 @@ const (
 	// maxWatts keeps sums of decoded powers far from overflow.
 	maxWatts = 1 << 40
 
-	// pageBytes is what a list's items may take beside the longest Tenure and Page.
-	pageBytes = MaxMessage - 130
+	// pageBytes is what a list's items may take beside the rest of the longest message.
+	pageBytes = MaxMessage - 230
 )
 
 // The reasons for which a Decoder refuses bytes.
@@ -69,7 +69,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		d.messages = blanks()
 	}
 	m := d.messages[data[0]]
-	d.c = codec{buf: data[1:], decoding: true, known: d.Known}
+	d.c = codec{buf: data[1:], decoding: true, known: d.Known, curves: curves{all: d.c.curves.all}}
 	m.fields(&d.c)
 	if d.c.bad {
 		return nil, ErrMalformed
@@ -128,8 +128,9 @@ type codec struct {
 	buf      []byte
 	decoding bool
 	bad      bool
-	known    string   // Decoder.Known
-	previous hardware // of the last Member in this message
+	known    string // Decoder.Known
+	previous common // of the last Member in this message
+	curves   curves
 }
 
 func number[T ~uint8 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, v *T) {
@@ -230,19 +231,6 @@ func (c *codec) float(f *float64) {
 	bits := math.Float64bits(*f)
 	number(c, &bits)
 	*f = math.Float64frombits(bits)
-}
-
-// rising codes values that never fall, as their differences.
-func (c *codec) rising(values []int64) {
-	var last power.Watts
-	for i := range values {
-		step := power.Watts(values[i]) - last
-		c.watts(&step)
-		last += step
-		if c.decoding {
-			values[i] = int64(last)
-		}
-	}
 }
 
 func list[T any, P item[T]](c *codec, items *[]T) {

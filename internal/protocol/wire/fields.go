@@ -114,10 +114,7 @@ func (m *Summary) fields(c *codec) {
 	c.flags(&m.Urgent)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
-	c.watts(&m.Holding)
 	number(c, &m.Roster)
-	c.watts(&m.Stuck)
-	c.rising(m.Wants[:])
 	c.watts(&m.Totals.Setting)
 	c.watts(&m.Totals.Draw)
 	c.watts(&m.Totals.Want)
@@ -126,6 +123,15 @@ func (m *Summary) fields(c *codec) {
 	number(c, &m.Totals.Departing)
 	c.watts(&m.Totals.Unmeasured)
 	c.watts(&m.Totals.Excess)
+	list(c, &m.Uses)
+}
+
+func (u *Use) fields(c *codec) {
+	number(c, &u.Part)
+	c.watts(&u.Holding)
+	c.watts(&u.Stuck)
+	c.curve(&u.Wants)
+	c.level(&u.Level)
 }
 
 func (m *Offer) fields(c *codec) {
@@ -138,6 +144,18 @@ func (m *Offer) fields(c *codec) {
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
 	c.flags(&m.Inspect)
+	number(c, &m.Wired)
+	number(c, &m.First)
+	number(c, &m.Total)
+	list(c, &m.Parts)
+}
+
+func (p *PartOffer) fields(c *codec) {
+	number(c, &p.Part)
+	c.watts(&p.Headroom)
+	c.watts(&p.Share)
+	c.watts(&p.Held)
+	c.flags(&p.Shared)
 }
 
 func (p *Page) fields(c *codec) {

@@ -126,18 +126,32 @@ type Renewal struct {
 	Sent   clock.Time // on the manager's clock
 }
 
-// Summary renews an enclave's lease and says what its nodes want.
+// Summary renews an enclave's lease and says what its nodes want. If its uses do not fit
+// one message, several carry the same renewal, and each counts by itself.
 type Summary struct {
 	Tenure
 	Renewal Renewal
 	Urgent  bool        // something waits for this renewal to be confirmed
 	Leader  lease.Fence // with Seen, names the newest Offer received
 	Seen    uint64
-	Holding power.Watts // the most that the enclave may have without a newer offer
-	Roster  uint64      // version of the newest whole roster received
-	Stuck   power.Watts // held by nodes that do not answer; they are not in Wants
-	Wants   water.Curve
+	Roster  uint64 // version of the newest whole roster received
 	Totals  Totals
+	Uses    []Use
+}
+
+// Whole stands for the whole enclave where a part is named. A part is the nodes of an
+// enclave that lie in one circuit.
+const Whole = 0
+
+// Use is what an enclave, or one of its parts, holds and wants.
+type Use struct {
+	Part    uint32
+	Holding power.Watts // the most that it may have without a newer offer
+	Stuck   power.Watts // held by nodes that do not answer; they are not in Wants
+	// Wants is nil unless this is the Whole or a Shared part. It leaves out the shared
+	// parts within, and counts each other one only up to its offer.
+	Wants *water.Curve
+	Level water.Level // at which its offer holds its nodes back; water.Top if it does not
 }
 
 // Totals describes an enclave to operators. No promise depends on it.
@@ -171,7 +185,8 @@ func (t *Totals) Add(r Reading) {
 	}
 }
 
-// Offer is an enclave's lease.
+// Offer is an enclave's lease. If its parts do not fit one message, it counts only once all its
+// pages have come: a confirmation must not prolong grants under a circuit's old limit.
 type Offer struct {
 	Tenure
 	Leader    lease.Fence
@@ -182,6 +197,17 @@ type Offer struct {
 	Confirmed Renewal     // the newest that a quorum has confirmed
 	Level     water.Level
 	Inspect   bool // answer with Readings
+
+	Wired        uint64 // the oldest roster that says which nodes are in these parts
+	First, Total uint32 // as in a Page
+	Parts        []PartOffer
+}
+
+// PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.
+type PartOffer struct {
+	Part                  uint32
+	Headroom, Share, Held power.Watts
+	Shared                bool // the root divides the circuit by what its parts want
 }
 
 // Revoke tells a manager that its tenure has ended.
@@ -214,6 +240,7 @@ type Member struct {
 	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
 	Job          uint64 // the same for the nodes of one announced job; 0 for none
 	Priority     power.Priority
+	Parts        Parts
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -237,6 +264,9 @@ type JobRun struct {
 	Job      uint64
 	Priority power.Priority
 }
+
+// Parts are those that a node lies in, the outermost first. The rest are 0.
+type Parts [lease.MaxCircuitDepth]uint32
 
 // Progress reports steps that the root waits for.
 type Progress struct {

@@ -2,10 +2,11 @@ package wire
 
 import "wattlease/internal/base/datasheet"
 
-// hardware is what neighbours in a roster nearly always have in common.
-type hardware struct {
-	datasheet.Range
-	datasheet.Timing
+// common is what neighbours in a roster nearly always have in common.
+type common struct {
+	settings datasheet.Range
+	timing   datasheet.Timing
+	parts    Parts
 }
 
 func (m *Roster) fields(c *codec) {
@@ -14,7 +15,7 @@ func (m *Roster) fields(c *codec) {
 	list(c, &m.Members)
 }
 
-// A member has its range and timing only if they differ from those of the one before it.
+// A member has its range, timing and parts only if they differ from those of the one before it.
 func (m *Member) fields(c *codec) {
 	c.name(&m.Node)
 	c.addr(&m.Addr)
@@ -22,7 +23,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.Leaving)
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
-	differs := hardware{m.Range, m.Timing} != c.previous
+	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	c.flags(&m.FloorPending, &differs)
 	number(c, &m.Job)
 	number(c, &m.Priority)
@@ -30,9 +31,12 @@ func (m *Member) fields(c *codec) {
 	if differs {
 		c.settings(&m.Range)
 		c.timing(&m.Timing)
-		c.previous = hardware{m.Range, m.Timing}
+		for i := range m.Parts {
+			number(c, &m.Parts[i])
+		}
+		c.previous = common{m.Range, m.Timing, m.Parts}
 	} else if c.decoding {
-		m.Range, m.Timing = c.previous.Range, c.previous.Timing
+		m.Range, m.Timing, m.Parts = c.previous.settings, c.previous.timing, c.previous.parts
 	}
 }
 

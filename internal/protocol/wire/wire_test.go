@@ -36,10 +36,14 @@ func (f filler) fill(v reflect.Value) {
 		*p = power.Watts(f.upTo(maxWatts - 1))
 	case *water.Level:
 		*p = water.Level(f.upTo(1<<20-1)) / 4
-	case *water.Curve: // as steep as an enclave of 512 nodes at 1 MW each allows
-		for i := range p {
-			p[i] = p[max(0, i-1)] + int64(f.upTo(1<<29-1))
+	case *[]Use: // one curve may fill a page
+		*p = []Use{*filled[Use](f)}
+	case **water.Curve: // as steep as an enclave of 512 nodes at 1 MW each allows
+		c := new(water.Curve)
+		for i := range c {
+			c[i] = c[max(0, i-1)] + int64(f.upTo(1<<29-1)*f.upTo(1))
 		}
+		*p = []*water.Curve{nil, c, c, c}[f.upTo(3)]
 	case *netip.AddrPort:
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
 	case *float64:
@@ -58,6 +62,10 @@ func (f filler) fillKind(v reflect.Value) {
 	case v.Kind() == reflect.Struct:
 		for _, field := range v.Fields() {
 			f.fill(field)
+		}
+	case v.Kind() == reflect.Array:
+		for i := range v.Len() {
+			f.fill(v.Index(i))
 		}
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
@@ -137,6 +145,9 @@ func TestPagesFitBesideTheLongestHeader(t *testing.T) {
 		checkPages(t, f, func(p []Member) Message { return &Roster{Tenure: tenure, Page: page, Members: p} })
 		checkPages(t, f, func(p []Step) Message { return &Progress{Tenure: tenure, Steps: p} })
 		checkPages(t, f, func(p []Reading) Message { return &Readings{Tenure: tenure, Page: page, Nodes: p} })
+		summary, offer := filled[Summary](filler{}), filled[Offer](filler{})
+		checkPages(t, f, func(p []Use) Message { summary.Uses = p; return summary })
+		checkPages(t, f, func(p []PartOffer) Message { offer.Parts = p; return offer })
 	}
 }
 
@@ -147,7 +158,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		bytes.TrimSuffix(encode(&Progress{Steps: []Step{{Floor: 9}}}), []byte{9}),
 		encode(&Report{Belief: Belief{Want: -1}}), encode(&Report{Draw: maxWatts + 1}),
 		encode(&Offer{Level: water.Level(math.NaN())}),
-		encode(&Summary{Wants: water.Curve{5, 4}}),
+		encode(&Summary{Uses: []Use{{Wants: &water.Curve{5, 4}}}}),
 		encode(&Call{Node: strings.Repeat("x", MaxName+1)}),
 	}
 	var d Decoder

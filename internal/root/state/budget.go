@@ -75,12 +75,15 @@ func (s *State) holds(limit power.Watts, b budget) bool {
 	return !s.Recovering && (limit == 0 || b.committed() <= limit)
 }
 
-// leased is a line of a ledger: an enclave under the cap, or a part under a circuit's limit.
+// Line is a line of a ledger: an enclave's under the cap, or a part's under a circuit's limit.
+type Line struct {
+	Offer power.Watts // no lease sent from now on carries more
+	Held  power.Watts // the most that its nodes may still have above their floors
+}
+
 type leased interface{ offer() *power.Watts }
 
-func (e *Enclave) offer() *power.Watts { return &e.Offer }
-
-func (p *Part) offer() *power.Watts { return &p.Offer }
+func (l *Line) offer() *power.Watts { return &l.Offer }
 
 // fitOffers runs in the same entry that takes headroom away, so that a lowering
 // takes effect even if no root runs afterwards.

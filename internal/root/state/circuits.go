@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 )
 
 const (
 	// MaxCircuits is the most circuits that a cluster takes.
 	MaxCircuits = 10_000
 	// MaxDepth is the most circuits that one node may lie in.
-	MaxDepth = 6
+	MaxDepth = lease.MaxCircuitDepth
 )
 
 // ListedCircuit is a circuit as an operator gives it.
@@ -45,6 +46,14 @@ func (c *Circuit) Outward() iter.Seq[*Circuit] {
 			at = at.Parent
 		}
 	}
+}
+
+// Depth returns how many circuits Outward yields.
+func (c *Circuit) Depth() (depth int) {
+	for range c.Outward() {
+		depth++
+	}
+	return depth
 }
 
 // Floors returns the sum of the floors that are reserved in the circuit.

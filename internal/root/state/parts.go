@@ -14,9 +14,8 @@ type Part struct {
 	ID      uint32 // never used twice in an enclave, so an old offer cannot pass for that of a part that was made again
 	Circuit *Circuit
 	Enclave *Enclave
-	Offer   power.Watts // no lease sent from now on carries more
-	Held    power.Watts // the most that its nodes may still have above their floors
-	Nodes   int         // those leaving included
+	Line
+	Nodes int // those leaving included
 }
 
 // Part returns the enclave's part of a circuit, or nil.

@@ -80,8 +80,7 @@ type Enclave struct {
 	Fence   uint64       // revision that assigned Manager
 	Roster  uint64       // revision of the last change that its manager must learn, but for those of jobs
 	Jobs    uint64       `cbor:",omitempty"` // revision of the last of those
-	Offer   power.Watts  // no lease sent from now on carries more
-	Held    power.Watts  // the most that its nodes may still have above their floors
+	Line
 
 	Members []*Node `cbor:"-"` // in order of joining, those leaving included
 	Size    int     `cbor:"-"` // nodes that it has once all moves are done

@@ -14,7 +14,7 @@ func kindName(m wire.Message) string { return strings.TrimPrefix(fmt.Sprintf("%T
 func describe(message wire.Message) string {
 	if m, ok := message.(*wire.Summary); ok { // without its long curve
 		return fmt.Sprintf("Summary %s fence %d renewal %d urgent %t seen %d/%d holding %d stuck %d roster %d",
-			m.Enclave, m.Fence.Revision, m.Renewal.Number, m.Urgent, m.Leader.Revision, m.Seen, m.Holding, m.Stuck, m.Roster)
+			m.Enclave, m.Fence.Revision, m.Renewal.Number, m.Urgent, m.Leader.Revision, m.Seen, m.Uses[0].Holding, m.Uses[0].Stuck, m.Roster)
 	}
 	return kindName(message) + " " + strings.TrimPrefix(fmt.Sprintf("%+v", message), "&")
 }

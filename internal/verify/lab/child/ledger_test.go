@@ -14,7 +14,7 @@ func stateWith(enclaves int) *state.State {
 	s := state.New()
 	s.Revision, s.Cap = 12345, 24*power.Megawatt
 	for i := range enclaves {
-		s.Enclaves = append(s.Enclaves, &state.Enclave{Name: fmt.Sprintf("e%03d", i), Held: power.Watts(4321 * i)})
+		s.Enclaves = append(s.Enclaves, &state.Enclave{Name: fmt.Sprintf("e%03d", i), Line: state.Line{Held: power.Watts(4321 * i)}})
 	}
 	return s
 }

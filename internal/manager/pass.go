@@ -1,0 +1,184 @@
+package manager
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
+)
+
+const (
+	// coalesce is the least time between two passes over an enclave.
+	coalesce = time.Millisecond
+	// patience is how long a manager keeps to the root's level when that leaves its
+	// own offer unused or overdrawn. Waiting for the root saves writing each node twice.
+	patience = 15 * time.Millisecond
+	// sweep spaces the passes that look at every member, for what only time has changed.
+	sweep = 25 * time.Millisecond
+)
+
+// passes is what an enclave keeps from one pass to the next. A pass looks only at the members
+// that are awake: those to which something has happened, or for which something is left to do.
+type passes struct {
+	awake    []*member
+	raises   ledger.Raises
+	starved  bool       // a raise waits for room
+	strained clock.Time // since when the root's level has not suited the offer; 0 if it does
+
+	passed, swept clock.Time
+	due           clock.Time
+	dirty         bool // something has happened that should not wait for the next sweep
+}
+
+// list has the next pass look at the node.
+func (n *member) list() {
+	if !n.awake {
+		n.awake, n.enclave.awake = true, append(n.enclave.awake, n)
+	}
+}
+
+// wake also brings that pass forward.
+func (n *member) wake() {
+	n.list()
+	n.enclave.dirty = true
+}
+
+// wakeAll makes the next pass a sweep, and brings it forward.
+func (e *enclave) wakeAll() { e.swept, e.dirty = -clock.Never, true }
+
+func (e *enclave) listAll() {
+	e.awake = append(e.awake[:0], e.members...)
+	for _, n := range e.members {
+		n.awake = true
+	}
+}
+
+func (e *enclave) step(now clock.Time) clock.Time {
+	if e.dirty || e.urgent {
+		e.due = min(e.due, e.passed.Add(coalesce))
+	}
+	rest := e.manager.pacer.pace() / 5
+	if now >= max(e.due, e.passed.Add(rest)) {
+		e.pass(now)
+	}
+	return max(e.due, e.passed.Add(rest))
+}
+
+// pass shares the offer out again and sends whatever that changes.
+func (e *enclave) pass(now clock.Time) {
+	if now >= e.swept.Add(sweep) || e.takingOver() {
+		e.swept = now
+		e.listAll()
+	}
+	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
+	e.whole().pool.SetInertia(e.manager.load.Inertia(e.manager.pacer.pace()))
+	e.followJobs()
+	for _, n := range e.awake {
+		n.review(now)
+	}
+	e.lower(now)
+	e.raise()
+	e.advanceTakeovers(now)
+	// The root goes first: its answer has further to travel than the grants.
+	e.summarize(now)
+	for _, n := range e.awake {
+		n.serve(now)
+	}
+	e.reportProgress(now)
+	e.awake = slices.DeleteFunc(e.awake, func(n *member) bool {
+		n.awake = n.unfinished(now)
+		return !n.awake
+	})
+}
+
+// review decides whether the node shares in the offer, or its watts are stuck.
+func (n *member) review(now clock.Time) {
+	e := n.enclave
+	// Only what had lapsed and settled when the root last confirmed this manager is free. Any
+	// later, and a deposed manager could hand out watts that its successor is renewing.
+	n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))
+	most := n.most()
+	if n.Leaving != 0 || n.lost(now) {
+		most = 0
+	}
+	n.account.Lower(most)
+
+	var stuck power.Watts
+	var need allocate.Need
+	n.sharing = n.answering(now) && n.Leaving == 0
+	if n.sharing {
+		need = n.need(now, most)
+	} else if !n.answering(now) {
+		stuck = n.account.Held()
+	}
+	n.seat.Set(need)
+	if stuck != n.stuck {
+		for _, l := range n.limits {
+			l.stuck += stuck - n.stuck
+		}
+		n.stuck = stuck
+	}
+}
+
+// lower finds the level and makes its cuts. Afterwards the offers fit under every limit.
+func (e *enclave) lower(now clock.Time) {
+	for _, l := range e.limits {
+		l.pool.SetBudget(max(l.promised-l.outOfReach(), 0))
+	}
+	whole := e.whole()
+	level, suits := whole.pool.Near(e.rootLevel)
+	if suits {
+		e.strained = 0
+	} else if e.strained == 0 {
+		e.strained = now
+	}
+	patient := !suits && now.Sub(e.strained) < patience
+	if patient {
+		e.due = min(e.due, e.strained.Add(patience))
+	} else if !suits {
+		level = whole.pool.Alone(e.rootLevel)
+	}
+	e.cutTo(level)
+	if patient && whole.overOffered() {
+		e.cutTo(min(level, whole.pool.Alone(e.rootLevel)))
+	}
+	for _, l := range e.limits {
+		if l.overOffered() {
+			l.ledger.Fit()
+			e.listAll()
+		}
+	}
+}
+
+func (l *limit) overOffered() bool { return l.ledger.Offered() > l.ledger.Limit() }
+
+func (e *enclave) cutTo(level water.Level) {
+	e.whole().pool.Pour(level, func(place int, _ power.Watts) { e.members[place].list() })
+	for _, n := range e.awake {
+		if n.sharing {
+			n.account.Lower(n.seat.Share())
+		}
+	}
+}
+
+func (e *enclave) raise() {
+	e.raises = e.raises[:0]
+	for _, n := range e.awake {
+		e.raises.Add(n.account, n.seat.Share())
+	}
+	e.raises.Make()
+	e.starved = slices.ContainsFunc(e.awake, (*member).starved)
+}
+
+func (n *member) starved() bool { return n.account.Offer() < n.seat.Share() }
+
+// unfinished reports whether the node waits for room, for a grant or to be reported to the root.
+func (n *member) unfinished(now clock.Time) bool {
+	unserved := n.answer || n.changed()
+	return n.starved() || n.inProgress() || unserved && n.heardLately(now)
+}

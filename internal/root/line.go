@@ -1,0 +1,130 @@
+package root
+
+import (
+	"math"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+const unlimited power.Watts = math.MaxInt64
+
+// budget is what the leader leases out under one limit: the cap, or a circuit's.
+type budget struct {
+	ledger ledger.Ledger
+	lines  []*line
+	claims []allocate.Claim // one for each line
+	level  water.Level
+}
+
+// line is an enclave's lease under the cap, or that of its part of a circuit.
+type line struct {
+	enclave  *enclave
+	part     uint32
+	outer    *line       // the enclave's line under the next limit around this one
+	saved    *state.Line // as committed
+	proposed power.Watts // its offer in the entry under way
+	account  *ledger.Account
+	share    power.Watts    // what the policy gives it
+	shared   bool           // that follows what it wants
+	sent     wire.PartOffer // in the last offer
+	most     power.Watts    // takes all its nodes to their highest settings; kept only for parts
+
+	use   wire.Use    // the last one heard
+	wants water.Curve // storage for use.Wants
+	zone  allocate.Zone
+	zones []*allocate.Zone // its own, and those of the parts within it
+}
+
+func (b *budget) open(e *enclave, part uint32, saved *state.Line) *line {
+	return &line{enclave: e, part: part, saved: saved, account: b.ledger.Open(), proposed: unlimited}
+}
+
+// inherit counts what the state says is held as just renewed. For a new leader, an earlier one may have
+// confirmed a renewal a moment ago. For a new circuit, this one may have.
+func (n *line) inherit(now clock.Time) {
+	n.account.Inherit(n.saved.Offer, n.saved.Held, now.Add(lease.Stretch(lease.RootTerm)))
+}
+
+// setHeadroom reports whether it has changed. If so, raises that were not committed lose their room.
+func (b *budget) setHeadroom(headroom power.Watts) bool {
+	if headroom == b.ledger.Limit() {
+		return false
+	}
+	b.ledger.SetLimit(headroom)
+	for _, n := range b.lines {
+		n.account.Lower(n.sendable())
+	}
+	return true
+}
+
+// divide finds the level and makes its cuts. Raises follow as room appears.
+func (b *budget) divide(now clock.Time, top water.Level) {
+	b.claims = b.claims[:0]
+	for _, n := range b.lines {
+		b.claims = append(b.claims, n.claim(now))
+	}
+	b.level = allocate.Divide(b.claims, b.ledger.Limit(), b.level, top)
+	for i, n := range b.lines {
+		if claim := &b.claims[i]; len(claim.Zones) > 0 {
+			n.give(claim.Share)
+		} else {
+			n.give(n.account.Offer())
+		}
+	}
+}
+
+func (n *line) give(share power.Watts) {
+	n.share = share
+	n.account.Lower(share)
+}
+
+func (n *line) claim(now clock.Time) allocate.Claim {
+	if !n.enclave.heardLately(now) || n.use.Wants == nil {
+		return allocate.Claim{Fixed: n.account.Held()}
+	}
+	return allocate.Claim{Fixed: n.use.Stuck, Zones: n.zones}
+}
+
+func (n *line) hear(use *wire.Use) {
+	n.use = *use
+	if use.Wants != nil {
+		n.wants, n.use.Wants = *use.Wants, &n.wants
+	}
+}
+
+// sendable returns the most that an offer may carry now: no more than any entry
+// that is committed or may yet be.
+func (n *line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
+
+// next returns what an offer would say now, but for what is held.
+func (n *line) next() wire.PartOffer {
+	o := wire.PartOffer{Part: n.part, Headroom: min(n.account.Offer(), n.sendable()), Share: n.share, Held: n.sent.Held, Shared: n.shared}
+	if n.account.Offer() >= n.share {
+		o.Share = max(o.Headroom, min(n.sent.Share, n.share)) // the log is quick, so that wait is no news
+	}
+	return o
+}
+
+func (n *line) hasNews() bool { return n.next() != n.sent }
+
+// owesAck reports whether the line holds watts that a cut has asked for.
+func (n *line) owesAck() bool { return n.account.Held() > n.account.Offer() }
+
+// send records an offer, and returns it.
+func (n *line) send(seq uint64, expiry clock.Time) wire.PartOffer {
+	n.sent = n.next()
+	n.account.Send(seq, n.sent.Headroom, expiry)
+	n.sent.Held = n.account.Sent()
+	return n.sent
+}
+
+func (n *line) uncommitted() bool {
+	return n.account.Offer() != n.saved.Offer || n.account.Held() != n.saved.Held
+}
