@@ -92,13 +92,13 @@ func (e *enclave) syncParts(lines map[*state.Part]*line) {
 	}
 }
 
-// delegate decides whether the circuit is shared. It is not if it cannot bind.
+// delegate decides whether the circuit is shared. It is not if it lies within one enclave, or if it cannot bind.
 func (c *circuit) delegate() {
 	var most power.Watts
 	for _, n := range c.lines {
 		most += n.most
 	}
-	c.shared = most > c.ledger.Limit()
+	c.shared = len(c.lines) > 1 && most > c.ledger.Limit()
 	for _, n := range c.lines {
 		n.shared = c.shared
 	}
