@@ -30,7 +30,7 @@ var leaseRules = []rule{
 	{"a manager ignores a report under another fence", "manager/member.go", "r.Fence == n.fence", "true"},
 	{"a manager hears only the machine that the roster names", "manager/member.go", "r.Hardware == n.Hardware", "true"},
 	{"a parent's wait for settling is stretched for drift", "protocol/lease/lease.go", "Stretch(Settling(settle)) - Stretch(0)", "settle"},
-	{"a node's lapse frees nothing until it has settled", "manager/pass.go", "-lease.Aftermath(n.Timing.Settle)", "-lease.Aftermath(0)"},
+	{"a node's lapse frees nothing until it has settled", "manager/enclave.go", "-lease.Aftermath(n.Timing.Settle)", "-lease.Aftermath(0)"},
 	{"a manager ignores an older report", "manager/member.go", "r.Clock < n.anchors.Newest()", "false"},
 	{"a bare report frees nothing", "manager/member.go", "if r.Acked != 0 {", "if r.Acked == 0 { r.Acked = n.sent.seq }; if true {"},
 	{"a lapse frees nothing until the root has confirmed the manager", "manager/pass.go", "n.account.Lower(most)", "n.account.Lower(most); n.account.Lapse(now)"},

@@ -49,7 +49,7 @@ var stateRules = []rule{
 	{"a new node is granted no floor that is not reserved", "root/state/announcements.go", " || n.Published > n.Reserved", ""},
 	{"grants stay within the device's range", "root/state/hardware.go", "Max: clamp(r.Max, h.Range)", "Max: max(r.Max, h.Min)"},
 	{"an agent is not granted under another description of its device", "manager/roster.go", "n.heard = n.heard.Add(-lease.NodeTerm)", ""},
-	{"a claim may be above a range that has been narrowed", "manager/member.go", "max(n.Range.Span(), e.takeover.reserve.Held())", "n.Range.Span()"},
+	{"a claim may be above a range that has been narrowed", "manager/takeover.go", "max(n.Range.Span(), n.enclave.whole().takeover.reserve.Held())", "n.Range.Span()"},
 	{"a range that the device cannot take is refused", "root/state/hardware.go", "h == nil || r.Min <= h.Max", "true || r.Min <= h.Max"},
 	{"a floor waits for a device that was never heard", "root/state/floors.go", "n.Hardware == nil && !n.Unconfirmed", "false"},
 	{"a second machine gets no lease", "root/state/announcements.go", "n.Hardware == nil || n.Hardware.ID == a.Hardware.ID", "true"},

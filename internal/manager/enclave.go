@@ -62,10 +62,20 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	e.dropEndedLimits()
 	if o.Confirmed.Number > e.confirmed.Number {
 		e.confirmed = o.Confirmed
+		e.reclaim()
 		e.confirmTakeovers()
 	}
 	if o.Inspect {
 		e.sendReadings(now)
+	}
+}
+
+// reclaim frees what had lapsed when the root last confirmed this manager. Any
+// later, and a deposed manager could hand out watts that its successor is renewing.
+func (e *enclave) reclaim() {
+	for _, n := range e.members {
+		// A node goes on drawing a lease that has run out, until it has settled.
+		n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))
 	}
 }
 

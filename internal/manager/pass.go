@@ -7,7 +7,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/water"
 )
@@ -98,10 +97,6 @@ func (e *enclave) pass(now clock.Time) {
 
 // review decides whether the node shares in the offer, or its watts are stuck.
 func (n *member) review(now clock.Time) {
-	e := n.enclave
-	// Only what had lapsed and settled when the root last confirmed this manager is free. Any
-	// later, and a deposed manager could hand out watts that its successor is renewing.
-	n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))
 	most := n.most()
 	if n.Leaving != 0 || n.lost(now) {
 		most = 0

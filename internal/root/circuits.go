@@ -134,15 +134,3 @@ func (e *enclave) gatherZones() {
 		}
 	}
 }
-
-// binds returns the level at which the circuit holds its nodes back, if that is under
-// the levels around it. Otherwise it is water.Top or above those.
-func (c *circuit) binds() water.Level {
-	switch {
-	case c.shared:
-		return c.level
-	case len(c.lines) == 1 && c.lines[0].use.Part != 0:
-		return c.lines[0].use.Level
-	}
-	return water.Top
-}

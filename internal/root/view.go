@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 const (
@@ -21,14 +22,6 @@ type View struct {
 	Level    water.Level
 	Managers []ManagerView
 	Enclaves []EnclaveView // in the state's order
-	Circuits []CircuitView
-}
-
-// CircuitView describes one circuit. It binds if its level is under the machine's and
-// under those of the circuits around it.
-type CircuitView struct {
-	Name  string
-	Level water.Level
 }
 
 // ManagerView describes one run of a manager.
@@ -70,9 +63,6 @@ func (r *Root) View(now clock.Time) (v View) {
 		return v
 	}
 	v.Level = l.cap.level
-	for _, c := range l.circuits.list {
-		v.Circuits = append(v.Circuits, CircuitView{c.Name, c.binds()})
-	}
 	for _, m := range l.managers.list {
 		// The managers' time stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
@@ -82,6 +72,21 @@ func (r *Root) View(now clock.Time) (v View) {
 		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.stuck()})
 	}
 	return v
+}
+
+// CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or
+// water.Top. It binds if that is under the machine's level and those of the circuits around it.
+func (r *Root) CircuitLevel(saved *state.Circuit) water.Level {
+	if r.leader == nil {
+		return water.Top
+	}
+	switch c := r.leader.circuits.known[saved]; {
+	case c != nil && c.shared:
+		return c.level
+	case c != nil && len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
+		return c.lines[0].use.Level
+	}
+	return water.Top
 }
 
 // Inspect makes managers send readings once a second, for the next few seconds.
