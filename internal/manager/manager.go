@@ -5,17 +5,12 @@ package manager
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 )
-
-// heartbeat spaces Hellos. Only a timer sends them, so a manager whose clock has
-// stopped falls silent and is replaced.
-const heartbeat = 40 * time.Millisecond
 
 // Config describes one run of a manager.
 type Config struct {
@@ -35,10 +30,7 @@ type Manager struct {
 	config Config
 	out    wire.Outbox
 
-	root      netip.AddrPort // the leader
-	welcome   wire.Welcome   // its newest
-	welcomed  clock.Time
-	nextHello clock.Time
+	contact
 	// renewals counts the summaries of all enclaves. It never starts again, so an
 	// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
 	renewals uint64
@@ -53,7 +45,10 @@ type Manager struct {
 
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
-	return &Manager{config: config, out: out, members: map[string]*member{}, paged: pagedOffers{}, nextHello: -clock.Never}
+	return &Manager{
+		config: config, out: out, members: map[string]*member{}, paged: pagedOffers{},
+		contact: contact{nextHello: -clock.Never, links: make([]link, len(config.Roots))},
+	}
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
@@ -66,6 +61,10 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 		}
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
+	case *wire.Survey:
+		m.ping(msg)
+	case *wire.Pong:
+		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *msg})
 	case *wire.Offer:
 		m.receiveOffer(now, msg)
 	case *wire.Roster:
@@ -106,35 +105,6 @@ func (m *Manager) Stats() Stats {
 		s.Held += e.whole().ledger.Held()
 	}
 	return s
-}
-
-func (m *Manager) hello(now clock.Time) {
-	if m.root.IsValid() {
-		m.pacer.beat(now.Sub(m.nextHello))
-	}
-	m.nextHello = now.Add(heartbeat)
-	roots := m.config.Roots
-	if m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 {
-		roots = []netip.AddrPort{m.root}
-	}
-	for _, root := range roots {
-		m.out.Send(root, &wire.Hello{Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp})
-	}
-}
-
-func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.Welcome) {
-	if w.Session != m.config.Session || w.Leader.Less(m.welcome.Leader) {
-		return
-	}
-	if w.Leader != m.welcome.Leader {
-		m.nextHello = now
-		for _, e := range m.enclaves {
-			e.urgent = true
-		}
-	} else if w.Stamp < m.welcome.Stamp {
-		return
-	}
-	m.root, m.welcome, m.welcomed = from, *w, now
 }
 
 func (m *Manager) serving(t wire.Tenure) *enclave {

@@ -52,7 +52,7 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.An
 			l.census.noteStray()
 		}
 	case !stray && m.Orphaned && n.Leaving == 0:
-		l.byName[n.Enclave].noteOrphan(now, n.Name)
+		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
 	}
 	if stray && n != nil {
 		l.twins.watch(n.Name)

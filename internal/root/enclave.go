@@ -29,8 +29,7 @@ type enclave struct {
 	lines          []*line    // its own, and then its parts' by ID
 	measured       uint64     // the roster that their most is for
 	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
-	fled           uint32     // a manager that could not reach its nodes
-	nextFlight     clock.Time // the earliest time to leave another for that reason
+	complaint      complaint
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 }
@@ -46,6 +45,7 @@ type tenure struct {
 	urgent  uint64     // the newest renewal that something waits for
 	stuck   clock.Time // when a summary last showed stuck watts
 	orphans orphans
+	survey  *survey // nil unless one is under way
 
 	offer     wire.Offer // the last one sent
 	offered   clock.Time

@@ -34,6 +34,7 @@ type leader struct {
 	answered uint64 // the newest barrier confirmed
 
 	managers managers
+	surveys  uint64 // counts them
 	next     batch
 	heard    announcements
 	hearing  hearing
@@ -56,7 +57,6 @@ func newLeader(r *Root, now clock.Time) *leader {
 		root: r, state: r.state, fence: r.state.FenceAt(r.spell.index), byName: map[string]*enclave{},
 		passed: now, due: now, inspected: now, hearing: hearing{advanced: now},
 	}
-	l.managers.yieldAt = now.Add(lease.Stretch(lease.RootTerm) + deserted)
 	l.sync()
 	for _, n := range l.cap.lines {
 		n.inherit(now)
@@ -126,9 +126,10 @@ func (l *leader) confirmed(barrier uint64) {
 func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		l.root.out.Send(from, &wire.Welcome{
-			Session: m.Session, Leader: l.fence, Stamp: l.managers.hear(now, from, m, l.fence),
-		})
+		l.managers.hear(now, from, m, l.fence)
+		l.root.out.Send(from, &wire.Welcome{Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat})
+	case *wire.Reached:
+		l.receiveReached(m)
 	case *wire.Announce:
 		l.receiveAnnounce(now, from, m)
 	case *wire.Summary:
@@ -159,9 +160,6 @@ func (l *leader) served(t wire.Tenure) *enclave {
 }
 
 func (l *leader) step(now clock.Time) clock.Time {
-	if now >= l.managers.yieldAt {
-		l.root.log.Yield()
-	}
 	l.syncCircuits(now)
 	l.hearing.advance(now)
 	l.checkOff(now)

@@ -28,8 +28,7 @@ type desk struct {
 
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
 func (d *desk) Barrier(id uint64)   { d.barrier = id }
-func (d *desk) Sought()             {}
-func (d *desk) Yield()              {}
+func (d *desk) Favoured(int)        {}
 
 func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
 	if offer, ok := m.(*wire.Offer); ok {

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -8,30 +9,28 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 const (
-	// suspicion is the silence after which a manager's enclaves go to others. A wrong
-	// suspicion is harmless, but it doubles the wait for a while, up to maxSuspicion.
+	// suspicion is the silence after which a manager's enclaves go to others, beyond the usual lag.
+	// A wrong suspicion is harmless, but it doubles the wait for a while, up to maxSuspicion.
 	suspicion    = 300 * time.Millisecond
 	maxSuspicion = 1200 * time.Millisecond
 	calm         = 10 * time.Second
 	// forgotten is the silence after which a manager is no longer listed.
 	forgotten = 30 * time.Second
-	// steady is how long a manager must have been up to be given enclaves that others serve.
-	steady = time.Second
-	// deserted is how long a leader goes unanswered by every manager before it offers
-	// to hand over to a root that they do reach. One that was never answered waits a
-	// RootTerm more, or leaders in turn would keep the inherited leases from lapsing.
-	deserted = time.Second
-	// review spaces the checks of who serves what.
-	review = 10 * time.Millisecond
+	// steady is how long a manager must have been well to be given enclaves that others serve.
+	// Each relapse doubles that, up to maxProbation.
+	steady, maxProbation = time.Second, 32 * time.Second
+	// sluggish is how long a manager must lag behind the others to count as slow.
+	sluggish = 300 * time.Millisecond
+	// An overloaded manager's pace delays only small changes, so one part in paceShare counts as lag.
+	paceShare = 10
 	// maxLeap is the most that one Hello advances the managers' time.
 	maxLeap = 50 * time.Millisecond
 )
 
-// managers tracks which managers are up.
+// managers tracks which managers are up, and how well each is doing.
 //
 // Silence is measured on a time that runs only while some manager is being heard.
 // So a leader that is itself paused, starved or cut off suspects nobody.
@@ -39,54 +38,62 @@ type managers struct {
 	list     []*manager // in order of first hearing
 	time     clock.Time
 	advanced clock.Time // on the leader's clock
-	yieldAt  clock.Time // on the leader's clock too; see deserted
 	patience time.Duration
-	wrong    clock.Time // when a suspicion last proved wrong
+	wrong    clock.Time    // when a suspicion last proved wrong
+	usualLag time.Duration // a third of the managers do at least as well
 	reviewed clock.Time
 	respread clock.Time
 }
 
+// manager has its times on the managers' time.
 type manager struct {
 	wire.Session
 	addr      netip.AddrPort
-	echoed    clock.Time // the newest stamp that came back
-	since     clock.Time // when it last came up
+	echoed    clock.Time // the newest stamp that came back, on the leader's clock
+	heard     clock.Time // when it did
 	up        bool
 	suspected bool
 	load      int // nodes
 
+	lag       time.Duration
+	keptUp    clock.Time // when its lag was last like the others'
+	slow      bool
+	unreached *unreached // nil unless a survey has shown that it misses nodes which others reach
+
+	ill       bool       // as of the last refresh: down, slow or missing nodes
+	wellSince clock.Time // or since when it has been up
+	probation time.Duration
+
 	neighbourLimit uint64 // from its last heartbeat
 }
 
-// hear takes in a heartbeat and returns the stamp for its answer.
-func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, leader lease.Fence) clock.Time {
+// hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
+func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, leader lease.Fence) {
 	m := ms.find(h.Session)
 	if m == nil {
-		m = &manager{Session: h.Session, echoed: ms.time}
+		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, probation: steady}
 		ms.list = append(ms.list, m)
 	}
 	m.addr, m.neighbourLimit = from, h.NeighbourLimit
-	if h.Leader != leader {
-		return ms.time
+	if h.Leader != leader || h.Stamp <= m.echoed {
+		return
 	}
 	ms.time, ms.advanced = ms.time.Add(min(now.Sub(ms.advanced), maxLeap)), now
-	if h.Stamp > m.echoed {
-		m.echoed, ms.yieldAt = h.Stamp, now.Add(deserted)
+	if m.suspected && ms.time.Sub(m.heard) < ms.wait()+maxSuspicion {
+		ms.patience, ms.wrong = min(2*ms.wait(), maxSuspicion), ms.time
 	}
-	if !m.up && !ms.silent(m.echoed) {
-		if m.suspected && ms.time.Sub(m.since) < maxSuspicion {
-			ms.patience, ms.wrong = min(2*ms.wait(), maxSuspicion), ms.time
-		}
-		m.up, m.suspected, m.since = true, false, ms.time
+	if !m.up {
+		m.up, m.suspected, m.wellSince, m.keptUp = true, false, ms.time, ms.time
 	}
-	return ms.time
+	m.echoed, m.heard, m.lag = h.Stamp, ms.time, h.Lag+h.Pace/paceShare
 }
 
 func (ms *managers) wait() time.Duration {
+	least := min(suspicion+ms.usualLag, maxSuspicion)
 	if ms.time.Sub(ms.wrong) < calm {
-		return max(ms.patience, suspicion)
+		return max(ms.patience, least)
 	}
-	return suspicion
+	return least
 }
 
 func (ms *managers) silent(since clock.Time) bool { return ms.time.Sub(since) > ms.wait() }
@@ -105,13 +112,26 @@ func (ms *managers) addr(s wire.Session) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// refresh notes who has fallen silent, and how many nodes each manager serves.
+// refresh notes who is ill, and how many nodes each manager serves.
 func (ms *managers) refresh(enclaves []*enclave) {
-	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.time.Sub(m.echoed) > forgotten })
+	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.time.Sub(m.heard) > forgotten })
+	var lags []time.Duration
 	for _, m := range ms.list {
-		if m.load = 0; m.up && ms.silent(m.echoed) {
-			m.up, m.suspected, m.since = false, true, ms.time
+		if m.up && ms.silent(m.heard) {
+			m.up, m.suspected = false, true
 		}
+		if m.up {
+			lags = append(lags, m.lag)
+		}
+	}
+	if len(lags) > 0 {
+		// With the best as the measure, one quick manager could be left with the whole machine.
+		slices.Sort(lags)
+		ms.usualLag = lags[(len(lags)-1)/3]
+	}
+	for _, m := range ms.list {
+		m.load = 0
+		ms.examine(m)
 	}
 	for _, e := range enclaves {
 		if m := ms.find(e.Manager); m != nil {
@@ -120,86 +140,50 @@ func (ms *managers) refresh(enclaves []*enclave) {
 	}
 }
 
-// idlest returns the least loaded manager that has been up for that long, other than not.
-func (ms *managers) idlest(upFor time.Duration, not *manager) (best *manager) {
+func (ms *managers) examine(m *manager) {
+	if !m.up || !lease.ClearlySlower(m.lag, ms.usualLag) {
+		m.keptUp = ms.time
+	}
+	m.slow = ms.time.Sub(m.keptUp) > sluggish
+	ill := m.suspected || m.slow || m.unreached != nil
+	if ill && !m.ill {
+		if ms.time.Sub(m.wellSince) > m.probation+calm {
+			m.probation = steady
+		} else {
+			m.probation = min(2*m.probation, maxProbation)
+		}
+	}
+	if ill {
+		m.wellSince = ms.time
+	}
+	m.ill = ill
+}
+
+// trusted reports whether a manager has been well for long enough to be given enclaves that others serve.
+func (ms *managers) trusted(m *manager) bool {
+	return m.up && !m.ill && ms.time.Sub(m.wellSince) >= m.probation
+}
+
+// doubt orders managers by how likely they are to serve an enclave badly.
+func (ms *managers) doubt(m *manager) int {
+	switch {
+	case m.unreached != nil:
+		return 3
+	case m.slow:
+		return 2
+	case m.probation > steady && !ms.trusted(m):
+		return 1
+	}
+	return 0
+}
+
+// candidates returns the managers that could take an enclave from this one, the most promising first.
+func (ms *managers) candidates(from *manager) (others []*manager) {
 	for _, m := range ms.list {
-		if m.up && m != not && ms.time.Sub(m.since) >= upFor && ms.time.Sub(m.echoed) < ms.wait()/2 && (best == nil || m.load < best.load) {
-			best = m
+		if m.up && m != from && ms.time.Sub(m.heard) < ms.wait()/2 {
+			others = append(others, m)
 		}
 	}
-	return best
-}
-
-func (e *enclave) weight() int { return max(e.Size, 1) }
-
-// assign finds managers for the enclaves that need one, and otherwise evens out
-// the load, one enclave at a time.
-func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
-	ms := &l.managers
-	if now.Sub(ms.reviewed) < review {
-		return nil
-	}
-	ms.reviewed = now
-	ms.refresh(l.enclaves)
-	give := func(e *enclave, to *manager) {
-		to.load += e.weight()
-		assignments = append(assignments, state.Assignment{Enclave: e.Name, Manager: to.Session})
-	}
-	for _, e := range l.enclaves {
-		if from := ms.find(e.Manager); ms.failed(e, from) || e.abandoned(now) {
-			if to := ms.idlest(0, from); to != nil {
-				if !ms.failed(e, from) {
-					e.fled, e.nextFlight = e.Manager.Manager, now.Add(flightGap)
-				}
-				give(e, to)
-			}
-		}
-	}
-	if idlest := ms.idlest(steady, nil); len(assignments) == 0 && idlest != nil && ms.time.Sub(ms.respread) > suspicion/3 {
-		if e := l.surplus(now, idlest); e != nil {
-			ms.respread = ms.time
-			give(e, idlest)
-		}
-	}
-	return assignments
-}
-
-// failed reports whether an enclave lacks a working manager. A new leader gives
-// the managers time to find it, and a new cluster gives them time to start.
-func (ms *managers) failed(e *enclave, m *manager) bool {
-	if m == nil {
-		return ms.silent(0) || e.Fence == 0 && ms.time > clock.Time(2*maxLeap)
-	}
-	return ms.silent(m.echoed)
-}
-
-// surplus returns an enclave whose move to an idle manager would even the load.
-// If a node does not answer, a successor keeps every unclaimed watt reserved. So such
-// an enclave is left alone until its stuck watts have been freed and handed on.
-func (l *leader) surplus(now clock.Time, idle *manager) (best *enclave) {
-	heaviest := 0
-	for _, e := range l.enclaves {
-		m := l.managers.find(e.Manager)
-		if m != nil && m.load > heaviest && m.load-idle.load > e.weight()*5/4 && e.movable(now) && e.fled != idle.Manager {
-			best, heaviest = e, m.load
-		}
-	}
-	return best
-}
-
-func (e *enclave) movable(now clock.Time) bool {
-	if e.hasLeavers() || e.leader.probes.concern(e.Name) { // a successor would begin the wait for a silent one anew
-		return false
-	}
-	t := &e.tenure
-	return e.settled(now) && (int(t.summary.Totals.Answering) == len(e.Members) || now.Sub(t.stuck) > steady)
-}
-
-func (e *enclave) hasLeavers() bool {
-	return slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Leaving != 0 })
-}
-
-// settled reports whether the enclave's manager is in touch with it and has no watts stuck.
-func (e *enclave) settled(now clock.Time) bool {
-	return e.heardLately(now) && e.stuck() == 0 && e.tenure.summary.Roster != 0
+	slices.SortStableFunc(others, func(a, b *manager) int { return cmp.Or(ms.doubt(a)-ms.doubt(b), a.load-b.load) })
+	return others
 }

@@ -51,6 +51,7 @@ type Root struct {
 	spell    *spell  // nil unless it leads
 	leader   *leader // nil until its first Step as the leader of a created cluster
 	barriers uint64  // counts those of all spells
+	favour   favour
 }
 
 // New returns a replica with an empty state.
@@ -122,16 +123,21 @@ func (r *Root) Confirmed(id uint64) {
 
 // Receive takes in an authenticated message.
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	hello, isHello := m.(*wire.Hello)
+	if isHello {
+		r.favour.hear(now, hello)
+	}
 	if r.leader != nil {
 		r.leader.receive(now, from, m)
-	} else if _, ok := m.(*wire.Hello); ok {
-		r.log.Sought()
+	} else if isHello {
+		r.out.Send(from, &wire.Welcome{Session: hello.Session, Beat: hello.Beat, Follower: true})
 	}
 }
 
 // Step does what is due, and returns when it must be called next. It must also
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
+	r.log.Favoured(r.favour.count(now))
 	s := r.spell
 	if s == nil {
 		return clock.Never

@@ -116,6 +116,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 		if m.Node == a.config.Node && !m.Fence.Less(a.fence) {
 			a.answerCall(from, m.Fence)
 		}
+	case *wire.Ping:
+		if m.Node == a.config.Node {
+			a.out.Send(from, (*wire.Pong)(m))
+		}
 	case *wire.Grant:
 		// A grant for an earlier run may come from a manager that has been deposed
 		// since, under a fence that this run never learned to refuse.

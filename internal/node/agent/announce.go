@@ -44,7 +44,7 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 	}
 	s.announced, s.gap = now, gap
 	for _, root := range a.config.Roots {
-		a.out.Send(root, a.announcement(a.grant.Witness))
+		a.out.Send(root, a.announcement(s.served))
 	}
 	return now.Add(gap)
 }

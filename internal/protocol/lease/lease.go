@@ -42,6 +42,10 @@ func Aftermath(settle time.Duration) time.Duration {
 	return Stretch(Settling(settle)) - Stretch(0)
 }
 
+// ClearlySlower reports whether one round trip is so much longer than another that
+// the work is worth moving, from a leader or from a manager.
+func ClearlySlower(trip, other time.Duration) bool { return trip > 2*other+15*time.Millisecond }
+
 // Fence orders authority. A higher fence replaces every lower one.
 type Fence struct {
 	Epoch    uint64 // rises when a cluster is created or restored

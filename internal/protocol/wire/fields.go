@@ -89,12 +89,23 @@ func (m *Hello) fields(c *codec) {
 	c.fence(&m.Leader)
 	number(c, &m.Stamp)
 	number(c, &m.NeighbourLimit)
+	m.Beat.fields(c)
+	number(c, &m.Lag)
+	number(c, &m.Pace)
+	c.flags(&m.Favoured)
+}
+
+func (b *Beat) fields(c *codec) {
+	number(c, &b.Root)
+	number(c, &b.Number)
 }
 
 func (m *Welcome) fields(c *codec) {
 	m.Session.fields(c)
 	c.fence(&m.Leader)
 	number(c, &m.Stamp)
+	m.Beat.fields(c)
+	c.flags(&m.Follower)
 }
 
 func (t *Tenure) fields(c *codec) {

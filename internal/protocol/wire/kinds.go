@@ -19,6 +19,10 @@ const (
 	KindReadings
 	KindJobs
 	KindProbe
+	KindSurvey
+	KindPing
+	KindPong
+	KindReached
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -28,6 +32,7 @@ func blanks() []Message {
 		KindHello: &Hello{}, KindWelcome: &Welcome{}, KindSummary: &Summary{}, KindOffer: &Offer{},
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
+		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 	}
 }
 

@@ -22,7 +22,7 @@ type Outbox interface {
 // Announce tells the roots where a node that hears from no manager can be called.
 type Announce struct {
 	Node     string
-	Orphaned bool // it is a witness, and its grants have stopped
+	Orphaned bool // its grants have stopped
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 }
@@ -104,13 +104,27 @@ type Hello struct {
 	Stamp  clock.Time
 
 	NeighbourLimit uint64 // the size of its machine's neighbour table, if that is too small
+
+	Beat
+	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
+	Pace     time.Duration // as in Grant
+	Favoured bool          // this root answers, and no other is clearly quicker
 }
 
-// Welcome is the root leader's answer to a Hello.
+// Beat names one heartbeat to one root.
+type Beat struct {
+	Root   uint8 // its place in the manager's list
+	Number uint64
+}
+
+// Welcome is a root's answer to a Hello.
 type Welcome struct {
 	Session
 	Leader lease.Fence
 	Stamp  clock.Time
+
+	Beat          // the Hello's
+	Follower bool // it does not lead, and answers only so that the way to it can be measured
 }
 
 // Tenure names one manager's charge of one enclave.

@@ -19,8 +19,7 @@ const (
 	loyalTicks    = 6  // a follower that has heard its leader this lately helps no rival
 	electionTicks = 8  // the least silence before a campaign
 	electionRange = 6  // how much more is drawn at random
-	quorumTicks   = 20 // a leader that no majority has answered for this long resigns
-	soughtTicks   = 10 // how long a call of Sought counts
+	quorumTicks   = 20 // a leader that has heard no majority for this long resigns
 	missingTicks  = 50 // a replica that is silent for this long is missing
 	stalledTicks  = 50 // a disk that takes this long over a write has stalled
 
@@ -46,10 +45,11 @@ type timers struct {
 	waited        int // ticks towards the next campaign
 	patience      int // ticks that it takes, before unrest stretches them
 	unrest        int
-	soughtUntil   int // the tick until which hellos say that this replica is sought
+	favour        int // see Log.Favoured
 }
 
 func (r *Replica) tick() {
+	late := r.now.Sub(r.nextTick)
 	r.nextTick = r.now.Add(shortestTick + time.Duration(r.config.Rand.Int64N(int64(tickRange))))
 	r.ticks++
 	if r.ticks%helloTicks == 0 {
@@ -67,7 +67,7 @@ func (r *Replica) tick() {
 	switch {
 	case r.node == nil:
 	case r.leadTerm != 0:
-		r.tickLeader()
+		r.tickLeader(late)
 	default:
 		r.tickFollower()
 	}
@@ -85,8 +85,10 @@ func (r *Replica) tickFollower() {
 	}
 }
 
+// resetElection begins the wait for the next campaign, after the round trip that the one
+// under way needs. Distant replicas would otherwise spoil each other's for ever.
 func (r *Replica) resetElection() {
-	r.waited, r.patience = 0, electionTicks+r.config.Rand.IntN(electionRange+1)
+	r.waited, r.patience = -int(r.quorumTrip()/shortestTick), electionTicks+r.config.Rand.IntN(electionRange+1)
 }
 
 func (r *Replica) mayLead() bool { return r.voter && !r.stalled() }

@@ -2,10 +2,10 @@ package consensus
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // The first byte of an entry says what it holds. An empty entry holds nothing.
@@ -21,7 +21,7 @@ type leadership struct {
 	proposals []*raftpb.Entry
 	barriers  []byte // ids, 8 bytes each
 	beaten    bool   // a barrier has served as this tick's heartbeat
-	yielding  bool   // Yield was called since the last tick
+	outdone   int    // ticks for which a follower has been the favourite
 	thrift
 }
 
@@ -38,12 +38,6 @@ func (r *Replica) Barrier(id uint64) {
 		r.barriers = binary.BigEndian.AppendUint64(r.barriers, id)
 	}
 }
-
-// Sought implements Log.
-func (r *Replica) Sought() { r.soughtUntil = r.ticks + soughtTicks }
-
-// Yield implements Log.
-func (r *Replica) Yield() { r.yielding = true }
 
 // submit hands raft all that the Machine has asked for, as one append and one
 // round of heartbeats.
@@ -137,10 +131,11 @@ func (r *Replica) leaveOffice() {
 	r.silence = loyalTicks
 }
 
-func (r *Replica) tickLeader() {
+func (r *Replica) tickLeader(late time.Duration) {
 	answering := 1
 	for _, p := range r.peers {
-		if p.unanswered++; p.unanswered < quorumTicks {
+		p.unanswered++
+		if p.follows() {
 			answering++
 		}
 		if p.snapshotTicks--; p.snapshotTicks == 0 {
@@ -156,48 +151,12 @@ func (r *Replica) tickLeader() {
 	if r.lineage == 0 && r.applied.Term == r.leadTerm {
 		r.found()
 	}
-	if r.yielding {
-		r.yielding = false
-		if r.drain(); r.leadTerm == 0 {
-			return
-		}
-		if heir := r.heir(true); heir != raft.None {
-			r.handOver(heir)
-			return
-		}
+	if r.yieldToFavourite(late) {
+		return
 	}
 	r.chooseEager()
 	if !r.beaten {
 		r.node.Tick()
 	}
 	r.beaten = false
-}
-
-// Resign makes a leader a follower, and asks the follower with the longest log
-// to campaign at once.
-func (r *Replica) Resign() {
-	if r.drain(); r.leadTerm != 0 {
-		r.handOver(r.heir(false))
-	}
-}
-
-// heir returns the live follower with the longest log, or raft.None.
-func (r *Replica) heir(onlySought bool) (heir uint64) {
-	var longest uint64
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := r.peer(int(id)); p != nil && p.quiet < loyalTicks && progress.Match > longest && (p.report.Sought || !onlySought) {
-			heir, longest = id, progress.Match
-		}
-	})
-	return heir
-}
-
-func (r *Replica) handOver(heir uint64) {
-	if heir != raft.None {
-		r.sendRaft(&raftpb.Message{
-			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.config.ID)), To: new(heir), Term: new(r.term),
-		})
-	}
-	r.leaveOffice()
-	r.startRaft() // raft has no call for stepping down
 }

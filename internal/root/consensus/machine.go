@@ -29,7 +29,7 @@ type Machine interface {
 	Confirmed(id uint64)
 }
 
-// Log is what a Machine may ask of its replica. All but Sought are for the time
+// Log is what a Machine may ask of its replica. All but Favoured are for the time
 // between Lead and Follow.
 type Log interface {
 	// Propose appends data. Unless Follow comes first, it is applied, and in the
@@ -39,10 +39,7 @@ type Log interface {
 	// Barrier starts a read barrier. Its Confirmed may never come.
 	Barrier(id uint64)
 
-	// Sought says that someone who is looking for the leader has reached this replica.
-	Sought()
-
-	// Yield makes the leader hand over at its next tick, if a follower has been
-	// sought lately.
-	Yield()
+	// Favoured says how many clients have found no replica clearly quicker to reach than
+	// this one. A leader hands over to a follower that has far more.
+	Favoured(clients int)
 }

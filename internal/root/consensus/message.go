@@ -32,8 +32,11 @@ type hello struct {
 	Last    Position // the end of the sender's log, as far as it is saved or committed
 	Admit   Position // from a leader: the bar at which the receiver may start
 	Phase   Phase
-	Sought  bool // see Log.Sought
-	Stalled bool // see Member.Stalled
+	Favour  uint32 // see Log.Favoured; 0 if the sender may not lead
+	Stalled bool   // see Member.Stalled
+
+	// Echo is the receiver's clock as last heard, plus the time since. It is a round trip old on arrival.
+	Echo clock.Time
 
 	Soundness  Soundness  // of the sender's disk
 	Succession succession // one that the receiver may join

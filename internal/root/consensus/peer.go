@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"wattlease/internal/base/clock"
@@ -18,8 +21,10 @@ type peer struct {
 	invited           bool // its run may join this run's succession
 	spent             bool // any Acceptance that its run has was acted on, or was not needed
 
-	clock clock.Time // the highest reading that it has sent
-	quiet int        // ticks since that reading
+	clock   clock.Time    // the highest reading that it has sent
+	quiet   int           // ticks since that reading
+	heardAt clock.Time    // when that came, on this replica's clock
+	trip    time.Duration // to it and back, less up to two ticks
 	// absent means that it hung up, or was silent when this replica was elected, and
 	// has sent nothing since. Otherwise a dead root would be shown as a sound follower
 	// for a second, and whoever trusted that could stop a second root.
@@ -37,10 +42,25 @@ type peer struct {
 }
 
 // heard notes a message. Only a clock that has moved is a sign of life.
-func (p *peer) heard(reading clock.Time) {
+func (p *peer) heard(now, reading clock.Time) {
 	if reading > p.clock {
-		p.clock, p.quiet, p.absent = reading, 0, false
+		p.clock, p.heardAt, p.quiet, p.absent = reading, now, 0, false
 	}
+}
+
+// follows reports whether a leader may count on the peer. When its link turns slow, answers
+// pause for twice as long as its own messages do, so they get more time.
+func (p *peer) follows() bool { return p.quiet < quorumTicks && p.unanswered < 2*quorumTicks }
+
+// quorumTrip returns the round trip to the nearest majority.
+func (r *Replica) quorumTrip() time.Duration {
+	const longest = 2 * time.Second
+	trips := []time.Duration{0}
+	for _, p := range r.peers {
+		trips = append(trips, min(max(p.trip, 0), longest))
+	}
+	slices.Sort(trips)
+	return trips[len(trips)/2]
 }
 
 func (r *Replica) peer(id int) *peer {

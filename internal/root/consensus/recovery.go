@@ -81,7 +81,10 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	if m.run != p.run {
 		r.meet(p, m)
 	}
-	p.heard(m.clock)
+	if m.toRun == r.run && m.clock >= p.clock {
+		p.trip = r.now.Sub(m.hello.Echo)
+	}
+	p.heard(r.now, m.clock)
 	p.report, p.lineage = *m.hello, m.lineage
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
@@ -99,7 +102,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 // can switch back to a dead one; the live one's next hello puts that right.
 func (r *Replica) meet(p *peer, m Message) {
 	r.drain() // what raft has said so far was meant for the other run
-	*p = peer{id: p.id, run: m.run, clock: m.clock, unanswered: p.unanswered}
+	*p = peer{id: p.id, run: m.run, clock: m.clock, heardAt: r.now, unanswered: p.unanswered}
 	r.greet = true
 	if r.leadTerm == 0 {
 		return
@@ -155,7 +158,10 @@ func (r *Replica) report() hello {
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
 		Term: r.term, Soundness: r.saved.soundness,
-		Phase: r.phase(), Sought: r.ticks < r.soughtUntil, Stalled: r.stalled(),
+		Phase: r.phase(), Stalled: r.stalled(),
+	}
+	if r.mayLead() {
+		report.Favour = uint32(r.favour)
 	}
 	if r.lineage == 0 {
 		report.Create = r.config.Create
@@ -179,6 +185,7 @@ func (r *Replica) sendHellos() {
 	for _, p := range r.peers {
 		m := r.address(p)
 		m.hello = new(report)
+		m.hello.Echo = p.clock.Add(r.now.Sub(p.heardAt))
 		if p.admitAt != 0 && p.admitAt <= r.applied.Index {
 			m.hello.Admit = Position{r.leadTerm, p.admitAt}
 		}

@@ -197,7 +197,7 @@ func (r *Replica) Receive(m Message) {
 	if r.node == nil || m.run != p.run || m.toRun != r.run {
 		return
 	}
-	p.heard(m.clock)
+	p.heard(r.now, m.clock)
 	if !r.heeds(p, m.raft) {
 		return
 	}

@@ -1,0 +1,84 @@
+package manager
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// heartbeat spaces Hellos. Only a timer sends them, so a manager whose clock has
+// stopped falls silent and is replaced.
+const heartbeat = 40 * time.Millisecond
+
+// contact is what a manager knows of the roots.
+type contact struct {
+	root      netip.AddrPort // the leader
+	welcome   wire.Welcome   // its newest
+	welcomed  clock.Time
+	nextHello clock.Time
+	beats     uint64 // counts the heartbeats
+	links     []link // as Config.Roots
+}
+
+// hello sends a heartbeat to the leader. If the leader is silent, or so slow that another root
+// could do clearly better, all roots get one, and each is told whether it is among the best.
+func (m *Manager) hello(now clock.Time) {
+	if m.root.IsValid() {
+		m.pacer.beat(now.Sub(m.nextHello))
+	}
+	m.nextHello = now.Add(heartbeat)
+	m.beats++
+	lags := make([]time.Duration, len(m.links))
+	for i := range m.links {
+		lags[i] = m.links[i].lag(now)
+	}
+	leader := int(m.welcome.Root)
+	content := m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 && leader < len(lags) && !lease.ClearlySlower(lags[leader], 0)
+	for i, root := range m.config.Roots {
+		if content && i != leader {
+			m.links[i].skip(m.beats)
+			continue
+		}
+		m.links[i].send(now, m.beats)
+		m.out.Send(root, &wire.Hello{
+			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp,
+			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: lags[i], Pace: m.pacer.pace(),
+			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)),
+		})
+	}
+}
+
+func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.Welcome) {
+	if w.Session != m.config.Session {
+		return
+	}
+	if int(w.Root) < len(m.links) {
+		m.links[w.Root].answer(now, w.Number)
+	}
+	if w.Follower || w.Leader.Less(m.welcome.Leader) {
+		return
+	}
+	if w.Leader != m.welcome.Leader {
+		m.nextHello = now
+		for _, e := range m.enclaves {
+			e.urgent = true
+		}
+	} else if w.Stamp < m.welcome.Stamp {
+		return
+	}
+	m.root, m.welcome, m.welcomed = from, *w, now
+}
+
+// ping does a manager's part in a survey.
+func (m *Manager) ping(s *wire.Survey) {
+	if s.Session != m.config.Session {
+		return
+	}
+	for _, t := range s.Targets {
+		m.out.Send(t.Addr, &wire.Ping{Node: t.Node, Survey: s.Number})
+	}
+}

@@ -1,0 +1,61 @@
+package manager
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+const (
+	// remembered is how many heartbeats a link's loss is counted over.
+	remembered = 32
+	// A link's delay is the shortest round trip that ended within lately. The shortest, because
+	// a process that is busy for a moment is no reason to replace it.
+	lately = 5 * heartbeat
+	// lossCost is the delay that losing every message counts as: about what a few resends take.
+	lossCost = 200 * time.Millisecond
+	// unanswered is the lag of a link on which nothing has come back lately.
+	unanswered = remembered * heartbeat
+)
+
+// link measures the way to one root and back, from the answers to the last few heartbeats.
+type link struct {
+	beats [remembered]beat // by number
+}
+
+type beat struct {
+	number         uint64 // 0 if this heartbeat went to other roots only
+	sent, answered clock.Time
+}
+
+func (l *link) send(now clock.Time, number uint64) {
+	l.beats[number%remembered] = beat{number: number, sent: now, answered: clock.Never}
+}
+
+func (l *link) skip(number uint64) { l.beats[number%remembered] = beat{} }
+
+func (l *link) answer(now clock.Time, number uint64) {
+	if b := &l.beats[number%remembered]; b.number == number {
+		b.answered = min(b.answered, now)
+	}
+}
+
+// lag returns the round trip, plus a charge for the share of heartbeats that were lost.
+func (l *link) lag(now clock.Time) time.Duration {
+	trip, newest := unanswered, uint64(0)
+	for _, b := range l.beats {
+		if b.number != 0 && b.answered != clock.Never && now.Sub(b.answered) < lately {
+			trip, newest = min(trip, b.answered.Sub(b.sent)), max(newest, b.number)
+		}
+	}
+	var due, lost time.Duration // heartbeats after the newest that was answered may be on their way
+	for _, b := range l.beats {
+		if b.number != 0 && b.number <= newest {
+			due++
+			if b.answered == clock.Never {
+				lost++
+			}
+		}
+	}
+	return min(trip+lossCost*lost/max(due, 1), unanswered)
+}

@@ -1,0 +1,69 @@
+package wire
+
+import "net/netip"
+
+// A survey shows the root which managers reach an enclave's nodes, without moving it. The four
+// messages pass from the root to a manager, to a node, and back. Neither keeps anything.
+
+// Survey asks a manager to ping some nodes, which need not be its own.
+type Survey struct {
+	Session
+	Number  uint64
+	Targets []Target
+}
+
+// Target is a node to be pinged.
+type Target struct {
+	Node string
+	Addr netip.AddrPort
+}
+
+// Ping asks a node for a Pong. Unlike a Call, it changes nothing there.
+type Ping struct {
+	Node   string
+	Survey uint64
+}
+
+// Pong is a node's answer to a Ping.
+type Pong Ping
+
+// Reached passes a Pong on to the root.
+type Reached struct {
+	Session
+	Pong
+}
+
+// Route implements Message.
+func (m *Survey) Route() Route { return m.down(KindSurvey) }
+
+// Route implements Message.
+func (m *Ping) Route() Route { return Route{KindPing, RoleManager, RoleNode, m.Node, 0} }
+
+// Route implements Message.
+func (m *Pong) Route() Route { return Route{KindPong, RoleNode, RoleManager, m.Node, 0} }
+
+// Route implements Message.
+func (m *Reached) Route() Route { return m.up(KindReached) }
+
+func (m *Survey) fields(c *codec) {
+	m.Session.fields(c)
+	number(c, &m.Number)
+	list(c, &m.Targets)
+}
+
+func (t *Target) fields(c *codec) {
+	c.name(&t.Node)
+	c.addr(&t.Addr)
+}
+
+func (m *Ping) fields(c *codec) {
+	c.name(&m.Node)
+	number(c, &m.Survey)
+}
+
+func (m *Pong) fields(c *codec) { (*Ping)(m).fields(c) }
+
+func (m *Reached) fields(c *codec) {
+	m.Session.fields(c)
+	m.Pong.fields(c)
+}
