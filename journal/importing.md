@@ -22,7 +22,21 @@ A scenario has one power curve for a job, so 64 measured nodes become their mean
   with that shape hardly left its floors (default cap 7.0 MW, against 9.4 MW with steady power). Jobs now start at scattered points.
 - 113 re-saved forms of the four files found one silent misread: seconds in a column named `time_ms` gave a flat trace. A run under
   half a second is now refused. A mistyped node name also made a node of one reading, which moved the cap by 1%; such nodes are dropped.
-- `sacct` prints job names raw, and a `|` in one shifts the columns after it. Which free-text column has it cannot be known,
-  so that line is refused, and the documented command leaves names out.
+- `sacct` prints free text raw, and a `|` in it shifts the columns after it. Such a line was first refused, on the ground that nobody can know which column
+  has the bar. That does not matter: between two columns of free text all others move by one distance, and the times and the size fit at only one.
+- Twenty more files in the form of real tools' output found eleven silent misreads, so the importer now always says which columns it read.
+
+| misread | choice | passed over |
+|---|---|---|
+| several rows for one instant, of which the last counted | sum by device, then the mean by node; rows under unknown names are averaged | refusing unknown columns: the scale is normalised, so a mean and a sum give the same shape |
+| a wrapped counter set the scale of a 60-row file | leave out what is impossible, or a lone spike | a lower percentile, or any multiple of the median alone: a GPU that idles at 60 W and works at 700 W would lose its work |
+| jobs that share a node each got one | hand each node on, in order of start, which keeps node-hours exact. Groningen's day has 4 such jobs | sizing the machine by distinct names: the jobs would queue for it |
+| a suspended job ran throughout | play it from its start for its `Elapsed` | guessing when it was suspended, which no log says |
+
+## One table reader
+
+The importer, a node's trace and the auditor's settings files each split lines in their own way. `internal/base/table` now does it for all, and for circuits.
+Handing the whole stream to `encoding/csv` was passed over: with lazy quotes one stray quote swallows every later row, and with strict ones `19" rack` is refused.
+So a row is a line, unless strict CSV says that its quoted cell goes on. Lines come in blocks of 64 KiB that share one string, so a row without quotes allocates nothing.
 
 That `sacct` may print 2,048 nodes as `2K` is from memory, and was not seen here; it is read that way.

@@ -15,21 +15,24 @@ import (
 
 func init() {
 	labCommands = append(labCommands, &struct {
-		Import importCommand `cmd:"" help:"Print a scenario made from an SWF log, sacct --parsable2 output or a power CSV."`
+		Import importCommand `cmd:"" help:"Print a scenario made from an SWF log, a table of jobs such as sacct --parsable2 prints, or a power CSV."`
 	}{})
 }
 
 type importCommand struct {
-	File        string                    `arg:"" help:"The log or the power CSV."`
-	From        string                    `placeholder:"WHEN" help:"Where the window starts: a date such as 2022-03-01T08:00, or a time since the file's start such as 36h. Default: where most jobs start."`
-	Window      time.Duration             `placeholder:"24h" help:"How much of the file to play. Default: 24h of a log, 1m of a power CSV, or what --speed-up plays in a minute."`
-	SpeedUp     float64                   `placeholder:"N" help:"How many times faster to play it. Default: so that the run takes a minute at most."`
-	Shape       string                    `placeholder:"CSV" help:"Measured power for a log's jobs to follow. Default: steady power."`
-	PowerColumn string                    `placeholder:"NAME" help:"The CSV's column with a whole node's power, if its name does not say so."`
-	Nodes       int                       `placeholder:"N" help:"Scale the jobs to a machine of this size."`
-	Cap         power.Watts               `placeholder:"POWER" help:"The cap. Default: one that the jobs' mean demand just exceeds."`
-	Device      string                    `placeholder:"DEVICE" default:"ideal" help:"Every node's power hardware: ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
-	Priority    map[string]power.Priority `placeholder:"PARTITION=high|low" mapsep:"," help:"The priority of a partition's jobs."`
+	File         string                    `arg:"" help:"The log or the power CSV."`
+	From         string                    `placeholder:"WHEN" help:"Where the window starts: a date such as 2022-03-01T08:00, or a time since the file's start such as 36h. Default: where most jobs start."`
+	Window       time.Duration             `placeholder:"24h" help:"How much of the file to play. Default: 24h of a log, 1m of a power CSV, or what --speed-up plays in a minute."`
+	SpeedUp      float64                   `placeholder:"N" help:"How many times faster to play it. Default: so that the run takes a minute at most."`
+	Shape        string                    `placeholder:"CSV" help:"Measured power for a log's jobs to follow. Default: steady power."`
+	PowerColumn  string                    `placeholder:"NAME" help:"The CSV's column with a whole node's power, if its name does not say so."`
+	NodeColumn   string                    `placeholder:"NAME" help:"The CSV's column that says which node a reading is from, if its name does not say so."`
+	TimeUnit     string                    `placeholder:"UNIT" enum:",s,ms,us,ns" default:"" help:"The unit of the CSV's times, if its header does not say: s, ms, us or ns."`
+	CoresPerNode int                       `placeholder:"N" help:"How many of the log's processors make a node, if it does not say."`
+	Nodes        int                       `placeholder:"N" help:"Scale the jobs to a machine of this size."`
+	Cap          power.Watts               `placeholder:"POWER" help:"The cap. Default: one that the jobs' mean demand just exceeds."`
+	Device       string                    `placeholder:"DEVICE" default:"ideal" help:"Every node's power hardware: ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
+	Priority     map[string]power.Priority `placeholder:"PARTITION=high|low" mapsep:"," help:"The priority of a partition's jobs."`
 }
 
 func (c *importCommand) Run() error {
@@ -37,7 +40,8 @@ func (c *importCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("--device: %w", err)
 	}
-	file, err := workload.Load(c.File, c.PowerColumn)
+	hints := workload.Hints{PowerColumn: c.PowerColumn, NodeColumn: c.NodeColumn, TimeUnit: c.TimeUnit, CoresPerNode: c.CoresPerNode}
+	file, err := workload.Load(c.File, hints)
 	if err != nil {
 		return err
 	}
@@ -47,13 +51,14 @@ func (c *importCommand) Run() error {
 		Device: device,
 	}
 	if c.Shape != "" {
-		traced, err := workload.Load(c.Shape, c.PowerColumn)
+		traced, err := workload.Load(c.Shape, hints)
 		if err != nil {
 			return err
 		}
 		if options.Shape = traced.Shape; options.Shape == nil {
 			return errors.New("--shape takes a power CSV, and that file is a log of jobs")
 		}
+		file.Notes = append(file.Notes, traced.Notes...)
 	}
 	imported, notes, err := workload.Import(file, options)
 	if err != nil {

@@ -60,6 +60,11 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	default:
 		fmt.Println("running jobs:", jobs)
 	}
+	if err == nil {
+		for _, warning := range priorities.Check(ctx) {
+			fmt.Fprintln(os.Stderr, "warning:", warning)
+		}
+	}
 	return err
 }
 

@@ -64,9 +64,10 @@ type Table struct {
 	Line int
 	// Mend, if set, gets each row with too many cells, and may return it with the right number.
 	// It is for tools that do not quote the separator in text.
-	Mend func(cells []string) ([]string, error)
+	Mend func(cells []string) []string
 
-	lines *lines
+	lines   *lines
+	padding int // empty cells at the header's end
 	format
 }
 
@@ -79,7 +80,9 @@ func Open(r io.Reader, isHeader func(Header) bool, assumed ...string) (*Table, e
 	case at >= 0:
 		line, _ := t.lines.peek(at)
 		t.format = formatOf(line)
-		t.Header = newHeader(t.split(nil, line))
+		names := t.split(nil, line)
+		t.Header = newHeader(names)
+		t.padding = len(names) - len(t.Names)
 		t.lines.take(at + 1)
 		t.Line = at + 1
 	case t.lines.err() != nil:
@@ -162,13 +165,14 @@ func (t *Table) takeRow(line string) (string, error) {
 		t.lines.take(1)
 		return line, nil
 	}
-	row := line
+	lines := []string{line}
 	for count := 1; count < maxRowLines; count++ {
 		next, ok := t.lines.peek(count)
 		if !ok {
 			break
 		}
-		row += "\n" + next
+		lines = append(lines, next)
+		row := strings.Join(lines, "\n")
 		if strings.Count(row, `"`)%2 == 1 {
 			continue
 		}
@@ -182,15 +186,14 @@ func (t *Table) takeRow(line string) (string, error) {
 	return "", errors.New("a cell opens a quote that it does not close")
 }
 
-func (t *Table) readRow(cells []string, read func([]string) error) (err error) {
+func (t *Table) readRow(cells []string, read func([]string) error) error {
 	filled, width := trimEmpty(cells, 0), len(t.Names)
 	if len(filled) == 0 || slices.Equal(filled, t.Names) {
 		return nil
 	}
+	cells = trimEmpty(cells, max(width, len(cells)-t.padding))
 	if len(cells) > width && t.Mend != nil {
-		if cells, err = t.Mend(cells); err != nil {
-			return err
-		}
+		cells = t.Mend(cells)
 	}
 	switch cells = trimEmpty(cells, width); {
 	case len(cells) < width:

@@ -137,7 +137,7 @@ func (r *circuitReader) parseLimit(cell string) (power.Watts, error) {
 }
 
 // joinRanges mends a row in which a hostlist such as n[1-4,9] has no quotes.
-func joinRanges(cells []string) (joined []string, _ error) {
+func joinRanges(cells []string) (joined []string) {
 	start, open := 0, 0
 	for i, cell := range cells {
 		open += strings.Count(cell, "[") - strings.Count(cell, "]")
@@ -145,5 +145,5 @@ func joinRanges(cells []string) (joined []string, _ error) {
 			joined, start, open = append(joined, strings.Join(cells[start:i+1], ",")), i+1, 0
 		}
 	}
-	return joined, nil
+	return joined
 }

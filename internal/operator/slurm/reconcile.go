@@ -29,9 +29,9 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (int, er
 	if err != nil {
 		return 0, err
 	}
-	listing, err := squeue(ctx)
+	listing, err := run(ctx, "squeue", squeueArgs...)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("squeue failed, so no job was changed: %w", err)
 	}
 	jobs, err := parseListing(listing, priorities)
 	if err != nil {
@@ -41,19 +41,20 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (int, er
 	return len(jobs), err
 }
 
-func squeue(ctx context.Context) (string, error) {
+// run returns the output of one of Slurm's commands.
+func run(ctx context.Context, program string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, squeueDeadline)
 	defer cancel()
-	command := exec.CommandContext(ctx, "squeue", squeueArgs...)
+	command := exec.CommandContext(ctx, program, args...)
 	// These filter or redirect the listing, and every job left out would be ended.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
-		return strings.HasPrefix(entry, "SQUEUE_") || strings.HasPrefix(entry, "SLURM_CLUSTERS=")
+		return strings.HasPrefix(entry, strings.ToUpper(program)+"_") || strings.HasPrefix(entry, "SLURM_CLUSTERS=")
 	})
 	var complaint strings.Builder
 	command.Stderr = &complaint
 	listing, err := command.Output()
 	if err != nil {
-		return "", fmt.Errorf("squeue failed, so no job was changed: %w: %.200q; check that `squeue` works for this user", err, strings.TrimSpace(complaint.String()))
+		return "", fmt.Errorf("%w: %.200q; check that `%s` works for this user", err, strings.TrimSpace(complaint.String()), program)
 	}
 	return string(listing), nil
 }

@@ -35,10 +35,12 @@ func TestLongNameIsCutBetweenCharacters(t *testing.T) {
 func TestPrioritiesFile(t *testing.T) {
 	for content, want := range map[string]Priorities{
 		"\ufeffurgent: high\r\n\r\n7: low # a comment\r\n": {"urgent": power.High, "7": power.Low},
-		"# nothing yet\n":             {},
-		"urgent: highest\n":           nil,
-		"urgent=high\n":               nil,
-		"urgent: high\nurgent: low\n": nil,
+		"urgent,debug: high\n":                             {"urgent": power.High, "debug": power.High},
+		"a, b: high\nb: low\n":                             nil,
+		"# nothing yet\n":                                  {},
+		"urgent: highest\n":                                nil,
+		"urgent=high\n":                                    nil,
+		"urgent: high\nurgent: low\n":                      nil,
 	} {
 		dir := t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, "partitions.yaml"), []byte(content), 0o600); err != nil {
@@ -47,5 +49,17 @@ func TestPrioritiesFile(t *testing.T) {
 		if got, err := LoadPriorities(dir); !reflect.DeepEqual(got, want) || (err != nil) != (want == nil) {
 			t.Errorf("%q: got %v, %v", content, got, err)
 		}
+	}
+}
+
+func TestNamesThatSlurmDoesNotKnowGetAWarning(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "sinfo"), []byte("#!/bin/sh\necho urgent; echo batch\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", dir)
+	got := Priorities{"urgent": power.High, "urgent*": power.High, "bacth": power.Low}.Check(t.Context())
+	if len(got) != 2 || !strings.Contains(got[0], `"bacth"`) || !strings.Contains(got[1], `"urgent*"`) {
+		t.Errorf("got %q", got)
 	}
 }

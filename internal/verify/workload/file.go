@@ -6,30 +6,39 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"strconv"
+	"regexp"
+	"slices"
 	"strings"
-	"time"
 
+	"wattlease/internal/base/table"
 	"wattlease/internal/base/text"
 )
 
-const (
-	maxFileMiB = 256
-	// preambleLines is how far down a header or the first job is looked for.
-	preambleLines = 1000
-)
+const maxFileMiB = 256
 
 // File is what one input holds: a log of jobs, or measured power.
 type File struct {
 	Log   *Log
 	Shape *Shape
+	// Notes say how it was read, and what was left out.
+	Notes []string
 }
 
-// Load reads an SWF log, the output of `sacct --parsable2` or a power CSV, and tells
-// them apart by content. An empty powerColumn picks the column of whole-node power.
-func Load(path, powerColumn string) (File, error) {
+// Hints settle what a file does not say itself. Each zero value leaves that to its content.
+type Hints struct {
+	PowerColumn, NodeColumn string
+	// TimeUnit is that of a time column with bare numbers: s, ms, us or ns.
+	TimeUnit     string
+	CoresPerNode int
+}
+
+type notes []string
+
+func (n *notes) note(format string, args ...any) { *n = append(*n, fmt.Sprintf(format, args...)) }
+
+// Load reads an SWF log, a table of jobs such as sacct's, or a power CSV, and tells them apart by content.
+func Load(path string, hints Hints) (File, error) {
 	opened, err := os.Open(path)
 	if err != nil {
 		return File{}, err
@@ -38,7 +47,7 @@ func Load(path, powerColumn string) (File, error) {
 	if info, err := opened.Stat(); err == nil && info.Size() > maxFileMiB<<20 {
 		return File{}, fmt.Errorf("%s: %w", path, errTooLarge)
 	}
-	file, err := Read(opened, powerColumn)
+	file, err := Read(opened, hints)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
@@ -48,7 +57,7 @@ func Load(path, powerColumn string) (File, error) {
 var errTooLarge = fmt.Errorf("larger than %d MiB; export a shorter period", maxFileMiB)
 
 // Read is Load for a stream.
-func Read(r io.Reader, powerColumn string) (file File, err error) {
+func Read(r io.Reader, hints Hints) (file File, err error) {
 	data, err := io.ReadAll(io.LimitReader(text.Reader(r), maxFileMiB<<20+1))
 	if err != nil {
 		return file, err
@@ -59,48 +68,41 @@ func Read(r io.Reader, powerColumn string) (file File, err error) {
 	if len(bytes.TrimSpace(data)) == 0 {
 		return file, errors.New("it is empty; check the command that wrote it")
 	}
+	if hints.CoresPerNode < 0 {
+		return file, errors.New("--cores-per-node must be above zero")
+	}
+	n := (*notes)(&file.Notes)
 	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)), "\n")
-	for i, line := range lines[:min(len(lines), preambleLines)] {
-		if isSWFJob(line) {
-			file.Log, err = readSWF(lines)
-			return file, err
-		}
-		switch t := newTable(lines, i); {
-		case t == nil:
-		case t.column(sacctID...) >= 0:
-			file.Log, err = readSacct(t)
-			return file, err
-		case isPowerTable(t, powerColumn):
-			file.Shape, err = readPower(t, powerColumn)
-			return file, err
-		}
+	top := lines[:min(len(lines), table.PreambleLines)]
+	if isSWF(top) {
+		file.Log, err = readSWF(lines, hints, n)
+		return file, err
 	}
-	return file, errors.New("not a format that can be imported: expected an SWF log (18 numbers a line), " +
-		"`sacct --parsable2` output with its header (JobID, Start, End, NNodes), " +
-		"or a CSV with a header that names a time and a power column (time_s, watts). Unpack a compressed file first")
-}
-
-// parseNumber reads a plain decimal number.
-func parseNumber(s string) (float64, error) {
-	n, err := strconv.ParseFloat(s, 64)
+	t, err := table.Open(bytes.NewReader(data), func(h table.Header) bool { return isHeader(h, hints) })
 	switch {
-	case err == nil && math.Abs(n) < 1e19:
-		return n, nil
-	case strings.Contains(s, ","):
-		return 0, fmt.Errorf("%.40q has a comma, which may mark decimals or thousands; save numbers as 1234.5", s)
+	case errors.Is(err, table.ErrNoHeader) && jsonObject.MatchString(strings.Join(top, "")):
+		err = errors.New("JSON and JSON lines are not read; turn it into a CSV with a header, such as time_ms,node,watts")
+	case errors.Is(err, table.ErrNoHeader):
+		err = errors.New("not a format that can be imported: expected an SWF log (18 numbers a line), " +
+			"`sacct --parsable2` output with its header (JobID, Start, End, NNodes), " +
+			"or a CSV with a header that names a time and a power column (time_s, watts). Unpack a compressed file first")
+	case err != nil:
+	case isPowerTable(t.Header, hints) && findJobColumns(t.Header).missing(hints) != "":
+		file.Shape, err = readPower(t, hints, n)
 	default:
-		return 0, fmt.Errorf("%.40q is not a number; write it as 1234.5, with no unit", s)
+		file.Log, err = readJobs(t, hints, n)
 	}
+	return file, err
 }
 
-// parseDate reads a date, year first, with an optional time and zone, as Unix
-// seconds. Without a zone it is UTC, which keeps the distances between a log's times.
-func parseDate(s string) (float64, error) {
-	iso := strings.ReplaceAll(strings.Replace(s, " ", "T", 1), "/", "-")
-	for _, layout := range []string{"2006-01-02T15:04:05", time.RFC3339, "2006-01-02T15:04", time.DateOnly} {
-		if t, err := time.Parse(layout, iso); err == nil {
-			return float64(t.UnixMicro()) / 1e6, nil
-		}
+var jsonObject = regexp.MustCompile(`{\s*"[^"]*"\s*:`)
+
+// isHeader also takes that of a table of jobs which lacks a column, so that the refusal can name it.
+func isHeader(h table.Header, hints Hints) bool {
+	if len(h.Names) < 2 || slices.ContainsFunc(h.Names, func(name string) bool { return strings.ContainsAny(name, "{}") }) {
+		return false
 	}
-	return 0, fmt.Errorf("%.40q is not a date like 2024-03-01T14:45:53; day and month cannot be told apart in other orders", s)
+	jobs := findJobColumns(h)
+	hasTimes := jobs.start >= 0 && max(jobs.end, jobs.elapsed) >= 0
+	return isPowerTable(h, hints) || hasTimes || h.Column("jobid", "job_id", "jobidraw") >= 0
 }

@@ -27,11 +27,11 @@ const (
 )
 
 // Import makes a scenario. The notes say what was chosen, changed and left out.
-func Import(file File, o Options) (s *scenario.Scenario, notes []string, err error) {
+func Import(file File, o Options) (s *scenario.Scenario, _ []string, err error) {
 	if err := o.check(); err != nil {
 		return nil, nil, err
 	}
-	im := importer{Options: o}
+	im := importer{Options: o, notes: slices.Clone(file.Notes)}
 	if file.Log != nil {
 		err = im.fromLog(file.Log)
 	} else {
@@ -55,11 +55,7 @@ func Import(file File, o Options) (s *scenario.Scenario, notes []string, err err
 type importer struct {
 	Options
 	scenario scenario.Scenario
-	notes    []string
-}
-
-func (im *importer) note(format string, args ...any) {
-	im.notes = append(im.notes, fmt.Sprintf(format, args...))
+	notes
 }
 
 // build sizes the machine, with no more processes than one computer runs well.
@@ -85,15 +81,21 @@ func (im *importer) fromLog(log *Log) error {
 	if err != nil {
 		return err
 	}
-	jobs := log.within(from, im.Window.Seconds())
+	inWindow := log.within(from, im.Window.Seconds())
+	jobs, sharing, err := unshare(inWindow)
 	switch {
+	case err != nil:
+		return err
 	case len(jobs) == 0:
-		return fmt.Errorf("no job runs in that window; jobs start from %s to %s", date(log.jobs[0].start), date(log.jobs[len(log.jobs)-1].start))
+		return fmt.Errorf("no job runs in that window; jobs start from %s to %s", log.date(log.jobs[0].start), log.date(log.jobs[len(log.jobs)-1].start))
 	case len(jobs) > maxJobs:
 		return fmt.Errorf("%d jobs run in that window, and the limit is %d; choose a shorter --window", len(jobs), maxJobs)
 	}
 	im.note("%d of the log's %d jobs run in the %v from %s, played at %g times their speed",
-		len(jobs), len(log.jobs)+log.neverRan, im.Window, date(from), im.SpeedUp)
+		len(inWindow), len(log.jobs)+log.neverRan, im.Window, log.date(from), im.SpeedUp)
+	if sharing > 0 {
+		im.note("%d of them shared nodes; each node counts once, for the job that had it first", sharing)
+	}
 	logNodes := cmp.Or(log.nodes, peak(jobs))
 	if im.Nodes == 0 && logNodes > maxNodes {
 		return fmt.Errorf("the log's machine has %.0f nodes, and the limit is %d; scale it with --nodes", logNodes, maxNodes)
@@ -121,14 +123,12 @@ func (im *importer) windowStart(log *Log) (float64, error) {
 	if offset, err := time.ParseDuration(im.From); err == nil {
 		return log.jobs[0].start + offset.Seconds(), nil
 	}
-	from, err := parseDate(im.From)
+	from, err := new(dateReader).parse(im.From, log.zone)
 	if err != nil {
 		err = fmt.Errorf("--from takes a time since the first job, such as 36h, or a date: %w", err)
 	}
-	return from, err
+	return unixSeconds(from), err
 }
-
-func date(unix float64) string { return time.Unix(int64(unix), 0).UTC().Format("2006-01-02T15:04:05") }
 
 // requests brings jobs to the scenario's pace and size.
 func (im *importer) requests(jobs []logJob, scale float64) (requests []request, err error) {

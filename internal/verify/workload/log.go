@@ -3,8 +3,14 @@ package workload
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"time"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/text"
 )
 
 // Log is the jobs that a machine ran.
@@ -12,6 +18,7 @@ type Log struct {
 	jobs     []logJob // in order of start
 	nodes    float64  // the machine's size, or 0 if the log does not say
 	neverRan int
+	zone     *time.Location // of the dates that the log's users think in
 }
 
 // logJob has its times in Unix seconds.
@@ -19,6 +26,7 @@ type logJob struct {
 	id, partition string
 	start, end    float64
 	nodes         float64
+	nodelist      string // "" if it is not known which nodes the job had, or when
 }
 
 func (l *Log) add(job logJob) {
@@ -29,12 +37,47 @@ func (l *Log) add(job logJob) {
 	}
 }
 
-func (l *Log) finish() error {
+func (l *Log) finish(n *notes) error {
 	if len(l.jobs) == 0 {
 		return errors.New("no job in it ever ran; export a period in which some did")
 	}
 	slices.SortFunc(l.jobs, func(a, b logJob) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.id, b.id)) })
+	if repeats := l.joinRepeats(); repeats > 0 {
+		n.note("%s an earlier one's job, which counts once", text.Count(repeats, "row repeats", "rows repeat"))
+	}
+	l.zone = cmp.Or(l.zone, time.UTC)
 	return nil
+}
+
+// joinRepeats makes one job of rows with the same id and size that overlap in time, as two joined exports have.
+func (l *Log) joinRepeats() (repeats int) {
+	latest := map[string]int{} // places in kept
+	kept := l.jobs[:0]
+	for _, job := range l.jobs {
+		i, seen := latest[job.id]
+		if !seen || job.start >= kept[i].end || job.nodes != kept[i].nodes {
+			latest[job.id], kept = len(kept), append(kept, job)
+			continue
+		}
+		repeats++
+		// The earlier export may have seen the job running.
+		if math.IsInf(max(kept[i].end, job.end), 1) {
+			kept[i].end = min(kept[i].end, job.end)
+		} else {
+			kept[i].end = max(kept[i].end, job.end)
+		}
+	}
+	l.jobs = kept
+	return repeats
+}
+
+// date writes Unix seconds in the log's zone.
+func (l *Log) date(unix float64) string {
+	layout := time.RFC3339
+	if l.zone == time.UTC { // which also stands for no zone
+		layout = "2006-01-02T15:04:05"
+	}
+	return time.Unix(int64(unix), 0).In(l.zone).Format(layout)
 }
 
 // busiest returns the start of the window in which most jobs start.
@@ -60,6 +103,38 @@ func (l *Log) within(from, window float64) (jobs []logJob) {
 		}
 	}
 	return jobs
+}
+
+// unshare counts a node that several jobs use at once for the one that started first. A later job gets it
+// when that one has ended, as a job of its own. It also returns how many jobs had to give up nodes.
+func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
+	busyUntil, named := map[string]float64{}, 0
+	for _, job := range jobs {
+		count, err := hostlist.Count(job.nodelist)
+		if err != nil || count != int(job.nodes) { // it is absent, or was cut short
+			alone = append(alone, job)
+			continue
+		}
+		if named += count; named > maxJobNodes {
+			return nil, 0, fmt.Errorf("the jobs name over %d nodes in all; choose a shorter --window", maxJobNodes)
+		}
+		freeFrom := map[float64]float64{}                   // nodes, by time
+		_ = hostlist.Each(job.nodelist, func(name []byte) { // it has been counted
+			if from := max(job.start, busyUntil[string(name)]); from < job.end {
+				freeFrom[from]++
+				busyUntil[string(name)] = job.end
+			}
+		})
+		if freeFrom[job.start] < job.nodes {
+			sharing++
+		}
+		for _, from := range slices.Sorted(maps.Keys(freeFrom)) {
+			job.start, job.nodes = from, freeFrom[from]
+			alone = append(alone, job)
+		}
+	}
+	slices.SortStableFunc(alone, func(a, b logJob) int { return cmp.Compare(a.start, b.start) })
+	return alone, sharing, nil
 }
 
 // peak is the most nodes that jobs use at once.

@@ -1,111 +1,178 @@
 package workload
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"wattlease/internal/base/table"
 )
 
-// wholeNodePower names the columns that are taken for a node's power, best first.
-var wholeNodePower = []string{"watts", "power_w", "node_power_w", "board_power_w", "power"}
+// The words by which columns are known. In a list of whole keys, the best is first.
+var (
+	wholeNodeKeys = strings.Fields("watts power_w node_power_w board_power_w power draw_w draw power_draw_w node_power total_power_w total_power")
+	notDrawWords  = strings.Fields("cap capping powercap limit budget max min default tdp setting setpoint target state mode management factor energy")
+	timeKeys      = strings.Fields("timestamp time datetime t elapsed date ts epoch")
+	nodeWords     = strings.Fields("node nodename nodeid nid host hostname server instance")
+	deviceKeys    = strings.Fields("gpu gpu_index gpu_id gpuid uuid gpu_uuid pci_bus_id device device_id socket package psu index")
+	labelWords    = strings.Fields("name id number no index")
+)
 
-// secondsIn gives the length of the unit that ends a time column's name.
-var secondsIn = map[string]float64{"s": 1, "sec": 1, "seconds": 1, "ms": 1e-3, "us": 1e-6, "ns": 1e-9}
+// maxDevices is the most that one node has. A column with more values, such as an index, counts rows instead.
+const maxDevices = 64
 
-type reading struct{ at, watts float64 }
-
-func isTimeKey(key string) bool {
-	word, _, _ := strings.Cut(key, "_")
-	return slices.Contains([]string{"time", "timestamp", "datetime", "t", "elapsed"}, word)
+func hasWord(key string, words []string) bool {
+	return slices.ContainsFunc(strings.Split(key, "_"), func(word string) bool { return slices.Contains(words, word) })
 }
 
-func isPowerKey(key string) bool {
-	return strings.Contains(key, "power") || strings.Contains(key, "watt")
+func lastWord(key string) string { return key[strings.LastIndex(key, "_")+1:] }
+
+func mayBePower(key string) bool {
+	return strings.Contains(key, "power") || strings.Contains(key, "watt") || hasWord(key, []string{"draw", "pwr"}) ||
+		slices.Contains([]string{"w", "kw", "mw"}, lastWord(key))
 }
 
-func isPowerTable(t *table, powerColumn string) bool {
-	return slices.ContainsFunc(t.keys, isTimeKey) && (powerColumn != "" || slices.ContainsFunc(t.keys, isPowerKey))
+// namesNode takes node_name and compute_node, but not node_power_w or node_temp.
+func namesNode(key string) bool {
+	return hasWord(key, nodeWords) && !mayBePower(key) && (hasWord(lastWord(key), nodeWords) || hasWord(lastWord(key), labelWords))
 }
 
-func findPower(t *table, asked string) (int, error) {
-	keys := wholeNodePower
-	if asked != "" {
-		keys = []string{columnKey(asked)}
-	} else if likely := slices.DeleteFunc(slices.Clone(t.keys), func(key string) bool { return !isPowerKey(key) }); len(likely) == 1 {
-		keys = likely
+// findTime takes the first column whose name begins with a word for time, or else one that ends with it.
+func findTime(h table.Header) int {
+	first := slices.IndexFunc(h.Keys, func(key string) bool {
+		word, _, _ := strings.Cut(key, "_")
+		return slices.Contains(timeKeys, word) && !mayBePower(key) && key != "date"
+	})
+	if first >= 0 {
+		return first
 	}
-	if column := t.column(keys...); column >= 0 {
+	return slices.IndexFunc(h.Keys, func(key string) bool { return hasWord(key, []string{"time", "timestamp", "date"}) && !mayBePower(key) })
+}
+
+func isPowerTable(h table.Header, hints Hints) bool {
+	return findTime(h) >= 0 && (hints.PowerColumn != "" || slices.ContainsFunc(h.Keys, mayBePower))
+}
+
+func findPower(h table.Header, asked string) (int, error) {
+	keys := wholeNodeKeys
+	draws := slices.DeleteFunc(slices.Clone(h.Keys), func(key string) bool { return !mayBePower(key) || hasWord(key, notDrawWords) })
+	if asked != "" {
+		keys = []string{table.Key(asked)}
+	} else if len(draws) == 1 {
+		keys = draws
+	}
+	if column := h.Column(keys...); column >= 0 {
 		return column, nil
 	}
-	return 0, fmt.Errorf("choose the column with a whole node's power by --power-column; the columns are %.40q", t.header)
+	return 0, fmt.Errorf("choose the column with a whole node's power by --power-column; the columns are %.40q", h.Names)
 }
 
-// timeOf reads a cell of the time column as seconds.
-func timeOf(cell, key string) (float64, error) {
-	if strings.Contains(cell, ":") {
-		return parseDate(cell)
-	}
-	unit, named := secondsIn[key[strings.LastIndex(key, "_")+1:]]
-	if !named {
-		return 0, fmt.Errorf("the column %.40q does not name its unit; call it time_s, time_ms or time_us", key)
-	}
-	n, err := parseNumber(cell)
-	return n * unit, err
+// powerReader has the places of the columns that are read. An absent one is -1.
+type powerReader struct {
+	*table.Table
+	day, when, watts, node, device int
+
+	dates          dateReader
+	dated, bare    bool // times are dates, or numbers
+	nodes, devices labels
+	readings       []reading
 }
 
-// readPower collects each node's readings. Where a node's time goes back, another run starts.
-func readPower(t *table, powerColumn string) (*Shape, error) {
-	watts, err := findPower(t, powerColumn)
-	if err != nil {
+// labels numbers the values of a column.
+type labels map[string]int32
+
+func (l labels) number(label string) int32 {
+	n, seen := l[label]
+	if !seen {
+		n = int32(len(l))
+		l[strings.Clone(label)] = n
+	}
+	return n
+}
+
+func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
+	r := &powerReader{Table: t, when: findTime(t.Header), day: t.Column("date"), device: t.Column(deviceKeys...), nodes: labels{}, devices: labels{}}
+	if r.watts, err = findPower(t.Header, hints.PowerColumn); err != nil {
 		return nil, err
 	}
-	when, node := slices.IndexFunc(t.keys, isTimeKey), t.column("node", "node_id", "host", "hostname")
-	var nodes [][][]reading // by node, then by run
-	numbers := map[string]int{}
-	err = t.rows(func(cells []string) (err error) {
-		if isAbsent(cells[watts]) {
-			return nil
+	r.node = slices.IndexFunc(t.Keys, namesNode)
+	if hints.NodeColumn != "" {
+		if r.node = t.Column(table.Key(hints.NodeColumn)); r.node < 0 {
+			return nil, fmt.Errorf("there is no column %.40q; check --node-column. The columns are %.40q", hints.NodeColumn, t.Names)
 		}
-		var r reading
-		if r.at, err = timeOf(cells[when], t.keys[when]); err != nil {
-			return err
+	}
+	if err := t.Rows(r.row); err != nil {
+		return nil, err
+	}
+	if r.dated && r.bare {
+		return nil, fmt.Errorf("the column %.40q has both dates and numbers; keep to one", t.Names[r.when])
+	}
+	sensors := bySensor(r.readings, r.sumsDevices())
+	n.note("%s", r.describe())
+	if r.bare {
+		if err := toSeconds(sensors, t.Names[r.when], hints.TimeUnit, n); err != nil {
+			return nil, err
 		}
-		if r.watts, err = parseNumber(cells[watts]); err != nil {
-			return err
-		}
-		if r.watts < 0 {
-			return fmt.Errorf("power is %v; leave the cell empty where there is no reading", r.watts)
-		}
-		name := ""
-		if node >= 0 {
-			if name = cells[node]; isAbsent(name) { // or it would pass for one more node
-				return fmt.Errorf("the reading names no node in the column %.40q; fill that in, or remove the row", t.header[node])
-			}
-		}
-		if _, seen := numbers[name]; !seen {
-			numbers[name] = len(nodes)
-			nodes = append(nodes, nil)
-		}
-		nodes[numbers[name]], err = appendReading(nodes[numbers[name]], r)
+	}
+	dropAbsurd(sensors, n)
+	joinInstants(sensors, n)
+	return newShape(sensors)
+}
+
+func (r *powerReader) row(cells []string) (err error) {
+	if table.IsAbsent(cells[r.watts]) {
+		return nil
+	}
+	node := cellAt(cells, r.node)
+	if r.node >= 0 && table.IsAbsent(node) { // or it would pass for one more node
+		return fmt.Errorf("the reading names no node in the column %.40q; fill that in, or remove the row", r.Names[r.node])
+	}
+	next := reading{line: int32(r.Line), node: r.nodes.number(node), device: r.devices.number(cellAt(cells, r.device))}
+	if next.at, err = r.time(cells); err != nil {
 		return err
-	})
-	if err != nil {
-		return nil, err
 	}
-	return newShape(nodes)
+	if next.watts, err = parseReading(cells[r.watts]); err != nil {
+		return err
+	}
+	r.readings = append(r.readings, next)
+	return nil
 }
 
-func appendReading(runs [][]reading, r reading) ([][]reading, error) {
-	if len(runs) > 0 {
-		run := &runs[len(runs)-1]
-		switch {
-		case r.at >= (*run)[len(*run)-1].at:
-			*run = append(*run, r)
-			return runs, nil
-		case len(*run) == 1 || r.at > (*run)[0].at/2+(*run)[len(*run)-1].at/2:
-			return nil, errors.New("the time goes back, but not to the start of another run; sort the rows by time, oldest first")
+// time reads a date as seconds, and leaves a number in its own unit.
+func (r *powerReader) time(cells []string) (float64, error) {
+	cell := cells[r.when]
+	if !strings.Contains(cell, ":") {
+		n, err := parseNumber(cell)
+		if err != nil {
+			err = fmt.Errorf("%w, or as a date with its time of day", err)
 		}
+		r.bare = true
+		return n, err
 	}
-	return append(runs, []reading{r}), nil
+	r.dated = true
+	if seconds, isClock := parseClock(cell); isClock {
+		if r.day < 0 || r.day == r.when {
+			return seconds, nil
+		}
+		cell = cells[r.day] + " " + cell
+	}
+	date, err := r.dates.parse(cell, time.UTC)
+	return unixSeconds(date), err
+}
+
+func (r *powerReader) sumsDevices() bool {
+	countsRows := len(r.devices) == len(r.readings) || len(r.devices) > maxDevices*len(r.nodes)
+	return len(r.devices) > 1 && !countsRows && r.device != r.node
+}
+
+func (r *powerReader) describe() string {
+	said := fmt.Sprintf("read power from %s and time from %s", columnNames(r.Header, r.watts), columnNames(r.Header, r.when))
+	if r.sumsDevices() {
+		said += ", summed over each node's " + columnNames(r.Header, r.device)
+	}
+	if r.node < 0 {
+		return said + ", as one node's (--node-column names a column that tells nodes apart)"
+	}
+	return said + fmt.Sprintf(", as the mean of the %d in %s", len(r.nodes), columnNames(r.Header, r.node))
 }

@@ -35,10 +35,14 @@ type run struct {
 
 func (r *run) length() time.Duration { return r.step * time.Duration(len(r.mean)) }
 
-// newShape takes readings by node, then by run.
-func newShape(nodes [][][]reading) (*Shape, error) {
+// newShape takes each sensor's readings, in the file's order.
+func newShape(sensors [][]reading) (*Shape, error) {
 	var byRun [][][]reading
-	for _, runs := range nodes {
+	for _, all := range sensors {
+		runs, err := splitRuns(all)
+		if err != nil {
+			return nil, err
+		}
 		for i, readings := range runs {
 			if i == len(byRun) {
 				byRun = append(byRun, nil)
@@ -63,41 +67,41 @@ func newShape(nodes [][][]reading) (*Shape, error) {
 	return shape, nil
 }
 
-// resample puts every node on one grid, at the usual distance between readings. A gap keeps the last reading.
-func resample(nodes [][]reading, budget int) (step time.Duration, samples [][]float64, err error) {
+// resample puts every sensor on one grid, at the usual distance between readings, and sums those of
+// each node. A gap keeps the last reading.
+func resample(sensors [][]reading, budget int) (step time.Duration, samples [][]float64, err error) {
 	// One reading says nothing of a node's shape, and most likely its name is a slip.
-	nodes = slices.DeleteFunc(nodes, func(readings []reading) bool { return len(readings) == 1 })
+	sensors = slices.DeleteFunc(sensors, func(readings []reading) bool { return len(readings) == 1 })
 	first, last := math.Inf(1), math.Inf(-1)
-	var distances []float64
-	for _, readings := range nodes {
+	for _, readings := range sensors {
 		first, last = min(first, readings[0].at), max(last, readings[len(readings)-1].at)
-		for i, r := range readings[1:] {
-			if distance := r.at - readings[i].at; distance > 0 {
-				distances = append(distances, distance)
-			}
-		}
 	}
-	if len(distances) == 0 {
-		return 0, nil, errors.New("no node has readings at two different times; check that the time column has kept its digits")
+	usual := usualStep(sensors)
+	if usual == 0 {
+		return 0, nil, errors.New("no node has readings at two different times; check the unit of the time column, and that it has kept its digits")
 	}
 	if last-first < shortestRun.Seconds() || last-first > maxLogTime.Seconds() {
-		return 0, nil, fmt.Errorf("it lasts %.3g s; check the unit in the time column's name", last-first)
+		return 0, nil, fmt.Errorf("it lasts %.3g s; check the unit in the time column's name, or give --time-unit", last-first)
 	}
-	step = max(finestStep, seconds(quantile(distances, 0.5)).Round(grid))
+	step = max(finestStep, seconds(usual).Round(grid))
 	count := int(seconds(last-first)/step) + 1
-	if count*len(nodes) > budget {
+	if count*len(sensors) > budget {
 		return 0, nil, fmt.Errorf("%v at steps of %v is over the limit of %d samples; cut it shorter", seconds(last-first), step, maxSamples)
 	}
-	for _, readings := range nodes {
-		series := make([]float64, count)
+	byNode := map[int32][]float64{}
+	for _, readings := range sensors {
+		series := byNode[readings[0].node]
+		if series == nil {
+			series = make([]float64, count)
+			byNode[readings[0].node], samples = series, append(samples, series)
+		}
 		for i := range series {
 			// A reading counts for the nearest step, so that jitter does not delay it by a whole one.
 			for len(readings) > 1 && readings[1].at-first < (float64(i)+0.5)*step.Seconds() {
 				readings = readings[1:]
 			}
-			series[i] = readings[0].watts
+			series[i] += readings[0].watts
 		}
-		samples = append(samples, series)
 	}
 	return step, samples, nil
 }

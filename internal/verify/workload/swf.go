@@ -1,11 +1,17 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
+	"time"
+	_ "time/tzdata" // a log's zone need not be installed here
 	"unicode"
+
+	"wattlease/internal/base/table"
 )
 
 // The fields of the Standard Workload Format that are used, and their number.
@@ -25,14 +31,26 @@ const (
 var groupedCount = regexp.MustCompile(`(?i)Max(Nodes|Procs):\s*\d{1,3}[,.]\d{3}\b`)
 
 func swfSplit(line string) []string {
-	return strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(separators+`"`, r) })
+	return strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(table.Separators+`"`, r) })
 }
 
 func isSWFComment(line string) bool { return strings.HasPrefix(strings.TrimLeft(line, " \t\""), ";") }
 
-func isSWFJob(line string) bool {
-	_, err := swfNumbers(swfSplit(line))
-	return err == nil && !isSWFComment(line)
+// isSWF reports whether the first lines have a job, with no table's header above it. A table of power can have 18 numbers a line too.
+func isSWF(top []string) bool {
+	for _, line := range top {
+		fields := swfSplit(line)
+		if isSWFComment(line) {
+			continue
+		}
+		if _, err := swfNumbers(fields); err == nil {
+			return true
+		}
+		if slices.ContainsFunc(fields, func(name string) bool { return mayBePower(table.Key(name)) }) && len(fields) >= swfFields {
+			return false
+		}
+	}
+	return false
 }
 
 func swfNumbers(fields []string) (numbers [swfFields]float64, err error) {
@@ -45,41 +63,113 @@ func swfNumbers(fields []string) (numbers [swfFields]float64, err error) {
 	return numbers, err
 }
 
-func readSWF(lines []string) (*Log, error) {
-	log := &Log{}
-	header := map[string]float64{}
+// swfHeader holds the comments of the form "; MaxNodes: 4360", by table.Key.
+type swfHeader map[string]string
+
+func (h swfHeader) number(key string) float64 {
+	first, _, _ := strings.Cut(h[key], " ")
+	n, _ := parseNumber(first) // what is no number is as good as absent
+	return n
+}
+
+// clock returns the Unix time from which the log counts, and its zone.
+func (h swfHeader) clock(n *notes) (origin float64, zone *time.Location) {
+	origin = h.number("unixstarttime")
+	// StartTime is a local time, whose zone's abbreviation is ambiguous.
+	local, err := time.Parse(time.ANSIC, zoneAbbreviation.ReplaceAllString(h["starttime"], ""))
+	hasStart := err == nil
+	name, _, _ := strings.Cut(h["timezonestring"], " ")
+	zone, err = time.LoadLocation(name)
+	if err != nil || name == "" {
+		offset := h.number("timezone")
+		if hasStart && origin != 0 {
+			offset = unixSeconds(local) - origin
+		}
+		if zone = time.UTC; offset != 0 {
+			zone = time.FixedZone("", int(offset))
+		}
+	}
+	if err != nil {
+		n.note("the log's zone %.40q is not known, so dates are taken to be at %s", name, local.In(zone).Format("UTC-07:00"))
+	}
+	if hasStart && origin == 0 {
+		start, _ := time.ParseInLocation(time.DateTime, local.Format(time.DateTime), zone)
+		origin = unixSeconds(start)
+	}
+	return origin, zone
+}
+
+var zoneAbbreviation = regexp.MustCompile(` [A-Z]{3,5}\b`)
+
+func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
+	header := swfHeader{}
+	var jobs, parts []logJob
 	for i, line := range lines {
 		fields := swfSplit(line)
 		if isSWFComment(line) || len(fields) == 0 {
-			key, value, _ := strings.Cut(strings.Join(fields, " "), ":")
 			if groupedCount.MatchString(line) {
 				return nil, fmt.Errorf("line %d: the number has a thousands mark; write it as 4360", i+1)
 			}
-			value, _, _ = strings.Cut(strings.TrimSpace(value), " ")
-			if n, err := parseNumber(value); err == nil {
-				header[columnKey(key)] = n
-			}
+			key, value, _ := strings.Cut(strings.Join(fields, " "), ":")
+			header[table.Key(key)] = strings.TrimSpace(value)
 			continue
 		}
-		n, err := swfNumbers(fields)
+		v, err := swfNumbers(fields)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
-		if n[swfStatus] >= 2 && n[swfStatus] <= 4 {
-			continue // one burst of a checkpointed job, which also has a line for the whole
+		job := logJob{id: fields[swfID], partition: fields[swfPartition], start: v[swfSubmit] + max(0, v[swfWait]), nodes: v[swfAllocated]}
+		if job.end = job.start + v[swfRun]; job.nodes <= 0 {
+			job.nodes = v[swfRequested]
 		}
-		processors := n[swfAllocated]
-		if processors <= 0 {
-			processors = n[swfRequested]
+		if v[swfStatus] >= 2 && v[swfStatus] <= 4 { // one burst of a preempted job
+			parts = append(parts, job)
+		} else {
+			jobs = append(jobs, job)
 		}
-		if header["maxnodes"] > 0 && header["maxprocs"] > header["maxnodes"] {
-			processors = processors * header["maxnodes"] / header["maxprocs"]
-		}
-		start := header["unixstarttime"] + n[swfSubmit] + max(0, n[swfWait])
-		log.add(logJob{id: fields[swfID], partition: fields[swfPartition], start: start, end: start + n[swfRun], nodes: math.Ceil(processors)})
 	}
-	if log.nodes = header["maxnodes"]; log.nodes <= 0 {
-		log.nodes = max(0, header["maxprocs"])
+	log, cores := &Log{}, header.coresPerNode(hints, n)
+	var origin float64
+	origin, log.zone = header.clock(n)
+	for _, job := range withParts(jobs, parts, n) {
+		job.start, job.end, job.nodes = origin+job.start, origin+job.end, math.Ceil(job.nodes/cores-1e-9)
+		log.add(job)
 	}
-	return log, log.finish()
+	log.nodes = max(0, cmp.Or(math.Ceil(header.number("maxprocs")/cores-1e-9), header.number("maxnodes")))
+	if hints.CoresPerNode == 0 && header.number("maxnodes") > 0 {
+		log.nodes = header.number("maxnodes")
+	}
+	return log, log.finish(n)
+}
+
+func (h swfHeader) coresPerNode(hints Hints, n *notes) float64 {
+	nodes, processors := h.number("maxnodes"), h.number("maxprocs")
+	switch {
+	case hints.CoresPerNode > 0:
+		return float64(hints.CoresPerNode)
+	case nodes > 0 && processors > 0:
+		return max(1, processors/nodes)
+	}
+	n.note("the log lacks MaxNodes or MaxProcs, so each processor counts as a node; if they are cores, give --cores-per-node")
+	return 1
+}
+
+// withParts adds the preempted jobs that have no line for the whole. Each runs for the sum of its bursts.
+func withParts(jobs, parts []logJob, n *notes) []logJob {
+	whole, places := len(jobs), make(map[string]int, len(jobs))
+	for i, job := range jobs {
+		places[job.id] = i
+	}
+	for _, part := range parts {
+		switch i, seen := places[part.id]; {
+		case !seen:
+			places[part.id], jobs = len(jobs), append(jobs, part)
+		case i >= whole:
+			jobs[i].end += max(0, part.end-part.start)
+		}
+	}
+	if len(jobs) > whole {
+		n.note("preempted jobs, whose bursts are played as one: %d", len(jobs)-whole)
+	}
+	return jobs
 }

@@ -45,7 +45,7 @@ const powerCSV = `time_ms,node,watts
 
 // importText imports, and passes the result through the scenario's own checks.
 func importText(content string, o Options) (*scenario.Scenario, error) {
-	file, err := Read(strings.NewReader(content), "")
+	file, err := Read(strings.NewReader(content), Hints{})
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func TestSacct(t *testing.T) {
 }
 
 func TestShapeIsRescaledAndKeepsItsOwnSpeed(t *testing.T) {
-	traced, err := Read(strings.NewReader(powerCSV), "")
+	traced, err := Read(strings.NewReader(powerCSV), Hints{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -173,9 +173,12 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{swfLog, Options{Window: time.Second, SpeedUp: 100}, "lasts 0.01 s"},
 		{swfLog, Options{Priorities: map[string]power.Priority{"typo": power.High}}, `partition "typo"`},
 		{"JobID|Start\n", Options{}, "a column is missing"},
-		{sacctLog + "13|a|b|batch|1|None|None\n", Options{}, "line 7 has 7 fields"},
+		{sacctLog + "13|a|batch|1|None|None|b\n", Options{}, "line 7: the row has 7 fields"},
+		{"job_id,start_time,end_time,ncpus\n", Options{}, "--cores-per-node"},
+		{"time_s,power_limit_w\n0,5\n1,5\n", Options{}, "--power-column"},
+		{"{\n  \"jobs\": [\n", Options{}, "JSON"},
 		{sacctLog + "13|a|batch|1|01/02/2024 10:00|None\n", Options{}, "line 7: Start"},
-		{"time,watts\n1,5\n", Options{}, "does not name its unit"},
+		{"time,watts\n100,5\n200,5\n", Options{}, "does not name its unit; give --time-unit"},
 		{"time_ms,watts\n1,5\n3,5\n", Options{}, "check the unit"},
 		{"time_s;watts\n1;5,5\n", Options{}, "has a comma"},
 		{"time_s,watts\n3,5\n2,5\n1,5\n", Options{}, "line 3: the time goes back"},

@@ -1,0 +1,97 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// year1990 is the least Unix time that is believed. Smaller numbers count from a run's start, or are dates that a spreadsheet turned into days.
+const year1990 = 631152000
+
+// parseNumber reads a plain decimal number.
+func parseNumber(s string) (float64, error) {
+	n, err := strconv.ParseFloat(s, 64)
+	switch {
+	case err == nil && math.Abs(n) < 1e19:
+		return n, nil
+	case strings.Contains(s, ","):
+		return 0, fmt.Errorf("%.40q has a comma, which may mark decimals or thousands; save numbers as 1234.5", s)
+	default:
+		return 0, fmt.Errorf("%.40q is not a number; write it as 1234.5", s)
+	}
+}
+
+var wattsIn = map[string]float64{"w": 1, "watt": 1, "watts": 1, "kw": 1e3, "mW": 1e-3, "MW": 1e6, "uw": 1e-6}
+
+// parseReading reads a number, with or without a unit of power. Zero and negative ones are the caller's to judge.
+func parseReading(s string) (float64, error) {
+	digits := strings.TrimRight(s, "WwAaTtSsKkMmu")
+	scale, known := wattsIn[s[len(digits):]]
+	if !known {
+		scale, known = wattsIn[strings.ToLower(s[len(digits):])]
+	}
+	if !known {
+		return parseNumber(s)
+	}
+	n, err := parseNumber(strings.TrimSpace(digits))
+	return n * scale, err
+}
+
+// dateLayouts are those in which day and month cannot be confused, the commonest first.
+var dateLayouts = func() (layouts []string) {
+	for _, day := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006/1/2T", "2 Jan 2006 ", "2-Jan-2006 ", "Jan 2, 2006 ", "Jan 2 2006 "} {
+		for _, clock := range []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM"} {
+			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07", " UTC", " GMT", " Z0700 UTC"} {
+				layouts = append(layouts, day+clock+zone)
+			}
+		}
+		layouts = append(layouts, day[:len(day)-1])
+	}
+	return append(layouts, time.ANSIC, "Mon Jan _2 15:04:05 UTC 2006")
+}()
+
+// dateReader remembers the last layout that fitted, as a file's dates mostly share one.
+type dateReader struct{ layout string }
+
+// parse reads a date with an optional time and zone. Without a zone of its own it is in the one given.
+func (r *dateReader) parse(s string, zone *time.Location) (time.Time, error) {
+	if strings.Contains(s, "UTC") || strings.Contains(s, "GMT") {
+		zone = time.UTC
+	}
+	if t, err := time.ParseInLocation(r.layout, s, zone); err == nil && s != "" {
+		return t, nil
+	}
+	for _, layout := range dateLayouts {
+		if t, err := time.ParseInLocation(layout, s, zone); err == nil {
+			r.layout = layout
+			return t, nil
+		}
+	}
+	if dayOrMonthFirst.MatchString(s) {
+		return time.Time{}, fmt.Errorf("%.40q does not tell day from month; save dates like 2024-03-01T14:45:53", s)
+	}
+	return time.Time{}, fmt.Errorf("%.40q is not a date like 2024-03-01T14:45:53, with UTC or an offset such as +01:00 if it has a zone", s)
+}
+
+var dayOrMonthFirst = regexp.MustCompile(`^\d\d?[-/.]\d\d?[-/.]\d`)
+
+func unixSeconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
+
+var clockTime = regexp.MustCompile(`^(?:(\d+)-)?(\d+):(\d\d):(\d\d(?:\.\d+)?)$`)
+
+// parseClock reads [days-]hours:minutes:seconds, as seconds.
+func parseClock(s string) (seconds float64, ok bool) {
+	parts := clockTime.FindStringSubmatch(s)
+	if parts == nil {
+		return 0, false
+	}
+	for i, unit := range []float64{24 * 3600, 3600, 60, 1} {
+		n, _ := strconv.ParseFloat(parts[i+1], 64) // only the days can be empty
+		seconds += n * unit
+	}
+	return seconds, true
+}

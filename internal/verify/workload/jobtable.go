@@ -1,0 +1,209 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/table"
+)
+
+const sacctCommand = "sacct --allusers --duplicates --parsable2 --format JobID,Partition,Start,End,Elapsed,NNodes,NodeList"
+
+// jobColumns are the places of the columns that are read in sacct's output or a site's own table. An absent one is -1.
+type jobColumns struct {
+	id, partition                  int
+	start, end, elapsed, suspended int
+	nodes, cores, nodelist         int
+}
+
+func findJobColumns(h table.Header) jobColumns {
+	// Words may be joined or not: StartTime and start_time are the same.
+	joined := table.Header{Keys: slices.Clone(h.Keys)}
+	for i, key := range h.Keys {
+		joined.Keys[i] = strings.ReplaceAll(key, "_", "")
+	}
+	find := func(keys string) int { return joined.Column(strings.Fields(keys)...) }
+	return jobColumns{
+		id:        find("jobid jobidraw idjob jobnumber job id"),
+		partition: find("partition queue queuename"),
+		start:     find("start starttime timestart starttimestamp startdate started startedat begin begintime"),
+		end:       find("end endtime timeend endtimestamp enddate ended endedat finish finishtime finished"),
+		elapsed:   find("elapsed elapsedraw elapseds runtimes runtimeseconds durations durationseconds"),
+		suspended: find("suspended"),
+		nodes: find("nnodes allocnodes nodesalloc numnodesalloc nodesallocated nodesused numnodes nodecount nodes " +
+			"nodesreq numnodesreq reqnodes nodesrequested"),
+		cores:    find("ncpus alloccpus cpus cores numcores processors"),
+		nodelist: find("nodelist hostlist"),
+	}
+}
+
+// missing names a column that the table needs, or returns "".
+func (c jobColumns) missing(hints Hints) string {
+	switch {
+	case c.start < 0:
+		return "the start (Start or start_time)"
+	case c.end < 0 && c.elapsed < 0:
+		return "the end (End or end_time)"
+	case c.nodes < 0 && c.cores < 0:
+		return "the number of nodes (NNodes or nodes)"
+	case c.nodes < 0 && hints.CoresPerNode == 0:
+		return "the number of nodes (NNodes or nodes), for which the cores can stand in with --cores-per-node"
+	}
+	return ""
+}
+
+type jobReader struct {
+	jobColumns
+	*table.Table
+	coresPerNode float64
+	dates        dateReader
+	log          Log
+	partitions   map[string]bool // those seen so far
+	lastID       string
+	// These count the jobs whose length is not from their start to their end.
+	resized, backwards int
+}
+
+func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
+	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1, partitions: map[string]bool{}}
+	if missing := r.missing(hints); missing != "" {
+		return nil, fmt.Errorf("a column is missing: %s. From Slurm, export with: %s", missing, sacctCommand)
+	}
+	if r.nodes < 0 {
+		r.nodes, r.coresPerNode = r.cores, float64(hints.CoresPerNode)
+	}
+	n.note("read the columns %s", columnNames(t.Header, r.id, r.partition, r.start, r.end, r.elapsed, r.suspended, r.nodes, r.nodelist))
+	t.Mend = r.mend
+	if err := t.Rows(r.row); err != nil {
+		return nil, err
+	}
+	if r.nodelist < 0 {
+		n.note("there is no NodeList column, so a node that jobs shared counts for each of them")
+	}
+	if r.resized > 0 {
+		n.note("jobs that were suspended or saw the clocks change, and are played from their start for as long as they ran: %d", r.resized)
+	}
+	if r.backwards > 0 {
+		n.note("jobs that end before they start, and are left out: %d", r.backwards)
+	}
+	return &r.log, r.log.finish(n)
+}
+
+func columnNames(h table.Header, columns ...int) string {
+	var names []string
+	for _, column := range columns {
+		if column >= 0 {
+			names = append(names, fmt.Sprintf("%.40q", h.Names[column]))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func cellAt(cells []string, column int) string {
+	if column < 0 {
+		return ""
+	}
+	return cells[column]
+}
+
+func (r *jobReader) row(cells []string) (err error) {
+	job := logJob{id: cmp.Or(cellAt(cells, r.id), strconv.Itoa(r.Line)), partition: cellAt(cells, r.partition), nodelist: cellAt(cells, r.nodelist)}
+	if r.isStep(job.id) {
+		return nil
+	}
+	r.lastID, r.partitions[job.partition] = job.id, true
+	if table.IsAbsent(cells[r.start]) {
+		r.log.add(job)
+		return nil
+	}
+	if job.start, err = r.time(cells[r.start]); err != nil {
+		return fmt.Errorf("%s: %w", r.Names[r.start], err)
+	}
+	if job.end, err = r.time(cellAt(cells, r.end)); err != nil {
+		return fmt.Errorf("%s: %w", r.Names[r.end], err)
+	}
+	if job.nodes, err = parseCount(cells[r.nodes]); err != nil {
+		return fmt.Errorf("%s: %w", r.Names[r.nodes], err)
+	}
+	job.nodes = math.Ceil(job.nodes / r.coresPerNode)
+	elapsed, known := r.elapsedOf(cells)
+	switch {
+	case r.end < 0 && !known:
+		return fmt.Errorf("%s: %.40q is not a length like 1-04:30:00", r.Names[r.elapsed], cells[r.elapsed])
+	case r.end < 0:
+		job.end = job.start + elapsed
+	case !math.IsInf(job.end, 1):
+		suspended, _ := parseClock(cellAt(cells, r.suspended))
+		r.resize(&job, elapsed, suspended)
+	}
+	r.log.add(job)
+	return nil
+}
+
+// isStep reports whether an id is that of a step within one of Slurm's jobs. In other tables
+// a point may come before a server's name, or be a spreadsheet's.
+func (r *jobReader) isStep(id string) bool {
+	job, step, found := strings.Cut(id, ".")
+	isSacct := slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
+	return found && (isSacct || job == r.lastID || step == "batch" || step == "extern")
+}
+
+// elapsedOf takes bare numbers only from a column that is named as seconds, since a spreadsheet may have turned Elapsed into days.
+func (r *jobReader) elapsedOf(cells []string) (seconds float64, known bool) {
+	cell := cellAt(cells, r.elapsed)
+	if r.elapsed < 0 || r.Keys[r.elapsed] == "elapsed" {
+		return parseClock(cell)
+	}
+	seconds, err := parseNumber(cell)
+	return seconds, err == nil
+}
+
+// resize gives an ended job the time for which it ran. Its dates are local, so they jump with the clocks, and they span any suspension.
+func (r *jobReader) resize(job *logJob, elapsed, suspended float64) {
+	const hour, rounding = 3600, 60
+	span := job.end - job.start
+	length := cmp.Or(elapsed, span-suspended)
+	if length < 0 && length > -hour {
+		length += hour // the clocks went back
+	}
+	switch {
+	case length < 0:
+		r.backwards++
+	case math.Abs(length-span) > rounding:
+		r.resized++
+		job.end, job.nodelist = job.start+length, "" // others may have had its nodes meanwhile
+	}
+}
+
+// time reads a date, or the Unix time that SLURM_TIME_FORMAT=%s gives. The end of a running job is infinite.
+func (r *jobReader) time(cell string) (float64, error) {
+	if table.IsAbsent(cell) {
+		return math.Inf(1), nil
+	}
+	if n, err := strconv.ParseFloat(cell, 64); err == nil && unixUnit(n) != "" {
+		return n * secondsIn[unixUnit(n)], nil
+	}
+	date, err := r.dates.parse(cell, time.UTC)
+	if r.log.zone == nil && err == nil {
+		r.log.zone = date.Location()
+	}
+	return unixSeconds(date), err
+}
+
+// parseCount reads a count, which sacct may shorten: 2K is 2,048.
+func parseCount(cell string) (float64, error) {
+	digits, short := strings.CutSuffix(cell, "K")
+	n, err := parseNumber(digits)
+	if short {
+		return math.Round(n * 1024), err
+	}
+	if n != math.Trunc(n) {
+		return 0, fmt.Errorf("%.40q is not a whole number", cell)
+	}
+	return n, err
+}
