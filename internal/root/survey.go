@@ -43,6 +43,16 @@ type unreached struct {
 	checked clock.Time
 }
 
+func (u *unreached) names() (names []string) {
+	if u == nil {
+		return nil
+	}
+	for _, n := range u.nodes {
+		names = append(names, n.Node)
+	}
+	return names
+}
+
 func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 	if len(rivals) == 0 {
 		return

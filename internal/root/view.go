@@ -20,6 +20,7 @@ const (
 // View is what the leader knows beyond the replicated state.
 type View struct {
 	Level    water.Level
+	Lag      time.Duration // between it and a third of the managers, as in wire.Hello
 	Managers []ManagerView
 	Enclaves []EnclaveView // in the state's order
 }
@@ -29,6 +30,9 @@ type ManagerView struct {
 	wire.Session
 	Addr string
 	Up   bool
+
+	Slow      bool     // it lags far behind the others
+	Unreached []string // some nodes that it misses and another manager reaches
 
 	NeighbourLimit uint64 // see wire.Hello
 }
@@ -63,10 +67,11 @@ func (r *Root) View(now clock.Time) (v View) {
 		return v
 	}
 	v.Level = l.cap.level
+	v.Lag = l.managers.usualLag
 	for _, m := range l.managers.list {
 		// The managers' time stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.neighbourLimit})
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit})
 	}
 	for _, e := range l.enclaves {
 		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.stuck()})

@@ -81,6 +81,7 @@ type Root struct {
 	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
+	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
 }
 
 // Account is a token without its secret.

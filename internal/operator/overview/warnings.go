@@ -40,6 +40,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	warnOfRoots(&w, around)
 	warnOfNetwork(&w, around.Datagrams)
 	s.warnOfNeighbourTables(&w, around.Datagrams.NeighbourLimit)
+	s.warnOfManagers(&w)
 	s.warnOfSilence(&w, status)
 	s.warnOfChanges(&w, status)
 	return w
@@ -77,6 +78,9 @@ func warnOfRoots(w *warnings, around Surroundings) {
 		case api.RootRecovering:
 			w.add("root_recovering", "root %d is catching up, and does not count yet", r.ID)
 		}
+		if r.Slow {
+			w.add("root_slow", "root %d at %s answers slowly, or managers lately reached it badly, so another leads: check its network", r.ID, r.Address)
+		}
 		if r.DiskStalled {
 			w.add("root_disk_stalled", "the disk of root %d at %s is full or has stalled: make room in its data directory, and it goes on by itself", r.ID, r.Address)
 		}
@@ -110,6 +114,21 @@ func (s *Summary) warnOfNeighbourTables(w *warnings, leaderLimit uint64) {
 	}
 	if len(machines) > 0 {
 		w.add("neighbour_table_small", "the kernel's neighbour table is too small for %s: %s", shorten(strings.Join(machines, ", ")), datagram.NeighbourAdvice)
+	}
+}
+
+func (s *Summary) warnOfManagers(w *warnings) {
+	const distant = 100 * time.Millisecond
+	for _, m := range s.view.Managers {
+		if m.Up && m.Slow {
+			w.add("manager_slow", "manager %d at %s answers late or loses messages, so others take its enclaves: check its network and its CPU", m.Manager, m.Addr)
+		} else if m.Up {
+			w.about(m.Unreached, "manager_misses_nodes", "manager %d at %s does not reach nodes such as these, which another does: check its network", m.Manager, m.Addr)
+		}
+	}
+	if s.view.Lag >= distant {
+		w.add("roots_distant", "most managers wait %v or more for the leading root, so freed watts are reused late: check their network, and the managers' CPU",
+			s.view.Lag.Round(10*time.Millisecond))
 	}
 }
 

@@ -5,11 +5,14 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
 
@@ -30,8 +33,11 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 		twins: []twin{{"n6", first, second}}, unheard: []string{"n9"}, foundFloor: []string{"m1"},
 		mismatches: []mismatch{{"m2", &datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}}, &datasheet.Sheet{Range: datasheet.Range{Min: 400, Max: 900}}}},
 	}
+	s.view = root.View{Lag: 404 * time.Millisecond, Managers: []root.ManagerView{
+		{Session: wire.Session{Manager: 4}, Up: true, Slow: true}, {Session: wire.Session{Manager: 5}, Up: true, Unreached: []string{"m3", "m4"}},
+	}}
 	status := s.Status(Surroundings{
-		Roots:     []api.Root{{ID: 2, State: api.RootFollower, DiskStalled: true}},
+		Roots:     []api.Root{{ID: 2, State: api.RootFollower, DiskStalled: true, Slow: true}},
 		Datagrams: datagram.Stats{Mismatches: []datagram.Mismatch{{VersionError: seal.VersionError{Sender: "manager 3", Version: 1}, Peer: first}}},
 	})
 	want := map[string]string{
@@ -48,7 +54,10 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 		"cannot_save":          "not even a lower cap",
 		"root_disk_stalled":    "root 2",
 		"version_mismatch":     "10.0.0.1:7401, manager 3 runs an older",
-		"no_managers":          "wattlease manager",
+		"root_slow":            "root 2",
+		"manager_slow":         "manager 4",
+		"manager_misses_nodes": "m[3-4]: manager 5",
+		"roots_distant":        "400ms",
 	}
 	manual, err := os.ReadFile("../../../docs/monitoring.md")
 	if err != nil || len(status.Warnings) != len(want) {
@@ -61,6 +70,13 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 		if !strings.Contains(string(manual), "`"+w.Code+"`") {
 			t.Errorf("the manual lacks %s", w.Code)
 		}
+	}
+}
+
+func TestHavingNoManagerIsWarnedOf(t *testing.T) {
+	got := new(Summary).Status(Surroundings{CanSave: true}).Warnings
+	if len(got) != 1 || got[0].Code != "no_managers" || !strings.Contains(got[0].Text, "wattlease manager") {
+		t.Errorf("the warnings are %+v", got)
 	}
 }
 

@@ -46,6 +46,7 @@ type timers struct {
 	patience      int // ticks that it takes, before unrest stretches them
 	unrest        int
 	favour        int // see Log.Favoured
+	outdoneUntil  int // the tick until which hellos say that this replica was outdone
 }
 
 func (r *Replica) tick() {

@@ -6,12 +6,16 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"wattlease/internal/protocol/lease"
 )
 
 const (
 	// outdoneTicks is how long a follower must be the favourite before the leader hands over. Each
 	// step of the election back-off doubles it, in case no leader can please for long.
 	outdoneTicks = 6
+	// shownTicks is how long it then counts as slow. Its clients no longer try it, so nothing else would show that.
+	shownTicks = 1500
 	// A leader whose tick is later than punctual is short of CPU.
 	punctual = 10 * time.Millisecond
 )
@@ -40,8 +44,14 @@ func (r *Replica) yieldToFavourite(late time.Duration) bool {
 	if r.outdone < outdoneTicks<<r.unrest {
 		return false
 	}
+	r.outdoneUntil = r.ticks + shownTicks
 	r.resignTo(r.outdoes)
 	return true
+}
+
+// slow reports whether a peer that takes part is Member.Slow.
+func (r *Replica) slow(p *peer) bool {
+	return p.report.Outdone || lease.ClearlySlower(p.trip(), r.quorumTrip()+shortestTick)
 }
 
 // Resign makes a leader a follower, and asks the follower with the longest log

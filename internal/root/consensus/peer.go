@@ -21,10 +21,10 @@ type peer struct {
 	invited           bool // its run may join this run's succession
 	spent             bool // any Acceptance that its run has was acted on, or was not needed
 
-	clock   clock.Time    // the highest reading that it has sent
-	quiet   int           // ticks since that reading
-	heardAt clock.Time    // when that came, on this replica's clock
-	trip    time.Duration // to it and back, less up to two ticks
+	clock   clock.Time       // the highest reading that it has sent
+	quiet   int              // ticks since that reading
+	heardAt clock.Time       // when that came, on this replica's clock
+	trips   [5]time.Duration // to it and back, by its last hellos, each less up to two ticks
 	// absent means that it hung up, or was silent when this replica was elected, and
 	// has sent nothing since. Otherwise a dead root would be shown as a sound follower
 	// for a second, and whoever trusted that could stop a second root.
@@ -52,15 +52,23 @@ func (p *peer) heard(now, reading clock.Time) {
 // pause for twice as long as its own messages do, so they get more time.
 func (p *peer) follows() bool { return p.quiet < quorumTicks && p.unanswered < 2*quorumTicks }
 
+func (p *peer) noteTrip(trip time.Duration) {
+	copy(p.trips[1:], p.trips[:])
+	p.trips[0] = max(trip, 0)
+}
+
+// trip returns the shortest recent round trip, which a moment's delay does not change.
+func (p *peer) trip() time.Duration { return slices.Min(p.trips[:]) }
+
 // quorumTrip returns the round trip to the nearest majority.
 func (r *Replica) quorumTrip() time.Duration {
 	const longest = 2 * time.Second
-	trips := []time.Duration{0}
-	for _, p := range r.peers {
-		trips = append(trips, min(max(p.trip, 0), longest))
+	var trips [MaxReplicas]time.Duration // the last one in use is this replica's own
+	for i, p := range r.peers {
+		trips[i] = min(p.trip(), longest)
 	}
-	slices.Sort(trips)
-	return trips[len(trips)/2]
+	slices.Sort(trips[:r.config.Replicas])
+	return trips[r.config.Replicas/2]
 }
 
 func (r *Replica) peer(id int) *peer {

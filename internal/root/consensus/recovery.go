@@ -82,7 +82,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 		r.meet(p, m)
 	}
 	if m.toRun == r.run && m.clock >= p.clock {
-		p.trip = r.now.Sub(m.hello.Echo)
+		p.noteTrip(r.now.Sub(m.hello.Echo))
 	}
 	p.heard(r.now, m.clock)
 	p.report, p.lineage = *m.hello, m.lineage
@@ -158,7 +158,7 @@ func (r *Replica) report() hello {
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
 		Term: r.term, Soundness: r.saved.soundness,
-		Phase: r.phase(), Stalled: r.stalled(),
+		Phase: r.phase(), Stalled: r.stalled(), Outdone: r.ticks < r.outdoneUntil,
 	}
 	if r.mayLead() {
 		report.Favour = uint32(r.favour)

@@ -49,6 +49,10 @@ type Member struct {
 	// Stalled means that its disk has been at one write for a second or more, as a
 	// full one is. It is false for a replica that is Missing.
 	Stalled bool
+
+	// Slow means that it is much further away than the nearest majority, or that it gave up
+	// the lead in the last 30 s because clients found another replica quicker.
+	Slow bool
 }
 
 // CanCommit reports whether a majority of the replicas take part and can write
@@ -87,9 +91,10 @@ func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
 		phase := p.phase(r.ticks)
-		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && phase >= Recovering})
+		running := phase >= Recovering
+		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled()})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled(), false})
 	switch {
 	case r.node == nil || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)
