@@ -14,11 +14,9 @@ package seal
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"math/rand/v2"
 
 	"wattlease/internal/base/text"
@@ -67,13 +65,9 @@ func (e VersionError) Error() string {
 // sender, keeps a receiver's window small however many others the sender has.
 type channel struct {
 	node  string // "" for a manager's key
-	mac   hash.Hash
+	key   Key
 	sent  uint64
 	heard windows
-}
-
-func newChannel(node string, key Key) *channel {
-	return &channel{node: node, mac: hmac.New(sha256.New, key[:])}
 }
 
 // Sealer seals and opens one process's messages. It is not safe for concurrent use.
@@ -86,14 +80,14 @@ type Sealer struct {
 	managers map[uint32]*channel
 	encoder  wire.Encoder
 	decoder  wire.Decoder
-	sum      [sha256.Size]byte
+	signer   signer
 }
 
 // ForNodes returns the Sealer of an agent that holds the keys of these nodes.
 func ForNodes(keys map[string]Key) *Sealer {
 	s := newSealer(wire.RoleNode, nil)
 	for name, key := range keys {
-		s.nodes[name] = newChannel(name, key)
+		s.nodes[name] = &channel{node: name, key: key}
 	}
 	return s
 }
@@ -136,7 +130,7 @@ func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 	signed[0] = version
 	binary.BigEndian.PutUint64(signed[runAt:], s.run)
 	binary.BigEndian.PutUint64(signed[lengthAt:], uint64(len(signed)+tagSize)<<counterBits|c.sent)
-	return append(buf, s.tag(c, signed)...), nil
+	return append(buf, s.signer.tag(&c.key, signed)...), nil
 }
 
 // Split takes the first sealed message off a datagram. If the datagram makes no sense,
@@ -215,7 +209,7 @@ func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
 		return route, nil, ErrMisaddressed
 	}
 	signed, tag := sealed[:len(sealed)-tagSize], sealed[len(sealed)-tagSize:]
-	if !hmac.Equal(tag, s.tag(c, signed)) {
+	if !hmac.Equal(tag, s.signer.tag(&c.key, signed)) {
 		return route, nil, ErrSignature
 	}
 	if !known { // only now, so that forged names take no memory
@@ -251,9 +245,9 @@ func channelOf[Name string | []byte](s *Sealer, r wire.Route, node Name) (c *cha
 		return c, true
 	case r.HasNode():
 		name := string(node)
-		return newChannel(name, s.secret.Node(name)), false
+		return &channel{node: name, key: s.secret.Node(name)}, false
 	case s.role == wire.RoleRoot || r.Manager == s.manager:
-		return newChannel("", s.secret.manager(r.Manager)), false
+		return &channel{key: s.secret.manager(r.Manager)}, false
 	}
 	return nil, true
 }
@@ -264,10 +258,4 @@ func (s *Sealer) keep(r wire.Route, c *channel) {
 	} else {
 		s.managers[r.Manager] = c
 	}
-}
-
-func (s *Sealer) tag(c *channel, signed []byte) []byte {
-	c.mac.Reset()
-	c.mac.Write(signed)
-	return c.mac.Sum(s.sum[:0])[:tagSize]
 }

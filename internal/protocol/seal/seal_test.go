@@ -2,10 +2,13 @@ package seal
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -170,6 +173,18 @@ func TestWindowAgainstASet(t *testing.T) {
 	})
 }
 
+func TestTagsAreThoseOfTheStandardLibrary(t *testing.T) {
+	var s signer
+	rapid.Check(t, func(t *rapid.T) {
+		key, data := rapid.Make[Key]().Draw(t, "key"), rapid.SliceOfN(rapid.Byte(), 0, MaxDatagram).Draw(t, "data")
+		mac := hmac.New(sha256.New, key[:])
+		mac.Write(data)
+		if got, want := s.tag(&key, data), mac.Sum(nil)[:tagSize]; !bytes.Equal(got, want) {
+			t.Fatalf("got %x, want %x", got, want)
+		}
+	})
+}
+
 func TestKeysDoNotPrint(t *testing.T) {
 	var out bytes.Buffer
 	key := Key{0: 211, 1: 211}
@@ -228,4 +243,22 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A manager's keys do not fit the processor's cache, and its nodes speak in no order.
+func BenchmarkOpenAmongManyNodes(b *testing.B) {
+	keys, manager := map[string]Key{}, ForManager(secret, 1)
+	for i := range 50_000 {
+		name := fmt.Sprint("n", i)
+		keys[name] = secret.Node(name)
+	}
+	agent, names := ForNodes(keys), slices.Collect(maps.Keys(keys))
+	report, buf := &wire.Report{Run: 1 << 63, Clock: 1 << 50, Until: 1 << 50}, make([]byte, 0, MaxDatagram)
+	for b.Loop() {
+		report.Node = names[rand.N(len(names))]
+		data, _ := agent.Seal(buf, report)
+		if _, err := manager.Open(data); err != nil {
+			b.Fatal(err)
+		}
+	}
 }
