@@ -16,8 +16,8 @@ import (
 const (
 	// Reports that get no answer back off from firstGap, so as not to add to an overload.
 	firstGap = 25 * time.Millisecond
-	// They are retry apart in the lastChance before the lease ends.
-	retry, lastChance = 100 * time.Millisecond, 500 * time.Millisecond
+	// They are retry apart from lastChance before a write would come too late to save the lease.
+	retry, lastChance = 40 * time.Millisecond, 290 * time.Millisecond
 	// brisk is the longest round trip that shows no queue on the way.
 	brisk = 30 * time.Millisecond
 	// leeway is how early or late a report may go, to share a wake-up with a sample.
@@ -80,7 +80,7 @@ func (a *Agent) Step() clock.Time {
 	if a.ackOwed {
 		next = min(next, a.writes.nextSettled(now))
 	}
-	if hurry := a.writes.landed.Until.Add(-lastChance); hurry >= now {
+	if hurry := a.hurry(); hurry >= now {
 		next = min(next, hurry.Add(leeway))
 	}
 	return min(next, a.nextRenewal(now).Add(leeway))
@@ -93,10 +93,13 @@ func (a *Agent) look() clock.Time {
 	return now
 }
 
+// hurry returns when the lease in the device is about to end.
+func (a *Agent) hurry() clock.Time { return a.writes.landed.Until.Add(-lastChance - a.hardware.Write) }
+
 // nextRenewal returns when the next report that asks for a grant is due.
 func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	gap := max(min(firstGap<<min(a.unanswered, 8), lease.NodeRenewal), a.pace)
-	if left := a.writes.landed.Until.Sub(now); left > 0 && left < lastChance {
+	if a.hurry() <= now && now < a.writes.landed.Until {
 		gap = retry + a.pace/4
 	}
 	if a.meter.gauge.News(a.grant.Want, a.grant.Floor+a.grant.Headroom) {

@@ -201,7 +201,7 @@ func TestSlowAnswersKeepNewsBack(t *testing.T) {
 		})
 		b.tick()
 	}
-	if reports := len(b.reports) - sent; reports != 5 {
+	if reports := len(b.reports) - sent; reports != int(2*time.Second/lease.NodeRenewal) {
 		t.Fatalf("%d reports in 2 s, want one for each renewal", reports)
 	}
 }

@@ -204,15 +204,14 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 }
 
 func TestARefusedDatagramDoesNotHoldUpItsBatch(t *testing.T) {
-	e, p := start(t, Config{}, nil), newPeer(t, loopback)
-	to := p.addr()
+	e, p, q := start(t, Config{}, nil), newPeer(t, loopback), newPeer(t, loopback)
 	_ = e.Post(t.Context(), func() {
-		for seq, addr := range []netip.AddrPort{to, loopback /* port 0 is refused */, to} {
+		for seq, addr := range []netip.AddrPort{p.addr(), loopback /* port 0 is refused */, q.addr()} {
 			e.Send(addr, &wire.Grant{Node: "a", Seq: uint64(seq)})
 		}
 	})
 	first, _ := p.grant()
-	if second, _ := p.grant(); first != 0 || second != 2 || e.Stats().Dropped[unsent] != 1 {
+	if second, _ := q.grant(); first != 0 || second != 2 || e.Stats().Dropped[unsent] != 1 {
 		t.Errorf("got %d and %d; %+v", first, second, e.Stats())
 	}
 }

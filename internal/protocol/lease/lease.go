@@ -20,8 +20,9 @@ const (
 	// grants stop. If all did, a failure would flood the roots.
 	Witnesses = 16
 
-	// NodeRenewal is the age at which a node asks for its grant to be renewed.
-	NodeRenewal = 400 * time.Millisecond
+	// NodeRenewal is the age at which a node asks for its grant to be renewed. The rest of
+	// NodeTerm must outlast a cut of 2 s on a fast clock, and then a try or two.
+	NodeRenewal = 500 * time.Millisecond
 )
 
 // Stretch returns how long a parent whose clock is 5% fast must wait to be sure
