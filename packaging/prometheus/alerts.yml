@@ -16,13 +16,28 @@ groups:
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
+      - alert: WattleaseLimitNotEnforced
+        expr: wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The nodes of {{ $labels.circuit }} may take {{ $value | humanize }}W more than its limit.
+          action: Run "wattlease status", which says why and names the nodes.
+      # This one also covers the circuits that have no series of their own.
+      - alert: WattleaseCircuitsNeedAttention
+        expr: wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Some circuits may be over their limits ({{ $labels.code }}).
+          action: Run "wattlease status", which names them.
       - alert: WattleaseHeldAtFloors
-        expr: wattlease_warnings{code=~"cap_unnamed|hold_off"} > 0
+        expr: wattlease_warnings{code=~"cap_unnamed|circuits_in_doubt|hold_off"} > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: The roots were recovered, and every node is held at its floor.
-          action: Run "wattlease status". It may be waiting for "wattlease cap set".
+          action: Run "wattlease status". It may be waiting for "wattlease cap set" or "wattlease circuit confirm".
       - alert: WattleaseCannotSave
         expr: wattlease_warnings{code="cannot_save"} > 0
         for: 15s
@@ -72,7 +87,7 @@ groups:
           summary: Floors are still reserved for nodes that were removed.
           action: Once they are powered down, run "wattlease node off".
       - alert: WattleaseWattsStranded
-        expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts
+        expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts unless wattlease_circuits_binding > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

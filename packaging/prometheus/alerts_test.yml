@@ -42,3 +42,25 @@ tests:
             exp_annotations:
               summary: The nodes may take 32kW more than the cap.
               action: Run "wattlease status", which says why and names the nodes.
+  - name: a rack stays over its limit, and pages once
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_circuit_limit_watts{circuit="rack1"}', values: 100000x10}
+      - {series: 'wattlease_circuit_enforced_watts{circuit="rack1"}', values: 120000x5 100000x4}
+      - {series: 'wattlease_warnings{code="floors_over_limit"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WattleaseLimitNotEnforced
+        exp_alerts:
+          - exp_labels: {severity: page, circuit: rack1}
+            exp_annotations:
+              summary: The nodes of rack1 may take 20kW more than its limit.
+              action: Run "wattlease status", which says why and names the nodes.
+      - {eval_time: 1m, alertname: WattleaseCircuitsNeedAttention, exp_alerts: []}
+      - eval_time: 2m30s
+        alertname: WattleaseCircuitsNeedAttention
+        exp_alerts:
+          - exp_labels: {severity: page, code: floors_over_limit}
+            exp_annotations:
+              summary: Some circuits may be over their limits (floors_over_limit).
+              action: Run "wattlease status", which names them.

@@ -63,6 +63,7 @@ type Manager struct {
 type Pending struct {
 	Entry
 	WaitingFor string `json:"waiting_for" doc:"The nodes that it waits for"`
+	Circuits   string `json:"circuits,omitempty" doc:"Those whose new limits are not yet enforced"`
 }
 
 // Warning is something that an operator should look at. Its code is stable.
@@ -187,7 +188,7 @@ type Jobs struct {
 
 // Why says what limits some nodes now.
 type Why struct {
-	Subject string `json:"subject"`
+	Subject string `json:"subject" doc:"For a job that was found by its name, its id"`
 	Kind    string `json:"kind" enum:"node,job,enclave,circuit,nodes"`
 	Members string `json:"members" doc:"The nodes that the subject stands for"`
 	Usage

@@ -23,6 +23,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/nodes", "", "voa"},
 	{"/v1/readings", "", "voa"},
 	{"/v1/enclaves", "", "voa"},
+	{"/v1/circuits", "", "voa"},
 	{"/v1/why?subject=n001", "", "voa"},
 	{"/v1/history", "", "voa"},
 	{"/metrics", "", "voa"},

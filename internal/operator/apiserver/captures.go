@@ -52,6 +52,7 @@ type detail struct {
 	enclaves    func() *answer[[]api.Enclave]
 	floors      func() *answer[[]api.Floor]
 	readings    func() *answer[api.Readings]
+	circuits    func() *answer[api.Circuits]
 	jobs        func() *answer[api.Jobs]
 }
 
@@ -195,7 +196,7 @@ func (s *server) captureDetail() (*detail, error) {
 		run.complete = d.Time
 	}
 	interrupted := !d.Complete() && d.Time.Sub(run.complete) < 2*lease.NodeTerm
-	return &detail{d, interrupted, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.Jobs)}, nil
+	return &detail{d, interrupted, encodeOnce(d.Enclaves), encodeOnce(d.Floors), encodeOnce(d.Readings), encodeOnce(d.AllCircuits), encodeOnce(d.Jobs)}, nil
 }
 
 // reinspect asks for readings at once if there has been a change, so that an operator who

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -145,6 +146,33 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
 	}
 	collectCluster(out, summary.described())
+	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
+	if summary.described().Circuits > 0 {
+		c.collectCircuits(out)
+	}
+}
+
+// maxCircuitSeries is how many circuits get series of their own.
+const maxCircuitSeries = 2000
+
+// collectCircuits takes the outermost circuits, so that the same ones are left out of each scrape.
+func (c collector) collectCircuits(out emitter) {
+	ctx, cancel := context.WithTimeout(c.root.Context(), loopWait)
+	defer cancel()
+	d, err := c.details.get(ctx, func(d *detail) bool { return time.Since(d.Time) < detailLife })
+	if err != nil {
+		return
+	}
+	circuits := d.AllCircuits().Circuits
+	slices.SortStableFunc(circuits, func(a, b api.Circuit) int { return a.Depth - b.Depth })
+	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
+		label := []string{"circuit", circuit.Name}
+		gauge(out, "circuit_limit_watts", "A circuit's limit as last saved.", circuit.LimitW, label...)
+		gauge(out, "circuit_enforced_watts", "The most that a circuit's nodes can be set to now.", circuit.EnforcedW, label...)
+		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)
+		gauge(out, "circuit_draw_unmeasured_watts", "The part of a circuit's draw that no sensor has read.", circuit.UnmeasuredW, label...)
+		flag(out, "circuit_binds", "Whether a circuit's own limit holds nodes back.", circuit.Binds, label...)
+	}
 }
 
 func collectCluster(out emitter, s api.Status) {
@@ -164,6 +192,8 @@ func collectCluster(out emitter, s api.Status) {
 	gauge(out, "nodes_departing", "Nodes whose devices do not follow their grants.", s.Departing)
 	gauge(out, "enclaves", "Enclaves.", s.Enclaves)
 	gauge(out, "managers", "Managers that the leader hears.", len(s.Managers))
+	gauge(out, "circuits", "Circuits.", s.Circuits)
+	gauge(out, "circuits_binding", "Circuits whose own limits hold nodes back.", s.Binding)
 	gauge(out, "jobs", "Announced jobs.", s.Jobs)
 	var age time.Duration
 	if len(s.Pending) > 0 && !s.Pending[0].Time.IsZero() {

@@ -43,6 +43,7 @@ func TestMetricsAndAlertRules(t *testing.T) {
 	promtool := installed.Program(t, "promtool")
 	r := start(t)
 	leader := r.leader()
+	must(r.Admin.AddCircuit(t.Context(), api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack1", Nodes: "n[001-064]", LimitW: 150_000}}))
 	metrics := r.want(leader, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_cap_watts 600000\n")
 	for _, unknown := range []string{"draw_watts", "draw_unmeasured_watts", "setting_watts"} { // no node runs
 		if !strings.Contains(metrics, "\nwattlease_"+unknown+" 307200\n") {

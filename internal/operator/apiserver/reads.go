@@ -66,9 +66,10 @@ func (s *server) registerReads() {
 	get(s, "status", "The whole cluster", readers, s.status)
 	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes that this root led", readers, s.series.since)
 	get(s, "nodes", "Nodes with their readings", readers, s.nodes)
-	get(s, "why", "What limits a node or a job now", readers, s.why)
+	get(s, "why", "What limits a node, a job, an enclave or a circuit now", readers, s.why)
 	get(s, "history", "Operators' requests, refusals included, the newest first", readers, s.history)
 	get(s, "enclaves", "The enclaves", readers, fromDetail(s, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
+	get(s, "circuits", "The circuits, as a tree", readers, s.circuits)
 	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
 	get(s, "jobs", "The announced jobs, the most throttled first", anyone, s.jobs)
@@ -118,15 +119,34 @@ func (s *server) nodes(ctx context.Context, in *struct {
 }
 
 func (s *server) why(ctx context.Context, in *struct {
-	Subject string `query:"subject" required:"true" maxLength:"4096" doc:"The first that fits of: a node's name, a job's id, an enclave's name, a hostlist"`
+	Subject string `query:"subject" required:"true" maxLength:"4096" doc:"The first that fits of: a node's name, a job's id, an enclave's or a circuit's name, a hostlist, a job's name"`
+	Kind    string `query:"kind" enum:"node,job,enclave,circuit,nodes" doc:"Which of those the subject is, where names clash"`
 }) (*answer[api.Why], error) {
 	return withDetail(ctx, s, func(d *detail) (api.Why, error) {
-		why, found := d.Why(in.Subject)
-		if !found {
-			return why, problemf(api.CodeNotFound, "%.100q is no node, announced job or enclave; see `wattlease job list`, or ask about one of the job's nodes", in.Subject)
+		why, err := d.Why(in.Subject, in.Kind)
+		if err != nil {
+			return why, problemf(api.CodeNotFound, "%v", err)
 		}
 		return why, nil
 	})
+}
+
+func (s *server) circuits(ctx context.Context, in *struct {
+	Name string `query:"name" maxLength:"63" doc:"Only this circuit and those inside it"`
+}) (a *answer[api.Circuits], _ error) {
+	err := s.withDetail(ctx, func(d *detail) error {
+		if in.Name == "" {
+			a = d.circuits().ready()
+			return nil
+		}
+		circuits, found := d.Circuits(in.Name)
+		if !found {
+			return problemf(api.CodeNotFound, "no circuit is named %q; `wattlease circuit list` shows them", in.Name)
+		}
+		a = encode(circuits).ready()
+		return nil
+	})
+	return a, err
 }
 
 func (s *server) jobs(ctx context.Context, _ *none) (a *answer[api.Jobs], _ error) {

@@ -31,16 +31,17 @@ type Detail struct {
 	sent    []root.Readings // by enclave
 	off     []member
 
+	circuitCopies []circuit // by name
+
 	// Finish sets these.
 	layout
 	all       group
 	inEnclave []group
 	outside   map[string]*member // the names that are in no enclave
 	inJob     map[*state.Job]group
+	tree      func() *tree // grown when first needed
 
 	newJobs map[*member]nodeJobs // set by With
-
-	unmodelled power.Watts // in a preview's model, the floors of machines that are not members
 }
 
 type member struct {
@@ -51,6 +52,7 @@ type member struct {
 	limits       datasheet.Range     // what both of the next two allow
 	registered   *datasheet.Sheet    // never changed
 	reported     *datasheet.Hardware // never changed; nil until its agent has been heard
+	circuit      *state.Circuit      // the innermost, or nil; only its name is read
 	enclave      int32
 	floorPending bool
 	moving       bool
@@ -81,10 +83,14 @@ func fresh(now clock.Time, readings root.Readings) root.Readings {
 // NewDetail makes room for that many nodes, which is most of a capture's cost.
 func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes)[:0]} }
 
-// Capture costs a step for each node. Call Finish afterwards.
+// Capture costs a step for each node and circuit. Call Finish afterwards.
 func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	d.Summary, d.off = CaptureSummary(now, r, nil), captureOff(r.State())
 	d.JobsRevision = d.Revision
+	d.circuitCopies = make([]circuit, len(r.State().Circuits))
+	for i, c := range r.State().Circuits {
+		d.circuitCopies[i] = captureCircuit(r, c, d.view.Level)
+	}
 	for i, e := range r.State().Enclaves {
 		readings := fresh(now, r.Readings(e.Name))
 		if d.sent = append(d.sent, readings); readings.Nodes != nil {
@@ -93,7 +99,7 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 		for _, n := range e.Members {
 			d.members = append(d.members, member{
 				name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.TargetFloor(), reserved: n.Reserved, enclave: int32(i),
-				limits: n.Range(), registered: n.Sheet, reported: n.Hardware,
+				limits: n.Range(), registered: n.Sheet, reported: n.Hardware, circuit: n.Circuit,
 				floorPending: n.FloorSince != 0, moving: n.Leaving != 0, goingOff: n.Home != "", addr: n.Addr,
 			})
 		}
@@ -152,10 +158,11 @@ func (g group) names() []string {
 
 func (g group) hostlist() string { return hostlist.Compress(g.names()) }
 
-// usage counts a job's node as throttled if nothing is known of its want: it is
+func (d *Detail) usage(g group) api.Usage { return usageOf(len(g), d.totals(g)) }
+
+// totals counts a job's node as throttled if nothing is known of its want: it is
 // held at its floor, and the job should not look well.
-func (d *Detail) usage(g group) api.Usage {
-	var totals wire.Totals
+func (d *Detail) totals(g group) (totals wire.Totals) {
 	for _, m := range g {
 		reading := m.Reading
 		if !m.Answering && m.Want == 0 {
@@ -163,7 +170,7 @@ func (d *Detail) usage(g group) api.Usage {
 		}
 		totals.Add(reading)
 	}
-	return usageOf(len(g), totals)
+	return totals
 }
 
 // Enclaves lists the enclaves by name.

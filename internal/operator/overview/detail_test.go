@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/wire"
@@ -110,4 +112,38 @@ func BenchmarkPages(b *testing.B) {
 		_, _, _ = d.Enclaves(), d.Readings(), d.Jobs()
 		earlier = d
 	}
+}
+
+// BenchmarkCircuits is the work off the loop for 100,000 nodes in 1,600 racks and 100 rows, of which a third bind.
+func BenchmarkCircuits(b *testing.B) {
+	captured := machine(200, 500)
+	captured.Cap = 240 * power.Megawatt
+	add := func(name string, parent *state.Circuit, limit power.Watts) *state.Circuit {
+		c := &state.Circuit{ListedCircuit: state.ListedCircuit{Name: name}}
+		captured.circuitCopies = append(captured.circuitCopies, circuit{original: c, parent: parent, limit: limit})
+		return c
+	}
+	var row, rack *state.Circuit
+	for i := range captured.members {
+		if i%1000 == 0 {
+			row = add(fmt.Sprint("row", i), nil, 2500*power.Kilowatt)
+		}
+		if i%1000%63 == 0 {
+			rack = add(fmt.Sprint("rack", i), row, power.Watts(150+i%4*50)*power.Kilowatt)
+		}
+		captured.members[i].circuit, captured.members[i].limits = rack, datasheet.Range{Max: 3100}
+		captured.sent[i/500].Nodes[i%500].Want = 3000
+	}
+	captured.Finish(nil)
+	b.Run("list", func(b *testing.B) {
+		for b.Loop() {
+			captured.tree = sync.OnceValue(captured.growTree)
+			captured.AllCircuits()
+		}
+	})
+	b.Run("preview", func(b *testing.B) {
+		for b.Loop() {
+			captured.Preview(&state.Request{Kind: state.SetLimit, Name: "row0", Watts: power.Megawatt}, nil)
+		}
+	})
 }

@@ -77,6 +77,7 @@ func (d *Detail) Finish(earlier *Detail) {
 	d.takeReadings()
 	d.boundUnreported()
 	d.placeStrays()
+	d.tree = sync.OnceValue(d.growTree)
 }
 
 // takeReadings goes by name where a node has moved since its manager reported.

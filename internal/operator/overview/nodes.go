@@ -36,6 +36,9 @@ func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	if m.registered != nil {
 		n.Hardware = described.of(*m.registered)
 	}
+	if m.circuit != nil {
+		n.Circuit = m.circuit.Name
+	}
 	for _, stray := range m.strays {
 		n.Unserved = append(n.Unserved, api.Machine{Address: addressOf(stray.Addr), ReservedW: int64(stray.Floor)})
 	}

@@ -33,6 +33,7 @@ type Summary struct {
 	capacity         capacity
 	pending          []pending
 	surprises
+	circuitCounts
 }
 
 // capacity is what all registered nodes can be set to together. It is worked out anew
@@ -73,10 +74,10 @@ type enclave struct {
 
 type pending struct {
 	state.Pending
-	waiting []string
+	waiting, circuits []string
 }
 
-// CaptureSummary costs a step for each enclave, for each node that a change waits
+// CaptureSummary costs a step for each enclave and circuit, for each node that a change waits
 // for, and for each node of an enclave that is in trouble. earlier may be nil.
 func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
@@ -88,6 +89,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.capacity = earlier.capacity
 	}
 	summary.capacity = summary.capacity.update(s)
+	summary.circuitCounts = countCircuits(r, summary.view.Level)
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
 		view := root.EnclaveView{Name: e.Name}
@@ -105,7 +107,11 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
 	for _, p := range s.Pending[:min(len(s.Pending), maxPending)] {
-		summary.pending = append(summary.pending, pending{p, CaptureWaiting(s, p.Revision)})
+		captured := pending{Pending: p, waiting: CaptureWaiting(s, p.Revision)}
+		for _, l := range s.WaitingLimits(p) {
+			captured.circuits = append(captured.circuits, l.Circuit)
+		}
+		summary.pending = append(summary.pending, captured)
 	}
 	return summary
 }
@@ -120,11 +126,14 @@ func unreported(e *state.Enclave) wire.Totals {
 }
 
 // CaptureWaiting lists the nodes that the change saved at a revision waits for.
-// For a cap the root knows only the enclaves, so those are all of their nodes.
+// For a cap or a limit the root knows only the enclaves or parts, so those are all of their nodes.
 func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision })
 	if i < 0 {
 		return nil
+	}
+	if s.Pending[i].Limits != nil {
+		return waitingForLimits(s, s.WaitingLimits(s.Pending[i]))
 	}
 	if s.Pending[i].Kind != state.SetCap {
 		return s.Waiting(s.Pending[i])
@@ -187,8 +196,7 @@ func add(sum *api.Usage, u api.Usage) {
 
 // Usage sums the enclaves, and the machines outside them that may be drawing their floors.
 func (s *Summary) Usage() api.Usage {
-	outside := floorsOf(s.strays)
-	sum := usageOf(0, wire.Totals{Setting: outside, Want: outside, Unmeasured: outside})
+	sum := unleased(floorsOf(s.strays))
 	for _, e := range s.enclaves {
 		add(&sum, e.usage())
 	}
@@ -215,7 +223,7 @@ type Surroundings struct {
 func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
 		Time: s.Time, Cap: s.DescribeCap(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
-		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs,
+		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
 		Roots: around.Roots, Managers: []api.Manager{}, Pending: []api.Pending{},
 	}
 	served := map[uint32]int{}
@@ -234,7 +242,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: "the cluster", Action: string(p.Kind), Summary: "finish a change that is not in the history"}
 		}
-		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting)})
+		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
 	}
 	status.Warnings = s.warnings(status, around)
 	return status

@@ -34,6 +34,7 @@ func (w *warnings) about(names []string, code, format string, args ...any) {
 func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning {
 	w := warnings{}
 	s.warnOfCap(&w)
+	s.warnOfCircuits(&w)
 	s.warnOfDepartures(&w, status)
 	s.warnOfStrays(&w)
 	s.warnOfHardware(&w)
@@ -154,15 +155,19 @@ func (s *Summary) warnOfSilence(w *warnings, status api.Status) {
 
 func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 	for _, p := range status.Pending {
-		age, code := s.Time.Sub(p.Time), "change_overdue"
-		if p.Time.IsZero() || p.Action == string(state.Restored) { // a recovery has warnings of its own
+		age := s.Time.Sub(p.Time)
+		isRecovery := p.Time.IsZero() || p.Action == string(state.Restored) // which has warnings of its own
+		if isRecovery || age <= overdue+s.settle {
 			continue
 		}
-		if p.Action == string(state.SetCap) {
-			code = "cap_overdue"
-		}
-		if age > overdue+s.settle {
-			w.add(code, "revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
+		said := fmt.Sprintf("revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
+		switch {
+		case p.Action == string(state.SetCap):
+			w.add("cap_overdue", "%s", said)
+		case p.Circuits != "":
+			w.add("limit_overdue", "%s, so %s may still be over the limit", said, shorten(p.Circuits))
+		default:
+			w.add("change_overdue", "%s", said)
 		}
 	}
 }

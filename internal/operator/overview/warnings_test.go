@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
@@ -36,12 +37,21 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 	s.view = root.View{Lag: 404 * time.Millisecond, Managers: []root.ManagerView{
 		{Session: wire.Session{Manager: 4}, Up: true, Slow: true}, {Session: wire.Session{Manager: 5}, Up: true, Unreached: []string{"m3", "m4"}},
 	}}
+	rack := func(name string, floors power.Watts) circuit {
+		return circuit{original: &state.Circuit{ListedCircuit: state.ListedCircuit{Name: name}}, limit: 5000, floors: floors}
+	}
+	s.CircuitsInDoubt, s.overLimit = true, []circuit{rack("r1", 5500), rack("r2", 7000)}
+	s.Time, s.history = time.UnixMilli(7000), []*state.Change{{Request: state.Request{Kind: state.SetLimit, At: 1000}, Result: state.Result{Revision: 4}}}
+	s.pending = []pending{{Pending: state.Pending{Revision: 4}, circuits: []string{"r3"}}}
 	status := s.Status(Surroundings{
 		Roots:     []api.Root{{ID: 2, State: api.RootFollower, DiskStalled: true, Slow: true}},
 		Datagrams: datagram.Stats{Mismatches: []datagram.Mismatch{{VersionError: seal.VersionError{Sender: "manager 3", Version: 1}, Peer: first}}},
 	})
 	want := map[string]string{
 		"floors_over_cap":      "by 9kW",
+		"floors_over_limit":    "circuit r2, 7kW, pass its limit by 2kW",
+		"limit_overdue":        "6s ago and is not yet enforced, so r3",
+		"circuits_in_doubt":    "circuit confirm",
 		"node_heard_off":       "n[1-2]: said to be off, but an agent was heard, so 4.3kW",
 		"node_heard_removed":   "n3: ",
 		"node_removed_not_off": "n4: ",

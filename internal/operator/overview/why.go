@@ -9,57 +9,56 @@ import (
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/water"
 )
 
-// Why says what limits a node, a job, an enclave or the nodes of a hostlist.
-func (d *Detail) Why(subject string) (why api.Why, found bool) {
-	kind, members := d.find(subject)
-	why = api.Why{Subject: subject, Kind: kind, Usage: d.usage(members)}
+// Why says what limits a node, a job, an enclave, a circuit or the nodes of a hostlist. kind may say which of those the subject is.
+func (d *Detail) Why(subject, kind string) (api.Why, error) {
+	why, members, err := d.find(subject, kind)
+	if err != nil {
+		return why, err
+	}
+	why.Members, why.Usage, why.Limits = members.hostlist(), d.usage(members), []api.Limit{}
 	for limit, g := range groupBy(members, d.limitOf) {
-		why.Limits = append(why.Limits, api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g), Text: d.explain(limit)})
+		described := api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g)}
+		if limit.code == "circuit" {
+			described.Circuits, described.Text = d.explainCircuits(limit, g)
+		} else {
+			described.Text = d.explain(limit)
+		}
+		why.Limits = append(why.Limits, described)
 	}
 	slices.SortFunc(why.Limits, func(a, b api.Limit) int {
 		return cmp.Or(b.Count-a.Count, cmp.Compare(a.Code, b.Code), cmp.Compare(a.Text, b.Text))
 	})
-	return why, len(members) > 0
-}
-
-func (d *Detail) find(subject string) (kind string, _ group) {
-	if m := d.entryOf(subject); m != nil {
-		return "node", group{m}
-	}
-	for j, members := range d.inJob {
-		if j.Name == subject {
-			return "job", members
-		}
-	}
-	if i := slices.IndexFunc(d.enclaves, func(e enclave) bool { return e.Name == subject }); i >= 0 {
-		return "enclave", d.inEnclave[i]
-	}
-	names, _ := hostlist.Expand(subject) // what is no hostlist names nothing
-	slices.Sort(names)
-	if members, unknown := d.named(slices.Compact(names)); unknown == "" {
-		return "nodes", members
-	}
-	return "", nil
+	return why, nil
 }
 
 // limit is what holds a node back.
 type limit struct {
 	code     string
-	priority power.Priority  // only where the cap does
-	limits   datasheet.Range // only where the cap or the hardware does
+	priority power.Priority  // only where the cap or a circuit does
+	limits   datasheet.Range // only where one of those or the hardware does
 }
 
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m)}
-	if l.code == "cap" {
-		l.priority = priorityOf(d.jobOf(m))
-	}
-	if l.code == "cap" || l.code == "hardware" {
+	switch l.code {
+	case "cap", "circuit":
+		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
+	case "hardware":
 		l.limits = m.limits
 	}
 	return l
+}
+
+// levelOf returns the water level that a node is served at, and the circuit that sets it. That is nil if the cap does.
+func (d *Detail) levelOf(m *member) (water.Level, *branch) {
+	if m.circuit == nil {
+		return d.view.Level, nil
+	}
+	innermost := d.tree().byState[m.circuit]
+	return innermost.level, d.tree().byState[innermost.binder]
 }
 
 // servedBefore reports whether a's wants are all met before b gets anything.
@@ -67,12 +66,13 @@ func servedBefore(a, b power.Priority) bool {
 	return a != b && (a == power.High || b == power.Low)
 }
 
-// floorsTakeTheCap reports whether they leave under a thousandth of it, which is
+// floorsTakeAll reports whether they leave under a thousandth of a limit, which is
 // too little to make any priority worth blaming.
-func (s *Summary) floorsTakeTheCap() bool { return s.Cap-s.Lowest < s.Cap/1000 }
+func floorsTakeAll(limit, floors power.Watts) bool { return limit-floors < limit/1000 }
 
 func (d *Detail) limitCode(m *member) string {
-	filling, _, spare := d.view.Level.Split()
+	level, binder := d.levelOf(m)
+	filling, _, spare := level.Split()
 	switch {
 	case m.state() == api.NodeOff:
 		return "off"
@@ -90,12 +90,14 @@ func (d *Detail) limitCode(m *member) string {
 		return "hardware"
 	case !m.Throttled:
 		return "none"
-	case d.Recovering || d.capUnnamed:
+	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt:
 		return "hold_off"
-	case d.floorsTakeTheCap():
+	case floorsTakeAll(d.Cap, d.Lowest):
 		return "floors"
 	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
 		return "catching_up"
+	case binder != nil:
+		return "circuit"
 	}
 	return "cap"
 }
@@ -116,14 +118,41 @@ func (d *Detail) explain(l limit) string {
 			"catching_up":  "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
-	filling, level, _ := d.view.Level.Split()
-	share := fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(level*float64(l.limits.Span())).Round())
+	return fmt.Sprintf("limited by the cap of %v: %s. For more, raise %s", d.Cap, l.shareAt(d.view.Level), l.remedy("the cap"))
+}
+
+// explainCircuits gives one line for all the circuits that bind some nodes, as a large job may span hundreds.
+func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
+	var binders []*branch
+	var list []string
+	for b := range groupBy(nodes, func(m *member) *branch { _, binder := d.levelOf(m); return binder }) {
+		binders, list = append(binders, b), append(list, b.original.Name)
+	}
+	names = hostlist.Compress(list)
+	b := slices.MinFunc(binders, func(a, b *branch) int {
+		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.original.Name, b.original.Name))
+	})
+	which := fmt.Sprintf("circuit %s, whose limit is %v", b.original.Name, b.limit)
+	if len(binders) > 1 {
+		which = fmt.Sprintf("the circuits %s, and most by %s, whose limit is %v", shorten(names), b.original.Name, b.limit)
+	}
+	if floorsTakeAll(b.limit, b.lowest) {
+		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
+	}
+	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s", which, l.shareAt(b.level), l.remedy("the limit"))
+}
+
+func (l limit) shareAt(level water.Level) string {
+	filling, fraction, _ := level.Split()
 	if filling != l.priority {
-		share = fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
+		return fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
 	}
-	remedy := "the cap, the floor or the job's priority"
+	return fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(fraction*float64(l.limits.Span())).Round())
+}
+
+func (l limit) remedy(limit string) string {
 	if l.priority == power.High {
-		remedy = "the cap or the floor"
+		return limit + " or the floor"
 	}
-	return fmt.Sprintf("limited by the cap of %v: %s. For more, raise %s", d.Cap, share, remedy)
+	return limit + ", the floor or the job's priority"
 }

@@ -1,0 +1,215 @@
+package overview
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+// circuit is a copy of what may change in a circuit. Of the original, only its name, nodes and size are read.
+type circuit struct {
+	original, parent     *state.Circuit
+	limit                power.Watts
+	floors, lowest, held power.Watts
+	// level is the lowest water level of the circuit, those around it, and the cap. binder is the circuit that has it, or nil for the cap.
+	level  water.Level
+	binder *state.Circuit
+}
+
+func captureCircuit(r *root.Root, c *state.Circuit, machine water.Level) circuit {
+	captured := circuit{
+		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
+	}
+	lowest := water.Top
+	for around := range c.Outward() {
+		// Of two at one level, the outer holds the inner there.
+		if level := r.CircuitLevel(around); level < min(machine, water.TierPeak) && level <= lowest {
+			captured.level, captured.binder, lowest = level, around, level
+		}
+	}
+	return captured
+}
+
+func (c circuit) binds() bool { return c.binder == c.original }
+
+// circuitCounts is what a summary has of the circuits.
+type circuitCounts struct {
+	circuits, binding int
+	unenforced        int
+	overLimit         []circuit // their reserved floors pass their limits
+}
+
+// countCircuits costs a step for each circuit.
+func countCircuits(r *root.Root, machine water.Level) (counts circuitCounts) {
+	counts.circuits = len(r.State().Circuits)
+	for _, original := range r.State().Circuits {
+		if r.CircuitLevel(original) < water.TierPeak && captureCircuit(r, original, machine).binds() {
+			counts.binding++
+		}
+		if original.Floors()+original.Held() > original.Limit {
+			counts.unenforced++
+		}
+		if original.Excess() > 0 {
+			counts.overLimit = append(counts.overLimit, captureCircuit(r, original, machine))
+		}
+	}
+	return counts
+}
+
+// UnenforcedCircuits counts those whose nodes may still be set to more than their limits.
+func (s *Summary) UnenforcedCircuits() int { return s.unenforced }
+
+// waitingForLimits lists the nodes of the parts that still hold too much of the limits that a change has set.
+func waitingForLimits(s *state.State, limits []state.AwaitedLimit) (nodes []string) {
+	over := map[*state.Enclave]map[*state.Circuit]bool{}
+	for _, l := range limits {
+		for _, p := range s.Circuit(l.Circuit).Parts {
+			if p.Held <= p.Offer {
+				continue
+			}
+			if over[p.Enclave] == nil {
+				over[p.Enclave] = map[*state.Circuit]bool{}
+			}
+			over[p.Enclave][p.Circuit] = true
+		}
+	}
+	for e, circuits := range over {
+		for _, n := range e.Members {
+			for c := range n.Circuit.Outward() {
+				if circuits[c] {
+					nodes = append(nodes, n.Name)
+					break
+				}
+			}
+		}
+	}
+	return nodes
+}
+
+func (s *Summary) warnOfCircuits(w *warnings) {
+	if s.CircuitsInDoubt {
+		w.add("circuits_in_doubt", "the roots were recovered and may have lost a circuit or a lowering of one, so all nodes stay at their floors: "+
+			"check `wattlease circuit list`, import what is missing, and then say `wattlease circuit confirm`")
+	}
+	if len(s.overLimit) == 0 || s.Recovering {
+		return
+	}
+	worst := slices.MaxFunc(s.overLimit, func(a, b circuit) int { return cmp.Compare(a.floors-a.limit, b.floors-b.limit) })
+	var others []string
+	for _, c := range s.overLimit {
+		if c.original != worst.original {
+			others = append(others, c.original.Name)
+		}
+	}
+	also := ""
+	if len(others) > 0 {
+		also = ". The same goes for " + shorten(hostlist.Compress(others))
+	}
+	w.add("floors_over_limit", "the reserved floors in circuit %s, %v, pass its limit by %v, so its nodes stay at their floors: "+
+		"lower some floors, power nodes down and say `wattlease node off`, or raise the limit%s", worst.original.Name, worst.floors, worst.floors-worst.limit, also)
+}
+
+// tree is the circuits of a Detail, with their nodes.
+type tree struct {
+	ordered []*branch // each is followed by those inside it, by name
+	byState map[*state.Circuit]*branch
+}
+
+type branch struct {
+	*circuit
+	outer   *branch
+	depth   int
+	members group // those of the circuits inside it too
+}
+
+// growTree costs a step for each circuit of each node.
+func (d *Detail) growTree() *tree {
+	t := &tree{byState: make(map[*state.Circuit]*branch, len(d.circuitCopies))}
+	inside := map[*state.Circuit][]*circuit{}
+	for i := range d.circuitCopies {
+		c := &d.circuitCopies[i]
+		inside[c.parent] = append(inside[c.parent], c)
+	}
+	var add func(parent *state.Circuit, depth int)
+	add = func(parent *state.Circuit, depth int) {
+		for _, c := range inside[parent] {
+			b := &branch{circuit: c, outer: t.byState[parent], depth: depth}
+			t.ordered, t.byState[c.original] = append(t.ordered, b), b
+			add(c.original, depth+1)
+		}
+	}
+	add(nil, 0)
+	direct := groupBy(d.all, func(m *member) *state.Circuit { return m.circuit })
+	for _, innermost := range t.ordered {
+		for b := innermost; b != nil; b = b.outer {
+			b.members = append(b.members, direct[innermost.original]...)
+		}
+	}
+	return t
+}
+
+// circuitNamed returns nil if there is none.
+func (d *Detail) circuitNamed(name string) *branch {
+	i, found := slices.BinarySearchFunc(d.circuitCopies, name, func(c circuit, name string) int { return strings.Compare(c.original.Name, name) })
+	if !found {
+		return nil
+	}
+	return d.tree().byState[d.circuitCopies[i].original]
+}
+
+// AllCircuits lists the circuits as a tree.
+func (d *Detail) AllCircuits() api.Circuits { return d.describeCircuits(d.tree().ordered) }
+
+// Circuits lists a circuit and those inside it.
+func (d *Detail) Circuits(name string) (_ api.Circuits, found bool) {
+	all := d.tree().ordered
+	first := slices.Index(all, d.circuitNamed(name))
+	if first < 0 {
+		return api.Circuits{}, false
+	}
+	end := first + 1
+	for end < len(all) && all[end].depth > all[first].depth {
+		end++
+	}
+	return d.describeCircuits(all[first:end]), true
+}
+
+func (d *Detail) describeCircuits(listed []*branch) api.Circuits {
+	circuits := make([]api.Circuit, len(listed))
+	for i, b := range listed {
+		circuits[i] = d.describeCircuit(b)
+	}
+	return api.Circuits{Time: d.Time, Revision: d.Changed, Circuits: circuits}
+}
+
+func (d *Detail) describeCircuit(b *branch) api.Circuit {
+	totals := d.totals(b.members)
+	outside := b.floors // what is left of them belongs to machines that get no lease
+	for _, m := range b.members {
+		outside -= m.reserved
+	}
+	described := api.Circuit{
+		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(),
+		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+totals.Excess)), FloorsW: int64(b.floors), HeldW: int64(b.held),
+		Usage: usageOf(len(b.members), totals),
+	}
+	add(&described.Usage, unleased(outside))
+	described.MarginW = described.LimitW - described.DrawW
+	if b.parent != nil {
+		described.Parent = b.parent.Name
+	}
+	return described
+}
+
+// unleased is the usage of machines outside the enclaves, which may be drawing their floors.
+func unleased(floors power.Watts) api.Usage {
+	return usageOf(0, wire.Totals{Setting: floors, Want: floors, Unmeasured: floors})
+}

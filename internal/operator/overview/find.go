@@ -1,0 +1,64 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+)
+
+// find returns the nodes that a subject stands for. If kind is not empty, the subject must be of that kind.
+func (d *Detail) find(subject, kind string) (api.Why, group, error) {
+	for _, k := range []string{"node", "job", "enclave", "circuit", "nodes"} {
+		if kind != "" && kind != k {
+			continue
+		}
+		if members, found := d.membersOf(k, subject); found {
+			return api.Why{Subject: subject, Kind: k}, members, nil
+		}
+	}
+	var ids []string
+	for j := range d.inJob {
+		if j.Title == subject && kind == "" {
+			ids = append(ids, j.Name)
+		}
+	}
+	switch len(ids) {
+	case 0:
+		return api.Why{}, nil, fmt.Errorf("%.100q is no node, announced job, enclave or circuit; see `wattlease job list`, or ask about one of the job's nodes", subject)
+	case 1:
+		return d.find(ids[0], "job")
+	}
+	slices.Sort(ids)
+	return api.Why{}, nil, fmt.Errorf("%d jobs are named %.100q; ask for one by its id: %s", len(ids), subject, shorten(strings.Join(ids, ", ")))
+}
+
+func (d *Detail) membersOf(kind, name string) (_ group, found bool) {
+	switch kind {
+	case "node":
+		m := d.entryOf(name)
+		return group{m}, m != nil
+	case "job":
+		for j, members := range d.inJob {
+			if j.Name == name {
+				return members, true
+			}
+		}
+	case "enclave":
+		if i := slices.IndexFunc(d.enclaves, func(e enclave) bool { return e.Name == name }); i >= 0 {
+			return d.inEnclave[i], true
+		}
+	case "circuit":
+		if b := d.circuitNamed(name); b != nil {
+			return b.members, true
+		}
+	case "nodes":
+		names, _ := hostlist.Expand(name) // what is no hostlist names nothing
+		slices.Sort(names)
+		members, unknown := d.named(slices.Compact(names))
+		return members, unknown == "" && len(members) > 0
+	}
+	return nil, false
+}

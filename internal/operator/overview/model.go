@@ -1,0 +1,239 @@
+package overview
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// model is a copy of the machine that a preview may change.
+type model struct {
+	cap      power.Watts
+	lowest   power.Watts // the floors
+	outside  power.Watts // those of them that are no member's
+	members  []member
+	circuits map[string]*modelCircuit
+}
+
+type modelCircuit struct {
+	name    string
+	limit   power.Watts
+	outside power.Watts // the floors that are no member's
+	places  []int32     // in members
+	set     bool        // by the request
+
+	// These are the outcome.
+	floors power.Watts
+	shared power.Watts // among its nodes, above their floors, if they want more
+	binds  bool
+}
+
+func (d *Detail) model() *model {
+	m := &model{cap: d.Cap, lowest: d.Lowest, outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	for member, jobs := range d.newJobs {
+		m.members[d.places[member.name]].nodeJobs = jobs
+	}
+	for _, b := range d.tree().ordered {
+		c := &modelCircuit{name: b.original.Name, limit: b.limit, outside: b.lowest, places: make([]int32, len(b.members))}
+		for i, member := range b.members {
+			c.places[i], c.outside = d.places[member.name], c.outside-member.floor
+		}
+		m.circuits[c.name] = c
+	}
+	return m
+}
+
+// after returns a model with the request's cap, circuits, floors, ranges and priorities.
+func (d *Detail) after(r *state.Request, names []string) *model {
+	after := d.model()
+	job := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
+	switch r.Kind {
+	case state.SetCap:
+		after.cap = r.Watts
+	case state.EndJob:
+		after.replaceJob(r.Name, nil)
+	case state.SetJobPriority:
+		after.replaceJob(r.Name, job)
+	case state.SetLimit:
+		if c := after.circuits[r.Name]; c != nil { // it may have been removed since the check
+			c.limit, c.set = r.Watts, true
+		}
+	case state.RemoveCircuit:
+		delete(after.circuits, r.Name)
+	case state.AddCircuit:
+		after.circuits[r.Name] = d.newCircuit(r.Name, r.Nodes, r.Watts)
+	case state.ImportCircuits:
+		if r.Prune {
+			clear(after.circuits)
+		}
+		for _, c := range r.Circuits {
+			after.circuits[c.Name] = d.newCircuit(c.Name, c.Nodes, c.Limit)
+		}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		d.growOutside(after, r, d.entryOf(name))
+		if place, found := d.places[name]; found {
+			m := &after.members[place]
+			floor := m.floor
+			m.change(r, job)
+			after.lowest += m.floor - floor
+		}
+	}
+	return after
+}
+
+func (d *Detail) newCircuit(name, nodes string, limit power.Watts) *modelCircuit {
+	c := &modelCircuit{name: name, limit: limit, set: true}
+	_ = hostlist.Each(nodes, func(name []byte) { // the state has checked it
+		if m := d.entryOf(string(name)); m != nil {
+			c.outside += floorsOf(m.strays)
+		}
+		if place, found := d.places[string(name)]; found {
+			c.places = append(c.places, place)
+		}
+	})
+	slices.Sort(c.places)
+	c.places = slices.Compact(c.places)
+	return c
+}
+
+func (m *model) replaceJob(id string, replacement *state.Job) {
+	for i := range m.members {
+		if n := &m.members[i]; n.has(id) {
+			n.job = n.foremost(id, replacement)
+		}
+	}
+}
+
+// growOutside adds what a request reserves under one name, for machines
+// that are not members yet or never will be. m is nil if the name is new.
+func (d *Detail) growOutside(after *model, r *state.Request, m *member) {
+	m = cmp.Or(m, &member{})
+	var growth power.Watts
+	switch reserved := floorsOf(m.strays); {
+	case r.Kind == state.NodesOff:
+		growth = -reserved
+	case r.Kind == state.AddNodes:
+		growth = max(cmp.Or(r.Min, d.Min)-reserved, 0)
+	case r.Kind == state.NodesOn && m.outsider != nil:
+		growth = max(m.floor-reserved, 0)
+	default:
+		return
+	}
+	after.lowest += growth
+	after.outside += growth
+	for b := d.tree().byState[m.circuit]; b != nil; b = b.outer {
+		after.circuits[b.original.Name].outside += growth
+	}
+}
+
+// change applies a request to a node that it names. job is the one that it starts, if any.
+func (m *member) change(r *state.Request, job *state.Job) {
+	switch {
+	case r.Kind == state.StartJob:
+		m.job, m.Want = m.foremost(r.Name, job), m.limits.Max // as its manager will assume
+	case r.Kind == state.SetFloor:
+		m.floor = r.Watts
+	case r.Kind == state.SetHardware:
+		before := state.Node{Sheet: m.registered, Hardware: m.reported, Floor: m.floor}
+		after := before.Amended(r)
+		m.floor, m.limits = after.TargetFloor(), after.Range()
+	case r.Kind == state.RemoveNodes: // it keeps its floor until it is off
+		m.Answering = false
+	case r.Kind == state.NodesOff && !r.Spare:
+		m.floor, m.Reading = 0, wire.Reading{}
+	}
+}
+
+func (n nodeJobs) all() []*state.Job {
+	if n.sharing == nil && n.job != nil {
+		return []*state.Job{n.job}
+	}
+	return n.sharing
+}
+
+func (n nodeJobs) has(id string) bool {
+	return slices.ContainsFunc(n.all(), func(j *state.Job) bool { return j.Name == id })
+}
+
+// foremost returns the job whose priority the node would get, if the one with that id
+// were replaced by another, which may be nil.
+func (n nodeJobs) foremost(id string, replacement *state.Job) *state.Job {
+	jobs := slices.DeleteFunc(slices.Clone(n.all()), func(j *state.Job) bool { return j.Name == id })
+	if replacement != nil {
+		jobs = append(jobs, replacement)
+	}
+	return state.Foremost(jobs)
+}
+
+// draws returns what each node would draw once the cluster had settled. A
+// silent node gets nothing above its floor, and may draw all of that.
+func (m *model) draws() []power.Watts {
+	needs := make([]allocate.Need, len(m.members))
+	for i := range m.members {
+		n := &m.members[i]
+		needs[i] = allocate.Need{Priority: priorityOf(n.job), Span: max(n.limits.Span(), 1)}
+		if n.Answering {
+			needs[i].Most = max(n.limits.Max-n.floor, 0)
+			needs[i].Want = min(max(n.Want-n.floor, 0), needs[i].Most)
+		}
+	}
+	// A circuit that lies inside another has fewer nodes, or the same.
+	innerFirst := slices.SortedFunc(maps.Values(m.circuits), func(a, b *modelCircuit) int {
+		return cmp.Or(len(a.places)-len(b.places), cmp.Compare(a.limit, b.limit), cmp.Compare(a.name, b.name))
+	})
+	for _, c := range innerFirst {
+		m.holdUnder(c, needs)
+	}
+	draws := allocate.Share(needs, max(m.cap-m.lowest, 0))
+	for _, c := range innerFirst {
+		c.binds = c.binds && c.isFull(draws)
+	}
+	for i := range draws {
+		n := &m.members[i]
+		draws[i] += n.floor
+		switch {
+		case n.Departing:
+			draws[i] = n.Draw // no grant changes that
+		case n.Answering:
+			draws[i] = min(draws[i], n.Want)
+		}
+	}
+	return draws
+}
+
+// holdUnder shares out a circuit's limit if its nodes want more, and lets no wider limit give them more than that.
+func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
+	var wanted power.Watts
+	c.floors = c.outside
+	for _, place := range c.places {
+		c.floors, wanted = c.floors+m.members[place].floor, wanted+needs[place].Want
+	}
+	headroom := max(c.limit-c.floors, 0)
+	if c.binds = wanted > headroom; !c.binds {
+		return
+	}
+	within := make([]allocate.Need, len(c.places))
+	for i, place := range c.places {
+		within[i] = needs[place]
+	}
+	for i, share := range allocate.Share(within, headroom) {
+		need := &needs[c.places[i]]
+		need.Want, need.Most, c.shared = min(need.Want, share), share, c.shared+share
+	}
+}
+
+// isFull reports whether the wider limits have left the circuit's nodes about all that it gave them.
+func (c *modelCircuit) isFull(shares []power.Watts) bool {
+	var kept power.Watts
+	for _, place := range c.places {
+		kept += shares[place]
+	}
+	return kept >= c.shared-c.shared/100
+}
