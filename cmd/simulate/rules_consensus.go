@@ -10,6 +10,12 @@ const (
 
 // consensusRules are those of a replica.
 var consensusRules = []rule{
+	{"a log that lacks a known commit gets no vote", recoveryFile, "if r.lacksCommit(candidate) {", "if false {"},
+	{"a log that lacks a known commit does not campaign", "root/consensus/election.go", " && !r.lacksCommit(r.last())", ""},
+	{"a leader that lacks a known commit resigns", recoveryFile, "r.leadTerm != 0 && r.lacksCommit(r.last())", "false"},
+	{"roots remind each other of commits", recoveryFile, "r.Remind(m.hello.Committed)", ""},
+	{"managers remind the roots of commits", "root/root.go", "r.log.Remind(consensus.Commit(hello.Saved))", ""},
+	{"a commit that is on no disk is a loss", comparisonFile, " && !c.last.before(c.committed)", ""},
 	{"a root whose disk is not vouched for waits to be admitted (trap 3)", recoveryFile, "waited && r.soundness == Vouched && r.lineage != 0", "waited && r.peers[0].lineage|r.peers[1].lineage != 0"},
 	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
 	{"a disk with no mark is not vouched for", "root/consensus/soundness.go", "min(s.Soundness, Unvouched)", "s.Soundness"},

@@ -45,7 +45,7 @@ func (m *Manager) hello(now clock.Time) {
 		}
 		m.links[i].send(now, m.beats)
 		m.out.Send(root, &wire.Hello{
-			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp,
+			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: lags[i], Pace: m.pacer.pace(),
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)),
 		})

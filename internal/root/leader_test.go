@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
 
@@ -29,6 +30,9 @@ type desk struct {
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
 func (d *desk) Barrier(id uint64)   { d.barrier = id }
 func (d *desk) Favoured(int)        {}
+
+func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
+func (d *desk) Remind(consensus.Commit)     {}
 
 func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
 	if offer, ok := m.(*wire.Offer); ok {

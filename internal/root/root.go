@@ -126,6 +126,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
 		r.favour.hear(now, hello)
+		r.log.Remind(consensus.Commit(hello.Saved))
 	}
 	if r.leader != nil {
 		r.leader.receive(now, from, m)

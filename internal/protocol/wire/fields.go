@@ -93,6 +93,13 @@ func (m *Hello) fields(c *codec) {
 	number(c, &m.Lag)
 	number(c, &m.Pace)
 	c.flags(&m.Favoured)
+	m.Saved.fields(c)
+}
+
+func (m *Commit) fields(c *codec) {
+	number(c, &m.Lineage)
+	number(c, &m.Term)
+	number(c, &m.Index)
 }
 
 func (b *Beat) fields(c *codec) {
@@ -106,6 +113,7 @@ func (m *Welcome) fields(c *codec) {
 	number(c, &m.Stamp)
 	m.Beat.fields(c)
 	c.flags(&m.Follower)
+	m.Saved.fields(c)
 }
 
 func (t *Tenure) fields(c *codec) {

@@ -109,6 +109,13 @@ type Hello struct {
 	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
 	Pace     time.Duration // as in Grant
 	Favoured bool          // this root answers, and no other is clearly quicker
+
+	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
+}
+
+// Commit names an entry of the roots' log that has been saved.
+type Commit struct {
+	Lineage, Term, Index uint64
 }
 
 // Beat names one heartbeat to one root.
@@ -125,6 +132,8 @@ type Welcome struct {
 
 	Beat          // the Hello's
 	Follower bool // it does not lead, and answers only so that the way to it can be measured
+
+	Saved Commit // the latest, from a leader
 }
 
 // Tenure names one manager's charge of one enclave.

@@ -7,12 +7,13 @@ package consensus
 // either known to a run that reports, or was over before any of the reports. In the
 // second case what it achieved is on a majority of disks, of which one is good.
 type comparison struct {
-	term    uint64
-	last    Position // the end of the longest log
-	holder  int      // the lowest id that has that log
-	whole   int      // disks that are not lost
-	founded bool     // somebody knows the cluster's lineage
-	create  bool     // all would create the same cluster
+	term      uint64
+	last      Position // the end of the longest log
+	committed Position // the latest that any knows of
+	holder    int      // the lowest id that has that log
+	whole     int      // disks that are not lost
+	founded   bool     // somebody knows the cluster's lineage
+	create    bool     // all would create the same cluster
 }
 
 func (r *Replica) compare(peers []*peer) comparison {
@@ -20,6 +21,9 @@ func (r *Replica) compare(peers []*peer) comparison {
 	c := comparison{founded: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
 	count := func(id int, report hello) {
 		c.term = max(c.term, report.Term)
+		if r.lineage == 0 || report.Committed.Lineage == r.lineage {
+			c.committed = later(c.committed, report.Committed.position())
+		}
 		c.create = c.create && report.Create == own.Create
 		if c.last.before(report.Last) || c.last == report.Last && id < c.holder {
 			c.last, c.holder = report.Last, id
@@ -39,7 +43,9 @@ func (r *Replica) compare(peers []*peer) comparison {
 // enough reports whether the longest log holds every saved change. If most disks are
 // lost, the last changes may be on none of the others, and a lowered cap would come
 // back up.
-func (r *Replica) enough(c comparison) bool { return c.founded && c.whole > r.config.Replicas/2 }
+func (r *Replica) enough(c comparison) bool { return r.mostAreWhole(c) && !c.last.before(c.committed) }
+
+func (r *Replica) mostAreWhole(c comparison) bool { return c.founded && c.whole > r.config.Replicas/2 }
 
 // compareLogs goes on from the longest log, if all the others have reported.
 func (r *Replica) compareLogs() {
@@ -58,9 +64,9 @@ func (r *Replica) compareLogs() {
 	case c.create:
 		r.startFrom(c)
 		r.earlyVoter = true
-	case !r.enough(c):
+	case !r.mostAreWhole(c) || r.rolledBack(c):
 		r.acceptLoss(c, awaited)
-	case !mayHaveForgotten:
+	case r.enough(c) && !mayHaveForgotten:
 		r.startFrom(c)
 		// The whole disks are a majority, so they can elect a leader without the lost ones.
 		r.earlyVoter = r.earlyVoter || r.soundness != Lost

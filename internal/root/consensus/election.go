@@ -92,7 +92,7 @@ func (r *Replica) resetElection() {
 	r.waited, r.patience = -int(r.quorumTrip()/shortestTick), electionTicks+r.config.Rand.IntN(electionRange+1)
 }
 
-func (r *Replica) mayLead() bool { return r.voter && !r.stalled() }
+func (r *Replica) mayLead() bool { return r.voter && !r.stalled() && !r.lacksCommit(r.last()) }
 
 // heeds decides whether raft sees a message, and notes what the message shows.
 func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {

@@ -82,7 +82,7 @@ func (r *Replica) joinSuccession(m Message) {
 // succeed starts this run afresh in a new lineage. As at a creation, empty disks vote,
 // since they are the majority.
 func (r *Replica) succeed(lineage uint64, entry Position) {
-	r.lineage = lineage
+	r.lineage, r.reminder = lineage, reminder{}
 	r.spendAcceptances()
 	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
 	r.admit(entry.Term, entry)

@@ -29,7 +29,7 @@ type Machine interface {
 	Confirmed(id uint64)
 }
 
-// Log is what a Machine may ask of its replica. All but Favoured are for the time
+// Log is what a Machine may ask of its replica. All but Favoured and Remind are for the time
 // between Lead and Follow.
 type Log interface {
 	// Propose appends data. Unless Follow comes first, it is applied, and in the
@@ -38,6 +38,12 @@ type Log interface {
 
 	// Barrier starts a read barrier. Its Confirmed may never come.
 	Barrier(id uint64)
+
+	// Committed returns the latest commit that the replica knows of, for clients to remember.
+	Committed() Commit
+
+	// Remind passes on what a client remembers, at any time. The client must be authentic.
+	Remind(c Commit)
 
 	// Favoured says how many clients have found no replica clearly quicker to reach than
 	// this one. A leader hands over to a follower that has far more.

@@ -39,6 +39,7 @@ type hello struct {
 	// Echo is the receiver's clock as last heard, plus the time since. It is a round trip old on arrival.
 	Echo clock.Time
 
+	Committed  Commit     // the latest that the sender knows of
 	Soundness  Soundness  // of the sender's disk
 	Succession succession // one that the receiver may join
 

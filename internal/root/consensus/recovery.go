@@ -42,6 +42,10 @@ var unknownBar = Position{math.MaxUint64, math.MaxUint64}
 
 // advanceRecovery takes whichever steps of a recovery have become possible.
 func (r *Replica) advanceRecovery() {
+	// It may have been elected before the reminder came. An heir would lack the commit too.
+	if r.leadTerm != 0 && r.lacksCommit(r.last()) {
+		r.resignTo(func(*peer) bool { return false })
+	}
 	if !r.trusted || r.acceptor() != nil {
 		r.compareLogs()
 	}
@@ -74,6 +78,9 @@ func (r *Replica) mustRelyOnDisk() bool {
 // that entry to win. A and B commit a change, B returns empty, A dies: B must not
 // elect C.
 func (r *Replica) mayVoteFor(candidate Position) bool {
+	if r.lacksCommit(candidate) {
+		return false
+	}
 	return r.voter || r.earlyVoter && !candidate.before(r.bar)
 }
 
@@ -86,6 +93,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	}
 	p.heard(r.now, m.clock)
 	p.report, p.lineage = *m.hello, m.lineage
+	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
 	case admitted && r.node == nil:
@@ -157,7 +165,7 @@ func (r *Replica) report() hello {
 		// Entries that are only in memory are no part of any promise. If they counted, a
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
-		Term: r.term, Soundness: r.saved.soundness,
+		Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Outdone: r.ticks < r.outdoneUntil,
 	}
 	if r.mayLead() {

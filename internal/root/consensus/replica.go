@@ -93,6 +93,7 @@ type Replica struct {
 	succession succession // zero unless this run began one
 
 	recovery
+	reminder
 	timers
 	leadership
 	durability

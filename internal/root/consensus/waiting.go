@@ -1,6 +1,9 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // waiting explains why there is no leader, and says what an operator can do.
 func (r *Replica) waiting(members []Member) string {
@@ -21,6 +24,8 @@ func (r *Replica) waiting(members []Member) string {
 	lost, unvouched, vouched := withDisk(Lost), withDisk(Unvouched), withDisk(Vouched)
 	mostAreWhole := len(unvouched)+len(vouched) > len(members)/2
 	all := r.compare(r.peers)
+	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))
+	rolledBack := mostAreWhole && live.last.before(live.committed)
 
 	switch {
 	case len(otherVersion) > 0:
@@ -29,6 +34,12 @@ func (r *Replica) waiting(members []Member) string {
 		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
 	case len(stalled) > 0:
 		return fmt.Sprintf("roots %v cannot write their disks, which are full or have stalled: make room on them", stalled)
+	case rolledBack && len(missing) > 0:
+		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those was rolled back: "+
+			"start them, with empty disks if theirs are lost", missing, live.committed.Index)
+	case rolledBack:
+		return fmt.Sprintf("entry %d was saved and is on no disk, so a root's machine was rolled back: "+
+			"restore a backup, or restart one root with --accept-loss", live.committed.Index)
 	case len(missing) > 0 && mostAreWhole && len(unvouched) > 0:
 		return fmt.Sprintf("waiting for roots %v, since no mark vouches for the disks of roots %v: "+
 			"start them or, if those disks are not old copies, restart another root with --without", missing, unvouched)

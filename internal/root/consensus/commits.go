@@ -1,0 +1,44 @@
+package consensus
+
+// Commit names an entry that was committed. The zero value names none.
+//
+// A mark is rolled back with its machine, so an image of a whole machine passes for intact.
+// A and B commit a change while C is down, A dies, and B returns as an image from before:
+// B and C would elect each other, and nothing on their disks says otherwise. But others may
+// remember. Replicas tell each other the latest Commit that they know, and the Machine's
+// clients do the same: see Log.Remind. A log that ends before it is never elected.
+//
+// That stops no sound election, since raft's winner has every committed entry.
+type Commit struct {
+	Lineage, Term, Index uint64
+}
+
+// reminder is the latest commit that this run has been told of. It is never stored.
+type reminder struct {
+	committed  Position
+	remindedAt int // the tick at which that last advanced
+}
+
+// Committed implements Log.
+func (r *Replica) Committed() Commit {
+	latest := later(r.committed, r.applied)
+	return Commit{r.lineage, latest.Term, latest.Index}
+}
+
+// Remind implements Log.
+func (r *Replica) Remind(c Commit) {
+	if r.lineage != 0 && c.Lineage == r.lineage && r.committed.before(c.position()) {
+		r.committed, r.remindedAt = c.position(), r.ticks
+	}
+}
+
+func (c Commit) position() Position { return Position{c.Term, c.Index} }
+
+// lacksCommit reports whether a log that ends there is known to lack a committed entry.
+func (r *Replica) lacksCommit(last Position) bool { return last.before(r.committed) }
+
+// rolledBack reports whether a committed entry is on none of the disks compared, although most
+// look whole. It waits until commits have stopped, or the reports might merely be older.
+func (r *Replica) rolledBack(c comparison) bool {
+	return c.last.before(c.committed) && r.ticks-r.remindedAt >= missingTicks
+}
