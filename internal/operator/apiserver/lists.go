@@ -73,6 +73,9 @@ func expand(list string) ([]string, error) {
 // shortenLists pays for a request's hostlists, and rewrites those that would cost
 // the roots' loops more than they need. It returns how many nodes they then name.
 func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error) {
+	if r.Kind == state.AddCircuit || r.Kind == state.ImportCircuits {
+		return s.divideCircuits(ctx, r)
+	}
 	c, lists := callerOf(ctx), hostlistsOf(r)
 	named, length, err := countNamed(lists)
 	if err != nil {
@@ -94,11 +97,15 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 		return 0, err
 	}
 	named, _, _ = countNamed(lists) // they were valid before
+	return named, s.checkSizeNow(ctx, r, named)
+}
+
+func (s *server) checkSizeNow(ctx context.Context, r *state.Request, named int) error {
 	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return checkSize(r, named, nodes) == nil })
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return named, checkSize(r, named, nodes)
+	return checkSize(r, named, nodes)
 }
 
 // checkSize bounds one change on a cluster of that many nodes, since every root's loop applies it in one go.

@@ -108,8 +108,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 // deny puts an attempt beyond the caller's role in the history.
 func (s *server) deny(ctx context.Context, request state.Request, denial *api.Problem) *api.Problem {
 	s.log.Warn("a change was denied", "actor", request.Actor, "change", overview.Describe(&request))
-	request.ID, request.Denied, request.Nodes = "", denial.Message, api.Shorten(request.Nodes, 200)
-	request.Jobs, request.Circuits = nil, nil
+	request.ID, request.Denied, request.Jobs, request.Nodes = "", denial.Message, nil, api.Shorten(request.Nodes, 200)
 	_, _, err := s.submit(ctx, &queued{Request: request, work: changeWork, queue: s.laneOf(operators).queue})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
 		return problem

@@ -1,9 +1,12 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
 
@@ -23,12 +26,36 @@ func Doubt(s *state.State, r *state.Request) string {
 		if most := sumOfMaxima(s); r.Watts > most {
 			return fmt.Sprintf("a feed of %v guards against nothing: all nodes together take at most %v", r.Watts, most)
 		}
+	case r.Kind == state.AddCircuit:
+		return doubtLimit(s, state.ListedCircuit{Name: r.Name, Nodes: r.Nodes, Limit: r.Watts})
+	case r.Kind == state.SetLimit:
+		if c := s.Circuit(r.Name); c != nil && r.Watts > c.Limit {
+			return doubtLimit(s, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: r.Watts})
+		}
+	case r.Kind == state.ImportCircuits: // a sum for each would take too long, and a wrong unit shows in any
+		if i := slices.IndexFunc(r.Circuits, func(c state.ListedCircuit) bool { return c.Limit > s.Feed }); i >= 0 {
+			return fmt.Sprintf("the limit of %v on %s is above the feed of %v; check its unit", r.Circuits[i].Limit, r.Circuits[i].Name, s.Feed)
+		}
 	case r.Kind == state.RemoveNodes && namesMember(s, r.Nodes):
 		return "their floors stay reserved until you have powered them down and said `wattlease node off`"
 	case r.Kind == state.EndJob && s.Job(r.Name) == nil:
 		return fmt.Sprintf("no running job has the id %q", r.Name)
 	}
 	return ""
+}
+
+// doubtLimit lets a breaker be somewhat larger than its nodes, as many are. Twice their most is a slip of a digit or a unit.
+func doubtLimit(s *state.State, c state.ListedCircuit) string {
+	var most power.Watts
+	_ = hostlist.Each(c.Nodes, func(name []byte) { // the state refuses a bad list
+		if n := cmp.Or(s.Node(string(name)), s.OffNode(string(name))); n != nil {
+			most += n.Sheet.Max
+		}
+	})
+	if most == 0 || c.Limit <= 2*most {
+		return ""
+	}
+	return fmt.Sprintf("a limit of %v limits nothing: the nodes of %s take at most %v", c.Limit, c.Name, most)
 }
 
 func namesMember(s *state.State, nodes string) (found bool) {

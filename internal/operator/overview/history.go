@@ -111,7 +111,7 @@ func Describe(r *state.Request) string {
 	case state.RemoveCircuit:
 		return "remove circuit " + r.Name
 	case state.ImportCircuits:
-		return "import circuits"
+		return describeImport(r)
 	case state.ConfirmCircuits:
 		return "confirm the circuits after a recovery"
 	case state.StartJob:
@@ -128,6 +128,21 @@ func Describe(r *state.Request) string {
 		return "revoke the token " + r.Name
 	}
 	return string(r.Kind)
+}
+
+func describeImport(r *state.Request) string {
+	var limits []string
+	for _, c := range r.Circuits[:min(len(r.Circuits), state.RecordedCircuits)] {
+		limits = append(limits, fmt.Sprintf("%s at %v", c.Name, c.Limit))
+	}
+	summary := "import circuits " + strings.Join(limits, ", ")
+	if more := len(r.Circuits) + r.Omitted - len(limits); more > 0 {
+		summary += fmt.Sprintf(" and %d more", more)
+	}
+	if r.Prune {
+		summary += ", and remove all others"
+	}
+	return summary
 }
 
 // describeHardware begins with a space, unless the request says nothing of hardware.

@@ -56,6 +56,11 @@ func (c *Circuit) Depth() (depth int) {
 	return depth
 }
 
+// within reports whether the circuit, or one around it, has that name.
+func (c *Circuit) within(name string) bool {
+	return c != nil && (c.Name == name || c.Parent.within(name))
+}
+
 // Floors returns the sum of the floors that are reserved in the circuit.
 func (c *Circuit) Floors() power.Watts { return c.floors.reserved }
 
@@ -81,9 +86,11 @@ func (s *State) Circuit(name string) *Circuit {
 }
 
 // CircuitOf returns the innermost circuit that has a node's name, or nil.
-func (s *State) CircuitOf(name string) *Circuit {
-	if n := s.registered(name); n != nil {
-		return n.Circuit
+func (s *State) CircuitOf(name string) *Circuit { return s.circuitOf(s.registered(name), name) }
+
+func (s *State) circuitOf(registered *Node, name string) *Circuit {
+	if registered != nil {
+		return registered.Circuit
 	}
 	return s.vacant[name]
 }

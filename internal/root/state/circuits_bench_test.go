@@ -11,17 +11,11 @@ import (
 func evenCircuits(nodes int, sizes ...int) (circuits []ListedCircuit) {
 	for _, size := range sizes {
 		for first := 0; first < nodes; first += size {
-			list := fmt.Sprintf("n[%06d-%06d]", first+1, min(first+size, nodes))
-			circuits = append(circuits, ListedCircuit{Name: fmt.Sprintf("c%d-%d", size, first/size), Nodes: list, Limit: power.Watts(size) * 2000})
+			list := fmt.Sprintf("n[%07d-%07d]", first+1, min(first+size, nodes))
+			circuits = append(circuits, ListedCircuit{Name: fmt.Sprintf("c%d-%d", size, first/size), Nodes: list, Limit: power.Watts(size) * 3000})
 		}
 	}
 	return circuits
-}
-
-func unwired() *State {
-	s := New()
-	s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1000, Max: 3000}, Cap: 600 * power.Megawatt, Nodes: "n[000001-250000]"}})
-	return s
 }
 
 // BenchmarkCircuits times what a root's loop does for one entry, on the largest cluster with circuits six deep.
@@ -33,14 +27,17 @@ func BenchmarkCircuits(b *testing.B) {
 		"import":   {one, all},
 		"reimport": {all, all},
 		"prune":    {all, one},
-		"add":      {remove, {Kind: AddCircuit, Name: "c32-0", Nodes: "n[000001-000032]", Watts: 50_000}},
+		"add":      {remove, {Kind: AddCircuit, Name: "c32-0", Nodes: "n[0000001-0000032]", Watts: 50_000}},
 		"remove":   {all, remove},
 		"set":      {all, {Kind: SetLimit, Name: "c32-0", Watts: 50_000}},
 	} {
 		b.Run(name, func(b *testing.B) {
-			s := unwired()
+			s := largest()
 			apply := func(entry []byte) *Refusal { return s.Apply(s.Revision+1, must(DecodeCommand(entry))).Refusal }
-			entry := func(r Request) []byte { return Command{Request: &r}.Encode() }
+			entry := func(r Request) []byte {
+				_ = r.Divide() // those that list no circuit need none
+				return Command{Request: &r}.Encode()
+			}
 			apply(entry(all))
 			for b.Loop() {
 				b.StopTimer()

@@ -22,6 +22,9 @@ const (
 
 	// maxRecordedNodes bounds a hostlist in the history, in bytes.
 	maxRecordedNodes = 4096
+
+	// RecordedCircuits is how many of an import's circuits the history names.
+	RecordedCircuits = 5
 )
 
 // Change is one entry of the history.
@@ -100,7 +103,11 @@ func (r Result) textSize() int {
 
 func record(r *Request, result Result) *Change {
 	c := &Change{Request: *r, Result: result}
-	c.Request.Jobs, c.Request.Circuits = nil, nil
+	c.Request.Jobs, c.Request.Cells, c.Request.Circuits = nil, nil, nil
+	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
+		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})
+	}
+	c.Request.Omitted = len(r.Circuits) - len(c.Request.Circuits)
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."
 	}

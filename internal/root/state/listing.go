@@ -4,36 +4,40 @@ import (
 	"slices"
 
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/protocol/wire"
 )
 
 // maxCircuitText bounds the hostlists of all circuits together, in bytes.
 const maxCircuitText = 16 << 20
 
-// listing is a list of circuits with its hostlists read. It does not depend on the state.
-type listing struct {
-	lines   []ListedCircuit
-	sizes   []int   // the names of each line
-	cells   []*cell // each name is in one
-	refusal *Refusal
+// Cell is the names that lie in the same lines of a list of circuits. Each name is in one cell.
+type Cell struct {
+	_     struct{} `cbor:",toarray"`
+	Lines []int    // ascending
+	Nodes string   // a hostlist
 }
 
-// cell is the names that lie in the same lines of a listing.
-type cell struct {
-	lines []int // ascending
-	names []string
-	next  *cell // where its names go that the line being read has too
-}
-
-func readListing(lines []ListedCircuit) *listing {
-	l := &listing{lines: lines, sizes: make([]int, len(lines)), refusal: checkLines(lines)}
-	if l.refusal == nil {
-		l.refusal = l.divide()
+// circuitLines returns the circuits that a request lists.
+func (r *Request) circuitLines() []ListedCircuit {
+	if r.Kind == AddCircuit {
+		return []ListedCircuit{{Name: r.Name, Nodes: r.Nodes, Limit: r.Watts}}
 	}
-	return l
+	return r.Circuits
+}
+
+// Divide sets Cells, or refuses a list of circuits that no state would take. It needs no state, so it
+// can run before the request is logged. The largest list names each node six times, and going through
+// that would stop the roots' loops for longer than an election takes; its cells name each node once.
+func (r *Request) Divide() (refusal *Refusal) {
+	r.Cells, refusal = divide(r.circuitLines())
+	return refusal
 }
 
 // checkLines refuses what it can without going through the names.
 func checkLines(lines []ListedCircuit) *Refusal {
+	if len(lines) == 0 {
+		return refuse(Invalid, "the request lists no circuit")
+	}
 	if len(lines) > MaxCircuits {
 		return tooManyCircuits(len(lines))
 	}
@@ -69,61 +73,79 @@ func tooManyCircuits(count int) *Refusal {
 	return refuse(Invalid, "a cluster takes at most %d circuits, not %d", MaxCircuits, count)
 }
 
-// divide sorts the names into cells. All start in one that lies in no line, and each
-// line moves its names on.
-func (l *listing) divide() (refusal *Refusal) {
-	var names []string
-	var cells []*cell // of each of names
-	places, outside := map[string]int{}, &cell{}
-	for i, line := range l.lines {
-		_ = hostlist.Each(line.Nodes, func(name []byte) { // checkLines has read it
-			if refusal != nil {
-				return
-			}
-			place, seen := places[string(name)]
-			if !seen {
-				place, names, cells = len(names), append(names, string(name)), append(cells, outside)
-				places[names[place]] = place
-			}
-			if !cells[place].endsWith(i) { // or the hostlist repeats the name
-				cells[place] = cells[place].within(i)
-				l.sizes[i]++
-			}
-			refusal = l.checkBounds(len(names), names[place], cells[place])
-		})
-		if refusal != nil {
-			return refusal
-		}
-	}
-	for place, c := range cells {
-		if c.names == nil {
-			l.cells = append(l.cells, c)
-		}
-		c.names = append(c.names, names[place])
-	}
-	return nil
+// division sorts names into cells. All start in a cell that lies in no line, and each line moves its names on.
+type division struct {
+	lines   []ListedCircuit
+	places  map[string]int // in names
+	names   []string
+	cells   []*openCell // of each of names
+	outside openCell
+	refusal *Refusal
 }
 
-func (l *listing) checkBounds(names int, last string, c *cell) *Refusal {
-	if names > MaxNodes {
-		return refuse(Invalid, "the circuits name more than the %d nodes that a cluster can have", MaxNodes)
+type openCell struct {
+	lines []int
+	next  *openCell // where its names go that the line being read has too
+	names []string
+}
+
+func divide(lines []ListedCircuit) ([]Cell, *Refusal) {
+	d := division{lines: lines, places: map[string]int{}, refusal: checkLines(lines)}
+	for i := 0; i < len(lines) && d.refusal == nil; i++ {
+		_ = hostlist.Each(lines[i].Nodes, func(name []byte) { // checkLines has read it
+			if d.refusal == nil {
+				d.refusal = d.add(i, name)
+			}
+		})
 	}
+	if d.refusal != nil {
+		return nil, d.refusal
+	}
+	var filled []*openCell
+	for place, c := range d.cells {
+		if c.names == nil {
+			filled = append(filled, c)
+		}
+		c.names = append(c.names, d.names[place])
+	}
+	cells := make([]Cell, len(filled))
+	for i, c := range filled {
+		cells[i] = Cell{Lines: c.lines, Nodes: hostlist.Compress(c.names)}
+	}
+	return cells, nil
+}
+
+func (d *division) add(line int, name []byte) *Refusal {
+	place, seen := d.places[string(name)]
+	switch {
+	case seen:
+	case len(name) > wire.MaxName:
+		return refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
+	case len(d.names) == MaxNodes:
+		return refuse(Invalid, "the circuits name more than the %d nodes that a cluster can have", MaxNodes)
+	default:
+		place, d.names, d.cells = len(d.names), append(d.names, string(name)), append(d.cells, &d.outside)
+		d.places[d.names[place]] = place
+	}
+	c := d.cells[place].within(line)
+	d.cells[place] = c
 	if len(c.lines) <= MaxDepth {
 		return nil
 	}
 	var circuits []string
 	for _, i := range c.lines {
-		circuits = append(circuits, l.lines[i].Name)
+		circuits = append(circuits, d.lines[i].Name)
 	}
-	return tooDeep(last, circuits)
+	return tooDeep(string(name), circuits)
 }
 
-func (c *cell) endsWith(line int) bool { return len(c.lines) > 0 && c.lines[len(c.lines)-1] == line }
-
-// within returns the cell of the names of c that also lie in a later line.
-func (c *cell) within(line int) *cell {
-	if c.next == nil || !c.next.endsWith(line) {
-		c.next = &cell{lines: append(slices.Clip(c.lines), line)}
+// within returns the cell of the names of c that also lie in the line being read.
+func (c *openCell) within(line int) *openCell {
+	if slices.Contains(c.lines, line) { // the hostlist repeats a name
+		return c
+	}
+	if c.next == nil || !slices.Contains(c.next.lines, line) {
+		c.next = &openCell{lines: append(slices.Clip(c.lines), line)}
 	}
 	return c.next
 }

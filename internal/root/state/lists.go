@@ -61,6 +61,12 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		}
 	case ReconcileJobs, SplitEnclave, MergeEnclaves, EndEnclave:
 		nodes += len(s.nodes)
+	case RemoveCircuit, SetLimit:
+		if c := s.Circuit(r.Name); c != nil && (r.Kind == RemoveCircuit || r.Watts > c.Limit) { // a raise is compared with its nodes
+			nodes += c.Size
+		}
+	case ImportCircuits:
+		nodes += len(s.nodes) / glancesPerVisit // those of the circuits that it removes
 	default:
 	}
 	return nodes
@@ -74,6 +80,9 @@ func (r *Request) TextSize() int {
 	}
 	for _, c := range r.Circuits {
 		size += len(c.Name) + len(c.Nodes)
+	}
+	for _, c := range r.Cells {
+		size += len(c.Nodes)
 	}
 	return size
 }

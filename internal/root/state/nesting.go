@@ -9,7 +9,7 @@ import (
 
 // region is the names of a cell that lie in the same circuits of the state.
 type region struct {
-	lines   []int      // of the listing
+	lines   []int      // of the list
 	before  *Circuit   // the innermost, or nil
 	after   []*Circuit // all that it will lie in, the outermost first
 	nodes   []*Node
@@ -28,25 +28,30 @@ func (r *region) names() []string {
 	return names
 }
 
-// regions looks up each name of a listing, once.
-func (s *State) regions(l *listing) (all []*region) {
-	for _, c := range l.cells {
+// regions looks up each name of some cells.
+func (s *State) regions(cells []Cell) (all []*region) {
+	find := finder{state: s}
+	for _, c := range cells {
 		found := map[*Circuit]*region{}
 		var r *region
-		for _, name := range c.names {
-			n, before := s.registered(name), s.vacant[name]
+		_ = hostlist.Each(c.Nodes, func(text []byte) { // divide wrote it
+			n, name := find.member(string(text)), ""
 			if n != nil {
-				before = n.Circuit
+				name = n.Name
+			} else {
+				name = string(text)
+				n = s.off[name]
 			}
+			before := s.circuitOf(n, name)
 			if r == nil || r.before != before {
 				r = found[before]
 			}
 			if r == nil {
-				r = &region{lines: c.lines, before: before}
+				r = &region{lines: c.Lines, before: before}
 				found[before], all = r, append(all, r)
 			}
 			s.addToRegion(r, name, n)
-		}
+		})
 	}
 	return all
 }

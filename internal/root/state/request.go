@@ -67,6 +67,8 @@ type Request struct {
 	Account  *Account       `cbor:",omitempty"`
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
+	Cells    []Cell          `cbor:",omitempty"` // of the circuits that it lists or adds; see Divide
+	Omitted  int             `cbor:",omitempty"` // in the history: how many of Circuits were left out
 	Prune    bool            `cbor:",omitempty"` // remove the circuits that are not listed
 
 	Min    power.Watts       `cbor:",omitempty"`

@@ -11,7 +11,7 @@ import (
 // rewiring is a planned change of which circuits there are. A circuit's nodes are fixed, so
 // one that is listed with other nodes than it has is removed and added.
 type rewiring struct {
-	listed         []*Circuit // for each line of the listing, the state's circuit or a new one
+	listed         []*Circuit // for each line of the list, the state's circuit or a new one
 	added, removed map[*Circuit]bool
 	regions        []*region
 	parents        map[*Circuit]*Circuit
@@ -24,30 +24,23 @@ type partShare struct {
 	span    power.Watts
 }
 
-// circuitLines returns the circuits that a request lists.
-func (r *Request) circuitLines() []ListedCircuit {
-	if r.Kind == AddCircuit {
-		return []ListedCircuit{{Name: r.Name, Nodes: r.Nodes, Limit: r.Watts}}
-	}
-	return r.Circuits
-}
-
 func (s *State) planCircuits(r *Request) (func(), *Refusal) {
-	l := readListing(r.circuitLines())
-	switch {
-	case l.refusal != nil:
-		return nil, l.refusal
-	case r.Kind == AddCircuit && s.Circuit(r.Name) != nil:
+	if r.Kind == AddCircuit && s.Circuit(r.Name) != nil {
 		return nil, refuse(Conflict, "circuit %s exists; `wattlease circuit set` changes its limit, and `wattlease circuit import` its nodes", r.Name)
-	case len(l.lines) == 0:
-		return nil, refuse(Invalid, "the request lists no circuit")
 	}
-	w := s.draft(l, r.Prune)
+	divided := *r
+	if divided.Cells == nil {
+		if refusal := divided.Divide(); refusal != nil {
+			return nil, refusal
+		}
+	}
+	lines := r.circuitLines()
+	w := s.draft(lines, divided.Cells, r.Prune)
 	if refusal := s.checkRewiring(w); refusal != nil {
 		return nil, refusal
 	}
-	limits := make([]AwaitedLimit, len(l.lines))
-	for i, line := range l.lines {
+	limits := make([]AwaitedLimit, len(lines))
+	for i, line := range lines {
 		// A limit that stays as it is passes even if floors were found above it since.
 		stays := !w.added[w.listed[i]] && w.listed[i].Limit == line.Limit
 		if refusal := s.checkLimit(w.listed[i], line.Limit); refusal != nil && !stays {
@@ -71,14 +64,16 @@ func (s *State) planRemoveCircuit(name string) (func(), *Refusal) {
 	return func() { s.removeCircuits(map[*Circuit]bool{c: true}) }, nil
 }
 
-// draft works out which circuits a listing adds and removes. With prune, it removes all that are not listed.
-func (s *State) draft(l *listing, prune bool) *rewiring {
-	w := &rewiring{added: map[*Circuit]bool{}, removed: map[*Circuit]bool{}, regions: s.regions(l), parents: map[*Circuit]*Circuit{}}
-	kept := make([]int, len(l.lines)) // names that are in the circuit of that name already
+// draft works out which circuits a list adds and removes. With prune, it removes all that are not listed.
+func (s *State) draft(lines []ListedCircuit, cells []Cell, prune bool) *rewiring {
+	w := &rewiring{added: map[*Circuit]bool{}, removed: map[*Circuit]bool{}, regions: s.regions(cells), parents: map[*Circuit]*Circuit{}}
+	sizes := make([]int, len(lines))
+	kept := make([]int, len(lines)) // names that are in the circuit of that name already
 	for _, r := range w.regions {
-		for c := range r.before.Outward() {
-			if at := slices.IndexFunc(r.lines, func(i int) bool { return l.lines[i].Name == c.Name }); at >= 0 {
-				kept[r.lines[at]] += r.size()
+		for _, i := range r.lines {
+			sizes[i] += r.size()
+			if r.before.within(lines[i].Name) {
+				kept[i] += r.size()
 			}
 		}
 	}
@@ -87,8 +82,8 @@ func (s *State) draft(l *listing, prune bool) *rewiring {
 			w.removed[c] = true
 		}
 	}
-	for i, line := range l.lines {
-		w.list(line, l.sizes[i], s.Circuit(line.Name), kept[i])
+	for i, line := range lines {
+		w.list(line, sizes[i], s.Circuit(line.Name), kept[i])
 	}
 	for _, r := range w.regions {
 		w.wire(r)

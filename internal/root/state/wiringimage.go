@@ -45,11 +45,14 @@ func (w storedWiring) roomNeeded() (room int) {
 
 // restoreWiring is called once the nodes and the strays are in place.
 func (s *State) restoreWiring(stored storedWiring) error {
-	l := readListing(stored.Circuits)
-	if l.refusal != nil {
-		return fmt.Errorf("the snapshot's circuits: %s", l.refusal.Message)
+	if len(stored.Circuits) == 0 {
+		return nil
 	}
-	w := s.draft(l, false)
+	cells, refusal := divide(stored.Circuits)
+	if refusal != nil {
+		return fmt.Errorf("the snapshot's circuits: %s", refusal.Message)
+	}
+	w := s.draft(stored.Circuits, cells, false)
 	if refusal := w.nest(); refusal != nil {
 		return fmt.Errorf("the snapshot's circuits: %s", refusal.Message)
 	}
