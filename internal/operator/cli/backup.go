@@ -82,7 +82,7 @@ type Restore struct {
 func (*Restore) Help() string {
 	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for about 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
-Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor are its circuits: nodes stay at their floors until "wattlease circuit confirm".`
+Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor are its circuits: if it has any, nodes stay at their floors until "wattlease circuit confirm". If the first were added after it, import them before you name a cap.`
 }
 
 // Snapshot says what the backup holds, and returns the state to start from.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -15,7 +16,17 @@ const limitsNothing = "a cap of %v limits nothing: all nodes together take at mo
 // Doubt says why a valid request looks like a slip of the hand, or returns "". It
 // runs on the loop.
 func Doubt(s *state.State, r *state.Request) string {
+	note := slip(s, r)
+	if s.CircuitsInDoubt && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, r.Kind) {
+		return strings.TrimSuffix("since the recovery, nodes stay at their floors until `wattlease circuit confirm`; "+note, "; ")
+	}
+	return note
+}
+
+func slip(s *state.State, r *state.Request) string {
 	switch {
+	case r.Kind == state.ConfirmCircuits && !s.CircuitsInDoubt:
+		return "no recovery has put the circuits in doubt"
 	case r.Kind == state.SetCap && s.FeedInDoubt:
 		return "the first cap after a recovery is also the feed; if the building delivers more, an admin can say so with `wattlease feed set`"
 	case r.Kind == state.SetCap && r.Watts > s.Cap: // a lowering must not wait for the sum

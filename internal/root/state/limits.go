@@ -52,11 +52,15 @@ func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind, Limits: limits})
 }
 
-// replaceLimits marks the changes that still wait for a limit which this entry undoes.
+// replaceLimits marks the changes that still wait for a limit which this entry undoes. The others
+// forget such a limit: it has been in force, and they would wait for it again once the circuit drew more.
 func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
-	s.markReplaced(func(p Pending) bool {
-		return slices.ContainsFunc(p.Limits, func(l AwaitedLimit) bool { return undone(l) && s.awaitsLimit(l) })
-	})
+	for i, p := range s.Pending {
+		if slices.ContainsFunc(p.Limits, undone) {
+			s.Pending[i].Limits = s.WaitingLimits(p)
+		}
+	}
+	s.markReplaced(func(p Pending) bool { return slices.ContainsFunc(p.Limits, undone) })
 }
 
 func (s *State) awaitsLimit(l AwaitedLimit) bool {

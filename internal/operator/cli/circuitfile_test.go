@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"wattlease/internal/operator/api"
+)
+
+func TestCircuitFilesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
+	want := []api.ListedCircuit{{Name: "row1", Nodes: "n[01-08,10]", LimitW: 24_500}, {Name: "rack1", Nodes: "n[01-04]", LimitW: 9000}}
+	for _, file := range []string{
+		"name,nodes,limit\nrow1,\"n[01-08,10]\",24.5kW\nrack1,n[01-04],9000 W\n",
+		"row1,n[01-08,10],24.5kW\nrack1,n[01-04],9kW",
+		"\ufeffHall B\r\n\r\nLimit (kW);Note;Circuit;Hostlist\r\n24,5;east;row1;n[01-08,10]\r\n9;;rack1;n[01-04]\r\n;;;\r\n",
+		"name\tnodes\tlimit (A)\tlimit_w\nrow1\tn[01-08,10]\t63\t24500\nrack1\tn[01-04]\t32\t0.009MW\n",
+	} {
+		got, err := readCircuits(strings.NewReader(file))
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("%q: got %v, %v", file, got, err)
+		}
+	}
+}
+
+func TestACircuitFileThatCouldBeMisreadIsRefused(t *testing.T) {
+	var many strings.Builder
+	for i := range 10_001 {
+		fmt.Fprintf(&many, "c%d,n%d,1kW\n", i, i)
+	}
+	for file, want := range map[string]string{
+		"name,nodes,limit\na,n1,178":                       `line 2: circuit a: limit "178" has no unit`,
+		"name,nodes,limit (kVA)\na,n1,178":                 `line 1: column "limit (kVA)" is not in watts`,
+		"name,nodes,limit (kW),limit (W)\na,n1,1,2":        "could be the limit",
+		"name;nodes;limit (kW)\na;n1;1,780":                "could mark decimals or thousands",
+		"name,nodes,limit (kW)\na,n1,17,8":                 "line 2: the row has 4 fields",
+		"name,nodes,limit\na,n1,\n":                        "line 2: circuit a: it has no limit",
+		"name,nodes,limit\na,,1kW\n":                       "line 2: circuit a: the hostlist names no node",
+		"name,nodes,limit\na,n1,1kW\nb,n2,1kW\na,n3,1kW\n": "line 4: circuit a is on line 2 too",
+		"breaker,hosts,rating\na,n1,1kW":                   "must name the columns name, nodes and limit",
+		"name,nodes,limit\n":                               "no row has a circuit",
+		many.String():                                      "line 10001: a cluster takes at most 10000",
+	} {
+		if _, err := readCircuits(strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.60q: got %v, want %q", file, err, want)
+		}
+	}
+}
