@@ -31,7 +31,7 @@ type auditCommand struct {
 
 	Watch bool          `help:"Check this machine's devices on a running cluster instead, once a second." xor:"breakdown"`
 	For   time.Duration `help:"With --watch: stop after this long. The default is at Ctrl-C." placeholder:"TIME"`
-	Cap   power.Watts   `help:"With --watch: compare with this cap, such as 24MW, and do not ask the roots for theirs." placeholder:"POWER"`
+	Cap   power.Watts   `help:"With --watch: compare with this cap, such as 24MW, and do not ask the roots for theirs or for circuits." placeholder:"POWER"`
 	devicesFlag
 	cli.Connection
 }
@@ -51,16 +51,17 @@ func (c *auditCommand) Run(ctx context.Context) error {
 
 func (c *auditCommand) watch(ctx context.Context) error {
 	watcher := watch.Watcher{
-		Now:     time.Now,
-		Devices: func() ([]hardware.State, error) { return c.read("") },
-		Cap:     func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
+		Now:      time.Now,
+		Devices:  func() ([]hardware.State, error) { return c.read("") },
+		Cap:      func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
+		Circuits: func(context.Context, string) (api.Circuits, error) { return api.Circuits{}, nil },
 	}
 	if c.Cap == 0 {
 		roots, err := c.Client()
 		if err != nil {
 			return err
 		}
-		watcher.Cap = roots.Cap
+		watcher.Cap, watcher.Circuits = roots.Cap, roots.Circuits
 	}
 	if c.For > 0 {
 		var cancel context.CancelFunc

@@ -70,6 +70,10 @@ func (l Look) String() string {
 	if len(notes) == 0 {
 		notes = append(notes, "ok")
 	}
-	return text.Printable(fmt.Sprintf("%s  %d nodes, %d at their floor  settings %v  bounds %v  cap %v  %s",
-		l.Time.Format(time.TimeOnly), l.Nodes, l.AtFloor, l.Settings.Round(), l.Bounds.Round(), l.Cap, strings.Join(notes, "; ")))
+	limits := l.Cap.String()
+	if l.Circuits > 0 {
+		limits += fmt.Sprintf("  circuits %d", l.Circuits)
+	}
+	return text.Printable(fmt.Sprintf("%s  %d nodes, %d at their floor  settings %v  bounds %v  cap %s  %s",
+		l.Time.Format(time.TimeOnly), l.Nodes, l.AtFloor, l.Settings.Round(), l.Bounds.Round(), limits, strings.Join(notes, "; ")))
 }

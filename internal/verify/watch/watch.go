@@ -8,25 +8,21 @@ import (
 	"fmt"
 	"time"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/verify/audit"
 )
 
-// boundsWithin is how long the bounds may take to follow a lowering. The promise adds the
-// cluster's longest settle, which may be that of a device on another machine.
-const boundsWithin = audit.LowerWithin + datasheet.MaxSettle
-
 // Watcher takes one look after another at a set of devices.
 type Watcher struct {
-	Devices func() ([]hardware.State, error)
-	Cap     func(context.Context) (api.Cap, error)
-	Now     func() time.Time
+	Devices  func() ([]hardware.State, error)
+	Cap      func(context.Context) (api.Cap, error)
+	Circuits func(ctx context.Context, name string) (api.Circuits, error)
+	Now      func() time.Time
 
-	cap   api.Cap   // as last heard
-	since time.Time // when that cap was first heard
+	cap      limit
+	circuits []circuit
 }
 
 // Look is what one look showed.
@@ -37,6 +33,7 @@ type Look struct {
 	Settings power.Watts `json:"settings_w"`
 	Bounds   power.Watts `json:"bounds_w"`
 	Cap      power.Watts `json:"cap_w"` // as last heard
+	Circuits int         `json:"circuits"`
 	// Unjudged says why the settings could not be compared with the cap.
 	Unjudged   string      `json:"unjudged,omitempty"`
 	Violations []Violation `json:"violations,omitempty"`
@@ -48,18 +45,15 @@ type Violation struct {
 	What    string    `json:"what"`
 }
 
-// Look reads every device twice, between two readings of the cap.
+// Look reads every device twice, between two readings of the cap. The circuits are read
+// after the first: the second shows by its revision that they have not changed.
 func (w *Watcher) Look(ctx context.Context) (Look, error) {
-	before, errBefore := w.hear(ctx)
-	start := w.Now()
-	// limit is the cap in force, for a sum that has some time to follow a lowering.
-	age := start.Sub(w.since)
-	limit := func(within time.Duration) power.Watts {
-		if age > within {
-			return power.Watts(before.CapW) // whatever the roots say is enforced
-		}
-		return power.Watts(max(before.CapW, before.EnforcedW))
+	before, errRoots := w.hearCap(ctx)
+	limit, wired := w.cap, before
+	if errRoots == nil {
+		wired, errRoots = w.hearCircuits(ctx)
 	}
+	start := w.Now()
 	first, err := w.Devices()
 	if err != nil {
 		return Look{}, err
@@ -68,60 +62,62 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	if err != nil {
 		return Look{}, err
 	}
-	look := Look{Time: start, Nodes: len(second)}
-	settings, bounds := leastSums(first, second, w.Now().Sub(start))
+	look := Look{Time: start, Nodes: len(second), Circuits: len(w.circuits)}
+	least, total := leastSums(first, second, w.Now().Sub(start))
 	look.checkDevices(second)
-	after, err := before, errBefore
-	if err == nil {
-		after, err = w.hear(ctx)
+	after := before
+	if errRoots == nil {
+		after, errRoots = w.hearCap(ctx)
 	}
-	look.Cap = power.Watts(w.cap.CapW)
+	look.Cap = w.cap.saved
 	switch {
-	case err != nil:
-		look.Unjudged = "the cap is not known: " + err.Error()
-	case after.Revision != before.Revision:
+	case errRoots != nil:
+		look.Unjudged = "the cap and the circuits are not known: " + errRoots.Error()
+	case after != before || wired != before:
 		look.Unjudged = "a change was saved during the look"
-	case settings > limit(audit.LowerWithin):
-		look.broke(audit.Cap, "the settings sum to at least %v, over the cap in force of %v", settings, limit(audit.LowerWithin))
-	case bounds > limit(boundsWithin):
-		look.broke(audit.Cap, "the bounds sum to at least %v, over the cap in force of %v", bounds, limit(boundsWithin))
+	default:
+		look.judge(&limit, "the cap", total)
+		look.judgeCircuits(w.circuits, least)
 	}
 	return look, nil
 }
 
-func (w *Watcher) hear(ctx context.Context) (api.Cap, error) {
+// hearCap returns the revision of what it heard.
+func (w *Watcher) hearCap(ctx context.Context) (uint64, error) {
 	heard, err := w.Cap(ctx)
 	if err == nil {
-		// A higher enforced cap means a raise and a lowering that were not seen.
-		if heard.CapW != w.cap.CapW || heard.EnforcedW > w.cap.EnforcedW {
-			w.since = w.Now()
-		}
-		w.cap = heard
+		w.cap.hear(heard.CapW, heard.EnforcedW, w.Now())
 	}
-	return heard, err
+	return heard.Revision, err
 }
 
-// leastSums are sums that the settings and the bounds are sure to have reached between
-// two passes. One pass could count the same watts on a node before they left it and
-// on another after they arrived.
-func leastSums(first, second []hardware.State, took time.Duration) (settings, bounds power.Watts) {
+// sums are of some nodes' settings, and of their bounds.
+type sums struct{ settings, bounds power.Watts }
+
+func (s *sums) add(more sums) { s.settings, s.bounds = s.settings+more.settings, s.bounds+more.bounds }
+
+// leastSums returns what the nodes are sure to have had, all at once, between two passes. One
+// pass could count the same watts on a node before they left it and on another after they arrived.
+func leastSums(first, second []hardware.State, took time.Duration) (byNode map[string]sums, total sums) {
 	earlier := make(map[string]hardware.State, len(first))
 	for _, s := range first {
 		earlier[s.Node] = s
 	}
+	byNode = make(map[string]sums, len(second))
 	for _, now := range second {
 		was := earlier[now.Node]
-		least := min(was.Floor, now.Floor) // unseen, it may have been at its floor
+		setting := min(was.Floor, now.Floor) // unseen, it may have been at its floor
 		if now.Serial-was.Serial <= 1 && was.LeftUS > took.Microseconds() {
-			least = min(was.Setting, now.Setting)
+			setting = min(was.Setting, now.Setting)
 		}
-		settings += least
+		least := sums{setting, setting}
 		if was.BoundLeftUS > took.Microseconds() {
-			least = max(least, was.Bound)
+			least.bounds = max(setting, was.Bound)
 		}
-		bounds += least
+		byNode[now.Node] = least
+		total.add(least)
 	}
-	return settings, bounds
+	return byNode, total
 }
 
 func (l *Look) checkDevices(states []hardware.State) {

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,31 +49,44 @@ func TestWatch(t *testing.T) {
 		"silent roots":                      {steady(device("a", 2000, 1)), api.Cap{}, 1, 2},
 		"watts seen twice":                  {[2]pass{{device("a", 2800, 1), device("b", 2800, 2)}, {device("a", 1200, 2), device("b", 2800, 2)}}, enforced, 1, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			reads := 0
-			w := Watcher{
-				Now:     time.Now,
-				Devices: func() (pass, error) { reads++; return c.passes[(reads-1)%2], nil },
-				Cap: func(context.Context) (api.Cap, error) {
-					if c.cap.CapW == 0 {
-						return c.cap, errors.New("no answer")
-					}
-					return c.cap, nil
-				},
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(c.seconds)*Period+Period/2)
-			defer cancel()
-			var last Look
-			err := w.Run(ctx, func(l Look) error { last = l; return nil })
-			exit := 0
-			if _, broken := errors.AsType[*audit.BrokenError](err); broken {
-				exit = 1
-			} else if err != nil {
-				exit = 2
-			}
-			if exit != c.exit {
-				t.Errorf("%s: got %v after %q, want exit code %d", name, err, last, c.exit)
-			}
-		})
+		// Each case is played with its limit as the cap, and as that of a circuit beside a greedy node.
+		for _, wired := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				w := watcherOf(c.passes, c.cap, wired)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(c.seconds)*Period+Period/2)
+				defer cancel()
+				var last Look
+				err := w.Run(ctx, func(l Look) error { last = l; return nil })
+				exit := 0
+				if _, broken := errors.AsType[*audit.BrokenError](err); broken {
+					exit = 1
+				} else if err != nil {
+					exit = 2
+				}
+				if exit != c.exit {
+					t.Errorf("%s, wired: %t: got %v after %q, want exit code %d", name, wired, err, last, c.exit)
+				}
+			})
+		}
+	}
+}
+
+func watcherOf(passes [2][]hardware.State, limit api.Cap, wired bool) *Watcher {
+	var circuits api.Circuits
+	var outside []hardware.State
+	var silence error
+	if limit.CapW == 0 {
+		silence = errors.New("no answer")
+	}
+	if wired {
+		circuits.Circuits = []api.Circuit{{Name: "rack", Members: "a,b,elsewhere", LimitW: limit.CapW, EnforcedW: limit.EnforcedW}}
+		outside, limit = []hardware.State{device("c", 3000, 1)}, api.Cap{CapW: 9000}
+	}
+	reads := 0
+	return &Watcher{
+		Now:      time.Now,
+		Devices:  func() ([]hardware.State, error) { reads++; return slices.Concat(passes[(reads-1)%2], outside), nil },
+		Cap:      func(context.Context) (api.Cap, error) { return limit, silence },
+		Circuits: func(context.Context, string) (api.Circuits, error) { return circuits, nil },
 	}
 }

@@ -1,0 +1,94 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/audit"
+)
+
+// boundsWithin is how long the bounds may take to follow a lowering. The promise adds the
+// cluster's longest settle, which may be that of a device on another machine.
+const boundsWithin = audit.LowerWithin + datasheet.MaxSettle
+
+// limit is the cap or a circuit's limit, as last heard.
+type limit struct {
+	saved, enforced power.Watts
+	since           time.Time // when it was first heard
+}
+
+func (l *limit) hear(savedW, enforcedW int64, now time.Time) {
+	// A higher enforced limit means a raise and a lowering that were not seen.
+	if power.Watts(savedW) != l.saved || power.Watts(enforcedW) > l.enforced {
+		l.since = now
+	}
+	l.saved, l.enforced = power.Watts(savedW), power.Watts(enforcedW)
+}
+
+// inForce returns the limit for a sum that has some time to follow a lowering.
+func (l *limit) inForce(at time.Time, within time.Duration) power.Watts {
+	if at.Sub(l.since) > within {
+		return l.saved // whatever the roots say is enforced
+	}
+	return max(l.saved, l.enforced)
+}
+
+// judge compares the least that some nodes came to with their limit.
+func (l *Look) judge(heard *limit, name string, least sums) {
+	settings, bounds := heard.inForce(l.Time, audit.LowerWithin), heard.inForce(l.Time, boundsWithin)
+	switch {
+	case least.settings > settings:
+		l.broke(audit.Cap, "the settings sum to at least %v, over %s in force of %v", least.settings, name, settings)
+	case least.bounds > bounds:
+		l.broke(audit.Cap, "the bounds sum to at least %v, over %s in force of %v", least.bounds, name, bounds)
+	}
+}
+
+// circuit is one as last heard.
+type circuit struct {
+	name, members string
+	nodes         []string
+	limit
+}
+
+// hearCircuits returns the revision of what it heard. A circuit that has other nodes than
+// before is a new one, and has its time to be enforced.
+func (w *Watcher) hearCircuits(ctx context.Context) (uint64, error) {
+	heard, err := w.Circuits(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	known := make(map[string]circuit, len(w.circuits))
+	for _, c := range w.circuits {
+		known[c.name] = c
+	}
+	circuits := make([]circuit, len(heard.Circuits))
+	for i, listed := range heard.Circuits {
+		c := known[listed.Name]
+		if c.members != listed.Members {
+			c = circuit{name: listed.Name, members: listed.Members}
+			if c.nodes, err = hostlist.Expand(listed.Members); err != nil {
+				return 0, fmt.Errorf("circuit %s: %w", listed.Name, err)
+			}
+		}
+		c.hear(listed.LimitW, listed.EnforcedW, w.Now())
+		circuits[i] = c
+	}
+	w.circuits = circuits
+	return heard.Revision, nil
+}
+
+// judgeCircuits counts, of each circuit, the devices that are on this machine.
+func (l *Look) judgeCircuits(circuits []circuit, least map[string]sums) {
+	for _, c := range circuits {
+		var total sums
+		for _, node := range c.nodes {
+			total.add(least[node])
+		}
+		l.judge(&c.limit, "circuit "+c.name+"'s limit", total)
+	}
+}
