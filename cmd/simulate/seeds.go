@@ -20,13 +20,14 @@ type seedsCommand struct {
 	Count    uint64   `help:"How many seeds." default:"1000"`
 	Failures uint64   `help:"Stop after this many have failed." default:"10"`
 	Ignore   []string `help:"Checks whose failure does not count." placeholder:"reuse"`
+	Circuits *bool    `help:"Play only those of the seeds that have circuits, or only the others." negatable:""`
 }
 
 func (c *seedsCommand) Run() error {
 	// A seed keeps little alive, so by default the collector would run all the time.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(512 << 20)
-	var started, failed atomic.Uint64
+	var started, played, failed atomic.Uint64
 	var workers sync.WaitGroup
 	begun := time.Now()
 	for range runtime.GOMAXPROCS(0) {
@@ -36,6 +37,10 @@ func (c *seedsCommand) Run() error {
 				if i >= c.Count {
 					return
 				}
+				if c.Circuits != nil && *c.Circuits != sim.Wired(c.First+i) {
+					continue
+				}
+				played.Add(1)
 				if failure := sim.Run(c.First+i, sim.Trace{}); failure != nil && !slices.Contains(c.Ignore, failure.Check) {
 					failed.Add(1)
 					fmt.Printf("seed %d: %v\n", c.First+i, failure)
@@ -44,7 +49,7 @@ func (c *seedsCommand) Run() error {
 		})
 	}
 	workers.Wait()
-	fmt.Printf("%d of %d seeds failed, in %.0fs\n", failed.Load(), min(started.Load(), c.Count), time.Since(begun).Seconds())
+	fmt.Printf("%d of %d seeds failed, in %.0fs\n", failed.Load(), played.Load(), time.Since(begun).Seconds())
 	if failed.Load() > 0 {
 		return errors.New("to see what happened, run: simulate replay SEED")
 	}

@@ -24,25 +24,26 @@ const (
 // has fallen counts too, until it has settled.
 type checker struct {
 	*world
-	state   *state.State // the last that was created; a restore leaves a gap
-	caps    []savedCap   // that no later cap has replaced, oldest first
+	state   *state.State               // the last that was created; a restore leaves a gap
+	limits  []*watchedLimit            // the cap, then the circuits
+	around  map[string][]*watchedLimit // the circuits of each node's name
 	nodes   []watchedNode
-	above   map[string]power.Watts // by enclave; scratch space
 	changed bool
 	settle  time.Duration // the longest of any device
 
 	absentee func(faulty *node) string // names a machine that the roots must yet find; nil if none was changed
 
-	cap, feed      power.Watts // as last saved
-	floors, needed power.Watts // after the last entry
-	lost           []uint64    // revisions of changes that restores have lost
+	feed            power.Watts // as last saved
+	circuitsInDoubt bool        // no operator has confirmed them since a recovery
+	lost            []uint64    // revisions of changes that restores have lost
 
-	reserved map[string]power.Watts // floors, by name
+	reserved map[string]power.Watts // floors, by name, after the last entry
 }
 
 func newChecker(w *world) *checker {
-	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), above: map[string]power.Watts{}, settle: w.slowest().Settle}
-	c.reserved = map[string]power.Watts{}
+	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), settle: w.slowest().Settle}
+	c.around = map[string][]*watchedLimit{}
+	c.limits, c.reserved = []*watchedLimit{{above: map[string]power.Watts{}}}, map[string]power.Watts{}
 	for i, n := range w.nodes {
 		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.processes))}
 	}
@@ -59,20 +60,31 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	var request *state.Request // if it took effect
 	switch {
 	case before == nil:
-		c.cap, c.feed = s.Cap, s.Feed
-		c.saveCap(0)
+		c.created(command.Genesis)
 	case before != s:
 		c.restored(command.Genesis, before)
 	case command.Request != nil && result == (state.Result{Revision: s.Revision}):
 		request = command.Request
 		c.saved(request)
+		c.followRequest(request)
 	case command.Update != nil && len(command.Update.Heard) > 0:
 		c.checkBelieved(command.Update)
-		c.excuseFound(command.Update)
+		for _, l := range c.limits {
+			c.excuseFound(l, command.Update)
+		}
 	}
-	c.checkFloorsFit(request)
-	c.followCaps(request)
-	c.noteFloors()
+	c.checkCircuitsKept()
+	c.checkLost()
+	if s.Cap > c.feed {
+		c.fail("cap_change", "the cap is %d W under a feed of %d W", s.Cap, c.feed)
+	}
+	for _, l := range c.limits {
+		c.checkFloorsFit(l, request != nil)
+		c.follow(l)
+	}
+	for _, n := range c.world.nodes {
+		c.reserved[n.name] = reservedUnder(s, n.name)
+	}
 }
 
 func (c *checker) check() {
@@ -80,9 +92,10 @@ func (c *checker) check() {
 		return
 	}
 	c.changed = false
-	clear(c.above)
-	s := c.state
-	var settings, bounds power.Watts
+	for _, l := range c.limits {
+		l.settings, l.bounds = 0, 0
+		clear(l.above)
+	}
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		if n.unpowered {
@@ -90,32 +103,35 @@ func (c *checker) check() {
 		}
 		set := n.potential()
 		most := n.withSettling(set)
-		reserved, own := n.reserve(s)
+		reserved, own := n.reserve(c.state)
 		c.checkEnclave(n, most, own)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
-		current := own != nil && c.now >= n.outdated
-		if current {
-			c.above[own.Enclave] += most.headroom
+		if c.now < n.outdated {
+			own = nil // its grants may be in no ledger
 		}
-		if n.counted {
-			settings, bounds = settings+set.setting, bounds+most.setting
-		} else if current {
-			settings, bounds = settings+set.headroom, bounds+most.headroom
+		c.theCap().count(n, set, most, own)
+		for _, l := range c.around[n.name] {
+			l.count(n, set, most, own)
 		}
 	}
-	for _, e := range s.Enclaves {
-		if c.above[e.Name] > e.Held {
-			c.fail("cap", "the nodes of %s may have %d W above their floors, but the ledger holds %d W: %s", e.Name, c.above[e.Name], e.Held, c.potentials())
+	for _, l := range c.limits {
+		if excess := c.excess(l); excess != "" {
+			c.fail("cap", "under %s, %s: %s", l, excess, c.potentials())
 		}
 	}
-	switch settingsCap, boundsCap := c.capAfter(loweringLimit), c.capAfter(loweringLimit+c.settle); {
-	case settings > settingsCap:
-		c.fail("cap", "the settings may sum to %d W under a cap of %d W: %s", settings, settingsCap, c.potentials())
-	case bounds > boundsCap:
-		c.fail("cap", "the bounds may sum to %d W under a cap of %d W: %s", bounds, boundsCap, c.potentials())
-	case s.Floors()+s.Held() > c.ledgerCap():
-		c.fail("cap", "the ledger holds %d W of floors and %d W above them under a cap of %d W", s.Floors(), s.Held(), c.ledgerCap())
+}
+
+// count adds what a machine may be set to, and the most that it may draw. own is the node whose
+// lease it has, or nil. Its floor counts only once the roots have reserved that.
+func (l *watchedLimit) count(n *watchedNode, set, most potential, own *state.Node) {
+	if own != nil {
+		l.above[own.Enclave] += most.headroom
+	}
+	if n.counted {
+		l.settings, l.bounds = l.settings+set.setting, l.bounds+most.setting
+	} else if own != nil {
+		l.settings, l.bounds = l.settings+set.headroom, l.bounds+most.headroom
 	}
 }
 

@@ -33,6 +33,12 @@ func describeRequest(r *state.Request) string {
 	if r.Watts != 0 {
 		words = append(words, fmt.Sprintf("%d W", r.Watts))
 	}
+	for _, c := range r.Circuits {
+		words = append(words, fmt.Sprintf("(%s %s %d W)", c.Name, c.Nodes, c.Limit))
+	}
+	if r.Prune {
+		words = append(words, "and no other")
+	}
 	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
 }
 
@@ -70,6 +76,12 @@ func describeEntry(s *state.State, c state.Command, result state.Result) string 
 	fmt.Fprintf(&b, " cap %d floors %d", s.Cap, s.Floors())
 	for _, e := range s.Enclaves {
 		fmt.Fprintf(&b, " %s %d/%d", e.Name, e.Offer, e.Held)
+	}
+	for _, c := range s.Circuits[:min(len(s.Circuits), circuitNames)] {
+		fmt.Fprintf(&b, "; %s %d floors %d", c.Name, c.Limit, c.Floors())
+		for _, p := range c.Parts {
+			fmt.Fprintf(&b, " %s#%d %d/%d", p.Enclave.Name, p.ID, p.Offer, p.Held)
+		}
 	}
 	return b.String()
 }

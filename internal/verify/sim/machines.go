@@ -172,7 +172,7 @@ func (s *storm) missing(faulty *node) string {
 	return ""
 }
 
-// tidy keeps the cap above the floors that have been found, and says that the spare
+// tidy keeps every limit above the floors that have been found, and says that the spare
 // machine's node is off while no machine has its name.
 func (s *storm) tidy() {
 	const again = 250 * time.Millisecond
@@ -187,6 +187,7 @@ func (s *storm) tidy() {
 		if !saved.Created() || s.unanswered() {
 			return
 		}
+		s.tidyCircuits()
 		switch lowest := saved.LowestCap(); {
 		case saved.Node(name) != nil && !saved.Node(name).Down && (s.spare().unpowered || s.spare().name != name):
 			s.ask(state.Request{Kind: state.NodesOff, Nodes: name})

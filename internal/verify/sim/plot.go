@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/protocol/wire"
@@ -38,9 +39,9 @@ var moments = []moment{
 		o, ok := m.(*wire.Offer)
 		return ok && o.Confirmed.Number == 0
 	}},
-	{"an enclave's offer falls", func(_ *node, m wire.Message) bool {
+	{"an enclave's or a part's offer falls", func(_ *node, m wire.Message) bool {
 		o, ok := m.(*wire.Offer)
-		return ok && o.Headroom < o.Held
+		return ok && (o.Headroom < o.Held || slices.ContainsFunc(o.Parts, func(p wire.PartOffer) bool { return p.Headroom < p.Held }))
 	}},
 	{"a roster is sent", func(_ *node, m wire.Message) bool {
 		_, ok := m.(*wire.Roster)

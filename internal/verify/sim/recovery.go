@@ -2,13 +2,14 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
+	"wattlease/internal/verify/ideal"
+	"wattlease/internal/verify/scenario"
 )
 
 const (
@@ -75,9 +76,8 @@ func (c *checker) trouble() string {
 // share is a registered node's watts above its floor.
 type share struct {
 	*node
-	rank               int // 0 is served first
-	has, wanted, ideal power.Watts
-	span               power.Watts // of the range that both its sheet and its device allow
+	ideal.Node // whose span is of the range that both its sheet and its device allow
+	has        power.Watts
 }
 
 // misallocation compares draws with what a controller that knew all demand would
@@ -96,18 +96,20 @@ func (c *checker) misallocation(faulty *node) string {
 			continue
 		}
 		floor, limits := saved.TargetFloor(), saved.Range()
-		own := share{node: n, rank: rank(saved), span: max(limits.Span(), 1)}
-		own.has, own.wanted = max(n.draw()-floor, 0), max(min(n.demand(), limits.Max)-floor, 0)
+		has, wanted := max(n.draw()-floor, 0), max(min(n.demand(), limits.Max)-floor, 0)
 		if n == faulty {
-			own.has, own.wanted = 0, limits.Max-floor
+			has, wanted = 0, limits.Max-floor
 		}
+		own := share{n, ideal.Node{Demand: int32(wanted), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has}
 		shares, doubt, widest = append(shares, own), doubt+n.doubt(), max(widest, n.sheet.Span())
 	}
-	fillIdeals(shares, max(s.Cap-s.LowestCap(), 0))
+	c.fillIdeals(shares)
 	var short power.Watts
 	for _, n := range shares {
-		if short += n.ideal - n.has; n.node != faulty && n.ideal-n.has > n.unfairness()+doubt {
-			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.ideal)
+		missing := power.Watts(n.Ideal) - n.has
+		short += missing
+		if n.node != faulty && missing > n.unfairness()+doubt {
+			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.has+missing)
 		}
 	}
 	allowed := allowedShortfall
@@ -134,30 +136,41 @@ func (n *node) unfairness() power.Watts {
 	return power.Watts(allowedUnfairness * float64(n.sheet.Span()))
 }
 
-// fillIdeals serves the ranks in turn, each to an equal fraction of its nodes' ranges and
-// none past its want.
-func fillIdeals(shares []share, budget power.Watts) {
-	slices.SortFunc(shares, func(a, b share) int {
-		return cmp.Or(a.rank-b.rank, cmp.Compare(a.wanted*b.span, b.wanted*a.span))
-	})
+// fillIdeals works out the shares' ideals under the headroom of the cap and of each circuit.
+func (c *checker) fillIdeals(shares []share) {
+	nodes := make([]*ideal.Node, len(shares))
 	for i := range shares {
-		var spans power.Watts // of the rank's nodes that have yet to be served
-		for _, peer := range shares[i:] {
-			if peer.rank == shares[i].rank {
-				spans += peer.span
+		nodes[i] = &shares[i].Node
+	}
+	var circuits []scenario.Circuit
+	var headrooms []power.Watts
+	for _, l := range c.limits {
+		var inside []int
+		for i, n := range shares {
+			if l.has(n.name) {
+				inside = append(inside, i+1)
 			}
 		}
-		shares[i].ideal = min(shares[i].wanted, budget*shares[i].span/spans)
-		budget -= shares[i].ideal
+		if b := l.books(c.log.state); len(inside) > 0 {
+			circuits, headrooms = append(circuits, scenario.Circuit{Nodes: inside}), append(headrooms, b.limit-b.lowest)
+		}
 	}
+	if len(circuits) == 0 {
+		return
+	}
+	wiring, err := scenario.Nest(len(shares), circuits[1:])
+	if err != nil {
+		c.fail("cap_change", "the circuits that were saved do not nest: %v", c.circuits())
+		return
+	}
+	ideal.New(wiring, nodes).Solve(headrooms)
 }
 
-func rank(n *state.Node) int {
-	priority := power.Normal
+func classOf(n *state.Node) power.Priority {
 	if n.Job != nil {
-		priority = n.Job.Priority
+		return n.Job.Priority
 	}
-	return slices.Index([]power.Priority{power.High, power.Normal, power.Low}, priority)
+	return power.Normal
 }
 
 // checkHistory demands that replicas at one revision have one state, and that it

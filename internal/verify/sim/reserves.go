@@ -110,31 +110,45 @@ func (c *checker) checkEnforced(n *watchedNode, most potential, own *state.Node)
 	}
 }
 
-// need returns what the cap must leave for floors, and what is reserved for them.
-func need(s *state.State) (needed, reserved power.Watts) {
+// need returns what a limit must leave for floors, and what is reserved for them.
+func (l *watchedLimit) need(s *state.State) (needed, reserved power.Watts) {
 	for _, e := range s.Enclaves {
 		for _, n := range e.Members {
-			needed, reserved = needed+max(n.Reserved, n.Floor, n.Range().Min, n.Dormant), reserved+n.Reserved
+			if l.has(n.Name) {
+				needed, reserved = needed+max(n.Reserved, n.Floor, n.Range().Min, n.Dormant), reserved+n.Reserved
+			}
 		}
 	}
 	for _, stray := range s.Strays() {
-		needed, reserved = needed+stray.Floor, reserved+stray.Floor
+		if l.has(stray.Node) {
+			needed, reserved = needed+stray.Floor, reserved+stray.Floor
+		}
 	}
 	return needed, reserved
 }
 
-// checkFloorsFit is called after each entry. r is its request, if that took effect.
-func (c *checker) checkFloorsFit(r *state.Request) {
+// checkFloorsFit is called after each entry. asked says that it was a request that took effect.
+func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 	s := c.state
-	needed, reserved := need(s)
-	if reserved != s.Floors() {
-		c.fail("cap", "the ledger shows floors of %d W, but they sum to %d W", s.Floors(), reserved)
+	needed, reserved := l.need(s)
+	if shown := l.books(s).floors; reserved != shown {
+		c.fail("cap", "under %s, the ledger shows floors of %d W, but they sum to %d W", l, shown, reserved)
 	}
-	tightened := r != nil && (r.Kind == state.SetCap || needed > c.needed)
-	if tightened && needed > s.Cap && !s.Recovering && !s.CapUnnamed() {
-		c.fail("cap_change", "a change was saved after which floors of %d W do not fit the cap of %d W", needed, s.Cap)
+	tightened := asked && (l.setAnew(s.Revision) || needed > l.needed)
+	floorsKnown := !s.Recovering && !s.CapUnnamed()
+	if tightened && floorsKnown && needed > l.limit {
+		c.fail("cap_change", "a change was saved after which floors of %d W do not fit %s, %d W", needed, l, l.limit)
 	}
-	c.needed = needed
+	l.floors, l.needed = reserved, needed
+}
+
+// checkLost demands that no change which a restore has lost is called enforced.
+func (c *checker) checkLost() {
+	for _, revision := range c.lost {
+		if outcome := c.state.Outcome(revision); outcome.Enforced || !outcome.Lost {
+			c.fail("cap_change", "revision %d was lost in a restore, but its outcome is %+v", revision, outcome)
+		}
+	}
 }
 
 // restored takes in a recovery. Only the machines that have leases in the backup still count.
@@ -146,14 +160,13 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 		}
 	}
 	c.lost = slices.DeleteFunc(c.lost, func(revision uint64) bool { return revision <= s.Gaps[len(s.Gaps)-1].After })
-	c.cap, c.feed, c.caps = g.Cap, s.Feed, []savedCap{{cap: power.Max}}
-	if g.Recover && g.Cap > s.Feed { // the raise of the feed was lost too, so the cap counts as not named
-		c.cap = 0
+	named := g.Cap
+	if named > s.Feed { // a raise of the feed was lost too, so the cap counts as not named
+		named = 0
 	}
-	if g.Cap > s.Feed { // a higher feed was lost too
-		c.cap = 0
-	}
-	c.saveCap(0)
+	c.feed, c.theCap().saved = s.Feed, []savedLimit{noLimit}
+	c.save(c.theCap(), named, 0)
+	c.restoreCircuits()
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		_, own := n.reserve(s)
@@ -164,13 +177,14 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 }
 
 // checkHeld demands that no grant of a recovered cluster raises anything, while it waits
-// for agents or for a cap.
+// for agents, for a cap, or for its circuits to be confirmed.
 func (c *checker) checkHeld(n *watchedNode, g *wire.Grant) {
 	s := c.state
-	if s == nil || g.Fence.Epoch != s.Epoch || !s.Recovering && !s.CapUnnamed() {
+	if s == nil || g.Fence.Epoch != s.Epoch {
 		return
 	}
-	if g.Headroom > 0 || g.Floor > n.announced {
+	waits := s.Recovering || s.CapUnnamed() || c.circuitsInDoubt
+	if waits && (g.Headroom > 0 || g.Floor > n.announced) {
 		c.fail("cap", "before a recovery was over, %s was granted %d W above a floor of %d W; it had a floor of %d W", n, g.Headroom, g.Floor, n.announced)
 	}
 }

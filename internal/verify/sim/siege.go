@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 // Some races need five or six faults on one enclave, each within its own few
@@ -44,8 +44,7 @@ func (s *storm) besiegeLowering(members []*node) {
 	one, two := members[0], members[1]
 	news := lowering + s.span(2*time.Second, 3500*time.Millisecond)
 	s.soon(lowering, func() {
-		floors := s.log.state.Floors()
-		s.request(state.Request{Kind: state.SetCap, Watts: floors + s.watts(one.limit()-one.sheet.Min, one.limit()-one.sheet.Min+two.limit()-two.sheet.Min)})
+		s.lowerAround(one, s.watts(one.limit()-one.sheet.Min, one.limit()-one.sheet.Min+two.limit()-two.sheet.Min))
 	})
 	s.likely(0, 0, func() { s.mislead(forGood) })
 	s.likely(lowering, lowering, func() {
@@ -91,7 +90,7 @@ func (s *storm) mislead(d time.Duration) {
 			return false
 		}
 		generous := *offer
-		generous.Level = water.Top
+		generous.Level, generous.Parts = water.Top, slices.Clone(offer.Parts)
 		s.after(0, func() { s.send(from, to.addr, &generous) })
 		return true
 	}}, "offers are swapped for ones with the highest level")

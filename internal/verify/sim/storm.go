@@ -26,6 +26,7 @@ type Trace struct {
 // storm is one seed's faults, and the operators who work through them.
 type storm struct {
 	*checker
+	wired      bool // it has circuits, or its operators add some
 	healed     bool
 	lifts      []func()
 	backup     []byte
@@ -38,7 +39,7 @@ type storm struct {
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
 // is healed, and must then use its whole cap again. It returns nil if all held.
 func Run(seed uint64, trace Trace) (failure *Failure) {
-	s := &storm{checker: newChecker(newWorld(seed, drawLayout))}
+	s := &storm{checker: newChecker(newWorld(seed, func(w *world) layout { return drawLayout(w, Wired(seed)) })), wired: Wired(seed)}
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {
 		if r := recover(); r != nil {
@@ -50,6 +51,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	}()
 	for _, n := range s.world.nodes {
 		s.note("%s takes %d to %d W on a device that is %v", n, n.sheet.Min, n.sheet.Max, datasheet.Spec(n.sheet.Device))
+	}
+	for _, c := range s.genesis.Circuits {
+		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.setScene()
 	s.startAll()
@@ -85,7 +89,7 @@ func tinyLayout(prefix string, roots, managers, enclaves, size int, limit power.
 	return l
 }
 
-func drawLayout(w *world) layout {
+func drawLayout(w *world, wired bool) layout {
 	prefix, enclaves, size := "n", pick(w, 2, 2, 2, 3, 4), pick(w, 2, 2, 3)
 	if w.chance(0.02) { // a roster then takes more than one datagram
 		prefix, enclaves, size = strings.Repeat("n", wire.MaxName-2), 2, 14
@@ -95,6 +99,9 @@ func drawLayout(w *world) layout {
 	if l.snapshotAfter = pick(w, 0, 2000, 10_000); w.chance(0.15) {
 		// The root merges enclaves this small whenever operators make them.
 		l.genesis.FollowJobs, l.genesis.MaxEnclave = true, 0
+	}
+	if wired && w.chance(0.9) {
+		l.genesis.Circuits = w.drawWiring(&l, enclaves*size)
 	}
 	return l
 }
@@ -132,6 +139,9 @@ func (s *storm) setScene() {
 	s.drawDemands()
 	if s.theme = (theme{some(s.world, faults), some(s.world, acts)}); s.chance(0.5) {
 		s.theme = pick(s.world, themes...)
+	}
+	if s.wired {
+		s.wireScene()
 	}
 }
 

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// watchedLimit is what the checker knows of the cap, or of a circuit. Both obey the same rules.
+type watchedLimit struct {
+	circuit string   // empty for the cap
+	names   []string // of the circuit's nodes, in order
+
+	limit          power.Watts  // as last saved
+	saved          []savedLimit // that no later one has replaced, oldest first
+	floors, needed power.Watts  // after the last entry
+
+	// What its nodes may have, which each step adds up anew.
+	settings, bounds power.Watts
+	above            map[string]power.Watts // their floors, by enclave
+}
+
+// savedLimit is a limit from the moment that it was saved. The same one is saved anew whenever
+// floors are found that nobody had reserved: making room for them is a lowering too.
+type savedLimit struct {
+	limit    power.Watts
+	excused  power.Watts // floors that have been found since
+	revision uint64      // 0 if no request saved it
+	at       clock.Time
+}
+
+// noLimit is in force until a limit that is new, or was restored, has been enforced.
+var noLimit = savedLimit{limit: power.Max}
+
+func (l *watchedLimit) String() string {
+	if l.circuit == "" {
+		return "the cap"
+	}
+	return "the limit of " + l.circuit
+}
+
+func (l *watchedLimit) has(name string) bool {
+	return l.circuit == "" || slices.Contains(l.names, name)
+}
+
+// books is what the roots' state says of a limit.
+type books struct{ limit, lowest, floors, held power.Watts }
+
+func (l *watchedLimit) books(s *state.State) books {
+	if c := s.Circuit(l.circuit); c != nil {
+		return books{c.Limit, s.LowestLimit(c), c.Floors(), c.Held()}
+	}
+	return books{s.Cap, s.LowestCap(), s.Floors(), s.Held()}
+}
+
+// heldBy returns what the ledger holds under the limit for an enclave's nodes.
+func (l *watchedLimit) heldBy(s *state.State, e *state.Enclave) power.Watts {
+	c := s.Circuit(l.circuit)
+	switch {
+	case c == nil:
+		return e.Held
+	case e.Part(c) == nil:
+		return 0
+	}
+	return e.Part(c).Held
+}
+
+// save starts the time in which a limit must be enforced.
+func (c *checker) save(l *watchedLimit, limit power.Watts, revision uint64) {
+	l.limit, l.saved = limit, append(l.saved, savedLimit{limit: limit, revision: revision, at: c.now})
+	c.after(loweringLimit, func() { c.changed = true })
+	c.after(loweringLimit+c.settle, func() { c.changed = true })
+}
+
+// excuseFound lets some nodes be over each limit in force by the floors that an entry has
+// found among them, until they have made room.
+func (c *checker) excuseFound(l *watchedLimit, u *state.Update) {
+	// The same entry may have freed other floors, so the total may have grown by less.
+	var grown power.Watts
+	seen := map[string]bool{}
+	for _, a := range u.Announcements() {
+		if !seen[a.Node] && l.has(a.Node) {
+			grown += max(reservedUnder(c.state, a.Node)-c.reserved[a.Node], 0)
+		}
+		seen[a.Node] = true
+	}
+	found := max(grown, l.books(c.state).floors-l.floors)
+	if found <= 0 {
+		return
+	}
+	for i := range l.saved {
+		l.saved[i].excused += found
+	}
+	c.save(l, l.limit, 0)
+}
+
+// reservedUnder returns what is reserved for all the machines with a name.
+func reservedUnder(s *state.State, name string) (sum power.Watts) {
+	if n := s.Node(name); n != nil {
+		sum = n.Reserved
+	}
+	for _, stray := range s.StraysOf(name) {
+		sum += stray.Floor
+	}
+	return sum
+}
+
+// follow is called after each entry. A limit replaces those before it as soon as it is
+// called enforced.
+func (c *checker) follow(l *watchedLimit) {
+	s := c.state
+	b := l.books(s)
+	if b.limit != l.limit {
+		c.fail("cap_change", "%s is %d W, but the last one saved was %d W", l, b.limit, l.limit)
+	}
+	committed := b.floors + b.held
+	for i, saved := range slices.Backward(l.saved) {
+		enforced := saved.revision != 0 && s.Enforced(saved.revision)
+		if enforced && committed > saved.limit {
+			c.fail("cap_change", "%s, %d W, is called enforced while the ledger holds %d W", l, saved.limit, committed)
+		}
+		if enforced || saved.revision == 0 && committed <= saved.limit && !s.Recovering {
+			l.saved = l.saved[i:]
+			l.saved[0] = savedLimit{limit: saved.limit}
+			break
+		}
+	}
+}
+
+// setAnew reports whether the entry at a revision set the limit. An import may repeat a circuit's
+// limit even where floors have been found above it, so that does not count.
+func (l *watchedLimit) setAnew(revision uint64) bool {
+	last := len(l.saved) - 1
+	repeated := l.circuit != "" && last > 0 && l.saved[last-1].limit == l.limit
+	return l.saved[last].revision == revision && !repeated
+}
+
+// forLedger returns the limit that the ledger must fit.
+func (l *watchedLimit) forLedger() (limit power.Watts) {
+	for _, saved := range l.saved {
+		limit = max(limit, saved.limit+saved.excused)
+	}
+	return limit
+}
+
+// inForce returns the limit in force if each replaces those before it after a while. Floors
+// that are being drawn count even where they pass it.
+func (l *watchedLimit) inForce(now clock.Time, after time.Duration) (limit power.Watts) {
+	for _, saved := range l.saved {
+		limit = max(limit, saved.limit+saved.excused)
+		if now >= saved.at.Add(after) {
+			limit = saved.limit + saved.excused
+		}
+	}
+	return max(limit, l.floors)
+}
+
+// excess says how the sums of this step break a limit, if they do.
+func (c *checker) excess(l *watchedLimit) string {
+	s := c.state
+	for _, e := range s.Enclaves {
+		if above, held := l.above[e.Name], l.heldBy(s, e); above > held {
+			return fmt.Sprintf("the nodes of %s may have %d W above their floors, but the ledger holds %d W", e.Name, above, held)
+		}
+	}
+	b, forSettings, forBounds := l.books(s), l.inForce(c.now, loweringLimit), l.inForce(c.now, loweringLimit+c.settle)
+	switch {
+	case l.settings > forSettings:
+		return fmt.Sprintf("the settings may sum to %d W with %d W in force", l.settings, forSettings)
+	case l.bounds > forBounds:
+		return fmt.Sprintf("the bounds may sum to %d W with %d W in force", l.bounds, forBounds)
+	case b.floors+b.held > l.forLedger():
+		return fmt.Sprintf("the ledger holds %d W of floors and %d W above them with %d W in force", b.floors, b.held, l.forLedger())
+	}
+	return ""
+}
