@@ -121,6 +121,14 @@ func TestSmallNodesGetFineSteps(t *testing.T) {
 	}
 }
 
+func TestAPoolThatHadWattsToSpareUsesThemAllOnceTheyAreWanted(t *testing.T) {
+	p := alike(1, Need{Span: span, Want: span, Peak: span, Most: span}, water.Top)
+	p.SetBudget(1124)
+	if got := pour(p, p.Fill(0, Highest))[0]; got < 1100 || got > 1124 {
+		t.Errorf("the node got %v of 1,124 W", got)
+	}
+}
+
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	p := alike(0, Need{}, water.Top)
 	p.SetBudget(100_000)

@@ -11,7 +11,11 @@ const Highest = water.Top + spareStep
 // Fill returns the level from low to high at which the pool comes nearest to taking its
 // budget. It keeps the present level if that will do.
 func (p *Pool) Fill(low, high water.Level) water.Level {
-	return fill(min(max(p.level, low), high), low, high, p.budget, p.slackAt(p.level), p.Taken)
+	l := fill(min(max(p.level, low), high), low, high, p.budget, p.slackAt(p.level), p.Taken)
+	if stepAt(l) < stepAt(p.level) { // it has left the spare watts, whose slack is 20 times as wide
+		return fill(l, low, high, p.budget, p.slackAt(l), p.Taken)
+	}
+	return l
 }
 
 // slackAt is at least one node's step, or no level might do.
