@@ -119,7 +119,7 @@ func (c *checker) follow(l *watchedLimit) {
 	}
 	committed := b.floors + b.held
 	for i, saved := range slices.Backward(l.saved) {
-		enforced := saved.revision != 0 && s.Enforced(saved.revision)
+		enforced := saved.revision != 0 && l.calledEnforced(s, saved.revision)
 		if enforced && committed > saved.limit {
 			c.fail("cap_change", "%s, %d W, is called enforced while the ledger holds %d W", l, saved.limit, committed)
 		}
@@ -129,6 +129,16 @@ func (c *checker) follow(l *watchedLimit) {
 			break
 		}
 	}
+}
+
+// calledEnforced reports what the roots say of the limit that a revision set. An import may
+// still wait for its other circuits.
+func (l *watchedLimit) calledEnforced(s *state.State, revision uint64) bool {
+	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision && p.Kind == state.ImportCircuits })
+	if i < 0 {
+		return s.Enforced(revision)
+	}
+	return !slices.ContainsFunc(s.WaitingLimits(s.Pending[i]), func(a state.AwaitedLimit) bool { return a.Circuit == l.circuit })
 }
 
 // setAnew reports whether the entry at a revision set the limit. An import may repeat a circuit's
