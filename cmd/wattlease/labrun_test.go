@@ -64,6 +64,31 @@ func stateOf(pid int) string {
 	return strings.Trim(stat.State, "ZX")
 }
 
+func TestACircuitIsHeldThroughAMoveAndATakeover(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	lab := start(t, "lab", "run", "--out", out, saveScenario(t, `
+duration: 4s
+machine:
+  {nodes: 192, cap: 480kW, enclave_size: 96, roots: 3, managers: 2, nodes_per_process: 32, circuits: [{name: rack, nodes: "n[0081-0112]", limit: 90kW}]}
+jobs: [{id: busy, nodes: "n[0001-0192]", power: 3kW}]
+events:
+  - {at: 1s, do: set_limit, circuit: rack, limit: 50kW, expect: ok}
+  - {at: 1s, do: move, nodes: "n[0081-0090]", to: e002, expect: ok}
+  - {at: 1s, do: kill, target: "manager:e001", for: 1s}
+  - {at: 2s, do: set_limit, circuit: rack, limit: 38399, expect: refused}
+`))
+	lab.finish(0)
+	r, report, err := auditDir(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lowered := slices.ContainsFunc(r.Ledger, func(line record.Ledger) bool { return line.Limits["rack"] == 50_000 })
+	if !lowered || report.Scores.LimitMS.N != 1 {
+		t.Errorf("the ledger shows the lowering: %t; limit_ms is %v", lowered, report.Scores.LimitMS)
+	}
+}
+
 func TestStoppedNodeFallsToItsFloor(t *testing.T) {
 	t.Parallel()
 	lab, _ := startLab(t, "1h")

@@ -167,8 +167,9 @@ func (g *generator) threeFailures() {
 	sortEvents(g.Events)
 }
 
-// Demo returns a day that is sized to a number of cores. Between the end of one big job and
-// the start of the next, the cap is lowered and a manager is killed; then the root leader is.
+// Demo returns a day that is sized to a number of cores. First a rack is derated. Between the end
+// of one big job and the start of the next, the cap is lowered and a manager is killed; then the
+// root leader is.
 func Demo(cores int, length time.Duration) (*scenario.Scenario, error) {
 	const nodesPerCore, fewestNodes = 160, 320
 	if length < time.Second || length > maxDuration {
@@ -179,6 +180,8 @@ func Demo(cores int, length time.Duration) (*scenario.Scenario, error) {
 	machine := size{nodes: nodes, enclaveSize: min(nodes/5, 160), roots: 3, managers: 2 + nodes/1000, nodesPerProcess: 32}
 	return day{machine, length, "ideal", func(g *generator) {
 		g.tidyDay()
+		_, racks := g.wire(nodes/2+1, 48)
+		g.Events = append(g.Events, setLimit(at(15), racks[1], g.eachOf(racks[1].Nodes, 1700), ""))
 		g.Events = append(g.Events, scenario.Event{At: at(45), Do: scenario.SetCap, Cap: g.each(1875)})
 		g.addFault(at(58), scenario.Kill, at(10), managerOf("e001"))
 		g.addFault(at(78), scenario.Kill, at(10), leader)

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -55,12 +56,16 @@ type circuit struct {
 	limit
 }
 
-// hearCircuits returns the revision of what it heard. A circuit that has other nodes than
-// before is a new one, and has its time to be enforced.
-func (w *Watcher) hearCircuits(ctx context.Context) (uint64, error) {
+// hearCircuits asks only if they may have changed, since the answer costs a reading of every
+// node. A circuit that has other nodes than before is a new one, and has its time to be enforced.
+func (w *Watcher) hearCircuits(ctx context.Context, now version) error {
+	waiting := slices.ContainsFunc(w.circuits, func(c circuit) bool { return c.enforced > c.saved })
+	if w.wiredAt != nil && *w.wiredAt == now && !waiting {
+		return nil
+	}
 	heard, err := w.Circuits(ctx, "")
 	if err != nil {
-		return 0, err
+		return err
 	}
 	known := make(map[string]circuit, len(w.circuits))
 	for _, c := range w.circuits {
@@ -72,14 +77,14 @@ func (w *Watcher) hearCircuits(ctx context.Context) (uint64, error) {
 		if c.members != listed.Members {
 			c = circuit{name: listed.Name, members: listed.Members}
 			if c.nodes, err = hostlist.Expand(listed.Members); err != nil {
-				return 0, fmt.Errorf("circuit %s: %w", listed.Name, err)
+				return fmt.Errorf("circuit %s: %w", listed.Name, err)
 			}
 		}
 		c.hear(listed.LimitW, listed.EnforcedW, w.Now())
 		circuits[i] = c
 	}
-	w.circuits = circuits
-	return heard.Revision, nil
+	w.circuits, w.wiredAt = circuits, &now
+	return nil
 }
 
 // judgeCircuits counts, of each circuit, the devices that are on this machine.

@@ -23,6 +23,7 @@ type Watcher struct {
 
 	cap      limit
 	circuits []circuit
+	wiredAt  *version // of the circuits; nil until they have been heard
 }
 
 // Look is what one look showed.
@@ -49,9 +50,9 @@ type Violation struct {
 // after the first: the second shows by its revision that they have not changed.
 func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	before, errRoots := w.hearCap(ctx)
-	limit, wired := w.cap, before
+	limit := w.cap
 	if errRoots == nil {
-		wired, errRoots = w.hearCircuits(ctx)
+		errRoots = w.hearCircuits(ctx, before)
 	}
 	start := w.Now()
 	first, err := w.Devices()
@@ -73,7 +74,7 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	switch {
 	case errRoots != nil:
 		look.Unjudged = "the cap and the circuits are not known: " + errRoots.Error()
-	case after != before || wired != before:
+	case after.revision != before.revision:
 		look.Unjudged = "a change was saved during the look"
 	default:
 		look.judge(&limit, "the cap", total)
@@ -82,13 +83,18 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 	return look, nil
 }
 
-// hearCap returns the revision of what it heard.
-func (w *Watcher) hearCap(ctx context.Context) (uint64, error) {
+// version changes whenever an operator changes anything, or floors are found.
+type version struct {
+	revision uint64
+	floorsW  int64
+}
+
+func (w *Watcher) hearCap(ctx context.Context) (version, error) {
 	heard, err := w.Cap(ctx)
 	if err == nil {
 		w.cap.hear(heard.CapW, heard.EnforcedW, w.Now())
 	}
-	return heard.Revision, err
+	return version{heard.Revision, heard.LowestW}, err
 }
 
 // sums are of some nodes' settings, and of their bounds.
