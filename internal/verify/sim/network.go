@@ -126,7 +126,7 @@ func (w *world) carry(from, to *process, m wire.Message, data []byte, peer conse
 }
 
 func (w *world) dispatch(k *packet, rules []*rule, duplicate bool) {
-	delay := k.from.spent + w.span(w.latency/2, w.latency*3/2)
+	delay := w.transit(k.from, k.to)
 	for _, r := range rules {
 		if r.hold {
 			r.held = append(r.held, k)

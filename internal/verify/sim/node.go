@@ -232,7 +232,7 @@ func (n *node) landed() {
 type sensors []*node
 
 func (w *world) startSensors() {
-	for shared := range slices.Chunk(w.nodes, max(w.nodesPerSensor, 1)) {
+	for shared := range slices.Chunk(w.nodes, max(w.nodesPerProcess, 1)) {
 		groups := map[datasheet.Device]*sensors{}
 		for _, n := range shared {
 			kind := n.sheet.Device

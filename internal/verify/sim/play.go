@@ -39,7 +39,7 @@ type stage struct {
 // decides only the sensors' phases, the latencies and the random faults' details.
 func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, Counts, error) {
 	m := &s.Machine
-	l := layout{roots: m.Roots, managers: m.Managers, nodesPerSensor: m.NodesPerProcess}
+	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess}
 	for node := range m.Nodes {
 		l.nodes = append(l.nodes, m.NodeName(node+1))
 		l.sheets = append(l.sheets, m.Sheet(node+1))

@@ -14,9 +14,9 @@ const (
 	// arrives meanwhile makes a batch.
 	turnTime = 50 * time.Microsecond
 
-	// What a datagram takes of a root's or a manager's core, as measured on loopback.
-	// Only a process that is costed pays it.
-	sendCost, receiveCost = 6 * time.Microsecond, 3 * time.Microsecond
+	// What a root's or a manager's core spends on each message in or out, and on each datagram
+	// that it sends, as measured on loopback. Only a process that is costed pays them.
+	messageCost, datagramCost = 1500 * time.Nanosecond, 12 * time.Microsecond
 
 	// stoppedNap is how often a process whose clock has stopped takes a turn that is due.
 	stoppedNap = 5 * time.Millisecond
@@ -41,6 +41,7 @@ type process struct {
 	index   int
 	addr    netip.AddrPort
 	clock   localClock
+	socket  *socket // nil for a root, and wherever each message travels alone
 
 	up        bool
 	unpowered bool // its machine is, so it cannot start
@@ -245,7 +246,7 @@ func (p *process) interruptibleTurn(i *interruption) {
 func (p *process) turn() {
 	batch, now := len(p.inbox), p.now()
 	p.spent = 0
-	p.spend(time.Duration(batch) * receiveCost)
+	p.spend(time.Duration(batch) * messageCost)
 	for i := range batch {
 		p.w.open(p.inbox[i], p, now)
 	}
@@ -262,7 +263,7 @@ func (p *process) turn() {
 // Send implements wire.Outbox.
 func (p *process) Send(to netip.AddrPort, m wire.Message) {
 	p.effect()
-	p.spend(sendCost)
+	p.spend(messageCost)
 	p.w.send(p, to, m)
 }
 

@@ -26,7 +26,7 @@ type layout struct {
 	roots, managers int
 	nodes           []string
 	spareMachine    bool              // the last node is not registered, and is powered down
-	nodesPerSensor  int               // consecutive nodes whose sensors are refreshed together
+	nodesPerProcess int               // consecutive nodes that share an agent, and so their sensors' instants and datagrams; 0 for no sharing at all
 	sheets          []datasheet.Sheet // by node; nil for ideal devices with the range in genesis
 	variedWrites    bool              // a write lands anywhere within its sheet's time, not at the end of it
 	snapshotAfter   int
@@ -110,6 +110,7 @@ func newWorld(seed uint64, plan func(*world) layout) *world {
 		w.nodes = append(w.nodes, n)
 	}
 	w.startSensors()
+	w.shareSockets()
 	return w
 }
 

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// perDatagram is about how many grants or reports fit one.
+const perDatagram = 12
+
+// socket is a manager's, or the one that the nodes of an agent share. Messages that it exchanges
+// with one peer above it at one instant are a datagram: they arrive together, and cost their sender
+// less. Faults still hit each alone, as in the lab.
+type socket struct{ in, out flight }
+
+// flight is the last datagram in one direction.
+type flight struct {
+	peer  *process
+	sent  clock.Time
+	room  int // messages
+	delay time.Duration
+}
+
+func (w *world) shareSockets() {
+	if w.nodesPerProcess == 0 {
+		return
+	}
+	for _, m := range w.managers {
+		m.socket = new(socket)
+	}
+	for nodes := range slices.Chunk(w.nodes, w.nodesPerProcess) {
+		shared := new(socket)
+		for _, n := range nodes {
+			n.socket = shared
+		}
+	}
+}
+
+// transit returns how long a message that is sent now takes on a sound network.
+func (w *world) transit(from, to *process) time.Duration {
+	f, peer := new(flight), to
+	switch {
+	case from.role < to.role && from.socket != nil:
+		f = &from.socket.out
+	case from.role > to.role && to.socket != nil:
+		f, peer = &to.socket.in, from
+	}
+	if f.room == 0 || f.peer != peer || f.sent != w.now {
+		if from.role != to.role { // roots talk to each other off their loops
+			from.spend(datagramCost)
+		}
+		*f = flight{peer, w.now, perDatagram, from.spent + w.span(w.latency/2, w.latency*3/2)}
+	}
+	f.room--
+	return f.delay
+}
