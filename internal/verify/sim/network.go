@@ -19,6 +19,8 @@ type network struct {
 	buffer   []byte
 	decoders []*wire.Decoder // spare; a suspended step keeps one
 	packets  []*packet       // spare
+
+	agentDatagrams int // sent to or by agents
 }
 
 // matcher picks out traffic. For a message between replicas, m is nil.

@@ -74,7 +74,7 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 		return nil, nil, p.failure
 	}
 	p.record.Run = record.Run{ZeroUS: p.zero.Microseconds(), EndUS: p.now.Microseconds()}
-	counts := Counts{}
+	counts := Counts{"datagram to or from an agent": p.agentDatagrams}
 	for name, count := range p.names {
 		counts[name] = *count
 	}
@@ -83,7 +83,7 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 
 // begin makes this instant time zero.
 func (p *stage) begin() {
-	p.zero = p.now
+	p.zero, p.agentDatagrams = p.now, 0
 	for _, count := range p.names {
 		*count = 0
 	}

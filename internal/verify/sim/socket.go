@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
 )
 
 // perDatagram is about how many grants or reports fit one.
@@ -50,6 +51,9 @@ func (w *world) transit(from, to *process) time.Duration {
 	if f.room == 0 || f.peer != peer || f.sent != w.now {
 		if from.role != to.role { // roots talk to each other off their loops
 			from.spend(datagramCost)
+		}
+		if from.role == wire.RoleNode || to.role == wire.RoleNode {
+			w.agentDatagrams++
 		}
 		*f = flight{peer, w.now, perDatagram, from.spent + w.span(w.latency/2, w.latency*3/2)}
 	}
