@@ -21,10 +21,9 @@ const whole = 1 << 16
 // waterline is a level made ready for fast use on many nodes.
 type waterline struct {
 	tier uint8 // the one being filled
-	// In it, a node gets base of its range, and a step more if its dither is above from.
-	base, step int64
-	from       uint16
-	inertia    Inertia
+	// In it, the level is that many steps, in parts of a whole one. A step is in parts of a whole range.
+	steps, step int64
+	inertia     Inertia
 }
 
 func stepAt(l water.Level) float64 {
@@ -36,8 +35,7 @@ func stepAt(l water.Level) float64 {
 
 func newWaterline(l water.Level, inertia Inertia) waterline {
 	tier, step := min(max(int(l), 0), water.TierSpare), stepAt(l)
-	steps, fraction := math.Modf(max(float64(l)-float64(tier), 0) / step)
-	return waterline{uint8(tier), int64(steps * step * whole), int64(step * whole), uint16((1 - fraction) * math.MaxUint16), inertia}
+	return waterline{uint8(tier), int64(max(float64(l)-float64(tier), 0) / step * whole), int64(math.Ceil(step * whole)), inertia}
 }
 
 func (w *waterline) share(n *need) int32 {
@@ -59,10 +57,16 @@ func (w *waterline) share(n *need) int32 {
 	return share
 }
 
+// depth returns the node's nearest step to the level. Its dither shifts its steps, so nodes move one
+// after another as the level does, and none is more than half a step away.
 func (w *waterline) depth(n *need) int32 {
-	depth := w.base
-	if n.dither > w.from {
-		depth += w.step
+	level := w.steps * w.step >> 16
+	depth := (w.steps + int64(int16(n.dither-uint16(w.steps)))) * w.step >> 16
+	// The ends of the tier are steps too.
+	if depth < 0 || depth > 2*level {
+		depth = 0
+	} else if whole-depth > 2*(whole-level) {
+		depth = whole
 	}
 	return int32(depth * int64(n.span) >> 16)
 }
