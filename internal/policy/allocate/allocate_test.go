@@ -132,7 +132,7 @@ func TestAPoolThatHadWattsToSpareUsesThemAllOnceTheyAreWanted(t *testing.T) {
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	p := alike(0, Need{}, water.Top)
 	p.SetBudget(100_000)
-	if level := p.Alone(1.3); level > 1.3+band {
+	if level := p.Alone(1.3); level > 1.3 {
 		t.Fatalf("an empty pool is at level %v", level)
 	}
 }

@@ -16,8 +16,8 @@ const firstStride = 1e-3
 // fill returns a level from low to top at which taken leaves between nothing and
 // slack of the budget unused. It keeps the old level if that one does, so small
 // changes of wants move nobody else's watts. taken must not fall as the level rises.
-func fill(old, low, top water.Level, budget, slack power.Watts, taken func(water.Level) power.Watts) water.Level {
-	unused := budget - taken(old)
+func fill(old, low, top water.Level, budget power.Watts, slackAt, taken func(water.Level) power.Watts) water.Level {
+	unused, slack := budget-taken(old), slackAt(old)
 	if unused >= 0 && unused <= slack {
 		return old
 	}
@@ -39,7 +39,8 @@ func fill(old, low, top water.Level, budget, slack power.Watts, taken func(water
 			return low
 		}
 		stride *= 4
-		if unused = budget - taken(level); unused >= slack*3/8 && unused <= slack*5/8 {
+		unused, slack = budget-taken(level), slackAt(level)
+		if unused >= slack*3/8 && unused <= slack*5/8 {
 			return level
 		}
 	}

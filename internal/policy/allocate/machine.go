@@ -41,7 +41,8 @@ func Divide(claims []Claim, budget power.Watts, old, top water.Level) water.Leve
 		}
 		return total
 	}
-	level := fill(min(old, top), 0, top, budget, part(movable(claims), rootSlack), taken)
+	slack := part(movable(claims), rootSlack)
+	level := fill(min(old, top), 0, top, budget, func(water.Level) power.Watts { return slack }, taken)
 	taken(level)
 	for _, c := range claims {
 		for _, z := range c.Zones {

@@ -10,13 +10,11 @@ import (
 const (
 	// A node's share follows the level in steps: nodeStep up to its want, and
 	// spareStep beyond it.
-	nodeStep, spareStep = 1.0 / 120, 1.0 / 6
+	nodeStep, spareStep = 1.0 / 80, 1.0 / 6
 	// enclaveStep is each node's part in a step of an enclave's share.
 	enclaveStep = 0.001
 	// nodeSlack and rootSlack are what a manager and the root may leave unused.
-	nodeSlack, rootSlack = 0.0005, 0.0003
-	// band is how far a manager's level may stray from the root's while the root keeps up.
-	band = 0.002
+	nodeSlack, rootSlack = 0.0008, 0.0003
 	// Each message in a turn beyond easyTurn adds to the nodes' inertia, which fades over loadMemory.
 	easyTurn, inertiaPerMessage, mostInertia = 400, 0.00013, 0.3
 	loadMemory                               = 30 * time.Millisecond
