@@ -129,6 +129,20 @@ func TestAPoolThatHadWattsToSpareUsesThemAllOnceTheyAreWanted(t *testing.T) {
 	}
 }
 
+func TestACircuitThatHasRoomForAWantMeetsIt(t *testing.T) {
+	var outer, inner Pool
+	inner.Reset(&outer)
+	seat := inner.Add(0, 1, 0)
+	seat.Set(Need{Span: span, Want: 288, Peak: span, Most: span})
+	for _, budget := range []power.Watts{280, 288} {
+		inner.SetBudget(budget)
+		outer.Pour(water.Top, func(int, power.Watts) {})
+	}
+	if seat.Share() != 288 {
+		t.Errorf("the node got %v of the 288 W that it wants", seat.Share())
+	}
+}
+
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	p := alike(0, Need{}, water.Top)
 	p.SetBudget(100_000)

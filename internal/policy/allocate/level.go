@@ -27,7 +27,12 @@ func (p *Pool) levelUnder(outer water.Level) water.Level {
 	if p.Taken(outer) <= p.budget {
 		return outer
 	}
-	return p.Fill(0, outer)
+	// The slack could keep a node just short of its want, and it would never show that it wants more.
+	l := p.Fill(0, outer)
+	if tierEnd := min(water.Level(int(l)+1), outer); p.Taken(tierEnd) <= p.budget {
+		return tierEnd
+	}
+	return l
 }
 
 // Near returns the best level between the present one and the root's, and reports whether the

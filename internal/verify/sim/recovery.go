@@ -19,7 +19,7 @@ const (
 	// slowSettle is the settle time from which a device is slow.
 	slowSettle = 500 * time.Millisecond
 	// In a machine as tiny as a seed's, that is less than the policy leaves by design:
-	// one step of a share in each enclave, and some slack for each node.
+	// one step of a share in each enclave and in each part of a full circuit, and some slack for each node.
 	shareStep, nodeSlack = 24, 2
 	// allowedUnfairness is the part of its range by which a node may be under its fair share.
 	// The promise does not judge a slow device, but none may be left behind for good.
@@ -116,7 +116,8 @@ func (c *checker) misallocation(faulty *node) string {
 	if c.settle >= slowSettle {
 		allowed = slowShortfall
 	}
-	byDesign := power.Watts(shareStep*len(s.Enclaves)+nodeSlack*len(shares)) * max(widest, usualRange.Span()) / usualRange.Span()
+	steps := len(s.Enclaves) + min(c.fullParts(shares), len(shares))
+	byDesign := power.Watts(shareStep*steps+nodeSlack*len(shares)) * max(widest, usualRange.Span()) / usualRange.Span()
 	if faulty == nil && short > max(power.Watts(allowed*float64(s.Cap)), byDesign+doubt) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
@@ -164,6 +165,24 @@ func (c *checker) fillIdeals(shares []share) {
 		return
 	}
 	ideal.New(wiring, nodes).Solve(headrooms)
+}
+
+// fullParts counts the parts of the circuits that the ideal fills.
+func (c *checker) fullParts(shares []share) (parts int) {
+	s := c.log.state
+	for _, l := range c.circuits() {
+		b := l.books(s)
+		left := float64(b.limit - b.lowest)
+		for _, n := range shares {
+			if l.has(n.name) {
+				left -= n.Ideal
+			}
+		}
+		if left < 1 && b.limit > b.lowest {
+			parts += len(s.Circuit(l.circuit).Parts)
+		}
+	}
+	return parts
 }
 
 func classOf(n *state.Node) power.Priority {
