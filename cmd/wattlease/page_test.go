@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -34,8 +35,8 @@ func (c *busyCluster) token(name, role string) string {
 }
 
 func previewCap(tab *browsertest.Tab, kilowatts, reason string) {
-	tab.Fill("#cap-amount", kilowatts)
-	tab.Fill("#cap-reason", reason+kb.Enter)
+	tab.Fill("#change-amount", kilowatts)
+	tab.Fill("#change-reason", reason+kb.Enter)
 }
 
 func TestOperatorLowersTheCapOnThePage(t *testing.T) {
@@ -51,35 +52,66 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	tab.See("#limits", "the cap")
 	tab.Fill("#subject", "e001"+kb.Enter)
 	tab.See("#facts", "Offer")
-	tab.See("#limits", "64 nodes: limited by the cap")
+	tab.See("#limits", "64 nodes (n[01-64]): limited by the cap")
 
 	tab.Click("#change-cap")
 	previewCap(tab, "1,28", "heat")
-	tab.See("#cap-problem", "only digits and a decimal point")
+	tab.See("#change-problem", "only digits and a decimal point")
 	previewCap(tab, "50", "heat")
-	tab.See("#cap-problem", "floors")
+	tab.See("#change-problem", "floors")
 	previewCap(tab, "1280", "heat")
-	tab.See("#cap-problem", "above the feed")
+	tab.See("#change-problem", "above the feed")
 	previewCap(tab, "128", "heat")
-	tab.See("#cap-confirm", "Set the cap to 128 kW")
+	tab.See("#change-confirm", "Set the cap to 128 kW")
 	tab.See("#effects", "nodes with no announced job")
 
-	c.start("cap", "set", "150kW").finish(0)
-	tab.Click("#cap-confirm")
-	tab.See("#cap-problem", "Refused, and nothing was changed")
+	c.start("cap", "set", "150kW", "--reason", "a pump").finish(0)
+	c.token("late-shift", api.RoleViewer)
+	tab.Click("#change-confirm")
+	tab.See("#change-problem", "Refused, and nothing was changed")
+	tab.See("#change-problem", `admin asked to set the cap to 150kW, because "a pump"`)
 	tab.See("#cap", "150 kW")
 	tab.See("#history", "refused")
 
 	previewCap(tab, "128", "heat")
-	tab.See("#cap-confirm", "128 kW")
+	tab.See("#change-confirm", "128 kW")
+	c.token("visitor", api.RoleViewer) // which is no conflict
 	c.manager.signal(syscall.SIGKILL)
-	tab.Click("#cap-confirm")
+	tab.Click("#change-confirm")
 	tab.See("#progress", "The cap of 128 kW was saved")
 	tab.See("#progress", "was enforced on every node")
 	tab.See("#enforced", "128 kW")
 	tab.See("#history tr", "night-shift")
 	tab.See("#history tr", "“heat”")
 	tab.See("#answering-note", "64 silent")
+}
+
+func TestOperatorLowersARacksLimitOnAPhone(t *testing.T) {
+	t.Parallel()
+	c := startBusyCluster(t)
+	c.start("circuit", "add", "row", "n[01-64]", "200kW").finish(0)
+	c.start("circuit", "add", "rack1", "n[01-16]", "50kW").finish(0)
+	c.start("job", "start", "7", "n[01-32]", "--name", "ocean-"+strings.Repeat("x", 80)).finish(0)
+	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0]+"#token="+c.token("night-shift", api.RoleOperator))
+	tab.Do(chromedp.EmulateViewport(360, 640))
+	tab.Click(`#circuits [data-key="rack1"] button`)
+	tab.See("#detail-name", "Circuit rack1")
+	tab.Click("#change-limit")
+	previewCap(tab, "10", "a hot breaker")
+	tab.See("#change-problem", "the lowest limit that would fit is 19.2kW")
+	previewCap(tab, "24", "a hot breaker")
+	tab.See("#preview-circuits", "its limit would bind")
+	tab.See("#effects", "ocean")
+	tab.Await(`["html", "dialog", "#preview-effects", "#circuits-section .scroll"].map(s => document.querySelector(s)).every(e => e.scrollWidth <= e.clientWidth)`)
+	tab.Click("#change-confirm")
+	tab.See("#progress", "The limit of 24 kW on rack1 was saved")
+	tab.See("#progress", "was enforced on every node")
+	tab.See(`#circuits [data-key="rack1"]`, "binds")
+
+	tab.Fill("#subject", "OCEAN"+kb.Enter)
+	tab.Click("#facts button")
+	tab.See("#detail-name", "Job 7 ocean")
+	tab.See("#limits", "16 nodes (n[01-16]): limited by circuit rack1")
 }
 
 func TestPageShowsAViewerMarkupAsText(t *testing.T) {
@@ -115,10 +147,10 @@ func TestPageOutlivesTheRootThatServedIt(t *testing.T) {
 	tab := browsertest.Open(t, "https://"+c.addrs[leader]+"/#token="+token, chromedp.IgnoreCertErrors)
 	tab.Click("#change-cap")
 	previewCap(tab, "140", "heat")
-	tab.See("#cap-confirm", "140 kW")
+	tab.See("#change-confirm", "140 kW")
 
 	c.roots[leader].signal(os.Kill)
-	tab.Click("#cap-confirm")
+	tab.Click("#change-confirm")
 	tab.See("#progress", "was enforced on every node")
 	tab.See("#cap", "140 kW")
 	tab.See("#roots", "missing")

@@ -42,7 +42,7 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 	case !c.isAmong(now.Accounts):
 		return api.Saved{}, badToken()
 	case now.refusal != nil:
-		return api.Saved{}, refusalProblem(now.refusal, 0)
+		return api.Saved{}, s.refused(ctx, &q.Request, now.refusal, 0)
 	}
 	c.seen = now.Stamp
 	saved := api.Saved{Revision: now.Changed, Note: now.note}

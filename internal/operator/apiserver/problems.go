@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,6 +50,23 @@ func validationProblem(status int, message string, causes ...error) huma.StatusE
 		message = strings.Join(faults, "; ")
 	}
 	return problemf(api.CodeInvalid, "%s", message)
+}
+
+// refused words a refusal that was saved at a revision, or that of a dry run. If another change came first, it says whose and what that was.
+func (s *server) refused(ctx context.Context, r *state.Request, refusal *state.Refusal, revision uint64) *api.Problem {
+	problem := refusalProblem(refusal, revision)
+	if refusal.Code != state.Conflict || r.IfRevision == 0 {
+		return problem
+	}
+	now, err := s.applied.fresh(ctx)
+	if last, found := now.LastChange(r.IfRevision, revision); err == nil && found {
+		problem.Message = fmt.Sprintf("revision %d changed the cluster after revision %d: %s asked to %s", last.Revision, r.IfRevision, last.Actor, last.Summary)
+		if last.Reason != "" {
+			problem.Message += fmt.Sprintf(", because %q", last.Reason)
+		}
+		problem.Message += "; check the history and try again"
+	}
+	return problem
 }
 
 func refusalProblem(refusal *state.Refusal, revision uint64) *api.Problem {

@@ -97,7 +97,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	}
 	if result.Refusal != nil {
 		s.log.Warn("a change was refused", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "cause", result.Refusal.Message)
-		return api.Saved{}, refusalProblem(result.Refusal, result.Revision)
+		return api.Saved{}, s.refused(ctx, &request, result.Refusal, result.Revision)
 	}
 	if !request.Kind.IsNotice() {
 		s.log.Info("a change was saved", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "reason", request.Reason)

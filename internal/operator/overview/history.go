@@ -28,6 +28,20 @@ func (s Stamp) Entry(revision uint64) (api.Entry, bool) {
 	return api.Entry{}, false
 }
 
+// LastChange returns the newest change between two revisions that a request with if_revision is refused for. A before of 0 is no bound.
+func (s Stamp) LastChange(after, before uint64) (api.Entry, bool) {
+	end, _ := position(s.history, cmp.Or(before, s.Revision+1))
+	for _, c := range slices.Backward(s.history[:end]) {
+		if c.Result.Revision <= after {
+			break
+		}
+		if c.Result.Refusal == nil && c.Request.Kind.Conflicts() {
+			return entry(c), true
+		}
+	}
+	return api.Entry{}, false
+}
+
 // History returns the newest requests before a revision, or of all if that is 0.
 func (s Stamp) History(limit int, before uint64) []api.Entry {
 	entries := []api.Entry{}

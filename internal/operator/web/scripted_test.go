@@ -169,9 +169,9 @@ func TestChangeWithALostAnswerIsFollowedUntilEnforced(t *testing.T) {
 	})
 	s.on("/v1/revisions/9", always(api.Progress{WaitingFor: "n[0001-0064]"}))
 	tab.Click("#change-cap")
-	tab.Fill("#cap-amount", "16.1")
-	tab.Fill("#cap-reason", "heat"+kb.Enter)
-	tab.Click("#cap-confirm")
+	tab.Fill("#change-amount", "16.1")
+	tab.Fill("#change-reason", "heat"+kb.Enter)
+	tab.Click("#change-confirm")
 	s.on("/v1/status", func(*http.Request) any { return status(time.Now(), 16_100_000, 24e6) })
 	tab.See("#progress", "saved as revision 9, and is not yet enforced. Waiting for n[0001-0064]")
 	tab.See("#cap", "16.1 MW")
@@ -188,9 +188,9 @@ func TestAReplacedChangeIsNotCalledEnforced(t *testing.T) {
 	s.on("/v1/revisions/9", always(api.Progress{ReplacedBy: 12}))
 	s.on("/v1/history", always([]api.Entry{{Revision: 9, Time: time.Now(), ReplacedBy: 12}}))
 	tab.Click("#change-cap")
-	tab.Fill("#cap-amount", "16")
-	tab.Fill("#cap-reason", "heat"+kb.Enter)
-	tab.Click("#cap-confirm")
+	tab.Fill("#change-amount", "16")
+	tab.Fill("#change-reason", "heat"+kb.Enter)
+	tab.Click("#change-confirm")
 	tab.See("#progress", "revision 12 replaced it before it took effect")
 	tab.See("#history", "replaced")
 }
@@ -201,9 +201,9 @@ func TestAForgottenChangeIsNotCalledEnforced(t *testing.T) {
 	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
 	s.on("/v1/revisions/9", always(api.Progress{Forgotten: true}))
 	tab.Click("#change-cap")
-	tab.Fill("#cap-amount", "16")
-	tab.Fill("#cap-reason", "heat"+kb.Enter)
-	tab.Click("#cap-confirm")
+	tab.Fill("#change-amount", "16")
+	tab.Fill("#change-reason", "heat"+kb.Enter)
+	tab.Click("#change-confirm")
 	tab.See("#progress", "no longer kept")
 }
 
@@ -222,4 +222,77 @@ func TestWhatNoSensorHasReadIsUnknown(t *testing.T) {
 	tab.See("#trouble-count", "1 warning")
 	tab.Fill("#subject", "n1"+kb.Enter)
 	tab.See("#facts", "unknown")
+}
+
+func TestTenThousandCircuitsAreFoldedAndFound(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	var circuits []api.Circuit
+	for row := range 100 {
+		name := fmt.Sprintf("row%02d", row)
+		circuits = append(circuits, api.Circuit{Name: name, LimitW: 1e6})
+		for rack := range 99 {
+			circuits = append(circuits, api.Circuit{Name: fmt.Sprintf("%s-%02d", name, rack), Parent: name, Depth: 1, LimitW: 9000})
+		}
+	}
+	circuits[2].Binds, circuits[3].EnforcedW = true, 9001
+	circuits[9999].Usage, circuits[9999].MarginW = api.Usage{DrawW: 8000, UnmeasuredW: 8000}, 1000
+	s.on("/v1/circuits", func(*http.Request) any { return api.Circuits{Time: time.Now(), Circuits: circuits} })
+	s.on("/v1/status", func(*http.Request) any {
+		wired := status(time.Now(), 24e6, 24e6)
+		wired.Circuits = len(circuits)
+		return wired
+	})
+	const rows = `document.querySelectorAll("#circuits tr").length === `
+	tab.Await(rows + "100")
+	tab.See("#circuits tr", "1 inside not enforced")
+	tab.Click("#circuits .fold button")
+	tab.Await(rows + "199")
+	tab.See(`[data-key="row00-01"]`, "binds")
+	tab.Fill("#circuit-filter", "ROW")
+	tab.See("#circuits-note", "the first 200 of 10,000")
+	tab.Fill("#circuit-filter", "99-98")
+	tab.See("#circuits", "at most 8.00 kW of 9 kW")
+	tab.See("#circuits", "at least 1.00 kW")
+}
+
+func TestAPhonesFirstScreenHasTheWarningAndTheMapsOwnCount(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t, api.EnclaveReadings{Name: "e001", Members: "n[1-3]", States: "tso", SettingW: make([]int64, 3), DrawW: make([]*int64, 3)})
+	s.on("/v1/status", func(*http.Request) any {
+		troubled := status(time.Now(), 24e6, 24e6)
+		troubled.Usage, troubled.Warnings = api.Usage{Nodes: 3, Throttled: 2}, []api.Warning{{Text: "root 2 is missing"}}
+		return troubled
+	})
+	tab.Do(chromedp.EmulateViewport(360, 640))
+	tab.See("#alarm", "root 2 is missing")
+	tab.Await(`document.querySelector("#alarm").getBoundingClientRect().bottom < 640`)
+	tab.See("#throttled", "1")
+}
+
+func TestIdleNodesThatAreChosenStandOutOnTheMap(t *testing.T) {
+	t.Parallel()
+	idle := []int64{1200, 1200}
+	s, tab := openScripted(t, api.EnclaveReadings{Name: "e001", Members: "n[1-2]", States: "oo", SettingW: idle, DrawW: []*int64{&idle[0], &idle[1]}})
+	s.on("/v1/why", always(api.Why{Kind: "nodes", Members: "n2", Limits: []api.Limit{}}))
+	tab.Fill("#subject", "n[2]"+kb.Enter)
+	// Cells are 18 pixels, under a label of 17.
+	tab.Await(`(([grey, picked]) => grey[2] - grey[0] < 20 && picked[2] - picked[0] > 100 && picked[3] > 120)(
+		[9, 27].map(x => document.querySelector("#map").getContext("2d").getImageData(x, 26, 1, 1).data))`)
+}
+
+func TestConfirmingShowsThatItIsUnderWay(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
+	s.on("/v1/revisions/9", always(api.Progress{Enforced: true}))
+	tab.Click("#change-cap")
+	tab.Fill("#change-amount", "16")
+	tab.Fill("#change-reason", "heat"+kb.Enter)
+	tab.See("#change-confirm", "16 MW")
+	s.on("/v1/cap", always(api.Problem{Status: http.StatusServiceUnavailable, Code: api.CodeNotLeader}))
+	tab.Click("#change-confirm")
+	tab.See("#change-busy", "Saving")
+	s.on("/v1/cap", always(api.Saved{Revision: 9}))
+	tab.See("#progress", "was enforced")
 }

@@ -75,12 +75,15 @@ func (s *State) remember(r *Request, result Result) {
 		}
 	default:
 		s.index(r.ID, result)
-		if result.Refusal == nil {
+		if result.Refusal == nil && (r.Kind.Conflicts() || s.format1) { // in format 1 tokens did, and its log must replay as it was decided
 			s.Changed = s.Revision
 		}
 		s.addToHistory(record(r, result))
 	}
 }
+
+// Conflicts reports whether a change of this kind refuses later requests with an earlier IfRevision.
+func (k Kind) Conflicts() bool { return !k.IsNotice() && k != AddToken && k != RevokeToken }
 
 func (s *State) addToHistory(c *Change) {
 	s.History, s.historyText = append(s.History, c), s.historyText+c.textSize()

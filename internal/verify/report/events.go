@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
@@ -21,6 +22,8 @@ type event struct {
 	Label   string  `json:"label"`
 	What    string  `json:"-"`
 	Outcome string  `json:"-"`
+	// Expected is the outcome that the scenario expects, if the request had another.
+	Expected scenario.Outcome `json:"-"`
 }
 
 // events lists the faults, the requests and the large jobs' starts and ends, numbered in order of time.
@@ -31,8 +34,9 @@ func events(r *record.Record) []event {
 		from, to := seconds(f.FromUS), seconds(f.ToUS)
 		list = append(list, event{From: from, To: to, What: describeFault(f), Outcome: fmt.Sprintf("lasted %.2f s", to-from)})
 	}
-	for _, q := range r.Requests {
-		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: describeRequest(q), Outcome: describeOutcome(q)})
+	missed := missedExpectations(r)
+	for i, q := range r.Requests {
+		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: describeRequest(q), Outcome: describeOutcome(q), Expected: missed[i]})
 	}
 	for _, j := range r.Scenario.Jobs {
 		for i, at := range []float64{j.Start.Seconds(), j.End.Seconds()} {
@@ -46,6 +50,30 @@ func events(r *record.Record) []event {
 		list[i].Label = strconv.Itoa(i + 1)
 	}
 	return list
+}
+
+// missedExpectations returns what the scenario expects of each request that had another outcome, by its place in the
+// record. That does not name a request's event, which is taken to be the nearest in time that asks for the same.
+func missedExpectations(r *record.Record) map[int]scenario.Outcome {
+	asking := map[string][]*scenario.Event{}
+	for i := range r.Scenario.Events {
+		if e := &r.Scenario.Events[i]; e.Do.IsRequest() {
+			what := describeRequest(record.NewRequest(&r.Scenario.Machine, e, 0))
+			asking[what] = append(asking[what], e)
+		}
+	}
+	missed := map[int]scenario.Outcome{}
+	for i, q := range r.Requests {
+		candidates, sent := asking[describeRequest(q)], time.Duration(q.SentUS-r.Run.ZeroUS)*time.Microsecond
+		if len(candidates) == 0 {
+			continue
+		}
+		e := slices.MinFunc(candidates, func(a, b *scenario.Event) int { return cmp.Compare((a.At - sent).Abs(), (b.At - sent).Abs()) })
+		if e.Expect != "" && e.Expect != q.Outcome {
+			missed[i] = e.Expect
+		}
+	}
+	return missed
 }
 
 func describeFault(f record.Fault) string {

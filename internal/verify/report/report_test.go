@@ -111,3 +111,17 @@ func TestThinningKeepsSingleBadSamples(t *testing.T) {
 		t.Errorf("%d samples were kept, and a bad one is lost or they are too many", len(kept))
 	}
 }
+
+func TestReportMarksARequestThatDidNotEndAsExpected(t *testing.T) {
+	r := halfServed(t)
+	for i, expected := range []scenario.Outcome{scenario.Refused, scenario.OK} {
+		e := scenario.Event{Do: scenario.SetCap, At: time.Duration(4+i) * time.Second, Cap: 1000, Expect: expected}
+		request := record.NewRequest(&r.Scenario.Machine, &e, r.Run.ZeroUS+e.At.Microseconds()+900)
+		request.Outcome = scenario.Refused
+		r.Scenario.Events, r.Requests = append(r.Scenario.Events, e), append(r.Requests, request)
+	}
+	tab := open(t, r)
+	tab.See(".unexpected", "Event 3 did not end as expected")
+	tab.See("#events .bad", "the scenario expects: ok")
+	tab.Await(`document.querySelectorAll("#events .bad").length === 1`)
+}

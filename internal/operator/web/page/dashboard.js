@@ -1,16 +1,18 @@
 // What the page loads and how often, and which part shows it.
 import { timeOfDay } from "../plot/format.js";
-import { CapDialog } from "./cap.js";
+import { ChangeDialog } from "./change.js";
 import { Chart } from "./chart.js";
+import { CircuitTree } from "./circuits.js";
 import { Detail } from "./detail.js";
 import { byId, setText } from "./dom.js";
 import { Feed } from "./feed.js";
 import { NodeMap } from "./map.js";
-import { showStatus } from "./status.js";
+import { showStatus, showThrottled } from "./status.js";
 import { showHistory, showJobs } from "./tables.js";
 
-/** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. */
+/** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. So are the circuits. */
 const NODES_A_SECOND = 20000;
+const CIRCUITS_A_SECOND = 2000;
 
 const HISTORY_ROWS = 50;
 
@@ -26,26 +28,30 @@ export function startDashboard(client, mayChange, onError) {
   /** @type {import("./types").Job[]} */
   let jobs = [];
 
-  /** @param {string} name @param {"node" | "job" | "enclave"} [kind] */
+  /** @param {string} name @param {import("./types").Kind} [kind] */
   const select = (name, kind) => {
     detail.choose(name, kind);
     detailFeed.refresh();
   };
   const chart = new Chart();
   const map = new NodeMap(select);
-  const detail = new Detail(client, map, () => jobs, select);
-  const capDialog = mayChange ? new CapDialog(client, () => feeds.forEach((feed) => feed.refresh())) : undefined;
-  const listJobs = () => showJobs(jobs, (id) => {
-    select(id, "job");
-    byId("detail-title").scrollIntoView({ block: "nearest" });
-  });
+  const tree = new CircuitTree((name) => selectBelow(name, "circuit"));
+  const detail = new Detail(client, map, () => ({ jobs, circuits: tree.all }), select);
+  const dialog = mayChange ? new ChangeDialog(client, () => feeds.forEach((feed) => feed.refresh())) : undefined;
+  /** The lists are under the map, which may be out of sight. @type {typeof select} */
+  const selectBelow = (name, kind) => {
+    select(name, kind);
+    byId("map-title").scrollIntoView({ block: "nearest" });
+  };
+  const listJobs = () => showJobs(jobs, (id) => selectBelow(id, "job"));
   byId("all-jobs").onchange = listJobs;
 
   const statusFeed = new Feed("status", 1000, async () => {
     const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
-    capDialog?.offer(status);
+    dialog?.offerCap(status);
+    circuitFeed.everyMs = 1000 * Math.max(2, status.circuits / CIRCUITS_A_SECOND);
     mapFeed.everyMs = 1000 * Math.max(2, status.nodes / NODES_A_SECOND);
     if (first) feeds.slice(1).forEach((feed) => feed.refresh());
     return status.time;
@@ -55,12 +61,23 @@ export function startDashboard(client, mayChange, onError) {
     const readings = await client.call("/v1/readings");
     map.setRange(readings.min_w, readings.max_w);
     map.show(readings.enclaves);
+    showThrottled(readings.enclaves);
     return readings.time;
   }, onError);
-  const detailFeed = new Feed("details", 2000, () => detail.load(), onError);
+  const detailFeed = new Feed("details", 2000, async () => {
+    await detail.load();
+    dialog?.offerLimit(detail.circuit);
+  }, onError);
+  const circuitFeed = new Feed("circuits", 2000, async () => {
+    /** @type {{time?: string, circuits: import("./types").Circuit[]}} */
+    const answer = status?.circuits ? await client.call("/v1/circuits") : { circuits: [] };
+    tree.show(answer.circuits);
+    return answer.time;
+  }, onError);
   const feeds = [
     statusFeed,
     mapFeed,
+    circuitFeed,
     detailFeed,
     new Feed("plot", 1000, async () => chart.add(await client.call(`/v1/series?since_ms=${chart.newestMs}`)), onError),
     new Feed("jobs", 2000, async () => {

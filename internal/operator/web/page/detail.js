@@ -1,18 +1,24 @@
-// The chosen node, job or enclave, and what limits it.
-import { count, counted, watts } from "../plot/format.js";
+// The chosen nodes, job, enclave or circuit, and what limits it.
+import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { Problem } from "./api.js";
+import { circuitState } from "./circuits.js";
 import { byId, element, setItems, setRows, setText, shorten, userText } from "./dom.js";
-import { drawOf, wattsOrUnknown } from "./readings.js";
+import { drawOf, marginOf, wattsOrUnknown } from "./readings.js";
 import { jobLabel, when } from "./tables.js";
 
 /**
- * @typedef {"node" | "job" | "enclave"} Kind
+ * @typedef {import("./types").Kind} Kind
  * @typedef {object} View
  * @property {string} title
  * @property {string[]} notes
  * @property {Record<string, import("./dom.js").Cell>} [facts]
  * @property {{node?: string, members?: string}} [marked] What to show on the map.
+ * @property {import("./types").Circuit} [circuit] The one whose limit may be changed.
+ * @typedef {{jobs: import("./types").Job[], circuits: import("./types").Circuit[]}} Lists
  */
+
+/** How many names are offered for a part of one. */
+const MATCHES = 10;
 
 /** @param {import("./types").Usage} usage */
 function usageFacts(usage) {
@@ -32,27 +38,28 @@ const machine = (m) => `${m.address ?? "unknown address"}, ${watts(m.reserved_w)
 export class Detail {
   #client;
   #map;
-  #jobs;
+  #lists;
   #onSelect;
   /** @type {{name: string, kind?: Kind}} */
   #subject = { name: "" };
   #marked = "{}";
+  /** The circuit that is shown, if one is. @type {import("./types").Circuit | undefined} */
+  circuit;
 
   /**
    * @param {import("./api.js").Client} client
    * @param {import("./map.js").NodeMap} map
-   * @param {() => import("./types").Job[]} jobs
+   * @param {() => Lists} lists
    * @param {(name: string, kind?: Kind) => void} onSelect
    */
-  constructor(client, map, jobs, onSelect) {
+  constructor(client, map, lists, onSelect) {
     this.#client = client;
     this.#map = map;
-    this.#jobs = jobs;
+    this.#lists = lists;
     this.#onSelect = onSelect;
     byId("find").onsubmit = (event) => {
       event.preventDefault();
-      const name = element("subject", HTMLInputElement).value.trim();
-      onSelect(name, map.hasEnclave(name) ? "enclave" : undefined);
+      onSelect(element("subject", HTMLInputElement).value.trim());
     };
   }
 
@@ -68,13 +75,14 @@ export class Detail {
     /** @type {View} */
     const view = await this.#view(subject.name, subject.kind).catch((error) => {
       if (!(error instanceof Problem && ["not_found", "invalid", "refused"].includes(error.code))) throw error;
-      return { title: subject.name, notes: [error.message] };
+      return this.#matches(subject.name, error.message);
     });
     if (subject !== this.#subject) return;
     setText(byId("detail-name"), view.title);
     setItems(byId("limits"), view.notes.map((text) => ({ text })));
     setRows(byId("facts"), Object.entries(view.facts ?? {}).map(([key, cell]) => ({ key, cells: [{ text: key, className: "muted" }, cell] })));
     this.#mark(view.marked ?? {});
+    this.circuit = view.circuit;
   }
 
   /** @param {NonNullable<View["marked"]>} marked */
@@ -86,21 +94,38 @@ export class Detail {
 
   /** @param {string} name @param {Kind} [kind] @returns {Promise<View>} */
   async #view(name, kind) {
-    if (!name) return { title: "", notes: ["Choose a node on the map, an enclave's name above its nodes, or a job below."] };
+    if (!name) return { title: "", notes: ["Choose a node on the map, an enclave's name above its nodes, or a circuit or job below."] };
     /** @type {import("./types").Why} */
-    const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name })}`);
-    const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")}: ${limit.text}` : limit.text));
-    // A node or a job of the same name would be answered for first.
-    if (kind === "enclave" || why.kind === "enclave") return this.#enclave(name, why.kind === "enclave" ? notes : []);
-    if (why.kind === "job") return this.#job(name, why, notes);
-    return why.nodes > 1 ? { title: name, notes, facts: usageFacts(why) } : this.#node(name, notes);
+    const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name, ...(kind && { kind }) })}`);
+    const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")} (${shorten(limit.nodes)}): ${limit.text}` : limit.text));
+    const marked = { members: why.members };
+    switch (why.kind) {
+      case "node": return this.#node(name, notes);
+      case "job": return { ...this.#job(why), notes, marked };
+      case "enclave": return { ...await this.#enclave(name), notes, marked };
+      case "circuit": return { ...this.#circuit(why), notes, marked };
+      default: return { title: name, notes, facts: usageFacts(why), marked };
+    }
+  }
+
+  /** Offers the jobs and circuits that have some text in their names. @param {string} text @param {string} refusal @returns {View} */
+  #matches(text, refusal) {
+    const { jobs, circuits } = this.#lists();
+    const matches = [
+      ...jobs.map((job) => ({ kind: /** @type {Kind} */ ("job"), id: job.id, label: jobLabel(job.id, job.name) })),
+      ...circuits.map(({ name }) => ({ kind: /** @type {Kind} */ ("circuit"), id: name, label: name })),
+    ].filter((match) => match.label.toLowerCase().includes(text.toLowerCase()));
+    if (!matches.length) return { title: text, notes: [refusal] };
+    const offered = matches.slice(0, MATCHES).map(({ kind, id, label }, i) => [`${i + 1}. ${kind}`, userText(label, () => this.#onSelect(id, kind))]);
+    const cut = matches.length > MATCHES ? `, of which these are the first ${MATCHES}` : "";
+    return { title: text, notes: [`Found in ${counted(matches.length, "name")}${cut}.`], facts: Object.fromEntries(offered) };
   }
 
   /** @param {string} name @param {string[]} notes @returns {Promise<View>} */
   async #node(name, notes) {
     /** @type {import("./types").Node[]} */
     const [node] = await this.#client.call(`/v1/nodes?${new URLSearchParams({ nodes: name })}`);
-    const { job } = node;
+    const { job, circuit } = node;
     const enclave = node.enclave + (node.moving_to ? `, moving to ${node.moving_to}` : "");
     const facts = {
       State: { text: node.state, className: ["ok", "throttled", "off"].includes(node.state) ? "" : "bad" },
@@ -112,24 +137,39 @@ export class Detail {
       ...(node.reported && { "Its agent says": { text: hardware(node.reported), className: "bad text" } }),
       ...(node.unserved && { "Not served": { text: node.unserved.map(machine).join("; "), className: "bad text" } }),
       Enclave: node.enclave ? userText(enclave, () => this.#onSelect(node.enclave, "enclave")) : "none",
-      Job: job ? userText(jobLabel(job, this.#jobs().find((j) => j.id === job)?.name), () => this.#onSelect(job, "job")) : "none announced",
+      ...(circuit && { Circuit: userText(circuit, () => this.#onSelect(circuit, "circuit")) }),
+      Job: job ? userText(jobLabel(job, this.#lists().jobs.find((j) => j.id === job)?.name), () => this.#onSelect(job, "job")) : "none announced",
     };
     return { title: `Node ${name}`, notes, facts, marked: { node: name } };
   }
 
-  /** @param {string} id @param {import("./types").Why} why @param {string[]} notes @returns {View} */
-  #job(id, why, notes) {
-    const job = this.#jobs().find((j) => j.id === id);
-    const facts = { ...usageFacts(why), ...(job && { Priority: job.priority, Started: when(job.started), Members: userText(shorten(job.members)) }) };
-    return { title: `Job ${jobLabel(id, job?.name)}`, notes, facts, marked: { members: job?.members } };
+  /** @param {import("./types").Why} why */
+  #job(why) {
+    const job = this.#lists().jobs.find((j) => j.id === why.subject);
+    const facts = { ...usageFacts(why), ...(job && { Priority: job.priority, Started: when(job.started) }), Members: userText(shorten(why.members)) };
+    return { title: `Job ${jobLabel(why.subject, job?.name)}`, facts };
   }
 
-  /** @param {string} name @param {string[]} notes @returns {Promise<View>} */
-  async #enclave(name, notes) {
+  /** @param {import("./types").Why} why */
+  #circuit(why) {
+    const circuit = this.#lists().circuits.find((c) => c.name === why.subject);
+    const parent = circuit?.parent;
+    const facts = {
+      ...(circuit && { Limit: exactWatts(circuit.limit_w), State: circuitState(circuit) }),
+      ...usageFacts(circuit ?? why),
+      ...(circuit && { Margin: marginOf(circuit), Floors: `${watts(circuit.floors_w)}, and ${watts(circuit.held_w)} held above them` }),
+      ...(parent && { Inside: userText(parent, () => this.#onSelect(parent, "circuit")) }),
+      Members: userText(shorten(why.members)),
+    };
+    return { title: `Circuit ${why.subject}`, facts, circuit };
+  }
+
+  /** @param {string} name */
+  async #enclave(name) {
     /** @type {import("./types").Enclave[]} */
     const enclaves = await this.#client.call("/v1/enclaves");
     const enclave = enclaves.find((e) => e.name === name);
-    if (!enclave) return { title: `Enclave ${name}`, notes: ["It has ended."] };
+    if (!enclave) return { title: `Enclave ${name}, which has ended` };
     const facts = {
       ...usageFacts(enclave),
       Floors: watts(enclave.floors_w),
@@ -138,6 +178,6 @@ export class Detail {
       Manager: enclave.manager ? String(enclave.manager) : { text: "none", className: "bad" },
       Members: userText(shorten(enclave.members)),
     };
-    return { title: `Enclave ${name}`, notes, facts, marked: { members: enclave.members } };
+    return { title: `Enclave ${name}`, facts };
   }
 }

@@ -29,7 +29,8 @@ export function setText(target, text, className) {
 }
 
 /**
- * @typedef {string | {text: string, className?: string, onClick?: () => void}} Cell With onClick, it is a button.
+ * @typedef {string | {text: string, className?: string, style?: Record<string, string>, onClick?: () => void, label?: string}} Cell
+ *   With onClick it is a button, which label may name for screen readers.
  * @typedef {{key: string | number, cells: Cell[]}} Row
  */
 
@@ -39,8 +40,8 @@ export const number = (text) => ({ text, className: "number" });
 /** @param {string} text @param {() => void} [onClick] @returns {Cell} */
 export const userText = (text, onClick) => ({ text, className: "text", onClick });
 
-/** Hostlists of scattered nodes run to many kilobytes. @param {string} hostlist */
-export const shorten = (hostlist) => (hostlist.length > 60 ? `${hostlist.slice(0, 59)}…` : hostlist);
+/** Hostlists of scattered nodes run to many kilobytes. @param {string} text @param {number} [most] */
+export const shorten = (text, most = 60) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
 
 /** Updates a table in place, so that a row that stays keeps the keyboard's focus. @param {HTMLElement} body @param {Row[]} rows */
 export function setRows(body, rows) {
@@ -61,12 +62,14 @@ export function setRows(body, rows) {
 
 /** @param {HTMLTableCellElement} target @param {Cell} cell */
 function setCell(target, cell) {
-  const { text, className = "", onClick } = typeof cell === "string" ? { text: cell } : cell;
+  const { text, className = "", style = {}, onClick, label = null } = typeof cell === "string" ? { text: cell } : cell;
   target.className = className;
+  for (const [name, value] of Object.entries(style)) target.style.setProperty(name, value);
   if (!onClick) return setText(target, text);
   let button = target.querySelector("button");
   if (!button) target.replaceChildren(button = document.createElement("button"));
   button.onclick = onClick;
+  button.ariaLabel = label;
   setText(button, text, "link");
 }
 

@@ -16,6 +16,9 @@ const STATES = {
   s: { name: "silent", colour: "--ink" },
 };
 
+/** The paint of the nodes that are not picked out. It is no state's, so an idle node among them still shows. */
+const UNPICKED = "-";
+
 /** Steps from the lightest shade to the darkest. */
 const SHADES = 8;
 
@@ -32,7 +35,7 @@ export class NodeMap {
   #enclaves = [];
   /** The node that is ringed. */
   #cursor = "";
-  /** If set, all other nodes fade. @type {Set<string> | undefined} */
+  /** If set, all other nodes are grey. @type {Set<string> | undefined} */
   #picked;
 
   /** @param {(name: string, kind: "node" | "enclave") => void} onSelect */
@@ -59,11 +62,6 @@ export class NodeMap {
     const known = new Map(this.#enclaves.map((enclave) => [enclave.members, enclave.names]));
     this.#enclaves = readings.map((enclave) => ({ ...enclave, names: known.get(enclave.members) ?? expand(enclave.members) }));
     this.#draw();
-  }
-
-  /** @param {string} name */
-  hasEnclave(name) {
-    return this.#enclaves.some((enclave) => enclave.name === name);
   }
 
   /** @param {{node?: string, members?: string}} marked One node to ring, or a hostlist to pick out. */
@@ -104,14 +102,14 @@ export class NodeMap {
     this.#enclaves.forEach((enclave, tile) => enclave.names.forEach((name, node) => {
       const state = enclave.states[node];
       const level = Math.min(Math.max(((enclave[measure][node] ?? high) - low) / (high - low || 1), 0), 1);
-      const lightest = { o: 0.14, t: 0.5 }[state] ?? 1; // a throttled node at its floor must not look idle
-      const strength = (lightest + ((1 - lightest) * Math.round(level * SHADES)) / SHADES) * (this.#picked?.has(name) === false ? 0.2 : 1);
-      const paint = state + Math.round(255 * strength).toString(16).padStart(2, "0");
+      const lightest = { o: this.#picked ? 0.5 : 0.14, t: 0.5 }[state] ?? 1; // a throttled node at its floor must not look idle
+      const strength = lightest + ((1 - lightest) * Math.round(level * SHADES)) / SHADES;
+      const paint = this.#picked?.has(name) === false ? UNPICKED : state + Math.round(255 * strength).toString(16).padStart(2, "0");
       if (!byPaint.has(paint)) byPaint.set(paint, []);
       byPaint.get(paint)?.push(this.#corner(tile, node));
     }));
     for (const [paint, cells] of byPaint) {
-      ctx.fillStyle = colour(STATES[paint[0]].colour) + paint.slice(1);
+      ctx.fillStyle = paint === UNPICKED ? colour("--rule") : colour(STATES[paint[0]].colour) + paint.slice(1);
       for (const { x, y } of cells) ctx.fillRect(x, y, side, side);
     }
   }

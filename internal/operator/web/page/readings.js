@@ -9,3 +9,6 @@ export function drawOf({ draw_w: most, unmeasured_w: unmeasured }) {
   if (!unmeasured) return watts(most);
   return unmeasured === most ? `at most ${watts(most)}` : `${watts(most - unmeasured)} to ${watts(most)}`;
 }
+
+/** What is left under a circuit's limit. @param {import("./types").Circuit} circuit */
+export const marginOf = (circuit) => `${circuit.unmeasured_w ? "at least " : ""}${watts(circuit.margin_w)}`;

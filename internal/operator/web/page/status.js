@@ -16,7 +16,8 @@ function figure(id, value, note, className) {
 
 /** @param {import("./types").Status} s */
 export function showStatus(s) {
-  setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), counted(s.jobs, "job")].join(" · "));
+  const circuits = s.circuits ? [counted(s.circuits, "circuit")] : [];
+  setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
   figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
   if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
   else if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
@@ -26,7 +27,6 @@ export function showStatus(s) {
   const measured = s.draw_w - s.unmeasured_w;
   if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCap(measured, s.cap_w));
   else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}`);
-  figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} would draw more`);
   const silent = s.nodes - s.answering;
   figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");
 
@@ -38,11 +38,29 @@ export function showStatus(s) {
   setItems(byId("warnings"), troubles.length
     ? troubles.map((text) => ({ text, className: "bad" }))
     : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);
+  showAlarm(s.warnings);
   setRows(byId("roots"), s.roots.map((root) => ({
     key: root.id,
     cells: [`Root ${root.id}`, userText(root.address), rootState(root)],
   })));
   setText(byId("managers"), `${counted(s.managers.length, "manager")} answering, for ${counted(s.enclaves, "enclave")}.`);
+}
+
+/** The gravest is first. @param {{text: string}[]} warnings */
+function showAlarm(warnings) {
+  byId("alarm").hidden = !warnings.length;
+  const others = warnings.length > 1 ? `, of ${warnings.length}` : "";
+  if (warnings.length) setText(byId("alarm"), `▲ Warning${others}: ${shorten(warnings[0].text, 200)}`);
+}
+
+/**
+ * Counts the map's own cells. The status is of another instant, and also counts silent nodes that want more.
+ * @param {import("./types").EnclaveReadings[]} enclaves
+ */
+export function showThrottled(enclaves) {
+  const states = enclaves.map((enclave) => enclave.states).join("");
+  const throttled = states.split("t").length - 1;
+  figure("throttled", count(throttled), `${percent(throttled, states.length)} would draw more${states.includes("s") ? ", besides silent ones" : ""}`);
 }
 
 /** @param {import("./types").Root} root */

@@ -8,7 +8,7 @@ export interface Pending extends Entry { waiting_for: string }
 export interface Status extends Usage {
   time: string; cap_w: number; enforced_w: number; feed_w: number; lowest_w: number; floors_w: number;
   recovering?: boolean; former_w?: number; off: number;
-  enclaves: number; jobs: number; roots: Root[]; managers: { id: number }[]; pending: Pending[]; warnings: { text: string }[];
+  enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number }[]; pending: Pending[]; warnings: { text: string }[];
 }
 export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Enclave extends Usage { name: string; members: string; manager: number; floors_w: number; offer_w: number; held_w: number }
@@ -16,12 +16,17 @@ export interface EnclaveReadings { name: string; members: string; states: string
 export interface Readings { time: string; min_w: number; max_w: number; enclaves: EnclaveReadings[] }
 export interface Hardware { min_w: number; max_w: number; device: string }
 export interface Node extends Hardware {
-  enclave: string; moving_to?: string; job?: string; state: string; floor_w: number; setting_w: number;
+  enclave: string; moving_to?: string; job?: string; circuit?: string; state: string; floor_w: number; setting_w: number;
   draw_w: number | null; want_w: number | null; reported?: Hardware; unserved?: { address?: string; reserved_w: number }[];
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
-export interface Why extends Usage { kind: "node" | "job" | "enclave" | "nodes"; limits: { count: number; text: string }[] }
+export interface Circuit extends Usage {
+  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
+}
+export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
+export interface Why extends Usage { subject: string; kind: Kind; members: string; limits: { count: number; nodes: string; text: string }[] }
+export interface CircuitEffect { name: string; limit_w: number; before_w: number; after_w: number; binds: boolean }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
-export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[] }
+export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }

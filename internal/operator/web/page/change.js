@@ -1,0 +1,212 @@
+// Changing the cap or a circuit's limit: preview, confirm, then follow the change until it is enforced.
+import { count, counted, exactWatts, timeOfDay, unitOf, watts } from "../plot/format.js";
+import { messageOf, Problem, sleep } from "./api.js";
+import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
+import { waitingFor } from "./status.js";
+import { jobLabel } from "./tables.js";
+
+const EFFECT_ROWS = 8;
+const CIRCUIT_ROWS = 3;
+const PROGRESS_WAIT_MS = 1000;
+
+/** How long the news that a change is enforced stays. */
+const NOTICE_MS = 60000;
+
+/**
+ * @typedef {object} Target What the dialog changes.
+ * @property {string} noun Such as "cap".
+ * @property {string} on Whose it is, such as " on rack1".
+ * @property {string} path
+ * @property {(w: number) => object} body
+ * @property {number} nowW
+ * @property {string} now In words, with what bounds it.
+ * @property {string} button The id of the one that opens the dialog.
+ */
+
+/**
+ * The field is text because a number field drops a comma as it is typed, which turns 2,4 into 24.
+ * @param {string} amount
+ * @param {string} exponent Of the unit.
+ */
+function readWatts(amount, exponent) {
+  if (!/^(\d+\.?\d*|\.\d+)$/.test(amount)) throw new Error("Type only digits and a decimal point, such as 18.5, and choose the unit beside them.");
+  const w = Number(`${amount}e${exponent}`);
+  if (!Number.isSafeInteger(w)) throw new Error("That is not a whole number of watts within reason. Check the unit.");
+  return w;
+}
+
+/** @param {import("./types").CircuitEffect[]} circuits */
+function describeCircuits(circuits) {
+  const lines = circuits.slice(0, CIRCUIT_ROWS).map((c) =>
+    `Circuit ${c.name} would draw about ${watts(c.after_w)}, from ${watts(c.before_w)}; its limit would ${c.binds ? "" : "not "}bind.`);
+  return circuits.length > CIRCUIT_ROWS ? [...lines, "More circuits would start or stop binding."] : lines;
+}
+
+export class ChangeDialog {
+  #client;
+  #onChange;
+  #dialog = element("change-dialog", HTMLDialogElement);
+  #amount = element("change-amount", HTMLInputElement);
+  #unit = element("change-unit", HTMLSelectElement);
+  #followed = 0;
+  /** @type {Target | undefined} */
+  #target;
+  /** What was previewed, which alone can be confirmed. @type {{target: Target, w: number, body: {request_id: string}} | undefined} */
+  #request;
+
+  /** @param {import("./api.js").Client} client @param {() => void} onChange */
+  constructor(client, onChange) {
+    this.#client = client;
+    this.#onChange = onChange;
+    byId("change-cancel").onclick = () => this.#dialog.close();
+    byId("change-confirm").onclick = () => this.#busy("Saving the change, which takes up to 10 s while the roots elect a leader…", () => this.#confirm());
+    byId("change-form").oninput = () => this.#forget();
+    byId("change-form").onsubmit = (event) => {
+      event.preventDefault();
+      this.#busy("Working out the preview…", () => this.#preview());
+    };
+  }
+
+  /** @param {import("./types").Status} status */
+  offerCap(status) {
+    const now = status.former_w ? `None has been named since the recovery; it was ${exactWatts(status.former_w)}.` : `It is ${exactWatts(status.cap_w)} now.`;
+    this.#offer({
+      noun: "cap", on: "", path: "/v1/cap", body: (w) => ({ cap_w: w }), nowW: status.former_w ?? status.cap_w, button: "change-cap",
+      now: `${now} The floors allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
+    });
+  }
+
+  /** @param {import("./types").Circuit} [circuit] */
+  offerLimit(circuit) {
+    byId("change-limit").hidden = !circuit;
+    if (!circuit) return;
+    this.#offer({
+      noun: "limit", on: ` on ${circuit.name}`, path: "/v1/circuits/set", body: (w) => ({ name: circuit.name, limit_w: w }), nowW: circuit.limit_w,
+      now: `It is ${exactWatts(circuit.limit_w)} now. The floors take ${exactWatts(circuit.floors_w)}.`, button: "change-limit",
+    });
+  }
+
+  /** Shows the target's button, and keeps the dialog's figures current. @param {Target} target */
+  #offer(target) {
+    byId(target.button).hidden = false;
+    byId(target.button).onclick = () => this.#open(target);
+    if (this.#target?.on === target.on) setText(byId("change-now"), target.now);
+  }
+
+  /** @param {Target} target */
+  #open(target) {
+    this.#target = target;
+    element("change-form", HTMLFormElement).reset();
+    setText(byId("change-title"), `Change the ${target.noun}${target.on}`);
+    setText(byId("change-label"), `New ${target.noun}`);
+    setText(byId("change-now"), target.now);
+    this.#unit.value = String(Math.log10(unitOf(target.nowW).size));
+    this.#forget();
+    this.#dialog.showModal();
+  }
+
+  #forget() {
+    this.#request = undefined;
+    byId("preview").hidden = byId("change-confirm").hidden = true;
+    setText(byId("change-problem"), "");
+  }
+
+  /**
+   * Locks the form while work runs, and shows its failure, on the page if the dialog was closed meanwhile.
+   * @param {string} doing
+   * @param {() => Promise<void>} work
+   */
+  async #busy(doing, work) {
+    const lock = (/** @type {boolean} */ locked) => {
+      for (const id of ["change-fields", "change-preview", "change-confirm", "change-cap", "change-limit"]) byId(id).toggleAttribute("disabled", locked);
+      setText(byId("change-busy"), locked ? doing : "");
+    };
+    setText(byId("change-problem"), "");
+    lock(true);
+    try {
+      await work();
+    } catch (error) {
+      if (this.#dialog.open) setText(byId("change-problem"), messageOf(error));
+      else setText(byId("progress"), messageOf(error), "notice");
+    }
+    lock(false);
+    // Never onto the confirmation, which a second press of Enter would then give.
+    (!this.#dialog.open ? byId(this.#target?.button ?? "change-cap") : this.#request ? byId("preview") : this.#amount).focus();
+  }
+
+  async #preview() {
+    this.#forget();
+    const target = this.#target;
+    if (!target) return;
+    const w = readWatts(this.#amount.value.trim(), this.#unit.value);
+    const change = { ...target.body(w), reason: element("change-reason", HTMLInputElement).value.trim() };
+    /** @type {Required<import("./types").Saved>} */
+    const { revision, preview, note } = await this.#client.call(target.path, { body: { ...change, dry_run: true } });
+    const body = { ...change, if_revision: revision, request_id: crypto.randomUUID() };
+    this.#request = { target, w, body };
+    setText(byId("preview-summary"), `${preview.summary}. The machine's draw would go from ${watts(preview.draw_before_w)} to about ${watts(preview.draw_after_w)}.`);
+    setItems(byId("preview-circuits"), describeCircuits(preview.circuits ?? []).map((text) => ({ text })));
+    setText(byId("preview-doubt"), note ? `Check the amount: ${note}.` : "");
+    byId("preview-doubt").hidden = !note;
+    setRows(byId("effects"), preview.effects.slice(0, EFFECT_ROWS).map((effect) => ({
+      key: effect.job,
+      cells: [
+        userText(effect.job ? jobLabel(effect.job, effect.name) : "nodes with no announced job"),
+        effect.priority,
+        ...[count(effect.nodes), watts(effect.before_w), watts(effect.after_w)].map(number),
+      ],
+    })));
+    const more = preview.effects.length > EFFECT_ROWS ? `${count(preview.effects.length - EFFECT_ROWS)} more jobs are affected. ` : "";
+    const silent = preview.silent ? `${counted(preview.silent, "silent node")}: each is counted at its floor. ` : "";
+    setText(byId("preview-note"), `${more}${silent}The change is refused if someone else changes anything after revision ${revision}.`);
+    setText(byId("change-confirm"), `Set the ${target.noun}${target.on} to ${exactWatts(w)}`);
+    byId("preview-effects").hidden = !preview.effects.length;
+    byId("preview").hidden = byId("change-confirm").hidden = false;
+  }
+
+  /** After an unknown outcome the request is kept, so that confirming again cannot apply it twice. */
+  async #confirm() {
+    if (!this.#request) return;
+    const { target, w, body } = this.#request;
+    const saved = await this.#client.change(target.path, body).catch((error) => {
+      if (!(error instanceof Problem)) throw error;
+      this.#forget();
+      throw new Error(`Refused, and nothing was changed: ${error.message}`, { cause: error });
+    }).finally(this.#onChange);
+    this.#dialog.close();
+    this.#follow(saved.revision, `The ${target.noun} of ${exactWatts(w)}${target.on}`);
+  }
+
+  /** @param {number} revision @param {string} what */
+  async #follow(revision, what) {
+    this.#followed = revision;
+    const say = (/** @type {string} */ text, className = "notice") => {
+      if (this.#followed === revision) setText(byId("progress"), `${what} was saved as revision ${revision}${text}`, className);
+    };
+    say(", and is not yet enforced.");
+    while (this.#followed === revision) {
+      try {
+        /** @type {import("./types").Progress} */
+        const progress = await this.#client.call(`/v1/revisions/${revision}?wait_ms=${PROGRESS_WAIT_MS}`, { waitMs: PROGRESS_WAIT_MS });
+        if (progress.enforced) {
+          say(`, and was enforced on every node by ${timeOfDay(new Date())}.`, "notice good");
+          setTimeout(() => this.#followed === revision && setText(byId("progress"), "", "notice"), NOTICE_MS);
+          return this.#onChange();
+        }
+        if (progress.replaced_by) {
+          if (progress.lost) say(", but the roots have lost it in a recovery. Make the change again.");
+          else say(`, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`);
+          return this.#onChange();
+        }
+        if (progress.forgotten) {
+          say(". Whether it was enforced or replaced is no longer kept.");
+          return this.#onChange();
+        }
+        say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
+      } catch (error) {
+        say(`. Whether it is enforced is not known yet. ${messageOf(error)}`);
+      }
+      await sleep(PROGRESS_WAIT_MS / 4);
+    }
+  }
+}
