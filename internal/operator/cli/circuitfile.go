@@ -102,7 +102,7 @@ func (r *circuitReader) findLimit() error {
 }
 
 func (r *circuitReader) read(cells []string) error {
-	name, nodes := cells[r.name], cells[r.nodes]
+	name, nodes := strings.Join(strings.Fields(cells[r.name]), "-"), cells[r.nodes] // "Rack 7" is Rack-7
 	if refusal := state.CheckCircuit(name, nodes); refusal != nil {
 		return errors.New(refusal.Message)
 	}

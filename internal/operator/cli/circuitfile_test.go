@@ -24,6 +24,13 @@ func TestCircuitFilesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 	}
 }
 
+func TestSpacesInACircuitsNameBecomeDashes(t *testing.T) {
+	got, err := readCircuits(strings.NewReader("Rack  7,n1,1kW"))
+	if err != nil || got[0].Name != "Rack-7" {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
 func TestACircuitFileThatCouldBeMisreadIsRefused(t *testing.T) {
 	var many strings.Builder
 	for i := range 10_001 {

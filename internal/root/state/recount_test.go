@@ -84,6 +84,13 @@ func recountNesting(t *rapid.T, s *State) {
 	}
 }
 
+func endsHandover(s *State, u *Update) bool {
+	return slices.ContainsFunc(u.Progress, func(p Progress) bool {
+		_, release := s.Awaits(p)
+		return release && s.Node(p.Step.Node).Successor != nil
+	})
+}
+
 func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := New()
@@ -98,9 +105,9 @@ func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 			for _, c := range s.Circuits {
 				before[c] = c.budget()
 			}
-			// The floors of machines that are heard count whether or not they fit.
-			handsOver := slices.ContainsFunc(s.NodeNames(), func(name string) bool { return s.Node(name).Successor != nil })
-			found := command.Genesis != nil || command.Update != nil && (command.Update.Heard != nil || handsOver)
+			// The floors of machines that are heard count whether or not they fit. One that was heard at
+			// a second address during a handover is counted when that ends.
+			found := command.Genesis != nil || command.Update != nil && (command.Update.Heard != nil || endsHandover(s, command.Update))
 			s.Apply(index, command)
 			restored.Apply(index, command)
 			if !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
