@@ -64,6 +64,7 @@ var leaseRules = []rule{
 
 	{"a node's account counts under each of its circuits", "manager/limit.go", "for _, l := range n.limits {\n\t\tn.account.Enter", "for _, l := range n.limits[:1] {\n\t\tn.account.Enter"},
 	{"nothing is granted until the roster has a new circuit's nodes", "manager/member.go", "e.wired() &&", ""},
+	{"nothing is raised until the roster has a new circuit's nodes", "manager/pass.go", "!e.wired()", "false"},
 	{"a new part is not reported until the roster has its nodes", "manager/summary.go", "limits = limits[:1]", ""},
 	{"a part that has had no offer does not rise", "manager/limit.go", "l.promised = l.ledger.Held()", "l.promised = e.whole().promised"},
 	{"a new part may have any of the unclaimed watts", "manager/limit.go", "part, e.whole().takeover.reserve.Held())", "part, 0)"},

@@ -161,7 +161,13 @@ func (e *enclave) cutTo(level water.Level) {
 	}
 }
 
+// raise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
+// all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
+// once the roster arrived, before the cuts that make room for it in that part have landed.
 func (e *enclave) raise() {
+	if !e.wired() {
+		return
+	}
 	e.raises = e.raises[:0]
 	for _, n := range e.awake {
 		e.raises.Add(n.account, n.seat.Share())

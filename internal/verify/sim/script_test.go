@@ -29,9 +29,14 @@ func newScript(t *testing.T, roots int, headroom power.Watts) *script {
 
 func newScriptOn(t *testing.T, device datasheet.Device, roots int, headroom power.Watts) *script {
 	t.Helper()
-	t.Parallel()
 	l := tinyLayout("n", roots, 3, 2, 2, 4*lowest+headroom)
 	l.genesis.Device, l.sheets = device, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: device}}, len(l.nodes))
+	return newScriptIn(t, l)
+}
+
+func newScriptIn(t *testing.T, l layout) *script {
+	t.Helper()
+	t.Parallel()
 	s := &script{&storm{checker: newChecker(newWorld(1, func(*world) layout { return l }))}, t}
 	var trace strings.Builder
 	s.trace = &trace
