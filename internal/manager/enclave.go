@@ -29,6 +29,7 @@ type enclave struct {
 	members []*member
 	habits
 	passes
+	congestion congestion
 
 	summary    wire.Summary // the last one sent
 	urgent     bool         // the next one must go at once

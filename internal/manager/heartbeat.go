@@ -82,3 +82,11 @@ func (m *Manager) ping(s *wire.Survey) {
 		m.out.Send(t.Addr, &wire.Ping{Node: t.Node, Survey: s.Number})
 	}
 }
+
+func (m *Manager) receivePong(now clock.Time, p *wire.Pong) {
+	if p.Survey != 0 {
+		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *p})
+	} else if n := m.members[p.Node]; n != nil {
+		n.enclave.congestion.link.answer(now, p.Beat)
+	}
+}

@@ -18,7 +18,7 @@ const (
 	unanswered = remembered * heartbeat
 )
 
-// link measures the way to one root and back, from the answers to the last few heartbeats.
+// link measures the way to one root, or to an enclave's nodes, and back, from the answers to the last few heartbeats.
 type link struct {
 	beats [remembered]beat // by number
 }
@@ -40,14 +40,20 @@ func (l *link) answer(now clock.Time, number uint64) {
 	}
 }
 
-// lag returns the round trip, plus a charge for the share of heartbeats that were lost.
-func (l *link) lag(now clock.Time) time.Duration {
-	trip, newest := unanswered, uint64(0)
+// trip returns the shortest round trip that has ended lately, and the newest heartbeat that made one.
+func (l *link) trip(now clock.Time) (shortest time.Duration, newest uint64) {
+	shortest = unanswered
 	for _, b := range l.beats {
 		if b.number != 0 && b.answered != clock.Never && now.Sub(b.answered) < lately {
-			trip, newest = min(trip, b.answered.Sub(b.sent)), max(newest, b.number)
+			shortest, newest = min(shortest, b.answered.Sub(b.sent)), max(newest, b.number)
 		}
 	}
+	return shortest, newest
+}
+
+// lag returns the round trip, plus a charge for the share of heartbeats that were lost.
+func (l *link) lag(now clock.Time) time.Duration {
+	trip, newest := l.trip(now)
 	var due, lost time.Duration // heartbeats after the newest that was answered may be on their way
 	for _, b := range l.beats {
 		if b.number != 0 && b.number <= newest {

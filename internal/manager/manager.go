@@ -64,7 +64,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Survey:
 		m.ping(msg)
 	case *wire.Pong:
-		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *msg})
+		m.receivePong(now, msg)
 	case *wire.Offer:
 		m.receiveOffer(now, msg)
 	case *wire.Roster:
@@ -87,6 +87,9 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 	m.load.Turn(now)
 	if now >= m.nextHello {
 		m.hello(now)
+		for _, e := range m.enclaves {
+			e.watchCongestion(now, m.beats)
+		}
 	}
 	next := m.nextHello
 	for _, e := range m.enclaves {

@@ -199,6 +199,9 @@ func (n *member) serve(now clock.Time) {
 	}
 	waited := now.Sub(n.sent.at) - n.sent.pace
 	maybeLost := owed && waited > n.settling()+resend || n.sent.repeat && waited > resend
+	if maybeLost {
+		n.enclave.congestion.suspect(now)
+	}
 	if n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence {
 		n.grant(now, until, owed)
 	}
@@ -223,7 +226,7 @@ func (n *member) deadline() (clock.Time, bool) {
 func (n *member) grant(now, until clock.Time, owed bool) {
 	e, seq := n.enclave, n.sent.seq+1
 	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
-	pace := e.manager.pacer.pace()
+	pace := e.pace()
 	leaps := min(headroom, n.want()-n.Floor) >= n.sent.headroom+leap
 	n.sent = sentGrant{seq, now, headroom, n.jobTag(), n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == allocate.Inertia{}}
 	n.answer = false
@@ -241,7 +244,7 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 }
 
 func (n *member) call(now clock.Time) {
-	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap+n.enclave.manager.pacer.pace()) {
+	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap+n.enclave.pace()) {
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
 		call := &wire.Call{Node: n.Node, Fence: n.fence}
 		n.enclave.manager.out.Send(n.Addr, call)

@@ -20,6 +20,5 @@ func (p *pacer) beat(late time.Duration) {
 	p.strain = min(max(p.strain-p.strain/32+min(late, latest)-onTime, 0), burst+slowest)
 }
 
-// pace returns the least time between a node's reports, and the extra wait before
-// anything is sent again. It is 0 unless the manager is overloaded.
+// pace is 0 unless the manager is overloaded.
 func (p *pacer) pace() time.Duration { return max(p.strain-burst, 0) }

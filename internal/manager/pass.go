@@ -61,7 +61,7 @@ func (e *enclave) step(now clock.Time) clock.Time {
 	if e.dirty || e.urgent {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
-	rest := e.manager.pacer.pace() / 5
+	rest := e.pace() / 5
 	if now >= max(e.due, e.passed.Add(rest)) {
 		e.pass(now)
 	}
@@ -75,7 +75,7 @@ func (e *enclave) pass(now clock.Time) {
 		e.listAll()
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
-	e.whole().pool.SetInertia(e.manager.load.Inertia(e.manager.pacer.pace()))
+	e.whole().pool.SetInertia(e.manager.load.Inertia(e.pace()))
 	e.followJobs()
 	for _, n := range e.awake {
 		n.review(now)

@@ -21,7 +21,8 @@ type Target struct {
 // Ping asks a node for a Pong. Unlike a Call, it changes nothing there.
 type Ping struct {
 	Node   string
-	Survey uint64
+	Survey uint64 // or 0, if the manager is measuring its own way to the node
+	Beat   uint64 // and then the number of its heartbeat
 }
 
 // Pong is a node's answer to a Ping.
@@ -59,6 +60,7 @@ func (t *Target) fields(c *codec) {
 func (m *Ping) fields(c *codec) {
 	c.name(&m.Node)
 	number(c, &m.Survey)
+	number(c, &m.Beat)
 }
 
 func (m *Pong) fields(c *codec) { (*Ping)(m).fields(c) }

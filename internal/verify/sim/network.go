@@ -34,6 +34,7 @@ type rule struct {
 	echo            time.Duration // how much later still a duplicate may come
 	hold            bool          // until the rule is lifted
 	held            []*packet
+	link            *bottleneck // nil for any speed
 }
 
 func (r *rule) String() string {
@@ -133,6 +134,13 @@ func (w *world) dispatch(k *packet, rules []*rule, duplicate bool) {
 		if r.hold {
 			r.held = append(r.held, k)
 			return
+		}
+		if r.link != nil {
+			wait, admitted := r.link.admit(w.now, k)
+			if !admitted {
+				return
+			}
+			delay += wait
 		}
 		if delay += w.span(r.delay, r.delay+r.jitter); duplicate {
 			delay += w.span(0, r.echo)

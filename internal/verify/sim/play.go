@@ -38,6 +38,10 @@ type stage struct {
 // Play runs a scenario on a fast network and disks, with no limit on CPU. The seed
 // decides only the sensors' phases, the latencies and the random faults' details.
 func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, Counts, error) {
+	return newStage(s, seed, trace).play()
+}
+
+func newStage(s *scenario.Scenario, seed uint64, trace io.Writer) *stage {
 	m := &s.Machine
 	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess}
 	for node := range m.Nodes {
@@ -56,7 +60,6 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 		l.genesis.Circuits = append(l.genesis.Circuits, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
 	}
 	p := &stage{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
-	defer p.close()
 	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
 		server.costed = true
 	}
@@ -64,12 +67,17 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	for i, trace := range s.Traces(1, m.Nodes) {
 		p.nodes[i].device.SetDemand(0, model.Steady(trace.Demand(-1))) // idle
 	}
+	return p
+}
+
+func (p *stage) play() (*record.Record, Counts, error) {
+	defer p.close()
 	p.startAll()
 	if !p.await(joinLimit, p.serving) && p.failure == nil {
 		return nil, nil, errors.New("the nodes did not all join")
 	}
 	p.begin()
-	p.run(s.Duration)
+	p.run(p.scenario.Duration)
 	if p.failure != nil {
 		return nil, nil, p.failure
 	}

@@ -1,0 +1,67 @@
+package manager
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// watching is how long an enclave's nodes are pinged after a grant had to be sent again.
+	watching = time.Second
+	// The usual round trip is the shortest of the last one or two periods. One that is longer by
+	// more than slightQueue sets a pace of queueGain times the rest, up to congestedPace.
+	period        = 2 * time.Second
+	slightQueue   = 30 * time.Millisecond
+	queueGain     = 8
+	congestedPace = 600 * time.Millisecond
+	// stride takes successive pings to members that are far apart. It is a prime above any enclave's size.
+	stride = 7919
+)
+
+// congestion sets a pace for an enclave whose messages queue on their way, as on a narrow link.
+// Otherwise small changes and retries would crowd out the renewals.
+//
+// Only a delay that has grown counts. Sending less cures neither distance nor random loss.
+type congestion struct {
+	watchUntil clock.Time
+	link       link
+	pace       time.Duration
+
+	usual, shortest time.Duration // shortest is of this period alone
+	periodEnd       clock.Time
+}
+
+func (c *congestion) suspect(now clock.Time) { c.watchUntil = now.Add(watching) }
+
+// adjust is called at each heartbeat. The pace rises at once, and halves in about a second.
+func (c *congestion) adjust(now clock.Time) {
+	c.pace = max(c.pace-c.pace/32-time.Millisecond, 0)
+	trip, _ := c.link.trip(now)
+	if trip == unanswered {
+		return
+	}
+	if now >= c.periodEnd {
+		c.usual, c.shortest, c.periodEnd = c.shortest, trip, now.Add(period)
+	}
+	c.usual, c.shortest = min(c.usual, trip), min(c.shortest, trip)
+	c.pace = max(c.pace, min(queueGain*(trip-c.usual-slightQueue), congestedPace))
+}
+
+// watchCongestion pings one member, while there is reason to.
+func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
+	c := &e.congestion
+	if now >= c.watchUntil && c.pace == 0 || len(e.members) == 0 {
+		return
+	}
+	c.adjust(now)
+	if n := e.members[beat*stride%uint64(len(e.members))]; n.heardLately(now) {
+		c.link.send(now, beat)
+		e.manager.out.Send(n.Addr, &wire.Ping{Node: n.Node, Beat: beat})
+	}
+}
+
+// pace returns the least time between a member's reports, and the extra wait before anything is
+// sent again. It is 0 unless the manager is short of CPU or the network is congested.
+func (e *enclave) pace() time.Duration { return max(e.manager.pacer.pace(), e.congestion.pace) }
