@@ -21,6 +21,8 @@ const (
 	// leap is the least raise that is sent a second time, unless a report has shown that it
 	// arrived. A node that misses a raise has no reason to ask before its next renewal.
 	leap power.Watts = 300
+	// roomWait is the longest that a grant waits for the rest of a raise.
+	roomWait = 8 * time.Millisecond
 	// overdue is how late an acknowledgement may be before a node's watts count as stuck.
 	overdue = 150 * time.Millisecond
 	// Calls start at the first gap and back off to the second.
@@ -64,6 +66,7 @@ type member struct {
 	sent     sentGrant
 	answer   bool       // it has asked for a grant
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
+	heldBack clock.Time // since when a grant has waited for room; 0 if none does
 	released bool
 }
 
@@ -202,9 +205,28 @@ func (n *member) serve(now clock.Time) {
 	if maybeLost {
 		n.enclave.congestion.suspect(now)
 	}
-	if n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence {
+	due := n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence
+	if due && !n.waitForRoom(now) {
 		n.grant(now, until, owed)
 	}
+}
+
+// waitForRoom reports whether to hold a grant back a moment longer, because the rest of a raise
+// is about to follow. Other nodes' cuts free watts a few at a time, and each would cost a grant.
+func (n *member) waitForRoom(now clock.Time) bool {
+	cut := n.account.Offer() < n.sent.headroom
+	paced := n.enclave.pace() > 0 // the next pass may then be too far off for a renewal to wait
+	if !n.starved() || cut || paced {
+		return false
+	}
+	if n.heldBack == 0 {
+		n.heldBack = now
+	}
+	end := n.heldBack.Add(roomWait)
+	if now < end {
+		n.enclave.due = min(n.enclave.due, end)
+	}
+	return now < end
 }
 
 // changed reports whether the node's last grant is out of date.
@@ -229,7 +251,7 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	pace := e.pace()
 	leaps := min(headroom, n.want()-n.Floor) >= n.sent.headroom+leap
 	n.sent = sentGrant{seq, now, headroom, n.jobTag(), n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == allocate.Inertia{}}
-	n.answer = false
+	n.answer, n.heldBack = false, 0
 	if owed && n.awaited == 0 {
 		n.awaited = now
 	}
