@@ -73,6 +73,9 @@ func (a *Agent) Step() clock.Time {
 		return next
 	}
 	if now >= a.nextRenewal(now).Add(-leeway) {
+		if a.giveBack(now) {
+			return now.Add(firstGap) // or sooner, when the write lands
+		}
 		a.send(now, true)
 	} else if a.ackOwed && a.writes.acked.seq != a.report.Acked {
 		a.send(now, false)
@@ -84,6 +87,22 @@ func (a *Agent) Step() clock.Time {
 		next = min(next, hurry.Add(leeway))
 	}
 	return min(next, a.nextRenewal(now).Add(leeway))
+}
+
+// giveBack lowers the setting of a node that has exactly what it wanted and now wants less, and
+// reports whether it did. The report of its new want then frees the watts, with no cut to
+// acknowledge. That takes a device which obeys at once.
+func (a *Agent) giveBack(now clock.Time) bool {
+	w, instant := &a.writes, a.hardware.Write+a.hardware.Settle == 0
+	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.grant.Want
+	lower := w.granted
+	lower.Cap = max(a.meter.gauge.Belief().Want, lower.Floor)
+	// A node that gets no answers could not get the watts back.
+	if !instant || !satisfied || a.unanswered > 0 || lower.Cap >= w.granted.Cap {
+		return false
+	}
+	w.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion})
+	return true
 }
 
 // look reads the device, and returns its clock.

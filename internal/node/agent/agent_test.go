@@ -412,3 +412,42 @@ func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 		t.Errorf("%+v", b.last())
 	}
 }
+
+// satisfy grants the node exactly what it wants, until that stays the same.
+func (b *bench) satisfy() {
+	for range 100 {
+		b.tick()
+		b.call(5)
+		b.grant(7, 5, b.Agent.grant.Seq+1, b.last().Belief.Want-1200)
+	}
+}
+
+func TestWattsAreGivenBackUnaskedOnlyIfThatSavesAnAcknowledgement(t *testing.T) {
+	for name, c := range map[string]struct {
+		device  datasheet.Device
+		prepare func(*bench)
+		gives   bool
+	}{
+		"satisfied":        {datasheet.Ideal, func(*bench) {}, true},
+		"with spare watts": {datasheet.Ideal, func(b *bench) { b.grant(7, 5, 1000, 1900) }, false},
+		"with no answers":  {datasheet.Ideal, func(b *bench) { b.wait(time.Second) }, false},
+		"on a slow device": {settling, func(*bench) {}, false},
+	} {
+		b := benchOf(c.device)
+		b.satisfy()
+		c.prepare(b)
+		before, _ := b.Read()
+		sent := len(b.reports)
+		for b.reading.Draw = 1500; len(b.reports) == sent || b.last().Belief.Want > 1600; b.Step() {
+			b.tick()
+		}
+		after, _ := b.Read()
+		r := b.last()
+		if gave := after.Cap != before.Cap; gave != c.gives || after.Until != before.Until {
+			t.Errorf("%s: %+v became %+v", name, before, after)
+		}
+		if c.gives && (r.Holding != r.Belief.Want-1200 || r.Acked != b.Agent.grant.Seq) {
+			t.Errorf("%s: reported %+v", name, r)
+		}
+	}
+}
