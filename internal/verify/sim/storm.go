@@ -60,7 +60,11 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
-	switch kind := s.rng.IntN(10); {
+	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
+	case half == halfAlone && len(s.managers) > 1:
+		s.halfFail()
+	case half == halfInStorm && len(s.managers) > 1:
+		s.blowWithHalfFailure()
 	case kind == 0 && len(s.managers) > 1:
 		s.rideThrough()
 	case kind <= 2:

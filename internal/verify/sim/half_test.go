@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/verify/audit"
+)
+
+func TestAHalfFailureCostsNoLeaseAndNoService(t *testing.T) {
+	for _, half := range halfFailures {
+		t.Run(half.name, func(t *testing.T) {
+			s := newScript(t, 5, 4000)
+			s.outlast(half, s.node(1))
+			s.verdict()
+		})
+	}
+}
+
+// viewOf returns what the leader would tell operators of a manager.
+func (s *script) viewOf(m *process) root.ManagerView {
+	views := s.leader().root.View(s.leader().now()).Managers
+	id := m.program.(*managerProcess).id
+	return views[slices.IndexFunc(views, func(v root.ManagerView) bool { return v.Manager == id })]
+}
+
+func (s *script) fences() (sum uint64) {
+	for _, e := range s.log.state.Enclaves {
+		sum += e.Fence
+	}
+	return sum
+}
+
+func (s *script) keepManagers(d time.Duration) {
+	s.t.Helper()
+	before := s.fences()
+	s.keepLeases(d)
+	if s.fences() != before {
+		s.t.Fatal("an enclave was moved")
+	}
+}
+
+func TestAManagerThatMissesNodesIsNamedAndGetsNoEnclaveUntilItIsWell(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	deaf := s.managerFor(s.node(1))
+	for _, m := range s.managersBesides(deaf) {
+		if m != s.managerFor(s.node(3)) {
+			m.down() // so that the deaf one will be the idlest
+		}
+	}
+	repair := s.lose(s.between([]*process{deaf}, processesOf(s.world.nodes), false))
+	s.keepLeases(2 * time.Second)
+	s.keepManagers(20 * time.Second)
+	if len(s.viewOf(deaf).Unreached) == 0 || len(s.viewOf(s.managerFor(s.node(1))).Unreached) > 0 {
+		t.Fatalf("the deaf manager is shown as %+v", s.viewOf(deaf))
+	}
+	repair()
+	s.until("it serves again", func() bool { return s.managerFor(s.node(1)) == deaf || s.managerFor(s.node(3)) == deaf })
+	if view := s.viewOf(deaf); len(view.Unreached) > 0 {
+		t.Fatalf("it is still shown as %+v", view)
+	}
+}
+
+func TestAnEnclaveDoesNotPassBetweenManagersThatEachMissANode(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	own := s.managerFor(s.node(1))
+	s.lose(s.between([]*process{own}, []*process{s.node(1).self()}, false))
+	s.lose(s.between(s.managersBesides(own), []*process{s.node(2).self()}, false))
+	s.wait(30 * time.Second)
+	if s.log.state.Enclave("e001").Fence > s.log.state.Enclave("e002").Fence {
+		t.Fatal("the enclave was moved")
+	}
+}
+
+func TestAManagerThatKeepsFailingWaitsEverLongerForWork(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	flapper, serves := s.managerFor(s.node(1)), 0
+	for _, m := range s.managersBesides(flapper) {
+		if m != s.managerFor(s.node(3)) {
+			m.down()
+		}
+	}
+	for range 10 {
+		s.lasting(2*time.Second, flapper.pause())
+		s.wait(5 * time.Second)
+		if s.managerFor(s.node(1)) == flapper || s.managerFor(s.node(3)) == flapper {
+			serves++
+		}
+	}
+	if serves > 2 {
+		t.Errorf("it was given an enclave back %d times", serves)
+	}
+}
+
+func TestASlowManagerAndASlowRootAreNamed(t *testing.T) {
+	s := newScript(t, 5, 4000)
+	manager, slowRoot := s.managerFor(s.node(1)), s.leader()
+	s.rule(&rule{match: s.between([]*process{manager, slowRoot.self()}, nil, false), delay: 50 * time.Millisecond})
+	s.keepLeases(40 * time.Second)
+	for _, m := range processesOf(s.managers) {
+		if s.viewOf(m).Slow != (m == manager) {
+			t.Errorf("%s is shown as %+v", m, s.viewOf(m))
+		}
+	}
+	replicas := s.leader().replica.Status().Replicas
+	if i := slices.IndexFunc(replicas, func(m consensus.Member) bool { return m.Slow != (m.ID == slowRoot.id) }); i >= 0 {
+		t.Errorf("%s is slow, and the leader shows %+v", slowRoot, replicas[i])
+	}
+}
+
+func TestDistantRootsKeepTheirLeaderAndTheirManagers(t *testing.T) {
+	s := newScript(t, 5, 4000)
+	spell := s.log.spell
+	s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 200 * time.Millisecond})
+	s.keepManagers(20 * time.Second)
+	if s.log.spell != spell {
+		t.Error("there was an election")
+	}
+}
+
+func TestDistantRootsElectALeader(t *testing.T) {
+	s := newScript(t, 5, 4000)
+	s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 300 * time.Millisecond})
+	s.wait(5 * time.Second)
+	spell := s.log.spell
+	s.leader().down()
+	s.until("another leads", func() bool { return s.log.spell != spell })
+}
+
+// Without a pace, the queue holds every message for a second and the leases run out.
+func TestAManagerBehindANarrowLinkKeepsItsNodes(t *testing.T) {
+	t.Parallel()
+	p := newStage(parse(t, `
+duration: 15s
+machine: {nodes: 240, cap: 600kW, enclave_size: 120, roots: 3, managers: 1}
+jobs:
+  - {id: a, nodes: "n[0001-0096]", priority: high, power: [[0s, 3kW], [2s, 1.8kW]], period: 3s, spread: 0.03, noise: 0.02}
+  - {id: b, nodes: "n[0097-0240]", power: [[0s, 3kW], [3.1s, 2.4kW]], period: 4.3s, spread: 0.03, noise: 0.02}
+`), 1, nil)
+	p.after(2*time.Second, func() { p.narrow(processesOf(p.managers), bottleneck{bitsPerSecond: 2e6, queue: time.Second}) })
+	record, _, err := p.play()
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Judge(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !report.OK || report.Scores.FloorDrops > 0 {
+		report.Print(t.Output())
+		t.Fail()
+	}
+}
