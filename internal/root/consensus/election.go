@@ -41,9 +41,11 @@ const handover = "CampaignTransfer"
 type timers struct {
 	now, nextTick clock.Time
 	ticks         int
-	silence       int // ticks since the leader was heard
-	waited        int // ticks towards the next campaign
-	patience      int // ticks that it takes, before unrest stretches them
+	silence       int    // ticks since the leader was heard
+	waited        int    // ticks towards the next campaign
+	patience      int    // ticks that it takes, before unrest stretches them
+	asideUntil    int    // the tick until which this replica does not stand; see standAside
+	asideIn       uint64 // the term that that election is for
 	unrest        int
 	favour        int // see Log.Favoured
 	outdoneUntil  int // the tick until which hellos say that this replica was outdone
@@ -89,7 +91,19 @@ func (r *Replica) tickFollower() {
 // resetElection begins the wait for the next campaign, after the round trip that the one
 // under way needs. Distant replicas would otherwise spoil each other's for ever.
 func (r *Replica) resetElection() {
-	r.waited, r.patience = -int(r.quorumTrip()/shortestTick), electionTicks+r.config.Rand.IntN(electionRange+1)
+	r.waited, r.patience = -r.tripTicks(), electionTicks+r.config.Rand.IntN(electionRange+1)
+}
+
+func (r *Replica) tripTicks() int { return int(r.quorumTrip() / shortestTick) }
+
+// standAside leaves an election to a rival with a longer log or else a lower id. Replicas that are
+// further apart than their timeouts differ all campaign at once, and would split every vote. It does
+// so once in a term, as the rival may be unable to win.
+func (r *Replica) standAside(rival int, log Position) {
+	better := r.last().before(log) || r.last() == log && rival < r.config.ID
+	if better && r.asideIn <= r.term {
+		r.asideIn, r.asideUntil = r.term+1, r.ticks+2*r.tripTicks()
+	}
 }
 
 func (r *Replica) mayLead() bool { return r.voter && !r.stalled() && !r.lacksCommit(r.last()) }
@@ -118,10 +132,16 @@ func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
 		if loyal && string(m.GetContext()) != handover {
 			return false
 		}
-		return r.mayVoteFor(Position{m.GetLogTerm(), m.GetIndex()})
+		candidate := Position{m.GetLogTerm(), m.GetIndex()}
+		if m.GetType() == raftpb.MsgPreVote {
+			r.standAside(p.id, candidate)
+		}
+		return r.mayVoteFor(candidate)
 	case raftpb.MsgTimeoutNow:
 		return r.mayLead()
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgPreVoteResp:
+		return r.ticks >= r.asideUntil
+	case raftpb.MsgVoteResp:
 		return true
 	default:
 		return false
