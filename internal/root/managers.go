@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// suspicion is the silence after which a manager's enclaves go to others, beyond the usual lag.
+	// suspicion is the silence after which a manager's enclaves go to others, and a little more if all lag.
 	// A wrong suspicion is harmless, but it doubles the wait for a while, up to maxSuspicion.
 	suspicion    = 300 * time.Millisecond
 	maxSuspicion = 1200 * time.Millisecond
@@ -89,7 +89,7 @@ func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 }
 
 func (ms *managers) wait() time.Duration {
-	least := min(suspicion+ms.usualLag, maxSuspicion)
+	least := suspicion + min(ms.usualLag, suspicion/3)
 	if ms.time.Sub(ms.wrong) < calm {
 		return max(ms.patience, least)
 	}
