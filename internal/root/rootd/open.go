@@ -105,7 +105,7 @@ func (s *Server) load() (err error) {
 		}
 	}
 	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied}, s.replica, s.loop)
-	return s.replica.Start(s.root)
+	return s.replica.Start(machine{s.root, &s.pulse})
 }
 
 // openMark returns the mark's stamp, or zero if there is none.

@@ -71,7 +71,7 @@ type Config struct {
 	Applied func(*state.State)         // as in root.Config
 	Log     *slog.Logger               // nil for none
 
-	// The lab makes faults with these. All are called on the loop.
+	// The lab makes faults with these. All are called on the loop, or while it applies an entry.
 	Clock      clock.Clock // nil for clock.Steady
 	Filter     datagram.Filter
 	PeerFilter func(peer int, outbound bool) datagram.Verdict
@@ -98,6 +98,7 @@ type Server struct {
 	created chan struct{} // closed once this root has applied the cluster's first entry
 
 	watch watch
+	pulse pulse
 	close func() error
 }
 
@@ -151,6 +152,7 @@ func (s *Server) start() error {
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
+	s.work.Go(s.beat)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}

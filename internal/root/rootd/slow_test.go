@@ -4,8 +4,12 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"wattlease/internal/root/rootd"
+	"wattlease/internal/root/state"
 )
 
 // slowLink returns an address that passes each connection on to target at 2 MB/s.
@@ -53,4 +57,22 @@ func TestEntryThatTakesSecondsToSendIsCommitted(t *testing.T) {
 	}
 	r.start(1, 2, 3)
 	r.save(bulk(4 << 20))
+}
+
+// The first entry of the largest cluster takes a second.
+func TestEntryThatIsSlowToApplyCausesNoElection(t *testing.T) {
+	const slowCap = 250_000
+	r := startRoots(t, 3, func(c *rootd.Config) {
+		pause := sync.OnceFunc(func() { time.Sleep(time.Duration(c.ID) * 400 * time.Millisecond) })
+		c.Applied = func(s *state.State) {
+			if s.Cap == slowCap {
+				pause()
+			}
+		}
+	})
+	term := r.servers[r.setCap(200_000)].Replicas().Term
+	r.setCap(slowCap)
+	if after := r.servers[r.setCap(210_000)].Replicas().Term; after != term {
+		t.Fatalf("the term went from %d to %d", term, after)
+	}
 }
