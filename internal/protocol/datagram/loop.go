@@ -91,6 +91,7 @@ type Loop struct {
 	handler  Handler
 	counters counters
 	delayed  delayLine
+	backlog  backlog
 	failure  error
 
 	roots     []netip.AddrPort
@@ -227,6 +228,7 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 
 // turn does a bounded amount of work, and reports whether more is waiting.
 func (l *Loop) turn() (more bool) {
+	l.catchUp()
 	began := time.Now()
 	for more = l.read(); more && time.Since(began) < l.readFor; {
 		more = l.read()
@@ -241,7 +243,8 @@ func (l *Loop) turn() (more bool) {
 	next := l.handler.Step(now)
 	l.flush()
 	l.readFor = min(max(readShare*time.Since(began), shortestRead), longestRead)
-	return !l.schedule(now, next) || more || waiting > turnPosts
+	more = more || waiting > turnPosts || l.backlog.bytes > 0
+	return !l.schedule(now, next) || more
 }
 
 // read takes one batch from each socket that has any, and reports whether more
@@ -275,7 +278,7 @@ func (l *Loop) unpack(peer netip.AddrPort, datagram []byte, now clock.Time) {
 	accepted := false
 	for p := (Packet{Peer: peer}); !p.Joined || len(datagram) > 0; p.Joined = true {
 		p.Sealed, datagram = seal.Split(datagram)
-		if l.passes(p) {
+		if l.passes(p) && !l.postpone(p) {
 			accepted = l.deliver(p, now) || accepted
 		}
 	}

@@ -155,6 +155,14 @@ func Node(sealed []byte) []byte {
 	return node
 }
 
+// Kind returns the kind that a sealed message claims to be, or 0.
+func Kind(sealed []byte) wire.Kind {
+	if len(sealed) <= headerSize {
+		return 0
+	}
+	return wire.Kind(sealed[headerSize])
+}
+
 // Open returns a sealed message if it is authentic, fresh and meant for this process.
 // The message is valid until the next call.
 func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
