@@ -29,6 +29,9 @@ const (
 	detailGap  = 400 * time.Millisecond
 	gapPerNode = 10 * time.Microsecond
 
+	// visitGap lets the loop do its own work between the parts of a detailed capture.
+	visitGap = 2 * time.Millisecond
+
 	// Their jobs alone are brought up to date this many times as often.
 	jobsPerDetail = 16
 
@@ -186,6 +189,12 @@ func (s *server) captureDetail() (*detail, error) {
 		}
 	}
 	d := overview.NewDetail(run.nodes)
+	for range run.nodes / overview.NodesPerVisit {
+		time.Sleep(visitGap)
+		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { d.Prepare(r.State()) }); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.whileLeading(ctx, d.Capture); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package overview
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type Detail struct {
 	JobsRevision uint64        // the jobs are those of this revision
 
 	members []member        // by enclave
+	copied  []copied        // by enclave
 	sent    []root.Readings // by enclave
 	off     []member
 
@@ -80,10 +82,7 @@ func fresh(now clock.Time, readings root.Readings) root.Readings {
 	return readings
 }
 
-// NewDetail makes room for that many nodes, which is most of a capture's cost.
-func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes)[:0]} }
-
-// Capture costs a step for each node and circuit. Call Finish afterwards.
+// Capture costs a step for each circuit, and each node that Prepare has not copied. Call Finish afterwards.
 func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	d.Summary, d.off = CaptureSummary(now, r, nil), captureOff(r.State())
 	d.JobsRevision = d.Revision
@@ -91,19 +90,13 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	for i, c := range r.State().Circuits {
 		d.circuitCopies[i] = captureCircuit(r, c, d.view.Level)
 	}
-	for i, e := range r.State().Enclaves {
+	for _, e := range r.State().Enclaves {
 		readings := fresh(now, r.Readings(e.Name))
 		if d.sent = append(d.sent, readings); readings.Nodes != nil {
 			d.Age = max(d.Age, now.Sub(readings.At))
 		}
-		for _, n := range e.Members {
-			d.members = append(d.members, member{
-				name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.TargetFloor(), reserved: n.Reserved, enclave: int32(i),
-				limits: n.Range(), registered: n.Sheet, reported: n.Hardware, circuit: n.Circuit,
-				floorPending: n.FloorSince != 0, moving: n.Leaving != 0, goingOff: n.Home != "", addr: n.Addr,
-			})
-		}
 	}
+	d.copyMembers(r.State(), math.MaxInt)
 }
 
 // Complete reports whether there are readings from every enclave.

@@ -45,7 +45,7 @@ func (s *State) editJobs(nodes iter.Seq[*Node], edit func([]*Job) []*Job) {
 			change = newJobChange(n, edit(n.appendJobs(nil)))
 		}
 		change.apply(n)
-		if change.counts != change.counted && n.Enclave != touched {
+		if n.Enclave != touched {
 			touched = n.Enclave
 			s.Enclave(touched).Jobs = s.Revision
 		}
