@@ -73,16 +73,21 @@ func (l *leader) applied(c state.Command, result state.Result) {
 			n.proposed = unlimited
 		}
 	}
-	if r := c.Request; r != nil && r.Kind == state.StartJob && result.Refusal == nil {
+	r := c.Request
+	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
 		l.regroup.started(l.state, r.Name)
 	}
-	l.sync()
+	if r == nil || !r.Kind.IsNotice() { // notices come by the thousand, and change only rosters
+		l.sync()
+	}
+	l.news = true
 }
 
 // sync follows the state's enclaves, their managers and the headroom.
 func (l *leader) sync() {
-	for _, e := range l.enclaves {
-		if l.state.Enclave(e.Name) != e.Enclave {
+	for i, e := range l.enclaves {
+		inPlace := i < len(l.state.Enclaves) && l.state.Enclaves[i] == e.Enclave
+		if !inPlace && l.state.Enclave(e.Name) != e.Enclave {
 			e.whole().account.Close()
 			delete(l.byName, e.Name)
 		}
@@ -105,7 +110,6 @@ func (l *leader) sync() {
 	if l.cap.setHeadroom(l.state.Headroom()) {
 		l.dirty = true
 	}
-	l.news = true
 }
 
 // lines yields all enclaves' lines.
