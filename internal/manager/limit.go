@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"net/netip"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -74,6 +75,7 @@ func (e *enclave) rewire() {
 		}
 		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.account.Offer()), 0
 	}
+	e.whole().pool.SetSteps(e.nodesPerAgent())
 	for _, l := range e.limits {
 		if l.offered == 0 { // until the root has said more, its nodes keep what they have
 			l.promised = l.ledger.Held()
@@ -82,6 +84,14 @@ func (e *enclave) rewire() {
 	}
 	e.dropEndedLimits()
 	e.wakeAll()
+}
+
+func (e *enclave) nodesPerAgent() float64 {
+	agents := map[netip.AddrPort]bool{}
+	for _, n := range e.members {
+		agents[n.Addr] = true
+	}
+	return float64(max(len(e.members), 1)) / float64(max(len(agents), 1))
 }
 
 func (n *member) enterLimits() {

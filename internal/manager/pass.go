@@ -16,7 +16,7 @@ const (
 	coalesce = time.Millisecond
 	// patience is how long a manager keeps to the root's level when that leaves its
 	// own offer unused or overdrawn. Waiting for the root saves writing each node twice.
-	patience = 15 * time.Millisecond
+	patience = 20 * time.Millisecond
 	// sweep spaces the passes that look at every member, for what only time has changed.
 	sweep = 25 * time.Millisecond
 )

@@ -63,7 +63,7 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 		short, served := uint8(water.Tiers), uint8(0)
 		for i, share := range pour(p, level) {
 			n := p.needs[i]
-			if share < power.Watts(n.want)-part(span, nodeStep)-1 {
+			if share < power.Watts(n.want)-part(span, finestStep)-1 {
 				short = min(short, n.tier)
 			}
 			if share < power.Watts(n.peak)-part(span, spareStep)-1 {
@@ -248,7 +248,7 @@ func TestNestedPoolsAgainstAPlainFill(t *testing.T) {
 			used := map[*Pool]power.Watts{}
 			for i, plain := range plainShares(wants, within) {
 				// Each pool may leave its slack unused, and one node may be all that lacks it.
-				if got := seats[i].Share(); max(got-plain, plain-got) > 2*pools[0].Slack()+part(span, 2*nodeStep) {
+				if got := seats[i].Share(); max(got-plain, plain-got) > 2*pools[0].Slack()+part(span, 2*finestStep) {
 					t.Fatalf("node %d has %d W, and %d W in a plain fill", i, got, plain)
 				}
 				for p := within[i]; p != nil; p = p.outer {

@@ -78,7 +78,7 @@ func (c *Claim) Wanted(l water.Level) power.Watts {
 func (c *Claim) at(l water.Level, dither float64) power.Watts {
 	step := float64(c.most) * enclaveStep
 	if l > water.TierPeak+spareStep {
-		step *= spareStep / nodeStep
+		step *= spareStep / finestStep
 	}
 	step = max(step, 1)
 	wanted := c.Wanted(l) - c.Fixed

@@ -1,6 +1,8 @@
 package allocate
 
 import (
+	"math"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
@@ -40,6 +42,7 @@ type Pool struct {
 	level   water.Level
 	line    waterline   // for level
 	ceiling water.Level // the outer level when this one was last found
+	step    float64     // of its nodes' shares, as a fraction of their ranges
 	needs   []need
 	taken   power.Watts // by needs, at level
 	spans   power.Watts // of needs, and of the inner pools'
@@ -74,6 +77,19 @@ func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
 	p.needs = append(p.needs, need{place: int32(place), dither: uint16((2*place + 1) * whole / (2 * nodes)), share: int32(has)})
 	p.taken += has
 	return Seat{p, len(p.needs) - 1}
+}
+
+// SetSteps comes after the nodes have been added, and before their needs are set. Steps are the finer,
+// the less a change costs: nodes that share an agent also share datagrams. It returns the number of nodes.
+func (p *Pool) SetSteps(nodesPerAgent float64) (nodes int) {
+	nodes = len(p.needs)
+	for _, inner := range p.inner {
+		nodes += inner.SetSteps(nodesPerAgent)
+	}
+	// With a step that is wider than the slack, no level might do.
+	p.step = min(loneStep/math.Sqrt(nodesPerAgent), float64(nodes)*nodeSlack)
+	p.line = p.lineAt(p.level)
+	return nodes
 }
 
 // Set changes the node's need, and its share with it.
@@ -151,7 +167,7 @@ func (p *Pool) Slack() power.Watts { return part(p.spans, nodeSlack) }
 func (p *Pool) Taken(l water.Level) power.Watts {
 	total := p.taken
 	if l != p.level {
-		w, sum := newWaterline(l, p.line.inertia), int64(0)
+		w, sum := p.lineAt(l), int64(0)
 		for i := range p.needs {
 			sum += int64(w.share(&p.needs[i]))
 		}
@@ -166,7 +182,7 @@ func (p *Pool) Taken(l water.Level) power.Watts {
 // Pour sets the level, and calls changed for each node whose share that changes.
 func (p *Pool) Pour(l water.Level, changed func(place int, share power.Watts)) {
 	if l != p.level {
-		p.level, p.line = l, newWaterline(l, p.line.inertia)
+		p.level, p.line = l, p.lineAt(l)
 		for i := range p.needs {
 			n := &p.needs[i]
 			if share := p.line.share(n); share != n.share {

@@ -8,9 +8,9 @@ import (
 
 // These trade misplaced watts against messages. Each fraction is of a node's range.
 const (
-	// A node's share follows the level in steps: nodeStep up to its want, and
-	// spareStep beyond it.
-	nodeStep, spareStep = 1.0 / 80, 1.0 / 6
+	// A node's share follows the level in steps: up to its want, of loneStep if it has an agent
+	// to itself, and never under finestStep; beyond its want, of spareStep.
+	loneStep, finestStep, spareStep = 1.0 / 32, 1.0 / 100, 1.0 / 6
 	// enclaveStep is each node's part in a step of an enclave's share.
 	enclaveStep = 0.001
 	// nodeSlack and rootSlack are what a manager and the root may leave unused.

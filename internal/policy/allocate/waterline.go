@@ -26,16 +26,13 @@ type waterline struct {
 	inertia     Inertia
 }
 
-func stepAt(l water.Level) float64 {
-	if l >= water.TierPeak {
-		return spareStep
+// lineAt makes a level ready for the pool's nodes.
+func (p *Pool) lineAt(l water.Level) waterline {
+	tier, step := min(max(int(l), 0), water.TierSpare), max(p.step, finestStep)
+	if tier >= water.TierPeak {
+		step = spareStep
 	}
-	return nodeStep
-}
-
-func newWaterline(l water.Level, inertia Inertia) waterline {
-	tier, step := min(max(int(l), 0), water.TierSpare), stepAt(l)
-	return waterline{uint8(tier), int64(max(float64(l)-float64(tier), 0) / step * whole), int64(math.Ceil(step * whole)), inertia}
+	return waterline{uint8(tier), int64(max(float64(l)-float64(tier), 0) / step * whole), int64(math.Ceil(step * whole)), p.line.inertia}
 }
 
 func (w *waterline) share(n *need) int32 {

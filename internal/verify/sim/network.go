@@ -89,7 +89,7 @@ func (w *world) between(a, b []*process, oneWay bool) matcher {
 }
 
 func (w *world) send(from *process, dest netip.AddrPort, m wire.Message) {
-	to := w.processAt(dest)
+	to := w.receiver(dest, m)
 	if w.buffer = w.encoder.Append(w.buffer[:0], m); len(w.buffer) > wire.MaxMessage {
 		w.fail("wire", "%s sent %d bytes: %s", from, len(w.buffer), describe(m))
 	}

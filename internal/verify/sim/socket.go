@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,7 +15,10 @@ const perDatagram = 12
 // socket is a manager's, or the one that the nodes of an agent share. Messages that it exchanges
 // with one peer above it at one instant are a datagram: they arrive together, and cost their sender
 // less. Faults still hit each alone, as in the lab.
-type socket struct{ in, out flight }
+type socket struct {
+	in, out flight
+	nodes []*node
+}
 
 // flight is the last datagram in one direction.
 type flight struct {
@@ -32,11 +36,25 @@ func (w *world) shareSockets() {
 		m.socket = new(socket)
 	}
 	for nodes := range slices.Chunk(w.nodes, w.nodesPerProcess) {
-		shared := new(socket)
+		shared := &socket{nodes: nodes}
 		for _, n := range nodes {
-			n.socket = shared
+			n.socket, n.addr = shared, nodes[0].addr
 		}
 	}
+}
+
+// receiver returns the process that a message to an address is for, or nil.
+func (w *world) receiver(addr netip.AddrPort, m wire.Message) *process {
+	p := w.processAt(addr)
+	if p == nil || p.socket == nil {
+		return p
+	}
+	for _, n := range p.socket.nodes {
+		if n.name == m.Route().Node {
+			return &n.process
+		}
+	}
+	return p
 }
 
 // transit returns how long a message that is sent now takes on a sound network.
