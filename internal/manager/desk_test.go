@@ -97,7 +97,7 @@ func (d *desk) confirm() {
 func (d *desk) lower(headroom power.Watts) {
 	d.offer.Headroom = headroom
 	d.confirm()
-	d.wait(2 * patience)
+	d.wait(sweep + tick)
 }
 
 func (d *desk) list(version uint64, m wire.Member) {

@@ -5,7 +5,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -19,7 +18,6 @@ type enclave struct {
 	offers    uint64 // how many have been taken in
 	leader    lease.Fence
 	seen      uint64
-	rootLevel water.Level
 	wiredAt   uint64
 	confirmed wire.Renewal
 
@@ -39,7 +37,7 @@ type enclave struct {
 // newEnclave begins a tenure with its first offer.
 func newEnclave(m *Manager, now clock.Time, o *wire.Offer) *enclave {
 	e := &enclave{manager: m, tenure: o.Tenure, began: now, byPart: map[uint32]*limit{}}
-	e.addLimit(wire.Whole, o.Held).pool.Pour(o.Level, nil)
+	e.addLimit(wire.Whole, o.Held)
 	for _, p := range o.Parts {
 		e.addLimit(p.Part, min(p.Held, o.Held))
 	}
@@ -51,12 +49,9 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
 		return
 	}
-	if max(o.Share, o.Headroom) != e.whole().promised {
-		e.strained = 0
-	}
 	e.offers++
-	e.leader, e.seen, e.rootLevel, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Level, o.Wired, true
-	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true})
+	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
+	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})
 	for _, p := range o.Parts {
 		e.accept(p)
 	}

@@ -56,7 +56,7 @@ func (e *enclave) accept(o wire.PartOffer) {
 	l := e.limit(o.Part)
 	l.offered, l.promised, l.shared, l.counted = e.offers, max(o.Share, o.Headroom), o.Shared, o.Held
 	l.ledger.SetLimit(o.Headroom)
-	l.pool.SetApart(o.Shared)
+	l.pool.SetRoot(o.Shared, o.Level)
 }
 
 // rewire puts each member under the limits of the parts that the roster names.

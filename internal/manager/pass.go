@@ -8,15 +8,11 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/ledger"
-	"wattlease/internal/protocol/water"
 )
 
 const (
 	// coalesce is the least time between two passes over an enclave.
 	coalesce = time.Millisecond
-	// patience is how long a manager keeps to the root's level when that leaves its
-	// own offer unused or overdrawn. Waiting for the root saves writing each node twice.
-	patience = 20 * time.Millisecond
 	// sweep spaces the passes that look at every member, for what only time has changed.
 	sweep = 25 * time.Millisecond
 )
@@ -24,10 +20,9 @@ const (
 // passes is what an enclave keeps from one pass to the next. A pass looks only at the members
 // that are awake: those to which something has happened, or for which something is left to do.
 type passes struct {
-	awake    []*member
-	raises   ledger.Raises
-	starved  bool       // a raise waits for room
-	strained clock.Time // since when the root's level has not suited the offer; 0 if it does
+	awake   []*member
+	raises  ledger.Raises
+	starved bool // a raise waits for room
 
 	passed, swept clock.Time
 	due           clock.Time
@@ -125,22 +120,14 @@ func (e *enclave) lower(now clock.Time) {
 	for _, l := range e.limits {
 		l.pool.SetBudget(max(l.promised-l.outOfReach(), 0))
 	}
-	whole := e.whole()
-	level, suits := whole.pool.Near(e.rootLevel)
-	if suits {
-		e.strained = 0
-	} else if e.strained == 0 {
-		e.strained = now
-	}
-	patient := !suits && now.Sub(e.strained) < patience
-	if patient {
-		e.due = min(e.due, e.strained.Add(patience))
-	} else if !suits {
-		level = whole.pool.Alone(e.rootLevel)
-	}
-	e.cutTo(level)
-	if patient && whole.overOffered() {
-		e.cutTo(min(level, whole.pool.Alone(e.rootLevel)))
+	e.cut(now)
+	if slices.ContainsFunc(e.limits, (*limit).overOffered) { // the policy's cuts are better than Fit's
+		for _, l := range e.limits {
+			if l.overOffered() {
+				l.pool.Hurry(now)
+			}
+		}
+		e.cut(now)
 	}
 	for _, l := range e.limits {
 		if l.overOffered() {
@@ -152,8 +139,8 @@ func (e *enclave) lower(now clock.Time) {
 
 func (l *limit) overOffered() bool { return l.ledger.Offered() > l.ledger.Limit() }
 
-func (e *enclave) cutTo(level water.Level) {
-	e.whole().pool.Pour(level, func(place int, _ power.Watts) { e.members[place].list() })
+func (e *enclave) cut(now clock.Time) {
+	e.due = min(e.due, e.whole().pool.Pour(now, func(place int) { e.members[place].list() }))
 	for _, n := range e.awake {
 		if n.sharing {
 			n.account.Lower(n.seat.Share())

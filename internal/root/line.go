@@ -25,6 +25,7 @@ type budget struct {
 
 // line is an enclave's lease under the cap, or that of its part of a circuit.
 type line struct {
+	budget   *budget
 	enclave  *enclave
 	part     uint32
 	outer    *line       // the enclave's line under the next limit around this one
@@ -43,7 +44,7 @@ type line struct {
 }
 
 func (b *budget) open(e *enclave, part uint32, saved *state.Line) *line {
-	return &line{enclave: e, part: part, saved: saved, account: b.ledger.Open(), proposed: unlimited}
+	return &line{budget: b, enclave: e, part: part, saved: saved, account: b.ledger.Open(), proposed: unlimited}
 }
 
 // inherit counts what the state says is held as just renewed. For a new leader, an earlier one may have
@@ -103,9 +104,9 @@ func (n *line) hear(use *wire.Use) {
 // that is committed or may yet be.
 func (n *line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 
-// next returns what an offer would say now, but for what is held.
+// next returns what an offer would say now, but for what is held and the level, which are no news.
 func (n *line) next() wire.PartOffer {
-	o := wire.PartOffer{Part: n.part, Headroom: min(n.account.Offer(), n.sendable()), Share: n.share, Held: n.sent.Held, Shared: n.shared}
+	o := wire.PartOffer{Part: n.part, Headroom: min(n.account.Offer(), n.sendable()), Share: n.share, Held: n.sent.Held, Shared: n.shared, Level: n.sent.Level}
 	if n.account.Offer() >= n.share {
 		o.Share = max(o.Headroom, min(n.sent.Share, n.share)) // the log is quick, so that wait is no news
 	}
@@ -122,6 +123,7 @@ func (n *line) send(seq uint64, expiry clock.Time) wire.PartOffer {
 	n.sent = n.next()
 	n.account.Send(seq, n.sent.Headroom, expiry)
 	n.sent.Held = n.account.Sent()
+	n.sent.Level = n.budget.level
 	return n.sent
 }
 

@@ -38,7 +38,7 @@ func alike(nodes int, n Need, level water.Level) *Pool {
 }
 
 func pour(p *Pool, level water.Level) (shares []power.Watts) {
-	p.Pour(level, func(int, power.Watts) {})
+	p.moveTo(level, func(int) {})
 	for _, n := range p.needs {
 		shares = append(shares, power.Watts(n.share))
 	}
@@ -47,7 +47,8 @@ func pour(p *Pool, level water.Level) (shares []power.Watts) {
 
 func fillTo(p *Pool, budget power.Watts) water.Level {
 	p.SetBudget(budget)
-	return p.Alone(0)
+	p.ceiling = highest
+	return p.alone()
 }
 
 func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
@@ -124,7 +125,7 @@ func TestSmallNodesGetFineSteps(t *testing.T) {
 func TestAPoolThatHadWattsToSpareUsesThemAllOnceTheyAreWanted(t *testing.T) {
 	p := alike(1, Need{Span: span, Want: span, Peak: span, Most: span}, water.Top)
 	p.SetBudget(1124)
-	if got := pour(p, p.Fill(0, Highest))[0]; got < 1100 || got > 1124 {
+	if got := pour(p, p.fill(0, highest))[0]; got < 1100 || got > 1124 {
 		t.Errorf("the node got %v of 1,124 W", got)
 	}
 }
@@ -132,11 +133,12 @@ func TestAPoolThatHadWattsToSpareUsesThemAllOnceTheyAreWanted(t *testing.T) {
 func TestACircuitThatHasRoomForAWantMeetsIt(t *testing.T) {
 	var outer, inner Pool
 	inner.Reset(&outer)
+	outer.SetBudget(span)
 	seat := inner.Add(0, 1, 0)
 	seat.Set(Need{Span: span, Want: 288, Peak: span, Most: span})
 	for _, budget := range []power.Watts{280, 288} {
 		inner.SetBudget(budget)
-		outer.Pour(water.Top, func(int, power.Watts) {})
+		outer.Pour(0, func(int) {})
 	}
 	if seat.Share() != 288 {
 		t.Errorf("the node got %v of the 288 W that it wants", seat.Share())
@@ -146,7 +148,9 @@ func TestACircuitThatHasRoomForAWantMeetsIt(t *testing.T) {
 func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	p := alike(0, Need{}, water.Top)
 	p.SetBudget(100_000)
-	if level := p.Alone(1.3); level > 1.3 {
+	p.SetRoot(true, 1.3)
+	p.Pour(p.Pour(1, nil), nil)
+	if level := p.Level(); level > 1.3 {
 		t.Fatalf("an empty pool is at level %v", level)
 	}
 }
@@ -244,7 +248,7 @@ func TestNestedPoolsAgainstAPlainFill(t *testing.T) {
 			for _, p := range pools {
 				p.SetBudget(power.Watts(rapid.IntRange(0, nodes*span/2).Draw(t, "budget")))
 			}
-			pour(pools[0], pools[0].Alone(0))
+			pools[0].Pour(0, func(int) {})
 			used := map[*Pool]power.Watts{}
 			for i, plain := range plainShares(wants, within) {
 				// Each pool may leave its slack unused, and one node may be all that lacks it.

@@ -38,7 +38,7 @@ func (h *histogram) curve(c *water.Curve) {
 	}
 }
 
-// Curve returns what the pool takes at each level, less what it has in pools that are Apart.
+// Curve returns what the pool takes at each level, less what it has in shared pools.
 // The result changes with the pool.
 func (p *Pool) Curve() *water.Curve {
 	if !p.curveStale {
@@ -46,7 +46,7 @@ func (p *Pool) Curve() *water.Curve {
 	}
 	p.histogram.curve(&p.curve)
 	for _, inner := range p.inner {
-		if inner.apart {
+		if inner.shared {
 			continue
 		}
 		for knot, watts := range inner.Curve() {

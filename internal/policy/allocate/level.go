@@ -1,16 +1,80 @@
 package allocate
 
 import (
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
 
-// Highest is a level at which every node has its highest setting, whatever its turn.
-const Highest = water.Top + spareStep
+// highest is a level at which every node has its highest setting, whatever its turn.
+const highest = water.Top + spareStep
 
-// Fill returns the level from low to high at which the pool comes nearest to taking its
-// budget. It keeps the present level if that will do.
-func (p *Pool) Fill(low, high water.Level) water.Level {
+// Pour finds the levels of the pool and of those within it, and calls changed for each node whose
+// share that changes. It returns when it should be called again, if nothing changes before.
+func (p *Pool) Pour(now clock.Time, changed func(place int)) clock.Time {
+	return p.pourUnder(now, highest, changed)
+}
+
+func (p *Pool) pourUnder(now clock.Time, ceiling water.Level, changed func(place int)) clock.Time {
+	if p.levelStale || p.ceiling != ceiling || p.waitUntil != 0 {
+		p.levelStale, p.ceiling = false, ceiling
+		p.moveTo(p.choose(now), changed)
+	}
+	due := clock.Never
+	if p.waitUntil != 0 {
+		due = p.waitUntil
+	}
+	for _, inner := range p.inner {
+		due = min(due, inner.pourUnder(now, p.level, changed))
+	}
+	return due
+}
+
+// Hurry has the next Pour fit the budget without waiting for the root.
+func (p *Pool) Hurry(now clock.Time) {
+	if p.waitUntil != 0 {
+		p.waitUntil = now
+	}
+}
+
+// choose keeps a shared pool between its present level and the root's, for a while, even if that
+// leaves its budget unused or overdrawn. The root will most likely change the budget, and each node
+// that had been moved meanwhile would be written twice.
+func (p *Pool) choose(now clock.Time) water.Level {
+	if !p.shared {
+		return p.alone()
+	}
+	root := min(p.root, p.ceiling)
+	l := p.prefer(root, p.fill(min(p.level, root), min(max(p.level, root), p.ceiling)))
+	unused := p.budget - p.Taken(l)
+	if unused >= 0 && (unused <= p.slackAt(l) || l == p.ceiling) {
+		p.waitUntil = 0
+		return l
+	}
+	if p.waitUntil == 0 {
+		p.waitUntil = now.Add(patience)
+	}
+	if now < p.waitUntil {
+		return l
+	}
+	p.waitUntil = 0
+	return p.prefer(root, p.alone())
+}
+
+// alone returns the level at which the pool comes nearest to taking its budget.
+func (p *Pool) alone() water.Level {
+	if p.Taken(p.ceiling) <= p.budget {
+		return p.ceiling
+	}
+	l := p.fill(0, p.ceiling)
+	if l < water.TierPeak {
+		return p.prefer(min(water.Level(int(l)+1), p.ceiling), l) // the end of its tier
+	}
+	return l
+}
+
+// fill looks from low to high, and keeps the present level if that will do.
+func (p *Pool) fill(low, high water.Level) water.Level {
 	return fill(min(max(p.level, low), high), low, high, p.budget, p.slackAt, p.Taken)
 }
 
@@ -22,39 +86,15 @@ func (p *Pool) slackAt(l water.Level) power.Watts {
 	return max(p.Slack(), part(p.widest, spareStep))
 }
 
-// levelUnder returns an inner pool's level.
-func (p *Pool) levelUnder(outer water.Level) water.Level {
-	if p.Taken(outer) <= p.budget {
-		return outer
-	}
-	// The slack could keep a node just short of its want, and it would never show that it wants more.
-	l := p.Fill(0, outer)
-	if tierEnd := min(water.Level(int(l)+1), outer); p.Taken(tierEnd) <= p.budget {
-		return tierEnd
-	}
-	return l
-}
-
-// Near returns the best level between the present one and the root's, and reports whether the
-// pool takes its budget there.
-func (p *Pool) Near(root water.Level) (water.Level, bool) {
-	l := p.prefer(root, p.Fill(min(p.level, root), max(p.level, root)))
-	unused := p.budget - p.Taken(l)
-	return l, unused >= 0 && unused <= p.slackAt(l)
-}
-
-// Alone returns the best level, however far that is from the root's.
-func (p *Pool) Alone(root water.Level) water.Level { return p.prefer(root, p.Fill(0, Highest)) }
-
-// prefer returns the root's level if that fits the budget and takes nothing from anybody, and otherwise
-// l. Under the root's level, the slack could keep a node just short of its want, and it would never show
+// prefer returns the better level if that fits the budget and takes nothing from anybody, and otherwise
+// l. Under the better one, the slack could keep a node just short of its want, and it would never show
 // that it wants more. Above it, a node that came next would take more than its share.
-func (p *Pool) prefer(root, l water.Level) water.Level {
-	if l == root {
+func (p *Pool) prefer(better, l water.Level) water.Level {
+	if l == better {
 		return l
 	}
-	if taken := p.Taken(root); taken <= p.budget && taken >= p.Taken(l) {
-		return root
+	if taken := p.Taken(better); taken <= p.budget && taken >= p.Taken(l) {
+		return better
 	}
 	return l
 }

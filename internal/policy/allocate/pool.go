@@ -3,6 +3,7 @@ package allocate
 import (
 	"math"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
@@ -24,7 +25,7 @@ func Share(needs []Need, budget power.Watts) []power.Watts {
 	}
 	p.SetBudget(budget)
 	shares := make([]power.Watts, len(needs))
-	p.Pour(p.Fill(0, Highest), func(place int, share power.Watts) { shares[place] = share })
+	p.Pour(0, func(place int) { shares[place] = Seat{&p, place}.Share() })
 	return shares
 }
 
@@ -37,13 +38,17 @@ type Pool struct {
 	outer  *Pool
 	inner  []*Pool
 	budget power.Watts
-	apart  bool
+
+	shared    bool
+	root      water.Level
+	waitUntil clock.Time // when it stops waiting for the root; 0 while it does not wait
 
 	level   water.Level
 	line    waterline   // for level
-	ceiling water.Level // the outer level when this one was last found
+	ceiling water.Level // the outer pool's level when this one's was last found
 	step    float64     // of its nodes' shares, as a fraction of their ranges
 	needs   []need
+	nodes   int         // with those of the inner pools
 	taken   power.Watts // by needs, at level
 	spans   power.Watts // of needs, and of the inner pools'
 	widest  power.Watts // at least the widest of those
@@ -63,7 +68,7 @@ type Seat struct {
 // Reset takes out all nodes and inner pools, and puts the pool within outer, which may be nil.
 // outer must have been reset first.
 func (p *Pool) Reset(outer *Pool) {
-	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, apart: p.apart, level: p.level, line: p.line, needs: p.needs[:0]}
+	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, shared: p.shared, root: p.root, level: p.level, line: p.line, needs: p.needs[:0]}
 	p.line.inertia = Inertia{}
 	if outer != nil {
 		outer.inner = append(outer.inner, p)
@@ -76,20 +81,25 @@ func (p *Pool) Reset(outer *Pool) {
 func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
 	p.needs = append(p.needs, need{place: int32(place), dither: uint16((2*place + 1) * whole / (2 * nodes)), share: int32(has)})
 	p.taken += has
+	for around := p; around != nil; around = around.outer {
+		around.nodes++
+	}
 	return Seat{p, len(p.needs) - 1}
 }
 
 // SetSteps comes after the nodes have been added, and before their needs are set. Steps are the finer,
-// the less a change costs: nodes that share an agent also share datagrams. It returns the number of nodes.
-func (p *Pool) SetSteps(nodesPerAgent float64) (nodes int) {
-	nodes = len(p.needs)
-	for _, inner := range p.inner {
-		nodes += inner.SetSteps(nodesPerAgent)
-	}
-	// With a step that is wider than the slack, no level might do.
-	p.step = min(loneStep/math.Sqrt(nodesPerAgent), float64(nodes)*nodeSlack)
+// the less a change costs: nodes that share an agent also share datagrams. They are also no wider than
+// the slack, or no level might do. Only a small circuit's may be, to keep its nodes from being written so often.
+func (p *Pool) SetSteps(nodesPerAgent float64) {
+	p.setStep(min(max(loneStep/math.Sqrt(nodesPerAgent), finestStep), float64(p.nodes)*nodeSlack))
+}
+
+func (p *Pool) setStep(step float64) {
+	p.step = step
 	p.line = p.lineAt(p.level)
-	return nodes
+	for _, inner := range p.inner {
+		inner.setStep(min(step, max(float64(inner.nodes)*nodeSlack, finestStep)))
+	}
 }
 
 // Set changes the node's need, and its share with it.
@@ -115,18 +125,19 @@ func (s Seat) Share() power.Watts { return power.Watts(s.pool.needs[s.index].sha
 // SetBudget sets the most that the pool's nodes should have together.
 func (p *Pool) SetBudget(budget power.Watts) {
 	if budget != p.budget {
-		p.budget = budget
+		p.budget, p.waitUntil = budget, 0
 		p.touch(0, 0)
 	}
 }
 
-// SetApart says whether the pool's curve is left out of the outer one's. It is if the budget
-// is a share of a circuit, which the root would raise if it knew that more was wanted.
-func (p *Pool) SetApart(apart bool) {
-	if apart != p.apart {
-		p.apart = apart
+// SetRoot says whether the budget is a share that the root would change if the pool wanted more or
+// less, and if so the level at which the root gave it. The curve of such a pool is not in the outer one's.
+func (p *Pool) SetRoot(shared bool, root water.Level) {
+	if shared != p.shared {
+		p.shared, p.waitUntil = shared, 0
 		p.touch(0, 0)
 	}
+	p.root, p.levelStale = root, p.levelStale || root != p.root
 }
 
 // SetInertia lets nodes skip small changes. It applies to a node from when its need is next set or
@@ -154,7 +165,7 @@ func (p *Pool) Level() water.Level { return p.level }
 
 // Binds returns the level at which an inner pool's budget holds its nodes back, or the Top if it does not.
 func (p *Pool) Binds() water.Level {
-	if p.level < p.ceiling {
+	if p.outer != nil && p.level < p.ceiling {
 		return min(p.level, water.Top)
 	}
 	return water.Top
@@ -179,22 +190,17 @@ func (p *Pool) Taken(l water.Level) power.Watts {
 	return total
 }
 
-// Pour sets the level, and calls changed for each node whose share that changes.
-func (p *Pool) Pour(l water.Level, changed func(place int, share power.Watts)) {
-	if l != p.level {
-		p.level, p.line = l, p.lineAt(l)
-		for i := range p.needs {
-			n := &p.needs[i]
-			if share := p.line.share(n); share != n.share {
-				p.taken, n.share = p.taken+power.Watts(share-n.share), share
-				changed(int(n.place), power.Watts(share))
-			}
-		}
+// moveTo calls changed for each node whose share changes.
+func (p *Pool) moveTo(l water.Level, changed func(place int)) {
+	if l == p.level {
+		return
 	}
-	for _, inner := range p.inner {
-		if inner.levelStale || inner.ceiling != l {
-			inner.levelStale, inner.ceiling = false, l
-			inner.Pour(inner.levelUnder(l), changed)
+	p.level, p.line = l, p.lineAt(l)
+	for i := range p.needs {
+		n := &p.needs[i]
+		if share := p.line.share(n); share != n.share {
+			p.taken, n.share = p.taken+power.Watts(share-n.share), share
+			changed(int(n.place))
 		}
 	}
 }

@@ -9,12 +9,14 @@ import (
 // These trade misplaced watts against messages. Each fraction is of a node's range.
 const (
 	// A node's share follows the level in steps: up to its want, of loneStep if it has an agent
-	// to itself, and never under finestStep; beyond its want, of spareStep.
-	loneStep, finestStep, spareStep = 1.0 / 32, 1.0 / 100, 1.0 / 6
+	// to itself, and down to finestStep if it shares one; beyond its want, of spareStep.
+	loneStep, finestStep, spareStep = 1.0 / 36, 1.0 / 100, 1.0 / 6
 	// enclaveStep is each node's part in a step of an enclave's share.
 	enclaveStep = 0.001
 	// nodeSlack and rootSlack are what a manager and the root may leave unused.
 	nodeSlack, rootSlack = 0.0008, 0.0003
+	// patience is how long a manager keeps to the root's level when that does not suit its offer.
+	patience = 20 * time.Millisecond
 	// Each message in a turn beyond easyTurn adds to the nodes' inertia, which fades over loadMemory.
 	easyTurn, inertiaPerMessage, mostInertia = 400, 0.00013, 0.3
 	loadMemory                               = 30 * time.Millisecond

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"cmp"
 	"math"
 
 	"wattlease/internal/protocol/water"
@@ -28,7 +29,7 @@ type waterline struct {
 
 // lineAt makes a level ready for the pool's nodes.
 func (p *Pool) lineAt(l water.Level) waterline {
-	tier, step := min(max(int(l), 0), water.TierSpare), max(p.step, finestStep)
+	tier, step := min(max(int(l), 0), water.TierSpare), cmp.Or(p.step, finestStep)
 	if tier >= water.TierPeak {
 		step = spareStep
 	}

@@ -175,6 +175,7 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Share)
 	c.watts(&p.Held)
 	c.flags(&p.Shared)
+	c.level(&p.Level)
 }
 
 func (p *Page) fields(c *codec) {

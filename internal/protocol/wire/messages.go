@@ -230,7 +230,8 @@ type Offer struct {
 type PartOffer struct {
 	Part                  uint32
 	Headroom, Share, Held power.Watts
-	Shared                bool // the root divides the circuit by what its parts want
+	Shared                bool        // the root divides the circuit by what its parts want
+	Level                 water.Level // of a shared circuit
 }
 
 // Revoke tells a manager that its tenure has ended.

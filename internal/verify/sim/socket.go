@@ -17,7 +17,7 @@ const perDatagram = 12
 // less. Faults still hit each alone, as in the lab.
 type socket struct {
 	in, out flight
-	nodes []*node
+	nodes   []*node
 }
 
 // flight is the last datagram in one direction.
