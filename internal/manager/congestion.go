@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// watching is how long an enclave's nodes are pinged after a grant had to be sent again.
+	// watching is how long an enclave's nodes are pinged after a cut had to be sent again.
 	watching = time.Second
 	// The usual round trip is the shortest of the last one or two periods. One that is longer by
 	// more than slightQueue sets a pace of queueGain times the rest, up to congestedPace.

@@ -201,10 +201,11 @@ func (n *member) serve(now clock.Time) {
 		n.awaited = 0
 	}
 	waited := now.Sub(n.sent.at) - n.sent.pace
-	maybeLost := owed && waited > n.settling()+resend || n.sent.repeat && waited > resend
-	if maybeLost {
+	unacknowledged := owed && waited > n.settling()+resend
+	if unacknowledged {
 		n.enclave.congestion.suspect(now)
 	}
+	maybeLost := unacknowledged || n.sent.repeat && waited > resend
 	due := n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence
 	if due && !n.waitForRoom(now) {
 		n.grant(now, until, owed)
