@@ -39,6 +39,22 @@ Repainting every node, in a throwaway page (median of five):
 The real map takes 10 ms and 60 to 90 ms. I expected gathering by colour to matter more than it does. The price of a canvas is
 its own keyboard handling, and a hostlist expander in JavaScript, which a test compares with the Go one.
 
+## Circuits
+
+The API sends all circuits in one answer, which every page shares, and the page folds and filters them. Asking for each branch as it unfolds would
+send less, but a folded row could not count what binds inside it, nor a filter find a rack, without more calls that no two pages share.
+With three real roots, 100,000 registered nodes and no managers (median of seven, each with a fresh capture; the machine was busy):
+
+| circuits | `/v1/status` | `/v1/circuits` | `why` of a row | `/metrics` | dry run of their import, once |
+|---|---|---|---|---|---|
+| 1,700 | 2 ms | 25 ms, 0.5 MB before compression | 20 ms | 36 ms | 213 ms |
+| 10,000 | 3 ms | 42 ms, 2.9 MB | 24 ms | 44 ms | 191 ms |
+
+Without circuits, `status` took 3 ms and `why` 31 ms, so the capture of the nodes is most of each. Filtering 10,000 redraws in about 30 ms.
+
+A preview shares out each circuit's limit among its own nodes, innermost first, and takes each share as that node's most under the wider limits. So it
+reuses the managers' sharing and needs no tree. It takes 93 ms for 100,000 nodes in 1,700 circuits (`BenchmarkCircuits`).
+
 ## The cap's field is text
 
 Typing `2,4` into `<input type="number">` gave `24`, with no complaint. The page takes digits and a point, with the unit in a
@@ -48,6 +64,10 @@ menu, and refuses the rest.
 
 - The first sample of a new cluster has no node heard and a draw of 0, which flattened the plot for its whole span. It is now a gap.
 - The preview put an 18-node job at 0 W, under its floors, when the job's draw was still catching up. The API now models both sides.
+- A circuit's panel first took its figures from the list and its reasons from `why`, and said "34 limited" above "0 throttled". `why` now carries both.
+  For the same reason the count of throttled nodes is taken from the map's cells.
+- Fading the other nodes hid a chosen idle job, which was as pale as they were. They are now grey. Among 781 tiles a rack was still a speck, so a tall map drops the others.
+- The notice that follows a change was off the screen when the change was made from a circuit's panel. It now stays at the top of the window.
 - Choosing the largest cell that fits the height left half the map empty at 640 nodes.
 - The report first shaded each fault's span (5816955). In `three-failures` four overlap and hid the lines, so they are bars above the plot.
 

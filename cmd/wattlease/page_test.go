@@ -106,6 +106,7 @@ func TestOperatorLowersARacksLimitOnAPhone(t *testing.T) {
 	tab.Click("#change-confirm")
 	tab.See("#progress", "The limit of 24 kW on rack1 was saved")
 	tab.See("#progress", "was enforced on every node")
+	tab.Await(`document.querySelector("#progress").getBoundingClientRect().top >= 0`)
 	tab.See(`#circuits [data-key="rack1"]`, "binds")
 
 	tab.Fill("#subject", "OCEAN"+kb.Enter)

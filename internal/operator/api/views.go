@@ -192,7 +192,8 @@ type Why struct {
 	Kind    string `json:"kind" enum:"node,job,enclave,circuit,nodes"`
 	Members string `json:"members" doc:"The nodes that the subject stands for"`
 	Usage
-	Limits []Limit `json:"limits" doc:"The one that touches most nodes first"`
+	Limits  []Limit  `json:"limits" doc:"The one that touches most nodes first"`
+	Circuit *Circuit `json:"circuit,omitempty" doc:"Set if the subject is one"`
 }
 
 // Limit is one thing that holds some nodes back. Its code is stable.

@@ -19,6 +19,9 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 		return why, err
 	}
 	why.Members, why.Usage, why.Limits = members.hostlist(), d.usage(members), []api.Limit{}
+	if why.Kind == "circuit" {
+		why.Circuit = new(d.describeCircuit(d.circuitNamed(subject)))
+	}
 	for limit, g := range groupBy(members, d.limitOf) {
 		described := api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g)}
 		if limit.code == "circuit" {

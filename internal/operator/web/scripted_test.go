@@ -85,7 +85,7 @@ func TestMapOfAHundredThousandNodes(t *testing.T) {
 			States: strings.Repeat("o", size), SettingW: readings, DrawW: slices.Repeat([]*int64{&readings[0]}, size),
 		})
 	}
-	_, tab := openScripted(t, enclaves...)
+	s, tab := openScripted(t, enclaves...)
 	tab.Await(`document.querySelector("#map").height > 500`)
 
 	// The first tile's cells start under its 17-pixel label, 2 pixels each and 32 across.
@@ -105,6 +105,10 @@ func TestMapOfAHundredThousandNodes(t *testing.T) {
 
 	tab.Do(chromedp.EmulateViewport(360, 740))
 	tab.Await(`innerWidth === 360 && document.documentElement.scrollWidth <= 360`)
+
+	s.on("/v1/why", always(api.Why{Kind: "nodes", Members: "n[099700-099763]", Limits: []api.Limit{}}))
+	tab.Fill("#subject", "n[099700-099763]"+kb.Enter)
+	tab.See("#map-help", "398 enclaves with none of the chosen nodes are left out")
 }
 
 func TestPageExpandsHostlistsAsTheServerDoes(t *testing.T) {

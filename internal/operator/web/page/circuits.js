@@ -1,5 +1,5 @@
 // The circuits as a tree. Only the rows that are unfolded or found are in the document, since there may be 10,000.
-import { count, counted, exactWatts, watts } from "../plot/format.js";
+import { count, counted, watts } from "../plot/format.js";
 import { byId, element, number, setRows, setText } from "./dom.js";
 import { drawOf, marginOf } from "./readings.js";
 
@@ -95,7 +95,7 @@ export class CircuitTree {
       asTree && inside?.children ? { text: unfolded ? "▾" : "▸", label: `${unfolded ? "Fold" : "Unfold"} ${c.name}`, className: "fold", onClick: toggle } : "",
       { text: c.name, className: "text nested", style: { "--depth": String(asTree ? c.depth : 0) }, onClick: () => this.#onSelect(c.name) },
       {
-        text: `${drawOf(c)} of ${exactWatts(c.limit_w)}`,
+        text: `${drawOf(c)} of ${watts(c.limit_w)}`,
         className: c.binds ? "gauge full" : "gauge",
         style: { "--measured": share(c.draw_w - c.unmeasured_w), "--most": share(c.draw_w) },
       },

@@ -99,11 +99,11 @@ export class Detail {
     const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name, ...(kind && { kind }) })}`);
     const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")} (${shorten(limit.nodes)}): ${limit.text}` : limit.text));
     const marked = { members: why.members };
+    if (why.circuit) return { ...this.#circuit(why.circuit, why.members), notes, marked };
     switch (why.kind) {
       case "node": return this.#node(name, notes);
       case "job": return { ...this.#job(why), notes, marked };
       case "enclave": return { ...await this.#enclave(name), notes, marked };
-      case "circuit": return { ...this.#circuit(why), notes, marked };
       default: return { title: name, notes, facts: usageFacts(why), marked };
     }
   }
@@ -150,18 +150,20 @@ export class Detail {
     return { title: `Job ${jobLabel(why.subject, job?.name)}`, facts };
   }
 
-  /** @param {import("./types").Why} why */
-  #circuit(why) {
-    const circuit = this.#lists().circuits.find((c) => c.name === why.subject);
-    const parent = circuit?.parent;
+  /** @param {import("./types").Circuit} circuit @param {string} members */
+  #circuit(circuit, members) {
+    const { parent } = circuit;
     const facts = {
-      ...(circuit && { Limit: exactWatts(circuit.limit_w), State: circuitState(circuit) }),
-      ...usageFacts(circuit ?? why),
-      ...(circuit && { Margin: marginOf(circuit), Floors: `${watts(circuit.floors_w)}, and ${watts(circuit.held_w)} held above them` }),
+      Limit: exactWatts(circuit.limit_w),
+      State: circuitState(circuit),
+      ...usageFacts(circuit),
+      Margin: marginOf(circuit),
+      Floors: watts(circuit.floors_w),
+      Held: `${watts(circuit.held_w)} above the floors`,
       ...(parent && { Inside: userText(parent, () => this.#onSelect(parent, "circuit")) }),
-      Members: userText(shorten(why.members)),
+      Members: userText(shorten(members)),
     };
-    return { title: `Circuit ${why.subject}`, facts, circuit };
+    return { title: `Circuit ${circuit.name}`, facts, circuit };
   }
 
   /** @param {string} name */

@@ -32,6 +32,8 @@ export class NodeMap {
   #layout = layOut([], 0, 1);
   #range = { low: 0, high: 1 };
   /** @type {Enclave[]} */
+  #all = [];
+  /** Those that have tiles. @type {Enclave[]} */
   #enclaves = [];
   /** The node that is ringed. */
   #cursor = "";
@@ -59,8 +61,8 @@ export class NodeMap {
 
   /** @param {import("./types").EnclaveReadings[]} readings */
   show(readings) {
-    const known = new Map(this.#enclaves.map((enclave) => [enclave.members, enclave.names]));
-    this.#enclaves = readings.map((enclave) => ({ ...enclave, names: known.get(enclave.members) ?? expand(enclave.members) }));
+    const known = new Map(this.#all.map((enclave) => [enclave.members, enclave.names]));
+    this.#all = readings.map((enclave) => ({ ...enclave, names: known.get(enclave.members) ?? expand(enclave.members) }));
     this.#draw();
   }
 
@@ -71,10 +73,23 @@ export class NodeMap {
     this.#draw();
   }
 
+  /** On a map taller than the window one rack would be a speck, so only the tiles with picked nodes stay. @param {number} width @param {number} scale */
+  #arrange(width, scale) {
+    const place = (/** @type {Enclave[]} */ enclaves) => {
+      this.#enclaves = enclaves;
+      this.#layout = layOut(enclaves.map((enclave) => enclave.names.length), width, scale);
+    };
+    place(this.#all);
+    const picked = this.#picked;
+    if (picked?.size && this.#layout.height > innerHeight * scale) place(this.#all.filter((enclave) => enclave.names.some((name) => picked.has(name))));
+    const hidden = this.#all.length - this.#enclaves.length;
+    setText(byId("map-hidden"), hidden ? `${count(hidden)} enclaves with none of the chosen nodes are left out; Find with an empty field shows all.` : "");
+  }
+
   #draw() {
     const scale = devicePixelRatio;
     const width = Math.round(this.#canvas.clientWidth * scale);
-    this.#layout = layOut(this.#enclaves.map((enclave) => enclave.names.length), width, scale);
+    this.#arrange(width, scale);
     this.#canvas.width = width;
     this.#canvas.height = this.#layout.height + Math.ceil(4 * scale);
     const ctx = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));

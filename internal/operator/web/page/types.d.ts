@@ -24,7 +24,7 @@ export interface Circuit extends Usage {
   name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
 }
 export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
-export interface Why extends Usage { subject: string; kind: Kind; members: string; limits: { count: number; nodes: string; text: string }[] }
+export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; limits: { count: number; nodes: string; text: string }[] }
 export interface CircuitEffect { name: string; limit_w: number; before_w: number; after_w: number; binds: boolean }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
