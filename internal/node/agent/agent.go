@@ -186,7 +186,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	a.report = wire.Report{
 		Node: a.config.Node, Run: a.config.Run, Hardware: a.key, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
-		Draw: a.meter.draw, Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
+		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within,
 	}
 	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq

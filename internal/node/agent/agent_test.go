@@ -326,6 +326,18 @@ func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
 	}
 }
 
+func TestAReadingFromBeforeACutIsNotReportedAfterIt(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	b.wait(200 * time.Millisecond)
+	if b.grant(7, 5, 2, 300); b.last().Acked != 2 || b.last().Draw != 1500 {
+		t.Fatalf("reported %+v", b.last())
+	}
+	if b.wait(time.Second); b.last().Draw != 2000 {
+		t.Fatalf("reported %v, though the sensor still says 2 kW", b.last().Draw)
+	}
+}
+
 func TestAWriteThatLandsAfterItsDeadlineStillHasAFloorToSettle(t *testing.T) {
 	b := benchOf(settling)
 	grantFloor := func(seq uint64, floor power.Watts) {

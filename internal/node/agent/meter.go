@@ -30,8 +30,9 @@ type meter struct {
 	began   clock.Time
 	sampled clock.Time
 	draw    power.Watts
-	over    clock.Time // since when every reading has been above the bound; Never if the last was not
-	within  bool       // the last reading was not above the bound, and all the settings behind that are known
+	bound   power.Watts // that draw was read under
+	over    clock.Time  // since when every reading has been above the bound; Never if the last was not
+	within  bool        // the last reading was not above the bound, and all the settings behind that are known
 }
 
 type change struct {
@@ -65,14 +66,24 @@ func (m *meter) read(now clock.Time, landed device.Setting) {
 	m.sampled, m.draw = r.At, min(max(r.Draw, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings(r.At.Add(-m.sheet.Window), r.At)
-	_, bound := m.settings(r.At.Add(-reach), r.At)
-	if explained := float64(bound) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
+	_, m.bound = m.settings(r.At.Add(-reach), r.At)
+	if explained := float64(m.bound) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
 		m.over = min(m.over, now)
 	} else {
 		m.over = clock.Never
 	}
 	m.within = m.over == clock.Never && m.began < r.At.Add(-reach)
 	m.gauge.Observe(sample)
+}
+
+// present returns the last reading, unless the node kept to its bound then and a cut has settled since.
+// Summed with the readings of the nodes that got those watts, it would show a draw above the cap.
+func (m *meter) present(now clock.Time) power.Watts {
+	_, bound := m.settings(now.Add(1-lease.Settling(m.sheet.Settle)), now+1)
+	if m.over == clock.Never && bound < m.bound {
+		return min(m.draw, bound)
+	}
+	return m.draw
 }
 
 // settings returns the lowest and the highest setting that were in force between two times.
