@@ -28,7 +28,8 @@ func (e *enclave) summarize(now clock.Time) {
 		limits = limits[:1]
 	}
 	due := e.urgent || now.Sub(last.Renewal.Sent) >= renewal || e.roster.version != last.Roster
-	if !due && !slices.ContainsFunc(limits, (*limit).hasNews) {
+	slack := e.whole().pool.Slack()
+	if !due && !slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) }) {
 		return
 	}
 	uses := last.Uses[:0]
@@ -49,14 +50,14 @@ func (e *enclave) summarize(now clock.Time) {
 func (l *limit) holding() power.Watts { return max(l.ledger.Held(), l.ledger.Limit()) }
 
 // hasNews reports whether the root could free or move watts if it knew more of the limit.
-func (l *limit) hasNews() bool {
+func (l *limit) hasNews(slack power.Watts) bool {
 	if l.holding() < l.counted || l.shared != (l.reported.Wants != nil) {
 		return true
 	}
 	if !l.shared {
 		return false
 	}
-	wants, last, level, slack := l.pool.Curve(), l.reported.Wants, l.pool.Level(), l.pool.Slack()
+	wants, last, level := l.pool.Curve(), l.reported.Wants, l.pool.Level()
 	moved := l.outOfReach() + wants.At(level) - l.reported.Stuck - last.At(level)
 	return max(moved, -moved) > slack/2 || wants.Distance(last) > 16*slack
 }

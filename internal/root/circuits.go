@@ -81,12 +81,13 @@ func (e *enclave) syncParts(lines map[*state.Part]*line) {
 	for _, n := range e.lines {
 		n.most = 0
 	}
+	innermost := map[*state.Circuit]*line{}
+	for _, p := range e.Parts {
+		innermost[p.Circuit] = lines[p]
+	}
 	for _, member := range e.Members {
-		if member.Circuit == nil {
-			continue
-		}
 		most := max(member.Grantable().Max-member.Published, 0)
-		for n := lines[e.Part(member.Circuit)]; n != nil; n = n.outer {
+		for n := innermost[member.Circuit]; n != nil; n = n.outer {
 			n.most += most
 		}
 	}
@@ -104,10 +105,12 @@ func (c *circuit) delegate() {
 	}
 }
 
-// rebalance makes the circuit's cuts.
+// rebalance makes the circuit's cuts, once it and all around it have been divided.
 func (c *circuit) rebalance(now clock.Time) {
 	if c.shared {
-		c.divide(now, water.Top)
+		if !c.suffices() {
+			c.cut()
+		}
 		return
 	}
 	for _, n := range c.lines {
@@ -117,6 +120,19 @@ func (c *circuit) rebalance(now clock.Time) {
 			n.give(min(n.most, n.account.Offer()))
 		}
 	}
+}
+
+// suffices reports whether the parts' shares fit the circuit and hold nobody back. While a limit
+// further out binds first, new ones would cost offers and log entries, and move no watts.
+func (c *circuit) suffices() bool {
+	var shares power.Watts
+	for i, n := range c.lines {
+		if claim := &c.claims[i]; len(claim.Zones) == 0 || !claim.Suffices(n.share) {
+			return false
+		}
+		shares += n.share
+	}
+	return shares <= c.ledger.Limit()
 }
 
 // gatherZones lists under each of the enclave's lines the wants that count against it.

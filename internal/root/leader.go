@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -198,7 +199,13 @@ func (l *leader) rebalance(now clock.Time) {
 		e.gatherZones()
 	}
 	for _, c := range l.circuits.list {
-		c.rebalance(now)
+		if c.shared {
+			c.divide(now, water.Top)
+		}
 	}
 	l.cap.divide(now, l.highestLevel(now))
+	l.cap.cut()
+	for _, c := range l.circuits.list {
+		c.rebalance(now)
+	}
 }

@@ -65,13 +65,17 @@ func (b *budget) setHeadroom(headroom power.Watts) bool {
 	return true
 }
 
-// divide finds the level and makes its cuts. Raises follow as room appears.
+// divide finds the level, and what each line should have.
 func (b *budget) divide(now clock.Time, top water.Level) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
 		b.claims = append(b.claims, n.claim(now))
 	}
 	b.level = allocate.Divide(b.claims, b.ledger.Limit(), b.level, top)
+}
+
+// cut follows divide. Raises follow as room appears.
+func (b *budget) cut() {
 	for i, n := range b.lines {
 		if claim := &b.claims[i]; len(claim.Zones) > 0 {
 			n.give(claim.Share)

@@ -66,8 +66,15 @@ func movable(claims []Claim) (total power.Watts) {
 	return total
 }
 
-// Wanted returns what the claim takes at a level.
-func (c *Claim) Wanted(l water.Level) power.Watts {
+// Suffices reports whether an earlier share will do, once the limits further out have been divided too.
+// It must leave some room above what those let the claim take.
+func (c *Claim) Suffices(share power.Watts) bool {
+	taken := c.wanted(highest)
+	return share >= taken+(c.Share-taken)/4
+}
+
+// wanted returns what the claim takes at a level.
+func (c *Claim) wanted(l water.Level) power.Watts {
 	wanted := c.Fixed
 	for _, z := range c.Zones {
 		wanted += z.Wants.At(min(l, z.Top))
@@ -81,7 +88,7 @@ func (c *Claim) at(l water.Level, dither float64) power.Watts {
 		step *= spareStep / finestStep
 	}
 	step = max(step, 1)
-	wanted := c.Wanted(l) - c.Fixed
+	wanted := c.wanted(l) - c.Fixed
 	steps := math.Floor(float64(wanted+part(c.most, nodeSlack/2))/step + dither)
 	return c.Fixed + max(power.Watts(steps*step), wanted)
 }
