@@ -201,11 +201,11 @@ func (n *member) serve(now clock.Time) {
 		n.awaited = 0
 	}
 	waited := now.Sub(n.sent.at) - n.sent.pace
-	unacknowledged := owed && waited > n.settling()+resend
-	if unacknowledged {
+	late := waited > n.settling()+resend
+	if late && n.awaited != 0 {
 		n.enclave.congestion.suspect(now)
 	}
-	maybeLost := unacknowledged || n.sent.repeat && waited > resend
+	maybeLost := owed && late || n.sent.repeat && waited > resend
 	due := n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence
 	if due && !n.waitForRoom(now) {
 		n.grant(now, until, owed)
