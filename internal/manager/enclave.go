@@ -31,6 +31,7 @@ type enclave struct {
 
 	summary    wire.Summary // the last one sent
 	urgent     bool         // the next one must go at once
+	totalled   clock.Time   // when its Totals were counted
 	progressed clock.Time
 }
 

@@ -36,10 +36,14 @@ func (e *enclave) summarize(now clock.Time) {
 	for _, l := range limits {
 		uses = append(uses, l.report())
 	}
+	totals := last.Totals
+	if due || now.Sub(e.totalled) >= renewal { // they take a walk over all members
+		totals, e.totalled = e.totals(now), now
+	}
 	m.renewals++
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent,
-		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: e.totals(now),
+		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)
