@@ -168,8 +168,14 @@ func visitNames(name []byte, parts []part, visit func([]byte)) {
 		return
 	}
 	for _, s := range parts[0].spans {
+		var numbered []byte
 		for n := s.low; n <= s.high; n++ {
-			visitNames(appendPadded(name, n, s.width), parts[1:], visit)
+			if n == s.low || n%10 == 0 {
+				numbered = appendPadded(name, n, s.width)
+			} else {
+				numbered[len(numbered)-1]++
+			}
+			visitNames(numbered, parts[1:], visit)
 		}
 	}
 }

@@ -92,6 +92,8 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 		err = s.keepRegistered(ctx, lists)
 	case !r.Kind.IsNotice() && length > longList:
 		err = s.inTurn(ctx, func() error { return rewriteWithRanges(&r.Nodes) })
+	default:
+		return named, s.checkSizeNow(ctx, r, named)
 	}
 	if err != nil {
 		return 0, err

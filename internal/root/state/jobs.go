@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -86,7 +85,7 @@ func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
 			nodes = append(nodes, n)
 		}
 	})
-	return withoutRepeats(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }), nil
+	return withoutRepeats(nodes, func(a, b *Node) int { return a.place - b.place }), nil
 }
 
 // MostJobs returns how many jobs may run on a cluster of that many nodes.

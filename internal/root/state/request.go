@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"wattlease/internal/base/datasheet"
@@ -208,9 +209,9 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	case NodesOff:
 		return s.planOff(names, r)
 	}
-	nodes := make([]*Node, len(names))
+	nodes, find := make([]*Node, len(names)), finder{state: s}
 	for i, name := range names {
-		nodes[i] = s.registered(name)
+		nodes[i] = cmp.Or(find.member(name), s.off[name])
 		if nodes[i] == nil {
 			return nil, refuse(NotFound, "node %s is not registered", name)
 		}
