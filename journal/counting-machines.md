@@ -45,5 +45,20 @@ place and the reserve of the machine that had just been heard. The successor is 
 new, paused or silent had the same hole. The request is now put off until a running agent would have been heard, which is 7 s of the
 leader's running time. A node that answered as it left counts as heard for that long; waiting there too took 8 seeds in 30,000 past their 10 s for an answer. Holding it in the leader would outlast the API's 5 s for a commit, so clients are told to try again, as they do when it is busy.
 
+**One lost datagram.** A machine with no grants announced itself every 4 s and counted as heard for 5, so one loss made it look silent.
+
+| Option | Losses that a wrong answer needs | Cost |
+|---|---|---|
+| Remember announcements for 13 s; not built | 3 | `node off` is refused for 13 s after a power-down, and waits as long after an election |
+| Announce every second; not built | 5 | Four times the load on the roots, just when every node is without a manager |
+| **Probe the machines that are named** | 12 round trips, and the announcements | 1.3 s, and traffic only while somebody asks |
+
+Probes add to the listening and do not replace it, since a firewall may pass nothing from roots to nodes. A machine that was never heard has no
+address to probe. So an agent that has had no grant since its start announces itself every 2 s, which is three times in a new leader's 7 s. After a recovery the
+leader listens for 20 s: 7 was wrong with no loss at all, as an old manager's node can stay quiet for 11.
+
+Two seeds in 200,000 had a `node off` wait those 7 s and then 4.8 s more, because its enclave had just been moved and the successor had to wait out the dead node.
+One move was for balance, which now waits while a request is being checked. The other was for witnesses without grants, whose manager was over its offer and so not allowed to give any.
+
 **What is left.** A machine draws its floor from power-up until its first announcement is committed. Two machines with one ID, or
-taking turns at one address and port, are one machine to the roots. `node off` on a running node that is cut off is believed until it is heard.
+taking turns at one address and port, are one machine to the roots. `node off` on a running node that is paused or cut off is believed until it is heard.

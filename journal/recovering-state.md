@@ -19,6 +19,10 @@ used again, so a client that waited for one was told "enforced".
 on a slow clock. Twelve seconds on a fast clock are 11.4. Agents repeat themselves every 4 s, so a usual restore keeps nodes at their
 floors for about 16 s and gives each three chances. The count starts again with each new leader.
 
+**Stragglers.** Every node that was heard late began the 12 s again, with no bound. In seed 93796 one that lost 90% of its datagrams kept the machine at its floors
+for 34 s. Now 5 s of quiet are enough once only registered nodes have been found for 24 s. A first version applied that to strays too, and the `restore-late`
+transcript rejected it: a machine that the backup lacks is the very sign that more may follow.
+
 **What the seeds found.** A node that was removed and added again during a recovery was granted the backup's floor, because its guessed
 reserve was taken for the floor in its device. A stray's announcement was believed while an old manager's grant of a higher floor was still on its way to it.
 
@@ -29,3 +33,7 @@ first heard. An operator who knows of such nodes restores without a cap, adds th
 a floor that silence once freed would stay reserved, and a later lowering that was reported saved would be refused on replay. So they
 keep their old outcomes. 3,000 random logs of 120 entries from 32c9820, half of them beginning with a restore, replay to the same states
 from every snapshot; eight are the fixture of `format1_test.go`.
+
+A snapshot of format 1 does not say which changes were replaced before they took effect, and they answered "enforced". Calling all old changes forgotten
+would be true, but would also disown the cap in force. So only those that a later change may have undone are: a cap with a higher one after it, and a floor or move that
+shares a node with a later one. The test compares each snapshot's answers with a replay of its log. It also found that format 1 did not wait for a move made just after a restore.

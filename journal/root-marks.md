@@ -39,6 +39,23 @@ On real processes, 256 nodes and three roots, with one root dead and the others 
 | `32c9820` | 26.7% | 256 | 0 of 2 |
 | `c97be50` | 0.18% | 0 | 2 of 2 |
 
+## Asking those who remember
+
+With no leader and a root away, an old image still lost a saved change: in the simulator, two nodes got back 1,495 W that a lowering had taken.
+The two roots that are left cannot tell this from a power cut. Every byte on their disks is the same in both stories, so the evidence has to be elsewhere.
+
+| option | catches | costs |
+|---|---|---|
+| Distrust the mark when the kernel's boot id has changed; not built | every image that is booted | After any power cut the roots wait for a dead one again, which is the problem above |
+| The hypervisor's generation id; not built | some restores of virtual machines | Nothing for a file system's snapshot or a disk image, and we had no hypervisor to test it on |
+| **Peers remember the latest commit** | a root that lagged, but could hear | 24 bytes in each hello |
+| **Managers remember it too** | the usual case, in which the lagging root was down and heard nothing | the same in each heartbeat |
+
+The rule is that a log which ends before a known commit is not elected. Raft's winner has every committed entry, so the rule never stops a
+majority of intact roots, and it need not know which root was rolled back. What is left is a rollback while every manager and every root that knew is down or cut off.
+
+A leader that was reminded too late at first resigned in the usual way, by handing over. Its heir had not been told yet, and won a term high enough to hide the gap.
+
 ## What went wrong
 
 - **A candidate could lead before its own term was saved.** Raft lets the others' votes alone elect it. That was harmless while every start

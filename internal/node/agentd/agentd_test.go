@@ -123,3 +123,33 @@ func TestAFailedWriteIsLoggedButNotEveryTime(t *testing.T) {
 		t.Errorf("logged %q", text)
 	}
 }
+
+// Root 2 is not among the agent's roots, so only its probe can bring it an announcement.
+func TestARootsProbeIsAnswered(t *testing.T) {
+	ctx, done := context.WithTimeout(t.Context(), 20*time.Second)
+	defer done()
+	sheet := datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}
+	rack, err := hardware.Open(hardware.Config{Dir: t.TempDir(), Nodes: []hardware.Node{{Name: "a", Sheet: sheet, Demand: model.Steady(3000)}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rack.Close()
+	first, second := listen(t, seal.ForRoot(secret)), listen(t, seal.ForRoot(secret))
+	first.receive = func(from netip.AddrPort, _ wire.Message) {
+		_ = second.Post(ctx, func() { second.Send(from, &wire.Probe{Node: "a"}) })
+	}
+	answered := false
+	second.receive = func(_ netip.AddrPort, m wire.Message) {
+		_, answered = m.(*wire.Announce)
+		done()
+	}
+	for _, p := range []*party{first, second} {
+		go func() { _ = p.Run(ctx, p) }()
+	}
+	err = Run(ctx, Config{Rack: rack, Nodes: []Node{{"a", secret.Node("a")}}, Addr: loopback, Roots: []string{first.Addr().String()}})
+	<-first.Stopped()
+	<-second.Stopped()
+	if err != nil || !answered {
+		t.Errorf("answered is %v; %v", answered, err)
+	}
+}
