@@ -256,7 +256,7 @@ func TestTenThousandCircuitsAreFoldedAndFound(t *testing.T) {
 	tab.Fill("#circuit-filter", "ROW")
 	tab.See("#circuits-note", "the first 200 of 10,000")
 	tab.Fill("#circuit-filter", "99-98")
-	tab.See("#circuits", "at most 8.00 kW of 9 kW")
+	tab.See("#circuits", "at most 8.00 kW of 9.00 kW")
 	tab.See("#circuits", "at least 1.00 kW")
 }
 
