@@ -72,7 +72,7 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 		return
 	}
 	for i := range s.Uses {
-		e.receiveUse(s, &s.Uses[i])
+		e.receiveUse(now, s, &s.Uses[i])
 	}
 	l.dirty = true
 	if s.Renewal.Number == t.summary.Renewal.Number { // another page, or a copy
@@ -92,13 +92,14 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	}
 }
 
-func (e *enclave) receiveUse(s *wire.Summary, use *wire.Use) {
+func (e *enclave) receiveUse(now clock.Time, s *wire.Summary, use *wire.Use) {
 	i, found := slices.BinarySearchFunc(e.lines, use.Part, func(n *line, part uint32) int { return cmp.Compare(n.part, part) })
 	if !found {
 		return
 	}
 	l, n := e.leader, e.lines[i]
 	n.hear(use)
+	n.keepPeaks(now)
 	if s.Leader == l.fence {
 		held := n.account.Held()
 		n.account.Ack(s.Seen, use.Holding)

@@ -39,6 +39,7 @@ type line struct {
 
 	use   wire.Use    // the last one heard
 	wants water.Curve // storage for use.Wants
+	peaks *peaks      // nil unless the roots are distant
 	zone  allocate.Zone
 	zones []*allocate.Zone // its own, and those of the parts within it
 }
