@@ -13,6 +13,9 @@ const (
 	review = 10 * time.Millisecond
 	// respreadGap spaces the surveys that seek to relieve a slow or a busy manager.
 	respreadGap = 100 * time.Millisecond
+	// complaintsPerReview bounds the surveys that one review begins. While a whole machine starts,
+	// every enclave has unserved nodes, and the leader has no time to spare.
+	complaintsPerReview = 8
 	// maxRivals is how many managers one survey compares with an enclave's own.
 	maxRivals = 3
 )
@@ -24,7 +27,7 @@ func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
 	if now.Sub(ms.reviewed) < review {
 		return nil
 	}
-	ms.reviewed = now
+	ms.reviewed, ms.complaints = now, 0
 	ms.refresh(l.enclaves)
 	for _, e := range l.enclaves {
 		from := ms.find(e.Manager)
@@ -57,7 +60,8 @@ func (l *leader) successor(now clock.Time, e *enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
-	if t.survey == nil && e.surveyDue(now) {
+	if t.survey == nil && ms.complaints < complaintsPerReview && e.surveyDue(now) {
+		ms.complaints++
 		e.beginSurvey(from, inTurn(ms.candidates(from), e.complaint.surveys-1))
 	}
 	if t.survey == nil || !e.pursueSurvey() {

@@ -49,7 +49,7 @@ func (e *enclave) missing() int {
 // surveyDue reports whether it is time to ask whether another manager would serve more nodes.
 func (e *enclave) surveyDue(now clock.Time) bool {
 	t, c := &e.tenure, &e.complaint
-	if t.since == 0 || now.Sub(t.since) < firstCalls+e.leader.managers.usualLag {
+	if t.since == 0 || now.Sub(t.since) < firstCalls+t.lag {
 		t.orphans = nil // they were waiting for the root, or for this manager to begin
 		return false
 	}

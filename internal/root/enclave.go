@@ -42,8 +42,9 @@ type tenure struct {
 	addr    netip.AddrPort
 	summary wire.Summary // the newest, less its uses
 	anchors lease.Anchors[heardRenewal]
-	urgent  uint64     // the newest renewal that something waits for
-	stuck   clock.Time // when a summary last showed stuck watts
+	urgent  uint64        // the newest renewal that something waits for
+	stuck   clock.Time    // when a summary last showed stuck watts
+	lag     time.Duration // its manager's
 	orphans orphans
 	survey  *survey // nil unless one is under way
 

@@ -35,14 +35,15 @@ const (
 // Silence is measured on a time that runs only while some manager is being heard.
 // So a leader that is itself paused, starved or cut off suspects nobody.
 type managers struct {
-	list     []*manager // in order of first hearing
-	time     clock.Time
-	advanced clock.Time // on the leader's clock
-	patience time.Duration
-	wrong    clock.Time    // when a suspicion last proved wrong
-	usualLag time.Duration // a third of the managers do at least as well
-	reviewed clock.Time
-	respread clock.Time
+	list       []*manager // in order of first hearing
+	time       clock.Time
+	advanced   clock.Time // on the leader's clock
+	patience   time.Duration
+	wrong      clock.Time    // when a suspicion last proved wrong
+	usualLag   time.Duration // a third of the managers do at least as well
+	reviewed   clock.Time
+	complaints int // surveyed in that review
+	respread   clock.Time
 }
 
 // manager has its times on the managers' time.
@@ -136,6 +137,7 @@ func (ms *managers) refresh(enclaves []*enclave) {
 	for _, e := range enclaves {
 		if m := ms.find(e.Manager); m != nil {
 			m.load += e.weight()
+			e.tenure.lag = m.lag
 		}
 	}
 }

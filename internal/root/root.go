@@ -125,8 +125,11 @@ func (r *Root) Confirmed(id uint64) {
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
-		r.favour.hear(now, hello)
+		r.favour.hearHello(now, hello)
 		r.log.Remind(consensus.Commit(hello.Saved))
+	}
+	if announce, ok := m.(*wire.Announce); ok {
+		r.favour.hearAnnouncement(now, r.state, announcement(from, announce))
 	}
 	if r.leader != nil {
 		r.leader.receive(now, from, m)
@@ -138,7 +141,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // Step does what is due, and returns when it must be called next. It must also
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
-	r.log.Favoured(r.favour.count(now))
+	r.log.Stand(r.favour.standing(now, r.state))
 	s := r.spell
 	if s == nil {
 		return clock.Never

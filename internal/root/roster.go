@@ -78,7 +78,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.roster.version != version:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
-		return t.roster.at.Add(resend)
+		return t.roster.at.Add(resend + min(t.lag, silence)) // sooner, and copies could fill a narrow link
 	}
 	return clock.Never
 }
