@@ -35,12 +35,8 @@ type source struct {
 	addr netip.AddrPort
 }
 
-func announcement(from netip.AddrPort, m *wire.Announce) state.Announcement {
-	return state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor}
-}
-
 func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
-	a := announcement(from, m)
+	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor}
 	stray := l.state.Speaker(&a) == state.StrayMachine
 	l.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	n := l.state.Node(a.Node)

@@ -27,9 +27,9 @@ type desk struct {
 	offer    wire.Offer // the last one sent
 }
 
-func (d *desk) Propose(data []byte)      { d.proposed = append(d.proposed, data) }
-func (d *desk) Barrier(id uint64)        { d.barrier = id }
-func (d *desk) Stand(consensus.Standing) {}
+func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
+func (d *desk) Barrier(id uint64)   { d.barrier = id }
+func (d *desk) Favoured(int)        {}
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
 func (d *desk) Remind(consensus.Commit)     {}

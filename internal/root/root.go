@@ -125,11 +125,8 @@ func (r *Root) Confirmed(id uint64) {
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
-		r.favour.hearHello(now, hello)
+		r.favour.hear(now, hello)
 		r.log.Remind(consensus.Commit(hello.Saved))
-	}
-	if announce, ok := m.(*wire.Announce); ok {
-		r.favour.hearAnnouncement(now, r.state, announcement(from, announce))
 	}
 	if r.leader != nil {
 		r.leader.receive(now, from, m)
@@ -141,7 +138,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // Step does what is due, and returns when it must be called next. It must also
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
-	r.log.Stand(r.favour.standing(now, r.state))
+	r.log.Favoured(r.favour.count(now))
 	s := r.spell
 	if s == nil {
 		return clock.Never

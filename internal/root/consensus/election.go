@@ -47,7 +47,7 @@ type timers struct {
 	asideUntil    int    // the tick until which this replica does not stand; see standAside
 	asideIn       uint64 // the term that that election is for
 	unrest        int
-	standing      Standing
+	favour        int // see Log.Favoured
 	outdoneUntil  int // the tick until which hellos say that this replica was outdone
 }
 

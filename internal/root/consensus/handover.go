@@ -20,25 +20,16 @@ const (
 	punctual = 10 * time.Millisecond
 )
 
-// Standing says how well the Machine's clients reach one replica.
-type Standing struct {
-	Managers     uint32 // that have found no replica clearly quicker
-	HearsAgents  bool   // some agent has announced itself here lately
-	AgentIgnored bool   // one keeps announcing what the log lacks
+// Favoured implements Log.
+func (r *Replica) Favoured(clients int) {
+	r.greet = r.greet || r.favour == 0 && clients > 0
+	r.favour = clients
 }
 
-// Stand implements Log.
-func (r *Replica) Stand(s Standing) {
-	r.greet = r.greet || r.standing.Managers == 0 && s.Managers > 0
-	r.standing = s
-}
-
-// outdoes reports whether a follower is favoured by half as many managers again as this replica,
-// or hears an agent that is waiting for a leader while this replica hears none.
+// outdoes reports whether a follower is favoured by half as many clients again as this replica.
 func (r *Replica) outdoes(p *peer) bool {
-	own, theirs := r.standing, p.report.Standing
-	favourite := theirs.Managers > 0 && 2*theirs.Managers >= 3*own.Managers
-	return favourite || theirs.AgentIgnored && !own.HearsAgents
+	theirs := int(p.report.Favour)
+	return theirs > 0 && 2*theirs >= 3*r.favour
 }
 
 // yieldToFavourite hands over to a follower that has outdone this leader for long enough, and

@@ -29,7 +29,7 @@ type Machine interface {
 	Confirmed(id uint64)
 }
 
-// Log is what a Machine may ask of its replica. All but Stand and Remind are for the time
+// Log is what a Machine may ask of its replica. All but Favoured and Remind are for the time
 // between Lead and Follow.
 type Log interface {
 	// Propose appends data. Unless Follow comes first, it is applied, and in the
@@ -45,7 +45,7 @@ type Log interface {
 	// Remind passes on what a client remembers, at any time. The client must be authentic.
 	Remind(c Commit)
 
-	// Stand says how well this replica is reached. A leader hands over to a follower that is
-	// reached far better.
-	Stand(Standing)
+	// Favoured says how many clients have found no replica clearly quicker to reach than
+	// this one. A leader hands over to a follower that has far more.
+	Favoured(clients int)
 }

@@ -27,14 +27,14 @@ type Message struct {
 
 // hello is what replicas tell each other outside raft.
 type hello struct {
-	Runs     [MaxReplicas]uint64 // the run of each replica, as the sender knows it
-	Term     uint64
-	Last     Position // the end of the sender's log, as far as it is saved or committed
-	Admit    Position // from a leader: the bar at which the receiver may start
-	Phase    Phase
-	Standing Standing // zero if the sender may not lead
-	Stalled  bool     // see Member.Stalled
-	Outdone  bool     // it lately handed over to a replica that more clients favoured
+	Runs    [MaxReplicas]uint64 // the run of each replica, as the sender knows it
+	Term    uint64
+	Last    Position // the end of the sender's log, as far as it is saved or committed
+	Admit   Position // from a leader: the bar at which the receiver may start
+	Phase   Phase
+	Favour  uint32 // see Log.Favoured; 0 if the sender may not lead
+	Stalled bool   // see Member.Stalled
+	Outdone bool   // it lately handed over to a replica that more clients favoured
 
 	// Echo is the receiver's clock as last heard, plus the time since. It is a round trip old on arrival.
 	Echo clock.Time

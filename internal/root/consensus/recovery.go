@@ -169,7 +169,7 @@ func (r *Replica) report() hello {
 		Phase: r.phase(), Stalled: r.stalled(), Outdone: r.ticks < r.outdoneUntil,
 	}
 	if r.mayLead() {
-		report.Standing = r.standing
+		report.Favour = uint32(r.favour)
 	}
 	if r.lineage == 0 {
 		report.Create = r.config.Create
