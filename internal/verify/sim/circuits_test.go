@@ -103,25 +103,11 @@ func TestASuccessorKeepsAPartsWattsForANodeThatHasNotAnswered(t *testing.T) {
 	s.finish()
 }
 
-// As trap 1, under a circuit. The enclave as a whole has room all along.
+// As trap 1, under a circuit. The enclave as a whole has room for all that its nodes hold.
 func TestASuccessorDoesNotProlongALostCutInACircuit(t *testing.T) {
 	atEachPhase(t, func(t *testing.T, phase time.Duration) {
-		s := wiredScript(t, rack("n[1-2]", 2, 2400), 1900, 1000, 0, 0)
-		one, two := s.node(1), s.node(2)
-		s.startJob("n2", power.High)
-		s.lose(cutsTo(one))
-		s.lose(cutsTo(two))
-		offers := s.lose(traffic(nil, nil, wire.KindOffer))
-		s.save(s.rackLimit(1600))
-		s.wait(2500*time.Millisecond + phase)
-		offers()
-		s.wait(200 * time.Millisecond)
-		s.setDemand(two, lowest)
-		calls := s.hold(traffic(nil, one.self(), wire.KindCall))
-		s.depose(one)
-		s.wait(40 * time.Millisecond)
-		calls()
-		s.finish()
+		s := wiredScript(t, rack("n[1-2]", 2, 2400))
+		s.loseCutsAcrossATakeover(s.rackLimit(1600), phase)
 	})
 }
 
@@ -148,7 +134,7 @@ func TestAPartKeepsItsWattsUntilItsLastNodeIsReleased(t *testing.T) {
 	s.finish()
 }
 
-// A node leaves its part and comes back, which makes the part anew. Then an old offer arrives.
+// A circuit is removed and added again with a lower limit, while its manager has only the old one's offer.
 func TestAnOldOfferIsNotTakenForThatOfAPartMadeAgain(t *testing.T) {
 	s := wiredScript(t, rack("n[2-3]", 2, 1900), 0, 1900, 0, 0)
 	s.lose(traffic(nil, s.managerFor(s.node(2)), wire.KindOffer))

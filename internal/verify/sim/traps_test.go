@@ -29,32 +29,36 @@ func atEachPhase(t *testing.T, run func(t *testing.T, phase time.Duration)) {
 	}
 }
 
-// A lowering's cut to n1 is lost, while n2 is renewed. Then n2 falls idle.
+// A lowering's cut to n1 is lost, while n2 is renewed. Then n1 comes first in place of n2.
 // A successor could renew n1 as it is, which fits the offer, while its cut to n2 is
 // lost in turn.
-func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) { atEachPhase(t, lostCut) }
+func TestTrap1ASuccessorDoesNotProlongALostCut(t *testing.T) {
+	atEachPhase(t, func(t *testing.T, phase time.Duration) {
+		s := newScriptIn(t, tinyLayout("n", 3, 3, 1, 2, 2*lowest+2400))
+		s.loseCutsAcrossATakeover(state.Request{Kind: state.SetCap, Watts: 2*lowest + 1600}, phase)
+	})
+}
 
-func lostCut(t *testing.T, phase time.Duration) {
-	s := newScript(t, 3, 2400)
-	one, two := s.node(1), s.node(2)
-	s.setDemand(s.node(3), lowest)
-	s.setDemand(s.node(4), lowest)
-	s.setDemand(two, lowest+1000)
+// loseCutsAcrossATakeover takes a lowering from 2,400 W of headroom to 1,600 W.
+func (s *script) loseCutsAcrossATakeover(lowering state.Request, phase time.Duration) {
+	s.demand(1900, 1000)
 	s.startJob("n2", power.High)
-	s.lose(cutsTo(one))
-	s.lose(cutsTo(two))
+	// Small cuts pass, as the policy trims a renewal by a few watts now and then.
+	s.lose(func(_, to *process, m wire.Message) bool {
+		g, ok := m.(*wire.Grant)
+		return ok && g.Floor+g.Headroom < to.program.(*node).limit()-100
+	})
 	// The offer arrives late, so that this renewal of n2 ends after the 5 s.
 	offers := s.lose(traffic(nil, nil, wire.KindOffer))
-	s.save(capOf(1600))
+	s.save(lowering)
 	s.wait(2500*time.Millisecond + phase)
 	offers()
 	s.wait(200 * time.Millisecond)
-	s.setDemand(two, lowest)
-	// n1 answers its call a little late, when the successor has found watts to spare.
-	calls := s.hold(traffic(nil, one.self(), wire.KindCall))
-	s.depose(one)
-	s.wait(40 * time.Millisecond)
-	calls()
+	// n2 keeps its demand, or its agent would lower its setting with no word from a manager.
+	s.save(state.Request{Kind: state.EndJob, Name: "n2"})
+	s.save(state.Request{Kind: state.StartJob, Name: "n1", Nodes: "n1", Priority: power.High})
+	s.mislead(forGood) // or the root's level would have the successor cut both nodes
+	s.depose(s.node(1))
 	s.finish()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -219,10 +220,18 @@ func (s *storm) strikeLowering(n *node) {
 	for range pick(s.world, 1, 1, 2, 3) {
 		strike := pick(s.world,
 			(*storm).crashManager, (*storm).deposeManager, (*storm).move, (*storm).shuttle, (*storm).reshape, (*storm).loseCuts,
-			(*storm).deposeLeader, func(s *storm, _ *node) { s.takeDown(s.leader().self(), s.duration()) })
+			(*storm).deposeLeader, (*storm).crashLeader, (*storm).withholdWiring)
 		at := pick(s.world, s.span(0, lead), lead+s.span(0, 20*s.latency), lead+s.span(0, 2500*time.Millisecond))
 		s.soon(at, func() { strike(s, pick(s.world, n, n, s.anyNode())) })
 	}
+}
+
+func (s *storm) crashLeader(*node) { s.takeDown(s.leader().self(), s.duration()) }
+
+// withholdWiring keeps from a manager either which nodes a part has, or what it may have.
+func (s *storm) withholdWiring(n *node) {
+	m, p := pick[wire.Message](s.world, &wire.Roster{}, &wire.Offer{}), s.managerFor(n)
+	s.block(s.duration(), traffic(nil, p, m.Route().Kind), fmt.Sprintf("no %s reaches %s", kindName(m), p))
 }
 
 // lowerAround leaves some headroom under the cap or, in a wired seed, under a circuit of the
