@@ -75,7 +75,7 @@ func (r *run) announce(ctx context.Context, n *notice) {
 		switch _, err := n.send(ctx); client.OutcomeOf(err) {
 		case client.OK:
 			for _, job := range n.Jobs {
-				r.meter.noticeSaved(fault.True.Now().Sub(r.zero.Add(n.Due)))
+				r.meter.noticeSaved(n.Kind, fault.True.Now().Sub(r.zero.Add(n.Due)))
 				if float64(len(job.Nodes)) >= bigJob*float64(r.Scenario.Machine.Nodes) {
 					r.tell("job %s %s on %d nodes", brief(job.ID), verbs[n.Kind], len(job.Nodes))
 				}

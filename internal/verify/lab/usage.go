@@ -13,6 +13,7 @@ import (
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/process"
+	"wattlease/internal/verify/player"
 )
 
 const usageFile = "usage.json"
@@ -21,7 +22,8 @@ const usageFile = "usage.json"
 type usage struct {
 	Seconds float64          `json:"seconds"`
 	Roles   map[string]*cost `json:"roles"`
-	Notices map[string]int64 `json:"notice_us,omitempty"` // from a job's start or end until that is saved
+	Notices map[string]int64 `json:"notice_us,omitempty"`        // from a job's start or end until that is saved
+	Singles map[string]int64 `json:"single_notice_us,omitempty"` // the same, without the jobs of the first list
 
 	NodeDatagrams float64 `json:"node_datagrams_per_s"` // to and from agents, for each of their nodes
 
@@ -57,7 +59,7 @@ type meter struct {
 	roots            map[layout.Endpoint]time.Duration // CPU at the last sample
 	leading          process.Usage                     // of each root while it led
 	datagrams, peers uint64                            // at the last sample
-	notices          []time.Duration
+	notices, singles []time.Duration
 }
 
 // newMeter takes the first readings. They would delay the first notices, so they
@@ -110,10 +112,24 @@ func (m *meter) sample(whole bool) {
 	}
 }
 
-func (m *meter) noticeSaved(after time.Duration) {
+func (m *meter) noticeSaved(kind player.NoticeKind, after time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.notices = append(m.notices, after)
+	if kind != player.Running {
+		m.singles = append(m.singles, after)
+	}
+}
+
+// percentiles returns nil for no waits.
+func percentiles(waits []time.Duration) map[string]int64 {
+	n := len(waits)
+	if n == 0 {
+		return nil
+	}
+	slices.Sort(waits)
+	rank := func(percent int) int64 { return waits[(n*percent+99)/100-1].Microseconds() }
+	return map[string]int64{"n": int64(n), "p50": rank(50), "p99": rank(99), "max": rank(100)}
 }
 
 // report writes the usage into the record, and prints its gist.
@@ -138,11 +154,7 @@ func (m *meter) report() error {
 	m.usage.NodeDatagrams = float64(m.board.AgentDatagrams()-m.agentDatagrams) / over.Seconds() / float64(max(nodes, 1))
 	m.printf("datagrams to and from a node each second: %.1f", m.usage.NodeDatagrams)
 	m.usage.Seconds, m.usage.Roles = over.Seconds(), roles
-	if n := len(m.notices); n > 0 {
-		slices.Sort(m.notices)
-		rank := func(percent int) int64 { return m.notices[(n*percent+99)/100-1].Microseconds() }
-		m.usage.Notices = map[string]int64{"n": int64(n), "p50": rank(50), "p99": rank(99), "max": rank(100)}
-	}
+	m.usage.Notices, m.usage.Singles = percentiles(m.notices), percentiles(m.singles)
 	data, err := json.Marshal(m.usage)
 	if err != nil {
 		return err
