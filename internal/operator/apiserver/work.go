@@ -22,7 +22,9 @@ const (
 
 	// queueWork bounds the changes of one kind that are between the API and the applied
 	// state. That is all that a lowering, a heartbeat or a renewal can find ahead of it.
-	queueWork = 5000
+	// It holds 400 small notices. A large machine ends thousands of jobs at once, and each
+	// queueful takes a commit.
+	queueWork = 20_000
 )
 
 // lane is what the changes of one access share.
