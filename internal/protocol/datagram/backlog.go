@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// announcementsPerTurn take about 2 ms to check.
-	announcementsPerTurn = 256
+	// announcementsPerTurn take about 5 ms to check.
+	announcementsPerTurn = 1024
 	// maxBacklog is a second's work or two, in bytes. Agents repeat what does not fit.
 	maxBacklog = 16 << 20
 )
 
-var errBacklogFull = errors.New("too many announcements")
+var errBacklogFull = errors.New("too many announcements at once; agents send them again")
 
 // backlog holds the announcements that a turn had no time for. When a whole machine starts,
 // they would fill the socket for seconds, and the managers' renewals would be lost behind them.
@@ -34,11 +34,11 @@ func (l *Loop) postpone(p Packet) bool {
 	case b.opened < announcementsPerTurn:
 		b.opened++
 		return false
-	case b.bytes >= maxBacklog:
-		l.refuse(p.Peer, errBacklogFull)
-	default:
+	case b.bytes < maxBacklog:
 		p.Sealed = slices.Clone(p.Sealed)
 		b.waiting, b.bytes = append(b.waiting, p), b.bytes+len(p.Sealed)
+	case !p.Joined: // it is datagrams that are counted
+		l.refuse(p.Peer, errBacklogFull)
 	}
 	return true
 }
@@ -47,9 +47,13 @@ func (l *Loop) postpone(p Packet) bool {
 func (l *Loop) catchUp() {
 	b := &l.backlog
 	b.opened = min(len(b.waiting), announcementsPerTurn)
+	if b.opened == 0 {
+		return
+	}
+	now := l.config.Clock.Now()
 	for _, p := range b.waiting[:b.opened] {
 		b.bytes -= len(p.Sealed)
-		if l.deliver(p, l.config.Clock.Now()) && !p.Joined {
+		if l.deliver(p, now) && !p.Joined {
 			l.counters.received.Add(1)
 		}
 	}

@@ -107,6 +107,10 @@ type item[T any] interface {
 // its position. An empty list has one empty page.
 func Pages[T any, P item[T]](items []T) iter.Seq2[uint32, []T] {
 	return func(yield func(uint32, []T) bool) {
+		if len(items) <= 1 { // as in most offers and summaries, which should allocate nothing
+			yield(0, items)
+			return
+		}
 		c := codec{buf: make([]byte, 0, 2*pageBytes)}
 		first := 0
 		for i := range items {
