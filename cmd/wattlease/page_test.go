@@ -103,6 +103,7 @@ func TestOperatorLowersARacksLimitOnAPhone(t *testing.T) {
 	tab.See("#preview-circuits", "its limit would bind")
 	tab.See("#effects", "ocean")
 	tab.Await(`["html", "dialog", "#preview-effects", "#circuits-section .scroll"].map(s => document.querySelector(s)).every(e => e.scrollWidth <= e.clientWidth)`)
+	tab.Await(`document.querySelector("#change-confirm").getBoundingClientRect().bottom < innerHeight`)
 	tab.Click("#change-confirm")
 	tab.See("#progress", "The limit of 24 kW on rack1 was saved")
 	tab.See("#progress", "was enforced on every node")

@@ -118,16 +118,6 @@ func Describe(r *state.Request) string {
 		return fmt.Sprintf("merge %s into %s", shorten(strings.Join(r.Names, ", ")), r.To)
 	case state.EndEnclave:
 		return "end enclave " + r.Name
-	case state.AddCircuit:
-		return fmt.Sprintf("add circuit %s of %s with a limit of %v", r.Name, nodes, r.Watts)
-	case state.SetLimit:
-		return fmt.Sprintf("set the limit of %s to %v", r.Name, r.Watts)
-	case state.RemoveCircuit:
-		return "remove circuit " + r.Name
-	case state.ImportCircuits:
-		return describeImport(r)
-	case state.ConfirmCircuits:
-		return "confirm the circuits after a recovery"
 	case state.StartJob:
 		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, nodes, r.Priority)
 	case state.EndJob:
@@ -141,7 +131,24 @@ func Describe(r *state.Request) string {
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}
-	return string(r.Kind)
+	return cmp.Or(describeWiring(r), string(r.Kind))
+}
+
+// describeWiring returns "" for a request that is not about circuits.
+func describeWiring(r *state.Request) string {
+	switch r.Kind {
+	case state.AddCircuit:
+		return fmt.Sprintf("add circuit %s of %s with a limit of %v", r.Name, shorten(r.Nodes), r.Watts)
+	case state.SetLimit:
+		return fmt.Sprintf("set the limit of %s to %v", r.Name, r.Watts)
+	case state.RemoveCircuit:
+		return "remove circuit " + r.Name
+	case state.ImportCircuits:
+		return describeImport(r)
+	case state.ConfirmCircuits:
+		return "confirm the circuits after a recovery"
+	}
+	return ""
 }
 
 func describeImport(r *state.Request) string {

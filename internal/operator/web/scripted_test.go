@@ -74,6 +74,12 @@ func openScripted(t *testing.T, enclaves ...api.EnclaveReadings) (*script, *brow
 	return s, tab
 }
 
+func previewCap(tab *browsertest.Tab, megawatts string) {
+	tab.Click("#change-cap")
+	tab.Fill("#change-amount", megawatts)
+	tab.Fill("#change-reason", "heat"+kb.Enter)
+}
+
 func TestMapOfAHundredThousandNodes(t *testing.T) {
 	t.Parallel()
 	const size = 250
@@ -172,9 +178,7 @@ func TestChangeWithALostAnswerIsFollowedUntilEnforced(t *testing.T) {
 		return api.Saved{Revision: 9}
 	})
 	s.on("/v1/revisions/9", always(api.Progress{WaitingFor: "n[0001-0064]"}))
-	tab.Click("#change-cap")
-	tab.Fill("#change-amount", "16.1")
-	tab.Fill("#change-reason", "heat"+kb.Enter)
+	previewCap(tab, "16.1")
 	tab.Click("#change-confirm")
 	s.on("/v1/status", func(*http.Request) any { return status(time.Now(), 16_100_000, 24e6) })
 	tab.See("#progress", "saved as revision 9, and is not yet enforced. Waiting for n[0001-0064]")
@@ -191,9 +195,7 @@ func TestAReplacedChangeIsNotCalledEnforced(t *testing.T) {
 	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
 	s.on("/v1/revisions/9", always(api.Progress{ReplacedBy: 12}))
 	s.on("/v1/history", always([]api.Entry{{Revision: 9, Time: time.Now(), ReplacedBy: 12}}))
-	tab.Click("#change-cap")
-	tab.Fill("#change-amount", "16")
-	tab.Fill("#change-reason", "heat"+kb.Enter)
+	previewCap(tab, "16")
 	tab.Click("#change-confirm")
 	tab.See("#progress", "revision 12 replaced it before it took effect")
 	tab.See("#history", "replaced")
@@ -204,9 +206,7 @@ func TestAForgottenChangeIsNotCalledEnforced(t *testing.T) {
 	s, tab := openScripted(t)
 	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
 	s.on("/v1/revisions/9", always(api.Progress{Forgotten: true}))
-	tab.Click("#change-cap")
-	tab.Fill("#change-amount", "16")
-	tab.Fill("#change-reason", "heat"+kb.Enter)
+	previewCap(tab, "16")
 	tab.Click("#change-confirm")
 	tab.See("#progress", "no longer kept")
 }
@@ -290,9 +290,7 @@ func TestConfirmingShowsThatItIsUnderWay(t *testing.T) {
 	s, tab := openScripted(t)
 	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
 	s.on("/v1/revisions/9", always(api.Progress{Enforced: true}))
-	tab.Click("#change-cap")
-	tab.Fill("#change-amount", "16")
-	tab.Fill("#change-reason", "heat"+kb.Enter)
+	previewCap(tab, "16")
 	tab.See("#change-confirm", "16 MW")
 	s.on("/v1/cap", always(api.Problem{Status: http.StatusServiceUnavailable, Code: api.CodeNotLeader}))
 	tab.Click("#change-confirm")

@@ -20,7 +20,7 @@ export function circuitState(c, inside) {
   if (isOver(c)) return { text: "not yet enforced", className: "bad" };
   if (inside?.over) return { text: `${count(inside.over)} inside not enforced`, className: "bad" };
   if (c.binds) return { text: "binds", className: "binds" };
-  return { text: inside?.binding ? `${count(inside.binding)} inside binding` : "has room", className: "muted" };
+  return { text: inside?.binding ? `${count(inside.binding)} inside binding` : "not binding", className: "muted" };
 }
 
 export class CircuitTree {
