@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"sort"
 	"strconv"
@@ -100,6 +101,8 @@ func readTrace(r io.Reader) (Trace, error) {
 	return p.trace, err
 }
 
+var groupedWatts = regexp.MustCompile(`^[1-9]\d?\.\d{3}$`)
+
 type traceParser struct {
 	trace Trace
 	first time.Duration
@@ -112,6 +115,9 @@ func (p *traceParser) step(when, watts string) error {
 	}
 	if err != nil || at < 0 {
 		return fmt.Errorf("%.40q is not a time; write 1.5s, 200ms or a number of seconds", when)
+	}
+	if groupedWatts.MatchString(watts) {
+		return fmt.Errorf("%q may be watts with a thousands mark, or kilowatts; write it like 2400 or 2.4kW", watts)
 	}
 	demand, err := power.ParseMeasured(watts)
 	switch {

@@ -48,6 +48,7 @@ func TestBadTracesNameTheCause(t *testing.T) {
 		"0;3100\n1,5;1600\n":   "line 2: \"1,5\" is not a time",
 		"0,3,100\n":            "line 1: the row has 3 fields, not 2",
 		"0,1\n#DIV/0!,1\n":     "line 2:",
+		"0;950\n1;2.400\n":     "line 2: \"2.400\" may be",
 		"0,NaN\n":              "line 1:",
 	} {
 		if _, err := loadTrace(t, content); err == nil || !strings.Contains(err.Error(), cause) {
