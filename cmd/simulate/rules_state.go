@@ -93,7 +93,7 @@ var stateRules = []rule{
 	{"no floor rises before a recovery is over", "root/state/apply.go", " && !s.frozen()", ""},
 	{"a recovery trusts no node to be off", "root/state/recovery.go", "\ts.distrustStrays()", ""},
 	{"a recovery leases nothing until it has listened", "root/state/budget.go", "if s.frozen() {", "if false {"},
-	{"a recovery listens for longer than agents are silent", "root/recovery.go", "c.looks < needed", "c.looks < 1"},
+	{"a recovery listens for longer than agents are silent", "root/recovery.go", "c.looks < needed", "c.looks < min(needed, 1)"},
 	{"a recovery listens in full after each stray", "root/announce.go", "l.census.noteStray()", ""},
 	{"a recovery listens anew after each machine that it finds", "root/recovery.go", "c.found, c.looks, c.looked = s.LastFound, 0, now", "c.found = s.LastFound"},
 	{"a recovery does not end in the entry that finds a machine", "root/state/update.go", " && u.Quiet == s.LastFound", ""},

@@ -240,13 +240,15 @@ func (d *desk) acceptLoss() {
 // An old manager can serve the node for 4.6 s, and it announces itself 6 s after that.
 func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
+	d.announce("n9")
+	d.wait(time.Second)
 	d.acceptLoss()
-	d.manageSilent(firstAnnouncement + time.Second)
-	if got := d.off("n1", d.manageSilent); got != "listening" {
+	d.wait(firstAnnouncement + time.Second)
+	if got := d.off("n9", d.wait); got != "listening" {
 		t.Fatalf("at first: %s", got)
 	}
-	d.manageSilent(afterRecovery)
-	if got := d.off("n1", d.manageSilent); got != "saved" {
+	d.wait(afterRecovery)
+	if got := d.off("n9", d.wait); got != "saved" {
 		t.Fatalf("after listening: %s", got)
 	}
 }
