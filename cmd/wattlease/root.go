@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/apiserver"
@@ -58,6 +59,7 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 		return err
 	}
 	config.Log.Info("root started", "id", f.ID, "address", config.Cluster.Roots[f.ID-1], "data", config.DataDir)
+	go limit.SpaceCollections(ctx)
 	return server.Wait(ctx)
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -17,11 +16,6 @@ const (
 	// MaxAnonymous and MaxClaimed bound the open connections of each kind.
 	MaxAnonymous = 1024
 	MaxClaimed   = 2048
-
-	// An address may start this many handshakes a second for each of the server's
-	// cores. One that would have to wait longer than handshakeWait is closed.
-	handshakesPerCore = 100
-	handshakeWait     = 100 * time.Millisecond
 
 	// An anonymous connection may send freeBytes, which covers a handshake and the
 	// first record of a request. More is paced, since HTTP/2 frames that start no
@@ -37,7 +31,7 @@ var errTooFast = errors.New("too many connections or bytes from callers with no 
 
 type listener struct {
 	net.Listener
-	handshakes, bytes *Budget
+	bytes *Budget
 
 	mu                 sync.Mutex
 	anonymous, claimed pool
@@ -46,16 +40,23 @@ type listener struct {
 type connKey struct{}
 
 // Connections bounds what inner accepts for server, which must serve it under TLS.
-func Connections(server *http.Server, inner net.Listener) net.Listener {
+// Its TLSConfig must have a GetConfigForClient, before which handshakes are paced.
+func Connections(server *http.Server, inner net.Listener, passes Passes) net.Listener {
+	handshakes, choose := newHandshakes(passes), server.TLSConfig.GetConfigForClient
+	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := handshakes.admit(hello); err != nil {
+			return nil, err
+		}
+		return choose(hello)
+	}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connKey{}, conn.(*tls.Conn).NetConn())
 	}
 	return &listener{
-		Listener:   inner,
-		handshakes: NewBudget(Rate{PerSecond: float64(handshakesPerCore * runtime.GOMAXPROCS(0)), Burst: 200, Together: addressesTogether}),
-		bytes:      NewBudget(Rate{PerSecond: bytesPerSecond, Burst: bytesPerSecond, Together: addressesTogether}),
-		anonymous:  pool{most: MaxAnonymous, owners: map[string]*list.List{}},
-		claimed:    pool{most: MaxClaimed, owners: map[string]*list.List{}},
+		Listener:  inner,
+		bytes:     NewBudget(Rate{PerSecond: bytesPerSecond, Burst: bytesPerSecond, Together: addressesTogether}),
+		anonymous: pool{most: MaxAnonymous, owners: map[string]*list.List{}},
+		claimed:   pool{most: MaxClaimed, owners: map[string]*list.List{}},
 	}
 }
 
@@ -119,25 +120,25 @@ func (c *Conn) Read(b []byte) (int, error) {
 		return n, err
 	default:
 	}
-	wait, allowed := time.Duration(0), true
-	switch {
-	case n == 0:
-	case c.received == 0:
-		wait, allowed = c.listener.handshakes.Take(c.Address, 1, handshakeWait)
-	case c.received > freeBytes:
-		wait, allowed = c.listener.bytes.Take(c.Address, float64(n), bytesWait)
-	}
-	if !allowed {
-		return 0, errTooFast
+	if n > 0 && c.received > freeBytes {
+		wait, allowed := c.listener.bytes.Take(c.Address, float64(n), bytesWait)
+		if !allowed {
+			return 0, errTooFast
+		}
+		c.pause(wait)
 	}
 	c.received += n
+	return n, err
+}
+
+// pause waits, unless the connection stops being anonymous first.
+func (c *Conn) pause(wait time.Duration) {
 	if wait > 0 {
 		select {
 		case <-time.After(wait):
 		case <-c.unpaced:
 		}
 	}
-	return n, err
 }
 
 // move puts the connection in a pool, or in none, and makes room for it there.

@@ -2,11 +2,13 @@ package limit
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,7 +103,7 @@ func (p *pipes) Accept() (net.Conn, error) {
 
 func newDialer() func(from string) (server *Conn, client net.Conn) {
 	inner := &pipes{}
-	limited := Connections(&http.Server{}, inner)
+	limited := Connections(&http.Server{TLSConfig: &tls.Config{}}, inner, nil)
 	return func(from string) (*Conn, net.Conn) {
 		inner.from = from
 		conn, _ := limited.Accept()
@@ -162,14 +164,46 @@ func TestAnonymousConnectionsArePaced(t *testing.T) {
 		if took, err := send(server, client, 10*bytesPerSecond); took != 0 || err != nil {
 			t.Errorf("with a token they took %v: %v", took, err)
 		}
+	})
+}
 
-		handshakes := server.listener.handshakes
-		handshakes.Take("127.0.0.9", handshakes.rate.Burst+handshakes.rate.PerSecond/5, 0)
-		for from, want := range map[string]error{"127.0.0.9": errTooFast, "127.0.0.8": nil} {
-			server, client = dial(from)
-			if _, err := send(server, client, 1); !errors.Is(err, want) {
-				t.Errorf("a handshake from %s: %v, want %v", from, err, want)
+func TestHandshakesArePacedButAPassGoesAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := newDialer()
+		h := newHandshakes(func(protocols []string) (string, bool) { return "ana", slices.Contains(protocols, "pass") })
+		expect := func(from, protocol string, wantTook time.Duration, want error) {
+			t.Helper()
+			server, _ := dial(from)
+			began := time.Now()
+			err := h.admit(&tls.ClientHelloInfo{Conn: server, SupportedProtos: []string{protocol}})
+			if took := time.Since(began); took != wantTook || !errors.Is(err, want) {
+				t.Errorf("%s from %s: %v after %v, want %v after %v", protocol, from, err, took, want, wantTook)
 			}
 		}
+		flood := func(b *Budget, caller string) { b.Take(caller, b.rate.Burst+b.rate.PerSecond/5, time.Hour) }
+		flood(h.byAddress, "127.0.0.9")
+		expect("127.0.0.9", "pass", 0, nil)
+		expect("127.0.0.8", "h2", 0, nil)
+		expect("127.0.0.9", "h2", refusalWait, errTooFast)
+
+		flood(h.byAddress, "127.0.0.9")
+		flood(h.byAccount, "ana")
+		expect("127.0.0.8", "pass", 0, nil)
+		expect("127.0.0.9", "pass", refusalWait, errTooFast)
 	})
+}
+
+func TestSlackIsHeldOnlyWhileAllocationIsFast(t *testing.T) {
+	var s slack
+	now, allocated := time.Now(), uint64(0)
+	for i, step := range []struct {
+		after time.Duration
+		bytes uint64
+		held  bool
+	}{{lookGap, floodBytes - 1, false}, {lookGap, floodBytes, true}, {slackLife, floodBytes, true}, {slackLife, 0, true}, {lookGap, 0, false}} {
+		now, allocated = now.Add(step.after), allocated+step.bytes
+		if s.look(now, allocated); (s.block != nil) != step.held {
+			t.Errorf("at step %d, held is not %v", i, step.held)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"strings"
 )
 
@@ -17,3 +18,10 @@ func ReadToken(path string) (string, error) {
 	data, err := readSecret(path)
 	return strings.TrimSpace(string(data)), err
 }
+
+// PassPrefix begins every Pass.
+const PassPrefix = "wattlease-pass/"
+
+// Pass returns what a client lists among its TLS protocols, so that a root can tell whose
+// handshake it is. It travels in the clear, and the token cannot be worked out from it.
+func Pass(hash TokenHash) string { return PassPrefix + hex.EncodeToString(hash[:8]) }

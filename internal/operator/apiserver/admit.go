@@ -3,10 +3,12 @@ package apiserver
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"wattlease/internal/base/limit"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
@@ -110,11 +112,30 @@ func (s *server) recognize(r *http.Request) (state.Account, bool) {
 	if !given {
 		return state.Account{}, false
 	}
+	return findAccount(s.knownAccounts(), hash)
+}
+
+// holderOfPass lets the handshakes of those who may lower the cap go ahead of others.
+func (s *server) holderOfPass(protocols []string) (account string, found bool) {
+	i := slices.IndexFunc(protocols, func(protocol string) bool { return strings.HasPrefix(protocol, cluster.PassPrefix) })
+	if i < 0 {
+		return "", false
+	}
+	for _, a := range s.knownAccounts() {
+		if operators.allow(a.Role) && cluster.Pass(a.Hash) == protocols[i] {
+			return a.Name, true
+		}
+	}
+	return "", false
+}
+
+// knownAccounts returns this root's latest copy of the accounts.
+func (s *server) knownAccounts() []state.Account {
 	stamp, _ := s.applied.latest()
 	if confirmed, _ := s.confirmed.latest(); confirmed.Revision > stamp.Revision {
 		stamp = confirmed
 	}
-	return findAccount(stamp.Accounts, hash)
+	return stamp.Accounts
 }
 
 // isUrgent reports whether a path is needed to find the leader, lower the cap or a limit and

@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/apiserver"
+	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/allocated"
 	"wattlease/internal/testutil/clustertest"
@@ -242,4 +243,32 @@ func TestALoweringPassesEveryChangeThatWaits(t *testing.T) {
 		r.want(root, r.AdminToken, "/v1/cap", fmt.Sprintf(`{"cap_w":%d}`, 500_000-root), http.StatusOK, "revision")
 	}
 	waiting.Wait()
+}
+
+func TestOnlyThoseWhoMayLowerTheCapHaveAPass(t *testing.T) {
+	r := start(t)
+	tokens := map[string]string{"ana": r.Token("ana", api.RoleOperator), "hook": r.Token("hook", api.RoleScheduler)}
+	var holders sync.Map
+	for id, config := range r.Roots {
+		r.StopRoot(id)
+		config.Handler = func(root *rootd.Server) http.Handler {
+			handler := apiserver.Handler(root)
+			passes := root.Passes
+			root.Passes = func(protocols []string) (string, bool) {
+				account, found := passes(protocols)
+				holders.Store(account, found)
+				return account, found
+			}
+			return handler
+		}
+		r.StartRoot(id)
+	}
+	r.leader()
+	for name, want := range map[string]bool{"ana": true, "hook": false} {
+		must(r.Client(tokens[name]).EndJob(t.Context(), api.EndJob{ID: "j"}))
+		must(r.Client(tokens[name]).EndJob(t.Context(), api.EndJob{ID: "j"})) // by now the leader knows the token
+		if _, got := holders.Load(name); got != want {
+			t.Errorf("%s had a pass: %v", name, got)
+		}
+	}
 }

@@ -73,6 +73,7 @@ func start(root *rootd.Server) *server {
 	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName
 	context.AfterFunc(root.Context(), s.capPeers.CloseIdleConnections)
 	s.shareCaptures()
+	root.Passes = s.holderOfPass
 	s.metrics = newMetrics(s)
 	go s.sample()
 	go s.followAccounts()

@@ -3,6 +3,7 @@
 package client
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -47,6 +48,7 @@ func New(config Config) (*Client, error) {
 	}
 	transport := NewTransport(config.CA)
 	transport.TLSClientConfig.ServerName = config.ServerName
+	transport.TLSClientConfig.NextProtos = []string{cluster.Pass(sha256.Sum256([]byte(config.Token)))} // the transport adds HTTP's
 	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/limit"
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
@@ -79,6 +80,9 @@ type Config struct {
 
 // Server is a running root. It is safe for concurrent use.
 type Server struct {
+	// Passes may be set by Config.Handler, and by nothing later.
+	Passes limit.Passes
+
 	config Config
 	ctx    context.Context
 	stop   context.CancelCauseFunc
@@ -159,7 +163,7 @@ func (s *Server) start() error {
 	if s.config.Handler != nil {
 		s.http.Handler = s.config.Handler(s)
 	}
-	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, receiver{s})) })
+	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, receiver{s}, s.Passes)) })
 	return nil
 }
 

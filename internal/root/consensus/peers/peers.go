@@ -132,7 +132,7 @@ type Receiver interface {
 
 // Serve runs server under TLS until it is closed, for both HTTP clients and other
 // roots. Only roots are asked for a certificate.
-func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver Receiver) error {
+func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver Receiver, passes limit.Passes) error {
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,
@@ -158,7 +158,7 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 		l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 	}
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocol: serveRoot, earlierProtocol: serveRoot}
-	return server.ServeTLS(limit.Connections(server, streamListener{listener}), "", "")
+	return server.ServeTLS(limit.Connections(server, streamListener{listener}, passes), "", "")
 }
 
 func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/root/rootd"
@@ -55,5 +56,6 @@ func (c *child) root(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go limit.SpaceCollections(ctx)
 	return server.Wait(ctx)
 }

@@ -1,0 +1,52 @@
+package limit
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// A process that allocates floodBytes between two looks gets slackBytes for the next slackLife.
+	floodBytes = 32 << 20
+	lookGap    = 200 * time.Millisecond
+	slackBytes = 128 << 20
+	slackLife  = 30 * time.Second
+)
+
+// SpaceCollections makes the garbage collector run less often while the process allocates
+// fast, as a root does when its API is flooded. It returns when ctx ends.
+//
+// Each collection waits several times for every thread. On a machine that is short of cores,
+// that holds up the loop that renews leases for tens of milliseconds. The collector lets garbage
+// grow by as much as is in use, so an unused block puts it off by a fixed amount. A higher GOGC
+// would do so by a multiple, which a large cluster's root cannot spare.
+func SpaceCollections(ctx context.Context) {
+	var s slack
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	for tick := time.Tick(lookGap); ctx.Err() == nil; <-tick {
+		metrics.Read(allocated)
+		s.look(time.Now(), allocated[0].Value.Uint64())
+	}
+	runtime.KeepAlive(s.block)
+}
+
+type slack struct {
+	block     []byte
+	until     time.Time
+	allocated uint64 // by the process, as of the last look
+}
+
+func (s *slack) look(now time.Time, allocated uint64) {
+	flooded := allocated-s.allocated >= floodBytes
+	s.allocated = allocated
+	switch {
+	case flooded && s.block == nil:
+		s.block, s.until = make([]byte, slackBytes), now.Add(slackLife)
+	case flooded:
+		s.until = now.Add(slackLife)
+	case now.After(s.until):
+		s.block = nil
+	}
+}
