@@ -54,11 +54,12 @@ leader's running time. A node that answered as it left counts as heard for that 
 | **Probe the machines that are named** | 12 round trips, and the announcements | 1.3 s, and traffic only while somebody asks |
 
 Probes add to the listening and do not replace it, since a firewall may pass nothing from roots to nodes. A machine that was never heard has no
-address to probe. So an agent that has had no grant since its start announces itself every 2 s, which is three times in a new leader's 7 s. After a recovery the
+address to probe. So an agent that has had no grant since its start announces itself every 1.5 s, which is three times in those 5 s. After a recovery the
 leader listens for 20 s: 7 was wrong with no loss at all, as an old manager's node can stay quiet for 11.
 
 Two seeds in 200,000 had a `node off` wait those 7 s and then 4.8 s more, because its enclave had just been moved and the successor had to wait out the dead node.
 One move was for balance, which now waits while a request is being checked. The other was for witnesses without grants, whose manager was over its offer and so not allowed to give any.
+In a third, two quick elections began the 7 s again. Agents announce themselves to every root, so followers now listen too.
 
 **What is left.** A machine draws its floor from power-up until its first announcement is committed. Two machines with one ID, or
 taking turns at one address and port, are one machine to the roots. `node off` on a running node that is paused or cut off is believed until it is heard.

@@ -35,10 +35,16 @@ type source struct {
 	addr netip.AddrPort
 }
 
-func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
+func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor}
-	stray := l.state.Speaker(&a) == state.StrayMachine
-	l.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
+	stray := r.state.Speaker(&a) == state.StrayMachine
+	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
+	if r.leader != nil {
+		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
+	}
+}
+
+func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, orphaned bool) {
 	n := l.state.Node(a.Node)
 	switch {
 	case l.state.IsNews(&a):
@@ -51,7 +57,7 @@ func (l *leader) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.An
 		if stray {
 			l.census.noteStray()
 		}
-	case !stray && m.Orphaned && n.Leaving == 0:
+	case !stray && orphaned && n.Leaving == 0:
 		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
 	}
 	if stray && n != nil {

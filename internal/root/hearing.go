@@ -17,13 +17,14 @@ const (
 	afterRecovery = 20 * time.Second
 )
 
-// hearing records which agents have announced themselves to this leader.
+// hearing records which agents have announced themselves to this root. Followers listen too,
+// so that an election does not begin the wait for a `node off` anew.
 //
-// Its time starts at 0 and runs only while the leader does. Otherwise a leader that was
+// Its time starts at 0 and runs only while the root does. Otherwise a root that was
 // paused for 5 s would take every agent for silent, before it had read its socket.
 type hearing struct {
 	time     clock.Time
-	advanced clock.Time // on the leader's clock
+	advanced clock.Time // on the root's clock
 
 	// Who was heard, in two generations so that old names are dropped in one step.
 	current, previous map[speaker]sighting
@@ -45,7 +46,10 @@ type sighting struct {
 }
 
 func (h *hearing) advance(now clock.Time) {
-	h.time, h.advanced = h.time.Add(min(now.Sub(h.advanced), maxLeap)), now
+	if h.advanced != 0 {
+		h.time = h.time.Add(min(now.Sub(h.advanced), maxLeap))
+	}
+	h.advanced = now
 	if h.time.Sub(h.lastRelease) >= firstAnnouncement {
 		h.released = nil
 	}
@@ -86,7 +90,7 @@ func (h *hearing) justReleased(node string) bool {
 	return released && h.time.Sub(at) < firstAnnouncement
 }
 
-// longEnough reports whether each running agent with no manager has announced itself to this leader.
+// longEnough reports whether each running agent with no manager has announced itself to this root.
 func (h *hearing) longEnough(recovering bool) bool {
 	if recovering {
 		return h.time.Sub(0) >= afterRecovery

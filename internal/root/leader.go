@@ -38,7 +38,7 @@ type leader struct {
 	surveys  uint64 // counts them
 	next     batch
 	heard    announcements
-	hearing  hearing
+	hearing  *hearing // the root's
 	probes   probes
 	twins    twins
 	census   census
@@ -56,7 +56,7 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.spell.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now, hearing: hearing{advanced: now},
+		passed: now, due: now, inspected: now, hearing: &r.hearing,
 	}
 	l.sync()
 	for _, n := range l.cap.lines {
@@ -69,7 +69,6 @@ func newLeader(r *Root, now clock.Time) *leader {
 func (l *leader) applied(c state.Command, result state.Result) {
 	if c.Update != nil {
 		l.next.open = false
-		l.hearing.noteReleases(c.Update.Progress)
 		for n := range l.lines {
 			n.proposed = unlimited
 		}
@@ -135,8 +134,6 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		l.root.out.Send(from, &wire.Welcome{Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed())})
 	case *wire.Reached:
 		l.receiveReached(m)
-	case *wire.Announce:
-		l.receiveAnnounce(now, from, m)
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)
@@ -166,7 +163,6 @@ func (l *leader) served(t wire.Tenure) *enclave {
 
 func (l *leader) step(now clock.Time) clock.Time {
 	l.syncCircuits(now)
-	l.hearing.advance(now)
 	l.checkOff(now)
 	l.watchOverdrawn(now)
 	if l.dirty {

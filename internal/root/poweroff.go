@@ -106,7 +106,7 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 }
 
 // believesSilence reports whether any of the request's machines that runs would have been heard.
-// Without it, a request just after an election frees the floors of running strays, which
+// Without it, a request just after a root's start frees the floors of running strays, which
 // announce themselves only every 4 s, and their watts are leased to others until they do.
 func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
 	if !c.probing.complete() {

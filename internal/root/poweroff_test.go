@@ -26,6 +26,15 @@ func (d *desk) elect() {
 	d.step()
 }
 
+// install gives the root a snapshot, and then elects it.
+func (d *desk) install(snapshot []byte) {
+	d.Follow()
+	if err := d.Restore(snapshot); err != nil {
+		panic(err)
+	}
+	d.elect()
+}
+
 // manage lets time pass with a manager that reports the same for each node.
 func (d *desk) manage(length time.Duration, reading wire.Reading) {
 	for range length / sweep {
@@ -69,10 +78,18 @@ func (d *desk) manageSilent(length time.Duration) { d.manage(length, silentNode)
 
 func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 	for name, interrupt := range map[string]func(*desk) (node string, least time.Duration){
-		"an election": func(d *desk) (string, time.Duration) {
+		"a restart": func(d *desk) (string, time.Duration) {
 			d.announce("n9")
 			d.manageSilent(time.Second)
-			d.elect()
+			snapshot := d.state.Snapshot()()
+			d.Root = New(Config{}, d, d)
+			d.install(snapshot)
+			return "n9", firstAnnouncement
+		},
+		"a snapshot from the leader": func(d *desk) (string, time.Duration) {
+			d.announce("n9")
+			d.manageSilent(time.Second)
+			d.install(d.state.Snapshot()())
 			return "n9", firstAnnouncement
 		},
 		"a manager's pause": func(d *desk) (string, time.Duration) {
@@ -92,6 +109,23 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 				t.Fatalf("%s after %v", got, took)
 			}
 		})
+	}
+}
+
+func TestALeaderGoesByWhatItHeardAsAFollower(t *testing.T) {
+	for runs, want := range map[bool]string{true: "refused", false: "saved"} {
+		d := newDesk(datasheet.Ideal)
+		d.announce("n9")
+		d.wait(time.Second)
+		d.Follow()
+		d.proposed = nil
+		if d.wait(firstAnnouncement); runs {
+			d.announce("n9")
+		}
+		d.elect()
+		if got := d.off("n9", d.wait); got != want {
+			t.Errorf("runs %v: %s", runs, got)
+		}
 	}
 }
 
@@ -241,7 +275,7 @@ func (d *desk) acceptLoss() {
 func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n9")
-	d.wait(time.Second)
+	d.wait(afterRecovery)
 	d.acceptLoss()
 	d.wait(firstAnnouncement + time.Second)
 	if got := d.off("n9", d.wait); got != "listening" {

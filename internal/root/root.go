@@ -48,6 +48,8 @@ type Root struct {
 	state  *state.State
 	replay replay
 
+	hearing hearing
+
 	spell    *spell  // nil unless it leads
 	leader   *leader // nil until its first Step as the leader of a created cluster
 	barriers uint64  // counts those of all spells
@@ -73,7 +75,10 @@ func (r *Root) Apply(index uint64, data []byte) {
 	result := r.state.Apply(index, command)
 	r.applied()
 	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew
-		r.leader = nil
+		r.leader, r.hearing = nil, hearing{}
+	}
+	if command.Update != nil {
+		r.hearing.noteReleases(command.Update.Progress)
 	}
 	if r.leader != nil {
 		r.leader.applied(command, result)
@@ -93,6 +98,7 @@ func (r *Root) Restore(data []byte) error {
 		return err
 	}
 	r.state, r.replay = s, replay{base: func() []byte { return data }}
+	r.hearing = hearing{} // the snapshot may skip releases, or a recovery
 	r.applied()
 	return nil
 }
@@ -123,6 +129,10 @@ func (r *Root) Confirmed(id uint64) {
 
 // Receive takes in an authenticated message.
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	if announce, ok := m.(*wire.Announce); ok {
+		r.receiveAnnounce(now, from, announce)
+		return
+	}
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
 		r.favour.hear(now, hello)
@@ -139,6 +149,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
 	r.log.Favoured(r.favour.count(now))
+	r.hearing.advance(now)
 	s := r.spell
 	if s == nil {
 		return clock.Never

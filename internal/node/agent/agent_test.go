@@ -216,12 +216,12 @@ func TestAProbeIsAnsweredAtOnce(t *testing.T) {
 	}
 }
 
-// A new leader listens for 7 s before it believes that a machine with no known address is off.
-func TestARunWithNoGrantIsHeardThriceInSevenSeconds(t *testing.T) {
+// The roots believe that a machine with no known address is off if they have not heard it for 5 s.
+func TestARunWithNoGrantIsHeardThriceInFiveSeconds(t *testing.T) {
 	b := newBench()
 	for range 10 {
 		b.announces = 0
-		if b.wait(7 * time.Second); b.announces < 3 || b.announces > 7 {
+		if b.wait(5 * time.Second); b.announces < 3 || b.announces > 7 {
 			t.Fatalf("%d announcements", b.announces)
 		}
 	}

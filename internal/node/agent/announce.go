@@ -14,8 +14,8 @@ const (
 	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
 	maxAnnounceGap = 4 * time.Second
 	// unservedGap is that bound for a run that has had no grant. The roots may not have its
-	// address to probe, and must hear it several times while they listen for a `node off`.
-	unservedGap = 2 * time.Second
+	// address to probe, and must have three chances to hear it in the 5 s before a `node off`.
+	unservedGap = 1500 * time.Millisecond
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
