@@ -65,7 +65,7 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	c.request.Heard, c.looked = l.heardOf(c), now
 	switch {
 	case c.request.Heard != "" || l.believesSilence(now, c):
-		c.probing.sent = 0 // a later request must probe anew
+		c.decided = true
 		l.root.spell.propose(state.Command{Request: &c.request}, c.done)
 	case patient:
 		l.askForReadings(now, c)

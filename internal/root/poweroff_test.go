@@ -286,3 +286,20 @@ func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
 		t.Fatalf("after listening: %s", got)
 	}
 }
+
+func TestRequestsThatWaitTogetherShareTheirProbes(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announce("n9")
+	d.wait(2 * firstAnnouncement)
+	decided := 0
+	for range maxOffChecks {
+		d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9"}, func(_ state.Result, err error) {
+			if err == nil {
+				decided++
+			}
+		})
+	}
+	if d.wait(offPatience); decided != maxOffChecks {
+		t.Fatalf("%d were decided", decided)
+	}
+}

@@ -42,6 +42,7 @@ type probing struct {
 	sent      int
 	nextRound clock.Time
 	wanted    clock.Time // when a request last waited for it
+	decided   bool       // so a request that arrives later must probe anew
 }
 
 // of returns the probing for a request, which it begins if there is none.
@@ -50,7 +51,7 @@ func (ps *probes) of(s *state.State, r *state.Request, names []string) *probing 
 	if ps.byRequest == nil {
 		ps.byRequest = map[probingKey]*probing{}
 	}
-	if ps.byRequest[key] == nil {
+	if p := ps.byRequest[key]; p == nil || p.decided {
 		ps.byRequest[key] = newProbing(s, names, r.Spare)
 	}
 	return ps.byRequest[key]
