@@ -81,7 +81,7 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 		"a restart": func(d *desk) (string, time.Duration) {
 			d.announce("n9")
 			d.manageSilent(time.Second)
-			snapshot := d.state.Snapshot()()
+			snapshot := d.state.Snapshot()
 			d.Root = New(Config{}, d, d)
 			d.install(snapshot)
 			return "n9", firstAnnouncement
@@ -89,7 +89,7 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 		"a snapshot from the leader": func(d *desk) (string, time.Duration) {
 			d.announce("n9")
 			d.manageSilent(time.Second)
-			d.install(d.state.Snapshot()())
+			d.install(d.state.Snapshot())
 			return "n9", firstAnnouncement
 		},
 		"a manager's pause": func(d *desk) (string, time.Duration) {

@@ -33,7 +33,7 @@ func (r replay) encode() []byte {
 	for _, e := range r.entries {
 		s.Apply(e.index, mustRead(state.DecodeCommand(e.data)))
 	}
-	return s.Snapshot()()
+	return s.Snapshot()
 }
 
 // mustRead is for stored data. That is checksummed and its format checked, so an error is a

@@ -27,7 +27,7 @@ func TestASnapshotIsOfTheStateWhenItWasTaken(t *testing.T) {
 		}
 		d.Submit(state.Request{Kind: state.StartJob, Name: job, Nodes: "n[1-750]"}, func(state.Result, error) {})
 		d.commit()
-		taken, want = append(taken, d.Snapshot()), append(want, d.state.Snapshot()())
+		taken, want = append(taken, d.Snapshot()), append(want, d.state.Snapshot())
 	}
 	for _, i := range []int{1, 0, 3, 2} { // a backup may overtake the replica's own
 		if !bytes.Equal(taken[i](), want[i]) {

@@ -120,7 +120,7 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 			return nil, &exitError{exitRefused, refusal.Message}
 		}
 	}
-	return b.State.Snapshot()(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
+	return b.State.Snapshot(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
 }
 
 // checkNamedCap refuses what `cap set` would. A backup of format 1 has no feed, so the roots check that.

@@ -189,7 +189,7 @@ func TestRestore(t *testing.T) {
 	r := startRoots(t, 3, nil)
 	var backup []byte
 	var epoch uint64
-	r.do(r.setCap(200_000), func(r *root.Root) { backup, epoch = r.State().Snapshot()(), r.State().Epoch })
+	r.do(r.setCap(200_000), func(r *root.Root) { backup, epoch = r.State().Snapshot(), r.State().Epoch })
 	r.expectCap(200_000)
 	r.stop(1, 2, 3)
 	for _, config := range r.configs {

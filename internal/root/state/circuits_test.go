@@ -266,7 +266,7 @@ func TestAnImportRemovesOtherCircuitsOnlyIfAsked(t *testing.T) {
 func TestARecoveryLeasesNothingUntilTheCircuitsAreConfirmed(t *testing.T) {
 	before, _ := newWired(t)
 	a := asked{New(), t}
-	a.Apply(1, Command{Genesis: &Genesis{Epoch: 5, Backup: before.Snapshot()(), Cap: power.Megawatt}})
+	a.Apply(1, Command{Genesis: &Genesis{Epoch: 5, Backup: before.Snapshot(), Cap: power.Megawatt}})
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 1999}, UnderFloors)
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2500}, "") // under the guesses of 6 kW, but not under its floors
 	a.tell(Update{Heard: Group([]Announcement{{"n001", address(1), datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}, 100}})})

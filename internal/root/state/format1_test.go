@@ -99,7 +99,7 @@ func TestAnOldSnapshotCallsNoReplacedChangeEnforced(t *testing.T) {
 			if old.Snapshot == nil {
 				continue
 			}
-			upgraded := must(Restore(must(Restore(old.Snapshot)).Snapshot()())) // and stored in today's format
+			upgraded := must(Restore(must(Restore(old.Snapshot)).Snapshot())) // and stored in today's format
 			for _, c := range upgraded.History {
 				revision := c.Result.Revision
 				truth, answer := replayed.Outcome(revision), upgraded.Outcome(revision)

@@ -18,7 +18,7 @@ func TestAHistoryOfLongChangesKeepsSnapshotsSmall(t *testing.T) {
 		a.ask(long, UnderFloors)
 	}
 	size := 0
-	bytes := allocated.By(func() { size = len(a.Snapshot()()) })
+	bytes := allocated.By(func() { size = len(a.Snapshot()) })
 	if size < maxHistoryText || size > maxHistoryText*5/4 || bytes > uint64(size)*3/2 {
 		t.Errorf("a snapshot of %d bytes allocated %d", size, bytes)
 	}

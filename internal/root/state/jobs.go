@@ -14,8 +14,8 @@ import (
 // bounds what a scheduler that loses its end notices can leave in the state.
 const spareJobs = 10_000
 
-// maxJobs bounds the jobs of even the largest cluster. One entry may end them all, and
-// a snapshot copies them all, on the loop that sends the leader's heartbeats.
+// maxJobs bounds the jobs of even the largest cluster. One entry may end them all, on
+// the loop that renews leases.
 const maxJobs = 50_000
 
 // Job is an announced job. It ends when told to, or when it has no node left.

@@ -8,7 +8,7 @@ import (
 )
 
 // restored goes on from a snapshot of a.
-func (a asked) restored() asked { return asked{must(Restore(a.Snapshot()())), a.t} }
+func (a asked) restored() asked { return asked{must(Restore(a.Snapshot())), a.t} }
 
 func TestAJobOutlivesAnotherThatSharedItsNodes(t *testing.T) {
 	a := newAsked(t)

@@ -140,14 +140,14 @@ func TestSnapshotsKeepAllThatIsKnownOfMachines(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := New()
 		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 10, Max: 30, MinEnclave: 1, MaxEnclave: 8}, Cap: 300, Nodes: "n[1-12]"}})
-		restored := must(Restore(s.Snapshot()()))
+		restored := must(Restore(s.Snapshot()))
 		for index := uint64(2); index < 80; index++ {
 			command := must(DecodeCommand(drawMachines(t, s).Encode()))
 			s.Apply(index, command)
 			restored.Apply(index, command)
-			restored = must(Restore(restored.Snapshot()()))
+			restored = must(Restore(restored.Snapshot()))
 			sameTotals := s.floors == restored.floors
-			if !sameTotals || !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
+			if !sameTotals || !bytes.Equal(s.Snapshot(), restored.Snapshot()) {
 				t.Fatal("the restored replica went another way")
 			}
 		}
@@ -160,7 +160,7 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 		s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 10, Max: 30, MinEnclave: 2, MaxEnclave: 8}, Cap: 300, Nodes: "n[1-12]"}})
 		enforced := s.Cap // the last cap that the ledger fitted
 		for index := uint64(2); index < 60; index++ {
-			restored, err := Restore(s.Snapshot()())
+			restored, err := Restore(s.Snapshot())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -169,7 +169,7 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.Apply(index, command)
-			if restored.Apply(index, command); !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
+			if restored.Apply(index, command); !bytes.Equal(s.Snapshot(), restored.Snapshot()) {
 				t.Fatal("the restored replica went another way")
 			}
 			var offered, reserved power.Watts

@@ -38,7 +38,7 @@ func (a asked) leaseAll() {
 
 func (a asked) recovered(limit power.Watts) asked {
 	s := New()
-	s.Apply(1, Command{Genesis: &Genesis{Epoch: a.Epoch + 1, Backup: a.Snapshot()(), Cap: limit}})
+	s.Apply(1, Command{Genesis: &Genesis{Epoch: a.Epoch + 1, Backup: a.Snapshot(), Cap: limit}})
 	return asked{s, a.t}
 }
 
@@ -119,7 +119,7 @@ func TestASnapshotDoesNotChangeWhatAStrayBecomes(t *testing.T) {
 		replica.ask(Request{Kind: RemoveNodes, Nodes: "new"}, "")
 		replica.release("new")
 	}
-	if !bytes.Equal(a.Snapshot()(), b.Snapshot()()) {
+	if !bytes.Equal(a.Snapshot(), b.Snapshot()) {
 		t.Fatalf("%+v, but after a snapshot %+v", a.Strays(), b.Strays())
 	}
 }
@@ -323,7 +323,7 @@ func TestALateAnnouncementFromAnOldPortDoesNotMakeARebootASecondMachine(t *testi
 func TestAnOverdrawIsInSnapshotsUntilItsNodeIsOff(t *testing.T) {
 	a := newAsked(t)
 	a.tell(Update{Overdraws: []Overdraw{{Node: "n001", Draw: 300}}})
-	if restored, err := Restore(a.Snapshot()()); err != nil || !restored.AnyOverdrawn() {
+	if restored, err := Restore(a.Snapshot()); err != nil || !restored.AnyOverdrawn() {
 		t.Fatalf("it is not in the snapshot: %v", err)
 	}
 	a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")

@@ -169,7 +169,7 @@ func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
 			return false
 		}
 		if i, found := s.findChange(p.Revision); found {
-			if !copied { // snapshots and readers share the history
+			if !copied { // readers share the history
 				s.History, copied = slices.Clone(s.History), true
 			}
 			marked := *s.History[i]

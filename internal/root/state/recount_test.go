@@ -100,7 +100,7 @@ func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 		}})
 		for index := uint64(2); index < 80; index++ {
 			draw := rapid.SampledFrom([]func(*rapid.T, *State) Command{drawWiring, drawWiring, drawCommand, drawMachines}).Draw(t, "about")
-			command, restored := must(DecodeCommand(draw(t, s).Encode())), must(Restore(s.Snapshot()()))
+			command, restored := must(DecodeCommand(draw(t, s).Encode())), must(Restore(s.Snapshot()))
 			before := map[*Circuit]budget{}
 			for _, c := range s.Circuits {
 				before[c] = c.budget()
@@ -110,7 +110,7 @@ func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 			found := command.Genesis != nil || command.Update != nil && (command.Update.Heard != nil || endsHandover(s, command.Update))
 			s.Apply(index, command)
 			restored.Apply(index, command)
-			if !bytes.Equal(s.Snapshot()(), restored.Snapshot()()) {
+			if !bytes.Equal(s.Snapshot(), restored.Snapshot()) {
 				t.Fatal("the restored replica went another way")
 			}
 			for _, c := range s.Circuits {

@@ -49,7 +49,7 @@ func (a asked) ask(r Request, want Code) uint64 {
 
 func (a asked) wantJobs(want map[string]string) {
 	a.t.Helper()
-	restored, err := Restore(a.Snapshot()())
+	restored, err := Restore(a.Snapshot())
 	if err != nil {
 		a.t.Fatal(err)
 	}
@@ -159,7 +159,7 @@ func TestASnapshotAllocatesLittleMoreThanItsCaptureAndItsBytes(t *testing.T) {
 	}
 	s.Apply(2, Command{Update: &Update{Heard: Group(heard)}})
 	var size uint64
-	if bytes := allocated.By(func() { size = uint64(len(s.Snapshot()())) }); bytes > 4*size {
+	if bytes := allocated.By(func() { size = uint64(len(s.Snapshot())) }); bytes > 4*size {
 		t.Errorf("a snapshot of %d bytes allocated %d", size, bytes)
 	}
 }

@@ -67,14 +67,9 @@ func BenchmarkLargest(b *testing.B) {
 	timeOf("all floors", Request{Kind: SetFloor, Nodes: half.Nodes, Watts: 1200}, Request{Kind: SetFloor, Nodes: fmt.Sprintf("n[0000001-%07d]", MaxNodes), Watts: 1300})
 	apply(all)
 	var data []byte
-	b.Run("capture", func(b *testing.B) {
-		for b.Loop() {
-			s.Snapshot()
-		}
-	})
 	b.Run("snapshot", func(b *testing.B) {
 		for b.Loop() {
-			data = s.Snapshot()()
+			data = s.Snapshot()
 		}
 		b.ReportMetric(float64(len(data)), "bytes")
 	})

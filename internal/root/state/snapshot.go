@@ -17,7 +17,7 @@ import (
 // Format is the version of snapshots and log entries that this code writes. It also reads format 1.
 const Format = 2
 
-// image is a State as it is stored. It shares nothing that Apply changes.
+// image is a State as it is stored.
 type image struct {
 	Format   int
 	Machine  Machine
@@ -62,14 +62,13 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Snapshot captures the state. The function that it returns encodes the capture,
-// and may run on another goroutine.
-func (s *State) Snapshot() func() []byte {
+// Snapshot encodes the state. That takes too long for a root's loop.
+func (s *State) Snapshot() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
 		Jobs:    make([]Job, 0, len(s.jobs)),
-		Pending: slices.Clone(s.Pending), Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(),
-		History: s.History, Denials: s.Denials, Notices: s.notices, // only ever appended to
+		Pending: s.Pending, Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(),
+		History: s.History, Denials: s.Denials, Notices: s.notices,
 	}
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
@@ -87,17 +86,15 @@ func (s *State) Snapshot() func() []byte {
 	for _, j := range s.jobs {
 		img.Jobs = append(img.Jobs, *j)
 	}
-	return func() []byte {
-		slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
-		slices.SortFunc(img.Off, func(a, b storedNode) int { return cmp.Compare(a.Name, b.Name) })
-		slices.SortStableFunc(img.Strays, func(a, b Stray) int { return cmp.Compare(a.Node, b.Node) })
-		img.storeSheets()
-		img.storeSharing()
-		// Growing a buffer this large would hold up the whole process, for as long
-		// as the other roots wait before they elect a new leader.
-		buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
-		return must(buffer, cbor.MarshalToBuffer(img, buffer)).Bytes()
-	}
+	slices.SortFunc(img.Jobs, func(a, b Job) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(img.Off, func(a, b storedNode) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortStableFunc(img.Strays, func(a, b Stray) int { return cmp.Compare(a.Node, b.Node) })
+	img.storeSheets()
+	img.storeSharing()
+	// Growing a buffer this large would hold up the whole process, for as long
+	// as the other roots wait before they elect a new leader.
+	buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
+	return must(buffer, cbor.MarshalToBuffer(img, buffer)).Bytes()
 }
 
 // roomNeeded returns a little more than the image's encoded size.

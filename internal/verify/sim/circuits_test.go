@@ -181,7 +181,7 @@ func TestAnOfferCountsOnlyWithAllItsPages(t *testing.T) {
 // A restore loses a lowering. Nothing may be leased under the old limit until an operator has looked.
 func TestARestoreLeasesNothingUntilItsCircuitsAreConfirmed(t *testing.T) {
 	s := wiredScript(t, rack("n[2-3]", 2, 3000))
-	backup := s.log.state.Snapshot()()
+	backup := s.log.state.Snapshot()
 	s.enforce(s.rackLimit(500))
 	s.restore(backup, 4*lowest+ample)
 	s.wait(rollCallLimit)

@@ -39,7 +39,7 @@ func TestAnAbsurdDrawIsReportedAndStarvesNobody(t *testing.T) {
 func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	s.enforce(floorOf("n3", 2500))
-	backup := s.log.state.Snapshot()()
+	backup := s.log.state.Snapshot()
 	s.enforce(floorOf("n3", lowest))
 	s.enforce(floorOf("n1", 3000))
 	s.isolate(s.node(1).self())
@@ -52,7 +52,7 @@ func TestARestoreReservesFloorsThatWereRaisedAfterTheBackup(t *testing.T) {
 
 func TestARestoreTakesAMovedNodeThroughItsFloor(t *testing.T) {
 	s := newScript(t, 3, 4*(highest-lowest))
-	backup := s.log.state.Snapshot()()
+	backup := s.log.state.Snapshot()
 	s.enforce(moveOf("n1", "e002"))
 	s.settle()
 	s.lose(cutsTo(s.node(1)))

@@ -84,7 +84,7 @@ func (s *transcript) do(words []string) {
 		}
 		s.lifts = nil
 	case "backup":
-		s.backup = s.log.state.Snapshot()()
+		s.backup = s.log.state.Snapshot()
 	case "restore":
 		s.restore(s.backup, s.wattsOf("watts"))
 		s.until("the roots are back", func() bool { return s.log.state.Created() })

@@ -199,12 +199,12 @@ func (c *checker) checkHistory() {
 		return
 	}
 	s := c.log.state
-	whole := s.Snapshot()()
+	whole := s.Snapshot()
 	for _, r := range c.roots {
-		if own := r.root.State(); own.Revision == s.Revision && !bytes.Equal(own.Snapshot()(), whole) {
+		if own := r.root.State(); own.Revision == s.Revision && !bytes.Equal(own.Snapshot(), whole) {
 			c.fail("cap_change", "%s has another state at revision %d than the log gives", r, s.Revision)
 		}
-		if !bytes.Equal(r.root.Snapshot()(), r.root.State().Snapshot()()) {
+		if !bytes.Equal(r.root.Snapshot()(), r.root.State().Snapshot()) {
 			c.fail("cap_change", "%s would store another state than it has", r)
 		}
 	}

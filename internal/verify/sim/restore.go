@@ -12,7 +12,7 @@ func (s *storm) backUpOrRestore(n *node) {
 	case !s.log.state.Created():
 	case s.backup == nil:
 		s.note("a backup is taken at revision %d", s.log.state.Revision)
-		s.backup = s.log.state.Snapshot()()
+		s.backup = s.log.state.Snapshot()
 		s.soon(s.duration(), func() { s.backUpOrRestore(n) })
 	default:
 		s.restore(s.backup, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
