@@ -45,6 +45,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [lab](lab.md) | How are faults made below the protocol? |
 | | [lab-across-machines](lab-across-machines.md) | How does one run span machines? |
 | | [separate-machines](separate-machines.md) | What did real machines show? |
+| | [checking circuits](checking-circuits.md) | How are circuits checked, and what did that find? |
 | | [simulator](simulator.md) | What do the seeds check, and what did they find? |
 | | [rule-removal](rule-removal.md) | Is each safety rule needed, and would its loss be noticed? |
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |

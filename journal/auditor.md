@@ -74,7 +74,7 @@ The midpoint is nearer the true integral. The auditor keeps offset 0: it is the 
 
 ## Checking the checker
 
-- That script, which sorts nodes where the auditor keeps a histogram, gave 0.3895 and 1.8367 on two real runs. The auditor gave
+- That script, which sorts nodes where the auditor then kept a histogram, gave 0.3895 and 1.8367 on two real runs. The auditor gave
   0.3882 and 1.8354; the script does not round demand to a watt.
 - An equal split scores 8.22 and 8.29, the figures that the project started from.
 - Each rule has a pair of records, one on its edge and one 1 W, 1 µs or one node past it. All passed at the first try, which proved

@@ -85,11 +85,12 @@ func (a *auditor) readRevisions() {
 	})
 	for _, line := range lines {
 		last := len(a.revisions) - 1
-		if last < 0 || a.revisions[last].Revision != line.Revision {
+		switch {
+		case last < 0 || a.revisions[last].Revision != line.Revision:
 			a.revisions = append(a.revisions, line)
-		} else if !sameBooks(a.revisions[last], line) {
+		case !sameBooks(a.revisions[last], line):
 			a.breakAt(CapChange, line.TimeUS, "the ledger", "two lines of revision %d differ, so a saved change was overwritten", line.Revision)
-		} else if len(line.Limits) > len(a.revisions[last].Limits) {
+		case len(line.Limits) > len(a.revisions[last].Limits):
 			a.revisions[last].Limits = line.Limits
 		}
 	}

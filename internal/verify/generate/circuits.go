@@ -14,7 +14,7 @@ const rowLimit, rackLimit power.Watts = 2583, 2781
 
 // addCircuit limits some nodes to so many watts each.
 func (g *generator) addCircuit(name string, nodes []int, each power.Watts) {
-	g.Machine.Circuits = append(g.Machine.Circuits, scenario.Circuit{Name: name, Nodes: nodes, Limit: g.eachOf(nodes, each)})
+	g.Machine.Circuits = append(g.Machine.Circuits, scenario.Circuit{Name: name, Nodes: nodes, Limit: g.eachOf(nodes, each).Round()})
 }
 
 // eachOf scales one node's power to some nodes.
