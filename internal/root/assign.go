@@ -30,6 +30,9 @@ func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
 	ms.reviewed, ms.complaints = now, 0
 	ms.refresh(l.enclaves)
 	for _, e := range l.enclaves {
+		if e.tenure.successor != nil {
+			continue
+		}
 		from := ms.find(e.Manager)
 		to := l.successor(now, e, from)
 		if to == nil {
@@ -39,6 +42,7 @@ func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
 			from.load -= e.weight()
 		}
 		to.load += e.weight()
+		e.tenure.successor = to
 		assignments = append(assignments, state.Assignment{Enclave: e.Name, Manager: to.Session})
 	}
 	if len(assignments) == 0 {
@@ -64,7 +68,7 @@ func (l *leader) successor(now clock.Time, e *enclave, from *manager) *manager {
 		ms.complaints++
 		e.beginSurvey(from, inTurn(ms.candidates(from), e.complaint.surveys-1))
 	}
-	if t.survey == nil || !e.pursueSurvey() {
+	if t.survey == nil || !e.pursueSurvey(now) {
 		return nil
 	}
 	s := t.survey
@@ -93,7 +97,7 @@ func (l *leader) winner(now clock.Time, e *enclave, s *survey) (best *manager) {
 		if rival == nil {
 			continue
 		}
-		gain, loss := s.weigh(rival.reached&^from.reached), s.weigh(from.reached&^rival.reached)
+		gain, loss := s.weigh(rival.proved&^from.reached), s.weigh(from.reached&^rival.reached)
 		better := gain > 2*loss || loss == 0 && l.relieves(now, e, from.manager, m)
 		if better && gain-loss > most {
 			best, most = m, gain-loss

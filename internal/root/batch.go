@@ -44,11 +44,12 @@ func (b *batch) addProgress(s *state.State, m *wire.Progress) {
 
 func (l *leader) propose(now clock.Time) {
 	b := &l.next
+	u := &b.update
+	u.Assignments = append(u.Assignments, l.assign(now)...)
 	if b.open {
 		return
 	}
-	u := &b.update
-	u.Assignments, u.Moves = l.assign(now), l.regroup.plan(l, now)
+	u.Moves = l.regroup.plan(l, now)
 	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.census.quiet(now, l.state)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none

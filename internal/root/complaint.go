@@ -16,6 +16,8 @@ const (
 	firstCalls = 100 * time.Millisecond
 	// While the same nodes stay unserved, surveys back off from the first gap to the second.
 	minSurveyGap, maxSurveyGap = 125 * time.Millisecond, 4 * time.Second
+	// forgiveness is how long all must be served for that to begin anew.
+	forgiveness = 500 * time.Millisecond
 )
 
 // orphans are an enclave's nodes that reach the root but get no grants, and when each last said so.
@@ -34,6 +36,7 @@ type complaint struct {
 	surveys int // since the enclave was last served whole
 	missing int // at the last survey
 	next    clock.Time
+	seen    clock.Time // when some node was last unserved
 }
 
 // missing returns about how many of the enclave's nodes are not being served.
@@ -55,17 +58,19 @@ func (e *enclave) surveyDue(now clock.Time) bool {
 	}
 	maps.DeleteFunc(t.orphans, func(_ string, at clock.Time) bool { return now.Sub(at) > orphanWindow })
 	missing := e.missing()
+	if missing == 0 {
+		if now.Sub(c.seen) > forgiveness {
+			*c = complaint{}
+		}
+		return false
+	}
 	// A count that only wavers is no news. One that has fallen far and risen again is.
-	c.missing = min(c.missing, missing+sampleSize)
+	c.seen, c.missing = now, min(c.missing, missing+sampleSize)
 	if now < c.next && missing <= c.missing+c.missing/8 {
 		return false
 	}
-	if missing == 0 {
-		*c = complaint{}
-		return false
-	}
 	gap := min(minSurveyGap<<min(c.surveys, 8), maxSurveyGap)
-	*c = complaint{surveys: c.surveys + 1, missing: missing, next: now.Add(gap)}
+	*c = complaint{surveys: c.surveys + 1, missing: missing, next: now.Add(gap), seen: now}
 	e.wantReadings(now) // which name the silent nodes, for the next survey
 	return true
 }

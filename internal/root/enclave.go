@@ -37,16 +37,17 @@ type enclave struct {
 // tenure is what the leader knows of an enclave under its present fence.
 type tenure struct {
 	wire.Tenure
-	since   clock.Time // of the first offer that confirmed a renewal
-	inTouch clock.Time // since when its summaries have come with no break
-	addr    netip.AddrPort
-	summary wire.Summary // the newest, less its uses
-	anchors lease.Anchors[heardRenewal]
-	urgent  uint64        // the newest renewal that something waits for
-	stuck   clock.Time    // when a summary last showed stuck watts
-	lag     time.Duration // its manager's
-	orphans orphans
-	survey  *survey // nil unless one is under way
+	since     clock.Time // of the first offer that confirmed a renewal
+	inTouch   clock.Time // since when its summaries have come with no break
+	addr      netip.AddrPort
+	summary   wire.Summary // the newest, less its uses
+	anchors   lease.Anchors[heardRenewal]
+	urgent    uint64        // the newest renewal that something waits for
+	stuck     clock.Time    // when a summary last showed stuck watts
+	lag       time.Duration // its manager's
+	successor *manager      // chosen, and on its way to the log
+	orphans   orphans
+	survey    *survey // nil unless one is under way
 
 	offer     wire.Offer // the last one sent
 	offered   clock.Time

@@ -1,7 +1,6 @@
 package root
 
 import (
-	"maps"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -14,25 +13,39 @@ const favourLasts = 200 * time.Millisecond
 // favour counts the managers that have found no root clearly quicker to reach than this one.
 // The replicas compare their counts, and a leader hands over to a follower that has far more.
 type favour struct {
-	heard   map[uint32]clock.Time // by id, so that a dead run's late heartbeats do not count it twice
+	words   map[uint32]word // by manager, so that a dead run's late heartbeats do not count it twice
+	total   int
 	counted clock.Time
 }
 
+// word is what a manager said in its newest heartbeat.
+type word struct {
+	run, beat uint64
+	favoured  bool
+	at        clock.Time
+}
+
 func (f *favour) hear(now clock.Time, h *wire.Hello) {
-	if f.heard == nil {
-		f.heard = map[uint32]clock.Time{}
+	if f.words == nil {
+		f.words = map[uint32]word{}
 	}
-	if h.Favoured {
-		f.heard[h.Manager] = now
-	} else {
-		delete(f.heard, h.Manager)
+	if last := f.words[h.Manager]; last.run != h.Run || last.beat < h.Number {
+		f.words[h.Manager] = word{h.Run, h.Number, h.Favoured, now}
 	}
 }
 
 func (f *favour) count(now clock.Time) int {
-	if now.Sub(f.counted) >= review {
-		f.counted = now
-		maps.DeleteFunc(f.heard, func(_ uint32, at clock.Time) bool { return now.Sub(at) > favourLasts })
+	if now.Sub(f.counted) < review {
+		return f.total
 	}
-	return len(f.heard)
+	f.counted, f.total = now, 0
+	for id, w := range f.words {
+		switch age := now.Sub(w.at); {
+		case age > forgotten:
+			delete(f.words, id)
+		case age <= favourLasts && w.favoured:
+			f.total++
+		}
+	}
+	return f.total
 }

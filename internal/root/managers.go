@@ -135,7 +135,7 @@ func (ms *managers) refresh(enclaves []*enclave) {
 		ms.examine(m)
 	}
 	for _, e := range enclaves {
-		if m := ms.find(e.Manager); m != nil {
+		if m := cmp.Or(e.tenure.successor, ms.find(e.Manager)); m != nil {
 			m.load += e.weight()
 			e.tenure.lag = m.lag
 		}

@@ -2,6 +2,7 @@ package root
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
@@ -11,19 +12,21 @@ import (
 const (
 	// sampleSize is how many suspect nodes a survey pings, and how many others.
 	sampleSize = 6
-	// A survey ends when the enclave's manager has had lastTries, beyond its lag, since the last new
-	// answer. A node that is back from a cut from everybody may answer a rival first.
-	lastTries = 4 * resend
+	// A manager misses a node only if another has had proof answers from it meanwhile. With fewer,
+	// a node that loses most of its datagrams, or is back from a cut, would often move its enclave.
+	proof = 10
+	// A survey ends when the enclave's manager has had lastTries, beyond its lag, since the last answer that counted.
+	lastTries = 100 * time.Millisecond
 )
 
-// survey has an enclave's manager and a few rivals ping the same nodes, until each has
-// answered or the answers stop. Its times are the managers' time.
+// survey has an enclave's manager and a few rivals ping the same nodes, until all reach
+// them, a difference is proved, or the answers stop.
 type survey struct {
 	number   uint64
 	sample   []sampled  // at most 64
 	entrants []*entrant // the enclave's own manager first
 	asked    clock.Time
-	answered clock.Time // when the last new answer came
+	answered clock.Time // when the last answer that counted came, on the managers' time
 }
 
 type sampled struct {
@@ -33,7 +36,8 @@ type sampled struct {
 
 type entrant struct {
 	*manager
-	reached uint64 // a bit for each node of the sample
+	answers         [64]uint8 // from each node of the sample, up to proof
+	reached, proved uint64    // a bit for each that has answered once, and proof times
 }
 
 // unreached are some nodes that one manager missed and another reached.
@@ -73,7 +77,6 @@ func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 	}
 	s.draw(e.Members, len(e.Members)-missing)
 	e.tenure.survey = s
-	e.ask()
 }
 
 // draw adds some of the nodes, evenly spaced and not the same each time, to stand for that many.
@@ -85,17 +88,22 @@ func (s *survey) draw(nodes []*state.Node, standFor int) {
 }
 
 func (s *survey) add(n *state.Node, weight int) {
-	if n != nil && n.Addr.IsValid() && s.bit(n.Name) == 0 {
+	if n != nil && n.Addr.IsValid() && s.place(n.Name) < 0 {
 		s.sample = append(s.sample, sampled{wire.Target{Node: n.Name, Addr: n.Addr}, weight})
 	}
 }
 
-// bit returns a node's bit, or 0 if it is not in the sample.
-func (s *survey) bit(node string) uint64 {
-	if i := slices.IndexFunc(s.sample, func(n sampled) bool { return n.Node == node }); i >= 0 {
-		return 1 << i
+// place returns a node's place in the sample, or -1.
+func (s *survey) place(node string) int {
+	return slices.IndexFunc(s.sample, func(n sampled) bool { return n.Node == node })
+}
+
+// open returns the nodes that some entrant has yet to reach.
+func (s *survey) open() (bits uint64) {
+	for _, m := range s.entrants {
+		bits |= ^m.reached
 	}
-	return 0
+	return bits & (1<<len(s.sample) - 1)
 }
 
 func (s *survey) nodes(bits uint64) (nodes []sampled) {
@@ -121,13 +129,13 @@ func (s *survey) entrant(session wire.Session) *entrant {
 	return nil
 }
 
-// ask has each entrant ping the nodes that have not answered it.
-func (e *enclave) ask() {
+// ask has each entrant ping the open nodes, unless it has proved that it reaches them.
+func (e *enclave) ask(now clock.Time) {
 	s := e.tenure.survey
-	s.asked = e.leader.managers.time
+	s.asked = now
 	for _, m := range s.entrants {
 		var targets []wire.Target
-		for _, n := range s.nodes(^m.reached) {
+		for _, n := range s.nodes(s.open() &^ m.proved) {
 			targets = append(targets, n.Target)
 		}
 		for _, page := range wire.Pages(targets) {
@@ -144,39 +152,45 @@ func (l *leader) receiveReached(r *wire.Reached) {
 		return
 	}
 	s := l.enclaves[i].tenure.survey
-	if m := s.entrant(r.Session); m != nil && s.bit(r.Node)&^m.reached != 0 {
-		m.reached |= s.bit(r.Node)
-		s.answered = l.managers.time
+	m, place := s.entrant(r.Session), s.place(r.Node)
+	if m == nil || place < 0 || m.answers[place] == proof {
+		return
 	}
+	m.answers[place]++
+	m.reached |= 1 << place
+	if m.answers[place] == proof {
+		m.proved |= 1 << place
+	}
+	s.answered = l.managers.time
 }
 
 // pursueSurvey asks again if that is due, and reports whether the survey is over.
-func (e *enclave) pursueSurvey() (over bool) {
-	s, ms := e.tenure.survey, &e.leader.managers
+func (e *enclave) pursueSurvey(now clock.Time) (over bool) {
+	s := e.tenure.survey
 	own := s.entrants[0]
-	complete := !slices.ContainsFunc(s.entrants, func(m *entrant) bool { return m.reached != 1<<len(s.sample)-1 })
 	// The way through a node is twice as long as the way to the manager.
-	if complete || own.heard.Sub(s.answered) > lastTries+2*own.lag {
+	if s.open() == 0 || own.heard.Sub(s.answered) > lastTries+2*own.lag {
 		return true
 	}
-	if ms.time.Sub(s.asked) >= resend {
-		e.ask()
+	if now.Sub(s.asked) >= own.lag/proof {
+		e.ask(now)
 	}
 	return false
 }
 
 // noteUnreached records, for each entrant, the nodes that only others reached.
 func (s *survey) noteUnreached(enclave string) {
-	var reachable uint64
+	var reached, proved uint64
 	for _, m := range s.entrants {
-		reachable |= m.reached
+		reached, proved = reached|m.reached, proved|m.proved
 	}
 	for _, m := range s.entrants {
-		missed := s.nodes(reachable &^ m.reached)
+		missed := s.nodes(proved &^ m.reached)
+		retried := m.unreached != nil && m.unreached.enclave == enclave
 		switch {
 		case len(missed) > 0 && !m.slow: // a slow manager may only have been late
-			m.unreached = &unreached{enclave, missed[:min(len(missed), sampleSize)], s.asked}
-		case m.unreached != nil && m.unreached.enclave == enclave:
+			m.unreached = &unreached{enclave, missed[:min(len(missed), sampleSize)], s.answered}
+		case retried && m.reached == reached:
 			m.unreached = nil
 		}
 	}

@@ -94,7 +94,7 @@ func (r *Replica) Status() Status {
 		running := phase >= Recovering
 		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled(), false})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.outdoneUntil})
 	switch {
 	case r.node == nil || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)

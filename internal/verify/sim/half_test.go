@@ -75,6 +75,17 @@ func TestAnEnclaveDoesNotPassBetweenManagersThatEachMissANode(t *testing.T) {
 	}
 }
 
+func TestANodeThatLosesMostOfItsDatagramsMovesNothingAndAccusesNobody(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	fences := s.fences()
+	s.rule(&rule{match: s.between([]*process{s.node(1).self()}, nil, false), loss: 0.7})
+	accused := func(m *process) bool { return len(s.viewOf(m).Unreached) > 0 }
+	if s.await(time.Minute, func() bool { return s.fences() != fences || slices.ContainsFunc(processesOf(s.managers), accused) }) {
+		t.Errorf("at %v, the leader sees %+v", s.now, s.leader().root.View(s.leader().now()).Managers)
+	}
+	s.verdict()
+}
+
 func TestAManagerThatKeepsFailingWaitsEverLongerForWork(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	flapper, serves := s.managerFor(s.node(1)), 0
@@ -152,5 +163,21 @@ jobs:
 	if !report.OK || report.Scores.FloorDrops > 0 {
 		report.Print(t.Output())
 		t.Fail()
+	}
+}
+
+// A dip of 1 s is over before its watts have reached another enclave. Following it misplaces 13%.
+func TestDistantRootsDoNotChaseShortDips(t *testing.T) {
+	t.Parallel()
+	report, _ := play(t, parse(t, `
+duration: 15s
+machine: {nodes: 128, cap: 320kW, enclave_size: 64, roots: 3, managers: 2}
+jobs:
+  - {id: a, nodes: "n[0001-0064]", priority: high, power: [[0s, 3kW], [2s, 1.8kW]], period: 3s}
+  - {id: b, nodes: "n[0065-0128]", power: 3kW}
+events: [{at: 500ms, do: degrade, target: "root:all", delay: 200ms, for: 14s}]
+`))
+	if report.Scores.MisplacedPct > 9 {
+		t.Errorf("%.1f%% misplaced", report.Scores.MisplacedPct)
 	}
 }
