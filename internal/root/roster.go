@@ -15,12 +15,16 @@ const (
 	// membersPerTurn take about a millisecond to send. When a whole machine starts, or gets
 	// new floors, all its rosters at once would keep the leader from its heartbeats.
 	membersPerTurn = 2000
+	// membersPerStep bounds the turns that have passed unused, as after a slow entry, and so are due at once.
+	membersPerStep = 4 * membersPerTurn
 )
 
 // rosters is what the leader needs to send all enclaves their rosters.
 type rosters struct {
 	turn   clock.Time // the last one given out
 	booked int        // members in that turn
+	step   clock.Time // the last one in which a roster was sent
+	sent   int        // members in that step
 
 	// Scratch space.
 	members []wire.Member
@@ -34,6 +38,18 @@ func (r *rosters) book(now clock.Time, members int) clock.Time {
 	}
 	r.booked += members
 	return r.turn
+}
+
+// take reports whether this step has room for a roster of that many members, and counts it if so.
+func (r *rosters) take(now clock.Time, members int) bool {
+	if r.step != now {
+		r.step, r.sent = now, 0
+	}
+	if r.sent >= membersPerStep {
+		return false
+	}
+	r.sent += members
+	return true
 }
 
 // sentRoster is the last roster that a tenure was sent.
@@ -57,6 +73,9 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 		}
 		if now < sent.turn {
 			return sent.turn
+		}
+		if !e.leader.rosters.take(now, len(e.Members)) {
+			return now.Add(rosterGap)
 		}
 		e.sendMembers()
 	}

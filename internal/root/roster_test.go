@@ -24,7 +24,7 @@ func (d *rosterDesk) Send(_ netip.AddrPort, m wire.Message) {
 	}
 }
 
-const rosterDeskNodes = 10_000
+const rosterDeskNodes = 20_000
 
 // newRosterDesk has a new leader, which has heard the one manager of all enclaves.
 func newRosterDesk() *rosterDesk {
@@ -83,5 +83,15 @@ func TestWholeRostersTakeTurns(t *testing.T) {
 		if d.Step(d.now); d.members-before != membersPerTurn {
 			t.Fatalf("one step sent %d members, after %d", d.members-before, before)
 		}
+	}
+}
+
+func TestTurnsThatHavePassedAreNotAllTakenAtOnce(t *testing.T) {
+	d := newRosterDesk()
+	d.summarizeAll(0)
+	d.step()
+	before := d.members
+	if d.step(); d.members-before != membersPerStep {
+		t.Fatalf("one late step sent %d members", d.members-before)
 	}
 }

@@ -153,11 +153,15 @@ func (s *State) removeCircuits(removed map[*Circuit]bool) {
 		return
 	}
 	s.replaceLimits(func(l AwaitedLimit) bool { return removed[s.Circuit(l.Circuit)] })
+	var last, around *Circuit // neighbours mostly have the same
 	surviving := func(c *Circuit) *Circuit {
-		for removed[c] {
-			c = c.Parent
+		if c != last {
+			last, around = c, c
+			for removed[around] {
+				around = around.Parent
+			}
 		}
-		return c
+		return around
 	}
 	enclaves := map[*Enclave]bool{}
 	for c := range removed {
