@@ -9,7 +9,7 @@ The pool now lasts from pass to pass, with its sum at the present level and its 
 and a sweep every 25 ms catches what only time changes. A change of level still walks the pool. We planned an index to avoid that, and did not build it:
 afterwards the search was 2% of a manager's profile, and system calls 52%.
 
-The simulator's scores did not move (`small-day` 0.34 before and after). With [shared datagrams](shared-datagrams.md) the managers fell to 1.42 cores.
+The simulator's scores did not move (`small-day` 0.34 before and after). With datagrams shared by an agent's nodes, the managers fell to 1.42 cores.
 
 ## Fewer changes
 
