@@ -136,3 +136,30 @@ func TestAcceptingTheLossOfAFloorRaiseStartsANewEpoch(t *testing.T) {
 	s.run(0, words("cap", "set", "150kW"))
 	s.awaitTaken(150*power.Kilowatt, s.mostDevices, s.fewDevices)
 }
+
+// The files are put back in place, so the mark still vouches for the data.
+func TestARootsMachineThatIsRolledBackRaisesNothing(t *testing.T) {
+	s := startRunningSite(t)
+	s.leader()
+	s.killRoots(1, 2)
+	image := map[string][]byte{}
+	for _, file := range []string{filepath.Join(s.disk(1), "root.db"), filepath.Join(s.dir, "roots", "mark-2")} {
+		image[file] = must(os.ReadFile(file))
+	}
+	s.roots[1] = s.startRoot(1)
+	s.run(0, words("cap", "set", "150kW", "--timeout", "1m"))
+	s.guard(150*power.Kilowatt, s.mostDevices, s.fewDevices)
+	s.run(0, words("cap", "set", "140kW")) // by the end of which the manager has heard of the first
+
+	s.killRoots(0, 1)
+	for file, content := range image {
+		must(0, os.WriteFile(file, content, 0o600))
+	}
+	s.roots[1] = s.startRoot(1)
+	eventually(t, "the leases have run out", func() bool { return sumOfSettings(s.mostDevices) == 80*1200 })
+	s.roots[2] = s.startRoot(2)
+	s.roots[2].await(`waiting for roots \[1\], since entry \d+ was saved`)
+	s.roots[0] = s.startRoot(0)
+	s.run(0, words("cap", "--timeout", "1m"), "140kW")
+	s.awaitTaken(140*power.Kilowatt, s.mostDevices, s.fewDevices)
+}
