@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -20,6 +21,11 @@ const (
 	retry, lastChance = 40 * time.Millisecond, 290 * time.Millisecond
 	// brisk is the longest round trip that shows no queue on the way.
 	brisk = 30 * time.Millisecond
+	// News is told once and needs no answer, since the next renewal repeats it. It asks for that
+	// renewal itself if the grant is stale. For lossMemory after a grant has gone missing,
+	// it always does, and is retried like one.
+	stale      = lease.NodeRenewal * 7 / 10
+	lossMemory = 10 * time.Second
 	// leeway is how early or late a report may go, to share a wake-up with a sample.
 	leeway = 25 * time.Millisecond
 )
@@ -51,6 +57,7 @@ type Agent struct {
 	report     wire.Report // the last one sent
 	reported   clock.Time  // when a report last asked for a grant
 	unanswered int         // such reports since the newest grant
+	lossy      clock.Time  // until then, news is repeated until a grant echoes it
 }
 
 // New returns an agent that has no manager yet. It leaves the device as it is, so
@@ -72,12 +79,14 @@ func (a *Agent) Step() clock.Time {
 	if !a.manager.IsValid() {
 		return next
 	}
-	if now >= a.nextRenewal(now).Add(-leeway) {
-		if a.giveBack(now) {
-			return now.Add(firstGap) // or sooner, when the write lands
-		}
-		a.send(now, true)
-	} else if a.ackOwed && a.writes.acked.seq != a.report.Acked {
+	renew := now >= a.nextRenewal(now).Add(-leeway)
+	tell := a.hasNews(a.report.Belief.Want) && now.Sub(a.report.Clock) >= a.pace
+	switch {
+	case (renew || tell) && a.giveBack(now):
+		return now.Add(firstGap) // or sooner, when the write lands
+	case renew || tell:
+		a.send(now, renew || now.Sub(a.grant.Anchor) > stale)
+	case a.ackOwed && a.writes.acked.seq != a.report.Acked:
 		a.send(now, false)
 	}
 	if a.ackOwed {
@@ -112,6 +121,11 @@ func (a *Agent) look() clock.Time {
 	return now
 }
 
+// hasNews reports whether a manager that knows of that want should be told the new one.
+func (a *Agent) hasNews(known power.Watts) bool {
+	return a.meter.gauge.News(known, a.grant.Floor+a.grant.Headroom)
+}
+
 // hurry returns when the lease in the device is about to end.
 func (a *Agent) hurry() clock.Time { return a.writes.landed.Until.Add(-lastChance - a.hardware.Write) }
 
@@ -121,7 +135,7 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	if a.hurry() <= now && now < a.writes.landed.Until {
 		gap = retry + a.pace/4
 	}
-	if a.meter.gauge.News(a.grant.Want, a.grant.Floor+a.grant.Headroom) {
+	if now < a.lossy && a.hasNews(a.grant.Want) {
 		return a.reported.Add(gap)
 	}
 	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal))
@@ -167,6 +181,9 @@ func (a *Agent) take(g *wire.Grant) {
 	now := a.look()
 	if g.Until <= now {
 		return
+	}
+	if a.grant.Seq > 0 && g.Seq > a.grant.Seq+1 {
+		a.lossy = now.Add(lossMemory)
 	}
 	a.grant, a.ackOwed = *g, g.Ack
 	a.pace = min(g.Pace, lease.NodeTerm/2)

@@ -463,3 +463,21 @@ func TestWattsAreGivenBackUnaskedOnlyIfThatSavesAnAcknowledgement(t *testing.T) 
 		}
 	}
 }
+
+func TestNewsAsksForAnAnswerOnlyAfterLosses(t *testing.T) {
+	for lost, wantAnswer := range map[uint64]bool{0: false, 1: true} {
+		b := newBench()
+		b.satisfy()
+		b.grant(7, 5, b.Agent.grant.Seq+1+lost, 800)
+		sent := len(b.reports)
+		b.reading.Draw = 1500
+		b.wait(stale)
+		news := b.reports[sent:]
+		if len(news) == 0 || news[0].Renew != wantAnswer || news[0].Belief.Want == b.Agent.grant.Want {
+			t.Fatalf("with %d grants lost: %+v", lost, news)
+		}
+		if b.wait(lease.NodeRenewal); !b.last().Renew {
+			t.Errorf("with %d grants lost, no renewal repeats the news", lost)
+		}
+	}
+}
