@@ -71,7 +71,7 @@ var leaseRules = []rule{
 	{"a successor reserves what each part held", "manager/enclave.go", "min(p.Held, o.Held)", "0"},
 	{"a successor extends no deadline until each of the node's parts has fitted", "manager/takeover.go", "ContainsFunc(n.limits, func", "ContainsFunc(n.limits[:1], func"},
 	{"an offer counts only with all its pages", "manager/offers.go", "int(page.Total) == len(page.Parts)", "true"},
-	{"a renewal waits until the offers fit under each of the node's limits", "manager/member.go", "&& n.account.Sendable()", ""},
+	{"a renewal waits until the offers fit under each of the node's limits", "manager/member.go", "!n.account.Sendable()", "false"},
 	{"a new part counts as just renewed", "root/circuits.go", "n.inherit(now)", "n.account.Inherit(p.Offer, p.Offer, now)"},
 
 	{"a raise needs room", "protocol/ledger/ledger.go", "w = min(w, a.held+l.limit-l.held)", ""},

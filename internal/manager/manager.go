@@ -8,7 +8,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -39,7 +38,7 @@ type Manager struct {
 	members  map[string]*member // under its highest fence
 	paged    pagedOffers
 	pacer    pacer
-	load     allocate.Load
+	backlog  backlog
 	grant    wire.Grant
 }
 
@@ -55,7 +54,6 @@ func New(config Config, out wire.Outbox) *Manager {
 func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message) {
 	switch msg := msg.(type) {
 	case *wire.Report:
-		m.load.Count()
 		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
 		}
@@ -84,16 +82,24 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 
 // Step does what is due, and returns when it must be called next.
 func (m *Manager) Step(now clock.Time) clock.Time {
-	m.load.Turn(now)
 	if now >= m.nextHello {
 		m.hello(now)
 		for _, e := range m.enclaves {
 			e.watchCongestion(now, m.beats)
 		}
 	}
+	for _, e := range m.enclaves {
+		if now >= e.nextPass() {
+			e.pass(now)
+		}
+	}
+	m.backlog.serve(now)
+	if m.backlog.behind {
+		return now
+	}
 	next := m.nextHello
 	for _, e := range m.enclaves {
-		next = min(next, e.step(now))
+		next = min(next, e.nextPass())
 	}
 	return next
 }
@@ -152,7 +158,8 @@ func (m *Manager) drop(e *enclave) {
 	for _, n := range e.members {
 		m.forget(n)
 	}
-	m.enclaves = slices.DeleteFunc(m.enclaves, func(other *enclave) bool { return other == e })
+	same := func(other *enclave) bool { return other == e }
+	m.enclaves, m.backlog.queue = slices.DeleteFunc(m.enclaves, same), slices.DeleteFunc(m.backlog.queue, same)
 }
 
 func (m *Manager) forget(n *member) {

@@ -119,7 +119,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	news := n.observe(now, r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	n.answer = n.answer || r.Renew
-	if n.answer && !news && n.account.Sendable() {
+	if n.answer && !news {
 		n.serve(now)
 	}
 	if n.answer {
@@ -183,13 +183,18 @@ func (n *member) answering(now clock.Time) bool {
 	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.sent.pace)
 }
 
-// serve sends the node whatever is due. The offers must fit under each of its limits.
+// serve sends the node whatever is due.
 func (n *member) serve(now clock.Time) {
 	if n.released {
 		return
 	}
 	if !n.heardLately(now) {
 		n.call(now)
+		return
+	}
+	// An offer that has come since the last pass may be lower than the nodes' offers together.
+	// Renewing those would let a lowering's old watts outlast its 5 s.
+	if !n.account.Sendable() {
 		return
 	}
 	until, ok := n.deadline()
@@ -251,12 +256,12 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
 	pace := e.pace()
 	leaps := min(headroom, n.want()-n.Floor) >= n.sent.headroom+leap
-	n.sent = sentGrant{seq, now, headroom, n.jobTag(), n.FloorVersion, until, pace, leaps && e.manager.load.Inertia(pace) == allocate.Inertia{}}
+	n.sent = sentGrant{seq, now, headroom, n.jobTag(), n.FloorVersion, until, pace, leaps && pace == 0 && !e.manager.backlog.behind}
 	n.answer, n.heldBack = false, 0
 	if owed && n.awaited == 0 {
 		n.awaited = now
 	}
-	e.manager.load.Count()
+	e.manager.backlog.grants++
 	g := &e.manager.grant
 	*g = wire.Grant{
 		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,

@@ -24,6 +24,9 @@ type passes struct {
 	raises  ledger.Raises
 	starved bool // a raise waits for room
 
+	queued clock.Time  // since when it has been in the backlog; 0 if it is not
+	worth  power.Watts // of serving it, as of the last pass
+
 	passed, swept clock.Time
 	due           clock.Time
 	dirty         bool // something has happened that should not wait for the next sweep
@@ -52,25 +55,26 @@ func (e *enclave) listAll() {
 	}
 }
 
-func (e *enclave) step(now clock.Time) clock.Time {
+// nextPass returns when a pass is due.
+func (e *enclave) nextPass() clock.Time {
 	if e.dirty || e.urgent {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
 	rest := e.pace() / 5
-	if now >= max(e.due, e.passed.Add(rest)) {
-		e.pass(now)
+	if e.queued != 0 {
+		rest = max(rest, queuedRest)
 	}
 	return max(e.due, e.passed.Add(rest))
 }
 
-// pass shares the offer out again and sends whatever that changes.
+// pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
 func (e *enclave) pass(now clock.Time) {
 	if now >= e.swept.Add(sweep) || e.takingOver() {
 		e.swept = now
 		e.listAll()
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
-	e.whole().pool.SetInertia(e.manager.load.Inertia(e.pace()))
+	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
 	e.followJobs()
 	for _, n := range e.awake {
 		n.review(now)
@@ -78,8 +82,15 @@ func (e *enclave) pass(now clock.Time) {
 	e.lower(now)
 	e.raise()
 	e.advanceTakeovers(now)
-	// The root goes first: its answer has further to travel than the grants.
 	e.summarize(now)
+	e.manager.backlog.add(now, e)
+}
+
+// serve sends the nodes what the passes since the last time have changed.
+func (e *enclave) serve(now clock.Time) {
+	if e.dirty {
+		e.pass(now)
+	}
 	for _, n := range e.awake {
 		n.serve(now)
 	}

@@ -86,18 +86,13 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 }
 
 func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
-	changed := func(messages int) (nodes int) {
-		var load Load
-		for range messages {
-			load.Count()
-		}
-		load.Turn(0)
+	changed := func(pace time.Duration) (nodes int) {
 		p := alike(400, Need{power.Normal, span, 1000, 1000, 1000}, 2)
 		p.SetInertia(Inertia{most: 1 << 30}) // so that they keep 1000 W while they come to want more
 		for i := range 400 {
 			Seat{p, i}.Set(Need{power.Normal, span, span, span, span})
 		}
-		p.SetInertia(load.Inertia(0))
+		p.SetInertia(InertiaAt(0, pace))
 		level := fillTo(p, 400*950)
 		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
 			t.Errorf("%d W taken of %d", taken, 400*950)
@@ -109,7 +104,7 @@ func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
 		}
 		return nodes
 	}
-	if idle, behind := changed(10), changed(5000); idle != 400 || behind > 150 {
+	if idle, behind := changed(0), changed(4*time.Second); idle != 400 || behind > 150 {
 		t.Fatalf("%d nodes changed when idle, %d when behind", idle, behind)
 	}
 }
@@ -157,13 +152,8 @@ func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 
 func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
 	p := alike(100, Need{power.High, span, 700, 700, 1000}, 1)
-	var load Load
 	for now := ms(0); now <= clock.Time(inertiaRound); now += ms(50) {
-		for range 5000 {
-			load.Count()
-		}
-		load.Turn(now)
-		p.SetInertia(load.Inertia(0))
+		p.SetInertia(InertiaAt(now, 4*time.Second))
 		for i := range 100 {
 			Seat{p, i}.Set(Need{power.High, span, 1000, 1000, 1000})
 		}

@@ -17,12 +17,9 @@ const (
 	nodeSlack, rootSlack = 0.0008, 0.0003
 	// patience is how long a manager keeps to the root's level when that does not suit its offer.
 	patience = 20 * time.Millisecond
-	// Each message in a turn beyond easyTurn adds to the nodes' inertia, which fades over loadMemory.
-	easyTurn, inertiaPerMessage, mostInertia = 400, 0.00013, 0.3
-	loadMemory                               = 30 * time.Millisecond
 	// inertiaRound is the time in which each node's inertia falls to nothing once.
 	inertiaRound = 3 * time.Second
-	// inertiaPerSecond is added to it for each second of an overloaded manager's pace.
+	// inertiaPerSecond is the largest change that a node skips, for each second of an overloaded manager's pace.
 	inertiaPerSecond = 0.075
 	// A log entry is taken to cost as much as leaving every node at its floor for entryCost.
 	entryCost = 2600 * time.Nanosecond

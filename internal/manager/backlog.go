@@ -1,0 +1,56 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+const (
+	// turnGrants is about how many grants a manager sends before it reads again.
+	turnGrants = 1000
+	// queuedRest is the least time between two passes over an enclave that waits to be served.
+	queuedRest = 8 * time.Millisecond
+	// longestQueue is how long larger changes may keep an enclave waiting.
+	longestQueue = 50 * time.Millisecond
+)
+
+// backlog lists the enclaves whose passes have left something to send to their nodes.
+//
+// A grant costs far more than deciding it. When a large job swings, sending takes tens of
+// milliseconds, and the level moves all the while. So the root hears of every enclave first, the
+// largest changes go next, and the rest are sent late but once, at the level that they end at.
+type backlog struct {
+	queue  []*enclave
+	grants int  // sent in this turn
+	behind bool // the last turn left some in the queue
+}
+
+func (b *backlog) add(now clock.Time, e *enclave) {
+	if e.queued == 0 {
+		e.queued, b.queue = now, append(b.queue, e)
+	}
+	e.worth = 0
+	for _, n := range e.awake {
+		// A raise counts double: it ends a loss, where a cut only makes room for one.
+		change := n.account.Offer() - n.sent.headroom
+		e.worth += max(2*change, -change)
+	}
+}
+
+// serve does one turn's part.
+func (b *backlog) serve(now clock.Time) {
+	overdue := func(e *enclave) time.Duration { return max(now.Sub(e.queued), longestQueue) }
+	slices.SortStableFunc(b.queue, func(x, y *enclave) int {
+		return cmp.Or(cmp.Compare(overdue(y), overdue(x)), cmp.Compare(y.worth, x.worth))
+	})
+	served := 0
+	for b.grants = 0; served < len(b.queue) && b.grants < turnGrants; served++ {
+		b.queue[served].serve(now)
+		b.queue[served].queued = 0
+	}
+	b.queue = slices.Delete(b.queue, 0, served)
+	b.behind = len(b.queue) > 0
+}
