@@ -69,6 +69,9 @@ type Config struct {
 	Log    *slog.Logger // nil for none
 	Filter Filter
 
+	// LongestRead, if set, lowers the bound on how long a turn reads before it calls Step.
+	LongestRead time.Duration
+
 	// Roots has each root's IP:port or host:port; see Loop.Roots.
 	Roots  []string
 	Lookup Lookup // nil for the system's resolver
@@ -242,7 +245,7 @@ func (l *Loop) turn() (more bool) {
 	now := l.config.Clock.Now()
 	next := l.handler.Step(now)
 	l.flush()
-	l.readFor = min(max(readShare*time.Since(began), shortestRead), longestRead)
+	l.readFor = min(max(readShare*time.Since(began), shortestRead), cmp.Or(l.config.LongestRead, longestRead))
 	more = more || waiting > turnPosts || l.backlog.bytes > 0
 	return !l.schedule(now, next) || more
 }

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
@@ -19,6 +20,9 @@ import (
 	"wattlease/internal/root/consensus/store"
 	"wattlease/internal/root/state"
 )
+
+// longestRead leaves most of the election timeout for a step, since heartbeats go only between turns.
+const longestRead = 30 * time.Millisecond
 
 // listenAddr returns where a root with this address listens. For a host name
 // that is everywhere, since a machine often resolves its own to loopback.
@@ -52,7 +56,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	}
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
-		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true,
+		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true, LongestRead: longestRead,
 	})
 	if err != nil {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)
