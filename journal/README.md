@@ -26,6 +26,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [root-elections](root-elections.md) | How is a leader replaced fast, and only when needed? |
 | | [api-overload](api-overload.md) | How much may callers of the API make a root do? |
 | | [root-storage](root-storage.md) | What is in the data file? |
+| | [root-at-size](root-at-size.md) | What holds up the root's loop at 250,000 nodes? |
 | | [commit-cost](commit-cost.md) | What does a commit cost the leader? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |

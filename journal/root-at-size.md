@@ -1,0 +1,59 @@
+# The root at 250,000 nodes
+
+**Problem.** On 37 machines `giant-day` misplaced 0.93%, dropped nodes and held elections with no fault. The root has one loop, and
+its followers campaign after 160 ms without a heartbeat. A build that logged every turn over 20 ms, and every slow entry, showed what held the loop.
+
+## What held it
+
+Times are from the leader's machine of 4 cores at 250,000 nodes, or from `go test ./internal/root/state -bench Largest` where marked *.
+
+| Cause | Cost | Change | Afterwards |
+|---|---|---|---|
+| Each job's start or end sent whole rosters | a quarter of the loop at 100,000 nodes | only runs of jobs are sent (aec9bcc) | one datagram for an enclave, not 23 |
+| A new leader sent all rosters unasked | 11,000 datagrams in its first step | it waits for a summary; whole rosters take turns (aec9bcc) | none |
+| A snapshot copied every node | 55 ms* | made from the last snapshot and the log, off the loop (1196bd5) | nothing |
+| The scheduler's first list | 100 ms* | names are found by the order of nodes, not by hashing (2b900a2) | 36 ms* |
+| The cluster's first entry | 0.8 to 1.3 s, and four elections | heartbeats go on while one entry is applied (e379600) | as long, and no election |
+| All agents announcing at once | 100 ms of reading a turn; heartbeats of managers lost in the socket | announcements wait in a backlog (23e0175), and a turn reads for 30 ms (513522d) | |
+| An operator's list of enclaves or jobs | 180 ms, and an election each time | nodes are copied 8,192 to a visit (26ab374) | no visit reached 35 ms |
+| 1,100 jobs ending in one instant | ten commits in a row, 290 ms | 400 notices share a commit (2fd2658) | 170 ms |
+
+[Shared datagrams](messages.md) (51b22f6) landed in the same hour, and gave most of the gain in `misplaced_pct`. With them and the first four rows,
+`huge-day` on one machine went from 1.30% and two elections to 0.64% and none.
+
+## Options
+
+**Rosters.** Sending the members that changed since a version would cover floors too. But the big job changes 104,000 members, which would
+still be 4,000 datagrams. Runs of jobs are whole state, like every other message, and fit one.
+
+**Snapshots.** Copy-on-write needs a hook before every change of a node, and one that is forgotten stores a wrong state without a sign. A second
+state on its own goroutine doubles the memory for good. Neither was built. Replay is 45 lines, and costs each root about 2 s of another core for
+each snapshot. A backup takes that long too. The simulator compares each replica's replay with its live state at the end of every seed.
+
+**Long entries.** Building the first state beforehand would have cured one entry, and left restores, long lists and floors for all nodes.
+A longer election timeout would slow every failover. A successor must apply the same entry, so an election never helps, and the root
+now says that it is alive from another goroutine, for at most 1.6 s.
+
+**Announcements.** Dropping those that a turn has no time for is simpler than keeping them. But agents that start together repeat
+together, so most of each burst would be lost. It was not built.
+
+## Wrong guesses
+
+- The snapshot was blamed for the elections at 100,000 nodes. On separate machines every election had another cause: the first entry, or the
+  lab's own look at the enclaves.
+- Allocating an operator's copy off the loop was thought to be most of its cost. Fresh pages are mapped only when they are first
+  written, which was still on the loop.
+- The first backlog took 256 announcements a turn and read the clock for each. One start then took 16 s, against 6 s with no backlog. It now takes 1,024.
+
+## The first list still misses
+
+The lab counts the scheduler's first list once for each of its 8,200 jobs, so that one call sets the p99 of notices. It names 240,000 nodes in about 650 KB.
+
+| Stage | ms, three runs |
+|---|---|
+| Encoded, sent, parsed twice and checked against the schema | 95 to 111 |
+| Replicated | 14 to 26 |
+| Applied, which is mostly cache misses | 61 to 95 |
+
+Names in an array of their own, lines resolved on several cores, and a parser written by hand might each save 15 to 40 ms. The sum would still
+be near 100 ms, so none was built. In a burst of single notices the limit is now the goroutine that serves the one HTTP/2 connection, at about 0.1 ms for each.
