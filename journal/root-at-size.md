@@ -39,17 +39,17 @@ together, so most of each burst would be lost. It was not built.
 
 ## Wrong guesses
 
-- The snapshot was blamed for the elections at 100,000 nodes. On separate machines every election had another cause: the first entry, or the
-  lab's own look at the enclaves.
+- The snapshot was blamed for the elections at 100,000 nodes. With it off the loop there were still six at 250,000: four from the first
+  entry, and two from the lab's own look at the enclaves.
 - Allocating an operator's copy off the loop was thought to be most of its cost. Fresh pages are mapped only when they are first
   written, which was still on the loop.
-- The first backlog took 256 announcements a turn and read the clock for each. One start then took 16 s, against 6 s with no backlog. It now takes 1,024.
+- The first backlog took 256 announcements a turn and read the clock for each. One of two starts then took 16 s, against 7 s with no backlog. It now takes 1,024.
 
 ## The first list still misses
 
 The lab counts the scheduler's first list once for each of its 8,200 jobs, so that one call sets the p99 of notices. It names 240,000 nodes in about 650 KB.
 
-| Stage | ms, three runs |
+| Stage | ms, four runs |
 |---|---|
 | Encoded, sent, parsed twice and checked against the schema | 95 to 111 |
 | Replicated | 14 to 26 |
