@@ -64,20 +64,18 @@ func (c *removalsCommand) Run() error {
 	return c.tryEach(chosen, dir)
 }
 
+// tryEach goes on after an edit that does not build, so that one run shows all that is amiss.
 func (c *removalsCommand) tryEach(chosen []rule, dir string) error {
-	var unnoticed []string
+	var problems []error
 	for _, r := range chosen {
 		failed, err := c.try(r.name, []rule{r}, testedPackages([]rule{r}), dir)
 		if err != nil {
-			return fmt.Errorf("%s: %w", r.name, err)
-		} else if !failed {
-			unnoticed = append(unnoticed, r.name)
+			problems = append(problems, fmt.Errorf("%s: %w", r.name, err))
+		} else if !failed && c.Seeds == 0 {
+			problems = append(problems, fmt.Errorf("no test fails without: %s", r.name))
 		}
 	}
-	if c.Seeds == 0 && len(unnoticed) > 0 {
-		return fmt.Errorf("no test fails without: %s", strings.Join(unnoticed, "; "))
-	}
-	return nil
+	return errors.Join(problems...)
 }
 
 // testedPackages returns the packages that the rules are in, and then the simulator.

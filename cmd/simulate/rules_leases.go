@@ -53,7 +53,7 @@ var leaseRules = []rule{
 	{"the reserve waits until the root has confirmed the manager (trap 6)", "manager/takeover.go", "t.complete != 0 && e.confirmed.Number >= t.complete", "t.complete != 0"},
 	{"the reserve waits out T_root", "manager/takeover.go", "lease.Stretch(lease.RootTerm)", "lease.Stretch(lease.NodeTerm)"},
 	{"the reserve waits out the slowest device until the roster is known", "manager/takeover.go", "settle = datasheet.MaxSettle", "settle = min(settle, datasheet.MaxSettle)"},
-	{"the reserve waits until lapsed leases have settled", "manager/takeover.go", "lease.Aftermath(settle)", "lease.Aftermath(0)"},
+	{"the reserve waits until lapsed leases have settled", "manager/takeover.go", "lease.Aftermath(settle)", "lease.Aftermath(min(settle, 0))"},
 	{"a successor renews only the setting that is in the device", "manager/takeover.go", "min(r.Landed, holding)", "holding"},
 	{"only a node's first report is its claim", "manager/member.go", "if n.run == 0 {\n\t\tn.claim", "if true {\n\t\tn.claim"},
 	{"a late claim is no raise", "manager/takeover.go", "l.takeover.fitted && !l.ledger.Fits()", "false"},

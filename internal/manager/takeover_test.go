@@ -73,3 +73,30 @@ func TestASuccessorRevivesNoLeaseOnTheWordOfALateClaim(t *testing.T) {
 		t.Errorf("granted %+v while more than the offer is held", g)
 	}
 }
+
+// The root's answer to a renewal from before the last claim comes late. The manager may have been
+// deposed since, and the claim be that of an agent which restarted and forgot the successor.
+func TestASuccessorKeepsItsReserveUntilALaterRenewalIsConfirmed(t *testing.T) {
+	d := newInheritingDesk(1900)
+	unanswered := func() {
+		for range 2 * renewal / tick {
+			d.step()
+		}
+	}
+	d.list(2, wire.Member{Floor: 1200})
+	unanswered()
+	early := d.summary.Renewal
+	d.report()
+	d.step()
+	d.offer.Seq, d.offer.Confirmed = d.offer.Seq+1, early
+	d.hear(&d.offer)
+	unanswered()
+	if kept := d.summary.Uses[0].Stuck; kept != 1900 {
+		t.Errorf("%v is still reserved", kept)
+	}
+	d.confirm()
+	unanswered()
+	if kept := d.summary.Uses[0].Stuck; kept != 0 {
+		t.Errorf("%v is still reserved after a later renewal was confirmed", kept)
+	}
+}
