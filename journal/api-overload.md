@@ -56,10 +56,37 @@ shared the machine. The 399 ms was followed up in 15 more runs, traced, most wit
 | the slowest | 415 | 1.0 | 56; 278 | 23; 159 |
 | in a second cluster that had no callers, during the same run | 113 | 1.1 | 4; 71 | 11; 88 |
 
-So the slowest lowering waited for cores, not in the root's queues: the leader's loop is at most a fifth busy, and a cluster with no callers became four times slower too.
-The times are from `/proc/PID/task/*/schedstat`. The run with the election had about 3 idle cores throughout, but no thread times, so its cause is inferred, as is that of the 399 ms.
-The product and the benchmark are unchanged. Under this load the leader takes about 6 cores and the callers up to 10, so the bounds hold only while a root has cores to spare.
-A wrong guess was that the callers' system calls take more than their 12 cores.
+So the slowest lowering waited for cores: the leader's loop is at most a fifth busy, and a cluster with no callers became four times slower too.
+The times are from `/proc/PID/task/*/schedstat`. A wrong guess was that the callers' system calls take more than their 12 cores.
+
+## Why a busy machine hurt so much
+
+That was where the search stopped at first. Go's execution trace of the leader, and timing each step of the client, then showed two waits of our own making.
+
+- **The collector.** The flood made 500 MB of garbage a second, half in large answers and a quarter in handshakes, so the leader collected five times a second. Each collection
+  waits several times for every thread, and with cores short those waits took up to 30 ms each. The loop's longest waits were inside the collector, up to 49 ms at a time. None was for the disk.
+- **The handshake.** A token is shown only after it, so the operator's new connection queued behind all callers at its address. With the root held to 4 threads that was 60 to 200 ms of each lowering.
+
+| Tried, 1 to 3 runs each | Lowering: median, ms | Stalls of the loop over 30 ms, a run | Peak, MB | |
+|---|---|---|---|---|
+| Nothing | 32 to 49 | 9 to 12 | 519 | |
+| 8 threads, or 4, so that fewer must be waited for | 56, 167 | 7, 11 | 426 | The handshake allowance fell with them, which is how the second wait was found |
+| `GOGC=300` | 37 | 3 | 1,084 | Past the bound, and worse for larger clusters |
+| Hold each refused handshake for 0.2 s | 46 | 17 | 453 | On 4 threads the operator's was sometimes the one held: 350 ms |
+| That, and an unused block of 200 MB | 34 | 5 | 807 | |
+| Those, and large answers rest five times as long | 39 | 3 | 726 | Not kept: it would slow every reader of a large cluster |
+
+Kept (73f7a82): a block of 128 MB, held only while the root allocates fast; a pass in the handshake, which gives operators an allowance of their own; and, now that
+it cannot hurt them, held refusals and fewer handshakes for everyone else. That commit and its parent ran `together` alternately, with a load average of 33 to 78 on the 32 cores:
+
+| | Runs | Elections | Lowering: median, 90th percentile, ms | Worst of each run, ms | Stalls over 60 ms | Peak, MB |
+|---|---|---|---|---|---|---|
+| Before | 8 | 1 | 45, 101 | 100, 108, 122, 145, 149, 232, **251**, **411** | 17 | 518 |
+| After | 8 | 0 | 40, 65 | 42, 45, 62, 65, 87, 88, 127, 172 | 2 | 681 |
+| Before, roots on 4 threads | 4 | 0 | 169, 244 | 192, 226, **329**, **409** | 18 | 529 |
+| After, roots on 4 threads | 4 | 0 | 53, 111 | 129, 160, **255**, **430** | 9 | 666 |
+
+Both misses that are left were the second lowering of their runs, as the 32,000 callers arrive at once.
 
 ## What went wrong
 
@@ -91,4 +118,5 @@ Applying a list in parts would lift the limit, but it would no longer be accepte
 ## Left
 
 - The longest list on 250,000 nodes stalls the loop for about as long as an election timeout, so its margin is thin. Over half of that time is looking up names.
-- No load ran for longer than 20 s, or on a root with few cores.
+- No load ran for longer than 20 s. On a root with 4 cores, the first second of every load together can delay a lowering by more than 200 ms.
+- The live page and `curl` send no pass, so their new connections still queue.

@@ -50,7 +50,7 @@ var stateRules = []rule{
 	{"a root listens anew after a recovery", "root/root.go", "r.leader, r.hearing = nil, hearing{}", "r.leader = nil"},
 	{"a root listens anew after a snapshot", "root/root.go", "r.hearing = hearing{} //", "//"},
 	{"a root that has just started listens before it believes silence", "root/poweroff.go", "!l.hearing.longEnough(l.state.Recovering)", "false"},
-	{"a machine is probed before its silence is believed", "root/poweroff.go", "!c.probing.complete()", "false"},
+	{"a machine is probed before its silence is believed", "root/poweroff.go", "!c.allProbed()", "false"},
 	{"probes count for one decision only", "root/poweroff.go", "c.decided = true", ""},
 	{"silence just after a recovery is not believed", "root/hearing.go", "if recovering {", "if false {"},
 	{"an agent that the roots may not know announces itself often", "node/agent/announce.go", "min(gap, unservedGap)", "gap + 0"},

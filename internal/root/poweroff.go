@@ -109,7 +109,7 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 // Without it, a request just after a root's start frees the floors of running strays, which
 // announce themselves only every 4 s, and their watts are leased to others until they do.
 func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
-	if !c.probing.complete() {
+	if !c.allProbed() {
 		return false
 	}
 	if !l.hearing.longEnough(l.state.Recovering) && slices.ContainsFunc(c.names, l.state.HasFloor) {

@@ -94,8 +94,8 @@ func (ps *probes) send(now clock.Time, p *probing, out wire.Outbox) {
 	}
 }
 
-// complete reports whether probeRounds rounds are over, which they are once the next has begun.
-func (p *probing) complete() bool {
+// allProbed reports whether probeRounds rounds are over, which they are once the next has begun.
+func (p *probing) allProbed() bool {
 	return len(p.machines) == 0 || p.sent > probeRounds*len(p.machines)
 }
 
