@@ -75,7 +75,7 @@ func (e *enclave) pass(now clock.Time) {
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
-	e.followJobs()
+	e.followJobs(now)
 	for _, n := range e.awake {
 		n.review(now)
 	}

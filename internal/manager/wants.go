@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -17,7 +18,7 @@ const unannouncedPeers = 16
 // habits is what a manager has learned of an enclave's jobs.
 type habits struct {
 	jobs            map[uint64]*job
-	stirred         []*job
+	swinging        []*job // those that have had a dip
 	gaps, firstDips estimate.Patience
 }
 
@@ -25,13 +26,13 @@ type habits struct {
 type job struct {
 	estimate.Job
 	members []*member
-	stirred bool // what one of them has shown may change what the others want
 }
 
 // outlook is what a manager knows of one node's want.
 type outlook struct {
 	belief        wire.Belief // as its agent last reported
 	job           *job        // nil if it has none
+	place         estimate.Place
 	jobStarted    clock.Time
 	gap, firstDip estimate.Fall
 }
@@ -39,28 +40,33 @@ type outlook struct {
 // groupByJob keeps what is known of the jobs that still have members.
 func (e *enclave) groupByJob() {
 	known := e.jobs
+	for _, j := range known {
+		j.members = j.members[:0]
+	}
 	e.jobs = map[uint64]*job{}
 	for _, n := range e.members {
 		if n.Job != 0 && e.jobs[n.Job] == nil {
-			j := cmp.Or(known[n.Job], new(job))
-			e.jobs[n.Job], j.members = j, j.members[:0]
+			e.jobs[n.Job] = cmp.Or(known[n.Job], new(job))
 		}
 		if n.job = e.jobs[n.Job]; n.job != nil {
 			n.job.members = append(n.job.members, n)
 			n.job.Nodes = len(n.job.members)
 		}
 	}
+	e.swinging = slices.DeleteFunc(e.swinging, func(j *job) bool { return len(j.members) == 0 })
 }
 
-// followJobs has this pass look at all the nodes of the jobs that were stirred.
-func (e *enclave) followJobs() {
-	for _, j := range e.stirred {
-		for _, n := range j.members {
-			n.list()
+// followJobs has this pass look at all the nodes of the jobs that have turned, or are about to.
+func (e *enclave) followJobs(now clock.Time) {
+	for _, j := range e.swinging {
+		changed, next := j.Advance(now)
+		e.due = min(e.due, next)
+		if changed {
+			for _, n := range j.members {
+				n.list()
+			}
 		}
-		j.stirred = false
 	}
-	e.stirred = e.stirred[:0]
 }
 
 // leaveJob must be called before the node's job changes.
@@ -69,7 +75,7 @@ func (n *member) leaveJob(now clock.Time) {
 	if n.Job != 0 && now.Sub(n.jobStarted) > estimate.Wait(n.Timing) {
 		n.gap = n.fallFrom(now, n.want())
 	}
-	n.jobStarted, n.firstDip = now, estimate.Fall{}
+	n.jobStarted, n.place, n.firstDip = now, estimate.Place{}, estimate.Fall{}
 }
 
 // observe reports whether a report changed what the node wants.
@@ -84,9 +90,9 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 		n.firstDip = n.fallFrom(now, old.Want)
 	}
 	if n.job != nil {
-		n.job.Hear(now, old, belief, n.Timing)
-		if (old.Dip || belief.Dip) && !n.job.stirred {
-			n.job.stirred, n.enclave.stirred = true, append(n.enclave.stirred, n.job)
+		n.job.Hear(now, &n.place, old, belief, n.Timing)
+		if belief.Dip && !slices.Contains(n.enclave.swinging, n.job) {
+			n.enclave.swinging = append(n.enclave.swinging, n.job)
 		}
 	}
 	n.wake()
@@ -120,7 +126,7 @@ func (n *member) need(now clock.Time, most power.Watts) allocate.Need {
 	belief := n.believed()
 	want := belief.Want
 	if n.job != nil {
-		want = n.job.Want(now, belief, n.Timing)
+		want = n.job.Want(now, n.place, belief)
 	}
 	want = n.enclave.gaps.Want(now, &n.gap, want, n.Job != 0)
 	want = n.enclave.firstDips.Want(now, &n.firstDip, want, !belief.Dip)

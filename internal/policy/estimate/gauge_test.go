@@ -29,6 +29,7 @@ type rig struct {
 	limit    power.Watts
 	granted  power.Watts
 	settings []power.Watts // at each tick
+	peers    *crew         // nil, or the nodes of its job, which all report as it does
 }
 
 // outcome is in mean watts, and in writes a second.
@@ -56,7 +57,7 @@ func (r *rig) run(d time.Duration) (o outcome) {
 			seen := r.device.Sample(r.now)
 			r.Observe(Sample{seen.At, seen.Draw, seen.Throttled, slices.Min(r.recent(r.sheet.Window))})
 		}
-		if want := min(max(r.Belief().Want, gpu.Min), r.limit); want != r.granted {
+		if want := min(max(r.pooledWant(), gpu.Min), r.limit); want != r.granted {
 			r.granted, o.writes = want, o.writes+1/d.Seconds()
 			r.device.Write(r.now, model.Write{Setting: device.Setting{Cap: want, Floor: gpu.Min, Until: clock.Never}})
 			r.device.Land(r.now)
@@ -65,6 +66,15 @@ func (r *rig) run(d time.Duration) (o outcome) {
 		o.lacked, o.wasted = o.lacked+max(gap, 0), o.wasted+max(-gap, 0)
 	}
 	return o
+}
+
+func (r *rig) pooledWant() power.Watts {
+	if r.peers == nil {
+		return r.Belief().Want
+	}
+	r.peers.wait(tick)
+	r.peers.turn(0, r.peers.Nodes, 0, r.Belief())
+	return r.peers.wants[0]
 }
 
 func (r *rig) recent(d time.Duration) []power.Watts {
@@ -197,6 +207,7 @@ func TestDipsTooShortForTheDeviceAreLeftAlone(t *testing.T) {
 
 func TestWattsAreBackInTimeForARegularRise(t *testing.T) {
 	r := newRig(named("inband"), 1, swing(3000, 1500, 2*time.Second, time.Second))
+	r.peers = newCrew(quorum, r.sheet.Timing)
 	r.run(10 * time.Second)
 	// Waiting for the sensor would lack 60 W, and never giving them up would waste 500 W.
 	if o := r.run(time.Minute); o.lacked > 15 || o.wasted > 300 {

@@ -10,88 +10,134 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// Job pools what the nodes of one job in one enclave have seen. Their sensors are read at
-// different instants, so the first to show a dip, or its end, speak for the rest until
-// those have readings of their own.
+// Job pools what the nodes of one job in one enclave have seen. They turn one after another, and their
+// sensors are read at different instants, so the first to show a dip, or its end, speak for the rest until
+// those have readings of their own. If the job keeps a rhythm, its nodes do not wait even for the first.
 type Job struct {
 	Nodes int // that it has in the enclave
 
-	falls, rises wave
-	// apart is set while the nodes do not fall together, so that following would mislead.
-	apart bool
+	timing datasheet.Timing // of the node that was heard last
+	rhythm rhythm
+
+	// Of the nodes that have followed into this dip: how many, and the sum of their delays.
+	followers int
+	delays    time.Duration
+	spread    time.Duration // over which they followed into the dip before
+
 	// Depths are wants in a dip, as fractions of the peak.
 	depth float64 // the lowest reported in this dip
 	usual float64 // that of the dip before; 0 if there was none
+
+	next clock.Time // when Advance next has news
 }
 
-// wave is a run of reports of the same turn, each soon after the last.
-type wave struct {
-	began, last clock.Time
-	until       clock.Time // by then every node that turned with the first has said so
-	prompt      int        // reports that came by then
-}
-
-// hear counts a report. If that starts a new wave, it returns how many were prompt in the last.
-func (w *wave) hear(now clock.Time, t datasheet.Timing) (ended int) {
-	horizon := 2*(t.Sample+t.Write) + t.Window + t.Settle
-	if w.prompt == 0 || now.Sub(w.last) > horizon {
-		ended, *w = w.prompt, wave{began: now, until: now.Add(horizon)}
-	}
-	w.last = now
-	if now < w.until {
-		w.prompt++
-	}
-	return ended
-}
-
-// leads reports whether the wave speaks for the nodes that have not joined it.
-func (w *wave) leads(now clock.Time, opposite *wave) bool {
-	overtaken := opposite.prompt >= quorum && opposite.began > w.began
-	return w.prompt >= quorum && now < w.until && !overtaken
+// Place is where one node comes in its job's turns. The zero value is for a new job.
+type Place struct {
+	joined  int           // the number of the job's last dip that it was in
+	late    time.Duration // how long after the job's turn it reports its own
+	erratic bool          // that differed much between its last two dips
 }
 
 // Hear takes in a change of one node's belief.
-func (j *Job) Hear(now clock.Time, old, b wire.Belief, t datasheet.Timing) {
-	switch {
-	case old.Dip && !b.Dip:
-		j.rises.hear(now, t)
-	case b.Dip && !old.Dip:
-		if ended := j.falls.hear(now, t); ended >= quorum {
-			j.apart, j.usual = 3*ended < 2*j.Nodes, j.depth
-		}
-		if j.falls.prompt == 1 {
-			j.depth = 1
-		}
+func (j *Job) Hear(now clock.Time, p *Place, old, b wire.Belief, t datasheet.Timing) {
+	j.timing = t
+	if b.Dip != old.Dip {
+		j.count(now, p, b.Dip)
 	}
-	if b.Dip && now < j.falls.until {
-		j.depth = min(j.depth, math.Ceil(depthOf(b)/depthStep+0.5)*depthStep)
+	depth := math.Ceil(float64(b.Want)/float64(max(b.Peak, 1))/depthStep+0.5) * depthStep
+	if b.Dip && depth < j.depth && now.Sub(j.rhythm.fell) < roundTrip(t) {
+		j.depth, j.next = depth, now
 	}
 }
 
-// Want returns what a node with that belief is likely to want by now.
-func (j *Job) Want(now clock.Time, b wire.Belief, t datasheet.Timing) power.Watts {
+// count takes in a node that has fallen or risen.
+func (j *Job) count(now clock.Time, p *Place, fell bool) {
+	turned := j.rhythm.hear(now, fell, j.Nodes)
+	if turned && fell {
+		j.usual, j.depth, j.followers, j.delays, j.next = j.depth, 1, 0, 0, now
+	} else if turned {
+		j.spread, j.next = 2*j.delays/time.Duration(max(j.followers, 1)), now
+	}
+	if fell {
+		j.join(now, p)
+	}
+}
+
+// join learns from a node's fall how late it is.
+func (j *Job) join(now clock.Time, p *Place) {
+	dip, late := j.rhythm.falls, now.Sub(j.rhythm.fell)
+	straggles := p.joined < dip && late <= j.spread+roundTrip(j.timing)
+	if !j.rhythm.dipping && !straggles { // it is among the first in the next dip
+		dip, late = dip+1, 0
+	}
+	if p.joined == dip {
+		return
+	}
+	if late > 0 {
+		j.followers, j.delays = j.followers+1, j.delays+late
+	}
+	if p.joined > 0 {
+		p.erratic, late = (late-p.late).Abs() > roundTrip(j.timing), (late+p.late)/2
+	}
+	p.joined, p.late = dip, late
+}
+
+// Advance reports whether what Want returns may have changed since it last said so, and when to ask again.
+func (j *Job) Advance(now clock.Time) (changed bool, next clock.Time) {
+	if now < j.next {
+		return false, j.next
+	}
+	from, until := j.rhythm.nextTurn(j.timing)
+	if now < from {
+		j.next, until = from, j.rhythm.turned()
+	} else {
+		j.next = clock.Never
+	}
+	if now.Sub(until) < j.spread+trust(j.timing) { // a turn is passing through the nodes
+		j.next = min(j.next, now.Add(max(j.timing.Sample/4, lead(j.timing)/8)))
+	}
+	return true, j.next
+}
+
+// Want returns what a node with that belief is likely to want by the time that a change takes effect.
+func (j *Job) Want(now clock.Time, p Place, b wire.Belief) power.Watts {
+	r, t := &j.rhythm, j.timing
+	inStep := !p.erratic && p.joined >= r.falls-1
+	if r.falls == 0 || r.apart || !inStep {
+		return b.Want
+	}
+	now = now.Add(-j.lateness(p))
+	follows := func(turn clock.Time) bool { return turn.Add(-lead(t)) <= now && now < turn.Add(trust(t)) }
+	from, until := r.nextTurn(t)
+	falling, rising := follows(r.fell), follows(r.rose)
 	switch {
-	case j.apart:
-		return b.Want
-	case b.Dip && j.rises.leads(now, &j.falls):
+	case from <= now && now < until:
+		falling, rising = !r.dipping, r.dipping
+	case falling && rising:
+		falling, rising = r.dipping, !r.dipping
+	}
+	// Readings may still hold part of the level before the dip.
+	blurred := r.dipping && j.usual > 0 && now.Sub(r.fell) < t.Window*3/2
+	switch {
+	case rising && b.Dip:
 		return b.Peak
-	case !j.falls.leads(now, &j.rises) || j.depth >= 1 || b.Dip && depthOf(b) > 1-2*depthStep:
-		return b.Want
-	case j.usual > 0 && j.blurred(now, t.Window):
+	case falling && blurred:
 		return dipped(b, min(j.depth, j.usual+depthStep/2))
-	case !b.Dip:
+	case falling && !b.Dip:
 		return dipped(b, j.depth)
 	default:
 		return b.Want
 	}
 }
 
-// blurred reports whether readings may still hold part of the level before the dip.
-func (j *Job) blurred(now clock.Time, window time.Duration) bool {
-	return now.Sub(j.falls.began) < window*3/2
+// lateness returns how long after the job's first nodes a node turns. Up to one sample of the
+// spread of their reports is owed to the sensors alone.
+func (j *Job) lateness(p Place) time.Duration {
+	if j.spread <= j.timing.Sample {
+		return 0
+	}
+	return time.Duration(float64(p.late) * float64(j.spread-j.timing.Sample) / float64(j.spread))
 }
-
-func depthOf(b wire.Belief) float64 { return float64(b.Want) / float64(max(b.Peak, 1)) }
 
 // dipped returns a node's want at that depth.
 func dipped(b wire.Belief, depth float64) power.Watts {

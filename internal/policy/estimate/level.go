@@ -10,8 +10,10 @@ type level struct {
 	measured bool
 	least    float64
 	age      time.Duration // of the readings in mean
-	probes   int           // margins that it has tried at this level
-	watched  time.Duration // for how long the node has had a margin at this level
+
+	pinnedFor time.Duration // for how long the node has had its level and no free reading
+	probes    int           // that have found it still at this level
+	watched   time.Duration // for how long it has had a margin
 }
 
 // known returns what the demand is known to have reached.
@@ -26,11 +28,4 @@ func (l *level) known() float64 {
 func (l *level) average(watts float64, sample time.Duration) {
 	l.age = min(l.age+sample, memory)
 	l.mean += (watts - l.mean) * float64(sample) / float64(l.age+sample)
-}
-
-// unseen returns the mean demand that a setting hides, under uniform noise of that amplitude.
-// Without it a node that is set at its mean would seem to want less and less.
-func (l *level) unseen(setting, amplitude float64) float64 {
-	above := max(l.mean+amplitude-setting, 0)
-	return above * above / (4 * amplitude)
 }

@@ -42,3 +42,43 @@ func TestANodeThatHasCalmedDownFollowsItsDemandAgain(t *testing.T) {
 		t.Errorf("%+v", o)
 	}
 }
+
+// On slow devices a margin that is only a little above the level may wait for ever behind larger raises.
+func TestANodeWhoseMarginDoesNotComeAsksForMore(t *testing.T) {
+	onEachDevice(t, func(t *testing.T, d datasheet.Device, seed uint64) {
+		r := newRig(d, seed, swing(1700, 2900, time.Minute, time.Hour))
+		r.run(time.Minute)
+		r.limit = min(r.granted, 1700)
+		if r.run(8*time.Second + 5*roundTrip(d.Timing)); r.Belief().Want < 2200 {
+			t.Errorf("%+v", r.Belief())
+		}
+	})
+}
+
+// The node remembers a level from before its dip, but the job comes back to a higher one.
+func TestARememberedLevelIsCheckedAtOnce(t *testing.T) {
+	onEachDevice(t, func(t *testing.T, d datasheet.Device, seed uint64) {
+		r := newRig(d, seed, func(at time.Duration) power.Watts {
+			return []power.Watts{2200, 2200, 2200, 2200, 1400, 3000}[min(at/(8*time.Second), 5)]
+		})
+		if r.run(40*time.Second + 2*roundTrip(d.Timing)); r.Belief().Want < 2900 {
+			t.Errorf("%+v", r.Belief())
+		}
+	})
+}
+
+// The parts of a long dip must not be learned as short dips, or the next would be left alone.
+func TestFalseRisesDoNotShortenALongDip(t *testing.T) {
+	r := newRig(named("bmc"), 1, func(at time.Duration) power.Watts {
+		switch at %= time.Minute; {
+		case at < 20*time.Second:
+			return 3000
+		case at > 40*time.Second && at%(4*time.Second) < 1500*time.Millisecond:
+			return 1550
+		}
+		return 1400
+	})
+	if r.run(time.Minute + 24*time.Second); r.Belief().Want > 1600 {
+		t.Errorf("%+v", r.Belief())
+	}
+}

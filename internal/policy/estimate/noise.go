@@ -31,10 +31,9 @@ func (n *noise) amplitude(s datasheet.Sensor) float64 {
 	return max(math.Sqrt(shortfallsPerSquare*n.shortfall), s.Error, leastNoise)
 }
 
-// learn takes in how far one reading was from the level.
-func (n *noise) learn(deviation float64, sample time.Duration) {
+// learn takes in how far one reading was under the level.
+func (n *noise) learn(short float64, sample time.Duration) {
 	n.learned = min(n.learned+sample, 4*memory)
-	short := min(deviation, 0)
 	n.shortfall += (short*short - n.shortfall) * float64(sample) / float64(n.learned)
 }
 
@@ -63,5 +62,6 @@ func (n *noise) learnChurn(change float64, sample time.Duration) {
 // quickly, that following it loses less than holding the node at its mean.
 func (n *noise) trackable(d datasheet.Device) bool {
 	samplesLate := float64(d.Sample+d.Window+d.Write+d.Settle) / float64(d.Sample)
-	return (n.churn+d.Error)*samplesLate < holdingLoss*n.amplitude(d.Sensor)
+	unused := d.Bias + 2*blindness(d.Sensor) // above each reading, for the next one to be free
+	return (n.churn+d.Error)*samplesLate+unused < holdingLoss*n.amplitude(d.Sensor)
 }

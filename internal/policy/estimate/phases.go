@@ -12,7 +12,7 @@ type phases struct {
 	sheet datasheet.Sheet
 	level level
 	noise noise
-	dips  dips
+	dips  lengths // weighted by their depths, in watts
 	// Until blurred, windows hold the level before the last fall too.
 	blurred clock.Time
 
@@ -21,11 +21,12 @@ type phases struct {
 	fell    clock.Time // when the dip was seen to begin
 
 	low        float64 // the level before the last rise
+	midway     float64 // halfway up from the last dip; 0 once the node has drawn that much
 	remembered bool    // level is the one from before the last dip, and no reading has confirmed it
 }
 
 func newPhases(sheet datasheet.Sheet, guess float64) phases {
-	return phases{sheet: sheet, level: level{mean: guess}, noise: newNoise(), dips: newDips()}
+	return phases{sheet: sheet, level: level{mean: guess}, noise: newNoise()}
 }
 
 // amplitude returns that of the noise, in watts.
@@ -38,11 +39,15 @@ func (p *phases) step() float64 {
 
 // observe takes in a reading. outgrown means that it is pinned in spite of a margin.
 func (p *phases) observe(r, last reading, outgrown bool) {
-	if outgrown || r.watts > p.level.mean+p.step() {
+	risen := outgrown || r.watts > p.level.mean+p.step()
+	if risen {
 		p.rise(r)
-		if r.pinned || p.sheet.Window > 0 { // then it shows only part of the rise
-			return
-		}
+	}
+	if r.watts > p.midway {
+		p.midway = 0
+	}
+	if risen && (r.pinned || p.sheet.Window > 0) { // the reading shows only part of the rise
+		return
 	}
 	if p.remembered && (!r.pinned || r.setting > p.low+2*p.step()) {
 		p.confirm(r)
@@ -66,7 +71,12 @@ func (p *phases) observe(r, last reading, outgrown bool) {
 
 func (p *phases) fall(now clock.Time, to float64) {
 	if !p.dipping {
-		p.dipping, p.high, p.fell = true, p.level, now
+		// A rise that came to little does not end a long dip. Its parts would be learned as short ones.
+		resumed := p.midway > 0 && now.Sub(p.fell) > 2*shortestChase(p.sheet.Timing)
+		if !resumed {
+			p.fell = now
+		}
+		p.dipping, p.high = true, p.level
 	}
 	p.level, p.blurred = level{mean: to, measured: true}, now.Add(p.sheet.Window+p.sheet.Sample/2)
 }
@@ -79,13 +89,15 @@ func (p *phases) rise(r reading) {
 		if r.pinned {
 			length -= p.sheet.Window // a whole window had to be pinned
 		}
-		p.dips.learn(max(length, 0), max(p.high.mean-p.level.mean, 1))
-		if p.high.mean+watchMargin*p.amplitude() > r.watts {
+		p.dips.learn(max(length, 0), p.depth())
+		p.midway = p.level.mean + p.depth()/2
+		if p.high.mean+(1+spareMargin)*p.amplitude() > r.watts {
 			next = p.high
 		}
 	}
 	p.remembered = p.dipping && next.measured
 	p.low, p.level = p.level.mean, next
+	p.level.pinnedFor = 0
 	p.dipping, p.high = false, level{}
 }
 
@@ -98,13 +110,13 @@ func (p *phases) confirm(r reading) {
 	if confirmed || dippedAgain {
 		return
 	}
-	// A demand that does not return to its levels has no phases, only wide noise. A node that
-	// is held at its mean would pay for that guess with wide margins, so it makes none. Nor
-	// does one whose window may have blurred the reading.
+	// A demand that does not return to its levels has no phases, only wide noise. A node that is held
+	// at its mean would pay for that guess with wide margins, and one whose window may have blurred the
+	// reading cannot tell. To those, a reading under the level is another dip.
 	if p.sheet.Window == 0 && p.noise.trackable(p.sheet.Device) {
 		p.noise.widen(miss / p.level.mean)
+		p.level = level{mean: r.watts, measured: true}
 	}
-	p.level = level{mean: r.watts, measured: true}
 }
 
 // learn takes in a reading that belongs to the present level.
@@ -115,20 +127,35 @@ func (p *phases) learn(r, last reading) {
 		p.noise.learnChurn(change/l.mean, p.sheet.Sample)
 	}
 	p.noise.shrinkIfCalm(r, amplitude, p.sheet.Sample)
-	tracking := p.noise.trackable(p.sheet.Device)
-	// A pinned reading says something of the mean only if the setting is within the noise. A
-	// node that tracks its noise will have a free one next.
-	if r.pinned && (tracking || math.Abs(r.setting-l.mean) > amplitude) {
+	if r.pinned && p.noise.trackable(p.sheet.Device) { // the next reading will be free
 		return
 	}
-	if r.setting >= l.mean-amplitude/2 {
-		p.noise.learn(max(r.watts-min(l.mean, r.setting), -1.25*amplitude)/l.mean, p.sheet.Sample)
+	if !r.pinned {
+		p.noise.learn(min(max(l.mean-r.watts, 0), 1.25*amplitude)/l.mean, p.sheet.Sample)
+		l.average(r.watts, p.sheet.Sample)
+		return
 	}
-	demand := r.watts
-	if !tracking {
-		demand = min(r.watts, r.setting*(1+p.sheet.Error)) + l.unseen(r.setting, amplitude)
+	// A pinned reading stands for any from the highest that is free to the top of the noise. Left
+	// out, they would make a node that is held at its level seem to want less and less.
+	from, top := r.setting-clearance(r.setting, p.sheet.Sensor), l.mean+amplitude
+	if from > l.mean-amplitude {
+		under := max(l.mean-from, 0)
+		p.noise.learn(under*math.Sqrt(under/(3*(amplitude+under)))/l.mean, p.sheet.Sample)
+		l.average(min((from+top)/2, float64(p.sheet.Max)+amplitude), p.sheet.Sample)
 	}
-	l.average(min(demand, float64(p.sheet.Max)+amplitude), p.sheet.Sample)
+}
+
+// depth returns that of the dip, in watts.
+func (p *phases) depth() float64 { return max(p.high.known()-p.level.mean, 1) }
+
+// ridingOut reports whether the node is in a dip that should be over before its watts could be of use elsewhere.
+func (p *phases) ridingOut(now clock.Time) bool {
+	familiar := p.dips.count > 0 && p.depth() <= 2*p.dips.weight
+	if !p.dipping || !familiar {
+		return false
+	}
+	shortest := shortestChase(p.sheet.Timing)
+	return p.dips.mean <= shortest && now.Sub(p.fell) <= shortest*5/4
 }
 
 // demandChange returns how far the demand is seen to have moved between two readings. What a change

@@ -44,5 +44,13 @@ func clearance(watts float64, sensor datasheet.Sensor) float64 {
 	if sensor.Flag {
 		return 0
 	}
-	return max(sensor.Error/(1-sensor.Bias), sag)*watts + 1
+	return blindness(sensor)*watts + 1
+}
+
+// blindness is the part of the clearance that grows with the watts, as a fraction.
+func blindness(sensor datasheet.Sensor) float64 {
+	if sensor.Flag {
+		return 0
+	}
+	return max(sensor.Error/(1-sensor.Bias), sag)
 }

@@ -25,12 +25,9 @@ const (
 	// A reading that is phaseStep from the level starts a new one. Less raises false
 	// alarms, and more leaves small changes to the slow average.
 	phaseStep = 2
-	// A node that is pinned watchMargin above its level has risen. Less raises false
-	// alarms, and more wastes watts.
-	watchMargin = 1.5
-	// A node is held holdUnder below its level. Less leaves watts unused for good, and more
-	// leaves the node short.
-	holdUnder = 0.25
+	// A margin is spareMargin more than the noise. Less may not survive the sharing's steps,
+	// and more wastes watts.
+	spareMargin = 0.5
 	// A want must move by worthTelling to be worth a report and a write.
 	worthTelling = 0.125
 	// holdingLoss is about what a node misses, or wastes, when it is held at its mean.
@@ -41,16 +38,19 @@ const (
 	// leastNoise, a fraction of the level, and leastStep, one of the range, keep a demand
 	// that has been perfectly steady from making every watt a change of phase.
 	leastNoise, leastStep = 0.001, 0.03
-	// A node that is held at its level, and could want its whole range more, tries a margin
-	// after being pinned for probeAfter. Sooner wastes watts, and later finds a rise later.
-	probeAfter = 2 * time.Second
-	// The gap doubles after each try, but a rise must be served within the 10 s of the promise of reuse.
-	longestProbeGap = 7 * time.Second
-	// After longestWatch with a margin and no rise, a node only tries one now and then. The margins of
-	// many idle nodes are more than the promise of reuse lets stay unused for longer.
-	longestWatch = 10 * time.Second
-	// A job's other nodes follow once this many have turned. Fewer follow false alarms.
-	quorum = 3
+	// rounding covers readings and wants being whole watts.
+	rounding = 2
+	// A node that is held at its level, and could want its whole range more, tries a margin after
+	// being pinned for shortestProbeGap. Sooner wastes watts, and later finds a rise later. The gap
+	// doubles after each try, but a rise must be served within the 10 s of the promise of reuse.
+	shortestProbeGap, longestProbeGap = 2 * time.Second, 8 * time.Second
+	// After longestWatch with a margin and no end to its dip, a node only probes: the margins of many are more than
+	// the promise of reuse lets stay unused for longer. It allows more on a device that takes slowSettle to settle.
+	longestWatch, slowSettle = 10 * time.Second, 500 * time.Millisecond
+	// A job has turned once quorum of its nodes have, and one in quorumPart. Fewer are often false alarms.
+	quorum, quorumPart = 3, 10
+	// controlDelay is about how long it takes to cut one node and raise another, apart from their devices.
+	controlDelay = 10 * time.Millisecond
 	// Watts are waited for only on a device whose handOver is this long. On a quicker one a
 	// wait saves little, and delays the reuse of every watt.
 	slowHandOver = time.Second

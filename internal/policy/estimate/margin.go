@@ -1,0 +1,53 @@
+package estimate
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// clearOfNoise returns the lowest setting under which every reading is free, unless the level has risen.
+func (g *Gauge) clearOfNoise() float64 {
+	l := g.phases.level
+	doubt := g.sheet.Error * l.mean / math.Sqrt(float64(1+l.age/g.sheet.Sample)) // of the level itself
+	return g.halfFree() + doubt + g.phases.amplitude()
+}
+
+// margin returns what to ask for above the level. It is more than clears the noise, since a
+// share may fall a little short of a want.
+func (g *Gauge) margin() float64 {
+	return g.clearOfNoise() - g.phases.level.mean + spareMargin*g.phases.amplitude()
+}
+
+// needsMargin reports whether the node should have a margin now, and not only try one in a probe.
+func (g *Gauge) needsMargin(r reading, tracking bool) bool {
+	if tracking {
+		return r.pinned || g.worthWatching(r.at, g.sheet.Sample)
+	}
+	longest := longestWatch
+	if g.belief.Job == 0 && !g.phases.dipping { // idle nodes are many, and few start a job unannounced
+		longest /= 2
+	}
+	if g.sheet.Settle >= slowSettle {
+		longest *= 2
+	}
+	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)
+	return g.phases.remembered || g.phases.level.watched < longest && g.worthWatching(r.at, hidden)
+}
+
+// worthWatching reports whether a margin would pay, if without one a rise would be seen
+// that much later.
+func (g *Gauge) worthWatching(now clock.Time, delay time.Duration) bool {
+	p := &g.phases
+	pays := func(riseTo float64, wait time.Duration) bool {
+		return (riseTo-p.level.mean)*delay.Seconds() > g.margin()*wait.Seconds()
+	}
+	age := now.Sub(p.fell)
+	mayEnd := p.dipping && age >= p.dips.mean*2/3-p.dips.scatter-3*g.sheet.Sample
+	if mayEnd && pays(p.high.mean, max(cmp.Or(p.dips.mean, usualDip), age)) {
+		return true
+	}
+	return pays(float64(g.sheet.Max), usualPhase)
+}
