@@ -93,7 +93,7 @@ func TestWhatUndoesAWaitingLimitReplacesIt(t *testing.T) {
 		"a removal":       {Request{Kind: RemoveCircuit, Name: "rack"}, true},
 		"other nodes":     {importOf("rack n[120-138] 2500"), true},
 		"a lowering":      {Request{Kind: SetLimit, Name: "rack", Watts: 2400}, false},
-		"the same nodes":  {importOf("rack n[130-138,119-130] 2500"), false},
+		"the same nodes":  {importOf("rack n[130-138,119-129] 2500"), false},
 		"another circuit": {Request{Kind: RemoveCircuit, Name: "row"}, false},
 	} {
 		a, _ := newWired(t)
@@ -236,6 +236,7 @@ func TestCircuitsThatCannotBeAreRefused(t *testing.T) {
 		{[]string{"x n[1-250001] 5000"}, Invalid, "more than the 250000 nodes"},
 		{[]string{"x n[1-999999] 5000", "y n[1-999999] 5000"}, Invalid, "1999998 nodes between them"},
 		{[]string{"x n001 5000", "x n002 5000"}, Invalid, "x is listed twice"},
+		{[]string{"x n[001-004,004] 5000"}, Invalid, "x names node n004 twice"},
 		{[]string{"=x n001 5000"}, Invalid, "a circuit's name"},
 		{[]string{"x n[1- 5000"}, Invalid, "circuit x: hostlist"},
 		{[]string{"x n001 0"}, Invalid, "above 0 W"},
@@ -260,6 +261,14 @@ func TestAnImportRemovesOtherCircuitsOnlyIfAsked(t *testing.T) {
 	request.Prune = true
 	if a.ask(request, ""); a.Circuit("row") != nil || a.Circuit("rack") != rack || rack.Parent != a.Circuit("hall") || a.Node("n101").Circuit != nil {
 		t.Fatalf("circuits %v", circuitNames(a.Circuits))
+	}
+}
+
+func TestASnapshotMayHaveMoreNamesInCircuitsThanOneRequest(t *testing.T) {
+	img := image{Format: Format, Wiring: storedWiring{Circuits: importOf("removed r[1-200000] 1", "later n[1-60000] 1").Circuits}}
+	s, err := Restore(encode(img))
+	if err != nil || s.CircuitOf("n60000").Name != "later" {
+		t.Fatal(err)
 	}
 }
 

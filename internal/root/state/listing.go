@@ -7,8 +7,14 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// maxCircuitText bounds the hostlists of all circuits together, in bytes.
-const maxCircuitText = 16 << 20
+const (
+	// maxCircuitText bounds the hostlists of all circuits together, in bytes.
+	maxCircuitText = 16 << 20
+
+	// maxWiredNames bounds the names in all circuits. No names are added while over MaxNodes are those of
+	// removed nodes, so there are at most that many, the registered ones, and those of one request.
+	maxWiredNames = 3 * MaxNodes
+)
 
 // Cell is the names that lie in the same lines of a list of circuits. Each name is in one cell.
 type Cell struct {
@@ -29,12 +35,12 @@ func (r *Request) circuitLines() []ListedCircuit {
 // can run before the request is logged. The largest list names each node six times, and going through
 // that would stop the roots' loops for longer than an election takes; its cells name each node once.
 func (r *Request) Divide() (refusal *Refusal) {
-	r.Cells, refusal = divide(r.circuitLines())
+	r.Cells, refusal = divide(r.circuitLines(), MaxNodes)
 	return refusal
 }
 
 // checkLines refuses what it can without going through the names.
-func checkLines(lines []ListedCircuit) *Refusal {
+func checkLines(lines []ListedCircuit, mostNames int) *Refusal {
 	if len(lines) == 0 {
 		return refuse(Invalid, "the request lists no circuit")
 	}
@@ -52,7 +58,7 @@ func checkLines(lines []ListedCircuit) *Refusal {
 		count, _ := hostlist.Count(line.Nodes)
 		seen[line.Name], mentions = true, mentions+count
 	}
-	if mentions > MaxDepth*MaxNodes {
+	if mentions > MaxDepth*mostNames {
 		return refuse(Invalid, "the circuits name %d nodes between them; a cluster has at most %d, each in at most %d circuits", mentions, MaxNodes, MaxDepth)
 	}
 	return nil
@@ -75,12 +81,13 @@ func tooManyCircuits(count int) *Refusal {
 
 // division sorts names into cells. All start in a cell that lies in no line, and each line moves its names on.
 type division struct {
-	lines   []ListedCircuit
-	places  map[string]int // in names
-	names   []string
-	cells   []*openCell // of each of names
-	outside openCell
-	refusal *Refusal
+	lines     []ListedCircuit
+	mostNames int
+	places    map[string]int // in names
+	names     []string
+	cells     []*openCell // of each of names
+	outside   openCell
+	refusal   *Refusal
 }
 
 type openCell struct {
@@ -89,8 +96,8 @@ type openCell struct {
 	names []string
 }
 
-func divide(lines []ListedCircuit) ([]Cell, *Refusal) {
-	d := division{lines: lines, places: map[string]int{}, refusal: checkLines(lines)}
+func divide(lines []ListedCircuit, mostNames int) ([]Cell, *Refusal) {
+	d := division{lines: lines, mostNames: mostNames, places: map[string]int{}, refusal: checkLines(lines, mostNames)}
 	for i := 0; i < len(lines) && d.refusal == nil; i++ {
 		_ = hostlist.Each(lines[i].Nodes, func(name []byte) { // checkLines has read it
 			if d.refusal == nil {
@@ -118,10 +125,12 @@ func divide(lines []ListedCircuit) ([]Cell, *Refusal) {
 func (d *division) add(line int, name []byte) *Refusal {
 	place, seen := d.places[string(name)]
 	switch {
+	case seen && slices.Contains(d.cells[place].lines, line):
+		return refuse(Invalid, "circuit %s names node %s twice", d.lines[line].Name, name)
 	case seen:
 	case len(name) > wire.MaxName:
 		return refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
-	case len(d.names) == MaxNodes:
+	case len(d.names) == d.mostNames:
 		return refuse(Invalid, "the circuits name more than the %d nodes that a cluster can have", MaxNodes)
 	default:
 		place, d.names, d.cells = len(d.names), append(d.names, string(name)), append(d.cells, &d.outside)
@@ -141,9 +150,6 @@ func (d *division) add(line int, name []byte) *Refusal {
 
 // within returns the cell of the names of c that also lie in the line being read.
 func (c *openCell) within(line int) *openCell {
-	if slices.Contains(c.lines, line) { // the hostlist repeats a name
-		return c
-	}
 	if c.next == nil || !slices.Contains(c.next.lines, line) {
 		c.next = &openCell{lines: append(slices.Clip(c.lines), line)}
 	}

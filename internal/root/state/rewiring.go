@@ -138,6 +138,9 @@ func (s *State) checkRewiring(w *rewiring) *Refusal {
 		return refuse(Invalid, "the circuits' hostlists would take more than %d MB; write them with ranges, such as n[0001-0064]", maxCircuitText>>20)
 	}
 	for _, r := range w.regions {
+		if r.before == nil && len(s.vacant) > MaxNodes {
+			return refuse(Conflict, "the circuits have %d names of removed nodes; import them without those first", len(s.vacant))
+		}
 		// A mistyped name would leave its node outside the circuit, and nobody would notice.
 		unknown := slices.DeleteFunc(slices.Clone(r.vacant), s.HasFloor)
 		if r.before == nil && len(unknown) > 0 {

@@ -48,7 +48,7 @@ func (s *State) restoreWiring(stored storedWiring) error {
 	if len(stored.Circuits) == 0 {
 		return nil
 	}
-	cells, refusal := divide(stored.Circuits)
+	cells, refusal := divide(stored.Circuits, maxWiredNames)
 	if refusal != nil {
 		return fmt.Errorf("the snapshot's circuits: %s", refusal.Message)
 	}
