@@ -95,6 +95,27 @@ func TestRestoringABackupFromBeforeALoweringRaisesNothing(t *testing.T) {
 	s.awaitTaken(lowered, s.mostDevices, s.fewDevices)
 }
 
+func TestRestoringABackupFromBeforeACircuitsLoweringRaisesNothing(t *testing.T) {
+	const lowered = 25 * power.Kilowatt // their even share of the cap is 33 kW
+	s := startRunningSite(t)
+	s.run(0, words("circuit", "add", "rack", fewNodes, "40kW"))
+	file := s.backUp()
+	s.run(0, words("circuit", "set", "rack", lowered.String()))
+	s.guard(lowered, s.fewDevices)
+
+	s.restore(file, "--cap", "200kW")
+	s.awaitStatus("the recovery waits only for the circuits", func(status api.Status) bool {
+		inDoubt := slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == "circuits_in_doubt" })
+		return status.Answering == 96 && inDoubt && !status.Recovering
+	})
+	s.run(0, words("circuit", "set", "rack", lowered.String()), "circuit confirm")
+	if sum := sumOfSettings(s.mostDevices, s.fewDevices); sum != 96*1200 {
+		t.Errorf("before the circuits are confirmed, the devices are set to %v", sum)
+	}
+	s.run(0, words("circuit", "confirm"))
+	s.awaitTaken(lowered, s.fewDevices)
+}
+
 func TestRestoringABackupFromBeforeAnAdditionCountsTheNewNodes(t *testing.T) {
 	const added = "n[101-132]"
 	s, devices := startRunningSite(t), t.TempDir()

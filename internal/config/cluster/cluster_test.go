@@ -18,7 +18,8 @@ func sample(t testing.TB) Config {
 	return Config{
 		Dir: filepath.Join(t.TempDir(), "cluster"), Roots: []string{"10.0.0.1", "localhost:9", "[::1]:7"},
 		Nodes: "gpu[01-64],login", Cap: 150_000, Min: 1200, Max: 3100, EnclaveSize: 64, FollowJobs: true,
-		Types: []Type{{Name: "cpu", Nodes: "gpu[60-64],login", Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 300}, Device: must(datasheet.Named("bmc"))}}},
+		Types:    []Type{{Name: "cpu", Nodes: "gpu[60-64],login", Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 300}, Device: must(datasheet.Named("bmc"))}}},
+		Circuits: []Circuit{{Name: "rack", Nodes: "gpu[01-04,09]", Limit: 12_500}},
 	}
 }
 
@@ -108,6 +109,7 @@ func TestErrorsGiveLineAndCause(t *testing.T) {
 		{"enclave_size: 64", "enclave_size: 8", "line 14: enclave_size: an enclave has"},
 		{"min: 1.2kW", "\tmin: 1.2kW", "12"},
 		{"types:", "---\ntypes:", "line 19: a second document"},
+		{"limit: 12.5kW", "limit: 12.5", "limit: power \"12.5\" has no unit"},
 		{clean, "", "not a cluster file"},
 		{clean, "---\n", "not a cluster file"},
 		{clean, "# nothing\n", "not a cluster file"},

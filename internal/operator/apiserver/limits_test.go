@@ -139,6 +139,31 @@ func TestAListThatWouldStallTheLargestClusterIsRefused(t *testing.T) {
 	}
 }
 
+func TestAListOfCircuitsThatNoStateWouldTakeStaysOutOfTheLog(t *testing.T) {
+	r := start(t)
+	for _, c := range []struct {
+		count        int
+		nodes, cause string
+	}{
+		{1, " ", "names no node"},
+		{7, "n001", "at most 6 deep"},
+		{1, "n[1-20000]", "one change may name"},
+		{10_100, "n001", "takes at most 10000"},
+		{2, "n[1-999999]", "nodes between them"},
+	} {
+		var request api.ImportCircuits
+		for i := range c.count {
+			request.Circuits = append(request.Circuits, api.ListedCircuit{Name: fmt.Sprint("c", i), Nodes: c.nodes, LimitW: 9000})
+		}
+		if _, err := r.Admin.ImportCircuits(t.Context(), request); err == nil || !strings.Contains(err.Error(), c.cause) {
+			t.Errorf("got %v, want %q", err, c.cause)
+		}
+	}
+	if slices.ContainsFunc(must(r.Admin.History(t.Context(), 100, 0)), func(e api.Entry) bool { return e.Action == "import_circuits" }) {
+		t.Error("a root's loop was given such a list")
+	}
+}
+
 func TestALongHistoryComesWholeAndInOrder(t *testing.T) {
 	r := start(t)
 	leader := r.leader()
@@ -227,6 +252,7 @@ func TestIdleConnectionsPushOutNeitherRootsNorUsers(t *testing.T) {
 
 func TestALoweringPassesEveryChangeThatWaits(t *testing.T) {
 	r := start(t)
+	r.want(1, r.AdminToken, "/v1/circuits/add", `{"name":"rack","nodes":"n[001-064]","limit_w":150000}`, http.StatusOK, "revision")
 	for id, config := range r.Roots {
 		r.StopRoot(id)
 		config.Handler = apiserver.JammedHandler
@@ -236,11 +262,13 @@ func TestALoweringPassesEveryChangeThatWaits(t *testing.T) {
 	var waiting sync.WaitGroup
 	for path, body := range map[string]string{
 		"/v1/jobs/start": `{"id":"j","nodes":"n001"}`, "/v1/floors": `{"nodes":"n001","floor_w":1300}`, "/v1/cap": `{"cap_w":600001}`,
+		"/v1/circuits/set": `{"name":"rack","limit_w":150001}`,
 	} {
 		waiting.Go(func() { r.want(leader, r.AdminToken, path, body, http.StatusTooManyRequests, "changes are waiting") })
 	}
 	for root := 1; root <= 3; root++ {
 		r.want(root, r.AdminToken, "/v1/cap", fmt.Sprintf(`{"cap_w":%d}`, 500_000-root), http.StatusOK, "revision")
+		r.want(root, r.AdminToken, "/v1/circuits/set", fmt.Sprintf(`{"name":"rack","limit_w":%d}`, 140_000-root), http.StatusOK, "revision")
 	}
 	waiting.Wait()
 }
