@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -69,6 +70,20 @@ type Table struct {
 	lines   *lines
 	padding int // empty cells at the header's end
 	format
+}
+
+// ReadFile calls read with a file, and puts the file's path before its error.
+func ReadFile[T any](path string, read func(io.Reader) (T, error)) (none T, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return none, err
+	}
+	defer file.Close()
+	value, err := read(file)
+	if err != nil {
+		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
 }
 
 // Open reads down to the header, which is the first line that isHeader takes. If there is none, the

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"slices"
 	"sort"
@@ -67,18 +66,7 @@ func (t Trace) From(start clock.Time) model.Demand {
 
 // LoadTrace reads rows of a time and a demand, such as "1.5s, 3.1kW". Bare numbers
 // are seconds and watts, and times count from the first row's.
-func LoadTrace(path string) (Trace, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	trace, err := readTrace(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return trace, nil
-}
+func LoadTrace(path string) (Trace, error) { return table.ReadFile(path, readTrace) }
 
 func readTrace(r io.Reader) (Trace, error) {
 	// Other names may stand for other units.

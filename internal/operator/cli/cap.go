@@ -24,6 +24,15 @@ func parsePower(words []string) (int64, error) {
 	return int64(watts), err
 }
 
+// applyPower is apply for a request that has an amount of power.
+func applyPower[R any](ctx context.Context, f *changing, words []string, send func(*client.Client, context.Context, R) (api.Saved, error), request func(watts int64) R) error {
+	watts, err := parsePower(words)
+	if err != nil {
+		return Report(err, f.JSON)
+	}
+	return apply(ctx, f, send, request(watts))
+}
+
 type capGetCmd struct{ common }
 
 func (cmd *capGetCmd) Run(ctx context.Context) error {
@@ -53,12 +62,9 @@ type capSetCmd struct {
 }
 
 func (cmd *capSetCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetCap) (_ api.Saved, err error) {
-		if request.CapW, err = parsePower(cmd.Power); err != nil {
-			return api.Saved{}, err
-		}
-		return c.SetCap(ctx, request)
-	}, api.SetCap{Change: cmd.change()})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetCap, func(watts int64) api.SetCap {
+		return api.SetCap{Change: cmd.change(), CapW: watts}
+	})
 }
 
 type capLowerCmd struct{ capStep }
@@ -122,12 +128,9 @@ type feedSetCmd struct {
 }
 
 func (cmd *feedSetCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetFeed) (_ api.Saved, err error) {
-		if request.FeedW, err = parsePower(cmd.Power); err != nil {
-			return api.Saved{}, err
-		}
-		return c.SetFeed(ctx, request)
-	}, api.SetFeed{Change: cmd.change()})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetFeed, func(watts int64) api.SetFeed {
+		return api.SetFeed{Change: cmd.change(), FeedW: watts}
+	})
 }
 
 type floorCmd struct {
@@ -153,10 +156,7 @@ type floorSetCmd struct {
 }
 
 func (cmd *floorSetCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetFloor) (_ api.Saved, err error) {
-		if request.FloorW, err = parsePower(cmd.Power); err != nil {
-			return api.Saved{}, err
-		}
-		return c.SetFloor(ctx, request)
-	}, api.SetFloor{Change: cmd.change(), Nodes: cmd.Nodes})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetFloor, func(watts int64) api.SetFloor {
+		return api.SetFloor{Change: cmd.change(), Nodes: cmd.Nodes, FloorW: watts}
+	})
 }

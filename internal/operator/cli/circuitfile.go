@@ -28,20 +28,10 @@ var (
 )
 
 func readCircuitFile(path string) ([]api.ListedCircuit, error) {
-	file := os.Stdin
-	if path != "-" {
-		var err error
-		file, err = os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
+	if path == "-" {
+		return readCircuits(os.Stdin)
 	}
-	circuits, err := readCircuits(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return circuits, nil
+	return table.ReadFile(path, readCircuits)
 }
 
 // circuitReader turns a table's rows into circuits.

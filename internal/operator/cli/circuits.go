@@ -64,13 +64,9 @@ type circuitAddCmd struct {
 }
 
 func (cmd *circuitAddCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.AddCircuit) (_ api.Saved, err error) {
-		request.LimitW, err = parsePower(cmd.Power)
-		if err != nil {
-			return api.Saved{}, err
-		}
-		return c.AddCircuit(ctx, request)
-	}, api.AddCircuit{Change: cmd.change(), ListedCircuit: api.ListedCircuit{Name: cmd.Name, Nodes: cmd.Nodes}})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).AddCircuit, func(watts int64) api.AddCircuit {
+		return api.AddCircuit{Change: cmd.change(), ListedCircuit: api.ListedCircuit{Name: cmd.Name, Nodes: cmd.Nodes, LimitW: watts}}
+	})
 }
 
 type circuitSetCmd struct {
@@ -80,13 +76,9 @@ type circuitSetCmd struct {
 }
 
 func (cmd *circuitSetCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetLimit) (_ api.Saved, err error) {
-		request.LimitW, err = parsePower(cmd.Power)
-		if err != nil {
-			return api.Saved{}, err
-		}
-		return c.SetLimit(ctx, request)
-	}, api.SetLimit{Change: cmd.change(), Name: cmd.Name})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetLimit, func(watts int64) api.SetLimit {
+		return api.SetLimit{Change: cmd.change(), Name: cmd.Name, LimitW: watts}
+	})
 }
 
 type circuitRemoveCmd struct {

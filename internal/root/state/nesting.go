@@ -35,13 +35,7 @@ func (s *State) regions(cells []Cell) (all []*region) {
 		found := map[*Circuit]*region{}
 		var r *region
 		_ = hostlist.Each(c.Nodes, func(text []byte) { // divide wrote it
-			n, name := find.member(string(text)), ""
-			if n != nil {
-				name = n.Name
-			} else {
-				name = string(text)
-				n = s.off[name]
-			}
+			n, name := find.registered(text)
 			before := s.circuitOf(n, name)
 			if r == nil || r.before != before {
 				r = found[before]
@@ -54,6 +48,14 @@ func (s *State) regions(cells []Cell) (all []*region) {
 		})
 	}
 	return all
+}
+
+// registered returns the node with a name, whether it is on or off, or nil. It copies the name only if it is no member's.
+func (f *finder) registered(text []byte) (_ *Node, name string) {
+	if n := f.member(string(text)); n != nil {
+		return n, n.Name
+	}
+	return f.state.off[string(text)], string(text)
 }
 
 func (s *State) addToRegion(r *region, name string, n *Node) {
