@@ -481,3 +481,15 @@ func TestNewsAsksForAnAnswerOnlyAfterLosses(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseThatWasHeldUpDoesNotOccupyASlowDevice(t *testing.T) {
+	b := benchOf(settling)
+	b.grant(7, 5, 1, 800)
+	b.wait(time.Second)
+	b.Receive(somewhere, &wire.Grant{
+		Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 2, Floor: 1200, Headroom: 900, Until: b.now.Add(900 * time.Millisecond),
+	})
+	if b.grant(7, 5, 3, 950); len(b.writes) != 3 || b.writes[2].Cap != 2150 {
+		t.Fatalf("writes: %+v", b.writes[1:])
+	}
+}

@@ -65,11 +65,19 @@ func (w *writes) take(s device.Setting, r receipt) {
 	if last := len(w.recent) - 1; last >= 0 && w.serves(now, &w.recent[last]) {
 		// A renewal must not queue behind the slow write that it repeats.
 		w.recent[last].receipt = r
-	} else if len(w.recent) < maxWrites {
+	} else if len(w.recent) < maxWrites && !w.raisesTooLate(now) {
 		// An error changes nothing here: the write may land all the same.
 		serial, _ := w.device.Write(s)
 		w.recent = append(w.recent, write{s, r, serial, now, clock.Never})
 	}
+}
+
+// raisesTooLate reports whether the newest grant is a raise with little time left, as one that was
+// held up on its way. If a cut came next, the raise could not be extended, and on a slow device it
+// would run out before that cut had landed. So the node keeps its setting until a fresh grant.
+func (w *writes) raisesTooLate(now clock.Time) bool {
+	raise := w.granted.Cap > w.landed.Cap && w.granted.Floor == w.landed.Floor
+	return raise && now < w.landed.Until && w.granted.Until.Sub(now) < lease.Landing(w.timing)
 }
 
 // serves reports whether a write gives the node its newest grant, or soon will.
