@@ -41,10 +41,12 @@ type member struct {
 	witness   bool
 	inherited bool // a predecessor may have granted it watts
 
-	awake   bool // it is in the enclave's list of those
-	sharing bool // its watts can be moved, as of the last pass that looked at it
-	seat    allocate.Seat
-	stuck   power.Watts // what its limits count for it
+	awake     bool // it is in the enclave's list of those
+	watched   bool // the same
+	corrected bool // its need is not what its agent believes
+	sharing   bool // its watts can be moved, as of the last pass that looked at it
+	seat      allocate.Seat
+	stuck     power.Watts // what its limits count for it
 
 	run       uint64 // 0 until it has answered
 	heard     clock.Time

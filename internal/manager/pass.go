@@ -14,22 +14,25 @@ const (
 	// coalesce is the least time between two passes over an enclave.
 	coalesce = time.Millisecond
 	// sweep spaces the passes that look at every member, for what only time has changed.
-	sweep = 25 * time.Millisecond
+	sweep = 100 * time.Millisecond
+	// glance spaces those that look at the members for which time is likely to change something.
+	glance = 25 * time.Millisecond
 )
 
 // passes is what an enclave keeps from one pass to the next. A pass looks only at the members
 // that are awake: those to which something has happened, or for which something is left to do.
 type passes struct {
 	awake   []*member
+	watched []*member // for the next glance
 	raises  ledger.Raises
 	starved bool // a raise waits for room
 
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
 	worth  power.Watts // of serving it, as of the last pass
 
-	passed, swept clock.Time
-	due           clock.Time
-	dirty         bool // something has happened that should not wait for the next sweep
+	passed, swept, glanced clock.Time
+	due                    clock.Time
+	dirty                  bool // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.
@@ -49,10 +52,18 @@ func (n *member) wake() {
 func (e *enclave) wakeAll() { e.swept, e.dirty = -clock.Never, true }
 
 func (e *enclave) listAll() {
-	e.awake = append(e.awake[:0], e.members...)
+	e.awake, e.watched = append(e.awake[:0], e.members...), e.watched[:0]
 	for _, n := range e.members {
-		n.awake = true
+		n.awake, n.watched = true, false
 	}
+}
+
+func (e *enclave) listWatched(now clock.Time) {
+	for _, n := range e.watched {
+		n.watched = false
+		n.list()
+	}
+	e.watched, e.glanced = e.watched[:0], now
 }
 
 // nextPass returns when a pass is due.
@@ -60,11 +71,15 @@ func (e *enclave) nextPass() clock.Time {
 	if e.dirty || e.urgent {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
+	due := min(e.due, e.summary.Renewal.Sent.Add(renewal))
+	if len(e.watched) > 0 {
+		due = min(due, e.glanced.Add(glance))
+	}
 	rest := e.pace() / 5
 	if e.queued != 0 {
 		rest = max(rest, queuedRest)
 	}
-	return max(e.due, e.passed.Add(rest))
+	return max(due, e.passed.Add(rest))
 }
 
 // pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
@@ -72,6 +87,9 @@ func (e *enclave) pass(now clock.Time) {
 	if now >= e.swept.Add(sweep) || e.takingOver() {
 		e.swept = now
 		e.listAll()
+	}
+	if now >= e.glanced.Add(glance) {
+		e.listWatched(now)
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
 	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
@@ -93,6 +111,9 @@ func (e *enclave) serve(now clock.Time) {
 	}
 	for _, n := range e.awake {
 		n.serve(now)
+		if !n.watched && n.timed(now) {
+			n.watched, e.watched = true, append(e.watched, n)
+		}
 	}
 	e.reportProgress(now)
 	e.awake = slices.DeleteFunc(e.awake, func(n *member) bool {
@@ -118,6 +139,7 @@ func (n *member) review(now clock.Time) {
 		stuck = n.account.Held()
 	}
 	n.seat.Set(need)
+	n.corrected = n.Floor+need.Want != n.want()
 	if stuck != n.stuck {
 		for _, l := range n.limits {
 			l.stuck += stuck - n.stuck
@@ -180,4 +202,10 @@ func (n *member) starved() bool { return n.account.Offer() < n.seat.Share() }
 func (n *member) unfinished(now clock.Time) bool {
 	unserved := n.answer || n.changed()
 	return n.starved() || n.inProgress() || unserved && n.heardLately(now)
+}
+
+// timed reports whether the node may soon need a call or a grant again, or a correction of its want end.
+func (n *member) timed(now clock.Time) bool {
+	mayResend := n.owesAck() || n.sent.repeat
+	return mayResend || n.corrected || !n.heardLately(now)
 }
