@@ -80,7 +80,8 @@ func (a *Agent) Step() clock.Time {
 		return next
 	}
 	renew := now >= a.nextRenewal(now).Add(-leeway)
-	tell := a.hasNews(a.report.Belief.Want) && now.Sub(a.report.Clock) >= a.pace
+	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.pace // or news would undo the back-off
+	tell := mayTell && a.hasNews(a.report.Belief.Want)
 	switch {
 	case (renew || tell) && a.giveBack(now):
 		return now.Add(firstGap) // or sooner, when the write lands
@@ -106,8 +107,8 @@ func (a *Agent) giveBack(now clock.Time) bool {
 	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.grant.Want
 	lower := w.granted
 	lower.Cap = max(a.meter.gauge.Belief().Want, lower.Floor)
-	// A node that gets no answers could not get the watts back.
-	if !instant || !satisfied || a.unanswered > 0 || lower.Cap >= w.granted.Cap {
+	suits := instant && a.unanswered == 0 // a node that gets no answers could not get the watts back
+	if !suits || !satisfied || lower.Cap >= w.granted.Cap {
 		return false
 	}
 	w.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion})

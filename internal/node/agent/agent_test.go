@@ -493,3 +493,16 @@ func TestARaiseThatWasHeldUpDoesNotOccupyASlowDevice(t *testing.T) {
 		t.Fatalf("writes: %+v", b.writes[1:])
 	}
 }
+
+func TestNewsDoesNotUndoTheBackOff(t *testing.T) {
+	b := newBench()
+	b.satisfy()
+	b.wait(time.Second)
+	sent := len(b.reports)
+	for b.reading.Draw = 1900; b.reading.Draw > 1400; b.reading.Draw -= 25 {
+		b.tick()
+	}
+	if reports := len(b.reports) - sent; reports > 2 {
+		t.Fatalf("%d reports in a second without answers", reports)
+	}
+}
