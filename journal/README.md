@@ -29,6 +29,9 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [root-at-size](root-at-size.md) | What holds up the root's loop at 250,000 nodes? |
 | | [commit-cost](commit-cost.md) | What does a commit cost the leader? |
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
+| | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
+| | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
+| | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [device](device.md) | How does a setting outlive its agent? |
 | | [drivers](drivers.md) | How does a loop that must not wait drive slow hardware? |

@@ -21,6 +21,8 @@ costs it gave 0.54 to 0.48, and nothing changes for a manager that keeps up. We 
 On real processes the gain did not show clearly. `huge-day` scored 1.01 to 1.09 before it (seed 1) and 1.03 to 1.10 after (other seeds, and a noisier host, where the
 first version scored 1.11 to 1.39). It was never timed alone.
 
+This inertia has since given way to [a backlog](backlog.md). Only a manager that sets a pace still has any.
+
 ## Too few cores
 
 **Problem.** Halcyon's 985 processes want about 4.5 cores. Squeezed onto 2 in the middle of a run, every lease ran out and stayed out. Late answers brought retries at 100 ms, then calls,

@@ -8,12 +8,19 @@ datagrams that jitter has reordered must still pass. The options below were weig
 | Keys | HMAC keys derived from one secret and the node's name | With signatures or sessions, a successor would have to meet each node before it could renew its lease. With derived keys any manager can call any node at once, and a node added later needs no change on managers |
 | What a counter counts | One key's datagrams | With one counter for each sender, a manager that sends 136,000 a second would need a window of 68,000 at each node for 500 ms of jitter. For each key, 448 is ample |
 | A restarted sender | A random run, with windows for the last few | Rising runs need a disk or a wall clock, and managers and agents have neither |
-| Finding the key | Decode first, then verify | A key name in the header would repeat the node's name in every report and grant. So the decoder sees unauthenticated bytes, and is fuzzed; nothing is kept for a name until its tag has verified |
+| Finding the key | Read the message's kind and name, verify, then decode | A key name in the header would repeat the node's name in every report and grant. Nothing is kept for a name until its tag has verified |
 | Roots' certificates | One for all, under a fixed name, with the CA's key discarded | One for each address would have to be reissued when a root moves, which needs the CA's key at hand. Roots trust each other anyway |
 
-Sealing and opening a report takes 521 ns in all and does not allocate (`BenchmarkSealAndOpen`). That benchmark flatters it: the decoder
-allocates a name whenever it differs from the last, and with 15,000 nodes the cached HMAC states miss the processor's cache.
-Restoring them took 5.4% of a loaded manager, and the hashing itself 3.0%.
+Sealing and opening do not allocate. Each key first had a `crypto/hmac` object, and the benchmark, with one key, flattered that: in a manager of 5,000
+nodes the objects missed the processor's cache, and signing took 16% of its time. Tags are now computed from the bare key, which hashes two more blocks.
+Both give the same tags. Sealing and opening one report, three alternating runs on a busy machine:
+
+| | 2 keys | 50,000 keys, in random order |
+|---|---|---|
+| an object for each key (51b22f6) | 595 to 709 ns | 2,232 to 2,493 ns |
+| **the bare key** | 797 to 854 ns | 1,245 to 1,569 ns |
+
+SipHash would be quicker still, and was not tried: a peer of version 1 can be named only by its HMAC.
 
 Fuzzing for 40 s each found nothing: 2.5 million inputs to the decoder, 2.0 million to `Open`.
 
