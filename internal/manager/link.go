@@ -54,7 +54,7 @@ func (l *link) trip(now clock.Time) (shortest time.Duration, newest uint64) {
 // lag returns the round trip, plus a charge for the share of heartbeats that were lost.
 func (l *link) lag(now clock.Time) time.Duration {
 	trip, newest := l.trip(now)
-	var due, lost time.Duration // heartbeats after the newest that was answered may be on their way
+	var due, lost int // heartbeats after the newest that was answered may be on their way
 	for _, b := range l.beats {
 		if b.number != 0 && b.number <= newest {
 			due++
@@ -63,5 +63,5 @@ func (l *link) lag(now clock.Time) time.Duration {
 			}
 		}
 	}
-	return min(trip+lossCost*lost/max(due, 1), unanswered)
+	return min(trip+lossCost*time.Duration(lost)/time.Duration(max(due, 1)), unanswered)
 }

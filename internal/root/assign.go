@@ -28,7 +28,7 @@ func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
 		return nil
 	}
 	ms.reviewed, ms.complaints = now, 0
-	ms.refresh(l.enclaves)
+	ms.refresh(now, l.enclaves)
 	for _, e := range l.enclaves {
 		if e.tenure.successor != nil {
 			continue

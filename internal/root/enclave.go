@@ -45,6 +45,7 @@ type tenure struct {
 	urgent    uint64        // the newest renewal that something waits for
 	stuck     clock.Time    // when a summary last showed stuck watts
 	lag       time.Duration // its manager's
+	reported  clock.Time    // when it was last in touch and had its roster, on the managers' time
 	successor *manager      // chosen, and on its way to the log
 	orphans   orphans
 	survey    *survey // nil unless one is under way

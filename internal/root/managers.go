@@ -24,6 +24,8 @@ const (
 	steady, maxProbation = time.Second, 32 * time.Second
 	// sluggish is how long a manager must lag behind the others to count as slow.
 	sluggish = 300 * time.Millisecond
+	// reportGrace is how long a manager may leave an enclave silent, or without its roster.
+	reportGrace = 300 * time.Millisecond
 	// An overloaded manager's pace delays only small changes, so one part in paceShare counts as lag.
 	paceShare = 10
 	// maxLeap is the most that one Hello advances the managers' time.
@@ -39,8 +41,8 @@ type managers struct {
 	time       clock.Time
 	advanced   clock.Time // on the leader's clock
 	patience   time.Duration
-	wrong      clock.Time    // when a suspicion last proved wrong
-	usualLag   time.Duration // a third of the managers do at least as well
+	wrong      clock.Time // when a suspicion last proved wrong
+	usualLag   time.Duration
 	reviewed   clock.Time
 	complaints int // surveyed in that review
 	respread   clock.Time
@@ -57,7 +59,8 @@ type manager struct {
 	load      int // nodes
 
 	lag       time.Duration
-	keptUp    clock.Time // when its lag was last like the others'
+	overdue   time.Duration // how far past reportGrace its most silent enclave is
+	keptUp    clock.Time    // when its lag was last like the others'
 	slow      bool
 	unreached *unreached // nil unless a survey has shown that it misses nodes which others reach
 
@@ -114,36 +117,54 @@ func (ms *managers) addr(s wire.Session) netip.AddrPort {
 }
 
 // refresh notes who is ill, and how many nodes each manager serves.
-func (ms *managers) refresh(enclaves []*enclave) {
+func (ms *managers) refresh(now clock.Time, enclaves []*enclave) {
 	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.time.Sub(m.heard) > forgotten })
-	var lags []time.Duration
 	for _, m := range ms.list {
+		m.load, m.overdue = 0, 0
 		if m.up && ms.silent(m.heard) {
 			m.up, m.suspected = false, true
 		}
-		if m.up {
-			lags = append(lags, m.lag)
-		}
-	}
-	if len(lags) > 0 {
-		// With the best as the measure, one quick manager could be left with the whole machine.
-		slices.Sort(lags)
-		ms.usualLag = lags[(len(lags)-1)/3]
-	}
-	for _, m := range ms.list {
-		m.load = 0
-		ms.examine(m)
 	}
 	for _, e := range enclaves {
-		if m := cmp.Or(e.tenure.successor, ms.find(e.Manager)); m != nil {
-			m.load += e.weight()
-			e.tenure.lag = m.lag
+		t := &e.tenure
+		if t.reported == 0 || e.heardLately(now) && t.summary.Roster != 0 {
+			t.reported = ms.time
 		}
+		if m := cmp.Or(t.successor, ms.find(e.Manager)); m != nil {
+			m.load += e.weight()
+			m.overdue = max(m.overdue, ms.time.Sub(t.reported)-reportGrace)
+			t.lag = m.lag
+		}
+	}
+	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
+	usualDelay := ms.usual((*manager).delay)
+	for _, m := range ms.list {
+		ms.examine(m, usualDelay)
 	}
 }
 
-func (ms *managers) examine(m *manager) {
-	if !m.up || !lease.ClearlySlower(m.lag, ms.usualLag) {
+// delay also counts enclaves that are overdue. A link that loses only long datagrams passes
+// every heartbeat, and no summary or roster.
+func (m *manager) delay() time.Duration { return m.lag + m.overdue }
+
+// usual returns the figure that a third of the managers match or beat. With the best as the
+// measure, one quick manager could be left with the whole machine.
+func (ms *managers) usual(figure func(*manager) time.Duration) time.Duration {
+	var figures []time.Duration
+	for _, m := range ms.list {
+		if m.up {
+			figures = append(figures, figure(m))
+		}
+	}
+	if len(figures) == 0 {
+		return 0
+	}
+	slices.Sort(figures)
+	return figures[(len(figures)-1)/3]
+}
+
+func (ms *managers) examine(m *manager, usualDelay time.Duration) {
+	if !m.up || !lease.ClearlySlower(m.delay(), usualDelay) {
 		m.keptUp = ms.time
 	}
 	m.slow = ms.time.Sub(m.keptUp) > sluggish

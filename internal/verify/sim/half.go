@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -42,6 +43,13 @@ var halfFailures = []halfFailure{
 		return func() bool {
 			return !slices.ContainsFunc(s.log.state.Enclaves, func(e *state.Enclave) bool { return s.managerOf(e.Name).self() == m })
 		}
+	}},
+	{"a manager's link loses long datagrams", func(s *storm, n *node) func() bool {
+		m := s.managerFor(n)
+		summaries, rosters := traffic(m, nil, wire.KindSummary), traffic(nil, m, wire.KindRoster)
+		long := func(from, to *process, m wire.Message) bool { return summaries(from, to, m) || rosters(from, to, m) }
+		s.spoil(forGood, &rule{match: long, loss: 1}, "no Summary or Roster passes at "+m.name)
+		return func() bool { return s.managerFor(n) != m }
 	}},
 	{"a manager keeps stopping", func(s *storm, n *node) func() bool {
 		m, stop := s.managerFor(n), s.span(100*time.Millisecond, time.Second)
