@@ -16,6 +16,8 @@ and the simulator covers it. A whole roster is sent again for any change: 390 pa
 
 ## What failed
 
+The guards on moves that follow have since given way to [surveys](half-failures.md).
+
 - **Every orphan announcing.** At first any node without a grant for a second told all the roots. Under overload the roots' datagrams rose
   from 5,000 a second to over 20,000 at 9,600 nodes, just when there was no CPU for them. Now about 16 witnesses in each enclave do so, and the rest wait 6 s (99b1467).
 - **Moving an enclave whose nodes complain.** It is right when the manager is cut off from them. When no manager can reach them, the enclave
