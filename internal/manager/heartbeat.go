@@ -16,12 +16,13 @@ const heartbeat = 40 * time.Millisecond
 
 // contact is what a manager knows of the roots.
 type contact struct {
-	root      netip.AddrPort // the leader
-	welcome   wire.Welcome   // its newest
-	welcomed  clock.Time
-	nextHello clock.Time
-	beats     uint64 // counts the heartbeats
-	links     []link // as Config.Roots
+	root       netip.AddrPort // the leader
+	welcome    wire.Welcome   // its newest
+	welcomed   clock.Time
+	nextHello  clock.Time
+	beats      uint64 // counts the heartbeats
+	leaderOnly uint64 // the last that went to no other root
+	links      []link // as Config.Roots
 }
 
 // hello sends a heartbeat to the leader. If the leader is silent, or so slow that another root
@@ -32,12 +33,18 @@ func (m *Manager) hello(now clock.Time) {
 	}
 	m.nextHello = now.Add(heartbeat)
 	m.beats++
+	leader := int(m.welcome.Root)
+	answers := m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 && leader < len(m.links)
+	content := answers && !lease.ClearlySlower(m.links[leader].lag(now, 0), 0)
+	if content {
+		m.leaderOnly = m.beats
+	}
+	// Roots are compared on the heartbeats that all were sent. What this manager's own socket
+	// lost before those would otherwise count against the leader alone.
 	lags := make([]time.Duration, len(m.links))
 	for i := range m.links {
-		lags[i] = m.links[i].lag(now)
+		lags[i] = m.links[i].lag(now, m.leaderOnly)
 	}
-	leader := int(m.welcome.Root)
-	content := m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 && leader < len(lags) && !lease.ClearlySlower(lags[leader], 0)
 	for i, root := range m.config.Roots {
 		if content && i != leader {
 			m.links[i].skip(m.beats)
@@ -46,7 +53,7 @@ func (m *Manager) hello(now clock.Time) {
 		m.links[i].send(now, m.beats)
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
-			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: lags[i], Pace: m.pacer.pace(),
+			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)),
 		})
 	}

@@ -51,12 +51,12 @@ func (l *link) trip(now clock.Time) (shortest time.Duration, newest uint64) {
 	return shortest, newest
 }
 
-// lag returns the round trip, plus a charge for the share of heartbeats that were lost.
-func (l *link) lag(now clock.Time) time.Duration {
+// lag returns the round trip, plus a charge for the share of heartbeats after that one that were lost.
+func (l *link) lag(now clock.Time, after uint64) time.Duration {
 	trip, newest := l.trip(now)
 	var due, lost int // heartbeats after the newest that was answered may be on their way
 	for _, b := range l.beats {
-		if b.number != 0 && b.number <= newest {
+		if after < b.number && b.number <= newest {
 			due++
 			if b.answered == clock.Never {
 				lost++

@@ -47,8 +47,9 @@ type timers struct {
 	asideUntil    int    // the tick until which this replica does not stand; see standAside
 	asideIn       uint64 // the term that that election is for
 	unrest        int
-	favour        int // see Log.Favoured
-	outdoneUntil  int // the tick until which hellos say that this replica was outdone
+	favour        int        // see Log.Favoured
+	excusedUntil  clock.Time // see yieldToFavourite
+	outdoneUntil  int        // the tick until which hellos say that this replica was outdone
 }
 
 func (r *Replica) tick() {

@@ -13,11 +13,13 @@ import (
 const (
 	// outdoneTicks is how long a follower must be the favourite before the leader hands over. Each
 	// step of the election back-off doubles it, in case no leader can please for long.
-	outdoneTicks = 6
+	outdoneTicks = 8
 	// shownTicks is how long it then counts as slow. Its clients no longer try it, so nothing else would show that.
 	shownTicks = 1500
-	// A leader whose tick is later than punctual is short of CPU.
-	punctual = 10 * time.Millisecond
+	// A leader whose tick is later than punctual is short of CPU. Its clients remember the answers that
+	// they missed, so it is excused for excuseFactor times as long, up to longestExcuse.
+	punctual                    = 10 * time.Millisecond
+	excuseFactor, longestExcuse = 20, 2 * time.Second
 )
 
 // Favoured implements Log.
@@ -36,7 +38,10 @@ func (r *Replica) outdoes(p *peer) bool {
 // reports whether the leader has left office. A leader that is slow because it is busy stays:
 // the work would follow the office, and each election would add to it.
 func (r *Replica) yieldToFavourite(late time.Duration) bool {
-	if late > punctual || r.heir(r.outdoes) == raft.None {
+	if late > punctual {
+		r.excusedUntil = max(r.excusedUntil, r.now.Add(min(excuseFactor*(late-punctual), longestExcuse)))
+	}
+	if r.now < r.excusedUntil || r.heir(r.outdoes) == raft.None {
 		r.outdone = 0
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/verify/audit"
@@ -119,6 +120,31 @@ func TestASlowManagerAndASlowRootAreNamed(t *testing.T) {
 	replicas := s.leader().replica.Status().Replicas
 	if i := slices.IndexFunc(replicas, func(m consensus.Member) bool { return m.Slow != (m.ID == slowRoot.id) }); i >= 0 {
 		t.Errorf("%s is slow, and the leader shows %+v", slowRoot, replicas[i])
+	}
+}
+
+// A process that is busy for a moment overflows its socket. That says nothing of the leader's network.
+func TestAMomentsOverloadDeposesNoLeader(t *testing.T) {
+	busy := map[string]func(s *script) []*process{
+		"of the leader":   func(s *script) []*process { return []*process{s.leader().self()} },
+		"of the managers": func(s *script) []*process { return processesOf(s.managers) },
+	}
+	for name, victims := range busy {
+		t.Run(name, func(t *testing.T) {
+			const moment = 200 * time.Millisecond
+			s := newScript(t, 3, 4000)
+			spell := s.log.spell
+			for range 10 {
+				for _, p := range victims(s) {
+					s.spoil(moment, &rule{match: traffic(nil, p, wire.KindHello, wire.KindWelcome), loss: 1}, p.name+" overflows")
+					s.soon(moment/2, func() { s.lasting(moment/2, p.pause()) })
+				}
+				s.wait(3 * time.Second)
+			}
+			if s.log.spell != spell {
+				t.Error("there was an election")
+			}
+		})
 	}
 }
 
