@@ -74,9 +74,9 @@ func (g *Gauge) Observe(s Sample) {
 	g.countWait(r, hasMargin)
 	outgrown := r.pinned && hasMargin && s.Lowest < g.sheet.Max
 	g.phases.observe(r, g.last, outgrown)
-	g.last = r
 	g.learnIdle(r)
 	g.publish(r)
+	g.last = r
 }
 
 func (g *Gauge) learnIdle(r reading) {
@@ -110,6 +110,8 @@ func (g *Gauge) want(r reading) float64 {
 	switch {
 	case p.ridingOut(r.at):
 		return p.high.mean
+	case tracking && r.pinned && !g.last.pinned && p.noise.wide(g.sheet.Sensor):
+		return r.setting + firstTry*(float64(g.sheet.Max)-r.setting)
 	case g.needsMargin(r, tracking):
 		return max(p.level.mean+g.margin(), g.probe())
 	case tracking:

@@ -82,3 +82,40 @@ func TestFalseRisesDoNotShortenALongDip(t *testing.T) {
 		t.Errorf("%+v", r.Belief())
 	}
 }
+
+// The node's dips have been short, so it would keep its watts through one that had just begun.
+func TestAFallThatWasHiddenIsNotWaitedOut(t *testing.T) {
+	blip := swing(3000, 1400, 10*time.Second, 2*time.Second)
+	r := newRig(named("bmc"), 1, func(at time.Duration) power.Watts {
+		if at < 55*time.Second {
+			return blip(at)
+		}
+		return 2000
+	})
+	r.run(52 * time.Second)
+	r.limit = 1500
+	r.run(10 * time.Second)
+	r.limit = gpu.Max
+	if r.run(2500 * time.Millisecond); r.Belief().Want > 2200 {
+		t.Errorf("%+v", r.Belief())
+	}
+}
+
+// Its want is rounded down to a whole watt, which is more than its noise.
+func TestASmallSteadyNodeStillProbes(t *testing.T) {
+	d := datasheet.Device{Timing: datasheet.Timing{Sample: 250 * time.Millisecond}, Sensor: datasheet.Sensor{Bias: 0.01}}
+	for demand := power.Watts(300); demand < 320; demand++ {
+		g := NewGauge(0, datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}, Device: d})
+		for at := d.Sample; at < 40*time.Second; at += d.Sample {
+			setting := max(g.Belief().Want, 300)
+			draw := setting
+			if at < 30*time.Second {
+				draw = min(demand, setting)
+			}
+			g.Observe(Sample{At: clock.Time(at), Draw: draw + 2, Lowest: setting})
+		}
+		if want := g.Belief().Want; want < 900 {
+			t.Errorf("10 s after a rise from %v, it wants %v", demand, want)
+		}
+	}
+}

@@ -31,6 +31,9 @@ func (n *noise) amplitude(s datasheet.Sensor) float64 {
 	return max(math.Sqrt(shortfallsPerSquare*n.shortfall), s.Error, leastNoise)
 }
 
+// wide reports whether the level says little of where the demand is.
+func (n *noise) wide(s datasheet.Sensor) bool { return n.amplitude(s) > 5*usualNoise }
+
 // learn takes in how far one reading was under the level.
 func (n *noise) learn(short float64, sample time.Duration) {
 	n.learned = min(n.learned+sample, 4*memory)

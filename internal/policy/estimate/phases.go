@@ -19,6 +19,8 @@ type phases struct {
 	dipping bool
 	high    level      // the level before the dip
 	fell    clock.Time // when the dip was seen to begin
+	// busy is when the node was last known to want the level before the dip.
+	busy clock.Time
 
 	low        float64 // the level before the last rise
 	midway     float64 // halfway up from the last dip; 0 once the node has drawn that much
@@ -54,7 +56,7 @@ func (p *phases) observe(r, last reading, outgrown bool) {
 	}
 	switch {
 	case !r.pinned && r.watts < p.level.known()-p.step():
-		p.fall(r.at, r.watts)
+		p.fall(r, last)
 	case p.level.measured && !r.pinned && r.at < p.blurred:
 		p.level.mean = r.watts
 	case p.level.measured:
@@ -69,16 +71,25 @@ func (p *phases) observe(r, last reading, outgrown bool) {
 	}
 }
 
-func (p *phases) fall(now clock.Time, to float64) {
+func (p *phases) fall(r, last reading) {
 	if !p.dipping {
-		// A rise that came to little does not end a long dip. Its parts would be learned as short ones.
-		resumed := p.midway > 0 && now.Sub(p.fell) > 2*shortestChase(p.sheet.Timing)
-		if !resumed {
-			p.fell = now
-		}
-		p.dipping, p.high = true, p.level
+		p.beginDip(r, last)
 	}
-	p.level, p.blurred = level{mean: to, measured: true}, now.Add(p.sheet.Window+p.sheet.Sample/2)
+	p.level, p.blurred = level{mean: r.watts, measured: true}, r.at.Add(p.sheet.Window+p.sheet.Sample/2)
+}
+
+func (p *phases) beginDip(r, last reading) {
+	// A rise that came to little does not end a long dip, whose parts would be learned as short ones.
+	cameBack := p.midway == 0
+	if cameBack || r.at.Sub(p.fell) <= 2*shortestChase(p.sheet.Timing) {
+		p.fell = r.at
+	}
+	// A fall that the last setting would have hidden may be old.
+	fresh := r.watts < last.setting-clearance(last.setting, p.sheet.Sensor)
+	if cameBack && fresh {
+		p.busy = r.at
+	}
+	p.dipping, p.high = true, p.level
 }
 
 // rise guesses that the node is back where it was before its dip, or else wants all it can have.
@@ -97,7 +108,7 @@ func (p *phases) rise(r reading) {
 	}
 	p.remembered = p.dipping && next.measured
 	p.low, p.level = p.level.mean, next
-	p.level.pinnedFor = 0
+	p.level.pinnedFor, p.busy = 0, r.at
 	p.dipping, p.high = false, level{}
 }
 
@@ -155,7 +166,7 @@ func (p *phases) ridingOut(now clock.Time) bool {
 		return false
 	}
 	shortest := shortestChase(p.sheet.Timing)
-	return p.dips.mean <= shortest && now.Sub(p.fell) <= shortest*5/4
+	return p.dips.mean <= shortest && now.Sub(p.busy) <= min(shortest*5/4, longestRide)
 }
 
 // demandChange returns how far the demand is seen to have moved between two readings. What a change

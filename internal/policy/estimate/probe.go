@@ -62,7 +62,7 @@ func (g *Gauge) countWait(r reading, hasMargin bool) {
 	}
 	if r.pinned {
 		// A node that the sharing holds far under its level has no use for a higher want.
-		if r.setting >= g.held()-g.phases.amplitude() {
+		if r.setting >= g.held()-g.phases.step() {
 			l.pinnedFor += g.sheet.Sample
 		}
 		return

@@ -38,6 +38,9 @@ const (
 	// leastNoise, a fraction of the level, and leastStep, one of the range, keep a demand
 	// that has been perfectly steady from making every watt a change of phase.
 	leastNoise, leastStep = 0.001, 0.03
+	// A node with wide noise that is pinned first asks for this part of the way to its highest setting.
+	// More wastes watts for a sample, and less needs a second try more often.
+	firstTry = 2.0 / 3
 	// rounding covers readings and wants being whole watts.
 	rounding = 2
 	// A node that is held at its level, and could want its whole range more, tries a margin after
@@ -47,6 +50,9 @@ const (
 	// After longestWatch with a margin and no end to its dip, a node only probes: the margins of many are more than
 	// the promise of reuse lets stay unused for longer. It allows more on a device that takes slowSettle to settle.
 	longestWatch, slowSettle = 10 * time.Second, 500 * time.Millisecond
+	// A node keeps its watts through a dip for longestRide at most. On the slowest devices, seeing the
+	// fall and moving the watts take the rest of the time that the promise of reuse allows.
+	longestRide = 2500 * time.Millisecond
 	// A job has turned once quorum of its nodes have, and one in quorumPart. Fewer are often false alarms.
 	quorum, quorumPart = 3, 10
 	// controlDelay is about how long it takes to cut one node and raise another, apart from their devices.
