@@ -159,6 +159,15 @@ type JobNotice struct {
 	Name     string `json:"name,omitempty" maxLength:"256"`
 	Nodes    string `json:"nodes"`
 	Priority string `json:"priority,omitempty" enum:"high,normal,low" doc:"normal by default"`
+	JobOwner
+}
+
+// JobOwner says whose a job is, as its scheduler does.
+type JobOwner struct {
+	User      string `json:"user,omitempty" maxLength:"64"`
+	Account   string `json:"account,omitempty" maxLength:"64"`
+	QOS       string `json:"qos,omitempty" maxLength:"64"`
+	Partition string `json:"partition,omitempty" maxLength:"64"`
 }
 
 // StartJob announces a job. A node that jobs share is served at the highest of their priorities.

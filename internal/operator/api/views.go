@@ -177,6 +177,7 @@ type Job struct {
 	Pinned   bool      `json:"pinned,omitempty" doc:"An operator chose the priority"`
 	Members  string    `json:"members"`
 	Started  time.Time `json:"started"`
+	JobOwner
 	Usage
 }
 

@@ -29,7 +29,7 @@ const (
 
 	// Any body may have this many objects or lists, and as many values as that many jobs have.
 	spareObjects = 32
-	jobFields    = 4
+	jobFields    = 8
 )
 
 // screenBody reads a change's body, and keeps from the parser one that would cost

@@ -69,6 +69,7 @@ func (s *server) registerChanges() {
 	post(s, "/v1/circuits/confirm", state.ConfirmCircuits, "Say that the circuits are right after a recovery", operators, func(*api.ConfirmCircuits, *state.Request) {})
 	post(s, "/v1/jobs/start", state.StartJob, "Announce a job's start", notifiers, func(in *api.StartJob, r *state.Request) {
 		r.Name, r.Title, r.Nodes, r.Priority = in.ID, in.Name, in.Nodes, priority(in.Priority)
+		r.Owner = owner(in.JobOwner)
 	})
 	post(s, "/v1/jobs/end", state.EndJob, "Announce a job's end", notifiers, func(in *api.EndJob, r *state.Request) {
 		r.Name = in.ID
@@ -76,7 +77,7 @@ func (s *server) registerChanges() {
 	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
 		r.AsOf = in.AsOf
 		for _, j := range in.Jobs {
-			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority)})
+			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)})
 		}
 	})
 	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", operators, func(in *api.SetJobPriority, r *state.Request) {
@@ -97,6 +98,10 @@ func fillHardware(in api.HardwareChange, r *state.Request) {
 		device, _ := datasheet.Parse(string(in.Device)) // or the body would not have decoded
 		r.Device = &device
 	}
+}
+
+func owner(in api.JobOwner) state.Owner {
+	return state.Owner{User: in.User, Account: in.Account, QOS: in.QOS, Partition: in.Partition}
 }
 
 func priority(name string) power.Priority {

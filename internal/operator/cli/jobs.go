@@ -45,6 +45,11 @@ type jobStartCmd struct {
 	Nodes    string `arg:"" help:"A hostlist."`
 	Priority string `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
 	Name     string `help:"Shown beside the id."`
+
+	User      string `help:"Whose it is."`
+	Account   string `help:"What its energy is charged to."`
+	QOS       string `name:"qos" help:"Its quality of service, as the scheduler names it."`
+	Partition string `help:"The scheduler's partition that it runs in."`
 }
 
 // byHand gets a notice into the history, which leaves out those that give no reason.
@@ -53,6 +58,7 @@ const byHand = "announced by hand"
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
 	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
+	job.JobOwner = api.JobOwner{User: cmd.User, Account: cmd.Account, QOS: cmd.QOS, Partition: cmd.Partition}
 	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
 }
 

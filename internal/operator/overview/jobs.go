@@ -102,12 +102,16 @@ func (d *Detail) jobsOf(m *member) nodeJobs {
 // jobOf returns the job whose priority a node gets, or nil.
 func (d *Detail) jobOf(m *member) *state.Job { return d.jobsOf(m).job }
 
+func describeOwner(o state.Owner) api.JobOwner {
+	return api.JobOwner{User: o.User, Account: o.Account, QOS: o.QOS, Partition: o.Partition}
+}
+
 // Jobs lists the announced jobs, the most throttled first.
 func (d *Detail) Jobs() api.Jobs {
 	jobs := make([]api.Job, 0, len(d.inJob))
 	for j, members := range d.inJob {
 		jobs = append(jobs, api.Job{
-			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned,
+			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned, JobOwner: describeOwner(j.Owner),
 			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(members),
 		})
 	}

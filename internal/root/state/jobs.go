@@ -23,6 +23,7 @@ const maxJobs = 50_000
 type Job struct {
 	Name     string
 	Title    string // for people
+	Owner    Owner  `cbor:",omitzero"`
 	Priority power.Priority
 	Pinned   bool   `cbor:",omitempty"` // an operator chose Priority, so no notice changes it
 	Started  uint64 // revision
@@ -32,6 +33,14 @@ type Job struct {
 	has     int     // nodes
 	changed uint64
 }
+
+// Owner says whose a job is, as its scheduler does. Any of it may be empty.
+type Owner struct {
+	_                             struct{} `cbor:",toarray"`
+	User, Account, QOS, Partition string
+}
+
+func (o Owner) textSize() int { return len(o.User) + len(o.Account) + len(o.QOS) + len(o.Partition) }
 
 // AllNodes yields the job's nodes.
 func (j *Job) AllNodes() iter.Seq[*Node] {
@@ -106,7 +115,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	if len(nodes) == 0 {
 		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
 	}
-	j := &Job{Name: r.Name, Title: r.Title, Priority: r.Priority, At: r.At, named: nodes}
+	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: nodes}
 	old := s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
@@ -129,7 +138,7 @@ func (s *State) planJobPriority(name string, priority power.Priority) (func(), *
 	}
 	return func() {
 		j := &Job{
-			Name: name, Title: old.Title, Priority: priority, Pinned: true, Started: old.Started, At: old.At,
+			Name: name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, Started: old.Started, At: old.At,
 			named: slices.Collect(old.AllNodes()),
 		}
 		s.jobs[name] = j

@@ -135,3 +135,28 @@ func BenchmarkLongestList(b *testing.B) {
 		s.Apply(s.Revision+1, must(DecodeCommand(Command{Request: &lists[s.Revision%2]}.Encode())))
 	}
 }
+
+func TestAJobKeepsItsOwnerUntilAListNamesAnother(t *testing.T) {
+	s := New()
+	apply := func(c Command) { s.Apply(s.Revision+1, must(DecodeCommand(c.Encode()))) }
+	apply(Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	ana, bo := Owner{User: "ana", Account: "climate", QOS: "long", Partition: "gpu"}, Owner{User: "bo"}
+	for _, step := range []struct {
+		Request
+		want Owner
+	}{
+		{Request{Kind: StartJob, Name: "7", Nodes: "n1", Owner: ana}, ana},
+		{Request{Kind: SetJobPriority, Name: "7", Priority: power.High}, ana},
+		{Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "7", Nodes: "n[1-2]"}}}, ana},
+		{Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "7", Nodes: "n[1-2]", Owner: bo}}}, bo},
+	} {
+		apply(Command{Request: &step.Request})
+		if got := must(Restore(s.Snapshot())).Job("7").Owner; got != step.want {
+			t.Errorf("after %s: %+v", step.Kind, got)
+		}
+	}
+	var line ListedJob
+	if err := decoder.Unmarshal(encode([]any{"7", "title", "n1", power.Low}), &line); err != nil || line != (ListedJob{Name: "7", Title: "title", Nodes: "n1", Priority: power.Low}) {
+		t.Errorf("a line of format 1: %+v, %v", line, err)
+	}
+}

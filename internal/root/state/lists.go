@@ -74,9 +74,9 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 
 // TextSize returns about how many bytes of text r has.
 func (r *Request) TextSize() int {
-	size := len(r.Reason) + len(r.Nodes) + len(r.Name) + len(r.Title)
+	size := len(r.Reason) + len(r.Nodes) + len(r.Name) + len(r.Title) + r.Owner.textSize()
 	for _, j := range r.Jobs {
-		size += len(j.Name) + len(j.Title) + len(j.Nodes)
+		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
 	}
 	for _, c := range r.Circuits {
 		size += len(c.Name) + len(c.Nodes)

@@ -14,6 +14,17 @@ type ListedJob struct {
 	Title    string // empty keeps the title that the job has
 	Nodes    string // a hostlist
 	Priority power.Priority
+	Owner    Owner // empty keeps the owner that the job has
+}
+
+// UnmarshalCBOR also reads a line of format 1, which ends before the owner.
+func (j *ListedJob) UnmarshalCBOR(data []byte) error {
+	const arrayOfFour, arrayOfFive, null = 0x84, 0x85, 0xf6
+	if data[0] == arrayOfFour {
+		data = slices.Concat([]byte{arrayOfFive}, data[1:], []byte{null})
+	}
+	type plain ListedJob
+	return decoder.Unmarshal(data, (*plain)(j))
 }
 
 // planReconcile makes the running jobs those of a list, and touches no job that
@@ -42,9 +53,9 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			ahead[n.place]++
 		}
 		settled[line.Name] = true
-		j := &Job{Name: line.Name, Title: line.Title, Priority: line.Priority, At: r.At, named: nodes}
+		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: nodes}
 		if old != nil {
-			j.Title, j.At = cmp.Or(j.Title, old.Title), old.At
+			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
 		}
 		j.keepPin(old)
 		if j.sameAs(old) {
@@ -73,7 +84,10 @@ func (s *State) endAll(over func(*Job) bool) {
 }
 
 func (j *Job) sameAs(old *Job) bool {
-	if old == nil || old.Title != j.Title || old.Priority != j.Priority {
+	if old == nil || old.Priority != j.Priority {
+		return false
+	}
+	if old.Title != j.Title || old.Owner != j.Owner {
 		return false
 	}
 	return old.has == len(j.named) && !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })

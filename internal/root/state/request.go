@@ -36,7 +36,7 @@ const (
 	ImportCircuits  Kind = "import_circuits"  // Circuits, Prune
 	ConfirmCircuits Kind = "confirm_circuits" // after a recovery
 
-	StartJob      Kind = "start_job"      // Name, Title, Nodes, Priority
+	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority
 	EndJob        Kind = "end_job"        // Name
 	ReconcileJobs Kind = "reconcile_jobs" // Jobs, AsOf
 
@@ -62,6 +62,7 @@ type Request struct {
 	Name     string         `cbor:",omitempty"`
 	Names    []string       `cbor:",omitempty"`
 	Title    string         `cbor:",omitempty"`
+	Owner    Owner          `cbor:",omitzero"`
 	Priority power.Priority `cbor:",omitempty"`
 	Jobs     []ListedJob    `cbor:",omitempty"`
 	AsOf     uint64         `cbor:",omitempty"`

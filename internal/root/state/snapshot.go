@@ -99,13 +99,13 @@ func (s *State) Snapshot() []byte {
 
 // roomNeeded returns a little more than the image's encoded size.
 func (img *image) roomNeeded() int {
-	const changeSize, jobSize, noticeSize = 200, 64, 48 // without their texts
+	const changeSize, jobSize, noticeSize = 200, 80, 48 // without their texts
 	room := (len(img.Nodes) + len(img.Off) + len(img.Strays)) * storedNodeSize
 	for _, n := range img.Nodes {
 		room += len(n.Name) - wire.MaxName + len(n.JobName) + 3*len(n.Sharing)
 	}
 	for _, j := range img.Jobs {
-		room += jobSize + len(j.Name) + len(j.Title)
+		room += jobSize + len(j.Name) + len(j.Title) + j.Owner.textSize()
 	}
 	for _, c := range slices.Concat(img.History, img.Denials) {
 		room += changeSize + c.textSize()
