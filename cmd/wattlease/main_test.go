@@ -19,6 +19,7 @@ const asProgram = "WATTLEASE_TEST_AS_PROGRAM"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
+		takeClockError()
 		main()
 	}
 	os.Exit(m.Run())

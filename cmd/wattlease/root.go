@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/base/power"
@@ -76,8 +77,11 @@ func (c *rootCommand) Run(ctx context.Context) error {
 	if c.Cap != 0 && !c.AcceptLoss {
 		return errors.New("--cap is only for --accept-loss; `wattlease cap set` changes the cap")
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss, Cap: c.Cap})
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss, Cap: c.Cap, ClockError: clockError})
 }
+
+// clockError is set only by tests, which cannot give one process a wall clock of its own.
+var clockError time.Duration
 
 type restoreCommand struct {
 	clusterFlag

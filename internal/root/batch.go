@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
@@ -22,6 +23,7 @@ const (
 type batch struct {
 	update   state.Update
 	steps    map[state.Progress]bool // those in update
+	time     calendar.Period         // by the roots' clocks; zero if the state needs none, or they have not been heard
 	open     bool
 	proposed clock.Time
 }
@@ -64,7 +66,8 @@ func (l *leader) propose(now clock.Time) {
 	if l.lowering() {
 		due = now
 	}
-	if (!differs || now < due) && u.Empty() {
+	idle := u.Empty() && !l.timeIsNews()
+	if (!differs || now < due) && idle {
 		if differs {
 			l.due = min(l.due, due)
 		}
@@ -73,6 +76,7 @@ func (l *leader) propose(now clock.Time) {
 	for n := range l.lines {
 		n.propose(u)
 	}
+	u.Now = b.time
 	l.root.spell.propose(state.Command{Update: u}, nil)
 	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, open: true, proposed: now}
 }
@@ -80,7 +84,7 @@ func (l *leader) propose(now clock.Time) {
 // lowering reports whether the state holds more than the cap or a circuit has room for.
 func (l *leader) lowering() bool {
 	over := func(c *circuit) bool { return c.Held() > c.ledger.Limit() }
-	return l.state.Held() > l.cap.ledger.Limit() || slices.ContainsFunc(l.circuits.list, over)
+	return l.state.Held() > l.cap.headroom || slices.ContainsFunc(l.circuits.list, over)
 }
 
 func (n *line) propose(u *state.Update) {

@@ -33,7 +33,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 		members, answering = members+len(e.Members), answering+int(e.tenure.summary.Totals.Answering)
 		settle = max(settle, e.Settle())
 	}
-	if answering == 0 || l.cap.ledger.Limit() == 0 {
+	if answering == 0 || l.cap.headroom == 0 {
 		return water.Top
 	}
 	// The wait cannot count from the first lease: if only low jobs run, none is made during it.
@@ -42,7 +42,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 		return water.Top
 	}
 	if c.even == 0 {
-		c.even = water.TierNormal + water.Level(l.cap.ledger.Limit())/water.Level(l.spans())
+		c.even = water.TierNormal + water.Level(l.cap.headroom)/water.Level(l.spans())
 	}
 	return min(c.even, water.Top)
 }

@@ -32,7 +32,8 @@ type leader struct {
 	raises   ledger.Raises
 	rosters  rosters
 	seq      uint64 // of the newest offer to any enclave
-	answered uint64 // the newest barrier confirmed
+	barrier  uint64 // the newest confirmed
+	answered uint64 // the newest of those that may confirm renewals; see watchTime
 
 	managers managers
 	surveys  uint64 // counts them
@@ -44,6 +45,7 @@ type leader struct {
 	census   census
 	regroup  regrouper
 	cold     coldStart
+	ramp     ramp
 
 	passed    clock.Time
 	due       clock.Time
@@ -63,6 +65,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 		n.inherit(now)
 	}
 	l.regroup.begin(l.state)
+	l.beginRamp(now)
 	return l
 }
 
@@ -124,7 +127,7 @@ func (l *leader) lines(yield func(*line) bool) {
 }
 
 func (l *leader) confirmed(barrier uint64) {
-	l.answered, l.news = max(l.answered, barrier), true
+	l.barrier, l.news = max(l.barrier, barrier), true
 }
 
 func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
@@ -174,6 +177,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	}
 	if l.news {
 		l.news = false
+		l.watchTime()
 		l.raises = l.raises[:0]
 		for n := range l.lines {
 			l.raises.Add(n.account, n.share)
@@ -194,12 +198,18 @@ func (l *leader) rebalance(now clock.Time) {
 		e.reclaim(now)
 		e.gatherZones()
 	}
+	l.watchFalls(now)
 	for _, c := range l.circuits.list {
 		if c.shared {
-			c.divide(now, water.Top)
+			c.gather(now)
+			c.divide(c.headroom, water.Top)
 		}
 	}
-	l.cap.divide(now, l.highestLevel(now))
+	l.cap.gather(now)
+	allowed := l.rampedHeadroom(now)
+	// What is held above a ramp stops only the total from rising. A ledger that is over its limit would move no watts at all.
+	l.cap.ledger.SetLimit(min(max(allowed, l.cap.ledger.Held()), l.cap.headroom))
+	l.cap.divide(allowed, l.highestLevel(now))
 	l.cap.cut()
 	for _, c := range l.circuits.list {
 		c.rebalance(now)

@@ -17,10 +17,11 @@ const unlimited power.Watts = math.MaxInt64
 
 // budget is what the leader leases out under one limit: the cap, or a circuit's.
 type budget struct {
-	ledger ledger.Ledger
-	lines  []*line
-	claims []allocate.Claim // one for each line
-	level  water.Level
+	headroom power.Watts // the ledger's limit, unless a ramp holds that lower
+	ledger   ledger.Ledger
+	lines    []*line
+	claims   []allocate.Claim // one for each line
+	level    water.Level
 }
 
 // line is an enclave's lease under the cap, or that of its part of a circuit.
@@ -56,9 +57,10 @@ func (n *line) inherit(now clock.Time) {
 
 // setHeadroom reports whether it has changed. If so, raises that were not committed lose their room.
 func (b *budget) setHeadroom(headroom power.Watts) bool {
-	if headroom == b.ledger.Limit() {
+	if headroom == b.headroom {
 		return false
 	}
+	b.headroom = headroom
 	b.ledger.SetLimit(headroom)
 	for _, n := range b.lines {
 		n.account.Lower(n.sendable())
@@ -66,13 +68,17 @@ func (b *budget) setHeadroom(headroom power.Watts) bool {
 	return true
 }
 
-// divide finds the level, and what each line should have.
-func (b *budget) divide(now clock.Time, top water.Level) {
+// gather lists what each line wants.
+func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
 		b.claims = append(b.claims, n.claim(now))
 	}
-	b.level = allocate.Divide(b.claims, b.ledger.Limit(), b.level, top)
+}
+
+// divide follows gather. It finds the level, and what each line should have.
+func (b *budget) divide(watts power.Watts, top water.Level) {
+	b.level = allocate.Divide(b.claims, watts, b.level, top)
 }
 
 // cut follows divide. Raises follow as room appears.
@@ -92,7 +98,7 @@ func (n *line) give(share power.Watts) {
 }
 
 func (n *line) claim(now clock.Time) allocate.Claim {
-	if !n.enclave.heardLately(now) || n.use.Wants == nil {
+	if !n.enclave.heardLately(now) || n.use.Wants == nil || n.enclave.fallen {
 		return allocate.Claim{Fixed: n.account.Held()}
 	}
 	return allocate.Claim{Fixed: n.use.Stuck, Zones: n.zones}

@@ -4,6 +4,7 @@
 package root
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 
@@ -38,6 +39,9 @@ type Config struct {
 	// Applied, if set, is called after each change to the state, before anything
 	// that depends on the change is sent.
 	Applied func(*state.State)
+
+	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
+	Time func() (consensus.Time, bool)
 }
 
 // Root is one replica. It implements consensus.Machine.
@@ -166,7 +170,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 
 // Submit saves a request. done is called once, and must not call the Root.
 func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
-	if err := r.admit(); err != nil {
+	if err := cmp.Or(r.admit(), r.Date(&request)); err != nil {
 		done(state.Result{}, err)
 		return
 	}

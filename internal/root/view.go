@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
 
@@ -20,7 +21,9 @@ const (
 // View is what the leader knows beyond the replicated state.
 type View struct {
 	Level    water.Level
-	Lag      time.Duration // between it and a third of the managers, as in wire.Hello
+	Lag      time.Duration  // between it and a third of the managers, as in wire.Hello
+	Ramping  bool           // the ramp holds nodes under their wants
+	Clocks   consensus.Time // zero unless a majority's have been heard
 	Managers []ManagerView
 	Enclaves []EnclaveView // in the state's order
 }
@@ -66,7 +69,8 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level = l.cap.level
+	v.Level, v.Ramping = l.cap.level, l.ramp.binds
+	v.Clocks, _ = r.clocks()
 	v.Lag = l.managers.usualLag
 	for _, m := range l.managers.list {
 		// The managers' time stands still when none is heard.

@@ -16,6 +16,14 @@ groups:
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
+      # A ramp or a meter lowers the ceiling every second, so a moment over it means nothing.
+      - alert: WattleaseCeilingNotEnforced
+        expr: wattlease_cap_enforced_watts - (wattlease_ceiling_watts < wattlease_cap_watts) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The nodes may take {{ $value | humanize }}W more than a named limit or other loads leave.
+          action: Run "wattlease status", which says why and names the nodes.
       - alert: WattleaseLimitNotEnforced
         expr: wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0
         for: 30s

@@ -64,3 +64,18 @@ tests:
             exp_annotations:
               summary: Some circuits may be over their limits (floors_over_limit).
               action: Run "wattlease status", which names them.
+  - name: a load leaves too little for the floors
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 128000x20}
+      - {series: 'wattlease_ceiling_watts{instance="a"}', values: 70000x20}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 76800x20}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WattleaseCapNotEnforced, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WattleaseCeilingNotEnforced
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: The nodes may take 6.8kW more than a named limit or other loads leave.
+              action: Run "wattlease status", which says why and names the nodes.

@@ -42,8 +42,13 @@ func Parse(s string) (Watts, error) { return parse(s, 0) }
 func ParseBare(s string) (Watts, error) { return parse(s, 1) }
 
 // ParseMeasured reads a meter's reading, which may be zero or have a fraction, to the nearest watt. A bare number is watts.
-func ParseMeasured(s string) (Watts, error) {
-	exact, err := parseExact(s, 1)
+func ParseMeasured(s string) (Watts, error) { return parseRounded(s, 1) }
+
+// ParseReading is ParseMeasured for what is typed, which needs its unit.
+func ParseReading(s string) (Watts, error) { return parseRounded(s, 0) }
+
+func parseRounded(s string, unit Watts) (Watts, error) {
+	exact, err := parseExact(s, unit)
 	if err != nil {
 		return 0, err
 	}

@@ -19,7 +19,8 @@ const HeaderDirect = "Wattlease-Direct"
 const (
 	RoleViewer    = "viewer"    // reads
 	RoleScheduler = "scheduler" // job notices and nothing else
-	RoleOperator  = "operator"  // reads, job notices, cap, circuits, floors, nodes and enclaves
+	RoleMeter     = "meter"     // readings of other loads and nothing else
+	RoleOperator  = "operator"  // reads, job notices, cap, limits, loads, circuits, floors, nodes and enclaves
 	RoleAdmin     = "admin"     // all that, and the feed, tokens, roots and backups
 )
 
@@ -87,7 +88,7 @@ type Root struct {
 // Account is a token without its secret.
 type Account struct {
 	Name    string    `json:"name"`
-	Role    string    `json:"role" enum:"viewer,scheduler,operator,admin"`
+	Role    string    `json:"role" enum:"viewer,scheduler,meter,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
 }
 

@@ -20,7 +20,8 @@ func (c *Change) Common() *Change { return c }
 // SetCap changes the machine's cap.
 type SetCap struct {
 	Change
-	CapW int64 `json:"cap_w"`
+	CapW        int64 `json:"cap_w"`
+	RampWPerMin int64 `json:"ramp_w_per_min,omitempty" minimum:"1" doc:"Go there at this rate, not at once"`
 }
 
 // SetFeed says what the building delivers. No cap may be higher.
@@ -201,7 +202,7 @@ type ReconcileJobs struct {
 type CreateToken struct {
 	Change
 	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
-	Role   string `json:"role" enum:"viewer,scheduler,operator,admin"`
+	Role   string `json:"role" enum:"viewer,scheduler,meter,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
 }
 
@@ -222,6 +223,7 @@ type Saved struct {
 type Preview struct {
 	Summary     string   `json:"summary"`
 	CapW        int64    `json:"cap_w" doc:"After the change"`
+	CeilingW    int64    `json:"ceiling_w" doc:"After the change, once any limit or ramp that it adds is in full effect"`
 	FloorsW     int64    `json:"floors_w" doc:"After the change"`
 	DrawBeforeW int64    `json:"draw_before_w"`
 	DrawAfterW  int64    `json:"draw_after_w"`

@@ -10,10 +10,15 @@ import (
 // Cap tells the cap that was asked for apart from the one that is enforced.
 type Cap struct {
 	CapW      int64  `json:"cap_w" doc:"As last saved; 0 after a recovery that named none"`
-	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap is enforced only while this is not above cap_w"`
+	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap and the limits are enforced only while this is not above ceiling_w"`
 	FeedW     int64  `json:"feed_w" doc:"What the building delivers, and so the highest cap"`
-	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors fit"`
+	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors and the other loads fit"`
 	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
+
+	CeilingW     int64  `json:"ceiling_w" doc:"What the machine is held under: the lowest of the cap and the limits in effect, less loads_w"`
+	BindingLimit string `json:"binding_limit,omitempty" doc:"The limit that is lowest, if it is under the cap"`
+	LoadsW       int64  `json:"loads_w,omitempty" doc:"What other loads take"`
+	FallingToW   int64  `json:"falling_to_w,omitempty" doc:"The lower cap that a ramp is on its way to"`
 
 	Recovering bool  `json:"recovering,omitempty" doc:"The roots are listening for machines that they may have lost, so enforced_w may leave some out"`
 	FormerW    int64 `json:"former_w,omitempty" doc:"While cap_w is 0, the last cap known before the recovery"`
@@ -37,6 +42,7 @@ type Usage struct {
 type Status struct {
 	Time time.Time `json:"time" doc:"When the readings were taken"`
 	Cap
+	Schedule
 	Usage
 	FloorsW  int64     `json:"floors_w" doc:"Reserved for floors"`
 	HeldW    int64     `json:"held_w" doc:"The most that the enclaves may have above their floors"`
@@ -77,6 +83,7 @@ type Warning struct {
 type Sample struct {
 	UnixMS    int64 `json:"unix_ms"`
 	CapW      int64 `json:"cap_w"`
+	CeilingW  int64 `json:"ceiling_w"`
 	EnforcedW int64 `json:"enforced_w"`
 	SettingW  int64 `json:"setting_w"`
 	DrawW     int64 `json:"draw_w"`
@@ -199,11 +206,12 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,circuit,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`
 
+	Limit    string `json:"limit,omitempty" doc:"With the code limit: its name"`
 	Circuits string `json:"circuits,omitempty" doc:"With the code circuit: the names of those that bind, as a hostlist"`
 }
 

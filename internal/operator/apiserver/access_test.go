@@ -18,6 +18,7 @@ import (
 var calls = []struct{ path, body, roles string }{
 	{"/v1/status", "", "voa"},
 	{"/v1/cap", "", "voa"},
+	{"/v1/limits", "", "voa"},
 	{"/v1/series", "", "voa"},
 	{"/v1/floors", "", "voa"},
 	{"/v1/nodes", "", "voa"},
@@ -28,12 +29,18 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/history", "", "voa"},
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},
-	{"/v1/whoami", "", "vsoa"},
-	{"/v1/revisions/1", "", "vsoa"},
-	{"/openapi.json", "", "vsoa"},
+	{"/v1/whoami", "", "vsmoa"},
+	{"/v1/revisions/1", "", "vsmoa"},
+	{"/openapi.json", "", "vsmoa"},
 	{"/v1/tokens", "", "a"},
 	{"/v1/backup", "", "a"},
 	{"/v1/cap", `{"cap_w":1}`, "oa"},
+	{"/v1/limits/add", `{"name":"x","limit_w":1}`, "oa"},
+	{"/v1/limits/remove", `{"name":"x"}`, "oa"},
+	{"/v1/limits/confirm", `{}`, "oa"},
+	{"/v1/loads/set", `{"name":"pumps","load_w":0}`, "moa"},
+	{"/v1/loads/remove", `{"name":"x"}`, "oa"},
+	{"/v1/ramp", `{"ramp_w_per_min":0}`, "oa"},
 	{"/v1/floors", `{"nodes":"x","floor_w":1300}`, "oa"},
 	{"/v1/nodes/add", `{"nodes":"n001"}`, "oa"},
 	{"/v1/feed", `{"feed_w":1}`, "a"},
@@ -61,7 +68,7 @@ var calls = []struct{ path, body, roles string }{
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 	r := start(t)
-	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RoleOperator, api.RoleAdmin} {
+	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
 		token := r.Token("a-"+role, role)
 		for _, c := range calls {
 			status, answer := r.call(1+i%3, token, c.path, c.body)
@@ -74,7 +81,7 @@ func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 			}
 		}
 	}
-	if !slices.ContainsFunc(must(r.Admin.History(t.Context(), 100, 0)), func(e api.Entry) bool {
+	if !slices.ContainsFunc(must(r.Admin.History(t.Context(), 200, 0)), func(e api.Entry) bool {
 		return e.Actor == "a-viewer" && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
 	}) {
 		t.Error("the history lacks the viewer's attempt on the cap")

@@ -31,8 +31,9 @@ const (
 	// accountsLife is how often a root copies its accounts when no call has done so.
 	accountsLife = 250 * time.Millisecond
 
-	capPath   = "/v1/cap"
-	limitPath = "/v1/circuits/set"
+	capPath      = "/v1/cap"
+	limitPath    = "/v1/circuits/set"
+	addLimitPath = "/v1/limits/add"
 )
 
 // admission bounds the calls that a root takes on, whatever they turn out to ask.
@@ -142,7 +143,7 @@ func (s *server) knownAccounts() []state.Account {
 // follow that, or to end a token. No other call can use up an operator's room for these.
 func isUrgent(path string) bool {
 	switch path {
-	case "/healthz", capPath, limitPath, "/v1/tokens/revoke":
+	case "/healthz", capPath, limitPath, addLimitPath, "/v1/tokens/revoke":
 		return true
 	}
 	return strings.HasPrefix(path, "/v1/revisions/")

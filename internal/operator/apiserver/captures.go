@@ -249,7 +249,7 @@ func encodeOnce[T any](build func() T) func() *answer[T] {
 func (s *server) summary(ctx context.Context) (*summary, error) {
 	seen := callerOf(ctx).seen
 	return s.summaries.get(ctx, func(c *summary) bool {
-		return time.Since(c.Time) < summaryLife && c.Covers(seen) && c.Noticed >= seen.Noticed
+		return time.Since(c.Time) < summaryLife && c.Covers(seen) && c.Noticed >= seen.Noticed && c.Metered >= seen.Metered
 	})
 }
 

@@ -14,8 +14,9 @@ import (
 // its enums and patterns.
 func (s *server) registerChanges() {
 	post(s, capPath, state.SetCap, "Set the cap", capSetters, func(in *api.SetCap, r *state.Request) {
-		r.Watts = power.Watts(in.CapW)
+		r.Watts, r.Ramp = power.Watts(in.CapW), power.Rate(in.RampWPerMin)
 	})
+	s.registerSchedule()
 	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", admins, func(in *api.SetFeed, r *state.Request) {
 		r.Watts = power.Watts(in.FeedW)
 	})

@@ -68,7 +68,7 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		cancel()
 	}()
 	transport := s.peers
-	mayLower := r.URL.Path == capPath || r.URL.Path == limitPath
+	mayLower := r.URL.Path == capPath || r.URL.Path == limitPath || r.URL.Path == addLimitPath
 	if mayLower && r.ContentLength <= smallBody {
 		transport = s.capPeers
 	}

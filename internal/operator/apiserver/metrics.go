@@ -178,6 +178,7 @@ func (c collector) collectCircuits(out emitter) {
 func collectCluster(out emitter, s api.Status) {
 	gauge(out, "cap_watts", "The cap as last saved.", s.CapW)
 	gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
+	collectSchedule(out, s)
 	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)
 	gauge(out, "held_watts", "The most that the enclaves may have above their floors.", s.HeldW)

@@ -25,11 +25,13 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 	if _, err := s.confirmed.fresh(ctx); err != nil {
 		return now, err
 	}
+	var undated error
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
 		defer done()
+		undated = r.Date(&q.Request)
 		now = checked{overview.CaptureStamp(r.State()), r.State().Check(&q.Request), overview.Doubt(r.State(), &q.Request)}
 	})
-	return now, err
+	return now, cmp.Or(err, undated)
 }
 
 // preview answers a dry run.
@@ -55,6 +57,9 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 			saved.Note = cmp.Or(d.StillHeard(names), saved.Note)
 		}
 		saved.Preview = d.Preview(&q.Request, names)
+		if c.Role == api.RoleMeter { // which may not list jobs
+			saved.Preview.Effects, saved.Preview.Circuits = []api.Effect{}, nil
+		}
 		return err
 	})
 	return saved, err

@@ -27,8 +27,9 @@ const (
 // queued is a change on its way to the loop.
 type queued struct {
 	state.Request
-	work  int // on the loop
-	queue *semaphore.Weighted
+	work    int // on the loop
+	queue   *semaphore.Weighted
+	reading bool // the loop has found it to be only a meter's news
 }
 
 // enqueue gives lowerings of the cap and of limits a queue of their own, so that they pass all that waits in the others.
@@ -131,7 +132,8 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 			finish(state.Result{}, badToken())
 			return
 		}
-		note = overview.Doubt(r.State(), &q.Request)
+		_ = r.Date(&q.Request) // Submit reports a failure
+		note, q.reading = overview.Doubt(r.State(), &q.Request), r.State().IsReading(&q.Request)
 		r.Submit(q.Request, finish)
 		if q.Kind == state.NodesOff { // it waits for managers' readings, and the root bounds how many do
 			done()

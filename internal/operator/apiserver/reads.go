@@ -72,11 +72,12 @@ func (s *server) registerReads() {
 	get(s, "circuits", "The circuits, as a tree", readers, s.circuits)
 	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
-	get(s, "jobs", "The announced jobs, the most throttled first", anyone, s.jobs)
+	get(s, "jobs", "The announced jobs, the most throttled first", jobReaders, s.jobs)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
 		return encode(seen.DescribeCap()), err
 	})
+	get(s, "limits", "Named limits, other loads and the ramp", readers, s.limits)
 	get(s, "whoami", "The caller's account", anyone, func(ctx context.Context, _ *none) (*answer[api.Account], error) {
 		return encode(callerOf(ctx).describe()), nil
 	})

@@ -56,6 +56,9 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *struct{ Body T }) (*huma.StreamResponse, error) {
 		body := P(&in.Body)
+		if checked, ok := any(body).(interface{ Check() error }); ok && checked.Check() != nil {
+			return nil, problemf(api.CodeInvalid, "%v", checked.Check())
+		}
 		saved, err := s.change(ctx, toRequest(ctx, body), body.Common().DryRun)
 		if err != nil {
 			return nil, s.undone(err)
@@ -74,7 +77,7 @@ func requestID(actor string, kind state.Kind, body any) string {
 
 func (s *server) change(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {
 	c := callerOf(ctx)
-	if c.Role == api.RoleScheduler {
+	if c.Role == api.RoleScheduler || c.Role == api.RoleMeter {
 		request.Reason = "" // or its notices could push operators' changes out of the history
 	}
 	if err := checkWatts(&request); err != nil {
@@ -99,7 +102,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 		s.log.Warn("a change was refused", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "cause", result.Refusal.Message)
 		return api.Saved{}, s.refused(ctx, &request, result.Refusal, result.Revision)
 	}
-	if !request.Kind.IsNotice() {
+	if !request.Kind.IsNotice() && !q.reading {
 		s.log.Info("a change was saved", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "reason", request.Reason)
 	}
 	return api.Saved{Revision: result.Revision, Note: note}, nil
@@ -118,7 +121,7 @@ func (s *server) deny(ctx context.Context, request state.Request, denial *api.Pr
 
 // checkWatts keeps out of the log what could be right in no state.
 func checkWatts(r *state.Request) error {
-	hasWatts := slices.Contains([]state.Kind{state.SetCap, state.SetFloor, state.AddCircuit, state.SetLimit}, r.Kind)
+	hasWatts := slices.Contains([]state.Kind{state.SetCap, state.SetFloor, state.AddCircuit, state.SetLimit, state.AddLimit}, r.Kind)
 	if hasWatts && (r.Watts <= 0 || r.Watts > power.Max) {
 		return problemf(api.CodeInvalid, "power must be above zero and at most %v, not %d W", power.Max, r.Watts)
 	}

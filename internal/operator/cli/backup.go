@@ -105,6 +105,9 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 	if len(b.State.Circuits) > 0 && !cmd.JSON {
 		notef("nodes will stay at their floors until you have checked the circuits and said `wattlease circuit confirm`, since a change of them may have been lost")
 	}
+	if b.State.Schedule.Used() && !cmd.JSON {
+		notef("nodes will stay at their floors until you have checked the limits and loads and said `wattlease limit confirm`, since a change of them may have been lost")
+	}
 	if cmd.NewTokens {
 		config, err := cluster.Load(clusterDir)
 		if err != nil {

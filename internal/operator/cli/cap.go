@@ -37,33 +37,74 @@ type capGetCmd struct{ common }
 
 func (cmd *capGetCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Cap, func(p printer, c api.Cap) {
-		p.row("cap", describeCap(c))
-		p.row("lowest", fmt.Sprintf("%s, which the floors take", exact(c.LowestW)))
+		printCap(p, c)
+		takers := "the floors"
+		if c.LoadsW != 0 {
+			takers += " and other loads"
+		}
+		p.row("lowest", fmt.Sprintf("%s, which %s take", exact(c.LowestW), takers))
 		p.row("highest", fmt.Sprintf("%s, which is the feed", exact(c.FeedW)))
 		p.row("revision", c.Revision)
 	})
 }
 
-func describeCap(c api.Cap) string {
+// printCap has a second row if the machine is held under less than the cap.
+func printCap(p printer, c api.Cap) {
+	if c.CeilingW == c.CapW {
+		p.row("cap", describeCeiling(c))
+		return
+	}
+	source := "the cap"
+	if c.BindingLimit != "" {
+		source = "limit " + c.BindingLimit
+	}
+	if c.BindingLimit == api.CapRamp {
+		source = "the cap's ramp"
+	}
+	if c.LoadsW != 0 {
+		source += fmt.Sprintf(" less other loads of %s", exact(c.LoadsW))
+	}
+	p.row("cap", exact(c.CapW))
+	p.row("ceiling", fmt.Sprintf("%s; set by %s", describeCeiling(c), source))
+}
+
+func describeCeiling(c api.Cap) string {
 	switch {
 	case c.FormerW != 0:
 		return fmt.Sprintf("none named since the recovery; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
-	case c.EnforcedW > c.CapW:
-		return fmt.Sprintf("%s saved, but NOT in force: the nodes may take %s, which is %s over", exact(c.CapW), about(c.EnforcedW), about(c.EnforcedW-c.CapW))
+	case c.EnforcedW > c.CeilingW:
+		return fmt.Sprintf("%s saved, but NOT in force: the nodes may take %s, which is %s over", exact(c.CeilingW), about(c.EnforcedW), about(c.EnforcedW-c.CeilingW))
 	case c.Recovering:
-		return fmt.Sprintf("%s saved, but not yet known to be in force: the roots are listening for machines that they may have lost", exact(c.CapW))
+		return fmt.Sprintf("%s saved, but not yet known to be in force: the roots are listening for machines that they may have lost", exact(c.CeilingW))
 	}
-	return fmt.Sprintf("%s, enforced", exact(c.CapW))
+	return fmt.Sprintf("%s, enforced", exact(c.CeilingW))
+}
+
+// capChange holds the flags of every command that changes the cap.
+type capChange struct {
+	changing
+	Ramp power.Rate `placeholder:"RATE" help:"Go there at this rate, such as 1MW/min, and do not wait for that."`
+}
+
+func (f *capChange) apply(ctx context.Context, send func(*client.Client, context.Context, api.SetCap) (api.Saved, error)) error {
+	request := api.SetCap{Change: f.change(), RampWPerMin: int64(f.Ramp)}
+	if f.Ramp != 0 {
+		return applyLimit(ctx, &f.changing, api.CapRamp, send, request)
+	}
+	return apply(ctx, &f.changing, send, request)
 }
 
 type capSetCmd struct {
-	changing
+	capChange
 	Power []string `arg:"" help:"The new cap, with its unit: 24MW, 24 MW or 24000kW."`
 }
 
 func (cmd *capSetCmd) Run(ctx context.Context) error {
-	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetCap, func(watts int64) api.SetCap {
-		return api.SetCap{Change: cmd.change(), CapW: watts}
+	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (_ api.Saved, err error) {
+		if request.CapW, err = parsePower(cmd.Power); err != nil {
+			return api.Saved{}, err
+		}
+		return c.SetCap(ctx, request)
 	})
 }
 
@@ -76,14 +117,14 @@ type capRaiseCmd struct{ capStep }
 func (cmd *capRaiseCmd) Run(ctx context.Context) error { return cmd.step(ctx, "raising", 1) }
 
 type capStep struct {
-	changing
+	capChange
 	Power []string `arg:"" help:"By how much, with its unit."`
 }
 
 // step ties the change to the cap that it read, so that it cannot undo another
 // operator's change in between.
 func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
-	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
+	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
 		amount, err := parsePower(cmd.Power)
 		if err != nil {
 			return api.Saved{}, err
@@ -95,6 +136,7 @@ func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
 		if current.FormerW != 0 {
 			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; name one with `wattlease cap set`"}
 		}
+		current.CapW = cmp.Or(current.FallingToW, current.CapW) // or a lowering could undo one that is under way
 		if request.CapW = current.CapW + sign*amount; request.CapW <= 0 {
 			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
 				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
@@ -104,7 +146,7 @@ func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
 			fmt.Printf("%s the cap from %s to %s\n", verb, exact(current.CapW), exact(request.CapW))
 		}
 		return c.SetCap(ctx, request)
-	}, api.SetCap{Change: cmd.change()})
+	})
 }
 
 type feedCmd struct {
@@ -117,7 +159,7 @@ type feedGetCmd struct{ common }
 func (cmd *feedGetCmd) Run(ctx context.Context) error {
 	return query(ctx, &cmd.common, (*client.Client).Cap, func(p printer, c api.Cap) {
 		p.row("feed", exact(c.FeedW))
-		p.row("cap", describeCap(c))
+		printCap(p, c)
 		p.row("revision", c.Revision)
 	})
 }

@@ -18,6 +18,9 @@ import (
 type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show the cap, the draw, what is not yet enforced and what is wrong."`
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
+	Limit   limitCmd   `cmd:"" group:"Operating" help:"Show, add or remove named limits, which come and go by themselves. The lowest wins."`
+	Load    loadCmd    `cmd:"" group:"Operating" help:"Show or set other loads on the feed, which are taken off the cap."`
+	Ramp    rampCmd    `cmd:"" group:"Operating" help:"Show or bound how fast the machine's draw may rise."`
 	Feed    feedCmd    `cmd:"" group:"Operating" help:"Show or change what the building delivers, which no cap may pass."`
 	Circuit circuitCmd `cmd:"" group:"Operating" help:"Show or change the limits of racks, rows and other fixed sets of nodes."`
 	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what slows a job or limits a node now."`
@@ -75,6 +78,9 @@ type changing struct {
 	IfRevision *uint64       `placeholder:"N" help:"Refuse if an operator has changed anything since revision N, which status and --dry-run print."`
 	NoWait     bool          `help:"Return once the change is saved, before it is enforced."`
 	Wait       time.Duration `default:"30s" help:"How long to wait for the change to be enforced."`
+
+	// afterSaving, if set, says more of a change that has been saved, and reports whether it is one for later.
+	afterSaving func(*client.Client) (later bool)
 }
 
 // Validate is called by kong.
@@ -114,7 +120,8 @@ func apply[R any](ctx context.Context, f *changing, send func(*client.Client, co
 			fmt.Printf("saved at revision %d\n", saved.Revision)
 		}
 		progress := api.Progress{Revision: saved.Revision}
-		if !f.NoWait {
+		later := f.afterSaving != nil && f.afterSaving(c)
+		if !f.NoWait && !later {
 			progress, err = f.follow(ctx, c, saved.Revision)
 		}
 		return errors.Join(err, show(&f.common, progress, func(p printer, progress api.Progress) {
@@ -162,6 +169,9 @@ func printPreview(p printer, saved api.Saved) {
 	const shown = 15
 	preview := saved.Preview
 	p.linef("would %s", preview.Summary)
+	if preview.CeilingW != preview.CapW {
+		p.linef("the machine would then be held under %s", exact(preview.CeilingW))
+	}
 	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}

@@ -50,7 +50,8 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 }
 
 func printStatus(p printer, s api.Status) {
-	p.row("cap", describeCap(s.Cap))
+	printCap(p, s.Cap)
+	printSchedule(p, s.Schedule)
 	p.row("feed", exact(s.FeedW))
 	p.row("draw", describeDraw(s))
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
@@ -86,8 +87,12 @@ func describeDraw(s api.Status) string {
 		return fmt.Sprintf("unknown, since no node answers; at most %s", about(s.DrawW))
 	}
 	draw := drawOf(s.Usage)
-	if s.CapW > 0 {
-		draw += fmt.Sprintf(" (%.1f%% of the cap)", 100*float64(s.DrawW)/float64(s.CapW))
+	whole := "cap"
+	if s.CeilingW < s.CapW {
+		whole = "ceiling"
+	}
+	if s.CeilingW > 0 {
+		draw += fmt.Sprintf(" (%.1f%% of the %s)", 100*float64(s.DrawW)/float64(s.CeilingW), whole)
 	}
 	return fmt.Sprintf("%s; settings %s; wanted %s", draw, about(s.SettingW), about(s.WantW))
 }

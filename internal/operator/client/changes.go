@@ -34,6 +34,36 @@ func (c *Client) SetCap(ctx context.Context, r api.SetCap) (api.Saved, error) {
 	return c.change(ctx, "/v1/cap", &r)
 }
 
+// AddLimit holds the machine under a named limit for some time.
+func (c *Client) AddLimit(ctx context.Context, r api.AddLimit) (api.Saved, error) {
+	return c.change(ctx, "/v1/limits/add", &r)
+}
+
+// RemoveLimit ends a named limit.
+func (c *Client) RemoveLimit(ctx context.Context, r api.RemoveLimit) (api.Saved, error) {
+	return c.change(ctx, "/v1/limits/remove", &r)
+}
+
+// ConfirmLimits lets a recovered cluster lease watts under the limits and loads that it has.
+func (c *Client) ConfirmLimits(ctx context.Context, r api.ConfirmLimits) (api.Saved, error) {
+	return c.change(ctx, "/v1/limits/confirm", &r)
+}
+
+// SetLoad gives a meter's reading of another load.
+func (c *Client) SetLoad(ctx context.Context, r api.SetLoad) (api.Saved, error) {
+	return c.change(ctx, "/v1/loads/set", &r)
+}
+
+// RemoveLoad forgets a load.
+func (c *Client) RemoveLoad(ctx context.Context, r api.RemoveLoad) (api.Saved, error) {
+	return c.change(ctx, "/v1/loads/remove", &r)
+}
+
+// SetRamp bounds how fast the machine's draw may rise.
+func (c *Client) SetRamp(ctx context.Context, r api.SetRamp) (api.Saved, error) {
+	return c.change(ctx, "/v1/ramp", &r)
+}
+
 // SetFeed changes the feed.
 func (c *Client) SetFeed(ctx context.Context, r api.SetFeed) (api.Saved, error) {
 	return c.change(ctx, "/v1/feed", &r)

@@ -88,6 +88,11 @@ func (c *Client) History(ctx context.Context, limit int, before uint64) ([]api.E
 	return get[[]api.Entry](ctx, c, fmt.Sprintf("/v1/history?limit=%d&before=%d", limit, before))
 }
 
+// Limits returns the named limits, the other loads and the ramp.
+func (c *Client) Limits(ctx context.Context) (api.Limits, error) {
+	return get[api.Limits](ctx, c, "/v1/limits")
+}
+
 // WhoAmI returns the account of the client's token.
 func (c *Client) WhoAmI(ctx context.Context) (api.Account, error) {
 	return get[api.Account](ctx, c, "/v1/whoami")

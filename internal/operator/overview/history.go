@@ -85,7 +85,7 @@ func Describe(r *state.Request) string {
 	nodes := shorten(r.Nodes)
 	switch r.Kind {
 	case state.SetCap:
-		return fmt.Sprintf("set the cap to %v", r.Watts)
+		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))
 	case state.SetFeed:
 		return fmt.Sprintf("set the feed to %v", r.Watts)
 	case state.Restored:
@@ -131,7 +131,7 @@ func Describe(r *state.Request) string {
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}
-	return cmp.Or(describeWiring(r), string(r.Kind))
+	return cmp.Or(describeWiring(r), describeScheduling(r), string(r.Kind))
 }
 
 // describeWiring returns "" for a request that is not about circuits.

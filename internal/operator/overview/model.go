@@ -14,11 +14,11 @@ import (
 
 // model is a copy of the machine that a preview may change.
 type model struct {
-	cap      power.Watts
-	lowest   power.Watts // the floors
-	outside  power.Watts // those of them that are no member's
-	members  []member
-	circuits map[string]*modelCircuit
+	cap, ceiling power.Watts
+	lowest       power.Watts // the floors
+	outside      power.Watts // those of them that are no member's
+	members      []member
+	circuits     map[string]*modelCircuit
 }
 
 type modelCircuit struct {
@@ -35,7 +35,7 @@ type modelCircuit struct {
 }
 
 func (d *Detail) model() *model {
-	m := &model{cap: d.Cap, lowest: d.Lowest, outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	m := &model{cap: d.Cap, ceiling: d.Ceiling(), lowest: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	for member, jobs := range d.newJobs {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
@@ -52,6 +52,7 @@ func (d *Detail) model() *model {
 // after returns a model with the request's cap, circuits, floors, ranges and priorities.
 func (d *Detail) after(r *state.Request, names []string) *model {
 	after := d.model()
+	after.ceiling = d.CeilingAfter(r)
 	job := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
 	switch r.Kind {
 	case state.SetCap:
@@ -191,7 +192,7 @@ func (m *model) draws() []power.Watts {
 	for _, c := range innerFirst {
 		m.holdUnder(c, needs)
 	}
-	draws := allocate.Share(needs, max(m.cap-m.lowest, 0))
+	draws := allocate.Share(needs, max(m.ceiling-m.lowest, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}

@@ -14,7 +14,7 @@ type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
 	Excess               power.Watts // what devices draw above their grants; see WithDepartures
-	Noticed              uint64
+	Noticed, Metered     uint64
 	NodeCount            int
 	Accounts             []state.Account
 
@@ -31,7 +31,7 @@ type Stamp struct {
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
-		Noticed: s.Noticed(), NodeCount: s.NodeCount(), Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
+		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, awaited: slices.Clone(s.Pending), gaps: s.Gaps,
 	}
 }
@@ -67,22 +67,27 @@ func (s Stamp) Progress(revision uint64) api.Progress {
 	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
 }
 
-// capIsPassed reports whether a revision set the present cap, and devices that depart from their grants draw more.
+// capIsPassed reports whether a revision set the present cap or the limit that binds, and devices that depart from their grants draw more.
 func (s Stamp) capIsPassed(revision uint64) bool {
 	i, found := position(s.history, revision)
 	if !found || s.Excess == 0 {
 		return false
 	}
 	request := &s.history[i].Request
-	return request.Kind == state.SetCap && request.Watts == s.Cap && s.Floors+s.Held+s.Excess > s.Cap
+	binds := request.Kind == state.SetCap && request.Watts == s.Cap || request.Kind == state.AddLimit && request.Name == s.BindingLimit()
+	return binds && s.Floors+s.Held+s.Excess > s.Ceiling()
 }
 
 // DescribeCap takes the enforced cap from the ledger, which bounds every setting
 // of a device that obeys, and adds what the others are seen to draw beyond that.
 func (s Stamp) DescribeCap() api.Cap {
 	c := api.Cap{
-		CapW: int64(s.Cap), EnforcedW: int64(max(s.Cap, s.Floors+s.Held+s.Excess)), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
+		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.Held+s.Excess)), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
 		Revision: s.Changed, Recovering: s.Recovering,
+		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
+	}
+	if ramp, found := s.Schedule.Limit(state.CapRamp); found && !ramp.Ended(s.Schedule.Window) {
+		c.FallingToW = int64(ramp.Watts)
 	}
 	if s.capUnnamed {
 		c.FormerW = int64(s.FormerCap)

@@ -135,7 +135,7 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	if s.Pending[i].Limits != nil {
 		return waitingForLimits(s, s.WaitingLimits(s.Pending[i]))
 	}
-	if s.Pending[i].Kind != state.SetCap {
+	if kind := s.Pending[i].Kind; kind != state.SetCap && kind != state.AddLimit {
 		return s.Waiting(s.Pending[i])
 	}
 	for _, e := range s.Enclaves {
@@ -207,7 +207,7 @@ func (s *Summary) Usage() api.Usage {
 func (s *Summary) Sample() api.Sample {
 	c, u := s.DescribeCap(), s.Usage()
 	return api.Sample{
-		UnixMS: s.Time.UnixMilli(), CapW: c.CapW, EnforcedW: c.EnforcedW,
+		UnixMS: s.Time.UnixMilli(), CapW: c.CapW, CeilingW: c.CeilingW, EnforcedW: c.EnforcedW,
 		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW,
 	}
 }
@@ -222,7 +222,7 @@ type Surroundings struct {
 // Status describes the whole cluster.
 func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
-		Time: s.Time, Cap: s.DescribeCap(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
+		Time: s.Time, Cap: s.DescribeCap(), Schedule: s.DescribeSchedule(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
 		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
 		Roots: around.Roots, Managers: []api.Manager{}, Pending: []api.Pending{},
 	}
@@ -238,6 +238,9 @@ func (s *Summary) Status(around Surroundings) api.Status {
 	slices.SortFunc(status.Managers, func(a, b api.Manager) int { return a.ID - b.ID })
 	status.Managers = slices.Compact(status.Managers) // a restarted manager's two runs
 	for _, p := range s.pending {
+		if p.Limit == state.CapRamp { // it is on its way as asked, and is listed with the limits
+			continue
+		}
 		entry, found := s.Entry(p.Revision)
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: "the cluster", Action: string(p.Kind), Summary: "finish a change that is not in the history"}

@@ -34,6 +34,7 @@ func (w *warnings) about(names []string, code, format string, args ...any) {
 func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning {
 	w := warnings{}
 	s.warnOfCap(&w)
+	s.warnOfSchedule(&w)
 	s.warnOfCircuits(&w)
 	s.warnOfDepartures(&w, status)
 	s.warnOfStrays(&w)
@@ -52,9 +53,13 @@ func (s *Summary) warnOfCap(w *warnings) {
 	case s.capUnnamed:
 		w.add("cap_unnamed", "the roots were recovered and may have lost a lowering, so all nodes stay at their floors until you name the cap "+
 			"with `wattlease cap set`. The last one known was %v", s.FormerCap)
-	case s.Floors > s.Cap && !s.Recovering:
-		w.add("floors_over_cap", "the reserved floors, %v, pass the cap by %v, so all nodes stay at their floors: "+
-			"lower some floors, power nodes down and say `wattlease node off`, or raise the cap", s.Floors, s.Floors-s.Cap)
+	case s.Floors > s.Ceiling() && !s.Recovering:
+		passed := "the cap"
+		if s.Ceiling() < s.Cap {
+			passed = s.describeCeiling()
+		}
+		w.add("floors_over_cap", "the reserved floors, %v, pass %s by %v, so all nodes stay at their floors: "+
+			"lower some floors, power nodes down and say `wattlease node off`, or raise %s", s.Floors, passed, s.Floors+s.Schedule.Loaded-s.Gross(), s.grossNoun())
 	}
 	if s.Recovering {
 		w.add("hold_off", "the roots were recovered, so all nodes stay at their floors until no new agent has been heard for about 12 s")
@@ -162,7 +167,7 @@ func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 		}
 		said := fmt.Sprintf("revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))
 		switch {
-		case p.Action == string(state.SetCap):
+		case p.Action == string(state.SetCap) || p.Action == string(state.AddLimit):
 			w.add("cap_overdue", "%s", said)
 		case p.Circuits != "":
 			w.add("limit_overdue", "%s, so %s may still be over the limit", said, shorten(p.Circuits))

@@ -29,6 +29,9 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 		} else {
 			described.Text = d.explain(limit)
 		}
+		if limit.code == "limit" {
+			described.Limit = d.BindingLimit()
+		}
 		why.Limits = append(why.Limits, described)
 	}
 	slices.SortFunc(why.Limits, func(a, b api.Limit) int {
@@ -47,7 +50,7 @@ type limit struct {
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m)}
 	switch l.code {
-	case "cap", "circuit":
+	case "cap", "limit", "circuit":
 		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
 	case "hardware":
 		l.limits = m.limits
@@ -93,20 +96,24 @@ func (d *Detail) limitCode(m *member) string {
 		return "hardware"
 	case !m.Throttled:
 		return "none"
-	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt:
+	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt || d.Schedule.InDoubt:
 		return "hold_off"
-	case floorsTakeAll(d.Cap, d.Lowest):
+	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"
 	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
 		return "catching_up"
 	case binder != nil:
 		return "circuit"
+	case d.view.Ramping:
+		return "ramp"
+	case d.BindingLimit() != "":
+		return "limit"
 	}
 	return "cap"
 }
 
 func (d *Detail) explain(l limit) string {
-	if l.code != "cap" {
+	if l.code != "cap" && l.code != "limit" {
 		return map[string]string{
 			"none":         "not limited by power: nothing is being throttled",
 			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
@@ -114,14 +121,15 @@ func (d *Detail) explain(l limit) string {
 			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",
 			"hardware":     fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
 			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
-			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of the cap of %v. For more, raise the cap or lower other nodes' floors", d.Lowest, d.Cap),
+			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
+			"ramp":         fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp),
 			"hold_off":     "at the floor after a recovery of the roots; `wattlease status` says what ends that",
 			"off":          "an operator has said that it is powered down; `wattlease node on` brings it back",
 			"unregistered": "at the floor because it is not registered; see `wattlease node add`",
 			"catching_up":  "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
-	return fmt.Sprintf("limited by the cap of %v: %s. For more, raise %s", d.Cap, l.shareAt(d.view.Level), l.remedy("the cap"))
+	return fmt.Sprintf("limited by %s: %s. For more, raise %s", d.describeCeiling(), l.shareAt(d.view.Level), l.remedy(d.grossNoun()))
 }
 
 // explainCircuits gives one line for all the circuits that bind some nodes, as a large job may span hundreds.

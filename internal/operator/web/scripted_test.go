@@ -49,7 +49,7 @@ func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func status(at time.Time, capW, enforcedW int64) api.Status {
 	return api.Status{
-		Time: at, Cap: api.Cap{CapW: capW, EnforcedW: enforcedW},
+		Time: at, Cap: api.Cap{CapW: capW, CeilingW: capW, EnforcedW: enforcedW}, Schedule: api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}},
 		Roots: []api.Root{}, Managers: []api.Manager{}, Pending: []api.Pending{}, Warnings: []api.Warning{},
 	}
 }

@@ -38,6 +38,7 @@ type hello struct {
 
 	// Echo is the receiver's clock as last heard, plus the time since. It is a round trip old on arrival.
 	Echo clock.Time
+	Wall int64 // the sender's wall clock, in Unix milliseconds
 
 	Committed  Commit     // the latest that the sender knows of
 	Soundness  Soundness  // of the sender's disk

@@ -25,6 +25,7 @@ type peer struct {
 	quiet   int              // ticks since that reading
 	heardAt clock.Time       // when that came, on this replica's clock
 	trips   [5]time.Duration // to it and back, by its last hellos, each less up to two ticks
+	wall    wallReading
 	// absent means that it hung up, or was silent when this replica was elected, and
 	// has sent nothing since. Otherwise a dead root would be shown as a sound follower
 	// for a second, and whoever trusted that could stop a second root.

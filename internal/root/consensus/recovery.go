@@ -92,6 +92,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 		p.noteTrip(r.now.Sub(m.hello.Echo))
 	}
 	p.heard(r.now, m.clock)
+	r.hearWall(p, m)
 	p.report, p.lineage = *m.hello, m.lineage
 	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
@@ -190,6 +191,8 @@ func (r *Replica) sendHellos() {
 	}
 	r.greet = false
 	report := r.report()
+	report.Wall = r.wall().UnixMilli()
+	r.Time() // so that a follower knows which clock is wrong by the time that it leads
 	for _, p := range r.peers {
 		m := r.address(p)
 		m.hello = new(report)

@@ -16,6 +16,7 @@ import (
 	"log"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,6 +64,9 @@ type Config struct {
 	// replica needs it.
 	LossEntry func(terms uint64) []byte
 
+	// Wall reads this machine's wall clock, which only Time depends on. It may be nil if nothing calls that.
+	Wall func() time.Time
+
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int
@@ -91,6 +95,7 @@ type Replica struct {
 	peers   []*peer
 
 	succession succession // zero unless this run began one
+	outvoted   []int      // see Time
 
 	recovery
 	reminder

@@ -95,7 +95,7 @@ func (s *Server) load() (err error) {
 	}
 	s.replica, err = consensus.New(consensus.Config{
 		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without,
-		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry,
+		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry, Wall: func() time.Time { return time.Now().Add(c.ClockError) },
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied}, s.replica, s.loop)
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Time: s.replica.Time}, s.replica, s.loop)
 	return s.replica.Start(machine{s.root, &s.pulse})
 }
 

@@ -72,6 +72,8 @@ type Config struct {
 	Applied func(*state.State)         // as in root.Config
 	Log     *slog.Logger               // nil for none
 
+	ClockError time.Duration // tests add this to the wall clock that limits go by
+
 	// The lab makes faults with these. All are called on the loop, or while it applies an entry.
 	Clock      clock.Clock // nil for clock.Steady
 	Filter     datagram.Filter

@@ -46,8 +46,10 @@ func (s *State) Apply(index uint64, c Command) Result {
 	var result Result
 	switch {
 	case c.Request != nil:
+		s.tellTime(c.Request.Now)
 		result = s.request(c.Request)
 	case c.Update != nil:
+		s.tellTime(c.Update.Now)
 		s.update(c.Update)
 	}
 	s.format1 = false

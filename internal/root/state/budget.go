@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -31,7 +32,7 @@ type budget struct {
 	held power.Watts
 }
 
-func (s *State) capBudget() budget { return budget{s.Cap, s.floors, s.Held()} }
+func (s *State) capBudget() budget { return budget{s.Ceiling(), s.floors, s.Held()} }
 
 func (c *Circuit) budget() budget { return budget{c.Limit, c.floors, c.held} }
 
@@ -51,8 +52,8 @@ func (s *State) countFloors(innermost *Circuit, change floorSums) {
 }
 
 // frozen reports whether nothing may be leased and no floor may rise. A node that was added
-// after a backup may be drawing any of the headroom, and a circuit's limit may have been lower.
-func (s *State) frozen() bool { return s.Recovering || s.CircuitsInDoubt }
+// after a backup may be drawing any of the headroom, and a circuit's limit or the ceiling may have been lower.
+func (s *State) frozen() bool { return s.Recovering || s.CircuitsInDoubt || s.Schedule.InDoubt }
 
 func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 	if s.frozen() {
@@ -116,10 +117,11 @@ func (g *growth) add(innermost *Circuit, more power.Watts) {
 	g.circuits[innermost] += more
 }
 
-// checkGrowth refuses a request that makes the floors need more than the cap or a circuit's limit.
+// checkGrowth refuses a request that makes the floors need more than a circuit's limit, or than any ceiling that is to come.
 func (s *State) checkGrowth(g growth) *Refusal {
-	if !s.allows(s.capBudget(), g.total) {
-		return underFloors(s.Cap, s.floors.needed+g.total)
+	name, limit, loads := s.Tightest()
+	if !s.allows(budget{limit: limit - loads, floorSums: s.floors}, g.total) {
+		return underFloors(name, limit, s.floors.needed+g.total, loads)
 	}
 	all := map[*Circuit]power.Watts{}
 	for innermost, more := range g.circuits {
@@ -144,9 +146,17 @@ func (s *State) allows(b budget, more power.Watts) bool {
 	return fits || harmless && !s.format1
 }
 
-func underFloors(limit, needed power.Watts) *Refusal {
-	r := refuse(UnderFloors, "a cap of %v does not fit the floors; the lowest cap that would fit is %v", limit, needed)
-	r.LowestCap = needed
+// underFloors refuses a named limit, or the cap if name is empty.
+func underFloors(name string, limit, floors, loads power.Watts) *Refusal {
+	subject, noun, besides := fmt.Sprintf("a cap of %v", limit), "cap", ""
+	if name != "" && name != CapRamp {
+		subject, noun = fmt.Sprintf("limit %s, of %v,", name, limit), "limit"
+	}
+	if loads != 0 {
+		besides = fmt.Sprintf(" and other loads of %v", loads)
+	}
+	r := refuse(UnderFloors, "%s does not fit the floors%s; the lowest %s that would fit is %v", subject, besides, noun, floors+loads)
+	r.LowestCap = floors + loads
 	return r
 }
 

@@ -2,7 +2,8 @@ package state
 
 import "wattlease/internal/base/power"
 
-func (s *State) planCap(limit power.Watts) (func(), *Refusal) {
+func (s *State) planCap(r *Request) (func(), *Refusal) {
+	limit := r.Watts
 	if limit > s.Feed && !s.format1 {
 		return nil, aboveFeed(limit, s.Feed)
 	}
@@ -11,22 +12,42 @@ func (s *State) planCap(limit power.Watts) (func(), *Refusal) {
 		lowest = max(lowest, 1) // 0 stands for a cap that nobody has named
 	}
 	if limit < lowest {
-		return nil, underFloors(limit, lowest)
+		return nil, underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
+	}
+	if r.Ramp != 0 && !s.CapUnnamed() { // which is none to start from
+		return func() { s.rampCap(r) }, checkRamp(r.Ramp)
 	}
 	return func() { s.setCap(SetCap, limit) }, nil
 }
 
 func (s *State) setCap(kind Kind, limit power.Watts) {
-	s.markReplaced(func(p Pending) bool {
-		undone := p.Cap != 0 && p.Cap < limit
-		return p.Kind.setsCap() && (undone || s.crowded())
-	})
+	s.awaitCap(Pending{Kind: kind, Cap: limit})
+	s.endCapRamp(limit)
 	s.Cap = limit
 	// A backup from before a lowering of the feed would otherwise let the next cap pass the true one.
 	if s.FeedInDoubt && limit != 0 {
 		s.Feed, s.FeedInDoubt = limit, false
 	}
-	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind, Cap: limit})
+}
+
+// awaitCap makes a new cap pending, in the place of the lower ones that still are.
+func (s *State) awaitCap(next Pending) {
+	s.markReplaced(func(p Pending) bool {
+		undone := p.Cap != 0 && p.Cap < next.Cap
+		return p.Kind.setsCap() && (undone || s.crowded())
+	})
+	next.Revision = s.Revision
+	s.Pending = append(s.Pending, next)
+}
+
+// awaitsCap reports whether p set a cap or a named limit that is not yet in force. machine is the cap's budget.
+func (s *State) awaitsCap(p Pending, machine budget) bool {
+	if !p.Kind.setsCap() && p.Kind != AddLimit {
+		return false
+	}
+	machine.held += s.Schedule.Loaded
+	ramping := p.Limit == CapRamp && s.Cap > p.Cap
+	return ramping || !s.holds(p.Cap, machine)
 }
 
 func (k Kind) setsCap() bool { return k == SetCap || k == Restored }
@@ -45,18 +66,18 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 	return func() { s.Feed, s.FeedInDoubt = feed, false }, nil
 }
 
-// LowestCap returns the lowest cap that a request may set.
-func (s *State) LowestCap() power.Watts { return s.lowestLimit(s.floors) }
+// LowestCap returns the lowest cap or named limit that a request may set.
+func (s *State) LowestCap() power.Watts { return s.lowestLimit(s.floors) + s.Schedule.Loaded }
 
 // Floors returns the sum of all reserved floors.
 func (s *State) Floors() power.Watts { return s.floors.reserved }
 
-// Excess returns by how much the reserved floors pass the cap. No request makes them;
-// a machine that is heard does, or a restore.
-func (s *State) Excess() power.Watts { return max(s.floors.reserved-s.Cap, 0) }
+// Excess returns by how much the reserved floors pass the ceiling. No operator makes them;
+// a machine that is heard does, a load, or a restore.
+func (s *State) Excess() power.Watts { return max(s.floors.reserved-s.Ceiling(), 0) }
 
 // Headroom returns what the root may lease out.
-func (s *State) Headroom() power.Watts { return s.headroom(s.Cap, s.floors) }
+func (s *State) Headroom() power.Watts { return s.headroom(s.Ceiling(), s.floors) }
 
 // Held returns the most that all nodes may still have above their floors.
 func (s *State) Held() power.Watts {

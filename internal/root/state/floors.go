@@ -75,7 +75,7 @@ func (s *State) pursueFloor(n *Node) {
 // After a restore it is a guess, and a backup's floor that went out under it could undo a lost lowering.
 func (s *State) roomIsKnown(n *Node) bool {
 	fits := func(b budget) bool { return b.needed <= b.limit }
-	return !s.frozen() && s.floors.needed <= s.Cap && allCircuits(n.Circuit, fits)
+	return !s.frozen() && s.floors.needed <= s.Ceiling() && allCircuits(n.Circuit, fits)
 }
 
 // reserveFloors finishes raises once their headroom has been reclaimed, under the cap and in each

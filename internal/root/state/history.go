@@ -110,6 +110,10 @@ func record(r *Request, result Result) *Change {
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})
 	}
+	if r.Times != nil {
+		times := *r.Times
+		times.Offsets, c.Request.Times = nil, &times
+	}
 	c.Request.Omitted = len(r.Circuits) - len(c.Request.Circuits)
 	if len(r.Nodes) > maxRecordedNodes {
 		c.Request.Nodes = r.Nodes[:maxRecordedNodes] + "..."
@@ -124,9 +128,11 @@ func (s *State) index(id string, result Result) {
 }
 
 // Noticed returns the revision of the last job notice, or 0.
-func (s *State) Noticed() uint64 {
-	if len(s.notices) == 0 {
+func (s *State) Noticed() uint64 { return lastRevision(s.notices) }
+
+func lastRevision(notices []notice) uint64 {
+	if len(notices) == 0 {
 		return 0
 	}
-	return s.notices[len(s.notices)-1].Result.Revision
+	return notices[len(notices)-1].Result.Revision
 }

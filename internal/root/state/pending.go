@@ -20,7 +20,8 @@ type Pending struct {
 	Kind     Kind
 	Nodes    []string       // may include some that are done; Waiting leaves those out
 	Cap      power.Watts    `cbor:",omitempty"` // that it set
-	Limits   []AwaitedLimit `cbor:",omitempty"` // likewise; WaitingLimits leaves out those that are done
+	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
+	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 }
 
 // Outcome says what has become of a revision. If no field is set, it is still under way.
@@ -43,7 +44,7 @@ func (s *State) Outcome(revision uint64) Outcome {
 		return Outcome{ReplacedBy: s.History[i].ReplacedBy}
 	}
 	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
-	if waits || revision > s.Revision {
+	if waits || s.awaitsRoom(revision) || revision > s.Revision {
 		return Outcome{}
 	}
 	// Only its entry says that a change was replaced or refused. Without that, a lowering
@@ -194,10 +195,13 @@ func (s *State) prunePending() {
 		for len(p.Limits) > 0 && !s.awaitsLimit(p.Limits[0]) {
 			p.Limits = p.Limits[1:]
 		}
-		if len(p.Nodes)+len(p.Limits) > 0 || p.Kind.setsCap() && !s.holds(p.Cap, machine) {
+		if len(p.Nodes)+len(p.Limits) > 0 || s.awaitsCap(p, machine) {
 			kept = append(kept, p)
 		}
 	}
 	clear(s.Pending[len(kept):])
 	s.Pending = kept
+	if machine.committed() <= machine.limit {
+		s.Schedule.FirstUnmet, s.Schedule.LastUnmet = 0, 0
+	}
 }

@@ -45,6 +45,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 //
 //   - The cap is the one that an operator names. Without one, no floor rises and nothing is leased.
 //   - If there are circuits, the same holds until an operator has confirmed them.
+//   - So it does if limits, loads or ramps have ever been used, even if there is none now.
 //   - That cap is the feed too, unless an admin sets one first.
 //   - Each machine that it knows counts at its highest setting, which covers any lease or floor
 //     from before, until it has taken a floor under the new epoch.
@@ -58,6 +59,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.beginEpoch(g.Epoch, index)
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.CircuitsInDoubt = s.CircuitsInDoubt || len(s.Circuits) > 0
+	s.Schedule.InDoubt = s.Schedule.Used()
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}

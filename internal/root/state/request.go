@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
@@ -13,9 +14,16 @@ type Kind string
 
 // The kinds of request. Their values are stored on disk.
 const (
-	SetCap   Kind = "set_cap"  // Watts
+	SetCap   Kind = "set_cap"  // Watts, Ramp
 	SetFeed  Kind = "set_feed" // Watts
 	Restored Kind = "restore"  // not a request, but a recovery's line in the history; Watts is its cap
+
+	AddLimit      Kind = "add_limit"      // Name, Watts, Times, Ramp
+	RemoveLimit   Kind = "remove_limit"   // Name
+	ConfirmLimits Kind = "confirm_limits" // after a recovery
+	SetLoad       Kind = "set_load"       // Name, Watts, Terms
+	RemoveLoad    Kind = "remove_load"    // Name
+	SetRamp       Kind = "set_ramp"       // Ramp
 
 	SetFloor    Kind = "set_floor"    // Nodes, Watts
 	SetHardware Kind = "set_hardware" // Nodes, and any of Min, Max and Device
@@ -67,6 +75,11 @@ type Request struct {
 	Jobs     []ListedJob    `cbor:",omitempty"`
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
+
+	Now   calendar.Period `cbor:",omitzero"` // set by the leader, as in Schedule, if the request NeedsTime
+	Times *Times          `cbor:",omitempty"`
+	Ramp  power.Rate      `cbor:",omitempty"`
+	Terms LoadTerms       `cbor:",omitzero"`
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 	Cells    []Cell          `cbor:",omitempty"` // of the circuits that it lists or adds; see Divide
@@ -136,12 +149,16 @@ func (s *State) request(r *Request) Result {
 	if result, seen := s.results[r.ID]; seen {
 		return result
 	}
+	remember := s.remember
+	if s.IsReading(r) {
+		remember = s.rememberReading
+	}
 	change, refusal := s.plan(r)
 	if refusal == nil {
 		change()
 	}
 	result := Result{Revision: s.Revision, Refusal: refusal}
-	s.remember(r, result)
+	remember(r, result)
 	return result
 }
 
@@ -161,7 +178,19 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	}
 	switch r.Kind {
 	case SetCap:
-		return s.planCap(r.Watts)
+		return s.planCap(r)
+	case AddLimit:
+		return s.planAddLimit(r)
+	case RemoveLimit:
+		return s.planRemoveLimit(r.Name)
+	case ConfirmLimits:
+		return s.confirmLimits, nil
+	case SetLoad:
+		return s.planLoad(r)
+	case RemoveLoad:
+		return s.planRemoveLoad(r.Name)
+	case SetRamp:
+		return s.planRamp(r.Ramp)
 	case SetFeed:
 		return s.planFeed(r.Watts)
 	case AddCircuit, ImportCircuits:

@@ -34,6 +34,7 @@ type image struct {
 	History  []*Change
 	Denials  []*Change
 	Notices  []notice
+	Readings []notice `cbor:",omitempty"`
 	Accounts []Account
 }
 
@@ -68,7 +69,7 @@ func (s *State) Snapshot() []byte {
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
 		Jobs:    make([]Job, 0, len(s.jobs)),
 		Pending: s.Pending, Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(),
-		History: s.History, Denials: s.Denials, Notices: s.notices,
+		History: s.History, Denials: s.Denials, Notices: s.notices, Readings: s.readings,
 	}
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
@@ -169,7 +170,8 @@ func Restore(data []byte) (*State, error) {
 		s.index(c.Request.ID, c.Result)
 		s.historyText += c.textSize()
 	}
-	for _, n := range s.notices {
+	s.readings = img.Readings
+	for _, n := range slices.Concat(s.notices, s.readings) {
 		s.index(n.ID, n.Result)
 	}
 	for _, e := range img.Enclaves {

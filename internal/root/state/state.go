@@ -32,6 +32,7 @@ type State struct {
 	strays      map[string][]Stray
 	jobs        map[string]*Job
 	notices     []notice // the latest job notices, oldest first
+	readings    []notice // and the latest of meters
 	historyText int      // bytes
 	results     map[string]Result
 	floors      floorSums           // of all members and strays
@@ -55,6 +56,8 @@ type Machine struct {
 	Cap      power.Watts
 	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none
+
+	Schedule Schedule `cbor:",omitempty"`
 
 	// What a recovery leaves; see State.recover.
 	Recovering  bool        // nothing is leased, as machines may be running that nobody has heard

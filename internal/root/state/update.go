@@ -1,6 +1,7 @@
 package state
 
 import (
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -18,6 +19,8 @@ type Update struct {
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
 	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
 	Quiet       uint64          `cbor:",omitempty"` // LastFound, once it has stood for long enough to end a recovery
+
+	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
 	// Only format 1 has these.
 	Addresses []Address `cbor:",omitempty"`

@@ -37,12 +37,14 @@ type checker struct {
 	circuitsInDoubt bool        // no operator has confirmed them since a recovery
 	lost            []uint64    // revisions of changes that restores have lost
 
+	schedule watchedSchedule
+
 	reserved map[string]power.Watts // floors, by name, after the last entry
 }
 
 func newChecker(w *world) *checker {
 	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), settle: w.slowest().Settle}
-	c.around = map[string][]*watchedLimit{}
+	c.around, c.schedule.loads = map[string][]*watchedLimit{}, map[string][]reading{}
 	c.limits, c.reserved = []*watchedLimit{{above: map[string]power.Watts{}}}, map[string]power.Watts{}
 	for i, n := range w.nodes {
 		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.processes))}
@@ -67,6 +69,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		request = command.Request
 		c.saved(request)
 		c.followRequest(request)
+		c.followSchedule(request)
 	case command.Update != nil && len(command.Update.Heard) > 0:
 		c.checkBelieved(command.Update)
 		for _, l := range c.limits {
@@ -120,6 +123,7 @@ func (c *checker) check() {
 			c.fail("cap", "under %s, %s: %s", l, excess, c.potentials())
 		}
 	}
+	c.checkCeiling()
 }
 
 // count adds what a machine may be set to, and the most that it may draw. own is the node whose

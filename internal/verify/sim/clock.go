@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"time"
 
 	"wattlease/internal/base/clock"
 )
@@ -36,3 +37,9 @@ func (c *localClock) When(reading clock.Time) clock.Time {
 func (c *localClock) setDrift(now clock.Time, drift float64) {
 	*c = localClock{since: now, reading: c.Reading(now), drift: drift}
 }
+
+// firstWallTime is when every run begins: a minute before Berlin's clocks go from 02:00 to 03:00.
+var firstWallTime = time.Date(2027, time.March, 28, 0, 59, 0, 0, time.UTC)
+
+// wallTime returns the true time of day.
+func (w *world) wallTime() time.Time { return firstWallTime.Add(time.Duration(w.now)) }

@@ -92,6 +92,9 @@ func (c *checker) excuseFound(l *watchedLimit, u *state.Update) {
 	if found <= 0 {
 		return
 	}
+	if l == c.theCap() {
+		c.schedule.excused += found
+	}
 	for i := range l.saved {
 		l.saved[i].excused += found
 	}

@@ -188,6 +188,7 @@ func (s *storm) tidy() {
 			return
 		}
 		s.tidyCircuits()
+		s.tidySchedule()
 		switch lowest := saved.LowestCap(); {
 		case saved.Node(name) != nil && !saved.Node(name).Down && (s.spare().unpowered || s.spare().name != name):
 			s.ask(state.Request{Kind: state.NodesOff, Nodes: name})

@@ -209,7 +209,7 @@ func (c *checker) checkHistory() {
 		}
 	}
 	for _, q := range c.requests {
-		if q.dropped || q.Kind.IsNotice() {
+		if q.dropped || q.Kind.IsNotice() || q.Kind == state.SetLoad {
 			continue
 		}
 		var found []state.Result

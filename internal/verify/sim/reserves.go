@@ -167,6 +167,7 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	c.feed, c.theCap().saved = s.Feed, []savedLimit{noLimit}
 	c.save(c.theCap(), named, 0)
 	c.restoreCircuits()
+	c.restoreSchedule()
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		_, own := n.reserve(s)
@@ -183,7 +184,7 @@ func (c *checker) checkHeld(n *watchedNode, g *wire.Grant) {
 	if s == nil || g.Fence.Epoch != s.Epoch {
 		return
 	}
-	waits := s.Recovering || s.CapUnnamed() || c.circuitsInDoubt
+	waits := s.Recovering || s.CapUnnamed() || c.circuitsInDoubt || c.schedule.inDoubt
 	if waits && (g.Headroom > 0 || g.Floor > n.announced) {
 		c.fail("cap", "before a recovery was over, %s was granted %d W above a floor of %d W; it had a floor of %d W", n, g.Headroom, g.Floor, n.announced)
 	}

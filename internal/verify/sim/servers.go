@@ -43,18 +43,20 @@ type rootProcess struct {
 	diskLost bool             // it was swapped for an old or empty one, and may not be whole again
 	syncTime time.Duration    // a write takes from half of this to one and a half
 	stalls   int              // while above zero, no write is synced
+
+	clockError time.Duration // of its wall clock
 }
 
 func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
 		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
-		Acceptance: w.acceptance(), LossEntry: w.lossEntry,
+		Acceptance: w.acceptance(), LossEntry: w.lossEntry, Wall: func() time.Time { return w.wallTime().Add(r.clockError) },
 		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		r.root = root.New(root.Config{Genesis: func() state.Genesis { return w.genesis }}, r.replica, &r.process)
+		r.root = root.New(root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time}, r.replica, &r.process)
 		err = r.replica.Start(watchedMachine{r.root, r})
 	}
 	if err != nil {

@@ -71,6 +71,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.limpOn()
 	case kind == 3 && len(s.managers) > 1:
 		s.siege()
+	case drawsSchedule(seed):
+		s.blowWithSchedule()
 	default:
 		s.blow()
 	}

@@ -1,12 +1,16 @@
 // The figures at the top, and the cluster's health.
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, shorten, userText } from "./dom.js";
+import { ceilingSource, showSchedule } from "./schedule.js";
 
 /** @param {number} part @param {number} whole */
 const percent = (part, whole) => `${whole ? ((100 * part) / whole).toFixed(1) : 0}%`;
 
-/** @param {number} w @param {number} capW */
-const shareOfCap = (w, capW) => (capW ? `${percent(w, capW)} of the cap` : "");
+/** @param {import("./types").Status} s */
+const ceilingNoun = (s) => (s.ceiling_w < s.cap_w ? "the ceiling" : "the cap");
+
+/** @param {number} w @param {import("./types").Status} s */
+const shareOfCeiling = (w, s) => (s.ceiling_w ? `${percent(w, s.ceiling_w)} of ${ceilingNoun(s)}` : "");
 
 /** @param {string} id @param {string} value @param {string} note @param {string} [className] */
 function figure(id, value, note, className) {
@@ -20,12 +24,13 @@ export function showStatus(s) {
   setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
   figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
   if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
-  else if (s.enforced_w > s.cap_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.cap_w)} over the cap`, "bad");
+  else if (s.enforced_w > s.ceiling_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}`, "bad");
   else if (s.recovering) figure("enforced", exactWatts(s.enforced_w), "on the nodes that are known so far", "bad");
-  else figure("enforced", exactWatts(s.enforced_w), "on every node", "good");
-  figure("settings", watts(s.setting_w), shareOfCap(s.setting_w, s.cap_w));
+  else figure("enforced", exactWatts(s.enforced_w), s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node", "good");
+  showSchedule(s);
+  figure("settings", watts(s.setting_w), shareOfCeiling(s.setting_w, s));
   const measured = s.draw_w - s.unmeasured_w;
-  if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCap(measured, s.cap_w));
+  if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCeiling(measured, s));
   else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}`);
   const silent = s.nodes - s.answering;
   figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");

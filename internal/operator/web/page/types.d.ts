@@ -5,7 +5,12 @@ export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string; disk_stalled?: boolean }
 export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
+export interface NamedLimit {
+  name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; ramp_w_per_min?: number; actor: string; reason?: string;
+}
+export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Status extends Usage {
+  ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; feed_w: number; lowest_w: number; floors_w: number;
   recovering?: boolean; former_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number }[]; pending: Pending[]; warnings: { text: string }[];

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/browsertest"
+)
+
+const clockErrorFlag = "--test-clock-error="
+
+// takeClockError takes that flag off the command line.
+func takeClockError() {
+	os.Args = slices.DeleteFunc(os.Args, func(arg string) bool {
+		value, found := strings.CutPrefix(arg, clockErrorFlag)
+		if found {
+			clockError = must(time.ParseDuration(value))
+		}
+		return found
+	})
+}
+
+// All roots' clocks are moved to the night on which Berlin's go from 02:00 to 03:00, which they do
+// 45 s into the test. A follower's is a day ahead of that, so it has one of the two votes that are left.
+func TestDevicesKeepUnderLimitsAcrossSummerTimeWithADeadLeaderAndAWrongClock(t *testing.T) {
+	t.Parallel()
+	s, devices := newSite(t, "n[01-96]", "200kW"), t.TempDir()
+	began, first := time.Now(), time.Date(2027, time.March, 28, 0, 59, 15, 0, time.UTC)
+	elapsed := func() float64 { return time.Since(began).Seconds() }
+	at := func(second int) string { return first.Add(time.Duration(second) * time.Second).Format(time.RFC3339) }
+	var roots []*program
+	for i := range s.addrs {
+		roots = append(roots, s.startRoot(i, "--create", clockErrorFlag+first.Sub(began).String()))
+	}
+	wrong := (s.leader() + 1) % len(roots)
+	roots[wrong].signal(os.Kill)
+	<-roots[wrong].ended
+	roots[wrong] = s.startRoot(wrong, clockErrorFlag+(first.Sub(began)+24*time.Hour).String())
+	s.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
+	s.startAgents("n[01-96]", devices)
+	s.awaitTaken(200*power.Kilowatt, devices)
+
+	add := func(args ...string) { s.run(0, append(words("limit", "add", "--zone", "Europe/Berlin"), args...)) }
+	add("a", "180kW", "--from", at(25), "--until", at(40))
+	add("b", "170kW", "--from", at(30), "--for", "4s")
+	add("night", "160kW", "--daily", "01:59:55-03:00:10")
+	add("gentle", "150kW", "--from", at(72), "--for", "1s", "--ramp", "5kW/s")
+	s.run(0, words("load", "set", "cooling", "5kW", "--ttl", "60s", "--fallback", "20kW"))
+	saved := elapsed()
+	s.awaitWarning("root_clock_wrong", "")
+
+	allowed := func(at float64) float64 {
+		kilowatts := min(200, 150+5*max(72-at, at-73, 0))
+		for _, l := range []struct{ kilowatts, from, until float64 }{{180, 25, 40}, {170, 30, 34}, {160, 40, 55}} {
+			if l.from <= at && at < l.until {
+				kilowatts = min(kilowatts, l.kilowatts)
+			}
+		}
+		if at >= saved+60 {
+			return 1000 * (kilowatts - 20)
+		}
+		return 1000 * (kilowatts - 5)
+	}
+	watchUntil := func(end float64) {
+		for ; elapsed() < end; time.Sleep(50 * time.Millisecond) {
+			before, sum, after := elapsed(), sumOfSettings(devices), elapsed()
+			if limit := max(allowed(before), allowed(after)); before > saved+5 && float64(sum) > limit {
+				t.Fatalf("at %.2f s the devices are set to %v, and the limit in effect is %.0f W", before, sum, limit)
+			}
+		}
+	}
+	watchUntil(38)
+	roots[s.leader()].signal(os.Kill)
+	watchUntil(max(85, saved+62))
+	s.awaitTaken(180*power.Kilowatt, devices)
+	s.run(0, words("limit", "list"), `night .* from Mon 2027-03-29 01:59:55 CEST \(\+02:00\)`)
+	s.run(0, words("status"), "load_silent", fmt.Sprintf("the clock of root %d is wrong|root %[1]d at .* is missing", wrong+1))
+}
+
+func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
+	t.Parallel()
+	c := startBusyCluster(t)
+	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0]+"#token="+c.token("night-shift", api.RoleOperator))
+	tab.See("#enforced", "160 kW")
+	if tab.Shown("#schedule-section") {
+		t.Error("the page has a section for limits though there are none")
+	}
+	c.run(0, words("limit", "add", "dr-4711", "140kW", "--for", "4h", "--reason", "<b>the utility</b>"))
+	c.run(0, words("limit", "add", "night", "120kW", "--daily", "22:00-06:00", "--from", "2090-01-01 12:00", "--zone", "Europe/Berlin", "--ramp", "10kW/min"))
+	c.run(0, words("load", "set", "cooling", "10kW", "--ttl", "1s", "--fallback", "15kW"))
+	c.run(0, words("ramp", "set", "6kW/min"))
+	tab.See(`#schedule [data-key="limit dr-4711"]`, "in effect, binds")
+	tab.See(`#schedule [data-key="limit dr-4711"]`, "<b>the utility</b>")
+	tab.See(`#schedule [data-key="limit night"]`, "2090-01-01 22:00 CET")
+	tab.See(`#schedule [data-key="load cooling"]`, "meter silent")
+	tab.See("#enforced", "125 kW")
+	tab.See("#enforced-note", "limit dr-4711 less loads of 15.00 kW")
+	tab.Fill("#subject", "n07"+kb.Enter)
+	tab.See("#limits", "limited by limit dr-4711 of 140kW less other loads of 15kW")
+	tab.See("#history", "add limit night of 120kW daily 22:00-06:00 Europe/Berlin")
+
+	c.run(0, words("load", "set", "cooling", "100kW"))
+	tab.See("#warnings", "by 36.8kW")
+	tab.See("#enforced-note", "36.80 kW over the ceiling")
+	c.run(0, words("load", "remove", "cooling"))
+	tab.See(`#schedule [data-key="ramp"]`, "holds nodes back")
+	tab.See("#limits", "may rise by only 6kW/min")
+	tab.Do(chromedp.EmulateViewport(360, 640))
+	tab.Await(`["html", "#schedule-section .scroll"].map(s => document.querySelector(s)).every(e => e.scrollWidth <= e.clientWidth)`)
+}

@@ -1,0 +1,120 @@
+package calendar
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+// LocalZone returns the IANA name of this machine's zone.
+func LocalZone() (string, error) {
+	name, set := os.LookupEnv("TZ")
+	if !set {
+		name, _ = os.Readlink("/etc/localtime") // a copy has no name
+	}
+	if _, inside, found := strings.Cut(name, "zoneinfo/"); found {
+		name = inside
+	}
+	name = cmp.Or(strings.TrimPrefix(name, ":"), "UTC")
+	location, err := Location(name)
+	if err != nil || !sameOffset(time.Now(), location) || !sameOffset(time.Now().AddDate(0, 6, 0), location) {
+		return "", errors.New("this machine's time zone has no known name; give one, as in --zone Europe/Berlin")
+	}
+	return name, nil
+}
+
+func sameOffset(local time.Time, location *time.Location) bool {
+	_, own := local.Zone()
+	_, other := local.In(location).Zone()
+	return own == other
+}
+
+// ParseHours reads 22:00-06:00.
+func ParseHours(s string) (Hours, error) {
+	from, until, _ := strings.Cut(s, "-")
+	start, startOK := timeOfDay(from)
+	end, endOK := timeOfDay(until)
+	switch {
+	case !startOK || !endOK || start == day:
+		return Hours{}, fmt.Errorf("hours %.40q are not two times of day: write them like 22:00-06:00", s)
+	case start == end%day:
+		return Hours{}, fmt.Errorf("hours %.40q end when they start; a limit that always holds needs none", s)
+	}
+	return Hours{start, end % day}, nil
+}
+
+func timeOfDay(s string) (seconds int64, ok bool) {
+	s = strings.TrimSpace(s)
+	if s == "24:00" {
+		return day, true
+	}
+	for _, layout := range []string{"15:04", time.TimeOnly} {
+		if t, err := time.Parse(layout, s); err == nil {
+			return int64(t.Hour()*3600 + t.Minute()*60 + t.Second()), true
+		}
+	}
+	return 0, false
+}
+
+// ParseStart reads a time in now's zone: now, 14:00 (which is today's), 'tomorrow 14:00',
+// '2027-01-06 14:00', or one with an offset, such as 2027-01-06T14:00+01:00.
+func ParseStart(s string, now time.Time) (time.Time, error) { return parse(s, now, now, false) }
+
+// ParseEnd is ParseStart, except that a bare time of day is the next after start.
+func ParseEnd(s string, now, start time.Time) (time.Time, error) {
+	return parse(s, now, start.In(now.Location()), true)
+}
+
+func parse(s string, now, base time.Time, afterBase bool) (time.Time, error) {
+	s = strings.TrimSpace(s)
+	if strings.EqualFold(s, "now") {
+		return now, nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04Z07:00", "2006-01-02 15:04:05Z07:00"} {
+		if t, err := time.Parse(layout, s); err == nil {
+			return t.In(now.Location()), nil
+		}
+	}
+	date, clock := "", s
+	if i := strings.LastIndexAny(s, " T"); i >= 0 {
+		date, clock = strings.TrimSpace(s[:i]), s[i+1:]
+	}
+	seconds, clockOK := timeOfDay(clock)
+	midnight, dateOK := midnightOf(date, now, base)
+	if !clockOK || !dateOK {
+		return time.Time{}, fmt.Errorf("time %.40q is not understood: write it like 14:00, 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00", s)
+	}
+	zone, reading := OffsetsOf(now.Location()), midnight+seconds
+	if date == "" && afterBase && reading <= base.Unix()+zone.at(base.Unix()) {
+		reading += day
+	}
+	early, late := zone.resolve(reading)
+	first, second := time.Unix(early, 0).In(now.Location()), time.Unix(late, 0).In(now.Location())
+	if early == late {
+		return first, nil
+	}
+	problem := "does not exist"
+	if zone.shows(early, reading) {
+		problem = "occurs twice"
+	}
+	return time.Time{}, fmt.Errorf("time %.40q %s in %s, as summer time changes then: write %s or %s",
+		s, problem, now.Location(), first.Format(time.RFC3339), second.Format(time.RFC3339))
+}
+
+// midnightOf returns the clocks' reading at the start of a day, as if it were UTC. An empty date is base's.
+func midnightOf(date string, now, base time.Time) (reading int64, ok bool) {
+	switch strings.ToLower(date) {
+	case "":
+		date = base.Format(time.DateOnly)
+	case "today":
+		date = now.Format(time.DateOnly)
+	case "tomorrow":
+		reading, ok = midnightOf("today", now, base)
+		return reading + day, ok
+	}
+	t, err := time.Parse(time.DateOnly, date)
+	return t.Unix(), err == nil
+}

@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type limitCmd struct {
+	List    limitListCmd    `cmd:"" default:"withargs" help:"Show the limits that are in effect or still to come."`
+	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr-4711 18MW --from 'tomorrow 14:00' --until 18:00"`
+	Remove  limitRemoveCmd  `cmd:"" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`
+	Confirm limitConfirmCmd `cmd:"" help:"Say that the limits and loads are right after a recovery. Until then, nodes stay at their floors."`
+}
+
+type limitListCmd struct{ common }
+
+func (cmd *limitListCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Limits, func(p printer, list api.Limits) {
+		printCap(p, list.Cap)
+		if len(list.Limits) == 0 {
+			p.linef("there are no limits; `wattlease limit add` makes one")
+			return
+		}
+		p.linef("")
+		p.row("NAME", "LIMIT", "STATE", "RAMP", "BY", "WHEN", "REASON")
+		for _, l := range list.Limits {
+			p.row(l.Name, exact(l.LimitW), limitState(l), orDash(rateOf(l.RampWPerMin)), l.Actor, l.When, orDash(l.Reason))
+		}
+	})
+}
+
+func limitState(l api.NamedLimit) string {
+	state := strings.ReplaceAll(l.State, "_", " ")
+	if l.NowW > l.LimitW {
+		state += fmt.Sprintf(", now at %s", about(l.NowW))
+	}
+	if l.Binds {
+		state += ", binds"
+	}
+	return state
+}
+
+func rateOf(perMinute int64) string {
+	if perMinute == 0 {
+		return ""
+	}
+	return power.Rate(perMinute).String()
+}
+
+func describeLimit(l api.NamedLimit) string {
+	if l.Name != api.CapRamp {
+		return fmt.Sprintf("%s of %s (%s): %s", l.Name, exact(l.LimitW), limitState(l), l.When)
+	}
+	if l.From.IsZero() {
+		return fmt.Sprintf("the cap is rising at %s, and is now at %s", rateOf(l.RampWPerMin), about(l.NowW))
+	}
+	return fmt.Sprintf("the cap is falling at %s, and is %s by %s", rateOf(l.RampWPerMin), exact(l.LimitW), calendar.Format(l.From.Local()))
+}
+
+// printSchedule is for status, which has room only for the first limits.
+func printSchedule(p printer, s api.Schedule) {
+	const shown = 5
+	for _, l := range s.Limits[:min(shown, len(s.Limits))] {
+		p.row("limit", describeLimit(l))
+	}
+	if more := len(s.Limits) - shown; more > 0 {
+		p.row("limit", fmt.Sprintf("and %d more; `wattlease limit list` shows all", more))
+	}
+	for _, l := range s.Loads {
+		p.row("load", fmt.Sprintf("%s takes %s (%s)", l.Name, exact(l.LoadW), meterState(l)))
+	}
+	if s.RampWPerMin != 0 {
+		p.row("ramp", describeRamp(s))
+	}
+}
+
+type limitAddCmd struct {
+	changing
+	Name  string         `arg:"" help:"A name for it, such as the utility's number for the event."`
+	Power []string       `arg:"" name:"limit" help:"The most that the machine and the other loads may draw together, with its unit."`
+	From  string         `placeholder:"TIME" help:"When it must be in force: 14:00 (today), 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00. Now by default."`
+	Until string         `placeholder:"TIME" xor:"end" help:"When it ends. A bare time of day is the next after its start. Never by default."`
+	For   *time.Duration `placeholder:"4h" xor:"end" help:"How long it lasts."`
+	Daily string         `placeholder:"22:00-06:00" help:"It is in effect only in these hours of each day."`
+	Zone  string         `placeholder:"Europe/Berlin" help:"The zone of its times. This machine's by default."`
+	Ramp  power.Rate     `placeholder:"RATE" help:"Approach and leave it at this rate, such as 1MW/min. It is still reached by its start."`
+}
+
+func (cmd *limitAddCmd) Run(ctx context.Context) error {
+	request, err := cmd.request()
+	if err != nil {
+		return Report(err, cmd.JSON)
+	}
+	return applyLimit(ctx, &cmd.changing, cmd.Name, (*client.Client).AddLimit, request)
+}
+
+func (cmd *limitAddCmd) request() (r api.AddLimit, err error) {
+	r = api.AddLimit{Change: cmd.change(), Name: cmd.Name, Daily: cmd.Daily, Zone: cmd.Zone, RampWPerMin: int64(cmd.Ramp)}
+	if r.LimitW, err = parsePower(cmd.Power); err != nil {
+		return r, err
+	}
+	if cmd.For != nil {
+		if r.ForS, err = wholeSeconds("--for", *cmd.For); err != nil || r.ForS == 0 {
+			return r, cmp.Or(err, errors.New("--for must be above zero"))
+		}
+	}
+	if r.Zone == "" {
+		r.Zone, err = calendar.LocalZone()
+	}
+	if err != nil && cmd.From+cmd.Until+cmd.Daily != "" {
+		return r, err
+	}
+	return r, cmp.Or(cmd.readTimes(&r), r.Check())
+}
+
+func (cmd *limitAddCmd) readTimes(r *api.AddLimit) error {
+	location, err := calendar.Location(r.Zone)
+	if err != nil {
+		return err
+	}
+	now := time.Now().In(location)
+	start := now
+	if cmd.From != "" && cmd.From != "now" { // which is left to the roots' clocks
+		start, err = calendar.ParseStart(cmd.From, now)
+		r.From = start
+	}
+	if err == nil && cmd.Until != "" {
+		r.Until, err = calendar.ParseEnd(cmd.Until, now, start)
+	}
+	return err
+}
+
+func wholeSeconds(flag string, d time.Duration) (int64, error) {
+	if d < 0 || d%time.Second != 0 {
+		return 0, fmt.Errorf("%s must be a whole number of seconds, and not negative", flag)
+	}
+	return int64(d / time.Second), nil
+}
+
+// applyLimit prints back the limit that a change has made, and waits only for one that is in effect.
+func applyLimit[R any](ctx context.Context, f *changing, name string, send func(*client.Client, context.Context, R) (api.Saved, error), request R) error {
+	f.afterSaving = func(c *client.Client) (later bool) {
+		list, _ := c.Limits(ctx) // the change is saved either way, and the wait reports an outage
+		i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name })
+		if i < 0 {
+			return false
+		}
+		if !f.JSON {
+			fmt.Println(describeLimit(list.Limits[i]))
+		}
+		return list.Limits[i].State != api.LimitInEffect
+	}
+	return apply(ctx, f, send, request)
+}
+
+type limitRemoveCmd struct {
+	changing
+	Name string `arg:"" help:"The limit."`
+}
+
+func (cmd *limitRemoveCmd) Run(ctx context.Context) error {
+	return applyLimit(ctx, &cmd.changing, cmd.Name, (*client.Client).RemoveLimit, api.RemoveLimit{Change: cmd.change(), Name: cmd.Name})
+}
+
+type limitConfirmCmd struct{ changing }
+
+func (cmd *limitConfirmCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).ConfirmLimits, api.ConfirmLimits{Change: cmd.change()})
+}
+
+type rampCmd struct {
+	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
+	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 2MW/min"`
+	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
+}
+
+type rampGetCmd struct{ common }
+
+func (cmd *rampGetCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Limits, func(p printer, list api.Limits) { p.row("ramp", describeRamp(list.Schedule)) })
+}
+
+func describeRamp(s api.Schedule) string {
+	switch {
+	case s.RampWPerMin == 0:
+		return "off"
+	case s.Ramping:
+		return fmt.Sprintf("the draw may rise by %s, which holds nodes back now", rateOf(s.RampWPerMin))
+	}
+	return "the draw may rise by " + rateOf(s.RampWPerMin)
+}
+
+type rampSetCmd struct {
+	changing
+	Rate []string `arg:"" help:"Such as 2MW/min or 30kW/s."`
+}
+
+func (cmd *rampSetCmd) Run(ctx context.Context) error {
+	rate, err := power.ParseRate(strings.Join(cmd.Rate, " "))
+	if err != nil {
+		return Report(err, cmd.JSON)
+	}
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate)})
+}
+
+type rampOffCmd struct{ changing }
+
+func (cmd *rampOffCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change()})
+}

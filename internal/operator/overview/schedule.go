@@ -1,0 +1,191 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
+)
+
+// neededFloors returns what the ceiling must leave for floors.
+func (s Stamp) neededFloors() power.Watts { return s.Lowest - s.Schedule.Loaded }
+
+// describeCeiling says what the machine is held under, as in "limit dr-4711 of 18MW less other loads of 3.1MW".
+func (s Stamp) describeCeiling() string {
+	described := fmt.Sprintf("the cap of %v", s.Cap)
+	if name := s.BindingLimit(); name == state.CapRamp {
+		described = fmt.Sprintf("the cap's ramp, which is at %v", s.Gross())
+	} else if name != "" {
+		described = fmt.Sprintf("limit %s of %v", name, s.Gross())
+	}
+	if s.Schedule.Loaded != 0 {
+		described += fmt.Sprintf(" less other loads of %v", s.Schedule.Loaded)
+	}
+	return described
+}
+
+func (s Stamp) grossNoun() string {
+	if name := s.BindingLimit(); name != "" && name != state.CapRamp {
+		return "the limit"
+	}
+	return "the cap"
+}
+
+// DescribeSchedule goes by the log's time, not by this root's clock.
+func (s *Summary) DescribeSchedule() api.Schedule {
+	sc := &s.Schedule
+	described := api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}, RampWPerMin: int64(sc.Ramp), Ramping: s.view.Ramping}
+	for _, l := range sc.Limits {
+		described.Limits = append(described.Limits, s.describeLimit(l))
+	}
+	slices.SortStableFunc(described.Limits, func(a, b api.NamedLimit) int { return a.From.Compare(b.From) })
+	for _, l := range sc.Loads {
+		described.Loads = append(described.Loads, api.Load{
+			Name: l.Name, LoadW: int64(l.Most(sc.Window)), ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
+			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window),
+		})
+	}
+	return described
+}
+
+func (s Stamp) describeLimit(l state.NamedLimit) api.NamedLimit {
+	sc := &s.Schedule
+	d := api.NamedLimit{
+		Name: l.Name, LimitW: int64(l.Watts), Binds: l.Name == s.BindingLimit(), Zone: cmp.Or(l.Zone, "UTC"),
+		RampWPerMin: int64(l.Ramp), Actor: l.Actor, Reason: l.Reason, When: "over",
+	}
+	next, found := l.Next(sc.Now.From)
+	if found {
+		d.From, d.When = inZone(next.From, l.Zone), describePeriod(next, l.Zone)
+	}
+	if found && next.Until != calendar.Forever {
+		d.Until = inZone(next.Until, l.Zone)
+	}
+	if l.Daily != nil {
+		d.Daily, d.When = l.Daily.String(), fmt.Sprintf("%s; daily %v %s", d.When, l.Daily, l.Zone)
+	}
+	now := l.Lowest(sc.Window)
+	ahead := state.NamedLimit{Watts: l.Watts, Ramp: l.Ramp, Times: state.Times{From: next.From, Until: next.Until}}
+	switch {
+	case found && next.From < sc.Now.Until:
+		d.State = api.LimitInEffect
+	case found && now >= s.Cap:
+		d.State, now = api.LimitComing, 0
+	case found && ahead.Lowest(sc.Window) == now:
+		d.State = api.LimitApproaching
+	default:
+		d.State = api.LimitLeaving
+	}
+	d.NowW = int64(now)
+	return d
+}
+
+// locations saves reading a zone's file for each status. Only names of zones that exist get into it.
+var locations sync.Map
+
+func inZone(t int64, zone string) time.Time {
+	location, known := locations.Load(zone)
+	if !known {
+		loaded, err := calendar.Location(zone)
+		if err != nil { // only the root that took the request had it
+			return time.Unix(t, 0).UTC()
+		}
+		location, _ = locations.LoadOrStore(zone, loaded)
+	}
+	return time.Unix(t, 0).In(location.(*time.Location))
+}
+
+func describePeriod(p calendar.Period, zone string) string {
+	from := "from " + calendar.Format(inZone(p.From, zone))
+	if p.Until == calendar.Forever {
+		return from + " on"
+	}
+	return from + " until " + calendar.Format(inZone(p.Until, zone))
+}
+
+func describeRamp(rate power.Rate) string {
+	if rate == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", with a ramp of %v", rate)
+}
+
+// describeScheduling returns "" for a request that is not about limits, loads or the ramp.
+func describeScheduling(r *state.Request) string {
+	switch r.Kind {
+	case state.AddLimit:
+		return fmt.Sprintf("add limit %s of %v%s%s", r.Name, r.Watts, describeTimes(r), describeRamp(r.Ramp))
+	case state.RemoveLimit:
+		return "remove limit " + r.Name
+	case state.ConfirmLimits:
+		return "confirm the limits and loads after a recovery"
+	case state.SetLoad:
+		return fmt.Sprintf("set load %s to %v%s", r.Name, r.Watts, describeTerms(r.Terms))
+	case state.RemoveLoad:
+		return "remove load " + r.Name
+	case state.SetRamp:
+		if r.Ramp == 0 {
+			return "turn the ramp off"
+		}
+		return fmt.Sprintf("let the draw rise by at most %v", r.Ramp)
+	}
+	return ""
+}
+
+// describeTimes begins with a space, unless it is empty. A request has no time of its own until the leader has taken it.
+func describeTimes(r *state.Request) (described string) {
+	l := r.NewLimit()
+	if l.From != 0 {
+		described = " " + describePeriod(calendar.Period{From: l.From, Until: l.Until}, l.Zone)
+	}
+	if l.Daily != nil {
+		described = fmt.Sprintf(" daily %v %s%s", l.Daily, l.Zone, described)
+	}
+	return described
+}
+
+func describeTerms(t state.LoadTerms) (described string) {
+	if t.TTL != nil {
+		described = fmt.Sprintf(", with a ttl of %d s", *t.TTL)
+	}
+	if t.Fallback != nil {
+		described += fmt.Sprintf(", falling back to %v", *t.Fallback)
+	}
+	return described
+}
+
+func (s *Summary) warnOfSchedule(w *warnings) {
+	sc, clocks := &s.Schedule, s.view.Clocks
+	if sc.InDoubt {
+		w.add("limits_in_doubt", "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
+			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease limit confirm`")
+	}
+	if !sc.Active() {
+		return
+	}
+	name, limit, loads := s.Tightest()
+	fitsNow := s.Floors <= s.Ceiling()
+	if over := s.Floors + loads - limit; over > 0 && fitsNow && !s.Recovering {
+		w.add("floors_over_coming_limit", "the reserved floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
+			s.Floors, loads, cmp.Or(name, "the cap"), limit, over)
+	}
+	for _, l := range sc.Loads {
+		if l.Silent(sc.Window) {
+			w.add("load_silent", "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
+		}
+	}
+	for _, id := range clocks.Outvoted {
+		w.add("root_clock_wrong", "the clock of root %d is wrong, so limits go by the others: set it, and check its time service", id)
+	}
+	const wide = 5 * time.Second
+	if apart := clocks.Latest.Sub(clocks.Earliest); apart > wide {
+		w.add("clocks_disagree", "the roots' clocks are %v apart and no majority agrees, so every limit holds that is in effect at any time between them: "+
+			"set the clocks, or start the missing root", apart.Round(time.Second))
+	}
+}

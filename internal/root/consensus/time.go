@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+const (
+	// ClockError is how far from the true time a wall clock may be and still count as right.
+	ClockError = time.Second
+
+	// readingLife is how long a peer's wall clock counts after the hello that carried it.
+	readingLife = 3 * time.Second
+)
+
+// Time is what the roots' wall clocks say together. If at most a minority of them are
+// wrong, the true time lies between Earliest and Latest, give or take ClockError.
+type Time struct {
+	Earliest, Latest time.Time
+	Outvoted         []int // the replicas whose clocks are known to be wrong
+}
+
+// wallReading is a peer's wall clock, as of its newest hello.
+type wallReading struct {
+	wall      time.Time
+	sent      clock.Time // on the peer's steady clock
+	notBefore clock.Time // when it was read, on this replica's
+	heard     clock.Time
+	heardWall time.Time // the same moment on this replica's wall clock
+}
+
+// vote is the bounds that one replica's clock puts on the present.
+type vote struct {
+	id               int
+	earliest, latest time.Time
+}
+
+func (r *Replica) wall() time.Time {
+	if r.config.Wall == nil {
+		return time.Unix(0, 0)
+	}
+	return r.config.Wall().Round(0) // or comparisons would use Go's monotonic reading
+}
+
+// hearWall takes only a hello that echoes this run's clock, as that bounds how long it was under way.
+func (r *Replica) hearWall(p *peer, m Message) {
+	if m.toRun == r.run && m.clock > p.wall.sent {
+		p.wall = wallReading{time.UnixMilli(m.hello.Wall), m.clock, min(m.hello.Echo, r.now), r.now, r.wall()}
+	}
+}
+
+func (r *Replica) votes() []vote {
+	now := r.wall()
+	votes := append(make([]vote, 0, MaxReplicas), vote{r.config.ID, now, now})
+	for _, p := range r.peers {
+		// A suspend stops the steady clock, and only the wall clock shows how old the reading then is.
+		age := max(r.now.Sub(p.wall.heard), now.Sub(p.wall.heardWall))
+		if p.wall.sent != 0 && age < readingLife {
+			underWay := p.wall.heard.Sub(p.wall.notBefore)
+			votes = append(votes, vote{p.id, p.wall.wall, p.wall.wall.Add(underWay + age)})
+		}
+	}
+	return votes
+}
+
+// Time returns false unless a majority's clocks have been heard lately.
+//
+// With all replicas heard, both bounds are the median. With two of three, nothing says which is
+// right, so the bounds are the two readings. But a clock that was outvoted before the third fell
+// silent stays so while it is heard and still disagrees: it is the minority, so the other is right.
+func (r *Replica) Time() (t Time, known bool) {
+	votes, mayBeWrong := r.votes(), r.config.Replicas/2
+	if len(votes) <= mayBeWrong {
+		r.outvoted = nil
+		return t, false
+	}
+	trusted := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return slices.Contains(r.outvoted, v.id) })
+	t.Earliest, t.Latest = bounds(trusted, mayBeWrong-(len(votes)-len(trusted)))
+	for _, v := range votes {
+		if v.earliest.Sub(t.Latest) > 2*ClockError || t.Earliest.Sub(v.latest) > 2*ClockError {
+			t.Outvoted = append(t.Outvoted, v.id)
+		}
+	}
+	r.outvoted = t.Outvoted
+	if len(t.Outvoted) > mayBeWrong { // no majority agrees, so none is known to be right
+		r.outvoted = nil
+	}
+	return t, true
+}
+
+// bounds leaves out, at each end, as many votes as may be wrong.
+func bounds(votes []vote, mayBeWrong int) (earliest, latest time.Time) {
+	slices.SortFunc(votes, func(a, b vote) int { return b.earliest.Compare(a.earliest) })
+	earliest = votes[mayBeWrong].earliest
+	slices.SortFunc(votes, func(a, b vote) int { return a.latest.Compare(b.latest) })
+	latest = votes[mayBeWrong].latest
+	if latest.Before(earliest) { // clocks that count as right disagree
+		return latest, earliest
+	}
+	return earliest, latest
+}

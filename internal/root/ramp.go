@@ -1,0 +1,93 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
+)
+
+const (
+	// rampLead is how much of the ramp the nodes may have in hand, above their wants.
+	rampLead = time.Second
+
+	// mayFall is how long after its last confirmed renewal an enclave's nodes may be at their floors.
+	mayFall = lease.NodeTerm - lease.NodeRenewal
+
+	// longStuck is longer than a takeover leaves watts stuck.
+	longStuck = 1500 * time.Millisecond
+
+	// outageSeconds is the gap in the log's time after which a new leader takes all nodes to be at their floors.
+	outageSeconds = 4
+)
+
+// ramp bounds how fast the machine's draw rises. A node may draw its whole setting at any moment, so
+// it is the settings that are bounded: their sum rises no faster than the rate, and follows what is used down.
+// Otherwise an idle machine would have its whole headroom as spare watts, and could take them at once.
+type ramp struct {
+	allowed float64 // watts above the floors
+	began   clock.Time
+	raised  clock.Time // until when that has been raised
+	binds   bool       // it holds nodes under their wants, and the ceiling would not
+}
+
+// beginRamp goes on from the last leader's offers, unless its leases may have run out since.
+func (l *leader) beginRamp(now clock.Time) {
+	l.ramp = ramp{began: now, raised: now}
+	present, known := l.root.Now()
+	outage := !known || present.From-l.state.Schedule.Now.From >= outageSeconds
+	for _, e := range l.enclaves {
+		l.ramp.allowed += float64(e.Offer)
+		e.fallen = outage
+	}
+}
+
+// watchFalls takes the offers of enclaves that may be at their floors, which would otherwise jump back up to them.
+func (l *leader) watchFalls(now clock.Time) {
+	for _, e := range l.enclaves {
+		e.fallen = l.state.Schedule.Ramp != 0 && (e.fallen || now.Sub(e.renewed) > mayFall)
+		if e.fallen {
+			e.whole().account.Lower(0)
+		}
+	}
+}
+
+// abandoned returns how much of the enclave's stuck watts no longer counts as used. Their nodes are about to
+// fall to their floors, and others would take the watts in one jump when the leases have run out.
+func (e *enclave) abandoned(now clock.Time, stuck power.Watts) power.Watts {
+	if stuck == 0 {
+		e.fallen, e.unstuck = false, now
+	}
+	if e.fallen || now.Sub(max(e.unstuck, e.leader.ramp.began)) > longStuck {
+		return stuck
+	}
+	return 0
+}
+
+// rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
+func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
+	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.headroom
+	if rate == 0 {
+		*r = ramp{allowed: float64(headroom), began: now, raised: now}
+		return headroom
+	}
+	var used, wanted, abandoned power.Watts
+	for i, n := range l.cap.lines {
+		claim := &l.cap.claims[i]
+		used, wanted = used+min(max(n.share, claim.Fixed), claim.Wanted()), wanted+claim.Wanted()
+		abandoned += n.enclave.abandoned(now, claim.Fixed)
+	}
+	used, wanted = used-abandoned, wanted-abandoned
+	perSecond := float64(rate) / 60
+	// Time in which no raise can be committed must not be saved up for a jump.
+	stalled := l.next.open && now.Sub(l.next.proposed) > rampLead
+	if !stalled {
+		r.allowed += perSecond * min(now.Sub(r.raised), rampLead).Seconds()
+	}
+	inHand := float64(allocate.Rounding(l.cap.claims)) + perSecond*rampLead.Seconds()
+	r.allowed = min(r.allowed, float64(used)+inHand, float64(headroom))
+	r.raised, r.binds = now, power.Watts(r.allowed) < min(wanted, headroom)
+	return min(power.Watts(r.allowed)+abandoned, headroom)
+}

@@ -1,0 +1,142 @@
+package state
+
+import (
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+)
+
+const (
+	// MaxLoads is how many other loads there may be.
+	MaxLoads = 32
+
+	// MaxTTL is the longest that a reading may last, in seconds.
+	MaxTTL = 30 * 24 * 60 * 60
+
+	// believedFor is how many seconds a reading counts for at least, if its TTL is as long. A fallback is
+	// applied ahead of its time, as a limit is, and with a short TTL no reading would ever count.
+	believedFor = 10
+
+	// maxReadings is how many are remembered, for their retries.
+	maxReadings = 4096
+)
+
+// Load is something else on the feed, whose draw is taken off the cap and the limits.
+type Load struct {
+	Name     string
+	Watts    power.Watts // its meter's last reading
+	TTL      int64       `cbor:",omitempty"` // seconds that a reading lasts; 0 for ever
+	Fallback power.Watts `cbor:",omitempty"`
+	Read     int64       // when that reading came
+	Due      int64       `cbor:",omitempty"` // when the fallback must be in force, with a TTL
+}
+
+// LoadTerms are what a request changes besides the reading. What is nil stays as it is.
+type LoadTerms struct {
+	TTL      *int64       `cbor:",omitempty"`
+	Fallback *power.Watts `cbor:",omitempty"`
+}
+
+func (l Load) name() string { return l.Name }
+
+// Load returns the load with that name.
+func (sc *Schedule) Load(name string) (Load, bool) { return find(sc.Loads, name) }
+
+// WhenSilent returns what it counts for once its meter is silent. Silence frees no watts, so
+// that is never less than the last reading.
+func (l *Load) WhenSilent() power.Watts { return max(l.Watts, l.Fallback) }
+
+// Silent reports whether the reading runs out before the end of a window.
+func (l *Load) Silent(window calendar.Period) bool { return l.TTL != 0 && l.Due <= window.Until }
+
+// Most returns the most that it counts for anywhere in a window.
+func (l *Load) Most(window calendar.Period) power.Watts {
+	if l.Silent(window) {
+		return l.WhenSilent()
+	}
+	return l.Watts
+}
+
+// loadAfter returns the load as a request of the kind SetLoad leaves it.
+func (s *State) loadAfter(r *Request) Load {
+	l, _ := s.Schedule.Load(r.Name)
+	l.Name, l.Watts, l.Read, l.Due = r.Name, r.Watts, r.Now.From, 0
+	if r.Terms.TTL != nil {
+		l.TTL = *r.Terms.TTL
+	}
+	if r.Terms.Fallback != nil {
+		l.Fallback = *r.Terms.Fallback
+	}
+	if l.TTL != 0 {
+		const rounding = 2 // of both times, to whole seconds
+		l.Due = l.Read + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.notice())
+	}
+	return l
+}
+
+// planLoad takes a reading whether or not the floors fit under what it leaves: the load draws it either way.
+func (s *State) planLoad(r *Request) (func(), *Refusal) {
+	sc, l := &s.Schedule, s.loadAfter(r)
+	_, exists := sc.Load(l.Name)
+	switch {
+	case min(l.Watts, l.Fallback) < 0 || l.WhenSilent() > power.Max:
+		return nil, refuse(Invalid, "a load and its fallback must be from 0 W to %v", power.Max)
+	case l.TTL < 0 || l.TTL > MaxTTL:
+		return nil, refuse(Invalid, "a reading may last at most 30 days")
+	case l.TTL == 0 && l.Fallback != 0:
+		return nil, refuse(Invalid, "a fallback needs a time after which the meter counts as silent, such as --ttl 60s")
+	case !exists && len(sc.Loads) >= MaxLoads:
+		return nil, refuse(Conflict, "a cluster has at most %d loads; add up some meters, or remove a load", MaxLoads)
+	}
+	return func() {
+		sc.Loads = with(sc.Loads, l)
+		if sc.FirstUnmet == 0 {
+			sc.FirstUnmet = s.Revision
+		}
+		sc.LastUnmet = s.Revision
+		s.reckon()
+	}, checkName("a load", l.Name)
+}
+
+func (s *State) planRemoveLoad(name string) (func(), *Refusal) {
+	if _, found := s.Schedule.Load(name); !found {
+		return nil, refuse(NotFound, "no load is named %.60q; `wattlease load list` shows them", name)
+	}
+	return func() {
+		s.Schedule.Loads = without(s.Schedule.Loads, name)
+		s.reckon()
+	}, nil
+}
+
+// IsReading reports whether a request is only a meter's news. Those are too many for the history,
+// and are no operator's change. A new load, new terms and a reason are.
+func (s *State) IsReading(r *Request) bool {
+	if r.Kind != SetLoad || r.Reason != "" || r.Denied != "" {
+		return false
+	}
+	before, exists := s.Schedule.Load(r.Name)
+	after := s.loadAfter(r)
+	sameTerms := before.TTL == after.TTL && before.Fallback == after.Fallback
+	return exists && sameTerms || s.Check(r) != nil // a meter that is set up wrongly is as quick
+}
+
+// rememberReading keeps a late retry from putting an old reading in the place of a newer one.
+func (s *State) rememberReading(r *Request, result Result) {
+	s.index(r.ID, result)
+	s.readings = append(s.readings, notice{ID: r.ID, Result: result})
+	if len(s.readings) > maxReadings {
+		delete(s.results, s.readings[0].ID)
+		s.readings = s.readings[1:]
+	}
+}
+
+// awaitsRoom reports whether a revision may be a reading that the machine has yet to make room for.
+func (s *State) awaitsRoom(revision uint64) bool {
+	i, found := s.findChange(revision)
+	if found && s.History[i].Request.Kind != SetLoad {
+		return false
+	}
+	return revision != 0 && s.Schedule.FirstUnmet <= revision && revision <= s.Schedule.LastUnmet
+}
+
+// Metered returns the revision of the last reading, or 0.
+func (s *State) Metered() uint64 { return lastRevision(s.readings) }

@@ -1,0 +1,179 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+)
+
+// MaxLimits is how many named limits there may be, those that are still to come included.
+const MaxLimits = 100
+
+// CapRamp names the limit that takes the machine gently from one cap to another. On the way down the
+// cap stays as it was until that limit starts; on the way up the limit is the old cap, and has just ended.
+const CapRamp = "cap"
+
+// NamedLimit holds the whole machine under Watts for some time.
+type NamedLimit struct {
+	Name  string
+	Watts power.Watts
+	Ramp  power.Rate `cbor:",omitempty"` // at which it is approached and left; 0 for at once
+	Times
+	Actor, Reason string `cbor:",omitempty"`
+}
+
+// Times say when a limit is in effect. In a request, a From of 0 is now, and an Until of 0 is For later, or never.
+type Times struct {
+	From, Until int64            `cbor:",omitempty"`
+	For         int64            `cbor:",omitempty"`
+	Zone        string           `cbor:",omitempty"` // in which its times are printed
+	Daily       *calendar.Hours  `cbor:",omitempty"` // it is in effect only in these
+	Offsets     calendar.Offsets `cbor:",omitempty"` // of Zone, with Daily
+}
+
+func (l NamedLimit) name() string { return l.Name }
+
+// Limit returns the limit with that name.
+func (sc *Schedule) Limit(name string) (NamedLimit, bool) { return find(sc.Limits, name) }
+
+// Periods returns, in order, those in which it is in effect that are nearest to a time, on both sides of it.
+func (t *Times) Periods(near int64) (periods []calendar.Period) {
+	if t.Daily == nil {
+		return []calendar.Period{{From: t.From, Until: t.Until}}
+	}
+	for _, p := range t.Daily.Around(min(max(near, t.From), t.Until), t.Offsets) {
+		p.From, p.Until = max(p.From, t.From), min(p.Until, t.Until)
+		if p.From < p.Until {
+			periods = append(periods, p)
+		}
+	}
+	return periods
+}
+
+// Next returns the first period that has not ended by a time.
+func (t *Times) Next(after int64) (next calendar.Period, found bool) {
+	periods := t.Periods(after)
+	i := slices.IndexFunc(periods, func(p calendar.Period) bool { return p.Until > after })
+	if i < 0 {
+		return next, false
+	}
+	return periods[i], true
+}
+
+// Ended reports whether it is never in effect again. Its ramp may still be.
+func (t *Times) Ended(window calendar.Period) bool {
+	_, found := t.Next(window.From)
+	return !found
+}
+
+// Lowest returns the least that the limit allows anywhere in a window, its ramps included, or power.Max.
+func (l *NamedLimit) Lowest(window calendar.Period) power.Watts {
+	lowest := power.Max
+	for _, p := range l.Periods(window.From) {
+		if gap := p.Gap(window); gap == 0 {
+			return l.Watts
+		} else if l.Ramp != 0 {
+			lowest = min(lowest, l.Watts+l.Ramp.Over(gap))
+		}
+	}
+	return lowest
+}
+
+// NewLimit returns the limit that a request of the kind AddLimit makes.
+func (r *Request) NewLimit() NamedLimit {
+	l := NamedLimit{Name: r.Name, Watts: r.Watts, Ramp: r.Ramp, Actor: r.Actor, Reason: r.Reason}
+	if r.Times != nil {
+		l.Times = *r.Times
+	}
+	if l.For != 0 {
+		l.Until, l.For = cmp.Or(l.From, r.Now.Until)+l.For, 0
+	}
+	l.From, l.Until = cmp.Or(l.From, r.Now.From), cmp.Or(l.Until, calendar.Forever)
+	return l
+}
+
+func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
+	l := r.NewLimit()
+	if refusal := cmp.Or(checkName("a limit", l.Name), checkRamp(l.Ramp), s.checkNewLimit(&l, r.Now)); refusal != nil {
+		return nil, refusal
+	}
+	return func() {
+		sc := &s.Schedule
+		sc.Limits = with(sc.Limits, l)
+		s.reckon()
+		if watts := l.Lowest(sc.Window); watts < power.Max {
+			s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: AddLimit, Cap: watts, Limit: l.Name})
+		}
+	}, nil
+}
+
+func (s *State) checkNewLimit(l *NamedLimit, now calendar.Period) *Refusal {
+	_, exists := s.Schedule.Limit(l.Name)
+	switch {
+	case l.Name == CapRamp:
+		return refuse(Invalid, "a limit cannot be named %q, which stands for the cap itself", l.Name)
+	case l.Watts <= 0 || l.Watts > power.Max:
+		return refuse(Invalid, "a limit must be above 0 W and at most %v, not %v", power.Max, l.Watts)
+	case l.Ended(now):
+		return refuse(Invalid, "limit %s would never be in effect: by the roots' clocks, its time is over; check the day and the zone", l.Name)
+	case exists: // replacing it would silently cancel somebody else's
+		return refuse(Conflict, "a limit named %s exists; add this one under another name, and remove that one if it is no longer wanted", l.Name)
+	case len(without(s.Schedule.Limits, CapRamp)) >= MaxLimits:
+		return refuse(Conflict, "a cluster has at most %d limits, those still to come included; remove one first", MaxLimits)
+	case l.Watts < s.LowestCap():
+		return underFloors(l.Name, l.Watts, s.lowestLimit(s.floors), s.Schedule.Loaded)
+	}
+	return nil
+}
+
+// planRemoveLimit leaves a limit that has a ramp at that ramp's rate. Removing it again ends the ramp.
+func (s *State) planRemoveLimit(name string) (func(), *Refusal) {
+	sc := &s.Schedule
+	l, found := sc.Limit(name)
+	switch {
+	case !found:
+		return nil, refuse(NotFound, "no limit is named %.60q; `wattlease limit list` shows them", name)
+	case name == CapRamp:
+		return nil, refuse(Invalid, "that is the cap on its way to another value; `wattlease cap set` ends the ramp")
+	}
+	return func() {
+		s.markReplaced(func(p Pending) bool { return p.Limit == name })
+		sc.Limits = without(sc.Limits, name)
+		if l.Ramp != 0 && !l.Ended(sc.Window) {
+			l.Watts, l.Times = l.Lowest(sc.Window), Times{Until: sc.Window.From, Zone: l.Zone}
+			sc.Limits = with(sc.Limits, l)
+		}
+		s.reckon()
+	}, nil
+}
+
+// rampCap goes to a new cap from wherever the last one and its ramp have got to.
+func (s *State) rampCap(r *Request) {
+	sc, present := &s.Schedule, s.Cap
+	if under, found := sc.Limit(CapRamp); found {
+		present = min(present, under.Lowest(sc.Window))
+	}
+	ramp := NamedLimit{Name: CapRamp, Watts: min(present, r.Watts), Ramp: r.Ramp, Actor: r.Actor, Reason: r.Reason}
+	if r.Watts < present {
+		ramp.From, ramp.Until = sc.Window.Until+r.Ramp.Seconds(present-r.Watts), calendar.Forever
+		s.awaitCap(Pending{Kind: SetCap, Cap: r.Watts, Limit: CapRamp})
+	} else {
+		ramp.Until = sc.Window.From
+		s.setCap(SetCap, r.Watts)
+	}
+	sc.Limits = with(sc.Limits, ramp)
+	s.reckon()
+}
+
+// endCapRamp comes before a cap that is set at once. A ramp that rises outlasts a lowering,
+// which would otherwise raise the ceiling.
+func (s *State) endCapRamp(next power.Watts) {
+	sc := &s.Schedule
+	ramp, found := sc.Limit(CapRamp)
+	if found && (ramp.Until == calendar.Forever || next >= s.Cap) {
+		sc.Limits = without(sc.Limits, CapRamp)
+		sc.sum()
+	}
+}
