@@ -14,6 +14,9 @@ import (
 // stopped falls silent and is replaced.
 const heartbeat = 40 * time.Millisecond
 
+// leadersWork allows for a leader having more to do before it answers than a follower has.
+const leadersWork = 5 * time.Millisecond
+
 // contact is what a manager knows of the roots.
 type contact struct {
 	root       netip.AddrPort // the leader
@@ -54,7 +57,7 @@ func (m *Manager) hello(now clock.Time) {
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
-			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)),
+			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork),
 		})
 	}
 }
@@ -64,7 +67,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		return
 	}
 	if int(w.Root) < len(m.links) {
-		m.links[w.Root].answer(now, w.Number)
+		m.links[w.Root].answer(now, w.Number, m.pacer.turn)
 	}
 	if w.Follower || w.Leader.Less(m.welcome.Leader) {
 		return
@@ -94,6 +97,6 @@ func (m *Manager) receivePong(now clock.Time, p *wire.Pong) {
 	if p.Survey != 0 {
 		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *p})
 	} else if n := m.members[p.Node]; n != nil {
-		n.enclave.congestion.link.answer(now, p.Beat)
+		n.enclave.congestion.link.answer(now, p.Beat, m.pacer.turn)
 	}
 }

@@ -26,6 +26,7 @@ type link struct {
 type beat struct {
 	number         uint64 // 0 if this heartbeat went to other roots only
 	sent, answered clock.Time
+	trip           time.Duration
 }
 
 func (l *link) send(now clock.Time, number uint64) {
@@ -34,9 +35,10 @@ func (l *link) send(now clock.Time, number uint64) {
 
 func (l *link) skip(number uint64) { l.beats[number%remembered] = beat{} }
 
-func (l *link) answer(now clock.Time, number uint64) {
-	if b := &l.beats[number%remembered]; b.number == number {
-		b.answered = min(b.answered, now)
+// answer takes in an answer that may have waited for up to unread in the manager's own socket.
+func (l *link) answer(now clock.Time, number uint64, unread time.Duration) {
+	if b := &l.beats[number%remembered]; b.number == number && b.answered == clock.Never {
+		b.answered, b.trip = now, max(now.Sub(b.sent)-unread, 0)
 	}
 }
 
@@ -45,7 +47,7 @@ func (l *link) trip(now clock.Time) (shortest time.Duration, newest uint64) {
 	shortest = unanswered
 	for _, b := range l.beats {
 		if b.number != 0 && b.answered != clock.Never && now.Sub(b.answered) < lately {
-			shortest, newest = min(shortest, b.answered.Sub(b.sent)), max(newest, b.number)
+			shortest, newest = min(shortest, b.trip), max(newest, b.number)
 		}
 	}
 	return shortest, newest

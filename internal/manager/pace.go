@@ -14,9 +14,13 @@ const (
 // pacer slows everything down while the manager is short of CPU, which it learns
 // from how late its heartbeats are. Otherwise late answers would bring retries, and
 // retries later answers, until every lease ran out.
-type pacer struct{ strain time.Duration }
+type pacer struct {
+	strain time.Duration
+	turn   time.Duration // the latest that a heartbeat has lately been: about the longest turn of the loop
+}
 
 func (p *pacer) beat(late time.Duration) {
+	p.turn = max(p.turn-p.turn/16, min(late, latest))
 	p.strain = min(max(p.strain-p.strain/32+min(late, latest)-onTime, 0), burst+slowest)
 }
 
