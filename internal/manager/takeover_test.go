@@ -100,3 +100,16 @@ func TestASuccessorKeepsItsReserveUntilALaterRenewalIsConfirmed(t *testing.T) {
 		t.Errorf("%v is still reserved after a later renewal was confirmed", kept)
 	}
 }
+
+// Counted twice, the claim would free watts that the other nodes may have.
+func TestARestartedAgentDoesNotClaimAgain(t *testing.T) {
+	d := newInheritingDesk(3000)
+	d.list(2, wire.Member{Floor: 1200})
+	for run := range uint64(2) {
+		d.reportThat(wire.Report{Run: 1 + run, Holding: 1000, Landed: 1000})
+		d.step()
+	}
+	if kept := d.summary.Uses[0].Stuck; kept != 2000 {
+		t.Errorf("%v is still reserved", kept)
+	}
+}

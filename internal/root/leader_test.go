@@ -161,6 +161,26 @@ func TestASilentEnclaveIsHeldUntilItsNodesHaveSettled(t *testing.T) {
 	}
 }
 
+// The entry that frees a silent enclave's watts has yet to commit when the enclave is heard again.
+func TestNoOfferCarriesWattsThatAnEntryUnderWayFrees(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.wait(lease.RootTerm)
+	for range time.Second / sweep {
+		d.step()
+	}
+	if len(d.proposed) == 0 || d.state.Enclaves[0].Offer != 2000 {
+		t.Fatal("the lapse is not under way")
+	}
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Uses: stuck(2000)})
+	for range 3 {
+		d.step()
+		d.Confirmed(d.barrier)
+	}
+	if d.offer.Confirmed.Number != 1 || d.offer.Headroom != 0 {
+		t.Errorf("offered %+v", d.offer)
+	}
+}
+
 // The policy cuts no enclave that it does not hear. If the old offer stayed in the leader's
 // ledger, it would count as a raise in every entry, and none of them would be applied.
 func TestALoweringCutsTheOfferOfASilentEnclave(t *testing.T) {
