@@ -31,6 +31,7 @@ type enclave struct {
 	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
 	fallen         bool       // under a ramp: its nodes may be at their floors, and it has not yet given up all that it held
 	unstuck        clock.Time // under a ramp: when it last had no stuck watts
+	floorSum       floorSum
 	complaint      complaint
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure

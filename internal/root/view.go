@@ -78,9 +78,26 @@ func (r *Root) View(now clock.Time) (v View) {
 		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit})
 	}
 	for _, e := range l.enclaves {
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals, e.stuck()})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.floors() + e.Held), e.stuck()})
 	}
 	return v
+}
+
+// floors returns the sum of those that its nodes are granted.
+func (e *enclave) floors() power.Watts {
+	if e.floorSum.roster != e.Roster {
+		e.floorSum = floorSum{roster: e.Roster}
+		for _, n := range e.Members {
+			e.floorSum.watts += n.Published
+		}
+	}
+	return e.floorSum.watts
+}
+
+// floorSum is kept until the roster changes.
+type floorSum struct {
+	roster uint64
+	watts  power.Watts
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or

@@ -196,6 +196,7 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 	for _, m := range b.members {
 		outside -= m.reserved
 	}
+	totals = totals.AtMost(b.floors - outside + b.held)
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(),
 		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+totals.Excess)), FloorsW: int64(b.floors), HeldW: int64(b.held),

@@ -151,7 +151,9 @@ func (g group) names() []string {
 
 func (g group) hostlist() string { return hostlist.Compress(g.names()) }
 
-func (d *Detail) usage(g group) api.Usage { return usageOf(len(g), d.totals(g)) }
+func (d *Detail) usage(g group) api.Usage {
+	return usageOf(len(g), d.totals(g).AtMost(d.Stamp.Floors+d.Held))
+}
 
 // totals counts a job's node as throttled if nothing is known of its want: it is
 // held at its floor, and the job should not look well.

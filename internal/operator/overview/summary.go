@@ -166,7 +166,7 @@ func (s *Summary) Follow(earlier *Summary) {
 			old := earlier.enclaves[k]
 			excess := max(e.Totals.Excess, old.Totals.Excess)
 			s.Excess += excess - e.Totals.Excess
-			e.heard, e.Totals = old.heard, old.Totals
+			e.heard, e.Totals = old.heard, old.Totals.AtMost(e.Totals.Setting)
 			e.Totals.Answering, e.Totals.Excess = 0, excess
 		}
 	}

@@ -3,6 +3,8 @@ package overview
 import (
 	"testing"
 
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
 
@@ -12,5 +14,28 @@ func TestARestoreEnforcesNoMoreThanTheHardwareTakes(t *testing.T) {
 	restored.Apply(1, state.Command{Genesis: &state.Genesis{Backup: old.Snapshot(), Cap: 200_000}})
 	if got := CaptureStamp(restored).DescribeCap(); got.CapW != 200_000 || got.EnforcedW != 310_000 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestOldReadingsShowNoSettingsAboveWhatIsHeldNow(t *testing.T) {
+	stale := wire.Totals{Setting: 9000, Draw: 8000}
+	earlier := &Summary{enclaves: []enclave{{EnclaveView: root.EnclaveView{Name: "e001", Answering: true, Totals: stale}}}}
+	between := &Summary{enclaves: []enclave{{EnclaveView: root.EnclaveView{Name: "e001", Totals: wire.Totals{Setting: 7000}}}}}
+	between.Follow(earlier)
+	if got := between.Usage(); got.SettingW != 7000 || got.DrawW != 8000 {
+		t.Errorf("an enclave between managers: %+v", got)
+	}
+
+	d := machine(1, 10)
+	d.Stamp.Floors, d.Held = 5000, 2000
+	for i := range d.sent[0].Nodes {
+		d.sent[0].Nodes[i].Setting, d.sent[0].Nodes[i].Draw = 900, 800
+	}
+	d.Finish(nil)
+	if got := d.Jobs().Jobs[0]; got.SettingW != 7000 || got.DrawW != 8000 {
+		t.Errorf("a job on the whole machine: %+v", got)
+	}
+	if got := d.describeCircuit(&branch{circuit: &circuit{original: &state.Circuit{}, held: 6000}, members: d.all}); got.SettingW != 6000 || got.DrawW != 8000 {
+		t.Errorf("a circuit: %+v", got)
 	}
 }

@@ -208,6 +208,13 @@ func (t *Totals) Add(r Reading) {
 	}
 }
 
+// AtMost bounds the settings by what a ledger allows now. Readings from before a cut, summed with
+// others' from after the raise that it paid for, would count those watts twice. What sensors say is left as it is.
+func (t Totals) AtMost(allowed power.Watts) Totals {
+	t.Setting, t.Unmeasured = min(t.Setting, allowed), min(t.Unmeasured, allowed)
+	return t
+}
+
 // Offer is an enclave's lease. If its parts do not fit one message, it counts only once all its
 // pages have come: a confirmation must not prolong grants under a circuit's old limit.
 type Offer struct {
