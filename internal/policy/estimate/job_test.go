@@ -131,15 +131,16 @@ func TestALateNodeFollowsAsLateAsItFellBefore(t *testing.T) {
 
 func TestARegularTurnIsForetoldAndAnIrregularOneIsNot(t *testing.T) {
 	for name, c := range map[string]struct {
-		lengths  []time.Duration
+		lengths  []int // ms
 		foretold bool
 	}{
-		"regular":   {[]time.Duration{500, 500, 500, 500}, true},
-		"irregular": {[]time.Duration{300, 700, 400, 600}, false},
+		"regular":   {[]int{500, 500, 500, 500}, true},
+		"irregular": {[]int{300, 700, 400, 600}, false},
 	} {
 		j := newCrew(10, timing)
 		for _, ms := range c.lengths {
-			j.cycle(0, ms*time.Millisecond, ms*time.Millisecond)
+			length := time.Duration(ms) * time.Millisecond
+			j.cycle(0, length, length)
 		}
 		j.turn(0, 10, 0, dip)
 		if j.wait(400 * time.Millisecond); j.wants[0] != dip.Want {

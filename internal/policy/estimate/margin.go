@@ -27,7 +27,7 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 		return r.pinned || g.worthWatching(r.at, g.sheet.Sample)
 	}
 	longest := longestWatch
-	if g.belief.Job == 0 && !g.phases.dipping { // idle nodes are many, and few start a job unannounced
+	if !g.phases.dipping {
 		longest /= 2
 	}
 	if g.sheet.Settle >= slowSettle {
