@@ -80,7 +80,9 @@ finer steps that gained 0.02 in the simulator cost about a quarter more writes. 
 **`fast-swing` got worse, and the simulator hid it.** It scored 2.52 on real processes at 7abdeec, and 4.19 to 4.49 at 0570cac, while the
 simulator showed no such change. In between, ideal devices stopped asking for their watts a sample early, and the steps became finer.
 Asking early again gave 3.17, 3.33 and 3.38, but `flicker` then scored 11.52 at 10 changes a node a second in its one run, so that was not
-kept. The steps are the next suspect. Policy for fast swings must be tuned on real processes.
+kept. The steps were the next suspect. It was mended by [foretelling turns](turns.md).
+
+[Probes](probes.md) and [turns](turns.md) have what changed after 0570cac.
 
 ## Where the rest goes
 
