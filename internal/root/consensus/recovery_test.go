@@ -98,6 +98,58 @@ func TestEmptyReplicaFollowsNoDeposedLeader(t *testing.T) {
 	w.settle()
 }
 
+// The same, but C has committed nothing yet, so no reminder of a commit makes A resign.
+func TestEmptyReplicaKeepsToTheTermThatItVotedIn(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	w.idle = true
+	w.run(200 * ms)
+	var b *host
+	a.pausedUntil = w.now.Add(time.Hour)
+	w.route = only(func(m consensus.Message) bool {
+		_, leads := m.LeadersTerm()
+		if leads && among(m, others...) && b == nil {
+			b = others[slices.IndexFunc(others, func(h *host) bool { return h.config.ID == m.To })]
+		}
+		return among(m, others...) && !leads
+	})
+	w.await("election", time.Second, func() bool { return b != nil })
+
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
+	a.pausedUntil = w.now
+	b.restartWith(consensus.Stored{})
+	w.await("admission", 200*ms, func() bool { return b.phase() == consensus.CatchingUp })
+	w.idle, w.route = false, only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.expectNoCommit(time.Second)
+	w.route = healthy
+	w.settle()
+}
+
+// B has forgotten entries that it acknowledged. Nobody knows them to be committed, but
+// B cannot know that, and its own vote would help a log without them to win.
+func TestReplicaDoesNotCampaignBeforeItHasCaughtUp(t *testing.T) {
+	w := newCluster(t, 1, 5)
+	a, others := w.roles()
+	b := others[0]
+	w.idle = true
+	w.run(200 * ms)
+	old := b.stored
+	w.idle, w.route = false, only(func(m consensus.Message) bool { return among(m, a, b) })
+	w.run(80 * ms)
+
+	w.route = only(func(m consensus.Message) bool {
+		if m.From == b.config.ID && is(m, "MsgPreVote") {
+			w.failf("%v was sent by a replica that has not caught up", m)
+		}
+		return is(m, "hello")
+	})
+	b.restartWith(old)
+	w.await("admission", 200*ms, func() bool { return b.phase() == consensus.CatchingUp })
+	w.run(2 * time.Second)
+	w.route = healthy
+	w.settle()
+}
+
 // X acknowledges a change and returns with an old disk. D reports to X, and only then gets
 // the change, which the leader commits before it loses its own disk. D's report
 // is older than the leader's new run, so X must not go by it.
