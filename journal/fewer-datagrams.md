@@ -43,7 +43,8 @@ loss each way, in the simulator:
 | **500 ms, 40 ms apart for 290 ms** | 11 | 28 | | |
 
 One later seed lost a lease on `bmc`. A raise that had been held up for 1.5 s took the device for 500 ms, and a cut behind it landed too late. An agent now
-starts no raise that has less than two writes' time left.
+starts no raise that has less than two writes' time left. Another lost one in a takeover during a lowering, also on `bmc`. Slow devices
+exchange few messages anyway, so they went back to 400 ms.
 
 ## A wrong guess that cost 6%
 

@@ -19,6 +19,9 @@ const (
 	firstGap = 25 * time.Millisecond
 	// They are retry apart from lastChance before a write would come too late to save the lease.
 	retry, lastChance = 40 * time.Millisecond, 290 * time.Millisecond
+	// A slow device is renewed sooner by its write time, up to earliest. After a takeover its lease
+	// has to last until cuts have landed.
+	earliest = 100 * time.Millisecond
 	// brisk is the longest round trip that shows no queue on the way.
 	brisk = 30 * time.Millisecond
 	// News is told once and needs no answer, since the next renewal repeats it. It asks for that
@@ -139,7 +142,7 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	if now < a.lossy && a.hasNews(a.grant.Want) {
 		return a.reported.Add(gap)
 	}
-	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal))
+	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal-min(a.hardware.Write, earliest)))
 }
 
 // Receive takes in an authenticated message. Call Step after a batch of them.
