@@ -81,8 +81,10 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	tab.See("#progress", "The cap of 128 kW was saved")
 	tab.See("#progress", "was enforced on every node")
 	tab.See("#enforced", "128 kW")
-	tab.See("#history tr", "night-shift")
-	tab.See("#history tr", "“heat”")
+	const newestRequest = `#history tr:not([data-key*="fell"])`
+	tab.See(newestRequest, "night-shift")
+	tab.See(newestRequest, "(was 150kW): “heat”")
+	tab.See("#history tr", "64 of 64 nodes fell to their floors, as no manager answered for e001")
 	tab.See("#answering-note", "64 silent")
 }
 

@@ -28,7 +28,8 @@ type savedState struct {
 
 func readSaved(t *testing.T, c *client.Client) savedState {
 	ctx := t.Context()
-	s := savedState{must(c.Cap(ctx)).CapW, must(c.Floors(ctx)), map[string]string{}, nil, must(c.Tokens(ctx)), must(c.History(ctx, 100, 0))}
+	s := savedState{must(c.Cap(ctx)).CapW, must(c.Floors(ctx)), map[string]string{}, nil, must(c.Tokens(ctx)), must(c.History(ctx, api.HistoryQuery{Limit: 100}))}
+	s.history = slices.DeleteFunc(s.history, func(e api.Entry) bool { return e.Event })
 	for _, e := range must(c.Enclaves(ctx)) {
 		s.enclaves[e.Name] = e.Members
 	}

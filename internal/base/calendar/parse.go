@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -114,7 +115,31 @@ func midnightOf(date string, now, base time.Time) (reading int64, ok bool) {
 	case "tomorrow":
 		reading, ok = midnightOf("today", now, base)
 		return reading + day, ok
+	case "yesterday":
+		reading, ok = midnightOf("today", now, base)
+		return reading - day, ok
 	}
 	t, err := time.Parse(time.DateOnly, date)
 	return t.Unix(), err == nil
+}
+
+// ParsePast reads what ParseStart does, and also a day, such as yesterday or 2026-12-01, or how long ago, such as 12h or 7d.
+func ParsePast(s string, now time.Time) (time.Time, error) {
+	s = strings.TrimSpace(s)
+	if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
+		return now.Add(-ago), nil
+	}
+	if number, isDays := strings.CutSuffix(s, "d"); isDays {
+		if days, err := strconv.ParseUint(number, 10, 16); err == nil {
+			return now.AddDate(0, 0, -int(days)), nil
+		}
+	}
+	if reading, isDay := midnightOf(s, now, now); isDay && s != "" {
+		early, _ := OffsetsOf(now.Location()).resolve(reading)
+		return time.Unix(early, 0).In(now.Location()), nil
+	}
+	if t, err := ParseStart(s, now); err == nil {
+		return t, nil
+	}
+	return time.Time{}, fmt.Errorf("time %.40q is not understood, or summer time changes then: write it like 12h, 7d, 'yesterday 22:00', 2026-12-01 or 2026-12-01T14:00+01:00", s)
 }

@@ -267,4 +267,20 @@ type Entry struct {
 	Refusal  string    `json:"refusal,omitempty" doc:"Why it was refused; empty if it was saved"`
 
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect"`
+	Was        string `json:"was,omitempty" doc:"What it replaced, in words"`
+	Event      bool   `json:"event,omitempty" doc:"Nobody asked for it. Its action is election, takeover, fall or return"`
+}
+
+// TheCluster is the actor of what nobody asked for. No token can have that name.
+const TheCluster = "the cluster"
+
+// MaxEntries is the highest Limit of a HistoryQuery.
+const MaxEntries = 26_000
+
+// HistoryQuery picks entries of the history.
+type HistoryQuery struct {
+	Limit  int       `query:"limit" default:"50" minimum:"1" maximum:"26000"`
+	Before uint64    `query:"before" doc:"Only entries with a lower revision"`
+	Since  time.Time `query:"since" doc:"Only entries from this time on"`
+	Who    string    `query:"who" maxLength:"64" doc:"Only those of this token's name, or of 'the cluster'"`
 }

@@ -139,6 +139,6 @@ func TestADeniedChangeIsNotCalledEnforced(t *testing.T) {
 	r := start(t)
 	leader := r.leader()
 	r.want(leader, r.Token("watcher", api.RoleViewer), "/v1/cap", `{"cap_w":500000}`, http.StatusForbidden, "has the role viewer")
-	denied := must(r.Admin.History(t.Context(), 1, 0))[0].Revision
+	denied := r.lastRequest().Revision
 	r.want(leader, r.AdminToken, fmt.Sprint("/v1/revisions/", denied), "", http.StatusNotFound, "no change was saved")
 }

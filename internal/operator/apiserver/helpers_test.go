@@ -81,6 +81,12 @@ func (r rig) leader() int {
 	return 1 + slices.IndexFunc(r.Await("a leader", func(s api.Status) bool { return slices.ContainsFunc(s.Roots, leads) }).Roots, leads)
 }
 
+// lastRequest returns the newest entry of the history that is no event.
+func (r rig) lastRequest() api.Entry {
+	entries := must(r.Admin.History(r.t.Context(), api.HistoryQuery{Limit: 100}))
+	return entries[slices.IndexFunc(entries, func(e api.Entry) bool { return !e.Event })]
+}
+
 func parse[T any](answer string) (value T) {
 	if err := json.Unmarshal([]byte(answer), &value); err != nil {
 		panic(err)

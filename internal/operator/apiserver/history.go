@@ -16,24 +16,22 @@ const (
 )
 
 // history is sent in parts, so that a reader holds little memory however much it asks for.
-func (s *server) history(ctx context.Context, in *struct {
-	Limit  int    `query:"limit" default:"50" minimum:"1" maximum:"25000"`
-	Before uint64 `query:"before" doc:"Only requests with a lower revision"`
-}) (*answer[[]api.Entry], error) {
+func (s *server) history(ctx context.Context, in *api.HistoryQuery) (*answer[[]api.Entry], error) {
 	if problem := holdMemory(ctx, min(in.Limit, historyPart)*entryBytes); problem != nil {
 		return nil, problem
 	}
-	stream := func(w io.Writer) error { return s.writeHistory(ctx, w, in.Limit, in.Before) }
+	stream := func(w io.Writer) error { return s.writeHistory(ctx, w, *in) }
 	return &answer[[]api.Entry]{contentType: "application/json", stream: stream}, nil
 }
 
-func (s *server) writeHistory(ctx context.Context, w io.Writer, limit int, before uint64) error {
+func (s *server) writeHistory(ctx context.Context, w io.Writer, q api.HistoryQuery) error {
 	separator := byte('[')
-	for limit > 0 {
+	for limit := q.Limit; limit > 0; {
+		q.Limit = min(limit, historyPart)
 		var entries []api.Entry
 		var part []byte
 		err := s.inTurn(ctx, func() (err error) {
-			entries = callerOf(ctx).seen.History(min(limit, historyPart), before)
+			entries = callerOf(ctx).seen.History(q)
 			part, err = json.Marshal(entries)
 			return err
 		})
@@ -50,7 +48,7 @@ func (s *server) writeHistory(ctx context.Context, w io.Writer, limit int, befor
 		if len(entries) < historyPart {
 			break
 		}
-		limit, before = limit-len(entries), entries[len(entries)-1].Revision
+		limit, q.Before = limit-len(entries), entries[len(entries)-1].Revision
 	}
 	_, err := io.WriteString(w, "]\n")
 	return err

@@ -58,7 +58,7 @@ func TestAHostlistWithoutRanges(t *testing.T) {
 	r, ctx := start(t), t.Context()
 	names := must(r.Config.NodeNames())
 	must(r.Admin.SetFloor(ctx, api.SetFloor{Nodes: strings.Join(names, ","), FloorW: 1300}))
-	if got, want := must(r.Admin.History(ctx, 1, 0))[0].Summary, "set the floor of n[001-256] to 1.3kW"; got != want {
+	if got, want := r.lastRequest().Summary, "set the floor of n[001-256] to 1.3kW"; got != want {
 		t.Errorf("the history has %q, want %q", got, want)
 	}
 

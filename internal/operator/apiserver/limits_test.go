@@ -64,7 +64,7 @@ func TestANoticeReachesTheLogWithRegisteredNodesOnly(t *testing.T) {
 	wide := api.StartJob{Change: api.Change{Reason: "by hand"}, JobNotice: api.JobNotice{ID: "wide", Nodes: "n[001-250000]"}}
 	for _, want := range []string{"n[001-256]", "n[001-320]"} {
 		must(r.Admin.StartJob(ctx, wide))
-		if logged := must(r.Admin.History(ctx, 1, 0))[0].Summary; !strings.Contains(logged, " on "+want+" ") {
+		if logged := r.lastRequest().Summary; !strings.Contains(logged, " on "+want+" ") {
 			t.Errorf("the log has %q, want %s", logged, want)
 		}
 		_, _ = r.Admin.AddNodes(ctx, api.AddNodes{Nodes: "n[257-320]"}) // the first time
@@ -159,7 +159,7 @@ func TestAListOfCircuitsThatNoStateWouldTakeStaysOutOfTheLog(t *testing.T) {
 			t.Errorf("got %v, want %q", err, c.cause)
 		}
 	}
-	if slices.ContainsFunc(must(r.Admin.History(t.Context(), 100, 0)), func(e api.Entry) bool { return e.Action == "import_circuits" }) {
+	if slices.ContainsFunc(must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 100})), func(e api.Entry) bool { return e.Action == "import_circuits" }) {
 		t.Error("a root's loop was given such a list")
 	}
 }
@@ -167,14 +167,14 @@ func TestAListOfCircuitsThatNoStateWouldTakeStaysOutOfTheLog(t *testing.T) {
 func TestALongHistoryComesWholeAndInOrder(t *testing.T) {
 	r := start(t)
 	leader := r.leader()
-	r.want(leader, r.AdminToken, "/v1/history", "", http.StatusOK, "[]")
+	r.want(leader, r.AdminToken, "/v1/history?who=admin", "", http.StatusOK, "[]")
 	var want []uint64
 	for i := range int64(300) {
 		want = slices.Insert(want, 0, must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000 + i})).Revision)
 	}
 	for _, limit := range []int{1, 100, 101, 250, 300, 25_000} {
 		var got []uint64
-		for _, e := range must(r.Admin.History(t.Context(), limit, 0)) {
+		for _, e := range must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: limit, Who: "admin"})) {
 			got = append(got, e.Revision)
 		}
 		if !slices.Equal(got, want[:min(limit, len(want))]) {
@@ -200,7 +200,7 @@ func TestReadersThatTakeNoAnswerAreBoundedAndBlockNobodyElse(t *testing.T) {
 			t.Fatal("no reader was refused")
 		}
 	}
-	must(r.Admin.History(t.Context(), 25_000, 0))
+	must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 25_000}))
 }
 
 func TestCallsWithNoTokenAreLimitedAndThoseWithOneGoOn(t *testing.T) {

@@ -67,7 +67,7 @@ func (s *server) registerReads() {
 	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes that this root led", readers, s.series.since)
 	get(s, "nodes", "Nodes with their readings", readers, s.nodes)
 	get(s, "why", "What limits a node, a job, an enclave or a circuit now", readers, s.why)
-	get(s, "history", "Operators' requests, refusals included, the newest first", readers, s.history)
+	get(s, "history", "Operators' requests, refusals included, and elections, takeovers and mass falls to the floor; the newest first", readers, s.history)
 	get(s, "enclaves", "The enclaves", readers, fromDetail(s, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
 	get(s, "circuits", "The circuits, as a tree", readers, s.circuits)
 	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, func(d *detail) *answer[[]api.Floor] { return d.floors() }))

@@ -6,8 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
 )
 
 const (
@@ -32,12 +35,24 @@ func (s *server) sample() {
 			return
 		case <-tick:
 		}
-		if !s.root.Replicas().Leading {
-			continue
+		switch status := s.root.Replicas(); {
+		case status.Leading:
+			s.sampleAsLeader(ctx, status.ID)
+		case canForward(status):
+			_ = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { s.watcher.Follow(time.Now(), status.Leader, r.State()) }) // it has stopped
 		}
-		if summary, err := s.summaries.fresh(ctx); err == nil {
-			s.series.add(summary.Sample())
-		}
+	}
+}
+
+func (s *server) sampleAsLeader(ctx context.Context, id int) {
+	summary, err := s.summaries.fresh(ctx)
+	if err != nil {
+		return
+	}
+	s.series.add(summary.Sample())
+	for _, event := range s.watcher.Lead(id, summary.term, summary.Summary) {
+		s.log.Info(event.Title, "event", event.Kind) // which is all that remains of it, if this root stops leading now
+		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.Submit(event, func(state.Result, error) {}) })
 	}
 }
 

@@ -55,6 +55,7 @@ type server struct {
 	lowerings *semaphore.Weighted // their own queue
 	denials   *rate.Limiter
 	series    series
+	watcher   overview.Watcher // belongs to sample
 	metrics   *metrics
 }
 

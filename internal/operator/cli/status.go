@@ -144,31 +144,3 @@ func (cmd *whyCmd) Run(ctx context.Context) error {
 		}
 	})
 }
-
-type historyCmd struct {
-	common
-	Limit  int    `default:"30" help:"Show at most this many requests."`
-	Before uint64 `placeholder:"N" help:"Show only requests before revision N."`
-}
-
-func (cmd *historyCmd) Run(ctx context.Context) error {
-	fetch := func(c *client.Client, ctx context.Context) ([]api.Entry, error) {
-		return c.History(ctx, cmd.Limit, cmd.Before)
-	}
-	return query(ctx, &cmd.common, fetch, func(p printer, entries []api.Entry) {
-		p.row("REVISION", "TIME", "WHO", "OUTCOME", "WHAT")
-		for _, e := range entries {
-			outcome, what := "saved", e.Summary
-			if e.Reason != "" {
-				what += `, because "` + e.Reason + `"`
-			}
-			if e.Refusal != "" {
-				outcome, what = "refused", what+": "+e.Refusal
-			}
-			if e.ReplacedBy != 0 {
-				outcome, what = "replaced", fmt.Sprintf("%s: revision %d replaced it before it took effect", what, e.ReplacedBy)
-			}
-			p.row(e.Revision, stamp(e.Time), e.Actor, outcome, what)
-		}
-	})
-}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
@@ -82,10 +83,16 @@ func (c *Client) Why(ctx context.Context, subject string) (api.Why, error) {
 	return get[api.Why](ctx, c, "/v1/why?subject="+url.QueryEscape(subject))
 }
 
-// History returns up to limit requests, the newest first. If before is not zero,
-// it returns only those with a lower revision.
-func (c *Client) History(ctx context.Context, limit int, before uint64) ([]api.Entry, error) {
-	return get[[]api.Entry](ctx, c, fmt.Sprintf("/v1/history?limit=%d&before=%d", limit, before))
+// History returns requests and events, the newest first.
+func (c *Client) History(ctx context.Context, q api.HistoryQuery) ([]api.Entry, error) {
+	query := url.Values{"limit": {fmt.Sprint(q.Limit)}, "before": {fmt.Sprint(q.Before)}}
+	if !q.Since.IsZero() {
+		query.Set("since", q.Since.Format(time.RFC3339Nano))
+	}
+	if q.Who != "" {
+		query.Set("who", q.Who)
+	}
+	return get[[]api.Entry](ctx, c, "/v1/history?"+query.Encode())
 }
 
 // Limits returns the named limits, the other loads and the ramp.

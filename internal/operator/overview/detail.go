@@ -173,7 +173,7 @@ func (d *Detail) Enclaves() []api.Enclave {
 	enclaves := make([]api.Enclave, len(d.enclaves))
 	for i, e := range d.enclaves {
 		enclaves[i] = api.Enclave{
-			Name: e.Name, Members: d.byEnclave[e.Name].hostlist(), Manager: int(e.manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held),
+			Name: e.Name, Members: d.byEnclave[e.Name].hostlist(), Manager: int(e.manager.Manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held),
 		}
 		for _, m := range d.inEnclave[i] {
 			enclaves[i].FloorsW += int64(m.floor)

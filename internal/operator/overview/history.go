@@ -42,26 +42,37 @@ func (s Stamp) LastChange(after, before uint64) (api.Entry, bool) {
 	return api.Entry{}, false
 }
 
-// History returns the newest requests before a revision, or of all if that is 0.
-func (s Stamp) History(limit int, before uint64) []api.Entry {
+// History returns the newest requests and events that a query asks for.
+func (s Stamp) History(q api.HistoryQuery) []api.Entry {
 	entries := []api.Entry{}
-	for _, changes := range [][]*state.Change{s.history, s.denials} {
-		end, _ := position(changes, cmp.Or(before, s.Revision+1))
-		for _, c := range changes[max(0, end-limit):end] {
-			entries = append(entries, entry(c))
+	for _, changes := range [][]*state.Change{s.history, s.denials, s.events} {
+		end, _ := position(changes, cmp.Or(q.Before, s.Revision+1))
+		full := len(entries) + q.Limit
+		for i := end - 1; i >= 0 && len(entries) < full; i-- {
+			if matches(q, &changes[i].Request) {
+				entries = append(entries, entry(changes[i]))
+			}
 		}
 	}
 	slices.SortFunc(entries, func(a, b api.Entry) int { return cmp.Compare(b.Revision, a.Revision) })
-	return entries[:min(limit, len(entries))]
+	return entries[:min(q.Limit, len(entries))]
+}
+
+func matches(q api.HistoryQuery, r *state.Request) bool {
+	return !fromMillis(r.At).Before(q.Since) && (q.Who == "" || q.Who == actor(r))
+}
+
+func actor(r *state.Request) string {
+	if r.Kind == state.Restored || r.Kind.IsEvent() {
+		return api.TheCluster
+	}
+	return r.Actor
 }
 
 func entry(c *state.Change) api.Entry {
 	r := &c.Request
-	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: r.Actor, Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
-	e.ReplacedBy = c.ReplacedBy
-	if r.Kind == state.Restored {
-		e.Actor = "the cluster"
-	}
+	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: actor(r), Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
+	e.Was, e.ReplacedBy, e.Event = c.Was, c.ReplacedBy, r.Kind.IsEvent()
 	if c.Result.Refusal != nil {
 		e.Refusal = c.Result.Refusal.Message
 	}
@@ -84,6 +95,8 @@ func fromMillis(ms int64) time.Time {
 func Describe(r *state.Request) string {
 	nodes := shorten(r.Nodes)
 	switch r.Kind {
+	case state.Elected, state.TookOver, state.Fell, state.Returned:
+		return r.Title
 	case state.SetCap:
 		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))
 	case state.SetFeed:

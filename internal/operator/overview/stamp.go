@@ -23,6 +23,7 @@ type Stamp struct {
 	capUnnamed       bool
 	departing        []string // the nodes that readings or the state name
 	history, denials []*state.Change
+	events           []*state.Change
 	awaited          []state.Pending // whose Nodes must not be read
 	gaps             []state.Gap
 }
@@ -32,7 +33,7 @@ func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
-		history: s.History, denials: s.Denials, awaited: slices.Clone(s.Pending), gaps: s.Gaps,
+		history: s.History, denials: s.Denials, events: s.Events, awaited: slices.Clone(s.Pending), gaps: s.Gaps,
 	}
 }
 

@@ -66,7 +66,7 @@ func sumOfMaxima(s *state.State) (most power.Watts) {
 
 type enclave struct {
 	root.EnclaveView
-	manager     uint32
+	manager     wire.Session
 	offer, held power.Watts
 	nodes       int
 	heard       time.Time // when Totals were current
@@ -104,7 +104,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		}
 		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
-		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
+		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
 	for _, p := range s.Pending[:min(len(s.Pending), maxPending)] {
 		captured := pending{Pending: p, waiting: CaptureWaiting(s, p.Revision)}
@@ -228,7 +228,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 	}
 	served := map[uint32]int{}
 	for _, e := range s.enclaves {
-		served[e.manager]++
+		served[e.manager.Manager]++
 	}
 	for _, m := range s.view.Managers {
 		if m.Up {
@@ -243,7 +243,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 		}
 		entry, found := s.Entry(p.Revision)
 		if !found {
-			entry = api.Entry{Revision: p.Revision, Actor: "the cluster", Action: string(p.Kind), Summary: "finish a change that is not in the history"}
+			entry = api.Entry{Revision: p.Revision, Actor: api.TheCluster, Action: string(p.Kind), Summary: "finish a change that is not in the history"}
 		}
 		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
 	}

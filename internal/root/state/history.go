@@ -31,6 +31,7 @@ const (
 type Change struct {
 	Request Request
 	Result  Result
+	Was     string `cbor:",omitempty"` // what it replaced, in words
 
 	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
 	Doubted    bool   `cbor:",omitempty"` // it is from format 1, and may have been replaced
@@ -58,6 +59,8 @@ func (s *State) remember(r *Request, result Result) {
 	switch {
 	case r.Denied != "":
 		s.Denials = append(s.Denials[max(0, len(s.Denials)+1-maxDenials):], record(r, result))
+	case r.Kind.IsEvent():
+		s.Events = append(s.Events[max(0, len(s.Events)+1-MaxEvents):], record(r, result))
 	case r.Kind.IsNotice():
 		s.index(r.ID, result)
 		n := notice{ID: r.ID, Result: result}
@@ -95,7 +98,7 @@ func (s *State) addToHistory(c *Change) {
 	}
 }
 
-func (c *Change) textSize() int { return c.Request.TextSize() + c.Result.textSize() }
+func (c *Change) textSize() int { return c.Request.TextSize() + len(c.Was) + c.Result.textSize() }
 
 func (r Result) textSize() int {
 	if r.Refusal == nil {
@@ -105,7 +108,8 @@ func (r Result) textSize() int {
 }
 
 func record(r *Request, result Result) *Change {
-	c := &Change{Request: *r, Result: result}
+	c := &Change{Request: *r, Result: result, Was: r.was}
+	c.Request.was = ""
 	c.Request.Jobs, c.Request.Cells, c.Request.Circuits = nil, nil, nil
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})

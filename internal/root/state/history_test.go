@@ -54,3 +54,44 @@ func TestAChangeThatHasLeftTheHistoryIsNotCalledEnforced(t *testing.T) {
 		}
 	}
 }
+
+func TestEventsPushOutNoChangeAndConflictWithNone(t *testing.T) {
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	ask := func(r Request) Result { return s.Apply(s.Revision+1, Command{Request: &r}) }
+	saved := ask(Request{Kind: SetCap, Watts: 150_000})
+	for range MaxHistory + 1 {
+		ask(Request{Kind: TookOver, Title: "e001 went from manager 1 to manager 2"})
+	}
+	if result := ask(Request{Kind: SetCap, Watts: 160_000, IfRevision: saved.Revision}); result.Refusal != nil {
+		t.Error(result.Refusal.Message)
+	}
+	if s := must(Restore(s.Snapshot())); len(s.History) != 2 || len(s.Events) != MaxEvents {
+		t.Errorf("%d changes and %d events", len(s.History), len(s.Events))
+	}
+}
+
+func TestTheHistorySaysWhatAChangeReplaced(t *testing.T) {
+	s := New()
+	s.Apply(1, Command{Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	s.Apply(2, Command{Request: &Request{Kind: StartJob, Name: "7", Nodes: "n1"}})
+	for _, step := range []struct {
+		Request
+		was string
+	}{
+		{Request{Kind: SetCap, Watts: 150_000}, "200kW"},
+		{Request{Kind: SetCap, Watts: 1}, ""}, // refused
+		{Request{Kind: SetFloor, Nodes: "n1", Watts: 1300}, "1.2kW"},
+		{Request{Kind: SetFloor, Nodes: "n[1-9]", Watts: 1400}, "1.3kW, 1.2kW"},
+		{Request{Kind: SetHardware, Nodes: "n1", Max: 3000}, "1.2kW-3.1kW ideal"},
+		{Request{Kind: SetJobPriority, Name: "7", Priority: power.High}, "normal"},
+		{Request{Kind: AddCircuit, Name: "rack", Nodes: "n[1-8]", Watts: 20_000}, ""},
+		{Request{Kind: SetLimit, Name: "rack", Watts: 19_000}, "20kW"},
+		{Request{Kind: RemoveCircuit, Name: "rack"}, "19kW"},
+	} {
+		s.Apply(s.Revision+1, Command{Request: &step.Request})
+		if got := s.History[len(s.History)-1]; got.Was != step.was {
+			t.Errorf("%s: was %q, want %q (%v)", step.Kind, got.Was, step.was, got.Result.Refusal)
+		}
+	}
+}

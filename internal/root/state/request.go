@@ -92,7 +92,8 @@ type Request struct {
 	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
 	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
 
-	format1 bool // it was read from a log entry of format 1
+	format1 bool   // it was read from a log entry of format 1
+	was     string // for its Change; set while it is applied
 
 	sheets map[string]*datasheet.Sheet // by node, from a Genesis
 }
@@ -155,6 +156,7 @@ func (s *State) request(r *Request) Result {
 	}
 	change, refusal := s.plan(r)
 	if refusal == nil {
+		r.was = s.former(r)
 		change()
 	}
 	result := Result{Revision: s.Revision, Refusal: refusal}
@@ -177,6 +179,8 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	switch r.Kind {
+	case Elected, TookOver, Fell, Returned:
+		return func() {}, nil
 	case SetCap:
 		return s.planCap(r)
 	case AddLimit:

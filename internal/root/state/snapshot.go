@@ -33,6 +33,7 @@ type image struct {
 	Pending  []Pending
 	History  []*Change
 	Denials  []*Change
+	Events   []*Change `cbor:",omitempty"`
 	Notices  []notice
 	Readings []notice `cbor:",omitempty"`
 	Accounts []Account
@@ -69,7 +70,7 @@ func (s *State) Snapshot() []byte {
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
 		Jobs:    make([]Job, 0, len(s.jobs)),
 		Pending: s.Pending, Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(),
-		History: s.History, Denials: s.Denials, Notices: s.notices, Readings: s.readings,
+		History: s.History, Denials: s.Denials, Events: s.Events, Notices: s.notices, Readings: s.readings,
 	}
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
@@ -108,7 +109,7 @@ func (img *image) roomNeeded() int {
 	for _, j := range img.Jobs {
 		room += jobSize + len(j.Name) + len(j.Title) + j.Owner.textSize()
 	}
-	for _, c := range slices.Concat(img.History, img.Denials) {
+	for _, c := range slices.Concat(img.History, img.Denials, img.Events) {
 		room += changeSize + c.textSize()
 	}
 	for _, n := range img.Notices {
@@ -160,12 +161,12 @@ func Restore(data []byte) (*State, error) {
 	if img.Format < 1 || img.Format > Format {
 		return nil, fmt.Errorf("the snapshot has format %d, and this version reads formats 1 to %d", img.Format, Format)
 	}
-	if slices.Contains(img.History, nil) || slices.Contains(img.Denials, nil) {
+	if slices.Contains(slices.Concat(img.History, img.Denials, img.Events), nil) {
 		return nil, errors.New("the snapshot's history has an empty entry")
 	}
 	s := New()
 	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps
-	s.History, s.Denials, s.notices = img.History, img.Denials, img.Notices
+	s.History, s.Denials, s.Events, s.notices = img.History, img.Denials, img.Events, img.Notices
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)
 		s.historyText += c.textSize()

@@ -23,6 +23,7 @@ type State struct {
 	Pending  []Pending  // saved but not yet enforced, oldest first
 	History  []*Change  // oldest first; an entry is never changed in place, so a reader may keep it
 	Denials  []*Change  // requests beyond their actors' roles, oldest first
+	Events   []*Change  // what the leader has seen happen, oldest first
 	Accounts []Account  // by name; replaced whole, so a reader may keep it
 	Gaps     []Gap      // oldest first
 

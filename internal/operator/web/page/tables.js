@@ -40,13 +40,13 @@ export function showJobs(jobs, onSelect) {
 /** @param {import("./types").Entry[]} entries @param {import("./types").Pending[]} pending @param {number} limit */
 export function showHistory(entries, pending, limit) {
   const waiting = new Set(pending.map((change) => change.revision));
-  setText(byId("history-note"), entries.length >= limit ? `the last ${limit}` : counted(entries.length, "change"));
+  setText(byId("history-note"), entries.length >= limit ? `the last ${limit}` : counted(entries.length, "line"));
   setRows(byId("history"), entries.map((entry) => ({
     key: `${entry.revision} ${entry.summary}`,
     cells: [
       { text: when(entry.time), className: "muted" },
       entry.actor,
-      userText(entry.reason ? `${entry.summary}: “${entry.reason}”` : entry.summary),
+      userText(entry.summary + (entry.was ? ` (was ${entry.was})` : "") + (entry.reason ? `: “${entry.reason}”` : "")),
       outcome(entry, waiting.has(entry.revision)),
     ],
   })));
@@ -54,6 +54,7 @@ export function showHistory(entries, pending, limit) {
 
 /** @param {import("./types").Entry} entry @param {boolean} pending @returns {import("./dom.js").Cell} */
 function outcome(entry, pending) {
+  if (entry.event) return { text: entry.action, className: entry.action === "fall" ? "bad" : "muted" };
   if (entry.refusal) return { text: `refused: ${entry.refusal}`, className: "bad text" };
   if (entry.replaced_by) return { text: `replaced by revision ${entry.replaced_by} before it took effect`, className: "bad text" };
   return pending ? { text: "saved, not yet enforced", className: "bad" } : "saved";

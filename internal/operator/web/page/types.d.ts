@@ -3,7 +3,7 @@
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string; disk_stalled?: boolean }
-export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; refusal?: string; replaced_by?: number }
+export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; ramp_w_per_min?: number; actor: string; reason?: string;

@@ -1,0 +1,134 @@
+package overview
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// Watcher finds the events that the history records, in what a root sees a few times a second.
+type Watcher struct {
+	managers map[string]wire.Session // by enclave
+	leader   int                     // the last root that was known to lead; 0 for none
+	led      time.Time               // when
+	term     uint64                  // in which this root last led
+
+	counts []answering // of the last lease term
+	served int         // nodes that had leases, at the last event or the highest since
+	fallen int         // nodes that were said to have fallen, and not to be back
+}
+
+type answering struct {
+	at    time.Time
+	nodes int
+}
+
+// Follow is called on the loop of a root that knows another to lead. It costs a step for each enclave.
+func (w *Watcher) Follow(now time.Time, leader int, s *state.State) {
+	*w = Watcher{managers: make(map[string]wire.Session, len(s.Enclaves)), leader: leader, led: now}
+	for _, e := range s.Enclaves {
+		w.managers[e.Name] = e.Manager
+	}
+}
+
+// Lead returns what has happened since the last call, on a root that leads.
+func (w *Watcher) Lead(id int, term uint64, s *Summary) (events []state.Request) {
+	add := func(kind state.Kind, text string) {
+		if text != "" {
+			events = append(events, state.Request{Kind: kind, Title: text, At: s.Time.UnixMilli()})
+		}
+	}
+	if term != w.term {
+		add(state.Fell, w.leaderless(s.Time))
+		add(state.Elected, w.election(id, term))
+	}
+	w.leader, w.led, w.term = id, s.Time, term
+	add(state.TookOver, w.takeovers(s))
+	add(w.falls(s))
+	return events
+}
+
+func (w *Watcher) election(id int, term uint64) string {
+	if w.leader == 0 || w.leader == id {
+		return fmt.Sprintf("root %d was elected, in term %d", id, term)
+	}
+	return fmt.Sprintf("root %d was elected after root %d, in term %d", id, w.leader, term)
+}
+
+func (w *Watcher) leaderless(now time.Time) string {
+	gap := now.Sub(w.led)
+	if w.leader == 0 || gap <= lease.Stretch(lease.RootTerm) {
+		return ""
+	}
+	return fmt.Sprintf("all nodes fell to their floors, as no root led for about %v", gap.Round(time.Second))
+}
+
+func (w *Watcher) takeovers(s *Summary) string {
+	moved, managers := map[string][]string{}, make(map[string]wire.Session, len(s.enclaves))
+	for _, e := range s.enclaves {
+		before := w.managers[e.Name]
+		managers[e.Name] = e.manager
+		if before == e.manager || before == (wire.Session{}) {
+			continue
+		}
+		how := fmt.Sprintf("from manager %d to manager %d", before.Manager, e.manager.Manager)
+		if before.Manager == e.manager.Manager {
+			how = fmt.Sprintf("back to manager %d after its restart", before.Manager)
+		}
+		moved[how] = append(moved[how], e.Name)
+	}
+	w.managers = managers
+	var parts []string
+	for _, how := range slices.Sorted(maps.Keys(moved)) {
+		parts = append(parts, hostlist.Compress(moved[how])+" went "+how)
+	}
+	return shorten(strings.Join(parts, "; "))
+}
+
+// falls takes a node that has not answered for a whole lease to be at its floor. Many
+// are as many as the smallest enclave has, or half of a small cluster.
+func (w *Watcher) falls(s *Summary) (state.Kind, string) {
+	u := s.Usage()
+	w.counts = slices.DeleteFunc(w.counts, func(a answering) bool { return s.Time.Sub(a.at) > lease.NodeTerm })
+	w.counts = append(w.counts, answering{s.Time, u.Answering})
+	served := slices.MaxFunc(w.counts, func(a, b answering) int { return a.nodes - b.nodes }).nodes
+	many := min(lease.MinEnclave, u.Nodes/2+1)
+	lost, silent := w.served-served, u.Nodes-served
+	switch {
+	case min(lost, silent) >= many:
+		w.served, w.fallen = served, silent
+		return state.Fell, fmt.Sprintf("%d of %d nodes fell to their floors, as %s", min(lost, silent), u.Nodes, s.silence())
+	case w.fallen > 0 && silent < many:
+		w.served, w.fallen = served, 0
+		return state.Returned, fmt.Sprintf("%d of %d nodes answer again", served, u.Nodes)
+	}
+	w.served = min(max(w.served, served), u.Nodes)
+	return "", ""
+}
+
+// silence says where nodes do not answer.
+func (s *Summary) silence() string {
+	var unserved, partly []string
+	for _, e := range s.enclaves {
+		if !e.Answering {
+			unserved = append(unserved, e.Name)
+		} else if int(e.Totals.Answering) < e.nodes {
+			partly = append(partly, e.Name)
+		}
+	}
+	var causes []string
+	if len(unserved) > 0 {
+		causes = append(causes, "no manager answered for "+shorten(hostlist.Compress(unserved)))
+	}
+	if len(partly) > 0 {
+		causes = append(causes, "agents did not answer in "+shorten(hostlist.Compress(partly)))
+	}
+	return strings.Join(causes, ", and ")
+}

@@ -1,0 +1,16 @@
+package state
+
+// The kinds of event. An event is a Request in which the leader says, in Title, what
+// happened with nobody asking. It changes nothing.
+const (
+	Elected  Kind = "election"
+	TookOver Kind = "takeover"
+	Fell     Kind = "fall"   // many nodes, to their floors
+	Returned Kind = "return" // many nodes, from their floors
+)
+
+// MaxEvents are kept apart from the history, so that a night of failovers cannot push operators' changes out of it.
+const MaxEvents = 5000
+
+// IsEvent reports whether the cluster sends this kind itself.
+func (k Kind) IsEvent() bool { return k == Elected || k == TookOver || k == Fell || k == Returned }
