@@ -32,10 +32,10 @@ restarts the wait, and a probe first tries the setting under which half of the r
 | And a shorter watch, a smaller first try, and holding back half of the probes' waste | | 5 | 8 | 17 |
 | And noise learned in the same way as the level (chosen) | 3 | 3 | 4 | 18 |
 
-The day's score beats the best poller's on 39 of the 40, against 38 before. The other has a 500 ms write, no settle and a 1 s sensor: 5.88 against 5.75, from 6.45.
+The day's score beats the best poller's on 39 of the 40, against 37 before. The other has a 500 ms write, no settle and a 1 s sensor: 5.88 against 5.75, from 6.45.
 
 **Left.** The three days that break have a 500 ms write, a settle under 500 ms, and 3% error or 2% bias. With no noise, a node that is held low is owed
-all of it, and one that is held high wastes all of it. A sensor with 2% error or bias then leaves more than 0.5% either way, however it probes.
+all of it, and one that is held high wastes all of it. Most that break have an error or a bias of 2% or more. On some with nearly exact sensors the level creeps up instead, as pinned readings are given too wide a range.
 
 ## Tried and dropped
 

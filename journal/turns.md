@@ -32,7 +32,7 @@ comes back cancels its own report, and a turn needs a tenth of the nodes.
 | Quorum | `noisy` | Theta with MLPerf on `bmc` | `small-day` |
 |---|---|---|---|
 | 3 | 1.54 | 8.09 | 0.409 |
-| 15% | 1.09 | 7.46 | 0.416 |
+| 15% (10% was chosen later) | 1.09 | 7.46 | 0.416 |
 
 A quarter gave 5.75 against 6.46 on MLPerf on `bmc`, but cost the `inband` days 0.04. Not following rises at all took the two worst `bmc` days from 5.71 to 6.49.
 
