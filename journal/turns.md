@@ -52,3 +52,10 @@ job already frees all that the others lack, and that half cannot be foretold.
 
 On `bmc`, a dip or a gap of under 2 s loses its whole length if it is waited out, and a handover if it is not. Ten tunings moved the days by under 0.07.
 On MLPerf the poller still wins, by 4.0 to 6.3.
+
+## Flicker
+
+A dip of one sample was exactly as long as the limit for leaving a dip alone. After one longer dip the learned mean came down to the limit and never under it,
+so the node chased flicker for good: 12.35 at 24 changes a node a second, on a busy machine. The limit now counts the controller's own delay.
+
+By accident, one simulated run that chased flicker found its rhythm and misplaced 3.5%, at 57 changes a node a second. The target allows 3, so it was not pursued.

@@ -15,7 +15,7 @@ func roundTrip(t datasheet.Timing) time.Duration { return handOver(t) + t.Window
 // shortestChase returns how long a dip must last for its watts to be worth moving. The fall is seen about half a
 // sample late, and so is the rise. On the way out and back, a write may wait for one that is under way.
 func shortestChase(t datasheet.Timing) time.Duration {
-	return t.Sample + t.Window/4 + handOver(t) + t.Write*3/2
+	return t.Sample + t.Window/4 + handOver(t) + t.Write*3/2 + 2*controlDelay
 }
 
 // lead returns how long before a job's turn is reported its watts should set out.

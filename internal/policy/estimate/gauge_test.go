@@ -222,3 +222,18 @@ func TestNoiseThatCannotBeFollowedIsNotChased(t *testing.T) {
 		t.Errorf("%+v", o)
 	}
 }
+
+// Its dips are seen for exactly one sample, so their mean comes down to that and never under it.
+func TestFlickerIsLeftAloneAgainAfterALongerDip(t *testing.T) {
+	flicker := swing(3100, 1300, 50*time.Millisecond, 50*time.Millisecond)
+	r := newRig(named("ideal"), 1, func(at time.Duration) power.Watts {
+		if at > 4*time.Second && at < 4300*time.Millisecond {
+			return 1300
+		}
+		return flicker(at)
+	})
+	r.run(6 * time.Second)
+	if o := r.run(10 * time.Second); o.lacked > 30 || o.writes > 2 {
+		t.Errorf("%+v", o)
+	}
+}
