@@ -57,5 +57,6 @@ On MLPerf the poller still wins, by 4.0 to 6.3.
 
 A dip of one sample was exactly as long as the limit for leaving a dip alone. After one longer dip the learned mean came down to the limit and never under it,
 so the node chased flicker for good: 12.35 at 24 changes a node a second, on a busy machine. The limit now counts the controller's own delay.
+Letting a long dip go on through rises that came to nothing had the same end, so it does so six times at most.
 
 By accident, one simulated run that chased flicker found its rhythm and misplaced 3.5%, at 57 changes a node a second. The target allows 3, so it was not pursued.

@@ -19,6 +19,7 @@ type phases struct {
 	dipping bool
 	high    level      // the level before the dip
 	fell    clock.Time // when the dip was seen to begin
+	resumed int        // how often it has gone on after a rise
 	// busy is when the node was last known to want the level before the dip.
 	busy clock.Time
 
@@ -80,9 +81,13 @@ func (p *phases) fall(r, last reading) {
 
 func (p *phases) beginDip(r, last reading) {
 	// A rise that came to little does not end a long dip, whose parts would be learned as short ones.
+	// Many such rises do: they are real, and over before their watts arrive.
 	cameBack := p.midway == 0
-	if cameBack || r.at.Sub(p.fell) <= 2*shortestChase(p.sheet.Timing) {
-		p.fell = r.at
+	long := r.at.Sub(p.fell) > 2*shortestChase(p.sheet.Timing)
+	if !cameBack && long && p.resumed < averaged {
+		p.resumed++
+	} else {
+		p.fell, p.resumed = r.at, 0
 	}
 	// A fall that the last setting would have hidden may be old.
 	fresh := r.watts < last.setting-clearance(last.setting, p.sheet.Sensor)
