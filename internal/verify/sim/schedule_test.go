@@ -138,6 +138,17 @@ func TestALimitIsEnforcedByItsStartWhoeverFailsJustBefore(t *testing.T) {
 	}
 }
 
+func TestAFallbackIsEnforcedInTimeThoughNothingCanBeSaved(t *testing.T) {
+	s := newScript(t, 3, 6000)
+	s.save(loadOf(500, 30, 2500))
+	for _, r := range s.roots {
+		r.stalls++
+	}
+	s.wait(15 * time.Second)
+	s.demandAbout(5500)
+	s.wait(20 * time.Second)
+}
+
 func TestStalledDisksCostNoLeaseWhileNoLimitIsNear(t *testing.T) {
 	s := newScript(t, 3, 6000)
 	s.save(limitOf("event", 1000, 400, 500))

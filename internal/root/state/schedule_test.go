@@ -1,0 +1,132 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
+)
+
+// secondsIn returns the roots' time so many seconds into a test.
+func secondsIn(seconds int64) calendar.Period {
+	return calendar.Period{From: calendar.First + seconds, Until: calendar.First + seconds + 1}
+}
+
+func limitFor(name string, watts power.Watts, from, until int64) Request {
+	return Request{Kind: AddLimit, Name: name, Watts: watts, Now: secondsIn(0), Times: &Times{From: calendar.First + from, Until: calendar.First + until}}
+}
+
+func readingOf(id string, watts power.Watts, at int64) Request {
+	return Request{ID: id, Kind: SetLoad, Name: "cooling", Watts: watts, Now: secondsIn(at), Terms: LoadTerms{new(int64(60)), new(200 * power.Kilowatt)}}
+}
+
+func (a asked) wantCeiling(at int64, kilowatts power.Watts) {
+	a.t.Helper()
+	a.tell(Update{Now: secondsIn(at)})
+	if got := a.Ceiling(); got != kilowatts*power.Kilowatt {
+		a.t.Errorf("after %d s the ceiling is %v, want %d kW", at, got, kilowatts)
+	}
+}
+
+func TestALimitIsAppliedAheadAndSurvivesASnapshot(t *testing.T) {
+	a := newAsked(t)
+	ramped := limitFor("gentle", 500_000, 1000, 1100)
+	ramped.Ramp = 60_000
+	a.ask(ramped, "")
+	a.ask(limitFor("sharp", 300_000, 100, 200), "")
+	a = a.restored()
+	for _, step := range [][2]int64{{91, 1000}, {92, 300}, {201, 300}, {202, 1000}, {892, 600}, {992, 500}, {1201, 600}, {1601, 1000}} {
+		a.wantCeiling(step[0], power.Watts(step[1]))
+	}
+	if a.Schedule.Active() {
+		t.Errorf("limits that are over are kept: %v", a.Schedule.Limits)
+	}
+}
+
+func TestARemovedLimitIsLeftAtItsRamp(t *testing.T) {
+	a := newAsked(t)
+	a.leaseAll()
+	ramped := limitFor("gentle", 500_000, 0, 1000)
+	ramped.Ramp = 60_000
+	added := a.ask(ramped, "")
+	removed := a.ask(Request{Kind: RemoveLimit, Name: "gentle"}, "")
+	if outcome := a.Outcome(added); outcome.ReplacedBy != removed {
+		t.Errorf("a limit that was removed before it was in force has the outcome %+v", outcome)
+	}
+	a.wantCeiling(100, 600)
+	a.ask(Request{Kind: RemoveLimit, Name: "gentle"}, "")
+	a.wantCeiling(100, 1000)
+}
+
+func TestACapGoesDownItsRampAndIsEnforcedAtTheEnd(t *testing.T) {
+	a := newAsked(t)
+	revision := a.ask(Request{Kind: SetCap, Watts: 800_000, Ramp: 60_000, Now: secondsIn(0)}, "")
+	a.wantCeiling(0, 1000)
+	a.wantCeiling(150, 850)
+	if a.Enforced(revision) {
+		t.Error("the cap is called enforced halfway")
+	}
+	a.wantCeiling(200, 800)
+	if !a.Enforced(revision) || a.Cap != 800_000 {
+		t.Errorf("at the end the cap is %v, with the outcome %+v", a.Cap, a.Outcome(revision))
+	}
+	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 60_000, Now: secondsIn(200)}, "")
+	a.wantCeiling(250, 850)
+	a.ask(Request{Kind: SetCap, Watts: 950_000}, "")
+	a.wantCeiling(250, 850) // a lowering raises nothing
+	a.ask(Request{Kind: SetCap, Watts: 700_000}, "")
+	a.wantCeiling(250, 700)
+}
+
+func TestFloorsMustFitWhatIsComing(t *testing.T) {
+	a := newAsked(t)
+	raise := Request{Kind: SetFloor, Nodes: "n[001-512]", Watts: 200}
+	a.ask(limitFor("next-week", 100_000, 600_000, 700_000), "")
+	a.wantRefusal(raise, UnderFloors, "limit next-week")
+	a.ask(Request{Kind: RemoveLimit, Name: "next-week"}, "")
+	reading := readingOf("", 0, 0)
+	*reading.Terms.Fallback = 900_000
+	a.ask(reading, "")
+	a.wantRefusal(raise, UnderFloors, "other loads of 900kW")
+}
+
+func TestReadingsAreNoChangesAndAreAppliedOnce(t *testing.T) {
+	a := newAsked(t)
+	a.ask(readingOf("first", 100_000, 0), "")
+	history, changed := len(a.History), a.Changed
+	a.ask(readingOf("late", 50_000, 1), "")
+	a.leaseAll()
+	newest := a.ask(readingOf("newest", 150_000, 2), "")
+	a = a.restored()
+	a.Apply(a.Revision+1, Command{Request: new(readingOf("late", 50_000, 3))})
+	a.wantCeiling(3, 850)
+	if len(a.History) != history || a.Changed != changed || a.Enforced(newest) {
+		t.Errorf("readings left %d entries in the history, the last change at %d, and the outcome %+v", len(a.History)-history, a.Changed, a.Outcome(newest))
+	}
+	a.wantCeiling(52, 850)
+	a.wantCeiling(53, 800) // in force by 62 s
+	a.ask(readingOf("", 2*power.Megawatt, 60), "")
+	a.wantCeiling(200, 0) // silence frees nothing
+}
+
+func TestTooManyLimitsAndLoads(t *testing.T) {
+	a := newAsked(t)
+	for i := range MaxLimits {
+		a.ask(limitFor(fmt.Sprint("l", i), 500_000, 100, 200), "")
+	}
+	a.wantRefusal(limitFor("more", 500_000, 100, 200), Conflict, "at most 100 limits")
+	for i := range MaxLoads {
+		a.ask(Request{Kind: SetLoad, Name: fmt.Sprint("l", i), Now: secondsIn(0)}, "")
+	}
+	a.ask(readingOf("", 1, 0), Conflict)
+}
+
+func TestALimitThatAnotherHidesStillHoldsUpRenewals(t *testing.T) {
+	a := newAsked(t)
+	a.ask(limitFor("low", 300_000, 0, 1000), "")
+	a.ask(limitFor("hidden", 500_000, 100, 200), "")
+	if !a.Covers(secondsIn(50)) || a.Covers(secondsIn(95)) {
+		t.Error("renewals must go on until a limit is near, and no longer")
+	}
+}
