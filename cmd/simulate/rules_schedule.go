@@ -18,5 +18,4 @@ var scheduleRules = []rule{
 	{"a ramp follows the draw down", "root/ramp.go", "float64(used)+inHand", "float64(used+power.Max)+inHand"},
 	{"a ramp starts again for an enclave that fell to its floors", "root/ramp.go", "now.Sub(e.renewed) > mayFall", "false"},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
-	{"a ramp does not count a silent node's watts as used", "root/ramp.go", "> longStuck", "> time.Hour"},
 }

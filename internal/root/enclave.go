@@ -30,7 +30,6 @@ type enclave struct {
 	measured       uint64     // the roster that their most is for
 	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
 	fallen         bool       // under a ramp: its nodes may be at their floors, and it has not yet given up all that it held
-	unstuck        clock.Time // under a ramp: when it last had no stuck watts
 	floorSum       floorSum
 	complaint      complaint
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never

@@ -16,9 +16,6 @@ const (
 	// mayFall is how long after its last confirmed renewal an enclave's nodes may be at their floors.
 	mayFall = lease.NodeTerm - lease.NodeRenewal
 
-	// longStuck is longer than a takeover leaves watts stuck.
-	longStuck = 1500 * time.Millisecond
-
 	// outageSeconds is the gap in the log's time after which a new leader takes all nodes to be at their floors.
 	outageSeconds = 4
 )
@@ -27,15 +24,14 @@ const (
 // it is the settings that are bounded: their sum rises no faster than the rate, and follows what is used down.
 // Otherwise an idle machine would have its whole headroom as spare watts, and could take them at once.
 type ramp struct {
-	allowed float64 // watts above the floors
-	began   clock.Time
+	allowed float64    // watts above the floors
 	raised  clock.Time // until when that has been raised
 	binds   bool       // it holds nodes under their wants, and the ceiling would not
 }
 
 // beginRamp goes on from the last leader's offers, unless its leases may have run out since.
 func (l *leader) beginRamp(now clock.Time) {
-	l.ramp = ramp{began: now, raised: now}
+	l.ramp = ramp{raised: now}
 	present, known := l.root.Now()
 	outage := !known || present.From-l.state.Schedule.Now.From >= outageSeconds
 	for _, e := range l.enclaves {
@@ -54,32 +50,22 @@ func (l *leader) watchFalls(now clock.Time) {
 	}
 }
 
-// abandoned returns how much of the enclave's stuck watts no longer counts as used. Their nodes are about to
-// fall to their floors, and others would take the watts in one jump when the leases have run out.
-func (e *enclave) abandoned(now clock.Time, stuck power.Watts) power.Watts {
-	if stuck == 0 {
-		e.fallen, e.unstuck = false, now
-	}
-	if e.fallen || now.Sub(max(e.unstuck, e.leader.ramp.began)) > longStuck {
-		return stuck
-	}
-	return 0
-}
-
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
 func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.headroom
 	if rate == 0 {
-		*r = ramp{allowed: float64(headroom), began: now, raised: now}
+		*r = ramp{allowed: float64(headroom), raised: now}
 		return headroom
 	}
 	var used, wanted, abandoned power.Watts
 	for i, n := range l.cap.lines {
 		claim := &l.cap.claims[i]
-		used, wanted = used+min(max(n.share, claim.Fixed), claim.Wanted()), wanted+claim.Wanted()
-		abandoned += n.enclave.abandoned(now, claim.Fixed)
+		if n.enclave.fallen { // what it still holds is drawn by nobody, and must not pass to others
+			abandoned, n.enclave.fallen = abandoned+claim.Fixed, claim.Fixed > 0
+		} else {
+			used, wanted = used+min(max(n.share, claim.Fixed), claim.Wanted()), wanted+claim.Wanted()
+		}
 	}
-	used, wanted = used-abandoned, wanted-abandoned
 	perSecond := float64(rate) / 60
 	// Time in which no raise can be committed must not be saved up for a jump.
 	stalled := l.next.open && now.Sub(l.next.proposed) > rampLead

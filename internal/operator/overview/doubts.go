@@ -16,7 +16,7 @@ const limitsNothing = "a cap of %v limits nothing: all nodes together take at mo
 // Doubt says why a valid request looks like a slip of the hand, or returns "". It
 // runs on the loop.
 func Doubt(s *state.State, r *state.Request) string {
-	note := slip(s, r)
+	note := cmp.Or(slip(s, r), slipInSchedule(s, r))
 	if s.CircuitsInDoubt && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, r.Kind) {
 		return strings.TrimSuffix("since the recovery, nodes stay at their floors until `wattlease circuit confirm`; "+note, "; ")
 	}
@@ -30,16 +30,8 @@ func slip(s *state.State, r *state.Request) string {
 	switch {
 	case r.Kind == state.ConfirmCircuits && !s.CircuitsInDoubt:
 		return "no recovery has put the circuits in doubt"
-	case r.Kind == state.ConfirmLimits && !s.Schedule.InDoubt:
-		return "no recovery has put the limits in doubt"
-	case r.Kind == state.AddLimit && r.Watts >= s.Cap && !s.CapUnnamed():
-		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)
-	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):
-		return fmt.Sprintf("a load of %v leaves too little for the floors of %v, so all nodes go to their floors", r.Watts, s.Floors())
 	case r.Kind == state.SetCap && s.FeedInDoubt:
 		return "the first cap after a recovery is also the feed; if the building delivers more, an admin can say so with `wattlease feed set`"
-	case r.Kind == state.SetCap && hasLowerLimit(&s.Schedule, r.Watts):
-		return fmt.Sprintf("limit %s, of %v, is lower, and still holds", s.Schedule.Binding, s.Schedule.Lowest)
 	case r.Kind == state.SetCap && r.Watts > s.Cap: // a lowering must not wait for the sum
 		if most := sumOfMaxima(s); r.Watts > most {
 			return fmt.Sprintf(limitsNothing, r.Watts, most)
@@ -83,6 +75,20 @@ func doubtLimit(s *state.State, c state.ListedCircuit) string {
 func namesMember(s *state.State, nodes string) (found bool) {
 	_ = hostlist.Each(nodes, func(name []byte) { found = found || s.Node(string(name)) != nil }) // the state refuses a bad list
 	return found
+}
+
+func slipInSchedule(s *state.State, r *state.Request) string {
+	switch {
+	case r.Kind == state.ConfirmLimits && !s.Schedule.InDoubt:
+		return "no recovery has put the limits in doubt"
+	case r.Kind == state.AddLimit && r.Watts >= s.Cap && !s.CapUnnamed():
+		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)
+	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):
+		return fmt.Sprintf("a load of %v leaves too little for the floors of %v, so all nodes go to their floors", r.Watts, s.Floors())
+	case r.Kind == state.SetCap && hasLowerLimit(&s.Schedule, r.Watts):
+		return fmt.Sprintf("limit %s, of %v, is lower, and still holds", s.Schedule.Binding, s.Schedule.Lowest)
+	}
+	return ""
 }
 
 func hasLowerLimit(sc *state.Schedule, watts power.Watts) bool {

@@ -183,18 +183,8 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return func() {}, nil
 	case SetCap:
 		return s.planCap(r)
-	case AddLimit:
-		return s.planAddLimit(r)
-	case RemoveLimit:
-		return s.planRemoveLimit(r.Name)
-	case ConfirmLimits:
-		return s.confirmLimits, nil
-	case SetLoad:
-		return s.planLoad(r)
-	case RemoveLoad:
-		return s.planRemoveLoad(r.Name)
-	case SetRamp:
-		return s.planRamp(r.Ramp)
+	case AddLimit, RemoveLimit, ConfirmLimits, SetLoad, RemoveLoad, SetRamp:
+		return s.planSchedule(r)
 	case SetFeed:
 		return s.planFeed(r.Watts)
 	case AddCircuit, ImportCircuits:

@@ -184,8 +184,21 @@ func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
 	return name, limit, loads
 }
 
-func (s *State) planRamp(rate power.Rate) (func(), *Refusal) {
-	return func() { s.Schedule.Ramp = rate }, checkRamp(rate)
+func (s *State) planSchedule(r *Request) (func(), *Refusal) {
+	switch r.Kind {
+	case AddLimit:
+		return s.planAddLimit(r)
+	case RemoveLimit:
+		return s.planRemoveLimit(r.Name)
+	case ConfirmLimits:
+		return s.confirmLimits, nil
+	case SetLoad:
+		return s.planLoad(r)
+	case RemoveLoad:
+		return s.planRemoveLoad(r.Name)
+	default:
+		return func() { s.Schedule.Ramp = r.Ramp }, checkRamp(r.Ramp)
+	}
 }
 
 // confirmLimits takes an operator's word that a recovery has left the schedule as it should be.

@@ -3,8 +3,10 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -42,6 +44,15 @@ func TestALimitIsAppliedAheadAndSurvivesASnapshot(t *testing.T) {
 	if a.Schedule.Active() {
 		t.Errorf("limits that are over are kept: %v", a.Schedule.Limits)
 	}
+}
+
+func TestALimitIsAppliedSoonerForASlowDevice(t *testing.T) {
+	a, slow := newAsked(t), datasheet.Ideal
+	slow.Settle = 1500 * time.Millisecond
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Device: &slow}, "")
+	a.ask(limitFor("sharp", 300_000, 100, 200), "")
+	a.wantCeiling(89, 1000)
+	a.wantCeiling(90, 300)
 }
 
 func TestARemovedLimitIsLeftAtItsRamp(t *testing.T) {
@@ -98,9 +109,10 @@ func TestReadingsAreNoChangesAndAreAppliedOnce(t *testing.T) {
 	a.ask(readingOf("late", 50_000, 1), "")
 	a.leaseAll()
 	newest := a.ask(readingOf("newest", 150_000, 2), "")
-	a = a.restored()
-	a.Apply(a.Revision+1, Command{Request: new(readingOf("late", 50_000, 3))})
-	a.wantCeiling(3, 850)
+	for _, root := range []asked{a.restored(), a} {
+		root.Apply(a.Revision+1, Command{Request: new(readingOf("late", 50_000, 3))})
+		root.wantCeiling(3, 850)
+	}
 	if len(a.History) != history || a.Changed != changed || a.Enforced(newest) {
 		t.Errorf("readings left %d entries in the history, the last change at %d, and the outcome %+v", len(a.History)-history, a.Changed, a.Outcome(newest))
 	}

@@ -131,7 +131,7 @@ func drawsSchedule(seed uint64) bool { return rand.New(rand.NewPCG(seed, 13)).In
 func (s *storm) blowWithSchedule() {
 	const quiet = 8 * time.Second // in which the first limits are saved in good time
 	for _, i := range s.rng.Perm(len(s.roots))[:len(s.roots)/2] {
-		wrong := pick(s.world, 0, 24*time.Hour, 10*time.Second, 3*time.Second) * pick[time.Duration](s.world, -1, 1)
+		wrong := time.Duration(pick(s.world, 0, 24*3600, 10, 3)*pick(s.world, -1, 1)) * time.Second
 		s.soon(pick(s.world, 0, s.span(0, 2*quiet)), func() {
 			s.note("the wall clock of %s is off by %v", s.roots[i], wrong)
 			s.roots[i].clockError = wrong

@@ -216,7 +216,7 @@ func (s *script) demandRamp(headroom power.Watts) {
 	s.demandAbout(headroom)
 }
 
-func TestARampBoundsTheReuseOfASilentNodesWatts(t *testing.T) {
+func TestARampLetsWattsPassBetweenNodes(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	s.save(state.Request{Kind: state.SetRamp, Ramp: 6000})
 	s.after(20*time.Second, s.isolate(&s.node(1).process))
