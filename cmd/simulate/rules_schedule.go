@@ -13,6 +13,7 @@ var scheduleRules = []rule{
 	{"a floor must fit a coming limit", "root/state/schedule.go", "l.Watts < limit && !l.Ended(m.Schedule.Window)", "false"},
 	{"a silent meter frees no watts", "root/state/loads.go", "return max(l.Watts, l.Fallback)", "return l.Fallback"},
 	{"a reading's retry is applied once", "root/state/loads.go", "\ts.index(r.ID, result)\n", "\n"},
+	{"a reading that a lower one overtakes is replaced", "root/state/readings.go", "r.Watts > l.Watts", "false"},
 	{"a recovery puts the limits in doubt", "root/state/recovery.go", "s.Schedule.InDoubt = s.Schedule.Used()", ""},
 	{"a lowering does not end a rising ramp", "root/state/namedlimits.go", "next >= s.Cap", "true"},
 	{"a ramp follows the draw down", "root/ramp.go", "float64(used)+inHand", "float64(used+power.Max)+inHand"},

@@ -68,15 +68,20 @@ func (s Stamp) Progress(revision uint64) api.Progress {
 	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
 }
 
-// capIsPassed reports whether a revision set the present cap or the limit that binds, and devices that depart from their grants draw more.
+// capIsPassed reports whether a revision set a part of the present ceiling, and devices that depart from their grants draw more.
 func (s Stamp) capIsPassed(revision uint64) bool {
+	if s.Excess == 0 || s.Floors+s.Held+s.Excess <= s.Ceiling() {
+		return false
+	}
+	if slices.ContainsFunc(s.Schedule.Loads, func(l state.Load) bool { return l.Revision == revision }) {
+		return true
+	}
 	i, found := position(s.history, revision)
-	if !found || s.Excess == 0 {
+	if !found {
 		return false
 	}
 	request := &s.history[i].Request
-	binds := request.Kind == state.SetCap && request.Watts == s.Cap || request.Kind == state.AddLimit && request.Name == s.BindingLimit()
-	return binds && s.Floors+s.Held+s.Excess > s.Ceiling()
+	return request.Kind == state.SetCap && request.Watts == s.Cap || request.Kind == state.AddLimit && request.Name == s.BindingLimit()
 }
 
 // DescribeCap takes the enforced cap from the ledger, which bounds every setting

@@ -26,6 +26,7 @@ type Load struct {
 	Watts    power.Watts // its meter's last reading
 	TTL      int64       `cbor:",omitempty"` // seconds that a reading lasts; 0 for ever
 	Fallback power.Watts `cbor:",omitempty"`
+	Revision uint64      // of that reading
 	Read     int64       // when that reading came
 	Due      int64       `cbor:",omitempty"` // when the fallback must be in force, with a TTL
 }
@@ -88,11 +89,9 @@ func (s *State) planLoad(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "a cluster has at most %d loads; add up some meters, or remove a load", MaxLoads)
 	}
 	return func() {
+		l.Revision = s.Revision
 		sc.Loads = with(sc.Loads, l)
-		if sc.FirstUnmet == 0 {
-			sc.FirstUnmet = s.Revision
-		}
-		sc.LastUnmet = s.Revision
+		s.awaitReading(l)
 		s.reckon()
 	}, checkName("a load", l.Name)
 }
@@ -102,6 +101,7 @@ func (s *State) planRemoveLoad(name string) (func(), *Refusal) {
 		return nil, refuse(NotFound, "no load is named %.60q; `wattlease load list` shows them", name)
 	}
 	return func() {
+		s.replaceReadings(func(r UnmetReading) bool { return r.Load == name })
 		s.Schedule.Loads = without(s.Schedule.Loads, name)
 		s.reckon()
 	}, nil
@@ -127,15 +127,6 @@ func (s *State) rememberReading(r *Request, result Result) {
 		delete(s.results, s.readings[0].ID)
 		s.readings = s.readings[1:]
 	}
-}
-
-// awaitsRoom reports whether a revision may be a reading that the machine has yet to make room for.
-func (s *State) awaitsRoom(revision uint64) bool {
-	i, found := s.findChange(revision)
-	if found && s.History[i].Request.Kind != SetLoad {
-		return false
-	}
-	return revision != 0 && s.Schedule.FirstUnmet <= revision && revision <= s.Schedule.LastUnmet
 }
 
 // Metered returns the revision of the last reading, or 0.

@@ -44,8 +44,11 @@ func (s *State) Outcome(revision uint64) Outcome {
 		return Outcome{ReplacedBy: s.History[i].ReplacedBy}
 	}
 	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
-	if waits || s.awaitsRoom(revision) || revision > s.Revision {
+	if waits || revision > s.Revision {
 		return Outcome{}
+	}
+	if outcome, known := s.Schedule.Outcomes.of(revision, found); known {
+		return outcome
 	}
 	// Only its entry says that a change was replaced or refused. Without that, a lowering
 	// that never took effect would look enforced.
@@ -173,11 +176,16 @@ func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
 			if !copied { // readers share the history
 				s.History, copied = slices.Clone(s.History), true
 			}
-			marked := *s.History[i]
-			marked.ReplacedBy, s.History[i] = revision, &marked
+			s.History[i] = s.History[i].replacedBy(revision)
 		}
 		return true
 	})
+}
+
+func (c *Change) replacedBy(revision uint64) *Change {
+	marked := *c
+	marked.ReplacedBy = revision
+	return &marked
 }
 
 // prunePending looks at each change only as far as its first waiting node, so
@@ -202,6 +210,6 @@ func (s *State) prunePending() {
 	clear(s.Pending[len(kept):])
 	s.Pending = kept
 	if machine.committed() <= machine.limit {
-		s.Schedule.FirstUnmet, s.Schedule.LastUnmet = 0, 0
+		s.Schedule.Outcomes.Unmet = nil
 	}
 }

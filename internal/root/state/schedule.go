@@ -35,8 +35,7 @@ type Schedule struct {
 	Binding string      `cbor:",omitempty"` // that limit
 	Loaded  power.Watts `cbor:",omitempty"` // the most that the loads take in Window
 
-	// FirstUnmet and LastUnmet are the revisions of the readings that the machine has yet to make room for, or 0.
-	FirstUnmet, LastUnmet uint64 `cbor:",omitempty"`
+	Outcomes ReadingOutcomes `cbor:",omitempty"`
 
 	InDoubt bool `cbor:",omitempty"` // a change may have been lost, so nothing is leased until an operator confirms it
 }

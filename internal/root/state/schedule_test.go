@@ -122,6 +122,29 @@ func TestReadingsAreNoChangesAndAreAppliedOnce(t *testing.T) {
 	a.wantCeiling(200, 0) // silence frees nothing
 }
 
+func TestAReadingThatIsUndoneBeforeItIsMetIsReplaced(t *testing.T) {
+	a := newAsked(t)
+	a.ask(readingOf("", 0, 0), "")
+	a.tell(Update{Leases: []Lease{{Enclave: "e001", Offer: a.Headroom(), Held: a.Headroom()}}})
+	explained := readingOf("", 150_000, 1)
+	explained.Reason = "a new chiller"
+	recorded, plain := a.ask(explained, ""), a.ask(readingOf("", 140_000, 2), "")
+	lower, kept := a.ask(readingOf("", 100_000, 3), ""), a.ask(readingOf("", 100_000, 4), "")
+	removed := a.ask(Request{Kind: RemoveLoad, Name: "cooling"}, "")
+	a = a.restored()
+	for revision, by := range map[uint64]uint64{recorded: plain, plain: lower, lower: removed, kept: removed} {
+		if outcome := a.Outcome(revision); outcome != (Outcome{ReplacedBy: by}) {
+			t.Errorf("revision %d has the outcome %+v, want it replaced by %d", revision, outcome, by)
+		}
+	}
+	for i := range 3 * maxOutcomes {
+		a.ask(readingOf("", 1000, int64(i)), "")
+	}
+	if outcomes := a.Schedule.Outcomes; !a.Outcome(plain).Forgotten || max(len(outcomes.Unmet), len(outcomes.Replaced)) > maxOutcomes {
+		t.Errorf("after many more readings the outcome is %+v, with %d and %d kept", a.Outcome(plain), len(outcomes.Unmet), len(outcomes.Replaced))
+	}
+}
+
 func TestTooManyLimitsAndLoads(t *testing.T) {
 	a := newAsked(t)
 	for i := range MaxLimits {

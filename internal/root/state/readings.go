@@ -1,0 +1,73 @@
+package state
+
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// maxOutcomes bounds each list of ReadingOutcomes.
+const maxOutcomes = 256
+
+// ReadingOutcomes does for readings of loads what Pending and the history do for changes. They come every
+// second, so they would crowd both. Its lists are replaced or appended to, so a reader may keep them.
+type ReadingOutcomes struct {
+	Unmet    []UnmetReading    `cbor:",omitempty"` // oldest first, until the machine next fits its ceiling
+	Replaced []ReplacedReading `cbor:",omitempty"` // of those that are not in the history
+	Dropped  uint64            `cbor:",omitempty"` // the newest revision that has left Replaced
+}
+
+// UnmetReading is one that the machine has yet to make room for.
+type UnmetReading struct {
+	_        struct{} `cbor:",toarray"`
+	Revision uint64
+	Load     string
+	Watts    power.Watts
+}
+
+// ReplacedReading is one that was undone before that.
+type ReplacedReading struct {
+	_            struct{} `cbor:",toarray"`
+	Revision, By uint64
+}
+
+// of returns false for a revision that is no reading's, or that of one which was met.
+func (o *ReadingOutcomes) of(revision uint64, inHistory bool) (_ Outcome, known bool) {
+	if i := slices.IndexFunc(o.Replaced, func(r ReplacedReading) bool { return r.Revision == revision }); i >= 0 {
+		return Outcome{ReplacedBy: o.Replaced[i].By}, true
+	}
+	if slices.ContainsFunc(o.Unmet, func(r UnmetReading) bool { return r.Revision == revision }) {
+		return Outcome{}, true
+	}
+	return Outcome{Forgotten: true}, !inHistory && o.Dropped != 0 && revision <= o.Dropped
+}
+
+// awaitReading replaces the higher readings of that load. They would look enforced as soon as the lower one was.
+func (s *State) awaitReading(l Load) {
+	o := &s.Schedule.Outcomes
+	s.replaceReadings(func(r UnmetReading) bool {
+		crowdedOut := len(o.Unmet) >= maxOutcomes && r == o.Unmet[0]
+		return r.Load == l.Name && r.Watts > l.Watts || crowdedOut
+	})
+	o.Unmet = append(o.Unmet, UnmetReading{Revision: s.Revision, Load: l.Name, Watts: l.Watts})
+}
+
+func (s *State) replaceReadings(undone func(UnmetReading) bool) {
+	o := &s.Schedule.Outcomes
+	var kept []UnmetReading
+	for _, r := range o.Unmet {
+		switch i, inHistory := s.findChange(r.Revision); {
+		case !undone(r):
+			kept = append(kept, r)
+		case inHistory:
+			s.History = slices.Clone(s.History) // snapshots and readers share it
+			s.History[i] = s.History[i].replacedBy(s.Revision)
+		default:
+			o.Replaced = append(o.Replaced, ReplacedReading{Revision: r.Revision, By: s.Revision})
+		}
+	}
+	o.Unmet = kept
+	for len(o.Replaced) > maxOutcomes {
+		o.Dropped, o.Replaced = max(o.Dropped, o.Replaced[0].Revision), o.Replaced[1:]
+	}
+}
