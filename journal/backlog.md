@@ -36,4 +36,16 @@ The simulator charges nothing for a pass, so it prefers short turns. The same 15
 
 We took 1,000 and 8 ms, which the simulator scores 0.51. Every promise held in all these runs, and no lease ran out.
 
+An enclave first waited at most 50 ms for larger changes. A manager that stays behind then serves in plain turns again. With the manager paused for half of each
+100 ms, the simulator gave 1.09 for that, 1.03 for 150 ms and 1.02 for 300 ms. We took 150.
+
+The whole scenario, on three fresh seeds, with the 50 ms:
+
+| | `misplaced_pct` | Promises |
+|---|---|---|
+| One core, of which it used 0.8 | 0.50, 0.51, 0.53 | held |
+| Half of each 100 ms | 1.16, 1.21, 1.30 | `reuse` broke in the last |
+
+Coarser steps, and setting no pace, were tried on half a core too. The host's noise was larger than any difference: 1.10 to 2.08 and 1.00 to 2.16, on 16 s of swings.
+
 What is left is the work itself. A swing takes about 14,000 grants in 2,400 datagrams, and 16,000 reports: 70 ms of one core at the least.

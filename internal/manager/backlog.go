@@ -14,7 +14,7 @@ const (
 	// queuedRest is the least time between two passes over an enclave that waits to be served.
 	queuedRest = 8 * time.Millisecond
 	// longestQueue is how long larger changes may keep an enclave waiting.
-	longestQueue = 50 * time.Millisecond
+	longestQueue = 150 * time.Millisecond
 )
 
 // backlog lists the enclaves whose passes have left something to send to their nodes.
