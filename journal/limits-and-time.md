@@ -59,6 +59,7 @@ Slowing the ceiling's rise would not slow the draw: an idle machine has its whol
 | Tried | Result |
 |---|---|
 | The allowance follows the sum of the wants, stuck watts included | After an outage of roots and managers, the first enclave to answer took the watts that the second still held: half the headroom in one jump. Enclaves that may be at their floors now count for nothing |
+| The root alone watches for falls | On real processes, managers that woke from a pause of 3.2 s granted their old offers before they read the new: 160 to 380 kW in 20 ms. Under a ramp, a manager now gives up its offer after such a pause |
 | It follows the sensors | Not built. A node that draws under its floor, or a job in a dip, would lower the level for all others, whose draw then falls too |
 | A silent node's watts count as unused | No test could tell: their reuse is a handover like any other. Dropped |
 | Under a ramp, managers keep no watts through dips | The steepest rise in 10 s went from 2.7 to 2.9 MW on `inband`, and from 5.0 to 4.9 MW on `bmc`. Dropped before it was committed |

@@ -27,6 +27,7 @@ type enclave struct {
 	members []*member
 	habits
 	passes
+	ramp
 	congestion congestion
 
 	summary    wire.Summary // the last one sent
@@ -50,7 +51,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
 		return
 	}
-	e.offers++
+	e.offers, e.ramped = e.offers+1, o.Ramped
 	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
 	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})
 	for _, p := range o.Parts {

@@ -122,6 +122,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	n.answer = n.answer || r.Renew
 	if n.answer && !news {
+		if n.enclave.overslept(now) {
+			n.enclave.pass(now)
+		}
 		n.serve(now)
 	}
 	if n.answer {

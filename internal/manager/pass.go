@@ -84,6 +84,7 @@ func (e *enclave) nextPass() clock.Time {
 
 // pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
 func (e *enclave) pass(now clock.Time) {
+	e.forgoStaleOffer(now)
 	if now >= e.swept.Add(sweep) || e.takingOver() {
 		e.swept = now
 		e.listAll()

@@ -143,7 +143,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 		}
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
-	news := t.offer.Seq == 0 || slices.ContainsFunc(e.lines, (*line).hasNews)
+	news := t.offer.Seq == 0 || t.offer.Ramped != e.leader.ramped() || slices.ContainsFunc(e.lines, (*line).hasNews)
 	newer := confirmed.Number > t.offer.Confirmed.Number
 	unseen := t.summary.Leader != e.leader.fence || t.summary.Seen < t.changed && slices.ContainsFunc(e.lines, (*line).owesAck)
 	if waited := now.Sub(t.offered); news || unseen && waited > resend ||
@@ -169,7 +169,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	}
 	t.offer, t.offered = wire.Offer{
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
-		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
+		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Ramped: l.ramped(), Wired: e.Wired, Total: uint32(len(parts)),
 	}, now
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		l.root.out.Send(t.addr, &t.offer)

@@ -13,9 +13,6 @@ const (
 	// rampLead is how much of the ramp the nodes may have in hand, above their wants.
 	rampLead = time.Second
 
-	// mayFall is how long after its last confirmed renewal an enclave's nodes may be at their floors.
-	mayFall = lease.NodeTerm - lease.NodeRenewal
-
 	// outageSeconds is the gap in the log's time after which a new leader takes all nodes to be at their floors.
 	outageSeconds = 4
 )
@@ -28,6 +25,8 @@ type ramp struct {
 	raised  clock.Time // until when that has been raised
 	binds   bool       // it holds nodes under their wants, and the ceiling would not
 }
+
+func (l *leader) ramped() bool { return l.state.Schedule.Ramp != 0 }
 
 // beginRamp goes on from the last leader's offers, unless its leases may have run out since.
 func (l *leader) beginRamp(now clock.Time) {
@@ -43,7 +42,7 @@ func (l *leader) beginRamp(now clock.Time) {
 // watchFalls takes the offers of enclaves that may be at their floors, which would otherwise jump back up to them.
 func (l *leader) watchFalls(now clock.Time) {
 	for _, e := range l.enclaves {
-		e.fallen = l.state.Schedule.Ramp != 0 && (e.fallen || now.Sub(e.renewed) > mayFall)
+		e.fallen = l.ramped() && (e.fallen || now.Sub(e.renewed) > lease.MayFall)
 		if e.fallen {
 			e.whole().account.Lower(0)
 		}

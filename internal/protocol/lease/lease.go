@@ -23,6 +23,9 @@ const (
 	// NodeRenewal is the age at which a node asks for its grant to be renewed. The rest of
 	// NodeTerm must outlast a cut of 2 s on a fast clock, and then a try or two.
 	NodeRenewal = 500 * time.Millisecond
+
+	// MayFall is how long after their manager stops nodes may first be at their floors.
+	MayFall = NodeTerm - NodeRenewal
 )
 
 // Stretch returns how long a parent whose clock is 5% fast must wait to be sure

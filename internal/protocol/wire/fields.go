@@ -162,7 +162,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect)
+	c.flags(&m.Inspect, &m.Ramped)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)

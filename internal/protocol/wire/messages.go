@@ -227,6 +227,7 @@ type Offer struct {
 	Confirmed Renewal     // the newest that a quorum has confirmed
 	Level     water.Level
 	Inspect   bool // answer with Readings
+	Ramped    bool // the machine's draw may rise only slowly
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page

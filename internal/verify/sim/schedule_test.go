@@ -248,6 +248,12 @@ func TestARampBoundsEveryRise(t *testing.T) {
 			s.enforce(capOf(500))
 			s.after(time.Second, func() { s.ask(capOf(6000)) })
 		},
+		"managers wake after 3.3 s, and hear their nodes first": func(s *script) {
+			for _, p := range managers(s) {
+				s.after(3300*time.Millisecond, p.pause())
+			}
+			s.after(3600*time.Millisecond, s.lose(s.between(roots(s), managers(s), false)))
+		},
 		"managers come back after 3.5 s": outage(3500*time.Millisecond, managers),
 		"managers come back after 10 s":  outage(10*time.Second, managers),
 		"roots come back after 6 s":      outage(6*time.Second, roots),
