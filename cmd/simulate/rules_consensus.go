@@ -38,6 +38,7 @@ var consensusRules = []rule{
 	{"an accepted loss is in every later leader's log", lossFile, "append([]byte{entryProposal}, r.config.LossEntry(acceptance.Terms)...)", "nil"},
 	{"an accepted loss starts a new lineage", lossFile, "r.succeed(r.config.Rand.Uint64()|1, position)", "r.succeed(r.lineage, position)"},
 	{"a word that was not needed is dropped", comparisonFile, "if r.enough(c) {", "if false {"},
+	{"a loss is not accepted again while the new lineage has a leader", lossFile, " || r.goesOn()", ""},
 	{"a loss is accepted on the longest log", lossFile, " || c.holder != r.config.ID", ""},
 	{"an invitation to a new lineage is for one run", lossFile, "s.From != 0 && m.toRun == r.run", "s.From != 0"},
 	{"a root that has gone on joins no new lineage", lossFile, "r.applied.Index < s.Entry.Index", "true"},

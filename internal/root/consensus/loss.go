@@ -47,7 +47,7 @@ func (r *Replica) spendAcceptances() {
 // longest log.
 func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	acceptance := r.acceptor()
-	if acceptance == nil || c.holder != r.config.ID || r.lineage == 0 {
+	if acceptance == nil || c.holder != r.config.ID || r.lineage == 0 || r.goesOn() {
 		return
 	}
 	r.leaveOffice()
@@ -61,6 +61,13 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 		p.invited = true
 	}
 	r.succeed(r.config.Rand.Uint64()|1, position)
+}
+
+// goesOn reports whether the lineage that this run has joined may be committing. Just after a succession the reports
+// still show most disks as lost. If a root then starts late with the same operator's word, a follower that
+// seems to have the longest log would accept the loss again, and drop what the leader has saved since.
+func (r *Replica) goesOn() bool {
+	return r.succeeded && (r.leadTerm != 0 || r.silence < missingTicks)
 }
 
 // joinSuccession takes the new lineage from a hello that invites this run to it. An
@@ -82,7 +89,7 @@ func (r *Replica) joinSuccession(m Message) {
 // succeed starts this run afresh in a new lineage. As at a creation, empty disks vote,
 // since they are the majority.
 func (r *Replica) succeed(lineage uint64, entry Position) {
-	r.lineage, r.reminder = lineage, reminder{}
+	r.lineage, r.reminder, r.succeeded = lineage, reminder{}, true
 	r.spendAcceptances()
 	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
 	r.admit(entry.Term, entry)

@@ -82,6 +82,29 @@ func TestLosingMostDisksNeedsAnOperatorsWord(t *testing.T) {
 	}
 }
 
+// A root that starts late with the same word finds the others going on, though their disks are not whole yet.
+func TestALossIsAcceptedOnceThoughARootStartsLateWithTheSameWord(t *testing.T) {
+	for late := range 40 {
+		w := newCluster(t, 1, 5)
+		w.settle()
+		lost, left := w.loseMostDisks(nil)
+		left[1].crash()
+		left[1].stored = consensus.Stored{}
+		w.forgetWhatIsLost()
+		w.startAll()
+		left[0].acceptLoss()
+		w.await("a succession", 2*time.Second, func() bool { return lost[0].phase() == consensus.CatchingUp })
+		w.run(time.Duration(late) * 5 * ms)
+		lost[0].crash()
+		lost[0].stored = consensus.Stored{}
+		lost[0].acceptLoss()
+		w.progress(3 * time.Second)
+		if w.settle(); w.losses != 1 {
+			w.failf("the loss was applied %d times", w.losses)
+		}
+	}
+}
+
 func TestAcceptingALossWhereThereIsNoneChangesNothing(t *testing.T) {
 	eachSize(t, func(w *world) {
 		w.powerCut()

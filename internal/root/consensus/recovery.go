@@ -32,8 +32,9 @@ type recovery struct {
 	// It is for the times when there can be no leader to catch up from otherwise.
 	earlyVoter bool
 
-	trusted bool // it has applied the log as far as the bar
-	greet   bool // there is news for the peers
+	succeeded bool // it has begun or joined a succession
+	trusted   bool // it has applied the log as far as the bar
+	greet     bool // there is news for the peers
 }
 
 // unknownBar is the bar of a run that has admitted itself. It votes, but does not
