@@ -155,6 +155,7 @@ func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 	s.run(0, words("why", "n81"), "does not follow its grants")
 	s.run(5, words("cap", "set", "180kW", "--wait", "2s"), `waiting for n\[81-96\]`)
 	s.run(0, words("cap"), "180kW saved, but NOT in force")
+	s.run(5, words("circuit", "add", "rack", fewNodes, "30kW", "--wait", "2s"), `waiting for n\[81-96\]`)
 
 	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
 	s.awaitNoWarning()

@@ -21,19 +21,21 @@ type Stamp struct {
 	Overdrawn bool // some node was last seen above its grant
 
 	capUnnamed       bool
-	departing        []string // the nodes that readings or the state name
+	departing        []string                       // the nodes that readings or the state name
+	circuitExcess    map[*state.Circuit]power.Watts // the part of Excess in each
+	suspects         []suspect
 	history, denials []*state.Change
 	events           []*state.Change
 	awaited          []state.Pending // whose Nodes must not be read
 	gaps             []state.Gap
 }
 
-// CaptureStamp costs a step for each enclave and each pending change.
+// CaptureStamp costs a step for each enclave, each pending change and each node that was seen above its grant.
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
-		history: s.History, denials: s.Denials, events: s.Events, awaited: slices.Clone(s.Pending), gaps: s.Gaps,
+		history: s.History, denials: s.Denials, events: s.Events, awaited: slices.Clone(s.Pending), gaps: s.Gaps, suspects: suspects(s),
 	}
 }
 
@@ -53,7 +55,7 @@ func (s Stamp) lastRequest() uint64 {
 
 // WithDepartures adds what a recent summary knows of devices that do not follow their grants.
 func (s Stamp) WithDepartures(recent *Summary) Stamp {
-	s.Excess, s.departing = recent.Excess, recent.departing
+	s.Excess, s.circuitExcess, s.departing = recent.Excess, recent.circuitExcess, recent.departing
 	return s
 }
 
@@ -62,7 +64,7 @@ func (s Stamp) WithDepartures(recent *Summary) Stamp {
 func (s Stamp) Progress(revision uint64) api.Progress {
 	known := state.State{Machine: s.Machine, History: s.history, Pending: s.awaited, Gaps: s.gaps}
 	outcome := known.Outcome(revision)
-	if outcome.Enforced && s.capIsPassed(revision) {
+	if outcome.Enforced && (s.capIsPassed(revision) || s.limitIsPassed(revision)) {
 		return api.Progress{Revision: revision, WaitingFor: hostlist.Compress(s.departing)}
 	}
 	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
