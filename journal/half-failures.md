@@ -4,7 +4,7 @@
 idlest and was given another. Only silence deposed a leader. And a suspicion of 300 ms, or an election timeout of 200, cannot work across a round trip of 400.
 
 About 70 variants of one 20 s day on 2,400 nodes and five managers were scored in the simulator, each with a fault of 14 s (10 s for `root:all`). Cells are `misplaced_pct`, and `floor_drops` if any.
-Other work moved the score with no fault between 0.75 and 0.79 meanwhile.
+The figures are from before a better estimator, which halved the score with no fault.
 
 | Fault | Before (`4703c60`) | After | On real processes |
 |---|---|---|---|
@@ -23,6 +23,15 @@ Other work moved the score with no fault between 0.75 and 0.79 meanwhile.
 | it loses 30%, or 60% | 1.73; 10.3 | 0.95; 1.04 | 1.01 |
 | it is cut from 4 of 5 managers | 1.20 | 0.97 | 1.01 |
 | all roots' traffic takes 200 ms | 19.2, 2,384 | 4.52 | |
+
+At 9,600 nodes on real processes, on a host with a load of 40 to 110 on 32 cores, so that the runs with no fault are poor too. No run dropped a lease.
+
+| Scenario | Runs | With no fault | Simulated, and with no fault |
+|---|---|---|---|
+| `deaf-managers` | 0.90, 0.74 | 0.89, 1.07 | |
+| `slow-leader` | 1.55, 1.56, 1.32, 1.85 | 1.04, 1.33, 0.98, 1.03 | 1.15 and 0.52 |
+| the same at 50 ms | 1.39, 1.71, 1.35, 1.44 | the same | 0.96 |
+| `distant-roots` | 5.25, 5.32, 4.97 | | 4.62 |
 
 ## Managers: ask before moving
 
@@ -48,6 +57,16 @@ This replaced the hand-over of a leader that no manager answered, which took a s
 
 The measure is the shortest recent round trip, and a leader whose own ticks are late stays. Otherwise a leader that is merely busy would always look worse than its idle followers, and the work would
 follow the office. The price is that a leader that is paused for 100 ms in every 200 stays too, at 1.37.
+
+That was not enough at first. Importing 9,766 circuits ten times into 250,000 silent nodes with three managers changed the leader 14 times in a minute, with no fault.
+
+| Change | Hand-overs |
+|---|---|
+| A late tick excuses the leader for 20 times as long, and roots are compared only on heartbeats that all were sent | 4, and 10 in a second run |
+| **A manager also takes its own turn off each round trip, and a leader is allowed 25 ms and not 15** | 0 in two runs |
+
+We had blamed the leader's stalls. A trace showed that the managers were the busy ones: with turns of 30 ms, some follower's answer was read one turn before the leader's.
+The wider margin keeps a leader whose traffic takes 10 ms, which costs about 0.7.
 
 **Agents get no vote.** A leader that hears no agent cannot record a new address, so we let a follower that kept hearing one take over (`ecc07ec`). One agent with a lossy link then caused an election
 every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out. Such a leader still serves every node that it knows.
