@@ -15,10 +15,16 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
 | | [counting-machines](counting-machines.md) | Whose floor is reserved, and what frees it? |
 | | [recovering-state](recovering-state.md) | What may a recovery believe? |
+| | [leasing-circuits](leasing-circuits.md) | How are racks and rows held, when enclaves cut across them? |
+| | [limits-and-time](limits-and-time.md) | How can a limit start by itself, when leases must not depend on wall clocks? |
+| | [half-failures](half-failures.md) | How is a manager or leader that half works found out? |
 | Policy | [estimators](estimators.md) | What does a node want, when its sensor is slow and noisy and has no flag? |
+| | [probes](probes.md) | How long can an estimate be wrong? |
+| | [turns](turns.md) | How are a job's turns followed and foretold? |
 | | [patience](patience.md) | Should a slow device keep its watts through a fall? |
 | | [estimating-wants](estimating-wants.md) | What did the first estimator, for exact sensors, teach? |
 | | [writes](writes.md) | How closely should settings follow the level? |
+| | [incremental-passes](incremental-passes.md) | How does a manager work only on what changed, and change fewer settings? |
 | | [regrouping](regrouping.md) | Should enclaves follow jobs, and how? |
 | Roots | [root-recovery](root-recovery.md) | What may a root with an old or empty disk do? |
 | | [root-marks](root-marks.md) | How does a root know that its disk is intact? |
@@ -40,6 +46,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Interfaces | [api-client](api-client.md) | How does a client find the leader and learn an outcome? |
 | | [api-reads](api-reads.md) | How do reads stay current and cheap? |
 | | [telling-operators](telling-operators.md) | How are unknown, replaced and departing told apart? |
+| | [operating-circuits](operating-circuits.md) | How are circuits stored, imported and recovered? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [slurm](slurm.md) | How is a job heard of without being harmed? |
 | | [importing](importing.md) | How do real logs become scenarios? |
