@@ -17,7 +17,7 @@ var scheduleRules = []rule{
 	{"a recovery puts the limits in doubt", "root/state/recovery.go", "s.Schedule.InDoubt = s.Schedule.Used()", ""},
 	{"a lowering does not end a rising ramp", "root/state/namedlimits.go", "next >= s.Cap", "true"},
 	{"a ramp follows the draw down", "root/ramp.go", "float64(used)+inHand", "float64(used+power.Max)+inHand"},
-	{"a ramp starts again for an enclave that fell to its floors", "root/ramp.go", "now.Sub(e.renewed) > lease.MayFall", "false"},
+	{"a ramp starts again for an enclave that fell to its floors", "root/ramp.go", "now.Sub(e.renewed) > lease.MayFall", "now.Sub(e.renewed) > 1000*lease.MayFall"},
 	{"under a ramp, a manager that wakes gives up its old offer", "manager/ramp.go", "e.woke = now", ""},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
 }
