@@ -22,6 +22,10 @@ the renewals came back. It now loses only summaries, and fails if the leader cha
 **One rule was dead code.** The leader fitted its offers to the headroom on each pass. But they can pass it only when it falls, and then the log entry
 has already fitted them. It hid the removal of two real rules, and is gone. Without "the entry that lowers the cap lowers the offers", 10 of 259 hostile seeds now fail.
 
+**Tests go blunt.** A full run at 3b6d9c0, and one just before it, found four rules that no test noticed any more and one that only seeds did. Two rules of a
+root's recovery were hidden by the newer reminders of commits, and the scripts of traps 2 and 6 no longer ran their races. Each rule now has a test that plays
+the other roles to one manager, leader or replica, which a change of policy cannot blunt.
+
 ## Rules that no promise depends on
 
 These have tests of their effect, since no seed can fail for them.

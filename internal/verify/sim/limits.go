@@ -126,12 +126,21 @@ func (c *checker) follow(l *watchedLimit) {
 		if enforced && committed > saved.limit {
 			c.fail("cap_change", "%s, %d W, is called enforced while the ledger holds %d W", l, saved.limit, committed)
 		}
-		if enforced || saved.revision == 0 && committed <= saved.limit && !s.Recovering {
+		fits := committed <= saved.limit && !s.Recovering
+		if enforced || saved.revision == 0 && fits && !anyPending(s, l.saved[:i]) {
 			l.saved = l.saved[i:]
 			l.saved[0] = savedLimit{limit: saved.limit}
 			break
 		}
 	}
+}
+
+// anyPending reports whether the roots still wait for one of some limits. They wait for a cap
+// that the ledger fits, if other loads take part of it.
+func anyPending(s *state.State, limits []savedLimit) bool {
+	return slices.ContainsFunc(s.Pending, func(p state.Pending) bool {
+		return slices.ContainsFunc(limits, func(saved savedLimit) bool { return saved.revision == p.Revision })
+	})
 }
 
 // calledEnforced reports what the roots say of the limit that a revision set. An import may
