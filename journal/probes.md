@@ -12,6 +12,8 @@ idle; a job with 2% noise beside a low-priority one; the same with no noise.
 | Cause | Change |
 |---|---|
 | A margin is a small raise, and waited behind large ones for up to 10 s | The want triples its margin after each round trip with no free reading. |
+| A steady node's margin was a few watts, which the sharing never granted | A probe's margin is at least a step of 3% of the range. |
+| The wait for a probe stood still while the sharing held a node low | It runs on, up to the point of trying a margin. |
 | After a dip a node went back to a remembered level, and probed only later | It has a margin until a reading confirms the level. |
 | Rounding put a small node's setting under its level, so it seemed throttled and never probed | Only a setting a whole step under the level counts as that. |
 | A node kept its watts through a dip for up to 7 s, and such waits chained | 2.5 s at most. 3.5 s scores the same on `bmc` (5.35). |

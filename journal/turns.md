@@ -11,6 +11,9 @@ phases' scatter is under the time that it would save, and gives a guess up once 
 | `fast-swing`, real processes, with the incremental pass, on a busy machine | 2.59 | 1.40 |
 | The same in the simulator, 2,304 nodes | 2.15 | 0.96 |
 
+On an idle machine at d1b90a9, three runs each: `fast-swing` 1.63 (1.51 to 1.71), `noisy` 1.05 (1.05 to 1.06), and `flicker` 11.38 (11.37 to 11.39)
+at 1.9 (1.6 to 3.4) changes a node a second. With three times as many busy processes as cores, `flicker` was 11.6 to 11.8, and one `fast-swing` 7.9.
+
 ## Jobs whose nodes turn apart
 
 A job of 100 nodes on `inband` works for 2.3 s and dips for 0.46 s, each within 20%. Simulator, one run each.

@@ -119,3 +119,25 @@ func TestASmallSteadyNodeStillProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestARiseIsFoundSoonAfterTheSharingHasHiddenIt(t *testing.T) {
+	r := newRig(named("inband"), 1, swing(1800, 3000, time.Minute, time.Hour))
+	r.run(59 * time.Second)
+	r.limit = 1400
+	r.run(20 * time.Second)
+	r.limit = gpu.Max
+	if r.run(time.Second); r.Belief().Want < 2900 {
+		t.Errorf("%+v", r.Belief())
+	}
+}
+
+func TestAProbeIsLargeEnoughForTheSharingToNotice(t *testing.T) {
+	d := named("bmc")
+	d.Sensor = datasheet.Sensor{}
+	r := newRig(d, 1, swing(1300, 3000, time.Minute, time.Hour))
+	r.run(time.Minute)
+	r.limit = 1300
+	if r.run(8 * time.Second); r.Belief().Want < 1350 {
+		t.Errorf("%+v", r.Belief())
+	}
+}

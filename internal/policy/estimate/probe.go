@@ -14,7 +14,8 @@ func (g *Gauge) probe() float64 {
 	switch {
 	case l.pinnedFor > whole:
 		rounds := (l.pinnedFor - whole) / roundTrip(g.sheet.Timing)
-		return l.mean + g.margin()*math.Pow(3, float64(rounds))
+		// A margin of a few watts may be too small for the sharing to notice.
+		return l.mean + max(g.margin(), g.phases.step())*math.Pow(3, float64(rounds))
 	case l.pinnedFor > little:
 		return g.halfFree()
 	default:
@@ -60,9 +61,11 @@ func (g *Gauge) countWait(r reading, hasMargin bool) {
 	if hasMargin {
 		l.watched += g.sheet.Sample
 	}
+	little, whole := g.probeTimes()
 	if r.pinned {
-		// A node that the sharing holds far under its level has no use for a higher want.
-		if r.setting >= g.held()-g.phases.step() {
+		// A node that the sharing holds far under its level has no use for a higher want. But
+		// it may have risen unseen, so it is ready to try a margin as soon as it has its level.
+		if r.setting >= g.held()-g.phases.step() || l.pinnedFor+g.sheet.Sample <= whole {
 			l.pinnedFor += g.sheet.Sample
 		}
 		return
@@ -71,7 +74,7 @@ func (g *Gauge) countWait(r reading, hasMargin bool) {
 	if g.last.pinned && g.sheet.Window < g.sheet.Sample {
 		return
 	}
-	if little, _ := g.probeTimes(); l.pinnedFor > little {
+	if l.pinnedFor > little {
 		l.probes++
 	}
 	l.pinnedFor = 0
