@@ -23,6 +23,9 @@ floors for about 16 s and gives each three chances. The count starts again with 
 for 34 s. Now 5 s of quiet are enough once only registered nodes have been found for 24 s. A first version applied that to strays too, and the `restore-late`
 transcript rejected it: a machine that the backup lacks is the very sign that more may follow.
 
+That bound had a hole. A replaced machine was "found" as a stray, and again when it took its node's lease, so it cost 12 s twice (seed 9186 at f7ab358: not over after 35 s).
+Two under one name could have passed the lease back and forth for good. Each machine now carries the epoch that found it, through handovers, and begins the wait once.
+
 **What the seeds found.** A node that was removed and added again during a recovery was granted the backup's floor, because its guessed
 reserve was taken for the floor in its device. A stray's announcement was believed while an old manager's grant of a higher floor was still on its way to it.
 

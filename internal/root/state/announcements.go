@@ -130,13 +130,15 @@ func (s *State) hear(a *Announcement) {
 	n := s.nodes[a.Node]
 	n.Down = false // whatever an operator has said, it runs
 	if n.Unheard() {
-		s.LastFound = s.Revision
+		n.FoundIn = s.find(n.FoundIn)
 	}
 	if speaker == OwnMachine {
 		s.describe(n, a)
 		return
 	}
-	s.handOver(n, s.strayFrom(a))
+	successor := s.strayFrom(a)
+	successor.FoundIn = n.FoundIn
+	s.handOver(n, successor)
 	s.believeFloor(n, a.draws())
 }
 

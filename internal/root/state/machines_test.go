@@ -223,6 +223,26 @@ func TestARecoveryDoesNotEndOnAStaleCount(t *testing.T) {
 	}
 }
 
+// Two machines under one name may pass its lease back and forth for as long as their links are bad.
+func TestAHandoverFindsNoFurtherMachine(t *testing.T) {
+	a := newAsked(t).recovered(power.Megawatt)
+	first, second := machine("n001", 1, 1, 100), machine("n001", 2, 2, 100)
+	a.hear(first, second)
+	found := a.LastFound
+	for _, next := range []Announcement{second, first} {
+		a.tell(Update{Handovers: []Handover{{Node: "n001", ID: next.Hardware.ID}}})
+		a.release("n001")
+		a.hear(first, second)
+		if a.Node("n001").Hardware.ID != next.Hardware.ID || a.LastFound != found {
+			t.Fatalf("machine %d has the lease, and one was found at revision %d", a.Node("n001").Hardware.ID, a.LastFound)
+		}
+	}
+	a = a.recovered(power.Megawatt)
+	if a.hear(second); a.LastFound == 0 {
+		t.Fatal("the next recovery did not find it")
+	}
+}
+
 func TestAStraysWordCountsOnlyAfterARecovery(t *testing.T) {
 	a := newAsked(t).recovered(power.Megawatt)
 	assumed, stray := a.Floors(), machine("unknown", 1, 1, 100)

@@ -80,6 +80,16 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	return nil
 }
 
+// find takes and returns the FoundIn of a machine that is heard. Only the first time in a recovery
+// begins its wait anew: a machine announces itself again whenever it gains or loses a node's lease.
+func (s *State) find(foundIn uint64) uint64 {
+	if !s.Recovering || foundIn == s.Epoch {
+		return foundIn
+	}
+	s.LastFound = s.Revision
+	return s.Epoch
+}
+
 // beginEpoch outranks every fence from before, and skips every revision that the old epoch
 // can have reached. A client that waits for a lost change is thus never told of another.
 func (s *State) beginEpoch(epoch, index uint64) {

@@ -114,6 +114,7 @@ type Node struct {
 	Sheet     *datasheet.Sheet    `cbor:"-"` // as registered
 	Hardware  *datasheet.Hardware `cbor:"-"` // as its agent reported; nil until then
 	Key       uint32              // of Hardware, or 0
+	FoundIn   uint64              `cbor:",omitempty"` // the epoch of the last recovery that heard its machine
 	Successor *Stray              `cbor:",omitempty"` // the machine that gets its lease once it is released
 
 	Target    string // the enclave that it ends up in; empty if it is being removed or switched off

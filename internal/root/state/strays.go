@@ -19,8 +19,9 @@ type Stray struct {
 	Hardware *datasheet.Hardware `cbor:",omitempty"` // nil if it never did
 	Floor    power.Watts
 	Cause    StrayCause
-	Heard    bool `cbor:",omitempty"` // it has announced itself as a stray
-	Assumed  bool `cbor:",omitempty"` // Floor is the most that it can have, until it is heard after a recovery
+	Heard    bool   `cbor:",omitempty"` // it has announced itself as a stray
+	Assumed  bool   `cbor:",omitempty"` // Floor is the most that it can have, until it is heard after a recovery
+	FoundIn  uint64 `cbor:",omitempty"` // the epoch of the last recovery that heard it
 }
 
 // StrayCause says why a machine gets no lease.
@@ -106,16 +107,14 @@ func (s *State) strayFrom(a *Announcement) Stray {
 
 func (s *State) hearStray(a *Announcement) {
 	heard, i := s.strayFrom(a), s.findStray(a.Node, a.Hardware.ID, a.Addr)
-	if i < 0 || !s.strays[a.Node][i].Heard {
-		s.LastFound = s.Revision
-	}
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
-		heard.Floor = before.floorWith(heard.Floor)
+		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
 		}
 	}
+	heard.FoundIn = s.find(heard.FoundIn)
 	if !s.servable(a) {
 		heard.Cause = StrayRefused
 	}
@@ -161,7 +160,10 @@ func (s *State) dropStrays(name string) {
 
 // asStray returns the record of a node's machine once it has lost the node's lease.
 func (n *Node) asStray() Stray {
-	return Stray{Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Cause: StrayRemoved, Assumed: n.Unheard() && n.Guessed}
+	return Stray{
+		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Cause: StrayRemoved,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn,
+	}
 }
 
 // adoptable returns the place of the stray that becomes the machine of a node that is
@@ -177,7 +179,7 @@ func (s *State) adoptable(name string) int {
 // adopt makes a stray the machine of a node that holds no lease. Its reserve goes with it.
 func (s *State) adopt(n *Node, stray Stray) {
 	n.Addr, n.Hardware, n.Key, n.FoundFloor = stray.Addr, stray.Hardware, 0, 0
-	n.Guessed = stray.Assumed
+	n.Guessed, n.FoundIn = stray.Assumed, stray.FoundIn
 	if stray.Hardware != nil {
 		n.Key = stray.Hardware.Key()
 	}

@@ -189,3 +189,21 @@ func TestEveningTheLoadDoesNotDelayANodesRelease(t *testing.T) {
 		t.Fatal("the enclave was moved first")
 	}
 }
+
+// n1 was replaced since the backup, and its new machine reaches the roots late. It announces
+// itself again once it has the lease, which must not begin the wait anew (seed 9186).
+func TestARecoveryFindsAMachineOnlyOnce(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	backup, n := s.log.state.Snapshot(), s.node(1)
+	s.powerDown(n)
+	n.id++
+	n.changePort()
+	s.restore(backup, s.log.state.Cap)
+	s.wait(10 * time.Second)
+	s.powerUp(n)
+	s.until("it is heard", func() bool { return len(s.log.state.StraysOf("n1")) > 0 })
+	s.wait(13 * time.Second)
+	if saved := s.log.state; saved.Recovering || saved.Node("n1").Hardware.ID != n.id {
+		t.Fatalf("recovering: %v; the lease is for %v", saved.Recovering, saved.Node("n1").Addr)
+	}
+}
