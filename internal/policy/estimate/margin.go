@@ -30,7 +30,8 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 	if !g.phases.dipping {
 		longest /= 2
 	}
-	if g.sheet.Settle >= slowSettle {
+	// The promise allows more on a slow device, but not the margins that a poor sensor needs.
+	if g.sheet.Settle >= slowSettle && g.sheet.Error < usualNoise/2 {
 		longest *= 2
 	}
 	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)

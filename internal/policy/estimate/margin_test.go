@@ -141,3 +141,13 @@ func TestAProbeIsLargeEnoughForTheSharingToNotice(t *testing.T) {
 		t.Errorf("%+v", r.Belief())
 	}
 }
+
+func TestAPoorSensorsMarginIsGivenUpWithinThePromise(t *testing.T) {
+	d := named("bmc")
+	d.Error = 0.02
+	r := newRig(d, 1, swing(3000, 1300, 10*time.Second, time.Hour))
+	r.run(24 * time.Second)
+	if o := r.run(6 * time.Second); o.wasted > 0.04*1300 {
+		t.Errorf("%+v", o)
+	}
+}
