@@ -47,6 +47,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [api-reads](api-reads.md) | How do reads stay current and cheap? |
 | | [telling-operators](telling-operators.md) | How are unknown, replaced and departing told apart? |
 | | [operating-circuits](operating-circuits.md) | How are circuits stored, imported and recovered? |
+| | [job-records](job-records.md) | How is a job's energy counted, and where is it kept? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [slurm](slurm.md) | How is a job heard of without being harmed? |
 | | [importing](importing.md) | How do real logs become scenarios? |

@@ -167,3 +167,23 @@ func TestPageOutlivesTheRootThatServedIt(t *testing.T) {
 	other.signal(syscall.SIGCONT)
 	tab.See("#freshness", "Live")
 }
+
+func TestThePageShowsWhatAJobGot(t *testing.T) {
+	t.Parallel()
+	c := startBusyCluster(t)
+	c.start("job", "start", "7", "n[01-32]", "--name", "ocean", "--user", "ana", "--account", "<b>climate</b>").finish(0)
+	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0]+"#token="+c.token("visitor", api.RoleViewer))
+	tab.Fill("#subject", "7"+kb.Enter)
+	tab.See("#facts", "by the cap")
+	tab.See("#facts", "<b>climate</b>")
+	c.start("job", "end", "7").finish(0)
+	tab.See("#detail-name", "Job 7 ocean, which has ended")
+	tab.See("#limits", "throttled for")
+	tab.Do(chromedp.Focus(chromedp.CSS("#usage-by")))
+	tab.Press("by user")
+	tab.See("#usage", "ana")
+	tab.Fill("#history-who", "the cluster")
+	tab.See("#history tr", "was elected")
+	tab.Do(chromedp.EmulateViewport(360, 640))
+	tab.Await(`document.documentElement.scrollWidth <= 360`)
+}

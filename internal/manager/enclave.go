@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -19,6 +20,7 @@ type enclave struct {
 	leader    lease.Fence
 	seen      uint64
 	wiredAt   uint64
+	level     water.Level // the machine's
 	confirmed wire.Renewal
 
 	limits  []*limit // the enclave's own is the first
@@ -53,6 +55,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.offers, e.ramped = e.offers+1, o.Ramped
 	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
+	e.level = o.Level
 	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})
 	for _, p := range o.Parts {
 		e.accept(p)

@@ -39,6 +39,7 @@ type Manager struct {
 	paged    pagedOffers
 	pacer    pacer
 	backlog  backlog
+	relay    relay
 	grant    wire.Grant
 }
 
@@ -56,6 +57,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Report:
 		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
+			m.relay.tallies = append(m.relay.tallies, msg.Tallies...)
 		}
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
@@ -84,6 +86,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 func (m *Manager) Step(now clock.Time) clock.Time {
 	if now >= m.nextHello {
 		m.hello(now)
+		m.tellRoots(now)
 		for _, e := range m.enclaves {
 			e.watchCongestion(now, m.beats)
 		}

@@ -271,7 +271,7 @@ func (n *member) grant(now, until clock.Time, owed bool) {
 	*g = wire.Grant{
 		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
-		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed,
+		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Cause: n.cause(),
 	}
 	e.manager.out.Send(n.Addr, g)
 }

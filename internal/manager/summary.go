@@ -14,9 +14,6 @@ const (
 	renewal = 100 * time.Millisecond
 	// progressGap spaces reports of progress until the roster shows them.
 	progressGap = 5 * time.Millisecond
-	// A node counts as throttled if it lacks more than one part in throttledPart of its range.
-	// Less is within the steps that shares move in.
-	throttledPart = 50
 )
 
 // summarize renews the enclave's lease, at once if there is news for the root.
@@ -91,7 +88,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
 		r.Departing, r.Within = n.departing, n.within
 	}
-	r.Throttled = r.Want-r.Setting > n.Range.Span()/throttledPart
+	r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())
 	return r
 }
 

@@ -2,7 +2,6 @@ package manager
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"wattlease/internal/base/clock"
@@ -118,7 +117,7 @@ func (n *member) believed() wire.Belief {
 func (n *member) want() power.Watts { return n.believed().Want }
 
 // jobTag returns the short form of the job's key that grants carry.
-func (n *member) jobTag() uint32 { return uint32(min(n.Job, 1+n.Job%math.MaxUint32)) }
+func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }
 
 // need returns the node's part in the sharing: its agent's belief, corrected by what its
 // neighbours have shown.

@@ -40,6 +40,9 @@ type Config struct {
 	// that depends on the change is sent.
 	Applied func(*state.State)
 
+	// Tallied, if set, gets each wire.Tallies and wire.Draws, and must not keep it.
+	Tallied func(wire.Message)
+
 	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
 	Time func() (consensus.Time, bool)
 }
@@ -133,8 +136,14 @@ func (r *Root) Confirmed(id uint64) {
 
 // Receive takes in an authenticated message.
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
-	if announce, ok := m.(*wire.Announce); ok {
-		r.receiveAnnounce(now, from, announce)
+	switch m := m.(type) {
+	case *wire.Announce:
+		r.receiveAnnounce(now, from, m)
+		return
+	case *wire.Tallies, *wire.Draws:
+		if r.config.Tallied != nil {
+			r.config.Tallied(m)
+		}
 		return
 	}
 	hello, isHello := m.(*wire.Hello)

@@ -3,6 +3,7 @@ package text
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -21,5 +22,19 @@ func TestRead(t *testing.T) {
 func TestPrintable(t *testing.T) {
 	if got, want := Printable("né <b>\x1b[2J\n\u202e\xff"), `né <b>\x1b[2J\n\u202e`+"\ufffd"; got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestANameStaysTextInASpreadsheet(t *testing.T) {
+	for name, want := range map[string]string{
+		"climate": "climate", "Ågren": "Ågren", "(none)": "(none)", "marketing": "marketing", `a,"b"`: `"a,""b"""`, "a;=1": `"a;=1"`,
+		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@x": "'@x", "\u00a0=1": "'\u00a0=1", "007": "'007", "(5)": "'(5)", "TRUE": "'TRUE", "march1": "'march1",
+	} {
+		if got := Cell(name); got != want {
+			t.Errorf("%q: got %s, want %s", name, got, want)
+		}
+	}
+	if got := Cell("a\n=1"); strings.Contains(got, "\n") {
+		t.Errorf("a name began a row: %q", got)
 	}
 }

@@ -56,6 +56,7 @@ type Agent struct {
 	writes    writes
 	meter     meter
 	announcer announcer
+	tallies   tallies
 
 	report     wire.Report // the last one sent
 	reported   clock.Time  // when a report last asked for a grant
@@ -70,7 +71,7 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, key: hardware.Key(),
-		writes: writes, meter: newMeter(now, dev),
+		writes: writes, meter: newMeter(now, dev), tallies: tallies{nextID: uint32(config.Run)},
 	}
 }
 
@@ -122,6 +123,9 @@ func (a *Agent) giveBack(now clock.Time) bool {
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
 	a.meter.read(now, a.writes.landed)
+	if a.meter.sampled > a.tallies.counted {
+		a.countReading(now)
+	}
 	return now
 }
 
@@ -198,6 +202,7 @@ func (a *Agent) take(g *wire.Grant) {
 	a.unanswered = 0
 	a.announcer = announcer{served: true, granted: now}
 	a.meter.gauge.SetJob(now, g.Job)
+	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion})
 }
@@ -209,6 +214,9 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within,
+	}
+	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
+		a.report.Tallies = a.tallies.report(now)
 	}
 	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
 	if renew {

@@ -15,6 +15,13 @@ const MaxBody = 8 << 20
 // CodeNotLeader instead of passing the request to the leader.
 const HeaderDirect = "Wattlease-Direct"
 
+// HeaderWaited gives the milliseconds for which a client has been trying a call. A job's notice is
+// dated that much earlier, up to MaxWaited, so that an election does not shift the job's energy.
+const (
+	HeaderWaited = "Wattlease-Waited-Ms"
+	MaxWaited    = 30_000
+)
+
 // The roles of tokens.
 const (
 	RoleViewer    = "viewer"    // reads

@@ -200,13 +200,14 @@ type Why struct {
 	Kind    string `json:"kind" enum:"node,job,enclave,circuit,nodes"`
 	Members string `json:"members" doc:"The nodes that the subject stands for"`
 	Usage
-	Limits  []Limit  `json:"limits" doc:"The one that touches most nodes first"`
-	Circuit *Circuit `json:"circuit,omitempty" doc:"Set if the subject is one"`
+	Limits  []Limit    `json:"limits" doc:"The one that touches most nodes first"`
+	Circuit *Circuit   `json:"circuit,omitempty" doc:"Set if the subject is one"`
+	Ended   *JobReport `json:"ended,omitempty" doc:"Set if the subject is a job that has ended. It then has no readings, and limits covers its whole run"`
 }
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

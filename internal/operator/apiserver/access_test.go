@@ -27,6 +27,8 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/circuits", "", "voa"},
 	{"/v1/why?subject=n001", "", "voa"},
 	{"/v1/history", "", "voa"},
+	{"/v1/job?id=shown", "", "voa"},
+	{"/v1/usage", "", "voa"},
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},
 	{"/v1/whoami", "", "vsmoa"},
@@ -68,6 +70,7 @@ var calls = []struct{ path, body, roles string }{
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 	r := start(t)
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
 	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
 		token := r.Token("a-"+role, role)
 		for _, c := range calls {

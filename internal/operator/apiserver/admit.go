@@ -97,6 +97,10 @@ func (s *server) admitted(next http.Handler) http.Handler {
 // by this root's own accounts, which may be stale, so it grants no right.
 func (s *server) classify(r *http.Request) (name string, _ *limit.Budget) {
 	conn := limit.ConnOf(r.Context())
+	if s.isFromRoot(r) {
+		conn.Claim(api.TheCluster)
+		return api.TheCluster, s.admission.others
+	}
 	account, known := s.recognize(r)
 	if !known {
 		return "address " + conn.Address, s.admission.anonymous

@@ -48,7 +48,7 @@ func TestReadsShowEveryJobNotice(t *testing.T) {
 		if !maps.Equal(byJobs, wantMembers) || !maps.Equal(byNodes, want) || jobs.Revision < saved.Revision {
 			t.Fatalf("after revision %d, the jobs at %d are\n%v, the nodes have\n%v, want\n%v", saved.Revision, jobs.Revision, byJobs, byNodes, want)
 		}
-		if _, err := r.Admin.Why(ctx, id); (err == nil) != (wantMembers[id] != "") {
+		if why, err := r.Admin.Why(ctx, id); (err == nil && why.Ended == nil) != (wantMembers[id] != "") {
 			t.Fatalf("why %s: %v, with the jobs %v", id, err, want)
 		}
 	}

@@ -119,6 +119,10 @@ func gauge[T int | int64 | uint64 | float64](out emitter, name, help string, val
 	out.emit(prometheus.GaugeValue, name, help, float64(value), label...)
 }
 
+func counter[T uint64 | float64](out emitter, name, help string, value T, label ...string) {
+	out.emit(prometheus.CounterValue, name, help, float64(value), label...)
+}
+
 func flag(out emitter, name, help string, on bool, label ...string) {
 	value := 0
 	if on {
@@ -131,13 +135,14 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out, status, datagrams := emitter(metrics), c.root.Replicas(), c.root.Datagrams()
 	flag(out, "root_leading", "Whether this root leads.", status.Leading)
 	flag(out, "root_disk_stalled", "Whether this root's disk has been at one write for a second.", status.Stalled)
-	out.emit(prometheus.CounterValue, "root_elections_total", "The consensus term, which each election raises.", float64(status.Term))
-	out.emit(prometheus.CounterValue, "root_applied_entries_total", "Log entries applied.", float64(status.Applied))
-	out.emit(prometheus.CounterValue, "datagrams_received_total", "Authentic lease datagrams received.", float64(datagrams.Received))
-	out.emit(prometheus.CounterValue, "datagrams_sent_total", "Lease datagrams sent.", float64(datagrams.Sent))
+	counter(out, "root_elections_total", "The consensus term, which each election raises.", status.Term)
+	counter(out, "root_applied_entries_total", "Log entries applied.", status.Applied)
+	counter(out, "datagrams_received_total", "Authentic lease datagrams received.", datagrams.Received)
+	counter(out, "datagrams_sent_total", "Lease datagrams sent.", datagrams.Sent)
 	for reason, n := range datagrams.Dropped {
-		out.emit(prometheus.CounterValue, "datagrams_dropped_total", "Lease datagrams dropped.", float64(n), "reason", reason)
+		counter(out, "datagrams_dropped_total", "Lease datagrams dropped.", n, "reason", reason)
 	}
+	collectEnergy(out, c.energy.read())
 	summary, err := c.summaries.fresh(c.root.Context())
 	if err != nil {
 		return
@@ -146,6 +151,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
 	}
 	collectCluster(out, summary.described())
+	collectEnclaves(out, summary.EnclaveTotals())
+	collectPriorities(out, c.root.Jobs().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
 	if summary.described().Circuits > 0 {
 		c.collectCircuits(out)

@@ -64,15 +64,17 @@ func withDetail[Out any](ctx context.Context, s *server, build func(*detail) (Ou
 
 func (s *server) registerReads() {
 	get(s, "status", "The whole cluster", readers, s.status)
-	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes that this root led", readers, s.series.since)
+	get(s, "series", "Cap, settings and draw, twice a second, for the last 10 minutes", readers, s.series.since)
 	get(s, "nodes", "Nodes with their readings", readers, s.nodes)
-	get(s, "why", "What limits a node, a job, an enclave or a circuit now", readers, s.why)
+	get(s, "why", "What limits a node, a job, an enclave or a circuit now, or what limited a job that has ended", readers, s.why)
 	get(s, "history", "Operators' requests, refusals included, and elections, takeovers and mass falls to the floor; the newest first", readers, s.history)
 	get(s, "enclaves", "The enclaves", readers, fromDetail(s, func(d *detail) *answer[[]api.Enclave] { return d.enclaves() }))
 	get(s, "circuits", "The circuits, as a tree", readers, s.circuits)
 	get(s, "floors", "The nodes, grouped by floor", readers, fromDetail(s, func(d *detail) *answer[[]api.Floor] { return d.floors() }))
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
 	get(s, "jobs", "The announced jobs, the most throttled first", jobReaders, s.jobs)
+	get(s, "job", "What a job has got, while it runs or afterwards", readers, s.job)
+	get(s, "usage", "The energy of ended jobs, by account, user or partition", readers, s.usage)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
 		return encode(seen.DescribeCap()), err
@@ -123,13 +125,21 @@ func (s *server) why(ctx context.Context, in *struct {
 	Subject string `query:"subject" required:"true" maxLength:"4096" doc:"The first that fits of: a node's name, a job's id, an enclave's or a circuit's name, a hostlist, a job's name"`
 	Kind    string `query:"kind" enum:"node,job,enclave,circuit,nodes" doc:"Which of those the subject is, where names clash"`
 }) (*answer[api.Why], error) {
-	return withDetail(ctx, s, func(d *detail) (api.Why, error) {
-		why, err := d.Why(in.Subject, in.Kind)
-		if err != nil {
-			return why, problemf(api.CodeNotFound, "%v", err)
-		}
+	var unknown error
+	a, err := withDetail(ctx, s, func(d *detail) (why api.Why, _ error) {
+		why, unknown = d.Why(in.Subject, in.Kind)
 		return why, nil
 	})
+	if err != nil || unknown == nil {
+		return a, err
+	}
+	if in.Kind == "" || in.Kind == "job" {
+		job, err := s.findJob(ctx, in.Subject)
+		if err == nil && !job.Running {
+			return encode(overview.WhyEnded(job)), nil
+		}
+	}
+	return nil, problemf(api.CodeNotFound, "%v", unknown)
 }
 
 func (s *server) circuits(ctx context.Context, in *struct {

@@ -50,6 +50,7 @@ func (s *server) sampleAsLeader(ctx context.Context, id int) {
 		return
 	}
 	s.series.add(summary.Sample())
+	s.energy.add(summary.Summary, s.root.Jobs().Classes())
 	for _, event := range s.watcher.Lead(id, summary.term, summary.Summary) {
 		s.log.Info(event.Title, "event", event.Kind) // which is all that remains of it, if this root stops leading now
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.Submit(event, func(state.Result, error) {}) })
@@ -73,21 +74,47 @@ func (s *server) withDepartures(ctx context.Context, stamp overview.Stamp) (over
 	return stamp.WithDepartures(recent.Summary), nil
 }
 
-func (s *series) add(sample api.Sample) {
+// add keeps the samples in order. If the clock is behind the last leader's, the earlier ones are moved back to fit.
+func (s *series) add(samples ...api.Sample) {
+	if len(samples) == 0 {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.samples = append(s.samples[max(0, len(s.samples)+1-seriesLength):], sample)
+	if last := len(s.samples) - 1; last >= 0 && s.samples[last].UnixMS >= samples[0].UnixMS {
+		back := s.samples[last].UnixMS - samples[0].UnixMS + samplePeriod.Milliseconds()
+		s.samples = slices.Clone(s.samples)
+		for i := range s.samples {
+			s.samples[i].UnixMS -= back
+		}
+	}
+	s.samples = append(s.samples, samples...)
+	s.samples = s.samples[max(0, len(s.samples)-seriesLength):]
+}
+
+// newest returns the time of the last sample, or 0.
+func (s *series) newest() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.samples) == 0 {
+		return 0
+	}
+	return s.samples[len(s.samples)-1].UnixMS
+}
+
+func (s *series) after(unixMS int64) []api.Sample {
+	s.mu.Lock()
+	samples := s.samples
+	s.mu.Unlock()
+	after := max(unixMS, time.Now().Add(-time.Duration(seriesLength)*samplePeriod).UnixMilli())
+	if first := slices.IndexFunc(samples, func(s api.Sample) bool { return s.UnixMS > after }); first >= 0 {
+		return samples[first:]
+	}
+	return []api.Sample{}
 }
 
 func (s *series) since(_ context.Context, in *struct {
 	SinceMS int64 `query:"since_ms" doc:"Only samples after this Unix time"`
 }) (*answer[[]api.Sample], error) {
-	s.mu.Lock()
-	samples := s.samples
-	s.mu.Unlock()
-	after := max(in.SinceMS, time.Now().Add(-time.Duration(seriesLength)*samplePeriod).UnixMilli())
-	if first := slices.IndexFunc(samples, func(s api.Sample) bool { return s.UnixMS > after }); first >= 0 {
-		return encode(samples[first:]), nil
-	}
-	return encode([]api.Sample{}), nil
+	return encode(s.after(in.SinceMS)), nil
 }

@@ -54,6 +54,7 @@ type server struct {
 	turns     *limit.Turns
 	lowerings *semaphore.Weighted // their own queue
 	denials   *rate.Limiter
+	energy    energy
 	series    series
 	watcher   overview.Watcher // belongs to sample
 	metrics   *metrics
@@ -78,6 +79,12 @@ func start(root *rootd.Server) *server {
 	s.metrics = newMetrics(s)
 	go s.sample()
 	go s.followAccounts()
+	go s.copySamples()
+	for i := range root.Cluster().Roots {
+		if id := i + 1; id != root.Replicas().ID {
+			go s.copyRecords(id)
+		}
+	}
 	return s
 }
 
@@ -105,6 +112,7 @@ func (s *server) routes() http.Handler {
 	mux.Handle("GET /healthz", operations)
 	mux.Handle("GET /readyz", operations)
 	mux.HandleFunc("GET /metrics", s.serveMetrics)
+	s.serveRoots(mux)
 	mux.Handle("/", s.atLeader(s.authenticated(operations)))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// All bodies are JSON, though curl's -d calls them forms. No cookie is used,

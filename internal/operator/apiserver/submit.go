@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -31,7 +32,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	})
 	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
-		request := state.Request{Kind: kind, Actor: actor, Reason: common.Reason, IfRevision: common.IfRevision, At: time.Now().UnixMilli()}
+		request := state.Request{Kind: kind, Actor: actor, Reason: common.Reason, IfRevision: common.IfRevision, At: time.Now().UnixMilli() - callerOf(ctx).waited}
 		fill(body, &request)
 		if common.RequestID != "" {
 			request.ID = requestID(actor, kind, body)
@@ -41,6 +42,9 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		ctx, c := r.Context(), callerOf(r.Context())
 		c.bill = bill{lane: s.laneOf(who), account: c.Name}
+		if waited, err := strconv.ParseInt(r.Header.Get(api.HeaderWaited), 10, 64); err == nil && kind.IsNotice() {
+			c.waited = min(max(waited, 0), api.MaxWaited)
+		}
 		problem := s.permit(ctx, who, c.describe())
 		if problem == nil {
 			return s.screenBody(r, who, kind)

@@ -134,6 +134,13 @@ type whyCmd struct {
 func (cmd *whyCmd) Run(ctx context.Context) error {
 	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
 	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
+		if why.Ended != nil {
+			p.linef("job %s has ended. It ran from %s; energy %s", brief(why.Subject), describeSpan(why.Ended.JobRun), describeEnergy(why.Ended.JobRun))
+			for _, limit := range why.Limits {
+				p.linef("%s", limit.Text)
+			}
+			return
+		}
 		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), drawOf(why.Usage), about(why.SettingW), about(why.WantW))
 		for _, limit := range why.Limits {
 			if why.Nodes == 1 {

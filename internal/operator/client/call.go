@@ -33,6 +33,7 @@ type call struct {
 	method, path string
 	body         []byte
 	change       bool
+	began        time.Time
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 }
 
@@ -49,6 +50,7 @@ type try struct {
 func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	r.began = time.Now()
 	tries := make(chan try)
 	presumed := int(c.leader.Load())
 	go c.pursue(ctx, r, presumed, true, tries)
@@ -158,6 +160,9 @@ func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(api.HeaderDirect, "1")
+	if r.change {
+		request.Header.Set(api.HeaderWaited, fmt.Sprint(time.Since(r.began).Milliseconds()))
+	}
 	if c.config.UserAgent != "" {
 		request.Header.Set("User-Agent", c.config.UserAgent)
 	}

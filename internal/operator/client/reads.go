@@ -75,6 +75,22 @@ func (c *Client) Jobs(ctx context.Context) (api.Jobs, error) {
 	return get[api.Jobs](ctx, c, "/v1/jobs")
 }
 
+// Job says what a job has got, while it runs or afterwards.
+func (c *Client) Job(ctx context.Context, id string) (api.JobReport, error) {
+	return get[api.JobReport](ctx, c, "/v1/job?id="+url.QueryEscape(id))
+}
+
+// Usage sums the jobs that ended on some days.
+func (c *Client) Usage(ctx context.Context, q api.UsageQuery) (api.UsageReport, error) {
+	query := url.Values{"by": {q.By}}
+	for name, day := range map[string]time.Time{"since": q.Since, "until": q.Until} {
+		if !day.IsZero() {
+			query.Set(name, day.UTC().Format(time.DateOnly))
+		}
+	}
+	return get[api.UsageReport](ctx, c, "/v1/usage?"+query.Encode())
+}
+
 // Why says what limits a node or a job now.
 func (c *Client) Why(ctx context.Context, subject string) (api.Why, error) {
 	if len(subject) > api.MaxSubject {

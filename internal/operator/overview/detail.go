@@ -170,11 +170,9 @@ func (d *Detail) totals(g group) (totals wire.Totals) {
 
 // Enclaves lists the enclaves by name.
 func (d *Detail) Enclaves() []api.Enclave {
-	enclaves := make([]api.Enclave, len(d.enclaves))
+	enclaves := d.EnclaveTotals()
 	for i, e := range d.enclaves {
-		enclaves[i] = api.Enclave{
-			Name: e.Name, Members: d.byEnclave[e.Name].hostlist(), Manager: int(e.manager.Manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held),
-		}
+		enclaves[i].Members = d.byEnclave[e.Name].hostlist()
 		for _, m := range d.inEnclave[i] {
 			enclaves[i].FloorsW += int64(m.floor)
 		}

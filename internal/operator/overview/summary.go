@@ -203,6 +203,15 @@ func (s *Summary) Usage() api.Usage {
 	return sum
 }
 
+// EnclaveTotals lists the enclaves by name, without their members and floors.
+func (s *Summary) EnclaveTotals() []api.Enclave {
+	enclaves := make([]api.Enclave, len(s.enclaves))
+	for i, e := range s.enclaves {
+		enclaves[i] = api.Enclave{Name: e.Name, Manager: int(e.manager.Manager), Usage: e.usage(), OfferW: int64(e.offer), HeldW: int64(e.held)}
+	}
+	return enclaves
+}
+
 // Sample returns the summary as a point of a time series.
 func (s *Summary) Sample() api.Sample {
 	c, u := s.DescribeCap(), s.Usage()

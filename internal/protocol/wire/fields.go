@@ -59,6 +59,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Idle)
 	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within)
+	list(c, &m.Tallies)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -77,6 +78,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
 	c.flags(&m.Witness, &m.Ack)
+	number(c, &m.Cause)
 }
 
 func (s *Session) fields(c *codec) {

@@ -23,6 +23,8 @@ const (
 	KindPing
 	KindPong
 	KindReached
+	KindTallies
+	KindDraws
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -33,6 +35,7 @@ func blanks() []Message {
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
+		KindTallies: &Tallies{}, KindDraws: &Draws{},
 	}
 }
 

@@ -57,6 +57,8 @@ type Report struct {
 	Renew        bool // answer with a grant
 	Obeying      bool // Landed is that of a grant under Fence, which has not run out
 	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
+
+	Tallies []Tally // in one report every few seconds
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers
@@ -88,6 +90,7 @@ type Grant struct {
 	Pace         time.Duration // the least time between reports, from an overloaded manager
 	Witness      bool          // tell the roots soon if grants stop
 	Ack          bool          // answer with a report once the device has taken it
+	Cause        Cause         // of any want that it does not meet
 }
 
 // Session names one run of one manager. A restarted manager is a new one.

@@ -2,6 +2,11 @@ package rootd
 
 import (
 	"cmp"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,6 +23,7 @@ import (
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
 
@@ -54,6 +60,10 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	s.peerKey, err = peerKey(certificate)
+	if err != nil {
+		return err
+	}
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
 		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true, LongestRead: longestRead,
@@ -66,6 +76,16 @@ func (s *Server) connect(addr netip.AddrPort) error {
 		CA: ca, ServerName: cluster.ServerName, Time: cluster.CertificateTime,
 	})
 	return nil
+}
+
+// peerKey derives from the key of the roots' certificate, since managers have the secret for leases too.
+func peerKey(certificate tls.Certificate) (string, error) {
+	private, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return "", err
+	}
+	key, err := hkdf.Key(sha256.New, private, nil, "calls between roots", sha256.Size)
+	return hex.EncodeToString(key), err
 }
 
 // load opens the data directory, and builds the replica and the root on it.
@@ -101,14 +121,16 @@ func (s *Server) load() (err error) {
 	if err != nil {
 		return err
 	}
+	s.jobs = joblog.Open(c.DataDir, c.Log)
 	noteCreated := sync.OnceFunc(func() { close(s.created) })
 	applied := func(current *state.State) {
 		noteCreated()
+		s.jobs.Applied(current)
 		if c.Applied != nil {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Time: s.replica.Time}, s.replica, s.loop)
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Time: s.replica.Time}, s.replica, s.loop)
 	return s.replica.Start(machine{s.root, &s.pulse})
 }
 

@@ -25,6 +25,7 @@ import (
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
 	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
 
@@ -90,11 +91,13 @@ type Server struct {
 	stop   context.CancelCauseFunc
 	work   sync.WaitGroup
 
-	loop  *datagram.Loop
-	store *store.Store
-	mark  *store.Mark // nil if none can be kept
-	links *peers.Links
-	http  *http.Server
+	loop    *datagram.Loop
+	store   *store.Store
+	mark    *store.Mark // nil if none can be kept
+	links   *peers.Links
+	http    *http.Server
+	jobs    *joblog.Keeper
+	peerKey string
 
 	// These belong to the loop.
 	replica   *consensus.Replica
@@ -159,6 +162,7 @@ func (s *Server) start() error {
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.beat)
+	s.work.Go(func() { s.jobs.Run(s.ctx) })
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}
@@ -193,6 +197,12 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 
 // Cluster returns the cluster file that the root was started with.
 func (s *Server) Cluster() *cluster.Config { return s.config.Cluster }
+
+// Jobs returns this root's records of jobs.
+func (s *Server) Jobs() *joblog.Keeper { return s.jobs }
+
+// PeerKey returns a secret that only roots have.
+func (s *Server) PeerKey() string { return s.peerKey }
 
 // Log returns the root's log.
 func (s *Server) Log() *slog.Logger { return s.config.Log }
@@ -232,6 +242,9 @@ func (s *Server) release() (err error) {
 	s.work.Wait()
 	if s.links != nil {
 		s.links.Close()
+	}
+	if s.jobs != nil {
+		err = errors.Join(err, s.jobs.Close())
 	}
 	if s.store != nil {
 		err = errors.Join(err, s.store.Close())

@@ -43,10 +43,12 @@ func (s *State) Apply(index uint64, c Command) Result {
 		return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
 	}
 	s.Revision, s.format1 = s.Base+index, c.format1
+	s.jobChanges = JobChanges{}
 	var result Result
 	switch {
 	case c.Request != nil:
 		s.tellTime(c.Request.Now)
+		s.jobChanges.At = c.Request.At
 		result = s.request(c.Request)
 	case c.Update != nil:
 		s.tellTime(c.Update.Now)

@@ -62,6 +62,30 @@ func (j *Job) nodesWhere(wanted func(*Node) bool) iter.Seq[*Node] {
 	}
 }
 
+// Size returns how many nodes the job has, which is 0 once it has ended or been replaced.
+func (j *Job) Size() int { return j.has }
+
+// Hostlist returns a function that names the job's nodes, and some that it may have lost. Anyone may call that.
+func (j *Job) Hostlist() func() string {
+	named := j.named
+	return func() string {
+		names := make([]string, len(named))
+		for i, n := range named {
+			names[i] = n.Name
+		}
+		return hostlist.Compress(names)
+	}
+}
+
+// JobChanges are the jobs that one entry started, changed or ended.
+type JobChanges struct {
+	Jobs []*Job
+	At   int64 // as in its Request, or 0
+}
+
+// JobChanges returns those of the last entry that was applied.
+func (s *State) JobChanges() JobChanges { return s.jobChanges }
+
 // ChangedSince reports whether the job or its nodes may differ from those of a revision.
 func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
 

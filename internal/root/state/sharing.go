@@ -92,10 +92,10 @@ func (c *jobChange) settle(s *State) {
 		return
 	}
 	for _, j := range c.after {
-		j.has, j.changed = j.has+c.nodes, s.Revision
+		s.resize(j, c.nodes)
 	}
 	for _, j := range c.before {
-		j.has, j.changed = j.has-c.nodes, s.Revision
+		s.resize(j, -c.nodes)
 		if j.has == 0 && s.jobs[j.Name] == j {
 			delete(s.jobs, j.Name)
 		}
@@ -103,6 +103,13 @@ func (c *jobChange) settle(s *State) {
 			j.named = slices.Collect(j.AllNodes())
 		}
 	}
+}
+
+func (s *State) resize(j *Job, nodes int) {
+	if j.changed != s.Revision {
+		s.jobChanges.Jobs = append(s.jobChanges.Jobs, j)
+	}
+	j.has, j.changed = j.has+nodes, s.Revision
 }
 
 // Foremost returns the job that a node counts for: the newest of the highest priority.

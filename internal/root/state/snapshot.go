@@ -190,7 +190,9 @@ func Restore(data []byte) (*State, error) {
 	for _, stray := range img.Strays {
 		s.addStray(stray)
 	}
-	return s, errors.Join(s.restoreWiring(img.Wiring), s.restoreJobs(&img))
+	err := errors.Join(s.restoreWiring(img.Wiring), s.restoreJobs(&img))
+	s.jobChanges = JobChanges{}
+	return s, err
 }
 
 func (s *State) restoreNodes(img *image) error {

@@ -39,6 +39,7 @@ type State struct {
 	floors      floorSums           // of all members and strays
 	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
 	touched     []*Circuit          // by the entry being applied
+	jobChanges  JobChanges          // by the last entry
 	raising     map[string]*Node    // those that wait for a floor to be reserved
 	doubted     map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn   map[string]*Node    // those that have an Overdraw

@@ -131,6 +131,9 @@ func (c *Cluster) StartRoot(id int) {
 	c.tb.Cleanup(func() { c.check(server.Close()) })
 }
 
+// Server returns a root as it was last started.
+func (c *Cluster) Server(id int) *rootd.Server { return c.servers[id] }
+
 // StopRoot stops a root, and keeps its disk.
 func (c *Cluster) StopRoot(id int) { c.check(c.servers[id].Close()) }
 

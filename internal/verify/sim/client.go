@@ -27,7 +27,7 @@ type request struct {
 }
 
 func (w *world) ask(r state.Request) *request {
-	r.ID = fmt.Sprint("r", len(w.requests)+1)
+	r.ID, r.At = fmt.Sprint("r", len(w.requests)+1), w.wallTime().UnixMilli()
 	q := &request{Request: r}
 	w.requests = append(w.requests, q)
 	if w.trace != nil {

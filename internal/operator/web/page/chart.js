@@ -1,4 +1,4 @@
-// The recent past. The page keeps its own samples, since a new leader starts with none.
+// The recent past. The page asks only for the samples that it lacks.
 import { powerPlot } from "../plot/plot.js";
 import { byId, element } from "./dom.js";
 

@@ -4,9 +4,10 @@ import { ChangeDialog } from "./change.js";
 import { Chart } from "./chart.js";
 import { CircuitTree } from "./circuits.js";
 import { Detail } from "./detail.js";
-import { byId, setText } from "./dom.js";
+import { byId, element, setText } from "./dom.js";
 import { Feed } from "./feed.js";
 import { NodeMap } from "./map.js";
+import { loadUsage } from "./past.js";
 import { showStatus, showThrottled } from "./status.js";
 import { showHistory, showJobs } from "./tables.js";
 
@@ -74,6 +75,13 @@ export function startDashboard(client, mayChange, onError) {
     tree.show(answer.circuits);
     return answer.time;
   }, onError);
+  const historyFeed = new Feed("history", 2000, async () => {
+    const query = new URLSearchParams({ limit: String(HISTORY_ROWS), who: element("history-who", HTMLInputElement).value.trim() });
+    showHistory(await client.call(`/v1/history?${query}`), status?.pending ?? [], HISTORY_ROWS);
+  }, onError);
+  byId("history-who").oninput = () => historyFeed.refresh();
+  const usageFeed = new Feed("usage", 30000, () => loadUsage(client), onError);
+  byId("usage-by").onchange = byId("usage-days").onchange = () => usageFeed.refresh();
   const feeds = [
     statusFeed,
     mapFeed,
@@ -84,9 +92,8 @@ export function startDashboard(client, mayChange, onError) {
       jobs = /** @type {{jobs: import("./types").Job[]}} */ (await client.call("/v1/jobs")).jobs;
       listJobs();
     }, onError),
-    new Feed("history", 2000, async () => {
-      showHistory(await client.call(`/v1/history?limit=${HISTORY_ROWS}`), status?.pending ?? [], HISTORY_ROWS);
-    }, onError),
+    historyFeed,
+    usageFeed,
   ];
   statusFeed.refresh();
   setInterval(() => (status || statusFeed.stale) && showFreshness(statusFeed, feeds), 250);

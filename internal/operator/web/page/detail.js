@@ -3,8 +3,9 @@ import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { Problem } from "./api.js";
 import { circuitState } from "./circuits.js";
 import { byId, element, setItems, setRows, setText, shorten, userText } from "./dom.js";
+import { jobFacts } from "./past.js";
 import { drawOf, marginOf, wattsOrUnknown } from "./readings.js";
-import { jobLabel, when } from "./tables.js";
+import { jobLabel } from "./tables.js";
 
 /**
  * @typedef {import("./types").Kind} Kind
@@ -97,12 +98,16 @@ export class Detail {
     if (!name) return { title: "", notes: ["Choose a node on the map, an enclave's name above its nodes, or a circuit or job below."] };
     /** @type {import("./types").Why} */
     const why = await this.#client.call(`/v1/why?${new URLSearchParams({ subject: name, ...(kind && { kind }) })}`);
+    if (why.ended) {
+      const title = `Job ${jobLabel(why.subject, why.ended.name)}, which has ended`;
+      return { title, notes: why.limits.map((limit) => limit.text), facts: { Nodes: count(why.nodes), ...jobFacts(why.ended) } };
+    }
     const notes = why.limits.map((limit) => (why.nodes > 1 ? `${counted(limit.count, "node")} (${shorten(limit.nodes)}): ${limit.text}` : limit.text));
     const marked = { members: why.members };
     if (why.circuit) return { ...this.#circuit(why.circuit, why.members), notes, marked };
     switch (why.kind) {
       case "node": return this.#node(name, notes);
-      case "job": return { ...this.#job(why), notes, marked };
+      case "job": return { ...await this.#job(why), notes, marked };
       case "enclave": return { ...await this.#enclave(name), notes, marked };
       default: return { title: name, notes, facts: usageFacts(why), marked };
     }
@@ -144,10 +149,10 @@ export class Detail {
   }
 
   /** @param {import("./types").Why} why */
-  #job(why) {
-    const job = this.#lists().jobs.find((j) => j.id === why.subject);
-    const facts = { ...usageFacts(why), ...(job && { Priority: job.priority, Started: when(job.started) }), Members: userText(shorten(why.members)) };
-    return { title: `Job ${jobLabel(why.subject, job?.name)}`, facts };
+  async #job(why) {
+    /** @type {import("./types").JobReport} */
+    const job = await this.#client.call(`/v1/job?${new URLSearchParams({ id: why.subject })}`);
+    return { title: `Job ${jobLabel(why.subject, job.name)}`, facts: { ...usageFacts(why), ...jobFacts(job) } };
   }
 
   /** @param {import("./types").Circuit} circuit @param {string} members */

@@ -29,9 +29,18 @@ export interface Circuit extends Usage {
   name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
 }
 export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
-export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; limits: { count: number; nodes: string; text: string }[] }
+export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
 export interface CircuitEffect { name: string; limit_w: number; before_w: number; after_w: number; binds: boolean }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
+export interface JobReport {
+  id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
+  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number;
+  energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];
+}
+export interface UsageRow {
+  name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; gap_node_s: number;
+}
+export interface UsageReport { since: string; copying?: boolean; rows: UsageRow[] }

@@ -1,0 +1,25 @@
+package text
+
+import (
+	"regexp"
+	"strings"
+)
+
+// A spreadsheet keeps what matches word as text, unless it matches value too.
+var (
+	word  = regexp.MustCompile(`^\pL|^\([a-z]+\)$`)
+	value = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/ .]?\d[-/ .,\d]*)$`)
+)
+
+// Cell returns a name as a field of a CSV file. If a spreadsheet might take it for a
+// formula, a number or a date, it begins with an apostrophe.
+func Cell(name string) string {
+	name = Printable(name)
+	if !word.MatchString(name) || value.MatchString(name) {
+		name = "'" + name
+	}
+	if strings.ContainsAny(name, `",; `) { // some split at semicolons or spaces too
+		return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+	}
+	return name
+}

@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// A report carries the tallies at most this often, and as often as that while its job is young.
+	minTallyGap, maxTallyGap = time.Second, 5 * time.Second
+
+	// A closed tally is sent this many times, since any one may be lost with its manager.
+	closedSends = 3
+	maxClosed   = 8
+
+	// A reading stands for the time since the one before, unless it is this much overdue. That time is then left uncounted.
+	overdueReading = time.Second
+)
+
+// tallies counts energy and time throttled for the node's job, and for those that it has just had.
+type tallies struct {
+	nextID uint32
+	open   tally
+	closed []tally // oldest first
+	due    clock.Time
+	sent   []wire.Tally // storage for a report's
+
+	counted clock.Time // how far the open tally goes
+	last    usage
+}
+
+// usage is how a node stands at one reading.
+type usage struct {
+	draw  power.Watts
+	lacks power.Watts // 0 unless it is throttled
+	cause wire.Cause
+}
+
+type tally struct {
+	job, id     uint32
+	began       clock.Time
+	first, last power.Watts
+	sends       int
+
+	measured         time.Duration
+	joules, withheld float64
+	throttled        [wire.Causes]time.Duration
+}
+
+// count takes in a reading from a sensor that gives one each period.
+func (t *tallies) count(at clock.Time, period time.Duration, u usage) {
+	span := at.Sub(t.counted)
+	if span > period+overdueReading {
+		span = period
+	}
+	t.open.add(span, u)
+	t.open.first = cmp.Or(t.open.first, u.draw)
+	t.counted, t.last = at, u
+}
+
+func (t *tally) add(span time.Duration, u usage) {
+	t.measured, t.last = t.measured+span, u.draw
+	t.joules += float64(u.draw) * span.Seconds()
+	if u.lacks > 0 {
+		t.withheld += float64(u.lacks) * span.Seconds()
+		t.throttled[u.cause] += span
+	}
+}
+
+// setJob closes the open tally if the job has changed. Its last reading stands for the time since.
+func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
+	if job == t.open.job {
+		return
+	}
+	if t.open.job != 0 {
+		if since := now.Sub(t.counted); t.last.draw > 0 && since <= period+overdueReading {
+			t.open.add(max(since, 0), t.last)
+		}
+		t.closed, t.due = append(t.closed[max(0, len(t.closed)+1-maxClosed):], t.open), now
+	} else {
+		t.due = now.Add(minTallyGap / 2)
+	}
+	t.nextID++
+	t.open, t.counted = tally{job: job, id: t.nextID, began: now, first: t.last.draw}, now
+}
+
+// report returns the tallies that are due, which are valid until the next call.
+func (t *tallies) report(now clock.Time) []wire.Tally {
+	if now < t.due {
+		return nil
+	}
+	t.sent, t.due = t.sent[:0], now.Add(maxTallyGap)
+	if t.open.job != 0 {
+		t.due = now.Add(min(max(now.Sub(t.open.began), minTallyGap), maxTallyGap))
+		t.sent = append(t.sent, t.open.onWire(false))
+	}
+	for i := range t.closed {
+		t.sent = append(t.sent, t.closed[i].onWire(true))
+		t.closed[i].sends++
+	}
+	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool { return c.sends == closedSends })
+	return t.sent
+}
+
+func (t *tally) onWire(closed bool) wire.Tally {
+	w := wire.Tally{
+		Job: t.job, ID: t.id, Closed: closed, First: t.first, Last: t.last,
+		Millis: uint64(t.measured.Milliseconds()), Joules: uint64(math.Round(t.joules)), Withheld: uint64(math.Round(t.withheld)),
+	}
+	for cause, span := range t.throttled {
+		w.Throttled[cause] = uint64(span.Milliseconds())
+	}
+	return w
+}
+
+// countReading adds the sensor's new reading to the job's tally.
+func (a *Agent) countReading(now clock.Time) {
+	u, landed := usage{draw: a.meter.draw, cause: min(a.grant.Cause, wire.NoLease)}, a.writes.landed
+	if now >= landed.Until {
+		u.cause = wire.NoLease
+	}
+	lacks := min(a.meter.gauge.Belief().Want, a.hardware.Max) - landed.At(now)
+	if wire.Throttled(lacks, a.hardware.Span()) {
+		u.lacks = lacks
+	}
+	a.tallies.count(a.meter.sampled, a.hardware.Sample, u)
+}

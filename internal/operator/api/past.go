@@ -1,0 +1,86 @@
+package api
+
+import "time"
+
+// JobReport says what a job got.
+type JobReport struct {
+	JobRun
+	Earlier []JobRun `json:"earlier,omitempty" doc:"Earlier runs under this id, as when it was suspended or requeued; the newest first"`
+}
+
+// JobRun is what a job got between one start and one end. Its seconds are means over its nodes.
+type JobRun struct {
+	ID       string `json:"id"`
+	Name     string `json:"name,omitempty"`
+	Priority string `json:"priority" enum:"high,normal,low" doc:"The last that it had"`
+	JobOwner
+	Nodes   int    `json:"nodes"`
+	Members string `json:"members" doc:"Cut short with ... after 400 bytes"`
+
+	Running    bool      `json:"running"`
+	Started    time.Time `json:"started"`
+	Ended      time.Time `json:"ended,omitzero"`
+	EndGuessed bool      `json:"end_guessed,omitempty" doc:"No root saw it end, and ended is when one last knew it to run"`
+
+	EnergyJ   *int64  `json:"energy_j" doc:"What the sensors measured, which leaves out gap_s; null if they measured nothing"`
+	MeanDrawW *int64  `json:"mean_draw_w" doc:"Of the whole job, while it was measured"`
+	PeakDrawW *int64  `json:"peak_draw_w" doc:"The highest of its draws, taken once a second"`
+	MeasuredS float64 `json:"measured_s" doc:"The time that energy_j covers. While the job runs it is up to 6 s behind"`
+	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes and nothing was measured"`
+
+	ThrottledS  float64 `json:"throttled_s"`
+	ThrottledBy []Hold  `json:"throttled_by" doc:"The longest first"`
+	WithheldJ   *int64  `json:"withheld_j" doc:"An estimate of what more it would have drawn with no limit, which errs high"`
+}
+
+// Hold is how long one thing throttled a job.
+type Hold struct {
+	Code    string  `json:"code" enum:"cap,limit,circuit,catching_up,no_lease"`
+	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
+	Seconds float64 `json:"seconds"`
+	Text    string  `json:"text"`
+}
+
+// UsageQuery picks the jobs that ended on some days.
+type UsageQuery struct {
+	By    string    `query:"by" enum:"account,user,partition" default:"account"`
+	Since time.Time `query:"since" timeFormat:"2006-01-02" doc:"The first day, in UTC; by default the first of this month"`
+	Until time.Time `query:"until" timeFormat:"2006-01-02" doc:"The last day, in UTC; by default today"`
+}
+
+// UsageReport sums the jobs that ended on some days.
+type UsageReport struct {
+	By     string     `json:"by"`
+	Since  string     `json:"since" format:"date"`
+	Until  string     `json:"until" format:"date"`
+	Oldest string     `json:"oldest,omitempty" format:"date" doc:"The first day that has any record"`
+	Rows   []UsageRow `json:"rows" doc:"The most energy first"`
+
+	Copying bool `json:"copying,omitempty" doc:"The leader has just started, and may lack records that other roots have"`
+}
+
+// UsageRow sums one name's jobs.
+type UsageRow struct {
+	Name   string `json:"name" doc:"Empty for the jobs that gave none"`
+	Others bool   `json:"others,omitempty" doc:"It stands for the names that there was no room for"`
+	Jobs   int64  `json:"jobs" doc:"Each run counts"`
+
+	EnergyJ   *int64 `json:"energy_j" doc:"As measured, which leaves out gap_node_s; null if nothing was"`
+	WithheldJ *int64 `json:"withheld_j" doc:"An estimate, which errs high"`
+
+	NodeS          float64 `json:"node_s" doc:"Seconds times nodes"`
+	ThrottledNodeS float64 `json:"throttled_node_s"`
+	GapNodeS       float64 `json:"gap_node_s" doc:"The part of node_s in which nothing was measured"`
+}
+
+// Seconds puts a time into words: 350ms, 12.5s or 2h3m4s.
+func Seconds(s float64) string {
+	d := time.Duration(s * float64(time.Second)).Round(time.Millisecond)
+	switch {
+	case d >= time.Minute:
+		d = d.Round(time.Second)
+	case d >= time.Second:
+		d = d.Round(100 * time.Millisecond)
+	}
+	return d.String()
+}

@@ -1,0 +1,116 @@
+package apiserver
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/joblog"
+)
+
+// Roots copy from each other what is not in the log: the records of ended jobs, and the leader's
+// samples. They use these paths, which are no part of the API, and a key that only roots have.
+const (
+	recordsPath = "/roots/records"
+	samplesPath = "/roots/samples"
+	keyHeader   = "Wattlease-Root-Key"
+
+	recordsGap, samplesGap = 3 * time.Second, time.Second
+	copyWait               = 10 * time.Second
+	maxCopied              = 16 << 20
+)
+
+func (s *server) isFromRoot(r *http.Request) bool {
+	return subtle.ConstantTimeCompare([]byte(r.Header.Get(keyHeader)), []byte(s.root.PeerKey())) == 1
+}
+
+// forRoots serves what a function makes of a call's query.
+func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !s.isFromRoot(r) {
+			writeProblem(w, problemf(api.CodeForbidden, "only roots may call this"))
+			return
+		}
+		data, err := answer(func(name string) uint64 {
+			n, _ := strconv.ParseUint(r.URL.Query().Get(name), 10, 64) // 0 is from the start
+			return n
+		})
+		if err != nil {
+			writeProblem(w, unreadable(err))
+			return
+		}
+		_, _ = w.Write(data) // the other root asks again
+	}
+}
+
+func (s *server) serveRoots(mux *http.ServeMux) {
+	mux.Handle("GET "+recordsPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
+		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")})
+	}))
+	mux.Handle("GET "+samplesPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
+		return json.Marshal(s.series.after(int64(number("since_ms"))))
+	}))
+}
+
+func (s *server) fetchFromRoot(id int, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(s.root.Context(), copyWait)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Cluster().Roots[id-1]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(keyHeader, s.root.PeerKey())
+	response, err := s.peers.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("root %d answered %s", id, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxCopied))
+}
+
+// pause reports whether the root still runs afterwards.
+func (s *server) pause(d time.Duration) bool {
+	select {
+	case <-s.root.Context().Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// copyRecords follows another root's archive until this one stops.
+func (s *server) copyRecords(id int) {
+	fetch := func(after joblog.Cursor) ([]byte, error) {
+		return s.fetchFromRoot(id, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
+	}
+	for gap := time.Duration(0); s.pause(gap); {
+		_ = s.root.Jobs().Copy(id, fetch) // that root may be down
+		gap = min(2*gap+100*time.Millisecond, recordsGap)
+	}
+}
+
+func (s *server) copying() bool { return s.root.Jobs().Copying(len(s.root.Cluster().Roots)) }
+
+// copySamples keeps the leader's, so that a page has the same plot after an election. It runs until the root stops.
+func (s *server) copySamples() {
+	for s.pause(samplesGap) {
+		status := s.root.Replicas()
+		if !canForward(status) {
+			continue
+		}
+		var samples []api.Sample
+		data, err := s.fetchFromRoot(status.Leader, fmt.Sprintf("%s?since_ms=%d", samplesPath, s.series.newest()))
+		if err == nil && json.Unmarshal(data, &samples) == nil && !s.root.Replicas().Leading {
+			s.series.add(samples...)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
+	"wattlease/internal/root/joblog"
+)
+
+func (s *server) job(ctx context.Context, in *struct {
+	ID string `query:"id" required:"true" minLength:"1" maxLength:"128"`
+}) (*answer[api.JobReport], error) {
+	report, err := s.findJob(ctx, in.ID)
+	return encode(report), err
+}
+
+func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) {
+	runs, err := s.root.Jobs().Job(ctx, id)
+	switch {
+	case err != nil:
+		return api.JobReport{}, unreadable(err)
+	case len(runs) > 0:
+		return overview.DescribeJob(runs), nil
+	case s.copying():
+		return api.JobReport{}, problemf(api.CodeNotFound, "no job %q is running, and this root is still copying the others' records of ended jobs; try again in a minute", id)
+	}
+	return api.JobReport{}, problemf(api.CodeNotFound, "no job %q is running, or has ended in the last %d days; see `wattlease job list`", id, joblog.JobDays)
+}
+
+func unreadable(err error) *api.Problem {
+	return problemf(api.CodeUnknown, "the leading root cannot read its records of jobs: %v", err)
+}
+
+func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.UsageReport], _ error) {
+	q, today := *in, joblog.DayOf(time.Now()).Time()
+	if q.Until.IsZero() {
+		q.Until = today
+	}
+	if q.Since.IsZero() {
+		q.Since = q.Until.AddDate(0, 0, 1-q.Until.Day())
+	}
+	if q.Until.Before(q.Since) {
+		return nil, problemf(api.CodeInvalid, "the first day, %s, is after the last, %s; days are in UTC", q.Since.Format(time.DateOnly), q.Until.Format(time.DateOnly))
+	}
+	by := map[string]joblog.Grouping{"account": joblog.ByAccount, "user": joblog.ByUser, "partition": joblog.ByPartition}[q.By]
+	s.root.Jobs().AwaitTallies(ctx, "")
+	err := s.inTurn(ctx, func() error {
+		copying := s.copying()
+		usage, err := s.root.Jobs().Usage(by, joblog.DayOf(q.Since), joblog.DayOf(q.Until))
+		if err != nil {
+			return unreadable(err)
+		}
+		report := overview.DescribeUsage(q, usage)
+		report.Copying = copying
+		a = encode(report).ready()
+		return nil
+	})
+	return a, err
+}

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type jobShowCmd struct {
+	common
+	ID string `arg:"" help:"The job's id."`
+}
+
+func (cmd *jobShowCmd) Run(ctx context.Context) error {
+	fetch := func(c *client.Client, ctx context.Context) (api.JobReport, error) { return c.Job(ctx, cmd.ID) }
+	return query(ctx, &cmd.common, fetch, printJob)
+}
+
+func printJob(p printer, j api.JobReport) {
+	p.row("job", strings.TrimSpace(j.ID+" "+j.Name))
+	for _, fact := range [][2]string{{"user", j.User}, {"account", j.Account}, {"qos", j.QOS}, {"partition", j.Partition}} {
+		if fact[1] != "" {
+			p.row(fact[0], fact[1])
+		}
+	}
+	p.row("priority", j.Priority)
+	p.row("nodes", fmt.Sprintf("%d: %s", j.Nodes, brief(j.Members)))
+	p.row("time", describeSpan(j.JobRun))
+	p.row("energy", describeEnergy(j.JobRun))
+	if j.EnergyJ != nil {
+		p.row("draw", fmt.Sprintf("mean %s, peak %s", aboutOrUnknown(j.MeanDrawW), aboutOrUnknown(j.PeakDrawW)))
+		printHolds(p, j.JobRun)
+	}
+	for _, run := range j.Earlier {
+		p.row("earlier", fmt.Sprintf("%s: %s; throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
+	}
+}
+
+func printHolds(p printer, run api.JobRun) {
+	if len(run.ThrottledBy) == 0 {
+		p.row("throttled", "not while it was measured")
+		return
+	}
+	p.row("throttled", fmt.Sprintf("%s of the %s measured, on the average node", api.Seconds(run.ThrottledS), api.Seconds(run.MeasuredS)))
+	for _, h := range run.ThrottledBy {
+		p.row("", fmt.Sprintf("%s by %s", api.Seconds(h.Seconds), h.Text))
+	}
+	p.row("withheld", "up to about "+energy(run.WithheldJ))
+}
+
+func describeSpan(run api.JobRun) string {
+	switch {
+	case run.Running:
+		return "running since " + stamp(run.Started)
+	case run.EndGuessed:
+		return fmt.Sprintf("%s to some time after %s", stamp(run.Started), stamp(run.Ended))
+	}
+	return fmt.Sprintf("%s to %s (%s)", stamp(run.Started), stamp(run.Ended), api.Seconds(run.Ended.Sub(run.Started).Seconds()))
+}
+
+func describeEnergy(run api.JobRun) string {
+	if run.EnergyJ == nil {
+		return "unknown: nothing has been measured"
+	}
+	described := energy(run.EnergyJ)
+	if run.Running {
+		described += " in the " + api.Seconds(run.MeasuredS) + " measured so far"
+	}
+	if run.GapS > 0 {
+		described = fmt.Sprintf("at least %s, with a gap: %s of the average node's time was not measured", described, api.Seconds(run.GapS))
+	}
+	return described
+}
+
+const joulesPerWh = 3600
+
+// energy is for one that may be unknown.
+func energy(joules *int64) string {
+	if joules == nil {
+		return "?"
+	}
+	amount, units := float64(*joules)/joulesPerWh, []string{"Wh", "kWh", "MWh", "GWh", "TWh"}
+	for amount >= 999.95 && len(units) > 1 {
+		amount, units = amount/1000, units[1:]
+	}
+	return fmt.Sprintf("%.4g%s", amount, units[0])
+}
+
+type usageCmd struct {
+	common
+	Since string `placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
+	Until string `placeholder:"DAY" help:"The last day. By default today."`
+	By    string `enum:"account,user,partition" default:"account" help:"One row for each: ${enum}."`
+	CSV   bool   `name:"csv" help:"Print a table for a spreadsheet."`
+}
+
+// Validate is called by kong.
+func (cmd *usageCmd) Validate() error {
+	if cmd.CSV && cmd.JSON {
+		return errors.New("give --csv or --json, not both")
+	}
+	return nil
+}
+
+func parseDay(day string) (time.Time, error) {
+	if day == "" {
+		return time.Time{}, nil
+	}
+	return calendar.ParsePast(day, time.Now().UTC())
+}
+
+func (cmd *usageCmd) Run(ctx context.Context) error {
+	since, sinceErr := parseDay(cmd.Since)
+	until, untilErr := parseDay(cmd.Until)
+	if err := cmp.Or(sinceErr, untilErr); err != nil {
+		return Report(err, cmd.JSON)
+	}
+	return cmd.run(func(c *client.Client) error {
+		report, err := c.Usage(ctx, api.UsageQuery{By: cmd.By, Since: since, Until: until})
+		if err != nil {
+			return err
+		}
+		if report.Copying {
+			notef("note: the leading root has just started, and may lack some jobs; try again in a minute")
+		}
+		if cmd.CSV {
+			_, err := os.Stdout.WriteString(usageCSV(report))
+			return err
+		}
+		return show(&cmd.common, report, printUsage)
+	})
+}
+
+func rowName(row api.UsageRow) string {
+	if row.Others {
+		return "(others)"
+	}
+	return cmp.Or(row.Name, "(none)")
+}
+
+func printUsage(p printer, report api.UsageReport) {
+	p.row(strings.ToUpper(report.By), "JOBS", "NODE-HOURS", "ENERGY", "THROTTLED", "WITHHELD", "UNMEASURED")
+	for _, row := range report.Rows {
+		p.row(rowName(row), row.Jobs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
+			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS))
+	}
+	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)
+	if report.Oldest > report.Since {
+		footer += "; the records begin on " + report.Oldest
+	}
+	p.linef("%s", footer)
+}
+
+func share(part, whole float64) string {
+	switch {
+	case part == 0:
+		return "-"
+	case part < whole/1000:
+		return "<0.1%"
+	}
+	return fmt.Sprintf("%.1f%%", 100*part/whole)
+}
+
+// usageCSV leaves an unknown energy empty.
+func usageCSV(report api.UsageReport) string {
+	known := func(joules *int64) string {
+		if joules == nil {
+			return ""
+		}
+		return fmt.Sprint(*joules)
+	}
+	var table strings.Builder
+	fmt.Fprintf(&table, "%s,jobs,node_s,energy_j,throttled_node_s,withheld_j,gap_node_s\n", report.By)
+	for _, row := range report.Rows {
+		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f\n",
+			text.Cell(rowName(row)), row.Jobs, row.NodeS, known(row.EnergyJ), row.ThrottledNodeS, known(row.WithheldJ), row.GapNodeS)
+	}
+	return table.String()
+}

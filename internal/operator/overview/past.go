@@ -1,0 +1,99 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root/joblog"
+)
+
+// DescribeJob takes a job's runs, the newest first.
+func DescribeJob(runs []joblog.Record) api.JobReport {
+	report := api.JobReport{JobRun: describeRun(&runs[0])}
+	for _, r := range runs[1:] {
+		report.Earlier = append(report.Earlier, describeRun(&r))
+	}
+	return report
+}
+
+func describeRun(r *joblog.Record) api.JobRun {
+	perNode := func(nodeMillis int64) float64 { return seconds(nodeMillis / int64(max(r.Nodes, 1))) }
+	run := api.JobRun{
+		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: describeOwner(r.Owner), Nodes: r.Nodes, Members: r.Members,
+		Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed,
+		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
+	}
+	if r.Measured > 0 {
+		run.EnergyJ, run.WithheldJ, run.MeanDrawW, run.PeakDrawW = new(r.Sums.Joules), new(r.Sums.Withheld), new(int64(r.Mean())), new(int64(r.Peak))
+	}
+	for _, h := range r.Holds {
+		if held := perNode(h.NodeMillis); held > 0 {
+			run.ThrottledBy = append(run.ThrottledBy, api.Hold{Code: h.Code, Limit: h.Limit, Seconds: held, Text: explainHold(h)})
+		}
+	}
+	return run
+}
+
+func seconds(millis int64) float64 { return float64(millis) / 1000 }
+
+func explainHold(h joblog.Hold) string {
+	return map[string]string{
+		"cap":         "the cap",
+		"limit":       "the limit " + h.Limit,
+		"circuit":     "a circuit's limit",
+		"catching_up": "waits for watts that were on their way",
+		"no_lease":    "leases that ran out, leaving nodes at their floors",
+	}[h.Code]
+}
+
+// WhyEnded says what limited a job that has ended.
+func WhyEnded(job api.JobReport) api.Why {
+	why := api.Why{Subject: job.ID, Kind: "job", Members: job.Members, Usage: api.Usage{Nodes: job.Nodes}, Ended: &job}
+	add := func(code, limit, text string) {
+		why.Limits = append(why.Limits, api.Limit{Code: code, Limit: limit, Nodes: job.Members, Count: job.Nodes, Text: text})
+	}
+	lasted := job.MeasuredS + job.GapS
+	for _, h := range job.ThrottledBy {
+		add(h.Code, h.Limit, fmt.Sprintf("throttled for %s of its %s by %s", api.Seconds(h.Seconds), api.Seconds(lasted), h.Text))
+	}
+	if len(job.ThrottledBy) == 0 && job.EnergyJ != nil {
+		add("none", "", "not limited by power while it was measured")
+	}
+	if job.GapS > 0 || job.EnergyJ == nil {
+		add("silent", "", fmt.Sprintf("nothing is known of %s of its %s: agents did not answer, or the nodes counted for another job", api.Seconds(job.GapS), api.Seconds(lasted)))
+	}
+	return why
+}
+
+// DescribeUsage answers a query whose days are filled in.
+func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
+	report := api.UsageReport{By: q.By, Since: q.Since.Format(time.DateOnly), Until: q.Until.Format(time.DateOnly), Rows: []api.UsageRow{}}
+	if usage.Oldest != 0 {
+		report.Oldest = usage.Oldest.Time().Format(time.DateOnly)
+	}
+	for name, sums := range usage.Names {
+		if sums.Jobs > 0 {
+			report.Rows = append(report.Rows, usageRow(name, sums))
+		}
+	}
+	slices.SortFunc(report.Rows, func(a, b api.UsageRow) int {
+		return cmp.Or(cmp.Compare(usage.Names[b.Name].Joules, usage.Names[a.Name].Joules), cmp.Compare(a.Name, b.Name))
+	})
+	if usage.Others.Jobs > 0 {
+		others := usageRow("", usage.Others)
+		others.Others = true
+		report.Rows = append(report.Rows, others)
+	}
+	return report
+}
+
+func usageRow(name string, s joblog.Sums) api.UsageRow {
+	row := api.UsageRow{Name: name, Jobs: s.Jobs, NodeS: seconds(s.Had), ThrottledNodeS: seconds(s.Throttled), GapNodeS: seconds(s.Gap)}
+	if s.Gap < s.Had {
+		row.EnergyJ, row.WithheldJ = &s.Joules, &s.Withheld
+	}
+	return row
+}

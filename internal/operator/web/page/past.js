@@ -1,0 +1,70 @@
+// What a job got, and the sums over ended jobs.
+import { count, counted, watts } from "../plot/format.js";
+import { byId, element, number, setRows, setText, shorten, userText } from "./dom.js";
+import { when } from "./tables.js";
+
+const USAGE_ROWS = 50;
+
+/** @param {number | null} joules */
+function energy(joules) {
+  if (joules === null) return "unknown";
+  const wattHours = joules / 3600;
+  return wattHours < 10 ? `${wattHours.toFixed(1)} Wh` : `${watts(wattHours)}h`;
+}
+
+/** @param {number} seconds */
+function duration(seconds) {
+  if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
+  if (seconds < 120) return `${seconds.toFixed(1)} s`;
+  return seconds < 7200 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** @param {import("./types").JobReport} job @returns {Record<string, import("./dom.js").Cell>} */
+export function jobFacts(job) {
+  const { user, account, qos, partition, mean_draw_w: mean, peak_draw_w: peak } = job;
+  const holds = job.throttled_by.map((hold) => `${duration(hold.seconds)} by ${hold.text}`).join("; ");
+  const atLeast = job.gap_s > 0 && job.energy_j !== null ? "at least " : "";
+  return {
+    Priority: job.priority,
+    ...(user && { User: userText(user) }),
+    ...(account && { Account: userText(account) }),
+    ...(qos && { QOS: userText(qos) }),
+    ...(partition && { Partition: userText(partition) }),
+    Started: when(job.started),
+    ...(job.ended && { Ended: (job.end_guessed ? "after " : "") + when(job.ended) }),
+    Energy: atLeast + energy(job.energy_j) + (job.measured_s > 0 ? ` in ${duration(job.measured_s)}` : ""),
+    ...(job.gap_s > 0 && { Gap: { text: `${duration(job.gap_s)} not measured`, className: "bad" } }),
+    ...(mean !== null && peak !== null && { "Mean, peak": `${watts(mean)}, ${watts(peak)}` }),
+    ...(holds && { Throttled: userText(holds), Withheld: `up to about ${energy(job.withheld_j)}` }),
+    ...(job.earlier && { Earlier: `${counted(job.earlier.length, "run")}, not counted here` }),
+    Members: userText(shorten(job.members)),
+  };
+}
+
+/** @param {number} part @param {number} whole */
+function share(part, whole) {
+  if (!part) return "–";
+  return part < whole / 1000 ? "<0.1%" : `${(100 * part / whole).toFixed(1)}%`;
+}
+
+/** @param {import("./api.js").Client} client */
+export async function loadUsage(client) {
+  const by = element("usage-by", HTMLSelectElement).value;
+  const days = Number(element("usage-days", HTMLSelectElement).value);
+  const since = new Date(Date.now() - (days - 1) * 86400000).toISOString().slice(0, 10);
+  /** @type {import("./types").UsageReport} */
+  const report = await client.call(`/v1/usage?${new URLSearchParams({ by, ...(days > 0 && { since }) })}`);
+  const cut = report.rows.length > USAGE_ROWS ? `; the first ${USAGE_ROWS} of ${count(report.rows.length)}` : "";
+  setText(byId("usage-note"), `jobs that ended since ${report.since}, UTC${cut}${report.copying ? "; some may be missing for a minute" : ""}`);
+  setRows(byId("usage"), report.rows.slice(0, USAGE_ROWS).map((row) => ({
+    key: row.others ? "others" : `name ${row.name}`,
+    cells: [
+      row.name ? userText(row.name) : { text: row.others ? "others" : "none given", className: "muted" },
+      number(count(row.jobs)),
+      number((row.gap_node_s > 0 && row.energy_j !== null ? "≥ " : "") + energy(row.energy_j)),
+      number(share(row.throttled_node_s, row.node_s)),
+      number(energy(row.withheld_j)),
+      { text: share(row.gap_node_s, row.node_s), className: row.gap_node_s > 0 ? "number bad" : "number" },
+    ],
+  })));
+}

@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"math"
+
+	"wattlease/internal/base/power"
+)
+
+// Agents count what their nodes draw for each job, and managers pass that on to every root.
+// No lease depends on any of it.
+
+// JobTag returns the short form of a job's key that grants and tallies carry. It is 0 for no job.
+func JobTag(key uint64) uint32 { return uint32(min(key, 1+key%math.MaxUint32)) }
+
+// Cause says what holds a node under its want.
+type Cause uint8
+
+// The causes.
+const (
+	CatchingUp Cause = iota // nothing binds, and the watts are on their way
+	ByCap                   // or by whatever else holds the whole machine
+	ByCircuit
+	NoLease
+	Causes // counts them
+)
+
+// Throttled reports whether a node lacks more than the steps that shares move in.
+func Throttled(lacks, span power.Watts) bool { return lacks > span/50 }
+
+// Tally is all that one run of an agent has counted since its node was given a job.
+// So the newest stands for all before it, whichever manager passed them on.
+type Tally struct {
+	Job    uint32 // as in Grant
+	ID     uint32 // tells it from the job's other tallies
+	Closed bool   // the node has left the job
+
+	Millis    uint64 // for which the sensor was read
+	Joules    uint64
+	Withheld  uint64         // joules by which its want passed its setting while it was throttled
+	Throttled [Causes]uint64 // milliseconds
+
+	First, Last power.Watts // its draw as it heard of the job's start, and its newest
+}
+
+// Tallies passes some on to a root.
+type Tallies struct {
+	Session
+	List []Tally
+}
+
+// Draws tells a root what jobs draw at one instant, on all of a manager's nodes.
+type Draws struct {
+	Session
+	Jobs []JobDraw
+}
+
+// JobDraw sums the readings of some of a job's nodes.
+type JobDraw struct {
+	Job              uint32
+	Nodes, Throttled uint32
+	Draw             power.Watts
+}
+
+// Route implements Message.
+func (m *Tallies) Route() Route { return m.up(KindTallies) }
+
+// Route implements Message.
+func (m *Draws) Route() Route { return m.up(KindDraws) }
+
+func (t *Tally) fields(c *codec) {
+	number(c, &t.Job)
+	number(c, &t.ID)
+	c.flags(&t.Closed)
+	number(c, &t.Millis)
+	number(c, &t.Joules)
+	number(c, &t.Withheld)
+	c.watts(&t.First)
+	c.watts(&t.Last)
+	for i := range t.Throttled {
+		number(c, &t.Throttled[i])
+	}
+}
+
+func (m *Tallies) fields(c *codec) {
+	m.Session.fields(c)
+	list(c, &m.List)
+}
+
+func (m *Draws) fields(c *codec) {
+	m.Session.fields(c)
+	list(c, &m.Jobs)
+}
+
+func (d *JobDraw) fields(c *codec) {
+	number(c, &d.Job)
+	number(c, &d.Nodes)
+	number(c, &d.Throttled)
+	c.watts(&d.Draw)
+}

@@ -1,0 +1,212 @@
+package joblog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// Times are in milliseconds.
+const (
+	// linger is how long an ended job still takes tallies. Agents repeat them for 10 s.
+	linger = 30_000
+	// lastTallies is how long those of a job's end take to come, when nothing fails.
+	lastTallies = 1000
+	// tallyAge is the most by which a running node's tally is behind.
+	tallyAge = 6500
+	// drawAge is how long a manager's word on a job's draw stands.
+	drawAge = 1500
+
+	maxMembers = 400 // bytes
+)
+
+// Book follows the running jobs, and those that have just ended. It does no I/O, and takes
+// the time as Unix milliseconds. Its exported fields are what a restart keeps.
+type Book struct {
+	Fence lease.Fence // of the last entry that it has seen
+	Seen  int64       // when the state last showed the jobs that it has as running
+	Runs  []*run
+
+	byKey    map[Key]*run
+	byTag    map[uint32]*run
+	ceilings []datedCeiling // oldest first; all but the last gave way less than tallyAge ago
+}
+
+type datedCeiling struct {
+	ceiling
+	until int64
+}
+
+// NewBook returns an empty one.
+func NewBook() *Book { return new(Book).index() }
+
+func (b *Book) index() *Book {
+	b.byKey, b.byTag = make(map[Key]*run, len(b.Runs)), make(map[uint32]*run, len(b.Runs))
+	for _, r := range b.Runs {
+		b.byKey[r.Key] = r
+		for _, tag := range r.Tags {
+			b.byTag[tag] = r
+		}
+	}
+	return b
+}
+
+// Apply takes in what a Follower has found.
+func (b *Book) Apply(now int64, c Changes) {
+	at := cmp.Or(c.at, now)
+	// A job that changes is replaced by another under the same key, in any order.
+	sizes := make(map[*run]int, len(c.jobs))
+	for _, j := range c.jobs {
+		r := b.runOf(now, j)
+		if r != nil {
+			sizes[r] = max(sizes[r], j.size)
+		}
+	}
+	for r, size := range sizes {
+		r.resize(now, at, size)
+	}
+	if c.all {
+		b.endMissing(now, sizes)
+	}
+	b.Fence, b.Seen = c.fence, now
+	if last := len(b.ceilings) - 1; last < 0 || b.ceilings[last].ceiling != c.ceiling {
+		b.ceilings = slices.DeleteFunc(b.ceilings, func(d datedCeiling) bool { return d.until != 0 && now-d.until > tallyAge })
+		if len(b.ceilings) > 0 {
+			b.ceilings[len(b.ceilings)-1].until = now
+		}
+		b.ceilings = append(b.ceilings, datedCeiling{ceiling: c.ceiling})
+	}
+}
+
+// runOf returns nil for the end of a job that the book does not have.
+func (b *Book) runOf(now int64, j changedJob) *run {
+	key := Key{j.Name, j.At}
+	r := b.byKey[key]
+	if j.size == 0 {
+		return r
+	}
+	if r == nil {
+		r = &run{Record: Record{Key: key}, Resized: j.At, Opened: now}
+		b.byKey[key], b.Runs = r, append(b.Runs, r)
+	}
+	r.Title, r.Owner, r.Priority = j.Title, j.Owner, j.Priority
+	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
+		r.Tags, b.byTag[tag] = append(r.Tags, tag), r
+		r.Members = shorten(j.hostlist())
+	}
+	return r
+}
+
+func shorten(list string) string {
+	if len(list) > maxMembers {
+		return strings.Clone(list[:maxMembers]) + "..."
+	}
+	return list
+}
+
+func (b *Book) endMissing(now int64, listed map[*run]int) {
+	for _, r := range b.Runs {
+		if _, found := listed[r]; !found && r.Ended == 0 {
+			r.resize(now, b.Seen, 0)
+			r.EndGuessed = true
+		}
+	}
+}
+
+// Hear takes in a wire.Tallies or a wire.Draws.
+func (b *Book) Hear(now int64, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Tallies:
+		limit := b.tightestLimit(now)
+		for _, t := range m.List {
+			if r := b.byTag[t.Job]; r != nil {
+				r.hearTally(now, t, limit)
+			}
+		}
+	case *wire.Draws:
+		for _, d := range m.Jobs {
+			if r := b.byTag[d.Job]; r != nil && r.Ended == 0 {
+				r.hearDraw(now, m.Manager, d)
+			}
+		}
+	}
+}
+
+// tightestLimit names the lowest ceiling in the time that a new tally may cover. Agents cannot tell one from another.
+func (b *Book) tightestLimit(now int64) string {
+	tightest := ceiling{watts: power.Max}
+	for _, d := range b.ceilings {
+		recent := d.until == 0 || now-d.until <= tallyAge
+		if recent && d.watts <= tightest.watts {
+			tightest = d.ceiling
+		}
+	}
+	return tightest.limit
+}
+
+// Ended returns the records of ended jobs that have changed since the last call, and forgets the jobs that have lingered.
+func (b *Book) Ended(now int64) (records []Record) {
+	b.Runs = slices.DeleteFunc(b.Runs, func(r *run) bool {
+		if r.Ended == 0 || r.awaitsTallies(now) {
+			return false
+		}
+		if !r.archived {
+			records, r.archived = append(records, r.record(now)), true
+		}
+		over := now-r.Closed > linger || r.Closed > now // a clock that was set back would keep it
+		if over {
+			b.forget(r)
+		}
+		return over
+	})
+	return records
+}
+
+func (b *Book) forget(r *run) {
+	delete(b.byKey, r.Key)
+	for _, tag := range r.Tags {
+		if b.byTag[tag] == r {
+			delete(b.byTag, tag)
+		}
+	}
+}
+
+// Records returns the runs of one job.
+func (b *Book) Records(now int64, id string) (records []Record) {
+	for _, r := range b.Runs {
+		if r.ID == id {
+			records = append(records, r.record(now))
+		}
+	}
+	return records
+}
+
+// awaitsTallies reports whether a job that ended before a time is about to get its last. An empty id is any.
+func (b *Book) awaitsTallies(now, before int64, id string) bool {
+	return slices.ContainsFunc(b.Runs, func(r *run) bool {
+		named := id == "" || r.ID == id
+		return named && r.Closed <= before && r.awaitsTallies(now)
+	})
+}
+
+// Class describes the running jobs of one priority.
+type Class struct {
+	Jobs, Nodes, Throttled int
+	Draw                   power.Watts // of the nodes that managers hear
+}
+
+// Classes sums the running jobs by priority.
+func (b *Book) Classes(now int64) map[power.Priority]Class {
+	classes := map[power.Priority]Class{power.High: {}, power.Normal: {}, power.Low: {}}
+	for _, r := range b.Runs {
+		if r.Ended == 0 {
+			c, present := classes[r.Priority], r.present(now)
+			classes[r.Priority] = Class{c.Jobs + 1, c.Nodes + r.Size, c.Throttled + int(present.Throttled), c.Draw + present.Draw}
+		}
+	}
+	return classes
+}

@@ -1,0 +1,237 @@
+package joblog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+const (
+	// The book reads what the loop has left for it this often. Ended jobs are written that often, and the book itself more seldom still.
+	readGap, writeGap, bookGap = 100 * time.Millisecond, 3 * time.Second, 30 * time.Second
+
+	// These bound what waits for the book, and for a disk that has stalled.
+	maxWaiting, maxUnwritten = 1 << 15, 100_000
+
+	// MaxRuns is how many of a job's runs are shown.
+	MaxRuns = 20
+)
+
+// Keeper runs one root's Book and archive beside its loop, which never waits for either.
+type Keeper struct {
+	follower Follower // belongs to the loop
+	inbox    chan func(*Book)
+	file     file
+
+	mu        sync.Mutex
+	book      *Book
+	unwritten []Record // until they are in the archive
+
+	copied sync.Map // by root: whether the last read of its feed reached the end
+
+	writing sync.Mutex
+	problem string // the last that was logged
+}
+
+// Open returns the keeper of a data directory. If the archive cannot be read, its running jobs start empty.
+func Open(dir string, log *slog.Logger) *Keeper {
+	k := &Keeper{inbox: make(chan func(*Book), maxWaiting), file: file{path: filepath.Join(dir, FileName), log: log}}
+	err := k.file.use(func(a *archive) (err error) {
+		k.book, err = a.book()
+		return err
+	})
+	if err != nil {
+		k.book = NewBook()
+	}
+	k.follower.Since = k.book.Fence
+	return k
+}
+
+// Applied must be called on the loop after each change to the state.
+func (k *Keeper) Applied(s *state.State) {
+	changes, changed := k.follower.Follow(s)
+	if changed && !k.post(func(b *Book, now int64) { b.Apply(now, changes) }) {
+		k.follower.Forget()
+	}
+}
+
+// Tallied takes a wire.Tallies or a wire.Draws, on the loop.
+func (k *Keeper) Tallied(m wire.Message) {
+	switch original := m.(type) {
+	case *wire.Tallies:
+		m = &wire.Tallies{Session: original.Session, List: slices.Clone(original.List)}
+	case *wire.Draws:
+		m = &wire.Draws{Session: original.Session, Jobs: slices.Clone(original.Jobs)}
+	}
+	if len(k.inbox) < maxWaiting/2 { // they are repeated, and changes are not
+		k.post(func(b *Book, now int64) { b.Hear(now, m) })
+	}
+}
+
+func (k *Keeper) post(f func(b *Book, now int64)) bool {
+	now := time.Now().UnixMilli()
+	select {
+	case k.inbox <- func(b *Book) { f(b, now) }:
+		return true
+	default:
+		return false
+	}
+}
+
+// withBook calls f once the book has all that the loop has left for it.
+func (k *Keeper) withBook(f func(b *Book, now int64)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for range len(k.inbox) {
+		(<-k.inbox)(k.book)
+	}
+	f(k.book, time.Now().UnixMilli())
+}
+
+// Run returns once ctx has ended. Call Close afterwards.
+func (k *Keeper) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	every := func(gap time.Duration, f func()) {
+		work.Go(func() {
+			for tick := time.Tick(gap); ctx.Err() == nil; {
+				select {
+				case <-tick:
+					f()
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	every(readGap, func() { k.withBook(func(*Book, int64) {}) })
+	every(writeGap, func() { k.withBook(k.collect) }) // apart from the writes, which may stall
+	every(writeGap, func() { k.write(false) })
+	every(bookGap, func() { k.write(true) })
+	work.Wait()
+}
+
+// Close saves the book.
+func (k *Keeper) Close() error {
+	k.write(true)
+	return k.file.close()
+}
+
+func (k *Keeper) collect(b *Book, now int64) {
+	ended := b.Ended(now)
+	k.unwritten = append(k.unwritten, ended[:min(len(ended), maxUnwritten-len(k.unwritten))]...)
+}
+
+// write saves the jobs that have ended, and perhaps the book.
+func (k *Keeper) write(withBook bool) {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	var records []Record
+	var book []byte
+	k.withBook(func(b *Book, now int64) {
+		k.collect(b, now)
+		records = k.unwritten
+		if withBook {
+			book = encode(b)
+		}
+	})
+	if len(records) == 0 && book == nil {
+		return
+	}
+	refused := 0
+	err := k.file.use(func(a *archive) (err error) {
+		refused, err = a.save(records, book)
+		return err
+	})
+	if err == nil {
+		k.withBook(func(*Book, int64) { k.unwritten = slices.Clone(k.unwritten[len(records):]) })
+	}
+	if refused > 0 {
+		err = errors.New("one day's jobs have taken all the room")
+	}
+	k.report(err)
+}
+
+// report logs each trouble once.
+func (k *Keeper) report(err error) {
+	problem := ""
+	if err != nil {
+		problem = err.Error()
+	}
+	if problem != "" && problem != k.problem {
+		k.file.log.Error("jobs' records cannot be written", "file", k.file.path, "cause", err)
+	}
+	k.problem = problem
+}
+
+// AwaitTallies waits a moment for the last tallies of a job that has just ended, or with no id of any.
+func (k *Keeper) AwaitTallies(ctx context.Context, id string) {
+	asked := time.Now().UnixMilli()
+	for awaits := true; ctx.Err() == nil; time.Sleep(readGap / 4) {
+		k.withBook(func(b *Book, now int64) { awaits = b.awaitsTallies(now, asked, id) })
+		if !awaits {
+			return
+		}
+	}
+}
+
+// Job returns a job's last runs, the newest first.
+func (k *Keeper) Job(ctx context.Context, id string) ([]Record, error) {
+	k.AwaitTallies(ctx, id)
+	var records []Record
+	k.withBook(func(b *Book, now int64) {
+		records = b.Records(now, id)
+		for _, r := range k.unwritten {
+			if r.ID == id {
+				records = append(records, r)
+			}
+		}
+	})
+	err := k.file.use(func(a *archive) error {
+		stored, err := a.records(id, MaxRuns)
+		records = append(records, stored...)
+		return err
+	})
+	if len(records) == 0 {
+		return nil, err
+	}
+	return bestOfEach(records), nil
+}
+
+// bestOfEach keeps one record for each run: the one that is running, or else the best.
+func bestOfEach(records []Record) []Record {
+	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(b.Started, a.Started) })
+	best := records[:1]
+	for _, r := range records[1:] {
+		switch last := &best[len(best)-1]; {
+		case r.Key != last.Key:
+			best = append(best, r)
+		case last.Ended != 0 && r.better(last):
+			*last = r
+		}
+	}
+	return best[:min(len(best), MaxRuns)]
+}
+
+// Usage sums the jobs that ended from one day to another.
+func (k *Keeper) Usage(by Grouping, first, last Day) (usage Usage, _ error) {
+	k.write(false)
+	err := k.file.use(func(a *archive) (err error) {
+		usage, err = a.usage(by, first, last)
+		return err
+	})
+	return usage, err
+}
+
+// Classes sums the running jobs by priority.
+func (k *Keeper) Classes() (classes map[power.Priority]Class) {
+	k.withBook(func(b *Book, now int64) { classes = b.Classes(now) })
+	return classes
+}

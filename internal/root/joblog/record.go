@@ -1,0 +1,98 @@
+// Package joblog keeps a record of what each job got, beside the roots' log and not in it.
+//
+// Every root keeps its own. Its Book follows the jobs in the state and the tallies that
+// managers send, and its Archive holds the jobs that have ended. Roots copy each other's
+// archives, and of two records of one job the more complete is kept.
+package joblog
+
+import (
+	"cmp"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// Key names one run of a job. A job that is suspended or requeued has several.
+type Key struct {
+	ID      string `cbor:"1,keyasint"`
+	Started int64  `cbor:"2,keyasint"` // Unix milliseconds, as are all times
+}
+
+// Record is what one run of a job got.
+type Record struct {
+	Key
+	Title    string         `cbor:"3,keyasint,omitempty"`
+	Owner    state.Owner    `cbor:"4,keyasint,omitzero"`
+	Priority power.Priority `cbor:"5,keyasint,omitempty"` // the last that it had
+	Members  string         `cbor:"6,keyasint"`           // shortened to maxMembers
+	Nodes    int            `cbor:"7,keyasint"`           // the most that it had
+
+	Ended      int64 `cbor:"8,keyasint,omitempty"` // 0 while it runs
+	EndGuessed bool  `cbor:"9,keyasint,omitempty"` // this root missed the end, and Ended is when it last knew of the job
+
+	Peak     power.Watts `cbor:"10,keyasint,omitempty"`
+	Measured int64       `cbor:"11,keyasint,omitempty"` // node-milliseconds that Joules covers
+	Holds    []Hold      `cbor:"12,keyasint,omitempty"` // the longest first
+	Sums     Sums        `cbor:"13,keyasint"`
+}
+
+// Hold is how long one thing throttled a job.
+type Hold struct {
+	_          struct{} `cbor:",toarray"`
+	Code       string   // as in the API
+	Limit      string   // its name, with the code "limit"
+	NodeMillis int64
+}
+
+// Sums add up over jobs.
+type Sums struct {
+	_                struct{} `cbor:",toarray"`
+	Jobs             int64
+	Joules, Withheld int64
+
+	// These are node-milliseconds: all that the jobs had, those that nobody measured, and those throttled.
+	Had, Gap, Throttled int64
+}
+
+// add takes a sign of 1 or -1.
+func (s *Sums) add(other Sums, sign int64) {
+	s.Jobs += sign * other.Jobs
+	s.Joules += sign * other.Joules
+	s.Withheld += sign * other.Withheld
+	s.Had += sign * other.Had
+	s.Gap += sign * other.Gap
+	s.Throttled += sign * other.Throttled
+}
+
+// Mean returns the job's mean draw while it was measured, or 0.
+func (r *Record) Mean() power.Watts {
+	if r.Measured == 0 {
+		return 0
+	}
+	return power.Watts(float64(r.Sums.Joules) * 1000 * float64(r.Nodes) / float64(r.Measured))
+}
+
+// better reports whether r should replace another record of the same run. All roots agree on that.
+func (r *Record) better(other *Record) bool {
+	if r.EndGuessed != other.EndGuessed {
+		return other.EndGuessed
+	}
+	return cmp.Or(
+		cmp.Compare(r.Measured, other.Measured), cmp.Compare(r.Peak, other.Peak),
+		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended),
+	) > 0
+}
+
+// Day counts days in UTC from 1970.
+type Day uint32
+
+const dayMillis = 24 * 60 * 60 * 1000
+
+// DayOf returns the day that has a time.
+func DayOf(t time.Time) Day { return Day(max(t.UnixMilli(), 0) / dayMillis) }
+
+// Time returns the day's start.
+func (d Day) Time() time.Time { return time.UnixMilli(int64(d) * dayMillis).UTC() }
+
+func (r *Record) day() Day { return DayOf(time.UnixMilli(r.Ended)) }

@@ -1,0 +1,196 @@
+package joblog
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"go.etcd.io/bbolt"
+)
+
+// Grouping says by which of their owners' names jobs are summed.
+type Grouping byte
+
+// The groupings. Their values are stored on disk.
+const (
+	ByAccount   Grouping = 'a'
+	ByUser      Grouping = 'u'
+	ByPartition Grouping = 'p'
+)
+
+var groupings = []Grouping{ByAccount, ByUser, ByPartition}
+
+// maxNames is how many a day keeps apart in each grouping.
+const maxNames = 3000
+
+// Totals sums the jobs that ended on some days.
+type Totals struct {
+	Names  map[string]Sums
+	Others Sums // of the names that there was no room for
+}
+
+func (t *Totals) add(name string, sums Sums, sign int64, room int) {
+	named, known := t.Names[name]
+	if !known && len(t.Names) >= room {
+		t.Others.add(sums, sign)
+		return
+	}
+	named.add(sums, sign)
+	t.Names[name] = named // even at zero, or a name under Others might come to be subtracted from itself
+}
+
+func (t *Totals) sum() Sums {
+	sum := t.Others
+	for _, sums := range t.Names {
+		sum.add(sums, 1)
+	}
+	return sum
+}
+
+// better reports whether t should replace another root's totals of the same day.
+func (t *Totals) better(other *Totals) bool {
+	a, b := t.sum(), other.sum()
+	return a.Jobs > b.Jobs || a.Jobs == b.Jobs && a.Gap < b.Gap
+}
+
+type totalsKey struct {
+	By  Grouping
+	Day Day
+}
+
+func (k totalsKey) bytes() []byte {
+	return binary.BigEndian.AppendUint32([]byte{byte(k.By)}, uint32(k.Day))
+}
+
+func parseTotalsKey(key []byte) totalsKey {
+	if key == nil {
+		return totalsKey{}
+	}
+	return totalsKey{Grouping(key[0]), Day(binary.BigEndian.Uint32(key[1:]))}
+}
+
+type storedTotals struct {
+	Place uint64 // in the feed, once the day is sealed
+	Totals
+}
+
+func (c *change) editTotals(key totalsKey) (*storedTotals, error) {
+	if c.edited[key] != nil {
+		return c.edited[key], nil
+	}
+	stored := &storedTotals{Totals: Totals{Names: map[string]Sums{}}}
+	c.edited[key] = stored
+	return stored, decode(c.totals.Get(key.bytes()), stored)
+}
+
+func (c *change) writeTotals() error {
+	for key, stored := range c.edited {
+		if err := c.totals.Put(key.bytes(), encode(stored)); err != nil {
+			return err
+		}
+	}
+	clear(c.edited)
+	return nil
+}
+
+// count adds a record to its day's totals, or with a sign of -1 takes it out.
+func (c *change) count(r *Record, sign int64) error {
+	for by, name := range map[Grouping]string{ByAccount: r.Owner.Account, ByUser: r.Owner.User, ByPartition: r.Owner.Partition} {
+		stored, err := c.editTotals(totalsKey{by, r.day()})
+		if err != nil {
+			return err
+		}
+		stored.add(name, r.Sums, sign, maxNames)
+	}
+	return nil
+}
+
+// days returns those that have totals written, in order.
+func (c *change) days() (days []Day) {
+	cursor := c.totals.Cursor()
+	for key, _ := cursor.Seek(totalsKey{By: ByAccount}.bytes()); parseTotalsKey(key).By == ByAccount; key, _ = cursor.Next() {
+		days = append(days, parseTotalsKey(key).Day)
+	}
+	return days
+}
+
+func (c *change) publishTotals(day Day) error {
+	for _, by := range groupings {
+		key := totalsKey{by, day}
+		stored, err := c.editTotals(key)
+		if err != nil {
+			return err
+		}
+		if err := c.republish(key, stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) republish(key totalsKey, stored *storedTotals) error {
+	old := placeKey(stored.Place)
+	place, err := c.publish('t', key.bytes())
+	stored.Place = place
+	return errors.Join(err, c.feed.Delete(old))
+}
+
+// putTotals takes in a day that another root has sealed.
+func (c *change) putTotals(key totalsKey, totals Totals) error {
+	if err := errors.Join(c.writeTotals(), c.seal(key.Day)); err != nil {
+		return err
+	}
+	stored, err := c.editTotals(key)
+	if err != nil || !totals.better(&stored.Totals) {
+		return err
+	}
+	stored.Totals = totals
+	return c.republish(key, stored)
+}
+
+func (c *change) dropTotals(days []Day) error {
+	for _, day := range days {
+		for _, by := range groupings {
+			key := totalsKey{by, day}
+			stored, err := c.editTotals(key)
+			delete(c.edited, key)
+			if err := errors.Join(err, c.feed.Delete(placeKey(stored.Place)), c.totals.Delete(key.bytes())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// maxRows is how many names one answer keeps apart.
+const maxRows = 20_000
+
+// Usage is the totals of a span of days.
+type Usage struct {
+	Totals
+	Oldest Day // that the archive has; 0 if it has none
+}
+
+func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
+	usage := Usage{Totals: Totals{Names: map[string]Sums{}}}
+	err := a.db.View(func(tx *bbolt.Tx) error {
+		cursor := tx.Bucket(totalsBucket).Cursor()
+		oldest, _ := cursor.First()
+		usage.Oldest = parseTotalsKey(oldest).Day
+		day := storedTotals{Totals: Totals{Names: map[string]Sums{}}}
+		for key, value := cursor.Seek(totalsKey{by, first}.bytes()); parseTotalsKey(key).By == by; key, value = cursor.Next() {
+			if parseTotalsKey(key).Day > last {
+				break
+			}
+			clear(day.Names)
+			if err := decode(value, &day); err != nil {
+				return err
+			}
+			usage.Others.add(day.Others, 1)
+			for name, sums := range day.Names {
+				usage.add(name, sums, 1, maxRows)
+			}
+		}
+		return nil
+	})
+	return usage, err
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
+)
+
+// bookkeeper keeps a book from the committed log, and from the tallies that reach any root.
+type bookkeeper struct {
+	*stage
+	follower joblog.Follower
+	book     *joblog.Book
+}
+
+func (k *bookkeeper) handled(_ *process, m wire.Message) { k.book.Hear(k.wallTime().UnixMilli(), m) }
+
+func (k *bookkeeper) committed(c state.Command, result state.Result) {
+	k.stage.committed(c, result)
+	if changes, changed := k.follower.Follow(k.log.state); changed {
+		k.book.Apply(k.wallTime().UnixMilli(), changes)
+	}
+}
+
+// energyErrors plays a day. For each job of 100 samples or more that ended 11 s before the day did,
+// it gives the record, and by how much that is off the auditor's energy, beyond the device's bias.
+func energyErrors(t *testing.T, s *scenario.Scenario, each func(r joblog.Record, off float64)) {
+	k := &bookkeeper{stage: newStage(s, 1, nil), book: joblog.NewBook()}
+	k.observers = []observer{k}
+	record, _, err := k.play()
+	if err != nil {
+		t.Fatal(err)
+	}
+	analysis, err := audit.Score(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, job := range s.Jobs {
+		sheet, records := s.Machine.Sheet(job.Nodes[0]), k.book.Records(k.wallTime().UnixMilli(), job.ID)
+		if job.End-job.Start >= 100*sheet.Sample && job.End < s.Duration-11*time.Second && len(records) > 0 {
+			each(records[0], math.Abs(float64(records[0].Sums.Joules)/analysis.Jobs[i].DrawJ-1)-sheet.Bias)
+		}
+	}
+}
+
+// Managers and leaders die just before jobs start and end, and nodes move in between.
+const dayOfFailovers = `
+machine: {nodes: 256, cap: 600kW, enclave_size: 64, managers: 3, follow_jobs: true, device: DEVICE}
+duration: 40s
+jobs:
+  - {id: a, start: 1s, end: 12s, power: [[0s, 3000W], [2s, 1500W]], period: 3s, noise: 0.02, nodes: "n[0001-0040,0100-0139]"}
+  - {id: b, start: 6.05s, end: 18.05s, power: 3000W, nodes: "n[0141-0256]"}
+  - {id: c, start: 12.05s, end: 24.05s, power: 2800W, nodes: "n[0001-0100]"}
+events:
+  - {at: 6s, do: kill, target: "root:leader", for: 2s}
+  - {at: 11.95s, do: kill, target: "manager:e001", for: 2s}
+  - {at: 18s, do: kill, target: "root:leader", for: 2s}
+  - {at: 24s, do: kill, target: ["root:leader", "manager:e001"], for: 3s}
+`
+
+func TestAJobsEnergyIsTheAuditorsThroughFailovers(t *testing.T) {
+	for _, device := range []string{"ideal", "inband"} {
+		t.Run(device, func(t *testing.T) {
+			t.Parallel()
+			day, err := scenario.Parse([]byte(strings.Replace(dayOfFailovers, "DEVICE", device, 1)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			judged := 0
+			energyErrors(t, day, func(r joblog.Record, off float64) {
+				judged++
+				t.Logf("job %s is off by %.2f%%, and was throttled by %v", r.ID, 100*off, r.Holds)
+				if off > 0.01 || r.Sums.Gap > 0 {
+					t.Errorf("job %s has %+v", r.ID, r.Sums)
+				}
+			})
+			if judged != len(day.Jobs) {
+				t.Errorf("%d jobs were judged", judged)
+			}
+		})
+	}
+}
