@@ -39,6 +39,12 @@ The day's score beats the best poller's on 39 of the 40, against 37 before. The 
 **Left.** The three days that break have a 500 ms write, a settle under 500 ms, and 3% error or 2% bias. With no noise, a node that is held low is owed
 all of it, and one that is held high wastes all of it. Most that break have an error or a bias of 2% or more. On some with nearly exact sensors the level creeps up instead, as pinned readings are given too wide a range.
 
+A day of 2,400 nodes with a 200 ms write, a 400 ms settle and 2% error also breaks, as it did before, and by more: its best moment in the worst 10 s
+owes 1.1% against 0.5 to 0.7. Jobs ending and dipping keep 3% of the cap unused all that time. I did not find which change widened it.
+
+Of 250,000 seeds at 97111d7, 5 missed `reuse`. Four led to changes here, and one is owed to the sharing's steps. Seed 14550 is left: its job ends late, on the
+slowest device, with the demand still at its highest, and finding that takes two handovers.
+
 ## Tried and dropped
 
 | Idea | Result |
