@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"math"
 	"reflect"
 	"testing"
 
@@ -54,7 +55,8 @@ func TestTalliesCountOnceInAnyOrderAndAreFittedToTheNotices(t *testing.T) {
 	lateStart := wire.Tally{Job: tag, ID: 1, Closed: true, Millis: 9500, Joules: 28_500, First: 1000, Last: 3000}
 	lateEnd := wire.Tally{Job: tag, ID: 2, Closed: true, Millis: 10_500, Joules: 30_600, First: 3000, Last: 1200}
 	d.tell(lateStart, wire.Tally{Job: tag, ID: 1, Millis: 5000, Joules: 15_000}, lateEnd, lateEnd)
-	if got := d.record(); got.Sums != (Sums{Jobs: 1, Joules: 29_000 + 30_000, Had: 20_000}) || got.Mean() != 5900 {
+	const want = 29_000 + 30_000 // but for the 5 ms of each that are put down to drift
+	if got := d.record(); got.Sums.Gap != 0 || got.Measured != 20_000 || math.Abs(float64(got.Sums.Joules-want)) > 20 {
 		t.Errorf("%+v", got)
 	}
 	if first, again := d.Ended(d.now), d.Ended(d.now+linger+1); len(first) != 1 || len(again) != 0 || len(d.Runs) != 0 {
@@ -122,6 +124,19 @@ func TestTimeUnderANamedLimitIsBlamedOnIt(t *testing.T) {
 	throttled(20_000, 4500)
 	want := []Hold{{Code: "limit", Limit: "dr", NodeMillis: 3000}, {Code: "cap", NodeMillis: 1500}, {Code: "circuit", NodeMillis: 7}}
 	if got := d.record().Holds; !reflect.DeepEqual(got, want) {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAClockThatDriftsLeavesNoGapInALongJob(t *testing.T) {
+	const week = 7 * dayMillis
+	d := newDesk()
+	tag := d.tag()
+	d.end(1000 + week)
+	for id, millis := range []uint64{week - 60_000, week + 90_000} {
+		d.tell(wire.Tally{Job: tag, ID: uint32(id), Closed: true, Millis: millis, Joules: 3 * millis, First: 1200, Last: 1200})
+	}
+	if got := d.record().Sums; got.Gap != 0 || got.Joules != 2*3*week {
 		t.Errorf("%+v", got)
 	}
 }

@@ -13,6 +13,9 @@ const (
 	// as measured. Until it hears, it draws about what it does then.
 	lateNews = 2000
 
+	// A node's clock may gain or lose one part in this many, which over days would look like a gap.
+	driftPart = 2000
+
 	// A job has a tally for each node, and more for restarts and shared nodes. It takes this many for each.
 	talliesPerNode = 64
 
@@ -161,13 +164,17 @@ func (r *run) fit(t wire.Tally) (millis, joules int64) {
 		return millis, joules
 	}
 	lasted := r.Ended - r.Started
+	whole := t.Closed && t.First > 0 && len(r.Tallies) <= r.Nodes
+	if whole && millis > 0 {
+		drift := min(max(millis-lasted, -lasted/driftPart), lasted/driftPart)
+		millis, joules = millis-drift, joules-int64(float64(joules)*float64(drift)/float64(millis))
+	}
 	over := millis - lasted
 	if over > linger { // a leader's clock was wrong
 		return millis, joules
 	}
 	// It heard of neither before the roots did, and its own count shows how much later it heard of one than of the other.
 	lateStart := max(delay(r.Started, r.Opened), delay(r.Ended, r.Closed)-over)
-	whole := t.Closed && t.First > 0 && len(r.Tallies) <= r.Nodes
 	if !whole || lateStart > lateNews {
 		lateStart = 0
 	}
