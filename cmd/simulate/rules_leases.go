@@ -46,6 +46,7 @@ var leaseRules = []rule{
 
 	{"a successor reserves what no node has claimed", "manager/takeover.go", "Inherit(0, inherited, t.expiry())", "Inherit(0, 0, t.expiry())"},
 	{"a successor extends no deadline until it has fitted (trap 1)", "manager/member.go", "until = min(until, n.claimed)", ""},
+	{"a successor fits to an offer, not to what it inherits", "manager/takeover.go", "<= t.highest", "<= max(t.highest, l.counted)"},
 	{"a successor revives no lease while cuts settle", "manager/takeover.go", "\t\t\tt.dropEndedClaims(now, l.members)\n", ""},
 	{"a claim may be as old as the takeover", "manager/takeover.go", "now.Sub(t.began)", "0"},
 	{"the reserve waits for every member", "manager/takeover.go", "&& !slices.ContainsFunc(l.members, (*member).unclaimed)", ""},

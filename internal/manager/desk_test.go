@@ -32,9 +32,13 @@ const tick = 5 * time.Millisecond
 
 // newInheritingDesk has the manager take up an enclave that holds that much, under an offer of 5 kW.
 func newInheritingDesk(held power.Watts, parts ...wire.PartOffer) *desk {
+	return newDeskUnder(5000, held, parts...)
+}
+
+func newDeskUnder(offer, held power.Watts, parts ...wire.PartOffer) *desk {
 	session := wire.Session{Manager: 1, Run: 1}
 	d := &desk{now: 1e9, tenure: wire.Tenure{Session: session, Enclave: "e", Fence: lease.Fence{Revision: 2}}}
-	d.Manager, d.offer = New(Config{Session: session}, d), wire.Offer{Tenure: d.tenure, Headroom: 5000, Held: held, Level: 4}
+	d.Manager, d.offer = New(Config{Session: session}, d), wire.Offer{Tenure: d.tenure, Headroom: offer, Held: held, Level: 4}
 	d.offer.Parts, d.offer.Total = parts, uint32(len(parts))
 	d.step()
 	d.hear(&wire.Welcome{Session: session})

@@ -56,6 +56,7 @@ func (e *enclave) accept(o wire.PartOffer) {
 	l := e.limit(o.Part)
 	l.offered, l.promised, l.shared, l.counted = e.offers, max(o.Share, o.Headroom), o.Shared, o.Held
 	l.ledger.SetLimit(o.Headroom)
+	l.takeover.highest = max(l.takeover.highest, o.Headroom)
 	l.pool.SetRoot(o.Shared, o.Level)
 }
 

@@ -18,10 +18,14 @@ type takeover struct {
 	began    clock.Time
 	complete uint64 // the first renewal sent with none unclaimed
 	over     bool   // no node has anything from a predecessor that it has not claimed
-	// fitted is set once all that nodes may be set to has been within the offer. Before
+	// fitted is set once all that nodes may be set to has been within highest. Before
 	// that, renewing one node could prolong watts that another still holds. It does not wait
 	// for cuts to settle, as on a slow device every lease would run out first.
 	fitted bool
+	// highest is the highest offer of this tenure. It obeys every lowering from before the
+	// takeover, and no grant of a predecessor outlasts the 5 s of a later one. The newest
+	// offer would not do: one that keeps falling stays ahead of a slow device's cuts.
+	highest power.Watts
 }
 
 func (t *takeover) begin(now clock.Time, l *ledger.Ledger, inherited power.Watts) {
@@ -47,7 +51,7 @@ func (e *enclave) advanceTakeovers(now clock.Time) {
 		if !t.fitted && !l.ledger.Fits() {
 			t.dropEndedClaims(now, l.members)
 		}
-		t.fitted = t.fitted || l.ledger.Held()-settling(l.members) <= l.ledger.Limit()
+		t.fitted = t.fitted || l.ledger.Held()-settling(l.members) <= t.highest
 		if t.over || t.complete != 0 {
 			continue
 		}

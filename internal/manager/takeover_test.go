@@ -12,8 +12,7 @@ import (
 // newSuccessor inherits 1.9 kW under an offer of 1 kW. Its exchange has the node report a few
 // times that it may hold all of that, and returns the newest grant.
 func newSuccessor() (exchange func(wire.Report) wire.Grant) {
-	d := newInheritingDesk(1900)
-	d.offer.Headroom = 1000
+	d := newDeskUnder(1000, 1900)
 	return func(r wire.Report) wire.Grant {
 		for range 3 {
 			d.confirm()
@@ -60,8 +59,7 @@ func TestASuccessorRevivesNoLeaseWhileCutsSettle(t *testing.T) {
 
 // The claim says that 200 ms of the lease are left, but it may have taken 500 ms to come.
 func TestASuccessorRevivesNoLeaseOnTheWordOfALateClaim(t *testing.T) {
-	d := newInheritingDesk(1900)
-	d.offer.Headroom = 1000
+	d := newDeskUnder(1000, 1900)
 	d.list(2, wire.Member{Floor: 1200})
 	d.wait(500 * time.Millisecond)
 	ending := d.now.Add(200 * time.Millisecond)

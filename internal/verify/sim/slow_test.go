@@ -43,6 +43,20 @@ func TestATakeoverDuringALoweringCostsSlowNodesNoLease(t *testing.T) {
 	s.keepLeases(6 * time.Second)
 }
 
+// Each offer is lower than the cuts that have landed when it comes.
+func TestATakeoverUnderAFallingOfferCostsSlowNodesNoLease(t *testing.T) {
+	atEachPhase(t, func(t *testing.T, phase time.Duration) {
+		s := newScriptOn(t, slowToObey, 3, 4000)
+		s.wait(3*time.Second + phase)
+		s.managerFor(s.node(1)).down()
+		for headroom := power.Watts(3800); headroom > 1000; headroom -= 200 {
+			s.save(capOf(headroom))
+			s.keepLeases(200 * time.Millisecond)
+		}
+		s.keepLeases(3 * time.Second)
+	})
+}
+
 func TestARestartOfItsAgentCostsASlowNodeNoLease(t *testing.T) {
 	s := newScriptOn(t, slowToObey, 3, 4000)
 	for range 8 { // at every point between two renewals
