@@ -24,6 +24,7 @@ type desk struct {
 	summary  wire.Summary
 	call     wire.Call
 	progress wire.Step
+	steps    int // in all
 }
 
 var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
@@ -73,7 +74,7 @@ func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
 	case *wire.Call:
 		d.call = *m
 	case *wire.Progress:
-		d.progress = m.Steps[0]
+		d.progress, d.steps = m.Steps[0], d.steps+len(m.Steps)
 	}
 }
 

@@ -35,7 +35,8 @@ type enclave struct {
 	summary    wire.Summary // the last one sent
 	urgent     bool         // the next one must go at once
 	totalled   clock.Time   // when its Totals were counted
-	progressed clock.Time
+	progressed clock.Time   // when steps were last sent
+	repeated   clock.Time   // and when all of them were
 }
 
 // newEnclave begins a tenure with its first offer.

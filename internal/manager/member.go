@@ -70,6 +70,8 @@ type member struct {
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
 	heldBack clock.Time // since when a grant has waited for room; 0 if none does
 	released bool
+	step     wire.Step // its progress, which the root waits for
+	stepSent bool
 }
 
 type sentGrant struct {

@@ -14,6 +14,9 @@ const (
 	renewal = 100 * time.Millisecond
 	// progressGap spaces reports of progress until the roster shows them.
 	progressGap = 5 * time.Millisecond
+	// Steps are repeated after repeatPerStep for each of them. When all of a large machine gets a new
+	// floor, quicker repeats would bury the leader, and the renewals with it.
+	repeatPerStep = time.Millisecond
 )
 
 // summarize renews the enclave's lease, at once if there is news for the root.
@@ -108,7 +111,7 @@ func (e *enclave) sendReadings(now clock.Time) {
 func (n *member) inProgress() bool { return n.Leaving != 0 || n.FloorPending }
 
 func (e *enclave) reportProgress(now clock.Time) {
-	var steps []wire.Step
+	var all, unsent []*member
 	for _, n := range e.awake {
 		if !n.inProgress() {
 			continue
@@ -121,10 +124,19 @@ func (e *enclave) reportProgress(now clock.Time) {
 			step.Floor = n.FloorVersion
 		}
 		if step.Released != 0 || step.Floor != 0 {
-			steps = append(steps, step)
+			all = append(all, n)
+			if step != n.step {
+				n.step, n.stepSent = step, false
+			}
+			if !n.stepSent {
+				unsent = append(unsent, n)
+			}
 		}
 	}
-	if len(steps) == 0 {
+	if now.Sub(e.repeated) >= time.Duration(len(all))*repeatPerStep {
+		unsent = all
+	}
+	if len(unsent) == 0 {
 		return
 	}
 	if next := e.progressed.Add(progressGap); now < next {
@@ -132,6 +144,13 @@ func (e *enclave) reportProgress(now clock.Time) {
 		return
 	}
 	e.progressed = now
+	if len(unsent) == len(all) {
+		e.repeated = now
+	}
+	steps := make([]wire.Step, len(unsent))
+	for i, n := range unsent {
+		steps[i], n.stepSent = n.step, true
+	}
 	for _, page := range wire.Pages(steps) {
 		e.manager.out.Send(e.manager.root, &wire.Progress{Tenure: e.tenure, Steps: page})
 	}
