@@ -61,7 +61,7 @@ Slowing the ceiling's rise would not slow the draw: an idle machine has its whol
 | The allowance follows the sum of the wants, stuck watts included | After an outage of roots and managers, the first enclave to answer took the watts that the second still held: half the headroom in one jump. Enclaves that may be at their floors now count for nothing |
 | The root alone watches for falls | On real processes, managers that woke from a pause of 3.2 s granted their old offers before they read the new: 160 to 380 kW in 20 ms. Under a ramp, a manager now gives up its offer after such a pause |
 | It follows the sensors | Not built. A node that draws under its floor, or a job in a dip, would lower the level for all others, whose draw then falls too |
-| A silent node's watts count as unused | No test could tell: their reuse is a handover like any other. Dropped |
+| A silent node's watts count as unused | First dropped, as no test could tell: the simulator's forgave dips of 0.2 s, and such watts are freed 0.2 s after the fall. On real processes, agents that woke after 2.7 or 3 s jumped back. A manager now reports each lease that runs out in silence, and the root takes it off the allowance |
 | Under a ramp, managers keep no watts through dips | The steepest rise in 10 s went from 2.7 to 2.9 MW on `inband`, and from 5.0 to 4.9 MW on `bmc`. Dropped before it was committed |
 
 The last row is the ramp's real limit. Those rises are the ends of a large job's dips, which are over before a cut can land. Only holding the job at the level of its dips for good would prevent them.

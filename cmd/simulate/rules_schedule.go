@@ -19,5 +19,7 @@ var scheduleRules = []rule{
 	{"a ramp follows the draw down", "root/ramp.go", "float64(used)+inHand", "float64(used+power.Max)+inHand"},
 	{"a ramp starts again for an enclave that fell to its floors", "root/ramp.go", "now.Sub(e.renewed) > lease.MayFall", "now.Sub(e.renewed) > 1000*lease.MayFall"},
 	{"under a ramp, a manager that wakes gives up its old offer", "manager/ramp.go", "e.woke = now", ""},
+	{"a ramp starts again for a silent node that fell to its floor", "manager/pass.go", "n.hasFallen(now)", "false"},
+	{"a fallen node's watts come off the ramp", "root/enclave.go", "l.ramp.lower(s.Fallen - t.summary.Fallen)", ""},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
 }

@@ -136,6 +136,8 @@ func (n *member) review(now clock.Time) {
 	n.sharing = n.answering(now) && n.Leaving == 0
 	if n.sharing {
 		need = n.need(now, most)
+	} else if n.hasFallen(now) {
+		n.giveUp()
 	} else if !n.answering(now) {
 		stuck = n.account.Held()
 	}

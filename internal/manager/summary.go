@@ -43,7 +43,7 @@ func (e *enclave) summarize(now clock.Time) {
 	m.renewals++
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent,
-		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals,
+		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.fallen,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)

@@ -86,6 +86,7 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	if !e.heardLately(now) {
 		t.inTouch = now
 	}
+	l.ramp.lower(s.Fallen - t.summary.Fallen)
 	t.addr, t.summary = from, *s
 	t.summary.Uses = nil
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)

@@ -26,6 +26,9 @@ type ramp struct {
 	binds   bool       // it holds nodes under their wants, and the ceiling would not
 }
 
+// lower takes off watts that nodes have stopped drawing.
+func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fallen), 0) }
+
 func (l *leader) ramped() bool { return l.state.Schedule.Ramp != 0 }
 
 // beginRamp goes on from the last leader's offers, unless its leases may have run out since.

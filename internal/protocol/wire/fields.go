@@ -145,6 +145,7 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Totals.Unmeasured)
 	c.watts(&m.Totals.Excess)
 	list(c, &m.Uses)
+	c.watts(&m.Fallen)
 }
 
 func (u *Use) fields(c *codec) {

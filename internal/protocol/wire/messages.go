@@ -163,6 +163,7 @@ type Summary struct {
 	Roster  uint64 // version of the newest whole roster received
 	Totals  Totals
 	Uses    []Use
+	Fallen  power.Watts // under a ramp: all the headroom that silent nodes' leases had when they ran out, in this tenure
 }
 
 // Whole stands for the whole enclave where a part is named. A part is the nodes of an

@@ -273,6 +273,28 @@ func TestARampBoundsEveryRise(t *testing.T) {
 	}
 }
 
+// Their watts are still held for them when they wake, or have only just been freed for others.
+func TestARampBoundsTheRiseAfterSilentNodesHaveFallen(t *testing.T) {
+	for _, silent := range []int{1, 4} {
+		for _, down := range []time.Duration{100 * time.Millisecond, 10 * time.Second} {
+			t.Run(fmt.Sprint(silent, " for ", down), func(t *testing.T) {
+				s := newScript(t, 3, 4000)
+				s.save(state.Request{Kind: state.SetRamp, Ramp: 6000})
+				s.wait(time.Second)
+				left := s.node(1).setting.Until.Sub(s.node(1).now())
+				for _, n := range s.world.nodes[:silent] {
+					s.after(left+down, n.pause())
+				}
+				s.wait(left + time.Second)
+				if kept := power.Watts(4-silent) * 1000; s.above() > kept+350 {
+					t.Fatalf("a second later the nodes have %d W above their floors", s.above())
+				}
+				s.demandRamp(4000)
+			})
+		}
+	}
+}
+
 func TestARampSlowsNoLoweringAndCostsNothingAtAFailover(t *testing.T) {
 	s := newScript(t, 3, 6000)
 	s.save(state.Request{Kind: state.SetRamp, Ramp: 60})
