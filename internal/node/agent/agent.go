@@ -115,7 +115,7 @@ func (a *Agent) giveBack(now clock.Time) bool {
 	if !suits || !satisfied || lower.Cap >= w.granted.Cap {
 		return false
 	}
-	w.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion})
+	w.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion}, a.grant.Anchor)
 	return true
 }
 
@@ -204,7 +204,7 @@ func (a *Agent) take(g *wire.Grant) {
 	a.meter.gauge.SetJob(now, g.Job)
 	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
-	a.writes.take(setting, receipt{g.Seq, g.FloorVersion})
+	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)
 }
 
 func (a *Agent) send(now clock.Time, renew bool) {

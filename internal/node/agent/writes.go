@@ -58,26 +58,33 @@ func newWrites(dev device.Device) writes {
 	return w
 }
 
-// take starts to put a grant into the device.
-func (w *writes) take(s device.Setting, r receipt) {
+// take starts to put a grant into the device. Its anchor is the reading that it answers.
+func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 	now := w.readBack()
 	w.granted = s
 	if last := len(w.recent) - 1; last >= 0 && w.serves(now, &w.recent[last]) {
 		// A renewal must not queue behind the slow write that it repeats.
 		w.recent[last].receipt = r
-	} else if len(w.recent) < maxWrites && !w.raisesTooLate(now) {
+	} else if len(w.recent) < maxWrites && !w.comesTooLate(now, anchor) {
 		// An error changes nothing here: the write may land all the same.
 		serial, _ := w.device.Write(s)
 		w.recent = append(w.recent, write{s, r, serial, now, clock.Never})
 	}
 }
 
-// raisesTooLate reports whether the newest grant is a raise with little time left, as one that was
-// held up on its way. If a cut came next, the raise could not be extended, and on a slow device it
-// would run out before that cut had landed. So the node keeps its setting until a fresh grant.
-func (w *writes) raisesTooLate(now clock.Time) bool {
-	raise := w.granted.Cap > w.landed.Cap && w.granted.Floor == w.landed.Floor
-	return raise && now < w.landed.Until && w.granted.Until.Sub(now) < lease.Landing(w.timing)
+// comesTooLate reports whether the newest grant has too little time left to be worth a write. If a
+// cut came next, it could not be extended, and on a slow device it would run out before that cut
+// had landed. So the node keeps its setting until a fresh grant, as if this one had been lost.
+func (w *writes) comesTooLate(now, anchor clock.Time) bool {
+	if w.granted.Floor != w.landed.Floor || now >= w.landed.Until {
+		return false
+	}
+	end := w.granted.Until
+	if w.granted.Cap <= w.landed.Cap {
+		// A cut is too late only if it was held up. A successor gives no more time until its cuts land.
+		end = anchor.Add(lease.NodeTerm)
+	}
+	return end.Sub(now) < lease.Landing(w.timing)
 }
 
 // serves reports whether a write gives the node its newest grant, or soon will.

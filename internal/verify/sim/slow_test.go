@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 )
 
 // slowToObey has the longest write and settle, and a sensor that plays no part.
@@ -54,6 +55,21 @@ func TestATakeoverUnderAFallingOfferCostsSlowNodesNoLease(t *testing.T) {
 			s.keepLeases(200 * time.Millisecond)
 		}
 		s.keepLeases(3 * time.Second)
+	})
+}
+
+// The grants all come at once. The first is a cut that would run out before the last had landed.
+func TestCutsThatWereHeldUpCostASlowNodeNoLease(t *testing.T) {
+	atEachPhase(t, func(t *testing.T, phase time.Duration) {
+		s := newScriptOn(t, slowToObey, 3, 4000)
+		s.node(1).self().setDrift(maxDrift)
+		s.wait(3*time.Second + phase)
+		deliver := s.hold(traffic(nil, s.node(1).self(), wire.KindGrant))
+		s.after(2*time.Second-slowToObey.Write, deliver)
+		s.save(capOf(3000))
+		s.keepLeases(300 * time.Millisecond)
+		s.save(capOf(2000))
+		s.keepLeases(6 * time.Second)
 	})
 }
 
