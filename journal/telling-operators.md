@@ -64,3 +64,5 @@ These are 20 lowerings each, on 32 cores with other work, with the CLI's start i
 - `enforced_w` was clipped to nodes × the default maximum. With node types, that hides an excess on larger nodes.
 - A manager's figure for a silent node was taken as a bound. After a recovery the manager knows no floor for it, so it was 0 W again.
 - Once wants were clipped to a node's range, no node at its maximum was "throttled", and `why` never named the hardware.
+- Enclaves' totals were summed as if they were of one instant. Watts that had just moved were counted twice, and the plot's settings passed a cap that was kept.
+  Every sum of settings is now bounded by the floors and what the ledger holds. Draw is not, or a real excess would be hidden.
