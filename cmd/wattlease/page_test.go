@@ -113,6 +113,7 @@ func TestOperatorLowersARacksLimitOnAPhone(t *testing.T) {
 	tab.See(`#circuits [data-key="rack1"]`, "binds")
 
 	tab.Fill("#subject", "OCEAN"+kb.Enter)
+	tab.See("#facts button", "ocean") // until then it is the circuit's
 	tab.Click("#facts button")
 	tab.See("#detail-name", "Job 7 ocean")
 	tab.See("#limits", "16 nodes (n[01-16]): limited by circuit rack1")
