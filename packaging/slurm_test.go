@@ -42,12 +42,16 @@ ProctrackType=proctrack/pgid
 MailProg=/bin/true
 MessageTimeout=3
 SchedulerParameters=batch_sched_delay=0
-PrologSlurmctld={dir}/hook
-EpilogSlurmctld={dir}/hook
+SuspendProgram={dir}/suspend
+ResumeProgram={dir}/resume
+SuspendTime=3600
+SuspendTimeout=1
 NodeName=n0001 NodeHostname=localhost NodeAddr={host} Port={port1}
 NodeName=n0002 NodeHostname=localhost NodeAddr={host} Port={port2}
 PartitionName=batch Nodes=ALL Default=YES
 PartitionName=urgent Nodes=ALL Hidden=YES
+PartitionName=debug Nodes=ALL
+PartitionName=scavenger Nodes=ALL
 `
 
 func (s *site) must(err error) {
@@ -88,11 +92,10 @@ func (s *site) startRoots() {
 	for _, id := range []string{"1", "2", "3"} {
 		s.roots = append(s.roots, s.start("root"+id, s.binary, "root", "--id", id, "--create", "--data", filepath.Join(s.dir, "root"+id)))
 	}
-	write(s.T, filepath.Join(s.cluster, "slurm.token"), run(s.T, s.binary, "token", "create", "slurm", "--role", "scheduler", "--timeout", "1m"))
-	write(s.T, filepath.Join(s.cluster, "partitions.yaml"), "urgent: high\n")
+	run(s.T, s.binary, "token", "whoami", "--timeout", "1m")
 }
 
-func (s *site) startSlurm(hook string) {
+func (s *site) startSlurm() {
 	me, err := user.Current()
 	s.must(err)
 	host, err := os.Hostname() // NoInAddrAny makes the daemons listen on its address
@@ -108,8 +111,8 @@ func (s *site) startSlurm(hook string) {
 	fill := strings.NewReplacer(values...).Replace
 	write(s.T, fill("{dir}/slurm.conf"), fill(slurmConf))
 	s.Setenv("SLURM_CONF", fill("{dir}/slurm.conf"))
-	// Slurm gives the hook none of the test's environment.
-	write(s.T, fill("{dir}/hook"), fmt.Sprintf("#!/bin/sh\nWATTLEASE_CLUSTER=%s exec %s\n", s.cluster, hook))
+	write(s.T, fill("{dir}/suspend"), "#!/bin/sh\n")
+	write(s.T, fill("{dir}/resume"), "#!/bin/sh\n")
 	run(s.T, "mungekey", "--create", "--keyfile", fill("{dir}/munge.key"))
 	s.start("munged", "munged", "--foreground", "--force", fill("--socket={dir}/munge.socket"), fill("--key-file={dir}/munge.key"),
 		fill("--pid-file={dir}/munge.pid"), fill("--seed-file={dir}/munge.seed"))
@@ -120,12 +123,16 @@ func (s *site) startSlurm(hook string) {
 	s.slurmctld = s.start("slurmctld", "slurmctld", "-D")
 	s.start("n0001", "slurmd", "-D", "-N", "n0001")
 	s.start("n0002", "slurmd", "-D", "-N", "n0002")
+	s.awaitIdle()
+}
+
+func (s *site) awaitIdle() {
 	s.await("idle", func() string { return run(s.T, "sinfo", "--noheader", "--partition=batch", "--format=%T") })
 }
 
 // submit starts a job that lasts until it is cancelled or the test ends, and returns once it runs.
 func (s *site) submit(options ...string) (id string) {
-	script := fmt.Sprintf("touch %[1]s/$SLURM_JOB_ID.runs; exec tail -f /dev/null --pid %[2]d", s.dir, os.Getpid())
+	script := fmt.Sprintf("touch %[1]s/${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}.runs; exec tail -f /dev/null --pid %[2]d", s.dir, os.Getpid())
 	id = run(s.T, append([]string{"sbatch", "--parsable", "--output=/dev/null", "--wrap", script}, options...)...)
 	s.await("<nil>", func() string {
 		_, err := os.Stat(filepath.Join(s.dir, id+".runs"))
@@ -147,12 +154,16 @@ func (s *site) reconcile() error {
 	return nil
 }
 
-// jobs describes the jobs that the roots know.
-func (s *site) jobs() string {
+func (s *site) listJobs() []api.Job {
 	var list api.Jobs
 	s.must(json.Unmarshal([]byte(run(s.T, s.binary, "job", "list", "--json")), &list))
+	return list.Jobs
+}
+
+// jobs describes the jobs that the roots know.
+func (s *site) jobs() string {
 	var jobs []string
-	for _, j := range list.Jobs {
+	for _, j := range s.listJobs() {
 		jobs = append(jobs, fmt.Sprintf("%s %s %s %q", j.ID, j.Priority, j.Members, j.Name))
 	}
 	slices.Sort(jobs)
@@ -166,7 +177,8 @@ func (s *site) wantJobs(when, want string) {
 	}
 }
 
-func TestRealSlurm(t *testing.T) {
+// startSite returns once docs/slurm.md has been followed on a Slurm that was already running.
+func startSite(t *testing.T) *site {
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	for _, program := range []string{"munged", "slurmctld", "slurmd", "sbatch"} {
 		installed.Program(t, program)
@@ -174,8 +186,13 @@ func TestRealSlurm(t *testing.T) {
 	prefix, binary := install(t)
 	s := &site{T: t, dir: prefix, binary: binary, cluster: filepath.Join(prefix, "cluster")}
 	s.startRoots()
-	s.startSlurm(filepath.Join(prefix, "lib/wattlease/slurm-hook"))
+	s.startSlurm()
+	s.followPage()
+	return s
+}
 
+func TestRealSlurm(t *testing.T) {
+	s := startSite(t)
 	const forgery = "x\n99|urgent|n0064"
 	id := s.submit("--nodes=2", "--partition=urgent", "--job-name", forgery)
 	announced := fmt.Sprintf("%s high n[0001-0002] %q", id, forgery)
@@ -191,21 +208,102 @@ func TestRealSlurm(t *testing.T) {
 	for _, root := range s.roots {
 		root.Kill()
 	}
-	missed := s.submit("--nodelist=n0002") // it runs although no root does
+	missed := s.submit("--nodelist=n0002", "--job-name=missed") // it runs although no root does
 	s.cancel(lost)
 	for _, root := range s.roots {
 		s.must(root.Revive())
 	}
 	s.wantJobs("after an outage", lost+` normal n0001 "lost"`)
 	s.must(s.reconcile())
-	s.wantJobs("after reconciling", missed+` normal n0002 ""`)
+	s.wantJobs("after reconciling", missed+` normal n0002 "missed"`)
 
 	s.slurmctld.Pause()
 	if err := s.reconcile(); err == nil || !strings.Contains(err.Error(), "squeue failed") {
 		t.Errorf("reconciling without slurmctld: %v", err)
 	}
 	s.must(s.slurmctld.Resume())
-	s.wantJobs("after squeue failed", missed+` normal n0002 ""`)
+	s.wantJobs("after squeue failed", missed+` normal n0002 "missed"`)
 	s.cancel(missed)
 	s.await("", s.jobs)
+}
+
+func TestArrayTasksKeepTheirIdsOwnersAndNames(t *testing.T) {
+	s := startSite(t)
+	array := s.submit("--array=1-2", "--partition=scavenger", "--account=physics", "--job-name=sweep")
+	first, second := array+`_1 low n0001 "sweep"`, array+`_2 low n0002 "sweep"`
+	s.await(first+"; "+second, s.jobs)
+	run(t, s.binary, "why", array+"_1")
+	wantOwners := func(when string) {
+		for _, j := range s.listJobs() {
+			if want := (api.JobOwner{User: run(t, "id", "-un"), Account: "physics", Partition: "scavenger"}); j.JobOwner != want {
+				t.Errorf("%s: job %s is of %+v, want %+v", when, j.ID, j.JobOwner, want)
+			}
+		}
+	}
+	wantOwners("from the hook")
+	s.await("RUNNING\nRUNNING", func() string { return run(t, "squeue", "--noheader", "--format=%T") })
+
+	run(t, "scontrol", "suspend", array+"_1")
+	s.must(s.reconcile())
+	s.wantJobs("while one is suspended", second)
+	run(t, "scontrol", "resume", array+"_1")
+	s.must(s.reconcile())
+	s.wantJobs("after it was resumed", first+"; "+second)
+	wantOwners("from squeue")
+	run(t, "scancel", array)
+	s.await("", s.jobs)
+}
+
+func TestPowerSavingSwitchesNodes(t *testing.T) {
+	s := startSite(t)
+	s.start("manager", s.binary, "manager", "--id", "1", "--listen", "127.0.0.1:0")
+	agents := map[string]*process.Process{}
+	for _, name := range []string{"n0001", "n0002"} {
+		agents[name] = s.start("agent-"+name, s.binary, "node", "--name", name, "--devices", t.TempDir(), "--listen", "127.0.0.1:0")
+	}
+	state := func(name string) string {
+		var nodes []api.Node
+		s.must(json.Unmarshal([]byte(run(t, s.binary, "node", "list", name, "--json")), &nodes))
+		return strings.Replace(nodes[0].State, api.NodeThrottled, api.NodeOK, 1)
+	}
+	for name := range agents {
+		s.await(api.NodeOK, func() string { return state(name) })
+	}
+
+	run(t, "scontrol", "update", "nodename=n0001", "state=power_down")
+	agents["n0001"].Kill()
+	s.await(api.NodeOff, func() string { return state("n0001") })
+	s.await("idle~", func() string {
+		return run(t, "sinfo", "--noheader", "--nodes=n0001", "--partition=batch", "--format=%T")
+	})
+	run(t, "scontrol", "update", "nodename=n0001", "state=power_up")
+	s.await("n0001\n", func() string {
+		powered, _ := os.ReadFile(filepath.Join(s.dir, "powered"))
+		return string(powered)
+	})
+	if got := state("n0001"); got != api.NodeSilent {
+		t.Errorf("n0001 was powered while it was %s", got)
+	}
+
+	// A node that stays up holds back no other, and one that is only Slurm's is ignored.
+	switchNodes := func(args ...string) (string, error) {
+		out, err := exec.Command(s.binary, slices.Concat([]string{"slurm"}, args, []string{"--token-file", filepath.Join(s.cluster, "power.token")})...).CombinedOutput()
+		return string(out), err
+	}
+	s.await(api.NodeOff, func() string {
+		if out, err := switchNodes("off", "n[0001-0002],login1", "--wait=4s"); err == nil {
+			t.Fatalf("a running node passed for off: %s", out)
+		}
+		return state("n0001")
+	})
+	run(t, s.binary, "cap", "set", fmt.Sprint(s.lowestCap(), "W"))
+	if out, err := switchNodes("on", "n0001,login1"); err == nil || state("n0001") != api.NodeOff || !strings.Contains(out, "floors") {
+		t.Errorf("a node whose floor does not fit may be powered: %v, %s", err, out)
+	}
+}
+
+func (s *site) lowestCap() int64 {
+	var status api.Status
+	s.must(json.Unmarshal([]byte(run(s.T, s.binary, "status", "--json")), &status))
+	return status.LowestW
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/cli"
+	"wattlease/internal/operator/client"
 	"wattlease/internal/operator/slurm"
 )
 
@@ -16,7 +18,9 @@ func init() {
 		Slurm struct {
 			Hook      slurmHookCommand      `cmd:"" help:"Report the job that slurmctld starts or ends. Give Slurm the slurm-hook script, which never fails, and not this command."`
 			Reconcile slurmReconcileCommand `cmd:"" help:"Make the list of jobs that of squeue."`
-		} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs."`
+			Off       slurmOffCommand       `cmd:"" help:"For the end of SuspendProgram: free each node's floor once it has gone down."`
+			On        slurmOnCommand        `cmd:"" help:"For the start of ResumeProgram: reserve the nodes' floors. Power them up only if this succeeds."`
+		} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs, and of the nodes that it powers down and up."`
 	}{})
 }
 
@@ -68,10 +72,39 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	return err
 }
 
+// slurmSwitch holds what both commands of power saving take.
+type slurmSwitch struct {
+	cli.Connection
+	Nodes string        `arg:"" help:"The hostlist that Slurm gave. Nodes that are not registered are ignored."`
+	Wait  time.Duration `default:"25s" help:"When to give up. Keep it under SuspendTimeout, less the time that powering down takes."`
+}
+
+func (c *slurmSwitch) run(ctx context.Context, do func(context.Context, *client.Client, string) error) error {
+	if c.Wait <= 0 {
+		return errors.New("--wait must be above zero")
+	}
+	roots, err := c.Client()
+	if err == nil {
+		defer roots.Close()
+		ctx, cancel := context.WithTimeout(ctx, c.Wait)
+		defer cancel()
+		err = do(ctx, roots, c.Nodes)
+	}
+	return cli.Report(err, false)
+}
+
+type slurmOffCommand struct{ slurmSwitch }
+
+func (c *slurmOffCommand) Run(ctx context.Context) error { return c.run(ctx, slurm.SwitchOff) }
+
+type slurmOnCommand struct{ slurmSwitch }
+
+func (c *slurmOnCommand) Run(ctx context.Context) error { return c.run(ctx, slurm.SwitchOn) }
+
 func loadPriorities(clusterPath string) (slurm.Priorities, error) {
 	config, err := cluster.Load(clusterPath)
 	if err != nil {
-		return nil, err
+		return slurm.Priorities{}, err
 	}
 	return slurm.LoadPriorities(config.Dir)
 }

@@ -26,6 +26,7 @@ const (
 const (
 	RoleViewer    = "viewer"    // reads
 	RoleScheduler = "scheduler" // job notices and nothing else
+	RolePower     = "power"     // lists nodes, and says that they are off or on
 	RoleMeter     = "meter"     // readings of other loads and nothing else
 	RoleOperator  = "operator"  // reads, job notices, cap, limits, loads, circuits, floors, nodes and enclaves
 	RoleAdmin     = "admin"     // all that, and the feed, tokens, roots and backups
@@ -95,7 +96,7 @@ type Root struct {
 // Account is a token without its secret.
 type Account struct {
 	Name    string    `json:"name"`
-	Role    string    `json:"role" enum:"viewer,scheduler,meter,operator,admin"`
+	Role    string    `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
 }
 

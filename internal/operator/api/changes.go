@@ -202,7 +202,7 @@ type ReconcileJobs struct {
 type CreateToken struct {
 	Change
 	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
-	Role   string `json:"role" enum:"viewer,scheduler,meter,operator,admin"`
+	Role   string `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
 }
 

@@ -122,6 +122,9 @@ const (
 	NodeUnknown   = "unknown"   // not registered, but its agent has been heard
 )
 
+// MovingOff is the MovingTo of a node that is said to be off, and has not yet left its enclave.
+const MovingOff = "(off)"
+
 // Node describes one node.
 type Node struct {
 	Name     string `json:"name"`

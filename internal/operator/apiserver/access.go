@@ -30,14 +30,15 @@ type access struct {
 }
 
 var (
-	everyRole   = []string{api.RoleViewer, api.RoleScheduler, api.RoleMeter, api.RoleOperator, api.RoleAdmin}
+	everyRole   = []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin}
 	readerRoles = []string{api.RoleViewer, api.RoleOperator, api.RoleAdmin}
 	capRoles    = []string{api.RoleOperator, api.RoleAdmin}
 
-	anyone     = &access{roles: everyRole, perSecond: 1000, burst: 2000}
-	readers    = &access{roles: readerRoles, perSecond: 1000, burst: 2000}
-	jobReaders = &access{roles: append([]string{api.RoleScheduler}, readerRoles...), perSecond: 1000, burst: 2000}
-	scrapers   = &access{roles: readerRoles, perSecond: 10, burst: 20}
+	anyone      = &access{roles: everyRole, perSecond: 1000, burst: 2000}
+	readers     = &access{roles: readerRoles, perSecond: 1000, burst: 2000}
+	jobReaders  = &access{roles: append([]string{api.RoleScheduler}, readerRoles...), perSecond: 1000, burst: 2000}
+	nodeReaders = &access{roles: append([]string{api.RolePower}, readerRoles...), perSecond: 1000, burst: 2000}
+	scrapers    = &access{roles: readerRoles, perSecond: 10, burst: 20}
 
 	notifiers = &access{
 		roles: []string{api.RoleScheduler, api.RoleOperator, api.RoleAdmin}, perSecond: 3000, burst: 4000,
@@ -46,6 +47,10 @@ var (
 	operators = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,
 		mostBody: api.MaxBody, work: limit.Rate{PerSecond: 50_000, Burst: 150_000, Together: 1.25},
+	}
+	switchers = &access{
+		roles: append([]string{api.RolePower}, capRoles...), perSecond: operators.perSecond, burst: operators.burst,
+		mostBody: operators.mostBody, work: operators.work,
 	}
 	capSetters = &access{
 		roles: capRoles, perSecond: 200, burst: 1000,

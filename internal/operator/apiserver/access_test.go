@@ -21,7 +21,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/limits", "", "voa"},
 	{"/v1/series", "", "voa"},
 	{"/v1/floors", "", "voa"},
-	{"/v1/nodes", "", "voa"},
+	{"/v1/nodes", "", "vpoa"},
 	{"/v1/readings", "", "voa"},
 	{"/v1/enclaves", "", "voa"},
 	{"/v1/circuits", "", "voa"},
@@ -31,9 +31,9 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/usage", "", "voa"},
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},
-	{"/v1/whoami", "", "vsmoa"},
-	{"/v1/revisions/1", "", "vsmoa"},
-	{"/openapi.json", "", "vsmoa"},
+	{"/v1/whoami", "", "vspmoa"},
+	{"/v1/revisions/1", "", "vspmoa"},
+	{"/openapi.json", "", "vspmoa"},
 	{"/v1/tokens", "", "a"},
 	{"/v1/backup", "", "a"},
 	{"/v1/cap", `{"cap_w":1}`, "oa"},
@@ -47,8 +47,8 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/nodes/add", `{"nodes":"n001"}`, "oa"},
 	{"/v1/feed", `{"feed_w":1}`, "a"},
 	{"/v1/nodes/set", `{"nodes":"x","min_w":1}`, "oa"},
-	{"/v1/nodes/off", `{"nodes":"x"}`, "oa"},
-	{"/v1/nodes/on", `{"nodes":"x"}`, "oa"},
+	{"/v1/nodes/off", `{"nodes":"x"}`, "poa"},
+	{"/v1/nodes/on", `{"nodes":"x"}`, "poa"},
 	{"/v1/nodes/remove", `{"nodes":"x"}`, "oa"},
 	{"/v1/nodes/move", `{"nodes":"x","to":"y"}`, "oa"},
 	{"/v1/enclaves/create", `{"nodes":"x","to":"y"}`, "oa"},
@@ -71,7 +71,7 @@ var calls = []struct{ path, body, roles string }{
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 	r := start(t)
 	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
-	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
+	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
 		token := r.Token("a-"+role, role)
 		for _, c := range calls {
 			status, answer := r.call(1+i%3, token, c.path, c.body)

@@ -31,10 +31,10 @@ func (s *server) registerChanges() {
 		r.Nodes = in.Nodes
 		fillHardware(in.HardwareChange, r)
 	})
-	post(s, "/v1/nodes/off", state.NodesOff, "Say that nodes are powered down, which frees their floors", operators, func(in *api.NodesOff, r *state.Request) {
+	post(s, "/v1/nodes/off", state.NodesOff, "Say that nodes are powered down, which frees their floors", switchers, func(in *api.NodesOff, r *state.Request) {
 		r.Nodes, r.Spare = in.Nodes, in.Spare
 	})
-	post(s, "/v1/nodes/on", state.NodesOn, "Reserve the floors of nodes that are off, before they are powered", operators, func(in *api.NodesOn, r *state.Request) {
+	post(s, "/v1/nodes/on", state.NodesOn, "Reserve the floors of nodes that are off, before they are powered", switchers, func(in *api.NodesOn, r *state.Request) {
 		r.Nodes = in.Nodes
 	})
 	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes; each keeps its floor until it is off", operators, func(in *api.RemoveNodes, r *state.Request) {

@@ -57,7 +57,7 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 			saved.Note = cmp.Or(d.StillHeard(names), saved.Note)
 		}
 		saved.Preview = d.Preview(&q.Request, names)
-		if c.Role == api.RoleMeter { // which may not list jobs
+		if !jobReaders.allow(c.Role) {
 			saved.Preview.Effects, saved.Preview.Circuits = []api.Effect{}, nil
 		}
 		return err

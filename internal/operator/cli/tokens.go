@@ -40,7 +40,7 @@ func printAccounts(p printer, accounts []api.Account) {
 type tokenCreateCmd struct {
 	changing
 	Name string `arg:"" help:"Whose it is; the history shows this name."`
-	Role string `required:"" enum:"viewer,scheduler,meter,operator,admin" help:"One of ${enum}."`
+	Role string `required:"" enum:"viewer,scheduler,power,meter,operator,admin" help:"One of ${enum}."`
 }
 
 type createdToken struct {

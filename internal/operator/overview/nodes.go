@@ -55,7 +55,7 @@ func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	}
 	switch {
 	case m.moving && m.goingOff:
-		n.MovingTo = "(off)"
+		n.MovingTo = api.MovingOff
 	case m.moving:
 		n.MovingTo = cmp.Or(m.target, "(removal)")
 	}

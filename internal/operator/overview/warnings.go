@@ -2,6 +2,7 @@ package overview
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfManagers(&w)
 	s.warnOfSilence(&w, status)
 	s.warnOfChanges(&w, status)
+	s.warnOfScheduler(&w)
 	return w
 }
 
@@ -174,5 +176,17 @@ func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 		default:
 			w.add("change_overdue", "%s", said)
 		}
+	}
+}
+
+// warnOfScheduler goes by reconciliations, which come every 30 s even while no job starts or ends.
+func (s *Summary) warnOfScheduler(w *warnings) {
+	const quiet = 2 * time.Minute
+	last := s.Reconciled
+	age := s.Time.Sub(time.UnixMilli(last.At))
+	hasToken := slices.ContainsFunc(s.Accounts, func(a state.Account) bool { return a.Name == last.Actor })
+	if hasToken && age > quiet {
+		w.add("scheduler_quiet", "the scheduler has sent no list of jobs for %s, so jobs and priorities may be out of date: "+
+			"check wattlease-slurm-reconcile.timer, or revoke the token %s if it is gone for good", age.Round(time.Second), last.Actor)
 	}
 }

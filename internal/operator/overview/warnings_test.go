@@ -96,3 +96,20 @@ func TestAnExcessOnNodesLargerThanTheDefaultIsShown(t *testing.T) {
 		t.Errorf("%d W are called enforced", got)
 	}
 }
+
+func TestSchedulerIsMissedOnlyWhileItHasAToken(t *testing.T) {
+	reconciled := time.UnixMilli(1_800_000_000_000)
+	for _, c := range []struct {
+		token  string
+		age    time.Duration
+		warned bool
+	}{{"slurm", 90 * time.Second, false}, {"slurm", 3 * time.Minute, true}, {"other", 3 * time.Minute, false}} {
+		s := &Summary{Time: reconciled.Add(c.age)}
+		s.Reconciled, s.Accounts = state.Reconciliation{Actor: "slurm", At: reconciled.UnixMilli()}, []state.Account{{Name: c.token}}
+		var w warnings
+		s.warnOfScheduler(&w)
+		if warned := len(w) == 1 && w[0].Code == "scheduler_quiet"; warned != c.warned {
+			t.Errorf("%+v: got %v", c, w)
+		}
+	}
+}

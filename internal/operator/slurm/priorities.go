@@ -14,17 +14,38 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
 )
 
-// Priorities maps partitions to their jobs' priority. Any other partition's is normal.
-type Priorities map[string]power.Priority
+// Priorities gives a job the priority of its QOS, or else of its partition, or else normal.
+type Priorities struct{ partitions, qos classes }
 
-// LoadPriorities reads partitions.yaml in a cluster's directory. Without that file every job is normal.
+// classes maps the names of partitions, or of QOSs, to priorities.
+type classes map[string]power.Priority
+
+const (
+	partitionsFile = "partitions.yaml"
+	qosFile        = "qos.yaml"
+)
+
+// LoadPriorities reads both files in a cluster's directory. One that is missing, or has a mistake, names nothing.
 func LoadPriorities(dir string) (Priorities, error) {
-	path := filepath.Join(dir, "partitions.yaml")
+	partitions, partitionsErr := loadClasses(filepath.Join(dir, partitionsFile), "partition")
+	qos, qosErr := loadClasses(filepath.Join(dir, qosFile), "QOS")
+	return Priorities{partitions, qos}, errors.Join(partitionsErr, qosErr)
+}
+
+func (p Priorities) of(owner api.JobOwner) power.Priority {
+	if priority, named := p.qos[owner.QOS]; named {
+		return priority
+	}
+	return p.partitions[owner.Partition]
+}
+
+func loadClasses(path, noun string) (classes, error) {
 	data, err := text.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Priorities{}, nil
+		return classes{}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -32,50 +53,57 @@ func LoadPriorities(dir string) (Priorities, error) {
 	var documents []map[string]string // none, if the file holds only comments
 	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
 		line, cause := text.ExplainYAML(err, data)
-		return nil, fmt.Errorf("%s: line %d: %s; write one line for each partition, such as `urgent: high`", path, line, cause)
+		return nil, fmt.Errorf("%s: line %d: %s; write one line for each %s, such as `urgent: high`", path, line, cause, noun)
 	}
-	priorities := Priorities{}
+	c := classes{}
 	for _, document := range documents {
-		for partitions, name := range document {
-			if err := priorities.add(partitions, name); err != nil {
-				return nil, fmt.Errorf("%s: partition %q: %w", path, partitions, err)
+		for names, priority := range document {
+			if err := c.add(names, priority); err != nil {
+				return nil, fmt.Errorf("%s: %s %q: %w", path, noun, names, err)
 			}
 		}
 	}
-	return priorities, nil
+	return c, nil
 }
 
-// add takes a list of partitions, as Slurm's own options do.
-func (p Priorities) add(partitions, name string) error {
-	priority, err := power.ParsePriority(name)
+// add takes a list of names, as Slurm's own options do.
+func (c classes) add(names, priorityName string) error {
+	priority, err := power.ParsePriority(priorityName)
 	if err != nil {
 		return err
 	}
-	for partition := range strings.FieldsSeq(strings.ReplaceAll(partitions, ",", " ")) {
-		if earlier, named := p[partition]; named && earlier != priority {
-			return fmt.Errorf("%s is both %v and %v", partition, earlier, priority)
+	for name := range strings.FieldsSeq(strings.ReplaceAll(names, ",", " ")) {
+		if earlier, named := c[name]; named && earlier != priority {
+			return fmt.Errorf("%s is both %v and %v", name, earlier, priority)
 		}
-		p[partition] = priority
+		c[name] = priority
 	}
 	return nil
 }
 
-// Check warns of the names that are no partition of Slurm's, since the jobs that they were meant for stay normal.
-func (p Priorities) Check(ctx context.Context) (warnings []string) {
-	if len(p) == 0 {
+// Check warns of the names that Slurm does not know, since the jobs that they were meant for miss their priority.
+func (p Priorities) Check(ctx context.Context) []string {
+	return slices.Concat(
+		p.partitions.check(ctx, partitionsFile, "sinfo", "--all", "--local", "--noheader", "--format=%R"),
+		p.qos.check(ctx, qosFile, "sacctmgr", "--noheader", "--parsable2", "show", "qos", "format=name"),
+	)
+}
+
+func (c classes) check(ctx context.Context, file, program string, args ...string) (warnings []string) {
+	if len(c) == 0 {
 		return nil
 	}
-	listing, err := run(ctx, "sinfo", "--all", "--local", "--noheader", "--format=%R")
+	listing, err := run(ctx, nil, program, args...)
 	if err != nil {
-		warnings = append(warnings, fmt.Sprintf("the names in partitions.yaml are not checked: %v", err))
+		warnings = append(warnings, fmt.Sprintf("the names in %s are not checked: %v", file, err))
 	}
 	known := strings.Fields(listing)
-	for _, name := range slices.Sorted(maps.Keys(p)) {
+	for _, name := range slices.Sorted(maps.Keys(c)) {
 		switch {
 		case strings.Contains(name, "*"):
-			warnings = append(warnings, fmt.Sprintf("partitions.yaml names %q, which matches no job: there are no patterns, and sinfo's * only marks the default partition", name))
+			warnings = append(warnings, fmt.Sprintf("%s names %q, which matches no job: there are no patterns, and sinfo's * only marks the default partition", file, name))
 		case err == nil && !slices.Contains(known, name):
-			warnings = append(warnings, fmt.Sprintf("partitions.yaml names %q, which is not among the partitions that `sinfo --all` lists", name))
+			warnings = append(warnings, fmt.Sprintf("%s names %q, which `%s` does not list", file, name, program))
 		}
 	}
 	return warnings

@@ -13,27 +13,36 @@ import (
 
 // The hook and the reconciliation meet a real slurmctld in the tests of packaging/.
 
-func TestListingTakesPrioritiesFromPartitions(t *testing.T) {
-	got, err := parseListing("1|urgent|n[1-2]\n2|batch|n2\n3|spare|n2\n4|batch|\n", Priorities{"urgent": power.High, "spare": power.Low})
+func TestListingTakesPrioritiesFromQOSThenPartition(t *testing.T) {
+	priorities := Priorities{classes{"urgent": power.High}, classes{"spare": power.Low, "plain": power.Normal}}
+	listing := "1#1#N/A#urgent#n[1-2]#ana#(null)#(null)#x\n9|urgent|n1\n#\n" +
+		"12#11#1#urgent#n2#bo#physics#spare##\n" +
+		"3#3#N/A#urgent#n2#bo#physics#plain#y#\n" +
+		"4#4#N/A#batch##bo#physics#plain#z#\n"
+	got, err := parseListing(listing, "#", priorities)
 	want := []api.JobNotice{
-		{ID: "1", Nodes: "n[1-2]", Priority: "high"}, {ID: "2", Nodes: "n2", Priority: "normal"}, {ID: "3", Nodes: "n2", Priority: "low"},
+		{ID: "1", Name: "x\n9|urgent|n1\n", Nodes: "n[1-2]", Priority: "high", JobOwner: api.JobOwner{User: "ana", Partition: "urgent"}},
+		{ID: "11_1", Nodes: "n2", Priority: "low", JobOwner: api.JobOwner{User: "bo", Account: "physics", QOS: "spare", Partition: "urgent"}},
+		{ID: "3", Name: "y", Nodes: "n2", Priority: "normal", JobOwner: api.JobOwner{User: "bo", Account: "physics", QOS: "plain", Partition: "urgent"}},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, %v", got, err)
 	}
-	if _, err := parseListing("CLUSTER: other\n1|batch|n1\n", nil); err == nil {
-		t.Error("a listing with a line of another form was taken")
+	for _, other := range []string{"CLUSTER: other\n" + listing, listing + "5#5#", "1 batch n1\n"} {
+		if _, err := parseListing(other, "#", priorities); err == nil {
+			t.Errorf("%q was taken", other)
+		}
 	}
 }
 
 func TestLongNameIsCutBetweenCharacters(t *testing.T) {
-	if got, want := shorten("\xff"+strings.Repeat("é", 200)), "\ufffd"+strings.Repeat("é", 126); got != want {
+	if got, want := shorten("\xff"+strings.Repeat("é", 200), maxName), "\ufffd"+strings.Repeat("é", 126); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
 func TestPrioritiesFile(t *testing.T) {
-	for content, want := range map[string]Priorities{
+	for content, want := range map[string]classes{
 		"\ufeffurgent: high\r\n\r\n7: low # a comment\r\n": {"urgent": power.High, "7": power.Low},
 		"urgent,debug: high\n":                             {"urgent": power.High, "debug": power.High},
 		"a, b: high\nb: low\n":                             nil,
@@ -46,7 +55,7 @@ func TestPrioritiesFile(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(dir, "partitions.yaml"), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := LoadPriorities(dir); !reflect.DeepEqual(got, want) || (err != nil) != (want == nil) {
+		if got, err := LoadPriorities(dir); !reflect.DeepEqual(got.partitions, want) || (err != nil) != (want == nil) {
 			t.Errorf("%q: got %v, %v", content, got, err)
 		}
 	}
@@ -58,7 +67,7 @@ func TestNamesThatSlurmDoesNotKnowGetAWarning(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv("PATH", dir)
-	got := Priorities{"urgent": power.High, "urgent*": power.High, "bacth": power.Low}.Check(t.Context())
+	got := Priorities{partitions: classes{"urgent": power.High, "urgent*": power.High, "bacth": power.Low}}.Check(t.Context())
 	if len(got) != 2 || !strings.Contains(got[0], `"bacth"`) || !strings.Contains(got[1], `"urgent*"`) {
 		t.Errorf("got %q", got)
 	}

@@ -5,8 +5,11 @@ import (
 	"strings"
 )
 
-// AdminRole is the role that manages accounts.
-const AdminRole = "admin"
+// The roles that the state tells apart.
+const (
+	AdminRole     = "admin"     // manages accounts
+	schedulerRole = "scheduler" // is expected to keep reconciling, once it has begun
+)
 
 // maxAccounts bounds the list, which each change copies.
 const maxAccounts = 1000
@@ -23,6 +26,11 @@ func (s *State) findAccount(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Accounts, name, func(a Account, name string) int {
 		return strings.Compare(a.Name, name)
 	})
+}
+
+func (s *State) isScheduler(name string) bool {
+	i, found := s.findAccount(name)
+	return found && s.Accounts[i].Role == schedulerRole
 }
 
 func (s *State) planAddToken(a *Account) (func(), *Refusal) {

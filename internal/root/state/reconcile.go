@@ -17,6 +17,12 @@ type ListedJob struct {
 	Owner    Owner // empty keeps the owner that the job has
 }
 
+// Reconciliation says who sent a list of running jobs, and when.
+type Reconciliation struct {
+	Actor string
+	At    int64 // Unix milliseconds
+}
+
 // UnmarshalCBOR also reads a line of format 1, which ends before the owner.
 func (j *ListedJob) UnmarshalCBOR(data []byte) error {
 	const arrayOfFour, arrayOfFive, null = 0x84, 0x85, 0xf6
@@ -65,6 +71,9 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		}
 	}
 	return func() {
+		if s.isScheduler(r.Actor) {
+			s.Reconciled = Reconciliation{r.Actor, r.At}
+		}
 		s.endAll(func(j *Job) bool { return !kept[j] && !newer(j) })
 		for _, j := range starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())

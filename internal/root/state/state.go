@@ -61,6 +61,8 @@ type Machine struct {
 
 	Schedule Schedule `cbor:",omitempty"`
 
+	Reconciled Reconciliation `cbor:",omitzero"` // the last
+
 	// What a recovery leaves; see State.recover.
 	Recovering  bool        // nothing is leased, as machines may be running that nobody has heard
 	LastFound   uint64      // revision that last recorded a machine not heard since; 0 for none

@@ -1,0 +1,47 @@
+package slurm
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"wattlease/internal/operator/api"
+)
+
+// The most of a text that is sent, in bytes. A longer one would get the notice refused.
+const (
+	maxName  = 256
+	maxOwner = 64
+)
+
+// job is a job in Slurm's words, from the hook's environment or from squeue. Both must lead
+// to the same notice, or each job would be started anew by its first reconciliation.
+type job struct {
+	number, array, task      string
+	partition, nodes         string
+	user, account, qos, name string
+}
+
+// id is what squeue and sacct show: 11_1 for an array's task, and otherwise the number.
+func (j job) id() string {
+	if j.task == "" || j.task == "N/A" {
+		return j.number
+	}
+	return j.array + "_" + j.task
+}
+
+func (j job) notice(priorities Priorities) api.JobNotice {
+	owner := api.JobOwner{User: ownerField(j.user), Account: ownerField(j.account), QOS: ownerField(j.qos), Partition: ownerField(j.partition)}
+	return api.JobNotice{ID: j.id(), Name: shorten(j.name, maxName), Nodes: j.nodes, Priority: priorities.of(owner).String(), JobOwner: owner}
+}
+
+func ownerField(value string) string {
+	if value == "(null)" { // as Slurm prints what is not set
+		return ""
+	}
+	return shorten(value, maxOwner)
+}
+
+func shorten(value string, most int) string {
+	value = strings.ToValidUTF8(value, string(utf8.RuneError))
+	return strings.ToValidUTF8(value[:min(len(value), most)], "")
+}

@@ -1,0 +1,115 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+// lookPeriod spaces the looks at nodes that are shutting down.
+const lookPeriod = 2 * time.Second
+
+// SwitchOff says `node off` for each of these nodes once it has fallen silent, so that one which
+// stays up keeps no other's floor reserved. It goes on until all are off or ctx ends.
+func SwitchOff(ctx context.Context, roots *client.Client, list string) error {
+	if _, err := hostlist.Count(list); err != nil {
+		return err
+	}
+	var last error
+	for {
+		done, err := switchOffSilent(ctx, roots, list)
+		if done {
+			return nil
+		}
+		if client.OutcomeOf(err) == client.Refused && !isStillHeard(err) {
+			return err
+		}
+		if ctx.Err() == nil || last == nil {
+			last = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w; floors stay reserved until `wattlease node off`", last)
+		case <-time.After(lookPeriod):
+		}
+	}
+}
+
+func isStillHeard(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Cause == "still_heard"
+}
+
+func switchOffSilent(ctx context.Context, roots *client.Client, list string) (done bool, _ error) {
+	nodes, err := managed(ctx, roots, list)
+	if err != nil {
+		return false, err
+	}
+	var silent, answering []string
+	for _, n := range nodes {
+		switch {
+		case n.State == api.NodeOff || n.MovingTo == api.MovingOff:
+		case n.State == api.NodeSilent:
+			silent = append(silent, n.Name)
+		default:
+			answering = append(answering, n.Name)
+		}
+	}
+	if len(silent) > 0 {
+		_, err = roots.NodesOff(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(silent)})
+	}
+	if err == nil && len(answering) > 0 {
+		err = fmt.Errorf("agents still answer on %s", api.Shorten(hostlist.Compress(answering), 200))
+	}
+	return err == nil, err
+}
+
+const reason = "Slurm's power saving"
+
+// SwitchOn says `node on`, and returns nil only once the nodes' floors are reserved, so that they may be powered.
+func SwitchOn(ctx context.Context, roots *client.Client, list string) error {
+	nodes, err := managed(ctx, roots, list)
+	if err != nil || len(nodes) == 0 {
+		return err
+	}
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	saved, err := roots.NodesOn(ctx, api.NodesOn{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(names)})
+	if err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		progress, err := roots.Progress(ctx, saved.Revision, time.Second)
+		switch {
+		case progress.Enforced:
+			return nil
+		case progress.Done():
+			return fmt.Errorf("revision %d did not take effect; `wattlease history` shows who changed what", saved.Revision)
+		case client.OutcomeOf(err) == client.Refused:
+			return err
+		}
+	}
+	return fmt.Errorf("revision %d is saved, but the floors are not yet free; `wattlease status` shows what it waits for", saved.Revision)
+}
+
+// managed returns the registered nodes of a hostlist. Slurm may have others.
+func managed(ctx context.Context, roots *client.Client, list string) ([]api.Node, error) {
+	names, err := hostlist.Expand(list)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	all, err := roots.Nodes(ctx, "", "")
+	return slices.DeleteFunc(all, func(n api.Node) bool {
+		_, listed := slices.BinarySearch(names, n.Name)
+		return !listed || n.Enclave == ""
+	}), err
+}

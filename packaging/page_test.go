@@ -1,0 +1,57 @@
+package packaging_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// These stand in for sudo and systemd, since everything in the test runs as one user.
+const standIns = `set -e
+sudo() { if [ "$1" = -u ]; then shift 2; fi; "$@"; }
+systemctl() { echo "systemctl $*"; }
+`
+
+var codeBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
+
+func (s *site) read(path string) string {
+	content, err := os.ReadFile(path)
+	s.must(err)
+	return string(content)
+}
+
+// followPage does what each code block of docs/slurm.md says, with the site's paths and user for the machine's.
+func (s *site) followPage() {
+	local := strings.NewReplacer("/etc/wattlease", s.cluster, "/usr/lib/", s.dir+"/lib/", "/usr/bin/wattlease", s.binary,
+		"-o slurm", "-o "+run(s.T, "id", "-un"), "\n   ", "\n").Replace
+	hook := filepath.Join(s.dir, "lib/wattlease/slurm-hook")
+	write(s.T, hook, local(s.read(hook)))
+	s.Setenv("PATH", filepath.Dir(s.binary)+":"+os.Getenv("PATH"))
+	for _, block := range codeBlock.FindAllStringSubmatch(local(s.read("../docs/slurm.md")), -1) {
+		switch kind, text := block[1], block[2]; {
+		case kind == "sh":
+			s.runAsAdmin(text)
+		case kind == "yaml":
+			write(s.T, filepath.Join(s.cluster, "partitions.yaml"), text)
+		case kind == "ini":
+			write(s.T, os.Getenv("SLURM_CONF"), s.read(os.Getenv("SLURM_CONF"))+text)
+		case strings.Contains(text, "slurm off"):
+			write(s.T, filepath.Join(s.dir, "suspend"), "#!/bin/sh\n"+text)
+		case strings.Contains(text, "slurm on"):
+			write(s.T, filepath.Join(s.dir, "resume"), "#!/bin/sh\n"+text+`echo "$1" >`+filepath.Join(s.dir, "powered"))
+		default:
+			s.Fatalf("the page has a block that this test cannot follow:\n%s", text)
+		}
+	}
+}
+
+func (s *site) runAsAdmin(commands string) {
+	out := run(s.T, "sh", "-c", standIns+"cd "+s.dir+"\n"+commands)
+	if strings.Contains(out, "systemctl restart slurmctld") {
+		s.slurmctld.Quit(time.Minute)
+		s.must(s.slurmctld.Revive())
+		s.awaitIdle()
+	}
+}
