@@ -17,12 +17,13 @@ Read in `slurm.conf(5)` and `squeue(1)`, and tried on Debian's `slurmctld` with 
 | assumption | found | so |
 |---|---|---|
 | a failed or hung prolog hurts the job | manual: yes, and `PrologEpilogTimeout` requeues it too | that setting is no substitute for our own deadline |
-| the hook has a usual environment | seen: no `PATH`, no `SLURM_CONF`, no QOS. Manual: its output is not kept | the script sets `PATH` and logs to syslog; priority goes by partition |
+| the hook has a usual environment | seen: no `PATH`, no `SLURM_CONF`, no QOS. Manual: its output is not kept | the script sets `PATH` and logs to syslog; with accounting on there is no QOS either, so the hook asks `squeue` if `qos.yaml` names any |
 | a job sent to `urgent,batch` reports both | seen: only the one that it runs in, in the hook and in `squeue` | no list to parse |
-| `%A` is the hook's `SLURM_JOB_ID` | seen, for array tasks too, where `%i` prints `2_1` for job 3 | `%A` |
+| `%A` is the hook's `SLURM_JOB_ID` | seen, for array tasks too, where `%i` prints `2_1` for job 3 | `%A`, but `%F_%K` for a task, which is what users and `sacct` call it |
 | every job that holds nodes should be listed | **wrong**: a job is already COMPLETING during its epilog, so listing that state would bring ended jobs back. It is CONFIGURING during its prolog | RUNNING and CONFIGURING only |
 | suspending runs the epilog | **wrong**: seen to run no hook; the job just leaves RUNNING | only reconciliation follows it |
-| `squeue` prints a line for each job | **wrong**: a job named `x`, a line break, `9\|urgent\|n0001` printed a second line, a forged high-priority job | names are never asked of `squeue` |
+| `squeue` prints a line for each job | **wrong**: a job named `x`, a line break, `9\|urgent\|n0001` printed a second line, a forged high-priority job | each field ends with a random separator, passed in `SQUEUE_FORMAT` where `ps` does not show it |
+| `scontrol reconfigure` activates a new hook | **wrong**: the next job ran unannounced | the page restarts `slurmctld`, and the test follows the page's own code blocks |
 | flags decide what `squeue` lists | **wrong**: with `SQUEUE_USERS` set it listed nothing, which would end every job | those variables are removed |
 | `squeue` fails loudly | seen: exit 1, after 9 s, with `slurmctld` down | nothing changes then |
 | the hook runs once for a job | manual: it is run again if `slurmctld` restarts under it. Seen: a requeue runs the epilog | notices go by id and can be repeated |
@@ -30,3 +31,10 @@ Read in `slurm.conf(5)` and `squeue(1)`, and tried on Debian's `slurmctld` with 
 A listing is stale by the time it is saved. Reconciliation therefore reads the roots' revision first, and notices saved after that win.
 
 `TestRealSlurm` in `packaging/` keeps the forged name, the filter, an outage of all roots and a stalled `slurmctld` under test.
+QOS needs `slurmdbd` and a database, which the tests do not start. It was tried once against Debian's, and is otherwise tested on listings.
+
+## Power saving
+
+`SuspendProgram` cannot just say `node off`: that is refused while any of the nodes is still heard, or if one is not registered. So `slurm off`
+switches each node as it falls silent. `slurm on` fails closed, unlike the hook, since a node that is powered with no floor reserved can break the cap.
+The token has a role of its own. An operator's could raise the cap, and widening `scheduler` would have given existing tokens new rights.

@@ -154,23 +154,24 @@ func (j *Job) keepPin(old *Job) {
 	}
 }
 
-// planJobPriority keeps the job's Key, so that managers see no new start.
 func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
 	old := s.jobs[name]
 	if old == nil {
 		return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
 	}
 	return func() {
-		j := &Job{
-			Name: name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, Started: old.Started, At: old.At,
-			named: slices.Collect(old.AllNodes()),
-		}
-		s.jobs[name] = j
-		s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
-			jobs[slices.Index(jobs, old)] = j
-			return jobs
-		})
+		s.amendJob(old, &Job{Name: name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At})
 	}, nil
+}
+
+// amendJob puts j in old's place, on its nodes and with its Key, so that managers see no new start.
+func (s *State) amendJob(old, j *Job) {
+	j.Started, j.named = old.Started, slices.Collect(old.AllNodes())
+	s.jobs[j.Name] = j
+	s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
+		jobs[slices.Index(jobs, old)] = j
+		return jobs
+	})
 }
 
 // startJob replaces any job of j's name. On each node, j counts as older than the

@@ -160,3 +160,24 @@ func TestAJobKeepsItsOwnerUntilAListNamesAnother(t *testing.T) {
 		t.Errorf("a line of format 1: %+v, %v", line, err)
 	}
 }
+
+func TestLearningAJobsQOSDoesNotRestartIt(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: StartJob, Name: "1", Nodes: "n[001-002]", Owner: Owner{User: "ana"}}, "")
+	key, owner := a.Job("1").Key(), Owner{User: "ana", QOS: "rush"}
+	a.ask(Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "1", Nodes: "n[001-002]", Owner: owner}}}, "")
+	a.wantJobs(map[string]string{"1": "n[001-002]"})
+	if j := a.restored().Job("1"); j.Key() != key || j.Owner != owner {
+		t.Errorf("got %+v", j)
+	}
+}
+
+func TestOnlyASchedulersReconciliationIsNoted(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: AddToken, Account: &Account{Name: "slurm", Role: schedulerRole, Hash: [32]byte{7}}}, "")
+	a.ask(Request{Kind: ReconcileJobs, Actor: "slurm", At: 1}, "")
+	a.ask(Request{Kind: ReconcileJobs, Actor: "admin", At: 2}, "")
+	if got := a.restored().Reconciled; got != (Reconciliation{"slurm", 1}) {
+		t.Errorf("got %+v", got)
+	}
+}

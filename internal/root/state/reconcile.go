@@ -44,6 +44,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	full := func(n *Node) bool { return int(ahead[n.place])+n.startedAfter(asOf) >= r.jobsPerNode() }
 	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines
 	var starts []*Job
+	var amended []*Job // kept, but with news of their owners, as Slurm's hook is not told the QOS
 	s.markEndedSince(asOf, settled)
 	for _, line := range slices.Backward(r.Jobs) {
 		nodes, refusal := s.jobNodes(line.Name, line.Nodes)
@@ -64,10 +65,13 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
 		}
 		j.keepPin(old)
-		if j.sameAs(old) {
-			kept[old] = true
-		} else {
+		if !j.sameAs(old) {
 			starts = append(starts, j)
+			continue
+		}
+		kept[old] = true
+		if j.Owner != old.Owner {
+			amended = append(amended, j)
 		}
 	}
 	return func() {
@@ -75,6 +79,9 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
 		s.endAll(func(j *Job) bool { return !kept[j] && !newer(j) })
+		for _, j := range amended {
+			s.amendJob(s.jobs[j.Name], j)
+		}
 		for _, j := range starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
 		}
@@ -93,10 +100,7 @@ func (s *State) endAll(over func(*Job) bool) {
 }
 
 func (j *Job) sameAs(old *Job) bool {
-	if old == nil || old.Priority != j.Priority {
-		return false
-	}
-	if old.Title != j.Title || old.Owner != j.Owner {
+	if old == nil || old.Priority != j.Priority || old.Title != j.Title {
 		return false
 	}
 	return old.has == len(j.named) && !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
