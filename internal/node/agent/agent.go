@@ -91,7 +91,7 @@ func (a *Agent) Step() clock.Time {
 		return now.Add(firstGap) // or sooner, when the write lands
 	case renew || tell:
 		a.send(now, renew || now.Sub(a.grant.Anchor) > stale)
-	case a.ackOwed && a.writes.acked.seq != a.report.Acked:
+	case a.ackOwed && a.writes.acked.seq != a.report.Acked, mayTell && a.landingAwaited(now):
 		a.send(now, false)
 	}
 	if a.ackOwed {
@@ -117,6 +117,15 @@ func (a *Agent) giveBack(now clock.Time) bool {
 	}
 	w.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion}, a.grant.Anchor)
 	return true
+}
+
+// landingAwaited reports whether the manager has yet to hear of a cut that has landed, and may be
+// waiting for that before it gives a full term. A successor does.
+func (a *Agent) landingAwaited(now clock.Time) bool {
+	w := &a.writes
+	short := a.grant.Until < a.grant.Anchor.Add(lease.NodeTerm)
+	untold := !a.report.Obeying || w.landed.Cap-w.landed.Floor < a.report.Landed
+	return short && untold && w.obeying(now)
 }
 
 // look reads the device, and returns its clock.

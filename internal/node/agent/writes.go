@@ -92,6 +92,12 @@ func (w *writes) serves(now clock.Time, o *write) bool {
 	if o.serial == w.serial {
 		return sameWatts(w.landed, w.granted) && now < w.landed.Until
 	}
+	// A write cannot be extended before it lands, nor afterwards if a cut has come. So one whose own
+	// deadline may not last until that cut has landed too is made again, with the later deadline.
+	brief := o.Until.Sub(o.asked) < lease.Landing(w.timing)*3/2
+	if brief && w.granted.Until > o.Until {
+		return false
+	}
 	return sameWatts(o.Setting, w.granted) && now.Sub(o.asked) < lease.Landing(w.timing)
 }
 

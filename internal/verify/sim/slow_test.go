@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,28 @@ func TestATakeoverUnderAFallingOfferCostsSlowNodesNoLease(t *testing.T) {
 		}
 		s.keepLeases(3 * time.Second)
 	})
+}
+
+// The devices are never idle, so each of the successor's grants waits behind a write, and
+// fast clocks leave the least time.
+func TestATakeoverAmongQueuedCutsCostsSlowNodesNoLease(t *testing.T) {
+	for cutsBefore := range 2 {
+		t.Run(fmt.Sprint("after ", cutsBefore), func(t *testing.T) {
+			atEachPhase(t, func(t *testing.T, phase time.Duration) {
+				s := newScriptOn(t, slowToObey, 3, 4000)
+				s.node(1).self().setDrift(maxDrift)
+				s.node(2).self().setDrift(maxDrift)
+				s.wait(3025*time.Millisecond + phase)
+				for i := range 14 {
+					if i == cutsBefore {
+						s.managerFor(s.node(1)).down()
+					}
+					s.save(capOf(power.Watts(3800 - 200*i)))
+					s.keepLeases(450 * time.Millisecond)
+				}
+			})
+		})
+	}
 }
 
 // The grants all come at once. The first is a cut that would run out before the last had landed.
