@@ -13,6 +13,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
+| | [slow-takeovers](slow-takeovers.md) | How does a slow device keep its lease when its manager fails and the offer keeps falling? |
 | | [counting-machines](counting-machines.md) | Whose floor is reserved, and what frees it? |
 | | [recovering-state](recovering-state.md) | What may a recovery believe? |
 | | [leasing-circuits](leasing-circuits.md) | How are racks and rows held, when enclaves cut across them? |
