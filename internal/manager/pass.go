@@ -134,11 +134,12 @@ func (n *member) review(now clock.Time) {
 	var stuck power.Watts
 	var need allocate.Need
 	n.sharing = n.answering(now) && n.Leaving == 0
-	if n.sharing {
+	switch {
+	case n.sharing:
 		need = n.need(now, most)
-	} else if n.hasFallen(now) {
+	case n.hasFallen(now):
 		n.giveUp()
-	} else if !n.answering(now) {
+	case !n.answering(now):
 		stuck = n.account.Held()
 	}
 	n.seat.Set(need)
