@@ -13,3 +13,12 @@ Following the manual by hand, from the .deb and as the service's user, found one
 (`--without 3`), it said to return to the unit. With three roots that restart left one trusted root, and the cluster stopped again.
 
 The units pass `systemd-analyze verify`, and their commands were run by hand, but they have not been run under systemd itself.
+
+## Creating from a script
+
+`--exit` cannot leave as soon as its own root has the cluster: if a majority did, the rest would have no leader to get it from. So each root
+waits until every other says `created` in `/healthz`, or refuses connections, which means that it saw the same and left.
+
+## Which versions run
+
+Managers name theirs in their heartbeats. The leader asks the other roots through `/healthz` every 5 s, which leaves the log's protocol as it is.

@@ -15,11 +15,12 @@ export VERSION GOARCH SOURCE_DATE_EPOCH
 stage=dist/stage
 rm -rf "$stage"
 mkdir -p "$stage/share/doc/wattlease"
-CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "-s -X main.version=$VERSION+$commit" -o "$stage/bin/wattlease" ./cmd/wattlease
+CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "-s -X wattlease/internal/base/version.release=$VERSION+$commit" -o "$stage/bin/wattlease" ./cmd/wattlease
 cp -r packaging/lib "$stage"
 cp -r CHANGELOG.md docs/* "$stage/share/doc/wattlease"
 cp packaging/prometheus/alerts.yml "$stage/share/doc/wattlease"
 cp LICENSE "$stage/share/doc/wattlease/copyright"
+packaging/licences.sh "$stage/share/doc/wattlease/licences"
 
 name=wattlease_${VERSION}_$GOARCH
 tar --sort=name --owner=0 --group=0 --mtime="@$SOURCE_DATE_EPOCH" -C "$stage" -czf "dist/$name.tar.gz" bin lib share

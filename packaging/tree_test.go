@@ -2,6 +2,7 @@
 package packaging_test
 
 import (
+	"debug/buildinfo"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,5 +92,23 @@ func TestHookSucceedsWhateverTheBinaryDoes(t *testing.T) {
 			}
 			run(t, "timeout", "30", "env", "-i", filepath.Join(prefix, "lib/wattlease/slurm-hook"))
 		})
+	}
+}
+
+func TestEveryModuleInTheBinaryHasItsLicence(t *testing.T) {
+	prefix, binary := install(t)
+	run(t, "./licences.sh", prefix)
+	info, err := buildinfo.ReadFile(binary)
+	if err != nil || len(info.Deps) == 0 {
+		t.Fatalf("the binary lists no modules: %v", err)
+	}
+	names := []string{"go", "uplot"}
+	for _, module := range info.Deps {
+		names = append(names, module.Path)
+	}
+	for _, name := range names {
+		if found, _ := filepath.Glob(filepath.Join(prefix, name, "[LC][IO][CP]*")); len(found) == 0 { // LICENSE or COPYING
+			t.Errorf("%s has no licence", name)
+		}
 	}
 }

@@ -45,8 +45,8 @@ func (f rootFlags) dataDir() string {
 	return f.Data
 }
 
-// serve runs the root until ctx ends.
-func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Config) (err error) {
+// serve runs the root until ctx ends, or with exit, until the cluster has been created.
+func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Config, exit bool) (err error) {
 	if f.ID == 0 {
 		return errNoID
 	}
@@ -55,19 +55,47 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
 		return err
 	}
+	if exit && config.Backup == nil && config.Cluster.Created() {
+		return fmt.Errorf("%s says that the cluster was created before, so nothing was done; start the root without --create", config.Cluster.CreatedFile())
+	}
 	server, err := rootd.Start(config)
 	if err != nil {
 		return err
 	}
 	config.Log.Info("root started", "id", f.ID, "address", config.Cluster.Roots[f.ID-1], "data", config.DataDir)
 	go limit.SpaceCollections(ctx)
+	if exit {
+		return errors.Join(awaitCreation(ctx, server, clusterDir), server.Close())
+	}
 	return server.Wait(ctx)
+}
+
+// awaitCreation waits for the other roots too. If a majority left as soon as they had the
+// cluster, the rest would have no leader to get it from, and would wait for ever.
+func awaitCreation(ctx context.Context, server *rootd.Server, clusterDir string) error {
+	roots, err := (&cli.Connection{Cluster: clusterDir, Anonymous: true}).Client()
+	if err != nil {
+		return err
+	}
+	defer roots.Close()
+	for !server.Created() || !roots.AllCreated(ctx) {
+		select {
+		case <-ctx.Done():
+			return errors.New("stopped before every root had the cluster")
+		case <-server.Context().Done():
+			return nil // Close returns the cause
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	server.Log().Info("the cluster is saved; now start this root as usual")
+	return nil
 }
 
 type rootCommand struct {
 	clusterFlag
 	rootFlags
 	Create     bool        `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
+	Exit       bool        `help:"With --create: exit once every root has the cluster, instead of serving it."`
 	Without    []int       `help:"If the roots wait because no mark vouches for their disks, go on without these roots. Give it to one root, for one start." placeholder:"N"`
 	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start."`
 	Cap        power.Watts `help:"The cap to go on under after --accept-loss, and the new feed. Without it, every node stays at its floor until 'cap set'." placeholder:"POWER"`
@@ -77,7 +105,10 @@ func (c *rootCommand) Run(ctx context.Context) error {
 	if c.Cap != 0 && !c.AcceptLoss {
 		return errors.New("--cap is only for --accept-loss; `wattlease cap set` changes the cap")
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss, Cap: c.Cap, ClockError: clockError})
+	if c.Exit && !c.Create {
+		return errors.New("--exit is only for --create and `wattlease restore`")
+	}
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: c.Create, Without: c.Without, AcceptLoss: c.AcceptLoss, Cap: c.Cap, ClockError: clockError}, c.Exit)
 }
 
 // clockError is set only by tests, which cannot give one process a wall clock of its own.
@@ -87,6 +118,7 @@ type restoreCommand struct {
 	clusterFlag
 	rootFlags
 	cli.Restore
+	Exit bool `help:"Exit once every root has the restored cluster, instead of serving it."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -94,7 +126,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil || c.DryRun {
 		return cli.Report(err, c.JSON)
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot, Cap: c.Cap})
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot, Cap: c.Cap}, c.Exit)
 }
 
 type replaceCommand struct {

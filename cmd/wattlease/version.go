@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-)
 
-// version is set by packaging/build.sh.
-var version = "development"
+	"wattlease/internal/base/version"
+)
 
 func init() {
 	commands = append(commands, &struct {
@@ -22,8 +21,8 @@ type versionCommand struct {
 
 func (c versionCommand) Run() error {
 	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(map[string]string{"version": version, "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
+		return json.NewEncoder(os.Stdout).Encode(map[string]string{"version": version.String(), "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
 	}
-	_, err := fmt.Printf("wattlease %s (%s, %s/%s)\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Printf("wattlease %s (%s, %s/%s)\n", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }

@@ -69,6 +69,7 @@ type manager struct {
 	probation time.Duration
 
 	neighbourLimit uint64 // from its last heartbeat
+	version        string // too
 }
 
 // hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
@@ -78,7 +79,7 @@ func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, probation: steady}
 		ms.list = append(ms.list, m)
 	}
-	m.addr, m.neighbourLimit = from, h.NeighbourLimit
+	m.addr, m.neighbourLimit, m.version = from, h.NeighbourLimit, h.Version
 	if h.Leader != leader || h.Stamp <= m.echoed {
 		return
 	}

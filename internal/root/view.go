@@ -38,6 +38,7 @@ type ManagerView struct {
 	Unreached []string // some nodes that it misses and another manager reaches
 
 	NeighbourLimit uint64 // see wire.Hello
+	Version        string
 }
 
 // EnclaveView describes an enclave as its manager last reported it.
@@ -75,7 +76,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	for _, m := range l.managers.list {
 		// The managers' time stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit})
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version})
 	}
 	for _, e := range l.enclaves {
 		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.floors() + e.Held), e.stuck()})

@@ -124,14 +124,19 @@ func midnightOf(date string, now, base time.Time) (reading int64, ok bool) {
 }
 
 // ParsePast reads what ParseStart does, and also a day, such as yesterday or 2026-12-01, or how long ago, such as 12h or 7d.
-func ParsePast(s string, now time.Time) (time.Time, error) {
+func ParsePast(s string, now time.Time) (time.Time, error) { return parseRelative(s, now, -1) }
+
+// ParseFuture is ParsePast, except that 12h or 7d counts forward.
+func ParseFuture(s string, now time.Time) (time.Time, error) { return parseRelative(s, now, 1) }
+
+func parseRelative(s string, now time.Time, direction int) (time.Time, error) {
 	s = strings.TrimSpace(s)
 	if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
-		return now.Add(-ago), nil
+		return now.Add(time.Duration(direction) * ago), nil
 	}
 	if number, isDays := strings.CutSuffix(s, "d"); isDays {
 		if days, err := strconv.ParseUint(number, 10, 16); err == nil {
-			return now.AddDate(0, 0, -int(days)), nil
+			return now.AddDate(0, 0, direction*int(days)), nil
 		}
 	}
 	if reading, isDay := midnightOf(s, now, now); isDay && s != "" {
@@ -141,5 +146,5 @@ func ParsePast(s string, now time.Time) (time.Time, error) {
 	if t, err := ParseStart(s, now); err == nil {
 		return t, nil
 	}
-	return time.Time{}, fmt.Errorf("time %.40q is not understood, or summer time changes then: write it like 12h, 7d, 'yesterday 22:00', 2026-12-01 or 2026-12-01T14:00+01:00", s)
+	return time.Time{}, fmt.Errorf("time %.40q is not understood, or summer time changes then: write it like 12h, 7d, 'yesterday 22:00', 'tomorrow 14:00', 2026-12-01 or 2026-12-01T14:00+01:00", s)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -157,6 +158,19 @@ func TestTheRootCertificateVerifies(t *testing.T) {
 	other, _ := create(t)
 	if _, err := leaf.Verify(x509.VerifyOptions{Roots: must(other.CA())}); err == nil {
 		t.Error("another cluster trusts it")
+	}
+}
+
+// These are Apple's requirements for a server's certificate, which Safari applies to private CAs too.
+func TestTheRootCertificateMeetsApplesRules(t *testing.T) {
+	c, _ := create(t)
+	leaf := must(c.RootCertificate()).Leaf
+	if leaf.SignatureAlgorithm != x509.ECDSAWithSHA256 || len(leaf.DNSNames) == 0 || !slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
+		t.Errorf("it is signed with %v, for the names %v and the uses %v", leaf.SignatureAlgorithm, leaf.DNSNames, leaf.ExtKeyUsage)
+	}
+	limited := !leaf.NotBefore.Before(time.Date(2019, time.July, 1, 0, 0, 0, 0, time.UTC))
+	if limited && leaf.NotAfter.After(leaf.NotBefore.AddDate(0, 0, 825)) {
+		t.Errorf("it lasts from %v to %v, which is over 825 days", leaf.NotBefore, leaf.NotAfter)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/version"
 	"wattlease/internal/manager"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
@@ -68,7 +69,7 @@ type outbox struct{ loop *datagram.Loop }
 
 func (o outbox) Send(to netip.AddrPort, m wire.Message) {
 	if hello, ok := m.(*wire.Hello); ok {
-		hello.NeighbourLimit = o.loop.NeighbourLimit()
+		hello.NeighbourLimit, hello.Version = o.loop.NeighbourLimit(), version.String()
 	}
 	o.loop.Send(to, m)
 }

@@ -35,7 +35,7 @@ const (
 // The codes of problems.
 const (
 	CodeInvalid      = "invalid"      // the request makes no sense in any state
-	CodeUnauthorized = "unauthorized" // no token, or an unknown or revoked one
+	CodeUnauthorized = "unauthorized" // no token, or an unknown, revoked or expired one
 	CodeForbidden    = "forbidden"    // the token's role may not do this
 	CodeNotFound     = "not_found"
 	CodeRefused      = "refused"      // it does not fit the cluster's state
@@ -69,6 +69,7 @@ type Health struct {
 	Root    int    `json:"root" doc:"This replica's number, from 1"`
 	Ready   bool   `json:"ready" doc:"It has caught up, knows a leader, and it and a majority can write their disks"`
 	Leading bool   `json:"leading"`
+	Created bool   `json:"created" doc:"It holds a cluster that has been created or restored"`
 	Roots   []Root `json:"roots"`
 }
 
@@ -88,6 +89,7 @@ type Root struct {
 	Address string `json:"address"`
 	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign,other-version"`
 	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
+	Version string `json:"version,omitempty" doc:"Of its program. The leader asks the others every 5 s"`
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
@@ -98,6 +100,7 @@ type Account struct {
 	Name    string    `json:"name"`
 	Role    string    `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
+	Expires time.Time `json:"expires,omitzero" required:"false" doc:"Absent if it never does"`
 }
 
 // Shorten cuts a list that is longer than width bytes, and marks the cut.

@@ -61,8 +61,10 @@ type Status struct {
 
 // Manager is a manager that the leader hears.
 type Manager struct {
-	ID       int `json:"id"`
-	Enclaves int `json:"enclaves"`
+	ID       int    `json:"id"`
+	Enclaves int    `json:"enclaves"`
+	Address  string `json:"address"`
+	Version  string `json:"version,omitempty"`
 }
 
 // Pending is a change that is saved but not yet enforced.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -15,6 +16,7 @@ import (
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
 
@@ -120,14 +122,37 @@ func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*cal
 
 func (c *caller) describe() api.Account { return overview.DescribeAccount(c.Account) }
 
-// isAmong reports whether the caller's account is unchanged in a later list.
-func (c *caller) isAmong(accounts []state.Account) bool {
-	account, _ := findAccount(accounts, c.Hash)
-	return account == c.Account
+// recheck runs on the loop. It refuses a caller whose token has been revoked, or has expired, while its change waited.
+func (c *caller) recheck(r *root.Root) error {
+	account, err := validAccount(r.State().Accounts, c.Hash, tokenTime(r))
+	if err == nil && account != c.Account { // the same token under another name or role
+		return problemf(api.CodeUnauthorized, "the token was revoked and made anew during this call; try again")
+	}
+	return err
 }
 
-func badToken() *api.Problem {
-	return problemf(api.CodeUnauthorized, "the token is unknown or revoked; an admin can make one with `wattlease token create`")
+// tokenTime is what tokens expire by: the time of a majority of roots, so that one wrong clock
+// neither locks operators out nor revives a token. Until a new leader has that, it is its own.
+func tokenTime(r *root.Root) time.Time {
+	if now, known := r.Now(); known {
+		return time.Unix(now.From, 0)
+	}
+	return time.Now()
+}
+
+func badToken(why string) *api.Problem {
+	return problemf(api.CodeUnauthorized, "the token %s; an admin can make one with `wattlease token create`", why)
+}
+
+func validAccount(accounts []state.Account, hash [sha256.Size]byte, now time.Time) (state.Account, error) {
+	account, known := findAccount(accounts, hash)
+	switch {
+	case !known:
+		return account, badToken("is unknown or revoked")
+	case account.Expired(now):
+		return account, badToken("expired at " + time.UnixMilli(account.Expires).UTC().Format(time.RFC3339))
+	}
+	return account, nil
 }
 
 // findAccount compares hashes, so its timing tells nothing of a token.
@@ -156,15 +181,15 @@ func (s *server) authenticate(r *http.Request) (*caller, error) {
 		return nil, problemf(api.CodeUnauthorized, "this needs a token, in the header Authorization: Bearer TOKEN")
 	}
 	seen, err := s.confirmed.get(r.Context(), func(last overview.Stamp) bool {
-		_, known := findAccount(last.Accounts, hash)
-		return known && r.Method == http.MethodPost
+		_, err := validAccount(last.Accounts, hash, last.TokenTime)
+		return err == nil && r.Method == http.MethodPost
 	})
 	if err != nil {
 		return nil, err
 	}
-	account, known := findAccount(seen.Accounts, hash)
-	if !known {
-		return nil, badToken()
+	account, err := validAccount(seen.Accounts, hash, seen.TokenTime)
+	if err != nil {
+		return nil, err
 	}
 	limit.ConnOf(r.Context()).Claim(account.Name)
 	return &caller{Account: account, seen: seen}, nil

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/limit"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 )
@@ -117,7 +118,9 @@ func (s *server) recognize(r *http.Request) (state.Account, bool) {
 	if !given {
 		return state.Account{}, false
 	}
-	return findAccount(s.knownAccounts(), hash)
+	stamp := s.latestStamp()
+	account, known := findAccount(stamp.Accounts, hash)
+	return account, known && !account.Expired(stamp.TokenTime)
 }
 
 // holderOfPass lets the handshakes of those who may lower the cap go ahead of others.
@@ -126,21 +129,22 @@ func (s *server) holderOfPass(protocols []string) (account string, found bool) {
 	if i < 0 {
 		return "", false
 	}
-	for _, a := range s.knownAccounts() {
-		if operators.allow(a.Role) && cluster.Pass(a.Hash) == protocols[i] {
+	stamp := s.latestStamp()
+	for _, a := range stamp.Accounts {
+		if operators.allow(a.Role) && !a.Expired(stamp.TokenTime) && cluster.Pass(a.Hash) == protocols[i] {
 			return a.Name, true
 		}
 	}
 	return "", false
 }
 
-// knownAccounts returns this root's latest copy of the accounts.
-func (s *server) knownAccounts() []state.Account {
+// latestStamp has this root's latest copy of the accounts.
+func (s *server) latestStamp() overview.Stamp {
 	stamp, _ := s.applied.latest()
 	if confirmed, _ := s.confirmed.latest(); confirmed.Revision > stamp.Revision {
 		stamp = confirmed
 	}
-	return stamp.Accounts
+	return stamp
 }
 
 // isUrgent reports whether a path is needed to find the leader, lower the cap or a limit and

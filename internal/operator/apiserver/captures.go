@@ -76,7 +76,7 @@ type inspection struct {
 
 func (s *server) shareCaptures() {
 	s.confirmed.gap, s.confirmed.fetch = 10*time.Millisecond, func() (stamp overview.Stamp, err error) {
-		stamp, err = afterBarrier(s.root.Context(), s, func(r *root.Root) overview.Stamp { return overview.CaptureStamp(r.State()) })
+		stamp, err = afterBarrier(s.root.Context(), s, captureWithTime)
 		if last, _ := s.confirmed.latest(); err == nil && !last.Covers(stamp) {
 			s.changed.Store(new(time.Now()))
 		}
@@ -85,13 +85,19 @@ func (s *server) shareCaptures() {
 	s.applied.gap, s.applied.fetch = 4*time.Millisecond, func() (stamp overview.Stamp, err error) {
 		ctx, cancel := context.WithTimeout(s.root.Context(), loopWait)
 		defer cancel()
-		err = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { stamp = overview.CaptureStamp(r.State()) })
+		err = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { stamp = captureWithTime(r) })
 		return stamp, err
 	}
 	s.summaries.gap, s.summaries.fetch = summaryGap, s.captureSummary
 	s.details.gap, s.details.fetch = detailGap, s.captureDetail
 	s.rejobbed.fetch = s.captureJobs
 	s.registered.gap, s.registered.fetch = 10*time.Millisecond, s.captureRegistry
+}
+
+func captureWithTime(r *root.Root) overview.Stamp {
+	stamp := overview.CaptureStamp(r.State())
+	stamp.TokenTime = tokenTime(r)
+	return stamp
 }
 
 // whileLeading runs f on the loop if this root leads.

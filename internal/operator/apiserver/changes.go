@@ -86,6 +86,9 @@ func (s *server) registerChanges() {
 	})
 	post(s, "/v1/tokens/create", state.AddToken, "Make an account", admins, func(in *api.CreateToken, r *state.Request) {
 		r.Account = &state.Account{Name: in.Name, Role: in.Role, At: r.At}
+		if !in.Expires.IsZero() {
+			r.Account.Expires = max(in.Expires.UnixMilli(), 1) // since 0 would mean never
+		}
 		_, _ = hex.Decode(r.Account.Hash[:], []byte(in.SHA256))
 	})
 	post(s, "/v1/tokens/revoke", state.RevokeToken, "End an account", admins, func(in *api.RevokeToken, r *state.Request) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"wattlease/internal/base/version"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/consensus"
@@ -30,6 +31,8 @@ func (s *server) registerHealth() {
 	register := func(path, summary string, good func(api.Health) bool) {
 		op := huma.Operation{OperationID: path[1:], Method: http.MethodGet, Path: path, Summary: summary, Security: []map[string][]string{{}}}
 		op.Description = "Needs no token, and is never forwarded. With wait_ms, the answer is held until this root leads."
+		op = answering[api.Health](s, op)
+		op.Responses["503"] = &huma.Response{Description: "The check failed. The body is as for 200", Content: op.Responses["200"].Content}
 		huma.Register(s.api, op, func(ctx context.Context, wait *Wait) (*healthResponse, error) {
 			waiting, cancel := wait.bound(ctx)
 			defer cancel()
@@ -50,13 +53,15 @@ func (s *server) registerHealth() {
 func (s *server) health(status consensus.Status) api.Health {
 	led := status.Leading || canForward(status)
 	ready := led && !status.Stalled && status.CanCommit()
-	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Roots: s.roots(status)}
+	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Roots: s.roots(status)}
 }
 
 // surroundings is what a status needs that is not on the root's loop.
 func (s *server) surroundings() overview.Surroundings {
 	status := s.root.Replicas()
-	return overview.Surroundings{Roots: s.roots(status), CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
+	roots := s.roots(status)
+	s.addVersions(roots)
+	return overview.Surroundings{Roots: roots, CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
 }
 
 func (s *server) roots(status consensus.Status) []api.Root {
@@ -77,6 +82,7 @@ func (s *server) roots(status consensus.Status) []api.Root {
 		}
 	}
 	self := &roots[status.ID-1]
+	self.Version = version.String()
 	if self.Note = status.Waiting; status.Stalled {
 		self.Note = "its disk has stalled or is full"
 	}

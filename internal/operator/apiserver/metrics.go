@@ -95,7 +95,7 @@ func (s *server) identify(r *http.Request) (account api.Account, _ error) {
 		err = json.NewDecoder(response.Body).Decode(&account)
 		return account, err
 	case http.StatusUnauthorized:
-		return account, badToken()
+		return account, badToken("is unknown, revoked or expired")
 	}
 	return account, root.ErrNotLeader
 }

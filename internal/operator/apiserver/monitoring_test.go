@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -63,6 +64,19 @@ func TestMetricsAndAlertRules(t *testing.T) {
 	for _, name := range regexp.MustCompile(`wattlease_\w+`).FindAllString(string(must(os.ReadFile(rules+"alerts.yml"))), -1) {
 		if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "wattlease_datagrams_dropped_total" { // appears with the first drop
 			t.Errorf("an alert uses %s, which no root exports", name)
+		}
+	}
+}
+
+func TestTheSchemaDescribesFailedHealthChecks(t *testing.T) {
+	r := start(t)
+	type schema struct {
+		Paths map[string]map[string]struct{ Responses map[string]any }
+	}
+	paths := parse[schema](r.want(1, r.Token("ana", api.RoleViewer), "/openapi.json", "", http.StatusOK, "")).Paths
+	for _, path := range []string{"/healthz", "/readyz"} {
+		if failed := fmt.Sprint(paths[path]["get"].Responses["503"]); !strings.Contains(failed, "schemas/Health") {
+			t.Errorf("%s describes its 503 as %s", path, failed)
 		}
 	}
 }

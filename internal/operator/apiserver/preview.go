@@ -25,13 +25,13 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 	if _, err := s.confirmed.fresh(ctx); err != nil {
 		return now, err
 	}
-	var undated error
+	var failure error
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
 		defer done()
-		undated = r.Date(&q.Request)
+		failure = cmp.Or(callerOf(ctx).recheck(r), r.Date(&q.Request))
 		now = checked{overview.CaptureStamp(r.State()), r.State().Check(&q.Request), overview.Doubt(r.State(), &q.Request)}
 	})
-	return now, cmp.Or(err, undated)
+	return now, cmp.Or(err, failure)
 }
 
 // preview answers a dry run.
@@ -41,8 +41,6 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 	switch {
 	case err != nil:
 		return api.Saved{}, err
-	case !c.isAmong(now.Accounts):
-		return api.Saved{}, badToken()
 	case now.refusal != nil:
 		return api.Saved{}, s.refused(ctx, &q.Request, now.refusal, 0)
 	}

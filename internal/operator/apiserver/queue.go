@@ -128,8 +128,8 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 			result = applied
 			outcome <- err
 		}
-		if !callerOf(ctx).isAmong(r.State().Accounts) {
-			finish(state.Result{}, badToken())
+		if err := callerOf(ctx).recheck(r); err != nil {
+			finish(state.Result{}, err)
 			return
 		}
 		_ = r.Date(&q.Request) // Submit reports a failure

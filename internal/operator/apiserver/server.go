@@ -46,6 +46,7 @@ type server struct {
 	spell      spell           // belongs to the fetch of summaries
 	inspected  inspection      // and this to that of details
 	registered shared[registry]
+	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
 	admission admission
 	limiters  sync.Map      // limiterKey to *rate.Limiter
@@ -79,6 +80,7 @@ func start(root *rootd.Server) *server {
 	s.metrics = newMetrics(s)
 	go s.sample()
 	go s.followAccounts()
+	go s.followVersions(ca)
 	go s.copySamples()
 	for i := range root.Cluster().Roots {
 		if id := i + 1; id != root.Replicas().ID {

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -60,7 +63,7 @@ func printStatus(p printer, s api.Status) {
 		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
 	}
 	p.row("jobs", s.Jobs)
-	p.row("managers", len(s.Managers))
+	p.row("managers", describeManagers(s.Managers))
 	roots := make([]string, len(s.Roots))
 	for i, root := range s.Roots {
 		roots[i] = fmt.Sprintf("%d %s", root.ID, root.State)
@@ -69,6 +72,7 @@ func printStatus(p printer, s api.Status) {
 		}
 	}
 	p.row("roots", strings.Join(roots, ", "))
+	printVersions(p, s)
 	p.row("revision", s.Revision)
 	for _, change := range s.Pending {
 		line := fmt.Sprintf("revision %d by %s: %s", change.Revision, change.Actor, change.Summary)
@@ -79,6 +83,37 @@ func printStatus(p printer, s api.Status) {
 	}
 	for _, warning := range s.Warnings {
 		p.row("warning", fmt.Sprintf("%s [%s]", warning.Text, warning.Code))
+	}
+}
+
+func describeManagers(managers []api.Manager) string {
+	const shown = 5
+	var parts []string
+	for _, m := range managers[:min(shown, len(managers))] {
+		parts = append(parts, fmt.Sprintf("%d at %s with %s", m.ID, m.Address, text.Count(m.Enclaves, "enclave", "enclaves")))
+	}
+	if len(managers) > shown {
+		parts = append(parts, "--json lists the rest")
+	}
+	if len(parts) == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%d: %s", len(managers), strings.Join(parts, "; "))
+}
+
+// printVersions has a row for each version that a root or a manager runs.
+func printVersions(p printer, s api.Status) {
+	running := map[string][]string{}
+	for _, root := range s.Roots {
+		if root.State != api.RootMissing {
+			running[root.Version] = append(running[root.Version], fmt.Sprint("root", root.ID))
+		}
+	}
+	for _, m := range s.Managers {
+		running[m.Version] = append(running[m.Version], fmt.Sprint("manager", m.ID))
+	}
+	for _, version := range slices.Sorted(maps.Keys(running)) {
+		p.row("version", fmt.Sprintf("%s on %s", cmp.Or(version, "unknown"), hostlist.Compress(running[version])))
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -31,9 +33,9 @@ func (cmd *whoamiCmd) Run(ctx context.Context) error {
 }
 
 func printAccounts(p printer, accounts []api.Account) {
-	p.row("NAME", "ROLE", "CREATED")
+	p.row("NAME", "ROLE", "CREATED", "EXPIRES")
 	for _, a := range accounts {
-		p.row(a.Name, a.Role, stamp(a.Created))
+		p.row(a.Name, a.Role, stamp(a.Created), stamp(a.Expires))
 	}
 }
 
@@ -41,6 +43,8 @@ type tokenCreateCmd struct {
 	changing
 	Name string `arg:"" help:"Whose it is; the history shows this name."`
 	Role string `required:"" enum:"viewer,scheduler,power,meter,operator,admin" help:"One of ${enum}."`
+
+	Expires *string `placeholder:"TIME" help:"When it stops working: 12h, 90d, 'tomorrow 14:00' or 2027-06-30 (as that day begins). Never by default."`
 }
 
 type createdToken struct {
@@ -53,6 +57,13 @@ type createdToken struct {
 func (cmd *tokenCreateCmd) Run(ctx context.Context) error {
 	token, hash := cluster.NewToken()
 	request := api.CreateToken{Change: cmd.change(), Name: cmd.Name, Role: cmd.Role, SHA256: hex.EncodeToString(hash[:])}
+	if cmd.Expires != nil {
+		expires, err := calendar.ParseFuture(*cmd.Expires, time.Now())
+		if err != nil {
+			return Report(err, cmd.JSON)
+		}
+		request.Expires = expires.UTC().Truncate(time.Millisecond)
+	}
 	if cmd.DryRun {
 		return apply(ctx, &cmd.changing, (*client.Client).CreateToken, request)
 	}
@@ -61,7 +72,7 @@ func (cmd *tokenCreateCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return show(&cmd.common, createdToken{api.Account{Name: cmd.Name, Role: cmd.Role}, token, saved.Revision}, func(p printer, t createdToken) {
+		return show(&cmd.common, createdToken{api.Account{Name: cmd.Name, Role: cmd.Role, Expires: request.Expires}, token, saved.Revision}, func(p printer, t createdToken) {
 			fmt.Fprintf(os.Stderr, "saved at revision %d; keep the token in a file of mode 600, since it cannot be shown again\n", t.Revision)
 			p.row(t.Token)
 		})

@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"wattlease/internal/base/hostlist"
@@ -129,6 +131,20 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Account, error) {
 // Backup returns a backup of the cluster's saved state.
 func (c *Client) Backup(ctx context.Context) ([]byte, error) {
 	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup"}, c.config.Timeout)
+}
+
+// AllCreated reports whether every root that is still running holds the cluster.
+// One that has stopped is not waited for, since it may have seen this and exited.
+func (c *Client) AllCreated(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	for i := range c.config.Roots {
+		health, err := c.health(ctx, i, 0)
+		if !health.Created && !errors.Is(err, syscall.ECONNREFUSED) {
+			return false
+		}
+	}
+	return true
 }
 
 // Roots asks each root what it is. It needs no quorum and no token.

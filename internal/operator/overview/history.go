@@ -81,7 +81,14 @@ func entry(c *state.Change) api.Entry {
 
 // DescribeAccount leaves out the hash.
 func DescribeAccount(a state.Account) api.Account {
-	return api.Account{Name: a.Name, Role: a.Role, Created: fromMillis(a.At)}
+	return api.Account{Name: a.Name, Role: a.Role, Created: fromMillis(a.At), Expires: fromMillis(a.Expires)}
+}
+
+func describeExpiry(a *state.Account) string {
+	if a.Expires == 0 {
+		return ""
+	}
+	return ", until " + fromMillis(a.Expires).Format(time.RFC3339)
 }
 
 func fromMillis(ms int64) time.Time {
@@ -140,7 +147,7 @@ func Describe(r *state.Request) string {
 	case state.ReconcileJobs:
 		return "replace the list of jobs"
 	case state.AddToken:
-		return fmt.Sprintf("create the %s token %s", r.Account.Role, r.Account.Name)
+		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}

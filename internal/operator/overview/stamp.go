@@ -2,6 +2,7 @@ package overview
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -17,6 +18,7 @@ type Stamp struct {
 	Noticed, Metered     uint64
 	NodeCount            int
 	Accounts             []state.Account
+	TokenTime            time.Time // what they expire by; set only where tokens are checked
 
 	Overdrawn bool // some node was last seen above its grant
 

@@ -241,11 +241,12 @@ func (s *Summary) Status(around Surroundings) api.Status {
 	}
 	for _, m := range s.view.Managers {
 		if m.Up {
-			status.Managers = append(status.Managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Manager]})
+			status.Managers = append(status.Managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Manager], Address: m.Addr, Version: m.Version})
 		}
 	}
-	slices.SortFunc(status.Managers, func(a, b api.Manager) int { return a.ID - b.ID })
-	status.Managers = slices.Compact(status.Managers) // a restarted manager's two runs
+	slices.Reverse(status.Managers) // of a restarted manager's two runs, keep the later
+	slices.SortStableFunc(status.Managers, func(a, b api.Manager) int { return a.ID - b.ID })
+	status.Managers = slices.CompactFunc(status.Managers, func(a, b api.Manager) bool { return a.ID == b.ID })
 	for _, p := range s.pending {
 		if p.Limit == state.CapRamp { // it is on its way as asked, and is listed with the limits
 			continue

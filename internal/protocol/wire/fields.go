@@ -96,6 +96,7 @@ func (m *Hello) fields(c *codec) {
 	number(c, &m.Pace)
 	c.flags(&m.Favoured)
 	m.Saved.fields(c)
+	c.name(&m.Version)
 }
 
 func (m *Commit) fields(c *codec) {

@@ -114,6 +114,8 @@ type Hello struct {
 	Favoured bool          // this root answers, and no other is clearly quicker
 
 	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
+
+	Version string // of its program, for people
 }
 
 // Commit names an entry of the roots' log that has been saved.

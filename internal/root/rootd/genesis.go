@@ -86,6 +86,16 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 
 func (c Config) notesCreation() bool { return c.Create && !c.Disposable && !c.Cluster.Created() }
 
+// Created reports whether this root holds a cluster, and has written any note of that which is due.
+func (s *Server) Created() bool {
+	select {
+	case <-s.created:
+		return !s.config.notesCreation()
+	default:
+		return false
+	}
+}
+
 // noteCreation waits until the cluster exists, and notes that outside the data
 // directory. Otherwise a Create that is left on would answer the loss of every
 // disk with the first day's cap.

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // The roles that the state tells apart.
@@ -20,7 +21,12 @@ type Account struct {
 	Role string
 	Hash [32]byte // SHA-256 of the token
 	At   int64    `cbor:",omitempty"` // when it was made, in Unix milliseconds
+
+	Expires int64 `cbor:",omitempty"` // in Unix milliseconds; 0 for never
 }
+
+// Expired reports whether the token no longer works at a time. It stays listed until it is revoked.
+func (a Account) Expired(now time.Time) bool { return a.Expires != 0 && now.UnixMilli() >= a.Expires }
 
 func (s *State) findAccount(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Accounts, name, func(a Account, name string) int {
@@ -40,6 +46,9 @@ func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	if len(s.Accounts) >= maxAccounts && !s.format1 {
 		return nil, refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)
 	}
+	if a.Expired(time.UnixMilli(a.At)) {
+		return nil, refuse(Invalid, "the token would have expired already; name a later time")
+	}
 	i, found := s.findAccount(a.Name)
 	if found {
 		return nil, refuse(Conflict, "a token named %q exists; revoke it first", a.Name)
@@ -56,9 +65,9 @@ func (s *State) planRevokeToken(name string) (func(), *Refusal) {
 		return nil, refuse(NotFound, "no token is named %q", name)
 	}
 	rest := slices.Delete(slices.Clone(s.Accounts), i, i+1)
-	isAdmin := func(a Account) bool { return a.Role == AdminRole }
+	isAdmin := func(a Account) bool { return a.Role == AdminRole && a.Expires == 0 }
 	if isAdmin(s.Accounts[i]) && !slices.ContainsFunc(rest, isAdmin) {
-		return nil, refuse(Conflict, "%q is the last admin token; create another first", name)
+		return nil, refuse(Conflict, "%q is the last admin token that never expires; create another first", name)
 	}
 	return func() { s.Accounts = rest }, nil
 }
