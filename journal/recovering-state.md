@@ -25,6 +25,7 @@ transcript rejected it: a machine that the backup lacks is the very sign that mo
 
 That bound had a hole. A replaced machine was "found" as a stray, and again when it took its node's lease, so it cost 12 s twice (seed 9186 at f7ab358: not over after 35 s).
 Two under one name could have passed the lease back and forth for good. Each machine now carries the epoch that found it, through handovers, and begins the wait once.
+Afterwards none failed of 55,000 seeds that were forced to draw restores and replacements and leave a node faulty, nor of 20,000 forced to have limits, a third of them with restores.
 
 **What the seeds found.** A node that was removed and added again during a recovery was granted the backup's floor, because its guessed
 reserve was taken for the floor in its device. A stray's announcement was believed while an old manager's grant of a higher floor was still on its way to it.
