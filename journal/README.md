@@ -62,3 +62,4 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [simulator](simulator.md) | What do the seeds check, and what did they find? |
 | | [rule-removal](rule-removal.md) | Is each safety rule needed, and would its loss be noticed? |
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |
+| | [promise-check-circuits](promise-check-circuits.md) | Do they with circuits, limits and half failures? |

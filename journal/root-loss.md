@@ -38,3 +38,14 @@ alone (one simulator seed in some hundred thousand). A word is now dropped as so
 
 Reading the code for this turned up a neighbour: a restore that was stopped after the roots had agreed on a lineage, but before the backup was
 saved, was finished by the next plain start *from the cluster file*, with the first day's cap. A root that was not told to create a cluster now refuses to.
+
+## A loss that was accepted twice
+
+Seed 12465 of 1565b8b restarted a root, with `--accept-loss` still on, just after the others had gone on. Their reports still showed most disks as lost. A follower that
+seemed to have the longest log accepted the loss again, and two entries that the new leader had committed were replaced.
+
+| Rule | Result |
+|---|---|
+| No further acceptance until this run has caught up | A succession whose holder crashes half-way could never be made again, and the storm test stopped committing. |
+| None while any run has heard a leader in the last second | It also delays a first acceptance, which a scripted race needs at once. |
+| **None while a run that has joined a succession leads, or has heard a leader in the last second** | Chosen. Both tests pass, and so does the seed. |
