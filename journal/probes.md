@@ -45,6 +45,9 @@ owes 1.1% against 0.5 to 0.7. Jobs ending and dipping keep 3% of the cap unused 
 Of 250,000 seeds at 97111d7, 5 missed `reuse`. Four led to changes here, and one is owed to the sharing's steps. Seed 14550 is left: its job ends late, on the
 slowest device, with the demand still at its highest, and finding that takes two handovers.
 
+At 81d6946, 1 of the first 200,000 failed. In seed 67768, six nodes with a 2 s settle and 2% error keep over 4% of the cap in margins and probes, since a probe
+there lasts longer than the gap between two. Ending a watch whose margin is only partly granted, which it also showed, does not mend it.
+
 ## Tried and dropped
 
 | Idea | Result |

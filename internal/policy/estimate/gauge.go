@@ -71,7 +71,7 @@ func (g *Gauge) Observe(s Sample) {
 	s.Draw = min(max(s.Draw, (g.sheet.Min+1)/2), 2*g.sheet.Max) // whatever a broken sensor says
 	r := read(s, g.sheet.Sensor)
 	hasMargin := r.setting >= math.Floor(g.clearOfNoise())
-	g.countWait(r, hasMargin)
+	g.countWait(r)
 	outgrown := r.pinned && hasMargin && s.Lowest < g.sheet.Max
 	g.phases.observe(r, g.last, outgrown)
 	g.learnIdle(r)

@@ -151,3 +151,13 @@ func TestAPoorSensorsMarginIsGivenUpWithinThePromise(t *testing.T) {
 		t.Errorf("%+v", o)
 	}
 }
+
+func TestPartOfAMarginIsGivenUpLikeAWholeOne(t *testing.T) {
+	r := newRig(named("inband"), 1, swing(3000, 1300, 10*time.Second, time.Hour))
+	r.run(11 * time.Second)
+	r.limit = 1324
+	r.run(15 * time.Second)
+	if o := r.run(10 * time.Second); o.wasted > 12 {
+		t.Errorf("%+v", o)
+	}
+}

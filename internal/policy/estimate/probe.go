@@ -56,9 +56,9 @@ func (g *Gauge) probeTimes() (little, whole time.Duration) {
 }
 
 // countWait keeps the times that decide on the next margin or probe.
-func (g *Gauge) countWait(r reading, hasMargin bool) {
+func (g *Gauge) countWait(r reading) {
 	l := &g.phases.level
-	if hasMargin {
+	if r.setting > g.halfFree() { // part of a margin wastes watts too
 		l.watched += g.sheet.Sample
 	}
 	little, whole := g.probeTimes()
