@@ -17,8 +17,9 @@ Times are from the leader's machine of 4 cores at 250,000 nodes, or from `go tes
 | All agents announcing at once | 100 ms of reading a turn; heartbeats of managers lost in the socket | announcements wait in a backlog (23e0175), and a turn reads for 30 ms (513522d) | |
 | An operator's list of enclaves or jobs | 180 ms, and an election each time | nodes are copied 8,192 to a visit (26ab374) | no visit reached 35 ms |
 | 1,100 jobs ending in one instant | ten commits in a row, 290 ms | 400 notices share a commit (2fd2658) | 170 ms |
+| A new floor for every node | managers repeated every step each 5 ms: 5.5 s, an election and 4,634 drops | many steps are repeated seldom (365ac26) | 1.9 s, no drop |
 
-[Shared datagrams](messages.md) (51b22f6) landed in the same hour, and gave most of the gain in `misplaced_pct`. With them and the first four rows,
+[Shared datagrams](shared-datagrams.md) (51b22f6) landed in the same hour, and gave most of the gain in `misplaced_pct`. With them and the first four rows,
 `huge-day` on one machine went from 1.30% and two elections to 0.64% and none.
 
 ## Options
@@ -57,3 +58,21 @@ The lab counts the scheduler's first list once for each of its 8,200 jobs, so th
 
 Names in an array of their own, lines resolved on several cores, and a parser written by hand might each save 15 to 40 ms. The sum would still
 be near 100 ms, so none was built. In a burst of single notices the limit is now the goroutine that serves the one HTTP/2 connection, at about 0.1 ms for each.
+
+## Every run
+
+`giant-day` on the 37 machines, other than the final runs at 81d6946, which are in [performance](../docs/performance.md). Each row had new machines.
+
+| Commit | Seed | `misplaced_pct` | Elections | `start_ms` p99 | Notices' p99: all, single | All roots' cores | A root's MiB |
+|---|---|---|---|---|---|---|---|
+| 901a5f4 | 11 | 0.26 | 6 | 120 | 245 | 1.6 | 1,338 |
+| 70b13d7 | 12 | 0.30 | 0 | 130 | 237 | 1.7 | 958 |
+| ea8023c | 13 | 0.27 | 0 | 120 | 226, 147 | 1.7 | 1,033 |
+| d1c9125, with the kills | 13 | 0.34 | 0 | 150 | 295, 298 | 2.4 | 1,045 |
+| 81d6946 | 201 to 203 | 0.31 to 0.34 | 0, 0, 1 | 160 to 630 | 266 to 339, 189 to 347 | 3.4 to 3.6 | 1,668 to 1,808 |
+
+The roots' cost doubled in the last two rows. Slower machines may explain the first step, as agents cost more there too. The second brought the records of
+what each job got (d2a1c49), which every root keeps. In a follower's profile at a million nodes, that took about as long as applying the log. It is the likeliest
+cause of the larger heap, of the collector's pause that cost an election, and of the later notices, but no run was made without it.
+
+A million nodes did not come up at 901a5f4 or 70b13d7: in 45 and 60 s, 561,000 and 815,000 had joined, through 10 and 11 elections.
