@@ -131,11 +131,22 @@ func TestAListThatWouldStallTheLargestClusterIsRefused(t *testing.T) {
 			lines = append(lines, fmt.Sprintf(`{"id":"%x","nodes":%q}`, first, nodes))
 		}
 		scheduler := r.Token(fmt.Sprint("scheduler", size), api.RoleScheduler)
-		poll.Until(func() bool { // until the last list is paid off
-			status, _ := r.call(r.leader(), scheduler, "/v1/jobs/end", `{"id":"j"}`)
-			return status == http.StatusOK
-		})
-		r.want(r.leader(), scheduler, "/v1/jobs/reconcile", `{"jobs":[`+strings.Join(lines, ",")+"]}", http.StatusBadRequest, want)
+		// A slow host changes leaders at this size, and a client then sends the list again.
+		var status int
+		var answer string
+		for range 5 {
+			poll.Until(func() bool { // until the last list is paid off
+				status, _ := r.call(r.leader(), scheduler, "/v1/jobs/end", `{"id":"j"}`)
+				return status == http.StatusOK
+			})
+			status, answer = r.call(r.leader(), scheduler, "/v1/jobs/reconcile", `{"jobs":[`+strings.Join(lines, ",")+"]}")
+			if status != http.StatusServiceUnavailable && status != http.StatusGatewayTimeout {
+				break
+			}
+		}
+		if status != http.StatusBadRequest || !strings.Contains(answer, want) {
+			t.Errorf("got %d %.300s, want 400 with %q", status, answer, want)
+		}
 	}
 }
 
