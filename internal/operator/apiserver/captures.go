@@ -261,7 +261,11 @@ func (s *server) summary(ctx context.Context) (*summary, error) {
 
 // detail is like summary, but may lack the last job notices.
 func (s *server) detail(ctx context.Context) (*detail, error) {
-	seen := callerOf(ctx).seen
+	return s.detailSince(ctx, callerOf(ctx).seen)
+}
+
+// detailSince returns a recent capture that has every operator's change that seen has.
+func (s *server) detailSince(ctx context.Context, seen overview.Stamp) (*detail, error) {
 	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(seen) })
 }
 

@@ -121,3 +121,13 @@ func TestOnlyTheOutermostCircuitsGetSeries(t *testing.T) {
 		t.Errorf("%d circuits have series", n)
 	}
 }
+
+// Each scrape leaves a capture behind that is recent enough for the next, but for the change between them.
+func TestAScrapeShowsEveryAcknowledgedLimit(t *testing.T) {
+	r := start(t)
+	must(r.Admin.AddCircuit(t.Context(), api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack", Nodes: "n[001-064]", LimitW: 150_000}}))
+	for limit := int64(140_000); limit > 100_000; limit -= 10_000 {
+		must(r.Admin.SetLimit(t.Context(), api.SetLimit{Name: "rack", LimitW: limit}))
+		r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, fmt.Sprintf("wattlease_circuit_limit_watts{circuit=\"rack\"} %d\n", limit))
+	}
+}

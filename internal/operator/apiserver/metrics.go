@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -19,13 +20,14 @@ import (
 )
 
 type metrics struct {
-	handler  http.Handler
+	registry *prometheus.Registry // all but what a scrape has
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
 }
 
-func newMetrics(s *server) *metrics {
+func newMetrics() *metrics {
 	m := &metrics{
+		registry: prometheus.NewRegistry(),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "wattlease_api_requests_total", Help: "API calls that this root answered.",
 		}, []string{"operation", "status"}),
@@ -34,10 +36,7 @@ func newMetrics(s *server) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
 		}, []string{"operation"}),
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.requests, m.seconds, collector{s},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	m.registry.MustRegister(m.requests, m.seconds, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -57,11 +56,22 @@ func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	account, err := s.identify(r)
 	if err != nil {
 		writeProblem(w, s.undone(err))
-	} else if problem := s.permit(r.Context(), scrapers, account); problem != nil {
-		writeProblem(w, problem)
-	} else {
-		s.metrics.handler.ServeHTTP(w, r)
+		return
 	}
+	if problem := s.permit(r.Context(), scrapers, account); problem != nil {
+		writeProblem(w, problem)
+		return
+	}
+	captured, err := s.captureScrape(r.Context())
+	if errors.Is(err, root.ErrNotLeader) {
+		captured = scrape{server: s}
+	} else if err != nil {
+		writeProblem(w, s.undone(err))
+		return
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(captured)
+	promhttp.HandlerFor(prometheus.Gatherers{s.metrics.registry, registry}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
 // identify asks the leader whose token this is, since a follower's own accounts
@@ -100,12 +110,27 @@ func (s *server) identify(r *http.Request) (account api.Account, _ error) {
 	return account, root.ErrNotLeader
 }
 
-// collector reads the root when it is scraped. Only the leader describes the
+// scrape is what one call of /metrics shows. Only the leader describes the
 // cluster, so that no series is counted twice or stale.
-type collector struct{ *server }
+type scrape struct {
+	*server
+	summary *summary // nil unless this root leads
+	detail  *detail  // nil unless there are circuits too
+}
+
+// captureScrape runs before any of the answer is written, so that a scrape has all of the
+// leader's series or none. The circuits are no older than the summary in anything that was saved.
+func (s *server) captureScrape(ctx context.Context) (c scrape, err error) {
+	c.server = s
+	c.summary, err = s.summaries.fresh(ctx)
+	if err == nil && c.summary.described().Circuits > 0 {
+		c.detail, err = s.detailSince(ctx, c.summary.Stamp)
+	}
+	return c, err
+}
 
 // Describe sends nothing, since the series depend on who leads.
-func (collector) Describe(chan<- *prometheus.Desc) {}
+func (scrape) Describe(chan<- *prometheus.Desc) {}
 
 type emitter chan<- prometheus.Metric
 
@@ -131,9 +156,9 @@ func flag(out emitter, name, help string, on bool, label ...string) {
 	gauge(out, name, help, value, label...)
 }
 
-func (c collector) Collect(metrics chan<- prometheus.Metric) {
+func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	out, status, datagrams := emitter(metrics), c.root.Replicas(), c.root.Datagrams()
-	flag(out, "root_leading", "Whether this root leads.", status.Leading)
+	flag(out, "root_leading", "Whether this root leads.", c.summary != nil)
 	flag(out, "root_disk_stalled", "Whether this root's disk has been at one write for a second.", status.Stalled)
 	counter(out, "root_elections_total", "The consensus term, which each election raises.", status.Term)
 	counter(out, "root_applied_entries_total", "Log entries applied.", status.Applied)
@@ -143,8 +168,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		counter(out, "datagrams_dropped_total", "Lease datagrams dropped.", n, "reason", reason)
 	}
 	collectEnergy(out, c.energy.read())
-	summary, err := c.summaries.fresh(c.root.Context())
-	if err != nil {
+	summary := c.summary
+	if summary == nil {
 		return
 	}
 	for _, replica := range status.Replicas {
@@ -154,8 +179,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	collectEnclaves(out, summary.EnclaveTotals())
 	collectPriorities(out, c.root.Jobs().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
-	if summary.described().Circuits > 0 {
-		c.collectCircuits(out)
+	if c.detail != nil {
+		collectCircuits(out, c.detail.AllCircuits().Circuits)
 	}
 }
 
@@ -163,14 +188,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 const maxCircuitSeries = 2000
 
 // collectCircuits takes the outermost circuits, so that the same ones are left out of each scrape.
-func (c collector) collectCircuits(out emitter) {
-	ctx, cancel := context.WithTimeout(c.root.Context(), loopWait)
-	defer cancel()
-	d, err := c.details.get(ctx, func(d *detail) bool { return time.Since(d.Time) < detailLife })
-	if err != nil {
-		return
-	}
-	circuits := d.AllCircuits().Circuits
+func collectCircuits(out emitter, circuits []api.Circuit) {
 	slices.SortStableFunc(circuits, func(a, b api.Circuit) int { return a.Depth - b.Depth })
 	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
 		label := []string{"circuit", circuit.Name}

@@ -77,7 +77,7 @@ func start(root *rootd.Server) *server {
 	context.AfterFunc(root.Context(), s.capPeers.CloseIdleConnections)
 	s.shareCaptures()
 	root.Passes = s.holderOfPass
-	s.metrics = newMetrics(s)
+	s.metrics = newMetrics()
 	go s.sample()
 	go s.followAccounts()
 	go s.followVersions(ca)
