@@ -31,7 +31,7 @@ A scenario has one power curve for a job, so 64 measured nodes become their mean
 | several rows for one instant, of which the last counted | sum by device, then the mean by node; rows under unknown names are averaged | refusing unknown columns: the scale is normalised, so a mean and a sum give the same shape |
 | a wrapped counter set the scale of a 60-row file | leave out what is impossible, or a lone spike | a lower percentile, or any multiple of the median alone: a GPU that idles at 60 W and works at 700 W would lose its work |
 | jobs that share a node each got one | hand each node on, in order of start, which keeps node-hours exact. Groningen's day has 4 such jobs | sizing the machine by distinct names: the jobs would queue for it |
-| a suspended job ran throughout | play it from its start for its `Elapsed` | guessing when it was suspended, which no log says |
+| a suspended job ran throughout | play it for its `Elapsed`, and pause it whenever it would make the machine larger than it has to be | playing it in one piece from its start, since no log says when it was suspended. That had the node-hours right, but it overlapped the job that had displaced it: 128 nodes for a machine of 64 |
 
 ## One table reader
 

@@ -96,7 +96,29 @@ func TestFilesOfRealTools(t *testing.T) {
 			content: "JobID|Start|End|NNodes|NodeList\n1|" + day + "00:00|" + day + "06:00|64|c[1-64]\n2|" + day + "03:00|" + day + "12:00|64|c[33-96]",
 			want:    []string{"96 nodes, 864 node-hours"},
 		},
-		{content: "suspended.psv", want: []string{"1536 node-hours"}},
+		{content: "suspended.psv", want: []string{"3 jobs, 64 nodes, 1536 node-hours"}},
+		{content: "suspended.psv", options: Options{From: "3h", Window: 18 * time.Hour}, want: []string{"1 jobs, 64 nodes"}},
+		{ // twice, and by Elapsed alone
+			content: "JobID|Start|End|NNodes|Elapsed\n1|" + day + "00:00|" + day + "12:00|64|06:00:00\n" +
+				"2|" + day + "01:00|" + day + "04:00|64|03:00:00\n3|" + day + "06:00|" + day + "09:00|64|03:00:00",
+			want: []string{"5 jobs, 64 nodes, 768 node-hours"},
+		},
+		{ // too briefly to have made room for the other
+			content: "JobID|Start|End|NNodes|Suspended\n1|" + day + "00:00|" + day + "12:00|64|02:00:00\n2|" + day + "01:00|" + day + "07:00|32|00:00:00",
+			want:    []string{"2 jobs, 96 nodes, 832 node-hours"},
+		},
+		{ // taking turns
+			content: "JobID|Start|End|NNodes|Suspended\n1|" + day + "00:00|" + day + "12:00|64|06:00:00\n2|" + day + "00:00|" + day + "12:00|64|06:00:00",
+			want:    []string{"2 jobs, 64 nodes, 768 node-hours"},
+		},
+		{ // an hour that the clocks skipped is no suspension
+			content: "JobID|Start|End|NNodes|Elapsed\n1|2025-03-30T01:00|2025-03-30T04:00|64|02:00:00\n2|2025-03-30T01:10|2025-03-30T01:40|64|00:30:00",
+			want:    []string{"2 jobs, 128 nodes, 160 node-hours"},
+		},
+		{
+			content: "1 0 0 3600 64 -1 -1 64 -1 -1 2 1 1 1 1 1 -1 -1\n2 3600 0 7200 64 -1 -1 64 -1 -1 1 1 1 1 1 1 -1 -1\n1 -1 7200 3600 64 -1 -1 64 -1 -1 3 1 1 1 1 1 -1 -1",
+			want:    []string{"3 jobs, 64 nodes, 256 node-hours"},
+		},
 		{content: "clock-change.psv", want: []string{"2 jobs, 512 nodes, 371 node-hours"}},
 		{content: "JobID|Start|End|NNodes\n1|2024-10-27T02:40|2024-10-27T02:10|64", want: []string{"1 jobs, 64 nodes, 32 node-hours"}},
 		{content: "job-csv.csv", want: []string{"2 jobs, 96 nodes"}},

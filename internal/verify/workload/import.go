@@ -83,20 +83,25 @@ func (im *importer) fromLog(log *Log) error {
 	}
 	inWindow := log.within(from, im.Window.Seconds())
 	jobs, sharing, err := unshare(inWindow)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	jobs = resume(jobs, log.nodes)
+	switch {
 	case len(jobs) == 0:
 		return fmt.Errorf("no job runs in that window; jobs start from %s to %s", log.date(log.jobs[0].start), log.date(log.jobs[len(log.jobs)-1].start))
 	case len(jobs) > maxJobs:
-		return fmt.Errorf("%d jobs run in that window, and the limit is %d; choose a shorter --window", len(jobs), maxJobs)
+		return fmt.Errorf("%d jobs or more run in that window, and the limit is %d; choose a shorter --window", len(jobs), maxJobs)
 	}
 	im.note("%d of the log's %d jobs run in the %v from %s, played at %g times their speed",
 		len(inWindow), len(log.jobs)+log.neverRan, im.Window, log.date(from), im.SpeedUp)
 	if sharing > 0 {
 		im.note("%d of them shared nodes; each node counts once, for the job that had it first", sharing)
 	}
-	logNodes := cmp.Or(log.nodes, peak(jobs))
+	if slices.ContainsFunc(inWindow, func(job logJob) bool { return job.suspended > 0 }) {
+		im.note("a job that was suspended runs from its start for as long as it ran, and pauses while others need its nodes")
+	}
+	logNodes := cmp.Or(log.nodes, occupancyOf(jobs).peak())
 	if im.Nodes == 0 && logNodes > maxNodes {
 		return fmt.Errorf("the log's machine has %.0f nodes, and the limit is %d; scale it with --nodes", logNodes, maxNodes)
 	}

@@ -86,7 +86,7 @@ func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
 		n.note("there is no NodeList column, so a node that jobs shared counts for each of them")
 	}
 	if r.resized > 0 {
-		n.note("jobs that were suspended or saw the clocks change, and are played from their start for as long as they ran: %d", r.resized)
+		n.note("jobs that saw the clocks change, and are played from their start for as long as they ran: %d", r.resized)
 	}
 	if r.backwards > 0 {
 		n.note("jobs that end before they start, and are left out: %d", r.backwards)
@@ -165,18 +165,23 @@ func (r *jobReader) elapsedOf(cells []string) (seconds float64, known bool) {
 
 // resize gives an ended job the time for which it ran. Its dates are local, so they jump with the clocks, and they span any suspension.
 func (r *jobReader) resize(job *logJob, elapsed, suspended float64) {
-	const hour, rounding = 3600, 60
+	const hour = 3600
 	span := job.end - job.start
 	length := cmp.Or(elapsed, span-suspended)
 	if length < 0 && length > -hour {
 		length += hour // the clocks went back
 	}
+	idle := span - length
+	clocksWentForward := suspended == 0 && math.Abs(idle-hour) <= roundingSeconds
 	switch {
 	case length < 0:
 		r.backwards++
-	case math.Abs(length-span) > rounding:
+		job.end = job.start
+	case idle < -roundingSeconds || clocksWentForward:
 		r.resized++
-		job.end, job.nodelist = job.start+length, "" // others may have had its nodes meanwhile
+		job.end, job.nodelist = job.start+length, "" // its dates may now overlap those of its nodes' next job
+	case idle > roundingSeconds:
+		job.suspend(idle)
 	}
 }
 

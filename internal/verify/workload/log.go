@@ -27,10 +27,22 @@ type logJob struct {
 	start, end    float64
 	nodes         float64
 	nodelist      string // "" if it is not known which nodes the job had, or when
+
+	// For how long it did not run between its start and its end, and what share of that time this is.
+	// Neither changes when a window cuts the job short.
+	suspended, suspendedShare float64
+}
+
+// roundingSeconds is how far a job's length may be from its dates for no reason.
+const roundingSeconds = 60
+
+// suspend records that the job did not run for part of its time. Others may have had its nodes meanwhile.
+func (job *logJob) suspend(seconds float64) {
+	job.suspended, job.suspendedShare, job.nodelist = seconds, seconds/(job.end-job.start), ""
 }
 
 func (l *Log) add(job logJob) {
-	if job.nodes > 0 && job.end > job.start {
+	if job.nodes > 0 && job.end-job.start > job.suspended {
 		l.jobs = append(l.jobs, job)
 	} else {
 		l.neverRan++
@@ -135,20 +147,4 @@ func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
 	}
 	slices.SortStableFunc(alone, func(a, b logJob) int { return cmp.Compare(a.start, b.start) })
 	return alone, sharing, nil
-}
-
-// peak is the most nodes that jobs use at once.
-func peak(jobs []logJob) (most float64) {
-	type change struct{ at, nodes float64 }
-	var changes []change
-	for _, job := range jobs {
-		changes = append(changes, change{job.start, job.nodes}, change{job.end, -job.nodes})
-	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.nodes, b.nodes)) })
-	used := 0.0
-	for _, c := range changes {
-		used += c.nodes
-		most = math.Max(most, used)
-	}
-	return most
 }

@@ -123,6 +123,7 @@ func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 			job.nodes = v[swfRequested]
 		}
 		if v[swfStatus] >= 2 && v[swfStatus] <= 4 { // one burst of a preempted job
+			job.suspended = max(0, v[swfWait]) // since the burst before
 			parts = append(parts, job)
 		} else {
 			jobs = append(jobs, job)
@@ -163,13 +164,15 @@ func withParts(jobs, parts []logJob, n *notes) []logJob {
 	for _, part := range parts {
 		switch i, seen := places[part.id]; {
 		case !seen:
+			part.suspended = 0 // it waited before its start
 			places[part.id], jobs = len(jobs), append(jobs, part)
 		case i >= whole:
-			jobs[i].end += max(0, part.end-part.start)
+			jobs[i].end += max(0, part.end-part.start) + part.suspended
+			jobs[i].suspend(jobs[i].suspended + part.suspended)
 		}
 	}
 	if len(jobs) > whole {
-		n.note("preempted jobs, whose bursts are played as one: %d", len(jobs)-whole)
+		n.note("preempted jobs, which are put together from their bursts: %d", len(jobs)-whole)
 	}
 	return jobs
 }
