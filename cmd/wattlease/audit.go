@@ -18,12 +18,6 @@ import (
 	"wattlease/internal/verify/watch"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Audit auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke, and 2 if it cannot be judged."`
-	}{})
-}
-
 type auditCommand struct {
 	Dir       string `arg:"" optional:"" help:"The record's directory, as lab run --out wrote it."`
 	JSON      bool   `help:"Print the report as JSON." xor:"form"`

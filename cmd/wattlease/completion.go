@@ -7,12 +7,6 @@ import (
 	"path/filepath"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Completion completionCommand `cmd:"" group:"Setting up" help:"Print the lines that turn on completion in bash, zsh or fish."`
-	}{})
-}
-
 type completionCommand struct {
 	Shell string `arg:"" optional:"" help:"bash, zsh or fish. The default is $$SHELL."`
 }

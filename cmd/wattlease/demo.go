@@ -13,12 +13,6 @@ import (
 	"wattlease/internal/verify/lab"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Demo demoCommand `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
-	}{})
-}
-
 type demoCommand struct {
 	For time.Duration `default:"1m" help:"How long the day takes."`
 	Out string        `placeholder:"DIR" help:"Keep the record and its report here. It must be empty or absent."`

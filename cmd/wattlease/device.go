@@ -15,16 +15,6 @@ import (
 	"wattlease/internal/node/hardware"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Device struct {
-			Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`
-			Hold    deviceHoldCommand    `cmd:"" help:"Make nodes obey this limit and not their grants, as if another controller had taken them over."`
-			Release deviceReleaseCommand `cmd:"" help:"Make held nodes obey their grants again."`
-		} `cmd:"" group:"Trying and testing" help:"Read or override this machine's simulated power hardware from outside."`
-	}{})
-}
-
 // devicesFlag is embedded by the commands that open devices.
 type devicesFlag struct {
 	Devices string `help:"Directory of this machine's device files." default:"/run/wattlease" env:"WATTLEASE_DEVICES" placeholder:"DIR"`

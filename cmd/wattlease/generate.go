@@ -12,12 +12,6 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-func init() {
-	labCommands = append(labCommands, &struct {
-		Generate generateCommand `cmd:"" help:"Print a scenario drawn from a seed: a named day, or jobs with operators' requests and faults."`
-	}{})
-}
-
 type generateCommand struct {
 	Seed   uint64 `help:"The same seed and options give the same scenario." default:"1"`
 	Day    string `help:"Draw a named scenario, such as small-day, inband-day, bmc-day, mixed-day, wired-day, big-job-ends or three-failures." placeholder:"NAME" xor:"source"`

@@ -13,12 +13,6 @@ import (
 	"wattlease/internal/verify/workload"
 )
 
-func init() {
-	labCommands = append(labCommands, &struct {
-		Import importCommand `cmd:"" help:"Print a scenario made from an SWF log, a table of jobs such as sacct --parsable2 prints, or a power CSV."`
-	}{})
-}
-
 type importCommand struct {
 	File         string                    `arg:"" help:"The log or the power CSV."`
 	From         string                    `placeholder:"WHEN" help:"Where the window starts: a date such as 2022-03-01T08:00, or a time since the file's start such as 36h. Default: where most jobs start."`
@@ -55,10 +49,10 @@ func (c *importCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		if options.Shape = traced.Shape; options.Shape == nil {
+		if traced.Shape == nil {
 			return errors.New("--shape takes a power CSV, and that file is a log of jobs")
 		}
-		file.Notes = append(file.Notes, traced.Notes...)
+		options.Shape, file.Notes = traced.Shape, append(file.Notes, traced.Notes...)
 	}
 	imported, notes, err := workload.Import(file, options)
 	if err != nil {

@@ -9,13 +9,6 @@ import (
 	"wattlease/internal/root/rootd"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Init    initCommand    `cmd:"" group:"Setting up" help:"Write a new cluster's file, certificates and keys."`
-		NodeKey nodeKeyCommand `cmd:"" group:"Setting up" help:"Write the keys of nodes that were added after init."`
-	}{})
-}
-
 // clusterFlag is embedded by the commands that read the directory which init wrote.
 type clusterFlag struct {
 	Cluster string `help:"Directory that init wrote, or its cluster file." default:"/etc/wattlease" env:"WATTLEASE_CLUSTER" placeholder:"DIR"`

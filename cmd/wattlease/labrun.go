@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"wattlease/internal/verify/lab"
@@ -12,14 +13,6 @@ import (
 	"wattlease/internal/verify/lab/part"
 	"wattlease/internal/verify/scenario"
 )
-
-func init() {
-	labCommands = append(labCommands, &struct {
-		Run     labRunCommand     `cmd:"" help:"Play a scenario on real processes, write its record, and audit it."`
-		Prepare labPrepareCommand `cmd:"" help:"Write the cluster directory for a run that spans machines."`
-		Child   labChildCommand   `cmd:"" hidden:""`
-	}{})
-}
 
 // machinesFlags are the same on every machine of a run that spans several.
 type machinesFlags struct {
@@ -60,10 +53,11 @@ func (c *labRunCommand) Run(ctx context.Context) (err error) {
 }
 
 func (c *labRunCommand) span() (*lab.Span, error) {
-	if c.Machines == nil && c.Cluster == "" && c.Place == 0 && c.Start == "" {
+	given := []bool{c.Machines != nil, c.Cluster != "", c.Place != 0, c.Start != ""}
+	if !slices.Contains(given, true) {
 		return nil, nil
 	}
-	if c.Machines == nil || c.Cluster == "" || c.Place == 0 || c.Start == "" || c.Data == "" {
+	if slices.Contains(given, false) || c.Data == "" {
 		return nil, errors.New("a run that spans machines needs all of --machines, --cluster, --place, --start and --data")
 	}
 	start, err := part.ParseTime(c.Start)

@@ -20,24 +20,18 @@ import (
 // exitBadInput is the exit code for a command line or a file that cannot be used.
 const exitBadInput = 2
 
-// commands collects the command groups that this package's files add.
-var commands kong.Plugins
-
 func main() { os.Exit(run()) }
 
 func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	labGrammar.Lab.Plugins = labCommands
-	grammar := struct{ kong.Plugins }{commands}
-	parser := kong.Must(&grammar,
+	parser := kong.Must(newCommands(),
 		kong.Name("wattlease"),
 		kong.Description(description),
-		kong.PostBuild(sortCommands),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser)
-	args := respell(os.Args[1:])
+	args := expandShorthand(os.Args[1:])
 	command, err := parser.Parse(args)
 	if usage, ok := errors.AsType[*kong.ParseError](err); ok {
 		err = cli.Report(advise(usage, args), slices.Contains(args, "--json"))

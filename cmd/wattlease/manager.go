@@ -11,12 +11,6 @@ import (
 
 const mostManagers = 10_000
 
-func init() {
-	commands = append(commands, &struct {
-		Manager managerCommand `cmd:"" group:"Setting up" help:"Run a manager, which splits enclaves' leases among their nodes."`
-	}{})
-}
-
 type managerCommand struct {
 	clusterFlag
 	ID      uint32 `required:"" help:"A number from 1 that no other running manager has." placeholder:"N"`

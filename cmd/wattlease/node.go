@@ -23,11 +23,6 @@ import (
 	"wattlease/internal/node/hardware/model"
 )
 
-// nodeRun joins the operators' subcommands of `node`.
-type nodeRun struct {
-	Run nodeAgentCommand `cmd:"" default:"withargs" help:"Run this node's agent. The word 'run' may be left out."`
-}
-
 type nodeAgentCommand struct {
 	clusterFlag
 	devicesFlag

@@ -13,12 +13,6 @@ type pageCommand struct {
 	Port int `help:"Port on 127.0.0.1; 0 takes any free one." default:"7480"`
 }
 
-func init() {
-	commands = append(commands, &struct {
-		Page pageCommand `cmd:"" group:"Operating" help:"Serve the live page to a browser on this machine."`
-	}{})
-}
-
 func (c *pageCommand) Run(ctx context.Context) error {
 	config, err := cluster.Load(c.Cluster)
 	if err != nil {

@@ -11,12 +11,6 @@ type reportCommand struct {
 	Dir string `arg:"" help:"The record of a finished run."`
 }
 
-func init() {
-	labCommands = append(labCommands, &struct {
-		Report reportCommand `cmd:"" help:"Write a run's plots, promises, scores and jobs to report.html in its record."`
-	}{})
-}
-
 func (c *reportCommand) Run() error {
 	r, verdict, err := auditDir(c.Dir)
 	if err != nil {

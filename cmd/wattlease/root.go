@@ -16,17 +16,6 @@ import (
 	"wattlease/internal/root/rootd"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Root struct {
-			Run     rootCommand    `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
-			List    cli.RootList   `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
-			Replace replaceCommand `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
-		} `cmd:"" group:"Operating" help:"Run and list the roots, or replace one whose disk has died."`
-		Restore restoreCommand `cmd:"" group:"Operating" help:"Run an empty root from a backup."`
-	}{})
-}
-
 // rootFlags say which root this machine is.
 type rootFlags struct {
 	ID   int    `help:"This root's place in the cluster file's list, from 1. Required." placeholder:"N"`

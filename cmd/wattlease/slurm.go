@@ -13,17 +13,6 @@ import (
 	"wattlease/internal/operator/slurm"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Slurm struct {
-			Hook      slurmHookCommand      `cmd:"" help:"Report the job that slurmctld starts or ends. Give Slurm the slurm-hook script, which never fails, and not this command."`
-			Reconcile slurmReconcileCommand `cmd:"" help:"Make the list of jobs that of squeue."`
-			Off       slurmOffCommand       `cmd:"" help:"For the end of SuspendProgram: free each node's floor once it has gone down."`
-			On        slurmOnCommand        `cmd:"" help:"For the start of ResumeProgram: reserve the nodes' floors. Power them up only if this succeeds."`
-		} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs, and of the nodes that it powers down and up."`
-	}{})
-}
-
 type slurmHookCommand struct{ cli.Connection }
 
 func (c *slurmHookCommand) Run(ctx context.Context) error {

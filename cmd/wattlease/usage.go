@@ -16,22 +16,8 @@ const description = `Holds a supercomputer under a power cap, and gives busy job
   A job is slow:             wattlease why JOB
   A root's disk has died:    wattlease root replace --id N`
 
-// groups is the order of the commands' groups in the help. Those with none come first.
-var groups = []string{"Operating", "Setting up", "Trying and testing"}
-
-func sortCommands(parser *kong.Kong) error {
-	place := func(n *kong.Node) int {
-		if n.Group == nil {
-			return -1
-		}
-		return slices.Index(groups, n.Group.Key)
-	}
-	slices.SortStableFunc(parser.Model.Children, func(a, b *kong.Node) int { return place(a) - place(b) })
-	return nil
-}
-
-// respell accepts what people type out of habit from other programs.
-func respell(args []string) []string {
+// expandShorthand accepts what people type out of habit from other programs.
+func expandShorthand(args []string) []string {
 	switch {
 	case len(args) == 0:
 		return []string{"--help"}
@@ -48,7 +34,8 @@ var negative = regexp.MustCompile(`(?i)^-[0-9.]+ ?([kMG]?W)?$`)
 
 // advise adds to a command line's error what to do next.
 func advise(err *kong.ParseError, args []string) error {
-	if i := slices.IndexFunc(args, negative.MatchString); i >= 0 && slices.ContainsFunc(args, func(a string) bool { return a == "cap" || a == "floor" }) {
+	setsPower := slices.Contains(args, "cap") || slices.Contains(args, "floor")
+	if i := slices.IndexFunc(args, negative.MatchString); i >= 0 && setsPower {
 		return fmt.Errorf("a cap or a floor must be above zero, not %s; to take an amount off the cap, use `wattlease cap lower`", args[i])
 	}
 	words := []string{"wattlease"}

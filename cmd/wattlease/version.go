@@ -9,12 +9,6 @@ import (
 	"wattlease/internal/base/version"
 )
 
-func init() {
-	commands = append(commands, &struct {
-		Version versionCommand `cmd:"" group:"Setting up" help:"Print the version."`
-	}{})
-}
-
 type versionCommand struct {
 	JSON bool `help:"Print one line of JSON."`
 }

@@ -1,0 +1,53 @@
+package main
+
+import "wattlease/internal/operator/cli"
+
+// commands is the whole command line, in the order of the help.
+type commands struct {
+	cli.Commands // those that only call the API
+
+	Page pageCommand `cmd:"" group:"Operating" help:"Serve the live page to a browser on this machine."`
+	Root struct {
+		Run     rootCommand    `cmd:"" default:"withargs" help:"Run one root. The word 'run' may be left out."`
+		List    cli.RootList   `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
+		Replace replaceCommand `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
+	} `cmd:"" group:"Operating" help:"Run and list the roots, or replace one whose disk has died."`
+	Restore restoreCommand `cmd:"" group:"Operating" help:"Run an empty root from a backup."`
+
+	Completion completionCommand `cmd:"" group:"Setting up" help:"Print the lines that turn on completion in bash, zsh or fish."`
+	Init       initCommand       `cmd:"" group:"Setting up" help:"Write a new cluster's file, certificates and keys."`
+	NodeKey    nodeKeyCommand    `cmd:"" group:"Setting up" help:"Write the keys of nodes that were added after init."`
+	Manager    managerCommand    `cmd:"" group:"Setting up" help:"Run a manager, which splits enclaves' leases among their nodes."`
+	Slurm      struct {
+		Hook      slurmHookCommand      `cmd:"" help:"Report the job that slurmctld starts or ends. Give Slurm the slurm-hook script, which never fails, and not this command."`
+		Reconcile slurmReconcileCommand `cmd:"" help:"Make the list of jobs that of squeue."`
+		Off       slurmOffCommand       `cmd:"" help:"For the end of SuspendProgram: free each node's floor once it has gone down."`
+		On        slurmOnCommand        `cmd:"" help:"For the start of ResumeProgram: reserve the nodes' floors. Power them up only if this succeeds."`
+	} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs, and of the nodes that it powers down and up."`
+	Version versionCommand `cmd:"" group:"Setting up" help:"Print the version."`
+
+	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke, and 2 if it cannot be judged."`
+	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
+	Device struct {
+		Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`
+		Hold    deviceHoldCommand    `cmd:"" help:"Make nodes obey this limit and not their grants, as if another controller had taken them over."`
+		Release deviceReleaseCommand `cmd:"" help:"Make held nodes obey their grants again."`
+	} `cmd:"" group:"Trying and testing" help:"Read or override this machine's simulated power hardware from outside."`
+	Lab struct {
+		Generate generateCommand   `cmd:"" help:"Print a scenario drawn from a seed: a named day, or jobs with operators' requests and faults."`
+		Import   importCommand     `cmd:"" help:"Print a scenario made from an SWF log, a table of jobs such as sacct --parsable2 prints, or a power CSV."`
+		Run      labRunCommand     `cmd:"" help:"Play a scenario on real processes, write its record, and audit it."`
+		Prepare  labPrepareCommand `cmd:"" help:"Write the cluster directory for a run that spans machines."`
+		Child    labChildCommand   `cmd:"" hidden:""`
+		Report   reportCommand     `cmd:"" help:"Write a run's plots, promises, scores and jobs to report.html in its record."`
+	} `cmd:"" group:"Trying and testing" help:"Run scenarios on real processes, and make new ones."`
+}
+
+// newCommands adds the agent to the operators' subcommands of `node`.
+func newCommands() *commands {
+	all := &commands{}
+	all.Node.Plugins = append(all.Node.Plugins, &struct {
+		Run nodeAgentCommand `cmd:"" default:"withargs" help:"Run this node's agent. The word 'run' may be left out."`
+	}{})
+	return all
+}
