@@ -14,15 +14,22 @@ type numbered struct {
 }
 
 func split(name string) numbered {
-	const digits = "0123456789"
-	end := strings.LastIndexAny(name, digits) + 1
-	start := len(strings.TrimRight(name[:end], digits))
+	end := len(name)
+	for end > 0 && !isDigit(name[end-1]) {
+		end--
+	}
+	start := end
+	for start > 0 && isDigit(name[start-1]) {
+		start--
+	}
 	if end == 0 || end-start > maxDigits {
 		return numbered{prefix: name}
 	}
 	number, _ := strconv.ParseUint(name[start:end], 10, 64)
 	return numbered{name[:start], name[start:end], name[end:], number}
 }
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 // Compress writes names as one expression, sorted and without repeats.
 func Compress(names []string) string {

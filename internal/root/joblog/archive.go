@@ -31,9 +31,10 @@ var (
 	endedBucket  = []byte("ended")  // the day, then jobKey, to nothing
 	totalsBucket = []byte("totals") // totalsKey to storedTotals
 	feedBucket   = []byte("feed")   // a sequence number to 'j' and a jobKey, or 't' and a totalsKey
+	bookBucket   = []byte("book")   // a sequence number to one of Book.pieces
 	metaBucket   = []byte("meta")
 
-	headKey, bookKey = []byte("head"), []byte("book")
+	headKey = []byte("head")
 )
 
 // errDamaged means that a file holds what no archive wrote.
@@ -254,7 +255,7 @@ func (a *archive) records(id string, most int) (records []Record, _ error) {
 }
 
 // save takes nil for no book, and returns how many records there was no room for.
-func (a *archive) save(records []Record, book []byte) (refused int, _ error) {
+func (a *archive) save(records []Record, book [][]byte) (refused int, _ error) {
 	err := a.update(func(c *change) error {
 		for _, r := range records {
 			if err := c.put(r); err != nil {
@@ -265,14 +266,42 @@ func (a *archive) save(records []Record, book []byte) (refused int, _ error) {
 		if book == nil {
 			return nil
 		}
-		return c.meta.Put(bookKey, book)
+		return putBook(c.meta.Tx(), book)
 	})
 	return refused, err
+}
+
+func putBook(tx *bbolt.Tx, pieces [][]byte) error {
+	_ = tx.DeleteBucket(bookBucket) // there may be none
+	bucket, err := tx.CreateBucket(bookBucket)
+	if err != nil {
+		return err
+	}
+	bucket.FillPercent = 1
+	for i, piece := range pieces {
+		if err := bucket.Put(placeKey(uint64(i)), piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // book returns the one that was last saved, or an empty one.
 func (a *archive) book() (*Book, error) {
 	book := new(Book)
-	err := a.db.View(func(tx *bbolt.Tx) error { return decode(tx.Bucket(metaBucket).Get(bookKey), book) })
+	err := a.db.View(func(tx *bbolt.Tx) error {
+		bucket := tx.Bucket(bookBucket)
+		if bucket == nil {
+			return nil
+		}
+		return bucket.ForEach(func(place, piece []byte) error {
+			if bytes.Equal(place, placeKey(0)) {
+				return decode(piece, book)
+			}
+			r := new(run)
+			book.Runs = append(book.Runs, r)
+			return decode(piece, r)
+		})
+	})
 	return book.index(), err
 }

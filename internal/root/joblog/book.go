@@ -24,16 +24,25 @@ const (
 	maxMembers = 400 // bytes
 )
 
+// A flood of notices must not fill memory. These count tallies, which take about 150 bytes each.
+const (
+	// Ended jobs may hold this many, with runTallies more for each job. Past it the oldest linger no more.
+	maxLingering, runTallies = 300_000, 8
+	// Running jobs may hold this many beyond one for each of their nodes. Past it they take no more of those.
+	maxSpare = 300_000
+)
+
 // Book follows the running jobs, and those that have just ended. It does no I/O, and takes
 // the time as Unix milliseconds. Its exported fields are what a restart keeps.
 type Book struct {
 	Fence lease.Fence // of the last entry that it has seen
 	Seen  int64       // when the state last showed the jobs that it has as running
-	Runs  []*run
+	Runs  []*run      `cbor:"-"`
 
 	byKey    map[Key]*run
 	byTag    map[uint32]*run
 	ceilings []datedCeiling // oldest first; all but the last gave way less than tallyAge ago
+	crowded  bool           // the running jobs have passed maxSpare
 }
 
 type datedCeiling struct {
@@ -53,6 +62,18 @@ func (b *Book) index() *Book {
 		}
 	}
 	return b
+}
+
+// pieces encodes the book, and then each run that the archive lacks. Copying it all as one
+// piece would stop the whole process, and so its heartbeats, if the collector began meanwhile.
+func (b *Book) pieces() [][]byte {
+	pieces := [][]byte{encode(b)}
+	for _, r := range b.Runs {
+		if !r.archived {
+			pieces = append(pieces, encode(r))
+		}
+	}
+	return pieces
 }
 
 // Apply takes in what a Follower has found.
@@ -123,7 +144,7 @@ func (b *Book) Hear(now int64, m wire.Message) {
 	case *wire.Tallies:
 		limit := b.tightestLimit(now)
 		for _, t := range m.List {
-			if r := b.byTag[t.Job]; r != nil {
+			if r := b.byTag[t.Job]; r != nil && b.hasRoom(r, t) {
 				r.hearTally(now, t, limit)
 			}
 		}
@@ -134,6 +155,18 @@ func (b *Book) Hear(now int64, m wire.Message) {
 			}
 		}
 	}
+}
+
+func (b *Book) hasRoom(r *run, t wire.Tally) bool {
+	most := talliesPerNode * r.Nodes
+	if b.crowded {
+		most = r.Nodes
+	}
+	if len(r.Tallies) < most {
+		return true
+	}
+	_, known := r.Tallies[t.ID]
+	return known
 }
 
 // tightestLimit names the lowest ceiling in the time that a new tally may cover. Agents cannot tell one from another.
@@ -150,20 +183,36 @@ func (b *Book) tightestLimit(now int64) string {
 
 // Ended returns the records of ended jobs that have changed since the last call, and forgets the jobs that have lingered.
 func (b *Book) Ended(now int64) (records []Record) {
+	lingering, spare := b.countTallies()
+	b.crowded = spare > maxSpare
 	b.Runs = slices.DeleteFunc(b.Runs, func(r *run) bool {
-		if r.Ended == 0 || r.awaitsTallies(now) {
+		if r.Ended == 0 || lingering <= maxLingering && r.awaitsTallies(now) {
 			return false
 		}
 		if !r.archived {
 			records, r.archived = append(records, r.record(now)), true
 		}
 		over := now-r.Closed > linger || r.Closed > now // a clock that was set back would keep it
-		if over {
-			b.forget(r)
+		if !over && lingering <= maxLingering {
+			return false
 		}
-		return over
+		lingering -= len(r.Tallies) + runTallies
+		b.forget(r)
+		return true
 	})
 	return records
+}
+
+// countTallies counts those that maxLingering and maxSpare bound.
+func (b *Book) countTallies() (lingering, spare int) {
+	for _, r := range b.Runs {
+		if r.Ended != 0 {
+			lingering += len(r.Tallies) + runTallies
+		} else {
+			spare += max(len(r.Tallies)-r.Nodes, 0)
+		}
+	}
+	return lingering, spare
 }
 
 func (b *Book) forget(r *run) {

@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -68,7 +69,9 @@ func TestARestartedAgentLeavesAGapAndLosesNoEarlierEnergy(t *testing.T) {
 	d := newDesk()
 	tag := d.tag()
 	d.tell(wire.Tally{Job: tag, ID: 1, Millis: 4000, Joules: 4000})
-	d.Book = must(func() (b *Book, err error) { b = new(Book); err = decode(encode(d.Book), b); return b.index(), err }()) // and so does the root
+	_, a := newKeeper(t)
+	must(a.save(nil, d.pieces()))
+	d.Book = must(a.book()) // and so does the root
 	d.end(11_000)
 	d.tell(wire.Tally{Job: tag, ID: 9, Closed: true, Millis: 3000, Joules: 3000}, wire.Tally{Job: tag, ID: 2, Closed: true, Millis: 10_000, Joules: 10_000})
 	if got := d.record(); got.Sums.Joules != 17_000 || got.Sums.Gap != 3000 || got.Mean() != 2000 {
@@ -138,5 +141,49 @@ func TestAClockThatDriftsLeavesNoGapInALongJob(t *testing.T) {
 	}
 	if got := d.record().Sums; got.Gap != 0 || got.Joules != 2*3*week {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestAFloodOfJobsLingersLessAndLosesNoRecord(t *testing.T) {
+	const jobs = 2 * maxLingering / 64
+	d, archived := newDesk(), 0
+	d.end(2000)
+	for i := range jobs {
+		d.now++
+		d.ask(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n[1-64]"})
+		for id := range uint32(64) {
+			d.tell(wire.Tally{Job: d.tag(), ID: id, Millis: 1})
+		}
+		if i%100 == 0 {
+			archived += len(d.Ended(d.now))
+		}
+	}
+	archived += len(d.Ended(d.now + lastTallies))
+	if lingering, _ := d.countTallies(); lingering > maxLingering || archived != jobs {
+		t.Errorf("%d tallies linger, and %d of %d jobs were archived", lingering, archived, jobs)
+	}
+}
+
+func TestRunningJobsTakeOnlySoManySpareTallies(t *testing.T) {
+	d := newDesk()
+	for i := range 2 * maxSpare / (64 * talliesPerNode) {
+		name := fmt.Sprint("job", i)
+		d.Apply(d.now, Changes{jobs: []changedJob{{&state.Job{Name: name}, 64, func() string { return "n[1-64]" }}}})
+		for id := range uint32(64 * talliesPerNode) {
+			d.tell(wire.Tally{Job: d.Runs[i+1].Tags[0], ID: id, Millis: 1})
+		}
+		d.Ended(d.now)
+	}
+	last := d.Runs[len(d.Runs)-1]
+	if _, spare := d.countTallies(); spare > maxSpare+64*talliesPerNode || len(last.Tallies) != 64 {
+		t.Errorf("%d tallies are spare, and the last job has %d", spare, len(last.Tallies))
+	}
+}
+
+func TestAStartOnSharedNodesTellsTheBookOfNoOtherJob(t *testing.T) {
+	d := newDesk()
+	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.StartJob, Name: "8", Nodes: "n[1-2]"}})
+	if changes, _ := d.follower.Follow(d.state); len(changes.jobs) != 1 {
+		t.Errorf("%d jobs changed", len(changes.jobs))
 	}
 }

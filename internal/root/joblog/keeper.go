@@ -134,12 +134,12 @@ func (k *Keeper) write(withBook bool) {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	var records []Record
-	var book []byte
+	var book [][]byte
 	k.withBook(func(b *Book, now int64) {
 		k.collect(b, now)
 		records = k.unwritten
 		if withBook {
-			book = encode(b)
+			book = b.pieces()
 		}
 	})
 	if len(records) == 0 && book == nil {

@@ -75,11 +75,8 @@ func (r *run) hearTally(now int64, t wire.Tally, limit string) {
 	if known && (old.Closed || t.Millis < old.Millis) {
 		return
 	}
-	if !known && len(r.Tallies) >= talliesPerNode*r.Nodes {
-		return
-	}
 	if r.Tallies == nil {
-		r.Tallies = make(map[uint32]heardTally, r.Nodes)
+		r.Tallies = map[uint32]heardTally{}
 	}
 	r.Tallies[t.ID], r.archived = heardTally{Tally: t, At: now}, false
 	r.blame(limit, int64(t.Throttled[wire.ByCap]-old.Throttled[wire.ByCap]))

@@ -31,7 +31,8 @@ type Job struct {
 
 	named   []*Node // it may have lost up to half of them since
 	has     int     // nodes
-	changed uint64
+	changed uint64  // revision that last changed the jobs of any of its nodes
+	resized uint64  // and that last gave it nodes, or took some
 }
 
 // Owner says whose a job is, as its scheduler does. Any of it may be empty.
@@ -77,7 +78,7 @@ func (j *Job) Hostlist() func() string {
 	}
 }
 
-// JobChanges are the jobs that one entry started, changed or ended.
+// JobChanges are the jobs that one entry started, replaced, resized or ended.
 type JobChanges struct {
 	Jobs []*Job
 	At   int64 // as in its Request, or 0

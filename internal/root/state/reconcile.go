@@ -108,7 +108,7 @@ func (j *Job) sameAs(old *Job) bool {
 
 // startedAfter counts the node's jobs that started after a revision.
 func (n *Node) startedAfter(revision uint64) (count int) {
-	for _, j := range n.appendJobs(make([]*Job, 0, 1)) {
+	for _, j := range n.jobs() {
 		if j.Started > revision {
 			count++
 		}

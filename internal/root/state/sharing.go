@@ -26,23 +26,24 @@ func (n *Node) Sharing() []*Job { return n.sharing }
 
 func (n *Node) runs(j *Job) bool { return n.Job == j || slices.Contains(n.sharing, j) }
 
-// appendJobs appends the node's jobs, the oldest first.
-func (n *Node) appendJobs(jobs []*Job) []*Job {
+// jobs returns the node's jobs, the oldest first. The list must not be changed.
+func (n *Node) jobs() []*Job {
 	if n.sharing == nil && n.Job != nil {
-		return append(jobs, n.Job)
+		return []*Job{n.Job}
 	}
-	return append(jobs, n.sharing...)
+	return n.sharing
 }
 
 // editJobs gives each node the jobs that edit makes of a copy of its own. edit is
 // called once for each run of nodes that have the same jobs, as neighbours mostly do.
 func (s *State) editJobs(nodes iter.Seq[*Node], edit func([]*Job) []*Job) {
-	var change *jobChange
+	var change jobChange
 	touched := ""
 	for n := range nodes {
-		if change == nil || !change.fits(n) {
+		if change.nodes == 0 || !change.fits(n) {
 			change.settle(s)
-			change = newJobChange(n, edit(n.appendJobs(nil)))
+			before := n.jobs()
+			change = newJobChange(n, edit(append(make([]*Job, 0, len(before)+1), before...)))
 		}
 		change.apply(n)
 		if n.Enclave != touched {
@@ -67,8 +68,8 @@ type jobChange struct {
 	nodes           int
 }
 
-func newJobChange(n *Node, after []*Job) *jobChange {
-	return &jobChange{before: n.appendJobs(nil), after: after, counted: n.Job, counts: Foremost(after)}
+func newJobChange(n *Node, after []*Job) jobChange {
+	return jobChange{before: n.jobs(), after: after, counted: n.Job, counts: Foremost(after)}
 }
 
 func (c *jobChange) fits(n *Node) bool {
@@ -86,16 +87,26 @@ func (c *jobChange) apply(n *Node) {
 	}
 }
 
-// settle updates the jobs' counts, and ends those that have no node left. c may be nil.
+// settle resizes the jobs that the nodes have gained or lost. Of a shared node's many, that is one or two.
 func (c *jobChange) settle(s *State) {
-	if c == nil {
-		return
-	}
+	before := c.before
 	for _, j := range c.after {
-		s.resize(j, c.nodes)
+		j.changed = s.Revision
+		kept := slices.Index(before, j) // no edit changes their order
+		if kept < 0 {
+			s.resize(j, c.nodes)
+			continue
+		}
+		s.shrink(before[:kept], c.nodes)
+		before = before[kept+1:]
 	}
-	for _, j := range c.before {
-		s.resize(j, -c.nodes)
+	s.shrink(before, c.nodes)
+}
+
+// shrink takes that many nodes from each job, and ends those that have none left.
+func (s *State) shrink(jobs []*Job, nodes int) {
+	for _, j := range jobs {
+		s.resize(j, -nodes)
 		if j.has == 0 && s.jobs[j.Name] == j {
 			delete(s.jobs, j.Name)
 		}
@@ -106,10 +117,10 @@ func (c *jobChange) settle(s *State) {
 }
 
 func (s *State) resize(j *Job, nodes int) {
-	if j.changed != s.Revision {
+	if j.resized != s.Revision {
 		s.jobChanges.Jobs = append(s.jobChanges.Jobs, j)
 	}
-	j.has, j.changed = j.has+nodes, s.Revision
+	j.has, j.changed, j.resized = j.has+nodes, s.Revision, s.Revision
 }
 
 // Foremost returns the job that a node counts for: the newest of the highest priority.
