@@ -55,7 +55,7 @@ func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, o
 		l.heard.enqueue(enclave, a)
 		l.news = true
 		if stray {
-			l.census.noteStray()
+			l.recovery.noteStray()
 		}
 	case !stray && orphaned && n.Leaving == 0:
 		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)

@@ -30,7 +30,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 	var members, answering int
 	var settle time.Duration
 	for _, e := range l.enclaves {
-		members, answering = members+len(e.Members), answering+int(e.tenure.summary.Totals.Answering)
+		members, answering = members+len(e.Members), answering+e.answering()
 		settle = max(settle, e.Settle())
 	}
 	if answering == 0 || l.cap.headroom == 0 {

@@ -31,7 +31,7 @@ type enclave struct {
 	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
 	fallen         bool       // under a ramp: its nodes may be at their floors, and it has not yet given up all that it held
 	floorSum       floorSum
-	complaint      complaint
+	surveyBackoff  surveyBackoff
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 }
@@ -105,7 +105,7 @@ func (e *enclave) receiveUse(now clock.Time, s *wire.Summary, use *wire.Use) {
 	}
 	l, n := e.leader, e.lines[i]
 	n.hear(use)
-	n.keepPeaks(now)
+	n.keepRecentWants(now)
 	if s.Leader == l.fence {
 		held := n.account.Held()
 		n.account.Ack(s.Seen, use.Holding)

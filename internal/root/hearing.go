@@ -1,16 +1,18 @@
 package root
 
 import (
+	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/root/state"
 )
 
+// Each of these is as short as the agent's timings allow, since a `node off` waits for it.
 const (
-	// lately is longer than a running agent that gets no grants leaves between announcements.
-	lately = 5 * time.Second
-	// firstAnnouncement is longer than an agent takes from its last grant to the first of those.
+	// heardFor is how long an announcement shows that a machine runs. An agent with no grants sends one every 4 s.
+	heardFor = 5 * time.Second
+	// firstAnnouncement covers the 6 s that an agent takes from its last grant to the first of those.
 	firstAnnouncement = 7 * time.Second
 	// afterRecovery allows for the old epoch's grants too, and for two more announcements:
 	// a backup may lack the address at which a machine could be probed.
@@ -19,12 +21,8 @@ const (
 
 // hearing records which agents have announced themselves to this root. Followers listen too,
 // so that an election does not begin the wait for a `node off` anew.
-//
-// Its time starts at 0 and runs only while the root does. Otherwise a root that was
-// paused for 5 s would take every agent for silent, before it had read its socket.
 type hearing struct {
-	time     clock.Time
-	advanced clock.Time // on the root's clock
+	listeningClock // advanced by each of the root's steps
 
 	// Who was heard, in two generations so that old names are dropped in one step.
 	current, previous map[speaker]sighting
@@ -34,7 +32,7 @@ type hearing struct {
 	lastRelease clock.Time
 }
 
-// speaker is a node's own machine, or any of the strays under its name.
+// speaker is a node's own machine, or all the strays under its name together.
 type speaker struct {
 	node  string
 	stray bool
@@ -45,32 +43,31 @@ type sighting struct {
 	id uint64
 }
 
-func (h *hearing) advance(now clock.Time) {
-	if h.advanced != 0 {
-		h.time = h.time.Add(min(now.Sub(h.advanced), maxLeap))
-	}
-	h.advanced = now
-	if h.time.Sub(h.lastRelease) >= firstAnnouncement {
+func (h *hearing) step(now clock.Time) {
+	h.advanced = cmp.Or(h.advanced, now)
+	h.advance(now)
+	if h.since(h.lastRelease) >= firstAnnouncement {
 		h.released = nil
 	}
 }
 
 func (h *hearing) note(who speaker, id uint64) {
-	if h.current == nil || h.time.Sub(h.rotated) > lately {
+	if h.current == nil || h.since(h.rotated) > heardFor {
 		h.previous, h.current, h.rotated = h.current, map[speaker]sighting{}, h.time
 	}
 	h.current[who] = sighting{h.time, id}
 }
 
-// recently returns the ID of the machine that was last heard, if that was lately.
+// recently returns the ID of the machine that was last heard, if that was within heardFor.
 func (h *hearing) recently(who speaker) (id uint64, heard bool) {
 	last, heard := h.current[who]
 	if !heard {
 		last, heard = h.previous[who]
 	}
-	return last.id, heard && h.time.Sub(last.at) < lately
+	return last.id, heard && h.since(last.at) < heardFor
 }
 
+// noteReleases takes the steps of an entry. Only that of a release has Answering set.
 func (h *hearing) noteReleases(steps []state.Progress) {
 	for _, p := range steps {
 		if !p.Step.Answering {
@@ -87,13 +84,13 @@ func (h *hearing) noteReleases(steps []state.Progress) {
 // announced itself yet. Neither a manager nor the leader hears it in between.
 func (h *hearing) justReleased(node string) bool {
 	at, released := h.released[node]
-	return released && h.time.Sub(at) < firstAnnouncement
+	return released && h.since(at) < firstAnnouncement
 }
 
 // longEnough reports whether each running agent with no manager has announced itself to this root.
 func (h *hearing) longEnough(recovering bool) bool {
 	if recovering {
-		return h.time.Sub(0) >= afterRecovery
+		return h.since(0) >= afterRecovery
 	}
-	return h.time.Sub(0) >= firstAnnouncement
+	return h.since(0) >= firstAnnouncement
 }

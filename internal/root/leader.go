@@ -36,13 +36,14 @@ type leader struct {
 	answered uint64 // the newest of those that may confirm renewals; see watchTime
 
 	managers managers
+	assigner assigner
 	surveys  uint64 // counts them
 	next     batch
 	heard    announcements
 	hearing  *hearing // the root's
 	probes   probes
 	twins    twins
-	census   census
+	recovery recoveryWait
 	regroup  regrouper
 	cold     coldStart
 	ramp     ramp

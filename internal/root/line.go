@@ -38,11 +38,11 @@ type line struct {
 	sent     wire.PartOffer // in the last offer
 	most     power.Watts    // takes all its nodes to their highest settings; kept only for parts
 
-	use   wire.Use    // the last one heard
-	wants water.Curve // storage for use.Wants
-	peaks *peaks      // nil unless the roots are distant
-	zone  allocate.Zone
-	zones []*allocate.Zone // its own, and those of the parts within it
+	use    wire.Use     // the last one heard
+	wants  water.Curve  // storage for use.Wants
+	recent *recentWants // nil unless the roots are distant
+	zone   allocate.Zone
+	zones  []*allocate.Zone // its own, and those of the parts within it
 }
 
 func (b *budget) open(e *enclave, part uint32, saved *state.Line) *line {

@@ -7,9 +7,13 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// A recorded draw is replaced once it is wrong by one part in overdrawPart, which keeps
-// a sensor's noise out of the log.
-const overdrawPart = 20
+const (
+	// A recorded draw is replaced once it is wrong by one part in overdrawPart, which keeps
+	// a sensor's noise out of the log.
+	overdrawPart = 20
+	// maxOverdraws keeps an entry quick to apply when a whole machine is overdrawn.
+	maxOverdraws = 4096
+)
 
 // watchOverdrawn asks once a second for the readings that may clear a node's record.
 func (l *leader) watchOverdrawn(now clock.Time) {
@@ -29,7 +33,7 @@ func (e *enclave) noteOverdraws() {
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
 		draw := overdrawAfter(n.Overdraw, reading)
-		if draw != n.Overdraw && len(u.Overdraws) < maxAnnouncements {
+		if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
 			u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
 		}
 	}

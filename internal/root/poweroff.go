@@ -1,6 +1,7 @@
 package root
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -10,27 +11,33 @@ import (
 	"wattlease/internal/root/state"
 )
 
+// `node off` frees floors, so the leader first makes sure that no agent runs on those machines. It has
+// three sources: managers' readings, for agents that have grants; announcements (hearing.go), for those that
+// have none; and probes (probes.go), in case those were lost. The request then enters the log with the names
+// that were heard, and the state refuses it if there are any.
+
 const (
-	// offPatience is how long a request to switch nodes off waits for their managers'
-	// readings and for its probes, before its client must ask again. It outlasts a takeover.
-	offPatience = 2 * time.Second
-	// offPause spaces the looks at which of its nodes are heard.
-	offPause = 100 * time.Millisecond
+	// offTimeout is how long a request waits for readings and probes before its client must ask again.
+	// It outlasts a takeover.
+	offTimeout = 2 * time.Second
+	// offLookGap spaces the looks at which of its nodes are heard, each of which visits them all.
+	offLookGap = 100 * time.Millisecond
 	// probeDelay lets managers answer first, so that nodes which they hear need no probes.
 	probeDelay = 300 * time.Millisecond
-	// maxOffChecks bounds the requests that wait for that.
+	// maxOffChecks bounds the requests that wait, and so the work of each step.
 	maxOffChecks = 16
-	// maxNamedHeard bounds the nodes that a refusal names.
+	// maxNamedHeard bounds the nodes that a refusal names, and so its log entry.
 	maxNamedHeard = 64
+	// callsAnswered is how long a manager must have been in touch for its nodes to have answered its calls.
+	callsAnswered = time.Second
 )
 
-// offCheck is a request to switch nodes off that is not yet in the log. Agents that have
-// grants talk only to their managers, so the leader must ask those whether they are heard.
+// offCheck is a request to switch nodes off that is not yet in the log.
 type offCheck struct {
 	request       state.Request
 	done          func(state.Result, error)
 	names         []string
-	*probing      // nil until the first step after its arrival
+	probing       *probing // shared with its retries; nil until the first step after its arrival
 	asked, looked clock.Time
 }
 
@@ -55,19 +62,20 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	if c.probing == nil {
 		l.beginOff(now, c)
 	}
-	if c.sent > 0 || now.Sub(c.asked) >= probeDelay {
+	if c.probing.sent > 0 || now.Sub(c.asked) >= probeDelay {
 		l.probes.send(l.hearing.time, c.probing, l.root.out)
 	}
-	patient := now.Sub(c.asked) < offPatience
-	if now.Sub(max(c.asked, c.looked)) < offPause || patient && l.lacksReadings(c) {
+	mayWait := now.Sub(c.asked) < offTimeout
+	tooSoon := now.Sub(max(c.asked, c.looked)) < offLookGap
+	if tooSoon || mayWait && l.lacksReadings(c) {
 		return false
 	}
 	c.request.Heard, c.looked = l.heardOf(c), now
 	switch {
 	case c.request.Heard != "" || l.believesSilence(now, c):
-		c.decided = true
+		c.probing.decided = true // the machines may be powered up just after, so a later request probes anew
 		l.root.spell.propose(state.Command{Request: &c.request}, c.done)
-	case patient:
+	case mayWait:
 		l.askForReadings(now, c)
 		return false
 	default:
@@ -78,27 +86,36 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 
 func (l *leader) beginOff(now clock.Time, c *offCheck) {
 	c.probing, c.asked = l.probes.of(l.state, &c.request, c.names), now
-	c.enclaves = map[string]bool{}
+	c.probing.enclaves = map[string]bool{}
 	for _, name := range c.names {
 		if n := l.state.Node(name); n != nil && !c.request.Spare {
-			c.enclaves[n.Enclave] = true
+			c.probing.enclaves[n.Enclave] = true
 		}
 	}
-	c.wanted = l.hearing.time
+	c.probing.wanted = l.hearing.time
 	l.askForReadings(now, c)
 }
 
-func (l *leader) askForReadings(now clock.Time, c *offCheck) {
-	for name := range c.enclaves {
-		if e := l.byName[name]; e != nil {
-			e.wantReadings(now)
+// enclavesOf yields the enclaves of a request's nodes, in no fixed order.
+func (l *leader) enclavesOf(c *offCheck) iter.Seq[*enclave] {
+	return func(yield func(*enclave) bool) {
+		for name := range c.probing.enclaves {
+			if e := l.byName[name]; e != nil && !yield(e) {
+				return
+			}
 		}
+	}
+}
+
+func (l *leader) askForReadings(now clock.Time, c *offCheck) {
+	for e := range l.enclavesOf(c) {
+		e.wantReadings(now)
 	}
 }
 
 func (l *leader) lacksReadings(c *offCheck) bool {
-	for name := range c.enclaves {
-		if e := l.byName[name]; e != nil && e.tenure.readings.whole.At < c.asked {
+	for e := range l.enclavesOf(c) {
+		if e.tenure.readings.whole.At < c.asked {
 			return true
 		}
 	}
@@ -109,14 +126,14 @@ func (l *leader) lacksReadings(c *offCheck) bool {
 // Without it, a request just after a root's start frees the floors of running strays, which
 // announce themselves only every 4 s, and their watts are leased to others until they do.
 func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
-	if !c.allProbed() {
+	if !c.probing.allProbed() {
 		return false
 	}
 	if !l.hearing.longEnough(l.state.Recovering) && slices.ContainsFunc(c.names, l.state.HasFloor) {
 		return false
 	}
-	for name := range c.enclaves {
-		if e := l.byName[name]; e != nil && !e.wouldHaveHeard(now, c.asked) {
+	for e := range l.enclavesOf(c) {
+		if !e.wouldHaveHeard(now, c.asked) {
 			return false
 		}
 	}
@@ -129,7 +146,7 @@ func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
 func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 	t := &e.tenure
 	if e.heardLately(now) {
-		return t.readings.whole.At >= max(asked, t.inTouch.Add(steady))
+		return t.readings.whole.At >= max(asked, t.inTouch.Add(callsAnswered))
 	}
 	return now.Sub(e.renewed) > lease.Stretch(lease.RootTerm)+firstAnnouncement
 }
@@ -137,9 +154,8 @@ func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 // heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.
 func (l *leader) heardOf(c *offCheck) string {
 	answering := map[string]bool{}
-	for name := range c.enclaves {
-		if e := l.byName[name]; e != nil && e.tenure.readings.whole.At >= c.asked {
-			readings := e.tenure.readings.whole
+	for e := range l.enclavesOf(c) {
+		if readings := e.tenure.readings.whole; readings.At >= c.asked {
 			for i, r := range readings.Nodes {
 				answering[readings.Names[i]] = answering[readings.Names[i]] || r.Answering
 			}
@@ -147,10 +163,10 @@ func (l *leader) heardOf(c *offCheck) string {
 	}
 	var heard []string
 	for _, name := range c.names {
-		_, own := l.hearing.recently(speaker{name, false})
-		_, stray := l.hearing.recently(speaker{name, true})
-		stray = stray || l.hearing.justReleased(name)
-		if stray || !c.request.Spare && (own || answering[name]) {
+		_, announced := l.hearing.recently(speaker{name, false})
+		_, strayAnnounced := l.hearing.recently(speaker{name, true})
+		own, stray := announced || answering[name], strayAnnounced || l.hearing.justReleased(name)
+		if stray || own && !c.request.Spare {
 			heard = append(heard, name)
 		}
 	}

@@ -94,7 +94,7 @@ func TestSilenceIsBelievedOnlyOnceTheAgentWouldHaveBeenHeard(t *testing.T) {
 		},
 		"a manager's pause": func(d *desk) (string, time.Duration) {
 			d.wait(time.Second)
-			return "n1", steady
+			return "n1", callsAnswered
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -146,7 +146,7 @@ func TestALeadersPauseIsNotItsAgentsSilence(t *testing.T) {
 	d.wait(2 * firstAnnouncement)
 	d.announce("n9")
 	d.wait(time.Second)
-	d.now = d.now.Add(2 * lately)
+	d.now = d.now.Add(2 * heardFor)
 	if got := d.off("n9", d.wait); got != "refused" {
 		t.Fatal(got)
 	}
@@ -184,7 +184,7 @@ func TestARunningNodeThatWasJustRemovedCountsAsHeard(t *testing.T) {
 		d.commit()
 		step := wire.Step{Node: "n1", Released: d.state.Node("n1").Leaving, Answering: answering}
 		d.Receive(d.now, agentAddr, &wire.Progress{Tenure: d.leader.enclaves[0].tenure.Tenure, Steps: []wire.Step{step}})
-		d.manageSilent(lately + time.Second)
+		d.manageSilent(heardFor + time.Second)
 		if got := d.off("n1", d.manageSilent); got != want {
 			t.Errorf("answering %v: %s", answering, got)
 		}
@@ -218,7 +218,7 @@ func TestEachDecisionProbesAnew(t *testing.T) {
 	d.wait(2 * firstAnnouncement)
 	d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9", IfRevision: 1}, func(state.Result, error) {})
 	d.Submit(state.Request{Kind: state.SetCap, Watts: 4000}, func(state.Result, error) {}) // so that the first is refused
-	d.wait(offPatience)
+	d.wait(offTimeout)
 	d.probed = nil
 	if got := d.off("n9", d.wait); got != "saved" || len(d.probed) < probeRounds {
 		t.Fatalf("%s after %d probes", got, len(d.probed))
@@ -299,7 +299,7 @@ func TestRequestsThatWaitTogetherShareTheirProbes(t *testing.T) {
 			}
 		})
 	}
-	if d.wait(offPatience); decided != maxOffChecks {
+	if d.wait(offTimeout); decided != maxOffChecks {
 		t.Fatalf("%d were decided", decided)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 const (
 	// A machine is silent once it has answered none of probeRounds probes, at least probeGap apart.
+	// More would be surer on a lossy link, and every `node off` waits for them all.
 	probeRounds = 12
 	probeGap    = 80 * time.Millisecond
 	// probesPerSweep keeps a request for a whole machine from holding up renewals.
@@ -23,7 +24,7 @@ const (
 // announces itself only every few seconds, so one lost datagram would otherwise make it look
 // silent, and the floor that it draws would be leased to others until its next.
 //
-// All times are those of the root's hearing, so its own pause is not a wait for answers.
+// All times are on the hearing's listeningClock, so its own pause is not a wait for answers.
 type probes struct {
 	byRequest map[probingKey]*probing
 	allowance int // probes that may be sent until refillAt

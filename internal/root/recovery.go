@@ -17,36 +17,36 @@ const quietSeconds = 12
 // link, would keep the whole machine at its floors for another 12 s.
 const longSeconds, briefSeconds = 24, 5
 
-// census decides when a recovered cluster has heard all the machines that can reach it.
-// It counts looks, a second or more apart, so a pause of the leader is not taken for quiet.
-type census struct {
-	found  uint64 // State.LastFound
-	looks  int    // since that changed
-	total  int    // since the first machine was found, or the last stray
-	looked clock.Time
+// recoveryWait decides when a recovered cluster has heard all the machines that can reach it. It counts
+// seconds one at a time, so that a pause of the leader counts as one at most and is not taken for quiet.
+type recoveryWait struct {
+	lastFound  uint64     // State.LastFound
+	sinceFound int        // seconds since that changed
+	sinceStray int        // seconds since the last stray was found, or else the first machine
+	counted    clock.Time // when the last second was
 }
 
 // noteStray is called for news of a machine that the backup has no place for. More may follow.
-func (c *census) noteStray() { c.total = 0 }
+func (w *recoveryWait) noteStray() { w.sinceStray = 0 }
 
-// quiet returns the value for Update.Quiet. It does not begin to count until some agent
-// has been heard: roots that are cut off from all nodes have learned nothing by waiting.
-func (c *census) quiet(now clock.Time, s *state.State) uint64 {
+// quiet returns the value for Update.Quiet: 0 until the wait is over. It does not begin to count until
+// some agent has been heard: roots that are cut off from all nodes have learned nothing by waiting.
+func (w *recoveryWait) quiet(now clock.Time, s *state.State) uint64 {
 	if !s.Recovering {
 		return 0
 	}
-	if c.found != s.LastFound {
-		c.found, c.looks, c.looked = s.LastFound, 0, now
+	if w.lastFound != s.LastFound {
+		w.lastFound, w.sinceFound, w.counted = s.LastFound, 0, now
 	}
-	if c.found != 0 && now.Sub(c.looked) >= time.Second {
-		c.looks, c.total, c.looked = c.looks+1, c.total+1, now
+	if w.lastFound != 0 && now.Sub(w.counted) >= time.Second {
+		w.sinceFound, w.sinceStray, w.counted = w.sinceFound+1, w.sinceStray+1, now
 	}
 	needed := quietSeconds
-	if c.total >= longSeconds {
+	if w.sinceStray >= longSeconds {
 		needed = briefSeconds
 	}
-	if c.looks < needed {
+	if w.sinceFound < needed {
 		return 0
 	}
-	return c.found
+	return w.lastFound
 }

@@ -9,10 +9,10 @@ import (
 
 // Another node is heard every 11 s, as when their links are bad.
 func TestStragglersDoNotProlongARecoveryForGood(t *testing.T) {
-	var c census
+	var c recoveryWait
 	s := state.New()
 	s.Recovering = true
-	now := c.looked
+	now := c.counted
 	for second := range 40 {
 		if second%11 == 0 {
 			s.LastFound++

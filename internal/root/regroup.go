@@ -10,7 +10,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// regroupGap spaces batches of regrouping moves.
+// regroupGap spaces batches of regrouping moves. A shorter one gathers a job sooner, with more nodes at their floors at once.
 const regroupGap = 100 * time.Millisecond
 
 // regrouper makes enclaves follow jobs, if the cluster is set to.
@@ -38,7 +38,7 @@ func (r *regrouper) plan(l *leader, now clock.Time) (moves []state.Move) {
 	}
 	r.planned = now
 	place := map[string]int{}
-	for _, m := range r.planner.Plan(machine{l, now}) {
+	for _, m := range r.planner.Plan(plannerView{l, now}) {
 		for _, node := range m.Nodes {
 			if i, again := place[node]; again {
 				moves[i].To = m.To
@@ -50,25 +50,25 @@ func (r *regrouper) plan(l *leader, now clock.Time) (moves []state.Move) {
 	return moves
 }
 
-// machine implements regroup.Machine.
-type machine struct {
+// plannerView implements regroup.Machine.
+type plannerView struct {
 	*leader
 	now clock.Time
 }
 
 // Enclaves marks as busy those where a move could get stuck, and leave nodes
 // waiting at their floors.
-func (m machine) Enclaves() []regroup.Enclave {
+func (m plannerView) Enclaves() []regroup.Enclave {
 	enclaves := make([]regroup.Enclave, len(m.enclaves))
 	for i, e := range m.enclaves {
-		busy := !e.settled(m.now) || e.Size != len(e.Members) || int(e.tenure.summary.Totals.Answering) != e.Size ||
-			e.hasLeavers()
+		moving := e.Size != len(e.Members) || e.hasLeavers()
+		busy := moving || !e.runsSmoothly(m.now) || e.answering() != e.Size
 		enclaves[i] = regroup.Enclave{Name: e.Name, Size: e.Size, Busy: busy}
 	}
 	return enclaves
 }
 
-func (m machine) Members(enclave string) (names []string) {
+func (m plannerView) Members(enclave string) (names []string) {
 	if e := m.state.Enclave(enclave); e != nil {
 		for _, n := range e.Members {
 			names = append(names, n.Name)
@@ -77,19 +77,19 @@ func (m machine) Members(enclave string) (names []string) {
 	return names
 }
 
-func (m machine) EnclaveOf(node string) string {
+func (m plannerView) EnclaveOf(node string) string {
 	n := m.state.Node(node)
 	return cmp.Or(n.Target, n.Enclave)
 }
 
-func (m machine) JobOf(node string) string {
+func (m plannerView) JobOf(node string) string {
 	if j := m.state.Node(node).Job; j != nil {
 		return j.Name
 	}
 	return ""
 }
 
-func (m machine) NodesOf(job string) (names []string) {
+func (m plannerView) NodesOf(job string) (names []string) {
 	if j := m.state.Job(job); j != nil {
 		for n := range j.Nodes() {
 			names = append(names, n.Name)

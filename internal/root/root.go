@@ -1,6 +1,18 @@
-// Package root is a root replica's side of the lease protocol, as a state machine
-// that does no I/O. Every replica applies the log; the leader also leases
-// headroom to enclaves and decides who serves them.
+// Package root is a root replica's side of the lease protocol, as a state machine that does no I/O.
+//
+// Every replica applies the log to package state, and notes which agents and managers it hears. The leader
+// also keeps a ledger that runs ahead of the committed one. Each Step of the leader divides the headroom
+// among the enclaves, puts what has changed into one log entry, and sends each manager its offer and roster.
+//
+// Start with leader.go, line.go, enclave.go and batch.go, which hold the cap. The rest is:
+//
+//   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
+//   - which machines run: announce.go, hearing.go, poweroff.go, probes.go, twins.go and recovery.go;
+//   - other limits: circuits.go, time.go and ramp.go;
+//   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
+//   - what operators see: view.go, readings.go and overdraws.go.
+//
+// docs/architecture.md explains the protocol and its words.
 package root
 
 import (
@@ -162,7 +174,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
 	r.log.Favoured(r.favour.count(now))
-	r.hearing.advance(now)
+	r.hearing.step(now)
 	s := r.spell
 	if s == nil {
 		return clock.Never
@@ -202,7 +214,7 @@ func (r *Root) Read(done func(error)) {
 }
 
 func (r *Root) admit() error {
-	const maxWaiting = 4096
+	const maxWaiting = 4096 // bounds memory, and how long a request waits behind others
 	switch {
 	case r.leader == nil:
 		return ErrNotLeader

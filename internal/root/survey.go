@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// sampleSize is how many suspect nodes a survey pings, and how many others.
+	// sampleSize is how many unserved nodes a survey pings, and how many others. More would
+	// weigh the managers more exactly, and send more just when the cluster is in trouble.
 	sampleSize = 6
-	// A manager misses a node only if another has had proof answers from it meanwhile. With fewer,
+	// A manager misses a node only if another has had proofAnswers from it meanwhile. With fewer,
 	// a node that loses most of its datagrams, or is back from a cut, would often move its enclave.
-	proof = 10
-	// A survey ends when the enclave's manager has had lastTries, beyond its lag, since the last answer that counted.
+	proofAnswers = 10
+	// A survey ends when the enclave's manager has had lastTries, beyond its lag, since the last answer
+	// that counted. A longer wait is fairer to a lossy link, and delays every move.
 	lastTries = 100 * time.Millisecond
 )
 
@@ -23,10 +25,10 @@ const (
 // them, a difference is proved, or the answers stop.
 type survey struct {
 	number   uint64
-	sample   []sampled  // at most 64
+	sample   []sampled  // at most 64, so that a set of them is one uint64
 	entrants []*entrant // the enclave's own manager first
 	asked    clock.Time
-	answered clock.Time // when the last answer that counted came, on the managers' time
+	answered clock.Time // when the last answer that counted came, on the managers' clock
 }
 
 type sampled struct {
@@ -34,10 +36,11 @@ type sampled struct {
 	weight int // how many nodes it stands for
 }
 
+// entrant is a manager that takes part in a survey.
 type entrant struct {
 	*manager
-	answers         [64]uint8 // from each node of the sample, up to proof
-	reached, proved uint64    // a bit for each that has answered once, and proof times
+	answers         [64]uint8 // from each node of the sample, up to proofAnswers
+	reached, proved uint64    // a bit for each that has answered once, and proofAnswers times
 }
 
 // unreached are some nodes that one manager missed and another reached.
@@ -64,8 +67,8 @@ func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 	l := e.leader
 	l.surveys++
 	s := &survey{number: l.surveys, answered: l.managers.time}
-	suspects, missing := e.suspects(), e.missing()
-	s.draw(suspects, missing)
+	unserved := e.unserved()
+	s.addSample(e.unservedNodes(), unserved)
 	for _, m := range slices.Insert(slices.Clone(rivals), 0, from) {
 		s.entrants = append(s.entrants, &entrant{manager: m})
 		if m.unreached == nil || m.unreached.enclave != e.Name {
@@ -75,12 +78,12 @@ func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 			s.add(l.state.Node(missed.Node), missed.weight)
 		}
 	}
-	s.draw(e.Members, len(e.Members)-missing)
+	s.addSample(e.Members, len(e.Members)-unserved)
 	e.tenure.survey = s
 }
 
-// draw adds some of the nodes, evenly spaced and not the same each time, to stand for that many.
-func (s *survey) draw(nodes []*state.Node, standFor int) {
+// addSample adds some of the nodes, evenly spaced and not the same each time, to stand for that many.
+func (s *survey) addSample(nodes []*state.Node, standFor int) {
 	count := min(len(nodes), sampleSize)
 	for i := range count {
 		s.add(nodes[(i*len(nodes)/count+int(s.number))%len(nodes)], max(standFor/count, 1))
@@ -98,8 +101,8 @@ func (s *survey) place(node string) int {
 	return slices.IndexFunc(s.sample, func(n sampled) bool { return n.Node == node })
 }
 
-// open returns the nodes that some entrant has yet to reach.
-func (s *survey) open() (bits uint64) {
+// undecided returns the nodes that some entrant has yet to reach.
+func (s *survey) undecided() (bits uint64) {
 	for _, m := range s.entrants {
 		bits |= ^m.reached
 	}
@@ -115,6 +118,7 @@ func (s *survey) nodes(bits uint64) (nodes []sampled) {
 	return nodes
 }
 
+// weigh returns how many of the enclave's nodes some of the sample stand for.
 func (s *survey) weigh(bits uint64) (total int) {
 	for _, n := range s.nodes(bits) {
 		total += n.weight
@@ -129,18 +133,21 @@ func (s *survey) entrant(session wire.Session) *entrant {
 	return nil
 }
 
-// ask has each entrant ping the open nodes, unless it has proved that it reaches them.
-func (e *enclave) ask(now clock.Time) {
-	s := e.tenure.survey
+// ask has each entrant ping the undecided nodes, unless it has proved that it reaches them.
+// It spreads the pings that a proof needs over one round trip.
+func (s *survey) ask(now clock.Time, out wire.Outbox) {
+	if now.Sub(s.asked) < s.entrants[0].lag/proofAnswers {
+		return
+	}
 	s.asked = now
 	for _, m := range s.entrants {
 		var targets []wire.Target
-		for _, n := range s.nodes(s.open() &^ m.proved) {
+		for _, n := range s.nodes(s.undecided() &^ m.proved) {
 			targets = append(targets, n.Target)
 		}
 		for _, page := range wire.Pages(targets) {
 			if len(page) > 0 {
-				e.leader.root.out.Send(m.addr, &wire.Survey{Session: m.Session, Number: s.number, Targets: page})
+				out.Send(m.addr, &wire.Survey{Session: m.Session, Number: s.number, Targets: page})
 			}
 		}
 	}
@@ -153,29 +160,22 @@ func (l *leader) receiveReached(r *wire.Reached) {
 	}
 	s := l.enclaves[i].tenure.survey
 	m, place := s.entrant(r.Session), s.place(r.Node)
-	if m == nil || place < 0 || m.answers[place] == proof {
+	if m == nil || place < 0 || m.answers[place] == proofAnswers {
 		return
 	}
 	m.answers[place]++
 	m.reached |= 1 << place
-	if m.answers[place] == proof {
+	if m.answers[place] == proofAnswers {
 		m.proved |= 1 << place
 	}
 	s.answered = l.managers.time
 }
 
-// pursueSurvey asks again if that is due, and reports whether the survey is over.
-func (e *enclave) pursueSurvey(now clock.Time) (over bool) {
-	s := e.tenure.survey
+// over reports whether all reach the whole sample, or the answers have stopped.
+func (s *survey) over() bool {
 	own := s.entrants[0]
 	// The way through a node is twice as long as the way to the manager.
-	if s.open() == 0 || own.heard.Sub(s.answered) > lastTries+2*own.lag {
-		return true
-	}
-	if now.Sub(s.asked) >= own.lag/proof {
-		e.ask(now)
-	}
-	return false
+	return s.undecided() == 0 || own.heard.Sub(s.answered) > lastTries+2*own.lag
 }
 
 // noteUnreached records, for each entrant, the nodes that only others reached.

@@ -9,9 +9,9 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// twinPatience is how long a node's machine must be silent before a second machine
-// under its name gets the lease. A shorter pause costs the first one nothing.
-const twinPatience = 3 * time.Second
+// twinWait is how long a node's machine must be silent before a second machine
+// under its name gets the lease. A shorter pause costs the first one nothing, and a replacement is at its floor meanwhile.
+const twinWait = 3 * time.Second
 
 // twins watches the nodes under whose names a second machine is heard. If only that one
 // runs, as when a node has been replaced and has a new address, it gets the lease.
@@ -51,7 +51,7 @@ func (t *twins) handovers(l *leader, now clock.Time) (handovers []state.Handover
 			continue
 		}
 		t.silentSince[name] = min(t.silentSince[name], now)
-		if now.Sub(t.silentSince[name]) >= twinPatience {
+		if now.Sub(t.silentSince[name]) >= twinWait {
 			handovers = append(handovers, state.Handover{Node: name, ID: id})
 			t.silentSince[name] = clock.Never
 		}

@@ -1,0 +1,95 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// inspection is how long managers keep sending readings after Inspect, so that the next caller need not wait for them.
+	inspection = 5 * time.Second
+	// inspectionGap spaces each enclave's readings. It trades their age against a few datagrams for each enclave.
+	inspectionGap = time.Second
+)
+
+// Readings are an enclave's nodes as its manager last reported them.
+type Readings struct {
+	Names []string
+	Nodes []wire.Reading
+	At    clock.Time
+}
+
+// readings collects the pages of Readings.
+type readings struct {
+	whole    Readings // the last that was complete
+	next     Readings // the one whose pages are arriving
+	version  uint64   // of the roster that next follows; 0 if the next page begins a new one
+	received int      // nodes of next
+}
+
+// Inspect makes managers send readings once a second, for the next few seconds.
+// The first arrive within about 200 ms.
+func (r *Root) Inspect(now clock.Time) {
+	if r.leader != nil {
+		r.leader.inspected = now.Add(inspection)
+	}
+}
+
+// Reinspect has every manager send readings at once, without waiting for its second to end.
+func (r *Root) Reinspect(now clock.Time) {
+	if r.leader != nil {
+		for _, e := range r.leader.enclaves {
+			e.wantReadings(now)
+		}
+	}
+}
+
+// Readings returns an enclave's latest readings, which nobody changes afterwards.
+// There are none unless Inspect has been called.
+func (r *Root) Readings(enclave string) Readings {
+	if r.leader == nil || r.leader.byName[enclave] == nil {
+		return Readings{}
+	}
+	return r.leader.byName[enclave].tenure.readings.whole
+}
+
+// wantReadings has the enclave's manager send readings that are newer than now.
+func (e *enclave) wantReadings(now clock.Time) { e.readingsWanted = now }
+
+// inspect reports whether the next offer should ask for readings.
+func (e *enclave) inspect(now clock.Time) bool {
+	t := &e.tenure
+	whole := &t.readings.whole
+	watched := now < e.leader.inspected || t.summary.Totals.Departing > 0 // only readings name those nodes
+	periodic := watched && (whole.Nodes == nil || now.Sub(whole.At) >= inspectionGap)
+	forLeader := whole.At < e.readingsWanted && now.Sub(e.readingsWanted) < inspection
+	// A roster that changes under way spoils the answer, so ask until one is whole.
+	wanted := periodic || forLeader
+	if !wanted || now.Sub(t.inspected) < renewal {
+		return false
+	}
+	t.inspected, t.readings.version = now, 0
+	return true
+}
+
+func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
+	r := &e.tenure.readings
+	if page.Version < e.Roster || int(page.Total) != len(e.Members) || int(page.First)+len(page.Nodes) > len(e.Members) {
+		return
+	}
+	if r.version != page.Version {
+		r.version, r.received, r.next = page.Version, 0, Readings{Nodes: make([]wire.Reading, page.Total), At: now}
+		for _, n := range e.Members {
+			r.next.Names = append(r.next.Names, n.Name)
+		}
+	}
+	if len(page.Nodes) > 0 && r.next.Nodes[page.First] == (wire.Reading{}) { // or it is a copy
+		r.received += copy(r.next.Nodes[page.First:], page.Nodes)
+	}
+	if r.received == len(r.next.Nodes) {
+		r.whole, r.version = r.next, 0
+		e.noteOverdraws()
+	}
+}
