@@ -99,6 +99,11 @@ var named = map[string]Device{
 	},
 }
 
+// Slower returns the longer of each of two devices' delays.
+func (t Timing) Slower(o Timing) Timing {
+	return Timing{Write: max(t.Write, o.Write), Settle: max(t.Settle, o.Settle), Sample: max(t.Sample, o.Sample), Window: max(t.Window, o.Window)}
+}
+
 // Names returns the names that Named knows, in order.
 func Names() []string { return slices.Sorted(maps.Keys(named)) }
 

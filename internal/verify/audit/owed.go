@@ -30,8 +30,11 @@ type owedToJob struct {
 
 // lookBack counts the earlier samples in which a node's lowest ideal is sought.
 func lookBack(d datasheet.Device) int {
-	return int((reactionTime + d.Write + d.Settle + d.Sample + d.Window) / owedPeriod)
+	return int((reactionTime + DeviceLag(d.Timing)) / owedPeriod)
 }
+
+// DeviceLag is how long a change of demand may take to be seen, and a cut to take effect.
+func DeviceLag(t datasheet.Timing) time.Duration { return t.Write + t.Settle + t.Sample + t.Window }
 
 func (w *world) sampleOwed() *owedSamples {
 	out := &owedSamples{share: make([]float64, w.samplesBefore(w.end, owedPeriod))}

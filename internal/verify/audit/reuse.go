@@ -14,9 +14,18 @@ const (
 	owedShare     = 0.005 // of the cap
 	slowOwedShare = 0.04  // of the cap, if some device is slow
 	jobOwedShare  = 0.08  // of the ranges of a job's nodes, if none of their devices is slow
-
-	slowSettle = 500 * time.Millisecond // from which a device is slow
 )
+
+// SlowSettle is the settle time from which a device is slow.
+const SlowSettle = 500 * time.Millisecond
+
+// AllowedOwed returns the share of the cap that may stay owed, given the machine's longest settle.
+func AllowedOwed(settle time.Duration) float64 {
+	if settle >= SlowSettle {
+		return slowOwedShare
+	}
+	return owedShare
+}
 
 // The most that may go unused for 10 s on end, where devices are ideal and demand is calm.
 const (
@@ -43,14 +52,9 @@ func marks[T any](samples []T, isBad func(T) bool) []bool {
 	return bad
 }
 
-func isSlow(s datasheet.Sheet) bool { return s.Settle >= slowSettle }
-
 // checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
 func (w *world) checkOwed() {
-	owed, allowed := w.sampleOwed(), owedShare
-	if slices.ContainsFunc(w.sheets, isSlow) {
-		allowed = slowOwedShare
-	}
+	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
 	w.checkPasses(watched{
 		what:   fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
 		period: owedPeriod, bad: marks(owed.share, func(share float64) bool { return share > allowed }),
@@ -59,7 +63,8 @@ func (w *world) checkOwed() {
 		job := &w.Scenario.Jobs[i]
 		ranges, slow := 0.0, false
 		for _, node := range job.Nodes {
-			ranges, slow = ranges+float64(w.sheets[node-1].Span()), slow || isSlow(w.sheets[node-1])
+			ranges += float64(w.sheets[node-1].Span())
+			slow = slow || w.sheets[node-1].Settle >= SlowSettle
 		}
 		if slow {
 			continue

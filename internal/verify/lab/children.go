@@ -68,7 +68,7 @@ func (r *run) localProcesses() []layout.Endpoint {
 func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Config {
 	m := &s.Machine
 	config := cluster.Config{
-		Dir: dir, Nodes: fmt.Sprintf("n[%s-%s]", m.NodeName(1)[1:], m.NodeName(m.Nodes)[1:]),
+		Dir: dir, Nodes: m.AllNodes(),
 		Cap: m.Cap, Feed: s.Feed(), Min: m.Min, Max: m.Max, Device: m.Device, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
 	}
 	for i, t := range m.Types {

@@ -77,6 +77,11 @@ func (m *Machine) NodeNames(nodes []int) []string {
 // Hostlist writes nodes as one expression.
 func (m *Machine) Hostlist(nodes []int) string { return hostlist.Compress(m.NodeNames(nodes)) }
 
+// AllNodes is the hostlist of the whole machine.
+func (m *Machine) AllNodes() string {
+	return fmt.Sprintf("n[%s-%s]", m.NodeName(1)[1:], m.NodeName(m.Nodes)[1:])
+}
+
 // ParseNodes returns the nodes in a hostlist, ascending and without repeats.
 func (m *Machine) ParseNodes(expr string) ([]int, error) {
 	names, err := hostlist.Expand(expr)

@@ -36,17 +36,13 @@ func (m *Machine) Sheet(node int) datasheet.Sheet { return m.typeOf(node).Sheet 
 // Slowest returns the longest of each of the nodes' delays.
 func (m *Machine) Slowest() datasheet.Timing {
 	var longest datasheet.Timing
-	add := func(t datasheet.Timing) {
-		longest.Write, longest.Settle = max(longest.Write, t.Write), max(longest.Settle, t.Settle)
-		longest.Sample, longest.Window = max(longest.Sample, t.Sample), max(longest.Window, t.Window)
-	}
 	untyped := m.Nodes
 	for _, t := range m.Types {
-		add(t.Timing)
+		longest = longest.Slower(t.Timing)
 		untyped -= len(t.Nodes)
 	}
 	if untyped > 0 {
-		add(m.Device.Timing)
+		longest = longest.Slower(m.Device.Timing)
 	}
 	return longest
 }

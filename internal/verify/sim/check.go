@@ -1,19 +1,22 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
 )
 
-// The promises' own figures. They are not taken from the protocol's packages.
+// The promises' own figures, which are the auditor's. None is taken from the protocol's packages.
 const (
-	cutoffLimit   = 3 * time.Second
-	loweringLimit = 5 * time.Second
-	reuseLimit    = 10 * time.Second
-	maxDrift      = 0.05
+	cutoffLimit   = audit.FloorWithin
+	loweringLimit = audit.LowerWithin
+	reuseLimit    = audit.ReuseWithin
+	maxDrift      = scenario.MaxDrift
 )
 
 // checker holds a world to the promises after every step.
@@ -28,10 +31,10 @@ type checker struct {
 	limits  []*watchedLimit            // the cap, then the circuits
 	around  map[string][]*watchedLimit // the circuits of each node's name
 	nodes   []watchedNode
-	changed bool
+	changed bool          // since the last check
 	settle  time.Duration // the longest of any device
 
-	absentee func(faulty *node) string // names a machine that the roots must yet find; nil if none was changed
+	missingMachine func(faulty *node) string // names a machine that the roots must yet find; nil if none was changed
 
 	feed            power.Watts // as last saved
 	circuitsInDoubt bool        // no operator has confirmed them since a recovery
@@ -53,6 +56,7 @@ func newChecker(w *world) *checker {
 	return c
 }
 
+// committed follows each entry of the log, and checks the state after it.
 func (c *checker) committed(command state.Command, result state.Result) {
 	before, s := c.state, c.log.state
 	if !s.Created() {
@@ -71,7 +75,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		c.followRequest(request)
 		c.followSchedule(request)
 	case command.Update != nil && len(command.Update.Heard) > 0:
-		c.checkBelieved(command.Update)
+		c.checkAnnounced(command.Update)
 		for _, l := range c.limits {
 			c.excuseFound(l, command.Update)
 		}
@@ -90,6 +94,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	}
 }
 
+// check adds up what every node may have, and compares that with every limit.
 func (c *checker) check() {
 	if !c.changed || c.state == nil {
 		return
@@ -144,7 +149,40 @@ func (c *checker) checkEnclave(n *watchedNode, most potential, own *state.Node) 
 	if most.rival != "" {
 		c.fail("one_enclave", "%s has live grants from both %s and %s", n, most.enclave, most.rival)
 	}
-	if most.headroom > 0 && c.now >= n.outdated && (own == nil || own.Enclave != most.enclave) {
+	isMember := own != nil && own.Enclave == most.enclave
+	if most.headroom > 0 && c.now >= n.outdated && !isMember {
 		c.fail("one_enclave", "%s has a live grant from %s, which it has left", n, most.enclave)
+	}
+}
+
+// checkHistory demands that replicas at one revision have one state, and that it
+// holds every answered change once, with the outcome that its client was given.
+func (c *checker) checkHistory() {
+	if c.failure != nil {
+		return
+	}
+	s := c.log.state
+	whole := s.Snapshot()
+	for _, r := range c.roots {
+		if own := r.root.State(); own.Revision == s.Revision && !bytes.Equal(own.Snapshot(), whole) {
+			c.fail("cap_change", "%s has another state at revision %d than the log gives", r, s.Revision)
+		}
+		if !bytes.Equal(r.root.Snapshot()(), r.root.State().Snapshot()) {
+			c.fail("cap_change", "%s would store another state than it has", r)
+		}
+	}
+	for _, q := range c.requests {
+		if q.dropped || q.Kind.IsNotice() || q.Kind == state.SetLoad {
+			continue
+		}
+		var found []state.Result
+		for _, change := range s.History {
+			if change.Request.ID == q.ID {
+				found = append(found, change.Result)
+			}
+		}
+		if len(found) != 1 || !sameOutcome(found[0], q.result) {
+			c.fail("cap_change", "%s was answered with revision %d, but the history has %v", q.ID, q.result.Revision, found)
+		}
 	}
 }

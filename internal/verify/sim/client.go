@@ -65,7 +65,8 @@ func (w *world) answer(q *request, r *rootProcess, result state.Result) {
 		w.fail("cap_change", "%s answered %s with revision %d, and another root with %d", r, q.ID, result.Revision, first.Revision)
 	}
 	q.result = result
-	if q.deaf--; q.deaf < 0 && !q.answered {
+	q.deaf--
+	if q.deaf < 0 && !q.answered {
 		q.answered, q.answeredAt = true, w.now
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // bookkeeper keeps a book from the committed log, and from the tallies that reach any root.
 type bookkeeper struct {
-	*stage
+	*playback
 	follower joblog.Follower
 	book     *joblog.Book
 }
@@ -23,7 +23,7 @@ type bookkeeper struct {
 func (k *bookkeeper) handled(_ *process, m wire.Message) { k.book.Hear(k.wallTime().UnixMilli(), m) }
 
 func (k *bookkeeper) committed(c state.Command, result state.Result) {
-	k.stage.committed(c, result)
+	k.playback.committed(c, result)
 	if changes, changed := k.follower.Follow(k.log.state); changed {
 		k.book.Apply(k.wallTime().UnixMilli(), changes)
 	}
@@ -32,7 +32,7 @@ func (k *bookkeeper) committed(c state.Command, result state.Result) {
 // energyErrors plays a day. For each job of 100 samples or more that ended 11 s before the day did,
 // it gives the record, and by how much that is off the auditor's energy, beyond the device's bias.
 func energyErrors(t *testing.T, s *scenario.Scenario, each func(r joblog.Record, off float64)) {
-	k := &bookkeeper{stage: newStage(s, 1, nil), book: joblog.NewBook()}
+	k := &bookkeeper{playback: newPlayback(s, 1, nil), book: joblog.NewBook()}
 	k.observers = []observer{k}
 	record, _, err := k.play()
 	if err != nil {

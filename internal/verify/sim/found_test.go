@@ -143,11 +143,11 @@ func TestALeaderThatManagersCannotReachHandsOver(t *testing.T) {
 
 func TestALeaderStaysWhileNoManagerIsUp(t *testing.T) {
 	s := newScript(t, 3, 4000)
-	spell := s.log.spell
+	ledFrom := s.log.ledFrom
 	for _, p := range processesOf(s.managers) {
 		s.takeDown(p, forGood)
 	}
-	if s.wait(15 * time.Second); s.log.spell != spell {
+	if s.wait(15 * time.Second); s.log.ledFrom != ledFrom {
 		t.Error("there was an election")
 	}
 }

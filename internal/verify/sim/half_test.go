@@ -133,7 +133,7 @@ func TestAMomentsOverloadDeposesNoLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const moment = 200 * time.Millisecond
 			s := newScript(t, 3, 4000)
-			spell := s.log.spell
+			ledFrom := s.log.ledFrom
 			for range 10 {
 				for _, p := range victims(s) {
 					s.spoil(moment, &rule{match: traffic(nil, p, wire.KindHello, wire.KindWelcome), loss: 1}, p.name+" overflows")
@@ -141,7 +141,7 @@ func TestAMomentsOverloadDeposesNoLeader(t *testing.T) {
 				}
 				s.wait(3 * time.Second)
 			}
-			if s.log.spell != spell {
+			if s.log.ledFrom != ledFrom {
 				t.Error("there was an election")
 			}
 		})
@@ -150,10 +150,10 @@ func TestAMomentsOverloadDeposesNoLeader(t *testing.T) {
 
 func TestDistantRootsKeepTheirLeaderAndTheirManagers(t *testing.T) {
 	s := newScript(t, 5, 4000)
-	spell := s.log.spell
+	ledFrom := s.log.ledFrom
 	s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 200 * time.Millisecond})
 	s.keepManagers(20 * time.Second)
-	if s.log.spell != spell {
+	if s.log.ledFrom != ledFrom {
 		t.Error("there was an election")
 	}
 }
@@ -162,15 +162,26 @@ func TestDistantRootsElectALeader(t *testing.T) {
 	s := newScript(t, 5, 4000)
 	s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 300 * time.Millisecond})
 	s.wait(5 * time.Second)
-	spell := s.log.spell
+	ledFrom := s.log.ledFrom
 	s.leader().down()
-	s.until("another leads", func() bool { return s.log.spell != spell })
+	s.until("another leads", func() bool { return s.log.ledFrom != ledFrom })
+}
+
+// narrow puts some processes behind a link of that speed each way, and returns the function that ends that.
+func (w *world) narrow(behind []*process, link bottleneck) (lift func()) {
+	outward := w.between(behind, nil, true)
+	inward := func(from, to *process, m wire.Message) bool { return outward(to, from, m) }
+	liftOut, liftIn := w.impose(&rule{match: outward, link: new(link)}), w.impose(&rule{match: inward, link: new(link)})
+	return func() {
+		liftOut()
+		liftIn()
+	}
 }
 
 // Without a pace, the queue holds every message for a second and the leases run out.
 func TestAManagerBehindANarrowLinkKeepsItsNodes(t *testing.T) {
 	t.Parallel()
-	p := newStage(parse(t, `
+	p := newPlayback(parse(t, `
 duration: 15s
 machine: {nodes: 240, cap: 600kW, enclave_size: 120, roots: 3, managers: 1}
 jobs:

@@ -16,7 +16,7 @@ type committedLog struct {
 	entries []entry
 	state   *state.State
 	leader  int    // index of the root that took office last
-	spell   uint64 // the index that it was given then
+	ledFrom uint64 // the index that it was given then
 
 	// After most disks are lost, nothing is known of the log until the entry that accepts that.
 	awaitsLoss   bool
@@ -49,8 +49,8 @@ func (m watchedMachine) Lead(index uint64) {
 	if w.log.awaitsLoss {
 		w.fail("cap_change", "%s leads although most disks are lost, and has not started a new epoch", m.r)
 	}
-	if index > w.log.spell {
-		w.log.leader, w.log.spell = m.r.id-1, index
+	if index > w.log.ledFrom {
+		w.log.leader, w.log.ledFrom = m.r.id-1, index
 	}
 	m.Machine.Lead(index)
 }

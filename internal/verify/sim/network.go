@@ -68,9 +68,17 @@ func (w *world) impose(r *rule) (lift func()) {
 // traffic matches messages of some kinds, or of all if none is given. A nil end is any.
 func traffic(from, to *process, kinds ...wire.Kind) matcher {
 	return func(sender, receiver *process, m wire.Message) bool {
-		return (from == nil || from == sender) && (to == nil || to == receiver) &&
-			(kinds == nil || m != nil && slices.Contains(kinds, m.Route().Kind))
+		senderFits, receiverFits := from == nil || from == sender, to == nil || to == receiver
+		if !senderFits || !receiverFits {
+			return false
+		}
+		return kinds == nil || m != nil && slices.Contains(kinds, m.Route().Kind)
 	}
+}
+
+// either matches what one of two matchers does.
+func either(a, b matcher) matcher {
+	return func(from, to *process, m wire.Message) bool { return a(from, to, m) || b(from, to, m) }
 }
 
 // between matches what a sends to b, and unless oneWay what b sends to a. A nil
@@ -84,13 +92,15 @@ func (w *world) between(a, b []*process, oneWay bool) matcher {
 		inB[p.index] = true
 	}
 	return func(from, to *process, _ wire.Message) bool {
-		return inA[from.index] && inB[to.index] || !oneWay && inB[from.index] && inA[to.index]
+		forth, back := inA[from.index] && inB[to.index], inB[from.index] && inA[to.index]
+		return forth || back && !oneWay
 	}
 }
 
 func (w *world) send(from *process, dest netip.AddrPort, m wire.Message) {
 	to := w.receiver(dest, m)
-	if w.buffer = w.encoder.Append(w.buffer[:0], m); len(w.buffer) > wire.MaxMessage {
+	w.buffer = w.encoder.Append(w.buffer[:0], m)
+	if len(w.buffer) > wire.MaxMessage {
 		w.fail("wire", "%s sent %d bytes: %s", from, len(w.buffer), describe(m))
 	}
 	if w.verbose {
@@ -104,6 +114,8 @@ func (w *world) send(from *process, dest netip.AddrPort, m wire.Message) {
 	}
 }
 
+// carry loses a message or sends its copies on their way, as the rules that match it decide.
+// A message of the lease protocol comes as m and data, and one between replicas as peer.
 func (w *world) carry(from, to *process, m wire.Message, data []byte, peer consensus.Message) {
 	var scratch [8]*rule
 	matched, copies := scratch[:0], 1
@@ -117,7 +129,8 @@ func (w *world) carry(from, to *process, m wire.Message, data []byte, peer conse
 			}
 			return
 		}
-		if matched = append(matched, r); w.chance(r.duplicate) {
+		matched = append(matched, r)
+		if w.chance(r.duplicate) {
 			copies++
 		}
 	}
@@ -142,7 +155,8 @@ func (w *world) dispatch(k *packet, rules []*rule, duplicate bool) {
 			}
 			delay += wait
 		}
-		if delay += w.span(r.delay, r.delay+r.jitter); duplicate {
+		delay += w.span(r.delay, r.delay+r.jitter)
+		if duplicate {
 			delay += w.span(0, r.echo)
 		}
 	}

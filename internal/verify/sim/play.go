@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -23,25 +22,25 @@ const joinLimit = 30 * time.Second
 // Counts is how often each kind of message was sent, and of write made, after time zero.
 type Counts map[string]int
 
-// stage carries out a scenario, and keeps the record that a lab would.
-type stage struct {
+// playback carries out a scenario, and keeps the record that a lab would.
+type playback struct {
 	*world
 	scenario *scenario.Scenario
 	targets  *player.Targets
 	record   *record.Record
 	zero     clock.Time // 0 until every node has joined
 
-	messages [256]*int // the counts of messages, by kind
+	messages [256]*int // the counts in names, by kind of message: a lookup by name is too slow for each one
 	names    map[string]*int
 }
 
 // Play runs a scenario on a fast network and disks, with no limit on CPU. The seed
 // decides only the sensors' phases, the latencies and the random faults' details.
 func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, Counts, error) {
-	return newStage(s, seed, trace).play()
+	return newPlayback(s, seed, trace).play()
 }
 
-func newStage(s *scenario.Scenario, seed uint64, trace io.Writer) *stage {
+func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	m := &s.Machine
 	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess}
 	for node := range m.Nodes {
@@ -49,7 +48,7 @@ func newStage(s *scenario.Scenario, seed uint64, trace io.Writer) *stage {
 		l.sheets = append(l.sheets, m.Sheet(node+1))
 	}
 	l.genesis = state.Genesis{
-		Epoch: 1, Cap: m.Cap, Nodes: fmt.Sprintf("n[%s-%s]", l.nodes[0][1:], l.nodes[m.Nodes-1][1:]),
+		Epoch: 1, Cap: m.Cap, Nodes: m.AllNodes(),
 		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
 		Feed:   s.Feed(), Device: m.Device,
 	}
@@ -59,7 +58,7 @@ func newStage(s *scenario.Scenario, seed uint64, trace io.Writer) *stage {
 	for _, c := range m.Circuits {
 		l.genesis.Circuits = append(l.genesis.Circuits, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
 	}
-	p := &stage{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
+	p := &playback{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
 	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
 		server.costed = true
 	}
@@ -70,7 +69,7 @@ func newStage(s *scenario.Scenario, seed uint64, trace io.Writer) *stage {
 	return p
 }
 
-func (p *stage) play() (*record.Record, Counts, error) {
+func (p *playback) play() (*record.Record, Counts, error) {
 	defer p.close()
 	p.startAll()
 	if !p.await(joinLimit, p.serving) && p.failure == nil {
@@ -90,7 +89,7 @@ func (p *stage) play() (*record.Record, Counts, error) {
 }
 
 // begin makes this instant time zero.
-func (p *stage) begin() {
+func (p *playback) begin() {
 	p.zero, p.agentDatagrams = p.now, 0
 	for _, count := range p.names {
 		*count = 0
@@ -114,26 +113,26 @@ func (p *stage) begin() {
 	}
 }
 
-func (p *stage) counter(name string) *int {
+func (p *playback) counter(name string) *int {
 	if p.names[name] == nil {
 		p.names[name] = new(int)
 	}
 	return p.names[name]
 }
 
-func (p *stage) sent(_, _ *process, m wire.Message) {
-	count := &p.messages[m.Route().Kind]
-	if *count == nil {
-		*count = p.counter(kindName(m))
+func (p *playback) sent(_, _ *process, m wire.Message) {
+	kind := m.Route().Kind
+	if p.messages[kind] == nil {
+		p.messages[kind] = p.counter(kindName(m))
 	}
-	**count++
+	*p.messages[kind]++
 }
 
-func (p *stage) received(_, _ *process, _ wire.Message)  {}
-func (p *stage) handled(*process, wire.Message)          {}
-func (p *stage) extending(*node, uint64, device.Setting) {}
+func (p *playback) received(_, _ *process, _ wire.Message)  {}
+func (p *playback) handled(*process, wire.Message)          {}
+func (p *playback) extending(*node, uint64, device.Setting) {}
 
-func (p *stage) landed(n *node) {
+func (p *playback) landed(n *node) {
 	s, settings := &n.setting, p.record.Settings
 	rows := &settings.Rows[n.number]
 	if last := len(*rows) - 1; last >= 0 && (*rows)[last].At(p.now.Microseconds()) == s.Cap {
@@ -150,7 +149,7 @@ func (p *stage) landed(n *node) {
 	})
 }
 
-func (p *stage) committed(c state.Command, _ state.Result) {
+func (p *playback) committed(c state.Command, _ state.Result) {
 	if c.Request != nil {
 		*p.counter("log entry of a request")++
 	} else {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"iter"
 	"net/netip"
 	"time"
 
@@ -59,19 +58,6 @@ type process struct {
 	interruption *interruption
 }
 
-// interruption stops a process between two of a step's effects: its sends, and its
-// uses of a device or a disk. While one is armed, turns run as coroutines.
-type interruption struct {
-	effects int // that still go through
-	strike  func()
-	yield   func(struct{}) bool
-	resume  func() (struct{}, bool) // set while a turn is under way
-	abandon func()
-}
-
-// killed unwinds the step of a process that died halfway through it.
-type killed struct{}
-
 func (p *process) String() string { return p.name }
 
 func (p *process) self() *process { return p }
@@ -123,7 +109,8 @@ func (p *process) down() (restart func()) {
 func (p *process) keepFromStarting() (allow func()) {
 	p.downs++
 	return func() {
-		if p.downs--; p.downs == 0 {
+		p.downs--
+		if p.downs == 0 {
 			p.start()
 		}
 	}
@@ -143,24 +130,6 @@ func (p *process) pause() (resume func()) {
 			p.pauses--
 			p.wake()
 		}
-	}
-}
-
-// interrupt has strike called in the middle of a step, after some more effects.
-func (p *process) interrupt(effects int, strike func()) {
-	if p.up && p.interruption == nil {
-		p.interruption = &interruption{effects: effects, strike: strike}
-	}
-}
-
-// effect is called before a step does anything that the world can see.
-func (p *process) effect() {
-	i := p.interruption
-	if i == nil || i.resume == nil {
-		return
-	}
-	if i.effects--; i.effects == -1 && !i.yield(struct{}{}) {
-		panic(killed{})
 	}
 }
 
@@ -193,7 +162,8 @@ func (p *process) wake() {
 }
 
 func (p *process) setAlarm(at clock.Time) {
-	if at = max(at, p.busyUntil, p.w.now); at < p.alarm {
+	at = max(at, p.busyUntil, p.w.now)
+	if at < p.alarm {
 		p.alarm = at
 		p.w.queue.push(at, p)
 	}
@@ -214,30 +184,6 @@ func (p *process) takeTurn() {
 		p.turn()
 	default:
 		p.interruptibleTurn(i)
-	}
-}
-
-func (p *process) interruptibleTurn(i *interruption) {
-	if i.resume == nil {
-		i.resume, i.abandon = iter.Pull(func(yield func(struct{}) bool) {
-			defer func() {
-				if r := recover(); r != nil && r != (killed{}) {
-					panic(r)
-				}
-			}()
-			i.yield = yield
-			p.turn()
-		})
-	}
-	if _, halfway := i.resume(); halfway {
-		p.w.note("%s is halfway through a step", p)
-		i.strike()
-		p.takeTurn()
-		return
-	}
-	if i.resume = nil; i.effects < 0 {
-		p.interruption = nil
-		p.wake()
 	}
 }
 

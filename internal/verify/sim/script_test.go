@@ -93,7 +93,7 @@ func (s *script) finish() {
 	s.t.Helper()
 	s.wait(7 * time.Second)
 	s.heal()
-	s.rollCall(nil)
+	s.demandMachinesFound(nil)
 	s.settle()
 }
 

@@ -66,14 +66,14 @@ func (s *script) loseCutsAcrossATakeover(lowering state.Request, phase time.Dura
 // the entry commits, and a read barrier does not wait for it.
 func TestTrap2ARenewalDoesNotOvertakeItsLapse(t *testing.T) {
 	s := newScript(t, 3, 4000)
-	spell := s.log.spell
+	ledFrom := s.log.ledFrom
 	// Heartbeats still pass, or the leader would hand over and the race would not be run.
 	reconnect := s.lose(traffic(nil, nil, wire.KindSummary))
 	s.wait(4 * time.Second)
 	s.stall(s.roots, 2*time.Second)
 	s.wait(time.Second)
 	reconnect()
-	if s.wait(900 * time.Millisecond); s.log.spell != spell {
+	if s.wait(900 * time.Millisecond); s.log.ledFrom != ledFrom {
 		t.Fatal("the leader changed while the lapse was under way")
 	}
 	s.finish()

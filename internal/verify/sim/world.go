@@ -4,6 +4,9 @@
 // Run plays one seed's storm of faults on a tiny cluster and checks the promises
 // after every step. Play runs a whole scenario, for the auditor to score. Both
 // depend on their seed alone, so any failure replays exactly.
+//
+// The files storm*.go draw a seed's cluster, faults and requests, check*.go judge it,
+// and play*.go carry out a scenario. The others are the world that all of them run in.
 package sim
 
 import (
@@ -15,7 +18,9 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -39,7 +44,7 @@ func (l *layout) sheet(node int) datasheet.Sheet {
 	return datasheet.Sheet{Range: datasheet.Range{Min: l.genesis.Min, Max: l.genesis.Max}, Device: datasheet.Ideal}
 }
 
-// observer is told what a witness outside the processes could see.
+// observer is told what could be seen from outside the processes.
 type observer interface {
 	sent(from, to *process, m wire.Message) // to is nil if no process has the address
 	received(from, to *process, m wire.Message)
@@ -188,10 +193,28 @@ func (w *world) note(format string, args ...any) {
 	}
 }
 
-func (w *world) chance(p float64) bool { return p >= 1 || p > 0 && w.rng.Float64() < p }
-
-func (w *world) span(low, high time.Duration) time.Duration {
-	return low + time.Duration(w.rng.Int64N(int64(high-low)+1))
+// serving reports whether every registered node has taken a grant.
+func (w *world) serving() bool {
+	s := w.log.state
+	for _, n := range w.nodes {
+		if n.serial == 0 && (!s.Created() || s.Node(n.name) != nil) {
+			return false
+		}
+	}
+	return true
 }
 
-func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
+// setDemand takes a demand in the usual range, and gives the node as much of its own.
+func (w *world) setDemand(n *node, demand power.Watts) {
+	demand = rescale(demand, n.sheet.Range)
+	w.note("%s demands %d W", n, demand)
+	n.device.SetDemand(w.now, model.Steady(demand))
+}
+
+// slowest returns the longest of each time over all the devices.
+func (w *world) slowest() (t datasheet.Timing) {
+	for _, n := range w.nodes {
+		t = t.Slower(n.sheet.Timing)
+	}
+	return t
+}

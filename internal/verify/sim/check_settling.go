@@ -28,7 +28,8 @@ func (n *watchedNode) withSettling(p potential) potential {
 			p.add(&l.Setting, then)
 		}
 	}
-	if p.lowestFloor = lowestFloor; p.setting < n.bound() {
+	p.lowestFloor = lowestFloor // an old floor that is settling is no longer the node's floor
+	if p.setting < n.bound() {
 		n.w.fail("model", "%s has a bound of %d W, which none of its settings explains", n, n.bound())
 	}
 	return p

@@ -13,7 +13,7 @@ import (
 const clientPoll = time.Millisecond
 
 // once calls f as soon as ready says so.
-func (p *stage) once(ready func() bool, f func()) {
+func (p *playback) once(ready func() bool, f func()) {
 	if ready() {
 		f()
 	} else {
@@ -21,30 +21,34 @@ func (p *stage) once(ready func() bool, f func()) {
 	}
 }
 
-func (p *stage) scheduleNotices() {
+func (p *playback) scheduleNotices() {
 	listed, sent := p.log.state.Revision, map[*player.Notice]*request{}
-	through := func(n *player.Notice) bool {
-		return n == nil || p.now >= p.zero.Add(n.Until) || sent[n] != nil && sent[n].answered
+	isOver := func(n *player.Notice) bool {
+		if n == nil || p.now >= p.zero.Add(n.Until) {
+			return true
+		}
+		return sent[n] != nil && sent[n].answered
 	}
 	send := func(n *player.Notice) {
-		if through(n) {
+		if isOver(n) {
 			return
 		}
 		q := p.ask(p.notice(n, listed))
 		sent[n] = q
-		p.once(func() bool { return through(n) }, func() {
-			if q.dropped = true; q.result.Refusal != nil {
+		p.once(func() bool { return isOver(n) }, func() {
+			q.dropped = true
+			if q.result.Refusal != nil {
 				p.fail("expect", "a job notice of %v was refused: %s", n.Due, q.result.Refusal.Message)
 			}
 		})
 	}
 	for _, n := range player.Notices(p.scenario, false) {
-		p.after(n.Due, func() { p.once(func() bool { return through(n.After) }, func() { send(n) }) })
+		p.after(n.Due, func() { p.once(func() bool { return isOver(n.After) }, func() { send(n) }) })
 	}
 }
 
 // notice returns a notice's request. The list of time zero was made at revision listed.
-func (p *stage) notice(n *player.Notice, listed uint64) state.Request {
+func (p *playback) notice(n *player.Notice, listed uint64) state.Request {
 	m, job := &p.scenario.Machine, n.Jobs[0]
 	switch n.Kind {
 	case player.Started:
@@ -60,7 +64,7 @@ func (p *stage) notice(n *player.Notice, listed uint64) state.Request {
 }
 
 // request plays one operator: it sends a change, and follows it until it is done.
-func (p *stage) request(e *scenario.Event) {
+func (p *playback) request(e *scenario.Event) {
 	m, line := &p.scenario.Machine, len(p.record.Requests)
 	q := p.ask(state.Request{Kind: state.Kind(e.Do), Name: e.Circuit, Watts: e.Cap + e.Floor + e.Limit, Nodes: m.Hostlist(e.Nodes), To: e.To})
 	p.record.Requests = append(p.record.Requests, record.NewRequest(m, e, p.now.Microseconds()))
@@ -79,7 +83,7 @@ func (p *stage) request(e *scenario.Event) {
 }
 
 // isDone reports whether a change is enforced or, for a cap or a limit, the one that replaced it.
-func (p *stage) isDone(do scenario.Action, revision uint64) bool {
+func (p *playback) isDone(do scenario.Action, revision uint64) bool {
 	outcome := p.log.state.Outcome(revision)
 	for player.Replaceable(do) && outcome.ReplacedBy != 0 && !outcome.Lost {
 		outcome = p.log.state.Outcome(outcome.ReplacedBy)

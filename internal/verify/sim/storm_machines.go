@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -119,84 +118,4 @@ func (s *storm) plugIn(n *node) {
 			s.soon(s.duration(), func() { s.request(state.Request{Kind: state.NodesOff, Nodes: spare.name, Spare: true}) })
 		})
 	}
-}
-
-// rollCallLimit is how long the roots may take over two waits that are longer than the limit on
-// reuse by design. After a recovery they listen for 12 s. And a lease goes to another
-// machine only after the first has been silent for 8 s, and then waited out.
-const rollCallLimit = 35 * time.Second
-
-// rollCall demands that the roots come to know every running machine but for a faulty one,
-// and does what only an operator can. It takes time only for one of those waits: otherwise the
-// machines must be found while the limit on reuse runs.
-func (s *storm) rollCall(faulty *node) {
-	waits := s.recovered || s.rearranged && slices.ContainsFunc(s.world.nodes, s.awaitsLease)
-	if waits && !s.await(rollCallLimit, func() bool { return s.missing(faulty) == "" }) {
-		s.fail("cap", "after a healthy %v, %s: %s", rollCallLimit, s.missing(faulty), s.potentials())
-	}
-	if s.rearranged {
-		s.absentee = s.missing
-	}
-	s.tidy()
-}
-
-// awaitsLease reports whether a machine runs under a name whose lease is another machine's, or is passing on.
-func (s *storm) awaitsLease(n *node) bool {
-	saved := s.log.state.Node(n.name)
-	if n.unpowered || saved == nil || saved.Hardware == nil {
-		return false
-	}
-	return saved.Hardware.ID != n.id || saved.Successor != nil
-}
-
-func (s *storm) missing(faulty *node) string {
-	if !s.log.state.Created() || s.log.state.Recovering {
-		return "the recovery is not over"
-	}
-	served := map[string]bool{}
-	for i := range s.nodes {
-		n := &s.nodes[i]
-		_, own := n.reserve(s.state)
-		served[n.name] = served[n.name] || own != nil && own.Successor == nil && !n.unpowered
-	}
-	for i := range s.nodes {
-		n := &s.nodes[i]
-		switch {
-		case n.unpowered || faulty != nil && n.name == faulty.name:
-		case !n.counted:
-			return "the floor of " + n.name + " is not reserved"
-		case s.state.Node(n.name) != nil && !served[n.name]:
-			return "no running machine has the lease of " + n.name
-		}
-	}
-	return ""
-}
-
-// tidy keeps every limit above the floors that have been found, and says that the spare
-// machine's node is off while no machine has its name.
-func (s *storm) tidy() {
-	const again = 250 * time.Millisecond
-	if s.tidying {
-		return
-	}
-	s.tidying = true
-	var look func()
-	look = func() {
-		s.after(again, look)
-		saved, name := s.log.state, s.layout.nodes[s.spare().number]
-		if !saved.Created() || s.unanswered() {
-			return
-		}
-		s.tidyCircuits()
-		s.tidySchedule()
-		switch lowest := saved.LowestCap(); {
-		case saved.Node(name) != nil && !saved.Node(name).Down && (s.spare().unpowered || s.spare().name != name):
-			s.ask(state.Request{Kind: state.NodesOff, Nodes: name})
-		case lowest > saved.Feed:
-			s.ask(state.Request{Kind: state.SetFeed, Watts: power.Max})
-		case lowest > saved.Cap:
-			s.ask(state.Request{Kind: state.SetCap, Watts: min(lowest+s.watts(0, 3000), saved.Feed)})
-		}
-	}
-	look()
 }

@@ -47,14 +47,14 @@ func (l *watchedLimit) has(name string) bool {
 	return l.circuit == "" || slices.Contains(l.names, name)
 }
 
-// books is what the roots' state says of a limit.
-type books struct{ limit, lowest, floors, held power.Watts }
+// ledger is what the roots' state says of a limit.
+type ledger struct{ limit, lowest, floors, held power.Watts }
 
-func (l *watchedLimit) books(s *state.State) books {
+func (l *watchedLimit) ledger(s *state.State) ledger {
 	if c := s.Circuit(l.circuit); c != nil {
-		return books{c.Limit, s.LowestLimit(c), c.Floors(), c.Held()}
+		return ledger{c.Limit, s.LowestLimit(c), c.Floors(), c.Held()}
 	}
-	return books{s.Cap, s.LowestCap(), s.Floors(), s.Held()}
+	return ledger{s.Cap, s.LowestCap(), s.Floors(), s.Held()}
 }
 
 // heldBy returns what the ledger holds under the limit for an enclave's nodes.
@@ -88,7 +88,7 @@ func (c *checker) excuseFound(l *watchedLimit, u *state.Update) {
 		}
 		seen[a.Node] = true
 	}
-	found := max(grown, l.books(c.state).floors-l.floors)
+	found := max(grown, l.ledger(c.state).floors-l.floors)
 	if found <= 0 {
 		return
 	}
@@ -116,7 +116,7 @@ func reservedUnder(s *state.State, name string) (sum power.Watts) {
 // called enforced.
 func (c *checker) follow(l *watchedLimit) {
 	s := c.state
-	b := l.books(s)
+	b := l.ledger(s)
 	if b.limit != l.limit {
 		c.fail("cap_change", "%s is %d W, but the last one saved was %d W", l, b.limit, l.limit)
 	}
@@ -126,8 +126,9 @@ func (c *checker) follow(l *watchedLimit) {
 		if enforced && committed > saved.limit {
 			c.fail("cap_change", "%s, %d W, is called enforced while the ledger holds %d W", l, saved.limit, committed)
 		}
-		fits := committed <= saved.limit && !s.Recovering
-		if enforced || saved.revision == 0 && fits && !anyPending(s, l.saved[:i]) {
+		// The roots say nothing of a limit that no request saved, so that one counts once the ledger fits it.
+		fitsUnasked := saved.revision == 0 && committed <= saved.limit && !s.Recovering
+		if enforced || fitsUnasked && !anyPending(s, l.saved[:i]) {
 			l.saved = l.saved[i:]
 			l.saved[0] = savedLimit{limit: saved.limit}
 			break
@@ -189,7 +190,7 @@ func (c *checker) excess(l *watchedLimit) string {
 			return fmt.Sprintf("the nodes of %s may have %d W above their floors, but the ledger holds %d W", e.Name, above, held)
 		}
 	}
-	b, forSettings, forBounds := l.books(s), l.inForce(c.now, loweringLimit), l.inForce(c.now, loweringLimit+c.settle)
+	b, forSettings, forBounds := l.ledger(s), l.inForce(c.now, loweringLimit), l.inForce(c.now, loweringLimit+c.settle)
 	switch {
 	case l.settings > forSettings:
 		return fmt.Sprintf("the settings may sum to %d W with %d W in force", l.settings, forSettings)

@@ -58,14 +58,14 @@ func isCut(n *node, m wire.Message) bool {
 	return ok && g.Node == n.name && g.Floor+g.Headroom < n.limit()
 }
 
-// theme is the faults and acts that one seed draws from.
-type theme struct {
-	menu []fault
-	acts []act
+// mix is the faults and acts that one seed draws from.
+type mix struct {
+	faults []fault
+	acts   []act
 }
 
-// themes are the mixtures that removing a safety rule showed to be the most telling.
-var themes = []theme{
+// mixes are those that removing a safety rule showed to be the most telling.
+var mixes = []mix{
 	{ // managers that do not know they are deposed, and agents that forget
 		[]fault{(*storm).deposeManager, (*storm).deposeManager, (*storm).restartAgent, (*storm).restartAgent, (*storm).isolateNode, (*storm).echo},
 		[]act{(*storm).lowerCap, (*storm).shiftDemand, (*storm).move},
@@ -96,22 +96,22 @@ var themes = []theme{
 	},
 }
 
-// plot aims compound faults at one node. Each scene is a few acts and faults at
-// once, and the next scene opens at a dangerous moment that they bring about.
-func (s *storm) plot(n *node, scenes int) {
+// chainFaults aims a few acts and faults at one node at once. It then does so again, for so many more
+// rounds, mostly at a dangerous moment that the last round brings about.
+func (s *storm) chainFaults(n *node, rounds int) {
 	for range pick(s.world, 0, 1, 1, 2) {
 		pick(s.world, s.acts...)(s, n)
 	}
 	for range pick(s.world, 1, 1, 2, 3) {
 		delay := s.span(0, pick(s.world, 0, 0, 5*s.latency, 50*time.Millisecond))
-		s.soon(delay, func() { pick(s.world, s.menu...)(s, pick(s.world, n, n, s.anyNode())) })
+		s.soon(delay, func() { pick(s.world, s.faults...)(s, pick(s.world, n, n, s.anyNode())) })
 	}
 	switch {
-	case scenes == 0:
+	case rounds == 0:
 	case s.chance(0.3):
-		s.soon(s.span(0, 2500*time.Millisecond), func() { s.plot(n, scenes-1) })
+		s.soon(s.span(0, 2500*time.Millisecond), func() { s.chainFaults(n, rounds-1) })
 	default:
-		s.upon(n, func() { s.plot(n, scenes-1) })
+		s.upon(n, func() { s.chainFaults(n, rounds-1) })
 	}
 }
 
@@ -125,7 +125,8 @@ func (s *storm) upon(n *node, next func()) {
 			return false
 		}
 		for _, moment := range awaited {
-			if fired = moment.is(n, m); fired {
+			if moment.is(n, m) {
+				fired = true
 				s.note("%s (%v)", moment.name, r)
 				s.soon(0, next)
 				break

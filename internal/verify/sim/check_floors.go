@@ -5,7 +5,6 @@ import (
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -32,6 +31,7 @@ func (n *node) reserve(s *state.State) (power.Watts, *state.Node) {
 	return reserved, nil
 }
 
+// checkReserve holds a machine to that rule, from when its floor is first seen to be reserved.
 func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Watts, own *state.Node) {
 	drawn := most.floor
 	if c.now < n.outdated { // no lease from before a restore is in the ledger
@@ -55,8 +55,8 @@ func (n *node) is(stray state.Stray) bool {
 	return stray.Hardware != nil && stray.Hardware.ID == n.id && !stray.Assumed
 }
 
-// checkBelieved demands that a floor is reserved by the entry that records it.
-func (c *checker) checkBelieved(u *state.Update) {
+// checkAnnounced demands that a floor is reserved by the entry that records it.
+func (c *checker) checkAnnounced(u *state.Update) {
 	for _, a := range u.Announcements() {
 		p := c.processAt(a.Addr)
 		if p == nil || p.name != a.Node {
@@ -101,11 +101,12 @@ func (c *checker) checkEnforced(n *watchedNode, most potential, own *state.Node)
 		n.floorRevision, n.highestRevision = 0, 0
 		return
 	}
+	isDone := func(revision uint64) bool { return revision != 0 && c.state.Enforced(revision) }
 	floor := min(max(n.floor, n.sheet.Min), n.sheet.Max)
-	if n.floorRevision != 0 && c.state.Enforced(n.floorRevision) && (most.floor != floor || most.lowestFloor != floor) {
+	if isDone(n.floorRevision) && (most.floor != floor || most.lowestFloor != floor) {
 		c.fail("cap_change", "the floor of %d W on %s is done, but the node may have %d to %d W", floor, n, most.lowestFloor, most.floor)
 	}
-	if n.highestRevision != 0 && n.highest != 0 && c.state.Enforced(n.highestRevision) && most.setting > max(n.highest, n.sheet.Min) {
+	if n.highest != 0 && isDone(n.highestRevision) && most.setting > max(n.highest, n.sheet.Min) {
 		c.fail("cap_change", "a highest setting of %d W on %s is done, but the node may have %d W", n.highest, n, most.setting)
 	}
 }
@@ -131,7 +132,7 @@ func (l *watchedLimit) need(s *state.State) (needed, reserved power.Watts) {
 func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 	s := c.state
 	needed, reserved := l.need(s)
-	if shown := l.books(s).floors; reserved != shown {
+	if shown := l.ledger(s).floors; reserved != shown {
 		c.fail("cap", "under %s, the ledger shows floors of %d W, but they sum to %d W", l, shown, reserved)
 	}
 	tightened := asked && (l.setAnew(s.Revision) || needed > l.needed)
@@ -140,52 +141,4 @@ func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit %s, %d W", needed, l, l.limit)
 	}
 	l.floors, l.needed = reserved, needed
-}
-
-// checkLost demands that no change which a restore has lost is called enforced.
-func (c *checker) checkLost() {
-	for _, revision := range c.lost {
-		if outcome := c.state.Outcome(revision); outcome.Enforced || !outcome.Lost {
-			c.fail("cap_change", "revision %d was lost in a restore, but its outcome is %+v", revision, outcome)
-		}
-	}
-}
-
-// restored takes in a recovery. Only the machines that have leases in the backup still count.
-func (c *checker) restored(g *state.Genesis, before *state.State) {
-	s := c.state
-	for _, change := range before.History {
-		if revision := change.Result.Revision; revision > s.Gaps[len(s.Gaps)-1].After {
-			c.lost = append(c.lost, revision)
-		}
-	}
-	c.lost = slices.DeleteFunc(c.lost, func(revision uint64) bool { return revision <= s.Gaps[len(s.Gaps)-1].After })
-	named := g.Cap
-	if named > s.Feed { // a raise of the feed was lost too, so the cap counts as not named
-		named = 0
-	}
-	c.feed, c.theCap().saved = s.Feed, []savedLimit{noLimit}
-	c.save(c.theCap(), named, 0)
-	c.restoreCircuits()
-	c.restoreSchedule()
-	for i := range c.nodes {
-		n := &c.nodes[i]
-		_, own := n.reserve(s)
-		n.counted = own != nil && *own.Hardware == n.Describe() && !n.unpowered
-		n.floorRevision, n.highestRevision, n.announced = 0, 0, 0
-		n.outdated = c.now.Add(loweringLimit + c.settle)
-	}
-}
-
-// checkHeld demands that no grant of a recovered cluster raises anything, while it waits
-// for agents, for a cap, or for its circuits to be confirmed.
-func (c *checker) checkHeld(n *watchedNode, g *wire.Grant) {
-	s := c.state
-	if s == nil || g.Fence.Epoch != s.Epoch {
-		return
-	}
-	waits := s.Recovering || s.CapUnnamed() || c.circuitsInDoubt || c.schedule.inDoubt
-	if waits && (g.Headroom > 0 || g.Floor > n.announced) {
-		c.fail("cap", "before a recovery was over, %s was granted %d W above a floor of %d W; it had a floor of %d W", n, g.Headroom, g.Floor, n.announced)
-	}
 }

@@ -1,24 +1,19 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
-	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
+	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/ideal"
 	"wattlease/internal/verify/scenario"
 )
 
+// The promise's limits on reuse are the auditor's. These adapt them to a machine of a few nodes.
 const (
-	// allowedShortfall is the share of the cap that may go unused, and slowShortfall that
-	// on a machine with a slow device.
-	allowedShortfall, slowShortfall = 0.005, 0.04
-	// slowSettle is the settle time from which a device is slow.
-	slowSettle = 500 * time.Millisecond
-	// In a machine as tiny as a seed's, that is less than the policy leaves by design:
+	// In a machine as tiny as a seed's, 0.5% of the cap is less than the policy leaves by design:
 	// one step of a share in each enclave and in each part of a full circuit, and some slack for each node.
 	shareStep, nodeSlack = 24, 2
 	// allowedUnfairness is the part of its range by which a node may be under its fair share.
@@ -33,8 +28,9 @@ func (c *checker) demandRecovery() {
 	c.checkHistory()
 }
 
+// demandEndOf fails the run unless trouble, which names what is amiss, comes to name nothing in time.
 func (c *checker) demandEndOf(trouble func() string) {
-	limit := reuseLimit + lag(c.slowest())
+	limit := reuseLimit + audit.DeviceLag(c.slowest())
 	if !c.await(limit, func() bool { return trouble() == "" }) {
 		c.fail("reuse", "after a healthy %v, %s: %s", limit, trouble(), c.potentials())
 	}
@@ -47,8 +43,8 @@ func (c *checker) service(faulty *node) string {
 		return "there is no cluster"
 	case c.unanswered():
 		return "a request has no answer"
-	case c.absentee != nil && c.absentee(faulty) != "":
-		return c.absentee(faulty)
+	case c.missingMachine != nil && c.missingMachine(faulty) != "":
+		return c.missingMachine(faulty)
 	}
 	return c.misallocation(faulty)
 }
@@ -84,27 +80,12 @@ type share struct {
 // allow. A faulty node counts as wanting all it could, and excuses only itself
 // and the shortfall.
 func (c *checker) misallocation(faulty *node) string {
-	s := c.log.state
-	var shares []share
-	var doubt, widest power.Watts
-	for _, n := range c.world.nodes {
-		_, saved := n.reserve(s)
-		if n == faulty {
-			saved = s.Node(n.name)
-		}
-		if saved == nil || n != faulty && faulty != nil && n.name == faulty.name {
-			continue
-		}
-		floor, limits := saved.TargetFloor(), saved.Range()
-		has, wanted := max(n.draw()-floor, 0), max(min(n.demand(), limits.Max)-floor, 0)
-		if n == faulty {
-			has, wanted = 0, limits.Max-floor
-		}
-		own := share{n, ideal.Node{Demand: int32(wanted), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has}
-		shares, doubt, widest = append(shares, own), doubt+n.doubt(), max(widest, n.sheet.Span())
-	}
+	shares := c.shares(faulty)
 	c.fillIdeals(shares)
-	var short power.Watts
+	var doubt, short power.Watts
+	for _, n := range shares {
+		doubt += n.doubt()
+	}
 	for _, n := range shares {
 		missing := power.Watts(n.Ideal) - n.has
 		short += missing
@@ -112,16 +93,44 @@ func (c *checker) misallocation(faulty *node) string {
 			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.has+missing)
 		}
 	}
-	allowed := allowedShortfall
-	if c.settle >= slowSettle {
-		allowed = slowShortfall
-	}
-	steps := len(s.Enclaves) + min(c.fullParts(shares), len(shares))
-	byDesign := power.Watts(shareStep*steps+nodeSlack*len(shares)) * max(widest, usualRange.Span()) / usualRange.Span()
-	if faulty == nil && short > max(power.Watts(allowed*float64(s.Cap)), byDesign+doubt) {
+	promised := power.Watts(audit.AllowedOwed(c.settle) * float64(c.log.state.Cap))
+	if faulty == nil && short > max(promised, c.rounding(shares)+doubt) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""
+}
+
+// shares lists the machines that have leases, with what each has and wants.
+func (c *checker) shares(faulty *node) (shares []share) {
+	s := c.log.state
+	for _, n := range c.world.nodes {
+		_, saved := n.reserve(s)
+		if n == faulty {
+			saved = s.Node(n.name)
+		} else if faulty != nil && n.name == faulty.name {
+			continue // the faulty machine stands for every one of its name
+		}
+		if saved == nil {
+			continue
+		}
+		floor, limits := saved.TargetFloor(), saved.Range()
+		has, wanted := max(n.draw()-floor, 0), max(min(n.demand(), limits.Max)-floor, 0)
+		if n == faulty {
+			has, wanted = 0, limits.Max-floor
+		}
+		shares = append(shares, share{n, ideal.Node{Demand: int32(wanted), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
+	}
+	return shares
+}
+
+// rounding is what the policy leaves unused by design. Its steps grow with the widest range.
+func (c *checker) rounding(shares []share) power.Watts {
+	widest := usualRange.Span()
+	for _, n := range shares {
+		widest = max(widest, n.sheet.Span())
+	}
+	steps := len(c.log.state.Enclaves) + min(c.fullParts(shares), len(shares))
+	return power.Watts(shareStep*steps+nodeSlack*len(shares)) * widest / usualRange.Span()
 }
 
 // doubt is the margin that a controller needs above a node's demand, to tell from its sensor
@@ -131,7 +140,7 @@ func (n *node) doubt() power.Watts {
 }
 
 func (n *node) unfairness() power.Watts {
-	if n.sheet.Settle >= slowSettle {
+	if n.sheet.Settle >= audit.SlowSettle {
 		return power.Watts(slowUnfairness * float64(n.sheet.Span()))
 	}
 	return power.Watts(allowedUnfairness * float64(n.sheet.Span()))
@@ -152,7 +161,7 @@ func (c *checker) fillIdeals(shares []share) {
 				inside = append(inside, i+1)
 			}
 		}
-		if b := l.books(c.log.state); len(inside) > 0 {
+		if b := l.ledger(c.log.state); len(inside) > 0 {
 			circuits, headrooms = append(circuits, scenario.Circuit{Nodes: inside}), append(headrooms, b.limit-b.lowest)
 		}
 	}
@@ -171,7 +180,7 @@ func (c *checker) fillIdeals(shares []share) {
 func (c *checker) fullParts(shares []share) (parts int) {
 	s := c.log.state
 	for _, l := range c.circuits() {
-		b := l.books(s)
+		b := l.ledger(s)
 		left := float64(b.limit - b.lowest)
 		for _, n := range shares {
 			if l.has(n.name) {
@@ -190,36 +199,4 @@ func classOf(n *state.Node) power.Priority {
 		return n.Job.Priority
 	}
 	return power.Normal
-}
-
-// checkHistory demands that replicas at one revision have one state, and that it
-// holds every answered change once, with the outcome that its client was given.
-func (c *checker) checkHistory() {
-	if c.failure != nil {
-		return
-	}
-	s := c.log.state
-	whole := s.Snapshot()
-	for _, r := range c.roots {
-		if own := r.root.State(); own.Revision == s.Revision && !bytes.Equal(own.Snapshot(), whole) {
-			c.fail("cap_change", "%s has another state at revision %d than the log gives", r, s.Revision)
-		}
-		if !bytes.Equal(r.root.Snapshot()(), r.root.State().Snapshot()) {
-			c.fail("cap_change", "%s would store another state than it has", r)
-		}
-	}
-	for _, q := range c.requests {
-		if q.dropped || q.Kind.IsNotice() || q.Kind == state.SetLoad {
-			continue
-		}
-		var found []state.Result
-		for _, change := range s.History {
-			if change.Request.ID == q.ID {
-				found = append(found, change.Result)
-			}
-		}
-		if len(found) != 1 || !sameOutcome(found[0], q.result) {
-			c.fail("cap_change", "%s was answered with revision %d, but the history has %v", q.ID, q.result.Revision, found)
-		}
-	}
 }

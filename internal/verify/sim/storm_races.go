@@ -9,10 +9,11 @@ import (
 )
 
 // Some races need five or six faults on one enclave, each within its own few
-// seconds. A siege always makes most of them, and draws only their times.
-var sieges = []func(s *storm, members []*node){(*storm).besiegeLowering, (*storm).besiegeSuccessors}
+// seconds. Each of these always makes most of them, and draws only their times.
+var knownRaces = []func(s *storm, members []*node){(*storm).raceLowering, (*storm).raceSuccessors}
 
-func (s *storm) siege() {
+// runKnownRace lets the nodes of one enclave take all the headroom, and then plays a known race on them.
+func (s *storm) runKnownRace() {
 	s.demandRecovery()
 	n := s.anyNode()
 	home := s.log.state.Node(n.name).Enclave
@@ -27,7 +28,7 @@ func (s *storm) siege() {
 	}
 	s.run(s.span(300*time.Millisecond, 700*time.Millisecond))
 	s.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	pick(s.world, sieges...)(s, members)
+	pick(s.world, knownRaces...)(s, members)
 	s.run(7 * time.Second)
 }
 
@@ -38,8 +39,8 @@ func (s *storm) likely(earliest, latest time.Duration, f func()) {
 	}
 }
 
-// besiegeLowering has an enclave learn of a lowering late, change hands, and lose its cuts.
-func (s *storm) besiegeLowering(members []*node) {
+// raceLowering has an enclave learn of a lowering late, change hands, and lose its cuts.
+func (s *storm) raceLowering(members []*node) {
 	const lowering = time.Second
 	one, two := members[0], members[1]
 	news := lowering + s.span(2*time.Second, 3500*time.Millisecond)
@@ -61,9 +62,9 @@ func (s *storm) besiegeLowering(members []*node) {
 	s.likely(news, news+300*time.Millisecond, func() { s.setDemand(two, pick(s.world, lowest, highest)) })
 }
 
-// besiegeSuccessors deposes one manager after another, and tells none. Each node
+// raceSuccessors deposes one manager after another, and tells none. Each node
 // hears only some of them at a time, and agents restart.
-func (s *storm) besiegeSuccessors(members []*node) {
+func (s *storm) raceSuccessors(members []*node) {
 	var at time.Duration
 	for range len(s.managers) - 1 {
 		s.soon(at, func() { s.cut(forGood, []*process{s.managerFor(members[0])}, processesOf(s.roots)) })

@@ -71,7 +71,7 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		if lasts := m.Until.Sub(n.heard[from.index]); m.Headroom > 0 && lasts > longestLease {
 			c.fail("floor_on_cutoff", "%s sent %s a grant that outlasts its last report by %v", from, n, lasts)
 		}
-		c.checkHeld(n, m)
+		c.checkNoRaise(n, m)
 		n.grants, c.changed = append(n.grants, grantOf(m)), true
 	}
 }
@@ -99,12 +99,24 @@ func (c *checker) landed(n *node) {
 	c.changed = true
 }
 
+// mayTake reports whether the agent would still act on a grant.
+func (n *watchedNode) mayTake(g sentGrant) bool {
+	if !n.up || g.run != n.run || g.Until <= n.now() {
+		return false
+	}
+	if g.run != n.reportedRun {
+		return true
+	}
+	if g.fence == n.reportedFence {
+		return g.seq > n.reportedSeq
+	}
+	return !g.fence.Less(n.reportedFence)
+}
+
+// potential also forgets the grants that can no longer take effect.
 func (n *watchedNode) potential() potential {
 	now := n.now()
-	n.grants = slices.DeleteFunc(n.grants, func(g sentGrant) bool {
-		refused := g.run == n.reportedRun && (g.fence.Less(n.reportedFence) || g.fence == n.reportedFence && g.seq <= n.reportedSeq)
-		return refused || !n.up || g.run != n.run || g.Until <= now
-	})
+	n.grants = slices.DeleteFunc(n.grants, func(g sentGrant) bool { return !n.mayTake(g) })
 	p := potential{lowestFloor: n.setting.Floor}
 	p.add(&n.setting, now)
 	for i := range n.late {

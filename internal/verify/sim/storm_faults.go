@@ -22,13 +22,10 @@ var faults = []fault{
 	(*storm).replaceMachine, (*storm).maintain, (*storm).misinform, (*storm).plugIn,
 }
 
-// duration falls short of a suspicion, of a node's lease or of an enclave's, or outlasts them all.
+// duration draws the length of a fault. It ends just before or just after a manager is suspected,
+// a node's lease runs out or an enclave's does, or it outlasts them all.
 func (s *storm) duration() time.Duration {
 	return s.span(0, 300*time.Millisecond) + s.millis(0, 0, 400, 1500, 2700, 3200, 4600, 5200, 7000, 11000)
-}
-
-func (w *world) millis(choices ...int) time.Duration {
-	return time.Duration(pick(w, choices...)) * time.Millisecond
 }
 
 // managerFor returns the manager that serves a node, or else any.
@@ -126,9 +123,7 @@ func (s *storm) spoilKind(n *node) {
 	if route.From == wire.RoleNode || route.To == wire.RoleNode {
 		end = n.self()
 	}
-	s.block(s.duration(), func(from, to *process, m wire.Message) bool {
-		return (from == end || to == end) && m != nil && m.Route().Kind == route.Kind
-	}, fmt.Sprintf("no %s passes at %s", kindName(m), end))
+	s.block(s.duration(), either(traffic(end, nil, route.Kind), traffic(nil, end, route.Kind)), fmt.Sprintf("no %s passes at %s", kindName(m), end))
 }
 
 func (s *storm) loseCuts(n *node) { s.block(s.duration(), cutsTo(n), "no cut reaches "+n.name) }
@@ -146,8 +141,8 @@ func (s *storm) degrade(n *node) {
 	s.spoil(s.duration(), s.roughRule(s.between([]*process{p}, nil, false)), p.name+" is degraded")
 }
 
-// weather degrades the whole network.
-func (s *storm) weather(d time.Duration) {
+// degradeAll degrades the whole network.
+func (s *storm) degradeAll(d time.Duration) {
 	s.spoil(d, s.roughRule(func(_, _ *process, _ wire.Message) bool { return true }), "the network is degraded")
 }
 
@@ -165,11 +160,7 @@ func (s *storm) deposeManager(n *node) {
 		s.cut(d, []*process{p}, processesOf(s.roots))
 		return
 	}
-	s.block(d, func(from, to *process, m wire.Message) bool {
-		_, hello := m.(*wire.Hello)
-		_, revoke := m.(*wire.Revoke)
-		return hello && from == p || revoke && to == p
-	}, p.name+" sends no Hello and gets no Revoke")
+	s.block(d, either(traffic(p, nil, wire.KindHello), traffic(nil, p, wire.KindRevoke)), p.name+" sends no Hello and gets no Revoke")
 }
 
 // deposeLeader leaves a leader in office in its own eyes, with a manager to talk to.
@@ -193,13 +184,17 @@ func (s *storm) deposeLeader(n *node) {
 
 func (s *storm) spoilDevice(n *node) {
 	often := func() float64 { return pick(s.world, 0, 0, 0.3, 1) }
-	n.flaws.fail, n.flaws.ignore, n.flaws.late, n.flaws.lateBy = often(), often()*often(), max(often(), often()), s.duration()
+	n.flaws.fail = often()
+	n.flaws.ignore = often() * often()
+	n.flaws.late = max(often(), often())
+	n.flaws.lateBy = s.duration()
 	s.note("the device of %s fails %v, ignores %v and is late with %v of its writes, by %v", n, n.flaws.fail, n.flaws.ignore, n.flaws.late, n.flaws.lateBy)
 	s.lasting(s.duration(), func() { n.flaws = flaws{absurd: n.flaws.absurd} })
 }
 
 func (s *storm) spoilSensor(n *node) {
-	if n.flaws.stuck = s.chance(0.2); n.flaws.stuck {
+	n.flaws.stuck = s.chance(0.2)
+	if n.flaws.stuck {
 		s.note("the sensor of %s is stuck", n)
 		s.lasting(s.duration(), func() { n.flaws.stuck = false })
 		return
@@ -225,7 +220,8 @@ func (s *storm) stall(roots []*rootProcess, d time.Duration) {
 func (s *storm) loseDisk(*node) {
 	lost, victim := 1, pick(s.world, s.leader(), s.follower())
 	for _, r := range s.roots {
-		if r.diskLost = r.diskLost && !r.repaired(); r.diskLost && r != victim {
+		r.diskLost = r.diskLost && !r.repaired()
+		if r.diskLost && r != victim {
 			lost++
 		}
 	}

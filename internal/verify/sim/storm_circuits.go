@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -24,72 +23,11 @@ var circuitActs = []act{
 	(*storm).fillWithFloor, (*storm).confirmCircuits,
 }
 
-// wireScene has about half of a seed's acts change circuits, and aims faults at their lowerings.
-func (s *storm) wireScene() {
+// mixInCircuits has about half of a seed's acts change circuits, and aims faults at their lowerings.
+func (s *storm) mixInCircuits() {
 	acts := some(s.world, circuitActs)
 	s.acts = slices.Concat(s.acts, slices.Repeat(acts, 1+len(s.acts)/len(acts)))
-	s.menu = slices.Concat(s.menu, slices.Repeat([]fault{(*storm).strikeLowering}, pick(s.world, 0, 1, 1+len(s.menu)/2)))
-}
-
-// drawWiring draws circuits for the first nodes of a layout. They follow the nodes' order, as
-// racks do, or else cut across every enclave.
-func (w *world) drawWiring(l *layout, count int) (circuits []state.ListedCircuit) {
-	if count >= manyNodes && w.chance(0.5) {
-		return w.drawChains(l, count)
-	}
-	order := w.rng.Perm(count)
-	if w.chance(0.5) {
-		slices.Sort(order)
-	}
-	var divide func(nodes []int, depth int)
-	divide = func(nodes []int, depth int) {
-		for len(nodes) > 0 && depth <= state.MaxDepth && len(circuits) < circuitNames {
-			size := pick(w, len(nodes), max(len(nodes)-1, 1), 1+w.rng.IntN(len(nodes)), 1+w.rng.IntN(len(nodes)))
-			if len(circuits) == 0 || w.chance(0.7) {
-				circuits = append(circuits, w.drawCircuit(l, fmt.Sprint("c", len(circuits)+1), nodes[:size]))
-				if w.chance(0.7) {
-					divide(nodes[:size], depth+1)
-				}
-			}
-			nodes = nodes[size:]
-		}
-	}
-	divide(order, 1)
-	return circuits
-}
-
-// manyNodes is enough nodes for an enclave's parts to take more than one datagram.
-const manyNodes = 24
-
-// drawChains puts each node as deep as it may lie: in circuits of its own, inside one that it shares.
-func (w *world) drawChains(l *layout, count int) (circuits []state.ListedCircuit) {
-	add := func(nodes ...int) {
-		circuits = append(circuits, w.drawCircuit(l, fmt.Sprint("c", len(circuits)+1), nodes))
-	}
-	for node := range count / 2 {
-		add(node, node+count/2)
-	}
-	for node := range count {
-		for range state.MaxDepth - 1 {
-			add(node)
-			if w.chance(0.9) { // or else few nodes would ever rise
-				circuits[len(circuits)-1].Limit = l.sheet(node).Max
-			}
-		}
-	}
-	return circuits
-}
-
-// drawCircuit gives some nodes a limit that is at their floors, cannot bind, or lies between.
-func (w *world) drawCircuit(l *layout, name string, nodes []int) state.ListedCircuit {
-	var names []string
-	var least, most power.Watts
-	for _, node := range nodes {
-		names, least, most = append(names, l.nodes[node]), least+l.sheet(node).Min, most+l.sheet(node).Max
-	}
-	roomy, between := w.watts((least+most)/2, most), w.watts(least, most)
-	limit := pick(w, roomy, roomy, roomy, roomy, between, between, least, most-1, most, 2*most)
-	return state.ListedCircuit{Name: name, Nodes: hostlist.Compress(names), Limit: limit}
+	s.faults = slices.Concat(s.faults, slices.Repeat([]fault{(*storm).strikeLowering}, pick(s.world, 0, 1, 1+len(s.faults)/2)))
 }
 
 // circuitAround draws one of the saved circuits that a node lies in, or else any, or else nil.
@@ -117,14 +55,14 @@ func (s *storm) setLimit(c *state.Circuit, limit power.Watts) {
 	s.request(state.Request{Kind: state.SetLimit, Name: c.Name, Watts: limit})
 }
 
-// biting draws a limit that is under what a circuit's nodes may have now.
-func (s *storm) biting(c *state.Circuit) power.Watts {
+// bindingLimit draws a limit that is under what a circuit's nodes may have now.
+func (s *storm) bindingLimit(c *state.Circuit) power.Watts {
 	between := s.watts(c.Floors(), min(c.Limit, c.Floors()+c.Held()))
 	return pick(s.world, c.Floors(), between, between)
 }
 
 func (s *storm) lowerLimit(n *node) {
-	s.onCircuit(n, func(c *state.Circuit) { s.setLimit(c, s.biting(c)) })
+	s.onCircuit(n, func(c *state.Circuit) { s.setLimit(c, s.bindingLimit(c)) })
 }
 
 func (s *storm) anyLimit(n *node) {
@@ -135,7 +73,7 @@ func (s *storm) anyLimit(n *node) {
 
 func (s *storm) flipLimit(n *node) {
 	s.onCircuit(n, func(c *state.Circuit) {
-		limits := map[bool]power.Watts{false: s.biting(c), true: c.Limit}
+		limits := map[bool]power.Watts{false: s.bindingLimit(c), true: c.Limit}
 		s.repeat(func(odd bool) { s.setLimit(c, limits[odd]) })
 	})
 }
@@ -175,7 +113,7 @@ func (s *storm) recycleCircuit(n *node) {
 	s.onCircuit(n, func(c *state.Circuit) {
 		requests := map[bool]state.Request{
 			false: {Kind: state.RemoveCircuit, Name: c.Name},
-			true:  {Kind: state.AddCircuit, Name: c.Name, Nodes: c.Nodes, Watts: s.biting(c)},
+			true:  {Kind: state.AddCircuit, Name: c.Name, Nodes: c.Nodes, Watts: s.bindingLimit(c)},
 		}
 		s.repeat(func(odd bool) { s.request(requests[odd]) })
 	})
@@ -186,7 +124,7 @@ func (s *storm) importLimits(n *node) {
 	s.onCircuit(n, func(*state.Circuit) {
 		r := state.Request{Kind: state.ImportCircuits, Prune: s.chance(0.3)}
 		for _, c := range some(s.world, s.log.state.Circuits) {
-			r.Circuits = append(r.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: pick(s.world, c.Limit, s.biting(c), power.Watts(c.Size)*highest)})
+			r.Circuits = append(r.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: pick(s.world, c.Limit, s.bindingLimit(c), power.Watts(c.Size)*highest)})
 		}
 		s.request(r)
 	})
@@ -245,18 +183,4 @@ func (s *storm) lowerAround(n *node, headroom power.Watts) {
 		r.Kind, r.Name, r.Nodes = state.AddCircuit, "besieged", s.genesis.Nodes
 	}
 	s.request(r)
-}
-
-// tidyCircuits keeps each limit above the floors that have been found, and vouches for the
-// circuits after a recovery.
-func (s *storm) tidyCircuits() {
-	saved := s.log.state
-	for _, c := range saved.Circuits {
-		if lowest := saved.LowestLimit(c); lowest > c.Limit {
-			s.ask(state.Request{Kind: state.SetLimit, Name: c.Name, Watts: lowest + s.watts(0, 3000)})
-		}
-	}
-	if saved.CircuitsInDoubt {
-		s.ask(state.Request{Kind: state.ConfirmCircuits})
-	}
 }

@@ -26,8 +26,8 @@ var singleFailures = []struct {
 	{"an agent restarts", (*storm).restartAgent},
 }
 
-// rideThrough has one failure strike a busy cluster, and lets no lease run out.
-func (s *storm) rideThrough() {
+// runSingleFailure has one failure strike a busy cluster, and lets no lease run out.
+func (s *storm) runSingleFailure() {
 	s.demandRecovery()
 	s.run(s.span(0, 2*time.Second))
 	n, single := s.anyNode(), pick(s.world, singleFailures...)
@@ -40,24 +40,25 @@ func (s *storm) rideThrough() {
 	}
 }
 
-// limpOn runs a storm that leaves one node faulty, and perhaps one manager out of
+// runStormWithFaultyNode runs a storm that leaves one node faulty, and perhaps one manager out of
 // action. The other nodes must get their shares all the same.
-func (s *storm) limpOn() {
+func (s *storm) runStormWithFaultyNode() {
 	n := s.anyNode()
 	var repairs []func()
-	s.soon(s.span(0, 2*time.Second), func() { repairs = append(repairs, s.cripple(n)) })
-	s.blow()
+	s.soon(s.span(0, 2*time.Second), func() { repairs = append(repairs, s.breakNode(n)) })
+	s.runStorm()
 	s.heal()
 	if len(s.managers) > 1 && s.chance(0.5) {
 		p := s.managerFor(n)
 		repairs = append(repairs, pick(s.world, p.down, p.pause)())
 	}
-	s.rollCall(n)
+	s.demandMachinesFound(n)
 	s.demandEndOf(func() string { return s.service(n) })
 	s.lifts = repairs
 }
 
-func (s *storm) cripple(n *node) (repair func()) {
+// breakNode takes a node down or spoils its links, until the result is called.
+func (s *storm) breakNode(n *node) (repair func()) {
 	if s.chance(0.25) {
 		return n.down()
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // fault makes one of a scenario's faults, and records it.
-func (p *stage) fault(e *scenario.Event) {
+func (p *playback) fault(e *scenario.Event) {
 	p.targets.SawLeader(p.leader().id)
 	for _, enclave := range p.log.state.Enclaves {
 		p.targets.SawManager(enclave.Name, int(enclave.Manager.Manager))
@@ -41,7 +41,7 @@ func (p *stage) fault(e *scenario.Event) {
 }
 
 // processesIn relies on a world's processes being in the order of the lab's endpoints.
-func (p *stage) processesIn(set labLayout.Set) (found []*process) {
+func (p *playback) processesIn(set labLayout.Set) (found []*process) {
 	for e := range set.All() {
 		found = append(found, p.processes[e])
 	}
@@ -49,7 +49,7 @@ func (p *stage) processesIn(set labLayout.Set) (found []*process) {
 }
 
 // strike makes a fault of one process, and returns the function that lifts it.
-func (p *stage) strike(e *scenario.Event, target *process) (lift func()) {
+func (p *playback) strike(e *scenario.Event, target *process) (lift func()) {
 	switch e.Do {
 	case scenario.Pause:
 		resume, allow := target.pause(), target.keepFromStarting() // a restart must not end a pause

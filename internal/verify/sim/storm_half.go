@@ -47,8 +47,7 @@ var halfFailures = []halfFailure{
 	{"a manager's link loses long datagrams", func(s *storm, n *node) func() bool {
 		m := s.managerFor(n)
 		summaries, rosters := traffic(m, nil, wire.KindSummary), traffic(nil, m, wire.KindRoster)
-		long := func(from, to *process, m wire.Message) bool { return summaries(from, to, m) || rosters(from, to, m) }
-		s.spoil(forGood, &rule{match: long, loss: 1}, "no Summary or Roster passes at "+m.name)
+		s.spoil(forGood, &rule{match: either(summaries, rosters), loss: 1}, "no Summary or Roster passes at "+m.name)
 		return func() bool { return s.managerFor(n) != m }
 	}},
 	{"a manager keeps stopping", func(s *storm, n *node) func() bool {
@@ -122,8 +121,8 @@ func drawHalfKind(seed uint64) halfKind {
 	return halfKind(rand.New(rand.NewPCG(seed, 1)).IntN(halfKinds))
 }
 
-// halfFail has one half failure strike a cluster that is in order.
-func (s *storm) halfFail() {
+// runHalfFailure has one half failure strike a cluster that is in order.
+func (s *storm) runHalfFailure() {
 	s.demandRecovery()
 	s.run(s.span(time.Second, 3*time.Second))
 	s.outlast(pick(s.world, halfFailures...), s.anyNode())
@@ -150,8 +149,8 @@ func (s *storm) outlast(half halfFailure, n *node) {
 	s.demandEndOf(func() string { return s.service(nil) })
 }
 
-// blowWithHalfFailure runs a storm in which a half failure begins. Only safety is judged until it ends.
-func (s *storm) blowWithHalfFailure() {
+// runStormWithHalfFailure runs a storm in which a half failure begins. Only safety is judged until it ends.
+func (s *storm) runStormWithHalfFailure() {
 	s.soon(s.span(0, 2*time.Second), func() { pick(s.world, halfFailures...).strike(s, s.anyNode()) })
-	s.blow()
+	s.runStorm()
 }

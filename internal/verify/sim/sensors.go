@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+)
+
+// sensors are the nodes whose samples are taken at the same instants: those of one
+// process that have the same kind of device.
+type sensors []*node
+
+func (w *world) startSensors() {
+	for shared := range slices.Chunk(w.nodes, max(w.nodesPerProcess, 1)) {
+		groups := map[datasheet.Device]*sensors{}
+		for _, n := range shared {
+			kind := n.sheet.Device
+			if groups[kind] == nil {
+				groups[kind] = new(sensors)
+				w.queue.push(w.now.Add(w.span(0, kind.Sample)), groups[kind])
+			}
+			*groups[kind], n.nextSample = append(*groups[kind], n), clock.Never
+		}
+	}
+}
+
+func (s *sensors) happen() {
+	first := (*s)[0]
+	w := first.w
+	next := w.now.Add(first.sheet.Sample)
+	for _, n := range *s {
+		switch {
+		case n.flaws.stuck:
+		case n.flaws.absurd != nil:
+			n.reading = *n.flaws.absurd
+			n.reading.At = n.now()
+		default:
+			n.reading = n.device.Sample(w.now)
+		}
+		n.nextSample = next
+		n.wake()
+	}
+	w.queue.push(next, s)
+}

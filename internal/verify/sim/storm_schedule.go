@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// drawsSchedule has a random stream of its own, so the other seeds keep their stories.
+func drawsSchedule(seed uint64) bool { return rand.New(rand.NewPCG(seed, 13)).IntN(4) == 0 }
+
+// runStormWithSchedule has limits start and meters fall silent during a storm, while a minority of wall clocks are wrong.
+func (s *storm) runStormWithSchedule() {
+	const quiet = 8 * time.Second // in which the first limits are saved in good time
+	for _, i := range s.rng.Perm(len(s.roots))[:len(s.roots)/2] {
+		wrong := time.Duration(pick(s.world, 0, 24*3600, 10, 3)*pick(s.world, -1, 1)) * time.Second
+		s.soon(pick(s.world, 0, s.span(0, 2*quiet)), func() {
+			s.note("the wall clock of %s is off by %v", s.roots[i], wrong)
+			s.roots[i].clockError = wrong
+		})
+	}
+	for range 1 + s.rng.IntN(3) {
+		s.addLimit(s.span(quiet, 2*quiet+4*time.Second))
+	}
+	for range pick(s.world, 0, 2, 6) {
+		s.soon(s.span(0, 2*quiet), s.changeSchedule)
+	}
+	s.run(quiet)
+	s.runStorm()
+	s.run(s.span(0, 4*time.Second))
+}
+
+func (s *storm) limitName() string { return fmt.Sprint("l", s.rng.IntN(4)) }
+
+func (s *storm) addLimit(in time.Duration) {
+	from, saved := s.wallTime().Add(in).Unix(), s.log.state
+	s.request(state.Request{
+		Kind: state.AddLimit, Name: s.limitName(), Watts: s.watts(saved.Floors(), saved.Cap), Ramp: pick[power.Rate](s.world, 0, 0, 20_000),
+		Times: &state.Times{From: from, Until: from + 1 + s.rng.Int64N(10)},
+	})
+}
+
+func (s *storm) changeSchedule() {
+	spare := max(s.log.state.Cap-s.log.state.Floors(), 0)
+	switch s.rng.IntN(6) {
+	case 0:
+		s.addLimit(s.span(0, 8*time.Second))
+	case 1:
+		s.request(state.Request{Kind: state.RemoveLimit, Name: s.limitName()})
+	case 2:
+		s.request(state.Request{Kind: state.SetRamp, Ramp: pick[power.Rate](s.world, 0, 6000, 60_000)})
+	default:
+		s.request(loadOf(s.watts(0, spare/2), 1+s.rng.Int64N(4), s.watts(0, spare*5/4)))
+	}
+}
+
+func loadOf(watts power.Watts, ttl int64, fallback power.Watts) state.Request {
+	return state.Request{Kind: state.SetLoad, Name: "cooling", Watts: watts, Terms: state.LoadTerms{TTL: &ttl, Fallback: new(cmp.Or(max(fallback, watts), 1))}}
+}
