@@ -91,5 +91,5 @@ var leaseRules = []rule{
 	{"the root ignores an older summary", "root/enclave.go", "s.Renewal.Number < t.summary.Renewal.Number", "false"},
 	{"a successor inherits the enclave's held", "root/line.go", "n.sent.Held = n.account.Sent()", "n.sent.Held = n.sent.Headroom"},
 	{"a lowering takes the room of raises not yet committed", "root/line.go", "n.account.Lower(n.sendable())", "_ = n"},
-	{"a read waits for a barrier", "root/root.go", "r.spell.hurry = true", "r.spell.reads[len(r.spell.reads)-1].done(nil)"},
+	{"a read waits for a barrier", "root/root.go", "r.leadership.hurry = true", "r.leadership.reads[len(r.leadership.reads)-1].done(nil)"},
 }

@@ -77,7 +77,7 @@ func (l *leader) propose(now clock.Time) {
 		n.propose(u)
 	}
 	u.Now = b.time
-	l.root.spell.propose(state.Command{Update: u}, nil)
+	l.root.leadership.propose(state.Command{Update: u}, nil)
 	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, open: true, proposed: now}
 }
 

@@ -94,7 +94,7 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 		t.stuck = now
 	}
 	if s.Urgent || t.offer.Confirmed.Number == 0 {
-		t.urgent, l.root.spell.hurry = s.Renewal.Number, true
+		t.urgent, l.root.leadership.hurry = s.Renewal.Number, true
 	}
 }
 

@@ -58,7 +58,7 @@ type leader struct {
 
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
-		root: r, state: r.state, fence: r.state.FenceAt(r.spell.index), byName: map[string]*enclave{},
+		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
 		passed: now, due: now, inspected: now, hearing: &r.hearing,
 	}
 	l.sync()

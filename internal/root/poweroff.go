@@ -42,17 +42,17 @@ type offCheck struct {
 }
 
 func (l *leader) submitOff(request state.Request, done func(state.Result, error)) {
-	if len(l.root.spell.offChecks) >= maxOffChecks {
+	if len(l.root.leadership.offChecks) >= maxOffChecks {
 		done(state.Result{}, ErrBusy)
 		return
 	}
 	names, _ := hostlist.Expand(request.Nodes) // the state refuses a bad list
-	l.root.spell.offChecks = append(l.root.spell.offChecks, &offCheck{request: request, done: done, names: names})
+	l.root.leadership.offChecks = append(l.root.leadership.offChecks, &offCheck{request: request, done: done, names: names})
 }
 
 // checkOff proposes each request, with the nodes that are heard, as soon as that is known.
 func (l *leader) checkOff(now clock.Time) {
-	s := l.root.spell
+	s := l.root.leadership
 	s.offChecks = slices.DeleteFunc(s.offChecks, func(c *offCheck) bool { return l.decideOff(now, c) })
 	l.probes.dropUnwanted(l.hearing.time)
 }
@@ -74,7 +74,7 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 	switch {
 	case c.request.Heard != "" || l.believesSilence(now, c):
 		c.probing.decided = true // the machines may be powered up just after, so a later request probes anew
-		l.root.spell.propose(state.Command{Request: &c.request}, c.done)
+		l.root.leadership.propose(state.Command{Request: &c.request}, c.done)
 	case mayWait:
 		l.askForReadings(now, c)
 		return false

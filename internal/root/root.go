@@ -4,7 +4,7 @@
 // also keeps a ledger that runs ahead of the committed one. Each Step of the leader divides the headroom
 // among the enclaves, puts what has changed into one log entry, and sends each manager its offer and roster.
 //
-// Start with leader.go, line.go, enclave.go and batch.go, which hold the cap. The rest is:
+// Start with leader.go, line.go, enclave.go, batch.go and leadership.go, which hold the cap. The rest is:
 //
 //   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
 //   - which machines run: announce.go, hearing.go, poweroff.go, probes.go, twins.go and recovery.go;
@@ -69,10 +69,10 @@ type Root struct {
 
 	hearing hearing
 
-	spell    *spell  // nil unless it leads
-	leader   *leader // nil until its first Step as the leader of a created cluster
-	barriers uint64  // counts those of all spells
-	favour   favour
+	leadership *leadership // nil unless it leads
+	leader     *leader     // nil until its first Step as the leader of a created cluster
+	barriers   uint64      // counts those of all its leaderships
+	favour     favour
 }
 
 // New returns a replica with an empty state.
@@ -102,8 +102,8 @@ func (r *Root) Apply(index uint64, data []byte) {
 	if r.leader != nil {
 		r.leader.applied(command, result)
 	}
-	if r.spell != nil {
-		r.spell.applied(result)
+	if r.leadership != nil {
+		r.leadership.applied(result)
 	}
 }
 
@@ -129,20 +129,20 @@ func (r *Root) applied() {
 }
 
 // Lead implements consensus.Machine.
-func (r *Root) Lead(index uint64) { r.spell = &spell{root: r, index: index} }
+func (r *Root) Lead(index uint64) { r.leadership = &leadership{root: r, index: index} }
 
 // Follow implements consensus.Machine.
 func (r *Root) Follow() {
-	if s := r.spell; s != nil {
-		r.spell, r.leader = nil, nil
+	if s := r.leadership; s != nil {
+		r.leadership, r.leader = nil, nil
 		s.end()
 	}
 }
 
 // Confirmed implements consensus.Machine.
 func (r *Root) Confirmed(id uint64) {
-	if r.spell != nil {
-		r.spell.confirmed(id)
+	if r.leadership != nil {
+		r.leadership.confirmed(id)
 	}
 }
 
@@ -175,7 +175,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 func (r *Root) Step(now clock.Time) clock.Time {
 	r.log.Favoured(r.favour.count(now))
 	r.hearing.step(now)
-	s := r.spell
+	s := r.leadership
 	if s == nil {
 		return clock.Never
 	}
@@ -199,7 +199,7 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 		r.leader.submitOff(request, done)
 		return
 	}
-	r.spell.propose(state.Command{Request: &request}, done)
+	r.leadership.propose(state.Command{Request: &request}, done)
 }
 
 // Read calls done once the state holds every change that was saved before the
@@ -209,8 +209,8 @@ func (r *Root) Read(done func(error)) {
 		done(err)
 		return
 	}
-	r.spell.reads = append(r.spell.reads, read{barrier: r.barriers + 1, done: done})
-	r.spell.hurry = true
+	r.leadership.reads = append(r.leadership.reads, read{barrier: r.barriers + 1, done: done})
+	r.leadership.hurry = true
 }
 
 func (r *Root) admit() error {
@@ -218,7 +218,7 @@ func (r *Root) admit() error {
 	switch {
 	case r.leader == nil:
 		return ErrNotLeader
-	case len(r.spell.proposals)+len(r.spell.reads) >= maxWaiting:
+	case len(r.leadership.proposals)+len(r.leadership.reads) >= maxWaiting:
 		return ErrBusy
 	}
 	return nil

@@ -36,7 +36,8 @@ func ExplainYAML(err error, data []byte) (line int, cause string) {
 func lineOf(data []byte, number int) string {
 	var line []byte
 	for line = range bytes.SplitSeq(data, []byte("\n")) {
-		if number--; number == 0 {
+		number--
+		if number == 0 {
 			break
 		}
 	}

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// callLimit ends a driver's call, so that the next can be tried. It is longer than any
+	// callTimeout ends a driver's call, so that the next can be tried. It is longer than any
 	// sheet allows for a write or a sample, and shorter than a lease.
-	callLimit = 2 * time.Second
+	callTimeout = 2 * time.Second
 	// retryGap spaces the reads of a failing driver: sooner would acknowledge a write
 	// sooner, and add to the load of hardware that is already in trouble.
 	retryGap = 50 * time.Millisecond
@@ -62,9 +62,9 @@ func (r *drivenRack) Devices() []Device {
 func (r *drivenRack) Advance(changed func(int)) (clock.Time, error) {
 	news := false
 	for i, d := range r.devices {
-		held, reading := d.lastRead.Load(), d.lastSample.Load()
-		if held != d.held || reading != d.reading {
-			d.held, d.reading, news = held, reading, true
+		inForce, reading := d.lastRead.Load(), d.lastSample.Load()
+		if inForce != d.inForce || reading != d.reading {
+			d.inForce, d.reading, news = inForce, reading, true
 			changed(i)
 		}
 	}
@@ -96,7 +96,7 @@ type driven struct {
 
 	// These belong to the lease loop.
 	issued  uint64
-	held    *write
+	inForce *write
 	reading *Reading
 }
 
@@ -104,20 +104,20 @@ func (d *driven) start(ctx context.Context) error {
 	if err := d.hardware.Check(); err != nil {
 		return err
 	}
-	if err := limited(ctx, d.readBack); err != nil {
+	if err := withTimeout(ctx, d.readBack); err != nil {
 		return fmt.Errorf("read the device: %w", err)
 	}
-	d.held, d.reading = d.lastRead.Load(), &Reading{}
+	d.inForce, d.reading = d.lastRead.Load(), &Reading{}
 	d.lastSample.Store(d.reading)
-	d.issued = d.held.serial // any higher serial of an earlier agent never lands, so is never seen
+	d.issued = d.inForce.serial // any higher serial of an earlier agent never lands, so is never seen
 	d.writes, d.extensions, d.reads = make(mailbox[write], 1), make(mailbox[write], 1), make(mailbox[struct{}], 1)
 
 	go d.writes.serve(ctx, func(w write) { d.change(ctx, "write", d.driver.Write, w) })
 	go d.extensions.serve(ctx, func(w write) { d.change(ctx, "extend", d.driver.Extend, w) })
-	go d.reads.serve(ctx, func(struct{}) { d.insist(ctx, "read", d.readBack) })
+	go d.reads.serve(ctx, func(struct{}) { d.retry(ctx, "read", d.readBack) })
 	go func() {
 		for ctx.Err() == nil {
-			d.insist(ctx, "sample", d.sample)
+			d.retry(ctx, "sample", d.sample)
 		}
 	}()
 	return nil
@@ -129,8 +129,8 @@ func (d *driven) change(ctx context.Context, name string, call func(context.Cont
 	d.reads.put(struct{}{})
 }
 
-// insist repeats a call until it succeeds.
-func (d *driven) insist(ctx context.Context, name string, call func(context.Context) error) {
+// retry repeats a call until it succeeds.
+func (d *driven) retry(ctx context.Context, name string, call func(context.Context) error) {
 	for ctx.Err() == nil && !d.try(ctx, name, call) {
 		select {
 		case <-time.After(retryGap):
@@ -141,15 +141,15 @@ func (d *driven) insist(ctx context.Context, name string, call func(context.Cont
 }
 
 func (d *driven) try(ctx context.Context, name string, call func(context.Context) error) (ok bool) {
-	err := limited(ctx, call)
+	err := withTimeout(ctx, call)
 	if err != nil && ctx.Err() == nil {
 		d.events.Failed(d.index, fmt.Errorf("%s: %w", name, err))
 	}
 	return err == nil
 }
 
-func limited(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
+func withTimeout(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return call(ctx)
 }
@@ -173,7 +173,7 @@ func (d *driven) sample(ctx context.Context) error {
 func (d *driven) Now() clock.Time              { return d.rack.now }
 func (d *driven) Describe() datasheet.Hardware { return d.hardware }
 func (d *driven) Sense() Reading               { return *d.reading }
-func (d *driven) Read() (Setting, uint64)      { return d.held.Setting, d.held.serial }
+func (d *driven) Read() (Setting, uint64)      { return d.inForce.Setting, d.inForce.serial }
 
 func (d *driven) Write(s Setting) (uint64, error) {
 	d.issued++

@@ -143,7 +143,7 @@ func TestOnlyWhatIsReadBackIsBelieved(t *testing.T) {
 func TestACallThatHangsIsEndedAndReported(t *testing.T) {
 	onBalky(t, func(t *testing.T, b *balky, d Device, look func() Setting) {
 		_, _ = d.Write(Setting{Cap: 300})
-		time.Sleep(callLimit + time.Millisecond)
+		time.Sleep(callTimeout + time.Millisecond)
 		_, _ = d.Write(Setting{Cap: 400})
 		b.outcomes <- outcome{lands: true}
 		if s := look(); s.Cap != 400 || b.failures != 1 {

@@ -32,7 +32,7 @@ type landing struct {
 }
 
 func historyPath(dir, node string) string {
-	return strings.TrimSuffix(Path(dir, node), extension) + ".history"
+	return strings.TrimSuffix(Path(dir, node), fileSuffix) + ".history"
 }
 
 // openHistory returns nil for a device whose past does not matter.
@@ -59,10 +59,10 @@ func (h *history) add(flips uint64, at, expires clock.Time, s device.Setting) {
 	}
 }
 
-// replay returns a model that has been through the recorded writes, and now holds held.
-func (h *history) replay(config model.Config, flips uint64, held model.Write, now clock.Time) model.Device {
+// replay returns a model that has been through the recorded writes, and now has inForce.
+func (h *history) replay(config model.Config, flips uint64, inForce model.Write, now clock.Time) model.Device {
 	if h == nil {
-		return model.New(config, held)
+		return model.New(config, inForce)
 	}
 	var m model.Device
 	var last clock.Time
@@ -79,8 +79,8 @@ func (h *history) replay(config model.Config, flips uint64, held model.Write, no
 		last = l.at
 	}
 	if last == 0 {
-		return model.New(config, held)
+		return model.New(config, inForce)
 	}
-	m.Put(now, held)
+	m.Put(now, inForce)
 	return m
 }

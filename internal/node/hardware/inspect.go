@@ -38,7 +38,7 @@ func Nodes(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)
 	var nodes []string
 	for _, e := range entries {
-		if stem, ok := strings.CutSuffix(e.Name(), extension); ok {
+		if stem, ok := strings.CutSuffix(e.Name(), fileSuffix); ok {
 			if node, err := url.PathUnescape(stem); err == nil {
 				nodes = append(nodes, node)
 			}
@@ -66,16 +66,17 @@ func inspectBy(uptime clock.Clock, dir, node string) (State, error) {
 		r.hold().Store(0)
 		past = nil
 	}
-	held, config := s.write(), model.Config{Dial: model.Exact{}}
-	if held.Until = s.expires; past != nil {
+	inForce, config := s.write(), model.Config{Dial: model.Exact{}}
+	inForce.Until = s.expires // on an exact dial
+	if past != nil {
 		config.Settle = past.settle
 	}
-	m := past.replay(config, r.flips.Load(), held, now)
+	m := past.replay(config, r.flips.Load(), inForce, now)
 	m.Hold(r.heldAt())
 	return State{
-		Node: node, Setting: cmp.Or(r.heldAt(), m.Setting(now)), Cap: held.Cap, Floor: held.Floor,
+		Node: node, Setting: cmp.Or(r.heldAt(), m.Setting(now)), Cap: inForce.Cap, Floor: inForce.Floor,
 		LeftUS:  max(0, s.expires.Sub(now)).Microseconds(),
-		Enclave: held.Enclave, Manager: held.Manager, Serial: s.serial,
+		Enclave: inForce.Enclave, Manager: inForce.Manager, Serial: s.serial,
 		Bound: m.Bound(now), BoundLeftUS: m.BoundLasts(now).Microseconds(), SettleUS: config.Settle.Microseconds(), Hold: r.heldAt(),
 	}, nil
 }

@@ -153,7 +153,8 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 		r.sampling = clock.Never
 		for i, d := range r.devices {
 			fresh, next := d.refresh()
-			if r.sampling = min(r.sampling, next); fresh {
+			r.sampling = min(r.sampling, next)
+			if fresh {
 				changed(i)
 			}
 		}

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	extension = ".device"
-	magic     = "wattdev1"
+	fileSuffix = ".device"
+	magic      = "wattdev1"
 )
 
 // ErrBusy is returned for a device that another agent has open.
@@ -63,7 +63,7 @@ var thisBoot = sync.OnceValues(func() (id bootID, err error) {
 })
 
 // Path returns the file of a node's device.
-func Path(dir, node string) string { return filepath.Join(dir, url.PathEscape(node)+extension) }
+func Path(dir, node string) string { return filepath.Join(dir, url.PathEscape(node)+fileSuffix) }
 
 func (r *registers) inForce() *slot { return &r.slots[r.flips.Load()%2] }
 func (r *registers) spare() *slot   { return &r.slots[(r.flips.Load()+1)%2] }
@@ -172,10 +172,10 @@ func (r *registers) resume(limits datasheet.Range, logged int64) (rebooted bool,
 
 // clamp brings the setting within the range, which may not be the one that it was written for.
 func (r *registers) clamp(limits datasheet.Range) {
-	held := r.inForce().write()
-	fitted := held
-	fitted.Cap, fitted.Floor = min(max(held.Cap, limits.Min), limits.Max), min(max(held.Floor, limits.Min), limits.Max)
-	if fitted != held {
+	inForce := r.inForce().write()
+	fitted := inForce
+	fitted.Cap, fitted.Floor = min(max(inForce.Cap, limits.Min), limits.Max), min(max(inForce.Floor, limits.Min), limits.Max)
+	if fitted != inForce {
 		r.spare().fill(fitted, r.inForce().expires)
 		r.flips.Add(1)
 	}

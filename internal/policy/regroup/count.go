@@ -37,7 +37,9 @@ func (p *Planner) splitOne(d *draft) {
 		if e.Busy || e.Size <= meanSize {
 			continue
 		}
-		if tries++; d.split(e) || tries == splitTries {
+		tries++
+		split := d.split(e)
+		if split || tries == splitTries {
 			return
 		}
 	}

@@ -85,7 +85,8 @@ func (d *draft) move(nodes []string, to *Enclave) {
 func (d *draft) smallest(suits func(*Enclave) bool) *Enclave {
 	var best *Enclave
 	for _, e := range d.enclaves {
-		if e.Size > 0 && !e.Busy && (best == nil || e.Size < best.Size) && suits(e) {
+		available, smaller := e.Size > 0 && !e.Busy, best == nil || e.Size < best.Size
+		if available && smaller && suits(e) {
 			best = e
 		}
 	}

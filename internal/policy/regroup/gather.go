@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// share is the part of a job that is in one enclave.
-type share = group[*Enclave]
+// piece is the nodes of a job that are in one enclave.
+type piece = group[*Enclave]
 
 // Span is the number of enclaves that a job of the given size is gathered into.
 // A job that needs several gets some slack, so that its enclaves can keep a few
@@ -23,40 +23,41 @@ func Span(nodes int) int {
 type gathering struct {
 	*draft
 	homes []*Enclave
-	// strays are the shares outside the homes. They are kept up to date, since
+	// outside are the pieces that are not in the homes. They are kept up to date, since
 	// looking up a large job's nodes again costs more than all the rest.
-	strays []share
+	outside []piece
 }
 
 // gather moves a job's nodes into Span enclaves. It returns false if the job
 // must be looked at again, in a later batch.
 func (d *draft) gather(job *waitingJob) (done bool) {
 	nodes := d.machine.NodesOf(job.name)
-	shares := groupBy(nodes, d.enclaveOf)
+	pieces := groupBy(nodes, d.enclaveOf)
 	span := Span(len(nodes))
-	if len(shares) <= span || job.batches > batchesPerHome*span {
+	if len(pieces) <= span || job.batches > batchesPerHome*span {
 		return true
 	}
 	// A large job is in nearly every enclave, and one of those is always busy, so
 	// it does not wait for them all. A job that is largely out of reach does wait,
 	// since its best home may be there.
 	reachable := 0
-	shares = slices.DeleteFunc(shares, func(s share) bool { return s.key.Busy })
-	for _, s := range shares {
+	pieces = slices.DeleteFunc(pieces, func(s piece) bool { return s.key.Busy })
+	for _, s := range pieces {
 		reachable += len(s.nodes)
 	}
 	whole := reachable == len(nodes)
-	if !whole && (job.partlyGathered || len(shares) <= span || 4*reachable < 3*len(nodes)) {
+	onlyBusyLeft, largelyOutOfReach := job.partlyGathered || len(pieces) <= span, 4*reachable < 3*len(nodes)
+	if !whole && (onlyBusyLeft || largelyOutOfReach) {
 		return false
 	}
 	job.batches++
-	job.partlyGathered = d.gatherShares(shares, len(nodes), span)
+	job.partlyGathered = d.gatherPieces(pieces, len(nodes), span)
 	return job.partlyGathered && whole
 }
 
-// gatherShares returns false if the batch filled up first.
-func (d *draft) gatherShares(shares []share, size, span int) bool {
-	g := gathering{draft: d, homes: chooseHomes(shares, size, span)}
+// gatherPieces returns false if the batch filled up first.
+func (d *draft) gatherPieces(pieces []piece, size, span int) bool {
+	g := gathering{draft: d, homes: chooseHomes(pieces, size, span)}
 	if size < MinSize && len(g.homes) == 0 {
 		roomy := d.smallest(func(e *Enclave) bool { return e.Size+size <= MaxSize })
 		if roomy == nil {
@@ -64,8 +65,8 @@ func (d *draft) gatherShares(shares []share, size, span int) bool {
 		}
 		g.homes = append(g.homes, roomy)
 	}
-	g.strays = slices.DeleteFunc(shares, func(s share) bool { return slices.Contains(g.homes, s.key) })
-	// New homes are filled first, while there are enough strays to found them.
+	g.outside = slices.DeleteFunc(pieces, func(s piece) bool { return slices.Contains(g.homes, s.key) })
+	// New homes are filled first, while there are enough nodes outside to found them.
 	existing := g.homes
 	for len(g.homes) < span && g.spareRoom() < 0 && !d.full() {
 		home := d.create()
@@ -75,15 +76,15 @@ func (d *draft) gatherShares(shares []share, size, span int) bool {
 	for _, home := range existing {
 		g.fill(home)
 	}
-	return len(g.strays) == 0 || !d.full()
+	return len(g.outside) == 0 || !d.full()
 }
 
 // chooseHomes picks the enclaves that hold most of the job already, leaving out
 // those so full of other nodes that the job would not fit in span enclaves.
-func chooseHomes(shares []share, size, span int) []*Enclave {
+func chooseHomes(pieces []piece, size, span int) []*Enclave {
 	var homes []*Enclave
 	slack := span*MaxSize - size
-	for _, s := range shares {
+	for _, s := range pieces {
 		if others := s.key.Size - len(s.nodes); others <= slack && len(homes) < span {
 			homes = append(homes, s.key)
 			slack -= others
@@ -92,25 +93,25 @@ func chooseHomes(shares []share, size, span int) []*Enclave {
 	return homes
 }
 
-// spareRoom is the room that the homes will have left once every stray is in.
+// spareRoom is the room that the homes will have left once the whole job is in.
 func (g *gathering) spareRoom() (room int) {
 	for _, home := range g.homes {
 		room += MaxSize - home.Size
 	}
-	for _, s := range g.strays {
+	for _, s := range g.outside {
 		room -= len(s.nodes)
 	}
 	return room
 }
 
-// fill moves strays into one home until it is full. An enclave that would be
+// fill moves nodes from outside into one home until it is full. An enclave that would be
 // left too small is merged into another, and gives up the rest from there.
 func (g *gathering) fill(home *Enclave) {
-	for home.Size < MaxSize && len(g.strays) > 0 && !g.full() {
+	for home.Size < MaxSize && len(g.outside) > 0 && !g.full() {
 		taken, left, tooSmall := g.take(MaxSize - home.Size)
 		if len(taken) > 0 && home.Size+len(taken) >= MinSize {
 			g.move(taken, home)
-			g.strays = left
+			g.outside = left
 		}
 		if tooSmall == nil || home.Size == MaxSize || !g.merge(tooSmall, g.homes) {
 			return
@@ -120,16 +121,16 @@ func (g *gathering) fill(home *Enclave) {
 }
 
 // take picks up to room nodes that can leave their enclaves in one move, and
-// returns the strays that would be left. Where the homes have room to spare, an
+// returns the pieces that would be left. Where the homes have room to spare, an
 // enclave's last other nodes come along so that it can end. tooSmall is an
-// enclave whose lower bound held strays back, if any.
-func (g *gathering) take(room int) (taken []string, left []share, tooSmall *Enclave) {
+// enclave whose lower bound held nodes back, if any.
+func (g *gathering) take(room int) (taken []string, left []piece, tooSmall *Enclave) {
 	spare := g.spareRoom()
-	for _, s := range g.strays {
+	for _, s := range g.outside {
 		from, count := s.key, min(len(s.nodes), room-len(taken))
 		others := from.Size - len(s.nodes)
 		switch {
-		case from.Size-count >= MinSize || from.Size == count:
+		case from.Size-count >= MinSize || from.Size == count: // it stays large enough, or ends
 		case from.Size <= room-len(taken) && others <= spare:
 			taken = append(taken, g.members(from)...)
 			spare -= others
@@ -140,21 +141,21 @@ func (g *gathering) take(room int) (taken []string, left []share, tooSmall *Encl
 		}
 		taken = append(taken, s.nodes[:count]...)
 		if count < len(s.nodes) {
-			left = append(left, share{from, s.nodes[count:]})
+			left = append(left, piece{from, s.nodes[count:]})
 		}
 	}
 	return taken, left, tooSmall
 }
 
-// followMerge files the strays of an enclave that has ended under the one that took them.
+// followMerge files the piece in an enclave that has ended under the one that took them.
 func (g *gathering) followMerge(ended *Enclave) {
-	i := slices.IndexFunc(g.strays, func(s share) bool { return s.key == ended })
-	nodes := g.strays[i].nodes
+	i := slices.IndexFunc(g.outside, func(s piece) bool { return s.key == ended })
+	nodes := g.outside[i].nodes
 	into := g.enclaveOf(nodes[0])
-	if j := slices.IndexFunc(g.strays, func(s share) bool { return s.key == into }); j >= 0 {
-		g.strays[j].nodes = slices.Concat(g.strays[j].nodes, nodes)
-		g.strays = slices.Delete(g.strays, i, i+1)
+	if j := slices.IndexFunc(g.outside, func(s piece) bool { return s.key == into }); j >= 0 {
+		g.outside[j].nodes = slices.Concat(g.outside[j].nodes, nodes)
+		g.outside = slices.Delete(g.outside, i, i+1)
 	} else {
-		g.strays[i].key = into
+		g.outside[i].key = into
 	}
 }

@@ -18,9 +18,9 @@ const (
 )
 
 const (
-	// batchNodes ends a batch. The step that crosses it is finished first.
+	// batchNodes ends a batch, and so bounds the nodes that are at their floors for it. The step that crosses it is finished first.
 	batchNodes = 512
-	// batchesPerHome is when a job that cannot be gathered is given up.
+	// batchesPerHome is when a job that cannot be gathered is given up, so that its nodes are not moved for ever.
 	batchesPerHome = 8
 	// jobsPerPlan and splitTries bound the work of a Plan that finds little to move.
 	jobsPerPlan = 256

@@ -1,9 +1,11 @@
 package lease
 
-// Anchors tracks what a parent has heard from a child, and how much of it the
-// parent's own parent has confirmed. A lease may be counted only from something
-// that was heard before a question that the parent's parent then answered: a
+// Anchors keeps the readings that a child's lease may be counted from. A parent may count only from
+// one that it heard before it asked its own parent a question which has since been answered: a
 // renewal for a manager, a read barrier for the root. Questions are numbered from 1.
+//
+// Otherwise a manager that is cut off from the root, and deposed, would go on renewing its nodes from
+// their newest reports, while its successor waited out one term and gave the same watts to others.
 type Anchors[T any] struct {
 	newest anchor[T]
 	// waiting is the oldest that is not confirmed. It is kept so that a stream of

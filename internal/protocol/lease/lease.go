@@ -9,11 +9,13 @@ import (
 
 const (
 	// NodeTerm is how long a grant outlasts the newest reading of the device's
-	// clock that its manager has heard. On a clock 5% slow it is under 3 s.
+	// clock that its manager has heard. On a clock 5% slow it is just under the 3 s
+	// that are promised. Less would let shorter cuts cost a lease.
 	NodeTerm = 2800 * time.Millisecond
 
 	// RootTerm is how long a grant outlasts the newest such reading that the
-	// root has confirmed. On a clock 5% slow it is under 5 s.
+	// root has confirmed. On a clock 5% slow it is under the 5 s of a lowering. Less
+	// would leave less time for an election.
 	RootTerm = 4300 * time.Millisecond
 
 	// Witnesses is about how many of an enclave's nodes tell the roots when their
@@ -41,7 +43,8 @@ func Settling(settle time.Duration) time.Duration { return (settle*105 + 99) / 1
 func Landing(t datasheet.Timing) time.Duration { return Settling(2 * t.Write) }
 
 // Aftermath returns how long a parent must wait after a lease has run out, to be sure
-// that the node has settled and that its agent no longer counts those watts.
+// that the node has settled and that its agent no longer counts those watts. It is the agent's
+// own wait on the parent's clock, less the rounding that the lease's stretched term has already.
 func Aftermath(settle time.Duration) time.Duration {
 	return Stretch(Settling(settle)) - Stretch(0)
 }

@@ -157,7 +157,7 @@ func (c *codec) fail() { c.bad, c.buf = true, nil }
 // length codes a count of at most limit, each of which takes a byte or more.
 func (c *codec) length(n, limit int) int {
 	number(c, &n)
-	if c.decoding && (n < 0 || n > limit || n > len(c.buf)) {
+	if c.decoding && (n < 0 || n > min(limit, len(c.buf))) {
 		c.fail()
 		return 0
 	}

@@ -63,9 +63,9 @@ type Device struct {
 }
 
 // New returns a device that has held a setting for longer than it remembers.
-func New(config Config, held Write) Device {
-	d := Device{config: config, landed: held, expires: config.Dial.When(held.Until), due: clock.Never}
-	d.steps = []Step{{From: longAgo, Setting: held.Cap}}
+func New(config Config, inForce Write) Device {
+	d := Device{config: config, landed: inForce, expires: config.Dial.When(inForce.Until), due: clock.Never}
+	d.steps = []Step{{From: longAgo, Setting: inForce.Cap}}
 	d.bias = config.Bias * uniform(config.Seed, longAgo)
 	return d
 }
@@ -113,7 +113,8 @@ func (d *Device) Land(now clock.Time) bool {
 	}
 	d.Put(now, d.queue[0])
 	d.queue[0], d.due = d.queue[1], clock.Never
-	if d.queued--; d.queued > 0 {
+	d.queued--
+	if d.queued > 0 {
 		d.begin(now)
 	}
 	return true

@@ -1,0 +1,106 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root/state"
+)
+
+// A read barrier shows that a quorum still follows this leader. Renewals and reads wait for one.
+const (
+	// barrierGap spaces barriers. Each costs a round of heartbeats, and a renewal is up to this much older for it.
+	barrierGap = 50 * time.Millisecond
+	// hurriedGap spaces those that something waits for, so that a burst of reads shares one.
+	hurriedGap = time.Millisecond
+	// barrierTimeout is the wait for a barrier after which another is started beside it, in case it was lost.
+	barrierTimeout = 50 * time.Millisecond
+)
+
+// leadership is the proposals and barriers under way, from Lead to Follow. A leader's ledger lasts
+// less long: it begins once the cluster has been created, and anew at a recovery.
+type leadership struct {
+	root     *Root
+	index    uint64 // as given to Lead
+	creating bool   // the Genesis has been proposed
+
+	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
+	reads     []read                      // oldest first
+	offChecks []*offCheck
+
+	started clock.Time // of the newest barrier
+	open    bool       // it has not been confirmed
+	hurry   bool       // something waits for the next
+}
+
+type read struct {
+	barrier uint64 // the first one started after it arrived
+	done    func(error)
+}
+
+func (ls *leadership) create() {
+	if !ls.creating {
+		ls.creating = true
+		genesis := ls.root.config.Genesis()
+		ls.propose(state.Command{Genesis: &genesis}, nil)
+	}
+}
+
+func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
+	ls.proposals = append(ls.proposals, done)
+	ls.root.log.Propose(c.Encode())
+}
+
+func (ls *leadership) applied(result state.Result) {
+	done := ls.proposals[0]
+	ls.proposals = ls.proposals[1:]
+	if done != nil {
+		done(result, nil)
+	}
+}
+
+func (ls *leadership) step(now clock.Time) clock.Time {
+	if next := ls.nextBarrier(); ls.started != 0 && now < next {
+		return next
+	}
+	ls.started, ls.open, ls.hurry = now, true, false
+	ls.root.barriers++
+	ls.root.log.Barrier(ls.root.barriers)
+	return ls.nextBarrier()
+}
+
+func (ls *leadership) nextBarrier() clock.Time {
+	switch {
+	case ls.open:
+		return ls.started.Add(barrierTimeout)
+	case ls.hurry:
+		return ls.started.Add(hurriedGap)
+	}
+	return ls.started.Add(barrierGap)
+}
+
+func (ls *leadership) confirmed(barrier uint64) {
+	ls.open = ls.open && barrier != ls.root.barriers
+	for len(ls.reads) > 0 && ls.reads[0].barrier <= barrier {
+		done := ls.reads[0].done
+		ls.reads = ls.reads[1:]
+		done(nil)
+	}
+	if l := ls.root.leader; l != nil {
+		l.confirmed(barrier)
+	}
+}
+
+func (ls *leadership) end() {
+	for _, done := range ls.proposals {
+		if done != nil {
+			done(state.Result{}, ErrUnknown)
+		}
+	}
+	for _, r := range ls.reads {
+		r.done(ErrNotLeader)
+	}
+	for _, c := range ls.offChecks {
+		c.done(state.Result{}, ErrNotLeader)
+	}
+}
