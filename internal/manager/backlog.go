@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	// turnGrants is about how many grants a manager sends before it reads again.
+	// turnGrants is about how many grants a manager sends before it reads again. Fewer cost more passes,
+	// and more leave acknowledgements unread, and their watts unused.
 	turnGrants = 1000
-	// queuedRest is the least time between two passes over an enclave that waits to be served.
+	// queuedRest is the least time between two passes over an enclave that waits to be served. Less takes
+	// CPU from sending, and more tells the root late.
 	queuedRest = 8 * time.Millisecond
-	// longestQueue is how long larger changes may keep an enclave waiting.
+	// longestQueue is how long larger changes may keep an enclave waiting. Less serves in plain turns, whatever the watts.
 	longestQueue = 150 * time.Millisecond
 )
 

@@ -49,7 +49,7 @@ func TestALoweringReachesANodeThatAcknowledgesNothing(t *testing.T) {
 
 func TestTheRootIsToldOfAnOfferThatIsNotUsed(t *testing.T) {
 	d := newServingDesk(0)
-	if d.wait(2 * renewal); d.summary.Uses[0].Holding != 5000 {
+	if d.wait(2 * lease.RootRenewal); d.summary.Uses[0].Holding != 5000 {
 		t.Fatalf("holding %v, though it may grant 5 kW at any moment", d.summary.Uses[0].Holding)
 	}
 }
@@ -72,11 +72,11 @@ func TestTheReserveLastsUntilAPredecessorsLeasesHaveSettled(t *testing.T) {
 func TestANodeIsReleasedOnlyWhenItHoldsNothing(t *testing.T) {
 	d := newServingDesk(0)
 	d.list(3, wire.Member{Floor: 1200, Leaving: 3})
-	if d.wait(renewal); d.progress.Released != 0 {
+	if d.wait(lease.RootRenewal); d.progress.Released != 0 {
 		t.Fatal("released before it acknowledged its cut")
 	}
 	d.reportThat(wire.Report{Acked: d.granted().Seq})
-	if d.wait(renewal); d.progress.Released != 3 || !d.progress.Answering {
+	if d.wait(lease.RootRenewal); d.progress.Released != 3 || !d.progress.Answering {
 		t.Fatal("not released")
 	}
 }
@@ -95,11 +95,11 @@ func TestASuccessorReleasesASilentNodeOnlyWhenItsLeaseHasRunOut(t *testing.T) {
 func TestAFloorIsReportedOnlyOnceItsNodeHasAcknowledgedIt(t *testing.T) {
 	d := newServingDesk(0)
 	d.list(3, wire.Member{Floor: 1300, FloorVersion: 3, FloorPending: true})
-	if d.wait(renewal); d.granted().FloorVersion != 3 || d.progress.Floor != 0 {
+	if d.wait(lease.RootRenewal); d.granted().FloorVersion != 3 || d.progress.Floor != 0 {
 		t.Fatalf("granted %+v, and reported %+v", d.granted(), d.progress)
 	}
 	d.reportThat(wire.Report{Acked: d.granted().Seq, FloorVersion: 3})
-	if d.wait(renewal); d.progress.Floor != 3 {
+	if d.wait(lease.RootRenewal); d.progress.Floor != 3 {
 		t.Fatal("not reported")
 	}
 }

@@ -24,7 +24,6 @@ type limit struct {
 	// From the newest offer that had it.
 	offered  uint64      // its number among those taken in; 0 if there has been none
 	promised power.Watts // what the offer will rise to
-	shared   bool
 
 	counted  power.Watts // what the root counts as held, as far as this manager knows
 	reported wire.Use    // in the last summary
@@ -47,14 +46,15 @@ func (e *enclave) limit(part uint32) *limit {
 
 func (e *enclave) addLimit(part uint32, inherited power.Watts) *limit {
 	l := &limit{part: part}
-	l.takeover.begin(e.began, &l.ledger, inherited)
+	l.takeover.reserve = l.ledger.Open()
+	l.takeover.reserve.Inherit(0, inherited, e.predecessorsEnd())
 	e.limits, e.byPart[part] = append(e.limits, l), l
 	return l
 }
 
 func (e *enclave) accept(o wire.PartOffer) {
 	l := e.limit(o.Part)
-	l.offered, l.promised, l.shared, l.counted = e.offers, max(o.Share, o.Headroom), o.Shared, o.Held
+	l.offered, l.promised, l.counted = e.offers, max(o.Share, o.Headroom), o.Held
 	l.ledger.SetLimit(o.Headroom)
 	l.takeover.highest = max(l.takeover.highest, o.Headroom)
 	l.pool.SetRoot(o.Shared, o.Level)

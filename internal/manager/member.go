@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,18 +15,20 @@ import (
 )
 
 const (
-	// silence is how long a node may be unheard before it is called.
+	// silence is how long a node may be unheard before it is called. Less calls nodes that are only
+	// late, and more leaves a dead one's watts in the sharing for longer.
 	silence = lease.NodeRenewal + 250*time.Millisecond
-	// resend spaces grants that wait for an acknowledgement.
-	resend = 40 * time.Millisecond
-	// leap is the least raise that is sent a second time, unless a report has shown that it
-	// arrived. A node that misses a raise has no reason to ask before its next renewal.
-	leap power.Watts = 300
-	// roomWait is the longest that a grant waits for the rest of a raise.
+	// resendGap spaces copies of a grant. More makes a lost one dearer, and less sends copies of those that are only slow.
+	resendGap = 40 * time.Millisecond
+	// largeRaise is the least that is sent a second time, unless a report has shown that it arrived. A node
+	// that misses a raise has no reason to ask before its next renewal. Less costs more datagrams.
+	largeRaise power.Watts = 300
+	// roomWait is the longest that a grant waits for the rest of a raise. More saves grants, and leaves freed watts unused.
 	roomWait = 8 * time.Millisecond
-	// overdue is how late an acknowledgement may be before a node's watts count as stuck.
+	// overdue is how late an acknowledgement may be before a node's watts count as stuck. Less cuts its
+	// neighbours for a mere hiccup, and more holds up those who wait for its watts.
 	overdue = 150 * time.Millisecond
-	// Calls start at the first gap and back off to the second.
+	// Calls start at the first gap and back off to the second, which trades a quick return against calls to the dead.
 	minCallGap, maxCallGap = 50 * time.Millisecond, 400 * time.Millisecond
 )
 
@@ -66,7 +69,7 @@ type member struct {
 	floorAcked uint64
 
 	sent     sentGrant
-	answer   bool       // it has asked for a grant
+	asked    bool       // for a grant, and has not had it
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
 	heldBack clock.Time // since when a grant has waited for room; 0 if none does
 	released bool
@@ -82,7 +85,7 @@ type sentGrant struct {
 	floorVersion uint64
 	until        clock.Time
 	pace         time.Duration
-	repeat       bool // it is a leap that may have been lost, and the manager has time to send it again
+	resend       bool // a large raise that no report has confirmed
 }
 
 // accepts reports whether a report comes from the node as this manager serves it. A second
@@ -117,19 +120,19 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if r.Acked != 0 {
 		n.acknowledge(now, r)
 	}
-	if !n.fitted() {
+	if !allFitted(n.limits) {
 		n.followClaim(r)
 	}
 	news := n.observe(now, r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
-	n.answer = n.answer || r.Renew
-	if n.answer && !news {
+	n.asked = n.asked || r.Renew
+	if n.asked && !news {
 		if n.enclave.overslept(now) {
 			n.enclave.pass(now)
 		}
 		n.serve(now)
 	}
-	if n.answer {
+	if n.asked {
 		n.list()
 	}
 }
@@ -148,10 +151,11 @@ func (n *member) meet(now clock.Time, r *wire.Report) {
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	e, held := n.enclave, n.account.Held()
 	n.account.Ack(r.Acked, r.Holding)
-	n.sent.repeat = n.sent.repeat && r.Acked != n.sent.seq
+	n.sent.resend = n.sent.resend && r.Acked != n.sent.seq
 	freed := n.account.Held() < held
-	awaited := e.starved || n.Leaving != 0 || slices.ContainsFunc(n.limits, (*limit).awaited)
-	if freed && awaited || r.FloorVersion > n.floorAcked && n.FloorPending {
+	awaited := e.raiseWaits || n.Leaving != 0 || slices.ContainsFunc(n.limits, (*limit).awaited)
+	floorTaken := n.FloorPending && r.FloorVersion > n.floorAcked
+	if freed && awaited || floorTaken {
 		e.dirty = true
 	}
 	n.floorAcked = max(n.floorAcked, r.FloorVersion)
@@ -171,7 +175,7 @@ func (n *member) settling() time.Duration {
 func (n *member) most() power.Watts { return max(n.Range.Max-n.Floor, 0) }
 
 func (n *member) owesAck() bool {
-	return n.account.Held() > n.account.Offer() || n.FloorPending && n.floorAcked != n.FloorVersion
+	return n.account.OwesAck() || n.FloorPending && n.floorAcked != n.FloorVersion
 }
 
 func (n *member) heardLately(now clock.Time) bool {
@@ -213,33 +217,30 @@ func (n *member) serve(now clock.Time) {
 		n.awaited = 0
 	}
 	waited := now.Sub(n.sent.at) - n.sent.pace
-	late := waited > n.settling()+resend
-	if late && n.awaited != 0 {
+	ackLate := waited > n.settling()+resendGap
+	if ackLate && n.awaited != 0 {
 		n.enclave.congestion.suspect(now)
 	}
-	maybeLost := owed && late || n.sent.repeat && waited > resend
-	due := n.answer || n.changed() || maybeLost || until.Sub(n.sent.until) > silence
-	if due && !n.waitForRoom(now) {
-		n.grant(now, until, owed)
+	cutMaybeLost, raiseMaybeLost := owed && ackLate, n.sent.resend && waited > resendGap
+	outOfDate := n.asked || n.changed() || until.Sub(n.sent.until) > silence
+	if outOfDate || cutMaybeLost || raiseMaybeLost {
+		n.grantOrHoldBack(now, until)
 	}
 }
 
-// waitForRoom reports whether to hold a grant back a moment longer, because the rest of a raise
-// is about to follow. Other nodes' cuts free watts a few at a time, and each would cost a grant.
-func (n *member) waitForRoom(now clock.Time) bool {
+// grantOrHoldBack lets a grant wait a moment if the rest of a raise is about to follow. Other
+// nodes' cuts free watts a few at a time, and each would cost a grant.
+func (n *member) grantOrHoldBack(now, until clock.Time) {
 	cut := n.account.Offer() < n.sent.headroom
 	paced := n.enclave.pace() > 0 // the next pass may then be too far off for a renewal to wait
-	if !n.starved() || cut || paced {
-		return false
+	if n.belowShare() && !cut && !paced {
+		n.heldBack = cmp.Or(n.heldBack, now)
+		if end := n.heldBack.Add(roomWait); now < end {
+			n.enclave.due = min(n.enclave.due, end)
+			return
+		}
 	}
-	if n.heldBack == 0 {
-		n.heldBack = now
-	}
-	end := n.heldBack.Add(roomWait)
-	if now < end {
-		n.enclave.due = min(n.enclave.due, end)
-	}
-	return now < end
+	n.grant(now, until)
 }
 
 // changed reports whether the node's last grant is out of date.
@@ -252,19 +253,23 @@ func (n *member) deadline() (clock.Time, bool) {
 	e := n.enclave
 	confirmed, ok := n.anchors.Confirmed(e.confirmed.Number)
 	until := min(n.anchors.Newest().Add(lease.NodeTerm), confirmed.Add(lease.RootTerm))
-	if !n.fitted() {
+	if !allFitted(n.limits) {
 		until = min(until, n.claimed)
 	}
 	return until, ok && e.wired() && until > n.anchors.Newest()
 }
 
-func (n *member) grant(now, until clock.Time, owed bool) {
-	e, seq := n.enclave, n.sent.seq+1
+func (n *member) grant(now, until clock.Time) {
+	e, seq, owed := n.enclave, n.sent.seq+1, n.owesAck()
 	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
 	pace := e.pace()
-	leaps := min(headroom, n.want()-n.Floor) >= n.sent.headroom+leap
-	n.sent = sentGrant{seq, now, headroom, n.jobTag(), n.FloorVersion, until, pace, leaps && pace == 0 && !e.manager.backlog.behind}
-	n.answer, n.heldBack = false, 0
+	large := min(headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise
+	busy := pace > 0 || e.manager.backlog.behind
+	n.sent = sentGrant{
+		seq: seq, at: now, headroom: headroom, job: n.jobTag(), floorVersion: n.FloorVersion,
+		until: until, pace: pace, resend: large && !busy,
+	}
+	n.asked, n.heldBack = false, 0
 	if owed && n.awaited == 0 {
 		n.awaited = now
 	}
@@ -293,6 +298,7 @@ func (n *member) call(now clock.Time) {
 // it gets no grant, not even of its floor, which its next enclave may change.
 func (n *member) release() bool {
 	known := !n.unclaimed() || n.enclave.whole().takeover.over
-	n.released = n.released || n.Leaving != 0 && known && n.account.Held() == 0
+	empty := n.Leaving != 0 && known && n.account.Held() == 0
+	n.released = n.released || empty
 	return n.released
 }

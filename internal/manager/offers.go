@@ -24,7 +24,11 @@ func (p pagedOffers) complete(page *wire.Offer) *wire.Offer {
 		p[page.Enclave] = paged
 	}
 	place := wire.Page{Version: page.Seq, First: page.First, Total: page.Total}
-	if paged.leader != page.Leader || !paged.parts.add(place, page.Parts, 0) {
+	if paged.leader != page.Leader {
+		return nil
+	}
+	complete := paged.parts.add(place, page.Parts, 0)
+	if !complete {
 		return nil
 	}
 	delete(p, page.Enclave)

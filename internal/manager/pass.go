@@ -7,32 +7,36 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 )
 
 const (
-	// coalesce is the least time between two passes over an enclave.
+	// coalesce is the least time between two passes over an enclave. More saves CPU, and delays each hop of a handover.
 	coalesce = time.Millisecond
-	// sweep spaces the passes that look at every member, for what only time has changed.
+	// sweep spaces the passes that look at every member, for what only time has changed. More saves
+	// CPU, and notices a silent node later.
 	sweep = 100 * time.Millisecond
-	// glance spaces those that look at the members for which time is likely to change something.
-	glance = 25 * time.Millisecond
+	// recheck spaces those that look at the members with a timer running. More saves CPU, and makes resends and calls late.
+	recheck = 25 * time.Millisecond
+	// A pace of p also keeps an enclave's passes p/passesPerPace apart. More CPU goes to passes as it grows.
+	passesPerPace = 5
 )
 
 // passes is what an enclave keeps from one pass to the next. A pass looks only at the members
 // that are awake: those to which something has happened, or for which something is left to do.
 type passes struct {
-	awake   []*member
-	watched []*member // for the next glance
-	raises  ledger.Raises
-	starved bool // a raise waits for room
+	awake      []*member
+	watched    []*member // for the next recheck
+	raises     ledger.Raises
+	raiseWaits bool // for room
 
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
 	worth  power.Watts // of serving it, as of the last pass
 
-	passed, swept, glanced clock.Time
-	due                    clock.Time
-	dirty                  bool // something has happened that should not wait for the next sweep
+	passed, swept, rechecked clock.Time
+	due                      clock.Time
+	dirty                    bool // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.
@@ -63,7 +67,7 @@ func (e *enclave) listWatched(now clock.Time) {
 		n.watched = false
 		n.list()
 	}
-	e.watched, e.glanced = e.watched[:0], now
+	e.watched, e.rechecked = e.watched[:0], now
 }
 
 // nextPass returns when a pass is due.
@@ -71,11 +75,11 @@ func (e *enclave) nextPass() clock.Time {
 	if e.dirty || e.urgent {
 		e.due = min(e.due, e.passed.Add(coalesce))
 	}
-	due := min(e.due, e.summary.Renewal.Sent.Add(renewal))
+	due := min(e.due, e.summary.Renewal.Sent.Add(lease.RootRenewal))
 	if len(e.watched) > 0 {
-		due = min(due, e.glanced.Add(glance))
+		due = min(due, e.rechecked.Add(recheck))
 	}
-	rest := e.pace() / 5
+	rest := e.pace() / passesPerPace
 	if e.queued != 0 {
 		rest = max(rest, queuedRest)
 	}
@@ -85,11 +89,11 @@ func (e *enclave) nextPass() clock.Time {
 // pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
 func (e *enclave) pass(now clock.Time) {
 	e.forgoStaleOffer(now)
-	if now >= e.swept.Add(sweep) || e.takingOver() {
+	if now >= e.swept.Add(sweep) || !allFitted(e.limits) { // a takeover may move on without any news of a node
 		e.swept = now
 		e.listAll()
 	}
-	if now >= e.glanced.Add(glance) {
+	if now >= e.rechecked.Add(recheck) {
 		e.listWatched(now)
 	}
 	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
@@ -112,7 +116,7 @@ func (e *enclave) serve(now clock.Time) {
 	}
 	for _, n := range e.awake {
 		n.serve(now)
-		if !n.watched && n.timed(now) {
+		if !n.watched && n.hasTimer(now) {
 			n.watched, e.watched = true, append(e.watched, n)
 		}
 	}
@@ -158,23 +162,23 @@ func (e *enclave) lower(now clock.Time) {
 		l.pool.SetBudget(max(l.promised-l.outOfReach(), 0))
 	}
 	e.cut(now)
-	if slices.ContainsFunc(e.limits, (*limit).overOffered) { // the policy's cuts are better than Fit's
-		for _, l := range e.limits {
-			if l.overOffered() {
-				l.pool.Hurry(now)
-			}
+	hurried := false
+	for _, l := range e.limits {
+		if l.ledger.OverOffered() {
+			l.pool.Hurry(now)
+			hurried = true
 		}
+	}
+	if hurried { // the policy's cuts are better than Fit's
 		e.cut(now)
 	}
 	for _, l := range e.limits {
-		if l.overOffered() {
+		if l.ledger.OverOffered() {
 			l.ledger.Fit()
 			e.listAll()
 		}
 	}
 }
-
-func (l *limit) overOffered() bool { return l.ledger.Offered() > l.ledger.Limit() }
 
 func (e *enclave) cut(now clock.Time) {
 	e.due = min(e.due, e.whole().pool.Pour(now, func(place int) { e.members[place].list() }))
@@ -192,24 +196,23 @@ func (e *enclave) raise() {
 	if !e.wired() {
 		return
 	}
-	e.raises = e.raises[:0]
 	for _, n := range e.awake {
 		e.raises.Add(n.account, n.seat.Share())
 	}
 	e.raises.Make()
-	e.starved = slices.ContainsFunc(e.awake, (*member).starved)
+	e.raiseWaits = slices.ContainsFunc(e.awake, (*member).belowShare)
 }
 
-func (n *member) starved() bool { return n.account.Offer() < n.seat.Share() }
+func (n *member) belowShare() bool { return n.account.Offer() < n.seat.Share() }
 
 // unfinished reports whether the node waits for room, for a grant or to be reported to the root.
 func (n *member) unfinished(now clock.Time) bool {
-	unserved := n.answer || n.changed()
-	return n.starved() || n.inProgress() || unserved && n.heardLately(now)
+	unserved := (n.asked || n.changed()) && n.heardLately(now)
+	return unserved || n.belowShare() || n.inProgress()
 }
 
-// timed reports whether the node may soon need a call or a grant again, or a correction of its want end.
-func (n *member) timed(now clock.Time) bool {
-	mayResend := n.owesAck() || n.sent.repeat
+// hasTimer reports whether the node may soon need a call or a grant again, or a correction of its want end.
+func (n *member) hasTimer(now clock.Time) bool {
+	mayResend := n.owesAck() || n.sent.resend
 	return mayResend || n.corrected || !n.heardLately(now)
 }

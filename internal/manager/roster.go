@@ -32,7 +32,8 @@ func (p *pages[T]) add(page wire.Page, items []T, inUse uint64) bool {
 	if page.Version <= inUse || page.Version < p.version || page.Total > maxRoster {
 		return false
 	}
-	if total := int(page.Total); page.Version > p.version {
+	if page.Version > p.version {
+		total := int(page.Total)
 		*p = pages[T]{page.Version, slices.Grow(p.items[:0], total)[:total], make([]bool, total), total}
 	}
 	if int(page.First)+len(items) > len(p.items) {
@@ -51,7 +52,11 @@ func (p *pages[T]) add(page wire.Page, items []T, inUse uint64) bool {
 // never send the changes that it had missed, such as a node's move.
 func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	r := &e.roster
-	if r.version < page.Since || !r.jobs.add(page.Page, page.Runs, r.version) {
+	if r.version < page.Since {
+		return
+	}
+	complete := r.jobs.add(page.Page, page.Runs, r.version)
+	if !complete {
 		return
 	}
 	rest := e.members
@@ -72,7 +77,8 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 }
 
 func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
-	if !e.roster.members.add(page.Page, page.Members, e.roster.version) {
+	complete := e.roster.members.add(page.Page, page.Members, e.roster.version)
+	if !complete {
 		return
 	}
 	e.roster.version = page.Version

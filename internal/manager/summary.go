@@ -6,13 +6,12 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
 const (
-	// renewal is the longest time between two summaries.
-	renewal = 100 * time.Millisecond
-	// progressGap spaces reports of progress until the roster shows them.
+	// progressGap spaces reports of progress. More delays moves and floors, and less sends more messages for the same steps.
 	progressGap = 5 * time.Millisecond
 	// Steps are repeated after repeatPerStep for each of them. When all of a large machine gets a new
 	// floor, quicker repeats would bury the leader, and the renewals with it.
@@ -27,7 +26,7 @@ func (e *enclave) summarize(now clock.Time) {
 	if !e.wired() {
 		limits = limits[:1]
 	}
-	due := e.urgent || now.Sub(last.Renewal.Sent) >= renewal || e.roster.version != last.Roster
+	due := e.urgent || now.Sub(last.Renewal.Sent) >= lease.RootRenewal || e.roster.version != last.Roster
 	slack := e.whole().pool.Slack()
 	if !due && !slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) }) {
 		return
@@ -37,7 +36,7 @@ func (e *enclave) summarize(now clock.Time) {
 		uses = append(uses, l.report())
 	}
 	totals := last.Totals
-	if due || now.Sub(e.totalled) >= renewal { // they take a walk over all members
+	if due || now.Sub(e.totalled) >= lease.RootRenewal { // they take a walk over all members
 		totals, e.totalled = e.totals(now), now
 	}
 	m.renewals++
@@ -55,10 +54,10 @@ func (l *limit) holding() power.Watts { return max(l.ledger.Held(), l.ledger.Lim
 
 // hasNews reports whether the root could free or move watts if it knew more of the limit.
 func (l *limit) hasNews(slack power.Watts) bool {
-	if l.holding() < l.counted || l.shared != (l.reported.Wants != nil) {
+	if l.holding() < l.counted || l.pool.Shared() != (l.reported.Wants != nil) {
 		return true
 	}
-	if !l.shared {
+	if !l.pool.Shared() {
 		return false
 	}
 	wants, last, level := l.pool.Curve(), l.reported.Wants, l.pool.Level()
@@ -69,7 +68,7 @@ func (l *limit) hasNews(slack power.Watts) bool {
 func (l *limit) report() wire.Use {
 	l.counted = l.holding()
 	l.reported = wire.Use{Part: l.part, Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds()}
-	if l.shared {
+	if l.pool.Shared() {
 		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants
 	}
 	return l.reported

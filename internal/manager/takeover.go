@@ -15,7 +15,6 @@ import (
 type takeover struct {
 	// reserve holds what no node has claimed yet.
 	reserve  *ledger.Account
-	began    clock.Time
 	complete uint64 // the first renewal sent with none unclaimed
 	over     bool   // no node has anything from a predecessor that it has not claimed
 	// fitted is set once all that nodes may be set to has been within highest. Before
@@ -28,20 +27,15 @@ type takeover struct {
 	highest power.Watts
 }
 
-func (t *takeover) begin(now clock.Time, l *ledger.Ledger, inherited power.Watts) {
-	t.reserve, t.began = l.Open(), now
-	t.reserve.Inherit(0, inherited, t.expiry())
-}
-
-// expiry returns the time by which every grant of a predecessor has run out.
-func (t *takeover) expiry() clock.Time { return t.began.Add(lease.Stretch(lease.RootTerm)) }
+// predecessorsEnd returns the time by which every grant of a predecessor has run out.
+func (e *enclave) predecessorsEnd() clock.Time { return e.began.Add(lease.Stretch(lease.RootTerm)) }
 
 // shrink records that at most w is left unclaimed.
 func (t *takeover) shrink(w power.Watts) { t.reserve.Ack(0, max(w, 0)) }
 
-// takingOver reports whether some takeover may move on without any news of a node.
-func (e *enclave) takingOver() bool {
-	return slices.ContainsFunc(e.limits, func(l *limit) bool { return !l.takeover.fitted })
+// allFitted reports whether the takeovers of all these limits have fitted.
+func allFitted(limits []*limit) bool {
+	return !slices.ContainsFunc(limits, func(l *limit) bool { return !l.takeover.fitted })
 }
 
 func (e *enclave) advanceTakeovers(now clock.Time) {
@@ -49,7 +43,7 @@ func (e *enclave) advanceTakeovers(now clock.Time) {
 		t := &l.takeover
 		t.shrink(e.whole().takeover.reserve.Held()) // a part's nodes are among the enclave's
 		if !t.fitted && !l.ledger.Fits() {
-			t.dropEndedClaims(now, l.members)
+			e.dropEndedClaims(now, l.members)
 		}
 		t.fitted = t.fitted || l.ledger.Held()-settling(l.members) <= t.highest
 		if t.over || t.complete != 0 {
@@ -63,11 +57,6 @@ func (e *enclave) advanceTakeovers(now clock.Time) {
 
 // unclaimed reports whether the node may have watts from a predecessor that it has not told of.
 func (n *member) unclaimed() bool { return n.inherited && n.run == 0 }
-
-// fitted reports whether the takeovers of all the node's limits have fitted.
-func (n *member) fitted() bool {
-	return !slices.ContainsFunc(n.limits, func(l *limit) bool { return !l.takeover.fitted })
-}
 
 func (n *member) claim(now clock.Time, r *wire.Report) {
 	// Its range may have been narrowed since its last grant, so that alone is no limit.
@@ -102,9 +91,9 @@ func (n *member) followClaim(r *wire.Report) {
 
 // dropEndedClaims makes a node whose lease has run out wait for room, like any raise. The root
 // may have freed those watts since. Renewed while a neighbour's cut settles, they would be drawn twice.
-func (t *takeover) dropEndedClaims(now clock.Time, members []*member) {
+func (e *enclave) dropEndedClaims(now clock.Time, members []*member) {
 	// A claim may have been long on its way, but it was not made before the takeover began.
-	sinceClaim := lease.Stretch(now.Sub(t.began))
+	sinceClaim := lease.Stretch(now.Sub(e.began))
 	for _, n := range members {
 		if n.run != 0 && n.claimedAt.Add(sinceClaim) >= n.claimed {
 			n.account.Lower(0)
@@ -133,7 +122,7 @@ func (e *enclave) confirmTakeovers() {
 	for _, l := range e.limits {
 		t := &l.takeover
 		allClaimed := t.complete != 0 && e.confirmed.Number >= t.complete
-		if allClaimed || e.confirmed.Sent > t.expiry().Add(lease.Aftermath(settle)) {
+		if allClaimed || e.confirmed.Sent > e.predecessorsEnd().Add(lease.Aftermath(settle)) {
 			t.over = true
 			t.shrink(0)
 		}

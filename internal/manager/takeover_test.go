@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -77,7 +78,7 @@ func TestASuccessorRevivesNoLeaseOnTheWordOfALateClaim(t *testing.T) {
 func TestASuccessorKeepsItsReserveUntilALaterRenewalIsConfirmed(t *testing.T) {
 	d := newInheritingDesk(1900)
 	unanswered := func() {
-		for range 2 * renewal / tick {
+		for range 2 * lease.RootRenewal / tick {
 			d.step()
 		}
 	}

@@ -14,11 +14,13 @@ import (
 )
 
 const (
-	// renewal spaces offers that only confirm a renewal.
-	renewal = 100 * time.Millisecond
-	// resend spaces offers and rosters that have not been acknowledged.
+	// confirmGap spaces offers that only confirm a renewal. More saves messages, and shortens what is left of a lease when the roots fail.
+	confirmGap = lease.RootRenewal * 3 / 2
+	// resend spaces offers and rosters that have not been acknowledged. More makes a lost one dearer, and
+	// less sends copies of those that are only slow.
 	resend = 30 * time.Millisecond
-	// silence is how long an enclave may be unheard before its watts count as stuck.
+	// silence is how long an enclave may be unheard before its watts count as stuck. Less cuts others
+	// for a mere hiccup, and more waits longer for watts that will not come.
 	silence = 250 * time.Millisecond
 )
 
@@ -139,19 +141,35 @@ func (e *enclave) heardLately(now clock.Time) bool {
 func (e *enclave) serve(now clock.Time) clock.Time {
 	t := &e.tenure
 	if !t.addr.IsValid() {
-		if t.addr = e.leader.managers.addr(e.Manager); !t.addr.IsValid() {
-			return clock.Never
-		}
+		t.addr = e.leader.managers.addr(e.Manager)
+	}
+	if !t.addr.IsValid() {
+		return clock.Never
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
 	news := t.offer.Seq == 0 || t.offer.Ramped != e.leader.ramped() || slices.ContainsFunc(e.lines, (*line).hasNews)
-	newer := confirmed.Number > t.offer.Confirmed.Number
-	unseen := t.summary.Leader != e.leader.fence || t.summary.Seen < t.changed && slices.ContainsFunc(e.lines, (*line).owesAck)
-	if waited := now.Sub(t.offered); news || unseen && waited > resend ||
-		newer && (t.offer.Confirmed.Number < t.urgent || now.Sub(e.renewed) > renewal*3/2 && waited > resend) {
+	if news || e.offerMaybeLost(now) || e.confirmationDue(now, confirmed) {
 		e.sendOffer(now, confirmed, news)
 	}
 	return e.serveRoster(now)
+}
+
+// offerMaybeLost reports whether the manager should by now have told of this leader's first offer, or of its last cut.
+func (e *enclave) offerMaybeLost(now clock.Time) bool {
+	t := &e.tenure
+	if now.Sub(t.offered) <= resend {
+		return false
+	}
+	cutUnseen := t.summary.Seen < t.changed && slices.ContainsFunc(e.lines, (*line).owesAck)
+	return cutUnseen || t.summary.Leader != e.leader.fence
+}
+
+// confirmationDue reports whether a renewal is worth an offer of its own. Most ride on one that has news.
+func (e *enclave) confirmationDue(now clock.Time, confirmed heardRenewal) bool {
+	t := &e.tenure
+	told := t.offer.Confirmed.Number
+	ageing := now.Sub(e.renewed) > confirmGap && now.Sub(t.offered) > resend
+	return confirmed.Number > told && (told < t.urgent || ageing)
 }
 
 func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
@@ -160,7 +178,8 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	if news {
 		t.changed = l.seq
 	}
-	if e.renewed = max(e.renewed, confirmed.at); t.since == 0 && confirmed.Number != 0 {
+	e.renewed = max(e.renewed, confirmed.at)
+	if t.since == 0 && confirmed.Number != 0 {
 		t.since = now
 	}
 	expiry := confirmed.at.Add(lease.Stretch(lease.RootTerm))

@@ -12,7 +12,8 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// The least and the longest time between two rebalances.
+// The least and the longest time between two rebalances. More of either saves CPU. The first delays
+// every handover between enclaves, and the second what only time brings, such as a lapse.
 const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
 // leader is what a replica knows only while it leads.
@@ -111,9 +112,8 @@ func (l *leader) sync() {
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
 	}
-	if l.cap.setHeadroom(l.state.Headroom()) {
-		l.dirty = true
-	}
+	l.dirty = l.dirty || l.cap.headroom != l.state.Headroom()
+	l.cap.setHeadroom(l.state.Headroom())
 }
 
 // lines yields all enclaves' lines.
@@ -179,7 +179,6 @@ func (l *leader) step(now clock.Time) clock.Time {
 	if l.news {
 		l.news = false
 		l.watchTime()
-		l.raises = l.raises[:0]
 		for n := range l.lines {
 			l.raises.Add(n.account, n.share)
 		}

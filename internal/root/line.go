@@ -55,17 +55,16 @@ func (n *line) inherit(now clock.Time) {
 	n.account.Inherit(n.saved.Offer, n.saved.Held, now.Add(lease.Stretch(lease.RootTerm)))
 }
 
-// setHeadroom reports whether it has changed. If so, raises that were not committed lose their room.
-func (b *budget) setHeadroom(headroom power.Watts) bool {
+// setHeadroom takes the room of raises that were not committed, if it is a change.
+func (b *budget) setHeadroom(headroom power.Watts) {
 	if headroom == b.headroom {
-		return false
+		return
 	}
 	b.headroom = headroom
 	b.ledger.SetLimit(headroom)
 	for _, n := range b.lines {
 		n.account.Lower(n.sendable())
 	}
-	return true
 }
 
 // gather lists what each line wants.
@@ -126,8 +125,7 @@ func (n *line) next() wire.PartOffer {
 
 func (n *line) hasNews() bool { return n.next() != n.sent }
 
-// owesAck reports whether the line holds watts that a cut has asked for.
-func (n *line) owesAck() bool { return n.account.Held() > n.account.Offer() }
+func (n *line) owesAck() bool { return n.account.OwesAck() }
 
 // send records an offer, and returns it.
 func (n *line) send(seq uint64, expiry clock.Time) wire.PartOffer {

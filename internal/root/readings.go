@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -67,7 +68,7 @@ func (e *enclave) inspect(now clock.Time) bool {
 	forLeader := whole.At < e.readingsWanted && now.Sub(e.readingsWanted) < inspection
 	// A roster that changes under way spoils the answer, so ask until one is whole.
 	wanted := periodic || forLeader
-	if !wanted || now.Sub(t.inspected) < renewal {
+	if !wanted || now.Sub(t.inspected) < lease.RootRenewal {
 		return false
 	}
 	t.inspected, t.readings.version = now, 0

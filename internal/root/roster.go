@@ -74,7 +74,8 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 		if now < sent.turn {
 			return sent.turn
 		}
-		if !e.leader.rosters.take(now, len(e.Members)) {
+		taken := e.leader.rosters.take(now, len(e.Members))
+		if !taken {
 			return now.Add(rosterGap)
 		}
 		e.sendMembers()

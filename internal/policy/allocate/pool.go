@@ -140,6 +140,9 @@ func (p *Pool) SetRoot(shared bool, root water.Level) {
 	p.root, p.levelStale = root, p.levelStale || root != p.root
 }
 
+// Shared returns what SetRoot last said.
+func (p *Pool) Shared() bool { return p.shared }
+
 // SetInertia lets nodes skip small changes. It applies to a node from when its need is next set or
 // the level changes.
 func (p *Pool) SetInertia(inertia Inertia) {

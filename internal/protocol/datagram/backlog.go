@@ -57,7 +57,8 @@ func (l *Loop) catchUp() {
 			l.counters.received.Add(1)
 		}
 	}
-	if b.waiting = b.waiting[b.opened:]; len(b.waiting) == 0 {
+	b.waiting = b.waiting[b.opened:]
+	if len(b.waiting) == 0 {
 		b.waiting = nil // which frees what a whole machine's start took
 	}
 }

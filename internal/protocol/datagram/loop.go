@@ -218,7 +218,8 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 	err := l.poller.run(func() (stop bool) {
 		for turns := 1; ; turns++ {
 			more := l.turn()
-			if stop = ctx.Err() != nil || l.failure != nil; stop || !more {
+			stop = ctx.Err() != nil || l.failure != nil
+			if stop || !more {
 				return stop
 			}
 			if turns%busyTurns == 0 {
@@ -281,9 +282,8 @@ func (l *Loop) unpack(peer netip.AddrPort, datagram []byte, now clock.Time) {
 	accepted := false
 	for p := (Packet{Peer: peer}); !p.Joined || len(datagram) > 0; p.Joined = true {
 		p.Sealed, datagram = seal.Split(datagram)
-		if l.passes(p) && !l.postpone(p) {
-			accepted = l.deliver(p, now) || accepted
-		}
+		delivered := l.passes(p) && !l.postpone(p) && l.deliver(p, now)
+		accepted = accepted || delivered
 	}
 	if accepted {
 		l.counters.received.Add(1)

@@ -26,6 +26,9 @@ const (
 	// NodeTerm must outlast a cut of 2 s on a fast clock, and then a try or two.
 	NodeRenewal = 500 * time.Millisecond
 
+	// RootRenewal is the longest time between two renewals of an enclave's lease.
+	RootRenewal = 100 * time.Millisecond
+
 	// MayFall is how long after their manager stops nodes may first be at their floors.
 	MayFall = NodeTerm - NodeRenewal
 )

@@ -18,7 +18,7 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// maxSteps bounds an account's memory. Beyond it, leases are merged upwards.
+// maxSteps bounds an account's memory. Beyond it, leases are merged upwards, which frees their watts later.
 const maxSteps = 8
 
 // Ledger holds one parent's accounts. The zero value is empty, with limit 0.
@@ -61,12 +61,17 @@ func (l *Ledger) Held() power.Watts { return l.held }
 // Fits reports whether all that children may have is within the limit.
 func (l *Ledger) Fits() bool { return l.held <= l.limit }
 
+// OverOffered reports whether the offers together exceed the limit. No lease may be sent then.
+func (l *Ledger) OverOffered() bool { return l.offered > l.limit }
+
 // Fit lowers all offers in proportion if they exceed the limit.
 func (l *Ledger) Fit() {
-	if total := l.offered; total > l.limit {
-		for _, a := range l.accounts {
-			a.Lower(Scale(a.offer, l.limit, total))
-		}
+	if !l.OverOffered() {
+		return
+	}
+	total := l.offered
+	for _, a := range l.accounts {
+		a.Lower(Scale(a.offer, l.limit, total))
 	}
 }
 
@@ -119,6 +124,9 @@ func (a *Account) Offer() power.Watts { return a.offer }
 // Held returns the most that the child may still have. It is never below Offer.
 func (a *Account) Held() power.Watts { return a.held }
 
+// OwesAck reports whether the child may have watts that a cut has asked it to give up.
+func (a *Account) OwesAck() bool { return a.held > a.offer }
+
 // Sent returns the most that the child may have from the leases sent so far.
 func (a *Account) Sent() power.Watts {
 	if len(a.steps) == 0 {
@@ -136,8 +144,8 @@ func (a *Account) Lower(w power.Watts) {
 
 // Raise lifts the offer towards w, as far as there is room under all of its limits.
 func (a *Account) Raise(w power.Watts) {
-	if w = a.reach(w); w > a.offer {
-		a.setOffer(w)
+	if to := a.reach(w); to > a.offer {
+		a.setOffer(to)
 	}
 }
 
@@ -155,9 +163,7 @@ func (a *Account) reach(w power.Watts) power.Watts {
 }
 
 // Sendable reports whether the offers fit in every ledger that the child is in.
-func (a *Account) Sendable() bool {
-	return !slices.ContainsFunc(a.ledgers, func(l *Ledger) bool { return l.offered > l.limit })
-}
+func (a *Account) Sendable() bool { return !slices.ContainsFunc(a.ledgers, (*Ledger).OverOffered) }
 
 // Send records a lease before it is sent, and returns its watts: the offer, or
 // atMost if that is less. Sequence numbers start at 1 and rise. By expiry, on the

@@ -23,12 +23,13 @@ func (r *Raises) Add(a *Account, w power.Watts) {
 	}
 }
 
-// Make makes the raises as far as there is room.
+// Make makes the raises as far as there is room, and empties the list.
 // The largest go first. While cuts settle there is never room for all, and in any fixed
 // order the small steps of the first would keep the last waiting for good.
-func (r Raises) Make() {
-	slices.SortFunc(r, func(x, y raise) int { return cmp.Or(int(y.by-x.by), x.place-y.place) })
-	for _, x := range r {
+func (r *Raises) Make() {
+	slices.SortFunc(*r, func(x, y raise) int { return cmp.Or(int(y.by-x.by), x.place-y.place) })
+	for _, x := range *r {
 		x.account.Raise(x.to)
 	}
+	*r = (*r)[:0]
 }
