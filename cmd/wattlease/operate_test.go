@@ -28,7 +28,7 @@ func TestOperating(t *testing.T) {
 	for _, script := range must(filepath.Glob("testdata/operate/*.txtar")) {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
-			c := clustertest.Start(t, nil)
+			c := clustertest.Start(t)
 			root := func(do func(int)) func(*testscript.TestScript, bool, []string) {
 				return func(_ *testscript.TestScript, _ bool, args []string) { do(must(strconv.Atoi(args[0]))) }
 			}

@@ -44,7 +44,7 @@ func readSaved(t *testing.T, c *client.Client) savedState {
 func TestRestoreUnderOldLeases(t *testing.T) {
 	t.Parallel()
 	const limit = 440 * power.Kilowatt
-	c, ctx := clustertest.Start(t, nil), t.Context()
+	c, ctx := clustertest.Start(t), t.Context()
 	c.StartNodes()
 	wattlease := func(args ...string) *program { return start(t, append(args, "--cluster", c.Config.Dir)...) }
 	viewer := c.Client(c.Token("ana", api.RoleViewer))
@@ -109,7 +109,7 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 // These are the steps in docs/security.md.
 func TestChangingEveryKey(t *testing.T) {
 	t.Parallel()
-	c, file, dir := clustertest.Start(t, nil), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	c, file, dir := clustertest.Start(t), filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	start(t, "cap", "set", "500kW", "--cluster", c.Config.Dir).finish(0)
 	start(t, "backup", file, "--cluster", c.Config.Dir).finish(0)
 	start(t, "init", dir, "--nodes", c.Config.Nodes, "--cap", "600kW", "--roots", strings.Join(c.Config.Roots, ",")).finish(0)

@@ -1,7 +1,6 @@
 package apiserver_test
 
 import (
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"wattlease/internal/operator/api"
-	"wattlease/internal/testutil/clustertest"
 )
 
 // calls lists every call that needs a token, with the first letters of the roles
@@ -128,14 +126,11 @@ func TestRevokedTokenIsRefusedOnEveryRoot(t *testing.T) {
 }
 
 func TestTokensAreNeitherLoggedNorStored(t *testing.T) {
-	t.Parallel()
-	logFile := must(os.Create(filepath.Join(t.TempDir(), "log")))
-	t.Cleanup(func() { logFile.Close() })
-	r := newRig(t, clustertest.Start(t, slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelDebug}))))
+	r := start(t)
 	token := r.Token("ana", api.RoleViewer)
 	r.want(1, token, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusForbidden, "")
 	r.want(1, r.AdminToken, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusOK, "")
-	log := string(must(os.ReadFile(logFile.Name())))
+	log := r.Log.String()
 	if !strings.Contains(log, `reason="one\nlevel=ERROR \x1b[2J"`) {
 		t.Errorf("the log lacks the quoted reason:\n%s", log)
 	}

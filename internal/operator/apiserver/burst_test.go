@@ -38,7 +38,7 @@ func TestBurstOfNoticesSharesConnections(t *testing.T) {
 }
 
 func BenchmarkBurstOf3700Notices(b *testing.B) {
-	c := clustertest.Start(b, nil)
+	c := clustertest.Start(b)
 	var handshakes int64
 	for b.Loop() {
 		handshakes += burst(b, c.Admin, 3700)

@@ -35,7 +35,7 @@ func newRig(t *testing.T, c *clustertest.Cluster) rig {
 
 func start(t *testing.T) rig {
 	t.Parallel()
-	return newRig(t, clustertest.Start(t, nil))
+	return newRig(t, clustertest.Start(t))
 }
 
 // call is a GET without a body, and a POST with one.

@@ -24,7 +24,7 @@ import (
 func emptyObjects(count int) string { return `{"jobs":[` + strings.Repeat("{},", count-1) + "{}]}" }
 
 func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
-	r := newRig(t, clustertest.Start(t, nil))
+	r := newRig(t, clustertest.Start(t))
 	body, leader := emptyObjects(api.MaxBody/3-10), r.leader()
 	for i, test := range []struct {
 		role, path string

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -137,8 +136,7 @@ func TestRootWithNowhereToKeepAMarkStillWorks(t *testing.T) {
 
 // The roots have agreed on a lineage, but have not saved the backup.
 func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
-	var log lockedBuffer
-	r := newRoots(t, 3, func(c *rootd.Config) { c.Create, c.Log = false, slog.New(slog.NewTextHandler(&log, nil)) })
+	r := newRoots(t, 3, func(c *rootd.Config) { c.Create = false })
 	for _, c := range r.configs {
 		disk, _, err := store.Open(c.DataDir)
 		check(t, err)
@@ -146,7 +144,7 @@ func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
 		check(t, errors.Join(disk.Write(consensus.Write{Label: label, From: 1}), disk.Close()))
 	}
 	r.start(1, 2, 3)
-	r.await("the roots to say so", func() bool { return strings.Contains(log.String(), "stopped half-way") })
+	r.await("the roots to say so", func() bool { return strings.Contains(r.log.String(), "stopped half-way") })
 }
 
 // The first release speaks wattlease-root/1.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +25,7 @@ type roots struct {
 	t       testing.TB
 	configs map[int]*rootd.Config
 	servers map[int]*rootd.Server // those that run
+	log *clustertest.Log
 }
 
 func check(t testing.TB, err error) {
@@ -52,14 +52,14 @@ func startRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
 }
 
 func newRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
-	r := &roots{t: t, configs: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
+	r := &roots{t: t, log: clustertest.NewLog(t), configs: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
 	var addresses []string
 	for range count {
 		addresses = append(addresses, clustertest.FreeAddress(t))
 	}
 	file := createCluster(t, addresses)
 	for id := 1; id <= count; id++ {
-		r.configs[id] = &rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true}
+		r.configs[id] = &rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true, Log: r.log.Root(id)}
 		if adjust != nil {
 			adjust(r.configs[id])
 		}
@@ -91,24 +91,6 @@ func (r *roots) dropMarks() {
 	for id, c := range r.configs {
 		check(r.t, os.RemoveAll(c.Cluster.MarkFile(id)))
 	}
-}
-
-// lockedBuffer collects a log.
-type lockedBuffer struct {
-	mu   sync.Mutex
-	text strings.Builder
-}
-
-func (b *lockedBuffer) Write(data []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.text.Write(data)
-}
-
-func (b *lockedBuffer) String() string {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.text.String()
 }
 
 func (r *roots) do(id int, f func(*root.Root)) {

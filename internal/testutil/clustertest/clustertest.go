@@ -5,7 +5,6 @@ package clustertest
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -44,20 +43,19 @@ type Cluster struct {
 	Admin      *client.Client
 	Devices    string                // directory
 	Roots      map[int]*rootd.Config // by id, as the next StartRoot will use it
+	Log        *Log                  // of the roots
 
 	tb      testing.TB
 	servers map[int]*rootd.Server
 	racks   []*rack
 }
 
-// Start returns once the roots answer; StartNodes adds the rest. log may be nil.
-func Start(tb testing.TB, log *slog.Logger) *Cluster { return start(tb, log, Nodes) }
+// Start returns once the roots answer; StartNodes adds the rest.
+func Start(tb testing.TB) *Cluster { return StartSized(tb, Nodes) }
 
 // StartSized starts only the roots of a cluster with more nodes, and a cap in proportion.
-func StartSized(tb testing.TB, nodes int) *Cluster { return start(tb, nil, nodes) }
-
-func start(tb testing.TB, log *slog.Logger, nodes int) *Cluster {
-	c := &Cluster{tb: tb, Devices: tb.TempDir(), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
+func StartSized(tb testing.TB, nodes int) *Cluster {
+	c := &Cluster{tb: tb, Log: NewLog(tb), Devices: tb.TempDir(), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
 	var err error
 	c.Config, c.AdminToken, err = cluster.Create(cluster.Config{
 		Dir: tb.TempDir(), Roots: []string{FreeAddress(tb), FreeAddress(tb), FreeAddress(tb)},
@@ -65,7 +63,7 @@ func start(tb testing.TB, log *slog.Logger, nodes int) *Cluster {
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {
-		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: log}
+		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: c.Log.Root(id)}
 		c.StartRoot(id)
 	}
 	c.Admin = c.Client(c.AdminToken)
