@@ -134,7 +134,9 @@ func (r *Replica) leaveOffice() {
 func (r *Replica) tickLeader(late time.Duration) {
 	answering := 1
 	for _, p := range r.peers {
-		p.unanswered++
+		if !r.forgives(p) {
+			p.unanswered++
+		}
 		if p.follows() {
 			answering++
 		}
@@ -151,7 +153,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 	if r.lineage == 0 && r.applied.Term == r.leadTerm {
 		r.found()
 	}
-	if r.yieldToFavourite(late) {
+	if !r.config.Patient && r.yieldToFavourite(late) {
 		return
 	}
 	r.chooseEager()

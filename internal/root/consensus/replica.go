@@ -70,6 +70,10 @@ type Config struct {
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int
+
+	// Patient is for tests in which a busy machine must cause no election. A silent peer
+	// gets patientFactor times as long unless it has hung up, and a slow leader stays.
+	Patient bool
 }
 
 // Network carries messages to other replicas. It may lose, repeat, delay and

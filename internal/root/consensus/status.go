@@ -71,7 +71,8 @@ func (s Status) CanCommit() bool {
 // Trusted, its Machine's state must not be used to answer anyone.
 func (s Status) Phase() Phase { return s.Replicas[s.ID-1].Phase }
 
-// HungUp says that a connection from a replica has ended. It changes only Status.
+// HungUp says that a connection from a replica has ended. It changes only Status,
+// unless this replica is Patient.
 func (r *Replica) HungUp(id int) {
 	if p := r.peer(id); p != nil {
 		p.absent = true

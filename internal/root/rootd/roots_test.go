@@ -25,7 +25,7 @@ type roots struct {
 	t       testing.TB
 	configs map[int]*rootd.Config
 	servers map[int]*rootd.Server // those that run
-	log *clustertest.Log
+	log     *clustertest.Log
 }
 
 func check(t testing.TB, err error) {

@@ -74,6 +74,7 @@ type Config struct {
 	Log     *slog.Logger               // nil for none
 
 	ClockError time.Duration // tests add this to the wall clock that limits go by
+	Patient    bool          // tests set this; see consensus.Config
 
 	// The lab makes faults with these. All are called on the loop, or while it applies an entry.
 	Clock      clock.Clock // nil for clock.Steady

@@ -1,5 +1,6 @@
 // Package clustertest runs a small real cluster inside a test's process: three
-// roots with their API, a manager and the nodes, on real sockets and disks.
+// roots with their API, a manager and the nodes, on real sockets and disks. However
+// busy the machine is, the leader changes only when the test stops a root.
 package clustertest
 
 import (
@@ -63,7 +64,7 @@ func StartSized(tb testing.TB, nodes int) *Cluster {
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {
-		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: c.Log.Root(id)}
+		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Patient: true, Handler: apiserver.Handler, Log: c.Log.Root(id)}
 		c.StartRoot(id)
 	}
 	c.Admin = c.Client(c.AdminToken)
@@ -139,7 +140,7 @@ func (c *Cluster) StopRoot(id int) { c.check(c.servers[id].Close()) }
 func (c *Cluster) Client(token string) *client.Client {
 	ca, err := c.Config.CA()
 	c.check(err)
-	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token})
+	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token, Timeout: poll.Patience})
 	c.check(err)
 	c.tb.Cleanup(made.Close)
 	return made
