@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 )
 
 // TestSavedCapSurvivesItsLeader uses no lab: the roots are started as an admin would.
@@ -21,4 +22,13 @@ func TestSavedCapSurvivesItsLeader(t *testing.T) {
 		}
 		roots[leader] = s.startRoot(leader)
 	}
+}
+
+func TestStatusWaitsForALeaderAsLongAsItIsTold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "n[01-64]", "160kW")
+	status := s.start("status", "--timeout", "1m")
+	time.Sleep(4 * time.Second) // longer than it waits by default
+	s.createRoots()
+	status.finish(0)
 }

@@ -15,9 +15,9 @@ import (
 	"wattlease/internal/operator/client"
 )
 
-// statusPatience outlasts an election. After it, which roots are missing is more
-// use to an operator than further retries.
-const statusPatience = 3 * time.Second
+// statusTimeout is the default for --timeout. It outlasts an election. After it, which
+// roots are missing is more use to an operator than further retries.
+const statusTimeout = 3 * time.Second
 
 type statusCmd struct{ common }
 
@@ -28,11 +28,10 @@ type outage struct {
 }
 
 func (cmd *statusCmd) Run(ctx context.Context) error {
+	cmd.Timeout = cmp.Or(cmd.Timeout, statusTimeout)
 	var down *exitError
 	err := cmd.run(func(c *client.Client) error {
-		patient, cancel := context.WithTimeout(ctx, statusPatience)
-		defer cancel()
-		status, err := c.Status(patient)
+		status, err := c.Status(ctx)
 		switch client.OutcomeOf(err) {
 		case client.OK:
 			return show(&cmd.common, status, printStatus)
