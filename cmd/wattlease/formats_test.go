@@ -45,7 +45,7 @@ func firstReleasesSite(t *testing.T) *site {
 }
 
 func (s *site) expectTheFixturesState() {
-	s.run(0, words("cap", "--timeout", "1m"), "160kW")
+	s.run(0, words("cap"), "160kW")
 	s.run(0, words("feed"), `feed +160kW`)
 	s.run(0, words("floor", "list"), `1\.5kW +4 +n\[01-04\]`, `1\.2kW +66 +n\[05-70\]`)
 	s.run(0, words("token", "list"), `ana +viewer`, `admin +admin`)

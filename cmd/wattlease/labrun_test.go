@@ -121,9 +121,10 @@ func TestNoProcessIsLeftBehind(t *testing.T) {
 			lab, out := startLab(t, "1h", `{at: 0s, do: pause, target: [n0001, "root:3"]}`)
 			lab.await("pause root:3 n")
 			pids := children(lab)
-			if len(pids) != 9 || stateOf(pids["n0001"]) != "T" {
+			if len(pids) != 9 {
 				t.Fatalf("the lab runs %v", pids)
 			}
+			eventually(t, "the agent has stopped", func() bool { return stateOf(pids["n0001"]) == "T" })
 			c.end(lab, pids)
 			if output := lab.finish(c.code); !strings.Contains(output, c.says) {
 				t.Errorf("no %q in:\n%s", c.says, output)

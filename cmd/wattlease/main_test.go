@@ -17,6 +17,9 @@ import (
 // asProgram makes the test binary act as wattlease, race detector included.
 const asProgram = "WATTLEASE_TEST_AS_PROGRAM"
 
+// programEnv also lets a command outlast the elections that a busy machine causes.
+var programEnv = []string{asProgram + "=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0", "WATTLEASE_TIMEOUT=" + poll.Patience.String()}
+
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		takeClockError()
@@ -38,7 +41,7 @@ type program struct {
 func start(t *testing.T, args ...string) *program {
 	t.Helper()
 	p := &program{t: t, cmd: exec.Command(os.Args[0], args...), ended: make(chan struct{})}
-	p.cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	p.cmd.Env = append(os.Environ(), programEnv...)
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = p, p, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.cmd.Start(); err != nil {
 		t.Fatal(err)

@@ -51,12 +51,14 @@ func TestAManagerWorksOnWithAThirdOfItsSubnetPoweredOff(t *testing.T) {
 		manager := s.start("manager", "--id", "1", "--listen", netip.AddrPortFrom(netns.Here, managerPort).String())
 		eventually(t, "every node answers", func() bool { return s.status().Answering == nodes })
 
-		for machine, p := range doomed {
-			p.signal(syscall.SIGKILL)
-			p.finish(-1)
-			netns.PowerOff(t, netns.Machine(machine))
-		}
-		eventually(t, "more waits for ARP than one socket holds", func() bool { return overfull(t, managerPort, netns.StockBuffer) })
+		netns.Accumulate(t, func() {
+			for machine, p := range doomed {
+				p.signal(syscall.SIGKILL)
+				p.finish(-1)
+				netns.PowerOff(t, netns.Machine(machine))
+			}
+			eventually(t, "more waits for ARP than one socket holds", func() bool { return overfull(t, managerPort, netns.StockBuffer) })
+		})
 		s.start("cap", "set", "1.5MW").finish(0)
 		eventually(t, "the living share what the floors of the dead leave", func() bool {
 			status := s.status()
@@ -132,8 +134,10 @@ func TestARootWorksOnWithItsManagersPoweredOff(t *testing.T) {
 			netns.PowerOff(t, netns.Machine(machine))
 		}
 		lowering := s.start("cap", "set", "500kW")
-		eventually(t, "more waits for ARP than one socket holds", func() bool {
-			return slices.ContainsFunc([]uint16{0, 1, 2}, func(i uint16) bool { return overfull(t, firstPort+i, buffer) })
+		netns.Accumulate(t, func() {
+			eventually(t, "more waits for ARP than one socket holds", func() bool {
+				return slices.ContainsFunc([]uint16{0, 1, 2}, func(i uint16) bool { return overfull(t, firstPort+i, buffer) })
+			})
 		})
 		manager(managers)
 		lowering.finish(0)

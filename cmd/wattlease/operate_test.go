@@ -35,8 +35,8 @@ func TestOperating(t *testing.T) {
 			testscript.Run(t, testscript.Params{
 				Files: []string{script},
 				Setup: func(env *testscript.Env) error {
-					env.Vars = append(env.Vars, asProgram+"=1", "GORACE=atexit_sleep_ms=0", "WATTLEASE_CLUSTER="+c.Config.Dir,
-						"DATA3="+c.Roots[3].DataDir, "NASTY=<b>\x1b[2J\u009b\nforged\u202e")
+					env.Vars = append(env.Vars, programEnv...)
+					env.Vars = append(env.Vars, "WATTLEASE_CLUSTER="+c.Config.Dir, "DATA3="+c.Roots[3].DataDir, "NASTY=<b>\x1b[2J\u009b\nforged\u202e")
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){

@@ -5,14 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/operator/client"
 )
 
 func (s *runningSite) killRoots(indexes ...int) {
@@ -33,9 +30,7 @@ func (s *runningSite) loseRoots(indexes ...int) {
 }
 
 func (s *runningSite) progress(revision uint64) api.Progress {
-	config := must(cluster.Load(s.dir))
-	token := strings.TrimSpace(string(must(os.ReadFile(config.AdminTokenFile()))))
-	c := must(client.New(client.Config{Roots: config.Roots, CA: must(config.CA()), Token: token}))
+	c := s.client()
 	defer c.Close()
 	return must(c.Progress(s.t.Context(), revision, 0))
 }
@@ -68,7 +63,7 @@ func TestTwoRootsGoOnAfterOneIsRestartedWithTheThirdDead(t *testing.T) {
 		for _, i := range restarted {
 			s.roots[i] = s.startRoot(i)
 		}
-		s.run(0, words("cap", "--timeout", "1m"), "150kW")
+		s.run(0, words("cap"), "150kW")
 	}
 	s.run(0, words("cap", "set", "140kW"))
 	s.awaitTaken(140*power.Kilowatt, s.mostDevices, s.fewDevices)
@@ -168,7 +163,7 @@ func TestARootsMachineThatIsRolledBackRaisesNothing(t *testing.T) {
 		image[file] = must(os.ReadFile(file))
 	}
 	s.roots[1] = s.startRoot(1)
-	s.run(0, words("cap", "set", "150kW", "--timeout", "1m"))
+	s.run(0, words("cap", "set", "150kW"))
 	s.guard(150*power.Kilowatt, s.mostDevices, s.fewDevices)
 	s.run(0, words("cap", "set", "140kW")) // by the end of which the manager has heard of the first
 
@@ -181,6 +176,6 @@ func TestARootsMachineThatIsRolledBackRaisesNothing(t *testing.T) {
 	s.roots[2] = s.startRoot(2)
 	s.roots[2].await(`waiting for roots \[1\], since entry \d+ was saved`)
 	s.roots[0] = s.startRoot(0)
-	s.run(0, words("cap", "--timeout", "1m"), "140kW")
+	s.run(0, words("cap"), "140kW")
 	s.awaitTaken(140*power.Kilowatt, s.mostDevices, s.fewDevices)
 }

@@ -119,7 +119,7 @@ func TestChangingEveryKey(t *testing.T) {
 	for id := range c.Roots {
 		start(t, "restore", file, "--new-tokens", "--id", fmt.Sprint(id), "--data", t.TempDir(), "--cluster", dir)
 	}
-	history := start(t, "history", "--cluster", dir, "--timeout", "1m").finish(0)
+	history := start(t, "history", "--cluster", dir).finish(0)
 	if !strings.Contains(history, "set the cap to 500kW") || !strings.Contains(history, "every earlier token was dropped") {
 		t.Errorf("the history is\n%s", history)
 	}

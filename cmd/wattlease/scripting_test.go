@@ -27,7 +27,7 @@ func TestCreatingAndRestoringCanExit(t *testing.T) {
 	}
 	s.startRoot(1) // any majority will do
 	s.startRoot(2)
-	s.run(0, []string{"floor", "set", "n01", "1.3kW", "--no-wait", "--timeout", "1m"})
+	s.run(0, []string{"floor", "set", "n01", "1.3kW", "--no-wait"})
 	file := filepath.Join(t.TempDir(), "backup")
 	s.run(0, []string{"backup", file})
 
@@ -40,7 +40,7 @@ func TestCreatingAndRestoringCanExit(t *testing.T) {
 	finishAll(restores)
 	fresh.startRoot(0)
 	fresh.startRoot(1)
-	fresh.run(0, []string{"floor", "list", "--timeout", "1m"}, `1\.3 ?kW.*n01`)
+	fresh.run(0, []string{"floor", "list"}, `1\.3 ?kW.*n01`)
 	if got := fresh.status().CapW; got != 150_000 {
 		t.Errorf("the restored cap is %d W", got)
 	}

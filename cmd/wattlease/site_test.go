@@ -10,6 +10,9 @@ import (
 
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/cli"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/poll"
 	"wattlease/internal/verify/lab/layout"
 )
 
@@ -30,6 +33,10 @@ func newSite(t *testing.T, nodes, limit string) *site {
 
 func (s *site) start(args ...string) *program {
 	return start(s.t, append(args, "--cluster", s.dir)...)
+}
+
+func (s *site) client() *client.Client {
+	return must((&cli.Connection{Cluster: s.dir, Timeout: poll.Patience}).Client())
 }
 
 // startRoot starts the root at an index of addrs.

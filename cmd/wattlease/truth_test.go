@@ -4,21 +4,21 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/operator/cli"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root/state"
-	"wattlease/internal/testutil/poll"
 )
 
 // These tests hold what operators are told against the devices, read from outside.
@@ -123,7 +123,7 @@ func TestAChangeThatWasReplacedAfterItLeftTheHistoryIsNotCalledEnforced(t *testi
 	first := s.start("floor", "set", fewNodes, "1.3kW", "--wait", "10m")
 	first.await(`saved at revision`)
 
-	c := must((&cli.Connection{Cluster: s.dir, Timeout: poll.Patience}).Client())
+	c := s.client()
 	defer c.Close()
 	const senders = 100
 	var sent sync.WaitGroup
@@ -142,6 +142,23 @@ func TestAChangeThatWasReplacedAfterItLeftTheHistoryIsNotCalledEnforced(t *testi
 	}
 }
 
+// expectToWaitFor makes a change that must name those nodes, and still be waiting 2 s later.
+func (s *site) expectToWaitFor(nodes string, args ...string) {
+	s.t.Helper()
+	change := s.start(append(args, "--wait", "10m")...)
+	change.await("waiting for " + regexp.QuoteMeta(nodes))
+	time.Sleep(2 * time.Second)
+	change.signal(syscall.SIGINT)
+	change.finish(5)
+}
+
+func TestAFloorNamesTheNodesThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "n[01-64]", "160kW")
+	s.createRoots()
+	s.expectToWaitFor("n[01-04]", "floor", "set", "n[01-04]", "1.5kW")
+}
+
 func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 	s := startRunningSite(t)
 	start(t, "device", "hold", fewNodes, "3.1kW", "--devices", s.fewDevices).finish(0)
@@ -153,9 +170,9 @@ func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 	s.run(0, words("status"), "NOT in force")
 	s.run(0, words("node", "list", "--state", "departing"), `n81 +e001 +departing +1.2kW +\S+ +3.1kW`)
 	s.run(0, words("why", "n81"), "does not follow its grants")
-	s.run(5, words("cap", "set", "180kW", "--wait", "2s"), `waiting for n\[81-96\]`)
+	s.expectToWaitFor(fewNodes, "cap", "set", "180kW")
 	s.run(0, words("cap"), "180kW saved, but NOT in force")
-	s.run(5, words("circuit", "add", "rack", fewNodes, "30kW", "--wait", "2s"), `waiting for n\[81-96\]`)
+	s.expectToWaitFor(fewNodes, "circuit", "add", "rack", fewNodes, "30kW")
 
 	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
 	s.awaitNoWarning()
@@ -206,7 +223,7 @@ func TestARecoverySaysWhatItWaitsFor(t *testing.T) {
 	s.run(1, words("cap", "raise", "150kW"), "no cap has been named")
 	s.run(0, words("history"), "the cluster +saved +recover from lost data")
 
-	c := must((&cli.Connection{Cluster: s.dir, Timeout: poll.Patience}).Client())
+	c := s.client()
 	defer c.Close()
 	if progress := must(c.Progress(t.Context(), lost, 0)); progress.Enforced || !progress.Lost {
 		t.Errorf("of a lost change the roots say %+v", progress)

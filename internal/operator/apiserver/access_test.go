@@ -143,8 +143,8 @@ func TestTokensAreNeitherLoggedNorStored(t *testing.T) {
 func TestRateLimit(t *testing.T) {
 	r := start(t)
 	other, leader := r.Token("other", api.RoleAdmin), r.leader()
-	for range 5000 {
-		if status, _ := r.call(leader, r.AdminToken, "/v1/tokens/revoke", `{"name":"x","dry_run":true}`); status == http.StatusTooManyRequests {
+	for range 10 {
+		if slices.Contains(r.callAtOnce(500, leader, r.AdminToken, "/v1/tokens/revoke", `{"name":"x","dry_run":true}`), http.StatusTooManyRequests) {
 			r.want(leader, other, "/v1/tokens", "", http.StatusOK, "other")
 			return
 		}

@@ -31,7 +31,7 @@ func burst(tb testing.TB, c *client.Client, notices int) int64 {
 }
 
 func TestBurstOfNoticesSharesConnections(t *testing.T) {
-	r := start(t)
+	r := startAlone(t, clustertest.Nodes)
 	if handshakes := burst(t, r.Client(r.AdminToken), 400); handshakes > 30 {
 		t.Errorf("400 notices made %d connections", handshakes)
 	}

@@ -109,8 +109,7 @@ func TestALimitDoesWhatItsPreviewSaysAndWhyNamesIt(t *testing.T) {
 }
 
 func TestOnlyTheOutermostCircuitsGetSeries(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, clustertest.StartSized(t, 2560))
+	r := startAlone(t, 2560)
 	circuits := []api.ListedCircuit{{Name: "z-hall", Nodes: "n[001-2560]", LimitW: 9e6}}
 	for n := 1; n <= 2500; n++ {
 		circuits = append(circuits, api.ListedCircuit{Name: fmt.Sprint("c", n), Nodes: fmt.Sprintf("n%03d", n), LimitW: 3000})

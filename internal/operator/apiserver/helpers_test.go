@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"wattlease/internal/operator/api"
@@ -27,15 +28,17 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newRig(t *testing.T, c *clustertest.Cluster) rig {
+func start(t *testing.T) rig {
+	t.Parallel()
+	return startAlone(t, clustertest.Nodes)
+}
+
+// startAlone is for a test that measures the process, or loads it enough to stall other tests' roots.
+func startAlone(t *testing.T, nodes int) rig {
+	c := clustertest.StartSized(t, nodes)
 	web := &http.Client{Transport: client.NewTransport(must(c.Config.CA()))}
 	t.Cleanup(web.CloseIdleConnections)
 	return rig{c, t, web}
-}
-
-func start(t *testing.T) rig {
-	t.Parallel()
-	return newRig(t, clustertest.Start(t))
 }
 
 // call is a GET without a body, and a POST with one.
@@ -45,6 +48,17 @@ func (r rig) call(root int, token, path, body string) (status int, answer string
 		method = http.MethodGet
 	}
 	return r.send(root, token, method, path, strings.NewReader(body))
+}
+
+// callAtOnce makes one call many times over, and returns the statuses.
+func (r rig) callAtOnce(times, root int, token, path, body string) []int {
+	statuses := make([]int, times)
+	var sent sync.WaitGroup
+	for i := range statuses {
+		sent.Go(func() { statuses[i], _ = r.call(root, token, path, body) })
+	}
+	sent.Wait()
+	return statuses
 }
 
 func (r rig) send(root int, token, method, path string, body io.Reader) (status int, answer string) {

@@ -24,7 +24,7 @@ import (
 func emptyObjects(count int) string { return `{"jobs":[` + strings.Repeat("{},", count-1) + "{}]}" }
 
 func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
-	r := newRig(t, clustertest.Start(t))
+	r := startAlone(t, clustertest.Nodes)
 	body, leader := emptyObjects(api.MaxBody/3-10), r.leader()
 	for i, test := range []struct {
 		role, path string
@@ -44,7 +44,7 @@ func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
 }
 
 func TestABodyOfUnknownLengthIsTakenAndBounded(t *testing.T) {
-	r := start(t)
+	r := startAlone(t, clustertest.Nodes)
 	for spaces, want := range map[int]int{0: http.StatusOK, 100_000: http.StatusOK, api.MaxBody: http.StatusRequestEntityTooLarge} {
 		body := io.MultiReader(strings.NewReader(`{"id":"j"}` + strings.Repeat(" ", spaces)))
 		var got int
@@ -75,14 +75,7 @@ func TestANoticeReachesTheLogWithRegisteredNodesOnly(t *testing.T) {
 func TestWideNoticesUseUpOnlyTheirOwnTokensBudget(t *testing.T) {
 	r := start(t)
 	leader, greedy := r.leader(), r.Token("greedy", api.RoleOperator)
-	statuses := make([]int, 100)
-	var sent sync.WaitGroup
-	for i := range statuses {
-		sent.Go(func() {
-			statuses[i], _ = r.call(leader, greedy, "/v1/jobs/start", `{"id":"j","nodes":"n[001-250000]"}`)
-		})
-	}
-	sent.Wait()
+	statuses := r.callAtOnce(100, leader, greedy, "/v1/jobs/start", `{"id":"j","nodes":"n[001-250000]"}`)
 	if !slices.Contains(statuses, http.StatusOK) || !slices.Contains(statuses, http.StatusTooManyRequests) {
 		t.Errorf("25 million names got %v", statuses)
 	}
@@ -107,8 +100,7 @@ func TestOneChangeIsBoundedByTheClustersSize(t *testing.T) {
 }
 
 func TestTheLargestClusterCanBeReconciled(t *testing.T) {
-	t.Parallel()
-	c := clustertest.StartSized(t, state.MaxNodes)
+	c := startAlone(t, state.MaxNodes)
 	var list api.ReconcileJobs
 	for first := 1; first < state.MaxNodes; first += 25 {
 		list.Jobs = append(list.Jobs, api.JobNotice{ID: fmt.Sprint(first), Nodes: fmt.Sprintf("n[%03d-%03d]", first, first+24), Priority: "low"})
@@ -119,8 +111,7 @@ func TestTheLargestClusterCanBeReconciled(t *testing.T) {
 }
 
 func TestAListThatWouldStallTheLargestClusterIsRefused(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, clustertest.StartSized(t, state.MaxNodes))
+	r := startAlone(t, state.MaxNodes)
 	for size, want := range map[int]string{1: "takes at most 50000", 10: "may come to 300000"} {
 		var lines []string
 		for first := 1; first <= state.MaxNodes; first += size {
@@ -131,22 +122,11 @@ func TestAListThatWouldStallTheLargestClusterIsRefused(t *testing.T) {
 			lines = append(lines, fmt.Sprintf(`{"id":"%x","nodes":%q}`, first, nodes))
 		}
 		scheduler := r.Token(fmt.Sprint("scheduler", size), api.RoleScheduler)
-		// A slow host changes leaders at this size, and a client then sends the list again.
-		var status int
-		var answer string
-		for range 5 {
-			poll.Until(func() bool { // until the last list is paid off
-				status, _ := r.call(r.leader(), scheduler, "/v1/jobs/end", `{"id":"j"}`)
-				return status == http.StatusOK
-			})
-			status, answer = r.call(r.leader(), scheduler, "/v1/jobs/reconcile", `{"jobs":[`+strings.Join(lines, ",")+"]}")
-			if status != http.StatusServiceUnavailable && status != http.StatusGatewayTimeout {
-				break
-			}
-		}
-		if status != http.StatusBadRequest || !strings.Contains(answer, want) {
-			t.Errorf("got %d %.300s, want 400 with %q", status, answer, want)
-		}
+		poll.Until(func() bool { // until the last list is paid off
+			status, _ := r.call(r.leader(), scheduler, "/v1/jobs/end", `{"id":"j"}`)
+			return status == http.StatusOK
+		})
+		r.want(r.leader(), scheduler, "/v1/jobs/reconcile", `{"jobs":[`+strings.Join(lines, ",")+"]}", http.StatusBadRequest, want)
 	}
 }
 
@@ -215,20 +195,11 @@ func TestReadersThatTakeNoAnswerAreBoundedAndBlockNobodyElse(t *testing.T) {
 }
 
 func TestCallsWithNoTokenAreLimitedAndThoseWithOneGoOn(t *testing.T) {
-	r := start(t)
+	r := startAlone(t, clustertest.Nodes)
 	leader, padding := r.leader(), "&"+strings.Repeat("x", 40_000) // which counts as 20 calls
 	r.want(leader, r.AdminToken, "/v1/whoami", "", http.StatusOK, "admin")
 	if !poll.Until(func() bool {
-		limited := make([]bool, 100)
-		var sent sync.WaitGroup
-		for i := range limited {
-			sent.Go(func() {
-				status, _ := r.call(leader, "", "/v1/status?"+padding, "")
-				limited[i] = status == http.StatusTooManyRequests
-			})
-		}
-		sent.Wait()
-		return slices.Contains(limited, true)
+		return slices.Contains(r.callAtOnce(100, leader, "", "/v1/status?"+padding, ""), http.StatusTooManyRequests)
 	}) {
 		t.Error("no call was limited")
 	}
@@ -236,7 +207,7 @@ func TestCallsWithNoTokenAreLimitedAndThoseWithOneGoOn(t *testing.T) {
 }
 
 func TestIdleConnectionsPushOutNeitherRootsNorUsers(t *testing.T) {
-	r := start(t)
+	r := startAlone(t, clustertest.Nodes)
 	leader := r.leader()
 	secure := &tls.Config{RootCAs: must(r.Config.CA()), NextProtos: []string{"h2"}}
 	var oldest *tls.Conn

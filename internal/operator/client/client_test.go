@@ -16,6 +16,7 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/testutil/poll"
 )
 
 // scripted is a root whose answers to changes follow a script; the last repeats.
@@ -23,6 +24,7 @@ type scripted struct {
 	leads  atomic.Bool
 	paused bool
 	script []http.HandlerFunc
+	called func(*http.Request) // may be nil
 
 	mu  sync.Mutex
 	ids []string
@@ -31,6 +33,9 @@ type scripted struct {
 func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var change api.Change
 	_ = json.NewDecoder(r.Body).Decode(&change)
+	if s.called != nil {
+		s.called(r)
+	}
 	switch {
 	case s.paused:
 		<-r.Context().Done()
@@ -75,7 +80,7 @@ func problem(status int, code string, revision uint64) http.HandlerFunc {
 
 func serve(t *testing.T, roots ...*scripted) client.Config {
 	t.Helper()
-	config := client.Config{CA: x509.NewCertPool()}
+	config := client.Config{CA: x509.NewCertPool(), Timeout: poll.Patience}
 	for _, root := range roots {
 		server := httptest.NewUnstartedServer(root)
 		server.EnableHTTP2 = true
@@ -87,14 +92,14 @@ func serve(t *testing.T, roots ...*scripted) client.Config {
 	return config
 }
 
-func setCap(t *testing.T, config client.Config) error {
+func setCap(ctx context.Context, t *testing.T, config client.Config) error {
 	t.Helper()
 	c, err := client.New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	_, err = c.SetCap(t.Context(), api.SetCap{CapW: 1})
+	_, err = c.SetCap(ctx, api.SetCap{CapW: 1})
 	return err
 }
 
@@ -119,7 +124,7 @@ func TestOutcomes(t *testing.T) {
 		"refused in the log after a lost answer": {leader(hangUp, logged), client.Refused},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := setCap(t, serve(t, &scripted{}, test.root))
+			err := setCap(t.Context(), t, serve(t, &scripted{}, test.root))
 			if got := client.OutcomeOf(err); got != test.want {
 				t.Errorf("outcome is %s (%v), want %s", got, err, test.want)
 			}
@@ -132,7 +137,7 @@ func TestOutcomes(t *testing.T) {
 }
 
 func TestPassesPausedRoot(t *testing.T) {
-	if err := setCap(t, serve(t, &scripted{paused: true}, &scripted{}, leader(saved))); err != nil {
+	if err := setCap(t.Context(), t, serve(t, &scripted{paused: true}, &scripted{}, leader(saved))); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -140,26 +145,38 @@ func TestPassesPausedRoot(t *testing.T) {
 func TestWaitsOutElection(t *testing.T) {
 	winner := &scripted{script: []http.HandlerFunc{saved}}
 	time.AfterFunc(200*time.Millisecond, func() { winner.leads.Store(true) })
-	if err := setCap(t, serve(t, &scripted{}, &scripted{}, winner)); err != nil {
+	if err := setCap(t.Context(), t, serve(t, &scripted{}, &scripted{}, winner)); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestSaysWhetherAnUnansweredChangeMayBeSaved(t *testing.T) {
 	for _, paused := range []bool{false, true} {
-		config := serve(t, &scripted{paused: paused})
-		config.Timeout = time.Second
-		silence, ok := errors.AsType[*client.NoAnswerError](setCap(t, config))
+		ctx, giveUp := context.WithCancel(t.Context())
+		config := serve(t, &scripted{paused: paused, called: func(r *http.Request) {
+			if paused || r.URL.Path == "/healthz" { // which is asked once the change has been refused
+				giveUp()
+			}
+		}})
+		silence, ok := errors.AsType[*client.NoAnswerError](setCap(ctx, t, config))
 		if !ok || silence.MaybeSaved != paused {
 			t.Errorf("paused=%t: got %+v", paused, silence)
 		}
 	}
 }
 
+func TestGivesUpAfterItsTimeout(t *testing.T) {
+	config := serve(t, &scripted{paused: true})
+	config.Timeout = 10 * time.Millisecond
+	if err := setCap(t.Context(), t, config); client.OutcomeOf(err) != client.Unknown {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestGivesUpOnAnotherClustersRoots(t *testing.T) {
 	config := serve(t, leader(saved), &scripted{})
 	config.CA, config.Timeout = x509.NewCertPool(), time.Hour
-	if err := setCap(t, config); err == nil || !strings.Contains(err.Error(), "certificate") {
+	if err := setCap(t.Context(), t, config); err == nil || !strings.Contains(err.Error(), "certificate") {
 		t.Fatalf("got %v, want an error that names the certificate", err)
 	}
 }

@@ -102,6 +102,15 @@ func PowerOff(t *testing.T, machine netip.Addr) {
 	ip(t, fmt.Sprintf("address delete %v/32 dev lo\n", machine))
 }
 
+// Accumulate makes datagrams for machines that are off wait until the body has returned. The
+// kernel otherwise drops them after 3 s, before a slow sender has filled its socket.
+func Accumulate(t *testing.T, body func()) {
+	t.Helper()
+	ip(t, "ntable change name arp_cache dev near mcast_probes 1000\n")
+	body()
+	ip(t, "ntable change name arp_cache dev near mcast_probes 3\n")
+}
+
 // Waiting returns the bytes that the kernel has yet to send for a port's IPv4 UDP sockets.
 func Waiting(t *testing.T, port uint16) (bytes uint64) {
 	t.Helper()
