@@ -3,10 +3,9 @@
 package main
 
 import (
-	"os"
-	"runtime/pprof"
-
 	"github.com/alecthomas/kong"
+
+	"wattlease/internal/verify/profile"
 )
 
 type grammar struct {
@@ -21,20 +20,5 @@ type grammar struct {
 func main() {
 	var g grammar
 	command := kong.Parse(&g, kong.Description("Runs the production state machines on simulated time, network, devices and disks."))
-	command.FatalIfErrorf(g.run(command))
-}
-
-func (g *grammar) run(command *kong.Context) error {
-	if g.Profile != "" {
-		file, err := os.Create(g.Profile)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
-	}
-	return command.Run()
+	command.FatalIfErrorf(profile.While(g.Profile, func() error { return command.Run() }))
 }

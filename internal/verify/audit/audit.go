@@ -1,18 +1,20 @@
 // Package audit judges a run from its record: whether each promise held, and
 // how well the watts were placed. It knows nothing of the protocol, so that a
 // mistake there cannot be repeated here.
+//
+// It first turns the record into three things: each node's settings and bounds over time
+// (bounds.go), the requests in the order that they took effect (history.go), and what they allow
+// at each instant (claims.go). Four promises are then checked exactly, as sums of watts over time
+// (sweep.go). Reuse and the scores sample a replay of the run against its ideal (replay.go).
 package audit
 
 import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/verify/record"
@@ -31,9 +33,9 @@ const (
 	millisecond int64 = 1000
 	second            = 1000 * millisecond
 
-	// dawn and never leave room to add any of the bounds below.
-	dawn  int64 = math.MinInt64 / 2
-	never int64 = math.MaxInt64 / 2
+	// longAgo is before all of a record, and never after it. Both leave room to add any of the bounds below.
+	longAgo int64 = math.MinInt64 / 2
+	never   int64 = math.MaxInt64 / 2
 
 	floorWithin = int64(FloorWithin / time.Microsecond)
 	lowerWithin = int64(LowerWithin / time.Microsecond)
@@ -54,11 +56,12 @@ func Judge(r *record.Record) (*Report, error) {
 		return nil, err
 	}
 	var analysis *Analysis
-	w := a.world()
-	checks := []func(){
-		a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, w.checkOwed,
-		func() { analysis = w.analyze(); a.checkShortfall(analysis) },
+	w := a.sampler()
+	score := func() {
+		analysis = w.analyze()
+		a.checkShortfall(analysis)
 	}
+	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, w.checkOwed, score}
 	parallel(len(checks), func(i int) { checks[i]() })
 	return a.report(analysis), nil
 }
@@ -70,7 +73,7 @@ func Score(r *record.Record) (*Analysis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.world().analyze(), nil
+	return a.sampler().analyze(), nil
 }
 
 // auditor is one record, prepared for the checks. They only read it, apart from
@@ -79,7 +82,7 @@ type auditor struct {
 	*record.Record
 	machine        *scenario.Machine
 	zero, end      int64
-	slack          int64             // the clock error
+	clockError     int64
 	sheets         []datasheet.Sheet // of node 1 first
 	levels         [][]level         // likewise
 	faults         []fault
@@ -93,8 +96,9 @@ type auditor struct {
 }
 
 func newAuditor(r *record.Record) (*auditor, error) {
-	a := &auditor{Record: r, machine: &r.Scenario.Machine, zero: r.Run.ZeroUS, end: r.Run.EndUS, slack: r.Run.ClockErrorUS}
-	if a.zero < dawn/2 || a.end > never/2 || a.end <= a.zero || a.end-a.zero > longestRun || a.slack > longestRun {
+	a := &auditor{Record: r, machine: &r.Scenario.Machine, zero: r.Run.ZeroUS, end: r.Run.EndUS, clockError: r.Run.ClockErrorUS}
+	inRange := longAgo/2 <= a.zero && a.zero < a.end && a.end <= never/2
+	if !inRange || a.end-a.zero > longestRun || a.clockError > longestRun {
 		return nil, fmt.Errorf("a run must end within %v after its time zero: are the times in microseconds?", duration(longestRun))
 	}
 	a.promises = newPromises()
@@ -115,7 +119,7 @@ func newAuditor(r *record.Record) (*auditor, error) {
 // incomplete lists the signs that the record stops short of its scenario.
 func (a *auditor) incomplete() []string {
 	signs := slices.Clone(a.Missing)
-	if ran, planned := duration(a.end-a.zero+a.slack), a.Scenario.Duration; ran < planned-planned/100 {
+	if ran, planned := duration(a.end-a.zero+a.clockError), a.Scenario.Duration; ran < planned-planned/100 {
 		signs = append(signs, fmt.Sprintf("the run ended after %v of its %v", ran, planned))
 	}
 	planned := 0
@@ -135,28 +139,4 @@ func duration(us int64) time.Duration { return time.Duration(us) * time.Microsec
 // instant converts a time of the scenario to the record's clock.
 func (a *auditor) instant(at time.Duration) int64 {
 	return a.zero + microseconds(min(at, duration(2*longestRun)))
-}
-
-// parallel calls do with 0 to n-1, on all cores.
-func parallel(n int, do func(int)) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range n {
-		group.Go(func() error { do(i); return nil })
-	}
-	_ = group.Wait() // do has no errors
-}
-
-// nodesPerBatch is enough work to be worth a goroutine.
-const nodesPerBatch = 256
-
-func (a *auditor) batches() int { return (a.machine.Nodes + nodesPerBatch - 1) / nodesPerBatch }
-
-// eachNode calls do for every node: in order within a batch, batches in parallel.
-func (a *auditor) eachNode(do func(batch, node int, rows []record.Row)) {
-	parallel(a.batches(), func(batch int) {
-		for i := batch * nodesPerBatch; i < min((batch+1)*nodesPerBatch, a.machine.Nodes); i++ {
-			do(batch, i+1, a.Settings.Rows[i])
-		}
-	})
 }

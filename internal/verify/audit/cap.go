@@ -28,8 +28,8 @@ func (a *auditor) perBatch(add func(s *signal, node int, rows []record.Row)) []s
 	return parts
 }
 
-// checkLedgerFits allows more time than checkLimit does, since a new
-// leader counts every lease as just renewed.
+// checkLedgerFits checks the ledger's floors and held watts against the cap in force. A lowering
+// counts only once it is done, with no limit of 5 s, since a new leader counts every lease as just renewed.
 func (a *auditor) checkLedgerFits() {
 	deadline := func(c *change) int64 { return c.done }
 	promised := a.ledgerSignal(0, func(line *record.Ledger) power.Watts {
@@ -39,29 +39,19 @@ func (a *auditor) checkLedgerFits() {
 		}
 		return sum
 	})
-	for _, e := range a.excesses(a.judged(), promised, a.theCap().lessInForce(deadline)) {
-		a.exceed(Cap, e, "the ledger", "floors_w and held_w sum to as much as %v over the cap in force", e.peak)
-		if c := a.theCap().due(e, deadline); c != nil {
-			a.exceed(CapChange, e, a.describe(c), "called done while the ledger was over it")
+	for _, e := range a.excesses(a.judged(), promised, a.theCap().minusInForce(deadline)) {
+		a.violatedDuring(Cap, e, "the ledger", "floors_w and held_w sum to as much as %v over the cap in force", e.peak)
+		if c := a.theCap().dueDuring(e, deadline); c != nil {
+			a.violatedDuring(CapChange, e, a.describe(c), "called done while the ledger was over it")
 		}
 	}
 }
 
-// ledgerSignal follows one figure through the revisions.
-func (a *auditor) ledgerSignal(before power.Watts, figure func(*record.Ledger) power.Watts) signal {
-	s := signal{{dawn, before}}
-	for i := range a.revisions {
-		now := figure(&a.revisions[i])
-		s.add(a.revisions[i].TimeUS, now-before)
-		before = now
-	}
-	return s
-}
-
+// checkFloorsFit checks that the floors in the nodes sum to no more than the ledger reserves.
 func (a *auditor) checkFloorsFit() {
 	parts := a.perBatch(func(s *signal, node int, rows []record.Row) {
 		floor := a.sheets[node-1].Min
-		s.add(dawn, floor)
+		s.add(longAgo, floor)
 		for i := range rows {
 			s.add(rows[i].TimeUS, power.Watts(rows[i].Floor)-floor)
 			floor = power.Watts(rows[i].Floor)
@@ -69,10 +59,11 @@ func (a *auditor) checkFloorsFit() {
 	})
 	reserved := a.ledgerSignal(-a.machine.FirstFloors(), func(line *record.Ledger) power.Watts { return -line.Floors })
 	for _, e := range a.excesses(interval{a.zero, a.end + 1}, append(parts, reserved)...) {
-		a.exceed(Cap, e, "the machine", "the nodes' floors sum to as much as %v over floors_w", e.peak)
+		a.violatedDuring(Cap, e, "the machine", "the nodes' floors sum to as much as %v over floors_w", e.peak)
 	}
 }
 
+// checkEnclavesFit checks that no enclave's nodes are further above their floors than the ledger holds for it.
 func (a *auditor) checkEnclavesFit() {
 	names := a.Settings.Enclaves
 	used := make([][]signal, a.batches()) // by batch, then by enclave
@@ -91,7 +82,7 @@ func (a *auditor) checkEnclavesFit() {
 			parts = append(parts, used[batch][enclave])
 		}
 		for _, e := range a.excesses(a.judged(), parts...) {
-			a.exceed(Cap, e, "enclave "+cmp.Or(name, "(none)"), "its nodes are as much as %v further above their floors than its held_w", e.peak)
+			a.violatedDuring(Cap, e, "enclave "+cmp.Or(name, "(none)"), "its nodes are as much as %v further above their floors than its held_w", e.peak)
 		}
 	})
 }

@@ -32,11 +32,12 @@ func claimsOf(changes []*change, replaces func(*change) int64) []claim {
 // readClaims lists what each node's floor and enclave may be: its first, the
 // saved changes in order, and then the doubtful ones, which may land at any time.
 func (a *auditor) readClaims() {
-	settled := map[*change]int64{}
+	replaces := map[*change]int64{} // when each change ends the claims before it
 	for _, c := range a.saved {
 		// A change that is never done must still show once all has been quiet for long.
-		if settled[c] = c.done; c.done == never && c.outcome == scenario.OK {
-			settled[c] = a.quietAfter(c.applied)
+		replaces[c] = c.done
+		if c.done == never && c.outcome == scenario.OK {
+			replaces[c] = a.quietAfter(c.applied)
 		}
 	}
 	build := func(do scenario.Action, first func(node int) *change) [][]claim {
@@ -47,13 +48,13 @@ func (a *auditor) readClaims() {
 		eachNamed(a.saved, do, func(c *change, i int) { changes[i] = append(changes[i], c) })
 		claims := make([][]claim, a.machine.Nodes)
 		for i := range claims {
-			claims[i] = claimsOf(changes[i], func(c *change) int64 { return settled[c] })
+			claims[i] = claimsOf(changes[i], func(c *change) int64 { return replaces[c] })
 		}
 		eachNamed(a.doubtful, do, func(c *change, i int) { claims[i] = append(claims[i], claim{c, interval{c.sent, never}}) })
 		return claims
 	}
-	a.floors = build(scenario.SetFloor, func(node int) *change { return &change{watts: a.sheets[node-1].Min, sent: dawn} })
-	a.enclaves = build(scenario.Move, func(node int) *change { return &change{enclave: a.machine.EnclaveOf(node), sent: dawn} })
+	a.floors = build(scenario.SetFloor, func(node int) *change { return &change{watts: a.sheets[node-1].Min, sent: longAgo} })
+	a.enclaves = build(scenario.Move, func(node int) *change { return &change{enclave: a.machine.EnclaveOf(node), sent: longAgo} })
 }
 
 // eachNamed visits the index of every node that the changes of one kind name.
@@ -72,13 +73,13 @@ func (c *change) isDoubtful() bool { return c.outcome == scenario.Unknown && c.p
 
 // unclaimed returns the first part of during that no matching claim covers.
 func unclaimed(claims []claim, during interval, matches func(*change) bool) interval {
-	for moved := true; moved && !during.empty(); {
-		moved = false
-		for _, c := range claims {
-			if c.holds(during.from) && matches(c.change) {
-				during.from, moved = c.to, true
-			}
+	coversStart := func(c claim) bool { return c.holds(during.from) && matches(c.change) }
+	for !during.empty() {
+		i := slices.IndexFunc(claims, coversStart)
+		if i < 0 {
+			break
 		}
+		during.from = claims[i].to
 	}
 	for _, c := range claims {
 		if c.from > during.from && !c.empty() && matches(c.change) {
@@ -96,6 +97,6 @@ func inForce(claims []claim, at int64) *change {
 // eachUnclaimed visits every part of during that no matching claim covers.
 func (a *auditor) eachUnclaimed(claims []claim, during interval, matches func(*change) bool, visit func(excess)) {
 	for gap := unclaimed(claims, during, matches); !gap.empty(); gap = unclaimed(claims, interval{gap.to, during.to}, matches) {
-		visit(excess{interval: gap, certain: gap.to-gap.from > a.slack})
+		visit(excess{interval: gap, certain: gap.to-gap.from > a.clockError})
 	}
 }

@@ -13,7 +13,7 @@ func (a *auditor) checkCutoff() {
 		for row := range a.tenures(rows) {
 			// Even if a later row came in time: nothing promised that it would.
 			if row.Cap > row.Floor && row.UntilUS > row.TimeUS+floorWithin {
-				a.breakAt(FloorOnCutoff, row.TimeUS+floorWithin, a.machine.NodeName(node),
+				a.violatedAt(FloorOnCutoff, row.TimeUS+floorWithin, a.machine.NodeName(node),
 					"a setting of %v outlasts its write by %v", power.Watts(row.Cap), duration(min(row.UntilUS-row.TimeUS, longestRun)))
 			}
 		}
@@ -23,10 +23,12 @@ func (a *auditor) checkCutoff() {
 	})
 }
 
-// checkFault reports a node at most once for certain.
+// checkFault checks that a node holds nothing of a manager's once a fault has kept them apart for
+// 3 s. It stops at the first violation that the clock error cannot explain.
 func (a *auditor) checkFault(f *fault, node int, rows []record.Row) {
 	window := interval{f.from + floorWithin, f.to}
-	if window.empty() || !f.halts() && !anyOf(f.other.managers) && !anyOf(f.target.managers) {
+	maySeparate := f.halts() || anyOf(f.other.managers) || anyOf(f.target.managers)
+	if window.empty() || !maySeparate {
 		return
 	}
 	first := max(sort.Search(len(rows), func(i int) bool { return rows[i].TimeUS > window.from })-1, 0)
@@ -38,8 +40,9 @@ func (a *auditor) checkFault(f *fault, node int, rows []record.Row) {
 		if during.empty() || !f.separates(node, row.Manager) {
 			continue
 		}
-		e := excess{during, power.Watts(row.Cap - row.Floor), during.to > window.from+a.slack && during.from < window.to-a.slack}
-		a.exceed(FloorOnCutoff, e, a.machine.NodeName(node), "%v above its floor on a grant from manager:%d, %v into a %s that keeps them apart",
+		certain := during.to > window.from+a.clockError && during.from < window.to-a.clockError
+		e := excess{during, power.Watts(row.Cap - row.Floor), certain}
+		a.violatedDuring(FloorOnCutoff, e, a.machine.NodeName(node), "%v above its floor on a grant from manager:%d, %v into a %s that keeps them apart",
 			e.peak, row.Manager, duration(during.from-f.from), f.do)
 		if e.certain {
 			return

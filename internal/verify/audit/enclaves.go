@@ -16,7 +16,7 @@ func (a *auditor) checkEnclaves() {
 		stays := a.stays(rows)
 		for i, s := range stays {
 			if i > 0 && stays[i-1].to == s.from {
-				a.breakAt(OneEnclave, s.from, a.machine.NodeName(node), "goes from %s to %s with no time at its floor", names[stays[i-1].enclave], names[s.enclave])
+				a.violatedAt(OneEnclave, s.from, a.machine.NodeName(node), "goes from %s to %s with no time at its floor", names[stays[i-1].enclave], names[s.enclave])
 			}
 			if named[node-1] {
 				a.checkStay(node, s)
@@ -32,7 +32,7 @@ func (a *auditor) checkStay(node int, s stay) {
 		// A root that follows jobs moves nodes unasked, even back again. Then only a
 		// stay that a move never interrupted is sure to be in the old enclave.
 		if !a.machine.FollowJobs || s.from < move.sent {
-			a.exceed(OneEnclave, e, a.machine.NodeName(node), "draws from %s, where the requests leave it in %s", name, move.enclave)
+			a.violatedDuring(OneEnclave, e, a.machine.NodeName(node), "draws from %s, where the requests leave it in %s", name, move.enclave)
 		}
 	})
 }

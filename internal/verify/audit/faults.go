@@ -31,7 +31,7 @@ type fault struct {
 
 func (a *auditor) readFaults() error {
 	for i, line := range a.Faults {
-		from := min(max(line.FromUS, dawn), never)
+		from := min(max(line.FromUS, longAgo), never)
 		f := fault{do: line.Do, interval: interval{from, min(max(line.ToUS, from+1), never)}}
 		var errTarget, errOther error
 		f.target, errTarget = a.side(line.Target)
@@ -45,15 +45,7 @@ func (a *auditor) readFaults() error {
 			f.losesDisk[n] = hit && line.Do == scenario.Kill && a.losesDisk(line, n)
 		}
 		if line.Do == scenario.Cut {
-			rest := combine(f.target, f.target, func(in, _ bool) bool { return !in })
-			if len(line.From) == 0 {
-				f.other = rest
-			}
-			// Cutting off nodes, or isolating a process, is no fault of the far
-			// side's. A cut between chosen roots or managers is a fault of both.
-			if spared := combine(rest, f.other, func(x, y bool) bool { return x && !y }); f.target.hasServer() && spared.hasServer() {
-				f.hit = combine(f.target, f.other, func(x, y bool) bool { return x || y })
-			}
+			f.completeCut(len(line.From) == 0)
 		}
 		a.faults = append(a.faults, f)
 	}
@@ -61,6 +53,26 @@ func (a *auditor) readFaults() error {
 	return nil
 }
 
+// completeCut works out a cut's far side, if the record leaves that out, and whose fault the cut is.
+// Cutting off nodes, or isolating a process, is no fault of the far side's. A cut between chosen
+// roots or managers is a fault of both.
+func (f *fault) completeCut(fromAll bool) {
+	if fromAll {
+		f.other = f.target.complement()
+	}
+	both := f.target.union(f.other)
+	if f.target.hasServer() && both.complement().hasServer() {
+		f.hit = both
+	}
+}
+
+func (s side) union(other side) side {
+	return combine(s, other, func(x, y bool) bool { return x || y })
+}
+
+func (s side) complement() side { return combine(s, s, func(x, _ bool) bool { return !x }) }
+
+// combine leaves out index 0, which is no process.
 func combine(x, y side, op func(x, y bool) bool) side {
 	each := func(x, y []bool) []bool {
 		out := make([]bool, len(x))
@@ -146,11 +158,11 @@ func (f *fault) separates(node int, manager uint32) bool {
 	if f.halts() {
 		return f.target.nodes[node] || f.target.hasManager(manager)
 	}
-	return f.do == scenario.Cut &&
-		(f.target.nodes[node] && f.other.hasManager(manager) || f.other.nodes[node] && f.target.hasManager(manager))
+	across := func(near, far side) bool { return near.nodes[node] && far.hasManager(manager) }
+	return f.do == scenario.Cut && (across(f.target, f.other) || across(f.other, f.target))
 }
 
-// quietAfter returns when the first 10 s without any fault, from a time on, end.
+// quietAfter finds the first 10 s without any fault from a time on, and returns their end.
 func (a *auditor) quietAfter(from int64) int64 {
 	for _, f := range a.faults {
 		if f.from < from+reuseWithin {

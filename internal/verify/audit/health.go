@@ -54,8 +54,11 @@ func (a *auditor) rootsWork(at int64, lostDisk []bool) bool {
 		f := &a.faults[i]
 		killed := f.do == scenario.Kill && interval{f.from, f.to + restartTime}.holds(at)
 		for n, hit := range f.hit.roots {
-			out[n] = out[n] || hit && f.disables(at)
-			starting[n] = starting[n] || hit && killed && !f.losesDisk[n]
+			if !hit {
+				continue
+			}
+			out[n] = out[n] || f.disables(at)
+			starting[n] = starting[n] || killed && !f.losesDisk[n]
 			lostDisk[n] = lostDisk[n] || f.losesDisk[n] && f.holds(at)
 		}
 	}
@@ -68,7 +71,7 @@ func (a *auditor) rootsWork(at int64, lostDisk []bool) bool {
 		}
 		return working > a.machine.Roots/2
 	}
-	if hasMajority() || !anyOf(out) {
+	if hasMajority() || !anyOf(out) { // then every root that is up can repair its disk
 		for n := range lostDisk {
 			lostDisk[n] = lostDisk[n] && out[n]
 		}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"reflect"
 	"slices"
-	"sort"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
@@ -47,6 +44,7 @@ type history struct {
 	floors, enclaves [][]claim // of node 1 first
 }
 
+// readHistory sorts the requests by outcome, and puts the saved ones in the order of their revisions.
 func (a *auditor) readHistory() error {
 	a.readRevisions()
 	var unknownLimits []*change
@@ -57,7 +55,7 @@ func (a *auditor) readHistory() error {
 			return fmt.Errorf("%s: request %d: %w", record.RequestsFile, i+1, err)
 		case c.outcome == scenario.Refused:
 			a.refused = append(a.refused, c)
-		case c.outcome == scenario.Unknown && c.setsLimit():
+		case c.outcome == scenario.Unknown && c.setsLimit(): // the ledger will show whether it was saved
 			unknownLimits = append(unknownLimits, c)
 		case c.outcome == scenario.OK || c.revision != 0:
 			a.saved = append(a.saved, c)
@@ -74,42 +72,6 @@ func (a *auditor) readHistory() error {
 	a.placeSaved()
 	a.readClaims()
 	return nil
-}
-
-// readRevisions keeps the earliest line of each revision. Every replica writes
-// one, and a restarted replica may write it again.
-func (a *auditor) readRevisions() {
-	lines := slices.Clone(a.Ledger)
-	slices.SortStableFunc(lines, func(x, y record.Ledger) int {
-		return cmp.Or(cmp.Compare(x.Revision, y.Revision), cmp.Compare(x.TimeUS, y.TimeUS))
-	})
-	for _, line := range lines {
-		last := len(a.revisions) - 1
-		switch {
-		case last < 0 || a.revisions[last].Revision != line.Revision:
-			a.revisions = append(a.revisions, line)
-		case !sameBooks(a.revisions[last], line):
-			a.breakAt(CapChange, line.TimeUS, "the ledger", "two lines of revision %d differ, so a saved change was overwritten", line.Revision)
-		case len(line.Limits) > len(a.revisions[last].Limits):
-			a.revisions[last].Limits = line.Limits
-		}
-	}
-	for i := len(a.revisions) - 2; i >= 0; i-- { // applying a revision implies those before it
-		a.revisions[i].TimeUS = min(a.revisions[i].TimeUS, a.revisions[i+1].TimeUS)
-	}
-}
-
-// sameBooks lets one line give limits that the other leaves out, since a replica that
-// skips to a revision may give all of them, or none.
-func sameBooks(x, y record.Ledger) bool {
-	for name, limit := range x.Limits {
-		if other, given := y.Limits[name]; given && other != limit {
-			return false
-		}
-	}
-	// Equal lines read from files share one map, which spares comparing it.
-	shared := reflect.ValueOf(x.Held).Pointer() == reflect.ValueOf(y.Held).Pointer()
-	return x.Cap == y.Cap && x.Floors == y.Floors && (shared || maps.Equal(x.Held, y.Held))
 }
 
 func orElse[T any](given *T, otherwise T) T {
@@ -160,11 +122,6 @@ func (a *auditor) placeSaved() {
 			a.limits[c.circuit].changes = append(a.limits[c.circuit].changes, c)
 		}
 	}
-}
-
-// firstFrom returns the index of the first revision that is not before revision.
-func (h *history) firstFrom(revision uint64) int {
-	return sort.Search(len(h.revisions), func(i int) bool { return h.revisions[i].Revision >= revision })
 }
 
 // describe names a request in a violation.

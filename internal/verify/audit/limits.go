@@ -2,12 +2,10 @@ package audit
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -30,7 +28,7 @@ type CircuitMargin struct {
 func (a *auditor) readLimits() {
 	m := a.machine
 	first := func(watts power.Watts) []*change {
-		return []*change{{watts: watts, sent: dawn, applied: dawn, done: dawn}}
+		return []*change{{watts: watts, sent: longAgo, applied: longAgo, done: longAgo}}
 	}
 	everyNode := make([]int, m.Nodes)
 	for i := range everyNode {
@@ -61,8 +59,8 @@ func (l *limit) after(happened int) power.Watts {
 	return l.changes[next-1].watts
 }
 
-// lessInForce returns the limit in force, negated: the highest that has a claim.
-func (l *limit) lessInForce(replaces func(*change) int64) signal {
+// minusInForce returns the limit in force, negated: the highest that has a claim.
+func (l *limit) minusInForce(replaces func(*change) int64) signal {
 	claims := claimsOf(l.changes, replaces)
 	var times []int64
 	for _, c := range claims {
@@ -84,8 +82,8 @@ func (l *limit) lessInForce(replaces func(*change) int64) signal {
 	return s
 }
 
-// due returns a request whose deadline falls within an excess, or nil.
-func (l *limit) due(e excess, deadline func(*change) int64) *change {
+// dueDuring returns a request whose deadline falls within an excess, or nil.
+func (l *limit) dueDuring(e excess, deadline func(*change) int64) *change {
 	if i := slices.IndexFunc(l.changes[1:], func(c *change) bool { return e.holds(deadline(c)) }); i >= 0 {
 		return l.changes[1+i]
 	}
@@ -117,61 +115,15 @@ func (a *auditor) settingsUnder(l *limit) signal {
 // is done, or some time after it was applied. It returns the least margin between the two.
 func (a *auditor) checkSumFits(l *limit, name string, sum signal, within time.Duration) power.Watts {
 	deadline := func(c *change) int64 { return min(c.done, c.applied+microseconds(within)) }
-	over := sum.plus(l.lessInForce(deadline))
+	over := sum.plus(l.minusInForce(deadline))
 	margin := -over.highest(a.judged())
 	for _, e := range a.excessesOf(over, a.judged()) {
-		a.exceed(Cap, e, l.where, "the %s sum to as much as %v over the %s in force", name, e.peak, l.noun)
-		if c := l.due(e, deadline); c != nil && deadline(c) == c.done {
-			a.exceed(CapChange, e, a.describe(c), "called done while the %s were over it", name)
+		a.violatedDuring(Cap, e, l.where, "the %s sum to as much as %v over the %s in force", name, e.peak, l.noun)
+		if c := l.dueDuring(e, deadline); c != nil && deadline(c) == c.done {
+			a.violatedDuring(CapChange, e, a.describe(c), "called done while the %s were over it", name)
 		} else if c != nil {
-			a.exceed(CapChange, e, a.describe(c), "the %s do not fit it %v after it was saved", name, within)
+			a.violatedDuring(CapChange, e, a.describe(c), "the %s do not fit it %v after it was saved", name, within)
 		}
 	}
 	return margin
-}
-
-// followLimits checks that the ledger always shows the cap and the limits that were last
-// saved, and returns the unknown requests that it turns out to show. A line gives a circuit's
-// limit only if its change sets that, so the last one given stands.
-func (a *auditor) followLimits(unknown []*change) (landed []*change) {
-	slices.SortFunc(unknown, bySent)
-	want, shown, saved := a.firstLimits(), a.firstLimits(), a.saved
-	for i := range a.revisions {
-		line := &a.revisions[i]
-		touched := a.show(line, shown)
-		for ; len(saved) > 0 && saved[0].revision <= line.Revision; saved = saved[1:] {
-			if c := saved[0]; c.setsLimit() {
-				want[c.circuit], touched = c.watts, append(touched, c.circuit)
-			}
-		}
-		for _, circuit := range touched {
-			if shown[circuit] == want[circuit] {
-				continue
-			}
-			explains := func(c *change) bool {
-				return c.circuit == circuit && c.watts == shown[circuit] && c.sent <= line.TimeUS+a.slack
-			}
-			if k := slices.IndexFunc(unknown, explains); k >= 0 {
-				unknown[k].revision = line.Revision
-				landed, unknown = append(landed, unknown[k]), slices.Delete(unknown, k, k+1)
-			} else {
-				a.breakAt(CapChange, line.TimeUS, "the ledger", "revision %d gives %s a %s of %v, but the last one saved is %v",
-					line.Revision, a.limits[circuit].where, a.limits[circuit].noun, shown[circuit], want[circuit])
-			}
-			want[circuit] = shown[circuit]
-		}
-	}
-	return landed
-}
-
-// show copies a line's cap and limits into shown, and returns their circuits.
-func (a *auditor) show(line *record.Ledger, shown []power.Watts) []int {
-	shown[scenario.WholeMachine] = line.Cap
-	circuits := []int{scenario.WholeMachine}
-	for _, name := range slices.Sorted(maps.Keys(line.Limits)) {
-		if circuit, known := a.circuitNumbers[name]; known {
-			shown[circuit], circuits = line.Limits[name], append(circuits, circuit)
-		}
-	}
-	return circuits
 }

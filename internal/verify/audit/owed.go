@@ -36,7 +36,7 @@ func lookBack(d datasheet.Device) int {
 // DeviceLag is how long a change of demand may take to be seen, and a cut to take effect.
 func DeviceLag(t datasheet.Timing) time.Duration { return t.Write + t.Settle + t.Sample + t.Window }
 
-func (w *world) sampleOwed() *owedSamples {
+func (w *sampler) sampleOwed() *owedSamples {
 	out := &owedSamples{share: make([]float64, w.samplesBefore(w.end, owedPeriod))}
 	for _, job := range w.Scenario.Jobs {
 		first := w.samplesBefore(w.instant(job.Start), owedPeriod)
@@ -53,7 +53,7 @@ func (w *world) sampleOwed() *owedSamples {
 }
 
 // sampleOwedPart fills in the samples from first up to end. backs is each node's lookBack.
-func (w *world) sampleOwedPart(first, end int, backs []int, out *owedSamples) {
+func (w *sampler) sampleOwedPart(first, end int, backs []int, out *owedSamples) {
 	r, longest := w.replay(), slices.Max(backs)
 	ideals := make([][]float32, longest+1) // of this sample, then of each earlier one
 	for i := range ideals {

@@ -68,7 +68,7 @@ func (a *Analysis) PrintBreakdown(w io.Writer) {
 	for second := range slices.Chunk(a.Series, samplesPerSecond) {
 		var misplaced, stranded float64
 		for _, s := range second {
-			misplaced, stranded = misplaced+float64(s.Misplaced), stranded+float64(max(s.Ideal-s.Draw, 0))
+			misplaced, stranded = misplaced+float64(s.Misplaced), stranded+float64(s.Shortfall())
 		}
 		scale := SamplePeriod.Seconds() * points
 		fmt.Fprintf(table, "%.0f\t%.3f\t%.3f\n", second[0].At.Seconds(), misplaced*scale, stranded*scale)

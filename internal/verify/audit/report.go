@@ -1,12 +1,9 @@
 package audit
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 )
 
 // Key names a promise.
@@ -88,57 +85,4 @@ func (r *Report) Err() error {
 		return errors.New("the record is cut off, so the run cannot be judged: " + r.Incomplete[0])
 	}
 	return nil
-}
-
-// findings collects violations from checks that run at once.
-type findings struct {
-	mu       sync.Mutex
-	promises map[Key]*Promise
-}
-
-// breakAt notes a violation that no error of the clocks could explain.
-func (a *auditor) breakAt(key Key, at int64, where, format string, args ...any) {
-	a.exceed(key, excess{interval: interval{at, at}, certain: true}, where, format, args...)
-}
-
-// exceed notes a violation that lasted.
-func (a *auditor) exceed(key Key, e excess, where, format string, args ...any) {
-	if e.from == dawn { // as far back as the record goes
-		e.from = min(a.zero, e.to)
-	}
-	v := Violation{e.from, duration(e.from - a.zero).Seconds(), e.to - e.from, where, fmt.Sprintf(format, args...)}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	p := a.promises[key]
-	list := &p.WithinClockError
-	if e.certain {
-		p.OK, p.Count, list = false, p.Count+1, &p.Violations
-	}
-	if *list = append(*list, v); len(*list) > 2*maxListed {
-		*list = earliest(*list)
-	}
-}
-
-func earliest(list []Violation) []Violation {
-	slices.SortFunc(list, func(x, y Violation) int {
-		return cmp.Or(cmp.Compare(x.TimeUS, y.TimeUS), cmp.Compare(x.Where, y.Where), cmp.Compare(x.What, y.What))
-	})
-	return list[:min(len(list), maxListed)]
-}
-
-func newPromises() map[Key]*Promise {
-	promises := map[Key]*Promise{}
-	for _, key := range Keys {
-		promises[key] = &Promise{OK: true, Violations: []Violation{}}
-	}
-	return promises
-}
-
-func (a *auditor) report(analysis *Analysis) *Report {
-	for _, p := range a.promises {
-		p.Violations, p.WithinClockError = earliest(p.Violations), earliest(p.WithinClockError)
-	}
-	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Analysis: analysis, Circuits: a.margins}
-	r.OK = r.Err() == nil
-	return r
 }

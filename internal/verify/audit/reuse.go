@@ -35,8 +35,8 @@ const (
 	calmNoise = 0.1
 )
 
-// watched is one condition that must not last, sampled over some of the run.
-type watched struct {
+// condition is something that must not last, sampled over some of the run.
+type condition struct {
 	job    *scenario.Job // nil for the whole machine
 	what   string
 	period time.Duration
@@ -53,9 +53,9 @@ func marks[T any](samples []T, isBad func(T) bool) []bool {
 }
 
 // checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
-func (w *world) checkOwed() {
+func (w *sampler) checkOwed() {
 	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
-	w.checkPasses(watched{
+	w.checkDoesNotLast(condition{
 		what:   fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
 		period: owedPeriod, bad: marks(owed.share, func(share float64) bool { return share > allowed }),
 	})
@@ -69,7 +69,7 @@ func (w *world) checkOwed() {
 		if slow {
 			continue
 		}
-		w.checkPasses(watched{
+		w.checkDoesNotLast(condition{
 			job: job, what: fmt.Sprintf("stays owed more than %.0f%% of its nodes' ranges", 100*jobOwedShare),
 			period: owedPeriod, first: owed.jobs[i].first,
 			bad: marks(owed.jobs[i].watts, func(watts float32) bool { return float64(watts) > jobOwedShare*ranges }),
@@ -84,20 +84,20 @@ func (a *auditor) checkShortfall(scored *Analysis) {
 	if hasRealDevice || isNoisy {
 		return
 	}
-	a.checkPasses(watched{
+	a.checkDoesNotLast(condition{
 		what: fmt.Sprintf("the shortfall stays above %.1f%% of the cap", 100*shortfallShare), period: SamplePeriod,
-		bad: marks(scored.Series, func(s Sample) bool { return float64(s.Ideal-s.Draw) > shortfallShare*float64(s.Cap) }),
+		bad: marks(scored.Series, func(s Sample) bool { return float64(s.Shortfall()) > shortfallShare*float64(s.Cap) }),
 	})
 	for i, samples := range scored.jobs {
-		a.checkPasses(watched{
+		a.checkDoesNotLast(condition{
 			job: &a.Scenario.Jobs[i], what: fmt.Sprintf("stays more than %d W a node under its ideal", jobShortfall),
 			period: SamplePeriod, first: samples.first, bad: samples.short,
 		})
 	}
 }
 
-// checkPasses reports each time that a condition lasts through a healthy 10 s.
-func (a *auditor) checkPasses(c watched) {
+// checkDoesNotLast reports each time that a condition lasts through a healthy 10 s.
+func (a *auditor) checkDoesNotLast(c condition) {
 	if len(a.longRuns(c)) == 0 {
 		return
 	}
@@ -112,18 +112,20 @@ func (a *auditor) checkPasses(c watched) {
 			excuses = append(excuses, f.interval)
 		}
 	}
-	for _, e := range excuses {
-		if e = e.within(interval{a.sampleTime(c.first, c.period), a.sampleTime(c.first+len(c.bad), c.period)}); !e.empty() {
-			clear(c.bad[int((e.from-a.zero)/c.period.Microseconds())-c.first : a.samplesBefore(e.to, c.period)-c.first])
+	sampled := interval{a.sampleTime(c.first, c.period), a.sampleTime(c.first+len(c.bad), c.period)}
+	for _, excuse := range excuses {
+		if e := excuse.within(sampled); !e.empty() {
+			first, end := int((e.from-a.zero)/c.period.Microseconds()), a.samplesBefore(e.to, c.period)
+			clear(c.bad[first-c.first : end-c.first])
 		}
 	}
 	for _, during := range a.longRuns(c) {
-		a.exceed(Reuse, excess{interval: during, certain: true}, where, "%s", c.what)
+		a.violatedDuring(Reuse, excess{interval: during, certain: true}, where, "%s", c.what)
 	}
 }
 
 // longRuns finds the runs of bad samples that outlast the promise.
-func (a *auditor) longRuns(c watched) []interval {
+func (a *auditor) longRuns(c condition) []interval {
 	var runs []interval
 	start := 0
 	for i := 0; i <= len(c.bad); i++ {

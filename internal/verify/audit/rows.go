@@ -16,7 +16,7 @@ func (i interval) holds(t int64) bool { return i.from <= t && t < i.to }
 func (i interval) within(j interval) interval { return interval{max(i.from, j.from), min(i.to, j.to)} }
 
 // judged is the time that the promises cover: all up to the end, that included.
-func (a *auditor) judged() interval { return interval{dawn, a.end + 1} }
+func (a *auditor) judged() interval { return interval{longAgo, a.end + 1} }
 
 // tenures yields each row of a node with the time for which it was the newest.
 func (a *auditor) tenures(rows []record.Row) iter.Seq2[*record.Row, interval] {

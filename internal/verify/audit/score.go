@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"math"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -45,6 +44,9 @@ type Sample struct {
 	Bounds, Misplaced          power.Watts
 }
 
+// Shortfall is how far the machine's draw is under its ideal.
+func (s Sample) Shortfall() power.Watts { return max(s.Ideal-s.Draw, 0) }
+
 // JobScore is one job's share of the energy, in joules.
 type JobScore struct {
 	ID                        string
@@ -72,7 +74,8 @@ func (a *auditor) samplesBefore(at int64, period time.Duration) int {
 	return int((min(at, a.end) - a.zero + period.Microseconds() - 1) / period.Microseconds())
 }
 
-func (w *world) analyze() *Analysis {
+// analyze samples the run, and takes the scores.
+func (w *sampler) analyze() *Analysis {
 	jobs := w.Scenario.Jobs
 	out := &Analysis{Series: make([]Sample, w.samplesBefore(w.end, SamplePeriod)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
 	for i, job := range jobs {
@@ -84,23 +87,24 @@ func (w *world) analyze() *Analysis {
 	// the scores do not depend on the number of cores.
 	seconds := make([]map[int]*JobScore, (len(out.Series)+samplesPerSecond-1)/samplesPerSecond)
 	parallel(len(seconds), func(s int) { seconds[s] = w.sampleSecond(s, out) })
-	var spread, throttled float64
 	for _, second := range seconds {
 		for i, part := range second {
-			job := &out.Jobs[i]
-			job.DrawJ, job.IdealJ, job.MisplacedJ = job.DrawJ+part.DrawJ, job.IdealJ+part.IdealJ, job.MisplacedJ+part.MisplacedJ
-			job.Throttled, job.SpreadW = job.Throttled+part.Throttled, job.SpreadW+part.SpreadW
+			out.Jobs[i].merge(part)
 		}
 	}
+	var spread, throttled float64 // both summed over nodes and samples
 	for i := range out.Jobs {
 		job, nodes := &out.Jobs[i], float64(len(jobs[i].Nodes))
 		samples := float64(job.Throttled / SamplePeriod)
-		spread, throttled = spread+nodes*job.SpreadW, throttled+nodes*samples
-		job.SpreadW /= max(samples, 1)
+		spread += nodes * job.SpreadW
+		throttled += nodes * samples
+		job.SpreadW /= max(samples, 1) // from a sum to a mean
 	}
 	var ideal, misplaced, stranded float64
 	for _, s := range out.Series {
-		ideal, misplaced, stranded = ideal+float64(s.Ideal), misplaced+float64(s.Misplaced), stranded+float64(max(s.Ideal-s.Draw, 0))
+		ideal += float64(s.Ideal)
+		misplaced += float64(s.Misplaced)
+		stranded += float64(s.Shortfall())
 	}
 	out.Scores = Scores{
 		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
@@ -111,80 +115,6 @@ func (w *world) analyze() *Analysis {
 	return out
 }
 
-// totals adds up a group of nodes at one instant.
-type totals struct {
-	draw, ideal, misplaced float64
-	drawAbove, idealAbove  float64 // the floor
-	highest, lowest        int32   // settings; lowest is among the throttled
-}
-
-// sampleSecond fills in one second's samples, and returns the jobs' sums over it.
-func (w *world) sampleSecond(number int, out *Analysis) map[int]*JobScore {
-	r, scores := w.replay(), map[int]*JobScore{}
-	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
-	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
-		r.advance(w.sampleTime(k, SamplePeriod))
-		settings, bounds := r.addUp(groups)
-		var all totals
-		for g := range groups {
-			t := &groups[g]
-			all.draw, all.ideal, all.misplaced = all.draw+t.draw, all.ideal+t.ideal, all.misplaced+t.misplaced
-			if job := g - 1; job >= 0 && out.jobs[job].holds(k) {
-				if scores[job] == nil {
-					scores[job] = new(JobScore)
-				}
-				scores[job].add(t)
-				out.jobs[job].note(k, t, len(w.Scenario.Jobs[job].Nodes))
-			}
-		}
-		out.Series[k] = Sample{
-			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds,
-			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
-		}
-	}
-	return scores
-}
-
-// addUp totals the nodes by job, and returns the sums of their settings and bounds.
-func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
-	for g := range groups {
-		groups[g] = totals{lowest: math.MaxInt32}
-	}
-	for i := range r.nodes {
-		n := &r.nodes[i]
-		t, draw, ideal, floor := &groups[n.job+1], n.draw(), n.Ideal, float64(n.Floor)
-		settings, bounds = settings+power.Watts(n.setting), bounds+power.Watts(n.bound)
-		t.draw, t.ideal, t.misplaced = t.draw+draw, t.ideal+ideal, t.misplaced+positive(ideal-draw)
-		t.drawAbove, t.idealAbove = t.drawAbove+positive(draw-floor), t.idealAbove+positive(ideal-floor)
-		t.highest = max(t.highest, n.setting)
-		if n.Demand > n.setting {
-			t.lowest = min(t.lowest, n.setting)
-		}
-	}
-	return settings, bounds
-}
-
-// positive is max(x, 0) without a branch.
-func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }
-
-func (s *JobScore) add(t *totals) {
-	period := SamplePeriod.Seconds()
-	s.DrawJ, s.IdealJ, s.MisplacedJ = s.DrawJ+t.draw*period, s.IdealJ+t.ideal*period, s.MisplacedJ+t.misplaced*period
-	if t.lowest <= t.highest {
-		s.Throttled, s.SpreadW = s.Throttled+SamplePeriod, s.SpreadW+float64(t.highest-t.lowest)
-	}
-}
-
-func (j *jobSamples) holds(k int) bool { return j.first <= k && k < j.first+len(j.short) }
-
-func (j *jobSamples) note(k int, t *totals, nodes int) {
-	if k == j.first {
-		j.lifted = t.idealAbove > 0
-	}
-	j.started[k-j.first] = t.drawAbove >= startedShare*t.idealAbove
-	j.short[k-j.first] = t.ideal-t.draw > jobShortfall*float64(nodes)
-}
-
 // countRows counts the leases that ran out, and the changes of setting a second.
 func (a *auditor) countRows() (drops int, changesPerSecond float64) {
 	run := interval{a.zero, a.end}
@@ -192,7 +122,8 @@ func (a *auditor) countRows() (drops int, changesPerSecond float64) {
 	a.eachNode(func(batch, node int, rows []record.Row) {
 		count, before := counts[batch], a.sheets[node-1].Min
 		for row, tenure := range a.tenures(rows) {
-			if row.Cap > row.Floor && tenure.holds(row.UntilUS) && row.UntilUS > row.TimeUS && run.holds(row.UntilUS) {
+			ranOut := row.Cap > row.Floor && row.UntilUS > row.TimeUS && tenure.holds(row.UntilUS)
+			if ranOut && run.holds(row.UntilUS) {
 				count.drops++
 			}
 			if row.At(row.TimeUS) != before && run.holds(row.TimeUS) {

@@ -15,7 +15,8 @@ type delta struct {
 	watts power.Watts
 }
 
-// signal collects the deltas of a sum.
+// signal is a sum of watts over time, as its deltas. Each check adds up what is used, takes off
+// what is allowed, and looks for the times at which the result is above zero.
 type signal []delta
 
 // add nets a change against the last one where it can, so that a renewal, which
@@ -48,10 +49,11 @@ func (a *auditor) merge(parts ...signal) signal {
 	for _, part := range parts {
 		total += len(part)
 	}
-	stretches := int64(1 + total>>14)
+	const deltasPerStretch = 1 << 14
+	stretches := int64(1 + total/deltasPerStretch)
 	length := (a.end-a.zero)/stretches + 1
 	stretch := func(d delta) int64 { return min(max(d.at-a.zero, 0)/length, stretches-1) }
-	next := make([]int, stretches+1)
+	next := make([]int, stretches+1) // first each stretch's count, then where its next delta goes
 	for _, part := range parts {
 		for _, d := range part {
 			next[stretch(d)+1]++
@@ -141,12 +143,12 @@ func (a *auditor) excesses(window interval, parts ...signal) []excess {
 // error, which is the most forgiving order that the machines' clocks allow.
 func (a *auditor) excessesOf(sum signal, window interval) []excess {
 	all := sum.over(0, window)
-	if a.slack == 0 || len(all) == 0 {
+	if a.clockError == 0 || len(all) == 0 {
 		return all
 	}
 	for i, d := range sum {
 		if d.watts > 0 {
-			sum[i].at += a.slack
+			sum[i].at += a.clockError
 		}
 	}
 	sure := a.merge(sum).over(0, window)

@@ -4,14 +4,20 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"wattlease/internal/verify/scenario"
 )
 
 // What counts as freeing watts, and as having reused them.
 const (
-	bigJobShare = 0.05  // of the nodes
 	liftShare   = 0.005 // of the cap
 	reusedShare = 0.05  // of the lift, still missing
 )
+
+// IsBigJob reports whether a job has 5% of the nodes or more, so that its end is timed.
+func IsBigJob(job *scenario.Job, m *scenario.Machine) bool {
+	return float64(len(job.Nodes)) >= 0.05*float64(m.Nodes)
+}
 
 // Waits sums up waits, in milliseconds. All are 0 if there were none.
 type Waits struct {
@@ -30,11 +36,12 @@ func summarize(waits []int64) Waits {
 		return Waits{}
 	}
 	slices.Sort(waits)
-	rank := func(percent int) float64 {
-		return float64(waits[(percent*len(waits)+99)/100-1]) / float64(millisecond)
-	}
-	return Waits{len(waits), rank(50), rank(99), rank(100)}
+	ms := func(percent int) float64 { return float64(Percentile(waits, percent)) / float64(millisecond) }
+	return Waits{len(waits), ms(50), ms(99), ms(100)}
 }
+
+// Percentile returns the least of some sorted values that so many percent of them do not exceed.
+func Percentile[T any](sorted []T, percent int) T { return sorted[(percent*len(sorted)+99)/100-1] }
 
 func (a *auditor) startWaits(scored *Analysis) Waits {
 	var waits []int64
@@ -83,7 +90,7 @@ func (a *auditor) lowerWait(changes []*change, settings func() signal) int64 {
 	return notAWait
 }
 
-func (w *world) reuseWaits() Waits {
+func (w *sampler) reuseWaits() Waits {
 	type freeing struct {
 		at    int64
 		nodes []int // of the job that ended
@@ -96,7 +103,7 @@ func (w *world) reuseWaits() Waits {
 		}
 	}
 	for _, job := range w.Scenario.Jobs {
-		if float64(len(job.Nodes)) >= bigJobShare*float64(w.machine.Nodes) {
+		if IsBigJob(&job, w.machine) {
 			events = append(events, freeing{w.instant(job.End), job.Nodes})
 		}
 	}
@@ -106,7 +113,7 @@ func (w *world) reuseWaits() Waits {
 }
 
 // reuseWait measures how long the nodes that an event lifts wait for their watts.
-func (w *world) reuseWait(at int64, freed []int) int64 {
+func (w *sampler) reuseWait(at int64, freed []int) int64 {
 	if at <= w.zero || at >= min(w.end, w.instant(w.Scenario.Duration)) {
 		return notAWait
 	}

@@ -101,7 +101,7 @@ func TestTwentySeedsUseEveryEventAndOption(t *testing.T) {
 	for _, option := range []string{"forever", "from", "one_way", "kept", "fast", "slow"} {
 		want = append(want, "node "+option, "manager "+option, "root "+option)
 	}
-	for _, c := range deck {
+	for _, c := range allFaults {
 		want = append(want, fmt.Sprint(c.event.Do, " on ", c.kind))
 	}
 	for _, key := range want {

@@ -15,13 +15,8 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-const (
-	// longestLease is the longest that a promise lets a setting outlast its write.
-	longestLease = 3 * time.Second
-
-	// firstGrants lets the last nodes to join get their first grants.
-	firstGrants = 300 * time.Millisecond
-)
+// firstGrants lets the last nodes to join get their first grants.
+const firstGrants = 300 * time.Millisecond
 
 func (r *run) faultCues() (cues []cue) {
 	for _, e := range r.Scenario.Events {
@@ -36,56 +31,6 @@ func (r *run) faultCues() (cues []cue) {
 		}
 	}
 	return cues
-}
-
-func namesNodes(t scenario.Target) bool { return t.Kind == scenario.TargetNodes }
-
-// driftedNodes returns the nodes whose clocks an event bends.
-func (r *run) driftedNodes(e *scenario.Event) layout.Set {
-	if e.Do != scenario.Drift {
-		return nil
-	}
-	return r.targets.Nodes(e.Target)
-}
-
-// leadTime returns how far ahead time zero must be set. A device records each
-// deadline in true time as it is written, so it must know of a drift by then.
-func (r *run) leadTime() time.Duration {
-	landed := firstGrants + r.Scenario.Machine.Slowest().Write
-	for _, e := range r.Scenario.Events {
-		if len(r.driftedNodes(&e)) > 0 {
-			return landed + max(0, longestLease-e.At)
-		}
-	}
-	return landed
-}
-
-// setZero publishes time zero, and with it the whole course of every device's clock.
-func (r *run) setZero(zero clock.Time) error {
-	r.zero = zero
-	r.board.SetZero(zero)
-	var drifts []fault.Drift
-	for _, e := range r.Scenario.Events {
-		nodes := r.driftedNodes(&e)
-		if len(nodes) == 0 {
-			continue
-		}
-		drift := newDrift(&e, nodes, zero.Add(e.At))
-		drifts = append(drifts, drift)
-		if line := r.newLine(player.Fault{Event: &e, Hit: nodes}); len(line.Target) > 0 {
-			line.FromUS, line.ToUS = drift.From.Microseconds(), drift.To.Microseconds()
-			r.note(func(h *history) { h.faults = append(h.faults, line) })
-		}
-	}
-	return r.board.Change(func(rules *fault.Rules) { rules.Drifts = drifts })
-}
-
-func newDrift(e *scenario.Event, target layout.Set, from clock.Time) fault.Drift {
-	drift := fault.Drift{Target: target, From: from, To: clock.Never, Rate: e.Rate}
-	if e.For > 0 {
-		drift.To = from.Add(e.For)
-	}
-	return drift
 }
 
 func (r *run) localPart(set layout.Set) layout.Set {
@@ -138,11 +83,11 @@ func (r *run) inject(ctx context.Context, e *scenario.Event) error {
 func (r *run) impose(e *scenario.Event, target, mine, from layout.Set, now clock.Time) (lift func() error, err error) {
 	switch e.Do {
 	case scenario.Kill:
-		return func() error { return errors.Join(r.swapDisks(mine, e.Disk), r.each(mine, (*process.Process).Revive)) },
-			r.each(mine, func(p *process.Process) error { p.Kill(); return nil })
+		lift = func() error { return errors.Join(r.swapDisks(mine, e.Disk), r.each(mine, (*process.Process).Revive)) }
+		return lift, r.each(mine, func(p *process.Process) error { p.Kill(); return nil })
 	case scenario.Pause:
-		return func() error { return r.each(mine, (*process.Process).Resume) },
-			r.each(mine, func(p *process.Process) error { p.Pause(); return nil })
+		lift = func() error { return r.each(mine, (*process.Process).Resume) }
+		return lift, r.each(mine, func(p *process.Process) error { p.Pause(); return nil })
 	case scenario.Cut:
 		return post(r.board, func(rules *fault.Rules) *[]*fault.Cut { return &rules.Cuts },
 			&fault.Cut{Target: mine, From: from, OneWay: e.OneWay})
@@ -150,8 +95,8 @@ func (r *run) impose(e *scenario.Event, target, mine, from layout.Set, now clock
 		return post(r.board, func(rules *fault.Rules) *[]*fault.Degrade { return &rules.Degrades },
 			&fault.Degrade{Target: target, Loss: e.Loss, Duplicate: e.Duplicate, Delay: e.Delay, Jitter: e.Jitter})
 	default:
-		return func() error { return nil },
-			r.board.Change(func(rules *fault.Rules) { rules.Drifts = append(rules.Drifts, newDrift(e, mine, now)) })
+		lift = func() error { return nil } // a drift has its end in it
+		return lift, r.board.Change(func(rules *fault.Rules) { rules.Drifts = append(rules.Drifts, newDrift(e, mine, now)) })
 	}
 }
 

@@ -47,12 +47,14 @@ func (r *run) startPulse(ctx context.Context, info *part.Info) (*pulse, error) {
 	reference := r.layout.LabAddr(len(r.layout.Machines) - 1)
 	p.work.Go(func() {
 		for ; beating.Err() == nil; sleep(beating, part.Beat) {
-			if p.beat(); !r.sendsRequests() {
+			p.beat()
+			if !r.sendsRequests() {
 				p.link.Probe(reference)
 			}
 		}
 	})
-	if zero := info.Zero; r.sendsRequests() {
+	if r.sendsRequests() {
+		zero := info.Zero
 		p.work.Go(func() {
 			p.link.Serve(zero, func(life uint64, at clock.Time) { r.check(p.log.Append(part.Pulse{At: at, Heard: life})) })
 		})
@@ -73,7 +75,8 @@ func (p *pulse) learnZero(ctx context.Context) (clock.Time, error) {
 		p.run.check(p.link.Collect(func(s skew.Sample, zero clock.Time) {
 			p.run.check(p.log.Append(part.Pulse{At: s.Received, Sample: &s}))
 			if len(first) < firstProbes {
-				if first = append(first, s); len(first) == firstProbes {
+				first = append(first, s)
+				if len(first) == firstProbes {
 					learned <- skew.Best(first).Local(zero)
 				}
 			}

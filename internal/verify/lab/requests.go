@@ -47,8 +47,9 @@ func (r *run) requestCues() (cues []cue) {
 func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Request) {
 	letRunEnd := sync.OnceFunc(r.open.Done)
 	defer letRunEnd()
+	what := line.Describe(brief)
 	r.note(func(h *history) { line.SentUS, h.requests = nowMicros(), append(h.requests, line) })
-	what, saved, err := r.send(ctx, line)
+	saved, err := r.send(ctx, line)
 	answered := nowMicros()
 	r.note(func(h *history) {
 		h.settledUS = max(h.settledUS, answered)
@@ -109,23 +110,21 @@ func refused(err error) bool {
 }
 
 // send makes the call, which the client retries under one request id.
-func (r *run) send(ctx context.Context, line *record.Request) (what string, saved api.Saved, err error) {
+func (r *run) send(ctx context.Context, line *record.Request) (api.Saved, error) {
 	own := api.Change{Reason: child.OwnReason}
 	switch line.Do {
 	case scenario.SetCap:
-		saved, err = r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
-		return fmt.Sprintf("set the cap to %v", *line.Cap), saved, err
+		return r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
 	case scenario.SetLimit:
-		saved, err = r.client.SetLimit(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
-		return fmt.Sprintf("set the limit of %s to %v", brief(*line.Circuit), *line.Limit), saved, err
+		return r.client.SetLimit(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
 	case scenario.SetFloor:
-		saved, err = r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
-		return fmt.Sprintf("set the floor of %s to %v", brief(*line.Nodes), *line.Floor), saved, err
+		return r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
 	default:
-		saved, err = r.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
-		return fmt.Sprintf("move %s to %s", brief(*line.Nodes), brief(*line.To)), saved, err
+		return r.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
 	}
 }
 
 // brief makes a name or a hostlist fit a line of progress.
 func brief(s string) string { return api.Shorten(text.Printable(s), 48) }
+
+func briefly(names []string) string { return brief(strings.Join(names, " ")) }

@@ -19,6 +19,7 @@ import (
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/part"
@@ -53,7 +54,7 @@ func Prepare(ctx context.Context, s *scenario.Scenario, machines Machines, out i
 		return err
 	}
 	for i, ip := range l.Machines {
-		share := l.Spell(&s.Machine, l.Where(func(e layout.Endpoint) bool { return l.MachineOf(e) == i }))
+		share := l.Targets(&s.Machine, l.Where(func(e layout.Endpoint) bool { return l.MachineOf(e) == i }))
 		fmt.Fprintf(out, "%3d  %-15v  %s\n", i+1, ip, strings.Join(share, " "))
 	}
 	return nil
@@ -126,7 +127,8 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	if r.layout, err = span.layout(ctx, &r.Scenario.Machine); err != nil {
 		return info, err
 	}
-	if r.machine = span.Place - 1; r.machine < 0 || r.machine >= len(span.Hosts) {
+	r.machine = span.Place - 1
+	if r.machine < 0 || r.machine >= len(span.Hosts) {
 		return info, fmt.Errorf("--place must be from 1 to %d", len(span.Hosts))
 	}
 	if err := r.checkLimits(); err != nil {
@@ -161,7 +163,7 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	return info, claimOut(r.record)
 }
 
-// recall looks at this lab's earlier lives. The reference takes time zero from them,
+// recall looks at the parts that this lab left if it was started before. The reference takes time zero from them,
 // since its wall clock may have been stepped since.
 func (r *run) recall(info *part.Info) error {
 	if err := os.MkdirAll(r.Out, 0o750); err != nil {
@@ -198,10 +200,12 @@ func (r *run) join(ctx context.Context, info *part.Info, pulse *pulse) error {
 		return errors.New("the run is over")
 	}
 	// The devices of an earlier life are lost, so their leases must run out first.
-	if late && r.layout.Slots(r.machine) > 1+r.layout.Roots+r.layout.Managers && !sleep(ctx, longestLease) {
+	hasAgents := r.layout.Slots(r.machine) > 1+r.layout.Roots+r.layout.Managers
+	if late && hasAgents && !sleep(ctx, audit.FloorWithin) {
 		return ctx.Err()
 	}
-	if info.Began = fault.True.Now(); late {
+	info.Began = fault.True.Now()
+	if late {
 		r.began = info.Began
 	}
 	if err := errors.Join(r.setZero(r.zero), replaceLines(filepath.Join(r.record, part.InfoFile), []*part.Info{info})); err != nil {

@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"wattlease/internal/verify/lab/fault"
@@ -16,20 +15,26 @@ const lookAhead = 200 * time.Millisecond
 
 // lookUpCues keep the view fresh up to the moment of an event that needs it.
 func (r *run) lookUpCues(e *scenario.Event) (cues []cue) {
-	until := func(look func(context.Context), kinds ...scenario.TargetKind) {
-		if slices.ContainsFunc(slices.Concat(e.Target, e.From), func(t scenario.Target) bool { return slices.Contains(kinds, t.Kind) }) {
-			cues = append(cues, cue{at: e.At - lookAhead, do: func(ctx context.Context) {
-				ctx, cancel := context.WithTimeout(ctx, r.zero.Add(e.At).Sub(fault.True.Now()))
-				defer cancel()
-				for look(ctx); sleep(ctx, quickPoll); {
-					look(ctx)
-				}
-			}})
-		}
+	names := func(kind scenario.TargetKind) bool {
+		return slices.ContainsFunc(slices.Concat(e.Target, e.From), func(t scenario.Target) bool { return t.Kind == kind })
 	}
-	until(func(ctx context.Context) { _, _ = r.status(ctx) }, scenario.TargetLeader, scenario.TargetFollower)
-	until(r.lookUpManagers, scenario.TargetEnclaveManager)
+	if names(scenario.TargetLeader) || names(scenario.TargetFollower) {
+		cues = append(cues, r.lookUntil(e.At, func(ctx context.Context) { _, _ = r.status(ctx) }))
+	}
+	if names(scenario.TargetEnclaveManager) {
+		cues = append(cues, r.lookUntil(e.At, r.lookUpManagers))
+	}
 	return cues
 }
 
-func briefly(names []string) string { return brief(strings.Join(names, " ")) }
+// lookUntil calls look again and again in the last moments before a time.
+func (r *run) lookUntil(at time.Duration, look func(context.Context)) cue {
+	return cue{at: at - lookAhead, do: func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, r.zero.Add(at).Sub(fault.True.Now()))
+		defer cancel()
+		look(ctx)
+		for sleep(ctx, quickPoll) {
+			look(ctx)
+		}
+	}}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
 	"wattlease/internal/verify/lab/process"
@@ -128,7 +129,7 @@ func percentiles(waits []time.Duration) map[string]int64 {
 		return nil
 	}
 	slices.Sort(waits)
-	rank := func(percent int) int64 { return waits[(n*percent+99)/100-1].Microseconds() }
+	rank := func(percent int) int64 { return audit.Percentile(waits, percent).Microseconds() }
 	return map[string]int64{"n": int64(n), "p50": rank(50), "p99": rank(99), "max": rank(100)}
 }
 

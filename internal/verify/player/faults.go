@@ -74,7 +74,8 @@ func (t *Targets) Aim(e *scenario.Event) (Fault, error) {
 	case e.Do == scenario.Cut && len(e.From) == 0:
 		f.Others = t.layout.Where(func(e layout.Endpoint) bool { return !f.Hit.Has(e) })
 	case e.Do == scenario.Cut:
-		if f.Others = t.resolve(e.From, f.Hit); len(f.Others) == 0 {
+		f.Others = t.resolve(e.From, f.Hit)
+		if len(f.Others) == 0 {
 			return f, errors.New("its other side has never been seen")
 		}
 	}
@@ -91,7 +92,7 @@ func (t *Targets) Lifted(f Fault) {
 
 // Line returns the record's line for a fault, without its times.
 func (t *Targets) Line(f Fault) record.Fault {
-	line := record.Fault{Do: f.Do, Target: t.layout.Spell(t.machine, f.Hit), From: t.layout.Spell(t.machine, f.Others), OneWay: f.OneWay}
+	line := record.Fault{Do: f.Do, Target: t.layout.Targets(t.machine, f.Hit), From: t.layout.Targets(t.machine, f.Others), OneWay: f.OneWay}
 	switch f.Do {
 	case scenario.Drift:
 		line.Rate = &f.Rate

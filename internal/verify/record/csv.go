@@ -33,7 +33,8 @@ func ReadSettings(r io.Reader, visit func(Setting) error) (lines int, err error)
 	}
 	p := rowParser{names: map[string]string{}}
 	for column, name := range columnNames {
-		if p.place[column] = t.Column(name); p.place[column] < 0 {
+		p.place[column] = t.Column(name)
+		if p.place[column] < 0 {
 			return 0, fmt.Errorf("line %d: the header has no column %s: it should be %s", t.Line, name, strings.TrimSpace(SettingsHeader))
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -73,7 +72,8 @@ func eachLine(path string, visit func(line []byte, number int) error) (lines int
 	}
 	for line := range bytes.Lines(data) {
 		lines++
-		if line = bytes.TrimSpace(line); len(line) > 0 {
+		line = bytes.TrimSpace(line)
+		if len(line) > 0 {
 			if err := visit(line, lines); err != nil {
 				return lines, fmt.Errorf("%s: line %d: %w", path, lines, err)
 			}
@@ -195,7 +195,8 @@ func (f *fileRows) add(s Setting) error {
 		return err
 	}
 	var known bool
-	if row.Enclave, known = f.enclaves[s.Enclave]; !known {
+	row.Enclave, known = f.enclaves[s.Enclave]
+	if !known {
 		f.mu.Lock()
 		row.Enclave = f.Settings.EnclaveIndex(s.Enclave)
 		f.mu.Unlock()
@@ -209,62 +210,5 @@ func (f *fileRows) add(s Setting) error {
 		return outOfOrder(s.Node)
 	}
 	*rows = append(*rows, row)
-	return nil
-}
-
-// ledger decodes each distinct line once. Every replica writes every revision,
-// and those lines differ only in their time.
-func (r *reader) ledger() error {
-	var sources []*Ledger
-	decoded := map[string]*Ledger{}
-	group := onAllCores()
-	for _, name := range Glob(r.dir, ledgerFiles) {
-		path := filepath.Join(r.dir, name)
-		lines, err := eachLine(path, func(line []byte, number int) error {
-			us, rest := cutTime(line)
-			source := decoded[string(rest)]
-			if source == nil {
-				source = &Ledger{TimeUS: noTime}
-				decoded[string(rest)] = source
-				group.Go(func() error { return decodeLedger(line, source, path, number) })
-			}
-			r.Ledger, sources = append(r.Ledger, Ledger{TimeUS: us}), append(sources, source)
-			return nil
-		})
-		if err != nil {
-			return errors.Join(err, group.Wait())
-		}
-		r.counted(name, lines)
-	}
-	err := group.Wait()
-	for i, source := range sources {
-		us := r.Ledger[i].TimeUS
-		if r.Ledger[i] = *source; us != noTime {
-			r.Ledger[i].TimeUS = us
-		}
-	}
-	return err
-}
-
-const noTime = math.MinInt64
-
-// cutTime splits off the time of a line that starts with it.
-func cutTime(line []byte) (us int64, rest []byte) {
-	after, starts := bytes.CutPrefix(line, []byte(`{"t_us":`))
-	number, rest, _ := bytes.Cut(after, []byte{','})
-	if us, err := strconv.ParseInt(string(number), 10, 64); starts && err == nil {
-		return us, rest
-	}
-	return noTime, line
-}
-
-func decodeLedger(line []byte, into *Ledger, path string, number int) error {
-	err := json.Unmarshal(line, into)
-	if err == nil && (into.TimeUS == noTime || into.Cap <= 0) {
-		err = errors.New("a ledger line needs a t_us and a cap_w")
-	}
-	if err != nil {
-		return fmt.Errorf("%s: line %d: %w", path, number, err)
-	}
 	return nil
 }

@@ -3,6 +3,8 @@
 package record
 
 import (
+	"fmt"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/scenario"
 )
@@ -53,7 +55,7 @@ type Setting struct {
 	Manager    uint32
 }
 
-// Ledger is a root replica's books just after it applied a change.
+// Ledger is a root replica's ledger just after it applied a change.
 type Ledger struct {
 	TimeUS   int64                  `json:"t_us"`
 	Revision uint64                 `json:"revision"`
@@ -79,7 +81,7 @@ type Request struct {
 	Revision *uint64          `json:"revision"`
 	Outcome  scenario.Outcome `json:"outcome"`
 	// AnsweredUS is when a refusal came back. Without it, a refusal may have
-	// been decided at any time after SentUS.
+	// been decided at any time that its client could still be asking.
 	AnsweredUS *int64 `json:"answered_us,omitempty"`
 	Error      string `json:"error,omitempty"`
 }
@@ -98,6 +100,21 @@ func NewRequest(m *scenario.Machine, e *scenario.Event, sentUS int64) Request {
 		r.Nodes, r.To = new(m.Hostlist(e.Nodes)), new(e.To)
 	}
 	return r
+}
+
+// Describe says what a request asks for. Its names and hostlists go through shorten.
+func (r *Request) Describe(shorten func(string) string) string {
+	switch {
+	case r.Do == scenario.SetCap && r.Cap != nil:
+		return fmt.Sprintf("set the cap to %v", *r.Cap)
+	case r.Do == scenario.SetLimit && r.Circuit != nil && r.Limit != nil:
+		return fmt.Sprintf("set the limit of %s to %v", shorten(*r.Circuit), *r.Limit)
+	case r.Do == scenario.SetFloor && r.Nodes != nil && r.Floor != nil:
+		return fmt.Sprintf("set the floor of %s to %v", shorten(*r.Nodes), *r.Floor)
+	case r.Do == scenario.Move && r.Nodes != nil && r.To != nil:
+		return fmt.Sprintf("move %s to %s", shorten(*r.Nodes), shorten(*r.To))
+	}
+	return string(r.Do)
 }
 
 // Fault is a fault as it was made. Its sides hold root:N, manager:N and hostlists.

@@ -69,7 +69,8 @@ func outOfOrder(node string) error {
 
 // pack checks a write, and returns all of its row but the enclave.
 func pack(m *scenario.Machine, w Setting) (node int, row Row, err error) {
-	if node = m.NodeNumber(w.Node); node == 0 {
+	node = m.NodeNumber(w.Node)
+	if node == 0 {
 		return 0, row, fmt.Errorf("the scenario has no node %.40q", w.Node)
 	}
 	if min(w.Cap, w.Floor) < 0 || max(w.Cap, w.Floor) > math.MaxInt32 {

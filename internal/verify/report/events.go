@@ -8,12 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
-
-// A job with this share of the nodes is an event when it starts or ends.
-const largeJob = 0.05
 
 // event is a row of the list of events, and a mark on the plots.
 type event struct {
@@ -39,11 +37,13 @@ func events(r *record.Record) []event {
 		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: describeRequest(q), Outcome: describeOutcome(q), Expected: missed[i]})
 	}
 	for _, j := range r.Scenario.Jobs {
-		for i, at := range []float64{j.Start.Seconds(), j.End.Seconds()} {
-			if float64(len(j.Nodes)) >= largeJob*float64(r.Scenario.Machine.Nodes) && at > 0 && at < r.Scenario.Duration.Seconds() {
-				list = append(list, event{From: at, To: at, What: fmt.Sprintf("job %s %s on %d nodes", j.ID, []string{"starts", "ends"}[i], len(j.Nodes))})
+		add := func(at time.Duration, verb string) {
+			if audit.IsBigJob(&j, &r.Scenario.Machine) && at > 0 && at < r.Scenario.Duration {
+				list = append(list, event{From: at.Seconds(), To: at.Seconds(), What: fmt.Sprintf("job %s %s on %d nodes", j.ID, verb, len(j.Nodes))})
 			}
 		}
+		add(j.Start, "starts")
+		add(j.End, "ends")
 	}
 	slices.SortStableFunc(list, func(a, b event) int { return cmp.Compare(a.From, b.From) })
 	for i := range list {
@@ -91,17 +91,7 @@ func describeFault(f record.Fault) string {
 }
 
 func describeRequest(q record.Request) string {
-	switch {
-	case q.Do == scenario.SetCap && q.Cap != nil:
-		return fmt.Sprintf("set the cap to %v", *q.Cap)
-	case q.Do == scenario.SetLimit && q.Circuit != nil && q.Limit != nil:
-		return fmt.Sprintf("set the limit of %.200s to %v", *q.Circuit, *q.Limit)
-	case q.Do == scenario.SetFloor && q.Nodes != nil && q.Floor != nil:
-		return fmt.Sprintf("set the floor to %v on %.200s", *q.Floor, *q.Nodes)
-	case q.Do == scenario.Move && q.Nodes != nil && q.To != nil:
-		return fmt.Sprintf("move to %s: %.200s", *q.To, *q.Nodes)
-	}
-	return string(q.Do)
+	return q.Describe(func(name string) string { return fmt.Sprintf("%.200s", name) })
 }
 
 func describeOutcome(q record.Request) string {

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
 
@@ -21,12 +22,14 @@ func (s *Scenario) Share(first, last int) *Scenario {
 	share := &Scenario{Name: s.Name, Duration: s.Duration, Machine: s.Machine}
 	share.Machine.Types, share.Machine.Circuits = nil, nil
 	for _, t := range s.Machine.Types {
-		if t.Nodes = within(t.Nodes, first, last); len(t.Nodes) > 0 {
+		t.Nodes = within(t.Nodes, first, last)
+		if len(t.Nodes) > 0 {
 			share.Machine.Types = append(share.Machine.Types, t)
 		}
 	}
 	for _, job := range s.Jobs {
-		if job.Nodes = within(job.Nodes, first, last); len(job.Nodes) > 0 {
+		job.Nodes = within(job.Nodes, first, last)
+		if len(job.Nodes) > 0 {
 			share.Jobs = append(share.Jobs, job)
 		}
 	}
@@ -71,6 +74,14 @@ type Span struct {
 
 // Demand is what the node would draw at a time if nothing limited it.
 func (t *Trace) Demand(at time.Duration) power.Watts { return t.Span(at).Demand }
+
+// DemandAt returns the demand at a reading of the clock that showed zero at time zero, and
+// a later reading before which it stays the same.
+func (t *Trace) DemandAt(zero, at clock.Time) (power.Watts, clock.Time) {
+	since := at.Sub(zero)
+	span := t.Span(since)
+	return span.Demand, at.Add(min(span.Until, since+time.Hour) - since) // a span may last for ever
+}
 
 // Span returns the stretch that holds a time.
 func (t *Trace) Span(at time.Duration) Span {

@@ -93,7 +93,8 @@ func (m *Machine) ParseNodes(expr string) ([]int, error) {
 	}
 	nodes := make([]int, len(names))
 	for i, name := range names {
-		if nodes[i] = m.NodeNumber(name); nodes[i] == 0 {
+		nodes[i] = m.NodeNumber(name)
+		if nodes[i] == 0 {
 			return nil, fmt.Errorf("the machine has no node %.40q: its nodes are %s to %s", name, m.NodeName(1), m.NodeName(m.Nodes))
 		}
 	}

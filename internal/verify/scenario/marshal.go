@@ -20,7 +20,8 @@ func (s *Scenario) mappingNode(fields []field, style yaml.Style) *yaml.Node {
 	node := &yaml.Node{Kind: yaml.MappingNode, Style: style}
 	for _, f := range fields {
 		v := reflect.ValueOf(f.value).Elem()
-		if f.need != optional || (!v.IsZero() && (v.Kind() != reflect.Slice || v.Len() > 0)) {
+		empty := v.IsZero() || v.Kind() == reflect.Slice && v.Len() == 0
+		if f.need != optional || !empty {
 			node.Content = append(node.Content, plain(f.key), s.valueNode(v.Interface()))
 		}
 	}

@@ -4,6 +4,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -65,7 +66,9 @@ const (
 )
 
 // IsRequest tells an operator's request from a fault.
-func (a Action) IsRequest() bool { return a == SetCap || a == SetFloor || a == SetLimit || a == Move }
+func (a Action) IsRequest() bool {
+	return slices.Contains([]Action{SetCap, SetFloor, SetLimit, Move}, a)
+}
 
 // Outcome is how a request ended for its client.
 type Outcome string

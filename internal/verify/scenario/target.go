@@ -29,10 +29,11 @@ type Target struct {
 	Nodes   []int // ascending
 }
 
+// IsRoot reports whether targets of the kind pick roots.
+func (k TargetKind) IsRoot() bool { return TargetRoot <= k && k <= TargetAllRoots }
+
 // IsRoot reports whether the target picks roots.
-func (t Target) IsRoot() bool {
-	return t.Kind == TargetRoot || t.Kind == TargetLeader || t.Kind == TargetFollower || t.Kind == TargetAllRoots
-}
+func (t Target) IsRoot() bool { return t.Kind.IsRoot() }
 
 var namedTargets = map[TargetKind]string{
 	TargetLeader: "root:leader", TargetFollower: "root:follower",

@@ -7,12 +7,12 @@ import (
 	"encoding/json"
 	"log/slog"
 	"os"
-	"runtime/pprof"
 
 	"wattlease/internal/manager/managerd"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/profile"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -59,19 +59,13 @@ func Run(ctx context.Context, path string) error {
 	if c.board, err = fault.Open(c.Board); err != nil {
 		return err
 	}
-	if c.Profile != "" {
-		file, err := os.Create(c.Profile)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
-	}
+	return profile.While(c.Profile, func() error { return c.run(ctx) })
+}
+
+func (c *child) run(ctx context.Context) error {
 	var role layout.Role
-	switch role, c.n = c.Layout.Role(c.First); role {
+	role, c.n = c.Layout.Role(c.First)
+	switch role {
 	case layout.Root:
 		return c.root(ctx)
 	case layout.Manager:

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/scenario"
 )
 
 // True is the clock of the record, which no drift touches.
@@ -18,6 +19,13 @@ type Drift struct {
 	Target   layout.Set
 	From, To clock.Time
 	Rate     float64 // 0.05 is 5% fast, and -1 stopped
+}
+
+func (d Drift) overrules(other Drift) bool {
+	if other.Rate == scenario.StoppedClock {
+		return false
+	}
+	return d.Rate == scenario.StoppedClock || d.From >= other.From
 }
 
 // dial maps true time to one clock's readings. The empty one is exact.
@@ -49,7 +57,7 @@ func dialOf(drifts []Drift, e layout.Endpoint) dial {
 		}
 		var ruling Drift
 		for _, d := range own {
-			if d.From <= t && t < d.To && ruling.Rate != -1 && (d.Rate == -1 || d.From >= ruling.From) {
+			if d.From <= t && t < d.To && d.overrules(ruling) {
 				ruling = d
 			}
 		}

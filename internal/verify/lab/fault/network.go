@@ -19,8 +19,8 @@ type Cut struct {
 }
 
 func (c *Cut) loses(sender, receiver layout.Endpoint) bool {
-	return c.Target.Has(sender) && c.From.Has(receiver) ||
-		!c.OneWay && c.Target.Has(receiver) && c.From.Has(sender)
+	forth, back := c.Target.Has(sender) && c.From.Has(receiver), c.From.Has(sender) && c.Target.Has(receiver)
+	return forth || back && !c.OneWay
 }
 
 // Degrade spoils Target's traffic, both ways.

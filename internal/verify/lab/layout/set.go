@@ -45,8 +45,8 @@ func (l Layout) Where(keep func(Endpoint) bool) Set {
 	return s
 }
 
-// Spell writes a set as faults.jsonl has it.
-func (l Layout) Spell(m *scenario.Machine, set Set) []string {
+// Targets writes a set as faults.jsonl has it.
+func (l Layout) Targets(m *scenario.Machine, set Set) []string {
 	names := []string{}
 	var nodes []int
 	for e := range set.All() {

@@ -40,7 +40,8 @@ func (l *life) load(length time.Duration) (err error) {
 	l.last = l.Began
 	var samples []skew.Sample
 	for _, p := range l.pulses {
-		if l.last = max(l.last, p.At); p.Sample != nil {
+		l.last = max(l.last, p.At)
+		if p.Sample != nil {
 			samples = append(samples, *p.Sample)
 		}
 	}

@@ -105,7 +105,8 @@ func (m *merger) checkComplete() error {
 	for _, reference := range m.lives {
 		for _, p := range reference.pulses {
 			at := reference.micros(p.At)
-			if p.Heard != 0 && at > m.run.ZeroUS && at < m.run.EndUS && at > lastUS[p.Heard]+time.Second.Microseconds() {
+			inRun := m.run.ZeroUS < at && at < m.run.EndUS
+			if p.Heard != 0 && inRun && at > lastUS[p.Heard]+time.Second.Microseconds() {
 				return fmt.Errorf("a lab ran %.1f s into the run, but its part machine-*-%x is missing or ends before; copy it once that lab has stopped",
 					float64(at-m.run.ZeroUS)/1e6, p.Heard)
 			}
@@ -172,7 +173,7 @@ func (m *merger) faults() ([]record.Fault, error) {
 		}
 		gap := record.Fault{
 			Do: scenario.Kill, FromUS: l.micros(l.last.Add(Beat)), ToUS: m.run.EndUS,
-			Target: m.spell(func(machine int) bool { return machine == l.Machine }), From: []string{},
+			Target: m.targets(func(machine int) bool { return machine == l.Machine }), From: []string{},
 		}
 		if i+1 < len(m.lives) && m.lives[i+1].Machine == l.Machine {
 			gap.ToUS = m.lives[i+1].micros(m.lives[i+1].Began)
@@ -187,8 +188,8 @@ func (m *merger) faults() ([]record.Fault, error) {
 	return faults, nil
 }
 
-// spell names all that runs on some machines.
-func (m *merger) spell(on func(machine int) bool) []string {
+// targets names all that runs on some machines.
+func (m *merger) targets(on func(machine int) bool) []string {
 	l := m.final.Layout
-	return l.Spell(&m.scenario.Machine, l.Where(func(e layout.Endpoint) bool { return on(l.MachineOf(e)) }))
+	return l.Targets(&m.scenario.Machine, l.Where(func(e layout.Endpoint) bool { return on(l.MachineOf(e)) }))
 }

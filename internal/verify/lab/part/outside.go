@@ -78,9 +78,11 @@ func (m *merger) resolve(o outsideFault) (f record.Fault, err error) {
 		return f, fmt.Errorf("machines and from are lists of places, 1 to %d", count)
 	}
 	hit := func(machine int) bool { return slices.Contains(o.Machines, machine+1) }
-	f = record.Fault{Do: o.Do, OneWay: o.OneWay, ToUS: m.run.EndUS, Target: m.spell(hit), From: m.spell(func(machine int) bool {
-		return o.Do == scenario.Cut && !hit(machine) && (len(o.From) == 0 || slices.Contains(o.From, machine+1))
-	})}
+	isFarSide := func(machine int) bool {
+		named := len(o.From) == 0 || slices.Contains(o.From, machine+1)
+		return o.Do == scenario.Cut && named && !hit(machine)
+	}
+	f = record.Fault{Do: o.Do, OneWay: o.OneWay, ToUS: m.run.EndUS, Target: m.targets(hit), From: m.targets(isFarSide)}
 	if f.FromUS, err = m.moment(o.Begin); err == nil && o.End != "" {
 		f.ToUS, err = m.moment(o.End)
 	}

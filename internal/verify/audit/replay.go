@@ -22,15 +22,15 @@ type nodeNow struct {
 
 func (n *nodeNow) draw() float64 { return float64(min(n.Demand, n.bound)) }
 
-// world is what every replay of a record shares.
-type world struct {
+// sampler is what every replay of a record shares: the demand, and the changes that move the ideal.
+type sampler struct {
 	*auditor
 	traces  []scenario.Trace
 	changes []*change // of the cap, limits and floors, by the time applied
 }
 
-func (a *auditor) world() *world {
-	w := &world{auditor: a, traces: a.Scenario.Traces(1, a.machine.Nodes)}
+func (a *auditor) sampler() *sampler {
+	w := &sampler{auditor: a, traces: a.Scenario.Traces(1, a.machine.Nodes)}
 	for _, c := range a.saved {
 		if c.do != scenario.Move {
 			w.changes = append(w.changes, c)
@@ -52,13 +52,15 @@ func (a *auditor) world() *world {
 func (a *auditor) firstCarried(c *change) int64 {
 	first := never
 	for _, node := range c.nodes {
-		floor := a.sheets[node-1].Min
+		before := a.sheets[node-1].Min
 		for _, row := range a.Settings.Rows[node-1] {
-			before := floor
-			if floor = power.Watts(row.Floor); floor == c.watts && floor != before && row.TimeUS >= c.sent-a.slack &&
-				!slices.ContainsFunc(a.floors[node-1], func(k claim) bool { return k.watts == floor && !k.isDoubtful() && k.holds(row.TimeUS) }) {
+			floor := power.Watts(row.Floor)
+			changesToIt := floor == c.watts && floor != before && row.TimeUS >= c.sent-a.clockError
+			isSaved := func(k claim) bool { return k.watts == floor && !k.isDoubtful() && k.holds(row.TimeUS) }
+			if changesToIt && !slices.ContainsFunc(a.floors[node-1], isSaved) {
 				first = min(first, row.TimeUS)
 			}
+			before = floor
 		}
 	}
 	return first
@@ -66,19 +68,19 @@ func (a *auditor) firstCarried(c *change) int64 {
 
 // replay steps forward through a run, and keeps every node's ideal.
 type replay struct {
-	*world
+	*sampler
 	pending []*change
 	nodes   []nodeNow
 	asSaved []power.Watts // the cap and the limits, by circuit
 	solver  *ideal.Solver
 }
 
-func (w *world) replay() *replay {
-	r := &replay{world: w, pending: w.changes, nodes: make([]nodeNow, w.machine.Nodes), asSaved: w.firstLimits()}
+func (w *sampler) replay() *replay {
+	r := &replay{sampler: w, pending: w.changes, nodes: make([]nodeNow, w.machine.Nodes), asSaved: w.firstLimits()}
 	nodes := make([]*ideal.Node, len(r.nodes))
 	for i := range r.nodes {
 		sheet := &w.sheets[i]
-		r.nodes[i] = nodeNow{Node: ideal.Node{Floor: int32(sheet.Min), Span: int32(sheet.Span())}, until: dawn, demandUntil: dawn}
+		r.nodes[i] = nodeNow{Node: ideal.Node{Floor: int32(sheet.Min), Span: int32(sheet.Span())}, until: longAgo, demandUntil: longAgo}
 		nodes[i] = &r.nodes[i].Node
 	}
 	r.solver = ideal.New(w.wiring, nodes)
@@ -111,7 +113,8 @@ func (r *replay) advance(at int64) {
 
 func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
 	span := trace.Span(duration(at - r.zero))
-	n.Demand, n.job, n.Class, n.demandUntil = int32(span.Demand), int32(span.Job), power.Normal, r.instant(span.Until)
+	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
+	n.job, n.Class = int32(span.Job), power.Normal
 	if span.Job >= 0 {
 		n.Class = r.Scenario.Jobs[span.Job].Class()
 	}

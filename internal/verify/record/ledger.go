@@ -1,0 +1,69 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strconv"
+)
+
+// ledger decodes each distinct line once. Every replica writes every revision,
+// and those lines differ only in their time.
+func (r *reader) ledger() error {
+	var sources []*Ledger
+	decoded := map[string]*Ledger{}
+	group := onAllCores()
+	for _, name := range Glob(r.dir, ledgerFiles) {
+		path := filepath.Join(r.dir, name)
+		lines, err := eachLine(path, func(line []byte, number int) error {
+			us, rest := cutTime(line)
+			source := decoded[string(rest)]
+			if source == nil {
+				source = &Ledger{TimeUS: noTime}
+				decoded[string(rest)] = source
+				group.Go(func() error { return decodeLedger(line, source, path, number) })
+			}
+			r.Ledger, sources = append(r.Ledger, Ledger{TimeUS: us}), append(sources, source)
+			return nil
+		})
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		r.counted(name, lines)
+	}
+	err := group.Wait()
+	for i, source := range sources {
+		us := r.Ledger[i].TimeUS
+		r.Ledger[i] = *source
+		if us != noTime {
+			r.Ledger[i].TimeUS = us
+		}
+	}
+	return err
+}
+
+const noTime = math.MinInt64
+
+// cutTime splits off the time of a line that starts with it.
+func cutTime(line []byte) (us int64, rest []byte) {
+	after, starts := bytes.CutPrefix(line, []byte(`{"t_us":`))
+	number, rest, _ := bytes.Cut(after, []byte{','})
+	if us, err := strconv.ParseInt(string(number), 10, 64); starts && err == nil {
+		return us, rest
+	}
+	return noTime, line
+}
+
+func decodeLedger(line []byte, into *Ledger, path string, number int) error {
+	err := json.Unmarshal(line, into)
+	if err == nil && (into.TimeUS == noTime || into.Cap <= 0) {
+		err = errors.New("a ledger line needs a t_us and a cap_w")
+	}
+	if err != nil {
+		return fmt.Errorf("%s: line %d: %w", path, number, err)
+	}
+	return nil
+}
