@@ -89,7 +89,7 @@ func (c *nodeAgentCommand) nodes(config *cluster.Config, names []string) (nodes 
 		} else if err != nil {
 			return nil, err
 		}
-		nodes = append(nodes, agentd.Node{Name: name, Key: key})
+		nodes = append(nodes, agentd.Node{Name: name, Key: key.Key, Serial: key.Serial})
 	}
 	return nodes, nil
 }

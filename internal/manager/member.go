@@ -90,9 +90,10 @@ type sentGrant struct {
 
 // accepts reports whether a report comes from the node as this manager serves it. A second
 // machine under the same name must not be heard: its word that it holds nothing would free
-// the watts that the first is still drawing.
+// the watts that the first is still drawing. Whoever has stolen a key that has since ended could say the same.
 func (n *member) accepts(r *wire.Report) bool {
-	return r.Fence == n.fence && r.Run != 0 && r.Hardware == n.Hardware
+	served := r.Hardware == n.Hardware && r.Serial == n.Serial
+	return served && r.Fence == n.fence && r.Run != 0
 }
 
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
@@ -276,7 +277,7 @@ func (n *member) grant(now, until clock.Time) {
 	e.manager.backlog.grants++
 	g := &e.manager.grant
 	*g = wire.Grant{
-		Node: n.Node, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
+		Node: n.Node, Serial: n.Serial, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Cause: n.cause(),
 	}
@@ -286,7 +287,7 @@ func (n *member) grant(now, until clock.Time) {
 func (n *member) call(now clock.Time) {
 	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap+n.enclave.pace()) {
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
-		call := &wire.Call{Node: n.Node, Fence: n.fence}
+		call := &wire.Call{Node: n.Node, Serial: n.Serial, Fence: n.fence}
 		n.enclave.manager.out.Send(n.Addr, call)
 		if n.listed != n.Addr && n.listed.IsValid() { // the last report may have been a dead run's, come late
 			n.enclave.manager.out.Send(n.listed, call)

@@ -129,8 +129,8 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	if m.Job != n.Job {
 		n.leaveJob(now)
 	}
-	if m.Hardware != n.Hardware {
-		// The agent that was heard may not take the new range, so it counts as silent.
+	if m.Hardware != n.Hardware || m.Serial != n.Serial {
+		// The agent that was heard may not take the new range, and lacks the new key, so it counts as silent.
 		n.heard = n.heard.Add(-lease.NodeTerm)
 	}
 	if m.Addr != n.listed {

@@ -36,7 +36,10 @@ type source struct {
 }
 
 func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
-	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor}
+	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
+	if r.state.HasEndedKey(&a) { // or its thief could keep `node off` from freeing the floors that it had claimed
+		return
+	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.leader != nil {

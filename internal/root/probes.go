@@ -2,6 +2,7 @@ package root
 
 import (
 	"maps"
+	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -38,7 +39,7 @@ type probingKey struct {
 
 // probing is the progress of one request and its retries.
 type probing struct {
-	machines  []source
+	machines  []wire.Target
 	enclaves  map[string]bool // of the request's nodes, at its latest try
 	sent      int
 	nextRound clock.Time
@@ -60,17 +61,17 @@ func (ps *probes) of(s *state.State, r *state.Request, names []string) *probing 
 
 func newProbing(s *state.State, names []string, spare bool) *probing {
 	p := &probing{}
-	add := func(machine source) {
-		if machine.addr.IsValid() {
-			p.machines = append(p.machines, machine)
+	add := func(name string, addr netip.AddrPort) {
+		if addr.IsValid() {
+			p.machines = append(p.machines, wire.Target{Node: name, Addr: addr, Serial: s.KeySerial(name)})
 		}
 	}
 	for _, name := range names {
 		for _, stray := range s.StraysOf(name) {
-			add(source{name, stray.Addr})
+			add(name, stray.Addr)
 		}
 		if n := s.Node(name); n != nil && !spare {
-			add(source{name, n.Addr})
+			add(name, n.Addr)
 		}
 	}
 	return p
@@ -90,7 +91,8 @@ func (ps *probes) send(now clock.Time, p *probing, out wire.Outbox) {
 			}
 			p.nextRound = now.Add(probeGap)
 		}
-		out.Send(p.machines[next].addr, &wire.Probe{Node: p.machines[next].node})
+		machine := p.machines[next]
+		out.Send(machine.Addr, &wire.Probe{Node: machine.Node, Serial: machine.Serial})
 		p.sent++
 	}
 }

@@ -109,7 +109,7 @@ func (e *enclave) sendMembers() {
 		m := wire.Member{
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
-			Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
+			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 		}
 		m.Job, m.Priority = describeJob(n.Job)
 		depth := n.Circuit.Depth()

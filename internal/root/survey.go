@@ -79,6 +79,9 @@ func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 		}
 	}
 	s.addSample(e.Members, len(e.Members)-unserved)
+	for i, n := range s.sample {
+		s.sample[i].Serial = l.state.KeySerial(n.Node)
+	}
 	e.tenure.survey = s
 }
 
@@ -155,7 +158,7 @@ func (s *survey) ask(now clock.Time, out wire.Outbox) {
 
 func (l *leader) receiveReached(r *wire.Reached) {
 	i := slices.IndexFunc(l.enclaves, func(e *enclave) bool { return e.tenure.survey != nil && e.tenure.survey.number == r.Survey })
-	if i < 0 {
+	if i < 0 || r.Serial != l.state.KeySerial(r.Node) {
 		return
 	}
 	s := l.enclaves[i].tenure.survey

@@ -126,7 +126,7 @@ func TestKeys(t *testing.T) {
 	for range 2 {
 		must(0, c.WriteNodeKeys([]string{"../late", "login"}))
 	}
-	if must(c.NodeKey("../late")) != must(c.ManagerSecret()).Node("../late") || filepath.Dir(c.NodeKeyFile("../late")) != filepath.Join(c.Dir, nodesDir) {
+	if must(c.NodeKey("../late")).Key != must(c.ManagerSecret()).Node("../late") || filepath.Dir(c.NodeKeyFile("../late")) != filepath.Join(c.Dir, nodesDir) {
 		t.Error("a node's key is not the one that managers derive, or is out of place")
 	}
 	must(0, filepath.Walk(c.Dir, func(path string, info fs.FileInfo, err error) error {

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/protocol/seal"
@@ -49,16 +50,30 @@ func (c *Config) ManagerSecret() (seal.Key, error) {
 	return readKey(filepath.Join(c.Dir, managersDir, secretName))
 }
 
+// NodeKey is one of a node's keys.
+type NodeKey struct {
+	Key    seal.Key
+	Serial uint64 // 0 for its first
+}
+
+// Text returns what the key's file holds: the key in hexadecimal and, unless that is 0, a dash and its serial.
+func (k NodeKey) Text() string {
+	if k.Serial == 0 {
+		return hex.EncodeToString(k.Key[:])
+	}
+	return fmt.Sprintf("%x-%d", k.Key[:], k.Serial)
+}
+
 // NodeKey reads one node's key.
-func (c *Config) NodeKey(name string) (seal.Key, error) {
-	key, err := readKey(c.NodeKeyFile(name))
+func (c *Config) NodeKey(name string) (NodeKey, error) {
+	key, err := readNodeKey(c.NodeKeyFile(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w. For a node added since, run `wattlease node-key` on a root", err)
 	}
 	return key, err
 }
 
-// WriteNodeKeys derives these nodes' keys from the roots' secret, and writes
+// WriteNodeKeys derives these nodes' first keys from the roots' secret, and writes
 // those that are not there yet.
 func (c *Config) WriteNodeKeys(names []string) error {
 	secret, err := c.RootSecret()
@@ -66,10 +81,10 @@ func (c *Config) WriteNodeKeys(names []string) error {
 		return err
 	}
 	for _, name := range names {
-		key := secret.Node(name)
-		err := writeNew(c.NodeKeyFile(name), keyText(key), ownerOnly)
+		err := writeNew(c.NodeKeyFile(name), keyText(secret.Node(name)), ownerOnly)
 		if errors.Is(err, fs.ErrExist) {
-			if old, _ := c.NodeKey(name); old == key {
+			old, _ := c.NodeKey(name) // what cannot be read is not the key
+			if old.Key == secret.NodeKey(name, old.Serial) {
 				continue
 			}
 			err = fmt.Errorf("%s is not this cluster's key for that node; remove it and try again", c.NodeKeyFile(name))
@@ -84,13 +99,28 @@ func (c *Config) WriteNodeKeys(names []string) error {
 func keyText(key seal.Key) []byte { return append(hex.AppendEncode(nil, key[:]), '\n') }
 
 func readKey(path string) (seal.Key, error) {
-	var key seal.Key
+	key, err := readNodeKey(path)
+	if err == nil && key.Serial != 0 {
+		return seal.Key{}, fmt.Errorf("%s holds a node's key, not the cluster's secret; copy it again", path)
+	}
+	return key.Key, err
+}
+
+func readNodeKey(path string) (NodeKey, error) {
+	var key NodeKey
 	data, err := readSecret(path)
 	if err != nil {
 		return key, err
 	}
-	if err := decodeHex(key[:], bytes.TrimSpace(data)); err != nil {
+	digits, serial, hasSerial := bytes.Cut(bytes.TrimSpace(data), []byte("-"))
+	if err := decodeHex(key.Key[:], digits); err != nil {
 		return key, fmt.Errorf("%s is not a key: %w; copy it again", path, err)
+	}
+	if hasSerial {
+		key.Serial, err = strconv.ParseUint(string(serial), 10, 64)
+	}
+	if err != nil {
+		return key, fmt.Errorf("%s is not a key: a number must follow the dash; copy it again", path)
 	}
 	return key, nil
 }

@@ -35,9 +35,11 @@ const (
 
 // Config describes one run of one node's agent.
 type Config struct {
-	Node  string
-	Run   uint64 // random, and not 0
-	Roots []netip.AddrPort
+	Node    string
+	Serial  uint64 // of its key
+	Version string // of its program
+	Run     uint64 // random, and not 0
+	Roots   []netip.AddrPort
 }
 
 // Agent is one run of one node's agent.
@@ -209,7 +211,7 @@ func (a *Agent) take(g *wire.Grant) {
 		a.pace = max(a.pace, min(4*(now.Sub(g.Anchor)-brisk), lease.NodeRenewal))
 	}
 	a.unanswered = 0
-	a.announcer = announcer{served: true, granted: now}
+	a.announcer.noteGrant(now)
 	a.meter.gauge.SetJob(now, g.Job)
 	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
@@ -219,7 +221,7 @@ func (a *Agent) take(g *wire.Grant) {
 func (a *Agent) send(now clock.Time, renew bool) {
 	w := &a.writes
 	a.report = wire.Report{
-		Node: a.config.Node, Run: a.config.Run, Hardware: a.key, Fence: a.fence, Clock: now,
+		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.key, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within,

@@ -16,6 +16,9 @@ const (
 	// unservedGap is that bound for a run that has had no grant. The roots may not have its
 	// address to probe, and must have three chances to hear it in the 5 s before a `node off`.
 	unservedGap = 1500 * time.Millisecond
+	// An agent that has grants still announces itself once in every one to two refreshGap. A manager may serve an
+	// upgraded agent whose first announcements were lost, and the roots would show its old version for good.
+	refreshGap = 5 * time.Minute
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
@@ -26,6 +29,8 @@ type announcer struct {
 	announced clock.Time
 	gap       time.Duration // 0 until the first announcement since then
 }
+
+func (s *announcer) noteGrant(now clock.Time) { s.served, s.granted, s.gap = true, now, 0 }
 
 // announce sends an announcement if one is due, and returns when the next is.
 func (a *Agent) announce(now clock.Time) clock.Time {
@@ -38,17 +43,28 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 	}
 	switch {
 	case s.served && now.Sub(s.granted) < silence:
+		if now.Sub(s.announced) > refreshGap+time.Duration(a.config.Run%uint64(refreshGap)) {
+			a.tellRoots(now, false)
+		}
 		return s.granted.Add(silence)
 	case s.gap > 0 && now.Sub(s.announced) < s.gap:
 		return s.announced.Add(s.gap)
 	}
-	s.announced, s.gap = now, gap
-	for _, root := range a.config.Roots {
-		a.out.Send(root, a.announcement(s.served))
-	}
+	s.gap = gap
+	a.tellRoots(now, s.served)
 	return now.Add(gap)
 }
 
+func (a *Agent) tellRoots(now clock.Time, orphaned bool) {
+	a.announcer.announced = now
+	for _, root := range a.config.Roots {
+		a.out.Send(root, a.announcement(orphaned))
+	}
+}
+
 func (a *Agent) announcement(orphaned bool) *wire.Announce {
-	return &wire.Announce{Node: a.config.Node, Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor()}
+	return &wire.Announce{
+		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version,
+		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(),
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/version"
 	"wattlease/internal/node/agent"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/datagram"
@@ -36,8 +37,9 @@ type Config struct {
 
 // Node is one of the process's nodes.
 type Node struct {
-	Name string
-	Key  seal.Key
+	Name   string
+	Key    seal.Key
+	Serial uint64 // of Key
 }
 
 // Run serves the nodes until ctx ends. Their leases then run out by themselves,
@@ -61,7 +63,8 @@ func Run(ctx context.Context, config Config) error {
 		h.rack = rack
 	}
 	for i, d := range h.rack.Devices() {
-		own := agent.Config{Node: config.Nodes[i].Name, Run: rand.Uint64() | 1, Roots: h.Roots()}
+		node := config.Nodes[i]
+		own := agent.Config{Node: node.Name, Serial: node.Serial, Version: version.String(), Run: rand.Uint64() | 1, Roots: h.Roots()}
 		h.agents = append(h.agents, hosted{Agent: agent.New(own, logged{d, i, h.failures}, h.Loop), clock: d})
 	}
 	config.Log.Info("agent started", "node", config.Nodes[0].Name, "address", h.Addr(), "nodes", len(config.Nodes))

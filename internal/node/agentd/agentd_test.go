@@ -98,7 +98,7 @@ func grantAndInspect(t *testing.T, dir string, config Config) {
 	for _, p := range []*party{root, manager} {
 		go func() { _ = p.Run(ctx, p) }()
 	}
-	config.Nodes = []Node{{"a", secret.Node("a")}, {"b", secret.Node("b")}}
+	config.Nodes = []Node{{Name: "a", Key: secret.Node("a")}, {Name: "b", Key: secret.Node("b")}}
 	config.Addr = loopback
 	config.Roots = []string{root.Addr().String()}
 	err := Run(ctx, config)
@@ -146,7 +146,7 @@ func TestARootsProbeIsAnswered(t *testing.T) {
 	for _, p := range []*party{first, second} {
 		go func() { _ = p.Run(ctx, p) }()
 	}
-	err = Run(ctx, Config{Rack: rack, Nodes: []Node{{"a", secret.Node("a")}}, Addr: loopback, Roots: []string{first.Addr().String()}})
+	err = Run(ctx, Config{Rack: rack, Nodes: []Node{{Name: "a", Key: secret.Node("a")}}, Addr: loopback, Roots: []string{first.Addr().String()}})
 	<-first.Stopped()
 	<-second.Stopped()
 	if err != nil || !answered {

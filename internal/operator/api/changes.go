@@ -96,6 +96,18 @@ type RemoveNodes struct {
 	Nodes string `json:"nodes"`
 }
 
+// RevokeKeys ends some nodes' keys. They stay at their floors until they have new ones.
+type RevokeKeys struct {
+	Change
+	Nodes string `json:"nodes" doc:"They may also be removed or unknown ones whose floors are reserved"`
+}
+
+// RotateKey ends a node's key, and asks for a new one.
+type RotateKey struct {
+	Change
+	Node string `json:"node" maxLength:"63" pattern:"^[^\\[\\],\\s]+$" patternDescription:"one node's name"`
+}
+
 // SplitEnclave moves the second half of an enclave to a new one.
 type SplitEnclave struct {
 	Change
@@ -219,6 +231,7 @@ type Saved struct {
 	Revision uint64   `json:"revision" doc:"Of the change; for a dry run, the one to pass as if_revision"`
 	Preview  *Preview `json:"preview,omitempty" doc:"Set for a dry run, which saves nothing"`
 	Note     string   `json:"note,omitempty" doc:"Set if the request looks like a slip, though it is valid"`
+	Key      string   `json:"key,omitempty" doc:"Set for a rotation: the text of the node's new key file"`
 }
 
 // Preview estimates what a change would do if the nodes' wants stayed as they are.

@@ -55,6 +55,7 @@ type Status struct {
 	Binding  int       `json:"binding" doc:"Circuits whose own limits hold nodes back"`
 	Roots    []Root    `json:"roots"`
 	Managers []Manager `json:"managers"`
+	Agents   []Agents  `json:"agents" doc:"The commonest versions first, and at most 20"`
 	Pending  []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
 	Warnings []Warning `json:"warnings"`
 }
@@ -65,6 +66,12 @@ type Manager struct {
 	Enclaves int    `json:"enclaves"`
 	Address  string `json:"address"`
 	Version  string `json:"version,omitempty"`
+}
+
+// Agents counts the nodes whose agents last announced one version. Nodes that are off are left out.
+type Agents struct {
+	Version string `json:"version"`
+	Nodes   int    `json:"nodes"`
 }
 
 // Pending is a change that is saved but not yet enforced.
@@ -142,6 +149,7 @@ type Node struct {
 	Hardware
 	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
 	Address  string    `json:"address,omitempty" doc:"Of the agent that is served"`
+	Version  string    `json:"version,omitempty" doc:"Of that agent, as it last announced"`
 	Unserved []Machine `json:"unserved,omitempty" doc:"Machines under this name that get no lease"`
 }
 
@@ -212,7 +220,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,off,unregistered,no_manager,moving,hold_off,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,key,off,unregistered,no_manager,moving,hold_off,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

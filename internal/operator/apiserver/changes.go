@@ -40,6 +40,12 @@ func (s *server) registerChanges() {
 	post(s, "/v1/nodes/remove", state.RemoveNodes, "Give up nodes; each keeps its floor until it is off", operators, func(in *api.RemoveNodes, r *state.Request) {
 		r.Nodes = in.Nodes
 	})
+	post(s, "/v1/nodes/revoke-key", state.RevokeKeys, "End nodes' keys; each keeps its floor and gets no lease", admins, func(in *api.RevokeKeys, r *state.Request) {
+		r.Nodes = in.Nodes
+	})
+	post(s, "/v1/nodes/rotate-key", state.RotateKey, "End a node's key, and get a new one", admins, func(in *api.RotateKey, r *state.Request) {
+		r.Nodes = in.Node
+	})
 	move := func(in *api.Move, r *state.Request) { r.Nodes, r.To = in.Nodes, in.To }
 	post(s, "/v1/nodes/move", state.MoveNodes, "Move nodes to an enclave, which may be new", operators, move)
 	post(s, "/v1/enclaves/create", state.CreateEnclave, "Move nodes to an enclave that must be new", operators, move)

@@ -109,7 +109,11 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	if !request.Kind.IsNotice() && !q.reading {
 		s.log.Info("a change was saved", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "reason", request.Reason)
 	}
-	return api.Saved{Revision: result.Revision, Note: note}, nil
+	saved := api.Saved{Revision: result.Revision, Note: note}
+	if request.Kind == state.RotateKey {
+		saved.Key = s.root.NodeKey(request.Nodes, result.Revision).Text()
+	}
+	return saved, nil
 }
 
 // deny puts an attempt beyond the caller's role in the history.

@@ -23,6 +23,9 @@ type nodeCmd struct {
 	On     nodeOnCmd     `cmd:"" help:"Reserve the floors of nodes that are off. Power them up once this is enforced."`
 	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Each keeps its floor reserved until it is off; see 'node off'."`
 	Move   nodeMoveCmd   `cmd:"" help:"Move nodes to another enclave."`
+
+	RotateKey rotateKeyCmd `cmd:"" help:"End a node's key and print a new one. The node stays at its floor until its agent runs with that."`
+	RevokeKey revokeKeyCmd `cmd:"" help:"End nodes' keys. They stay at their floors, which stay reserved, until 'node rotate-key'."`
 }
 
 type nodeListCmd struct {

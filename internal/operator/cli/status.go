@@ -100,7 +100,7 @@ func describeManagers(managers []api.Manager) string {
 	return fmt.Sprintf("%d: %s", len(managers), strings.Join(parts, "; "))
 }
 
-// printVersions has a row for each version that a root or a manager runs.
+// printVersions has a row for each version that a root, a manager or an agent runs.
 func printVersions(p printer, s api.Status) {
 	running := map[string][]string{}
 	for _, root := range s.Roots {
@@ -111,8 +111,15 @@ func printVersions(p printer, s api.Status) {
 	for _, m := range s.Managers {
 		running[m.Version] = append(running[m.Version], fmt.Sprint("manager", m.ID))
 	}
-	for _, version := range slices.Sorted(maps.Keys(running)) {
-		p.row("version", fmt.Sprintf("%s on %s", cmp.Or(version, "unknown"), hostlist.Compress(running[version])))
+	where := map[string][]string{}
+	for version, names := range running {
+		where[version] = []string{hostlist.Compress(names)}
+	}
+	for _, agents := range s.Agents {
+		where[agents.Version] = append(where[agents.Version], text.Count(agents.Nodes, "node", "nodes"))
+	}
+	for _, version := range slices.Sorted(maps.Keys(where)) {
+		p.row("version", fmt.Sprintf("%s on %s", cmp.Or(version, "unknown"), strings.Join(where[version], " and ")))
 	}
 }
 

@@ -99,6 +99,16 @@ func (c *Client) NodesOn(ctx context.Context, r api.NodesOn) (api.Saved, error) 
 	return c.change(ctx, "/v1/nodes/on", &r)
 }
 
+// RevokeKeys ends nodes' keys.
+func (c *Client) RevokeKeys(ctx context.Context, r api.RevokeKeys) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/revoke-key", &r)
+}
+
+// RotateKey ends a node's key. The answer has the new one.
+func (c *Client) RotateKey(ctx context.Context, r api.RotateKey) (api.Saved, error) {
+	return c.change(ctx, "/v1/nodes/rotate-key", &r)
+}
+
 // RemoveNodes gives up nodes.
 func (c *Client) RemoveNodes(ctx context.Context, r api.RemoveNodes) (api.Saved, error) {
 	return c.change(ctx, "/v1/nodes/remove", &r)

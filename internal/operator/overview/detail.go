@@ -60,6 +60,7 @@ type member struct {
 	moving       bool
 	goingOff     bool
 	addr         netip.AddrPort
+	version      string        // of its agent
 	outsider     *outsider     // nil for a member of an enclave
 	strays       []state.Stray // the machines under its name that get no lease
 	wire.Reading

@@ -130,6 +130,10 @@ func Describe(r *state.Request) string {
 		return fmt.Sprintf("add %s to %s%s", nodes, cmp.Or(r.To, "the cluster"), describeHardware(r))
 	case state.RemoveNodes:
 		return "remove " + nodes
+	case state.RevokeKeys:
+		return "revoke the key of " + nodes
+	case state.RotateKey:
+		return "replace the key of " + nodes
 	case state.CreateEnclave:
 		return fmt.Sprintf("create enclave %s from %s", r.To, nodes)
 	case state.SplitEnclave:

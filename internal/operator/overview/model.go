@@ -145,7 +145,7 @@ func (m *member) change(r *state.Request, job *state.Job) {
 		before := state.Node{Sheet: m.registered, Hardware: m.reported, Floor: m.floor}
 		after := before.Amended(r)
 		m.floor, m.limits = after.TargetFloor(), after.Range()
-	case r.Kind == state.RemoveNodes: // it keeps its floor until it is off
+	case r.Kind == state.RemoveNodes, r.Kind == state.RevokeKeys, r.Kind == state.RotateKey: // it keeps its floor until it is off
 		m.Answering = false
 	case r.Kind == state.NodesOff && !r.Spare:
 		m.floor, m.Reading = 0, wire.Reading{}

@@ -32,6 +32,7 @@ type Summary struct {
 	settle           time.Duration // the longest of any node
 	capacity         capacity
 	pending          []pending
+	agents
 	surprises
 	circuitCounts
 }
@@ -83,7 +84,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
 	summary := &Summary{
 		Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), off: s.OffCount(), jobs: s.JobCount(),
-		surprises: captureSurprises(s),
+		agents: captureAgents(s), surprises: captureSurprises(s),
 	}
 	if earlier != nil {
 		summary.capacity = earlier.capacity
@@ -233,7 +234,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
 		Time: s.Time, Cap: s.DescribeCap(), Schedule: s.DescribeSchedule(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
 		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
-		Roots: around.Roots, Managers: []api.Manager{}, Pending: []api.Pending{},
+		Roots: around.Roots, Managers: []api.Manager{}, Agents: s.describeVersions(), Pending: []api.Pending{},
 	}
 	served := map[uint32]int{}
 	for _, e := range s.enclaves {

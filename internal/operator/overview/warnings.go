@@ -39,6 +39,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	s.warnOfCircuits(&w)
 	s.warnOfDepartures(&w, status)
 	s.warnOfStrays(&w)
+	s.warnOfKeys(&w)
 	s.warnOfHardware(&w)
 	warnOfRoots(&w, around)
 	warnOfNetwork(&w, around.Datagrams)

@@ -84,6 +84,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "off"
 	case m.outsider != nil:
 		return "unregistered"
+	case !m.Answering && d.lacksKey(m.name):
+		return "key"
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"
 	case m.moving:
@@ -119,6 +121,7 @@ func (d *Detail) explain(l limit) string {
 			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
 			"moving":       "at the floor while moving to another enclave",
 			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",
+			"key":          "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
 			"hardware":     fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
 			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
 			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),

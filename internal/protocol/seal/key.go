@@ -18,8 +18,16 @@ func NewSecret() Key {
 	return k
 }
 
-// Node derives the key that is good for the named node alone.
-func (k Key) Node(name string) Key { return k.derive("node " + name) }
+// Node derives the named node's first key, which is good for that node alone.
+func (k Key) Node(name string) Key { return k.NodeKey(name, 0) }
+
+// NodeKey derives any of a node's keys. None of them tells anything of another.
+func (k Key) NodeKey(name string, serial uint64) Key {
+	if serial == 0 {
+		return k.derive("node " + name)
+	}
+	return k.derive("key " + strconv.FormatUint(serial, 10) + " of node " + name)
+}
 
 func (k Key) manager(id uint32) Key {
 	return k.derive("manager " + strconv.FormatUint(uint64(id), 10))

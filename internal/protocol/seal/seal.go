@@ -3,12 +3,13 @@
 // A sealed message is a version byte, the sender's run (8 bytes), its own length (2 bytes),
 // a counter (6 bytes), the encoded message, and the first 16 bytes of the HMAC-SHA256 of
 // all that. The key is that of the node or manager that the message's route names.
+// Any key that a node has ever had opens here: the state machines know which serial is valid.
 //
 // A datagram is one or more of them. Each stands alone, so nodes that share an agent share
 // datagrams, and still no node's key is good for another.
 //
 // Messages gain fields and kinds within one version. Across versions this layout
-// stays, as do a message's first two parts, its kind and its node or manager, so
+// stays, as do a message's first parts, its kind and its node and serial or its manager, so
 // that a peer of another version can be told from a stranger.
 package seal
 
@@ -68,6 +69,11 @@ type channel struct {
 	key   Key
 	sent  uint64
 	heard windows
+
+	// A node's keys each keep their own counters. If they shared them, a revoked key could
+	// push the valid one's messages out of the window.
+	serial uint64
+	other  *channel // of the same node, with another serial
 }
 
 // Sealer seals and opens one process's messages. It is not safe for concurrent use.
@@ -212,6 +218,9 @@ func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
 	case route.To != s.role:
 		return route, nil, ErrMisaddressed
 	}
+	if sealed[0] == 1 { // that version had no serials
+		route.Serial = 0
+	}
 	c, known := channelOf(s, route, node)
 	if c == nil {
 		return route, nil, ErrMisaddressed
@@ -248,12 +257,18 @@ func channelOf[Name string | []byte](s *Sealer, r wire.Route, node Name) (c *cha
 	} else {
 		c = s.managers[r.Manager]
 	}
+	if s.secret == nil { // an agent has one key for each node
+		return c, true
+	}
+	for c != nil && c.serial != r.Serial {
+		c = c.other
+	}
 	switch {
-	case c != nil || s.secret == nil:
+	case c != nil:
 		return c, true
 	case r.HasNode():
 		name := string(node)
-		return &channel{node: name, key: s.secret.Node(name)}, false
+		return &channel{node: name, serial: r.Serial, key: s.secret.NodeKey(name, r.Serial)}, false
 	case s.role == wire.RoleRoot || r.Manager == s.manager:
 		return &channel{key: s.secret.manager(r.Manager)}, false
 	}
@@ -262,6 +277,7 @@ func channelOf[Name string | []byte](s *Sealer, r wire.Route, node Name) (c *cha
 
 func (s *Sealer) keep(r wire.Route, c *channel) {
 	if r.HasNode() {
+		c.other = s.nodes[c.node]
 		s.nodes[c.node] = c
 	} else {
 		s.managers[r.Manager] = c

@@ -262,3 +262,19 @@ func BenchmarkOpenAmongManyNodes(b *testing.B) {
 		}
 	}
 }
+
+func TestEachOfANodesKeysIsGoodForItsSerialAlone(t *testing.T) {
+	manager, old, current := ForManager(secret, 1), node("a"), ForNodes(map[string]Key{"a": secret.NodeKey("a", 70)})
+	expect(t, manager, sealed(t, old, &wire.Report{Node: "a", Serial: 70}), ErrSignature)
+	expect(t, manager, sealed(t, current, &wire.Report{Node: "a", Serial: 71}), ErrSignature)
+	expect(t, old, sealed(t, manager, &wire.Grant{Node: "a", Serial: 70}), ErrSignature)
+	expect(t, current, sealed(t, manager, &wire.Grant{Node: "a"}), ErrSignature)
+
+	report := sealed(t, current, &wire.Report{Node: "a", Serial: 70})
+	expect(t, manager, report, nil)
+	for range 2 * nodeMemory.runs { // the old key's runs displace none of the new one's, and reset no counter
+		expect(t, manager, sealed(t, node("a"), &wire.Report{Node: "a"}), nil)
+		expect(t, current, sealed(t, manager, &wire.Grant{Node: "a", Serial: 70}), nil)
+	}
+	expect(t, manager, report, ErrReplayed)
+}

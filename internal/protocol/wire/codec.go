@@ -77,8 +77,8 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	return m, nil
 }
 
-// Peek reads only what every message of every version starts with: its kind, and its node
-// or manager. The node's name is returned as part of data, and the Route has none.
+// Peek reads only what every message starts with: its kind, and its manager or else its node
+// and serial. The node's name is returned as part of data, and the Route has none.
 func Peek(data []byte) (route Route, node []byte, err error) {
 	if len(data) == 0 {
 		return Route{}, nil, ErrMalformed
@@ -89,6 +89,7 @@ func Peek(data []byte) (route Route, node []byte, err error) {
 	route, c := blank[data[0]].Route(), codec{buf: data[1:], decoding: true}
 	if route.HasNode() {
 		node = c.take(c.length(0, MaxName))
+		number(&c, &route.Serial)
 	} else {
 		number(&c, &route.Manager)
 	}

@@ -7,6 +7,12 @@ import (
 
 // Each fields method lists a type's fields once, for both encoding and decoding.
 
+// node codes what every message to or from a node starts with.
+func (c *codec) node(name *string, serial *uint64) {
+	c.name(name)
+	number(c, serial)
+}
+
 func (c *codec) fence(f *lease.Fence) {
 	number(c, &f.Epoch)
 	number(c, &f.Revision)
@@ -25,7 +31,7 @@ func (c *codec) timing(t *datasheet.Timing) {
 }
 
 func (m *Announce) fields(c *codec) {
-	c.name(&m.Node)
+	c.node(&m.Node, &m.Serial)
 	c.flags(&m.Orphaned, &m.Hardware.Flag)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
@@ -33,17 +39,18 @@ func (m *Announce) fields(c *codec) {
 	c.float(&m.Hardware.Error)
 	c.float(&m.Hardware.Bias)
 	c.watts(&m.Floor)
+	c.name(&m.Version)
 }
 
-func (m *Probe) fields(c *codec) { c.name(&m.Node) }
+func (m *Probe) fields(c *codec) { c.node(&m.Node, &m.Serial) }
 
 func (m *Call) fields(c *codec) {
-	c.name(&m.Node)
+	c.node(&m.Node, &m.Serial)
 	c.fence(&m.Fence)
 }
 
 func (m *Report) fields(c *codec) {
-	c.name(&m.Node)
+	c.node(&m.Node, &m.Serial)
 	number(c, &m.Run)
 	number(c, &m.Hardware)
 	c.fence(&m.Fence)
@@ -63,7 +70,7 @@ func (m *Report) fields(c *codec) {
 }
 
 func (m *Grant) fields(c *codec) {
-	c.name(&m.Node)
+	c.node(&m.Node, &m.Serial)
 	number(c, &m.Run)
 	c.fence(&m.Fence)
 	number(c, &m.Seq)

@@ -60,6 +60,7 @@ type Route struct {
 	Kind     Kind
 	From, To Role
 	Node     string
+	Serial   uint64 // which of the node's keys it is: 0 until that has been revoked or replaced
 	Manager  uint32
 }
 
@@ -72,23 +73,23 @@ type Message interface {
 	fields(c *codec)
 }
 
-func (s Session) up(k Kind) Route   { return Route{k, RoleManager, RoleRoot, "", s.Manager} }
-func (s Session) down(k Kind) Route { return Route{k, RoleRoot, RoleManager, "", s.Manager} }
+func (s Session) up(k Kind) Route   { return Route{k, RoleManager, RoleRoot, "", 0, s.Manager} }
+func (s Session) down(k Kind) Route { return Route{k, RoleRoot, RoleManager, "", 0, s.Manager} }
 
 // Route implements Message.
-func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot, m.Node, 0} }
+func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot, m.Node, m.Serial, 0} }
 
 // Route implements Message.
-func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.Node, 0} }
+func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.Node, m.Serial, 0} }
 
 // Route implements Message.
-func (m *Call) Route() Route { return Route{KindCall, RoleManager, RoleNode, m.Node, 0} }
+func (m *Call) Route() Route { return Route{KindCall, RoleManager, RoleNode, m.Node, m.Serial, 0} }
 
 // Route implements Message.
-func (m *Report) Route() Route { return Route{KindReport, RoleNode, RoleManager, m.Node, 0} }
+func (m *Report) Route() Route { return Route{KindReport, RoleNode, RoleManager, m.Node, m.Serial, 0} }
 
 // Route implements Message.
-func (m *Grant) Route() Route { return Route{KindGrant, RoleManager, RoleNode, m.Node, 0} }
+func (m *Grant) Route() Route { return Route{KindGrant, RoleManager, RoleNode, m.Node, m.Serial, 0} }
 
 // Route implements Message.
 func (m *Hello) Route() Route { return m.up(KindHello) }

@@ -22,25 +22,30 @@ type Outbox interface {
 // Announce tells the roots where a node that hears from no manager can be called.
 type Announce struct {
 	Node     string
+	Serial   uint64
 	Orphaned bool // its grants have stopped
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
+	Version  string      // of its program, for people
 }
 
 // Probe asks a node that is said to be off for an Announce.
 type Probe struct {
-	Node string
+	Node   string
+	Serial uint64
 }
 
 // Call asks a node to adopt a fence and to report to the caller.
 type Call struct {
-	Node  string
-	Fence lease.Fence
+	Node   string
+	Serial uint64
+	Fence  lease.Fence
 }
 
 // Report is a node's state, sent to its manager.
 type Report struct {
 	Node         string
+	Serial       uint64
 	Run          uint64
 	Hardware     uint32 // datasheet.Hardware.Key
 	Fence        lease.Fence
@@ -75,6 +80,7 @@ type Belief struct {
 // Grant is a node's lease.
 type Grant struct {
 	Node         string
+	Serial       uint64
 	Run          uint64
 	Fence        lease.Fence
 	Seq          uint64
@@ -279,6 +285,7 @@ type Member struct {
 	Job          uint64 // the same for the nodes of one announced job; 0 for none
 	Priority     power.Priority
 	Parts        Parts
+	Serial       uint64 // of its valid key
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.

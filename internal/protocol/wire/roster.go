@@ -28,6 +28,7 @@ func (m *Member) fields(c *codec) {
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
+	number(c, &m.Serial)
 	if differs {
 		c.settings(&m.Range)
 		c.timing(&m.Timing)

@@ -14,13 +14,15 @@ type Survey struct {
 
 // Target is a node to be pinged.
 type Target struct {
-	Node string
-	Addr netip.AddrPort
+	Node   string
+	Addr   netip.AddrPort
+	Serial uint64 // of its valid key
 }
 
 // Ping asks a node for a Pong. Unlike a Call, it changes nothing there.
 type Ping struct {
 	Node   string
+	Serial uint64
 	Survey uint64 // or 0, if the manager is measuring its own way to the node
 	Beat   uint64 // and then the number of its heartbeat
 }
@@ -38,10 +40,10 @@ type Reached struct {
 func (m *Survey) Route() Route { return m.down(KindSurvey) }
 
 // Route implements Message.
-func (m *Ping) Route() Route { return Route{KindPing, RoleManager, RoleNode, m.Node, 0} }
+func (m *Ping) Route() Route { return Route{KindPing, RoleManager, RoleNode, m.Node, m.Serial, 0} }
 
 // Route implements Message.
-func (m *Pong) Route() Route { return Route{KindPong, RoleNode, RoleManager, m.Node, 0} }
+func (m *Pong) Route() Route { return Route{KindPong, RoleNode, RoleManager, m.Node, m.Serial, 0} }
 
 // Route implements Message.
 func (m *Reached) Route() Route { return m.up(KindReached) }
@@ -55,10 +57,11 @@ func (m *Survey) fields(c *codec) {
 func (t *Target) fields(c *codec) {
 	c.name(&t.Node)
 	c.addr(&t.Addr)
+	number(c, &t.Serial)
 }
 
 func (m *Ping) fields(c *codec) {
-	c.name(&m.Node)
+	c.node(&m.Node, &m.Serial)
 	number(c, &m.Survey)
 	number(c, &m.Beat)
 }

@@ -60,6 +60,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	s.secret = secret
 	s.peerKey, err = peerKey(certificate)
 	if err != nil {
 		return err

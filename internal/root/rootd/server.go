@@ -21,6 +21,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/protocol/seal"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/peers"
@@ -99,6 +100,7 @@ type Server struct {
 	http    *http.Server
 	jobs    *joblog.Keeper
 	peerKey string
+	secret  seal.Key
 
 	// These belong to the loop.
 	replica   *consensus.Replica
@@ -204,6 +206,11 @@ func (s *Server) Jobs() *joblog.Keeper { return s.jobs }
 
 // PeerKey returns a secret that only roots have.
 func (s *Server) PeerKey() string { return s.peerKey }
+
+// NodeKey derives one of a node's keys.
+func (s *Server) NodeKey(name string, serial uint64) cluster.NodeKey {
+	return cluster.NodeKey{Key: s.secret.NodeKey(name, serial), Serial: serial}
+}
 
 // Log returns the root's log.
 func (s *Server) Log() *slog.Logger { return s.config.Log }

@@ -18,12 +18,21 @@ type Announcement struct {
 	Addr     netip.AddrPort
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest that its device has
+	Serial   uint64      // of its key
+	Version  string      // of its program
 }
 
-// Announcements are those of machines with one data sheet, as the log stores them.
+// Announcements are those of machines that have all this in common, as the log stores them.
 type Announcements struct {
-	Sheet    datasheet.Sheet
+	Likeness
 	Machines []announced
+}
+
+// Likeness is what most agents say alike.
+type Likeness struct {
+	Sheet   datasheet.Sheet
+	Serial  uint64 `cbor:",omitempty"`
+	Version string `cbor:",omitempty"`
 }
 
 type announced struct {
@@ -36,12 +45,13 @@ type announced struct {
 
 // Group packs announcements for an Update.
 func Group(all []Announcement) (groups []Announcements) {
-	places := map[datasheet.Sheet]int{}
+	places := map[Likeness]int{}
 	for _, a := range all {
-		place, seen := places[a.Hardware.Sheet]
+		likeness := Likeness{a.Hardware.Sheet, a.Serial, a.Version}
+		place, seen := places[likeness]
 		if !seen {
 			place = len(groups)
-			places[a.Hardware.Sheet], groups = place, append(groups, Announcements{Sheet: a.Hardware.Sheet})
+			places[likeness], groups = place, append(groups, Announcements{Likeness: likeness})
 		}
 		groups[place].Machines = append(groups[place].Machines, announced{Node: a.Node, Addr: a.Addr, ID: a.Hardware.ID, Floor: a.Floor})
 	}
@@ -52,7 +62,7 @@ func Group(all []Announcement) (groups []Announcements) {
 func (u *Update) Announcements() (all []Announcement) {
 	for _, g := range u.Heard {
 		for _, m := range g.Machines {
-			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet}, m.Floor})
+			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet}, m.Floor, g.Serial, g.Version})
 		}
 	}
 	return all
@@ -103,6 +113,13 @@ func (s *State) Speaker(a *Announcement) Speaker {
 
 // IsNews reports whether an announcement would change the state.
 func (s *State) IsNews(a *Announcement) bool {
+	if s.HasEndedKey(a) { // it may have been on its way to the log when the key ended
+		return false
+	}
+	return s.isNewsOfKey(a) || s.isNewsOfMachine(a)
+}
+
+func (s *State) isNewsOfMachine(a *Announcement) bool {
 	speaker := s.Speaker(a)
 	if speaker == StrayMachine {
 		return s.isNewsOfStray(a)
@@ -114,12 +131,16 @@ func (s *State) IsNews(a *Announcement) bool {
 	if speaker == NewMachine {
 		return n.Successor == nil || *n.Successor.Hardware != a.Hardware
 	}
-	described := n.Hardware != nil && *n.Hardware == a.Hardware
+	described := n.Hardware != nil && *n.Hardware == a.Hardware && n.Version == a.Version
 	return !described || n.Addr != a.Addr || n.Unheard()
 }
 
 func (s *State) hear(a *Announcement) {
-	if !s.IsNews(a) { // it was also in an earlier entry
+	if !s.IsNews(a) {
+		return
+	}
+	s.hearKey(a)
+	if !s.isNewsOfMachine(a) { // it was also in an earlier entry
 		return
 	}
 	speaker := s.Speaker(a)
@@ -150,6 +171,7 @@ func (s *State) describe(n *Node, a *Announcement) {
 	}
 	hardware := a.Hardware
 	n.Addr, n.Hardware, n.Key, n.Dormant = a.Addr, &hardware, hardware.Key(), 0
+	s.setVersion(n, a.Version)
 	s.believeFloor(n, floor)
 	if n.Published < hardware.Min || n.Published > n.Reserved {
 		// Until its own floor has room, it keeps the one that it has. That raises nothing.

@@ -138,7 +138,7 @@ func TestFloorsThatAreFoundAboveALimitLeaveNoRoom(t *testing.T) {
 	a, rack := newWired(t)
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2000}, "")
 	hardware := datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}
-	a.tell(Update{Heard: Group([]Announcement{{"n119", address(1), hardware, 300}})})
+	a.tell(Update{Heard: Group([]Announcement{{Node: "n119", Addr: address(1), Hardware: hardware, Floor: 300}})})
 	a.ask(Request{Kind: SetFloor, Nodes: "n119", Watts: 250}, "")
 	if n := a.Node("n119"); rack.Excess() != 200 || a.CircuitHeadroom(rack) != 0 || n.Published != 100 {
 		t.Fatalf("excess %v, headroom %v, published %v", rack.Excess(), a.CircuitHeadroom(rack), n.Published)
@@ -278,7 +278,7 @@ func TestARecoveryLeasesNothingUntilTheCircuitsAreConfirmed(t *testing.T) {
 	a.Apply(1, Command{Genesis: &Genesis{Epoch: 5, Backup: before.Snapshot(), Cap: power.Megawatt}})
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 1999}, UnderFloors)
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2500}, "") // under the guesses of 6 kW, but not under its floors
-	a.tell(Update{Heard: Group([]Announcement{{"n001", address(1), datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}, 100}})})
+	a.tell(Update{Heard: Group([]Announcement{{Node: "n001", Addr: address(1), Hardware: datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}, Floor: 100}})})
 	row := a.Circuit("row")
 	a.ask(Request{Kind: SetLimit, Name: "row", Watts: 20_000}, "")
 	if a.tell(Update{Quiet: a.LastFound}); a.Recovering || a.Headroom() != 0 || a.CircuitHeadroom(row) != 0 || row.Held() != 0 {

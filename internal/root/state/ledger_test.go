@@ -120,7 +120,7 @@ func drawMachines(t *rapid.T, s *State) Command {
 	case 0, 1, 2:
 		sheet := datasheet.Sheet{Range: datasheet.Range{Min: 5 * power.Watts(small("min")), Max: 30}, Device: datasheet.Ideal}
 		hardware := datasheet.Hardware{ID: uint64(small("id")), Sheet: sheet}
-		return Command{Update: &Update{Heard: Group([]Announcement{{node, address(byte(small("host"))), hardware, 10 * power.Watts(small("floor"))}})}}
+		return Command{Update: &Update{Heard: Group([]Announcement{{Node: node, Addr: address(byte(small("host"))), Hardware: hardware, Floor: 10 * power.Watts(small("floor"))}})}}
 	case 3:
 		return Command{Update: &Update{Handovers: []Handover{{Node: node, ID: uint64(small("id"))}}, Quiet: s.LastFound}}
 	case 4, 5:

@@ -8,6 +8,7 @@ package state
 func (s *State) addMember(n *Node) {
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
+	s.countVersion(n, 1)
 }
 
 func (s *State) dropMember(n *Node) {
@@ -16,6 +17,7 @@ func (s *State) dropMember(n *Node) {
 	s.ordered[n.place], last.place = last, n.place
 	s.ordered[end], s.ordered = nil, s.ordered[:end]
 	delete(s.nodes, n.Name)
+	s.countVersion(n, -1)
 }
 
 // finder looks up the names of one list.

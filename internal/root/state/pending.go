@@ -74,7 +74,7 @@ func (s *State) Waiting(p Pending) []string {
 }
 
 // bounded are the kinds that wait for nodes.
-var bounded = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
+var bounded = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
 
 func (s *State) checkPending(kind Kind) *Refusal {
 	if s.format1 || !slices.Contains(bounded, kind) {

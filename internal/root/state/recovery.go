@@ -64,6 +64,9 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
 	s.remember(&request, Result{Revision: s.Revision})
+	for name := range s.keys { // the roots may have a new secret
+		s.unusedKeys[name] = true
+	}
 	s.distrustStrays()
 	for _, e := range s.Enclaves {
 		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle}

@@ -32,6 +32,8 @@ const (
 	RemoveNodes Kind = "remove_nodes" // Nodes
 	NodesOff    Kind = "nodes_off"    // Nodes, Spare
 	NodesOn     Kind = "nodes_on"     // Nodes
+	RevokeKeys  Kind = "revoke_keys"  // Nodes
+	RotateKey   Kind = "rotate_key"   // Nodes, of which there is one
 
 	CreateEnclave Kind = "create_enclave" // Nodes, To
 	SplitEnclave  Kind = "split_enclave"  // Name, To
@@ -213,7 +215,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return s.planAddToken(r.Account)
 	case RevokeToken:
 		return s.planRevokeToken(r.Name)
-	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, CreateEnclave:
+	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave:
 		return s.planForNodes(r)
 	}
 	return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
@@ -232,6 +234,8 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 		return s.planAdd(names, r)
 	case NodesOff:
 		return s.planOff(names, r)
+	case RevokeKeys, RotateKey:
+		return s.planEndKeys(names, r.Kind)
 	}
 	nodes, find := make([]*Node, len(names)), finder{state: s}
 	for i, name := range names {

@@ -20,7 +20,7 @@ func largest() *State {
 	var heard []Announcement
 	for i, n := range s.ordered {
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 7000)
-		heard = append(heard, Announcement{n.Name, addr, datasheet.Hardware{ID: rand.Uint64(), Sheet: *s.defaultSheet()}, 1200})
+		heard = append(heard, Announcement{Node: n.Name, Addr: addr, Hardware: datasheet.Hardware{ID: rand.Uint64(), Sheet: *s.defaultSheet()}, Floor: 1200})
 	}
 	s.Apply(2, Command{Update: &Update{Heard: Group(heard)}})
 	return s

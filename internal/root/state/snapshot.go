@@ -29,6 +29,7 @@ type image struct {
 	Departed []storedFloor     `cbor:",omitempty"` // only in format 1
 	Gaps     []Gap             `cbor:",omitempty"`
 	Wiring   storedWiring      `cbor:",omitempty"`
+	Keys     []storedKey       `cbor:",omitempty"` // by name
 	Jobs     []Job
 	Pending  []Pending
 	History  []*Change
@@ -69,7 +70,7 @@ func (s *State) Snapshot() []byte {
 	img := image{
 		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
 		Jobs:    make([]Job, 0, len(s.jobs)),
-		Pending: s.Pending, Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(),
+		Pending: s.Pending, Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(), Keys: s.storeKeys(),
 		History: s.History, Denials: s.Denials, Events: s.Events, Notices: s.notices, Readings: s.readings,
 	}
 	for _, e := range s.Enclaves {
@@ -102,9 +103,9 @@ func (s *State) Snapshot() []byte {
 // roomNeeded returns a little more than the image's encoded size.
 func (img *image) roomNeeded() int {
 	const changeSize, jobSize, noticeSize = 200, 80, 48 // without their texts
-	room := (len(img.Nodes) + len(img.Off) + len(img.Strays)) * storedNodeSize
+	room := (len(img.Nodes) + len(img.Off) + len(img.Strays) + len(img.Keys)) * storedNodeSize
 	for _, n := range img.Nodes {
-		room += len(n.Name) - wire.MaxName + len(n.JobName) + 3*len(n.Sharing)
+		room += len(n.Name) - wire.MaxName + len(n.Version) + len(n.JobName) + 3*len(n.Sharing)
 	}
 	for _, j := range img.Jobs {
 		room += jobSize + len(j.Name) + len(j.Title) + j.Owner.textSize()
@@ -187,6 +188,7 @@ func Restore(data []byte) (*State, error) {
 	if err := s.restoreNodes(&img); err != nil {
 		return nil, err
 	}
+	s.restoreKeys(img.Keys)
 	for _, stray := range img.Strays {
 		s.addStray(stray)
 	}

@@ -31,6 +31,9 @@ type State struct {
 	ordered     []*Node          // the same; see order.go
 	off         map[string]*Node
 	strays      map[string][]Stray
+	keys        map[string]NodeKey
+	unusedKeys  map[string]bool // those of keys under which no agent has been heard
+	versions    map[string]int  // members, by Version
 	jobs        map[string]*Job
 	notices     []notice // the latest job notices, oldest first
 	readings    []notice // and the latest of meters
@@ -111,7 +114,8 @@ type Node struct {
 	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
 	Enclave string // it draws from this one; empty while it is off
 
-	Addr netip.AddrPort
+	Addr    netip.AddrPort
+	Version string `cbor:",omitempty"` // of its agent, as last announced
 
 	// What these point to is shared, and never changed.
 	Sheet     *datasheet.Sheet    `cbor:"-"` // as registered
@@ -150,7 +154,7 @@ func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
 		results: map[string]Result{}, raising: map[string]*Node{}, doubted: map[string]*Node{}, overdrawn: map[string]*Node{},
-		vacant: map[string]*Circuit{},
+		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
 }
 

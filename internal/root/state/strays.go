@@ -17,6 +17,7 @@ type Stray struct {
 	Node     string
 	Addr     netip.AddrPort      // invalid if it never announced itself
 	Hardware *datasheet.Hardware `cbor:",omitempty"` // nil if it never did
+	Version  string              `cbor:",omitempty"` // of its agent
 	Floor    power.Watts
 	Cause    StrayCause
 	Heard    bool   `cbor:",omitempty"` // it has announced itself as a stray
@@ -102,7 +103,7 @@ func (s *State) strayFrom(a *Announcement) Stray {
 	if s.registered(a.Node) != nil {
 		cause = StrayRemoved // should it outlast its node
 	}
-	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Floor: s.strayFloor(a), Cause: cause, Heard: true}
+	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Version: a.Version, Floor: s.strayFloor(a), Cause: cause, Heard: true}
 }
 
 func (s *State) hearStray(a *Announcement) {
@@ -161,7 +162,7 @@ func (s *State) dropStrays(name string) {
 // asStray returns the record of a node's machine once it has lost the node's lease.
 func (n *Node) asStray() Stray {
 	return Stray{
-		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Floor: n.Reserved, Cause: StrayRemoved,
+		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
 		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn,
 	}
 }
@@ -180,6 +181,7 @@ func (s *State) adoptable(name string) int {
 func (s *State) adopt(n *Node, stray Stray) {
 	n.Addr, n.Hardware, n.Key, n.FoundFloor = stray.Addr, stray.Hardware, 0, 0
 	n.Guessed, n.FoundIn = stray.Assumed, stray.FoundIn
+	s.setVersion(n, stray.Version)
 	if stray.Hardware != nil {
 		n.Key = stray.Hardware.Key()
 	}

@@ -25,6 +25,8 @@ import (
 //	pause M, cut M, down M                                     stop or isolate its agent, or power it down
 //	up M [name=NAME] [floor=W] [min=W] [max=W]                 boot it with a new ID
 //	lose-cuts M, lose-reports M                                no cut reaches it, or no report leaves it
+//	rekey M                                                    restart its agent with the key of the last rotation
+//	depose M                                                   cut its manager off from the roots, until it has another
 //	heal                                                       end all pauses and cuts
 //	backup, restore [watts=W]
 //	show
@@ -105,6 +107,15 @@ func (s *transcript) doTo(n *node, command string) {
 		s.lose(cutsTo(n))
 	case "lose-reports":
 		s.lose(traffic(n.self(), nil, wire.KindReport))
+	case "rekey":
+		for _, q := range s.asked {
+			if q.Kind == state.RotateKey {
+				n.key = q.result.Revision
+			}
+		}
+		s.restart(n.self())
+	case "depose":
+		s.depose(n)
 	case "down":
 		s.powerDown(n)
 	case "up":

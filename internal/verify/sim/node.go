@@ -20,7 +20,8 @@ type node struct {
 	id     uint64 // of its hardware
 	agent  *agent.Agent
 	run    uint64
-	unseen bool // a write has landed since the agent's last step began
+	key    uint64 // the serial of its agent's key
+	unseen bool   // a write has landed since the agent's last step began
 
 	sheet      datasheet.Sheet
 	device     model.Device
@@ -73,10 +74,14 @@ func (n *node) boot() {
 	}
 	n.device.Abandon()
 	n.run = n.w.rng.Uint64()
-	n.agent = agent.New(agent.Config{Node: n.name, Run: n.run, Roots: n.w.rootAddrs}, n, &n.process)
+	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Roots: n.w.rootAddrs}, n, &n.process)
 }
 
-func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) { n.agent.Receive(from, m) }
+func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) {
+	if m.Route().Serial == n.key { // or its signature would not match
+		n.agent.Receive(from, m)
+	}
+}
 
 func (n *node) step(clock.Time) (next clock.Time) {
 	for n.unseen = true; n.unseen; {

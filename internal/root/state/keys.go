@@ -1,0 +1,103 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// NodeKey records that the key which `init` gave a node has been revoked or replaced. It outlives
+// the node, or removing the name and adding it again would bring the old key back.
+type NodeKey struct {
+	Node string
+
+	// Serial is the lowest that is valid. It is the revision that ended the keys before it. A count
+	// would not do: a restore can set it back, and the next rotation would issue a stolen key again.
+	Serial uint64
+
+	Revoked bool `cbor:",omitempty"` // no key with that serial was handed out
+}
+
+// KeySerial returns the serial of a node's valid key. That of the key from `init` is 0.
+func (s *State) KeySerial(name string) uint64 { return s.keys[name].Serial }
+
+// UnusedKeys returns, in no fixed order, the records of the nodes that have not been heard under their valid key.
+func (s *State) UnusedKeys() []NodeKey {
+	var unused []NodeKey
+	for name := range s.unusedKeys {
+		if s.registered(name) != nil {
+			unused = append(unused, s.keys[name])
+		}
+	}
+	return unused
+}
+
+// planEndKeys ends the keys of some nodes. The names may be those of removed or unknown machines too.
+func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
+	var members []*Node
+	for _, name := range names {
+		if s.registered(name) == nil && !s.HasFloor(name) {
+			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
+		}
+		if n := s.nodes[name]; n != nil {
+			members = append(members, n)
+		}
+	}
+	return func() {
+		for _, name := range names {
+			s.setKey(NodeKey{Node: name, Serial: s.Revision, Revoked: kind == RevokeKeys})
+			s.unusedKeys[name] = true
+		}
+		s.await(kind, members)
+	}, nil
+}
+
+// setKey takes the node out of its enclave and back in, as a handover does. Its manager reports it
+// released only once it has the new serial and the old key's lease is over, which is what "enforced" then means.
+func (s *State) setKey(key NodeKey) {
+	s.keys[key.Node] = key
+	if n := s.nodes[key.Node]; n != nil {
+		n.MoveSince = cmp.Or(n.MoveSince, s.Revision)
+		s.leave(n)
+		s.touch(n) // even if it was leaving already
+	}
+}
+
+// HasEndedKey reports whether an announcement was signed with a key that has been revoked or replaced.
+func (s *State) HasEndedKey(a *Announcement) bool { return a.Serial < s.KeySerial(a.Node) }
+
+// isNewsOfKey is for an announcement whose key has not ended.
+func (s *State) isNewsOfKey(a *Announcement) bool {
+	return a.Serial > s.KeySerial(a.Node) || s.unusedKeys[a.Node]
+}
+
+// hearKey believes a serial that is higher than any on record, since only a root can have made that key. Its rotation
+// was lost with a restore. Were it refused, the floor of a machine that the backup lacks would never be reserved.
+func (s *State) hearKey(a *Announcement) {
+	if a.Serial > s.KeySerial(a.Node) {
+		s.setKey(NodeKey{Node: a.Node, Serial: a.Serial})
+	}
+	delete(s.unusedKeys, a.Node)
+}
+
+// storedKey is a NodeKey in a snapshot.
+type storedKey struct {
+	NodeKey
+	Unused bool `cbor:",omitempty"`
+}
+
+func (s *State) storeKeys() (stored []storedKey) {
+	for _, name := range slices.Sorted(maps.Keys(s.keys)) {
+		stored = append(stored, storedKey{s.keys[name], s.unusedKeys[name]})
+	}
+	return stored
+}
+
+func (s *State) restoreKeys(stored []storedKey) {
+	for _, key := range stored {
+		s.keys[key.Node] = key.NodeKey
+		if key.Unused {
+			s.unusedKeys[key.Node] = true
+		}
+	}
+}
