@@ -21,5 +21,7 @@ var scheduleRules = []rule{
 	{"under a ramp, a manager that wakes gives up its old offer", "manager/ramp.go", "e.woke = now", ""},
 	{"a ramp starts again for a silent node that fell to its floor", "manager/pass.go", "n.hasFallen(now)", "false"},
 	{"a fallen node's watts come off the ramp", "root/enclave.go", "l.ramp.lower(s.Fallen - t.summary.Fallen)", ""},
+	{"a dip's watts come off the ramp", "manager/ramp.go", "n.enclave.fallen += t.drawn - level", ""},
+	{"under a ramp, a node is held where it dipped to", "manager/ramp.go", "min(need.Want, n.regained(now)-n.Floor)", "need.Want"},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
 }

@@ -54,7 +54,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
 		return
 	}
-	e.offers, e.ramped = e.offers+1, o.Ramped
+	e.offers, e.ramp.rate, e.ramp.binds = e.offers+1, o.Ramp, o.Ramping
 	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
 	e.level = o.Level
 	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})

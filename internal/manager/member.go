@@ -64,6 +64,7 @@ type member struct {
 
 	draw power.Watts
 	outlook
+	trough     trough
 	departing  bool
 	within     bool
 	floorAcked uint64
@@ -125,6 +126,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		n.followClaim(r)
 	}
 	news := n.observe(now, r)
+	n.watchDraw(now)
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	n.asked = n.asked || r.Renew
 	if n.asked && !news {
@@ -279,7 +281,7 @@ func (n *member) grant(now, until clock.Time) {
 	*g = wire.Grant{
 		Node: n.Node, Serial: n.Serial, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
-		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Cause: n.cause(),
+		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Ramped: e.ramped(), Cause: n.cause(),
 	}
 	e.manager.out.Send(n.Addr, g)
 }

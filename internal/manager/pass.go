@@ -140,7 +140,7 @@ func (n *member) review(now clock.Time) {
 	n.sharing = n.answering(now) && n.Leaving == 0
 	switch {
 	case n.sharing:
-		need = n.need(now, most)
+		need = n.underRamp(now, n.need(now, most))
 	case n.hasFallen(now):
 		n.giveUp()
 	case !n.answering(now):

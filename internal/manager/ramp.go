@@ -3,20 +3,72 @@ package manager
 import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
 // ramp is the manager's part in bounding how fast the machine's draw rises.
 type ramp struct {
-	ramped bool        // see wire.Offer
+	rate   power.Rate // see wire.Offer
+	binds  bool
 	woke   clock.Time  // from a pause in which its nodes may have fallen to their floors
 	fallen power.Watts // see wire.Summary
 }
 
+func (r *ramp) ramped() bool { return r.rate != 0 }
+
+// trough follows one node's falls under a ramp.
+//
+// A dip may be over before a cut can land, and its end is then a jump that nothing bounds. So the node is
+// held where it dipped to, and its next dip can be no deeper than the ramp has let it rise since.
+type trough struct {
+	drawn power.Watts // what the node was last known to draw, or less if it has been cut since
+	low   power.Watts // the lowest that it has fallen to in its job; 0 if it has not
+	at    clock.Time  // when it was there
+}
+
+// watchDraw takes in a report's draw.
+func (n *member) watchDraw(now clock.Time) {
+	if n.enclave.ramped() {
+		n.noteFall(now, n.draw)
+	}
+	n.trough.drawn = n.draw
+}
+
+// noteFall does nothing unless a level is well under what the node drew. The root takes the difference off the ramp.
+func (n *member) noteFall(now clock.Time, level power.Watts) {
+	t, level := &n.trough, max(level, n.Floor)
+	t.drawn = min(t.drawn, n.Floor+n.account.Offer())
+	if wire.Fell(t.drawn-level, n.Range.Span()) {
+		n.enclave.fallen += t.drawn - level
+		*t = trough{drawn: level, low: min(level, n.regained(now)), at: now}
+		n.wake()
+	}
+}
+
+// regained returns how far the node's even part of the ramp has taken it from its trough.
+func (n *member) regained(now clock.Time) power.Watts {
+	if n.trough.low == 0 {
+		return n.Range.Max
+	}
+	return n.trough.low + power.Watts(float64(n.enclave.ramp.rate)*now.Sub(n.trough.at).Minutes())
+}
+
+// underRamp lets a node take from others only what it has regained. The rest of its want becomes its peak,
+// and so is met only out of the ramp's rise.
+func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
+	if !n.enclave.ramped() {
+		return need
+	}
+	n.noteFall(now, n.Floor+need.Want) // the cut that follows would hide the fall from the sensor
+	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
+	return need
+}
+
 // hasFallen reports whether, under a ramp, the node's last grant has run out in silence.
 func (n *member) hasFallen(now clock.Time) bool {
-	if !n.enclave.ramped || n.sent.seq == 0 || n.heardLately(now) {
+	if !n.enclave.ramped() || n.sent.seq == 0 || n.heardLately(now) {
 		return false
 	}
 	return n.anchors.Newest().Add(now.Sub(n.heard)) >= n.sent.until
@@ -31,7 +83,7 @@ func (n *member) giveUp() {
 
 // overslept reports whether, under a ramp, a pass must come before any grant.
 func (e *enclave) overslept(now clock.Time) bool {
-	return e.ramped && now.Sub(max(e.passed, e.began)) > lease.MayFall
+	return e.ramped() && now.Sub(max(e.passed, e.began)) > lease.MayFall
 }
 
 // forgoStaleOffer gives up, after such a pause, every offer until the root has answered since. One from before

@@ -78,8 +78,11 @@ func (n *member) cause() wire.Cause {
 			return wire.ByCircuit
 		}
 	}
-	if n.enclave.level < met {
+	switch e := n.enclave; {
+	case e.level < met && !e.ramp.binds:
 		return wire.ByCap
+	case e.level < met, e.ramped() && e.level < water.TierSpare: // see underRamp
+		return wire.ByRamp
 	}
 	return wire.CatchingUp
 }

@@ -147,7 +147,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 		return clock.Never
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
-	news := t.offer.Seq == 0 || t.offer.Ramped != e.leader.ramped() || slices.ContainsFunc(e.lines, (*line).hasNews)
+	news := t.offer.Seq == 0 || t.offer.Ramp != e.leader.rampPerNode() || slices.ContainsFunc(e.lines, (*line).hasNews)
 	if news || e.offerMaybeLost(now) || e.confirmationDue(now, confirmed) {
 		e.sendOffer(now, confirmed, news)
 	}
@@ -189,7 +189,8 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	}
 	t.offer, t.offered = wire.Offer{
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
-		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Ramped: l.ramped(), Wired: e.Wired, Total: uint32(len(parts)),
+		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
+		Ramp: l.rampPerNode(), Ramping: l.ramp.binds,
 	}, now
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		l.root.out.Send(t.addr, &t.offer)

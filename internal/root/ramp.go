@@ -31,6 +31,12 @@ func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fal
 
 func (l *leader) ramped() bool { return l.state.Schedule.Ramp != 0 }
 
+// rampPerNode returns one node's even part of the ramp, rounded up.
+func (l *leader) rampPerNode() power.Rate {
+	nodes := power.Rate(max(l.state.NodeCount(), 1))
+	return (l.state.Schedule.Ramp + nodes - 1) / nodes
+}
+
 // beginRamp goes on from the last leader's offers, unless its leases may have run out since.
 func (l *leader) beginRamp(now clock.Time) {
 	l.ramp = ramp{raised: now}

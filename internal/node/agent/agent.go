@@ -87,7 +87,7 @@ func (a *Agent) Step() clock.Time {
 	}
 	renew := now >= a.nextRenewal(now).Add(-leeway)
 	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.pace // or news would undo the back-off
-	tell := mayTell && a.hasNews(a.report.Belief.Want)
+	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now))
 	switch {
 	case (renew || tell) && a.giveBack(now):
 		return now.Add(firstGap) // or sooner, when the write lands
@@ -143,6 +143,11 @@ func (a *Agent) look() clock.Time {
 // hasNews reports whether a manager that knows of that want should be told the new one.
 func (a *Agent) hasNews(known power.Watts) bool {
 	return a.meter.gauge.News(known, a.grant.Floor+a.grant.Headroom)
+}
+
+// fellUnderRamp reports a fall of the draw that a ramp must hear of, even if the want stays up.
+func (a *Agent) fellUnderRamp(now clock.Time) bool {
+	return a.grant.Ramped && wire.Fell(a.report.Draw-a.meter.present(now), a.hardware.Span())
 }
 
 // hurry returns when the lease in the device is about to end.

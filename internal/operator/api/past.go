@@ -35,7 +35,7 @@ type JobRun struct {
 
 // Hold is how long one thing throttled a job.
 type Hold struct {
-	Code    string  `json:"code" enum:"cap,limit,circuit,catching_up,no_lease"`
+	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease"`
 	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
 	Seconds float64 `json:"seconds"`
 	Text    string  `json:"text"`

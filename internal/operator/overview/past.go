@@ -44,6 +44,7 @@ func explainHold(h joblog.Hold) string {
 		"cap":         "the cap",
 		"limit":       "the limit " + h.Limit,
 		"circuit":     "a circuit's limit",
+		"ramp":        "the ramp on the machine's draw",
 		"catching_up": "waits for watts that were on their way",
 		"no_lease":    "leases that ran out, leaving nodes at their floors",
 	}[h.Code]

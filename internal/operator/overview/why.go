@@ -102,6 +102,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "hold_off"
 	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"
+	case d.Schedule.Ramp != 0 && spare && level < water.TierSpare: // it is held where it dipped to
+		return "ramp"
 	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
 		return "catching_up"
 	case binder != nil:

@@ -58,18 +58,18 @@ func Worth(watts power.Watts, claims []Claim) time.Duration {
 	return time.Duration(float64(entryCost) * float64(movable(claims)) / max(float64(watts), 1))
 }
 
-// Wanted returns what meets all the claim's wants, as far as the limits that have been divided let it.
-func (c *Claim) Wanted() power.Watts { return c.wanted(water.TierPeak) }
+// Wanted returns what meets all the claim's wants and peaks, as far as the limits that have been divided let it.
+func (c *Claim) Wanted() power.Watts { return c.wanted(water.TierSpare) }
 
-// Rounding returns the most of a budget that Divide leaves unused while wants are unmet.
+// Rounding returns the most of a budget that Divide leaves unused while wants or peaks are unmet.
 func Rounding(claims []Claim) power.Watts {
-	var most power.Watts
+	var most, largest power.Watts
 	for _, c := range claims {
 		for _, z := range c.Zones {
-			most += z.Wants.Most()
+			most, largest = most+z.Wants.Most(), max(largest, z.Wants.Most())
 		}
 	}
-	return part(most, rootSlack+enclaveStep)
+	return part(most, rootSlack+enclaveStep) + part(largest, enclaveStep*spareStep/finestStep)
 }
 
 // movable returns the most that the shares can differ by.

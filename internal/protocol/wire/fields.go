@@ -84,7 +84,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
-	c.flags(&m.Witness, &m.Ack)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped)
 	number(c, &m.Cause)
 }
 
@@ -173,11 +173,12 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramped)
+	c.flags(&m.Inspect, &m.Ramping)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
 	list(c, &m.Parts)
+	number(c, &m.Ramp)
 }
 
 func (p *PartOffer) fields(c *codec) {

@@ -96,6 +96,7 @@ type Grant struct {
 	Pace         time.Duration // the least time between reports, from an overloaded manager
 	Witness      bool          // tell the roots soon if grants stop
 	Ack          bool          // answer with a report once the device has taken it
+	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
 }
 
@@ -171,7 +172,7 @@ type Summary struct {
 	Roster  uint64 // version of the newest whole roster received
 	Totals  Totals
 	Uses    []Use
-	Fallen  power.Watts // under a ramp: all the headroom that silent nodes' leases had when they ran out, in this tenure
+	Fallen  power.Watts // under a ramp: all the watts that its nodes have stopped drawing, unless by a cut, in this tenure
 }
 
 // Whole stands for the whole enclave where a part is named. A part is the nodes of an
@@ -239,11 +240,13 @@ type Offer struct {
 	Confirmed Renewal     // the newest that a quorum has confirmed
 	Level     water.Level
 	Inspect   bool // answer with Readings
-	Ramped    bool // the machine's draw may rise only slowly
+	Ramping   bool // the ramp holds nodes under their wants
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
 	Parts        []PartOffer
+
+	Ramp power.Rate // one node's even part of how fast the machine's draw may rise; 0 for no ramp
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

@@ -18,14 +18,18 @@ type Cause uint8
 // The causes.
 const (
 	CatchingUp Cause = iota // nothing binds, and the watts are on their way
-	ByCap                   // or by whatever else holds the whole machine
+	ByCap                   // or by a named limit
 	ByCircuit
+	ByRamp
 	NoLease
 	Causes // counts them
 )
 
 // Throttled reports whether a node lacks more than the steps that shares move in.
 func Throttled(lacks, span power.Watts) bool { return lacks > span/50 }
+
+// Fell reports whether a node's draw has fallen by enough for a ramp to take note.
+func Fell(by, span power.Watts) bool { return by > span/20 }
 
 // Tally is all that one run of an agent has counted since its node was given a job.
 // So the newest stands for all before it, whichever manager passed them on.

@@ -22,7 +22,7 @@ const (
 	maxLimits = 8 // that one job's record names
 )
 
-var codes = [wire.Causes]string{wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: "circuit", wire.NoLease: "no_lease"}
+var codes = [wire.Causes]string{wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: "circuit", wire.ByRamp: "ramp", wire.NoLease: "no_lease"}
 
 // run is a job in a Book. Its Record has nothing that follows from the tallies.
 type run struct {

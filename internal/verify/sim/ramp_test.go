@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
+)
+
+// A job on two fifths of the machine dips by 120 kW or more, beside one that would take those watts.
+const dayOfDips = `
+machine: {nodes: 256, cap: 640kW, enclave_size: 64, managers: 2, nodes_per_process: 4, device: %s}
+duration: 40s
+jobs:
+  - {id: dips, %s, spread: 0.02, noise: 0.01, nodes: "n[0001-0026,0065-0090,0129-0154,0193-0218]"}
+  - {id: steady, power: 2900W, spread: 0.03, noise: 0.02, nodes: "n[0027-0064,0091-0128,0155-0192,0219-0256]"}
+`
+
+// playUnderRamp returns the machine's draw every 10 ms.
+func playUnderRamp(t *testing.T, day *scenario.Scenario, rate power.Rate) []audit.Sample {
+	p := newPlayback(day, 1, nil)
+	p.once(func() bool { return p.zero != 0 }, func() {
+		p.after(2*time.Second, func() { p.ask(state.Request{Kind: state.SetRamp, Ramp: rate}) })
+	})
+	record, _, err := p.play()
+	if err != nil {
+		t.Fatal(err)
+	}
+	analysis, err := audit.Score(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return analysis.Series
+}
+
+// The first dips may end before a cut can land, so the first 12 s are not judged.
+func TestARampBoundsTheReturnFromAJobsDips(t *testing.T) {
+	const rate, second = power.Rate(60_000), int(time.Second / audit.SamplePeriod)
+	rhythms := map[string]string{
+		"brief": "power: [[0s, 3050W], [2.31s, 1900W]], period: 2.77s",
+		"long":  "power: [[0s, 3000W], [7.8s, 1500W]], period: 9.13s",
+	}
+	for name, rhythm := range rhythms {
+		for _, device := range []string{"ideal", "inband", "bmc"} {
+			t.Run(name+" on "+device, func(t *testing.T) {
+				t.Parallel()
+				day, err := scenario.Parse(fmt.Appendf(nil, dayOfDips, device, rhythm))
+				if err != nil {
+					t.Fatal(err)
+				}
+				series := playUnderRamp(t, day, rate)[12*second:]
+				var steepest power.Watts
+				for i, sample := range series {
+					for _, earlier := range series[max(i-10*second, 0):i] {
+						steepest = max(steepest, sample.Draw-earlier.Draw)
+					}
+				}
+				// A dip may be as deep as the ramp has let the job rise since the one before, and a slow sensor blurs brief ones.
+				if steepest > 3*rate.Over(10) {
+					t.Errorf("the draw rose by %v in 10 s, and the ramp gives %v", steepest, rate.Over(10))
+				}
+				if last := series[len(series)-1].Draw; last < 540*power.Kilowatt {
+					t.Errorf("the machine ends at %v, so the steady job has paid for the dips", last)
+				}
+			})
+		}
+	}
+}
