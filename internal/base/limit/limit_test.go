@@ -207,3 +207,30 @@ func TestSlackIsHeldOnlyWhileAllocationIsFast(t *testing.T) {
 		}
 	}
 }
+
+func TestOrdinaryWorkPausesForUrgentWorkAndKeepsHalfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPrecedence(200 * time.Millisecond)
+		want := func(wait time.Duration, why string) {
+			began := time.Now()
+			p.Yield(t.Context())
+			if got := time.Since(began); got != wait {
+				t.Errorf("%s: waited %v, want %v", why, got, wait)
+			}
+		}
+		want(0, "no claim")
+		time.AfterFunc(30*time.Millisecond, p.Claim())
+		time.AfterFunc(50*time.Millisecond, p.Claim())
+		want(50*time.Millisecond, "two claims")
+		time.Sleep(49 * time.Millisecond)
+		p.Claim()
+		want(0, "a claim during the rest")
+		time.Sleep(time.Millisecond)
+		late := p.Claim()
+		want(200*time.Millisecond, "a claim that is not released")
+		time.Sleep(200 * time.Millisecond)
+		time.AfterFunc(10*time.Millisecond, p.Claim())
+		late()
+		want(10*time.Millisecond, "the release of an earlier pause")
+	})
+}

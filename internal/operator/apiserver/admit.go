@@ -32,6 +32,9 @@ const (
 	// accountsLife is how often a root copies its accounts when no call has done so.
 	accountsLife = 250 * time.Millisecond
 
+	// longestPause is how long other calls wait for a lowering to be enforced.
+	longestPause = 200 * time.Millisecond
+
 	capPath      = "/v1/cap"
 	limitPath    = "/v1/circuits/set"
 	addLimitPath = "/v1/limits/add"
@@ -41,14 +44,16 @@ const (
 type admission struct {
 	memory                    *limit.Quota
 	anonymous, urgent, others *limit.Budget
+	precedence                *limit.Precedence // of lowerings
 }
 
 func newAdmission() admission {
 	return admission{
-		memory:    limit.NewQuota(callsMemory, littleMemory),
-		anonymous: limit.NewBudget(limit.Rate{PerSecond: 500, Burst: 1000, Together: 3}),
-		urgent:    limit.NewBudget(limit.Rate{PerSecond: 1000, Burst: 2000}),
-		others:    limit.NewBudget(limit.Rate{PerSecond: 4000, Burst: 4000, Together: 1.5}),
+		memory:     limit.NewQuota(callsMemory, littleMemory),
+		anonymous:  limit.NewBudget(limit.Rate{PerSecond: 500, Burst: 1000, Together: 3}),
+		urgent:     limit.NewBudget(limit.Rate{PerSecond: 1000, Burst: 2000}),
+		others:     limit.NewBudget(limit.Rate{PerSecond: 4000, Burst: 4000, Together: 1.5}),
+		precedence: limit.NewPrecedence(longestPause),
 	}
 }
 
@@ -82,6 +87,9 @@ func (s *server) admitted(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 			writeProblem(w, problemf(api.CodeRateLimited, "too many calls are in progress; wait, and try again"))
 			return
+		}
+		if budget != s.admission.urgent {
+			s.admission.precedence.Yield(r.Context())
 		}
 		if r.ContentLength != 0 {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyWait)) // both protocols have deadlines

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"wattlease/internal/base/limit"
@@ -280,5 +281,27 @@ func TestOnlyThoseWhoMayLowerTheCapHaveAPass(t *testing.T) {
 		if _, got := holders.Load(name); got != want {
 			t.Errorf("%s had a pass: %v", name, got)
 		}
+	}
+}
+
+func TestANoticeIsChargedForTheJobsThatShareItsNodes(t *testing.T) {
+	r := startAlone(t, 9600)
+	for job := range state.MaxJobsPerNode {
+		must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: fmt.Sprint(job), Nodes: "n[001-9600]"}}))
+	}
+	r.Await("every job", func(s api.Status) bool { return s.Jobs == state.MaxJobsPerNode })
+	// Unshared, these would come to less than a token's burst.
+	scheduler, leader := r.Token("scheduler", api.RoleScheduler), r.leader()
+	var calls sync.WaitGroup
+	var limited atomic.Bool
+	for job := range 90 {
+		calls.Go(func() {
+			_, answer := r.call(leader, scheduler, "/v1/jobs/start", fmt.Sprintf(`{"id":"more%d","nodes":"n[001-9600]"}`, job))
+			limited.CompareAndSwap(false, strings.Contains(answer, "named more nodes"))
+		})
+	}
+	calls.Wait()
+	if !limited.Load() {
+		t.Error("all were taken")
 	}
 }

@@ -84,7 +84,7 @@ func (s *server) shortenLists(ctx context.Context, r *state.Request) (int, error
 	if length == 0 && r.Jobs == nil {
 		return 0, nil
 	}
-	if problem := c.bill.payForNodes(ctx, r.Kind, named); problem != nil {
+	if problem := c.bill.payForNodes(ctx, r.Kind, s.weigh(r.Kind, named)); problem != nil {
 		return 0, problem
 	}
 	switch nodes := c.seen.NodeCount; {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
@@ -34,15 +33,15 @@ type queued struct {
 
 // enqueue gives lowerings of the cap and of limits a queue of their own, so that they pass all that waits in the others.
 func (s *server) enqueue(ctx context.Context, request state.Request, named int) (*queued, error) {
-	q := &queued{Request: request, work: changeWork + named + request.TextSize()/bytesPerWork, queue: callerOf(ctx).bill.queue}
+	q := &queued{Request: request, work: changeWork + s.weigh(request.Kind, named) + request.TextSize()/bytesPerWork, queue: callerOf(ctx).bill.queue}
 	if request.Kind != state.SetCap && request.Kind != state.SetLimit {
 		return q, nil
 	}
-	lowest, present, err := s.limitOf(ctx, &request)
+	lowers, err := s.lowers(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
-	if lowest <= request.Watts && request.Watts <= present { // the same one may be a lowering's retry
+	if lowers {
 		q.queue = s.lowerings
 		return q, nil
 	}
@@ -52,26 +51,47 @@ func (s *server) enqueue(ctx context.Context, request state.Request, named int) 
 	return q, nil
 }
 
-// limitOf returns the cap or the limit that a request sets, and the lowest that it may be.
-func (s *server) limitOf(ctx context.Context, request *state.Request) (lowest, present power.Watts, err error) {
+// lowers reports whether a request sets the cap or a limit lower and may do so, or to the same, as a lowering's
+// retry does. A recent copy of the cap will do for a yes, which saves a lowering one wait for the loop.
+func (s *server) lowers(ctx context.Context, request *state.Request) (lowers bool, err error) {
 	if request.Kind == state.SetCap {
-		now, err := s.applied.fresh(ctx)
-		return now.Lowest, now.Cap, err
+		lowersCap := func(now overview.Stamp) bool { return now.Lowest <= request.Watts && request.Watts <= now.Cap }
+		now, err := s.applied.get(ctx, lowersCap)
+		return lowersCap(now), err
 	}
 	err = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
-		if c := r.State().Circuit(request.Name); c != nil {
-			lowest, present = r.State().LowestLimit(c), c.Limit
-		}
+		c := r.State().Circuit(request.Name)
+		lowers = c != nil && r.State().LowestLimit(c) <= request.Watts && request.Watts <= c.Limit
 	})
-	return lowest, present, err
+	return lowers, err
+}
+
+// submitFirst is submit for a lowering. Other calls pause until it is enforced, since that takes
+// several commits and reads, and each would find a queueful of changes ahead of it.
+func (s *server) submitFirst(ctx context.Context, q *queued) (_ state.Result, note string, _ error) {
+	release := s.admission.precedence.Claim()
+	result, note, err := s.submit(ctx, q)
+	go func() {
+		defer release()
+		ctx, cancel := context.WithTimeout(s.root.Context(), longestPause)
+		defer cancel()
+		for waits := err == nil && result.Refusal == nil; waits; {
+			now, err := s.applied.fresh(ctx)
+			waits = err == nil && !now.Progress(result.Revision).Done()
+		}
+	}()
+	return result, note, err
 }
 
 // enter waits for room in the queue. A change that needs all of it keeps it for twice
 // as long as it took, so that a run of such changes leaves the loop time for leases.
-func (q *queued) enter(ctx context.Context, work int) (leave func(), _ error) {
+func (s *server) enter(ctx context.Context, q *queued, work int) (leave func(), _ error) {
 	room := int64(min(work, queueWork))
 	if q.queue.Acquire(ctx, room) != nil {
 		return nil, problemf(api.CodeRateLimited, "too many changes are waiting; try again")
+	}
+	if q.queue != s.lowerings {
+		s.admission.precedence.Yield(ctx)
 	}
 	began, release := time.Now(), func() { q.queue.Release(room) }
 	if room < queueWork {
@@ -85,13 +105,13 @@ func (q *queued) enter(ctx context.Context, work int) (leave func(), _ error) {
 func (s *server) visit(ctx context.Context, q *queued, f func(r *root.Root, done func())) error {
 	const slack = 500 // of work, which is not worth a second wait
 	for paid := 0; ; {
-		done, err := q.enter(ctx, q.work+paid)
+		done, err := s.enter(ctx, q, q.work+paid)
 		if err != nil {
 			return err
 		}
 		unnamed, ran := 0, false
 		err = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) {
-			unnamed = r.State().Unnamed(&q.Request) // such as the nodes of a job that it ends
+			unnamed = s.weigh(q.Kind, r.State().Unnamed(&q.Request)) // such as the nodes of a job that it ends
 			if unnamed <= paid+slack {
 				ran = true
 				f(r, done)

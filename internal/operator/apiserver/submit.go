@@ -98,7 +98,11 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	if dryRun {
 		return s.preview(ctx, q)
 	}
-	result, note, err := s.submit(ctx, q)
+	submit := s.submit
+	if q.queue == s.lowerings {
+		submit = s.submitFirst
+	}
+	result, note, err := submit(ctx, q)
 	if err != nil {
 		return api.Saved{}, err
 	}

@@ -20,6 +20,9 @@ const (
 	// nodeWork is for each node of an operator's change, which goes to the node and back through the log.
 	nodeWork = 10
 
+	// A notice's node counts once more for this many jobs on the average node, as each has to be copied.
+	sharersPerWork = 8
+
 	// queueWork bounds the changes of one kind that are between the API and the applied
 	// state. That is all that a lowering, a heartbeat or a renewal can find ahead of it.
 	// It holds 400 small notices. A large machine ends thousands of jobs at once, and each
@@ -40,6 +43,14 @@ func (s *server) laneOf(who *access) *lane {
 		stored, _ = s.lanes.LoadOrStore(who, &lane{who.work, limit.NewBudget(who.work), semaphore.NewWeighted(queueWork)})
 	}
 	return stored.(*lane)
+}
+
+// weigh returns the work of some nodes that a change names or visits.
+func (s *server) weigh(kind state.Kind, nodes int) int {
+	if !kind.IsNotice() {
+		return nodes
+	}
+	return nodes * (1 + s.latestStamp().JobsPerNode/sharersPerWork)
 }
 
 // bill is what one change has been charged. Its work becomes known in steps, and

@@ -17,6 +17,7 @@ type Stamp struct {
 	Excess               power.Watts // what devices draw above their grants; see WithDepartures
 	Noticed, Metered     uint64
 	NodeCount            int
+	JobsPerNode          int
 	Accounts             []state.Account
 	TokenTime            time.Time // what they expire by; set only where tokens are checked
 
@@ -36,7 +37,8 @@ type Stamp struct {
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
-		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
+		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), JobsPerNode: s.JobsPerNode(),
+		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, awaited: slices.Clone(s.Pending), gaps: s.Gaps, suspects: suspects(s),
 	}
 }

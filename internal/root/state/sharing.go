@@ -21,6 +21,9 @@ func (r *Request) jobsPerNode() int {
 	return MaxJobsPerNode
 }
 
+// JobsPerNode returns how many jobs a node has on average, rounded down.
+func (s *State) JobsPerNode() int { return s.jobSizes / max(len(s.nodes), 1) }
+
 // Sharing returns all the node's jobs if it has several, and otherwise nil. A reader may keep the list.
 func (n *Node) Sharing() []*Job { return n.sharing }
 
@@ -121,6 +124,7 @@ func (s *State) resize(j *Job, nodes int) {
 		s.jobChanges.Jobs = append(s.jobChanges.Jobs, j)
 	}
 	j.has, j.changed, j.resized = j.has+nodes, s.Revision, s.Revision
+	s.jobSizes += nodes
 }
 
 // Foremost returns the job that a node counts for: the newest of the highest priority.

@@ -35,6 +35,7 @@ type State struct {
 	unusedKeys  map[string]bool // those of keys under which no agent has been heard
 	versions    map[string]int  // members, by Version
 	jobs        map[string]*Job
+	jobSizes    int      // their sum
 	notices     []notice // the latest job notices, oldest first
 	readings    []notice // and the latest of meters
 	historyText int      // bytes

@@ -1,0 +1,77 @@
+package limit
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Precedence pauses ordinary work while urgent work is under way. Goroutines have no
+// priorities, so urgent work would otherwise queue behind the rest at each of its steps.
+//
+// A pause is followed by at least as long without one, so ordinary work keeps half the time.
+type Precedence struct {
+	longest time.Duration
+
+	mu     sync.Mutex
+	pause  *pause // nil between two
+	rested time.Time
+}
+
+type pause struct {
+	began  time.Time
+	claims int
+	over   chan struct{}
+}
+
+// NewPrecedence takes the longest that one pause may last.
+func NewPrecedence(longest time.Duration) *Precedence { return &Precedence{longest: longest} }
+
+// Claim begins a pause or joins the present one, unless the last has only just ended. Call release once.
+func (p *Precedence) Claim() (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Now().Before(p.rested) {
+		return func() {}
+	}
+	if p.pause == nil {
+		begun := &pause{began: time.Now(), over: make(chan struct{})}
+		time.AfterFunc(p.longest, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.end(begun)
+		})
+		p.pause = begun
+	}
+	joined := p.pause
+	joined.claims++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		joined.claims--
+		if joined.claims == 0 {
+			p.end(joined)
+		}
+	}
+}
+
+func (p *Precedence) end(ended *pause) {
+	if p.pause == ended {
+		close(ended.over)
+		p.pause, p.rested = nil, time.Now().Add(time.Since(ended.began))
+	}
+}
+
+// Yield returns once the present pause is over, or ctx has ended.
+func (p *Precedence) Yield(ctx context.Context) {
+	p.mu.Lock()
+	present := p.pause
+	p.mu.Unlock()
+	if present == nil {
+		return
+	}
+	select {
+	case <-present.over:
+	case <-ctx.Done():
+	}
+}
