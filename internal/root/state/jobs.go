@@ -103,23 +103,12 @@ func (s *State) Jobs() iter.Seq[*Job] { return maps.Values(s.jobs) }
 // JobCount returns the number of running jobs.
 func (s *State) JobCount() int { return len(s.jobs) }
 
-// jobNodes leaves out nodes that are not registered: a scheduler may have more
-// nodes than are under this cap.
-func (s *State) jobNodes(job, list string) ([]*Node, *Refusal) {
+// placesOfJob is places for a job's start, or its line in a list.
+func (f *finder) placesOfJob(job, list string) ([]int, *Refusal) {
 	if job == "" {
 		return nil, refuse(Invalid, "a job needs an id")
 	}
-	named, err := hostlist.Count(list)
-	if refusal := checkHostlist(named, err); refusal != nil {
-		return nil, refusal
-	}
-	nodes, find := make([]*Node, 0, min(named, len(s.nodes))), finder{state: s}
-	_ = hostlist.Each(list, func(name []byte) { // it has been counted
-		if n := find.member(string(name)); n != nil {
-			nodes = append(nodes, n)
-		}
-	})
-	return withoutRepeats(nodes, func(a, b *Node) int { return a.place - b.place }), nil
+	return f.places(list)
 }
 
 // MostJobs returns how many jobs may run on a cluster of that many nodes.
@@ -133,14 +122,15 @@ func (s *State) checkJobCount(jobs int) *Refusal {
 }
 
 func (s *State) planStartJob(r *Request) (func(), *Refusal) {
-	nodes, refusal := s.jobNodes(r.Name, r.Nodes)
+	find := finder{state: s}
+	places, refusal := find.placesOfJob(r.Name, r.Nodes)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if len(nodes) == 0 {
+	if len(places) == 0 {
 		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
 	}
-	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: nodes}
+	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: s.nodesAt(places)}
 	old := s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)

@@ -40,27 +40,28 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	settled := make(map[string]bool, len(r.Jobs)) // jobs whose line is not to be followed
-	ahead := make([]uint8, len(s.nodes))          // later lines that name the node, by its place
-	full := func(n *Node) bool { return int(ahead[n.place])+n.startedAfter(asOf) >= r.jobsPerNode() }
+	ahead := s.countByPlace(newer) // each node's newer jobs, and then the later lines that name it
+	full := func(place int) bool { return int(ahead[place]) >= r.jobsPerNode() }
+	find := finder{state: s}
 	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines
 	var starts []*Job
 	var amended []*Job // kept, but with news of their owners, as Slurm's hook is not told the QOS
 	s.markEndedSince(asOf, settled)
 	for _, line := range slices.Backward(r.Jobs) {
-		nodes, refusal := s.jobNodes(line.Name, line.Nodes)
+		places, refusal := find.placesOfJob(line.Name, line.Nodes)
 		if refusal != nil {
 			return nil, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
 		}
 		old := s.jobs[line.Name]
-		nodes = slices.DeleteFunc(nodes, full)
-		if settled[line.Name] || newer(old) || len(nodes) == 0 {
+		places = slices.DeleteFunc(places, full)
+		if settled[line.Name] || newer(old) || len(places) == 0 {
 			continue
 		}
-		for _, n := range nodes {
-			ahead[n.place]++
+		for _, place := range places {
+			ahead[place]++
 		}
 		settled[line.Name] = true
-		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: nodes}
+		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: s.nodesAt(places)}
 		if old != nil {
 			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
 		}
@@ -103,17 +104,24 @@ func (j *Job) sameAs(old *Job) bool {
 	if old == nil || old.Priority != j.Priority || old.Title != j.Title {
 		return false
 	}
-	return old.has == len(j.named) && !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
+	if old.has != len(j.named) {
+		return false
+	}
+	// The first test visits no node, and is the one that a periodic list passes.
+	return slices.Equal(j.named, old.named) || !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
 }
 
-// startedAfter counts the node's jobs that started after a revision.
-func (n *Node) startedAfter(revision uint64) (count int) {
-	for _, j := range n.jobs() {
-		if j.Started > revision {
-			count++
+// countByPlace counts how many of the wanted jobs each node has.
+func (s *State) countByPlace(wanted func(*Job) bool) []uint8 {
+	counts := make([]uint8, len(s.nodes))
+	for j := range s.Jobs() {
+		if wanted(j) {
+			for n := range j.AllNodes() {
+				counts[n.place]++
+			}
 		}
 	}
-	return count
+	return counts
 }
 
 func (s *State) markEndedSince(revision uint64, ended map[string]bool) {

@@ -26,9 +26,9 @@ func largest() *State {
 	return s
 }
 
-// scattered returns jobs that share out the largest cluster, in runs of 25 nodes.
+// scattered returns jobs that share out the largest cluster, in runs of 8 nodes.
 func scattered(jobs int) []ListedJob {
-	const run = 25
+	const run = 8
 	ranges := make([][]string, jobs)
 	for first := 1; first <= MaxNodes; first += run {
 		j := first / run % jobs
@@ -42,7 +42,7 @@ func scattered(jobs int) []ListedJob {
 }
 
 func BenchmarkLargest(b *testing.B) {
-	s, list, half := largest(), scattered(4000), scattered(2)[0]
+	s, list, half := largest(), scattered(8000), scattered(2)[0]
 	apply := func(r Request) {
 		if result := s.Apply(s.Revision+1, Command{Request: &r}); result.Refusal != nil {
 			b.Fatal(result.Refusal.Message)

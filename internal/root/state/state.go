@@ -29,6 +29,7 @@ type State struct {
 
 	nodes       map[string]*Node // the members of enclaves
 	ordered     []*Node          // the same; see order.go
+	names       []string         // theirs, in that order
 	off         map[string]*Node
 	strays      map[string][]Stray
 	keys        map[string]NodeKey
