@@ -103,6 +103,15 @@ func TestCircuitsOnTheEdge(t *testing.T) {
 			limit := 12_000 - power.Watts(by)
 			r.ask(setLimit("rack", limit), 29*second, r.limitInBooks(29*second, "rack", limit))
 		}},
+		{"a limit is saved under a floor that a cut-off node still has", CapChange, 27 * second, "set_limit", func(r run, by int64) {
+			r.ask(setFloor(80, 1300), 20*second, r.books(20*second, 320_000, 192_100, 63_900, 64_000))
+			r.edit(80, 80, 20*second, onward, func(row *record.Row) { row.Floor = 1300 })
+			r.ask(setFloor(80, 1200), 26*second, r.books(26*second, 320_000, 192_100, 63_900, 64_000))
+			limit := 12_100 - power.Watts(by)
+			revision := r.books(27*second, 320_000, 192_100, 63_900, 64_000)
+			r.Ledger[len(r.Ledger)-1].Limits = map[string]power.Watts{"rack": limit}
+			r.ask(setLimit("rack", limit), 27*second, revision)
+		}},
 		{"a floor that fits its circuits is refused", CapChange, 10 * second, "set_floor", func(r run, by int64) {
 			r.ask(scenario.Event{Do: scenario.SetFloor, Nodes: r.Scenario.Machine.Circuits[0].Nodes, Floor: 2001 - power.Watts(by)}, 10*second, 0)
 		}},

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"sort"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
 )
@@ -31,7 +29,7 @@ func (a *auditor) checkFault(f *fault, node int, rows []record.Row) {
 	if window.empty() || !maySeparate {
 		return
 	}
-	first := max(sort.Search(len(rows), func(i int) bool { return rows[i].TimeUS > window.from })-1, 0)
+	first := max(newestAt(rows, window.from), 0)
 	for row, tenure := range a.tenures(rows[first:]) {
 		if tenure.from >= window.to {
 			return

@@ -56,6 +56,7 @@ type reserved struct{ least, most power.Watts }
 // floorsAfter returns each circuit's floors if a request is saved after so many changes.
 func (a *auditor) floorsAfter(c *change, happened int) []reserved {
 	sums := make([]reserved, len(a.limits))
+	underWay := interval{c.sent - a.clockError, a.latest(c) + 1}
 	a.eachClaimed(a.floors, c, happened, func(node int, named bool, last *change, others []*change) {
 		low, high := last.watts, last.watts
 		for _, other := range others {
@@ -67,12 +68,28 @@ func (a *auditor) floorsAfter(c *change, happened int) []reserved {
 		if named {
 			low, high = c.watts, max(high, c.watts)
 		}
+		low = max(low, a.lowestCarried(node, underWay))
 		for circuit := range a.wiring.Around(node) {
 			sums[circuit].least += low
 			sums[circuit].most += high
 		}
 	})
 	return sums
+}
+
+// lowestCarried returns the lowest floor that a node had during a time. That much was reserved,
+// even if a lower one had been saved.
+func (a *auditor) lowestCarried(node int, during interval) power.Watts {
+	rows := a.Settings.Rows[node-1]
+	first := newestAt(rows, during.from)
+	if first < 0 {
+		return a.sheets[node-1].Min
+	}
+	lowest := rows[first].Floor
+	for i := first + 1; i < len(rows) && rows[i].TimeUS < during.to; i++ {
+		lowest = min(lowest, rows[i].Floor)
+	}
+	return power.Watts(lowest)
 }
 
 // eachClaimed visits every node with the last change of it that has happened,

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"sort"
 
 	"wattlease/internal/verify/record"
 )
@@ -17,6 +18,11 @@ func (i interval) within(j interval) interval { return interval{max(i.from, j.fr
 
 // judged is the time that the promises cover: all up to the end, that included.
 func (a *auditor) judged() interval { return interval{longAgo, a.end + 1} }
+
+// newestAt returns the index of the last row that was written by a time, or -1.
+func newestAt(rows []record.Row, at int64) int {
+	return sort.Search(len(rows), func(i int) bool { return rows[i].TimeUS > at }) - 1
+}
 
 // tenures yields each row of a node with the time for which it was the newest.
 func (a *auditor) tenures(rows []record.Row) iter.Seq2[*record.Row, interval] {

@@ -94,6 +94,7 @@ func (c *checker) excuseFound(l *watchedLimit, u *state.Update) {
 	}
 	if l == c.theCap() {
 		c.schedule.excused += found
+		c.after(loweringLimit+c.settle, func() { c.schedule.excused -= found })
 	}
 	for i := range l.saved {
 		l.saved[i].excused += found

@@ -14,7 +14,7 @@ import (
 type watchedSchedule struct {
 	limits  []timedLimit
 	loads   map[string][]reading // oldest first
-	excused power.Watts          // floors that nobody had reserved when they were found
+	excused power.Watts          // floors that nobody had reserved, for the time of a lowering after they were found
 	inDoubt bool                 // no operator has confirmed it since a recovery
 	looking bool                 // keepLooking has begun
 }

@@ -21,6 +21,22 @@ func TestAHalfFailureCostsNoLeaseAndNoService(t *testing.T) {
 	}
 }
 
+// Only the leader records a new address. So that node waits at its floor, and no other suffers.
+func TestANewPortCostsOnlyItsOwnNodeWhileTheLeaderHearsNoAgent(t *testing.T) {
+	s := newScript(t, 5, 4000)
+	moved := s.node(1)
+	repair := s.lose(s.between(processesOf(s.world.nodes), []*process{s.leader().self()}, true))
+	moved.changePort()
+	s.restart(moved.self())
+	othersLapsed := func() bool { return slices.ContainsFunc(s.world.nodes[1:], (*node).lapsed) }
+	if s.await(15*time.Second, othersLapsed) {
+		t.Fatalf("another node's lease ran out: %s", s.potentials())
+	}
+	s.demandEndOf(func() string { return s.service(moved) })
+	repair()
+	s.settle()
+}
+
 // viewOf returns what the leader would tell operators of a manager.
 func (s *script) viewOf(m *process) root.ManagerView {
 	views := s.leader().root.View(s.leader().now()).Managers
