@@ -57,7 +57,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Report:
 		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
-			m.relay.tallies = append(m.relay.tallies, msg.Tallies...)
+			m.relay.keep(now, msg.Tallies)
 		}
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)

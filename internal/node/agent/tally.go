@@ -17,7 +17,8 @@ const (
 
 	// A closed tally is sent this many times, since any one may be lost with its manager.
 	closedSends = 3
-	maxClosed   = 8
+	// maxClosed is how many fit a report.
+	maxClosed = 3
 
 	// A reading stands for the time since the one before, unless it is this much overdue. That time is then left uncounted.
 	overdueReading = time.Second
@@ -33,6 +34,7 @@ type tallies struct {
 
 	counted clock.Time // how far the open tally goes
 	last    usage
+	recent  recent
 }
 
 // usage is how a node stands at one reading.
@@ -43,12 +45,12 @@ type usage struct {
 }
 
 type tally struct {
-	job, id     uint32
-	began       clock.Time
-	first, last power.Watts
-	sends       int
+	job, previous, id uint32
+	began             clock.Time
+	edges             wire.Edges
+	sends             int
 
-	measured         time.Duration
+	measured, missed time.Duration
 	joules, withheld float64
 	throttled        [wire.Causes]time.Duration
 }
@@ -57,19 +59,22 @@ type tally struct {
 func (t *tallies) count(at clock.Time, period time.Duration, u usage) {
 	span := at.Sub(t.counted)
 	if span > period+overdueReading {
+		t.miss(span - period)
 		span = period
 	}
-	t.open.add(span, u)
-	t.open.first = cmp.Or(t.open.first, u.draw)
+	t.add(span, u)
 	t.counted, t.last = at, u
 }
 
-func (t *tally) add(span time.Duration, u usage) {
-	t.measured, t.last = t.measured+span, u.draw
-	t.joules += float64(u.draw) * span.Seconds()
+func (t *tallies) miss(span time.Duration) { t.open.missed, t.recent = t.open.missed+span, recent{} }
+
+func (t *tallies) add(span time.Duration, u usage) {
+	t.recent.add(span, u.draw)
+	t.open.measured += span
+	t.open.joules += float64(u.draw) * span.Seconds()
 	if u.lacks > 0 {
-		t.withheld += float64(u.lacks) * span.Seconds()
-		t.throttled[u.cause] += span
+		t.open.withheld += float64(u.lacks) * span.Seconds()
+		t.open.throttled[u.cause] += span
 	}
 }
 
@@ -78,16 +83,21 @@ func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
 	if job == t.open.job {
 		return
 	}
+	since := max(now.Sub(t.counted), 0)
+	if t.last.draw > 0 && since <= period+overdueReading {
+		t.add(since, t.last)
+	} else {
+		t.miss(since)
+	}
+	edge := t.recent.onWire()
 	if t.open.job != 0 {
-		if since := now.Sub(t.counted); t.last.draw > 0 && since <= period+overdueReading {
-			t.open.add(max(since, 0), t.last)
-		}
+		t.open.edges.Closing = edge
 		t.closed, t.due = append(t.closed[max(0, len(t.closed)+1-maxClosed):], t.open), now
 	} else {
 		t.due = now.Add(minTallyGap / 2)
 	}
 	t.nextID++
-	t.open, t.counted = tally{job: job, id: t.nextID, began: now, first: t.last.draw}, now
+	t.open, t.counted = tally{job: job, previous: cmp.Or(t.open.job, t.open.previous), id: t.nextID, began: now, edges: wire.Edges{Opening: edge}}, now
 }
 
 // report returns the tallies that are due, which are valid until the next call.
@@ -98,19 +108,20 @@ func (t *tallies) report(now clock.Time) []wire.Tally {
 	t.sent, t.due = t.sent[:0], now.Add(maxTallyGap)
 	if t.open.job != 0 {
 		t.due = now.Add(min(max(now.Sub(t.open.began), minTallyGap), maxTallyGap))
-		t.sent = append(t.sent, t.open.onWire(false))
+		t.sent = append(t.sent, t.open.onWire(now, nil))
 	}
 	for i := range t.closed {
-		t.sent = append(t.sent, t.closed[i].onWire(true))
+		t.sent = append(t.sent, t.closed[i].onWire(now, new(t.closed[i].edges)))
 		t.closed[i].sends++
 	}
 	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool { return c.sends == closedSends })
 	return t.sent
 }
 
-func (t *tally) onWire(closed bool) wire.Tally {
+func (t *tally) onWire(now clock.Time, edges *wire.Edges) wire.Tally {
 	w := wire.Tally{
-		Job: t.job, ID: t.id, Closed: closed, First: t.first, Last: t.last,
+		Job: t.job, ID: t.id, Previous: t.previous, Edges: edges,
+		Age: uint64(now.Sub(t.began).Milliseconds()), Missed: uint64(t.missed.Milliseconds()),
 		Millis: uint64(t.measured.Milliseconds()), Joules: uint64(math.Round(t.joules)), Withheld: uint64(math.Round(t.withheld)),
 	}
 	for cause, span := range t.throttled {

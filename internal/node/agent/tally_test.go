@@ -1,11 +1,12 @@
 package agent
 
 import (
-	"slices"
+	"math"
 	"testing"
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -27,20 +28,42 @@ func TestATallyLeavesOutAPauseAndIsSentThreeTimesOnceClosed(t *testing.T) {
 	now = now.Add(period / 2)
 	counts.setJob(now, period, 0)
 
-	want := []wire.Tally{{
-		Job: 7, ID: 1, Closed: true, Millis: 2050, Joules: 5150, Withheld: 500, First: 1200, Last: 3000,
-		Throttled: [wire.Causes]uint64{wire.ByCircuit: 1000},
-	}}
+	want := wire.Tally{Job: 7, ID: 1, Age: 62_050, Millis: 2050, Missed: 60_000, Joules: 5150, Withheld: 500, Throttled: [wire.Causes]uint64{wire.ByCircuit: 1000}}
 	sends := 0
 	for range 600 {
-		got := counts.report(now)
-		if len(got) > 0 && !slices.Equal(got, want) {
-			t.Fatalf("got %+v, want %+v", got, want)
+		for _, got := range counts.report(now) {
+			if want.Edges = got.Edges; got != want || !got.Closed() {
+				t.Fatalf("got %+v, want %+v", got, want)
+			}
+			sends++
 		}
-		sends += len(got)
+		want.Age += 100
 		read(1, usage{draw: 1200})
 	}
 	if sends != closedSends {
 		t.Errorf("it was sent %d times", sends)
+	}
+}
+
+func TestTheRecentDrawKeepsItsStepsThroughNoiseAndOlderSwings(t *testing.T) {
+	var r recent
+	draw := func(samples int, level power.Watts) {
+		for i := range samples {
+			r.add(50*time.Millisecond, level+power.Watts(i%3-1)*40)
+		}
+	}
+	for range 100 {
+		draw(46, 3000)
+		draw(9, 1900)
+	}
+	draw(20, 1200)
+	draw(30, 2800)
+	joules, left := 0.0, 2500.0
+	for _, s := range r.onWire() {
+		part := min(float64(s.Millis), left)
+		joules, left = joules+part*float64(s.Watts)/1000, left-part
+	}
+	if want := 1200 + 1.5*2800; math.Abs(joules-want) > 10 {
+		t.Errorf("the last 2.5 s had %.0f J, want %.0f: %+v", joules, want, r.onWire())
 	}
 }

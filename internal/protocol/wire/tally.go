@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 
 	"wattlease/internal/base/power"
@@ -34,16 +35,38 @@ func Fell(by, span power.Watts) bool { return by > span/20 }
 // Tally is all that one run of an agent has counted since its node was given a job.
 // So the newest stands for all before it, whichever manager passed them on.
 type Tally struct {
-	Job    uint32 // as in Grant
-	ID     uint32 // tells it from the job's other tallies
-	Closed bool   // the node has left the job
+	Job      uint32 // as in Grant
+	Previous uint32 // the job that the node had before
+	ID       uint32 // tells it from the job's other tallies
 
+	// Times are milliseconds on the node's clock.
+	Age       uint64 // since it opened. A manager adds the time for which it has kept it
 	Millis    uint64 // for which the sensor was read
+	Missed    uint64 // for which it was not
 	Joules    uint64
-	Withheld  uint64         // joules by which its want passed its setting while it was throttled
-	Throttled [Causes]uint64 // milliseconds
+	Withheld  uint64 // joules by which its want passed its setting while it was throttled
+	Throttled [Causes]uint64
 
-	First, Last power.Watts // its draw as it heard of the job's start, and its newest
+	Edges *Edges // nil until it is closed
+}
+
+// Closed reports whether the node has left the job.
+func (t *Tally) Closed() bool { return t.Edges != nil }
+
+// Edges says what a node drew just before it heard of its job's start, and of its end.
+type Edges struct {
+	Opening, Closing Recent
+}
+
+// Stretches is how many a Recent has.
+const Stretches = 8
+
+// Recent is a node's draw, going back from some time as far as it was measured with no break.
+type Recent [Stretches]Stretch
+
+// Stretch is a time of about even draw.
+type Stretch struct {
+	Millis, Watts uint32
 }
 
 // Tallies passes some on to a root.
@@ -74,14 +97,31 @@ func (m *Draws) Route() Route { return m.up(KindDraws) }
 func (t *Tally) fields(c *codec) {
 	number(c, &t.Job)
 	number(c, &t.ID)
-	c.flags(&t.Closed)
+	number(c, &t.Previous)
+	number(c, &t.Age)
+	number(c, &t.Missed)
 	number(c, &t.Millis)
 	number(c, &t.Joules)
 	number(c, &t.Withheld)
-	c.watts(&t.First)
-	c.watts(&t.Last)
 	for i := range t.Throttled {
 		number(c, &t.Throttled[i])
+	}
+	closed := t.Closed()
+	c.flags(&closed)
+	if c.decoding {
+		t.Edges = nil // whoever got the last may have kept it
+	}
+	if closed {
+		t.Edges = cmp.Or(t.Edges, new(Edges))
+		t.Edges.Opening.fields(c)
+		t.Edges.Closing.fields(c)
+	}
+}
+
+func (r *Recent) fields(c *codec) {
+	for i := range r {
+		number(c, &r[i].Millis)
+		number(c, &r[i].Watts)
 	}
 }
 

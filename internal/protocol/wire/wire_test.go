@@ -44,6 +44,8 @@ func (f filler) fill(v reflect.Value) {
 			c[i] = c[max(0, i-1)] + int64(f.upTo(1<<29-1)*f.upTo(1))
 		}
 		*p = []*water.Curve{nil, c, c, c}[f.upTo(3)]
+	case **Edges:
+		*p = []*Edges{nil, filled[Edges](f)}[f.upTo(1)]
 	case *netip.AddrPort:
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
 	case *float64:

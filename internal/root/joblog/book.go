@@ -24,7 +24,7 @@ const (
 	maxMembers = 400 // bytes
 )
 
-// A flood of notices must not fill memory. These count tallies, which take about 150 bytes each.
+// A flood of notices must not fill memory. These count tallies, which take up to 300 bytes each.
 const (
 	// Ended jobs may hold this many, with runTallies more for each job. Past it the oldest linger no more.
 	maxLingering, runTallies = 300_000, 8
@@ -145,7 +145,7 @@ func (b *Book) Hear(now int64, m wire.Message) {
 		limit := b.tightestLimit(now)
 		for _, t := range m.List {
 			if r := b.byTag[t.Job]; r != nil && b.hasRoom(r, t) {
-				r.hearTally(now, t, limit)
+				r.hearTally(now, t, b.byTag[t.Previous], limit)
 			}
 		}
 	case *wire.Draws:

@@ -49,15 +49,28 @@ func (d *desk) end(at int64) {
 
 func (d *desk) record() Record { return d.Records(d.now, "7")[0] }
 
+// tellAt delivers tallies at a time.
+func (d *desk) tellAt(at int64, tallies ...wire.Tally) {
+	d.now = at
+	d.tell(tallies...)
+}
+
+// closed returns a tally that is sent as it closes, from a node that has always drawn the same.
+func closed(job, id uint32, millis uint64, watts uint32) wire.Tally {
+	steady := wire.Recent{{Millis: 60_000, Watts: watts}}
+	return wire.Tally{Job: job, ID: id, Age: millis, Millis: millis, Joules: millis * uint64(watts) / 1000, Edges: &wire.Edges{Opening: steady, Closing: steady}}
+}
+
 func TestTalliesCountOnceInAnyOrderAndAreFittedToTheNotices(t *testing.T) {
 	d := newDesk()
 	tag := d.tag()
 	d.end(11_000)
-	lateStart := wire.Tally{Job: tag, ID: 1, Closed: true, Millis: 9500, Joules: 28_500, First: 1000, Last: 3000}
-	lateEnd := wire.Tally{Job: tag, ID: 2, Closed: true, Millis: 10_500, Joules: 30_600, First: 3000, Last: 1200}
-	d.tell(lateStart, wire.Tally{Job: tag, ID: 1, Millis: 5000, Joules: 15_000}, lateEnd, lateEnd)
-	const want = 29_000 + 30_000 // but for the 5 ms of each that are put down to drift
-	if got := d.record(); got.Sums.Gap != 0 || got.Measured != 20_000 || math.Abs(float64(got.Sums.Joules-want)) > 20 {
+	lateStart, lateEnd := closed(tag, 1, 6000, 3000), closed(tag, 2, 13_000, 3000)
+	lateStart.Edges.Opening = wire.Recent{{Millis: 3000, Watts: 1000}, {Millis: 5000, Watts: 2000}} // it was cut off, and fell to its floor
+	lateEnd.Edges.Closing = wire.Recent{{Millis: 2000, Watts: 3500}, {Millis: 1000, Watts: 2000}, {Millis: 9000, Watts: 3000}}
+	d.tellAt(11_000, lateStart, wire.Tally{Job: tag, ID: 1, Age: 3000, Millis: 3000, Joules: 9000})
+	d.tellAt(14_000, lateEnd, lateEnd)
+	if got := d.record(); got.Sums.Gap != 0 || got.Measured != 20_000 || got.Sums.Joules != (2000+3000+18_000)+30_000 {
 		t.Errorf("%+v", got)
 	}
 	if first, again := d.Ended(d.now), d.Ended(d.now+linger+1); len(first) != 1 || len(again) != 0 || len(d.Runs) != 0 {
@@ -68,12 +81,14 @@ func TestTalliesCountOnceInAnyOrderAndAreFittedToTheNotices(t *testing.T) {
 func TestARestartedAgentLeavesAGapAndLosesNoEarlierEnergy(t *testing.T) {
 	d := newDesk()
 	tag := d.tag()
-	d.tell(wire.Tally{Job: tag, ID: 1, Millis: 4000, Joules: 4000})
+	d.tellAt(5000, wire.Tally{Job: tag, ID: 1, Age: 4000, Millis: 4000, Joules: 4000})
 	_, a := newKeeper(t)
 	must(a.save(nil, d.pieces()))
 	d.Book = must(a.book()) // and so does the root
 	d.end(11_000)
-	d.tell(wire.Tally{Job: tag, ID: 9, Closed: true, Millis: 3000, Joules: 3000}, wire.Tally{Job: tag, ID: 2, Closed: true, Millis: 10_000, Joules: 10_000})
+	restarted := closed(tag, 9, 3000, 1000)
+	restarted.Edges.Opening = wire.Recent{}
+	d.tell(restarted, closed(tag, 2, 10_000, 1000))
 	if got := d.record(); got.Sums.Joules != 17_000 || got.Sums.Gap != 3000 || got.Mean() != 2000 {
 		t.Errorf("%+v", got)
 	}
@@ -81,11 +96,10 @@ func TestARestartedAgentLeavesAGapAndLosesNoEarlierEnergy(t *testing.T) {
 
 func TestAJobThatChangesStaysOneRun(t *testing.T) {
 	d := newDesk()
-	d.tell(wire.Tally{Job: d.tag(), ID: 1, Closed: true, Millis: 1000, Joules: 10})
-	d.now = 2000
+	d.tellAt(2000, closed(d.tag(), 1, 1000, 10))
 	d.ask(state.Request{Kind: state.SetJobPriority, Name: "7", Priority: power.High})
 	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n[1-3]"}}})
-	d.tell(wire.Tally{Job: d.tag(), ID: 2, Closed: true, Millis: 1000, Joules: 10})
+	d.tellAt(4000, closed(d.tag(), 2, 1000, 10))
 	d.end(10_000)
 	if got := d.Records(d.now, "7"); len(got) != 1 || got[0].Sums != (Sums{Jobs: 1, Joules: 20, Had: 26_000, Gap: 24_000}) || got[0].Priority != power.High {
 		t.Errorf("%+v", got)
@@ -131,16 +145,60 @@ func TestTimeUnderANamedLimitIsBlamedOnIt(t *testing.T) {
 	}
 }
 
-func TestAClockThatDriftsLeavesNoGapInALongJob(t *testing.T) {
+func TestANodesClockThatDriftsChangesNoEnergy(t *testing.T) {
 	const week = 7 * dayMillis
 	d := newDesk()
 	tag := d.tag()
+	d.tellAt(2000, wire.Tally{Job: tag, ID: 1, Age: 950, Millis: 950}, wire.Tally{Job: tag, ID: 2, Age: 1000, Millis: 1000})
 	d.end(1000 + week)
-	for id, millis := range []uint64{week - 60_000, week + 90_000} {
-		d.tell(wire.Tally{Job: tag, ID: uint32(id), Closed: true, Millis: millis, Joules: 3 * millis, First: 1200, Last: 1200})
-	}
-	if got := d.record().Sums; got.Gap != 0 || got.Joules != 2*3*week {
+	d.tell(closed(tag, 1, week*95/100, 3000), closed(tag, 2, week+90_000, 3000))
+	if got := d.record().Sums; got.Gap != 0 || math.Abs(float64(got.Joules-2*3*week)) > 10 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestATallyThatWasHeldUpIsDatedByItsRepeat(t *testing.T) {
+	d := newDesk()
+	tally := closed(d.tag(), 1, 10_000, 3000)
+	tally.Edges.Opening[0].Watts = 1200
+	d.end(11_000)
+	d.tellAt(15_000, tally)
+	tally.Age += 5000
+	d.tellAt(16_000, tally)
+	if got := d.record(); got.Measured != 10_000 || got.Sums.Joules != 30_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestASharedNodesEnergyCountsForOneJob(t *testing.T) {
+	d := newDesk()
+	d.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n1", Priority: power.High})
+	tally := closed(d.tag(), 1, 4000, 3000)
+	tally.Previous = wire.JobTag(d.state.Job("urgent").Key())
+	d.now = 6000
+	d.ask(state.Request{Kind: state.EndJob, Name: "urgent"})
+	d.end(11_000)
+	d.tell(tally)
+	if got := d.record(); got.Measured != 5000 || got.Sums.Joules != 15_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestARootWithAWrongClockLosesToOneWithARightOne(t *testing.T) {
+	recordOf := func(ahead int64) Record {
+		d := newDesk()
+		d.Runs[0].Opened += ahead
+		tally := closed(d.tag(), 1, 10_000, 2000)
+		tally.Edges.Opening[0].Watts = 3000
+		d.end(11_000)
+		d.Runs[0].Closed += ahead
+		d.tellAt(11_000+ahead, tally)
+		return d.record()
+	}
+	for _, ahead := range []int64{-500, 3000, dayMillis} {
+		if right, wrong := recordOf(0), recordOf(ahead); !right.better(&wrong) || wrong.better(&right) {
+			t.Errorf("with a clock %d ms ahead, %+v is no worse than %+v", ahead, wrong, right)
+		}
 	}
 }
 

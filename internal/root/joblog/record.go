@@ -35,6 +35,9 @@ type Record struct {
 	Measured int64       `cbor:"11,keyasint,omitempty"` // node-milliseconds that Joules covers
 	Holds    []Hold      `cbor:"12,keyasint,omitempty"` // the longest first
 	Sums     Sums        `cbor:"13,keyasint"`
+
+	// Doubt is how far from their dates this root's clock saw the job's notices, in coarse steps. A wrong clock misplaces the tallies.
+	Doubt int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // Hold is how long one thing throttled a job.
@@ -79,7 +82,7 @@ func (r *Record) better(other *Record) bool {
 		return other.EndGuessed
 	}
 	return cmp.Or(
-		cmp.Compare(r.Measured, other.Measured), cmp.Compare(r.Peak, other.Peak),
+		cmp.Compare(other.Sums.Gap, r.Sums.Gap), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Measured, other.Measured), cmp.Compare(r.Peak, other.Peak),
 		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended),
 	) > 0
 }

@@ -3,18 +3,15 @@ package joblog
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"wattlease/internal/protocol/wire"
 )
 
 const (
-	// lateNews is how late a node may hear of a job's start, as during a takeover, and still count
-	// as measured. Until it hears, it draws about what it does then.
+	// lateNews is how late a running job's node may have heard of its start, as during a takeover, before a gap is shown.
 	lateNews = 2000
-
-	// A node's clock may gain or lose one part in this many, which over days would look like a gap.
-	driftPart = 2000
 
 	// A job has a tally for each node, and more for restarts and shared nodes. It takes this many for each.
 	talliesPerNode = 64
@@ -37,12 +34,6 @@ type run struct {
 
 	draws    []heardDraw // one for each manager
 	archived bool
-}
-
-type heardTally struct {
-	_     struct{} `cbor:",toarray"`
-	Tally wire.Tally
-	At    int64
 }
 
 type heardDraw struct {
@@ -69,17 +60,27 @@ func (r *run) resize(now, at int64, size int) {
 	}
 }
 
-func (r *run) hearTally(now int64, t wire.Tally, limit string) {
+// hearTally takes the run that the tally's node had before, if the book has that.
+func (r *run) hearTally(now int64, t wire.Tally, previous *run, limit string) {
 	heard, known := r.Tallies[t.ID]
-	old := heard.Tally
-	if known && (old.Closed || t.Millis < old.Millis) {
-		return
+	old := heard
+	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
+		heard.Tally, heard.At = t, now
+		r.blame(limit, int64(t.Throttled[wire.ByCap]-old.Tally.Throttled[wire.ByCap]))
+	}
+	heard.sight(sighting{At: now, Age: int64(t.Age)})
+	switch {
+	case t.Job != r.Tags[0]: // the job's nodes have changed, and this one may be new to it
+		heard.Free = never
+	case previous != nil:
+		heard.Free = r.freeFrom(previous)
+	case !known:
+		heard.Free = r.Started
 	}
 	if r.Tallies == nil {
 		r.Tallies = map[uint32]heardTally{}
 	}
-	r.Tallies[t.ID], r.archived = heardTally{Tally: t, At: now}, false
-	r.blame(limit, int64(t.Throttled[wire.ByCap]-old.Throttled[wire.ByCap]))
+	r.Tallies[t.ID], r.archived = heard, r.archived && heard == old
 }
 
 // blame gives a named limit some time throttled, which may be no more than one tally adds to the one before.
@@ -119,7 +120,7 @@ func (r *run) awaitsTallies(now int64) bool {
 	}
 	closed := 0
 	for _, h := range r.Tallies {
-		if h.Tally.Closed {
+		if h.Tally.Closed() {
 			closed++
 		}
 	}
@@ -131,21 +132,25 @@ func (r *run) record(now int64) Record {
 	sums := &record.Sums
 	sums.Jobs, sums.Had = 1, sums.Had+int64(r.Size)*max(now-r.Resized, 0)
 	var throttled [wire.Causes]int64
+	var measured energy
 	var coming int64 // has been counted, and not yet sent
 	for _, h := range r.Tallies {
-		millis, joules := r.fit(h.Tally)
-		record.Measured, sums.Joules, sums.Withheld = record.Measured+millis, sums.Joules+joules, sums.Withheld+int64(h.Tally.Withheld)
+		fitted := r.fit(&h)
+		measured.add(fitted)
+		sums.Withheld += int64(h.Tally.Withheld)
 		for cause, span := range h.Tally.Throttled {
-			throttled[cause] += min(int64(span), millis)
+			throttled[cause] += min(int64(span), fitted.millis)
 		}
-		if !h.Tally.Closed && now-h.At <= tallyAge {
+		if !h.Tally.Closed() && now-h.At <= tallyAge {
 			coming += now - h.At
 		}
 	}
+	record.Measured, sums.Joules = measured.millis, int64(math.Round(measured.joules))
 	sums.Gap = max(sums.Had-record.Measured, 0)
 	if r.Ended == 0 {
 		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, 0)
 	}
+	record.Doubt = r.doubt()
 	record.Holds = r.holds(throttled)
 	for _, h := range record.Holds {
 		sums.Throttled += h.NodeMillis
@@ -154,37 +159,10 @@ func (r *run) record(now int64) Record {
 	return record
 }
 
-// fit returns a tally for the time between the job's two notices. Its node heard of each a little later.
-func (r *run) fit(t wire.Tally) (millis, joules int64) {
-	millis, joules = int64(t.Millis), int64(t.Joules)
-	if r.Ended == 0 || r.EndGuessed {
-		return millis, joules
-	}
-	lasted := r.Ended - r.Started
-	whole := t.Closed && t.First > 0 && len(r.Tallies) <= r.Nodes
-	if whole && millis > 0 {
-		drift := min(max(millis-lasted, -lasted/driftPart), lasted/driftPart)
-		millis, joules = millis-drift, joules-int64(float64(joules)*float64(drift)/float64(millis))
-	}
-	over := millis - lasted
-	if over > linger { // a leader's clock was wrong
-		return millis, joules
-	}
-	// It heard of neither before the roots did, and its own count shows how much later it heard of one than of the other.
-	lateStart := max(delay(r.Started, r.Opened), delay(r.Ended, r.Closed)-over)
-	if !whole || lateStart > lateNews {
-		lateStart = 0
-	}
-	lateEnd := max(lateStart+over, 0)
-	return millis + lateStart - lateEnd, max(joules+(lateStart*int64(t.First)-lateEnd*int64(t.Last))/1000, 0)
-}
-
-// delay returns how long a notice took to be saved, or 0 if this root applied it so late that it cannot tell.
-func delay(sent, applied int64) int64 {
-	if applied < sent || applied-sent > lateNews {
-		return 0
-	}
-	return applied - sent
+// doubt returns a Record's Doubt.
+func (r *run) doubt() int64 {
+	start, end := r.Opened-r.Started, r.Closed-r.Ended
+	return (max(start, -start) + max(end, -end)) / together
 }
 
 func (r *run) holds(throttled [wire.Causes]int64) (holds []Hold) {

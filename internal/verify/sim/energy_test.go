@@ -65,11 +65,33 @@ events:
   - {at: 24s, do: kill, target: ["root:leader", "manager:e001"], for: 3s}
 `
 
-func TestAJobsEnergyIsTheAuditorsThroughFailovers(t *testing.T) {
+// Job a ends, and b starts on its nodes, while they are cut off for long enough to fall to their floors. Clocks drift, and a manager sleeps on tallies.
+const dayOfPartitions = `
+machine: {nodes: 128, cap: 350kW, enclave_size: 64, managers: 3, device: DEVICE}
+duration: 40s
+jobs:
+  - {id: a, start: 1s, end: 11.5s, power: [[0s, 3000W], [2s, 1500W]], period: 3s, noise: 0.02, nodes: "n[0001-0064]"}
+  - {id: b, start: 12s, end: 22.5s, power: 2900W, noise: 0.02, nodes: "n[0001-0064]"}
+  - {id: c, start: 5s, end: 20s, power: 2800W, nodes: "n[0065-0128]"}
+events:
+  - {at: 2s, do: drift, target: "n[0001-0032]", rate: -0.05, for: 26s}
+  - {at: 8s, do: drift, target: "n[0065-0128]", rate: 0.05, for: 26s}
+  - {at: 11s, do: cut, target: "n[0001-0064]", for: 5s}
+  - {at: 20.1s, do: pause, target: "manager:e002", for: 3s}
+  - {at: 22s, do: cut, target: "n[0001-0016]", for: 2s}
+`
+
+func TestAJobsEnergyIsTheAuditorsThroughFailovers(t *testing.T) { checkEnergy(t, dayOfFailovers) }
+
+func TestAJobsEnergyIsTheAuditorsThroughPartitionsAndDrift(t *testing.T) {
+	checkEnergy(t, dayOfPartitions)
+}
+
+func checkEnergy(t *testing.T, text string) {
 	for _, device := range []string{"ideal", "inband"} {
 		t.Run(device, func(t *testing.T) {
 			t.Parallel()
-			day, err := scenario.Parse([]byte(strings.Replace(dayOfFailovers, "DEVICE", device, 1)))
+			day, err := scenario.Parse([]byte(strings.Replace(text, "DEVICE", device, 1)))
 			if err != nil {
 				t.Fatal(err)
 			}
