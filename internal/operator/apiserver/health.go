@@ -40,10 +40,12 @@ func (s *server) registerHealth() {
 			// What a stuck loop last published says nothing of the present.
 			if _, err := s.applied.fresh(ctx); err != nil {
 				health.Ready, health.Leading = false, false
-			} else if good(health) {
-				return &healthResponse{http.StatusOK, health}, nil
+				return &healthResponse{http.StatusServiceUnavailable, health}, nil
 			}
-			return &healthResponse{http.StatusServiceUnavailable, health}, nil
+			if !good(health) {
+				return &healthResponse{http.StatusServiceUnavailable, health}, nil
+			}
+			return &healthResponse{http.StatusOK, health}, nil
 		})
 	}
 	register("/healthz", "200 while this root's loop runs, and otherwise 503", func(api.Health) bool { return true })
@@ -83,7 +85,8 @@ func (s *server) roots(status consensus.Status) []api.Root {
 	}
 	self := &roots[status.ID-1]
 	self.Version = version.String()
-	if self.Note = status.Waiting; status.Stalled {
+	self.Note = status.Waiting
+	if status.Stalled {
 		self.Note = "its disk has stalled or is full"
 	}
 	return roots

@@ -153,7 +153,7 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 			return
 		}
 		_ = r.Date(&q.Request) // Submit reports a failure
-		note, q.reading = overview.Doubt(r.State(), &q.Request), r.State().IsReading(&q.Request)
+		note, q.reading = overview.Caution(r.State(), &q.Request), r.State().IsReading(&q.Request)
 		r.Submit(q.Request, finish)
 		if q.Kind == state.NodesOff { // it waits for managers' readings, and the root bounds how many do
 			done()

@@ -64,7 +64,8 @@ func (s *shared[T]) run(r *round[T]) {
 	s.mu.Lock()
 	s.next = nil
 	s.mu.Unlock()
-	if r.value, r.err = s.fetch(); r.err == nil {
+	r.value, r.err = s.fetch()
+	if r.err == nil {
 		s.mu.Lock()
 		s.last = r
 		s.mu.Unlock()

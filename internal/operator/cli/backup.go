@@ -99,31 +99,47 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 	if err := checkNamedCap(cmd.Cap, b.State); err != nil {
 		return nil, err
 	}
-	if cmd.Cap != 0 && !cmd.JSON {
-		notef("the feed will be %s too, since a lowering of it may have been lost; `wattlease feed set` changes it", exact(int64(cmd.Cap)))
-	}
-	if len(b.State.Circuits) > 0 && !cmd.JSON {
-		notef("nodes will stay at their floors until you have checked the circuits and said `wattlease circuit confirm`, since a change of them may have been lost")
-	}
-	if b.State.Schedule.Used() && !cmd.JSON {
-		notef("nodes will stay at their floors until you have checked the limits and loads and said `wattlease limit confirm`, since a change of them may have been lost")
+	if !cmd.JSON {
+		cmd.noteWhatFollows(b.State)
 	}
 	if cmd.NewTokens {
-		config, err := cluster.Load(clusterDir)
-		if err != nil {
+		if err := replaceTokens(b, clusterDir); err != nil {
 			return nil, err
-		}
-		b.State.Accounts = nil
-		request := state.Request{
-			Kind: state.AddToken, Account: &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash},
-			Actor: "(restore)", Reason: "every earlier token was dropped",
-			At: b.Taken.UnixMilli(), // not the present, since every root must arrive at the same bytes
-		}
-		if refusal := b.State.Apply(b.State.Revision-b.State.Base+1, state.Command{Request: &request}).Refusal; refusal != nil {
-			return nil, &exitError{exitRefused, refusal.Message}
 		}
 	}
 	return b.State.Snapshot(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
+}
+
+func (cmd *Restore) noteWhatFollows(s *state.State) {
+	if cmd.Cap != 0 {
+		notef("the feed will be %s too, since a lowering of it may have been lost; `wattlease feed set` changes it", exact(int64(cmd.Cap)))
+	}
+	if len(s.Circuits) > 0 {
+		notef("nodes will stay at their floors until you have checked the circuits and said `wattlease circuit confirm`, since a change of them may have been lost")
+	}
+	if s.Schedule.Used() {
+		notef("nodes will stay at their floors until you have checked the limits and loads and said `wattlease limit confirm`, since a change of them may have been lost")
+	}
+}
+
+// replaceTokens leaves a backup with only the cluster directory's admin token, and says so in its history.
+func replaceTokens(b backup.Backup, clusterDir string) error {
+	config, err := cluster.Load(clusterDir)
+	if err != nil {
+		return err
+	}
+	b.State.Accounts = nil
+	request := state.Request{
+		Kind: state.AddToken, Account: &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash},
+		Actor: "(restore)", Reason: "every earlier token was dropped",
+		At: b.Taken.UnixMilli(), // not the present, since every root must arrive at the same bytes
+	}
+	nextIndex := b.State.Revision - b.State.Base + 1
+	result := b.State.Apply(nextIndex, state.Command{Request: &request})
+	if result.Refusal != nil {
+		return &exitError{exitRefused, result.Refusal.Message}
+	}
+	return nil
 }
 
 // checkNamedCap refuses what `cap set` would. A backup of format 1 has no feed, so the roots check that.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -16,21 +15,6 @@ type capCmd struct {
 	Set   capSetCmd   `cmd:"" help:"Set the cap, as in: cap set 18MW"`
 	Lower capLowerCmd `cmd:"" help:"Lower the cap by an amount, as in: cap lower 6MW"`
 	Raise capRaiseCmd `cmd:"" help:"Raise the cap by an amount, as in: cap raise 6MW"`
-}
-
-// parsePower takes several words, since 24 MW is typed without quotes.
-func parsePower(words []string) (int64, error) {
-	watts, err := power.Parse(strings.Join(words, " "))
-	return int64(watts), err
-}
-
-// applyPower is apply for a request that has an amount of power.
-func applyPower[R any](ctx context.Context, f *changing, words []string, send func(*client.Client, context.Context, R) (api.Saved, error), request func(watts int64) R) error {
-	watts, err := parsePower(words)
-	if err != nil {
-		return Report(err, f.JSON)
-	}
-	return apply(ctx, f, send, request(watts))
 }
 
 type capGetCmd struct{ common }
@@ -86,7 +70,7 @@ type capChange struct {
 	Ramp power.Rate `placeholder:"RATE" help:"Go there at this rate, such as 1MW/min, and do not wait for that."`
 }
 
-func (f *capChange) apply(ctx context.Context, send func(*client.Client, context.Context, api.SetCap) (api.Saved, error)) error {
+func (f *capChange) apply(ctx context.Context, send sender[api.SetCap]) error {
 	request := api.SetCap{Change: f.change(), RampWPerMin: int64(f.Ramp)}
 	if f.Ramp != 0 {
 		return applyLimit(ctx, &f.changing, api.CapRamp, send, request)
@@ -100,10 +84,12 @@ type capSetCmd struct {
 }
 
 func (cmd *capSetCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (_ api.Saved, err error) {
-		if request.CapW, err = parsePower(cmd.Power); err != nil {
+	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
+		watts, err := parsePower(cmd.Power)
+		if err != nil {
 			return api.Saved{}, err
 		}
+		request.CapW = watts
 		return c.SetCap(ctx, request)
 	})
 }
@@ -137,7 +123,8 @@ func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
 			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; name one with `wattlease cap set`"}
 		}
 		current.CapW = cmp.Or(current.FallingToW, current.CapW) // or a lowering could undo one that is under way
-		if request.CapW = current.CapW + sign*amount; request.CapW <= 0 {
+		request.CapW = current.CapW + sign*amount
+		if request.CapW <= 0 {
 			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
 				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
 		}
@@ -172,33 +159,5 @@ type feedSetCmd struct {
 func (cmd *feedSetCmd) Run(ctx context.Context) error {
 	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetFeed, func(watts int64) api.SetFeed {
 		return api.SetFeed{Change: cmd.change(), FeedW: watts}
-	})
-}
-
-type floorCmd struct {
-	List floorListCmd `cmd:"" default:"withargs" aliases:"get" help:"Show the nodes' floors."`
-	Set  floorSetCmd  `cmd:"" help:"Set the floor of some nodes, as in: floor set 'n[0001-0064]' 1.5kW"`
-}
-
-type floorListCmd struct{ common }
-
-func (cmd *floorListCmd) Run(ctx context.Context) error {
-	return query(ctx, &cmd.common, (*client.Client).Floors, func(p printer, floors []api.Floor) {
-		p.row("FLOOR", "COUNT", "NODES", "NOT YET ENFORCED ON")
-		for _, f := range floors {
-			p.row(exact(f.FloorW), f.Count, brief(f.Nodes), orDash(brief(f.WaitingFor)))
-		}
-	})
-}
-
-type floorSetCmd struct {
-	changing
-	Nodes string   `arg:"" help:"A hostlist."`
-	Power []string `arg:"" help:"Each node's new floor, with its unit."`
-}
-
-func (cmd *floorSetCmd) Run(ctx context.Context) error {
-	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetFloor, func(watts int64) api.SetFloor {
-		return api.SetFloor{Change: cmd.change(), Nodes: cmd.Nodes, FloorW: watts}
 	})
 }

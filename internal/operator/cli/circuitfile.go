@@ -77,7 +77,8 @@ func (r *circuitReader) findLimit() error {
 			continue
 		}
 		if unit, inWatts := headerUnits[match[1]]; inWatts {
-			r.limit, r.unit, found = i, unit, append(found, r.Names[i])
+			r.limit, r.unit = i, unit
+			found = append(found, r.Names[i])
 		} else {
 			others = append(others, r.Names[i])
 		}
@@ -108,7 +109,8 @@ func (r *circuitReader) read(cells []string) error {
 	case r.size > api.MaxBody:
 		return fmt.Errorf("the hostlists take more than %d MiB; write them with ranges, as in n[0001-0064]", api.MaxBody>>20)
 	}
-	r.circuits, r.lines[name] = append(r.circuits, api.ListedCircuit{Name: name, Nodes: nodes, LimitW: int64(limit)}), r.Line
+	r.circuits = append(r.circuits, api.ListedCircuit{Name: name, Nodes: nodes, LimitW: int64(limit)})
+	r.lines[name] = r.Line
 	return nil
 }
 
@@ -132,7 +134,8 @@ func joinRanges(cells []string) (joined []string) {
 	for i, cell := range cells {
 		open += strings.Count(cell, "[") - strings.Count(cell, "]")
 		if open <= 0 || i == len(cells)-1 {
-			joined, start, open = append(joined, strings.Join(cells[start:i+1], ",")), i+1, 0
+			joined = append(joined, strings.Join(cells[start:i+1], ","))
+			start, open = i+1, 0
 		}
 	}
 	return joined

@@ -133,21 +133,3 @@ type circuitConfirmCmd struct{ changing }
 func (cmd *circuitConfirmCmd) Run(ctx context.Context) error {
 	return apply(ctx, &cmd.changing, (*client.Client).ConfirmCircuits, api.ConfirmCircuits{Change: cmd.change()})
 }
-
-func printCircuitEffects(p printer, effects []api.CircuitEffect, shown int) {
-	if len(effects) == 0 {
-		return
-	}
-	p.row("CIRCUIT", "LIMIT", "FLOORS", "NOW", "AFTER", "WOULD BIND")
-	for _, e := range effects[:min(shown, len(effects))] {
-		binds := "no"
-		if e.Binds {
-			binds = "yes"
-		}
-		p.row(e.Name, exact(e.LimitW), about(e.FloorsW), about(e.BeforeW), about(e.AfterW), binds)
-	}
-	if len(effects) > shown {
-		p.linef("and more; --json lists up to 100")
-	}
-	p.linef("")
-}

@@ -104,23 +104,40 @@ func (cmd *limitAddCmd) Run(ctx context.Context) error {
 	return applyLimit(ctx, &cmd.changing, cmd.Name, (*client.Client).AddLimit, request)
 }
 
-func (cmd *limitAddCmd) request() (r api.AddLimit, err error) {
-	r = api.AddLimit{Change: cmd.change(), Name: cmd.Name, Daily: cmd.Daily, Zone: cmd.Zone, RampWPerMin: int64(cmd.Ramp)}
-	if r.LimitW, err = parsePower(cmd.Power); err != nil {
-		return r, err
+func (cmd *limitAddCmd) request() (api.AddLimit, error) {
+	watts, err := parsePower(cmd.Power)
+	if err != nil {
+		return api.AddLimit{}, err
 	}
-	if cmd.For != nil {
-		if r.ForS, err = wholeSeconds("--for", *cmd.For); err != nil || r.ForS == 0 {
-			return r, cmp.Or(err, errors.New("--for must be above zero"))
+	r := api.AddLimit{Change: cmd.change(), Name: cmd.Name, LimitW: watts, Daily: cmd.Daily, Zone: cmd.Zone, RampWPerMin: int64(cmd.Ramp)}
+	for _, read := range []func(*api.AddLimit) error{cmd.readLength, cmd.readZone, cmd.readTimes} {
+		if err := read(&r); err != nil {
+			return api.AddLimit{}, err
 		}
 	}
+	return r, r.Check()
+}
+
+func (cmd *limitAddCmd) readLength(r *api.AddLimit) (err error) {
+	if cmd.For == nil {
+		return nil
+	}
+	if *cmd.For == 0 {
+		return errors.New("--for must be above zero")
+	}
+	r.ForS, err = wholeSeconds("--for", *cmd.For)
+	return err
+}
+
+// readZone does without this machine's zone if the limit names no time.
+func (cmd *limitAddCmd) readZone(r *api.AddLimit) (err error) {
 	if r.Zone == "" {
 		r.Zone, err = calendar.LocalZone()
 	}
-	if err != nil && cmd.From+cmd.Until+cmd.Daily != "" {
-		return r, err
+	if cmp.Or(cmd.From, cmd.Until, cmd.Daily) == "" {
+		return nil
 	}
-	return r, cmp.Or(cmd.readTimes(&r), r.Check())
+	return err
 }
 
 func (cmd *limitAddCmd) readTimes(r *api.AddLimit) error {
@@ -148,7 +165,7 @@ func wholeSeconds(flag string, d time.Duration) (int64, error) {
 }
 
 // applyLimit prints back the limit that a change has made, and waits only for one that is in effect.
-func applyLimit[R any](ctx context.Context, f *changing, name string, send func(*client.Client, context.Context, R) (api.Saved, error), request R) error {
+func applyLimit[R any](ctx context.Context, f *changing, name string, send sender[R], request R) error {
 	f.afterSaving = func(c *client.Client) (later bool) {
 		list, _ := c.Limits(ctx) // the change is saved either way, and the wait reports an outage
 		i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name })
@@ -176,45 +193,4 @@ type limitConfirmCmd struct{ changing }
 
 func (cmd *limitConfirmCmd) Run(ctx context.Context) error {
 	return apply(ctx, &cmd.changing, (*client.Client).ConfirmLimits, api.ConfirmLimits{Change: cmd.change()})
-}
-
-type rampCmd struct {
-	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
-	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 2MW/min"`
-	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
-}
-
-type rampGetCmd struct{ common }
-
-func (cmd *rampGetCmd) Run(ctx context.Context) error {
-	return query(ctx, &cmd.common, (*client.Client).Limits, func(p printer, list api.Limits) { p.row("ramp", describeRamp(list.Schedule)) })
-}
-
-func describeRamp(s api.Schedule) string {
-	switch {
-	case s.RampWPerMin == 0:
-		return "off"
-	case s.Ramping:
-		return fmt.Sprintf("the draw may rise by %s, which holds nodes back now", rateOf(s.RampWPerMin))
-	}
-	return "the draw may rise by " + rateOf(s.RampWPerMin)
-}
-
-type rampSetCmd struct {
-	changing
-	Rate []string `arg:"" help:"Such as 2MW/min or 30kW/s."`
-}
-
-func (cmd *rampSetCmd) Run(ctx context.Context) error {
-	rate, err := power.ParseRate(strings.Join(cmd.Rate, " "))
-	if err != nil {
-		return Report(err, cmd.JSON)
-	}
-	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate)})
-}
-
-type rampOffCmd struct{ changing }
-
-func (cmd *rampOffCmd) Run(ctx context.Context) error {
-	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change()})
 }

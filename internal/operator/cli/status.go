@@ -29,7 +29,7 @@ type outage struct {
 
 func (cmd *statusCmd) Run(ctx context.Context) error {
 	cmd.Timeout = cmp.Or(cmd.Timeout, statusTimeout)
-	var down *exitError
+	var down *exitError // kept from cmd.run, which would print it as a second line of JSON
 	err := cmd.run(func(c *client.Client) error {
 		status, err := c.Status(ctx)
 		switch client.OutcomeOf(err) {
@@ -144,51 +144,4 @@ func describeNodes(s api.Status) string {
 		nodes += fmt.Sprintf("; another %d off", s.Off)
 	}
 	return nodes
-}
-
-// RootList is the command that lists the root replicas.
-type RootList struct{ common }
-
-// Run asks every root what it is, so it works without a quorum.
-func (cmd *RootList) Run(ctx context.Context) error {
-	cmd.Anonymous = true
-	return cmd.run(func(c *client.Client) error { return show(&cmd.common, c.Roots(ctx), printRoots) })
-}
-
-func printRoots(p printer, roots []api.Root) {
-	p.row("ROOT", "ADDRESS", "STATE", "NOTE")
-	missing := false
-	for _, root := range roots {
-		p.row(root.ID, root.Address, root.State, orDash(root.Note))
-		missing = missing || root.State == api.RootMissing && root.Note != client.Untrusted
-	}
-	if missing {
-		p.linef("start each missing root again; if its disk or machine is lost, see `wattlease root replace --help`")
-	}
-}
-
-type whyCmd struct {
-	common
-	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's or a circuit's name, or a hostlist."`
-}
-
-func (cmd *whyCmd) Run(ctx context.Context) error {
-	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
-	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
-		if why.Ended != nil {
-			p.linef("job %s has ended. It ran from %s; energy %s", brief(why.Subject), describeSpan(why.Ended.JobRun), describeEnergy(why.Ended.JobRun))
-			for _, limit := range why.Limits {
-				p.linef("%s", limit.Text)
-			}
-			return
-		}
-		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), drawOf(why.Usage), about(why.SettingW), about(why.WantW))
-		for _, limit := range why.Limits {
-			if why.Nodes == 1 {
-				p.linef("%s", limit.Text)
-			} else {
-				p.linef("%d of %d nodes (%s): %s", limit.Count, why.Nodes, brief(limit.Nodes), limit.Text)
-			}
-		}
-	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -56,12 +57,12 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 	go c.pursue(ctx, r, presumed, true, tries)
 	search := time.NewTimer(patience)
 	defer search.Stop()
-	searching, strangers := false, map[int]bool{}
-	cause := "no root replied"
+	searching := false
+	failed := failures{latest: "no root replied", untrusted: map[int]bool{}}
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, &NoAnswerError{MaybeSaved: r.change && r.open.Load() > 0, Cause: cause}
+			return nil, r.unanswered(failed.latest)
 		case <-search.C:
 			searching = true
 			for root := range c.config.Roots {
@@ -70,21 +71,13 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 				}
 			}
 		case t := <-tries:
-			problem, answered := errors.AsType[*api.Problem](t.err)
-			if t.err == nil || answered && final(problem) {
+			if t.final() {
 				c.leader.Store(int32(t.root))
-				if answered && problem.Revision == 0 && r.change && r.open.Load() > 0 {
-					return nil, &NoAnswerError{MaybeSaved: true, Cause: "a retry was refused: " + problem.Message}
-				}
-				return t.body, t.err
+				return r.result(t)
 			}
-			if cause = t.err.Error(); !answered {
-				cause = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err))
-			}
-			if untrusted(t.err) {
-				if strangers[t.root] = true; len(strangers) == len(c.config.Roots) {
-					cancel()
-				}
+			failed.add(t)
+			if len(failed.untrusted) == len(c.config.Roots) {
+				return nil, r.unanswered(failed.latest)
 			}
 			if !searching {
 				search.Reset(0)
@@ -94,11 +87,47 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 }
 
 // final reports whether another try could not get a better answer.
-func final(p *api.Problem) bool {
-	return p.Code != api.CodeNotLeader && p.Code != api.CodeUnknown && p.Code != api.CodeRateLimited
+func (t try) final() bool {
+	if problem, answered := errors.AsType[*api.Problem](t.err); answered {
+		return !slices.Contains([]string{api.CodeNotLeader, api.CodeUnknown, api.CodeRateLimited}, problem.Code)
+	}
+	return t.err == nil
 }
 
-// pursue sends the call to one root whenever that root says that it leads.
+// result is what a final try says of the whole call. A refusal that is not in the
+// log, such as of a revoked token, says nothing of an earlier try that got no answer.
+func (r *call) result(t try) ([]byte, error) {
+	problem, refused := errors.AsType[*api.Problem](t.err)
+	if refused && problem.Revision == 0 && r.maybeSaved() {
+		return nil, &NoAnswerError{MaybeSaved: true, Cause: "a retry was refused: " + problem.Message}
+	}
+	return t.body, t.err
+}
+
+func (r *call) maybeSaved() bool { return r.change && r.open.Load() > 0 }
+
+func (r *call) unanswered(cause string) error {
+	return &NoAnswerError{MaybeSaved: r.maybeSaved(), Cause: cause}
+}
+
+// failures are the tries of a call that were not final.
+type failures struct {
+	latest    string       // in words
+	untrusted map[int]bool // the roots whose certificates are another cluster's
+}
+
+func (f *failures) add(t try) {
+	f.latest = t.err.Error()
+	if _, answered := errors.AsType[*api.Problem](t.err); !answered {
+		f.latest = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err))
+	}
+	if untrusted(t.err) {
+		f.untrusted[t.root] = true
+	}
+}
+
+// pursue sends the call to one root whenever that root says that it leads. With leads
+// set, the first try goes without asking.
 func (c *Client) pursue(ctx context.Context, r *call, root int, leads bool, tries chan<- try) {
 	for ; ctx.Err() == nil; leads = false {
 		t := try{root: root}

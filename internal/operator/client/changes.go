@@ -202,7 +202,10 @@ func (c *Client) Progress(ctx context.Context, revision uint64, wait time.Durati
 func (c *Client) WaitDone(ctx context.Context, revision uint64) (api.Progress, error) {
 	for ctx.Err() == nil {
 		progress, err := c.Progress(ctx, revision, pollWait)
-		if _, outage := errors.AsType[*NoAnswerError](err); progress.Done() || err != nil && !outage {
+		if _, outage := errors.AsType[*NoAnswerError](err); outage {
+			continue
+		}
+		if err != nil || progress.Done() {
 			return progress, err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/water"
@@ -111,7 +110,7 @@ func (s *Summary) warnOfCircuits(w *warnings) {
 	}
 	also := ""
 	if len(others) > 0 {
-		also = ". The same goes for " + shorten(hostlist.Compress(others))
+		also = ". The same goes for " + briefList(others)
 	}
 	w.add("floors_over_limit", "the reserved floors in circuit %s, %v, pass its limit by %v, so its nodes stay at their floors: "+
 		"lower some floors, power nodes down and say `wattlease node off`, or raise the limit%s", worst.original.Name, worst.floors, worst.floors-worst.limit, also)
@@ -130,8 +129,8 @@ type branch struct {
 	members group // those of the circuits inside it too
 }
 
-// growTree costs a step for each circuit of each node.
-func (d *Detail) growTree() *tree {
+// buildTree costs a step for each circuit of each node.
+func (d *Detail) buildTree() *tree {
 	t := &tree{byState: make(map[*state.Circuit]*branch, len(d.circuitCopies))}
 	inside := map[*state.Circuit][]*circuit{}
 	for i := range d.circuitCopies {
@@ -142,7 +141,8 @@ func (d *Detail) growTree() *tree {
 	add = func(parent *state.Circuit, depth int) {
 		for _, c := range inside[parent] {
 			b := &branch{circuit: c, outer: t.byState[parent], depth: depth}
-			t.ordered, t.byState[c.original] = append(t.ordered, b), b
+			t.ordered = append(t.ordered, b)
+			t.byState[c.original] = b
 			add(c.original, depth+1)
 		}
 	}
@@ -192,17 +192,17 @@ func (d *Detail) describeCircuits(listed []*branch) api.Circuits {
 
 func (d *Detail) describeCircuit(b *branch) api.Circuit {
 	totals := d.totals(b.members)
-	outside := b.floors // what is left of them belongs to machines that get no lease
+	var membersFloors power.Watts // the rest of the circuit's belong to machines that get no lease
 	for _, m := range b.members {
-		outside -= m.reserved
+		membersFloors += m.reserved
 	}
-	totals = totals.AtMost(b.floors - outside + b.held)
+	totals = totals.AtMost(membersFloors + b.held)
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(),
 		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+totals.Excess)), FloorsW: int64(b.floors), HeldW: int64(b.held),
 		Usage: usageOf(len(b.members), totals),
 	}
-	add(&described.Usage, unleased(outside))
+	addUsage(&described.Usage, unleased(b.floors-membersFloors))
 	described.MarginW = described.LimitW - described.DrawW
 	if b.parent != nil {
 		described.Parent = b.parent.Name

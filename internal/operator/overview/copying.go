@@ -23,22 +23,26 @@ func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes
 // Copying a large cluster in one visit to the loop would outlast the election timeout.
 func (d *Detail) Prepare(s *state.State) { d.copyMembers(s, NodesPerVisit) }
 
-// copyMembers brings the members up to date, but stops after the enclave that has the last of most.
+// copyMembers brings the members up to date, by whole enclaves, until it has copied most or more.
 func (d *Detail) copyMembers(s *state.State, most int) {
 	first := 0
 	for i, e := range s.Enclaves {
 		if most <= 0 {
 			return
 		}
-		version, end := copied{e, len(e.Members), e.Roster, e.Jobs, s.Changed}, first+len(e.Members)
-		if i == len(d.copied) || d.copied[i].members != version.members { // all later ones change places
-			d.copied, d.members = append(d.copied[:i], copied{}), slices.Grow(d.members[:first], len(e.Members))[:end]
+		version := copied{e, len(e.Members), e.Roster, e.Jobs, s.Changed}
+		end := first + len(e.Members)
+		if i == len(d.copied) || d.copied[i].members != version.members {
+			// This enclave is new or has another size, so it and all later ones must be copied anew.
+			d.copied = append(d.copied[:i], copied{})
+			d.members = slices.Grow(d.members[:first], len(e.Members))[:end]
 		}
 		if d.copied[i] != version {
 			for k, n := range e.Members {
 				d.members[first+k] = memberOf(n, i)
 			}
-			d.copied[i], most = version, most-len(e.Members)
+			d.copied[i] = version
+			most -= len(e.Members)
 		}
 		first = end
 	}

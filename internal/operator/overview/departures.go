@@ -32,7 +32,8 @@ func suspects(s *state.State) (found []suspect) {
 			if seen[c] {
 				break
 			}
-			seen[c], found = true, append(found, suspect{c, c.LimitSet, c.Limit - c.Floors() - c.Held()})
+			seen[c] = true
+			found = append(found, suspect{c, c.LimitSet, c.Limit - c.Floors() - c.Held()})
 		}
 	}
 	return found
@@ -49,14 +50,16 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 	var departing uint32
 	var excess power.Watts
 	for i, n := range e.Members {
-		reading, read := wire.Reading{Setting: n.Published}, i < len(readings.Names) && readings.Names[i] == n.Name
+		reading := wire.Reading{Setting: n.Published}
+		read := i < len(readings.Names) && readings.Names[i] == n.Name
 		if read {
 			reading = readings.Nodes[i]
 		}
 		if !reading.Departing && n.Overdraw == 0 {
 			continue
 		}
-		s.departing, departing = append(s.departing, n.Name), departing+1
+		s.departing = append(s.departing, n.Name)
+		departing++
 		draw := n.Overdraw
 		if reading.Departing {
 			draw = reading.Draw

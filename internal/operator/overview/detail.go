@@ -41,7 +41,7 @@ type Detail struct {
 	inEnclave []group
 	outside   map[string]*member // the names that are in no enclave
 	inJob     map[*state.Job]group
-	tree      func() *tree // grown when first needed
+	tree      func() *tree // built when first needed
 
 	newJobs map[*member]nodeJobs // set by With
 }
@@ -93,7 +93,8 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	}
 	for _, e := range r.State().Enclaves {
 		readings := fresh(now, r.Readings(e.Name))
-		if d.sent = append(d.sent, readings); readings.Nodes != nil {
+		d.sent = append(d.sent, readings)
+		if readings.Nodes != nil {
 			d.Age = max(d.Age, now.Sub(readings.At))
 		}
 	}

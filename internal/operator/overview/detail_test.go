@@ -137,7 +137,7 @@ func BenchmarkCircuits(b *testing.B) {
 	captured.Finish(nil)
 	b.Run("list", func(b *testing.B) {
 		for b.Loop() {
-			captured.tree = sync.OnceValue(captured.growTree)
+			captured.tree = sync.OnceValue(captured.buildTree)
 			captured.AllCircuits()
 		}
 	})

@@ -125,10 +125,10 @@ func (s *Summary) silence() string {
 	}
 	var causes []string
 	if len(unserved) > 0 {
-		causes = append(causes, "no manager answered for "+shorten(hostlist.Compress(unserved)))
+		causes = append(causes, "no manager answered for "+briefList(unserved))
 	}
 	if len(partly) > 0 {
-		causes = append(causes, "agents did not answer in "+shorten(hostlist.Compress(partly)))
+		causes = append(causes, "agents did not answer in "+briefList(partly))
 	}
 	return strings.Join(causes, ", and ")
 }

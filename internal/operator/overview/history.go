@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
 )
@@ -209,3 +210,6 @@ func describeHardware(r *state.Request) string {
 }
 
 func shorten(list string) string { return api.Shorten(list, 200) }
+
+// briefList writes names as a hostlist that fits a sentence.
+func briefList(names []string) string { return shorten(hostlist.Compress(names)) }

@@ -50,7 +50,8 @@ func (d *Detail) CaptureJobChanges(s *state.State) JobChanges {
 			continue
 		}
 		for n := range j.Nodes() {
-			changes.names, changes.jobs = append(changes.names, n.Name), append(changes.jobs, jobsOfNode(n))
+			changes.names = append(changes.names, n.Name)
+			changes.jobs = append(changes.jobs, jobsOfNode(n))
 		}
 	}
 	return changes
@@ -64,7 +65,8 @@ func (d *Detail) With(changes JobChanges) *Detail {
 	var affected group // the nodes of the jobs that have changed
 	for i, name := range changes.names {
 		if m := d.node(name); m != nil {
-			newer.newJobs[m], affected = changes.jobs[i], append(affected, m)
+			newer.newJobs[m] = changes.jobs[i]
+			affected = append(affected, m)
 		}
 	}
 	for j, members := range d.inJob {
@@ -80,7 +82,8 @@ func (d *Detail) With(changes JobChanges) *Detail {
 			// node either has the jobs that it had, or has none left.
 			newer.newJobs[m] = nodeJobs{}
 			if changes.unchanged[m.job] {
-				newer.newJobs[m], affected = m.nodeJobs, append(affected, m)
+				newer.newJobs[m] = m.nodeJobs
+				affected = append(affected, m)
 			}
 		}
 	}

@@ -67,8 +67,10 @@ func (d *Detail) Finish(earlier *Detail) {
 	}
 	rest := d.all
 	for _, e := range d.enclaves {
-		d.inEnclave, rest = append(d.inEnclave, rest[:e.nodes]), rest[e.nodes:]
-		d.byEnclave[e.Name] = list(d.inEnclave[len(d.inEnclave)-1], earlier.byEnclave[e.Name])
+		members := rest[:e.nodes]
+		rest = rest[e.nodes:]
+		d.inEnclave = append(d.inEnclave, members)
+		d.byEnclave[e.Name] = list(members, earlier.byEnclave[e.Name])
 	}
 	d.inJob = d.groupByJob(d.all)
 	for j, members := range d.inJob {
@@ -77,7 +79,7 @@ func (d *Detail) Finish(earlier *Detail) {
 	d.takeReadings()
 	d.boundUnreported()
 	d.placeStrays()
-	d.tree = sync.OnceValue(d.growTree)
+	d.tree = sync.OnceValue(d.buildTree)
 }
 
 // takeReadings goes by name where a node has moved since its manager reported.
@@ -139,7 +141,8 @@ func groupBy[K comparable](nodes group, key func(*member) K) map[K]group {
 		for run < len(nodes) && key(nodes[run]) == k {
 			run++
 		}
-		groups[k], nodes = append(groups[k], nodes[:run]...), nodes[run:]
+		groups[k] = append(groups[k], nodes[:run]...)
+		nodes = nodes[run:]
 	}
 	return groups
 }

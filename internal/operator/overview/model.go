@@ -15,7 +15,7 @@ import (
 // model is a copy of the machine that a preview may change.
 type model struct {
 	cap, ceiling power.Watts
-	lowest       power.Watts // the floors
+	floors       power.Watts
 	outside      power.Watts // those of them that are no member's
 	members      []member
 	circuits     map[string]*modelCircuit
@@ -35,14 +35,15 @@ type modelCircuit struct {
 }
 
 func (d *Detail) model() *model {
-	m := &model{cap: d.Cap, ceiling: d.Ceiling(), lowest: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	m := &model{cap: d.Cap, ceiling: d.Ceiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
 	for member, jobs := range d.newJobs {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
 	for _, b := range d.tree().ordered {
 		c := &modelCircuit{name: b.original.Name, limit: b.limit, outside: b.lowest, places: make([]int32, len(b.members))}
 		for i, member := range b.members {
-			c.places[i], c.outside = d.places[member.name], c.outside-member.floor
+			c.places[i] = d.places[member.name]
+			c.outside -= member.floor
 		}
 		m.circuits[c.name] = c
 	}
@@ -83,7 +84,7 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 			m := &after.members[place]
 			floor := m.floor
 			m.change(r, job)
-			after.lowest += m.floor - floor
+			after.floors += m.floor - floor
 		}
 	}
 	return after
@@ -127,7 +128,7 @@ func (d *Detail) growOutside(after *model, r *state.Request, m *member) {
 	default:
 		return
 	}
-	after.lowest += growth
+	after.floors += growth
 	after.outside += growth
 	for b := d.tree().byState[m.circuit]; b != nil; b = b.outer {
 		after.circuits[b.original.Name].outside += growth
@@ -192,7 +193,7 @@ func (m *model) draws() []power.Watts {
 	for _, c := range innerFirst {
 		m.holdUnder(c, needs)
 	}
-	draws := allocate.Share(needs, max(m.ceiling-m.lowest, 0))
+	draws := allocate.Share(needs, max(m.ceiling-m.floors, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}
@@ -214,10 +215,12 @@ func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
 	var wanted power.Watts
 	c.floors = c.outside
 	for _, place := range c.places {
-		c.floors, wanted = c.floors+m.members[place].floor, wanted+needs[place].Want
+		c.floors += m.members[place].floor
+		wanted += needs[place].Want
 	}
 	headroom := max(c.limit-c.floors, 0)
-	if c.binds = wanted > headroom; !c.binds {
+	c.binds = wanted > headroom
+	if !c.binds {
 		return
 	}
 	within := make([]allocate.Need, len(c.places))
@@ -226,7 +229,8 @@ func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
 	}
 	for i, share := range allocate.Share(within, headroom) {
 		need := &needs[c.places[i]]
-		need.Want, need.Most, c.shared = min(need.Want, share), share, c.shared+share
+		need.Want, need.Most = min(need.Want, share), share
+		c.shared += share
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	// visible is the least change of a node's mean draw that a preview lists.
-	visible = 5
+	visible = 5 // watts
 
 	maxCircuitEffects = 100
 )
@@ -22,7 +22,7 @@ const (
 // whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	before, after := d.model(), d.after(r, names)
-	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.lowest), Effects: []api.Effect{}}
+	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.floors), Effects: []api.Effect{}}
 	preview.DrawBeforeW, preview.DrawAfterW = int64(before.outside), int64(after.outside)
 	old, changed := before.draws(), after.draws()
 	effects := map[*state.Job]*api.Effect{}
@@ -34,7 +34,8 @@ func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 		e := effects[j]
 		if e == nil {
 			e = &api.Effect{Priority: priorityOf(j).String()}
-			if effects[j] = e; j != nil {
+			effects[j] = e
+			if j != nil {
 				e.Job, e.Name = j.Name, j.Title
 			}
 		}

@@ -93,12 +93,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	summary.circuitCounts = countCircuits(r, summary.view.Level)
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
-		view := root.EnclaveView{Name: e.Name}
-		if i < len(summary.view.Enclaves) && summary.view.Enclaves[i].Name == e.Name && summary.view.Enclaves[i].Answering {
-			view = summary.view.Enclaves[i]
-		} else {
-			view.Totals = unreported(e)
-		}
+		view := viewOf(e, i, summary.view)
 		summary.addUnconfirmed(e, &view.Totals)
 		if view.Totals.Departing > 0 || overdrawn[e.Name] {
 			summary.addDepartures(e, fresh(now, r.Readings(e.Name)), &view.Totals)
@@ -117,13 +112,19 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	return summary
 }
 
-// unreported gives an enclave that no manager describes the most that its manager would.
-func unreported(e *state.Enclave) wire.Totals {
+// viewOf returns what its manager has said of the enclave at that position. With no
+// manager, it gives the enclave the most that one would.
+func viewOf(e *state.Enclave, position int, all root.View) root.EnclaveView {
+	if position < len(all.Enclaves) {
+		if view := all.Enclaves[position]; view.Name == e.Name && view.Answering {
+			return view
+		}
+	}
 	most := e.Held
 	for _, n := range e.Members {
 		most += n.Published
 	}
-	return wire.Totals{Setting: most, Want: most, Unmeasured: most}
+	return root.EnclaveView{Name: e.Name, Totals: wire.Totals{Setting: most, Want: most, Unmeasured: most}}
 }
 
 // CaptureWaiting lists the nodes that the change saved at a revision waits for.
@@ -184,7 +185,7 @@ func usageOf(nodes int, t wire.Totals) api.Usage {
 	}
 }
 
-func add(sum *api.Usage, u api.Usage) {
+func addUsage(sum *api.Usage, u api.Usage) {
 	sum.Nodes += u.Nodes
 	sum.Answering += u.Answering
 	sum.Throttled += u.Throttled
@@ -199,7 +200,7 @@ func add(sum *api.Usage, u api.Usage) {
 func (s *Summary) Usage() api.Usage {
 	sum := unleased(floorsOf(s.strays))
 	for _, e := range s.enclaves {
-		add(&sum, e.usage())
+		addUsage(&sum, e.usage())
 	}
 	return sum
 }
@@ -234,20 +235,30 @@ func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
 		Time: s.Time, Cap: s.DescribeCap(), Schedule: s.DescribeSchedule(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
 		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
-		Roots: around.Roots, Managers: []api.Manager{}, Agents: s.describeVersions(), Pending: []api.Pending{},
+		Roots: around.Roots, Managers: s.describeManagers(), Agents: s.describeVersions(), Pending: s.describePending(),
 	}
+	status.Warnings = s.warnings(status, around)
+	return status
+}
+
+// describeManagers lists those that are up, by id.
+func (s *Summary) describeManagers() []api.Manager {
 	served := map[uint32]int{}
 	for _, e := range s.enclaves {
 		served[e.manager.Manager]++
 	}
-	for _, m := range s.view.Managers {
+	managers := []api.Manager{}
+	for _, m := range slices.Backward(s.view.Managers) { // so that of a restarted manager's two runs, the later is kept
 		if m.Up {
-			status.Managers = append(status.Managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Manager], Address: m.Addr, Version: m.Version})
+			managers = append(managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Manager], Address: m.Addr, Version: m.Version})
 		}
 	}
-	slices.Reverse(status.Managers) // of a restarted manager's two runs, keep the later
-	slices.SortStableFunc(status.Managers, func(a, b api.Manager) int { return a.ID - b.ID })
-	status.Managers = slices.CompactFunc(status.Managers, func(a, b api.Manager) bool { return a.ID == b.ID })
+	slices.SortStableFunc(managers, func(a, b api.Manager) int { return a.ID - b.ID })
+	return slices.CompactFunc(managers, func(a, b api.Manager) bool { return a.ID == b.ID })
+}
+
+func (s *Summary) describePending() []api.Pending {
+	described := []api.Pending{}
 	for _, p := range s.pending {
 		if p.Limit == state.CapRamp { // it is on its way as asked, and is listed with the limits
 			continue
@@ -256,8 +267,7 @@ func (s *Summary) Status(around Surroundings) api.Status {
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: api.TheCluster, Action: string(p.Kind), Summary: "finish a change that is not in the history"}
 		}
-		status.Pending = append(status.Pending, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
+		described = append(described, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
 	}
-	status.Warnings = s.warnings(status, around)
-	return status
+	return described
 }

@@ -154,7 +154,7 @@ func (s *Summary) warnOfSilence(w *warnings, status api.Status) {
 	if len(status.Managers) == 0 {
 		w.add("no_managers", "no manager answers, so every node falls to its floor: start `wattlease manager`")
 	} else if len(unserved) > 0 {
-		w.add("enclaves_unserved", "no manager answers for %s yet, so those nodes' readings are old or unknown", shorten(hostlist.Compress(unserved)))
+		w.add("enclaves_unserved", "no manager answers for %s yet, so those nodes' readings are old or unknown", briefList(unserved))
 	}
 	if silent > 0 {
 		w.add("nodes_silent", "%s not answer and will stay at the floor: `wattlease node list --state silent` names them", text.Count(silent, "node does", "nodes do"))

@@ -13,20 +13,29 @@ import (
 
 const limitsNothing = "a cap of %v limits nothing: all nodes together take at most %v"
 
-// Doubt says why a valid request looks like a slip of the hand, or returns "". It
+// Caution says why a valid request may not do what was meant, or returns "". It
 // runs on the loop.
-func Doubt(s *state.State, r *state.Request) string {
-	note := cmp.Or(slip(s, r), slipInSchedule(s, r))
-	if s.CircuitsInDoubt && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, r.Kind) {
-		return strings.TrimSuffix("since the recovery, nodes stay at their floors until `wattlease circuit confirm`; "+note, "; ")
+func Caution(s *state.State, r *state.Request) string {
+	note := cmp.Or(cautionOfMachine(s, r), cautionOfSchedule(s, r))
+	command := awaitedConfirmation(s, r.Kind)
+	if command == "" {
+		return note
 	}
-	if s.Schedule.InDoubt && slices.Contains([]state.Kind{state.SetCap, state.AddLimit}, r.Kind) {
-		return strings.TrimSuffix("since the recovery, nodes stay at their floors until `wattlease limit confirm`; "+note, "; ")
-	}
-	return note
+	return strings.TrimSuffix(fmt.Sprintf("since the recovery, nodes stay at their floors until `wattlease %s`; %s", command, note), "; ")
 }
 
-func slip(s *state.State, r *state.Request) string {
+// awaitedConfirmation returns the command without which a change of that kind has no effect, or "".
+func awaitedConfirmation(s *state.State, kind state.Kind) string {
+	switch {
+	case s.CircuitsInDoubt && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, kind):
+		return "circuit confirm"
+	case s.Schedule.InDoubt && slices.Contains([]state.Kind{state.SetCap, state.AddLimit}, kind):
+		return "limit confirm"
+	}
+	return ""
+}
+
+func cautionOfMachine(s *state.State, r *state.Request) string {
 	switch {
 	case r.Kind == state.ConfirmCircuits && !s.CircuitsInDoubt:
 		return "no recovery has put the circuits in doubt"
@@ -41,10 +50,10 @@ func slip(s *state.State, r *state.Request) string {
 			return fmt.Sprintf("a feed of %v guards against nothing: all nodes together take at most %v", r.Watts, most)
 		}
 	case r.Kind == state.AddCircuit:
-		return doubtLimit(s, state.ListedCircuit{Name: r.Name, Nodes: r.Nodes, Limit: r.Watts})
+		return cautionOfLimit(s, state.ListedCircuit{Name: r.Name, Nodes: r.Nodes, Limit: r.Watts})
 	case r.Kind == state.SetLimit:
 		if c := s.Circuit(r.Name); c != nil && r.Watts > c.Limit {
-			return doubtLimit(s, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: r.Watts})
+			return cautionOfLimit(s, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: r.Watts})
 		}
 	case r.Kind == state.ImportCircuits: // a sum for each would take too long, and a wrong unit shows in any
 		if i := slices.IndexFunc(r.Circuits, func(c state.ListedCircuit) bool { return c.Limit > s.Feed }); i >= 0 {
@@ -58,8 +67,8 @@ func slip(s *state.State, r *state.Request) string {
 	return ""
 }
 
-// doubtLimit lets a breaker be somewhat larger than its nodes, as many are. Twice their most is a slip of a digit or a unit.
-func doubtLimit(s *state.State, c state.ListedCircuit) string {
+// cautionOfLimit lets a breaker be somewhat larger than its nodes, as many are. Twice their most is a slip of a digit or a unit.
+func cautionOfLimit(s *state.State, c state.ListedCircuit) string {
 	var most power.Watts
 	_ = hostlist.Each(c.Nodes, func(name []byte) { // the state refuses a bad list
 		if n := cmp.Or(s.Node(string(name)), s.OffNode(string(name))); n != nil {
@@ -77,7 +86,7 @@ func namesMember(s *state.State, nodes string) (found bool) {
 	return found
 }
 
-func slipInSchedule(s *state.State, r *state.Request) string {
+func cautionOfSchedule(s *state.State, r *state.Request) string {
 	switch {
 	case r.Kind == state.ConfirmLimits && !s.Schedule.InDoubt:
 		return "no recovery has put the limits in doubt"

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+// changing holds the flags of every command that changes something.
+type changing struct {
+	common
+	DryRun     bool          `short:"n" help:"Show who would lose how much, and change nothing."`
+	Reason     string        `short:"m" help:"Why; kept in the history."`
+	IfRevision *uint64       `placeholder:"N" help:"Refuse if an operator has changed anything since revision N, which status and --dry-run print."`
+	NoWait     bool          `help:"Return once the change is saved, before it is enforced."`
+	Wait       time.Duration `default:"30s" help:"How long to wait for the change to be enforced."`
+
+	// afterSaving, if set, says more of a change that has been saved, and reports whether it is one for later.
+	afterSaving func(*client.Client) (later bool)
+}
+
+// Validate is called by kong.
+func (f *changing) Validate() error {
+	switch {
+	case f.IfRevision != nil && *f.IfRevision == 0:
+		return errors.New("--if-revision 0 would guard against nothing; give the revision that `wattlease status` prints")
+	case f.Wait <= 0:
+		return errors.New("--wait must be above zero; to return once the change is saved, use --no-wait")
+	}
+	return nil
+}
+
+func (f *changing) change() api.Change {
+	change := api.Change{Reason: f.Reason, DryRun: f.DryRun}
+	if f.IfRevision != nil {
+		change.IfRevision = *f.IfRevision
+	}
+	return change
+}
+
+// sender makes a change, as the client's methods do.
+type sender[R any] = func(*client.Client, context.Context, R) (api.Saved, error)
+
+// apply is a command that sends one change and follows it to its end.
+func apply[R any](ctx context.Context, f *changing, send sender[R], request R) error {
+	return f.run(func(c *client.Client) error {
+		sent := time.Now()
+		saved, err := send(c, ctx, request)
+		if err != nil {
+			return err
+		}
+		if saved.Note != "" {
+			notef("note: %s", saved.Note)
+		}
+		if f.DryRun {
+			return show(&f.common, saved, printPreview)
+		}
+		if !f.JSON {
+			fmt.Printf("saved at revision %d\n", saved.Revision)
+		}
+		progress := api.Progress{Revision: saved.Revision}
+		later := f.afterSaving != nil && f.afterSaving(c)
+		if !f.NoWait && !later {
+			progress, err = f.follow(ctx, c, saved.Revision)
+		}
+		return errors.Join(err, show(&f.common, progress, func(p printer, progress api.Progress) {
+			if progress.Enforced {
+				p.linef("enforced after %s", time.Since(sent).Round(time.Millisecond))
+			}
+		}))
+	})
+}
+
+// follow waits for a saved change to be enforced, and says what holds it up.
+func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64) (api.Progress, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.Wait)
+	defer cancel()
+	last := api.Progress{Revision: revision}
+	wait := min(time.Second, f.Wait/2)
+	for ctx.Err() == nil {
+		progress, err := c.Progress(ctx, revision, wait)
+		if client.OutcomeOf(err) == client.Refused {
+			return last, &exitError{exitNotEnforced, "saved, but its progress cannot be read: " + err.Error()}
+		}
+		if err != nil {
+			continue // an outage, which the change outlasts
+		}
+		if progress.Done() {
+			return progress, outcomeError(progress)
+		}
+		if progress.WaitingFor != last.WaitingFor && progress.WaitingFor != "" {
+			notef("waiting for %s", brief(progress.WaitingFor))
+		}
+		last = progress
+	}
+	return last, &exitError{exitNotEnforced, "saved, but not enforced yet. It goes on without this command; `wattlease status` shows what it waits for"}
+}
+
+// outcomeError says why a change that is done was not enforced, or returns nil if it was.
+func outcomeError(progress api.Progress) error {
+	switch {
+	case progress.Enforced:
+		return nil
+	case progress.Lost:
+		return &exitError{exitReplaced, fmt.Sprintf("lost: the roots were recovered at revision %d without it; check `wattlease status`, and make the change again", progress.ReplacedBy)}
+	case progress.ReplacedBy != 0:
+		return &exitError{exitReplaced, fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", progress.ReplacedBy)}
+	}
+	return &exitError{exitForgotten, "saved, but whether it was enforced or replaced is no longer kept; `wattlease status` shows what holds now"}
+}
+
+// parsePower takes several words, since 24 MW is typed without quotes.
+func parsePower(words []string) (int64, error) {
+	watts, err := power.Parse(strings.Join(words, " "))
+	return int64(watts), err
+}
+
+// applyPower is apply for a request that has an amount of power.
+func applyPower[R any](ctx context.Context, f *changing, words []string, send sender[R], request func(watts int64) R) error {
+	watts, err := parsePower(words)
+	if err != nil {
+		return Report(err, f.JSON)
+	}
+	return apply(ctx, f, send, request(watts))
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+)
+
+func printPreview(p printer, saved api.Saved) {
+	const shown = 15
+	preview := saved.Preview
+	p.linef("would %s", preview.Summary)
+	if preview.CeilingW != preview.CapW {
+		p.linef("the machine would then be held under %s", exact(preview.CeilingW))
+	}
+	if about(preview.DrawAfterW) != about(preview.DrawBeforeW) {
+		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
+	}
+	printCircuitEffects(p, preview.Circuits, shown)
+	if len(preview.Effects) == 0 {
+		p.linef("no job would lose or gain power")
+	} else {
+		p.row("JOB", "PRIORITY", "NODES", "NOW", "AFTER", "CHANGE", "NAME")
+	}
+	for _, e := range preview.Effects[:min(shown, len(preview.Effects))] {
+		change := fmt.Sprintf("%s (%+.0f%%)", about(e.AfterW-e.BeforeW), 100*float64(e.AfterW-e.BeforeW)/float64(max(e.BeforeW, 1)))
+		p.row(cmp.Or(e.Job, "(no job)"), e.Priority, e.Nodes, about(e.BeforeW), about(e.AfterW), change, orDash(e.Name))
+	}
+	if more := len(preview.Effects) - shown; more > 0 {
+		p.linef("and %d more; --json lists all", more)
+	}
+	if preview.Silent > 0 {
+		p.linef("%s not answer; each is counted at its floor", text.Count(preview.Silent, "node does", "nodes do"))
+	}
+	p.linef("nothing was changed; to go ahead, replace --dry-run with --if-revision %d", saved.Revision)
+}
+
+func printCircuitEffects(p printer, effects []api.CircuitEffect, shown int) {
+	if len(effects) == 0 {
+		return
+	}
+	p.row("CIRCUIT", "LIMIT", "FLOORS", "NOW", "AFTER", "WOULD BIND")
+	for _, e := range effects[:min(shown, len(effects))] {
+		binds := "no"
+		if e.Binds {
+			binds = "yes"
+		}
+		p.row(e.Name, exact(e.LimitW), about(e.FloorsW), about(e.BeforeW), about(e.AfterW), binds)
+	}
+	if len(effects) > shown {
+		p.linef("and more; --json lists up to 100")
+	}
+	p.linef("")
+}

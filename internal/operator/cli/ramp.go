@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type rampCmd struct {
+	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
+	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 2MW/min"`
+	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
+}
+
+type rampGetCmd struct{ common }
+
+func (cmd *rampGetCmd) Run(ctx context.Context) error {
+	return query(ctx, &cmd.common, (*client.Client).Limits, func(p printer, list api.Limits) { p.row("ramp", describeRamp(list.Schedule)) })
+}
+
+func describeRamp(s api.Schedule) string {
+	switch {
+	case s.RampWPerMin == 0:
+		return "off"
+	case s.Ramping:
+		return fmt.Sprintf("the draw may rise by %s, which holds nodes back now", rateOf(s.RampWPerMin))
+	}
+	return "the draw may rise by " + rateOf(s.RampWPerMin)
+}
+
+type rampSetCmd struct {
+	changing
+	Rate []string `arg:"" help:"Such as 2MW/min or 30kW/s."`
+}
+
+func (cmd *rampSetCmd) Run(ctx context.Context) error {
+	rate, err := power.ParseRate(strings.Join(cmd.Rate, " "))
+	if err != nil {
+		return Report(err, cmd.JSON)
+	}
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate)})
+}
+
+type rampOffCmd struct{ changing }
+
+func (cmd *rampOffCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change()})
+}

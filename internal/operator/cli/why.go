@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"context"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+)
+
+type whyCmd struct {
+	common
+	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's or a circuit's name, or a hostlist."`
+}
+
+func (cmd *whyCmd) Run(ctx context.Context) error {
+	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
+	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
+		if why.Ended != nil {
+			p.linef("job %s has ended. It ran from %s; energy %s", brief(why.Subject), describeSpan(why.Ended.JobRun), describeEnergy(why.Ended.JobRun))
+			for _, limit := range why.Limits {
+				p.linef("%s", limit.Text)
+			}
+			return
+		}
+		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), drawOf(why.Usage), about(why.SettingW), about(why.WantW))
+		for _, limit := range why.Limits {
+			if why.Nodes == 1 {
+				p.linef("%s", limit.Text)
+			} else {
+				p.linef("%d of %d nodes (%s): %s", limit.Count, why.Nodes, brief(limit.Nodes), limit.Text)
+			}
+		}
+	})
+}
