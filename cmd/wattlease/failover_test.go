@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -31,4 +32,16 @@ func TestStatusWaitsForALeaderAsLongAsItIsTold(t *testing.T) {
 	time.Sleep(4 * time.Second) // longer than it waits by default
 	s.createRoots()
 	status.finish(0)
+}
+
+func TestASlowRootIsWaitedForAsLongAsTold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "n[01-64]", "160kW")
+	roots := s.createRoots()
+	s.leader()
+	roots[2].signal(syscall.SIGSTOP)
+	replace := s.start("root", "replace", "--id", "3", "--data", s.disk(2), "--timeout", "1m")
+	time.Sleep(1500 * time.Millisecond) // longer than it waits by default
+	roots[2].signal(syscall.SIGCONT)
+	replace.await("root 3 is running")
 }

@@ -23,7 +23,7 @@ func (s *server) followVersions(ca *x509.CertPool) {
 			s.described.Store(nil)
 		} else if time.Since(asked) >= versionsLife {
 			asked = time.Now()
-			s.described.Store(new(roots.Roots(ctx)))
+			s.described.Store(new(roots.Roots(ctx, 0)))
 		}
 	}
 }

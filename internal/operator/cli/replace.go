@@ -35,7 +35,7 @@ type replacement struct {
 func (cmd *RootReplace) Replace(ctx context.Context, id int, file string) error {
 	cmd.Anonymous = true
 	return cmd.run(func(c *client.Client) error {
-		if err := canReplace(c.Roots(ctx), id); err != nil {
+		if err := canReplace(c.Roots(ctx, cmd.Timeout), id); err != nil {
 			return err
 		}
 		done := replacement{Root: id}

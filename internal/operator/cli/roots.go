@@ -13,7 +13,7 @@ type RootList struct{ common }
 // Run asks every root what it is, so it works without a quorum.
 func (cmd *RootList) Run(ctx context.Context) error {
 	cmd.Anonymous = true
-	return cmd.run(func(c *client.Client) error { return show(&cmd.common, c.Roots(ctx), printRoots) })
+	return cmd.run(func(c *client.Client) error { return show(&cmd.common, c.Roots(ctx, cmd.Timeout), printRoots) })
 }
 
 func printRoots(p printer, roots []api.Root) {

@@ -28,7 +28,8 @@ type outage struct {
 }
 
 func (cmd *statusCmd) Run(ctx context.Context) error {
-	cmd.Timeout = cmp.Or(cmd.Timeout, statusTimeout)
+	given := cmd.Timeout
+	cmd.Timeout = cmp.Or(given, statusTimeout)
 	var down *exitError // kept from cmd.run, which would print it as a second line of JSON
 	err := cmd.run(func(c *client.Client) error {
 		status, err := c.Status(ctx)
@@ -38,7 +39,7 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 		case client.Refused:
 			return err
 		}
-		roots := c.Roots(ctx)
+		roots := c.Roots(ctx, given)
 		down = &exitError{exitNoAnswer, "no root leads, so nodes fall to their floors and no change can be saved"}
 		if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
 			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,9 +148,10 @@ func (c *Client) AllCreated(ctx context.Context) bool {
 	return true
 }
 
-// Roots asks each root what it is. It needs no quorum and no token.
-func (c *Client) Roots(ctx context.Context) []api.Root {
-	ctx, cancel := context.WithTimeout(ctx, probeWait)
+// Roots asks each root what it is. It needs no quorum and no token. A root is
+// missing if it has not answered after wait, or after a second if that is zero.
+func (c *Client) Roots(ctx context.Context, wait time.Duration) []api.Root {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, probeWait))
 	defer cancel()
 	roots := make([]api.Root, len(c.config.Roots))
 	var asked sync.WaitGroup
