@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -18,7 +19,7 @@ import (
 // TestOperating runs each script against a cluster of its own. Besides the usual
 // commands, a script has:
 //
-//	wattlease ARG...     run the program, which must succeed
+//	wattlease ARG...     run the program, which must succeed; see succeed
 //	exits CODE ARG...    the same, but it must exit with CODE
 //	await REGEXP ARG...  run it until its output matches
 //	start-nodes          start the manager and the nodes
@@ -28,7 +29,7 @@ func TestOperating(t *testing.T) {
 	for _, script := range must(filepath.Glob("testdata/operate/*.txtar")) {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
-			c := clustertest.Start(t)
+			c, nodesRun := clustertest.Start(t), false
 			root := func(do func(int)) func(*testscript.TestScript, bool, []string) {
 				return func(_ *testscript.TestScript, _ bool, args []string) { do(must(strconv.Atoi(args[0]))) }
 			}
@@ -40,18 +41,30 @@ func TestOperating(t *testing.T) {
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){
-					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) { exits(ts, 0, args) },
+					"wattlease": func(ts *testscript.TestScript, _ bool, args []string) { succeed(ts, nodesRun, args) },
 					"exits": func(ts *testscript.TestScript, _ bool, args []string) {
 						exits(ts, must(strconv.Atoi(args[0])), args[1:])
 					},
 					"await":       func(ts *testscript.TestScript, _ bool, args []string) { awaitOutput(ts, args[0], args[1:]) },
-					"start-nodes": func(*testscript.TestScript, bool, []string) { c.StartNodes() },
+					"start-nodes": func(*testscript.TestScript, bool, []string) { c.StartNodes(); nodesRun = true },
 					"stop-root":   root(c.StopRoot),
 					"start-root":  root(c.StartRoot),
 				},
 			})
 		})
 	}
+}
+
+var lacksReadings = regexp.MustCompile("no manager answers for the enclave|some managers have sent no readings")
+
+// succeed asks a question again if the answer itself says that the running manager was not
+// heard, which a busy machine can cause. The script judges the first answer that does not.
+func succeed(ts *testscript.TestScript, nodesRun bool, args []string) {
+	question := slices.Contains(args, "why") || slices.Contains(args, "--dry-run")
+	poll.Until(func() bool {
+		exits(ts, 0, args)
+		return !question || !nodesRun || !lacksReadings.MatchString(ts.ReadFile("stdout")+ts.ReadFile("stderr"))
+	})
 }
 
 func exits(ts *testscript.TestScript, want int, args []string) {

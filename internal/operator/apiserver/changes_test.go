@@ -120,7 +120,7 @@ func TestPreviewMatchesWhatHappens(t *testing.T) {
 	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "vital", Nodes: "n[001-064]", Priority: "high"}}))
 	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "filler", Nodes: "n[065-128]", Priority: "low"}}))
 	const capW, left = 480_000, 480_000 - 128*clustertest.Min - 64*clustertest.Max
-	effects := must(r.Admin.SetCap(ctx, api.SetCap{Change: api.Change{DryRun: true}, CapW: capW})).Preview.Effects
+	effects := preview(r, r.Admin.SetCap, api.SetCap{Change: api.Change{DryRun: true}, CapW: capW}).Effects
 	near := func(w int64) bool { return w > left*97/100 && w <= left }
 	if len(effects) != 1 || effects[0].Job != "filler" || !near(effects[0].AfterW) {
 		t.Fatalf("effects are %+v, want only filler, down to about %d W", effects, left)

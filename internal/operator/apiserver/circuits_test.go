@@ -68,13 +68,13 @@ func TestCircuitsAreListedAsATreeAndUnknownIsNotZero(t *testing.T) {
 func TestALimitDoesWhatItsPreviewSaysAndWhyNamesIt(t *testing.T) {
 	r := wired(t)
 	ctx, dry := t.Context(), api.Change{DryRun: true}
-	preview := must(r.Admin.SetLimit(ctx, api.SetLimit{Change: dry, Name: "rack1", LimitW: 140_000})).Preview
-	if len(preview.Circuits) != 1 || !preview.Circuits[0].Binds || !near(preview.Circuits[0].AfterW, 140_000) || preview.Effects[0].Job != "7" {
-		t.Errorf("the preview is %+v", preview)
+	lower := preview(r, r.Admin.SetLimit, api.SetLimit{Change: dry, Name: "rack1", LimitW: 140_000})
+	if len(lower.Circuits) != 1 || !lower.Circuits[0].Binds || !near(lower.Circuits[0].AfterW, 140_000) || lower.Effects[0].Job != "7" {
+		t.Errorf("the preview is %+v", lower)
 	}
 	must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack1", LimitW: 140_000}))
 	r.awaitCircuit("rack1", func(c api.Circuit) bool { return c.Binds && c.EnforcedW == 140_000 && near(c.DrawW, 140_000) })
-	r.Await("the draw that was previewed", func(s api.Status) bool { return s.Binding == 1 && near(s.DrawW, preview.DrawAfterW) })
+	r.Await("the draw that was previewed", func(s api.Status) bool { return s.Binding == 1 && near(s.DrawW, lower.DrawAfterW) })
 	byCircuit := func(subject, circuits, nodes string) {
 		t.Helper()
 		var why api.Why
@@ -90,16 +90,16 @@ func TestALimitDoesWhatItsPreviewSaysAndWhyNamesIt(t *testing.T) {
 	byCircuit("row", "rack1", "n[001-064]")
 
 	// Nothing but its limit can give the rack more, and a tighter row takes over from it.
-	if p := must(r.Admin.SetJobPriority(ctx, api.SetJobPriority{Change: dry, ID: "7", Priority: "high"})).Preview; len(p.Effects) > 0 {
+	if p := preview(r, r.Admin.SetJobPriority, api.SetJobPriority{Change: dry, ID: "7", Priority: "high"}); len(p.Effects) > 0 {
 		t.Errorf("a higher priority would pass the limit: %+v", p)
 	}
-	if p := must(r.Admin.RemoveCircuit(ctx, api.RemoveCircuit{Change: dry, Name: "rack1"})).Preview; !near(p.DrawAfterW-p.DrawBeforeW, 58_400) {
+	if p := preview(r, r.Admin.RemoveCircuit, api.RemoveCircuit{Change: dry, Name: "rack1"}); !near(p.DrawAfterW-p.DrawBeforeW, 58_400) {
 		t.Errorf("without the circuit: %+v", p)
 	}
-	if p := must(r.Admin.AddCircuit(ctx, api.AddCircuit{Change: dry, ListedCircuit: api.ListedCircuit{Name: "shelf", Nodes: "n[065-074]", LimitW: 12_000}})).Preview; p.Circuits[0].AfterW != 12_000 {
+	if p := preview(r, r.Admin.AddCircuit, api.AddCircuit{Change: dry, ListedCircuit: api.ListedCircuit{Name: "shelf", Nodes: "n[065-074]", LimitW: 12_000}}); p.Circuits[0].AfterW != 12_000 {
 		t.Errorf("with a new circuit: %+v", p)
 	}
-	effects := must(r.Admin.SetLimit(ctx, api.SetLimit{Change: dry, Name: "row", LimitW: 300_000})).Preview.Circuits
+	effects := preview(r, r.Admin.SetLimit, api.SetLimit{Change: dry, Name: "row", LimitW: 300_000}).Circuits
 	if len(effects) != 2 || effects[0].Name != "row" || !effects[0].Binds || effects[1].Name != "rack1" || effects[1].Binds {
 		t.Errorf("with a tighter row: %+v", effects)
 	}

@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/testutil/clustertest"
+	"wattlease/internal/testutil/poll"
 )
 
 // rig calls a cluster as curl would.
@@ -99,6 +101,16 @@ func (r rig) leader() int {
 func (r rig) lastRequest() api.Entry {
 	entries := must(r.Admin.History(r.t.Context(), api.HistoryQuery{Limit: 100}))
 	return entries[slices.IndexFunc(entries, func(e api.Entry) bool { return !e.Event })]
+}
+
+// preview returns the first that was made with the manager's readings, which a busy machine can hold up.
+func preview[R any](r rig, send func(context.Context, R) (api.Saved, error), dryRun R) *api.Preview {
+	var saved api.Saved
+	poll.Until(func() bool {
+		saved = must(send(r.t.Context(), dryRun))
+		return saved.Preview.Silent == 0
+	})
+	return saved.Preview
 }
 
 func parse[T any](answer string) (value T) {

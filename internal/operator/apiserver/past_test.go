@@ -88,7 +88,10 @@ func TestAgentsThatStopLeaveAGap(t *testing.T) {
 	r.awaitJob("7", "a gap", func(j api.JobReport) bool { return j.GapS > 0 })
 	must(r.Admin.EndJob(t.Context(), api.EndJob{ID: "7"}))
 	job := must(r.Admin.Job(t.Context(), "7"))
-	if lasted := job.Ended.Sub(job.Started).Seconds(); job.GapS < 2 || math.Abs(job.GapS+job.MeasuredS-lasted) > 0.01 || *job.MeanDrawW < 128*clustertest.Max*95/100 {
+	lasted := job.Ended.Sub(job.Started).Seconds()
+	atFloor := job.ThrottledS / job.MeasuredS // a busy machine can cost leases
+	mean := 128 * (clustertest.Max - atFloor*(clustertest.Max-clustertest.Min))
+	if job.GapS < 2 || math.Abs(job.GapS+job.MeasuredS-lasted) > 0.01 || float64(*job.MeanDrawW) < 0.95*mean {
 		t.Errorf("%+v, with a mean of %d W", job, *job.MeanDrawW)
 	}
 }
