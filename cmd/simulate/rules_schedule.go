@@ -2,17 +2,17 @@ package main
 
 // scheduleRules are those of named limits, other loads and ramps.
 var scheduleRules = []rule{
-	{"a limit is applied a lease's length ahead", "root/state/schedule.go", "return loweringTime + int64(", "return int64("},
-	{"a limit is applied a settle time ahead", "root/state/schedule.go", "settle = max(settle, e.Settle())", "_ = e"},
+	{"a limit is applied a lease's length ahead", "root/state/window.go", "return loweringTime + settle", "return settle"},
+	{"a limit is applied a settle time ahead", "root/state/window.go", "s.LongestSettle()", "0"},
 	{"no lease is renewed while a limit is near that the log lacks", "root/time.go", "!l.state.Covers(now)", "false"},
-	{"a hidden limit holds up renewals too", "root/state/schedule.go", "min(l.Lowest(sc.Window), s.Feed)", "s.Gross()"},
-	{"a fallback that is near holds up renewals", "root/state/schedule.go", "l.Most(ahead) > l.Most(sc.Window)", "false"},
+	{"a hidden limit holds up renewals too", "root/state/window.go", "min(l.Lowest(sc.Window), s.Feed)", "s.Gross()"},
+	{"a fallback that is near holds up renewals", "root/state/window.go", "l.Most(ahead) > l.Most(sc.Window)", "false"},
 	{"a minority of clocks ends no limit", "root/consensus/time.go", "earliest = votes[mayBeWrong].earliest", "earliest = votes[0].earliest"},
 	{"a minority of clocks delays no limit", "root/consensus/time.go", "latest = votes[mayBeWrong].latest", "latest = votes[0].latest"},
 	{"an outvoted clock stays so when a root dies", "root/consensus/time.go", "r.outvoted = t.Outvoted", ""},
 	{"a floor must fit a coming limit", "root/state/schedule.go", "l.Watts < limit && !l.Ended(m.Schedule.Window)", "false"},
 	{"a silent meter frees no watts", "root/state/loads.go", "return max(l.Watts, l.Fallback)", "return l.Fallback"},
-	{"a reading's retry is applied once", "root/state/loads.go", "\ts.index(r.ID, result)\n", "\n"},
+	{"a reading's retry is applied once", "root/state/loads.go", "notice{ID: r.ID, ", "notice{"},
 	{"a reading that a lower one overtakes is replaced", "root/state/readings.go", "r.Watts > l.Watts", "false"},
 	{"a recovery puts the limits in doubt", "root/state/recovery.go", "s.Schedule.InDoubt = s.Schedule.Used()", ""},
 	{"a lowering does not end a rising ramp", "root/state/namedlimits.go", "next >= s.Cap", "true"},

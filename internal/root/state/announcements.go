@@ -68,8 +68,8 @@ func (u *Update) Announcements() (all []Announcement) {
 	return all
 }
 
-// draws returns the least that the machine may be drawing with no lease.
-func (a *Announcement) draws() power.Watts { return max(a.Floor, a.Hardware.Min) }
+// leastDraw returns the least that the machine may be drawing with no lease.
+func (a *Announcement) leastDraw() power.Watts { return max(a.Floor, a.Hardware.Min) }
 
 func (s *State) credibleFloor(name string) power.Watts {
 	highest := s.Max
@@ -81,7 +81,7 @@ func (s *State) credibleFloor(name string) power.Watts {
 
 // servable reports whether a manager could serve the hardware that an agent describes.
 func (s *State) servable(a *Announcement) bool {
-	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && a.draws() <= s.credibleFloor(a.Node)
+	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && a.leastDraw() <= s.credibleFloor(a.Node)
 }
 
 // Speaker says which machine an announcement came from.
@@ -125,7 +125,7 @@ func (s *State) isNewsOfMachine(a *Announcement) bool {
 		return s.isNewsOfStray(a)
 	}
 	n := s.nodes[a.Node]
-	if n.Down || a.draws() > n.Reserved {
+	if n.Down || a.leastDraw() > n.Reserved {
 		return true
 	}
 	if speaker == NewMachine {
@@ -151,40 +151,41 @@ func (s *State) hear(a *Announcement) {
 	n := s.nodes[a.Node]
 	n.Down = false // whatever an operator has said, it runs
 	if n.Unheard() {
-		n.FoundIn = s.find(n.FoundIn)
+		n.FoundIn = s.noteFound(n.FoundIn)
 	}
 	if speaker == OwnMachine {
 		s.describe(n, a)
 		return
 	}
+	// The node has been rebooted or replaced.
 	successor := s.strayFrom(a)
 	successor.FoundIn = n.FoundIn
 	s.handOver(n, successor)
-	s.believeFloor(n, a.draws())
+	s.reserveFoundFloor(n, a.leastDraw())
 }
 
 // describe takes in the word of the node's own machine.
 func (s *State) describe(n *Node, a *Announcement) {
-	floor := a.draws()
+	floor := a.leastDraw()
 	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
 		floor = s.dropStray(a.Node, i).floorWith(floor)
 	}
 	hardware := a.Hardware
 	n.Addr, n.Hardware, n.Key, n.Dormant = a.Addr, &hardware, hardware.Key(), 0
 	s.setVersion(n, a.Version)
-	s.believeFloor(n, floor)
+	s.reserveFoundFloor(n, floor)
 	if n.Published < hardware.Min || n.Published > n.Reserved {
 		// Until its own floor has room, it keeps the one that it has. That raises nothing.
-		s.publishFloor(n, min(n.TargetFloor(), a.draws()))
+		s.publishFloor(n, min(n.TargetFloor(), a.leastDraw()))
 	}
-	s.pursueFloor(n)
+	s.publishIfReserved(n)
 	s.noteMismatch(n)
 	s.touch(n)
 }
 
-// believeFloor reserves a floor that a device holds, whether or not the cap has room: it
+// reserveFoundFloor reserves a floor that a device holds, whether or not the cap has room: it
 // is being drawn. It stays reserved until the device has taken the published one.
-func (s *State) believeFloor(n *Node, floor power.Watts) {
+func (s *State) reserveFoundFloor(n *Node, floor power.Watts) {
 	if floor > max(n.Reserved, n.TargetFloor()) {
 		n.FoundFloor = floor
 	}

@@ -47,16 +47,19 @@ func (s *State) Apply(index uint64, c Command) Result {
 	var result Result
 	switch {
 	case c.Request != nil:
-		s.tellTime(c.Request.Now)
+		s.advanceTime(c.Request.Now)
 		s.jobChanges.At = c.Request.At
 		result = s.request(c.Request)
 	case c.Update != nil:
-		s.tellTime(c.Update.Now)
+		s.advanceTime(c.Update.Now)
 		s.update(c.Update)
 	}
 	s.format1 = false
+	// The entry that takes headroom away lowers the offers too. If the leader did so afterwards, and died
+	// first, its successor would renew the old offers under a cap that was reported saved.
 	fitOffers(s.Enclaves, s.Headroom())
 	s.fitCircuitOffers()
+	// Any sooner, a floor would rise by watts that other nodes still have.
 	if s.capBudget().hasRoom() && !s.frozen() {
 		s.reserveFloors()
 	}

@@ -71,7 +71,7 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 	return floors.needed
 }
 
-// holds reports whether a limit is in force. A cap that was not named only waits for the recovery.
+// holds reports whether a limit is in force. None is during a recovery, and then a cap of 0, which nobody has named, is.
 func (s *State) holds(limit power.Watts, b budget) bool {
 	return !s.Recovering && (limit == 0 || b.committed() <= limit)
 }
@@ -86,8 +86,7 @@ type leased interface{ offer() *power.Watts }
 
 func (l *Line) offer() *power.Watts { return &l.Offer }
 
-// fitOffers runs in the same entry that takes headroom away, so that a lowering
-// takes effect even if no root runs afterwards.
+// fitOffers lowers all offers in proportion if they exceed the headroom.
 func fitOffers[L leased](lines []L, headroom power.Watts) {
 	var offered power.Watts
 	for _, line := range lines {
@@ -137,9 +136,9 @@ func (s *State) checkGrowth(g growth) *Refusal {
 	return circuitUnderFloors(c.Name, c.Limit, c.floors.needed+all[c])
 }
 
-// allows always passes a request that needs no more: it may be the operator's way out of an
-// excess. So it does while the roots count floors that they do not know, since a floor is only
-// reserved once it fits.
+// allows reports whether the floors may need that much more. A request that needs no more always passes: it
+// may be the operator's way out of an excess. So does any while the reserves are a recovery's guesses or no cap
+// is named. That is safe, since a floor is only published once it fits.
 func (s *State) allows(b budget, more power.Watts) bool {
 	fits := b.needed+more <= b.limit
 	harmless := more <= 0 || s.Recovering || s.CapUnnamed()

@@ -34,7 +34,7 @@ func (s *State) setCap(kind Kind, limit power.Watts) {
 func (s *State) awaitCap(next Pending) {
 	s.markReplaced(func(p Pending) bool {
 		undone := p.Cap != 0 && p.Cap < next.Cap
-		return p.Kind.setsCap() && (undone || s.crowded())
+		return p.Kind.setsCap() && (undone || s.pendingIsFull())
 	})
 	next.Revision = s.Revision
 	s.Pending = append(s.Pending, next)

@@ -5,8 +5,8 @@ import "slices"
 // Each request about whole enclaves comes down to moves. They are worked out when
 // the request is applied, so a move in between cannot leave nodes behind.
 
-// boundFor returns the nodes that an enclave has once all moves are done.
-func (s *State) boundFor(name string) ([]*Node, *Refusal) {
+// targetedAt returns the nodes that an enclave has once all moves are done.
+func (s *State) targetedAt(name string) ([]*Node, *Refusal) {
 	if e := s.Enclave(name); e == nil || e.Size == 0 {
 		return nil, refuse(NotFound, "no enclave is named %q; `wattlease enclave list` shows them", name)
 	}
@@ -32,7 +32,7 @@ func (s *State) planCreate(nodes []*Node, name string) (func(), *Refusal) {
 }
 
 func (s *State) planSplit(name, to string) (func(), *Refusal) {
-	nodes, refusal := s.boundFor(name)
+	nodes, refusal := s.targetedAt(name)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -42,11 +42,12 @@ func (s *State) planSplit(name, to string) (func(), *Refusal) {
 func (s *State) planMerge(names []string, to string) (func(), *Refusal) {
 	var all []*Node
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(append([]string{to}, names...)))) {
-		nodes, refusal := s.boundFor(name)
+		nodes, refusal := s.targetedAt(name)
 		if refusal != nil {
 			return nil, refusal
 		}
-		if all = append(all, nodes...); len(all) > s.MaxEnclave {
+		all = append(all, nodes...)
+		if len(all) > s.MaxEnclave {
 			return nil, refuse(EnclaveSize, "enclave %s would have %d nodes or more; an enclave has at most %d", to, len(all), s.MaxEnclave)
 		}
 	}
@@ -55,13 +56,16 @@ func (s *State) planMerge(names []string, to string) (func(), *Refusal) {
 
 // planEnd fills the smallest enclaves first, so that neighbours stay together.
 func (s *State) planEnd(name string) (func(), *Refusal) {
-	nodes, refusal := s.boundFor(name)
+	nodes, refusal := s.targetedAt(name)
 	if refusal != nil {
 		return nil, refusal
 	}
 	moves := make([]Move, 0, len(nodes))
 	for _, e := range slices.SortedStableFunc(slices.Values(s.Enclaves), func(a, b *Enclave) int { return a.Size - b.Size }) {
-		for size := e.Size; e.Name != name && e.Size > 0 && size < s.MaxEnclave && len(moves) < len(nodes); size++ {
+		if e.Name == name || e.Size == 0 {
+			continue
+		}
+		for range min(s.MaxEnclave-e.Size, len(nodes)-len(moves)) {
 			moves = append(moves, Move{Node: nodes[len(moves)].Name, To: e.Name})
 		}
 	}

@@ -1,5 +1,7 @@
 package state
 
+import "slices"
+
 // The kinds of event. An event is a Request in which the leader says, in Title, what
 // happened with nobody asking. It changes nothing.
 const (
@@ -13,4 +15,4 @@ const (
 const MaxEvents = 5000
 
 // IsEvent reports whether the cluster sends this kind itself.
-func (k Kind) IsEvent() bool { return k == Elected || k == TookOver || k == Fell || k == Returned }
+func (k Kind) IsEvent() bool { return slices.Contains([]Kind{Elected, TookOver, Fell, Returned}, k) }

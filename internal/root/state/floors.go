@@ -4,19 +4,29 @@ import (
 	"wattlease/internal/base/power"
 )
 
+// A floor rises in a device only after it is reserved, and stays reserved until the device has dropped it.
+// For a node whose floor is changed between 1.2 kW and 2 kW:
+//
+//	                                   Floor  Reserved  Published
+//	a raise is saved                   2 kW   1.2 kW    1.2 kW     the headroom shrinks by 800 W at once
+//	enclaves have given that much up   2 kW   2 kW      2 kW       grants carry it
+//	a lowering is saved                1.2 kW 2 kW      1.2 kW     the device may still have 2 kW
+//	the node acknowledges it           1.2 kW 1.2 kW    1.2 kW     the headroom grows by 800 W
+
 // TargetFloor returns the floor that was asked for, as near as the node's range allows.
 func (n *Node) TargetFloor() power.Watts { return clamp(n.Floor, n.Range()) }
 
-// due returns what must be reserved for the node once there is room.
-func (n *Node) due() power.Watts { return max(n.TargetFloor(), n.Dormant) }
+// reserveGoal returns what must be reserved for the node once there is room.
+func (n *Node) reserveGoal() power.Watts { return max(n.TargetFloor(), n.Dormant) }
 
 // reserve sets what is reserved for a node. It keeps the totals, so it also follows
 // every change of the node's floors or range.
 func (s *State) reserve(n *Node, reserved power.Watts) {
 	s.unreserve(n)
-	n.Reserved, n.counted = reserved, floorSums{reserved, max(reserved, n.Floor, n.due()), n.TargetFloor()}
+	n.Reserved = reserved
+	n.counted = floorSums{reserved: reserved, needed: max(reserved, n.Floor, n.reserveGoal()), asked: n.TargetFloor()}
 	s.countFloors(n.Circuit, n.counted)
-	if reserved < n.due() {
+	if reserved < n.reserveGoal() {
 		s.raising[n.Name] = n
 	}
 }
@@ -42,14 +52,14 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
 		for _, n := range nodes {
 			n.Floor = floor
-			s.askFloor(n)
+			s.floorAsked(n)
 		}
 		s.await(SetFloor, nodes)
 	}, s.checkGrowth(growth)
 }
 
-// askFloor follows an operator's change of a node's floor or range.
-func (s *State) askFloor(n *Node) {
+// floorAsked follows an operator's change of a node's floor or range.
+func (s *State) floorAsked(n *Node) {
 	if !n.member() {
 		return // it applies when the node is switched on
 	}
@@ -59,14 +69,16 @@ func (s *State) askFloor(n *Node) {
 	if n.Hardware == nil && !n.Unconfirmed && !s.format1 { // nobody knows yet what floor its device has
 		s.awaitConfirmation(n)
 	}
-	s.pursueFloor(n)
+	s.publishIfReserved(n)
 }
 
-// pursueFloor publishes the node's floor if that needs no more room. Otherwise
+// publishIfReserved publishes the node's floor if that needs no more room. Otherwise
 // reserveFloors does so later.
-func (s *State) pursueFloor(n *Node) {
-	s.reserve(n, n.Reserved)
-	if target := n.TargetFloor(); target <= n.Published || target <= n.Reserved && s.roomIsKnown(n) {
+func (s *State) publishIfReserved(n *Node) {
+	s.reserve(n, n.Reserved) // to count the new floor as needed
+	target := n.TargetFloor()
+	hasRoom := target <= n.Published || target <= n.Reserved && s.roomIsKnown(n)
+	if hasRoom {
 		s.publishFloor(n, target)
 	}
 }
@@ -85,9 +97,9 @@ func (s *State) reserveFloors() {
 		if !allCircuits(n.Circuit, budget.hasRoom) {
 			continue
 		}
-		due := n.due()
+		goal := n.reserveGoal()
 		n.Dormant = 0
-		s.reserve(n, due)
+		s.reserve(n, goal)
 		s.publishFloor(n, n.TargetFloor())
 		if n.Reserved > n.Published {
 			s.awaitConfirmation(n)

@@ -10,8 +10,8 @@ import (
 )
 
 // An entry of format 1 must do what it did when it was written. If it left more reserved
-// now, a lowering after it that was reported saved could be refused on replay. This file
-// has what only that format needs; State.format1 marks the other differences.
+// now, a lowering after it that was reported saved could be refused on replay. This file and
+// format1history.go have what only that format needs; State.format1 marks the other differences.
 
 // Address says where a node can be called.
 type Address struct {

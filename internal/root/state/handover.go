@@ -25,14 +25,15 @@ func (s *State) handOver(n *Node, successor Stray) {
 	s.leave(n)
 }
 
-// finishHandover is called once the node has been released.
+// finishHandover gives a node that has been released to its successor. The former machine becomes
+// a stray, unless the two are one machine before and after a reboot.
 func (s *State) finishHandover(n *Node) {
 	former, next := n.asStray(), *n.Successor
 	n.Successor = nil
-	// With no record as a stray it was heard at the node's own address. A late announcement may
-	// have put an older port back since, and the one machine's floor would be reserved twice.
+	// A successor that is no stray was heard at the node's own address. Ports are not compared: a late
+	// announcement may have put an older one back since, and the one machine's floor would be reserved twice.
 	sameMachine := former.Addr.Addr() == next.Addr.Addr()
-	// Its record as a stray is the newer, and has followed it through any reboot.
+	// If it is a stray, that record is the newer, and has followed it through any reboot.
 	if i := s.findStray(n.Name, next.Hardware.ID, next.Addr); i >= 0 && s.strays[n.Name][i].Hardware != nil {
 		if s.strays[n.Name][i].Cause == StrayRefused {
 			return

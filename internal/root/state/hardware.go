@@ -34,18 +34,17 @@ func (n *Node) Grantable() datasheet.Range {
 
 // Timing returns the slower of the registered and the reported timing, field by field.
 func (n *Node) Timing() datasheet.Timing {
-	t := n.Sheet.Timing
-	if h := n.Hardware; h != nil {
-		t = datasheet.Timing{Write: max(t.Write, h.Write), Settle: max(t.Settle, h.Settle), Sample: max(t.Sample, h.Sample), Window: max(t.Window, h.Window)}
+	if n.Hardware == nil {
+		return n.Sheet.Timing
 	}
-	return t
+	return n.Sheet.Slower(n.Hardware.Timing)
 }
 
 // Mismatched yields, in no fixed order, the nodes whose agents report another range or
 // timing than is registered, or have a FoundFloor.
 func (s *State) Mismatched() iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
-		for n := range maps.Values(s.doubted) {
+		for n := range maps.Values(s.mismatches) {
 			if n.mismatched() && !yield(n) {
 				return
 			}
@@ -55,15 +54,18 @@ func (s *State) Mismatched() iter.Seq[*Node] {
 
 func (n *Node) mismatched() bool {
 	h := n.Hardware
-	return h != nil && (h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0)
+	if h == nil {
+		return false
+	}
+	return h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0
 }
 
 // noteMismatch follows every change that can make a node mismatched.
 func (s *State) noteMismatch(n *Node) {
 	if n.mismatched() {
-		s.doubted[n.Name] = n
+		s.mismatches[n.Name] = n
 	} else {
-		delete(s.doubted, n.Name)
+		delete(s.mismatches, n.Name)
 	}
 }
 
@@ -105,7 +107,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		}
 		if n.member() {
 			after := Node{Sheet: amended[n.Sheet], Hardware: n.Hardware, Floor: n.floorUnder(amended[n.Sheet]), Dormant: n.Dormant}
-			growth.add(n.Circuit, max(n.Reserved, after.Floor, after.due())-n.counted.needed)
+			growth.add(n.Circuit, max(n.Reserved, after.Floor, after.reserveGoal())-n.counted.needed)
 		}
 	}
 	return func() {
@@ -154,7 +156,7 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	if n.Range().Max < highest { // the change is not enforced while an older grant may be above it
 		s.awaitConfirmation(n)
 	}
-	s.askFloor(n)
+	s.floorAsked(n)
 	s.noteMismatch(n)
 	s.touch(n)
 }

@@ -43,13 +43,23 @@ func (s *State) findChange(revision uint64) (int, bool) {
 	})
 }
 
-// notice is the outcome of a job notice. Those are too many for the history,
-// which takes only the ones that give a reason.
+// notice is the outcome of a job notice or a meter's reading, kept for its retries. Those are too
+// many for the history, which takes only the ones that give a reason.
 type notice struct {
 	_      struct{} `cbor:",toarray"`
 	ID     string
 	Ended  string // the job, if this was its end
 	Result Result
+}
+
+// keepForRetries appends n to a list of at most that many.
+func (s *State) keepForRetries(list []notice, most int, n notice) []notice {
+	s.index(n.ID, n.Result)
+	if len(list) >= most {
+		delete(s.results, list[0].ID)
+		list = list[1:]
+	}
+	return append(list, n)
 }
 
 // IsNotice reports whether a scheduler sends this kind, rather than an operator.
@@ -62,15 +72,11 @@ func (s *State) remember(r *Request, result Result) {
 	case r.Kind.IsEvent():
 		s.Events = append(s.Events[max(0, len(s.Events)+1-MaxEvents):], record(r, result))
 	case r.Kind.IsNotice():
-		s.index(r.ID, result)
 		n := notice{ID: r.ID, Result: result}
 		if r.Kind == EndJob && result.Refusal == nil {
 			n.Ended = r.Name
 		}
-		if s.notices = append(s.notices, n); len(s.notices) > maxNotices {
-			delete(s.results, s.notices[0].ID)
-			s.notices = s.notices[1:]
-		}
+		s.notices = s.keepForRetries(s.notices, maxNotices, n)
 		if r.Reason != "" {
 			c := record(r, result)
 			c.Request.ID = "" // its retries are remembered with the notices
@@ -125,6 +131,7 @@ func record(r *Request, result Result) *Change {
 	return c
 }
 
+// index keeps the result that a retry gets.
 func (s *State) index(id string, result Result) {
 	if id != "" {
 		s.results[id] = result

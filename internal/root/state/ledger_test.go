@@ -60,7 +60,7 @@ func TestAFloorIsReservedBeforeItIsPublishedAndUntilItIsReplaced(t *testing.T) {
 func TestADeadNodeKeepsOnlyItsOwnNamePending(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: SetFloor, Nodes: "n[001-512]", Watts: 150}, "")
-	for number := 2; a.Revision < thoroughEvery; number = min(number+1, 512) {
+	for number := 2; a.Revision < fullPruneEvery; number = min(number+1, 512) {
 		n := a.Node(fmt.Sprintf("n%03d", number))
 		a.step(wire.Step{Node: n.Name, Floor: n.FloorVersion})
 	}

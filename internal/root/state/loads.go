@@ -69,7 +69,7 @@ func (s *State) loadAfter(r *Request) Load {
 	}
 	if l.TTL != 0 {
 		const rounding = 2 // of both times, to whole seconds
-		l.Due = l.Read + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.notice())
+		l.Due = l.Read + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.leadTime())
 	}
 	return l
 }
@@ -92,7 +92,7 @@ func (s *State) planLoad(r *Request) (func(), *Refusal) {
 		l.Revision = s.Revision
 		sc.Loads = with(sc.Loads, l)
 		s.awaitReading(l)
-		s.reckon()
+		s.updateCeiling()
 	}, checkName("a load", l.Name)
 }
 
@@ -103,7 +103,7 @@ func (s *State) planRemoveLoad(name string) (func(), *Refusal) {
 	return func() {
 		s.replaceReadings(func(r UnmetReading) bool { return r.Load == name })
 		s.Schedule.Loads = without(s.Schedule.Loads, name)
-		s.reckon()
+		s.updateCeiling()
 	}, nil
 }
 
@@ -121,12 +121,7 @@ func (s *State) IsReading(r *Request) bool {
 
 // rememberReading keeps a late retry from putting an old reading in the place of a newer one.
 func (s *State) rememberReading(r *Request, result Result) {
-	s.index(r.ID, result)
-	s.readings = append(s.readings, notice{ID: r.ID, Result: result})
-	if len(s.readings) > maxReadings {
-		delete(s.results, s.readings[0].ID)
-		s.readings = s.readings[1:]
-	}
+	s.readings = s.keepForRetries(s.readings, maxReadings, notice{ID: r.ID, Result: result})
 }
 
 // Metered returns the revision of the last reading, or 0.

@@ -92,11 +92,13 @@ func (s *State) planMoves(kind Kind, nodes []*Node, moves []Move) (func(), *Refu
 	}, s.checkSizes(moves)
 }
 
+// regroup makes all of the leader's moves, or none if an operator's move or removal has come first.
 func (s *State) regroup(moves []Move) {
 	seen := make(map[string]bool, len(moves))
 	for _, m := range moves {
-		// An operator's move or removal comes first.
-		if n := s.nodes[m.Node]; n == nil || n.Leaving != 0 || seen[m.Node] || m.To == "" {
+		n := s.nodes[m.Node]
+		staying := n != nil && n.Leaving == 0
+		if !staying || seen[m.Node] || m.To == "" {
 			return
 		}
 		seen[m.Node] = true
@@ -107,7 +109,8 @@ func (s *State) regroup(moves []Move) {
 }
 
 // move breaks before it makes: it only tells nodes to leave. Each joins its
-// target when its old enclave has released it.
+// target when its old enclave has released it. A node that joined at once during a cut
+// would take the new enclave's grants while the old one's lease was still live.
 func (s *State) move(moves []Move) {
 	for _, m := range moves {
 		n := s.nodes[m.Node]
@@ -132,7 +135,8 @@ func (s *State) setTarget(n *Node, to string) {
 	if n.Target != "" {
 		s.Enclave(n.Target).Size--
 	}
-	if n.Target = to; to == "" {
+	n.Target = to
+	if to == "" {
 		return
 	}
 	i, found := s.findEnclave(to)

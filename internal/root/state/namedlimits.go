@@ -102,7 +102,7 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 	return func() {
 		sc := &s.Schedule
 		sc.Limits = with(sc.Limits, l)
-		s.reckon()
+		s.updateCeiling()
 		if watts := l.Lowest(sc.Window); watts < power.Max {
 			s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: AddLimit, Cap: watts, Limit: l.Name})
 		}
@@ -145,9 +145,12 @@ func (s *State) planRemoveLimit(name string) (func(), *Refusal) {
 			l.Watts, l.Times = l.Lowest(sc.Window), Times{Until: sc.Window.From, Zone: l.Zone}
 			sc.Limits = with(sc.Limits, l)
 		}
-		s.reckon()
+		s.updateCeiling()
 	}, nil
 }
+
+// fallsToCap reports whether the limit CapRamp is on its way down.
+func (l *NamedLimit) fallsToCap() bool { return l.Until == calendar.Forever }
 
 // rampCap goes to a new cap from wherever the last one and its ramp have got to.
 func (s *State) rampCap(r *Request) {
@@ -164,7 +167,7 @@ func (s *State) rampCap(r *Request) {
 		s.setCap(SetCap, r.Watts)
 	}
 	sc.Limits = with(sc.Limits, ramp)
-	s.reckon()
+	s.updateCeiling()
 }
 
 // endCapRamp comes before a cap that is set at once. A ramp that rises outlasts a lowering,
@@ -172,7 +175,7 @@ func (s *State) rampCap(r *Request) {
 func (s *State) endCapRamp(next power.Watts) {
 	sc := &s.Schedule
 	ramp, found := sc.Limit(CapRamp)
-	if found && (ramp.Until == calendar.Forever || next >= s.Cap) {
+	if found && (ramp.fallsToCap() || next >= s.Cap) {
 		sc.Limits = without(sc.Limits, CapRamp)
 		sc.sum()
 	}

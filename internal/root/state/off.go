@@ -66,7 +66,7 @@ func (s *State) depart(n *Node) {
 	s.unreserve(n)
 	s.setJobs(n, nil)
 	s.dropMember(n)
-	delete(s.doubted, n.Name)
+	delete(s.mismatches, n.Name)
 	delete(s.overdrawn, n.Name)
 	if n.Home != "" {
 		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant), Circuit: n.Circuit}
@@ -90,7 +90,7 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 		case n.Home == "":
 			continue
 		case !n.member():
-			growth.add(n.Circuit, s.growthFrom(n.Name, n.due()))
+			growth.add(n.Circuit, s.growthFrom(n.Name, n.reserveGoal()))
 		}
 		returning = append(returning, n)
 	}

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// thoroughEvery spaces the entries at which prunePending looks at every node.
-	thoroughEvery = 1024
+	// fullPruneEvery spaces the entries at which prunePending looks at every node. Fewer would
+	// free memory sooner, and slow more entries.
+	fullPruneEvery = 1024
 
 	// MaxPending is how many changes may wait before a change of nodes is refused.
 	MaxPending = 1000
@@ -24,43 +25,6 @@ type Pending struct {
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 }
 
-// Outcome says what has become of a revision. If no field is set, it is still under way.
-type Outcome struct {
-	Enforced   bool   // every node concerned has obeyed it, and has settled
-	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
-	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
-	Forgotten  bool   // it was either enforced or replaced, and the history does not say which
-}
-
-// Outcome returns what has become of the change that was saved at revision.
-func (s *State) Outcome(revision uint64) Outcome {
-	for _, gap := range s.Gaps {
-		if gap.After < revision && revision < gap.Recovery {
-			return Outcome{ReplacedBy: gap.Recovery, Lost: true}
-		}
-	}
-	i, found := s.findChange(revision)
-	if found && s.History[i].ReplacedBy != 0 {
-		return Outcome{ReplacedBy: s.History[i].ReplacedBy}
-	}
-	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
-	if waits || revision > s.Revision {
-		return Outcome{}
-	}
-	if outcome, known := s.Schedule.Outcomes.of(revision, found); known {
-		return outcome
-	}
-	// Only its entry says that a change was replaced or refused. Without that, a lowering
-	// that never took effect would look enforced.
-	if revision <= s.Dropped || found && s.History[i].Doubted {
-		return Outcome{Forgotten: true}
-	}
-	return Outcome{Enforced: true}
-}
-
-// Enforced is short for Outcome(revision).Enforced.
-func (s *State) Enforced(revision uint64) bool { return s.Outcome(revision).Enforced }
-
 // Waiting returns the nodes that p still waits for. A cap waits instead for the
 // enclaves whose Held is above their Offer.
 func (s *State) Waiting(p Pending) []string {
@@ -73,55 +37,57 @@ func (s *State) Waiting(p Pending) []string {
 	return waiting
 }
 
-// bounded are the kinds that wait for nodes.
-var bounded = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
+// waitingKinds can stay pending for as long as a node is down, so their number is bounded.
+var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
 
+// checkPending refuses a change that might wait while too many do, as each entry looks at them all.
 func (s *State) checkPending(kind Kind) *Refusal {
-	if s.format1 || !slices.Contains(bounded, kind) {
+	if s.format1 || !slices.Contains(waitingKinds, kind) {
 		return nil
 	}
 	allowance := 1
 	if kind == NodesOff { // it is what ends a wait for dead nodes
 		allowance = 2
 	}
-	awaited := s.listed()
-	if awaited >= allowance*s.maxListed() {
+	awaited := s.pendingNames()
+	if awaited >= allowance*s.maxPendingNames() {
 		awaited = 0
 		for _, p := range s.Pending {
 			awaited += len(s.Waiting(p)) + len(s.WaitingLimits(p))
 		}
 	}
-	if len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxListed() {
+	if len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
 		return nil
 	}
 	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", len(s.Pending))
 }
 
-// crowded reports whether a new cap or limit replaces even the higher ones that wait. It is
+// pendingIsFull reports whether a new cap or limit replaces even the higher ones that wait. It is
 // never refused because others do.
-func (s *State) crowded() bool { return len(s.Pending) >= 3*MaxPending }
+func (s *State) pendingIsFull() bool { return len(s.Pending) >= 3*MaxPending }
 
-// listed returns how many names the pending changes have between them.
-func (s *State) listed() (names int) {
+// pendingNames returns how many names the pending changes have between them.
+func (s *State) pendingNames() (names int) {
 	for _, p := range s.Pending {
 		names += len(p.Nodes) + len(p.Limits)
 	}
 	return names
 }
 
-// maxListed bounds that, and with it the time that an entry may take to look at them all.
-func (s *State) maxListed() int { return 4*len(s.nodes) + 10_000 }
+// maxPendingNames bounds that, and with it the time that an entry may take to look at them all.
+func (s *State) maxPendingNames() int { return 4*len(s.nodes) + 10_000 }
 
-// shortenLists drops the nodes that are done.
-func (s *State) shortenLists() {
+// dropDoneNames drops the nodes that are done.
+func (s *State) dropDoneNames() {
 	for i, p := range s.Pending {
 		s.Pending[i].Nodes, s.Pending[i].Limits = s.Waiting(p), s.WaitingLimits(p)
 	}
 }
 
+// await makes this entry's change pending until those nodes have obeyed it.
 func (s *State) await(kind Kind, nodes []*Node) {
-	if s.listed() >= s.maxListed() {
-		s.shortenLists()
+	if s.pendingNames() >= s.maxPendingNames() {
+		s.dropDoneNames()
 	}
 	p := Pending{Revision: s.Revision, Kind: kind}
 	for _, n := range nodes {
@@ -140,7 +106,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 func (n *Node) keepsWaiting(kind Kind, revision uint64) bool {
 	switch kind {
 	case AddNodes, NodesOn: // they are powered only afterwards, so no device can answer
-		return n.Reserved < n.due()
+		return n.Reserved < n.reserveGoal()
 	case SetFloor, SetHardware:
 		return n.FloorSince != 0 && n.FloorSince <= revision
 	}
@@ -164,36 +130,12 @@ func (s *State) replacePending(kind Kind, nodes []*Node, undoes func(*Node) bool
 	})
 }
 
-func (s *State) markReplaced(replaced func(Pending) bool) { s.markReplacedBy(s.Revision, replaced) }
-
-func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
-	copied := false
-	s.Pending = slices.DeleteFunc(s.Pending, func(p Pending) bool {
-		if !replaced(p) {
-			return false
-		}
-		if i, found := s.findChange(p.Revision); found {
-			if !copied { // readers share the history
-				s.History, copied = slices.Clone(s.History), true
-			}
-			s.History[i] = s.History[i].replacedBy(revision)
-		}
-		return true
-	})
-}
-
-func (c *Change) replacedBy(revision uint64) *Change {
-	marked := *c
-	marked.ReplacedBy = revision
-	return &marked
-}
-
 // prunePending looks at each change only as far as its first waiting node, so
 // that an entry's cost does not grow with the changes' sizes. Now and then it looks
 // at all, or one dead node would keep a long list for good.
 func (s *State) prunePending() {
-	if s.Revision%thoroughEvery == 0 {
-		s.shortenLists()
+	if s.Revision%fullPruneEvery == 0 {
+		s.dropDoneNames()
 	}
 	kept, machine := s.Pending[:0], s.capBudget()
 	for _, p := range s.Pending {

@@ -83,9 +83,9 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	return nil
 }
 
-// find takes and returns the FoundIn of a machine that is heard. Only the first time in a recovery
-// begins its wait anew: a machine announces itself again whenever it gains or loses a node's lease.
-func (s *State) find(foundIn uint64) uint64 {
+// noteFound takes and returns the FoundIn of a machine that is heard. Only its first announcement in a
+// recovery begins the wait anew: a machine announces itself again whenever it gains or loses a node's lease.
+func (s *State) noteFound(foundIn uint64) uint64 {
 	if !s.Recovering || foundIn == s.Epoch {
 		return foundIn
 	}

@@ -223,7 +223,8 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 
 func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	names, refusal := expand(r.Nodes)
-	if refusal == nil && (r.Kind == MoveNodes || r.Kind == CreateEnclave || r.To != "") {
+	namesEnclave := r.Kind == MoveNodes || r.Kind == CreateEnclave || r.To != ""
+	if refusal == nil && namesEnclave {
 		refusal = checkEnclaveName(r.To)
 	}
 	if refusal != nil {

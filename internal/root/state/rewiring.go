@@ -8,6 +8,12 @@ import (
 	"wattlease/internal/protocol/ledger"
 )
 
+// A list of circuits is taken in three steps, so that only the second visits names on the roots' loop, and each once:
+//
+//  1. cells.go sorts its names into cells, by the lines that they lie in.
+//  2. nesting.go splits the cells into regions, by the circuits that they lie in now, and checks that all will nest.
+//  3. This file removes and adds circuits and their parts.
+
 // rewiring is a planned change of which circuits there are. A circuit's nodes are fixed, so
 // one that is listed with other nodes than it has is removed and added.
 type rewiring struct {
@@ -91,8 +97,9 @@ func (s *State) draft(lines []ListedCircuit, cells []Cell, prune bool) *rewiring
 	return w
 }
 
+// list keeps the old circuit of a line's name if that has exactly its nodes, and otherwise replaces it.
 func (w *rewiring) list(line ListedCircuit, size int, old *Circuit, kept int) {
-	if kept == size && old.Size == size {
+	if old != nil && kept == size && old.Size == size {
 		w.listed = append(w.listed, old)
 		delete(w.removed, old)
 		return

@@ -3,20 +3,9 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
-)
-
-// These are in seconds, as all of a Schedule's times are.
-const (
-	// loweringTime is how long a lease may outlast the renewal that the root last confirmed.
-	loweringTime = 5
-	// clockError is how far a clock that counts as right may be from the true time.
-	clockError = 1
-	// commitTime is how far the log's time may lag behind the clocks before leases are held up.
-	commitTime = 1
 )
 
 // Schedule is what lowers the ceiling under the cap: named limits and other loads. Its lists
@@ -60,68 +49,12 @@ func (m *Machine) BindingLimit() string {
 	return ""
 }
 
-// NeedsTime reports whether the request must carry Now.
-func (r *Request) NeedsTime() bool {
-	return r.Denied == "" && (r.Kind == AddLimit || r.Kind == SetLoad || r.Ramp != 0)
-}
-
-// notice returns how long before its start a limit is applied. A lease that is renewed 4 s before
-// would otherwise still be drawn after the start, if the roots or its manager died in between.
-func (s *State) notice() int64 {
-	var settle time.Duration
-	for _, e := range s.Enclaves {
-		settle = max(settle, e.Settle())
-	}
-	return loweringTime + int64((settle+time.Second-1)/time.Second) + clockError + commitTime
-}
-
-func (s *State) windowAt(now calendar.Period) calendar.Period {
-	return calendar.Period{From: now.From - clockError, Until: now.Until + s.notice()}
-}
-
-// Covers reports whether a lease that is renewed now, under the present ceiling, breaks no coming limit or fallback.
-func (s *State) Covers(now calendar.Period) bool {
+// updateCeiling follows every change of the limits, the loads or the window.
+func (s *State) updateCeiling() {
 	sc := &s.Schedule
-	if now.Until <= sc.Now.Until+commitTime {
-		return true
-	}
-	// Each counts by itself: one that a lower limit hides would show as soon as that was removed.
-	ahead := calendar.Period{From: sc.Window.From, Until: s.windowAt(now).Until}
-	falls := func(l NamedLimit) bool { return l.Lowest(ahead) < min(l.Lowest(sc.Window), s.Feed) }
-	rises := func(l Load) bool { return l.Most(ahead) > l.Most(sc.Window) }
-	return !slices.ContainsFunc(sc.Limits, falls) && !slices.ContainsFunc(sc.Loads, rises)
-}
-
-// After returns what Now would be after an entry with that time. Bounds that only waver do not take it
-// back, or limits would flicker. Those that contradict it do, as when wrong clocks have been put right.
-func (sc *Schedule) After(now calendar.Period) calendar.Period {
-	const waver = 2
-	if sc.Now.From <= now.Until+waver {
-		now.From = max(now.From, sc.Now.From)
-	}
-	if sc.Now.Until <= now.Until+waver {
-		now.Until = max(now.Until, sc.Now.Until)
-	}
-	return now
-}
-
-// tellTime comes before the rest of its entry. A zero time says nothing.
-func (s *State) tellTime(now calendar.Period) {
-	if now.Until == 0 {
-		return
-	}
-	sc := &s.Schedule
-	sc.Now = sc.After(now)
-	if window := s.windowAt(sc.Now); window != sc.Window {
-		sc.Window = window
-		s.reckon()
-	}
-}
-
-// reckon follows every change of the limits, the loads or the window.
-func (s *State) reckon() {
-	sc := &s.Schedule
-	if ramp, found := sc.Limit(CapRamp); found && ramp.Until == calendar.Forever && ramp.From <= sc.Window.Until {
+	ramp, found := sc.Limit(CapRamp)
+	arrived := found && ramp.fallsToCap() && ramp.From <= sc.Window.Until
+	if arrived {
 		s.Cap, sc.Limits = ramp.Watts, without(sc.Limits, CapRamp)
 	}
 	over := func(l NamedLimit) bool { return l.Ended(sc.Window) && l.Lowest(sc.Window) >= cmp.Or(s.Cap, s.Feed) }
@@ -211,25 +144,4 @@ func checkRamp(rate power.Rate) *Refusal {
 		return refuse(Invalid, "a ramp must be from %v to %v, not %v", power.Rate(1), power.MaxRate, rate)
 	}
 	return nil
-}
-
-// named is an item of a Schedule's lists.
-type named interface{ name() string }
-
-func find[T named](list []T, name string) (item T, found bool) {
-	i := slices.IndexFunc(list, func(item T) bool { return item.name() == name })
-	if i < 0 {
-		return item, false
-	}
-	return list[i], true
-}
-
-func without[T named](list []T, name string) []T {
-	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return item.name() == name })
-}
-
-func with[T named](list []T, item T) []T {
-	list = append(without(list, item.name()), item)
-	slices.SortFunc(list, func(a, b T) int { return cmp.Compare(a.name(), b.name()) })
-	return list
 }

@@ -1,6 +1,13 @@
 // Package state is what the roots replicate: the cap, floors, membership, who
 // serves each enclave, and the committed ledger. Applying the same log gives the
 // same state on every replica.
+//
+// An entry is a Genesis, a client's Request, or the leader's Update: start with apply.go. Each kind of
+// request has a plan function, which changes nothing. It returns a refusal, or else the function that makes
+// the change, so a dry run and the real one share their checks. A plan may return both; the refusal then counts.
+//
+// Whatever an entry does, Apply ends by fitting the offers to the headroom that is left, reserving
+// the floors that now have room, and dropping from Pending the changes that are now enforced.
 package state
 
 import (
@@ -46,7 +53,7 @@ type State struct {
 	touched     []*Circuit          // by the entry being applied
 	jobChanges  JobChanges          // by the last entry
 	raising     map[string]*Node    // those that wait for a floor to be reserved
-	doubted     map[string]*Node    // every mismatched node, and some that no longer are
+	mismatches  map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn   map[string]*Node    // those that have an Overdraw
 	format1     bool                // the entry being applied has that format
 }
@@ -107,6 +114,14 @@ type Enclave struct {
 // Settle returns at least the longest that one of its nodes goes on drawing a setting that has fallen.
 func (e *Enclave) Settle() time.Duration { return e.LongestSettle }
 
+// LongestSettle returns that of all enclaves.
+func (s *State) LongestSettle() (settle time.Duration) {
+	for _, e := range s.Enclaves {
+		settle = max(settle, e.Settle())
+	}
+	return settle
+}
+
 // Node is one registered node.
 type Node struct {
 	// A job notice visits only these, so they lie together in memory.
@@ -133,6 +148,7 @@ type Node struct {
 	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
 	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
 
+	// See floors.go.
 	Floor        power.Watts // as last asked
 	Published    power.Watts // what grants carry
 	Reserved     power.Watts // the highest floor that its device may have
@@ -155,7 +171,7 @@ func (n *Node) member() bool { return n.Enclave != "" }
 func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
-		results: map[string]Result{}, raising: map[string]*Node{}, doubted: map[string]*Node{}, overdrawn: map[string]*Node{},
+		results: map[string]Result{}, raising: map[string]*Node{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
 }
@@ -173,6 +189,15 @@ func (s *State) Node(name string) *Node { return s.nodes[name] }
 
 // NodeCount returns the number of registered nodes that are not off.
 func (s *State) NodeCount() int { return len(s.nodes) }
+
+// NodeNames returns the registered nodes, in no fixed order.
+func (s *State) NodeNames() []string {
+	names := make([]string, 0, len(s.nodes))
+	for name := range s.nodes {
+		names = append(names, name)
+	}
+	return names
+}
 
 // Enclave returns the enclave with that name, or nil.
 func (s *State) Enclave(name string) *Enclave {

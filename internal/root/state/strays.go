@@ -85,7 +85,7 @@ func (s *State) findStray(name string, id uint64, addr netip.AddrPort) int {
 }
 
 func (s *State) strayFloor(a *Announcement) power.Watts {
-	return min(a.draws(), s.credibleFloor(a.Node))
+	return min(a.leastDraw(), s.credibleFloor(a.Node))
 }
 
 func (s *State) isNewsOfStray(a *Announcement) bool {
@@ -95,7 +95,8 @@ func (s *State) isNewsOfStray(a *Announcement) bool {
 	}
 	stray := &s.strays[a.Node][i]
 	known := stray.Heard && stray.Addr == a.Addr && stray.Hardware.Key() == a.Hardware.Key()
-	return !known || s.strayFloor(a) > stray.Floor || stray.Assumed && !s.Recovering
+	endsGuess := stray.Assumed && !s.Recovering
+	return !known || s.strayFloor(a) > stray.Floor || endsGuess
 }
 
 func (s *State) strayFrom(a *Announcement) Stray {
@@ -115,7 +116,7 @@ func (s *State) hearStray(a *Announcement) {
 			heard.Cause = before.Cause
 		}
 	}
-	heard.FoundIn = s.find(heard.FoundIn)
+	heard.FoundIn = s.noteFound(heard.FoundIn)
 	if !s.servable(a) {
 		heard.Cause = StrayRefused
 	}
@@ -127,7 +128,8 @@ func (s *State) hearStray(a *Announcement) {
 	s.addStray(heard)
 }
 
-// floorWith returns the stray's floor once it has announced one. That may be the older word.
+// floorWith returns the stray's floor once it has announced one. Only a recovery's guess is lowered: the
+// announcement may be a late one, from before a grant raised the floor.
 func (stray Stray) floorWith(announced power.Watts) power.Watts {
 	if stray.Assumed {
 		return announced

@@ -27,21 +27,6 @@ type Update struct {
 	Gone      []string  `cbor:",omitempty"` // removed nodes that had fallen silent
 }
 
-// Lease sets an enclave's line of the ledger.
-type Lease struct {
-	_           struct{} `cbor:",toarray"`
-	Enclave     string
-	Offer, Held power.Watts
-}
-
-// PartLease sets a part's line of its circuit's ledger.
-type PartLease struct {
-	_           struct{} `cbor:",toarray"`
-	Enclave     string
-	Part        uint32
-	Offer, Held power.Watts
-}
-
 // Assignment gives an enclave to a manager, under a new fence.
 type Assignment struct {
 	Enclave string
@@ -88,6 +73,7 @@ func (s *State) update(u *Update) {
 	if u.Feed != 0 && s.Feed == 0 {
 		s.Feed = max(s.Cap, u.Feed)
 	}
+	// If this entry or one before it has found another machine, more may follow, and the wait begins anew.
 	if u.Quiet != 0 && u.Quiet == s.LastFound {
 		s.Recovering = false
 		s.touchAllCircuits()
@@ -97,73 +83,9 @@ func (s *State) update(u *Update) {
 	}
 }
 
-// rebalance sums up the lines that an entry has for one ledger.
-type rebalance struct {
-	held   power.Watts // how much more will be
-	raises bool
-}
-
-func (r rebalance) with(moreOffer, moreHeld power.Watts) rebalance {
-	return rebalance{r.held + moreHeld, r.raises || moreOffer > 0 || moreHeld > 0}
-}
-
-func (r rebalance) overruns(held, headroom power.Watts) bool {
-	return r.raises && held+r.held > headroom
-}
-
-// setLeases applies all of the lines or none. The leader may have proposed them
-// before it saw an entry that took headroom away, so raises are checked again.
-func (s *State) setLeases(leases []Lease, partLeases []PartLease) {
-	var machine rebalance
-	for _, l := range leases {
-		if e := s.Enclave(l.Enclave); e != nil {
-			machine = machine.with(l.Offer-e.Offer, l.Held-e.Held)
-		}
-	}
-	parts := s.partsOf(partLeases)
-	if machine.overruns(s.Held(), s.Headroom()) || s.overrunsCircuit(parts, partLeases) {
-		return
-	}
-	for _, l := range leases {
-		if e := s.Enclave(l.Enclave); e != nil {
-			e.Offer, e.Held = l.Offer, l.Held
-		}
-	}
-	for i, p := range parts {
-		if p != nil {
-			p.set(partLeases[i].Offer, partLeases[i].Held)
-		}
-	}
-}
-
-// partsOf returns the part of each line, or nil if that has ended.
-func (s *State) partsOf(leases []PartLease) []*Part {
-	parts := make([]*Part, len(leases))
-	for i, l := range leases {
-		if e := s.Enclave(l.Enclave); e != nil {
-			parts[i] = e.PartByID(l.Part)
-		}
-	}
-	return parts
-}
-
-func (s *State) overrunsCircuit(parts []*Part, leases []PartLease) bool {
-	circuits := map[*Circuit]rebalance{}
-	for i, p := range parts {
-		if p != nil {
-			circuits[p.Circuit] = circuits[p.Circuit].with(leases[i].Offer-p.Offer, leases[i].Held-p.Held)
-		}
-	}
-	for c, r := range circuits {
-		if r.overruns(c.held, s.CircuitHeadroom(c)) {
-			return true
-		}
-	}
-	return false
-}
-
 // Awaits reports whether the state is waiting for a step. Steps name the revision
-// that they answer, so a late answer is never taken for a newer one.
+// that they answer. Otherwise a late release, from before a node left and came back, would
+// let it join its next enclave while it has a lease from this one.
 func (s *State) Awaits(p Progress) (floor, release bool) {
 	n := s.nodes[p.Step.Node]
 	if n == nil || s.Enclave(n.Enclave).Fence != p.Fence {

@@ -146,10 +146,10 @@ func TestAColdStartSharesEvenly(t *testing.T) {
 	t.Parallel()
 	s := parse(t, `
 duration: 2s
-machine: {nodes: 1280, cap: 2.56MW, enclave_size: 128, roots: 3, managers: 5, device: bmc}
+machine: {nodes: 1280, cap: 2.56MW, enclave_size: 64, roots: 3, managers: 2, device: bmc}
 jobs: [{id: a, nodes: "n[0001-1280]", power: 3kW}]
 `)
-	if report, _ := play(t, s); report.Scores.MisplacedPct > 15 { // that would be 25%
+	if report, _ := play(t, s); report.Scores.MisplacedPct > 3 { // that would be 14%
 		t.Errorf("%.1f%% misplaced", report.Scores.MisplacedPct)
 	}
 }

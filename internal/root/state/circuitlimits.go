@@ -42,7 +42,7 @@ func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
 	}
 	s.replaceLimits(func(earlier AwaitedLimit) bool {
 		limit, set := next[earlier.Circuit]
-		return set && (earlier.Limit < limit || s.crowded())
+		return set && (earlier.Limit < limit || s.pendingIsFull())
 	})
 	for _, l := range limits {
 		c := s.Circuit(l.Circuit)

@@ -11,7 +11,7 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// former puts into words what a request is about to replace, or returns "".
+// former returns Change.Was: what a request is about to replace, in words, or "".
 func (s *State) former(r *Request) string {
 	if r.format1 { // or a root that replays the entry would differ from one whose snapshot has it
 		return ""

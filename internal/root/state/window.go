@@ -1,0 +1,77 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/calendar"
+)
+
+// The state reads no clock. Entries bring it the time, and it applies every limit that is in effect
+// anywhere in a window from just before that time until the leases that are out have ended.
+
+// These are in seconds, as all of a Schedule's times are.
+const (
+	// loweringTime is how long a lease may outlast the renewal that the root last confirmed.
+	loweringTime = 5
+	// clockError is how far a clock that counts as right may be from the true time.
+	clockError = 1
+	// commitTime is how far the log's time may lag behind the clocks before leases are held up.
+	commitTime = 1
+)
+
+// NeedsTime reports whether the request must carry Now.
+func (r *Request) NeedsTime() bool {
+	timed := r.Kind == AddLimit || r.Kind == SetLoad || r.Ramp != 0
+	return timed && r.Denied == ""
+}
+
+// leadTime returns how long before its start a limit is applied. A lease that is renewed 4 s before
+// would otherwise still be drawn after the start, if the roots or its manager died in between.
+func (s *State) leadTime() int64 {
+	settle := int64((s.LongestSettle() + time.Second - 1) / time.Second)
+	return loweringTime + settle + clockError + commitTime
+}
+
+func (s *State) windowAt(now calendar.Period) calendar.Period {
+	return calendar.Period{From: now.From - clockError, Until: now.Until + s.leadTime()}
+}
+
+// Covers reports whether a lease that is renewed now, under the present ceiling, breaks no coming limit or fallback.
+func (s *State) Covers(now calendar.Period) bool {
+	sc := &s.Schedule
+	if now.Until <= sc.Now.Until+commitTime {
+		return true
+	}
+	// Each counts by itself: one that a lower limit hides would show as soon as that was removed.
+	ahead := calendar.Period{From: sc.Window.From, Until: s.windowAt(now).Until}
+	falls := func(l NamedLimit) bool { return l.Lowest(ahead) < min(l.Lowest(sc.Window), s.Feed) }
+	rises := func(l Load) bool { return l.Most(ahead) > l.Most(sc.Window) }
+	return !slices.ContainsFunc(sc.Limits, falls) && !slices.ContainsFunc(sc.Loads, rises)
+}
+
+// After returns what Now would be after an entry with that time. Bounds that only waver do not take it
+// back, or limits would flicker. Those that contradict it do, as when wrong clocks have been put right.
+func (sc *Schedule) After(now calendar.Period) calendar.Period {
+	const waver = 2 // seconds by which the bounds of clocks that count as right can differ
+	if sc.Now.From <= now.Until+waver {
+		now.From = max(now.From, sc.Now.From)
+	}
+	if sc.Now.Until <= now.Until+waver {
+		now.Until = max(now.Until, sc.Now.Until)
+	}
+	return now
+}
+
+// advanceTime comes before the rest of its entry. A zero time says nothing.
+func (s *State) advanceTime(now calendar.Period) {
+	if now.Until == 0 {
+		return
+	}
+	sc := &s.Schedule
+	sc.Now = sc.After(now)
+	if window := s.windowAt(sc.Now); window != sc.Window {
+		sc.Window = window
+		s.updateCeiling()
+	}
+}
