@@ -125,3 +125,31 @@ func TestChangingEveryKey(t *testing.T) {
 	}
 	start(t, "cap", "--cluster", dir, "--token-file", c.Config.AdminTokenFile()).finish(6)
 }
+
+func TestABackupHoldsTheRecordsOfJobs(t *testing.T) {
+	t.Parallel()
+	c, ctx, file := clustertest.Start(t), t.Context(), filepath.Join(t.TempDir(), "backup")
+	c.StartNodes()
+	wattlease := func(args ...string) *program { return start(t, append(args, "--cluster", c.Config.Dir)...) }
+	wattlease("job", "start", "7", "n[001-064]", "--account", "climate").finish(0)
+	eventually(t, "the job has been measured", func() bool { return must(c.Admin.Job(ctx, "7")).EnergyJ != nil })
+	wattlease("job", "end", "7").finish(0)
+	if out := wattlease("backup", file, "--no-records").finish(0); !strings.Contains(out, "0 job records") {
+		t.Errorf("a backup with no records says %s", out)
+	}
+	if out := wattlease("backup", file).finish(0); !strings.Contains(out, "1 job record") {
+		t.Errorf("a backup just after a job's end says %s", out)
+	}
+	for id := range c.Roots {
+		c.StopRoot(id)
+	}
+	for id := range c.Roots {
+		wattlease("restore", file, "--id", fmt.Sprint(id), "--data", t.TempDir())
+	}
+	c.Await("a leader", func(api.Status) bool { return true })
+	job := must(c.Admin.Job(ctx, "7"))
+	rows := must(c.Admin.Usage(ctx, api.UsageQuery{By: "account", Since: job.Ended})).Rows
+	if job.EnergyJ == nil || len(rows) != 1 || rows[0].Name != "climate" || *rows[0].EnergyJ != *job.EnergyJ {
+		t.Errorf("the restored cluster has %+v, and the usage %+v", job, rows)
+	}
+}

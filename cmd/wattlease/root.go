@@ -111,11 +111,11 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	snapshot, err := c.Snapshot(c.Cluster)
+	backup, err := c.Open(c.Cluster)
 	if err != nil || c.DryRun {
 		return cli.Report(err, c.JSON)
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: snapshot, Cap: c.Cap}, c.Exit)
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: backup.State.Snapshot(), Records: backup.Records(), Cap: c.Cap}, c.Exit)
 }
 
 type replaceCommand struct {

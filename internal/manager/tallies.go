@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -39,7 +40,13 @@ func (m *Manager) tellRoots(now clock.Time) {
 	if now < r.drawsDue {
 		return
 	}
+	span := drawsGap + min(now.Sub(r.drawsDue), drawsGap)
 	r.drawsDue = now.Add(drawsGap)
+	for _, e := range m.enclaves {
+		if len(e.limits) > 1 {
+			e.tellOfParts(now, span)
+		}
+	}
 	if draws := m.jobDraws(now); len(draws) > 0 {
 		for _, page := range wire.Pages(draws) {
 			m.sendToAll(&wire.Draws{Session: m.config.Session, Jobs: page})
@@ -80,18 +87,72 @@ func (n *member) readsForJob(now clock.Time) bool {
 	return n.job != nil && n.heardLately(now) && n.heard.Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
 }
 
-// cause returns what would keep the node from getting more.
-func (n *member) cause() wire.Cause {
-	met := water.Level(water.TierOf(n.Priority) + 1) // the level at which it has its want
+// tellOfParts gives the leader the energy of the enclave's parts over some time, and all roots the jobs that they hold back.
+func (e *enclave) tellOfParts(now clock.Time, span time.Duration) {
+	m := e.manager
+	var energy []wire.PartEnergy
+	var holds []wire.PartHold
+	for _, l := range e.limits[1:] {
+		var draw power.Watts
+		for _, n := range l.members {
+			if n.heardLately(now) {
+				draw += n.draw
+			}
+		}
+		energy = append(energy, wire.PartEnergy{Part: l.part, Joules: uint64(float64(draw) * span.Seconds())})
+		holds = append(holds, l.holds(now)...)
+	}
+	for _, page := range wire.Pages(energy) {
+		m.out.Send(m.root, &wire.PartDraws{Session: m.config.Session, Enclave: e.tenure.Enclave, Energy: page})
+	}
+	if len(holds) == 0 {
+		return
+	}
+	for _, page := range wire.Pages(holds) {
+		m.sendToAll(&wire.PartDraws{Session: m.config.Session, Enclave: e.tenure.Enclave, Holds: page})
+	}
+}
+
+// holds counts, job by job, the nodes that a part's limit throttles.
+func (l *limit) holds(now clock.Time) (holds []wire.PartHold) {
+	if l.pool.Binds() >= water.TierPeak {
+		return nil
+	}
+	for _, n := range l.members {
+		if n.Job == 0 || n.binder() != l || !n.reading(now).Throttled {
+			continue
+		}
+		if len(holds) == 0 || holds[len(holds)-1].Job != n.jobTag() { // a job's nodes are mostly neighbours
+			holds = append(holds, wire.PartHold{Part: l.part, Job: n.jobTag()})
+		}
+		holds[len(holds)-1].Nodes++
+	}
+	return holds
+}
+
+// met returns the level at which the node has its want.
+func (n *member) met() water.Level { return water.Level(water.TierOf(n.Priority) + 1) }
+
+// binder returns the part that holds the node lowest, if that is under its want and under the machine's level.
+func (n *member) binder() (binder *limit) {
+	level := min(n.met(), n.enclave.level)
 	for _, l := range n.limits[1:] {
-		if l.pool.Binds() < min(met, n.enclave.level) {
-			return wire.ByCircuit
+		if l.pool.Binds() < level {
+			binder, level = l, l.pool.Binds()
 		}
 	}
-	switch e := n.enclave; {
-	case e.level < met && !e.ramp.binds:
+	return binder
+}
+
+// cause returns what would keep the node from getting more.
+func (n *member) cause() wire.Cause {
+	e := n.enclave
+	switch {
+	case n.binder() != nil:
+		return wire.ByCircuit
+	case e.level < n.met() && !e.ramp.binds:
 		return wire.ByCap
-	case e.level < met, e.ramped() && e.level < water.TierSpare: // see underRamp
+	case e.ramped() && e.level < water.TierSpare: // see underRamp
 		return wire.ByRamp
 	}
 	return wire.CatchingUp

@@ -52,7 +52,7 @@ type Config struct {
 	// that depends on the change is sent.
 	Applied func(*state.State)
 
-	// Tallied, if set, gets each wire.Tallies and wire.Draws, and must not keep it.
+	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it.
 	Tallied func(wire.Message)
 
 	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
@@ -152,7 +152,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.Announce:
 		r.receiveAnnounce(now, from, m)
 		return
-	case *wire.Tallies, *wire.Draws:
+	case *wire.Tallies, *wire.Draws, *wire.PartDraws:
 		if r.config.Tallied != nil {
 			r.config.Tallied(m)
 		}

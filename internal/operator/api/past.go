@@ -37,6 +37,7 @@ type JobRun struct {
 type Hold struct {
 	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease"`
 	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
+	Circuit string  `json:"circuit,omitempty" doc:"With the code circuit: its name. Empty for all beyond the five that throttled the job most"`
 	Seconds float64 `json:"seconds"`
 	Text    string  `json:"text"`
 }

@@ -180,7 +180,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	collectPriorities(out, c.root.Jobs().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
 	if c.detail != nil {
-		collectCircuits(out, c.detail.AllCircuits().Circuits)
+		collectCircuits(out, c.detail.AllCircuits().Circuits, c.root.Jobs().CircuitJoules())
 	}
 }
 
@@ -188,7 +188,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 const maxCircuitSeries = 2000
 
 // collectCircuits takes the outermost circuits, so that the same ones are left out of each scrape.
-func collectCircuits(out emitter, circuits []api.Circuit) {
+func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint64) {
 	slices.SortStableFunc(circuits, func(a, b api.Circuit) int { return a.Depth - b.Depth })
 	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
 		label := []string{"circuit", circuit.Name}
@@ -196,6 +196,7 @@ func collectCircuits(out emitter, circuits []api.Circuit) {
 		gauge(out, "circuit_enforced_watts", "The most that a circuit's nodes can be set to now.", circuit.EnforcedW, label...)
 		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)
 		gauge(out, "circuit_draw_unmeasured_watts", "The part of a circuit's draw that no sensor has read.", circuit.UnmeasuredW, label...)
+		counter(out, "circuit_energy_joules_total", "What a circuit's sensors measured while this root led.", joules[circuit.Name], label...)
 		flag(out, "circuit_binds", "Whether a circuit's own limit holds nodes back.", circuit.Binds, label...)
 	}
 }

@@ -45,7 +45,7 @@ func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.U
 		return nil, problemf(api.CodeInvalid, "the first day, %s, is after the last, %s; days are in UTC", q.Since.Format(time.DateOnly), q.Until.Format(time.DateOnly))
 	}
 	by := map[string]joblog.Grouping{"account": joblog.ByAccount, "user": joblog.ByUser, "partition": joblog.ByPartition}[q.By]
-	s.root.Jobs().AwaitTallies(ctx, "")
+	s.root.Jobs().Flush(ctx)
 	err := s.inTurn(ctx, func() error {
 		copying := s.copying()
 		usage, err := s.root.Jobs().Usage(by, joblog.DayOf(q.Since), joblog.DayOf(q.Until))

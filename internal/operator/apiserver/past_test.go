@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,11 +141,41 @@ func TestMetricsCountEnergyByEnclaveAndPriority(t *testing.T) {
 		`priority_draw_watts\{priority="high"\} 3\d{4}`, `priority_energy_joules_total\{priority="high"\} [1-9].*`, `priority_nodes\{priority="low"\} 0`,
 		`enclave_draw_watts\{enclave="e002"\} 153600`, `enclave_energy_joules_total\{enclave="e001"\} [1-9].*`, `energy_joules_total [1-9].*`,
 	} {
-		if !poll.Until(func() bool {
-			_, metrics := r.call(r.leader(), r.AdminToken, "/metrics", "")
-			return regexp.MustCompile("\nwattlease_" + line + "\n").MatchString(metrics)
-		}) {
-			t.Errorf("no metric matches %s", line)
-		}
+		r.awaitMetric(line)
 	}
+}
+
+func (r rig) awaitMetric(line string) {
+	r.t.Helper()
+	if !poll.Until(func() bool {
+		_, metrics := r.call(r.leader(), r.AdminToken, "/metrics", "")
+		return regexp.MustCompile("\nwattlease_" + line + "\n").MatchString(metrics)
+	}) {
+		r.t.Errorf("no metric matches %s", line)
+	}
+}
+
+func TestAJobsRecordAndTheMetricsNameItsCircuit(t *testing.T) {
+	r := wired(t)
+	ctx := t.Context()
+	must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack2", LimitW: 100_000}))
+	isRack := func(h api.Hold) bool { return h.Code == "circuit" && h.Circuit == "rack2" }
+	r.awaitJob("7", "a hold by its circuit", func(j api.JobReport) bool { return slices.ContainsFunc(j.ThrottledBy, isRack) })
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+	r.want(1, r.AdminToken, "/v1/why?subject=7", "", http.StatusOK, `"circuits":"rack2"`)
+	r.awaitMetric(`circuit_energy_joules_total\{circuit="rack2"\} [1-9].*`)
+}
+
+func TestAJobsRecordNamesTheRamp(t *testing.T) {
+	r := start(t)
+	r.StartNodes()
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+	must(r.Admin.SetRamp(t.Context(), api.SetRamp{RampWPerMin: 60}))
+	was := must(r.Admin.Status(t.Context())).CapW
+	for _, watts := range []int64{must(r.Admin.Status(t.Context())).FloorsW + 10_000, was} {
+		must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: watts}))
+		r.Await("the cap", func(s api.Status) bool { return s.SettingW <= watts })
+	}
+	isRamp := func(h api.Hold) bool { return h.Code == "ramp" }
+	r.awaitJob("7", "a hold by the ramp", func(j api.JobReport) bool { return slices.ContainsFunc(j.ThrottledBy, isRamp) })
 }

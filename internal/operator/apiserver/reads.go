@@ -13,7 +13,6 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
-	"wattlease/internal/root/backup"
 )
 
 type none = struct{}
@@ -93,7 +92,7 @@ func (s *server) registerReads() {
 	reading(s, answering[api.Progress](s, huma.Operation{
 		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is, or has been replaced or forgotten",
 	}), anyone, s.progress)
-	reading(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state, as a file for `wattlease restore`"}, admins, s.backup)
+	reading(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state and the records of jobs, as a file for `wattlease restore`"}, admins, s.backup)
 }
 
 func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], error) {
@@ -217,17 +216,4 @@ func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.P
 		return err
 	})
 	return encode(progress), err
-}
-
-func (s *server) backup(ctx context.Context, _ *none) (*answer[none], error) {
-	file := &answer[none]{contentType: "application/gzip"}
-	return file, s.inTurn(ctx, func() error {
-		var snapshot func() []byte
-		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { snapshot = r.Snapshot() }); err != nil {
-			return err
-		}
-		file.plain = backup.Pack(snapshot(), time.Now())
-		s.log.Info("a backup was taken", "actor", callerOf(ctx).Name)
-		return nil
-	})
 }

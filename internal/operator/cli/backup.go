@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,7 +20,8 @@ import (
 
 type backupCmd struct {
 	common
-	File string `arg:"" help:"Where to write it. An existing file is replaced only by a whole, checked backup."`
+	File      string `arg:"" help:"Where to write it. An existing file is replaced only by a whole, checked backup."`
+	NoRecords bool   `help:"Leave out the records of ended jobs and the daily totals, which are most of the file."`
 }
 
 // contents describes a backup.
@@ -35,11 +35,12 @@ type contents struct {
 	Circuits int       `json:"circuits"`
 	Tokens   int       `json:"tokens"`
 	History  int       `json:"history"`
+	Jobs     int       `json:"job_records"`
 }
 
 func contentsOf(file string, b backup.Backup) contents {
 	s := b.State
-	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials)}
+	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials), b.Jobs}
 }
 
 func printContents(p printer, c contents) {
@@ -47,17 +48,18 @@ func printContents(p printer, c contents) {
 	if c.Circuits > 0 {
 		groups += ", " + text.Count(c.Circuits, "circuit", "circuits")
 	}
-	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %s, %s, %s", c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes,
-		groups, text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"))
+	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %s, %s, %s, %s", c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes,
+		groups, text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"),
+		text.Count(c.Jobs, "job record", "job records"))
 }
 
 func (cmd *backupCmd) Run(ctx context.Context) error {
 	return cmd.run(func(c *client.Client) error {
-		file, err := c.Backup(ctx)
+		file, err := c.Backup(ctx, !cmd.NoRecords)
 		if err != nil {
 			return err
 		}
-		b, err := backup.Unpack(bytes.NewReader(file))
+		b, err := backup.Unpack(file)
 		if err != nil {
 			return err
 		}
@@ -85,13 +87,12 @@ func (*Restore) Help() string {
 Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor are its circuits: if it has any, nodes stay at their floors until "wattlease circuit confirm". If the first were added after it, import them before you name a cap.`
 }
 
-// Snapshot says what the backup holds, and returns the state to start from.
-func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
-	file, err := os.Open(cmd.File)
+// Open says what the backup holds, and returns it as it is to be restored.
+func (cmd *Restore) Open(clusterDir string) (*backup.Backup, error) {
+	file, err := os.ReadFile(cmd.File)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	b, err := backup.Unpack(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", cmd.File, err)
@@ -107,7 +108,7 @@ func (cmd *Restore) Snapshot(clusterDir string) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return b.State.Snapshot(), show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
+	return &b, show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
 }
 
 func (cmd *Restore) noteWhatFollows(s *state.State) {

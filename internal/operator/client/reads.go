@@ -129,9 +129,18 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Account, error) {
 	return get[[]api.Account](ctx, c, "/v1/tokens")
 }
 
-// Backup returns a backup of the cluster's saved state.
-func (c *Client) Backup(ctx context.Context) ([]byte, error) {
-	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup"}, c.config.Timeout)
+// recordsWait is how much longer than other calls a backup of a month's jobs may take.
+const recordsWait = time.Minute
+
+// Backup returns a backup of the cluster's saved state, and perhaps of its records of jobs.
+func (c *Client) Backup(ctx context.Context, records bool) ([]byte, error) {
+	if !records {
+		return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup?records=false"}, c.config.Timeout)
+	}
+	if _, err := c.WhoAmI(ctx); err != nil { // so that a cluster with no leader costs only the usual wait
+		return nil, err
+	}
+	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup"}, c.config.Timeout+recordsWait)
 }
 
 // AllCreated reports whether every root that is still running holds the cluster.

@@ -31,7 +31,7 @@ func describeRun(r *joblog.Record) api.JobRun {
 	}
 	for _, h := range r.Holds {
 		if held := perNode(h.NodeMillis); held > 0 {
-			run.ThrottledBy = append(run.ThrottledBy, api.Hold{Code: h.Code, Limit: h.Limit, Seconds: held, Text: explainHold(h)})
+			run.ThrottledBy = append(run.ThrottledBy, describeHold(h, held))
 		}
 	}
 	return run
@@ -39,32 +39,40 @@ func describeRun(r *joblog.Record) api.JobRun {
 
 func seconds(millis int64) float64 { return float64(millis) / 1000 }
 
-func explainHold(h joblog.Hold) string {
-	return map[string]string{
-		"cap":         "the cap",
-		"limit":       "the limit " + h.Limit,
-		"circuit":     "a circuit's limit",
-		"ramp":        "the ramp on the machine's draw",
-		"catching_up": "waits for watts that were on their way",
-		"no_lease":    "leases that ran out, leaving nodes at their floors",
-	}[h.Code]
+var holdTexts = map[string]string{
+	"cap":         "the cap",
+	"circuit":     "circuits that the record does not name",
+	"ramp":        "the ramp on the machine's draw",
+	"catching_up": "waits for watts that were on their way",
+	"no_lease":    "leases that ran out, leaving nodes at their floors",
+}
+
+func describeHold(h joblog.Hold, held float64) api.Hold {
+	hold := api.Hold{Code: h.Code, Seconds: held, Text: holdTexts[h.Code]}
+	switch {
+	case h.Code == "limit":
+		hold.Limit, hold.Text = h.Name, "the limit "+h.Name
+	case h.Name != "":
+		hold.Circuit, hold.Text = h.Name, "the limit of circuit "+h.Name
+	}
+	return hold
 }
 
 // WhyEnded says what limited a job that has ended.
 func WhyEnded(job api.JobReport) api.Why {
 	why := api.Why{Subject: job.ID, Kind: "job", Members: job.Members, Usage: api.Usage{Nodes: job.Nodes}, Ended: &job}
-	add := func(code, limit, text string) {
-		why.Limits = append(why.Limits, api.Limit{Code: code, Limit: limit, Nodes: job.Members, Count: job.Nodes, Text: text})
+	add := func(h api.Hold, text string) {
+		why.Limits = append(why.Limits, api.Limit{Code: h.Code, Limit: h.Limit, Circuits: h.Circuit, Nodes: job.Members, Count: job.Nodes, Text: text})
 	}
 	lasted := job.MeasuredS + job.GapS
 	for _, h := range job.ThrottledBy {
-		add(h.Code, h.Limit, fmt.Sprintf("throttled for %s of its %s by %s", api.Seconds(h.Seconds), api.Seconds(lasted), h.Text))
+		add(h, fmt.Sprintf("throttled for %s of its %s by %s", api.Seconds(h.Seconds), api.Seconds(lasted), h.Text))
 	}
 	if len(job.ThrottledBy) == 0 && job.EnergyJ != nil {
-		add("none", "", "not limited by power while it was measured")
+		add(api.Hold{Code: "none"}, "not limited by power while it was measured")
 	}
 	if job.GapS > 0 || job.EnergyJ == nil {
-		add("silent", "", fmt.Sprintf("nothing is known of %s of its %s: agents did not answer, or the nodes counted for another job", api.Seconds(job.GapS), api.Seconds(lasted)))
+		add(api.Hold{Code: "silent"}, fmt.Sprintf("nothing is known of %s of its %s: agents did not answer, or the nodes counted for another job", api.Seconds(job.GapS), api.Seconds(lasted)))
 	}
 	return why
 }

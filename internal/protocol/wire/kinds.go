@@ -25,6 +25,7 @@ const (
 	KindReached
 	KindTallies
 	KindDraws
+	KindPartDraws
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -35,7 +36,7 @@ func blanks() []Message {
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
-		KindTallies: &Tallies{}, KindDraws: &Draws{},
+		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{},
 	}
 }
 

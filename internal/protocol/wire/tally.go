@@ -88,6 +88,28 @@ type JobDraw struct {
 	Draw             power.Watts
 }
 
+// PartDraws tells a root, once a second, how the parts of circuits in one enclave stand.
+type PartDraws struct {
+	Session
+	Enclave string
+	Energy  []PartEnergy // only the leader is told
+	Holds   []PartHold
+}
+
+// PartEnergy is what a part's nodes that answer have drawn since the last word of it.
+type PartEnergy struct {
+	Part   uint32
+	Joules uint64
+}
+
+// PartHold counts the nodes of one job that a part's circuit throttles.
+type PartHold struct {
+	Part, Job, Nodes uint32
+}
+
+// Route implements Message.
+func (m *PartDraws) Route() Route { return m.up(KindPartDraws) }
+
 // Route implements Message.
 func (m *Tallies) Route() Route { return m.up(KindTallies) }
 
@@ -140,4 +162,22 @@ func (d *JobDraw) fields(c *codec) {
 	number(c, &d.Nodes)
 	number(c, &d.Throttled)
 	c.watts(&d.Draw)
+}
+
+func (m *PartDraws) fields(c *codec) {
+	m.Session.fields(c)
+	c.name(&m.Enclave)
+	list(c, &m.Energy)
+	list(c, &m.Holds)
+}
+
+func (e *PartEnergy) fields(c *codec) {
+	number(c, &e.Part)
+	number(c, &e.Joules)
+}
+
+func (h *PartHold) fields(c *codec) {
+	number(c, &h.Part)
+	number(c, &h.Job)
+	number(c, &h.Nodes)
 }

@@ -1,5 +1,5 @@
-// Package backup defines the file in which a cluster's saved state is kept: a
-// snapshot under gzip, whose checksum catches a damaged or cut-off copy.
+// Package backup defines the file in which a cluster's saved state is kept. It is a series of
+// gzip members, whose checksums catch a damaged copy: a snapshot, and then perhaps the jobs' records.
 package backup
 
 import (
@@ -10,41 +10,83 @@ import (
 	"io"
 	"time"
 
+	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
 
-// maxSnapshot is many times the snapshot of the largest cluster.
-const maxSnapshot = 512 << 20
+// maxBytes is many times the snapshot of the largest cluster, and more than the fullest archive of jobs.
+const maxBytes = 512 << 20
+
+// recordsFollow is the first member's comment. Without it, a file that was cut off just after that member would seem whole.
+const recordsFollow = "the records of jobs follow"
 
 // Backup is a file's content.
 type Backup struct {
 	Taken time.Time
 	State *state.State
+	Jobs  int // runs that it has records of
+
+	records []byte // compressed
 }
 
-// Pack makes a file's bytes from a snapshot.
-func Pack(snapshot []byte, taken time.Time) []byte {
-	var file bytes.Buffer
-	zip, _ := gzip.NewWriterLevel(&file, gzip.BestSpeed) // the level is valid
-	zip.ModTime = taken
-	_, _ = zip.Write(snapshot) // a buffer takes everything
+// PackState returns the start of a file, or all of one that has no records.
+func PackState(snapshot []byte, taken time.Time, withRecords bool) []byte {
+	header := gzip.Header{ModTime: taken}
+	if withRecords {
+		header.Comment = recordsFollow
+	}
+	return pack(header, snapshot)
+}
+
+// PackRecords returns what comes next in a file, for one batch of joblog.Keeper.Export.
+func PackRecords(batch []byte) []byte { return pack(gzip.Header{}, batch) }
+
+func pack(header gzip.Header, data []byte) []byte {
+	var member bytes.Buffer
+	zip, _ := gzip.NewWriterLevel(&member, gzip.BestSpeed) // the level is valid
+	zip.Header = header
+	_, _ = zip.Write(data) // a buffer takes everything
 	_ = zip.Close()
-	return file.Bytes()
+	return member.Bytes()
 }
 
-// Unpack reads and checks a whole file.
-func Unpack(file io.Reader) (Backup, error) {
-	zip, err := gzip.NewReader(file)
+// Unpack checks a whole file.
+func Unpack(file []byte) (Backup, error) {
+	unread := bytes.NewBuffer(file)
+	zip, err := gzip.NewReader(unread)
 	if err != nil {
 		return Backup{}, fmt.Errorf("this is not a file that `wattlease backup` wrote: %w", err)
 	}
-	snapshot, err := io.ReadAll(io.LimitReader(zip, maxSnapshot))
+	zip.Multistream(false)
+	b := Backup{Taken: zip.ModTime}
+	snapshot, err := io.ReadAll(io.LimitReader(zip, maxBytes))
+	if err == nil && zip.Comment == recordsFollow {
+		b.records = unread.Bytes()
+		b.Jobs, err = b.countJobs()
+	}
 	if err != nil {
 		return Backup{}, fmt.Errorf("the backup is damaged or cut off, so use another copy: %w", err)
 	}
-	s, err := state.Restore(snapshot)
-	if err == nil && !s.Created() {
+	b.State, err = state.Restore(snapshot)
+	if err == nil && !b.State.Created() {
 		err = errors.New("the backup holds no cluster")
 	}
-	return Backup{zip.ModTime, s}, err
+	return b, err
+}
+
+func (b *Backup) countJobs() (int, error) {
+	records := b.Records()
+	if records == nil {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return joblog.CountExported(records)
+}
+
+// Records returns what joblog.Keeper.Import takes, or nil if the backup has none.
+func (b *Backup) Records() io.Reader {
+	zip, err := gzip.NewReader(bytes.NewReader(b.records))
+	if err != nil {
+		return nil
+	}
+	return io.LimitReader(zip, maxBytes)
 }

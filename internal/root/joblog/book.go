@@ -43,6 +43,8 @@ type Book struct {
 	byTag    map[uint32]*run
 	ceilings []datedCeiling // oldest first; all but the last gave way less than tallyAge ago
 	crowded  bool           // the running jobs have passed maxSpare
+
+	circuitJoules map[string]uint64
 }
 
 type datedCeiling struct {
@@ -55,6 +57,7 @@ func NewBook() *Book { return new(Book).index() }
 
 func (b *Book) index() *Book {
 	b.byKey, b.byTag = make(map[Key]*run, len(b.Runs)), make(map[uint32]*run, len(b.Runs))
+	b.circuitJoules = map[string]uint64{}
 	for _, r := range b.Runs {
 		b.byKey[r.Key] = r
 		for _, tag := range r.Tags {

@@ -139,7 +139,7 @@ func TestTimeUnderANamedLimitIsBlamedOnIt(t *testing.T) {
 	d.Apply(9000, Changes{ceiling: ceiling{200_000, ""}})
 	throttled(10_000, 4000)
 	throttled(20_000, 4500)
-	want := []Hold{{Code: "limit", Limit: "dr", NodeMillis: 3000}, {Code: "cap", NodeMillis: 1500}, {Code: "circuit", NodeMillis: 7}}
+	want := []Hold{{Code: "limit", Name: "dr", NodeMillis: 3000}, {Code: "cap", NodeMillis: 1500}, {Code: "circuit", NodeMillis: 7}}
 	if got := d.record().Holds; !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v", got)
 	}

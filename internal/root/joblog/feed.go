@@ -96,29 +96,29 @@ func (b *batch) add(tx *bbolt.Tx, kind byte, key []byte) (size int, _ error) {
 
 func (a *archive) copy(root int, b batch) error {
 	return a.update(func(c *change) error {
-		for _, r := range b.Records {
-			if err := c.put(r); err != nil {
-				return err
-			}
-		}
-		for _, t := range b.Totals {
-			if err := c.putTotals(t.Key, t.Totals); err != nil {
-				return err
-			}
-		}
 		c.Cursors[root] = b.Next
-		return nil
+		return b.putInto(c)
 	})
+}
+
+func (b *batch) putInto(c *change) error {
+	for _, r := range b.Records {
+		if err := c.put(r); err != nil {
+			return err
+		}
+	}
+	for _, t := range b.Totals {
+		if err := c.putTotals(t.Key, t.Totals); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Feed returns what another root lacks, for its Copy.
 func (k *Keeper) Feed(after Cursor) ([]byte, error) {
-	var b batch
-	err := k.file.use(func(a *archive) (err error) {
-		b, err = a.read(after)
-		return err
-	})
-	return encode(b), err
+	data, _, err := k.Export(&after)
+	return data, err
 }
 
 // Copy takes in all that is new in another root's archive. fetch gets the result of that one's Feed.

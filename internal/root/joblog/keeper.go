@@ -64,17 +64,22 @@ func (k *Keeper) Applied(s *state.State) {
 	}
 }
 
-// Tallied takes a wire.Tallies or a wire.Draws, on the loop.
+// Tallied takes a wire.Tallies, a wire.Draws or a wire.PartDraws, on the loop.
 func (k *Keeper) Tallied(m wire.Message) {
+	if len(k.inbox) >= maxWaiting/2 { // they are repeated, and changes are not
+		return
+	}
 	switch original := m.(type) {
 	case *wire.Tallies:
 		m = &wire.Tallies{Session: original.Session, List: slices.Clone(original.List)}
 	case *wire.Draws:
 		m = &wire.Draws{Session: original.Session, Jobs: slices.Clone(original.Jobs)}
+	case *wire.PartDraws:
+		news := k.follower.NameCircuits(original)
+		k.post(func(b *Book, _ int64) { b.HearCircuits(news) })
+		return
 	}
-	if len(k.inbox) < maxWaiting/2 { // they are repeated, and changes are not
-		k.post(func(b *Book, now int64) { b.Hear(now, m) })
-	}
+	k.post(func(b *Book, now int64) { b.Hear(now, m) })
 }
 
 func (k *Keeper) post(f func(b *Book, now int64)) bool {
@@ -220,9 +225,8 @@ func bestOfEach(records []Record) []Record {
 	return best[:min(len(best), MaxRuns)]
 }
 
-// Usage sums the jobs that ended from one day to another.
+// Usage sums the jobs that ended from one day to another. Those that have only just ended need a Flush.
 func (k *Keeper) Usage(by Grouping, first, last Day) (usage Usage, _ error) {
-	k.write(false)
 	err := k.file.use(func(a *archive) (err error) {
 		usage, err = a.usage(by, first, last)
 		return err

@@ -44,7 +44,7 @@ type Record struct {
 type Hold struct {
 	_          struct{} `cbor:",toarray"`
 	Code       string   // as in the API
-	Limit      string   // its name, with the code "limit"
+	Name       string   // of the limit or the circuit
 	NodeMillis int64
 }
 

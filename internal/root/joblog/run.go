@@ -29,8 +29,9 @@ type run struct {
 	Resized        int64 // Sums.Had is counted up to then
 	Opened, Closed int64 // when this root learned of its start, and of its end
 
-	Tallies map[uint32]heardTally
-	Limits  map[string]int64 // the part of its time under wire.ByCap that each named limit caused
+	Tallies  map[uint32]heardTally
+	Limits   map[string]int64 // the part of its time under wire.ByCap that each named limit caused
+	Circuits map[string]int64 // how many of its nodes each has throttled, summed over the managers' looks
 
 	draws    []heardDraw // one for each manager
 	archived bool
@@ -168,9 +169,10 @@ func (r *run) doubt() int64 {
 func (r *run) holds(throttled [wire.Causes]int64) (holds []Hold) {
 	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
 		part := min(r.Limits[name], throttled[wire.ByCap])
-		holds = append(holds, Hold{Code: "limit", Limit: name, NodeMillis: part})
+		holds = append(holds, Hold{Code: "limit", Name: name, NodeMillis: part})
 		throttled[wire.ByCap] -= part
 	}
+	holds, throttled[wire.ByCircuit] = append(holds, r.circuitHolds(throttled[wire.ByCircuit])...), 0
 	for cause, span := range throttled {
 		holds = append(holds, Hold{Code: codes[cause], NodeMillis: span})
 	}

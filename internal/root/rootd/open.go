@@ -123,6 +123,12 @@ func (s *Server) load() (err error) {
 		return err
 	}
 	s.jobs = joblog.Open(c.DataDir, c.Log)
+	if c.Records != nil { // before the cluster exists, since only until then can a restore be done again
+		c.Log.Info("restoring the records of jobs")
+		if err := s.jobs.Import(c.Records); err != nil {
+			return fmt.Errorf("the records of jobs cannot be restored: %w", err)
+		}
+	}
 	noteCreated := sync.OnceFunc(func() { close(s.created) })
 	applied := func(current *state.State) {
 		noteCreated()

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -55,6 +56,8 @@ type Config struct {
 	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
 	Create bool
 	Backup []byte
+	// Records, if set, are a backup's records of jobs. They are added to any that DataDir has.
+	Records io.Reader
 
 	// Disposable is for the lab, which makes a new cluster from one directory for
 	// every run. Its creation is not noted there.

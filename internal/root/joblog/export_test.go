@@ -1,0 +1,49 @@
+package joblog
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
+	old, a := newKeeper(t)
+	const days, perDay = JobDays + 5, 400
+	for day := Day(1); day <= days; day++ {
+		var records []Record
+		for i := range perDay {
+			records = append(records, ended(fmt.Sprint(day, "-", i), day, "ana", 1))
+		}
+		must(a.save(records, nil))
+	}
+	var batches [][]byte
+	var cursor Cursor
+	for more := true; more; {
+		var data []byte
+		var err error
+		if data, more, err = old.Export(&cursor); err != nil {
+			t.Fatal(err)
+		}
+		batches = append(batches, data)
+	}
+	whole := slices.Concat(batches...)
+	if runs := must(CountExported(bytes.NewReader(whole))); runs != JobDays*perDay || len(batches) < 2 {
+		t.Fatalf("%d batches have %d runs", len(batches), runs)
+	}
+	if _, err := CountExported(bytes.NewReader(batches[0])); err == nil {
+		t.Error("the first batch passes for a whole export")
+	}
+
+	restored, _ := newKeeper(t)
+	for range 2 { // a restore may be done again
+		must(0, restored.Import(bytes.NewReader(whole)))
+		if got, want := must(restored.Usage(ByUser, 0, days)), must(old.Usage(ByUser, 0, days)); !reflect.DeepEqual(got, want) {
+			t.Errorf("the usage is %+v, and was %+v", got, want)
+		}
+	}
+	if runs := must(restored.Job(t.Context(), fmt.Sprint(days, "-7"))); len(runs) != 1 {
+		t.Errorf("a job has the runs %+v", runs)
+	}
+}
