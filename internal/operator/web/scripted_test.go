@@ -50,7 +50,7 @@ func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func status(at time.Time, capW, enforcedW int64) api.Status {
 	return api.Status{
 		Time: at, Cap: api.Cap{CapW: capW, CeilingW: capW, EnforcedW: enforcedW}, Schedule: api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}},
-		Roots: []api.Root{}, Managers: []api.Manager{}, Pending: []api.Pending{}, Warnings: []api.Warning{},
+		Roots: []api.Root{}, Managers: []api.Manager{}, Agents: []api.Agents{}, Pending: []api.Pending{}, Warnings: []api.Warning{},
 	}
 }
 
@@ -298,4 +298,46 @@ func TestConfirmingShowsThatItIsUnderWay(t *testing.T) {
 	tab.See("#change-busy", "Saving")
 	s.on("/v1/cap", always(api.Saved{Revision: 9}))
 	tab.See("#progress", "was enforced")
+}
+
+func TestTheHistoryOfAPeriodIsReadableOnAPhone(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/history", func(r *http.Request) any {
+		since, _ := time.Parse(time.RFC3339, r.URL.Query().Get("since"))
+		return []api.Entry{{Time: time.Now(), Actor: "the cluster", Summary: fmt.Sprintf("asked for the last %.0f hours", time.Since(since).Hours())}}
+	})
+	tab.Do(chromedp.EmulateViewport(360, 640), chromedp.Focus(chromedp.CSS("#history-hours")))
+	tab.Press("24")
+	tab.See("#history", "the last 24 hours")
+	tab.Await(`document.querySelector("#history .text").clientWidth > 300`)
+}
+
+func TestHealthNamesTheVersionsThatRun(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/status", func(*http.Request) any {
+		mixed := status(time.Now(), 24e6, 24e6)
+		mixed.Roots = []api.Root{{ID: 1, State: api.RootLeader, Version: "2.0"}, {ID: 2, State: api.RootMissing}}
+		mixed.Managers, mixed.Agents = []api.Manager{{ID: 1, Version: "2.0"}}, []api.Agents{{Version: "1.0", Nodes: 9000}, {Version: "2.0", Nodes: 600}}
+		return mixed
+	})
+	tab.See("#versions", "Version 1.0: 9,000 nodes.")
+	tab.See("#versions", "Version 2.0: 1 root, 1 manager, 600 nodes.")
+}
+
+func TestTheLimitThatBindsIsListedFirstAtItsPresentValue(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/status", func(*http.Request) any {
+		limited := status(time.Now(), 24e6, 24e6)
+		limited.Loads = []api.Load{{Name: "cooling"}}
+		limited.Limits = []api.NamedLimit{
+			{Name: "heat", LimitW: 22e6, NowW: 22e6, State: api.LimitInEffect},
+			{Name: "night", LimitW: 18e6, NowW: 19e6, State: api.LimitLeaving, Binds: true},
+		}
+		return limited
+	})
+	tab.See("#schedule tr", "19.00 MW")
+	tab.See("#schedule tr", "ramping up, binds")
 }

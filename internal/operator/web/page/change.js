@@ -1,16 +1,12 @@
-// Changing the cap or a circuit's limit: preview, confirm, then follow the change until it is enforced.
-import { count, counted, exactWatts, timeOfDay, unitOf, watts } from "../plot/format.js";
-import { messageOf, Problem, sleep } from "./api.js";
+// Changing the cap or a circuit's limit: preview, then confirm.
+import { count, counted, exactWatts, unitOf, watts } from "../plot/format.js";
+import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
-import { waitingFor } from "./status.js";
-import { jobLabel } from "./tables.js";
+import { shortJobLabel } from "./jobs.js";
+import { follow } from "./progress.js";
 
 const EFFECT_ROWS = 8;
 const CIRCUIT_ROWS = 3;
-const PROGRESS_WAIT_MS = 1000;
-
-/** How long the news that a change is enforced stays. */
-const NOTICE_MS = 60000;
 
 /**
  * @typedef {object} Target What the dialog changes.
@@ -48,7 +44,6 @@ export class ChangeDialog {
   #dialog = element("change-dialog", HTMLDialogElement);
   #amount = element("change-amount", HTMLInputElement);
   #unit = element("change-unit", HTMLSelectElement);
-  #followed = 0;
   /** @type {Target | undefined} */
   #target;
   /** What was previewed, which alone can be confirmed. @type {{target: Target, w: number, body: {request_id: string}} | undefined} */
@@ -59,7 +54,7 @@ export class ChangeDialog {
     this.#client = client;
     this.#onChange = onChange;
     byId("change-cancel").onclick = () => this.#dialog.close();
-    byId("change-confirm").onclick = () => this.#busy("Saving the change, which takes up to 10 s while the roots elect a leader…", () => this.#confirm());
+    byId("change-confirm").onclick = () => this.#busy("Saving. If the roots must elect a leader, that takes up to 10\u00a0s…", () => this.#confirm());
     byId("change-form").oninput = () => this.#forget();
     byId("change-form").onsubmit = (event) => {
       event.preventDefault();
@@ -72,7 +67,7 @@ export class ChangeDialog {
     const now = status.former_w ? `None has been named since the recovery; it was ${exactWatts(status.former_w)}.` : `It is ${exactWatts(status.cap_w)} now.`;
     this.#offer({
       noun: "cap", on: "", path: "/v1/cap", body: (w) => ({ cap_w: w }), nowW: status.former_w ?? status.cap_w, button: "change-cap",
-      now: `${now} The floors allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
+      now: `${now} The floors${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
     });
   }
 
@@ -130,8 +125,13 @@ export class ChangeDialog {
       else setText(byId("progress"), messageOf(error), "notice");
     }
     lock(false);
-    // Never onto the confirmation, which a second press of Enter would then give.
-    (!this.#dialog.open ? byId(this.#target?.button ?? "change-cap") : this.#request ? byId("preview") : this.#amount).focus();
+    this.#nextFocus().focus();
+  }
+
+  /** It is never the confirmation, which a second press of Enter would then give. */
+  #nextFocus() {
+    if (!this.#dialog.open) return byId(this.#target?.button ?? "change-cap");
+    return this.#request ? byId("preview") : this.#amount;
   }
 
   async #preview() {
@@ -146,19 +146,19 @@ export class ChangeDialog {
     this.#request = { target, w, body };
     setText(byId("preview-summary"), `${preview.summary}. The machine's draw would go from ${watts(preview.draw_before_w)} to about ${watts(preview.draw_after_w)}.`);
     setItems(byId("preview-circuits"), describeCircuits(preview.circuits ?? []).map((text) => ({ text })));
-    setText(byId("preview-doubt"), note ? `Check the amount: ${note}.` : "");
+    setText(byId("preview-doubt"), note ? `Note: ${note}.` : "");
     byId("preview-doubt").hidden = !note;
     setRows(byId("effects"), preview.effects.slice(0, EFFECT_ROWS).map((effect) => ({
       key: effect.job,
       cells: [
-        userText(effect.job ? jobLabel(effect.job, effect.name) : "nodes with no announced job"),
+        userText(effect.job ? shortJobLabel(effect.job, effect.name) : "nodes with no announced job"),
         effect.priority,
         ...[count(effect.nodes), watts(effect.before_w), watts(effect.after_w)].map(number),
       ],
     })));
     const more = preview.effects.length > EFFECT_ROWS ? `${count(preview.effects.length - EFFECT_ROWS)} more jobs are affected. ` : "";
     const silent = preview.silent ? `${counted(preview.silent, "silent node")}: each is counted at its floor. ` : "";
-    setText(byId("preview-note"), `${more}${silent}The change is refused if someone else changes anything after revision ${revision}.`);
+    setText(byId("preview-note"), `${more}${silent}The change is refused if someone else changes the cluster after revision ${revision}.`);
     setText(byId("change-confirm"), `Set the ${target.noun}${target.on} to ${exactWatts(w)}`);
     byId("preview-effects").hidden = !preview.effects.length;
     byId("preview").hidden = byId("change-confirm").hidden = false;
@@ -174,39 +174,6 @@ export class ChangeDialog {
       throw new Error(`Refused, and nothing was changed: ${error.message}`, { cause: error });
     }).finally(this.#onChange);
     this.#dialog.close();
-    this.#follow(saved.revision, `The ${target.noun} of ${exactWatts(w)}${target.on}`);
-  }
-
-  /** @param {number} revision @param {string} what */
-  async #follow(revision, what) {
-    this.#followed = revision;
-    const say = (/** @type {string} */ text, className = "notice") => {
-      if (this.#followed === revision) setText(byId("progress"), `${what} was saved as revision ${revision}${text}`, className);
-    };
-    say(", and is not yet enforced.");
-    while (this.#followed === revision) {
-      try {
-        /** @type {import("./types").Progress} */
-        const progress = await this.#client.call(`/v1/revisions/${revision}?wait_ms=${PROGRESS_WAIT_MS}`, { waitMs: PROGRESS_WAIT_MS });
-        if (progress.enforced) {
-          say(`, and was enforced on every node by ${timeOfDay(new Date())}.`, "notice good");
-          setTimeout(() => this.#followed === revision && setText(byId("progress"), "", "notice"), NOTICE_MS);
-          return this.#onChange();
-        }
-        if (progress.replaced_by) {
-          if (progress.lost) say(", but the roots have lost it in a recovery. Make the change again.");
-          else say(`, but revision ${progress.replaced_by} replaced it before it took effect. The history shows who changed what.`);
-          return this.#onChange();
-        }
-        if (progress.forgotten) {
-          say(". Whether it was enforced or replaced is no longer kept.");
-          return this.#onChange();
-        }
-        say(`, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
-      } catch (error) {
-        say(`. Whether it is enforced is not known yet. ${messageOf(error)}`);
-      }
-      await sleep(PROGRESS_WAIT_MS / 4);
-    }
+    follow(this.#client, saved.revision, `The ${target.noun} of ${exactWatts(w)}${target.on}`).then(this.#onChange);
   }
 }

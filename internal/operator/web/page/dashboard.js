@@ -4,18 +4,17 @@ import { ChangeDialog } from "./change.js";
 import { Chart } from "./chart.js";
 import { CircuitTree } from "./circuits.js";
 import { Detail } from "./detail.js";
-import { byId, element, setText } from "./dom.js";
+import { byId, setText } from "./dom.js";
 import { Feed } from "./feed.js";
+import { loadHistory } from "./history.js";
+import { showJobs } from "./jobs.js";
 import { NodeMap } from "./map.js";
 import { loadUsage } from "./past.js";
 import { showStatus, showThrottled } from "./status.js";
-import { showHistory, showJobs } from "./tables.js";
 
 /** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. So are the circuits. */
 const NODES_A_SECOND = 20000;
 const CIRCUITS_A_SECOND = 2000;
-
-const HISTORY_ROWS = 50;
 
 /**
  * @param {import("./api.js").Client} client
@@ -75,11 +74,8 @@ export function startDashboard(client, mayChange, onError) {
     tree.show(answer.circuits);
     return answer.time;
   }, onError);
-  const historyFeed = new Feed("history", 2000, async () => {
-    const query = new URLSearchParams({ limit: String(HISTORY_ROWS), who: element("history-who", HTMLInputElement).value.trim() });
-    showHistory(await client.call(`/v1/history?${query}`), status?.pending ?? [], HISTORY_ROWS);
-  }, onError);
-  byId("history-who").oninput = () => historyFeed.refresh();
+  const historyFeed = new Feed("history", 2000, () => loadHistory(client, status?.pending ?? []), onError);
+  byId("history-who").oninput = byId("history-hours").onchange = () => historyFeed.refresh();
   const usageFeed = new Feed("usage", 30000, () => loadUsage(client), onError);
   byId("usage-by").onchange = byId("usage-days").onchange = () => usageFeed.refresh();
   const feeds = [
@@ -96,7 +92,9 @@ export function startDashboard(client, mayChange, onError) {
     usageFeed,
   ];
   statusFeed.refresh();
-  setInterval(() => (status || statusFeed.stale) && showFreshness(statusFeed, feeds), 250);
+  setInterval(() => {
+    if (status || statusFeed.stale) showFreshness(statusFeed, feeds);
+  }, 250);
 }
 
 /** @param {Feed} statusFeed @param {Feed[]} feeds */

@@ -3,9 +3,9 @@ import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { Problem } from "./api.js";
 import { circuitState } from "./circuits.js";
 import { byId, element, setItems, setRows, setText, shorten, userText } from "./dom.js";
+import { jobLabel, shortJobLabel } from "./jobs.js";
 import { jobFacts } from "./past.js";
 import { drawOf, marginOf, wattsOrUnknown } from "./readings.js";
-import { jobLabel } from "./tables.js";
 
 /**
  * @typedef {import("./types").Kind} Kind
@@ -37,6 +37,7 @@ const hardware = (h) => `${watts(h.min_w)} to ${watts(h.max_w)}, ${h.device}`;
 const machine = (m) => `${m.address ?? "unknown address"}, ${watts(m.reserved_w)} reserved`;
 
 export class Detail {
+  #field = element("subject", HTMLInputElement);
   #client;
   #map;
   #lists;
@@ -60,14 +61,17 @@ export class Detail {
     this.#onSelect = onSelect;
     byId("find").onsubmit = (event) => {
       event.preventDefault();
-      onSelect(element("subject", HTMLInputElement).value.trim());
+      onSelect(this.#field.value.trim());
+    };
+    this.#field.oninput = () => {
+      if (!this.#field.value) onSelect("");
     };
   }
 
   /** The map's ring moves at once, without waiting for load. @param {string} name @param {Kind} [kind] */
   choose(name, kind) {
     this.#subject = { name, kind };
-    element("subject", HTMLInputElement).value = name;
+    this.#field.value = name;
     if (kind === "node") this.#mark({ node: name });
   }
 
@@ -141,9 +145,10 @@ export class Detail {
       ...(node.device && { Hardware: userText(hardware(node)) }),
       ...(node.reported && { "Its agent says": { text: hardware(node.reported), className: "bad text" } }),
       ...(node.unserved && { "Not served": { text: node.unserved.map(machine).join("; "), className: "bad text" } }),
+      ...(node.version && { Version: userText(node.version) }),
       Enclave: node.enclave ? userText(enclave, () => this.#onSelect(node.enclave, "enclave")) : "none",
       ...(circuit && { Circuit: userText(circuit, () => this.#onSelect(circuit, "circuit")) }),
-      Job: job ? userText(jobLabel(job, this.#lists().jobs.find((j) => j.id === job)?.name), () => this.#onSelect(job, "job")) : "none announced",
+      Job: job ? userText(shortJobLabel(job, this.#lists().jobs.find((j) => j.id === job)?.name), () => this.#onSelect(job, "job")) : "none announced",
     };
     return { title: `Node ${name}`, notes, facts, marked: { node: name } };
   }

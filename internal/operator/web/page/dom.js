@@ -66,8 +66,8 @@ function setCell(target, cell) {
   target.className = className;
   for (const [name, value] of Object.entries(style)) target.style.setProperty(name, value);
   if (!onClick) return setText(target, text);
-  let button = target.querySelector("button");
-  if (!button) target.replaceChildren(button = document.createElement("button"));
+  const button = target.querySelector("button") ?? document.createElement("button");
+  if (!button.parentNode) target.replaceChildren(button);
   button.onclick = onClick;
   button.ariaLabel = label;
   setText(button, text, "link");

@@ -83,7 +83,8 @@ export class NodeMap {
     const picked = this.#picked;
     if (picked?.size && this.#layout.height > innerHeight * scale) place(this.#all.filter((enclave) => enclave.names.some((name) => picked.has(name))));
     const hidden = this.#all.length - this.#enclaves.length;
-    setText(byId("map-hidden"), hidden ? `${count(hidden)} enclaves with none of the chosen nodes are left out; Find with an empty field shows all.` : "");
+    const leftOut = hidden ? `${count(hidden)} enclaves with none of the chosen nodes are left out. ` : "";
+    setText(byId("map-hidden"), picked ? `${leftOut}Empty the Find field to see all nodes again.` : "");
   }
 
   #draw() {
@@ -115,11 +116,8 @@ export class NodeMap {
     /** Cells are gathered by paint, so that each colour is read and parsed once. @type {Map<string, {x: number, y: number}[]>} */
     const byPaint = new Map();
     this.#enclaves.forEach((enclave, tile) => enclave.names.forEach((name, node) => {
-      const state = enclave.states[node];
-      const level = Math.min(Math.max(((enclave[measure][node] ?? high) - low) / (high - low || 1), 0), 1);
-      const lightest = { o: this.#picked ? 0.5 : 0.14, t: 0.5 }[state] ?? 1; // a throttled node at its floor must not look idle
-      const strength = lightest + ((1 - lightest) * Math.round(level * SHADES)) / SHADES;
-      const paint = this.#picked?.has(name) === false ? UNPICKED : state + Math.round(255 * strength).toString(16).padStart(2, "0");
+      const level = ((enclave[measure][node] ?? high) - low) / (high - low || 1);
+      const paint = this.#picked?.has(name) === false ? UNPICKED : this.#paint(enclave.states[node], level);
       if (!byPaint.has(paint)) byPaint.set(paint, []);
       byPaint.get(paint)?.push(this.#corner(tile, node));
     }));
@@ -127,6 +125,17 @@ export class NodeMap {
       ctx.fillStyle = paint === UNPICKED ? colour("--rule") : colour(STATES[paint[0]].colour) + paint.slice(1);
       for (const { x, y } of cells) ctx.fillRect(x, y, side, side);
     }
+  }
+
+  /**
+   * A paint is a state's letter, and then two hexadecimal digits of opacity.
+   * @param {string} state
+   * @param {number} level From 0 for the lowest power to 1 for the highest.
+   */
+  #paint(state, level) {
+    const lightest = { o: this.#picked ? 0.5 : 0.14, t: 0.5 }[state] ?? 1; // a throttled node at its floor must not look idle
+    const shade = Math.round(Math.min(Math.max(level, 0), 1) * SHADES) / SHADES;
+    return state + Math.round(255 * (lightest + (1 - lightest) * shade)).toString(16).padStart(2, "0");
   }
 
   /** One silent node is a speck among thousands, so its enclave's label counts it too. @param {CanvasRenderingContext2D} ctx */
@@ -170,7 +179,8 @@ export class NodeMap {
       const x = event.offsetX * devicePixelRatio - tiles[tile].x;
       const y = event.offsetY * devicePixelRatio - tiles[tile].y;
       const node = Math.floor(y / cell) * ACROSS + Math.floor(x / cell);
-      if (x >= 0 && x < cell * ACROSS && y >= -label && node < enclave.names.length) return { enclave, node };
+      const inColumn = x >= 0 && x < cell * ACROSS;
+      if (inColumn && y >= -label && node < enclave.names.length) return { enclave, node };
     }
     return undefined;
   }
@@ -187,13 +197,20 @@ export class NodeMap {
   #step(event) {
     const tiles = { PageUp: -1, PageDown: 1 }[event.key];
     const nodes = ARROWS[event.key];
-    if (!(tiles ?? nodes) || event.altKey || event.ctrlKey || event.metaKey) return;
+    const modified = event.altKey || event.ctrlKey || event.metaKey;
+    if (modified || !(tiles ?? nodes)) return;
     event.preventDefault();
-    const at = this.#find(this.#cursor);
-    let { tile, node } = at ? { tile: at.tile + (tiles ?? 0), node: tiles ? 0 : at.node + (nodes ?? 0) } : { tile: 0, node: 0 };
-    if (node < 0) node = (this.#enclaves[--tile]?.names.length ?? 0) - 1;
-    else if (node >= this.#enclaves[tile]?.names.length) [tile, node] = [tile + 1, 0];
-    const name = this.#enclaves[tile]?.names[node];
+    const name = this.#neighbour(tiles ?? 0, nodes ?? 0);
     if (name) this.#onSelect(name, "node");
+  }
+
+  /** The node so many tiles or nodes on from the ringed one, or the first if none is ringed. @param {number} tiles @param {number} nodes */
+  #neighbour(tiles, nodes) {
+    const namesOf = (/** @type {number} */ tile) => this.#enclaves[tile]?.names ?? [];
+    const at = this.#find(this.#cursor);
+    if (!at) return namesOf(0)[0];
+    if (tiles) return namesOf(at.tile + tiles)[0];
+    if (at.node + nodes < 0) return namesOf(at.tile - 1).at(-1);
+    return namesOf(at.tile)[at.node + nodes] ?? namesOf(at.tile + 1)[0];
   }
 }

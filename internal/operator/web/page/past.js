@@ -1,7 +1,6 @@
 // What a job got, and the sums over ended jobs.
-import { count, counted, watts } from "../plot/format.js";
+import { count, counted, watts, when } from "../plot/format.js";
 import { byId, element, number, setRows, setText, shorten, userText } from "./dom.js";
-import { when } from "./tables.js";
 
 const USAGE_ROWS = 50;
 
@@ -35,7 +34,8 @@ export function jobFacts(job) {
     Energy: atLeast + energy(job.energy_j) + (job.measured_s > 0 ? ` in ${duration(job.measured_s)}` : ""),
     ...(job.gap_s > 0 && { Gap: { text: `${duration(job.gap_s)} not measured`, className: "bad" } }),
     ...(mean !== null && peak !== null && { "Mean, peak": `${watts(mean)}, ${watts(peak)}` }),
-    ...(holds && { Throttled: userText(holds), Withheld: `up to about ${energy(job.withheld_j)}` }),
+    ...(holds && !job.ended && { Throttled: userText(holds) }), // for one that has ended, the answer of why says that
+    ...(holds && { Withheld: `up to about ${energy(job.withheld_j)}` }),
     ...(job.earlier && { Earlier: `${counted(job.earlier.length, "run")}, not counted here` }),
     Members: userText(shorten(job.members)),
   };

@@ -16,16 +16,20 @@ export function ceilingSource(s) {
   return (s.binding_limit ? limitName(s.binding_limit) : "the cap") + (s.loads_w ? ` less loads of ${watts(s.loads_w)}` : "");
 }
 
-/** @param {import("./types").NamedLimit} l @returns {import("./dom.js").Row} */
+/** The API's states of a limit, in words. @type {Record<string, string>} */
+const STATES = { coming: "coming", approaching: "ramping down", in_effect: "in effect", leaving: "ramping up" };
+
+/** A limit on its ramp shows what it allows now. @param {import("./types").NamedLimit} l @returns {import("./dom.js").Row} */
 function limitRow(l) {
-  const now = l.now_w && l.now_w > l.limit_w ? `, now at ${watts(l.now_w)}` : "";
-  const details = [l.when, l.ramp_w_per_min && `ramp ${rate(l.ramp_w_per_min)}`, `by ${l.actor}`, l.reason && `“${l.reason}”`];
+  const ends = { approaching: `to ${exactWatts(l.limit_w)}`, leaving: `from ${exactWatts(l.limit_w)}` }[l.state];
+  const times = l.state === "leaving" && !l.daily ? "" : l.when;
+  const details = [ends, times, l.ramp_w_per_min && `ramp ${rate(l.ramp_w_per_min)}`, `by ${l.actor}`, l.reason && `“${l.reason}”`];
   return {
     key: `limit ${l.name}`,
     cells: [
       userText(limitName(l.name)),
-      number(exactWatts(l.limit_w)),
-      { text: l.state.replace("_", " ") + now + (l.binds ? ", binds" : ""), className: l.binds ? "binds" : "muted" },
+      number(ends ? watts(l.now_w ?? l.limit_w) : exactWatts(l.limit_w)),
+      { text: STATES[l.state] + (l.binds ? ", binds" : ""), className: l.binds ? "binds" : "muted" },
       userText(details.filter(Boolean).join("; ")),
     ],
   };
@@ -47,11 +51,14 @@ function loadRow(l) {
 
 /** @param {import("./types").Status} s */
 export function showSchedule(s) {
-  const rows = [...s.loads.map(loadRow), ...s.limits.map(limitRow)];
+  // The list may scroll, so what sets the ceiling is first.
+  const limitRows = (/** @type {boolean} */ binds) => s.limits.filter((l) => l.binds === binds).map(limitRow);
+  const rows = [...limitRows(true), ...s.loads.map(loadRow)];
   if (s.ramp_w_per_min) {
     const state = s.ramping ? { text: "holds nodes back", className: "binds" } : { text: "not binding", className: "muted" };
-    rows.unshift({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText("bounds how fast the draw may rise")] });
+    rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText("bounds how fast the draw may rise")] });
   }
+  rows.push(...limitRows(false));
   byId("schedule-section").hidden = !rows.length;
   setText(byId("schedule-note"), `the ceiling is ${exactWatts(s.ceiling_w)}: ${ceilingSource(s)}`);
   setRows(byId("schedule"), rows);

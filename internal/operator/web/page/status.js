@@ -49,12 +49,25 @@ export function showStatus(s) {
     cells: [`Root ${root.id}`, userText(root.address), rootState(root)],
   })));
   setText(byId("managers"), `${counted(s.managers.length, "manager")} answering, for ${counted(s.enclaves, "enclave")}.`);
+  setItems(byId("versions"), describeVersions(s).map((text) => ({ text })));
+}
+
+/** One line for each version that is running. @param {import("./types").Status} s */
+function describeVersions(s) {
+  const roots = s.roots.filter((root) => root.state !== "missing");
+  const versions = new Set([...roots, ...s.managers, ...s.agents].map((part) => part.version ?? ""));
+  return [...versions].sort().map((version) => {
+    const runsIt = (/** @type {{version?: string}} */ part) => (part.version ?? "") === version;
+    const counts = { root: roots.filter(runsIt).length, manager: s.managers.filter(runsIt).length, node: s.agents.find(runsIt)?.nodes ?? 0 };
+    const where = Object.entries(counts).filter(([, n]) => n > 0).map(([noun, n]) => counted(n, noun));
+    return `Version ${version || "unknown"}: ${where.join(", ")}.`;
+  });
 }
 
 /** The gravest is first. @param {{text: string}[]} warnings */
 function showAlarm(warnings) {
   byId("alarm").hidden = !warnings.length;
-  const others = warnings.length > 1 ? `, of ${warnings.length}` : "";
+  const others = warnings.length > 1 ? ` 1 of ${warnings.length}` : "";
   if (warnings.length) setText(byId("alarm"), `▲ Warning${others}: ${shorten(warnings[0].text, 200)}`);
 }
 

@@ -2,18 +2,19 @@
 
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
-export interface Root { id: number; address: string; state: string; disk_stalled?: boolean }
+export interface Root { id: number; address: string; state: string; version?: string; disk_stalled?: boolean }
 export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface NamedLimit {
-  name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; ramp_w_per_min?: number; actor: string; reason?: string;
+  name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
 }
 export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Status extends Usage {
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; feed_w: number; lowest_w: number; floors_w: number;
   recovering?: boolean; former_w?: number; off: number;
-  enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number }[]; pending: Pending[]; warnings: { text: string }[];
+  enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
+  agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: { text: string }[];
 }
 export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Enclave extends Usage { name: string; members: string; manager: number; floors_w: number; offer_w: number; held_w: number }
@@ -21,7 +22,7 @@ export interface EnclaveReadings { name: string; members: string; states: string
 export interface Readings { time: string; min_w: number; max_w: number; enclaves: EnclaveReadings[] }
 export interface Hardware { min_w: number; max_w: number; device: string }
 export interface Node extends Hardware {
-  enclave: string; moving_to?: string; job?: string; circuit?: string; state: string; floor_w: number; setting_w: number;
+  enclave: string; moving_to?: string; job?: string; circuit?: string; version?: string; state: string; floor_w: number; setting_w: number;
   draw_w: number | null; want_w: number | null; reported?: Hardware; unserved?: { address?: string; reserved_w: number }[];
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }

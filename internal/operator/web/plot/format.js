@@ -35,3 +35,10 @@ export function counted(n, noun) {
 export function timeOfDay(date) {
   return date.toLocaleTimeString("en-GB");
 }
+
+/** With its date, unless that is today. @param {string} time */
+export function when(time) {
+  const date = new Date(time);
+  const today = date.toDateString() === new Date().toDateString();
+  return today ? timeOfDay(date) : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${timeOfDay(date)}`;
+}
