@@ -219,8 +219,10 @@ func (t *Table) readRow(cells []string, read func([]string) error) error {
 	return read(cells)
 }
 
-// isComment wants a space after the mark, as #DIV/0! is a spreadsheet's error and no comment.
-func isComment(line string) bool { return line == "#" || strings.HasPrefix(line, "# ") }
+// isComment wants a space after the mark, as #DIV/0! is a spreadsheet's error and no comment. Markdown's fences count too.
+func isComment(line string) bool {
+	return line == "#" || strings.HasPrefix(line, "# ") || strings.HasPrefix(line, "```")
+}
 
 // trimEmpty drops the empty cells at the end, but keeps at least width.
 func trimEmpty(cells []string, width int) []string {
@@ -232,6 +234,9 @@ func trimEmpty(cells []string, width int) []string {
 
 // IsAbsent reports whether a cell holds one of the usual marks for "no value".
 func IsAbsent(cell string) bool {
+	if cell != "" && unicode.IsDigit(rune(cell[0])) { // as most do
+		return false
+	}
 	marks := []string{"", "-", "nan", "na", "n/a", "#n/a", "null", "none", "unknown", "not supported", "unknown error"}
 	return slices.Contains(marks, strings.ToLower(strings.Trim(cell, "[]")))
 }

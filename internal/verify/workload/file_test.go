@@ -80,6 +80,12 @@ func TestFilesOfRealTools(t *testing.T) {
 		{content: rows("time,watts", "2025-02-03 09:00:0%s UTC,%w"), want: []string{half}},
 		{content: rows("Date;Time;Power", "3 Feb 2025;9:00:0%s;%w"), want: []string{half}},
 		{content: rows("time_s,watts"+strings.Repeat(",x", 16), "%s,%w"+strings.Repeat(",1", 16)), want: []string{half}},
+		{content: rows("time;watts", "03.02.2025 09:00:0%s;%w"), want: []string{half}},
+		{content: rows("time,watts", "%s00 ms,%w"), want: []string{half}},
+		{content: rows("time_s;watts", "%s;1\u00a0%w"), want: []string{"2840 to 3100 W"}},
+		{content: rows("time_s;watts", "%s;950", "%s.5;1.%w"), want: []string{`line 3: the point in "1.200" seems to mark thousands`}},
+		{content: rows("time_s;watts", "%s;%w", "%s.5;60.125", "%s.7;60.5"), want: []string{"930 to 3100 W"}},
+		{content: "```csv\n" + rows("time_s,watts", "%s,%w") + "\n```", want: []string{half}},
 		{content: "json-lines.txt", want: []string{"JSON lines are not read"}},
 
 		{content: "cores-as-nodes.swf", want: []string{"8192 nodes", "--cores-per-node"}},
@@ -124,6 +130,7 @@ func TestFilesOfRealTools(t *testing.T) {
 		{content: "job-csv.csv", want: []string{"2 jobs, 96 nodes"}},
 		{content: "Id,StartTime,runtime_s,cores\n7.pbs,1738540800,3600,4096", hints: Hints{CoresPerNode: 64}, want: []string{"1 jobs, 64 nodes, 64 node-hours"}},
 		{content: "job_id,start,end,nodes\n1.0," + day + "00:00," + day + "01:00,64.0", want: []string{"1 jobs, 64 nodes"}},
+		{content: "JobID|Start|End|NNodes\n1.0|" + day + "00:00|" + day + "01:00|64.0", want: []string{"1 jobs, 64 nodes"}},
 		{content: "bar-in-text.psv", want: []string{"2 jobs, 96 nodes"}},
 		{
 			content: "JobID|JobName|Partition|Constraints|Start|End|NNodes|Comment|\n1|a|big||" + day + "00:00|" + day + "06:00|64||\n" +

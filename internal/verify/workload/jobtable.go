@@ -12,7 +12,7 @@ import (
 	"wattlease/internal/base/table"
 )
 
-const sacctCommand = "sacct --allusers --duplicates --parsable2 --format JobID,Partition,Start,End,Elapsed,NNodes,NodeList"
+const sacctCommand = "sacct --allusers --duplicates --parsable2 --format JobID,Partition,Start,End,Elapsed,Suspended,NNodes,NodeList"
 
 // jobColumns are the places of the columns that are read in sacct's output or a site's own table. An absent one is -1.
 type jobColumns struct {
@@ -146,11 +146,17 @@ func (r *jobReader) row(cells []string) (err error) {
 }
 
 // isStep reports whether an id is that of a step within one of Slurm's jobs. In other tables
-// a point may come before a server's name, or be a spreadsheet's.
+// a point may come before a server's name. In any, a spreadsheet may have turned 11 into 11.0.
 func (r *jobReader) isStep(id string) bool {
 	job, step, found := strings.Cut(id, ".")
+	if !found {
+		return false
+	}
+	if job == r.lastID || step == "batch" || step == "extern" {
+		return true
+	}
 	isSacct := slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
-	return found && (isSacct || job == r.lastID || step == "batch" || step == "extern")
+	return isSacct && step != "0"
 }
 
 // elapsedOf takes bare numbers only from a column that is named as seconds, since a spreadsheet may have turned Elapsed into days.
@@ -190,8 +196,11 @@ func (r *jobReader) time(cell string) (float64, error) {
 	if table.IsAbsent(cell) {
 		return math.Inf(1), nil
 	}
-	if n, err := strconv.ParseFloat(cell, 64); err == nil && unixUnit(n) != "" {
-		return n * secondsIn[unixUnit(n)], nil
+	if !strings.Contains(cell, ":") {
+		n, _ := strconv.ParseFloat(cell, 64) // what is no number has no unit
+		if unit := unixUnit(n); unit != "" {
+			return n * secondsIn[unit], nil
+		}
 	}
 	date, err := r.dates.parse(cell, time.UTC)
 	if r.log.zone == nil && err == nil {

@@ -63,7 +63,7 @@ func (l *Log) finish(n *notes) error {
 
 // joinRepeats makes one job of rows with the same id and size that overlap in time, as two joined exports have.
 func (l *Log) joinRepeats() (repeats int) {
-	latest := map[string]int{} // places in kept
+	latest := make(map[string]int, len(l.jobs)) // places in kept
 	kept := l.jobs[:0]
 	for _, job := range l.jobs {
 		i, seen := latest[job.id]

@@ -73,10 +73,11 @@ type powerReader struct {
 	*table.Table
 	day, when, watts, node, device int
 
-	dates          dateReader
-	dated, bare    bool // times are dates, or numbers
-	nodes, devices labels
-	readings       []reading
+	dates           dateReader
+	inSeconds, bare bool // some times are dates or have a unit; some are bare numbers
+	nodes, devices  labels
+	readings        []reading
+	points          pointUse
 }
 
 // labels numbers the values of a column.
@@ -105,8 +106,11 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 	if err := t.Rows(r.row); err != nil {
 		return nil, err
 	}
-	if r.dated && r.bare {
-		return nil, fmt.Errorf("the column %.40q has both dates and numbers; keep to one", t.Names[r.when])
+	if r.inSeconds && r.bare {
+		return nil, fmt.Errorf("the column %.40q has both bare numbers and dates or units; keep to one", t.Names[r.when])
+	}
+	if err := r.points.check(); err != nil {
+		return nil, err
 	}
 	sensors := bySensor(r.readings, r.sumsDevices())
 	n.note("%s", r.describe())
@@ -135,6 +139,7 @@ func (r *powerReader) row(cells []string) (err error) {
 	if next.watts, err = parseReading(cells[r.watts]); err != nil {
 		return err
 	}
+	r.points.see(cells[r.watts], r.Line)
 	r.readings = append(r.readings, next)
 	return nil
 }
@@ -143,14 +148,9 @@ func (r *powerReader) row(cells []string) (err error) {
 func (r *powerReader) time(cells []string) (float64, error) {
 	cell := cells[r.when]
 	if !strings.Contains(cell, ":") {
-		n, err := parseNumber(cell)
-		if err != nil {
-			err = fmt.Errorf("%w, or as a date with its time of day", err)
-		}
-		r.bare = true
-		return n, err
+		return r.timeSinceStart(cell)
 	}
-	r.dated = true
+	r.inSeconds = true
 	if seconds, isClock := parseClock(cell); isClock {
 		if r.day < 0 || r.day == r.when {
 			return seconds, nil
@@ -159,6 +159,21 @@ func (r *powerReader) time(cells []string) (float64, error) {
 	}
 	date, err := r.dates.parse(cell, time.UTC)
 	return unixSeconds(date), err
+}
+
+// timeSinceStart reads a bare number, or one with a unit such as "1.5 s" as seconds.
+func (r *powerReader) timeSinceStart(cell string) (float64, error) {
+	n, err := parseNumber(cell)
+	if err == nil {
+		r.bare = true
+		return n, nil
+	}
+	length, notDuration := time.ParseDuration(strings.ReplaceAll(cell, " ", ""))
+	if notDuration != nil {
+		return 0, fmt.Errorf("%w, or as a date with its time of day", err)
+	}
+	r.inSeconds = true
+	return length.Seconds(), nil
 }
 
 func (r *powerReader) sumsDevices() bool {

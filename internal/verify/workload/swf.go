@@ -31,6 +31,9 @@ const (
 var groupedCount = regexp.MustCompile(`(?i)Max(Nodes|Procs):\s*\d{1,3}[,.]\d{3}\b`)
 
 func swfSplit(line string) []string {
+	if !strings.ContainsAny(line, table.Separators+`"`) {
+		return strings.Fields(line)
+	}
 	return strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(table.Separators+`"`, r) })
 }
 
@@ -103,7 +106,8 @@ var zoneAbbreviation = regexp.MustCompile(` [A-Z]{3,5}\b`)
 
 func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 	header := swfHeader{}
-	var jobs, parts []logJob
+	jobs := make([]logJob, 0, len(lines))
+	var parts []logJob
 	for i, line := range lines {
 		fields := swfSplit(line)
 		if isSWFComment(line) || len(fields) == 0 {
@@ -129,10 +133,13 @@ func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 			jobs = append(jobs, job)
 		}
 	}
-	log, cores := &Log{}, header.coresPerNode(hints, n)
+	if len(parts) > 0 {
+		jobs = withParts(jobs, parts, n)
+	}
+	log, cores := &Log{jobs: jobs[:0]}, header.coresPerNode(hints, n)
 	var origin float64
 	origin, log.zone = header.clock(n)
-	for _, job := range withParts(jobs, parts, n) {
+	for _, job := range jobs {
 		job.start, job.end, job.nodes = origin+job.start, origin+job.end, math.Ceil(job.nodes/cores-1e-9)
 		log.add(job)
 	}
