@@ -131,6 +131,12 @@ const (
 	NodeUnknown   = "unknown"   // not registered, but its agent has been heard
 )
 
+// The states of a node's key, if it is not in use.
+const (
+	KeyRevoked = "revoked"
+	KeyUnused  = "unused" // a new one was handed out
+)
+
 // MovingOff is the MovingTo of a node that is said to be off, and has not yet left its enclave.
 const MovingOff = "(off)"
 
@@ -150,6 +156,7 @@ type Node struct {
 	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
 	Address  string    `json:"address,omitempty" doc:"Of the agent that is served"`
 	Version  string    `json:"version,omitempty" doc:"Of that agent, as it last announced"`
+	Key      string    `json:"key,omitempty" enum:"revoked,unused" doc:"Set if its key has ended, and no agent has been heard with a new one"`
 	Unserved []Machine `json:"unserved,omitempty" doc:"Machines under this name that get no lease"`
 }
 

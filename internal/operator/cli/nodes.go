@@ -58,6 +58,9 @@ func describeHardware(n api.Node) string {
 	if n.Device != "" {
 		notes = append(notes, n.Describe())
 	}
+	if n.Key != "" {
+		notes = append(notes, fmt.Sprintf("(its key is %s)", n.Key))
+	}
 	if n.Reported != nil {
 		notes = append(notes, fmt.Sprintf("(its agent reports %s)", n.Reported.Describe()))
 	}

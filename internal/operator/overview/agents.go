@@ -14,14 +14,17 @@ const maxVersions = 20
 // agents is what the roots know of the nodes' programs and keys.
 type agents struct {
 	versions map[string]int
-	keyless  map[string]state.NodeKey // by node: those that have not been heard under their valid keys
+	keys     map[string]string // api.KeyRevoked or api.KeyUnused, for the nodes that have not been heard under their valid keys
 }
 
 // captureAgents costs a step for each version, and for each key that is not in use.
 func captureAgents(s *state.State) agents {
-	captured := agents{versions: s.AgentVersions(), keyless: map[string]state.NodeKey{}}
+	captured := agents{versions: s.AgentVersions(), keys: map[string]string{}}
 	for _, key := range s.UnusedKeys() {
-		captured.keyless[key.Node] = key
+		captured.keys[key.Node] = api.KeyUnused
+		if key.Revoked {
+			captured.keys[key.Node] = api.KeyRevoked
+		}
 	}
 	return captured
 }
@@ -35,21 +38,12 @@ func (a agents) describeVersions() []api.Agents {
 	return described[:min(len(described), maxVersions)]
 }
 
-func (a agents) lacksKey(node string) bool {
-	_, lacks := a.keyless[node]
-	return lacks
-}
-
 func (a agents) warnOfKeys(w *warnings) {
-	var revoked, replaced []string
-	for node, key := range a.keyless {
-		if key.Revoked {
-			revoked = append(revoked, node)
-		} else {
-			replaced = append(replaced, node)
-		}
+	names := map[string][]string{}
+	for node, key := range a.keys {
+		names[key] = append(names[key], node)
 	}
-	w.about(revoked, "key_revoked", "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")
-	w.about(replaced, "key_unused", "the key was replaced, and no agent has been heard with the new one. "+
+	w.about(names[api.KeyRevoked], "key_revoked", "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")
+	w.about(names[api.KeyUnused], "key_unused", "the key was replaced, and no agent has been heard with the new one. "+
 		"Put it on the node and restart the agent, or make another with `wattlease node rotate-key`")
 }

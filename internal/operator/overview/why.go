@@ -84,7 +84,7 @@ func (d *Detail) limitCode(m *member) string {
 		return "off"
 	case m.outsider != nil:
 		return "unregistered"
-	case !m.Answering && d.lacksKey(m.name):
+	case !m.Answering && d.keys[m.name] != "":
 		return "key"
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"

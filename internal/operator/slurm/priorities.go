@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,7 +46,7 @@ func (p Priorities) of(owner api.JobOwner) power.Priority {
 func loadClasses(path, noun string) (classes, error) {
 	data, err := text.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return classes{}, nil
+		return classes{}, checkSpelling(path)
 	}
 	if err != nil {
 		return nil, err
@@ -64,6 +65,18 @@ func loadClasses(path, noun string) (classes, error) {
 		}
 	}
 	return c, nil
+}
+
+// checkSpelling refuses a file that was meant to be the missing one at path, since its jobs would all stay normal with no sign.
+func checkSpelling(path string) error {
+	dir, name := filepath.Split(path)
+	entries, _ := os.ReadDir(dir) // what cannot be listed has no such file
+	for _, entry := range entries {
+		if strings.Replace(strings.ToLower(entry.Name()), ".yml", ".yaml", 1) == name {
+			return fmt.Errorf("%s is not read; rename it to %s", filepath.Join(dir, entry.Name()), name)
+		}
+	}
+	return nil
 }
 
 // add takes a list of names, as Slurm's own options do.

@@ -72,3 +72,15 @@ func TestNamesThatSlurmDoesNotKnowGetAWarning(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAMisspeltFileOfPrioritiesIsNamed(t *testing.T) {
+	for _, name := range []string{"partitions.yml", "QOS.yaml"} {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, name), []byte("urgent: high\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadPriorities(dir); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

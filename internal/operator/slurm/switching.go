@@ -23,14 +23,12 @@ func SwitchOff(ctx context.Context, roots *client.Client, list string) error {
 	}
 	var last error
 	for {
-		done, err := switchOffSilent(ctx, roots, list)
-		if done {
-			return nil
-		}
-		if client.OutcomeOf(err) == client.Refused && !isStillHeard(err) {
+		err := switchOffSilent(ctx, roots, list)
+		refused := client.OutcomeOf(err) == client.Refused && !isStillHeard(err)
+		if err == nil || refused || errors.Is(err, errNoValidKey) {
 			return err
 		}
-		if ctx.Err() == nil || last == nil {
+		if ctx.Err() == nil || last == nil { // an earlier cause says more than the deadline does
 			last = err
 		}
 		select {
@@ -41,20 +39,27 @@ func SwitchOff(ctx context.Context, roots *client.Client, list string) error {
 	}
 }
 
+// An agent without a valid key is silent whether or not it runs. If its node failed to power
+// down, the floor that it draws would be leased to others.
+var errNoValidKey = errors.New("with no valid key in use, silence does not show that a node is down; its floor stays reserved until `wattlease node off`")
+
 func isStillHeard(err error) bool {
 	problem, ok := errors.AsType[*api.Problem](err)
 	return ok && problem.Cause == "still_heard"
 }
 
-func switchOffSilent(ctx context.Context, roots *client.Client, list string) (done bool, _ error) {
+// switchOffSilent returns nil if all the nodes are now off.
+func switchOffSilent(ctx context.Context, roots *client.Client, list string) error {
 	nodes, err := managed(ctx, roots, list)
 	if err != nil {
-		return false, err
+		return err
 	}
-	var silent, answering []string
+	var silent, answering, keyless []string
 	for _, n := range nodes {
 		switch {
 		case n.State == api.NodeOff || n.MovingTo == api.MovingOff:
+		case n.Key != "":
+			keyless = append(keyless, n.Name)
 		case n.State == api.NodeSilent:
 			silent = append(silent, n.Name)
 		default:
@@ -64,10 +69,15 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) (do
 	if len(silent) > 0 {
 		_, err = roots.NodesOff(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(silent)})
 	}
-	if err == nil && len(answering) > 0 {
-		err = fmt.Errorf("agents still answer on %s", api.Shorten(hostlist.Compress(answering), 200))
+	switch {
+	case err != nil:
+		return err
+	case len(answering) > 0:
+		return fmt.Errorf("agents still answer on %s", api.Shorten(hostlist.Compress(answering), 200))
+	case len(keyless) > 0:
+		return fmt.Errorf("%s: %w", api.Shorten(hostlist.Compress(keyless), 200), errNoValidKey)
 	}
-	return err == nil, err
+	return nil
 }
 
 const reason = "Slurm's power saving"
