@@ -29,6 +29,7 @@ type labRunCommand struct {
 	Scenario string `arg:"" help:"The scenario's file."`
 	Out      string `required:"" placeholder:"DIR" help:"Directory for the record and its report.html. It must be empty or absent."`
 	Data     string `placeholder:"DIR" help:"Directory for the roots' disks. The default on one machine is the temporary directory."`
+	Disks    string `placeholder:"DIR" type:"existingdir" help:"On one machine, start the roots' disks as copies of DIR/root-1 and so on, such as with a jobs.db in each."`
 	Profile  string `placeholder:"DIR" help:"Have every process leave a CPU profile here."`
 	JSON     bool   `help:"Print the audit's report as JSON."`
 
@@ -38,7 +39,7 @@ type labRunCommand struct {
 }
 
 func (c *labRunCommand) Run(ctx context.Context) (err error) {
-	config := lab.Config{Out: c.Out, Data: c.Data, Profiles: c.Profile, Progress: os.Stderr, Every: 5 * time.Second}
+	config := lab.Config{Out: c.Out, Data: c.Data, Disks: c.Disks, Profiles: c.Profile, Progress: os.Stderr, Every: 5 * time.Second}
 	if config.Scenario, err = scenario.Load(c.Scenario); err != nil {
 		return err
 	}

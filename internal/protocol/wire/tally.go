@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"wattlease/internal/base/power"
@@ -57,6 +58,9 @@ func (t *Tally) Closed() bool { return t.Edges != nil }
 type Edges struct {
 	Opening, Closing Recent
 }
+
+// String keeps addresses out of the simulator's traces.
+func (e *Edges) String() string { return fmt.Sprint(e.Opening, e.Closing) }
 
 // Stretches is how many a Recent has.
 const Stretches = 8

@@ -3,7 +3,6 @@ package joblog
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"reflect"
 	"testing"
 
@@ -123,41 +122,4 @@ func TestAFloodOfJobsOrNamesTakesBoundedRoom(t *testing.T) {
 	if flood(2, 10_000) == 0 {
 		t.Error("one day took more than all the room")
 	}
-}
-
-// fill gives an archive 13 months of 20,000 jobs a day, by 2,000 users.
-func fill(a *archive, last Day) {
-	id := 1_000_000
-	for day := last - totalDays + 1; day <= last; day++ {
-		records := make([]Record, 2000) // are enough for the totals of a day whose jobs are gone
-		if day > last-JobDays {
-			records = make([]Record, 20_000)
-		}
-		for i := range records {
-			id++
-			r := ended(fmt.Sprint(id), day, fmt.Sprint("user", i%2000), 3e10)
-			r.Started, r.Title, r.Members, r.Nodes, r.Peak = r.Ended-1e6, "ocean-ensemble-member", "n[0001-0008,0100-0107]", 16, 48_000
-			r.Owner.Account, r.Owner.Partition, r.Owner.QOS = fmt.Sprint("project", i%400), "gpu", "normal"
-			r.Holds = []Hold{{Code: "cap", NodeMillis: 1e7}, {Code: "catching_up", NodeMillis: 1e4}}
-			r.Sums.Had, r.Sums.Throttled, r.Sums.Withheld = 16e6, 1e7, 1e9
-			records[i] = r
-		}
-		must(a.save(records, nil))
-	}
-}
-
-func BenchmarkAFullArchive(b *testing.B) {
-	k, a := newKeeper(b)
-	fill(a, 20_000)
-	b.Logf("the file has %d MB", must(os.Stat(k.file.path)).Size()>>20)
-	b.Run("job", func(b *testing.B) {
-		for b.Loop() {
-			_ = must(k.Job(b.Context(), "2400000"))[0]
-		}
-	})
-	b.Run("usage", func(b *testing.B) {
-		for b.Loop() {
-			must(k.Usage(ByUser, 0, 20_000))
-		}
-	})
 }

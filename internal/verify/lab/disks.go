@@ -14,6 +14,14 @@ import (
 func (r *run) disk(root int) string    { return filepath.Join(r.Data, fmt.Sprintf("root-%d", root)) }
 func (r *run) oldDisk(root int) string { return r.disk(root) + "-at-zero" }
 
+// copyFirstDisks gives the roots what they are to find on their disks.
+func (r *run) copyFirstDisks() error {
+	if r.Disks == "" {
+		return nil
+	}
+	return os.CopyFS(r.Data, os.DirFS(r.Disks))
+}
+
 // keepOldDisks copies each root's disk, if the scenario will ask for the copy.
 // A root is stopped meanwhile, so the copy is what a crash would have left.
 func (r *run) keepOldDisks() error {

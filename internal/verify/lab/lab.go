@@ -33,6 +33,7 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Out      string   // the record's directory
 	Data     string   // where the roots keep their disks; empty for a temporary directory
+	Disks    string   // on one machine, the roots' first disks are copies of its root-1, root-2 and so on; empty for none
 	Profiles string   // where children leave CPU profiles; empty for none
 	Child    []string // the arguments, but for a last one, with which this program calls child.Run
 	Span     *Span    // nil on one machine
@@ -112,6 +113,9 @@ func (r *run) alone(ctx context.Context) error {
 	}
 	defer remove()
 	r.Data = disks
+	if err := r.copyFirstDisks(); err != nil {
+		return err
+	}
 	release, err := r.layout.ClaimLoopback()
 	if err != nil {
 		return err
