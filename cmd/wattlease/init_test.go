@@ -65,7 +65,7 @@ func TestInitRefusesWhatRootsWould(t *testing.T) {
 
 func TestTheFirstReleasesDirectoryRunsACluster(t *testing.T) {
 	t.Parallel()
-	s := firstReleasesSite(t)
+	s := fixtureSite(t, "testdata/cluster-0.1.0.txtar")
 	c := must(cluster.Load(s.dir))
 	if want := (datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}); c.Sheet("n01") != want || c.Feed != 150_000 {
 		t.Errorf("read %+v", c)

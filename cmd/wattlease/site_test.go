@@ -23,11 +23,11 @@ type site struct {
 	addrs      []string
 }
 
-func newSite(t *testing.T, nodes, limit string) *site {
+func newSite(t *testing.T, nodes, limit string, flags ...string) *site {
 	ports := layout.Layout{Roots: 3}
 	t.Cleanup(must(ports.ClaimLoopback()))
 	s := &site{t: t, dir: filepath.Join(t.TempDir(), "cluster"), disks: t.TempDir(), addrs: ports.RootAddrs()}
-	start(t, "init", s.dir, "--nodes", nodes, "--cap", limit, "--roots", strings.Join(s.addrs, ",")).finish(0)
+	start(t, append(words("init", s.dir, "--nodes", nodes, "--cap", limit, "--roots", strings.Join(s.addrs, ",")), flags...)...).finish(0)
 	return s
 }
 
