@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/txtar"
 
@@ -21,6 +22,9 @@ import (
 var writeFixture = flag.Bool("write-fixture", false, "replace testdata/format-2 with what this version writes")
 
 const format2 = "testdata/format-2/"
+
+// afterTheFixture sets a root's clock, as what limits and loads show depends on it.
+var afterTheFixture = clockErrorFlag + time.Until(time.Date(2040, time.January, 1, 0, 0, 0, 0, time.UTC)).String()
 
 // TestWriteFormat2 says what the cluster of the fixture was told.
 func TestWriteFormat2(t *testing.T) {
@@ -94,6 +98,7 @@ func (s *site) saveDirectory(path string, names ...string) {
 }
 
 func (s *site) expectFormat2() {
+	s.awaitWarning("load_silent", "")
 	s.run(0, words("cap"), `cap +380kW`, "limit repairs less other loads of 8kW")
 	s.run(0, words("floor", "list"), `1\.5kW +4 +n\[001-004\]`, `600W +1 +spare2`)
 	s.run(0, words("enclave", "list"), `e001 .* n\[001-128\]`)
@@ -123,11 +128,11 @@ func TestDataOfFormat2OpenWhole(t *testing.T) {
 	for i := range s.addrs {
 		s.unpack(i, format2+"root.db.gz", store.FileName)
 		s.unpack(i, format2+"jobs.db.gz", joblog.FileName)
-		s.startRoot(i)
+		s.startRoot(i, afterTheFixture)
 	}
 	s.run(0, words("status"), `feed +500kW`, `pending .* set the floor of spare2`, `version .* 191 nodes`)
 	s.run(0, words("job", "show", "ended"), "ocean", `account +climate`, `draw +mean \d`, "throttled")
-	s.run(0, words("usage", "--since", "2020-01-01"), `climate +1 .*Wh`)
+	s.run(0, words("usage", "--since", "2020-01-01", "--until", "2040-01-01"), `climate +1 .*Wh`)
 	s.expectFormat2()
 }
 
@@ -135,7 +140,7 @@ func TestABackupOfFormat2OpensWhole(t *testing.T) {
 	t.Parallel()
 	s := fixtureSite(t, format2+"cluster.txtar")
 	for i := range s.addrs {
-		s.startRestore(i, format2+"backup", "--cap", "380kW")
+		s.startRestore(i, format2+"backup", "--cap", "380kW", afterTheFixture)
 	}
 	s.expectFormat2()
 }
