@@ -52,10 +52,13 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 	r.StartRoot(leader)
 	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
 	job := r.awaitJob("7", "the last tallies", func(j api.JobReport) bool { return j.GapS == 0 && !j.Running })
-	want := 64 * clustertest.Max * job.Ended.Sub(job.Started).Seconds()
-	if got := float64(*job.EnergyJ); math.Abs(got/want-1) > 0.02 || *job.PeakDrawW > 64*clustertest.Max*101/100 {
-		t.Errorf("%v J, want %v; a peak of %d W", got, want, *job.PeakDrawW)
+	checkEnergy := func() {
+		want := 64 * clustertest.Max * job.Ended.Sub(job.Started).Seconds()
+		if got := float64(*job.EnergyJ); math.Abs(got/want-1) > 0.02 || *job.PeakDrawW > 64*clustertest.Max*101/100 {
+			t.Errorf("%v J, want %v; a peak of %d W", got, want, *job.PeakDrawW)
+		}
 	}
+	checkEnergy()
 
 	for id := 1; id <= 3; id++ {
 		must(r.Admin.Usage(ctx, api.UsageQuery{By: "account"})) // which has the leader write what it has
@@ -73,11 +76,13 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 	}
 	var usage api.UsageReport
 	if !poll.Until(func() bool {
+		job = must(r.Admin.Job(ctx, "7")) // each root made a record, and the best replaces the others
 		usage = must(r.Admin.Usage(ctx, api.UsageQuery{By: "account", Since: job.Ended}))
 		return len(usage.Rows) == 1 && usage.Rows[0].Jobs == 1 && *usage.Rows[0].EnergyJ == *job.EnergyJ
 	}) {
 		t.Errorf("the usage is %+v, and the job had %d J", usage, *job.EnergyJ)
 	}
+	checkEnergy()
 }
 
 func TestAgentsThatStopLeaveAGap(t *testing.T) {
