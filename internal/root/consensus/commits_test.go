@@ -82,7 +82,7 @@ func TestACommitOfAnotherClusterStopsNothing(t *testing.T) {
 	for _, h := range w.hosts {
 		h.run.Remind(consensus.Commit{Lineage: h.stored.Lineage + 1, Term: 100, Index: 1})
 	}
-	w.expectOneSpell(time.Second)
+	w.expectOneLeadership(time.Second)
 }
 
 func TestACommitThatIsOnNoDiskIsALossToAccept(t *testing.T) {

@@ -7,18 +7,18 @@ package consensus
 // either known to a run that reports, or was over before any of the reports. In the
 // second case what it achieved is on a majority of disks, of which one is good.
 type comparison struct {
-	term      uint64
-	last      Position // the end of the longest log
-	committed Position // the latest that any knows of
-	holder    int      // the lowest id that has that log
-	whole     int      // disks that are not lost
-	founded   bool     // somebody knows the cluster's lineage
-	create    bool     // all would create the same cluster
+	term       uint64
+	last       Position // the end of the longest log
+	committed  Position // the latest that any knows of
+	holder     int      // the lowest id that has that log
+	whole      int      // disks that are not lost
+	hasLineage bool     // somebody knows the cluster's lineage
+	create     bool     // all would create the same cluster
 }
 
 func (r *Replica) compare(peers []*peer) comparison {
 	own := r.report()
-	c := comparison{founded: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
+	c := comparison{hasLineage: r.lineage != 0, create: own.Create != 0 && len(peers) == len(r.peers)}
 	count := func(id int, report hello) {
 		c.term = max(c.term, report.Term)
 		if r.lineage == 0 || report.Committed.Lineage == r.lineage {
@@ -35,7 +35,7 @@ func (r *Replica) compare(peers []*peer) comparison {
 	count(r.config.ID, own)
 	for _, p := range peers {
 		count(p.id, p.report)
-		c.founded = c.founded || p.lineage != 0
+		c.hasLineage = c.hasLineage || p.lineage != 0
 	}
 	return c
 }
@@ -45,7 +45,9 @@ func (r *Replica) compare(peers []*peer) comparison {
 // back up.
 func (r *Replica) enough(c comparison) bool { return r.mostAreWhole(c) && !c.last.before(c.committed) }
 
-func (r *Replica) mostAreWhole(c comparison) bool { return c.founded && c.whole > r.config.Replicas/2 }
+func (r *Replica) mostAreWhole(c comparison) bool {
+	return c.hasLineage && c.whole > r.config.Replicas/2
+}
 
 // compareLogs goes on from the longest log, if all the others have reported.
 func (r *Replica) compareLogs() {
@@ -55,7 +57,7 @@ func (r *Replica) compareLogs() {
 	}
 	c := r.compare(awaited)
 	if r.enough(c) {
-		r.spendAcceptances()
+		r.dropAcceptances()
 	}
 	// A root that an operator has given up may only be paused, with a vote or an
 	// acknowledgement that a lost disk has forgotten. Such a disk waits for a leader.

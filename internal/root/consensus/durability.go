@@ -133,7 +133,7 @@ func (r *Replica) save() {
 		if len(promises) == 0 {
 			return
 		}
-		r.keep(promises)
+		r.sendPromises(promises)
 		r.drain()
 	}
 }
@@ -164,14 +164,14 @@ func (r *Replica) startWrite(last uint64) {
 
 // Written says that the outstanding Write is synced.
 func (r *Replica) Written() {
-	r.greet = r.greet || r.saved.soundness != r.write.Soundness || r.saved.lineage != r.write.Lineage
+	r.helloDue = r.helloDue || r.saved.soundness != r.write.Soundness || r.saved.lineage != r.write.Lineage
 	r.saved = saved{lineage: r.write.Lineage, term: r.write.Term, soundness: r.write.Soundness, last: r.writeLast, stamped: true}
-	r.keep(r.writePromises)
+	r.sendPromises(r.writePromises)
 	r.writing, r.writeTicks, r.writePromises = false, 0, nil
 }
 
-// keep sends promises that the disk now backs.
-func (r *Replica) keep(promises []Message) {
+// sendPromises sends promises that the disk now backs.
+func (r *Replica) sendPromises(promises []Message) {
 	for _, m := range promises {
 		if m.To == r.config.ID {
 			r.step(m.raft)

@@ -16,8 +16,8 @@ const (
 	tickRange    = 4 * time.Millisecond // random, since replicas that tick together split their votes
 
 	helloTicks    = 5
-	loyalTicks    = 6  // a follower that has heard its leader this lately helps no rival
-	electionTicks = 8  // the least silence before a campaign
+	recentTicks   = 6  // a peer heard this lately is alive, and a follower of such a leader helps no rival
+	electionTicks = 8  // the least silence before a campaign; less would depose leaders that only hiccup
 	electionRange = 6  // how much more is drawn at random
 	quorumTicks   = 20 // a leader that has heard no majority for this long resigns
 	missingTicks  = 50 // a replica that is silent for this long is missing
@@ -29,29 +29,29 @@ const (
 	admissionTicks = 15
 
 	// Election back-off: one step up for each new term, one down every 2 s.
-	maxUnrest = 4
-	calmTicks = 100
+	maxBackoff        = 4
+	backoffDecayTicks = 100
 
 	// A snapshot is sent again if it is not acknowledged in time.
 	snapshotWaitTicks    = 15
 	snapshotBytesPerTick = 100 << 10
 )
 
-// handover is how raft marks a campaign that the leader asked for.
-const handover = "CampaignTransfer"
+// transferContext is how raft marks a campaign that the leader asked for.
+const transferContext = "CampaignTransfer"
 
 type timers struct {
-	now, nextTick clock.Time
-	ticks         int
-	silence       int    // ticks since the leader was heard
-	waited        int    // ticks towards the next campaign
-	patience      int    // ticks that it takes, before unrest stretches them
-	asideUntil    int    // the tick until which this replica does not stand; see standAside
-	asideIn       uint64 // the term that that election is for
-	unrest        int
-	favour        int        // see Log.Favoured
-	excusedUntil  clock.Time // see yieldToFavourite
-	outdoneUntil  int        // the tick until which hellos say that this replica was outdone
+	now, nextTick   clock.Time
+	ticks           int
+	silence         int    // ticks since the leader was heard
+	waited          int    // ticks towards the next campaign
+	electionTimeout int    // ticks that it takes, before the back-off multiplies them
+	asideUntil      int    // the tick until which this replica does not stand; see standAside
+	asideIn         uint64 // the term that that election is for
+	backoff         int
+	favour          int        // see Log.Favoured
+	busyUntil       clock.Time // see yieldToFavourite
+	yieldedUntil    int        // the tick until which hellos say that this replica handed over to a favourite
 }
 
 func (r *Replica) tick() {
@@ -59,10 +59,10 @@ func (r *Replica) tick() {
 	r.nextTick = r.now.Add(shortestTick + time.Duration(r.config.Rand.Int64N(int64(tickRange))))
 	r.ticks++
 	if r.ticks%helloTicks == 0 {
-		r.greet = true
+		r.helloDue = true
 	}
-	if r.ticks%calmTicks == 0 {
-		r.unrest = max(r.unrest-1, 0)
+	if r.ticks%backoffDecayTicks == 0 {
+		r.backoff = max(r.backoff-1, 0)
 	}
 	if r.writing {
 		r.writeTicks++
@@ -93,7 +93,7 @@ func (r *Replica) tickFollower() {
 		return // an election is waiting for this disk, so another would not help
 	}
 	r.waited++
-	if r.waited >= r.patience*max(r.unrest, 1) && r.mayLead() {
+	if r.waited >= r.electionTimeout*max(r.backoff, 1) && r.mayLead() {
 		r.resetElection()
 		must(r.node.Campaign())
 	}
@@ -102,7 +102,7 @@ func (r *Replica) tickFollower() {
 // resetElection begins the wait for the next campaign, after the round trip that the one
 // under way needs. Distant replicas would otherwise spoil each other's for ever.
 func (r *Replica) resetElection() {
-	r.waited, r.patience = -r.tripTicks(), electionTicks+r.config.Rand.IntN(electionRange+1)
+	r.waited, r.electionTimeout = -r.tripTicks(), electionTicks+r.config.Rand.IntN(electionRange+1)
 }
 
 func (r *Replica) tripTicks() int { return int(r.quorumTrip() / shortestTick) }
@@ -119,13 +119,13 @@ func (r *Replica) standAside(rival int, log Position) {
 
 func (r *Replica) mayLead() bool { return r.voter && !r.stalled() && !r.lacksCommit(r.last()) }
 
-// heeds decides whether raft sees a message, and notes what the message shows.
-func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
+// accepts decides whether raft sees a message, and notes what the message shows.
+func (r *Replica) accepts(p *peer, m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		// A leader whose clock has stopped would never let a lease lapse. Its
 		// appends must not keep it in office.
-		if p.quiet >= loyalTicks {
+		if p.quiet >= recentTicks {
 			return false
 		}
 		if m.GetTerm() >= r.term {
@@ -139,8 +139,8 @@ func (r *Replica) heeds(p *peer, m *raftpb.Message) bool {
 		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || !p.flowing, false
 		return true
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		loyal := r.leadTerm != 0 || r.silence < loyalTicks
-		if loyal && string(m.GetContext()) != handover {
+		hasLeader := r.leadTerm != 0 || r.silence < recentTicks
+		if hasLeader && string(m.GetContext()) != transferContext {
 			return false
 		}
 		candidate := Position{m.GetLogTerm(), m.GetIndex()}
@@ -164,7 +164,7 @@ func (r *Replica) noteRole() {
 	status := r.node.BasicStatus()
 	if term := status.GetTerm(); term != r.term {
 		r.term = term
-		r.unrest = min(r.unrest+1, maxUnrest)
+		r.backoff = min(r.backoff+1, maxBackoff)
 		r.resetElection()
 	}
 	leads := status.RaftState == raft.StateLeader
@@ -174,7 +174,7 @@ func (r *Replica) noteRole() {
 	if leads && r.leadTerm == 0 {
 		r.leadTerm = r.term
 		for _, p := range r.peers {
-			p.absent = p.absent || p.quiet >= loyalTicks
+			p.absent = p.absent || p.quiet >= recentTicks
 		}
 	}
 }

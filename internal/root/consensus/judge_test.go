@@ -9,22 +9,22 @@ import (
 
 // judge holds what all the runs of a world have applied.
 type judge struct {
-	states    map[uint64]uint64 // by index, a hash of all that was applied up to it
-	spells    map[uint64]uint64 // by spell, how many of its proposals have been applied
-	spellAt   map[uint64]uint64 // by index, the spell that proposed it
-	leaders   map[uint64]int    // by term
-	newest    uint64            // index
-	proposed  uint64            // proposals are numbered from 1
-	committed uint64            // the highest number applied
-	confirmed int               // barriers
-	restored  int               // snapshots
+	states       map[uint64]uint64 // by index, a hash of all that was applied up to it
+	leaderships  map[uint64]uint64 // by leadership, how many of its proposals have been applied
+	leadershipAt map[uint64]uint64 // by index, the leadership that proposed it
+	leaders      map[uint64]int    // by term
+	newest       uint64            // index
+	proposed     uint64            // proposals are numbered from 1
+	committed    uint64            // the highest number applied
+	confirmed    int               // barriers
+	restored     int               // snapshots
 
 	mustAcceptLoss bool // nobody may lead before a loss is applied
 	losses         int
 }
 
 func newJudge() judge {
-	return judge{states: map[uint64]uint64{}, spells: map[uint64]uint64{}, spellAt: map[uint64]uint64{}, leaders: map[uint64]int{}}
+	return judge{states: map[uint64]uint64{}, leaderships: map[uint64]uint64{}, leadershipAt: map[uint64]uint64{}, leaders: map[uint64]int{}}
 }
 
 func (w *world) checkLeader(m consensus.Message) {
@@ -43,7 +43,7 @@ func (w *world) checkLeader(m consensus.Message) {
 
 const lossTerms = 42
 
-// lossEntry has the form of a request, of a spell of its own.
+// lossEntry has the form of a request, of a leadership of its own.
 func lossEntry(terms uint64) []byte { return order.AppendUint64(make([]byte, 16), terms) }
 
 // forgetWhatIsLost drops the changes that no host has applied, after most disks are lost.
@@ -61,26 +61,26 @@ func (w *world) forgetWhatIsLost() {
 			w.newest = max(w.newest, index)
 			continue
 		}
-		w.spells[w.spellAt[index]]--
+		w.leaderships[w.leadershipAt[index]]--
 		delete(w.states, index)
 	}
-	maps.DeleteFunc(w.spells, func(spell, _ uint64) bool { return spell > kept })
+	maps.DeleteFunc(w.leaderships, func(leadership, _ uint64) bool { return leadership > kept })
 	clear(w.leaders)
 }
 
 // machine is a run's consensus.Machine, which checks all that the interface promises.
 type machine struct {
-	index, state uint64
-	spell, count uint64 // while it leads: Lead's index, and its proposals so far
+	index, state      uint64
+	leadership, count uint64 // while it leads: Lead's index, and its proposals so far
 }
 
 var order = binary.BigEndian
 
 func (r *run) request() {
-	if w := r.host.world; r.spell != 0 && !w.idle {
+	if w := r.host.world; r.leadership != 0 && !w.idle {
 		w.proposed++
 		r.count++
-		r.Propose(order.AppendUint64(order.AppendUint64(order.AppendUint64(nil, w.proposed), r.spell), r.count))
+		r.Propose(order.AppendUint64(order.AppendUint64(order.AppendUint64(nil, w.proposed), r.leadership), r.count))
 		r.Barrier(w.newest)
 	}
 }
@@ -101,13 +101,13 @@ func (r *run) Apply(index uint64, data []byte) {
 		w.failf("replica %d applied %d without the change at %d", r.host.config.ID, index, w.newest)
 	}
 	w.states[index], w.newest, w.committed = r.state, index, max(w.committed, order.Uint64(data))
-	spell, count := order.Uint64(data[8:]), order.Uint64(data[16:])
-	if w.spellAt[index] = spell; spell == 0 && count == lossTerms {
+	leadership, count := order.Uint64(data[8:]), order.Uint64(data[16:])
+	if w.leadershipAt[index] = leadership; leadership == 0 && count == lossTerms {
 		w.losses++
 		return
 	}
-	if w.spells[spell]++; w.spells[spell] != count {
-		w.failf("proposal %d of a spell was applied as its number %d", count, w.spells[spell])
+	if w.leaderships[leadership]++; w.leaderships[leadership] != count {
+		w.failf("proposal %d of a leadership was applied as its number %d", count, w.leaderships[leadership])
 	}
 }
 
@@ -128,25 +128,25 @@ func (r *run) Restore(data []byte) error {
 
 func (r *run) Lead(index uint64) {
 	w := r.host.world
-	if _, twice := w.spells[index]; twice || r.spell != 0 || r.host.phase().String() != "trusted" {
+	if _, twice := w.leaderships[index]; twice || r.leadership != 0 || r.host.phase().String() != "trusted" {
 		w.failf("replica %d may not lead at %d", r.host.config.ID, index)
 	}
 	if w.mustAcceptLoss && w.losses == 0 {
 		w.failf("replica %d leads without having applied the loss", r.host.config.ID)
 	}
-	w.spells[index], r.spell, r.count = 0, index, 0
+	w.leaderships[index], r.leadership, r.count = 0, index, 0
 }
 
 func (r *run) Follow() {
-	if r.spell == 0 {
+	if r.leadership == 0 {
 		r.host.world.failf("Follow without Lead")
 	}
-	r.spell = 0
+	r.leadership = 0
 }
 
 // Confirmed is given the newest index that anyone had applied when the barrier began.
 func (r *run) Confirmed(newest uint64) {
-	if r.spell == 0 || r.index < newest {
+	if r.leadership == 0 || r.index < newest {
 		r.host.world.failf("replica %d confirmed a read at %d after %d was committed", r.host.config.ID, r.index, newest)
 	}
 	r.host.world.confirmed++

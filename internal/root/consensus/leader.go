@@ -15,14 +15,14 @@ const (
 )
 
 type leadership struct {
-	leadTerm  uint64 // the term in which raft has this replica lead, or zero
-	leading   bool   // the Machine has been told
-	founding  bool   // it has proposed a lineage
-	proposals []*raftpb.Entry
-	barriers  []byte // ids, 8 bytes each
-	beaten    bool   // a barrier has served as this tick's heartbeat
-	outdone   int    // ticks for which a follower has been the favourite
-	thrift
+	leadTerm        uint64 // the term in which raft has this replica lead, or zero
+	leading         bool   // the Machine has been told
+	lineageProposed bool   // it has proposed a lineage
+	proposals       []*raftpb.Entry
+	barriers        []byte // ids, 8 bytes each
+	heartbeatSent   bool   // a barrier has served as this tick's heartbeat
+	favouriteTicks  int    // ticks for which a follower has been the favourite
+	deferral
 }
 
 // Propose implements Log.
@@ -47,7 +47,7 @@ func (r *Replica) submit() {
 	}
 	if len(r.barriers) > 0 {
 		r.node.ReadIndex(r.barriers)
-		r.beaten = true
+		r.heartbeatSent = true
 	}
 	r.proposals, r.barriers = nil, nil
 }
@@ -79,7 +79,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 		case data[0] == entryProposal:
 			r.machine.Apply(e.GetIndex(), data[1:])
 		case data[0] == entryLineage && r.lineage == 0:
-			r.lineage, r.greet = binary.BigEndian.Uint64(data[1:]), true
+			r.lineage, r.helloDue = binary.BigEndian.Uint64(data[1:]), true
 		}
 		if e.GetTerm() == r.leadTerm && !r.leading {
 			r.takeOffice()
@@ -92,29 +92,29 @@ func (r *Replica) apply(m *raftpb.Message) {
 
 // reach notes how far the log has been applied.
 func (r *Replica) reach(position Position) {
-	r.applied, r.hedgeAt = position, 0
+	r.applied, r.releaseAt = position, 0
 	r.checkTrust()
 	for _, p := range r.peers {
-		r.greet = r.greet || p.admitAt == position.Index
+		r.helloDue = r.helloDue || p.admitAt == position.Index
 	}
 }
 
 // takeOffice is called once an entry of the leader's own term is applied.
 func (r *Replica) takeOffice() {
 	if r.lineage == 0 {
-		r.found()
+		r.proposeLineage()
 		return
 	}
 	r.leading = true
 	r.machine.Lead(r.applied.Index)
 }
 
-// found ends a cluster's creation, once every disk is whole. A disk that was
+// proposeLineage ends a cluster's creation, once every disk is whole. A disk that was
 // never written would later count as lost, and make one real loss a majority.
-func (r *Replica) found() {
+func (r *Replica) proposeLineage() {
 	everywhere := r.compare(r.peers).whole == r.config.Replicas
-	if everywhere && !r.founding {
-		r.founding = true
+	if everywhere && !r.lineageProposed {
+		r.lineageProposed = true
 		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.run)))
 	}
 }
@@ -128,7 +128,7 @@ func (r *Replica) leaveOffice() {
 		p.unanswered, p.snapshotTicks, p.admitAt, p.lazy, p.held = 0, 0, 0, false, nil
 	}
 	r.resetElection()
-	r.silence = loyalTicks
+	r.silence = recentTicks
 }
 
 func (r *Replica) tickLeader(late time.Duration) {
@@ -140,7 +140,8 @@ func (r *Replica) tickLeader(late time.Duration) {
 		if p.follows() {
 			answering++
 		}
-		if p.snapshotTicks--; p.snapshotTicks == 0 {
+		p.snapshotTicks--
+		if p.snapshotTicks == 0 {
 			r.node.ReportSnapshot(uint64(p.id), raft.SnapshotFailure)
 		}
 	}
@@ -151,14 +152,14 @@ func (r *Replica) tickLeader(late time.Duration) {
 		return
 	}
 	if r.lineage == 0 && r.applied.Term == r.leadTerm {
-		r.found()
+		r.proposeLineage()
 	}
 	if !r.config.Patient && r.yieldToFavourite(late) {
 		return
 	}
 	r.chooseEager()
-	if !r.beaten {
+	if !r.heartbeatSent {
 		r.node.Tick()
 	}
-	r.beaten = false
+	r.heartbeatSent = false
 }

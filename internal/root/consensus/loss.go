@@ -20,34 +20,35 @@ type succession struct {
 	Entry Position // of Config.LossEntry
 }
 
-// acceptor returns the word of an operator that has not been acted on yet, or nil.
-func (r *Replica) acceptor() *Acceptance {
+// pendingAcceptance returns one that has not been acted on yet, or nil.
+func (r *Replica) pendingAcceptance() *Acceptance {
 	if r.config.Acceptance.Given && !r.trusted {
 		return &r.config.Acceptance
 	}
 	for _, p := range r.peers {
-		if p.report.Acceptance.Given && !p.spent && p.quiet < missingTicks {
+		if p.report.Acceptance.Given && !p.acceptanceUsed && p.quiet < missingTicks {
 			return &p.report.Acceptance
 		}
 	}
 	return nil
 }
 
-// spendAcceptances drops every word that has been given, once the cluster can go on. Otherwise
+// dropAcceptances drops every one that has been given, once the cluster can go on. Otherwise
 // reports from before, arriving late, could make a replica that has caught up accept the loss
 // again, and so leave the others.
-func (r *Replica) spendAcceptances() {
+func (r *Replica) dropAcceptances() {
 	r.config.Acceptance = Acceptance{}
 	for _, p := range r.peers {
-		p.spent = true
+		p.acceptanceUsed = true
 	}
 }
 
 // acceptLoss starts a succession, if an operator allows it and this replica has the
 // longest log.
 func (r *Replica) acceptLoss(c comparison, members []*peer) {
-	acceptance := r.acceptor()
-	if acceptance == nil || c.holder != r.config.ID || r.lineage == 0 || r.goesOn() {
+	acceptance := r.pendingAcceptance()
+	holdsLongest := c.holder == r.config.ID && r.lineage != 0
+	if acceptance == nil || !holdsLongest || r.mayBeCommitting() {
 		return
 	}
 	r.leaveOffice()
@@ -60,14 +61,14 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	for _, p := range members {
 		p.invited = true
 	}
-	r.succeed(r.config.Rand.Uint64()|1, position)
+	r.enterLineage(r.config.Rand.Uint64()|1, position)
 }
 
-// goesOn reports whether the lineage that this run has joined may be committing. Just after a succession the reports
-// still show most disks as lost. If a root then starts late with the same operator's word, a follower that
+// mayBeCommitting reports whether the lineage that this run has joined may be committing. Just after a succession the reports
+// still show most disks as lost. If a root then starts late with the same Acceptance, a follower that
 // seems to have the longest log would accept the loss again, and drop what the leader has saved since.
-func (r *Replica) goesOn() bool {
-	return r.succeeded && (r.leadTerm != 0 || r.silence < missingTicks)
+func (r *Replica) mayBeCommitting() bool {
+	return r.inSuccession && (r.leadTerm != 0 || r.silence < missingTicks)
 }
 
 // joinSuccession takes the new lineage from a hello that invites this run to it. An
@@ -82,15 +83,15 @@ func (r *Replica) joinSuccession(m Message) {
 	if invited && related && fits {
 		r.drain()
 		r.leaveOffice()
-		r.succeed(m.lineage, s.Entry)
+		r.enterLineage(m.lineage, s.Entry)
 	}
 }
 
-// succeed starts this run afresh in a new lineage. As at a creation, empty disks vote,
+// enterLineage starts this run afresh in a new lineage. As at a creation, empty disks vote,
 // since they are the majority.
-func (r *Replica) succeed(lineage uint64, entry Position) {
-	r.lineage, r.reminder, r.succeeded = lineage, reminder{}, true
-	r.spendAcceptances()
+func (r *Replica) enterLineage(lineage uint64, entry Position) {
+	r.lineage, r.reminder, r.inSuccession = lineage, reminder{}, true
+	r.dropAcceptances()
 	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
 	r.admit(entry.Term, entry)
 }

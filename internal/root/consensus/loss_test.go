@@ -310,7 +310,7 @@ func TestLossIsAcceptedWithoutAPausedLeader(t *testing.T) {
 	w.route = healthy
 	b.stored, b.config.Without = consensus.Stored{}, []int{a.config.ID}
 	b.acceptLoss()
-	w.await("a leader", 2500*ms, func() bool { return b.run.spell != 0 || c.run.spell != 0 })
+	w.await("a leader", 2500*ms, func() bool { return b.run.leadership != 0 || c.run.leadership != 0 })
 	w.run(5 * time.Second)
 	w.progress(time.Second)
 	w.expectWaiting(a, "another cluster")

@@ -16,11 +16,11 @@ type Machine interface {
 	Restore(data []byte) error
 
 	// Lead says that this replica leads, is trusted, and has applied everything
-	// that earlier leaders committed. No other spell of leadership has this index,
+	// that earlier leaders committed. No other leadership has this index,
 	// and later ones have higher.
 	Lead(index uint64)
 
-	// Follow ends the spell that Lead began. Proposals and barriers that are
+	// Follow ends the leadership that Lead began. Proposals and barriers that are
 	// still open may or may not take effect.
 	Follow()
 

@@ -34,7 +34,7 @@ type hello struct {
 	Phase   Phase
 	Favour  uint32 // see Log.Favoured; 0 if the sender may not lead
 	Stalled bool   // see Member.Stalled
-	Outdone bool   // it lately handed over to a replica that more clients favoured
+	Yielded bool   // it lately handed over to a replica that more clients favoured
 
 	// Echo is the receiver's clock as last heard, plus the time since. It is a round trip old on arrival.
 	Echo clock.Time

@@ -19,7 +19,7 @@ type peer struct {
 
 	otherVersionUntil int  // the tick until which it is shown as OtherVersion
 	invited           bool // its run may join this run's succession
-	spent             bool // any Acceptance that its run has was acted on, or was not needed
+	acceptanceUsed    bool // any Acceptance that its run has was acted on, or was not needed
 
 	clock   clock.Time       // the highest reading that it has sent
 	quiet   int              // ticks since that reading

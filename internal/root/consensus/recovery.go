@@ -32,9 +32,9 @@ type recovery struct {
 	// It is for the times when there can be no leader to catch up from otherwise.
 	earlyVoter bool
 
-	succeeded bool // it has begun or joined a succession
-	trusted   bool // it has applied the log as far as the bar
-	greet     bool // there is news for the peers
+	inSuccession bool // it has begun or joined a succession
+	trusted      bool // it has applied the log as far as the bar
+	helloDue     bool // there is news for the peers
 }
 
 // unknownBar is the bar of a run that has admitted itself. It votes, but does not
@@ -43,11 +43,11 @@ var unknownBar = Position{math.MaxUint64, math.MaxUint64}
 
 // advanceRecovery takes whichever steps of a recovery have become possible.
 func (r *Replica) advanceRecovery() {
-	// It may have been elected before the reminder came. An heir would lack the commit too.
+	// It may have been elected before the reminder came. A follower that it handed over to would lack the commit too.
 	if r.leadTerm != 0 && r.lacksCommit(r.last()) {
 		r.resignTo(func(*peer) bool { return false })
 	}
-	if !r.trusted || r.acceptor() != nil {
+	if !r.trusted || r.pendingAcceptance() != nil {
 		r.compareLogs()
 	}
 	if r.node != nil && !r.last().before(r.bar) {
@@ -87,7 +87,7 @@ func (r *Replica) mayVoteFor(candidate Position) bool {
 
 func (r *Replica) receiveHello(p *peer, m Message) {
 	if m.run != p.run {
-		r.meet(p, m)
+		r.switchRun(p, m)
 	}
 	if m.toRun == r.run && m.clock >= p.clock {
 		p.noteTrip(r.now.Sub(m.hello.Echo))
@@ -99,21 +99,21 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {
 	case admitted && r.node == nil:
-		r.spendAcceptances()
+		r.dropAcceptances()
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
 	case admitted && r.bar == unknownBar:
 		r.lowerBar(m.hello.Admit)
 	case r.node != nil:
-		r.sponsor(p)
+		r.proposeAdmission(p)
 	}
 }
 
-// meet switches to another run of a peer. Runs have no order, so a late hello
+// switchRun switches to another run of a peer. Runs have no order, so a late hello
 // can switch back to a dead one; the live one's next hello puts that right.
-func (r *Replica) meet(p *peer, m Message) {
+func (r *Replica) switchRun(p *peer, m Message) {
 	r.drain() // what raft has said so far was meant for the other run
 	*p = peer{id: p.id, run: m.run, clock: m.clock, heardAt: r.now, unanswered: p.unanswered}
-	r.greet = true
+	r.helloDue = true
 	if r.leadTerm == 0 {
 		return
 	}
@@ -125,8 +125,8 @@ func (r *Replica) meet(p *peer, m Message) {
 	}
 }
 
-// sponsor has a leader append the entry that will admit a peer's run.
-func (r *Replica) sponsor(p *peer) {
+// proposeAdmission has a leader append the entry that will admit a peer's run.
+func (r *Replica) proposeAdmission(p *peer) {
 	if p.report.Phase == Trusted || p.admitAt != 0 {
 		return
 	}
@@ -141,8 +141,8 @@ func (r *Replica) admit(term uint64, bar Position) {
 	r.term, r.bar = max(r.term, term), bar
 	r.startRaft()
 	r.resetElection()
-	r.silence = loyalTicks // it has no leader to be loyal to
-	r.greet = true
+	r.silence = recentTicks // it has no leader, so it may help a candidate at once
+	r.helloDue = true
 }
 
 func (r *Replica) lowerBar(bar Position) {
@@ -157,7 +157,7 @@ func (r *Replica) lowerBar(bar Position) {
 func (r *Replica) checkTrust() {
 	ownEntry := r.leadTerm != 0 && r.applied.Term == r.leadTerm
 	if !r.trusted && (ownEntry || !r.applied.before(r.bar)) {
-		r.trusted, r.greet = true, true
+		r.trusted, r.helloDue = true, true
 	}
 }
 
@@ -168,7 +168,7 @@ func (r *Replica) report() hello {
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
 		Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
-		Phase: r.phase(), Stalled: r.stalled(), Outdone: r.ticks < r.outdoneUntil,
+		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
 	}
 	if r.mayLead() {
 		report.Favour = uint32(r.favour)
@@ -187,10 +187,10 @@ func (r *Replica) report() hello {
 }
 
 func (r *Replica) sendHellos() {
-	if !r.greet {
+	if !r.helloDue {
 		return
 	}
-	r.greet = false
+	r.helloDue = false
 	report := r.report()
 	report.Wall = r.wall().UnixMilli()
 	r.Time() // so that a follower knows which clock is wrong by the time that it leads

@@ -71,7 +71,7 @@ func TestEmptyReplicaElectsNoShortLog(t *testing.T) {
 	a.crash()
 	w.route = healthy
 	w.expectNoCommit(3 * time.Second)
-	if c.run.spell != 0 {
+	if c.run.leadership != 0 {
 		w.failf("a replica leads without the last change")
 	}
 	a.start()

@@ -6,7 +6,15 @@
 // and the same Config.Rand it gives the same outputs.
 //
 // Raft assumes that a disk never forgets. A replica's disk may be empty or an old
-// copy, so every start is a recovery: see recovery.go.
+// copy, so every start is a recovery. Beside replica.go, leader.go and peer.go, which drive raft:
+//
+//   - recovery.go, comparison.go, soundness.go and commits.go decide when a disk may take part;
+//   - loss.go goes on after most disks are lost;
+//   - durability.go and deferral.go write the disk;
+//   - election.go and handover.go decide who leads;
+//   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
+//
+// A run is one process of a replica, from its start to its end. A lineage is a random number that names a cluster's log.
 package consensus
 
 import (
@@ -119,7 +127,7 @@ func New(config Config, stored Stored, network Network, disk Disk) (*Replica, er
 			r.peers = append(r.peers, &peer{id: id})
 		}
 	}
-	r.greet = true
+	r.helloDue = true
 	r.load(stored, disk)
 	return r, nil
 }
@@ -169,12 +177,12 @@ func (r *Replica) Step(now clock.Time) (next clock.Time) {
 		r.tick()
 	}
 	r.drain()
-	next = min(r.nextTick, r.hedge())
+	next = min(r.nextTick, r.releaseIfLate())
 	r.startSnapshot()
-	if !r.lazyDisk || r.hedged {
+	if !r.lazyDisk || r.mustSave {
 		r.save()
 	}
-	r.hedged = false
+	r.mustSave = false
 	r.sendHellos()
 	return next
 }
@@ -208,7 +216,7 @@ func (r *Replica) Receive(m Message) {
 		return
 	}
 	p.heard(r.now, m.clock)
-	if !r.heeds(p, m.raft) {
+	if !r.accepts(p, m.raft) {
 		return
 	}
 	if r.lineage == 0 {

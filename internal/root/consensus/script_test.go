@@ -94,18 +94,18 @@ func TestLeaderIsReplaced(t *testing.T) {
 				old, _ := w.roles()
 				fault.strike(w, old)
 				w.await("successor", fault.within, func() bool { leader, _ := w.roles(); return leader != nil && leader != old })
-				w.expectOneSpell(5 * time.Second)
+				w.expectOneLeadership(5 * time.Second)
 			})
 		})
 	}
 }
 
-func (w *world) expectOneSpell(d time.Duration) {
+func (w *world) expectOneLeadership(d time.Duration) {
 	w.t.Helper()
-	spells := len(w.spells)
+	leaderships := len(w.leaderships)
 	w.run(d)
-	if w.progress(2 * time.Second); len(w.spells) != spells {
-		w.failf("the leader changed %d times", len(w.spells)-spells)
+	if w.progress(2 * time.Second); len(w.leaderships) != leaderships {
+		w.failf("the leader changed %d times", len(w.leaderships)-leaderships)
 	}
 }
 
@@ -113,9 +113,9 @@ func TestFollowerThatCannotHearDeposesNoOne(t *testing.T) {
 	eachSize(t, func(w *world) {
 		_, others := w.roles()
 		w.route = only(func(m consensus.Message) bool { return m.To != others[0].config.ID })
-		w.expectOneSpell(5 * time.Second)
+		w.expectOneLeadership(5 * time.Second)
 		w.route = healthy
-		w.expectOneSpell(time.Second)
+		w.expectOneLeadership(time.Second)
 	})
 }
 
@@ -126,7 +126,7 @@ func TestPauseOfAllCausesNoElection(t *testing.T) {
 			for _, h := range w.hosts {
 				h.pausedUntil = w.now.Add(time.Second + time.Duration(w.rand.IntN(50))*ms)
 			}
-			w.expectOneSpell(1200 * ms)
+			w.expectOneLeadership(1200 * ms)
 		}
 	})
 }
@@ -156,7 +156,7 @@ func TestElectionOnSlowDisks(t *testing.T) {
 		leader.crash()
 		w.run(ms)
 		w.progress(8 * time.Second)
-		w.expectOneSpell(10 * time.Second)
+		w.expectOneLeadership(10 * time.Second)
 	})
 }
 

@@ -220,14 +220,14 @@ func TestSeeds(t *testing.T) {
 	for share := range uint64(shares) {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
 			t.Parallel()
-			var worlds, changes, reads, spells, snapshots int
+			var worlds, changes, reads, leaderships, snapshots int
 			for seed := *firstSeed + share; seed < *firstSeed+*seeds; seed += shares {
 				w := runSeed(t, seed)
 				worlds++
-				changes, reads, spells, snapshots = changes+len(w.states), reads+w.confirmed, spells+len(w.spells), snapshots+w.restored
+				changes, reads, leaderships, snapshots = changes+len(w.states), reads+w.confirmed, leaderships+len(w.leaderships), snapshots+w.restored
 			}
-			t.Logf("%d seeds: %d changes, %d reads, %d leaders, %d snapshots restored", worlds, changes, reads, spells, snapshots)
-			if worlds >= 10 && (changes < 30*worlds || reads < 30*worlds || spells < 2*worlds || snapshots < worlds) {
+			t.Logf("%d seeds: %d changes, %d reads, %d leaders, %d snapshots restored", worlds, changes, reads, leaderships, snapshots)
+			if worlds >= 10 && (changes < 30*worlds || reads < 30*worlds || leaderships < 2*worlds || snapshots < worlds) {
 				t.Error("the load was too light to prove anything")
 			}
 		})

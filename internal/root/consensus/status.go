@@ -95,7 +95,7 @@ func (r *Replica) Status() Status {
 		running := phase >= Recovering
 		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.outdoneUntil})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil})
 	switch {
 	case r.node == nil || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)

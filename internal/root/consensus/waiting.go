@@ -47,9 +47,9 @@ func (r *Replica) waiting(members []Member) string {
 		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if theirs are lost", missing)
 	case all.create || r.enough(all):
 		return "waiting for a leader: check that the roots can reach each other"
-	case !all.founded && r.config.Create != 0:
+	case !all.hasLineage && r.config.Create != 0:
 		return "the roots would not create the same cluster: give every one --create and the same cluster file, or the same backup and options"
-	case !all.founded:
+	case !all.hasLineage:
 		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
 	default:
 		return fmt.Sprintf("the disks of roots %v are empty, old or incomplete, so saved changes may be lost: "+

@@ -157,7 +157,7 @@ func (w *world) powerCut() {
 // roles returns the latest leader, if any, and the other hosts.
 func (w *world) roles() (leader *host, others []*host) {
 	for _, h := range w.hosts {
-		if h.run != nil && h.run.spell != 0 && (leader == nil || h.run.spell > leader.run.spell) {
+		if h.run != nil && h.run.leadership != 0 && (leader == nil || h.run.leadership > leader.run.leadership) {
 			leader = h
 		}
 	}
