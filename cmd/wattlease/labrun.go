@@ -78,14 +78,14 @@ func play(ctx context.Context, config lab.Config, asJSON bool) error {
 		}
 		return nil
 	}
-	if _, complete := errors.AsType[lab.UnexpectedError](err); err != nil && !complete {
+	if err != nil {
 		return err
 	}
 	if config.Span != nil {
 		fmt.Fprintf(os.Stderr, "this machine's part is in %s; gather all parts under one directory, and run `wattlease audit` on it\n", config.Out)
-		return err
+		return nil
 	}
-	return errors.Join(judge(config.Out, asJSON), err)
+	return judge(config.Out, asJSON)
 }
 
 type labPrepareCommand struct {

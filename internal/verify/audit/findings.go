@@ -62,7 +62,7 @@ func (a *auditor) report(analysis *Analysis) *Report {
 	for _, p := range a.promises {
 		p.Violations, p.WithinClockError = earliest(p.Violations), earliest(p.WithinClockError)
 	}
-	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Analysis: analysis, Circuits: a.margins}
+	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Unexpected: a.unexpected(), Analysis: analysis, Circuits: a.margins}
 	r.OK = r.Err() == nil
 	return r
 }

@@ -31,6 +31,9 @@ func (r *Report) Print(w io.Writer) {
 	for _, sign := range r.Incomplete[:min(len(r.Incomplete), violationsShown)] {
 		fmt.Fprintf(w, "%-16s %s\n", "CUT OFF", sign)
 	}
+	for _, request := range r.Unexpected[:min(len(r.Unexpected), violationsShown)] {
+		fmt.Fprintf(w, "%-16s %s\n", "UNEXPECTED", request.What)
+	}
 	s := r.Scores
 	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
 		"limit_ms         %v\nfloor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
@@ -297,5 +299,18 @@ func TestClockError(t *testing.T) {
 	}
 	if p := relay(201); p.OK {
 		t.Errorf("a skew 1 µs past the error: %+v", p)
+	}
+}
+
+func TestARequestThatEndsUnexpectedlyFailsTheRun(t *testing.T) {
+	for expected, passes := range map[scenario.Outcome]bool{"": true, scenario.Refused: true, scenario.OK: false} {
+		r, e := tightRun(t), setFloor(1, 9000)
+		e.At, e.Expect = 10*time.Second, expected
+		r.Scenario.Events = append(r.Scenario.Events, e)
+		r.ask(e, 10*second, 0).Nodes = new("n[0001]")
+		report := r.judge()
+		if _, failed := errors.AsType[*UnexpectedError](report.Err()); report.OK != passes || failed == passes {
+			t.Errorf("a refusal where %q is expected gives %v", expected, report.Err())
+		}
 	}
 }

@@ -30,6 +30,7 @@ type Report struct {
 	Promises   map[Key]*Promise `json:"promises"`
 	Scores     Scores           `json:"scores"`
 	Incomplete []string         `json:"incomplete,omitempty"` // signs that the record was cut off
+	Unexpected []Unexpected     `json:"unexpected,omitempty"`
 	Analysis   *Analysis        `json:"-"`
 	Circuits   []CircuitMargin  `json:"-"`
 }
@@ -69,8 +70,18 @@ func (e *BrokenError) Error() string { return "the run broke " + strings.Join(e.
 // ExitCode tells a broken promise from a run that could not be judged.
 func (*BrokenError) ExitCode() int { return 1 }
 
-// Err returns nil if the run passed, a *BrokenError if it broke a promise, and
-// another error if its record is incomplete.
+// UnexpectedError says that every promise held, but a request did not end as its scenario expects.
+type UnexpectedError struct{ First Unexpected }
+
+func (e *UnexpectedError) Error() string {
+	return "every promise held, but not every expect: " + e.First.What
+}
+
+// ExitCode is that of a broken promise.
+func (*UnexpectedError) ExitCode() int { return 1 }
+
+// Err returns nil if the run passed, a *BrokenError if it broke a promise, an *UnexpectedError
+// if only a request ended wrongly, and another error if its record is incomplete.
 func (r *Report) Err() error {
 	var broken []string
 	for _, key := range Keys {
@@ -83,6 +94,8 @@ func (r *Report) Err() error {
 		return &BrokenError{broken}
 	case len(r.Incomplete) > 0:
 		return errors.New("the record is cut off, so the run cannot be judged: " + r.Incomplete[0])
+	case len(r.Unexpected) > 0:
+		return &UnexpectedError{r.Unexpected[0]}
 	}
 	return nil
 }

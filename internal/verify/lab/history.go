@@ -22,8 +22,6 @@ type history struct {
 	requests  []*record.Request
 	faults    []*record.Fault
 	settledUS int64 // when a request last made progress
-
-	unexpected UnexpectedError
 }
 
 // note edits the history. Across machines a lab may lose power at any moment, so

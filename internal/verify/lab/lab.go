@@ -215,12 +215,10 @@ func (r *run) finish() error {
 	if err := r.history.save(r.record); err != nil {
 		return err
 	}
-	switch err := record.WriteRun(r.record, run); {
-	case err != nil:
+	if err := record.WriteRun(r.record, run); err != nil {
 		return err
-	case len(r.history.unexpected) > 0:
-		return r.history.unexpected
-	case r.changedByHand():
+	}
+	if r.changedByHand() {
 		return ErrChangedByHand
 	}
 	return nil

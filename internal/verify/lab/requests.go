@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -24,27 +23,18 @@ func (r *run) doneGrace() time.Duration {
 	return time.Second + slowest.Write + slowest.Settle
 }
 
-// UnexpectedError lists the requests whose outcome was not the one that the scenario
-// expects. The record is complete all the same.
-type UnexpectedError []string
-
-func (e UnexpectedError) Error() string { return strings.Join(e, "; ") }
-
-// ExitCode is that of a broken promise.
-func (UnexpectedError) ExitCode() int { return 1 }
-
 func (r *run) requestCues() (cues []cue) {
 	for _, e := range r.Scenario.Events {
 		if e.Do.IsRequest() && !r.missed(e.At) {
 			line := record.NewRequest(&r.Scenario.Machine, &e, 0)
-			cues = append(cues, cue{at: e.At, awaited: true, do: func(ctx context.Context) { r.request(ctx, &e, &line) }})
+			cues = append(cues, cue{at: e.At, awaited: true, do: func(ctx context.Context) { r.request(ctx, &line) }})
 		}
 	}
 	return cues
 }
 
 // request plays one operator: it sends a change, and follows it until it is enforced.
-func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Request) {
+func (r *run) request(ctx context.Context, line *record.Request) {
 	letRunEnd := sync.OnceFunc(r.open.Done)
 	defer letRunEnd()
 	what := line.Describe(brief)
@@ -53,16 +43,14 @@ func (r *run) request(ctx context.Context, e *scenario.Event, line *record.Reque
 	answered := nowMicros()
 	r.note(func(h *history) {
 		h.settledUS = max(h.settledUS, answered)
-		if err := answerOf(saved, err, answered).Record(e, line); err != nil {
-			h.unexpected = append(h.unexpected, fmt.Sprint(what, " ", err))
-		}
+		answerOf(saved, err, answered).Record(line)
 	})
 	if err != nil {
 		r.tell("%s: %s (%s)", what, line.Outcome, text.Printable(line.Error))
 		return
 	}
 	defer time.AfterFunc(r.doneGrace(), letRunEnd).Stop()
-	outcome, done := r.awaitDone(ctx, e.Do, saved.Revision)
+	outcome, done := r.awaitDone(ctx, line.Do, saved.Revision)
 	savedMS := (answered - line.SentUS) / 1000
 	if !done {
 		r.tell("%s: saved in %d ms, and %s", what, savedMS, outcome)

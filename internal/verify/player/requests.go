@@ -1,8 +1,6 @@
 package player
 
 import (
-	"fmt"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/record"
@@ -35,9 +33,8 @@ type Answer struct {
 	Error    string // if it was not
 }
 
-// Record puts the answer in its request's line. It returns an error if the event expects
-// another outcome.
-func (a Answer) Record(e *scenario.Event, line *record.Request) error {
+// Record puts the answer in its request's line.
+func (a Answer) Record(line *record.Request) {
 	line.Outcome, line.Error = a.Outcome, a.Error
 	switch a.Outcome {
 	case scenario.OK:
@@ -45,8 +42,4 @@ func (a Answer) Record(e *scenario.Event, line *record.Request) error {
 	case scenario.Refused:
 		line.AnsweredUS = &a.AtUS
 	}
-	if e.Expect != "" && e.Expect != a.Outcome {
-		return fmt.Errorf("at %v: expected %s, got %s", e.At, e.Expect, a.Outcome)
-	}
-	return nil
 }

@@ -25,16 +25,19 @@ type event struct {
 }
 
 // events lists the faults, the requests and the large jobs' starts and ends, numbered in order of time.
-func events(r *record.Record) []event {
+func events(r *record.Record, unexpected []audit.Unexpected) []event {
 	list := []event{}
 	seconds := func(us int64) float64 { return float64(us-r.Run.ZeroUS) / 1e6 }
 	for _, f := range r.Faults {
 		from, to := seconds(f.FromUS), seconds(f.ToUS)
 		list = append(list, event{From: from, To: to, What: describeFault(f), Outcome: fmt.Sprintf("lasted %.2f s", to-from)})
 	}
-	missed := missedExpectations(r)
+	missed := map[int]scenario.Outcome{}
+	for _, u := range unexpected {
+		missed[u.Request] = u.Expected
+	}
 	for i, q := range r.Requests {
-		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: describeRequest(q), Outcome: describeOutcome(q), Expected: missed[i]})
+		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: q.Describe(shorten), Outcome: describeOutcome(q), Expected: missed[i]})
 	}
 	for _, j := range r.Scenario.Jobs {
 		add := func(at time.Duration, verb string) {
@@ -52,34 +55,10 @@ func events(r *record.Record) []event {
 	return list
 }
 
-// missedExpectations returns what the scenario expects of each request that had another outcome, by its place in the
-// record. That does not name a request's event, which is taken to be the nearest in time that asks for the same.
-func missedExpectations(r *record.Record) map[int]scenario.Outcome {
-	asking := map[string][]*scenario.Event{}
-	for i := range r.Scenario.Events {
-		if e := &r.Scenario.Events[i]; e.Do.IsRequest() {
-			what := describeRequest(record.NewRequest(&r.Scenario.Machine, e, 0))
-			asking[what] = append(asking[what], e)
-		}
-	}
-	missed := map[int]scenario.Outcome{}
-	for i, q := range r.Requests {
-		candidates, sent := asking[describeRequest(q)], time.Duration(q.SentUS-r.Run.ZeroUS)*time.Microsecond
-		if len(candidates) == 0 {
-			continue
-		}
-		e := slices.MinFunc(candidates, func(a, b *scenario.Event) int { return cmp.Compare((a.At - sent).Abs(), (b.At - sent).Abs()) })
-		if e.Expect != "" && e.Expect != q.Outcome {
-			missed[i] = e.Expect
-		}
-	}
-	return missed
-}
-
 func describeFault(f record.Fault) string {
-	what := fmt.Sprintf("%s %.200s", f.Do, strings.Join(f.Target, ", "))
+	what := fmt.Sprintf("%s %s", f.Do, shorten(strings.Join(f.Target, ", ")))
 	if len(f.From) > 0 {
-		what += fmt.Sprintf(" from %.200s", strings.Join(f.From, ", "))
+		what += " from " + shorten(strings.Join(f.From, ", "))
 	}
 	if f.OneWay {
 		what += ", one way"
@@ -90,9 +69,7 @@ func describeFault(f record.Fault) string {
 	return what
 }
 
-func describeRequest(q record.Request) string {
-	return q.Describe(func(name string) string { return fmt.Sprintf("%.200s", name) })
-}
+func shorten(name string) string { return fmt.Sprintf("%.200s", name) }
 
 func describeOutcome(q record.Request) string {
 	after := func(us *int64) float64 { return float64(*us-q.SentUS) / 1e3 }

@@ -73,7 +73,7 @@ type job struct {
 func Write(dir string, r *record.Record, verdict *audit.Report) (string, error) {
 	p := page{
 		Record: r, Report: verdict, Keys: audit.Keys, Meanings: meanings,
-		Series: columns(thin(verdict.Analysis.Series)), Events: events(r), Jobs: jobs(r, verdict.Analysis), Tightest: tightest(verdict.Circuits),
+		Series: columns(thin(verdict.Analysis.Series)), Events: events(r, verdict.Unexpected), Jobs: jobs(r, verdict.Analysis), Tightest: tightest(verdict.Circuits),
 	}
 	if err := p.inline(); err != nil {
 		return "", err

@@ -72,9 +72,7 @@ func (p *playback) request(e *scenario.Event) {
 	p.once(func() bool { return q.answered || p.now >= givenUp }, func() {
 		q.dropped = true
 		answer := answerTo(q)
-		if err := answer.Record(e, &p.record.Requests[line]); err != nil {
-			p.fail("expect", "the %s %v", e.Do, err)
-		}
+		answer.Record(&p.record.Requests[line])
 		if answer.Outcome == scenario.OK {
 			done := func() bool { return p.isDone(e.Do, answer.Revision) }
 			p.once(done, func() { p.record.Requests[line].DoneUS = new(p.now.Microseconds()) })
