@@ -29,34 +29,61 @@ func takeClockError() {
 	})
 }
 
-// All roots' clocks are moved to the night on which Berlin's go from 02:00 to 03:00, which they do
-// 45 s into the test. A follower's is a day ahead of that, so it has one of the two votes that are left.
+// reading is the sum of the devices' settings, as read between two times.
+type reading struct {
+	from, until float64
+	kilowatts   float64
+}
+
+// watchDevices reads them every 20 ms, until so many seconds have elapsed. The function that it returns waits for that.
+func watchDevices(devices string, elapsed func() float64, end float64) func() []reading {
+	done := make(chan []reading, 1)
+	go func() {
+		var readings []reading
+		for ; elapsed() < end; time.Sleep(20 * time.Millisecond) {
+			readings = append(readings, reading{from: elapsed(), kilowatts: float64(sumOfSettings(devices)) / 1000, until: elapsed()})
+		}
+		done <- readings
+	}()
+	return func() []reading { return <-done }
+}
+
+// The limits are saved, and the roots then come back with their clocks 45 s before Berlin's go from 02:00 to 03:00.
+// A follower's is a day ahead of that, so it has one of the two votes that are left once the leader is killed.
 func TestDevicesKeepUnderLimitsAcrossSummerTimeWithADeadLeaderAndAWrongClock(t *testing.T) {
 	t.Parallel()
 	s, devices := newSite(t, "n[01-96]", "200kW"), t.TempDir()
-	began, first := time.Now(), time.Date(2027, time.March, 28, 0, 59, 15, 0, time.UTC)
-	elapsed := func() float64 { return time.Since(began).Seconds() }
-	at := func(second int) string { return first.Add(time.Duration(second) * time.Second).Format(time.RFC3339) }
-	var roots []*program
-	for i := range s.addrs {
-		roots = append(roots, s.startRoot(i, "--create", clockErrorFlag+first.Sub(began).String()))
-	}
-	wrong := (s.leader() + 1) % len(roots)
-	roots[wrong].signal(os.Kill)
-	<-roots[wrong].ended
-	roots[wrong] = s.startRoot(wrong, clockErrorFlag+(first.Sub(began)+24*time.Hour).String())
+	roots := s.createRoots()
 	s.start("manager", "--id", "1", "--listen", "127.0.0.1:0")
 	s.startAgents("n[01-96]", devices)
 	s.awaitTaken(200*power.Kilowatt, devices)
 
+	first := time.Date(2090, time.March, 26, 0, 59, 15, 0, time.UTC)
+	at := func(second int) string { return first.Add(time.Duration(second) * time.Second).Format(time.RFC3339) }
 	add := func(args ...string) { s.run(0, append(words("limit", "add", "--zone", "Europe/Berlin"), args...)) }
 	add("a", "180kW", "--from", at(25), "--until", at(40))
 	add("b", "170kW", "--from", at(30), "--for", "4s")
-	add("night", "160kW", "--daily", "01:59:55-03:00:10")
+	add("night", "160kW", "--daily", "01:59:55-03:00:10", "--from", at(0))
 	add("gentle", "150kW", "--from", at(72), "--for", "1s", "--ramp", "5kW/s")
+
+	began := time.Now()
+	elapsed := func() float64 { return time.Since(began).Seconds() }
+	restart := func(i int, ahead time.Duration) {
+		roots[i].signal(os.Kill)
+		<-roots[i].ended
+		roots[i] = s.startRoot(i, clockErrorFlag+(first.Sub(began)+ahead).String())
+	}
+	for i := range roots {
+		restart(i, 0)
+	}
+	wrong := (s.leader() + 1) % len(roots)
+	restart(wrong, 24*time.Hour)
 	s.run(0, words("load", "set", "cooling", "5kW", "--ttl", "60s", "--fallback", "20kW"))
-	saved := elapsed()
+	metered := elapsed()
+	finishWatch := watchDevices(devices, elapsed, max(85, metered+62))
 	s.awaitWarning("root_clock_wrong", "")
+	time.Sleep(time.Until(began.Add(37 * time.Second)))
+	roots[s.leader()].signal(os.Kill)
 
 	allowed := func(at float64) float64 {
 		kilowatts := min(200, 150+5*max(72-at, at-73, 0))
@@ -65,24 +92,28 @@ func TestDevicesKeepUnderLimitsAcrossSummerTimeWithADeadLeaderAndAWrongClock(t *
 				kilowatts = min(kilowatts, l.kilowatts)
 			}
 		}
-		if at >= saved+60 {
-			return 1000 * (kilowatts - 20)
+		if at >= metered+60 {
+			return kilowatts - 20
 		}
-		return 1000 * (kilowatts - 5)
+		return kilowatts - 5
 	}
-	watchUntil := func(end float64) {
-		for ; elapsed() < end; time.Sleep(50 * time.Millisecond) {
-			before, sum, after := elapsed(), sumOfSettings(devices), elapsed()
-			if limit := max(allowed(before), allowed(after)); before > saved+5 && float64(sum) > limit {
-				t.Fatalf("at %.2f s the devices are set to %v, and the limit in effect is %.0f W", before, sum, limit)
-			}
+	readings := finishWatch()
+	for _, r := range readings {
+		if limit := max(allowed(r.from), allowed(r.until)); r.kilowatts > limit {
+			t.Fatalf("at %.2f s the devices are set to %.1f kW, and the limit in effect is %.1f kW", r.from, r.kilowatts, limit)
 		}
 	}
-	watchUntil(38)
-	roots[s.leader()].signal(os.Kill)
-	watchUntil(max(85, saved+62))
+	// Nodes that sat at their floors would pass no limit either.
+	for name, span := range map[string]reading{"b": {22, 34, 165}, "night": {40, 55, 155}, "gentle": {66, 76, 130}} {
+		reached := func(r reading) bool {
+			return span.from < r.from && r.until < span.until && r.kilowatts > 0.98*span.kilowatts
+		}
+		if !slices.ContainsFunc(readings, reached) {
+			t.Errorf("the devices were never near the %.0f kW that limit %s leaves", span.kilowatts, name)
+		}
+	}
 	s.awaitTaken(180*power.Kilowatt, devices)
-	s.run(0, words("limit", "list"), `night .* from Mon 2027-03-29 01:59:55 CEST \(\+02:00\)`)
+	s.run(0, words("limit", "list"), `night .* from Mon 2090-03-27 01:59:55 CEST \(\+02:00\)`)
 	s.run(0, words("status"), "load_silent", fmt.Sprintf("the clock of root %d is wrong|root %[1]d at .* is missing", wrong+1))
 }
 

@@ -50,6 +50,8 @@ var holdTexts = map[string]string{
 func describeHold(h joblog.Hold, held float64) api.Hold {
 	hold := api.Hold{Code: h.Code, Seconds: held, Text: holdTexts[h.Code]}
 	switch {
+	case h.Code == "limit" && h.Name == api.CapRamp:
+		hold.Limit, hold.Text = h.Name, "the cap's ramp"
 	case h.Code == "limit":
 		hold.Limit, hold.Text = h.Name, "the limit "+h.Name
 	case h.Name != "":

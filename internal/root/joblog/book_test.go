@@ -94,6 +94,14 @@ func TestARestartedAgentLeavesAGapAndLosesNoEarlierEnergy(t *testing.T) {
 	}
 }
 
+func TestARunningJobShowsEvenAShortGap(t *testing.T) {
+	d := newDesk()
+	d.tellAt(6000, wire.Tally{Job: d.tag(), ID: 1, Age: 5000, Millis: 3500, Missed: 1500}, wire.Tally{Job: d.tag(), ID: 2, Age: 4900, Millis: 4900})
+	if got := d.record().Sums.Gap; got != 1500 {
+		t.Errorf("the gap is %d ms", got)
+	}
+}
+
 func TestAJobThatChangesStaysOneRun(t *testing.T) {
 	d := newDesk()
 	d.tellAt(2000, closed(d.tag(), 1, 1000, 10))

@@ -135,6 +135,7 @@ func (r *run) record(now int64) Record {
 	var throttled [wire.Causes]int64
 	var measured energy
 	var coming int64 // has been counted, and not yet sent
+	var missed int64
 	for _, h := range r.Tallies {
 		fitted := r.fit(&h)
 		measured.add(fitted)
@@ -142,6 +143,7 @@ func (r *run) record(now int64) Record {
 		for cause, span := range h.Tally.Throttled {
 			throttled[cause] += min(int64(span), fitted.millis)
 		}
+		missed += int64(h.Tally.Missed)
 		if !h.Tally.Closed() && now-h.At <= tallyAge {
 			coming += now - h.At
 		}
@@ -149,7 +151,7 @@ func (r *run) record(now int64) Record {
 	record.Measured, sums.Joules = measured.millis, int64(math.Round(measured.joules))
 	sums.Gap = max(sums.Had-record.Measured, 0)
 	if r.Ended == 0 {
-		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, 0)
+		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, min(missed, sums.Gap))
 	}
 	record.Doubt = r.doubt()
 	record.Holds = r.holds(throttled)
