@@ -29,6 +29,9 @@ const (
 	detailGap  = 400 * time.Millisecond
 	gapPerNode = 10 * time.Microsecond
 
+	// inspectionEnds is a pause between detailed captures after which managers may have stopped sending readings.
+	inspectionEnds = 4 * time.Second
+
 	// visitGap lets the loop do its own work between the parts of a detailed capture.
 	visitGap = 2 * time.Millisecond
 
@@ -59,10 +62,10 @@ type detail struct {
 	jobs        func() *answer[api.Jobs]
 }
 
-// spell is when this root was first seen to lead in a term.
-type spell struct {
-	term  uint64
-	began time.Time
+// termStart is when this root was first seen to lead in a term.
+type termStart struct {
+	term uint64
+	time time.Time
 }
 
 // inspection is the present run of detailed captures.
@@ -106,7 +109,8 @@ func (s *server) whileLeading(ctx context.Context, f func(clock.Time, *root.Root
 	defer cancel()
 	leading := false
 	err := s.root.Do(ctx, func(now clock.Time, r *root.Root) {
-		if leading = r.Leading(); leading {
+		leading = r.Leading()
+		if leading {
 			f(now, r)
 		}
 	})
@@ -144,8 +148,8 @@ func afterBarrier[T any](ctx context.Context, s *server, read func(*root.Root) T
 // captureSummary lets a new leader hear the managers first, or it would show a
 // draw of zero.
 func (s *server) captureSummary() (*summary, error) {
-	if term := s.root.Replicas().Term; term != s.spell.term {
-		s.spell.term, s.spell.began = term, time.Time{}
+	if term := s.root.Replicas().Term; term != s.termStart.term {
+		s.termStart = termStart{term: term}
 	}
 	var captured, earlier *overview.Summary
 	if last, ok := s.summaries.latest(); ok {
@@ -160,7 +164,8 @@ func (s *server) captureSummary() (*summary, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s.spell.began = cmp.Or(s.spell.began, captured.Time); captured.Reported() || time.Since(s.spell.began) > reportsWait {
+		s.termStart.time = cmp.Or(s.termStart.time, captured.Time)
+		if captured.Reported() || time.Since(s.termStart.time) > reportsWait {
 			break
 		}
 	}
@@ -168,32 +173,39 @@ func (s *server) captureSummary() (*summary, error) {
 		captured.Follow(earlier)
 	}
 	described := sync.OnceValue(func() api.Status { return captured.Status(s.surroundings()) })
-	return &summary{captured, s.spell.term, described, encodeOnce(described)}, nil
+	return &summary{captured, s.termStart.term, described, encodeOnce(described)}, nil
 }
 
-// captureDetail waits for readings only when managers have just been asked for
-// them, so that one enclave that sends none cannot slow every answer.
-func (s *server) captureDetail() (*detail, error) {
+// awaitReadings waits only when managers have just been asked for them, so that
+// one enclave that sends none cannot slow every answer.
+func (s *server) awaitReadings() error {
 	ctx, run := s.root.Context(), &s.inspected
-	if time.Since(run.last) > 4*time.Second {
+	if time.Since(run.last) > inspectionEnds {
 		run.began = time.Now()
 	}
 	since, err := s.reinspect()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for ready := false; ; time.Sleep(recheck) {
 		if err := s.whileLeading(ctx, func(now clock.Time, r *root.Root) {
 			ready, run.nodes = overview.Inspect(now, r, since), r.State().NodeCount()
 		}); err != nil {
-			return nil, err
+			return err
 		}
 		run.last = time.Now()
 		overdue := run.last.Sub(run.began) > readingsWait && run.last.Sub(run.hurried) > reportsWait
 		if ready || overdue {
-			break
+			return nil
 		}
 	}
+}
+
+func (s *server) captureDetail() (*detail, error) {
+	if err := s.awaitReadings(); err != nil {
+		return nil, err
+	}
+	ctx, run := s.root.Context(), &s.inspected
 	d := overview.NewDetail(run.nodes)
 	for range run.nodes / overview.NodesPerVisit {
 		time.Sleep(visitGap)
@@ -248,69 +260,4 @@ func (s *server) captureJobs() (*detail, error) {
 
 func encodeOnce[T any](build func() T) func() *answer[T] {
 	return sync.OnceValue(func() *answer[T] { return encode(build()) })
-}
-
-// summary returns a capture that is no older than the caller's read barrier in
-// anything that was saved.
-func (s *server) summary(ctx context.Context) (*summary, error) {
-	seen := callerOf(ctx).seen
-	return s.summaries.get(ctx, func(c *summary) bool {
-		return time.Since(c.Time) < summaryLife && c.Covers(seen) && c.Noticed >= seen.Noticed && c.Metered >= seen.Metered
-	})
-}
-
-// detail is like summary, but may lack the last job notices.
-func (s *server) detail(ctx context.Context) (*detail, error) {
-	return s.detailSince(ctx, callerOf(ctx).seen)
-}
-
-// detailSince returns a recent capture that has every operator's change that seen has.
-func (s *server) detailSince(ctx context.Context, seen overview.Stamp) (*detail, error) {
-	return s.details.get(ctx, func(c *detail) bool { return time.Since(c.Time) < detailLife && c.Covers(seen) })
-}
-
-// withJobs returns d or a later capture, with every notice that the caller's barrier saw.
-func (s *server) withJobs(ctx context.Context, d *detail) (*detail, error) {
-	willDo := func(c *detail) bool { return !c.Time.Before(d.Time) && c.JobsRevision >= callerOf(ctx).seen.Noticed }
-	if willDo(d) {
-		return d, nil
-	}
-	return s.rejobbed.get(ctx, willDo)
-}
-
-// settledDetail also waits a while for readings from after the last change, or an
-// operator who asks what a change did would be shown the second before it. So it
-// does for those that an election or a takeover has interrupted.
-func (s *server) settledDetail(ctx context.Context) (*detail, error) {
-	changed := *s.changed.Load() // the caller's barrier has set it
-	asked := time.Now()
-	d, err := s.detail(ctx)
-	for err == nil && (d.Time.Add(-d.Age).Before(changed) && d.Time.Sub(changed) < readingsWait || d.interrupted && time.Since(asked) < readingsWait) {
-		d, err = s.details.fresh(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.withJobs(ctx, d)
-}
-
-// withDetail builds something from a settled capture, in the caller's turn. It takes
-// the newest capture then, so that callers that wait keep no old ones in memory.
-func (s *server) withDetail(ctx context.Context, build func(*detail) error) error {
-	if _, err := s.settledDetail(ctx); err != nil {
-		return err
-	}
-	return s.inTurn(ctx, func() error {
-		newest, _ := s.details.latest()
-		d, err := s.withJobs(ctx, newest)
-		if err != nil {
-			return err
-		}
-		return build(d)
-	})
-}
-
-// inTurn runs work whose cost follows the size of the cluster, its history or a hostlist.
-func (s *server) inTurn(ctx context.Context, work func() error) error {
-	return s.turns.Run(ctx, callerOf(ctx).Name, work)
 }

@@ -31,7 +31,7 @@ func (s *server) registerHealth() {
 	register := func(path, summary string, good func(api.Health) bool) {
 		op := huma.Operation{OperationID: path[1:], Method: http.MethodGet, Path: path, Summary: summary, Security: []map[string][]string{{}}}
 		op.Description = "Needs no token, and is never forwarded. With wait_ms, the answer is held until this root leads."
-		op = answering[api.Health](s, op)
+		op = withSchema[api.Health](s, op)
 		op.Responses["503"] = &huma.Response{Description: "The check failed. The body is as for 200", Content: op.Responses["200"].Content}
 		huma.Register(s.api, op, func(ctx context.Context, wait *Wait) (*healthResponse, error) {
 			waiting, cancel := wait.bound(ctx)

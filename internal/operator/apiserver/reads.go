@@ -17,8 +17,8 @@ import (
 
 type none = struct{}
 
-// reading describes a GET, and checks its caller before it is answered.
-func reading[In, Out any](s *server, op huma.Operation, who *access, read func(context.Context, *In) (*answer[Out], error)) {
+// registerRead describes a GET, and checks its caller before it is answered.
+func registerRead[In, Out any](s *server, op huma.Operation, who *access, read func(context.Context, *In) (*answer[Out], error)) {
 	op.Method, op.Description = http.MethodGet, "Roles: "+who.String()+"."
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		return s.permit(r.Context(), who, callerOf(r.Context()).describe())
@@ -37,7 +37,7 @@ func reading[In, Out any](s *server, op huma.Operation, who *access, read func(c
 
 // get registers /v1/NAME.
 func get[In, Out any](s *server, name, summary string, who *access, read func(context.Context, *In) (*answer[Out], error)) {
-	reading(s, answering[Out](s, huma.Operation{OperationID: "get_" + name, Path: "/v1/" + name, Summary: summary}), who, read)
+	registerRead(s, withSchema[Out](s, huma.Operation{OperationID: "get_" + name, Path: "/v1/" + name, Summary: summary}), who, read)
 }
 
 // fromDetail is a read whose answer all callers of one capture share.
@@ -51,8 +51,8 @@ func fromDetail[Out any](s *server, pick func(*detail) *answer[Out]) func(contex
 	}
 }
 
-// withDetail builds an answer for one caller.
-func withDetail[Out any](ctx context.Context, s *server, build func(*detail) (Out, error)) (a *answer[Out], _ error) {
+// buildAnswer builds an answer for one caller, from a detailed capture.
+func buildAnswer[Out any](ctx context.Context, s *server, build func(*detail) (Out, error)) (a *answer[Out], _ error) {
 	err := s.withDetail(ctx, func(d *detail) error {
 		value, err := build(d)
 		a = encode(value).ready()
@@ -89,10 +89,10 @@ func (s *server) registerReads() {
 		}
 		return encode(accounts), nil
 	})
-	reading(s, answering[api.Progress](s, huma.Operation{
+	registerRead(s, withSchema[api.Progress](s, huma.Operation{
 		OperationID: "get_progress", Path: "/v1/revisions/{revision}", Summary: "Whether a saved change is enforced; with wait_ms, held until it is, or has been replaced or forgotten",
 	}), anyone, s.progress)
-	reading(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state and the records of jobs, as a file for `wattlease restore`"}, admins, s.backup)
+	registerRead(s, huma.Operation{OperationID: "get_backup", Path: "/v1/backup", Summary: "The saved state and the records of jobs, as a file for `wattlease restore`"}, admins, s.backup)
 }
 
 func (s *server) status(ctx context.Context, _ *none) (*answer[api.Status], error) {
@@ -107,7 +107,7 @@ func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
 	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
-	return withDetail(ctx, s, func(d *detail) ([]api.Node, error) {
+	return buildAnswer(ctx, s, func(d *detail) ([]api.Node, error) {
 		names, err := expand(in.Nodes)
 		if err != nil {
 			return nil, err
@@ -125,7 +125,7 @@ func (s *server) why(ctx context.Context, in *struct {
 	Kind    string `query:"kind" enum:"node,job,enclave,circuit,nodes" doc:"Which of those the subject is, where names clash"`
 }) (*answer[api.Why], error) {
 	var unknown error
-	a, err := withDetail(ctx, s, func(d *detail) (why api.Why, _ error) {
+	a, err := buildAnswer(ctx, s, func(d *detail) (why api.Why, _ error) {
 		why, unknown = d.Why(in.Subject, in.Kind)
 		return why, nil
 	})

@@ -37,13 +37,14 @@ type server struct {
 	// These lead to the other roots. Caps have their own, so that they wait behind no other call's bytes.
 	peers, capPeers *http.Transport
 
+	// These copy the root's state. captures.go says how, and freshness.go which copy a caller gets.
 	confirmed  shared[overview.Stamp]    // each taken after a read barrier
 	changed    atomic.Pointer[time.Time] // when one first showed the last change saved or enforced
 	applied    shared[overview.Stamp]
 	summaries  shared[*summary]
 	details    shared[*detail]
 	rejobbed   shared[*detail] // the latest of details, under newer jobs
-	spell      spell           // belongs to the fetch of summaries
+	termStart  termStart       // belongs to the fetch of summaries
 	inspected  inspection      // and this to that of details
 	registered shared[registry]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
@@ -126,8 +127,8 @@ func (s *server) routes() http.Handler {
 	})
 }
 
-// answering describes an operation that encodes its own answer, a T.
-func answering[T any](s *server, op huma.Operation) huma.Operation {
+// withSchema describes an operation that encodes its own answer, a T.
+func withSchema[T any](s *server, op huma.Operation) huma.Operation {
 	schema := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")
 	problem := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Problem](), true, "")
 	op.Responses = map[string]*huma.Response{

@@ -26,7 +26,7 @@ type changeBody[T any] interface {
 
 // post registers a change. fill copies what is particular to its kind.
 func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summary string, who *access, fill func(P, *state.Request)) {
-	op := answering[api.Saved](s, huma.Operation{
+	op := withSchema[api.Saved](s, huma.Operation{
 		OperationID: string(kind), Method: http.MethodPost, Path: path, MaxBodyBytes: api.MaxBody,
 		Summary: summary, Description: "Roles: " + who.String() + ".",
 	})

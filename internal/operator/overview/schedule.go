@@ -109,57 +109,6 @@ func describePeriod(p calendar.Period, zone string) string {
 	return from + " until " + calendar.Format(inZone(p.Until, zone))
 }
 
-func describeRamp(rate power.Rate) string {
-	if rate == 0 {
-		return ""
-	}
-	return fmt.Sprintf(", with a ramp of %v", rate)
-}
-
-// describeScheduling returns "" for a request that is not about limits, loads or the ramp.
-func describeScheduling(r *state.Request) string {
-	switch r.Kind {
-	case state.AddLimit:
-		return fmt.Sprintf("add limit %s of %v%s%s", r.Name, r.Watts, describeTimes(r), describeRamp(r.Ramp))
-	case state.RemoveLimit:
-		return "remove limit " + r.Name
-	case state.ConfirmLimits:
-		return "confirm the limits and loads after a recovery"
-	case state.SetLoad:
-		return fmt.Sprintf("set load %s to %v%s", r.Name, r.Watts, describeTerms(r.Terms))
-	case state.RemoveLoad:
-		return "remove load " + r.Name
-	case state.SetRamp:
-		if r.Ramp == 0 {
-			return "turn the ramp off"
-		}
-		return fmt.Sprintf("let the draw rise by at most %v", r.Ramp)
-	}
-	return ""
-}
-
-// describeTimes begins with a space, unless it is empty. A request has no time of its own until the leader has taken it.
-func describeTimes(r *state.Request) (described string) {
-	l := r.NewLimit()
-	if l.From != 0 {
-		described = " " + describePeriod(calendar.Period{From: l.From, Until: l.Until}, l.Zone)
-	}
-	if l.Daily != nil {
-		described = fmt.Sprintf(" daily %v %s%s", l.Daily, l.Zone, described)
-	}
-	return described
-}
-
-func describeTerms(t state.LoadTerms) (described string) {
-	if t.TTL != nil {
-		described = fmt.Sprintf(", with a ttl of %d s", *t.TTL)
-	}
-	if t.Fallback != nil {
-		described += fmt.Sprintf(", falling back to %v", *t.Fallback)
-	}
-	return described
-}
-
 func (s *Summary) warnOfSchedule(w *warnings) {
 	sc, clocks := &s.Schedule, s.view.Clocks
 	if sc.InDoubt {

@@ -1,0 +1,188 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// Describe puts a request into words.
+func Describe(r *state.Request) string {
+	switch r.Kind {
+	case state.Elected, state.TookOver, state.Fell, state.Returned:
+		return r.Title
+	case state.SetCap:
+		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))
+	case state.SetFeed:
+		return fmt.Sprintf("set the feed to %v", r.Watts)
+	case state.Restored:
+		if r.Watts == 0 {
+			return "recover from lost data, with no cap named"
+		}
+		return fmt.Sprintf("recover from lost data, with a cap and a feed of %v", r.Watts)
+	case state.StartJob:
+		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, shorten(r.Nodes), r.Priority)
+	case state.EndJob:
+		return "end job " + r.Name
+	case state.SetJobPriority:
+		return fmt.Sprintf("give job %s %v priority", r.Name, r.Priority)
+	case state.ReconcileJobs:
+		return "replace the list of jobs"
+	case state.AddToken:
+		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
+	case state.RevokeToken:
+		return "revoke the token " + r.Name
+	}
+	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), string(r.Kind))
+}
+
+// describeNodesRequest returns "" for a request that is not about nodes or enclaves.
+func describeNodesRequest(r *state.Request) string {
+	nodes := shorten(r.Nodes)
+	switch r.Kind {
+	case state.SetHardware:
+		return "register " + nodes + describeHardware(r)
+	case state.NodesOff:
+		if r.Spare {
+			return "switch off the spare machines named " + nodes
+		}
+		return "switch off " + nodes
+	case state.NodesOn:
+		return "switch on " + nodes
+	case state.SetFloor:
+		return fmt.Sprintf("set the floor of %s to %v", nodes, r.Watts)
+	case state.MoveNodes:
+		return fmt.Sprintf("move %s to %s", nodes, r.To)
+	case state.AddNodes:
+		return fmt.Sprintf("add %s to %s%s", nodes, cmp.Or(r.To, "the cluster"), describeHardware(r))
+	case state.RemoveNodes:
+		return "remove " + nodes
+	case state.RevokeKeys:
+		return "revoke the key of " + nodes
+	case state.RotateKey:
+		return "replace the key of " + nodes
+	case state.CreateEnclave:
+		return fmt.Sprintf("create enclave %s from %s", r.To, nodes)
+	case state.SplitEnclave:
+		return fmt.Sprintf("move half of %s to %s", r.Name, r.To)
+	case state.MergeEnclaves:
+		return fmt.Sprintf("merge %s into %s", shorten(strings.Join(r.Names, ", ")), r.To)
+	case state.EndEnclave:
+		return "end enclave " + r.Name
+	}
+	return ""
+}
+
+// describeWiring returns "" for a request that is not about circuits.
+func describeWiring(r *state.Request) string {
+	switch r.Kind {
+	case state.AddCircuit:
+		return fmt.Sprintf("add circuit %s of %s with a limit of %v", r.Name, shorten(r.Nodes), r.Watts)
+	case state.SetLimit:
+		return fmt.Sprintf("set the limit of %s to %v", r.Name, r.Watts)
+	case state.RemoveCircuit:
+		return "remove circuit " + r.Name
+	case state.ImportCircuits:
+		return describeImport(r)
+	case state.ConfirmCircuits:
+		return "confirm the circuits after a recovery"
+	}
+	return ""
+}
+
+func describeImport(r *state.Request) string {
+	var limits []string
+	for _, c := range r.Circuits[:min(len(r.Circuits), state.RecordedCircuits)] {
+		limits = append(limits, fmt.Sprintf("%s at %v", c.Name, c.Limit))
+	}
+	summary := "import circuits " + strings.Join(limits, ", ")
+	if more := len(r.Circuits) + r.Omitted - len(limits); more > 0 {
+		summary += fmt.Sprintf(" and %d more", more)
+	}
+	if r.Prune {
+		summary += ", and remove all others"
+	}
+	return summary
+}
+
+// describeHardware begins with a space, unless the request says nothing of hardware.
+func describeHardware(r *state.Request) string {
+	var parts []string
+	if r.Min != 0 {
+		parts = append(parts, "min "+r.Min.String())
+	}
+	if r.Max != 0 {
+		parts = append(parts, "max "+r.Max.String())
+	}
+	if r.Device != nil {
+		parts = append(parts, "device "+datasheet.Spec(*r.Device).String())
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return " with " + strings.Join(parts, ", ")
+}
+
+func describeExpiry(a *state.Account) string {
+	if a.Expires == 0 {
+		return ""
+	}
+	return ", until " + fromMillis(a.Expires).Format(time.RFC3339)
+}
+
+func describeRamp(rate power.Rate) string {
+	if rate == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", with a ramp of %v", rate)
+}
+
+// describeScheduling returns "" for a request that is not about limits, loads or the ramp.
+func describeScheduling(r *state.Request) string {
+	switch r.Kind {
+	case state.AddLimit:
+		return fmt.Sprintf("add limit %s of %v%s%s", r.Name, r.Watts, describeTimes(r), describeRamp(r.Ramp))
+	case state.RemoveLimit:
+		return "remove limit " + r.Name
+	case state.ConfirmLimits:
+		return "confirm the limits and loads after a recovery"
+	case state.SetLoad:
+		return fmt.Sprintf("set load %s to %v%s", r.Name, r.Watts, describeTerms(r.Terms))
+	case state.RemoveLoad:
+		return "remove load " + r.Name
+	case state.SetRamp:
+		if r.Ramp == 0 {
+			return "turn the ramp off"
+		}
+		return fmt.Sprintf("let the draw rise by at most %v", r.Ramp)
+	}
+	return ""
+}
+
+// describeTimes begins with a space, unless it is empty. A request has no time of its own until the leader has taken it.
+func describeTimes(r *state.Request) (described string) {
+	l := r.NewLimit()
+	if l.From != 0 {
+		described = " " + describePeriod(calendar.Period{From: l.From, Until: l.Until}, l.Zone)
+	}
+	if l.Daily != nil {
+		described = fmt.Sprintf(" daily %v %s%s", l.Daily, l.Zone, described)
+	}
+	return described
+}
+
+func describeTerms(t state.LoadTerms) (described string) {
+	if t.TTL != nil {
+		described = fmt.Sprintf(", with a ttl of %d s", *t.TTL)
+	}
+	if t.Fallback != nil {
+		described += fmt.Sprintf(", falling back to %v", *t.Fallback)
+	}
+	return described
+}
