@@ -189,7 +189,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	}
 	t.offer, t.offered = wire.Offer{
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
-		Confirmed: confirmed.Renewal, Level: whole.Level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
+		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
 		Ramp: l.rampPerNode(), Ramping: l.ramp.binds,
 	}, now
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {

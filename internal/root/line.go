@@ -34,7 +34,6 @@ type line struct {
 	proposed power.Watts // its offer in the entry under way
 	account  *ledger.Account
 	share    power.Watts    // what the policy gives it
-	level    water.Level    // at which its nodes take that
 	shared   bool           // that follows what it wants
 	sent     wire.PartOffer // in the last offer
 	most     power.Watts    // takes all its nodes to their highest settings; kept only for parts
@@ -79,9 +78,6 @@ func (b *budget) gather(now clock.Time) {
 // divide follows gather. It finds the level, and what each line should have.
 func (b *budget) divide(watts power.Watts, top water.Level) {
 	b.level = allocate.Divide(b.claims, watts, b.level, top)
-	for i, n := range b.lines {
-		n.level = b.claims[i].Level
-	}
 }
 
 // cut follows divide. Raises follow as room appears.
@@ -136,7 +132,7 @@ func (n *line) send(seq uint64, expiry clock.Time) wire.PartOffer {
 	n.sent = n.next()
 	n.account.Send(seq, n.sent.Headroom, expiry)
 	n.sent.Held = n.account.Sent()
-	n.sent.Level = n.level
+	n.sent.Level = n.budget.level
 	return n.sent
 }
 

@@ -19,7 +19,6 @@ type Claim struct {
 	Fixed power.Watts // out of reach for now, whatever the level
 	Zones []*Zone     // none if it cannot be changed at all
 	Share power.Watts // set by Divide
-	Level water.Level // set by Divide: where its zones take Share
 	most  power.Watts // that its zones take at any level
 }
 
@@ -34,39 +33,23 @@ func Divide(claims []Claim, budget power.Watts, old, top water.Level) water.Leve
 			c.most += z.Wants.Most()
 		}
 	}
-	slack := part(movable(claims), rootSlack)
-	var largest power.Watts = 1
-	for i := range claims {
-		largest = max(largest, claims[i].most)
-	}
-	step := min(finestStep, float64(slack)/float64(largest))
 	taken := func(l water.Level) (total power.Watts) {
 		for i := range claims {
 			c := &claims[i]
-			c.Level = min(nearestStep(l, step, dither(i)), top)
-			c.Share = c.at(c.Level, dither(i))
+			c.Share = c.at(l, dither(i))
 			total += c.Share
 		}
 		return total
 	}
+	slack := part(movable(claims), rootSlack)
 	level := fill(min(old, top), 0, top, budget, func(water.Level) power.Watts { return slack }, taken)
 	taken(level)
 	for _, c := range claims {
 		for _, z := range c.Zones {
-			z.Top = min(z.Top, c.Level)
+			z.Top = min(z.Top, level)
 		}
 	}
 	return level
-}
-
-// nearestStep returns the step that is nearest to a level, in the same tier. Each dither has steps of its own.
-func nearestStep(l water.Level, step, dither float64) water.Level {
-	if step == 0 {
-		return l
-	}
-	tier := math.Floor(float64(l))
-	depth := (math.Round((float64(l)-tier)/step-dither) + dither) * step
-	return water.Level(tier + min(max(depth, 0), 1))
 }
 
 // Worth returns how long after the last log entry another is worth its cost, if it
