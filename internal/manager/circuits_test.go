@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -44,5 +45,29 @@ func TestASuccessorExtendsNoDeadlineWhileAPartIsOverItsOffer(t *testing.T) {
 	d.wait(2 * sweep)
 	if d.granted().Until <= claimed {
 		t.Errorf("its cut has landed, and it is granted only %+v", d.granted())
+	}
+}
+
+func TestASummaryLeavesOutPartsThatHaveNotChanged(t *testing.T) {
+	changing, steady := wire.PartOffer{Part: 1, Headroom: 1900, Shared: true}, wire.PartOffer{Part: 2, Headroom: 1900, Shared: true}
+	d := newInheritingDesk(0, changing, steady)
+	d.list(2, inPart)
+	d.report()
+	d.wait(2 * sweep)
+	for len(d.summary.Uses) < 3 || d.summary.Renewal.Sent != d.now {
+		d.wait(tick)
+	}
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Want: 1500}})
+	d.step()
+	if uses := d.summary.Uses; len(uses) != 2 || uses[1].Part != changing.Part {
+		t.Fatalf("after a new want in one part: %+v", uses)
+	}
+	mostParts := 0
+	for range lease.RootRenewal / tick {
+		d.step()
+		mostParts = max(mostParts, len(d.summary.Uses)-1)
+	}
+	if mostParts != 2 {
+		t.Error("the next renewal does not repeat all parts")
 	}
 }

@@ -34,7 +34,7 @@ type enclave struct {
 
 	summary    wire.Summary // the last one sent
 	urgent     bool         // the next one must go at once
-	totalled   clock.Time   // when its Totals were counted
+	lastFull   clock.Time   // when one last had all parts, and new Totals
 	progressed clock.Time   // when steps were last sent
 	repeated   clock.Time   // and when all of them were
 }

@@ -26,7 +26,8 @@ type limit struct {
 	promised power.Watts // what the offer will rise to
 
 	counted  power.Watts // what the root counts as held, as far as this manager knows
-	reported wire.Use    // in the last summary
+	reported wire.Use    // in the last summary that had it
+	version  uint64      // of its pool then
 	wants    water.Curve // storage for reported.Wants
 }
 

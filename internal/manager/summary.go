@@ -31,13 +31,16 @@ func (e *enclave) summarize(now clock.Time) {
 	if !due && !slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) }) {
 		return
 	}
-	uses := last.Uses[:0]
-	for _, l := range limits {
-		uses = append(uses, l.report())
+	// A full summary has every part, which repairs those that were lost, and totals, which take a walk over all members.
+	full, totals := due || now.Sub(e.lastFull) >= lease.RootRenewal, last.Totals
+	if full {
+		totals, e.lastFull = e.totals(now), now
 	}
-	totals := last.Totals
-	if due || now.Sub(e.totalled) >= lease.RootRenewal { // they take a walk over all members
-		totals, e.totalled = e.totals(now), now
+	uses := append(last.Uses[:0], e.whole().report())
+	for _, l := range limits[1:] {
+		if full || l.hasNews(l.pool.Slack()) {
+			uses = append(uses, l.report())
+		}
 	}
 	m.renewals++
 	*last = wire.Summary{
@@ -60,13 +63,16 @@ func (l *limit) hasNews(slack power.Watts) bool {
 	if !l.pool.Shared() {
 		return false
 	}
+	if l.version == l.pool.Version() && l.outOfReach() == l.reported.Stuck {
+		return false
+	}
 	wants, last, level := l.pool.Curve(), l.reported.Wants, l.pool.Level()
 	moved := l.outOfReach() + wants.At(level) - l.reported.Stuck - last.At(level)
 	return max(moved, -moved) > slack/2 || wants.Distance(last) > 16*slack
 }
 
 func (l *limit) report() wire.Use {
-	l.counted = l.holding()
+	l.counted, l.version = l.holding(), l.pool.Version()
 	l.reported = wire.Use{Part: l.part, Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds()}
 	if l.pool.Shared() {
 		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants

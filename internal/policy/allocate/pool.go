@@ -57,6 +57,7 @@ type Pool struct {
 	curve     water.Curve
 	// These say that something in the pool has changed since its level, or its curve, was found.
 	levelStale, curveStale bool
+	version                uint64 // counts such changes
 }
 
 // Seat is a node's place in a Pool.
@@ -68,7 +69,9 @@ type Seat struct {
 // Reset takes out all nodes and inner pools, and puts the pool within outer, which may be nil.
 // outer must have been reset first.
 func (p *Pool) Reset(outer *Pool) {
+	version := p.version
 	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, shared: p.shared, root: p.root, level: p.level, line: p.line, needs: p.needs[:0]}
+	p.version = version
 	p.line.inertia = Inertia{}
 	if outer != nil {
 		outer.inner = append(outer.inner, p)
@@ -160,8 +163,12 @@ func (p *Pool) touch(spans, span power.Watts) {
 	for ; p != nil; p = p.outer {
 		p.spans, p.widest = p.spans+spans, max(p.widest, span)
 		p.levelStale, p.curveStale = true, true
+		p.version++
 	}
 }
+
+// Version changes whenever the Curve may have.
+func (p *Pool) Version() uint64 { return p.version }
 
 // Level returns the level that was last poured.
 func (p *Pool) Level() water.Level { return p.level }

@@ -161,8 +161,8 @@ type Renewal struct {
 	Sent   clock.Time // on the manager's clock
 }
 
-// Summary renews an enclave's lease and says what its nodes want. If its uses do not fit
-// one message, several carry the same renewal, and each counts by itself.
+// Summary renews an enclave's lease and says what its nodes want. Each use counts by itself, so it may
+// leave out parts that have not changed. If its uses do not fit one message, several carry the same renewal.
 type Summary struct {
 	Tenure
 	Renewal Renewal
