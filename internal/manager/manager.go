@@ -5,11 +5,16 @@ package manager
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
+
+// TurnGap is the least time between two Steps while messages keep coming. A wake-up costs as much
+// as ten messages, so more saves CPU. It also delays each of the four hops of a handover between enclaves.
+const TurnGap = 2 * time.Millisecond
 
 // Config describes one run of a manager.
 type Config struct {

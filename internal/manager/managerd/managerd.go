@@ -45,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 	loop, err := datagram.Listen(datagram.Config{
 		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
-		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true,
+		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
 	})
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func TestAHeartbeatPassesAFloodOfAnnouncementsAndNoneIsLost(t *testing.T) {
 	if len(got) != announcementsPerTurn+1 || got[announcementsPerTurn] != wire.KindHello {
 		t.Fatalf("the first turn took %d messages, the last of kind %d", len(got), got[len(got)-1])
 	}
-	for l.turn() {
+	for l.turn(false) {
 	}
 	if len(got) != flood+1 {
 		t.Fatalf("%d of %d messages arrived", len(got), flood+1)

@@ -26,7 +26,7 @@ const (
 	// nodes may write to at once.
 	LargeBuffer = 8 << 20
 
-	batchSize = 64                   // datagrams to a system call, and sockets to a turn
+	batchSize = 64                   // datagrams to a system call, and sockets to a turn; more take memory in every agent
 	slotSize  = seal.MaxDatagram + 1 // so that a longer datagram shows as too long
 
 	// Reading is bounded, so that Step runs under any flood. But it may take several
@@ -36,7 +36,7 @@ const (
 	shortestRead = 2 * time.Millisecond
 	longestRead  = 100 * time.Millisecond
 
-	turnPosts = 256
+	turnPosts = 256 // more delay Step, and fewer cost more turns
 
 	widest     = 40 // sockets that a loop starts with, if the machine allows only small buffers
 	maxPosts   = 1024
@@ -71,6 +71,10 @@ type Config struct {
 
 	// LongestRead, if set, lowers the bound on how long a turn reads before it calls Step.
 	LongestRead time.Duration
+
+	// TurnGap, if set, spaces the turns while datagrams keep coming. The loop sleeps out the rest of
+	// it, and none wakes it meanwhile. One that comes to a quiet loop is still taken at once.
+	TurnGap time.Duration
 
 	// Roots has each root's IP:port or host:port; see Loop.Roots.
 	Roots  []string
@@ -215,23 +219,28 @@ func (l *Loop) Run(ctx context.Context, h Handler) error {
 	}
 	l.findRoots(ctx)
 	l.handler = h
-	err := l.poller.run(func() (stop bool) {
-		for turns := 1; ; turns++ {
-			more := l.turn()
-			stop = ctx.Err() != nil || l.failure != nil
-			if stop || !more {
-				return stop
-			}
-			if turns%busyTurns == 0 {
-				yield()
-			}
-		}
-	})
+	err := l.poller.run(func() (stop bool) { return l.work(ctx) })
 	return errors.Join(err, l.failure)
 }
 
-// turn does a bounded amount of work, and reports whether more is waiting.
-func (l *Loop) turn() (more bool) {
+// work takes turns until there is nothing to do but wait, or the loop must stop.
+func (l *Loop) work(ctx context.Context) (stop bool) {
+	for turns := 1; ; turns++ {
+		othersDue := turns%busyTurns == 0 // no other goroutine runs while this one sleeps, so it parks or yields instead
+		more := l.turn(!othersDue)
+		stop = ctx.Err() != nil || l.failure != nil
+		if stop || !more {
+			return stop
+		}
+		if othersDue {
+			yield()
+		}
+	}
+}
+
+// turn does a bounded amount of work, and reports whether more may be waiting.
+func (l *Loop) turn(maySleep bool) (more bool) {
+	received := l.counters.received.Load()
 	l.catchUp()
 	began := time.Now()
 	for more = l.read(); more && time.Since(began) < l.readFor; {
@@ -242,13 +251,21 @@ func (l *Loop) turn() (more bool) {
 		(<-l.posts)()
 	}
 	l.release()
-	began = time.Now()
+	stepBegan := time.Now()
 	now := l.config.Clock.Now()
 	next := l.handler.Step(now)
 	l.flush()
-	l.readFor = min(max(readShare*time.Since(began), shortestRead), cmp.Or(l.config.LongestRead, longestRead))
+	l.readFor = min(max(readShare*time.Since(stepBegan), shortestRead), cmp.Or(l.config.LongestRead, longestRead))
 	more = more || waiting > turnPosts || l.backlog.bytes > 0
-	return !l.schedule(now, next) || more
+	if more {
+		return true
+	}
+	heard, rest := l.counters.received.Load() > received, l.config.TurnGap-time.Since(began)
+	if heard && maySleep && rest > 0 {
+		sleep(rest)
+		return true
+	}
+	return !l.schedule(now, next)
 }
 
 // read takes one batch from each socket that has any, and reports whether more

@@ -420,3 +420,19 @@ func TestAnIdleLoopEndsWithItsContext(t *testing.T) {
 		l.Close()
 	}
 }
+
+// A slow machine only makes the exchanges longer. Signals and pauses for other goroutines cut some gaps short.
+func TestTurnsKeepTheirGapWhileDatagramsKeepComing(t *testing.T) {
+	const gap, exchanges = 2 * time.Millisecond, 100
+	e, p := start(t, Config{TurnGap: gap}, nil), newPeer(t, loopback)
+	began := time.Now()
+	for n := range uint64(exchanges) {
+		p.send(e.Addr(), p.report(n))
+		if seq, _ := p.grant(); seq != n {
+			t.Fatalf("report %d got grant %d", n, seq)
+		}
+	}
+	if took := time.Since(began); took < exchanges*gap/4 {
+		t.Errorf("%d turns took only %v", exchanges, took)
+	}
+}

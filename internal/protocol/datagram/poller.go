@@ -84,6 +84,12 @@ func (p *poller) arm(wait time.Duration) {
 	}
 }
 
+// sleep keeps the thread, so no other goroutine runs meanwhile. A signal ends it early.
+func sleep(length time.Duration) {
+	spec := unix.NsecToTimespec(int64(length))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0)
+}
+
 // ring causes an event. Any goroutine may call it, even after close.
 func (p *poller) ring() {
 	if conn, err := p.bell.SyscallConn(); err == nil {

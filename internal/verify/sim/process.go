@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/manager"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -199,6 +200,9 @@ func (p *process) turn() {
 	p.inbox = p.inbox[:copy(p.inbox, p.inbox[batch:])]
 	p.due = p.program.step(p.now())
 	p.busyUntil = p.w.now.Add(max(turnTime, p.spent))
+	if p.role == wire.RoleManager && batch > 0 {
+		p.busyUntil = max(p.busyUntil, p.w.now.Add(manager.TurnGap))
+	}
 	if p.clock.drift <= -1 && p.due <= p.now() {
 		p.setAlarm(p.w.now.Add(stoppedNap))
 	} else {
