@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Builds a tarball and a .deb into dist/. GOARCH picks another processor.
-# The version is the newest in CHANGELOG.md. Both hold the same tree: the tarball
+# Both hold the same tree: the tarball
 # is unpacked into /usr/local, and the .deb installs into /usr.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
 
-VERSION=$(sed -n '/^## /{s/^## \([^ ]*\).*/\1/p;q}' CHANGELOG.md)
+VERSION=$(packaging/version.sh CHANGELOG.md)
 GOARCH=$(go env GOARCH)
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
 commit=$(git describe --always --dirty --exclude '*')

@@ -112,3 +112,16 @@ func TestEveryModuleInTheBinaryHasItsLicence(t *testing.T) {
 		}
 	}
 }
+
+func TestThePackagesVersionIsANumberBetweenReleasesToo(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "CHANGELOG.md")
+	for changelog, want := range map[string]string{
+		"# Changes\n\n## 0.2.0 (June)\n\n## 0.1.0\n":          "0.2.0",
+		"# Changes\n\n## Unreleased\n\n### New\n\n## 0.1.0\n": "0.1.0+dev",
+	} {
+		write(t, path, changelog)
+		if got := run(t, "./version.sh", path); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
