@@ -126,7 +126,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		n.followClaim(r)
 	}
 	news := n.observe(now, r)
-	n.watchDraw(now)
+	n.watchDraw(now, r)
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	n.asked = n.asked || r.Renew
 	if n.asked && !news {

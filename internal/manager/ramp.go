@@ -29,11 +29,11 @@ type trough struct {
 }
 
 // watchDraw takes in a report's draw.
-func (n *member) watchDraw(now clock.Time) {
-	if n.enclave.ramped() {
-		n.noteFall(now, n.draw)
+func (n *member) watchDraw(now clock.Time, r *wire.Report) {
+	if r.Fell {
+		n.noteFall(now, r.Draw)
 	}
-	n.trough.drawn = n.draw
+	n.trough.drawn = r.Draw
 }
 
 // noteFall does nothing unless a level is well under what the node drew. The root takes the difference off the ramp.

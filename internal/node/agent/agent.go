@@ -145,9 +145,13 @@ func (a *Agent) hasNews(known power.Watts) bool {
 	return a.meter.gauge.News(known, a.grant.Floor+a.grant.Headroom)
 }
 
-// fellUnderRamp reports a fall of the draw that a ramp must hear of, even if the want stays up.
+// fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
 func (a *Agent) fellUnderRamp(now clock.Time) bool {
-	return a.grant.Ramped && wire.Fell(a.report.Draw-a.meter.present(now), a.hardware.Span())
+	if !a.grant.Ramped {
+		return false
+	}
+	fall, noise := a.report.Draw-a.meter.present(now), 2*a.hardware.Error*float64(a.report.Draw)
+	return wire.Fell(fall, a.hardware.Span()) && float64(fall) > noise
 }
 
 // hurry returns when the lease in the device is about to end.
@@ -229,7 +233,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.key, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
-		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within,
+		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within, Fell: a.fellUnderRamp(now),
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
 		a.report.Tallies = a.tallies.report(now)

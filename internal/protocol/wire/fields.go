@@ -65,7 +65,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Want)
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell)
 	list(c, &m.Tallies)
 }
 

@@ -70,3 +70,18 @@ func TestARampBoundsTheReturnFromAJobsDips(t *testing.T) {
 		}
 	}
 }
+
+func TestARampTakesNoSensorsNoiseForDips(t *testing.T) {
+	day, err := scenario.Parse([]byte(`
+machine: {nodes: 64, cap: 90kW, max: 1500W, enclave_size: 64, managers: 1, device: {sample: 100ms, error: 0.02, bias: 0.01, flag: false}}
+duration: 20s
+jobs: [{id: steady, power: 1500W, nodes: "n[0001-0064]"}]
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	series := playUnderRamp(t, day, 6000)
+	if last := series[len(series)-1].Draw; last < 89*power.Kilowatt {
+		t.Errorf("a steady job has been ramped down to %v", last)
+	}
+}
