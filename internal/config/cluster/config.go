@@ -10,10 +10,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
@@ -94,10 +94,11 @@ func (c *Config) Complete() error {
 		return faultIn("roots", "a cluster has 3 or 5 roots, not %d", n)
 	}
 	for i, root := range c.Roots {
-		var err error
-		if c.Roots[i], err = withPort(root); err != nil {
+		address, err := withPort(root)
+		if err != nil {
 			return faultIn("roots", "%w", err)
 		}
+		c.Roots[i] = address
 		if slices.Contains(c.Roots[:i], c.Roots[i]) {
 			return faultIn("roots", "%s is listed twice", c.Roots[i])
 		}
@@ -122,8 +123,7 @@ func withPort(address string) (string, error) {
 	if err != nil {
 		host, port = strings.Trim(address, "[]"), strconv.Itoa(rootPort)
 	}
-	ip, err := netip.ParseAddr(host)
-	if ip.IsUnspecified() || ip.Zone() != "" || err != nil && (host == "" || strings.ContainsFunc(host, notInHostName)) {
+	if !isReachable(host) {
 		return "", fmt.Errorf("%q is not an address that other machines can reach; write host or host:port", address)
 	}
 	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
@@ -132,8 +132,15 @@ func withPort(address string) (string, error) {
 	return net.JoinHostPort(host, port), nil
 }
 
-func notInHostName(r rune) bool {
-	return r > unicode.MaxASCII || !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(".-_", r)
+var hostName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
+
+// isReachable reports whether an IP address or a name could mean one machine to all the others.
+func isReachable(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	if err != nil {
+		return hostName.MatchString(host)
+	}
+	return !ip.IsUnspecified() && ip.Zone() == ""
 }
 
 // NodeNames expands Nodes, in the order written.

@@ -110,7 +110,7 @@ func decodeFields(mapping *yaml.Node, fields []field) (map[string]int, error) {
 		switch {
 		case i < 0:
 			err = errors.New("unknown key")
-		case repeated && first == 0:
+		case repeated && first == 0: // on a command line
 			err = errors.New("given twice")
 		case repeated:
 			err = fmt.Errorf("already given on line %d", first)
@@ -173,19 +173,19 @@ func decode(value *yaml.Node, into any) error {
 	return nil
 }
 
-// decodeList reads a list of mappings, each of which is a what that needs some keys.
-func decodeList[T any](list *yaml.Node, into *[]T, what, needs string, fields func(item *T, line int) []field) error {
+// decodeList reads a list of mappings. Its errors call one of them noun, and say that it needs those keys.
+func decodeList[T any](list *yaml.Node, into *[]T, noun, needs string, fields func(item *T, line int) []field) error {
 	if list.Kind != yaml.SequenceNode {
-		return fmt.Errorf("want a list, with a dash before each %s", what)
+		return fmt.Errorf("want a list, with a dash before each %s", noun)
 	}
 	for _, item := range list.Content {
 		if item.Kind != yaml.MappingNode {
-			return fieldError{what + "s", item.Line, fmt.Errorf("a %s needs %s", what, needs)}
+			return fieldError{noun + "s", item.Line, fmt.Errorf("a %s needs %s", noun, needs)}
 		}
 		var value T
 		if _, err := decodeFields(item, fields(&value, item.Line)); err != nil {
 			if _, placed := errors.AsType[fieldError](err); !placed {
-				err = fieldError{what + "s", item.Line, err}
+				err = fieldError{noun + "s", item.Line, err}
 			}
 			return err
 		}

@@ -56,7 +56,7 @@ type NodeKey struct {
 	Serial uint64 // 0 for its first
 }
 
-// Text returns what the key's file holds: the key in hexadecimal and, unless that is 0, a dash and its serial.
+// Text returns what the key's file holds: the key in hexadecimal and, for any but the first, a dash and its serial.
 func (k NodeKey) Text() string {
 	if k.Serial == 0 {
 		return hex.EncodeToString(k.Key[:])

@@ -24,6 +24,9 @@ type Type struct {
 	line int // in the cluster file, until the type has been checked
 }
 
+// maxTypes keeps a hostile file quick to refuse. Real machines have a handful.
+const maxTypes = 1000
+
 var typeName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,62}$`)
 
 func (t *Type) fields() []field {
@@ -105,6 +108,3 @@ func (c *Config) addType(i int) error {
 	}
 	return nil
 }
-
-// maxTypes keeps a hostile file quick to refuse. Real machines have a handful.
-const maxTypes = 1000

@@ -122,7 +122,8 @@ func (h *handler) Step(now clock.Time) (next clock.Time) {
 		stepped := false
 		for i := range h.agents {
 			a := &h.agents[i]
-			if a.due == 0 || first && a.due <= now {
+			timedOut := first && a.due <= now // later rounds are for news alone, or they might never end
+			if a.due == 0 || timedOut {
 				a.step(now)
 				stepped = true
 			}
@@ -139,7 +140,8 @@ func (h *handler) changed(index int) { h.agents[index].due = 0 }
 // step takes the device's clock to run at the rack's rate. If it drifts, the next step
 // is out by a few percent of the wait, which is at most the time between samples.
 func (a *hosted) step(now clock.Time) {
-	if a.due = a.Step(); a.due != clock.Never {
+	a.due = a.Step()
+	if a.due != clock.Never {
 		a.due = now.Add(max(a.due.Sub(a.clock.Now()), 0))
 	}
 }

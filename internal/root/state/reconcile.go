@@ -40,7 +40,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	settled := make(map[string]bool, len(r.Jobs)) // jobs whose line is not to be followed
-	ahead := s.countByPlace(newer) // each node's newer jobs, and then the later lines that name it
+	ahead := s.countByPlace(newer)                // each node's newer jobs, and then the later lines that name it
 	full := func(place int) bool { return int(ahead[place]) >= r.jobsPerNode() }
 	find := finder{state: s}
 	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines

@@ -30,7 +30,7 @@ func TestASurveyReachesNodesWithNewKeys(t *testing.T) {
 func TestAProbeReachesANodeWithANewKey(t *testing.T) {
 	s := newRotatedScript(t)
 	n, probed := s.node(1), false
-	s.lose(func(from, to *process, m wire.Message) bool {
+	s.lose(func(from, _ *process, m wire.Message) bool {
 		if probe, ok := m.(*wire.Probe); ok && probe.Serial == n.key {
 			probed = true
 		}

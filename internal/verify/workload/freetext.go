@@ -23,13 +23,14 @@ func (r *jobReader) mend(cells []string) []string {
 			to++
 		}
 		least, most := shift, len(cells)-width
-		if to == width {
+		if to == width { // the last columns have moved by the whole surplus
 			least = most
 		}
-		if from == 0 {
+		if from == 0 { // and the first not at all
 			most = 0
 		}
-		if shift = r.findShift(cells, from, to, least, most); shift < 0 {
+		shift = r.findShift(cells, from, to, least, most)
+		if shift < 0 {
 			return cells
 		}
 		copy(mended[from:to], cells[from+shift:])
@@ -47,9 +48,11 @@ func (r *jobReader) findShift(cells []string, from, to, least, most int) int {
 		}
 	}
 	among := func(column int) bool { return from <= column && column < to }
-	if len(fitting) == 0 || len(fitting) > 1 && slices.ContainsFunc([]int{r.start, r.end, r.nodes}, among) {
+	ambiguous := len(fitting) > 1 && slices.ContainsFunc([]int{r.start, r.end, r.nodes}, among)
+	if len(fitting) == 0 || ambiguous {
 		return -1
 	}
+	// Of several that differ in nothing vital, take one that gives a partition seen before.
 	known := slices.IndexFunc(fitting, func(shift int) bool { return among(r.partition) && r.partitions[cells[r.partition+shift]] })
 	return fitting[max(known, 0)]
 }

@@ -42,7 +42,8 @@ func Import(file File, o Options) (s *scenario.Scenario, _ []string, err error) 
 	}
 	m := &im.scenario.Machine
 	floors := m.Min * power.Watts(m.Nodes)
-	if m.Cap = o.Cap; m.Cap == 0 {
+	m.Cap = o.Cap
+	if m.Cap == 0 {
 		m.Cap = floors + power.Watts(capShare*meanAboveFloors(&im.scenario))
 		m.Cap = (m.Cap/power.Kilowatt + 1) * power.Kilowatt
 		im.note("the cap, %v, covers %.0f%% of the mean demand above the floors (--cap sets another)", m.Cap, 100*capShare)
@@ -77,21 +78,49 @@ func (im *importer) fromLog(log *Log) error {
 	if err != nil {
 		return err
 	}
-	from, err := im.windowStart(log)
+	jobs, err := im.jobsInWindow(log)
 	if err != nil {
 		return err
+	}
+	logNodes := cmp.Or(log.nodes, occupancyOf(jobs).peak())
+	if im.Nodes == 0 && logNodes > maxNodes {
+		return fmt.Errorf("the log's machine has %.0f nodes, and the limit is %d; scale it with --nodes", logNodes, maxNodes)
+	}
+	copies := math.Ceil(scenario.MinEnclave / logNodes) // of a machine that is smaller than an enclave
+	nodes := cmp.Or(im.Nodes, int(logNodes*copies))
+	if nodes != int(logNodes) {
+		im.note("jobs are scaled from a machine of %.0f nodes to one of %d", logNodes, nodes)
+	}
+	im.build(nodes, duration)
+	requests, err := im.requests(jobs, float64(nodes)/logNodes)
+	if err != nil {
+		return err
+	}
+	placed, waited := place(requests, nodes, duration)
+	im.scenario.Jobs = placed
+	if waited > 0 {
+		im.note("%d jobs did not fit the machine and wait for nodes, %d of them past the end", waited, len(requests)-len(placed))
+	}
+	return im.powerJobs(im.Shape, 1, 0)
+}
+
+// jobsInWindow returns the jobs to play, timed from the window's start, with each node counted once.
+func (im *importer) jobsInWindow(log *Log) ([]logJob, error) {
+	from, err := im.windowStart(log)
+	if err != nil {
+		return nil, err
 	}
 	inWindow := log.within(from, im.Window.Seconds())
 	jobs, sharing, err := unshare(inWindow)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	jobs = resume(jobs, log.nodes)
 	switch {
 	case len(jobs) == 0:
-		return fmt.Errorf("no job runs in that window; jobs start from %s to %s", log.date(log.jobs[0].start), log.date(log.jobs[len(log.jobs)-1].start))
+		return nil, fmt.Errorf("no job runs in that window; jobs start from %s to %s", log.date(log.jobs[0].start), log.date(log.jobs[len(log.jobs)-1].start))
 	case len(jobs) > maxJobs:
-		return fmt.Errorf("%d jobs or more run in that window, and the limit is %d; choose a shorter --window", len(jobs), maxJobs)
+		return nil, fmt.Errorf("%d jobs or more run in that window, and the limit is %d; choose a shorter --window", len(jobs), maxJobs)
 	}
 	im.note("%d of the log's %d jobs run in the %v from %s, played at %g times their speed",
 		len(inWindow), len(log.jobs)+log.neverRan, im.Window, log.date(from), im.SpeedUp)
@@ -101,24 +130,7 @@ func (im *importer) fromLog(log *Log) error {
 	if slices.ContainsFunc(inWindow, func(job logJob) bool { return job.suspended > 0 }) {
 		im.note("a job that was suspended runs from its start for as long as it ran, and pauses while others need its nodes")
 	}
-	logNodes := cmp.Or(log.nodes, occupancyOf(jobs).peak())
-	if im.Nodes == 0 && logNodes > maxNodes {
-		return fmt.Errorf("the log's machine has %.0f nodes, and the limit is %d; scale it with --nodes", logNodes, maxNodes)
-	}
-	nodes := cmp.Or(im.Nodes, int(logNodes*math.Ceil(scenario.MinEnclave/logNodes)))
-	if nodes != int(logNodes) {
-		im.note("jobs are scaled from a machine of %.0f nodes to one of %d", logNodes, nodes)
-	}
-	im.build(nodes, duration)
-	requests, err := im.requests(jobs, float64(nodes)/logNodes)
-	if err != nil {
-		return err
-	}
-	var waited int
-	if im.scenario.Jobs, waited = place(requests, nodes, duration); waited > 0 {
-		im.note("%d jobs did not fit the machine and wait for nodes, %d of them past the end", waited, len(requests)-len(im.scenario.Jobs))
-	}
-	return im.powerJobs(im.Shape, 1, 0)
+	return jobs, nil
 }
 
 func (im *importer) windowStart(log *Log) (float64, error) {
@@ -142,7 +154,8 @@ func (im *importer) requests(jobs []logJob, scale float64) (requests []request, 
 		r := request{size: int(max(1, min(job.nodes*scale+1e-6, float64(im.scenario.Machine.Nodes))))}
 		r.ID, r.Priority = cmp.Or(job.id, "job"), im.Priorities[job.partition]
 		r.Start, r.End = seconds(job.start/im.SpeedUp).Round(grid), seconds(job.end/im.SpeedUp).Round(grid)
-		if uses[r.ID]++; uses[r.ID] > 1 { // a requeued job keeps its id
+		uses[r.ID]++
+		if uses[r.ID] > 1 { // it was requeued, or goes on after a suspension
 			r.ID = fmt.Sprintf("%s-%d", r.ID, uses[r.ID])
 		}
 		if r.Start < r.End {
@@ -201,7 +214,8 @@ func (im *importer) powerJobs(shape *Shape, speedUp float64, from time.Duration)
 		// Jobs start at evenly scattered points, or short ones would all play the start-up phase.
 		_, phase := math.Modf(float64(i) * math.Phi)
 		shape.play(job, r, from+time.Duration(phase*float64(r.length())), speedUp, highest)
-		if steps += len(job.Power); steps > maxSteps {
+		steps += len(job.Power)
+		if steps > maxSteps {
 			return fmt.Errorf("the jobs' power takes over %d steps; choose a shorter --window", maxSteps)
 		}
 	}

@@ -127,7 +127,8 @@ func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
 			alone = append(alone, job)
 			continue
 		}
-		if named += count; named > maxJobNodes {
+		named += count
+		if named > maxJobNodes {
 			return nil, 0, fmt.Errorf("the jobs name over %d nodes in all; choose a shorter --window", maxJobNodes)
 		}
 		freeFrom := map[float64]float64{}                   // nodes, by time

@@ -29,13 +29,15 @@ func hasWord(key string, words []string) bool {
 func lastWord(key string) string { return key[strings.LastIndex(key, "_")+1:] }
 
 func mayBePower(key string) bool {
-	return strings.Contains(key, "power") || strings.Contains(key, "watt") || hasWord(key, []string{"draw", "pwr"}) ||
-		slices.Contains([]string{"w", "kw", "mw"}, lastWord(key))
+	named := strings.Contains(key, "power") || strings.Contains(key, "watt") || hasWord(key, []string{"draw", "pwr"})
+	hasUnit := slices.Contains([]string{"w", "kw", "mw"}, lastWord(key))
+	return named || hasUnit
 }
 
 // namesNode takes node_name and compute_node, but not node_power_w or node_temp.
 func namesNode(key string) bool {
-	return hasWord(key, nodeWords) && !mayBePower(key) && (hasWord(lastWord(key), nodeWords) || hasWord(lastWord(key), labelWords))
+	isLabel := hasWord(lastWord(key), nodeWords) || hasWord(lastWord(key), labelWords)
+	return isLabel && hasWord(key, nodeWords) && !mayBePower(key)
 }
 
 // findTime takes the first column whose name begins with a word for time, or else one that ends with it.
@@ -99,7 +101,8 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 	}
 	r.node = slices.IndexFunc(t.Keys, namesNode)
 	if hints.NodeColumn != "" {
-		if r.node = t.Column(table.Key(hints.NodeColumn)); r.node < 0 {
+		r.node = t.Column(table.Key(hints.NodeColumn))
+		if r.node < 0 {
 			return nil, fmt.Errorf("there is no column %.40q; check --node-column. The columns are %.40q", hints.NodeColumn, t.Names)
 		}
 	}

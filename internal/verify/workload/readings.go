@@ -83,20 +83,21 @@ func usualStep(sensors [][]reading) float64 {
 // dropAbsurd makes gaps of the readings that would otherwise set the scale: wrapped counters, lone spikes and stuck sensors.
 func dropAbsurd(sensors [][]reading, n *notes) {
 	const (
-		farAbove = 4      // times what is otherwise seen
-		noNode   = 20_000 // watts, though the column may have a smaller unit
+		farAbove    = 4      // times what is otherwise seen
+		mostOfANode = 20_000 // watts, though the column may have a smaller unit
 	)
 	var all, peaks []float64
 	for _, readings := range sensors {
 		peak := 0.0
 		for _, r := range readings {
-			if peak = max(peak, r.watts); r.watts > 0 {
+			peak = max(peak, r.watts)
+			if r.watts > 0 {
 				all = append(all, r.watts)
 			}
 		}
 		peaks = append(peaks, peak)
 	}
-	impossible, rare := max(noNode, 10*quantile(all, 0.5)), farAbove*quantile(all, 0.85)
+	impossible, rare := max(mostOfANode, 10*quantile(all, 0.5)), farAbove*quantile(all, 0.85)
 	usualPeak := quantile(peaks, 0.5)
 	var dropped []int32
 	for s, readings := range sensors {
@@ -105,7 +106,8 @@ func dropAbsurd(sensors [][]reading, n *notes) {
 		sensors[s] = nil
 		for i, r := range readings {
 			spike := r.watts > max(rare, farAbove*highestNeighbour(readings, i))
-			if stuck || spike || r.watts < 0 || r.watts > impossible {
+			outOfRange := r.watts < 0 || r.watts > impossible
+			if stuck || spike || outOfRange {
 				dropped = append(dropped, r.line)
 			} else {
 				sensors[s] = append(sensors[s], r)
@@ -152,14 +154,18 @@ func joinInstants(sensors [][]reading, n *notes) {
 // splitRuns starts another run where a sensor's time goes back.
 func splitRuns(readings []reading) (runs [][]reading, _ error) {
 	first := 0
-	for i := 1; i <= len(readings); i++ {
-		if i < len(readings) && readings[i].at >= readings[i-1].at {
+	for i := 1; i < len(readings); i++ {
+		if readings[i].at >= readings[i-1].at {
 			continue
 		}
-		if i < len(readings) && (i-first == 1 || readings[i].at > readings[first].at/2+readings[i-1].at/2) {
+		halfway := readings[first].at/2 + readings[i-1].at/2
+		if i-first == 1 || readings[i].at > halfway {
 			return nil, fmt.Errorf("line %d: the time goes back, but not to the start of another run; sort the rows by time, oldest first", readings[i].line)
 		}
 		runs, first = append(runs, readings[first:i]), i
+	}
+	if len(readings) > 0 {
+		runs = append(runs, readings[first:])
 	}
 	return runs, nil
 }

@@ -61,7 +61,8 @@ func newShape(sensors [][]reading) (*Shape, error) {
 		shape.runs = append(shape.runs, summarize(step, samples))
 		all = append(all, shape.runs[i].mean...)
 	}
-	if shape.peak = quantile(all, 0.99); shape.peak <= 0 {
+	shape.peak = quantile(all, 0.99)
+	if shape.peak <= 0 {
 		return nil, errors.New("it holds no reading above zero; check the power column")
 	}
 	return shape, nil

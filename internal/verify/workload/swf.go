@@ -88,7 +88,8 @@ func (h swfHeader) clock(n *notes) (origin float64, zone *time.Location) {
 		if hasStart && origin != 0 {
 			offset = unixSeconds(local) - origin
 		}
-		if zone = time.UTC; offset != 0 {
+		zone = time.UTC
+		if offset != 0 {
 			zone = time.FixedZone("", int(offset))
 		}
 	}
@@ -123,7 +124,8 @@ func readSWF(lines []string, hints Hints, n *notes) (*Log, error) {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 		job := logJob{id: fields[swfID], partition: fields[swfPartition], start: v[swfSubmit] + max(0, v[swfWait]), nodes: v[swfAllocated]}
-		if job.end = job.start + v[swfRun]; job.nodes <= 0 {
+		job.end = job.start + v[swfRun]
+		if job.nodes <= 0 {
 			job.nodes = v[swfRequested]
 		}
 		if v[swfStatus] >= 2 && v[swfStatus] <= 4 { // one burst of a preempted job
@@ -164,12 +166,14 @@ func (h swfHeader) coresPerNode(hints Hints, n *notes) float64 {
 
 // withParts adds the preempted jobs that have no line for the whole. Each runs for the sum of its bursts.
 func withParts(jobs, parts []logJob, n *notes) []logJob {
-	whole, places := len(jobs), make(map[string]int, len(jobs))
+	whole := len(jobs) // those from here on are made of parts
+	places := make(map[string]int, len(jobs))
 	for i, job := range jobs {
 		places[job.id] = i
 	}
 	for _, part := range parts {
-		switch i, seen := places[part.id]; {
+		i, seen := places[part.id]
+		switch {
 		case !seen:
 			part.suspended = 0 // it waited before its start
 			places[part.id], jobs = len(jobs), append(jobs, part)

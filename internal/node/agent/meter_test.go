@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"testing"
+	"time"
+)
+
+func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
+	for name, depart := range map[string]func(*bench){
+		"it draws more":      func(b *bench) { b.reading.Draw = 3100 },
+		"it takes no writes": func(b *bench) { b.slow = true; b.grant(7, 5, 2, 900) },
+	} {
+		b := newBench()
+		b.grant(7, 5, 1, 800)
+		if b.wait(500 * time.Millisecond); b.last().Departing {
+			t.Errorf("departing before %s", name)
+		}
+		depart(b)
+		if b.wait(2 * time.Second); !b.last().Departing || b.last().Draw != b.reading.Draw {
+			t.Errorf("%s: %+v", name, b.last())
+		}
+	}
+}
+
+func TestAReadingFromBeforeACutIsNotReportedAfterIt(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	b.wait(200 * time.Millisecond)
+	if b.grant(7, 5, 2, 300); b.last().Acked != 2 || b.last().Draw != 1500 {
+		t.Fatalf("reported %+v", b.last())
+	}
+	if b.wait(time.Second); b.last().Draw != 2000 {
+		t.Fatalf("reported %v, though the sensor still says 2 kW", b.last().Draw)
+	}
+}
+
+// A restarted agent would otherwise clear the record of a device that is still held from outside.
+func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
+	b := benchOf(settling)
+	b.reading.Draw = 3100
+	b.restart()
+	b.call(5)
+	b.grant(7, 5, 1, 800)
+	for range 20 {
+		if b.wait(100 * time.Millisecond); b.meter.within {
+			t.Fatal("3.1 kW is within a setting of 2 kW")
+		}
+	}
+	b.reading.Draw = 1200
+	if b.wait(2 * time.Second); !b.last().Within {
+		t.Errorf("%+v", b.last())
+	}
+}

@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+func TestAQuietNodeReportsOnlyNewsAndRenewals(t *testing.T) {
+	b := newBench()
+	b.tick()
+	b.call(5)
+	b.grant(7, 5, 1, 800)
+	sent := len(b.reports)
+	for range lease.NodeRenewal/period - 1 {
+		b.tick()
+	}
+	if len(b.reports) != sent {
+		t.Fatalf("reported without news: %+v", b.last())
+	}
+	if b.tick(); len(b.reports) != sent+1 || !b.last().Renew {
+		t.Fatal("did not renew")
+	}
+	b.grant(7, 5, 2, 800)
+	b.reading.Throttled = true
+	if b.tick(); b.last().Belief.Want <= 2000 {
+		t.Fatal("did not report being throttled")
+	}
+}
+
+func TestANodeBacksOffButHurriesBeforeItsLeaseEnds(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 800)
+	sent, until := len(b.reports), b.writes[1].Until
+	for b.now < until {
+		b.tick()
+	}
+	late := 0
+	for _, r := range b.reports[sent:] {
+		if until.Sub(r.Clock) < lastChance {
+			late++
+		}
+	}
+	if all := len(b.reports) - sent; all > 13 || late < 4 {
+		t.Fatalf("%d reports, %d of them in the last chance", all, late)
+	}
+}
+
+func TestSlowAnswersKeepNewsBack(t *testing.T) {
+	b := newBench()
+	b.reading.Throttled = true
+	sent := len(b.reports)
+	for seq := range uint64(40) {
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: seq + 1, Want: 2000,
+			Anchor: b.now.Add(-time.Second), Until: b.now.Add(time.Second),
+		})
+		b.tick()
+	}
+	if reports := len(b.reports) - sent; reports != int(2*time.Second/lease.NodeRenewal) {
+		t.Fatalf("%d reports in 2 s, want one for each renewal", reports)
+	}
+}
+
+// satisfy grants the node exactly what it wants, until that stays the same.
+func (b *bench) satisfy() {
+	for range 100 {
+		b.tick()
+		b.call(5)
+		b.grant(7, 5, b.Agent.grant.Seq+1, b.last().Belief.Want-1200)
+	}
+}
+
+func TestWattsAreGivenBackUnaskedOnlyIfThatSavesAnAcknowledgement(t *testing.T) {
+	for name, c := range map[string]struct {
+		device  datasheet.Device
+		prepare func(*bench)
+		gives   bool
+	}{
+		"satisfied":        {datasheet.Ideal, func(*bench) {}, true},
+		"with spare watts": {datasheet.Ideal, func(b *bench) { b.grant(7, 5, 1000, 1900) }, false},
+		"with no answers":  {datasheet.Ideal, func(b *bench) { b.wait(time.Second) }, false},
+		"on a slow device": {settling, func(*bench) {}, false},
+	} {
+		b := benchOf(c.device)
+		b.satisfy()
+		c.prepare(b)
+		before, _ := b.Read()
+		sent := len(b.reports)
+		for b.reading.Draw = 1500; len(b.reports) == sent || b.last().Belief.Want > 1600; b.Step() {
+			b.tick()
+		}
+		after, _ := b.Read()
+		r := b.last()
+		if gave := after.Cap != before.Cap; gave != c.gives || after.Until != before.Until {
+			t.Errorf("%s: %+v became %+v", name, before, after)
+		}
+		if c.gives && (r.Holding != r.Belief.Want-1200 || r.Acked != b.Agent.grant.Seq) {
+			t.Errorf("%s: reported %+v", name, r)
+		}
+	}
+}
+
+func TestNewsAsksForAnAnswerOnlyAfterLosses(t *testing.T) {
+	for lost, wantAnswer := range map[uint64]bool{0: false, 1: true} {
+		b := newBench()
+		b.satisfy()
+		b.grant(7, 5, b.Agent.grant.Seq+1+lost, 800)
+		sent := len(b.reports)
+		b.reading.Draw = 1500
+		b.wait(stale)
+		news := b.reports[sent:]
+		if len(news) == 0 || news[0].Renew != wantAnswer || news[0].Belief.Want == b.Agent.grant.Want {
+			t.Fatalf("with %d grants lost: %+v", lost, news)
+		}
+		if b.wait(lease.NodeRenewal); !b.last().Renew {
+			t.Errorf("with %d grants lost, no renewal repeats the news", lost)
+		}
+	}
+}
+
+func TestNewsDoesNotUndoTheBackOff(t *testing.T) {
+	b := newBench()
+	b.satisfy()
+	b.wait(time.Second)
+	sent := len(b.reports)
+	for b.reading.Draw = 1900; b.reading.Draw > 1400; b.reading.Draw -= 25 {
+		b.tick()
+	}
+	if reports := len(b.reports) - sent; reports > 2 {
+		t.Fatalf("%d reports in a second without answers", reports)
+	}
+}
