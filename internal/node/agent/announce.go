@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// orphaned is the time without a grant after which a witness tells the roots, and
-	// forgotten that after which any node does.
-	orphaned, forgotten = time.Second, 6 * time.Second
+	// A witness tells the roots after witnessSilence without a grant, and any other node after usualSilence.
+	witnessSilence, usualSilence = time.Second, 6 * time.Second
 	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
 	maxAnnounceGap = 4 * time.Second
 	// unservedGap is that bound for a run that has had no grant. The roots may not have its
@@ -35,24 +34,33 @@ func (s *announcer) noteGrant(now clock.Time) { s.served, s.granted, s.gap = tru
 // announce sends an announcement if one is due, and returns when the next is.
 func (a *Agent) announce(now clock.Time) clock.Time {
 	s := &a.announcer
-	silence, gap := orphaned+2*a.pace, min(max(s.gap*3/2, orphaned/2), maxAnnounceGap)
-	if !s.served {
-		gap = min(gap, unservedGap)
-	} else if !a.grant.Witness {
-		silence, gap = forgotten, maxAnnounceGap
+	silence := usualSilence
+	if a.grant.Witness {
+		silence = witnessSilence + 2*a.pace
 	}
-	switch {
-	case s.served && now.Sub(s.granted) < silence:
-		if now.Sub(s.announced) > refreshGap+time.Duration(a.config.Run%uint64(refreshGap)) {
+	if s.served && now.Sub(s.granted) < silence {
+		spread := time.Duration(a.config.Run % uint64(refreshGap)) // so that a machine's agents do not all do it at once
+		if now.Sub(s.announced) > refreshGap+spread {
 			a.tellRoots(now, false)
 		}
 		return s.granted.Add(silence)
-	case s.gap > 0 && now.Sub(s.announced) < s.gap:
-		return s.announced.Add(s.gap)
 	}
-	s.gap = gap
-	a.tellRoots(now, s.served)
-	return now.Add(gap)
+	if s.gap == 0 || now.Sub(s.announced) >= s.gap {
+		s.gap = a.nextAnnounceGap()
+		a.tellRoots(now, s.served)
+	}
+	return s.announced.Add(s.gap)
+}
+
+func (a *Agent) nextAnnounceGap() time.Duration {
+	gap := min(max(a.announcer.gap*3/2, witnessSilence/2), maxAnnounceGap)
+	switch {
+	case !a.announcer.served:
+		return min(gap, unservedGap)
+	case !a.grant.Witness:
+		return maxAnnounceGap
+	}
+	return gap
 }
 
 func (a *Agent) tellRoots(now clock.Time, orphaned bool) {

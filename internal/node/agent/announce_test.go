@@ -45,7 +45,7 @@ func TestAnAnnouncementIncludesAFloorThatMayStillLand(t *testing.T) {
 	b := benchOf(settling)
 	b.slow = true
 	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 2000, Until: b.now.Add(lease.NodeTerm)})
-	if b.wait(2 * forgotten); b.announced.Floor != 2000 {
+	if b.wait(2 * usualSilence); b.announced.Floor != 2000 {
 		t.Fatalf("announced %+v", b.announced)
 	}
 }

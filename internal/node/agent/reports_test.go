@@ -40,7 +40,7 @@ func TestANodeBacksOffButHurriesBeforeItsLeaseEnds(t *testing.T) {
 	}
 	late := 0
 	for _, r := range b.reports[sent:] {
-		if until.Sub(r.Clock) < lastChance {
+		if until.Sub(r.Clock) < lastTries {
 			late++
 		}
 	}
@@ -111,7 +111,7 @@ func TestNewsAsksForAnAnswerOnlyAfterLosses(t *testing.T) {
 		b.grant(7, 5, b.Agent.grant.Seq+1+lost, 800)
 		sent := len(b.reports)
 		b.reading.Draw = 1500
-		b.wait(stale)
+		b.wait(renewWithNewsAfter)
 		news := b.reports[sent:]
 		if len(news) == 0 || news[0].Renew != wantAnswer || news[0].Belief.Want == b.Agent.grant.Want {
 			t.Fatalf("with %d grants lost: %+v", lost, news)

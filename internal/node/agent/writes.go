@@ -153,7 +153,10 @@ func (w *writes) extend(now clock.Time) bool {
 	// never landed, renewals would otherwise keep the old watts alive for good.
 	within := w.landed.Cap <= w.granted.Cap && w.landed.Floor == w.granted.Floor
 	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial })
-	if !within || i < 0 || w.landed.Until <= now || w.granted.Until <= w.recent[i].Until {
+	if !within || i < 0 {
+		return false
+	}
+	if w.landed.Until <= now || w.granted.Until <= w.recent[i].Until {
 		return false
 	}
 	w.recent[i].Until = w.granted.Until

@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// A report goes for one of three reasons: to renew the lease, to tell of a new want (news), or to acknowledge a cut.
+
+const (
+	// Renewals that get no answer back off from firstGap, so as not to add to an overload.
+	firstGap = 25 * time.Millisecond
+	// For the last lastTries in which a write could still save the lease, they are only lastTryGap apart.
+	lastTries, lastTryGap = 290 * time.Millisecond, 40 * time.Millisecond
+	// A slow device is renewed sooner by its write time, up to maxHeadStart. After a takeover its lease
+	// has to last until cuts have landed.
+	maxHeadStart = 100 * time.Millisecond
+	// A round trip above unqueuedTrip shows a queue on the way.
+	unqueuedTrip = 30 * time.Millisecond
+	// News is sent once and needs no answer, since the next renewal repeats it. If the grant
+	// is older than renewWithNewsAfter, it asks for that renewal too.
+	renewWithNewsAfter = lease.NodeRenewal * 7 / 10
+	// For lossMemory after a grant has gone missing, news is repeated until it is answered.
+	lossMemory = 10 * time.Second
+	// leeway is how early or late a report may go, to share a wake-up with a sample.
+	leeway = 25 * time.Millisecond
+)
+
+// reportIfDue returns when it must be called next.
+func (a *Agent) reportIfDue(now clock.Time) clock.Time {
+	renew := now >= a.nextRenewal(now).Add(-leeway)
+	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.pace // or news would undo the back-off
+	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now))
+	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
+	switch {
+	case (renew || tell) && a.mayGiveBack(now):
+		a.giveBack()
+		return now.Add(firstGap) // or sooner, when the write lands
+	case renew || tell:
+		a.send(now, renew || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
+	case canAck, mayTell && a.landingAwaited(now):
+		a.send(now, false)
+	}
+	next := a.nextRenewal(now).Add(leeway)
+	if a.ackOwed {
+		next = min(next, a.writes.nextSettled(now))
+	}
+	if begin := a.lastTriesBegin(); begin >= now {
+		next = min(next, begin.Add(leeway))
+	}
+	return next
+}
+
+// mayGiveBack reports whether the node has exactly what it wanted, now wants less, and may lower its own setting. The report
+// of its new want then frees the watts, with no cut to acknowledge. That takes a device which obeys at once.
+func (a *Agent) mayGiveBack(now clock.Time) bool {
+	w, instant := &a.writes, a.hardware.Write+a.hardware.Settle == 0
+	if !instant || a.unanswered > 0 { // a node that gets no answers could not get the watts back
+		return false
+	}
+	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.grant.Want
+	return satisfied && a.wantedSetting() < w.granted.Cap
+}
+
+func (a *Agent) wantedSetting() power.Watts {
+	return max(a.meter.gauge.Belief().Want, a.writes.granted.Floor)
+}
+
+func (a *Agent) giveBack() {
+	lower := a.writes.granted
+	lower.Cap = a.wantedSetting()
+	a.writes.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion}, a.grant.Anchor)
+}
+
+// landingAwaited reports whether the manager has yet to hear of a cut that has landed, and may be
+// waiting for that before it gives a full term. A successor does.
+func (a *Agent) landingAwaited(now clock.Time) bool {
+	w := &a.writes
+	short := a.grant.Until < a.grant.Anchor.Add(lease.NodeTerm)
+	untold := !a.report.Obeying || w.landed.Cap-w.landed.Floor < a.report.Landed
+	return short && untold && w.obeying(now)
+}
+
+// hasNews reports whether a manager that knows of that want should be told the new one.
+func (a *Agent) hasNews(known power.Watts) bool {
+	return a.meter.gauge.News(known, a.grant.Floor+a.grant.Headroom)
+}
+
+// fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
+func (a *Agent) fellUnderRamp(now clock.Time) bool {
+	if !a.grant.Ramped {
+		return false
+	}
+	fall, noise := a.report.Draw-a.meter.present(now), 2*a.hardware.Error*float64(a.report.Draw)
+	return wire.Fell(fall, a.hardware.Span()) && float64(fall) > noise
+}
+
+// lastTriesBegin returns when the lease in the device is about to end.
+func (a *Agent) lastTriesBegin() clock.Time {
+	return a.writes.landed.Until.Add(-lastTries - a.hardware.Write)
+}
+
+// nextRenewal returns when the next report that asks for a grant is due.
+func (a *Agent) nextRenewal(now clock.Time) clock.Time {
+	gap := max(min(firstGap<<min(a.unanswered, 8), lease.NodeRenewal), a.pace)
+	if a.lastTriesBegin() <= now && now < a.writes.landed.Until {
+		gap = lastTryGap + a.pace/4
+	}
+	if now < a.lossy && a.hasNews(a.grant.Want) {
+		return a.reported.Add(gap)
+	}
+	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal-min(a.hardware.Write, maxHeadStart)))
+}
+
+func (a *Agent) send(now clock.Time, renew bool) {
+	w := &a.writes
+	a.report = wire.Report{
+		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
+		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
+		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
+		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within, Fell: a.fellUnderRamp(now),
+	}
+	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
+		a.report.Tallies = a.tallies.report(now)
+	}
+	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
+	if renew {
+		a.reported = now
+		a.unanswered++
+	}
+	a.out.Send(a.manager, &a.report)
+}
