@@ -9,33 +9,19 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// The roots get the agents' tallies this often, and the jobs' draws that often.
-const talliesGap, drawsGap = 200 * time.Millisecond, time.Second
+// The roots get the jobs' draws this often.
+const drawsGap = time.Second
 
-// relay holds what is on its way to the roots' records of jobs. Every root keeps its own, so all are told.
-type relay struct {
-	tallies              []wire.Tally
-	heard                []clock.Time // of each tally
-	talliesDue, drawsDue clock.Time
-}
-
-func (r *relay) keep(now clock.Time, tallies []wire.Tally) {
-	for _, t := range tallies {
-		r.tallies, r.heard = append(r.tallies, t), append(r.heard, now)
-	}
-}
-
-// tellRoots is called with each heartbeat.
+// tellRoots is called with each heartbeat. Every root keeps its own records of jobs, so all are told.
 func (m *Manager) tellRoots(now clock.Time) {
-	r := &m.relay
-	if now >= r.talliesDue && len(r.tallies) > 0 {
-		for i, heard := range r.heard {
-			r.tallies[i].Age += uint64(now.Sub(heard).Milliseconds())
-		}
-		for _, page := range wire.Pages(r.tallies) {
+	r, nodes := &m.relay, 0
+	for _, e := range m.enclaves {
+		nodes += len(e.members)
+	}
+	if tallies := r.take(now, nodes); len(tallies) > 0 {
+		for _, page := range wire.Pages(tallies) {
 			m.sendToAll(&wire.Tallies{Session: m.config.Session, List: page})
 		}
-		r.tallies, r.heard, r.talliesDue = r.tallies[:0], r.heard[:0], now.Add(talliesGap)
 	}
 	if now < r.drawsDue {
 		return
