@@ -21,13 +21,14 @@ const (
 // Each collection waits several times for every thread. On a machine that is short of cores,
 // that holds up the loop that renews leases for tens of milliseconds. The collector lets garbage
 // grow by as much as is in use, so an unused block puts it off by a fixed amount. A higher GOGC
-// would do so by a multiple, which a large cluster's root cannot spare.
+// would do so by a multiple, which a large cluster's root cannot spare. A heap that is larger than
+// the block has that room already, and gets none.
 func SpaceCollections(ctx context.Context) {
 	var s slack
-	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for tick := time.Tick(lookGap); ctx.Err() == nil; <-tick {
-		metrics.Read(allocated)
-		s.look(time.Now(), allocated[0].Value.Uint64())
+		metrics.Read(heap)
+		s.look(time.Now(), heap[0].Value.Uint64(), heap[1].Value.Uint64())
 	}
 	runtime.KeepAlive(s.block)
 }
@@ -38,11 +39,13 @@ type slack struct {
 	allocated uint64 // by the process, as of the last look
 }
 
-func (s *slack) look(now time.Time, allocated uint64) {
+func (s *slack) look(now time.Time, allocated, live uint64) {
 	flooded := allocated-s.allocated >= floodBytes
 	s.allocated = allocated
 	switch {
-	case flooded && s.block == nil:
+	case live > 2*slackBytes+slackBytes/4: // with the block, and a little more so that it does not come and go
+		s.block = nil
+	case flooded && s.block == nil && live < slackBytes:
 		s.block, s.until = make([]byte, slackBytes), now.Add(slackLife)
 	case flooded:
 		s.until = now.Add(slackLife)
