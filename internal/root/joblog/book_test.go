@@ -234,7 +234,7 @@ func TestRunningJobsTakeOnlySoManySpareTallies(t *testing.T) {
 	d := newDesk()
 	for i := range 2 * maxSpare / (64 * talliesPerNode) {
 		name := fmt.Sprint("job", i)
-		d.Apply(d.now, Changes{jobs: []changedJob{{&state.Job{Name: name}, 64, func() string { return "n[1-64]" }}}})
+		d.Apply(d.now, Changes{jobs: []changedJob{{&state.Job{Name: name, Started: uint64(i + 1)}, 64, func() string { return "n[1-64]" }}}})
 		for id := range uint32(64 * talliesPerNode) {
 			d.tell(wire.Tally{Job: d.Runs[i+1].Tags[0], ID: id, Millis: 1})
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -107,9 +108,9 @@ func (k *Keeper) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	every := func(gap time.Duration, f func()) {
 		work.Go(func() {
-			for tick := time.Tick(gap); ctx.Err() == nil; {
+			for ctx.Err() == nil {
 				select {
-				case <-tick:
+				case <-time.After(gap - rand.N(gap/4)): // or roots that started together would all hold up their logs' disks at once
 					f()
 				case <-ctx.Done():
 				}

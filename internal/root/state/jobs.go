@@ -29,6 +29,7 @@ type Job struct {
 	Started  uint64 // revision
 	At       int64  // Unix milliseconds
 
+	nameSum uint32
 	named   []*Node // it may have lost up to half of them since
 	has     int     // nodes
 	changed uint64  // revision that last changed the jobs of any of its nodes
@@ -92,7 +93,12 @@ func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
 
 // Key tells the job from others in a few bytes, and is not 0. The revision alone
 // would not, since a scheduler's list starts many jobs at one.
-func (j *Job) Key() uint64 { return j.Started + uint64(crc32.ChecksumIEEE([]byte(j.Name))) }
+func (j *Job) Key() uint64 { return j.Started + uint64(j.nameSum) }
+
+// putJob lists a job that has no node yet.
+func (s *State) putJob(j *Job) {
+	j.nameSum, s.jobs[j.Name] = crc32.ChecksumIEEE([]byte(j.Name)), j
+}
 
 // Job returns the running job with that name, or nil.
 func (s *State) Job(name string) *Job { return s.jobs[name] }
@@ -158,7 +164,7 @@ func (s *State) planJobPriority(name string, priority power.Priority) (func(), *
 // amendJob puts j in old's place, on its nodes and with its Key, so that managers see no new start.
 func (s *State) amendJob(old, j *Job) {
 	j.Started, j.named = old.Started, slices.Collect(old.AllNodes())
-	s.jobs[j.Name] = j
+	s.putJob(j)
 	s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
 		jobs[slices.Index(jobs, old)] = j
 		return jobs
@@ -169,7 +175,8 @@ func (s *State) amendJob(old, j *Job) {
 // jobs that started after the revision asOf, and the oldest beyond perNode lose it.
 func (s *State) startJob(j *Job, asOf uint64, perNode int) {
 	s.endJob(j.Name)
-	j.Started, s.jobs[j.Name] = s.Revision, j
+	j.Started = s.Revision
+	s.putJob(j)
 	s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
 		place := len(jobs)
 		for place > 0 && jobs[place-1].Started > asOf {

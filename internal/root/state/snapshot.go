@@ -180,7 +180,7 @@ func Restore(data []byte) (*State, error) {
 		s.Enclaves = append(s.Enclaves, &e)
 	}
 	for _, j := range img.Jobs {
-		s.jobs[j.Name] = &j
+		s.putJob(&j)
 	}
 	if img.Format == 1 {
 		s.migrate(&img)
