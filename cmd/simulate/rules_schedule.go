@@ -18,10 +18,10 @@ var scheduleRules = []rule{
 	{"a lowering does not end a rising ramp", "root/state/namedlimits.go", "next >= s.Cap", "true"},
 	{"a ramp follows the draw down", "root/ramp.go", "float64(used)+inHand", "float64(used+power.Max)+inHand"},
 	{"a ramp starts again for an enclave that fell to its floors", "root/ramp.go", "now.Sub(e.renewed) > lease.MayFall", "now.Sub(e.renewed) > 1000*lease.MayFall"},
-	{"under a ramp, a manager that wakes gives up its old offer", "manager/ramp.go", "e.woke = now", ""},
+	{"under a ramp, a manager that wakes gives up its old offer", "manager/ramp.go", "e.ramp.woke = now", ""},
 	{"a ramp starts again for a silent node that fell to its floor", "manager/pass.go", "n.hasFallen(now)", "false"},
 	{"a fallen node's watts come off the ramp", "root/enclave.go", "l.ramp.lower(s.Fallen - t.summary.Fallen)", ""},
-	{"a dip's watts come off the ramp", "manager/ramp.go", "n.enclave.fallen += t.drawn - level", ""},
+	{"a dip's watts come off the ramp", "manager/ramp.go", "n.enclave.ramp.shed += t.drawn - level", ""},
 	{"under a ramp, a node is held where it dipped to", "manager/ramp.go", "min(need.Want, n.regained(now)-n.Floor)", "need.Want"},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
 }

@@ -29,7 +29,7 @@ type enclave struct {
 	members []*member
 	habits
 	passes
-	ramp
+	ramp       ramp
 	congestion congestion
 
 	summary    wire.Summary // the last one sent

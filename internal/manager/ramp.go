@@ -14,9 +14,10 @@ type ramp struct {
 	binds  bool
 	woke   clock.Time  // from a pause in which its nodes may have fallen to their floors
 	fallen power.Watts // see wire.Summary
+	shed   power.Watts // likewise
 }
 
-func (r *ramp) ramped() bool { return r.rate != 0 }
+func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
 
 // trough follows one node's falls under a ramp.
 //
@@ -41,7 +42,7 @@ func (n *member) noteFall(now clock.Time, level power.Watts) {
 	t, level := &n.trough, max(level, n.Floor)
 	t.drawn = min(t.drawn, n.Floor+n.account.Offer())
 	if wire.Fell(t.drawn-level, n.Range.Span()) {
-		n.enclave.fallen += t.drawn - level
+		n.enclave.ramp.shed += t.drawn - level
 		*t = trough{drawn: level, low: min(level, n.regained(now)), at: now}
 		n.wake()
 	}
@@ -78,7 +79,7 @@ func (n *member) hasFallen(now clock.Time) bool {
 // would otherwise be drawn again in one jump: by the node if it came back, or else by others.
 func (n *member) giveUp() {
 	n.account.Lower(0)
-	n.enclave.fallen, n.sent.headroom = n.enclave.fallen+n.sent.headroom, 0
+	n.enclave.ramp.fallen, n.sent.headroom = n.enclave.ramp.fallen+n.sent.headroom, 0
 }
 
 // overslept reports whether, under a ramp, a pass must come before any grant.
@@ -90,9 +91,9 @@ func (e *enclave) overslept(now clock.Time) bool {
 // a pause of 3.3 s is good for another second, and would take the nodes from their floors back up in one jump.
 func (e *enclave) forgoStaleOffer(now clock.Time) {
 	if e.overslept(now) {
-		e.woke = now
+		e.ramp.woke = now
 	}
-	if e.woke != 0 && e.confirmed.Sent < e.woke {
+	if e.ramp.woke != 0 && e.confirmed.Sent < e.ramp.woke {
 		e.accept(wire.PartOffer{Part: wire.Whole, Held: e.whole().counted, Shared: true})
 	}
 }

@@ -45,7 +45,7 @@ func (e *enclave) summarize(now clock.Time) {
 	m.renewals++
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent,
-		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.fallen,
+		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)

@@ -89,6 +89,7 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 		t.inTouch = now
 	}
 	l.ramp.lower(s.Fallen - t.summary.Fallen)
+	l.ramp.shed(s.Shed - t.summary.Shed)
 	t.addr, t.summary = from, *s
 	t.summary.Uses = nil
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)

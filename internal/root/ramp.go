@@ -13,6 +13,10 @@ const (
 	// rampLead is how much of the ramp the nodes may have in hand, above their wants.
 	rampLead = time.Second
 
+	// rampPassing is how much of the ramp may pass in a second from nodes whose demand falls to others.
+	// Small jobs end and dip all the time, and would otherwise take the machine down to its floors.
+	rampPassing = 5 * time.Second
+
 	// outageSeconds is the gap in the log's time after which a new leader takes all nodes to be at their floors.
 	outageSeconds = 4
 )
@@ -24,10 +28,19 @@ type ramp struct {
 	allowed float64    // watts above the floors
 	raised  clock.Time // until when that has been raised
 	binds   bool       // it holds nodes under their wants, and the ceiling would not
+
+	passable float64 // watts; see rampPassing
 }
 
 // lower takes off watts that nodes have stopped drawing.
 func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fallen), 0) }
+
+// shed takes in watts that nodes have stopped wanting. Those that may not pass to other nodes come off the ramp.
+func (r *ramp) shed(watts power.Watts) {
+	passed := min(float64(watts), r.passable)
+	r.passable -= passed
+	r.lower(watts - power.Watts(passed))
+}
 
 func (l *leader) ramped() bool { return l.state.Schedule.Ramp != 0 }
 
@@ -75,6 +88,8 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 		}
 	}
 	perSecond := float64(rate) / 60
+	passing := perSecond * rampPassing.Seconds()
+	r.passable = min(r.passable+passing*now.Sub(r.raised).Seconds(), passing)
 	// Time in which no raise can be committed must not be saved up for a jump.
 	stalled := l.next.open && now.Sub(l.next.proposed) > rampLead
 	if !stalled {

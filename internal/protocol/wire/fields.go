@@ -154,6 +154,7 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Totals.Excess)
 	list(c, &m.Uses)
 	c.watts(&m.Fallen)
+	c.watts(&m.Shed)
 }
 
 func (u *Use) fields(c *codec) {

@@ -173,7 +173,8 @@ type Summary struct {
 	Roster  uint64 // version of the newest whole roster received
 	Totals  Totals
 	Uses    []Use
-	Fallen  power.Watts // under a ramp: all the watts that its nodes have stopped drawing, unless by a cut, in this tenure
+	Fallen  power.Watts // under a ramp: all the headroom that silent nodes' leases had when they ran out, in this tenure
+	Shed    power.Watts // under a ramp: all that its nodes' demand has fallen by, in this tenure
 }
 
 // Whole stands for the whole enclave where a part is named. A part is the nodes of an

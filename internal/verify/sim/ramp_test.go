@@ -85,3 +85,23 @@ jobs: [{id: steady, power: 1500W, nodes: "n[0001-0064]"}]
 		t.Errorf("a steady job has been ramped down to %v", last)
 	}
 }
+
+// Four jobs end each second, and together shed over twice what the ramp gives. Their successors want all that they can get.
+func TestSmallJobsThatComeAndGoDoNotRampTheMachineDown(t *testing.T) {
+	text := "machine: {nodes: 256, cap: 640kW, enclave_size: 64, managers: 2, nodes_per_process: 4, device: inband}\nduration: 30s\njobs:\n"
+	for node := 1; node <= 256; node++ {
+		turn := time.Duration(node) * 250 * time.Millisecond
+		text += fmt.Sprintf("  - {id: a%d, nodes: n%04[1]d, power: 3000W, end: %v}\n", node, min(turn, 30*time.Second))
+		if turn < 29*time.Second {
+			text += fmt.Sprintf("  - {id: b%d, nodes: n%04[1]d, power: 3000W, start: %v}\n", node, turn+500*time.Millisecond)
+		}
+	}
+	day, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	series := playUnderRamp(t, day, 120_000)
+	if last := series[len(series)-1].Draw; last < 630*power.Kilowatt {
+		t.Errorf("the machine has been ramped down to %v", last)
+	}
+}
