@@ -22,6 +22,7 @@ var scheduleRules = []rule{
 	{"a ramp starts again for a silent node that fell to its floor", "manager/pass.go", "n.hasFallen(now)", "false"},
 	{"a fallen node's watts come off the ramp", "root/enclave.go", "l.ramp.lower(s.Fallen - t.summary.Fallen)", ""},
 	{"a dip's watts come off the ramp", "manager/ramp.go", "n.enclave.ramp.shed += t.drawn - level", ""},
+	{"a ramp lets only small falls pass to other nodes", "root/ramp.go", "min(float64(watts), r.passable)", "float64(watts)"},
 	{"under a ramp, a node is held where it dipped to", "manager/ramp.go", "min(need.Want, n.regained(now)-n.Floor)", "need.Want"},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
 }

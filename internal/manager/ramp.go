@@ -10,8 +10,8 @@ import (
 
 // ramp is the manager's part in bounding how fast the machine's draw rises.
 type ramp struct {
-	rate   power.Rate // see wire.Offer
-	binds  bool
+	rate   power.Rate  // see wire.Offer
+	binds  bool        // see wire.Offer.Ramping
 	woke   clock.Time  // from a pause in which its nodes may have fallen to their floors
 	fallen power.Watts // see wire.Summary
 	shed   power.Watts // likewise
@@ -21,8 +21,8 @@ func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
 
 // trough follows one node's falls under a ramp.
 //
-// A dip may be over before a cut can land, and its end is then a jump that nothing bounds. So the node is
-// held where it dipped to, and its next dip can be no deeper than the ramp has let it rise since.
+// A job that dips from 3 kW to 1.9 kW for half a second is back before a cut can land, and the machine's draw
+// jumps by 1.1 kW a node. So the node is held at 1.9 kW, and its next dip is no deeper than it has been let rise since.
 type trough struct {
 	drawn power.Watts // what the node was last known to draw, or less if it has been cut since
 	low   power.Watts // the lowest that it has fallen to in its job; 0 if it has not

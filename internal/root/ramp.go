@@ -78,25 +78,33 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 		*r = ramp{allowed: float64(headroom), raised: now}
 		return headroom
 	}
-	var used, wanted, abandoned power.Watts
-	for i, n := range l.cap.lines {
-		claim := &l.cap.claims[i]
-		if n.enclave.fallen { // what it still holds is drawn by nobody, and must not pass to others
-			abandoned, n.enclave.fallen = abandoned+claim.Fixed, claim.Fixed > 0
-		} else {
-			used, wanted = used+min(max(n.share, claim.Fixed), claim.Wanted()), wanted+claim.Wanted()
-		}
-	}
-	perSecond := float64(rate) / 60
+	used, wanted, abandoned := l.sumClaims()
+	perSecond, elapsed := float64(rate)/60, now.Sub(r.raised)
 	passing := perSecond * rampPassing.Seconds()
-	r.passable = min(r.passable+passing*now.Sub(r.raised).Seconds(), passing)
+	r.passable = min(r.passable+passing*elapsed.Seconds(), passing)
 	// Time in which no raise can be committed must not be saved up for a jump.
 	stalled := l.next.open && now.Sub(l.next.proposed) > rampLead
 	if !stalled {
-		r.allowed += perSecond * min(now.Sub(r.raised), rampLead).Seconds()
+		r.allowed += perSecond * min(elapsed, rampLead).Seconds()
 	}
 	inHand := float64(allocate.Rounding(l.cap.claims)) + perSecond*rampLead.Seconds()
 	r.allowed = min(r.allowed, float64(used)+inHand, float64(headroom))
 	r.raised, r.binds = now, power.Watts(r.allowed) < min(wanted, headroom)
 	return min(power.Watts(r.allowed)+abandoned, headroom)
+}
+
+// sumClaims returns what the enclaves use of their shares, and what they want. Those that have fallen to their
+// floors are summed apart: what they still hold is drawn by nobody, and must not pass to others.
+func (l *leader) sumClaims() (used, wanted, abandoned power.Watts) {
+	for i, n := range l.cap.lines {
+		claim := &l.cap.claims[i]
+		if n.enclave.fallen {
+			abandoned += claim.Fixed
+			n.enclave.fallen = claim.Fixed > 0 // once it holds nothing, it rises like any other
+			continue
+		}
+		used += min(max(n.share, claim.Fixed), claim.Wanted())
+		wanted += claim.Wanted()
+	}
+	return used, wanted, abandoned
 }

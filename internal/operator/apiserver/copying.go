@@ -107,9 +107,13 @@ func (s *server) copySamples() {
 		if !canForward(status) {
 			continue
 		}
-		var samples []api.Sample
 		data, err := s.fetchFromRoot(status.Leader, fmt.Sprintf("%s?since_ms=%d", samplesPath, s.series.newest()))
-		if err == nil && json.Unmarshal(data, &samples) == nil && !s.root.Replicas().Leading {
+		if err != nil {
+			continue
+		}
+		var samples []api.Sample
+		err = json.Unmarshal(data, &samples)
+		if err == nil && !s.root.Replicas().Leading {
 			s.series.add(samples...)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -18,8 +17,6 @@ const (
 	lastTallies = 1000
 	// tallyAge is the most by which a running node's tally is behind.
 	tallyAge = 6500
-	// drawAge is how long a manager's word on a job's draw stands.
-	drawAge = 1500
 
 	maxMembers = 400 // bytes
 )
@@ -41,15 +38,10 @@ type Book struct {
 
 	byKey    map[Key]*run
 	byTag    map[uint32]*run
-	ceilings []datedCeiling // oldest first; all but the last gave way less than tallyAge ago
-	crowded  bool           // the running jobs have passed maxSpare
+	ceilings ceilings
+	crowded  bool // the running jobs have passed maxSpare
 
 	circuitJoules map[string]uint64
-}
-
-type datedCeiling struct {
-	ceiling
-	until int64
 }
 
 // NewBook returns an empty one.
@@ -97,13 +89,7 @@ func (b *Book) Apply(now int64, c Changes) {
 		b.endMissing(now, sizes)
 	}
 	b.Fence, b.Seen = c.fence, now
-	if last := len(b.ceilings) - 1; last < 0 || b.ceilings[last].ceiling != c.ceiling {
-		b.ceilings = slices.DeleteFunc(b.ceilings, func(d datedCeiling) bool { return d.until != 0 && now-d.until > tallyAge })
-		if len(b.ceilings) > 0 {
-			b.ceilings[len(b.ceilings)-1].until = now
-		}
-		b.ceilings = append(b.ceilings, datedCeiling{ceiling: c.ceiling})
-	}
+	b.ceilings.note(now, c.ceiling)
 }
 
 // runOf returns nil for the end of a job that the book does not have.
@@ -145,7 +131,7 @@ func (b *Book) endMissing(now int64, listed map[*run]int) {
 func (b *Book) Hear(now int64, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Tallies:
-		limit := b.tightestLimit(now)
+		limit := b.ceilings.tightestLimit(now)
 		for _, t := range m.List {
 			if r := b.byTag[t.Job]; r != nil && b.hasRoom(r, t) {
 				r.hearTally(now, t, b.byTag[t.Previous], limit)
@@ -170,18 +156,6 @@ func (b *Book) hasRoom(r *run, t wire.Tally) bool {
 	}
 	_, known := r.Tallies[t.ID]
 	return known
-}
-
-// tightestLimit names the lowest ceiling in the time that a new tally may cover. Agents cannot tell one from another.
-func (b *Book) tightestLimit(now int64) string {
-	tightest := ceiling{watts: power.Max}
-	for _, d := range b.ceilings {
-		recent := d.until == 0 || now-d.until <= tallyAge
-		if recent && d.watts <= tightest.watts {
-			tightest = d.ceiling
-		}
-	}
-	return tightest.limit
 }
 
 // Ended returns the records of ended jobs that have changed since the last call, and forgets the jobs that have lingered.
@@ -243,22 +217,4 @@ func (b *Book) awaitsTallies(now, before int64, id string) bool {
 		named := id == "" || r.ID == id
 		return named && r.Closed <= before && r.awaitsTallies(now)
 	})
-}
-
-// Class describes the running jobs of one priority.
-type Class struct {
-	Jobs, Nodes, Throttled int
-	Draw                   power.Watts // of the nodes that managers hear
-}
-
-// Classes sums the running jobs by priority.
-func (b *Book) Classes(now int64) map[power.Priority]Class {
-	classes := map[power.Priority]Class{power.High: {}, power.Normal: {}, power.Low: {}}
-	for _, r := range b.Runs {
-		if r.Ended == 0 {
-			c, present := classes[r.Priority], r.present(now)
-			classes[r.Priority] = Class{c.Jobs + 1, c.Nodes + r.Size, c.Throttled + int(present.Throttled), c.Draw + present.Draw}
-		}
-	}
-	return classes
 }

@@ -1,10 +1,7 @@
 package joblog
 
 import (
-	"cmp"
-	"maps"
 	"math"
-	"slices"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -15,11 +12,7 @@ const (
 
 	// A job has a tally for each node, and more for restarts and shared nodes. It takes this many for each.
 	talliesPerNode = 64
-
-	maxLimits = 8 // that one job's record names
 )
-
-var codes = [wire.Causes]string{wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: "circuit", wire.ByRamp: "ramp", wire.NoLease: "no_lease"}
 
 // run is a job in a Book. Its Record has nothing that follows from the tallies.
 type run struct {
@@ -35,12 +28,6 @@ type run struct {
 
 	draws    []heardDraw // one for each manager
 	archived bool
-}
-
-type heardDraw struct {
-	wire.JobDraw
-	manager uint32
-	at      int64
 }
 
 // resize ends the job if size is 0.
@@ -84,37 +71,6 @@ func (r *run) hearTally(now int64, t wire.Tally, previous *run, limit string) {
 	r.Tallies[t.ID], r.archived = heard, r.archived && heard == old
 }
 
-// blame gives a named limit some time throttled, which may be no more than one tally adds to the one before.
-func (r *run) blame(limit string, millis int64) {
-	_, known := r.Limits[limit]
-	if limit == "" || millis <= 0 {
-		return
-	}
-	if r.Limits == nil {
-		r.Limits = map[string]int64{}
-	}
-	if known || len(r.Limits) < maxLimits {
-		r.Limits[limit] += min(millis, 2*tallyAge)
-	}
-}
-
-func (r *run) hearDraw(now int64, manager uint32, d wire.JobDraw) {
-	r.draws = slices.DeleteFunc(r.draws, func(h heardDraw) bool { return h.manager == manager || now-h.at > drawAge })
-	r.draws = append(r.draws, heardDraw{d, manager, now})
-	r.Peak = max(r.Peak, r.present(now).Draw)
-}
-
-// present sums the managers' last words, the newest first. After a move or a takeover two may
-// have counted the same nodes, so it stops at the job's size.
-func (r *run) present(now int64) (sum wire.JobDraw) {
-	for _, h := range slices.Backward(r.draws) {
-		if now-h.at <= drawAge && int(sum.Nodes+h.Nodes) <= r.Size {
-			sum.Nodes, sum.Throttled, sum.Draw = sum.Nodes+h.Nodes, sum.Throttled+h.Throttled, sum.Draw+h.Draw
-		}
-	}
-	return sum
-}
-
 func (r *run) awaitsTallies(now int64) bool {
 	if since := now - r.Closed; since < 0 || since >= lastTallies {
 		return false
@@ -134,8 +90,8 @@ func (r *run) record(now int64) Record {
 	sums.Jobs, sums.Had = 1, sums.Had+int64(r.Size)*max(now-r.Resized, 0)
 	var throttled [wire.Causes]int64
 	var measured energy
+	var missed int64 // by agents that ran
 	var coming int64 // has been counted, and not yet sent
-	var missed int64
 	for _, h := range r.Tallies {
 		fitted := r.fit(&h)
 		measured.add(fitted)
@@ -150,7 +106,7 @@ func (r *run) record(now int64) Record {
 	}
 	record.Measured, sums.Joules = measured.millis, int64(math.Round(measured.joules))
 	sums.Gap = max(sums.Had-record.Measured, 0)
-	if r.Ended == 0 {
+	if r.Ended == 0 { // the time before a node heard of the start is told only with the end
 		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, min(missed, sums.Gap))
 	}
 	record.Doubt = r.doubt()
@@ -166,18 +122,4 @@ func (r *run) record(now int64) Record {
 func (r *run) doubt() int64 {
 	start, end := r.Opened-r.Started, r.Closed-r.Ended
 	return (max(start, -start) + max(end, -end)) / together
-}
-
-func (r *run) holds(throttled [wire.Causes]int64) (holds []Hold) {
-	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
-		part := min(r.Limits[name], throttled[wire.ByCap])
-		holds = append(holds, Hold{Code: "limit", Name: name, NodeMillis: part})
-		throttled[wire.ByCap] -= part
-	}
-	holds, throttled[wire.ByCircuit] = append(holds, r.circuitHolds(throttled[wire.ByCircuit])...), 0
-	for cause, span := range throttled {
-		holds = append(holds, Hold{Code: codes[cause], NodeMillis: span})
-	}
-	slices.SortStableFunc(holds, func(a, b Hold) int { return cmp.Compare(b.NodeMillis, a.NodeMillis) })
-	return slices.DeleteFunc(holds, func(h Hold) bool { return h.NodeMillis == 0 })
 }
