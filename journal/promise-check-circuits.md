@@ -50,7 +50,7 @@ and a comparison of histories that did not expect elections in them. Two more as
 
 Every change since 4703c60 to an existing fault test, simulator check or auditor rule was read. Drawn fault schedules are byte for byte the same
 in 48 comparisons. No safety rule left the list of removals. Trap 1's new script fails without its rule in 4 phases of 5, and its twin under a circuit in all 5.
-These are looser than they were:
+These were looser than before ([what became of each](reading-the-rigs.md#checks-that-had-become-looser)):
 
 - 9eafd18 dropped a half failure along with the feature that met it: a leader that hears no agent, while an agent changes its port.
 - c381e97 keeps an old cap in force in the simulator's checker for as long as the roots call its successor pending. The limit of 5 s still holds for settings and bounds.

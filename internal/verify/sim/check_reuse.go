@@ -14,7 +14,7 @@ import (
 // The promise's limits on reuse are the auditor's. These adapt them to a machine of a few nodes.
 const (
 	// In a machine as tiny as a seed's, 0.5% of the cap is less than the policy leaves by design:
-	// one step of a share in each enclave and in each part of a full circuit, and some slack for each node.
+	// one step of a share in each enclave, and some slack for each node.
 	shareStep, nodeSlack = 24, 2
 	// allowedUnfairness is the part of its range by which a node may be under its fair share.
 	// The promise does not judge a slow device, but none may be left behind for good.
@@ -129,12 +129,12 @@ func (c *checker) rounding(shares []share) power.Watts {
 	for _, n := range shares {
 		widest = max(widest, n.sheet.Span())
 	}
-	steps := len(c.log.state.Enclaves) + min(c.fullParts(shares), len(shares))
-	return power.Watts(shareStep*steps+nodeSlack*len(shares)) * widest / usualRange.Span()
+	return power.Watts(shareStep*len(c.log.state.Enclaves)+nodeSlack*len(shares)) * widest / usualRange.Span()
 }
 
 // doubt is the margin that a controller needs above a node's demand, to tell from its sensor
 // that it is not throttled. In a big machine, pooling shrinks it and many nodes share its cost.
+// In a seed's, one node at the water level may pay for the margins of all the others.
 func (n *node) doubt() power.Watts {
 	return power.Watts(2 * (n.sheet.Error + n.sheet.Bias) * float64(n.draw()))
 }
@@ -174,24 +174,6 @@ func (c *checker) fillIdeals(shares []share) {
 		return
 	}
 	ideal.New(wiring, nodes).Solve(headrooms)
-}
-
-// fullParts counts the parts of the circuits that the ideal fills.
-func (c *checker) fullParts(shares []share) (parts int) {
-	s := c.log.state
-	for _, l := range c.circuits() {
-		b := l.ledger(s)
-		left := float64(b.limit - b.lowest)
-		for _, n := range shares {
-			if l.has(n.name) {
-				left -= n.Ideal
-			}
-		}
-		if left < 1 && b.limit > b.lowest {
-			parts += len(s.Circuit(l.circuit).Parts)
-		}
-	}
-	return parts
 }
 
 func classOf(n *state.Node) power.Priority {
