@@ -42,7 +42,9 @@ func (r *run) startPulse(ctx context.Context, info *part.Info) (*pulse, error) {
 		conn.Close()
 		return nil, err
 	}
-	beating, cancel := context.WithCancel(ctx)
+	// The merge dates the death of a lab's processes by its last beat. So the beats outlast an
+	// interruption: agents that renewed for 250 ms more would seem to hold leases 3 s into a kill.
+	beating, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	p.cancel = cancel
 	reference := r.layout.LabAddr(len(r.layout.Machines) - 1)
 	p.work.Go(func() {
