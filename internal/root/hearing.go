@@ -87,7 +87,8 @@ func (h *hearing) justReleased(node string) bool {
 	return released && h.since(at) < firstAnnouncement
 }
 
-// longEnough reports whether each running agent with no manager has announced itself to this root.
+// longEnough reports whether each running agent with no manager has announced itself to this root. After a
+// recovery, one that the old epoch's manager still serves is heard by nobody, and its floor would be freed.
 func (h *hearing) longEnough(recovering bool) bool {
 	if recovering {
 		return h.since(0) >= afterRecovery

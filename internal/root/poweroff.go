@@ -148,6 +148,7 @@ func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 	if e.heardLately(now) {
 		return t.readings.whole.At >= max(asked, t.inTouch.Add(callsAnswered))
 	}
+	// A silent manager may still be serving its nodes, which then announce nothing until its lease has run out.
 	return now.Sub(e.renewed) > lease.Stretch(lease.RootTerm)+firstAnnouncement
 }
 

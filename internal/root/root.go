@@ -93,7 +93,7 @@ func (r *Root) Apply(index uint64, data []byte) {
 	epoch := r.state.Epoch
 	result := r.state.Apply(index, command)
 	r.applied()
-	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew
+	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew, and agents' grants stop only now
 		r.leader, r.hearing = nil, hearing{}
 	}
 	if command.Update != nil {
@@ -161,7 +161,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
 		r.favour.hear(now, hello)
-		r.log.Remind(consensus.Commit(hello.Saved))
+		r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
 	}
 	if r.leader != nil {
 		r.leader.receive(now, from, m)
@@ -203,7 +203,8 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 }
 
 // Read calls done once the state holds every change that was saved before the
-// call. done may read the state, and must not call the Root otherwise.
+// call. done may read the state, and must not call the Root otherwise. It waits for a barrier, since
+// a leader that was deposed while it was paused would answer with the cap from before its successor's lowering.
 func (r *Root) Read(done func(error)) {
 	if err := r.admit(); err != nil {
 		done(err)

@@ -31,6 +31,11 @@ func split(name string) numbered {
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
+// sharesBracket reports whether a name that sorts after n differs from it only in its number.
+func (n numbered) sharesBracket(later numbered) bool {
+	return n.digits != "" && later.prefix == n.prefix && later.suffix == n.suffix
+}
+
 // Compress writes names as one expression, sorted and without repeats.
 func Compress(names []string) string {
 	all := make([]numbered, len(names))
@@ -45,7 +50,7 @@ func Compress(names []string) string {
 	var out []byte
 	for len(all) > 0 {
 		first, size := all[0], 1
-		for first.digits != "" && size < len(all) && all[size].prefix == first.prefix && all[size].suffix == first.suffix {
+		for size < len(all) && first.sharesBracket(all[size]) {
 			size++
 		}
 		if len(out) > 0 {

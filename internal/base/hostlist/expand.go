@@ -66,7 +66,8 @@ func eachPattern(expr string, visit func([]part)) (int, error) {
 		var count uint64
 		var err error
 		parts, count, rest, err = parsePattern(rest, parts[:0])
-		if total += count; total > MaxNames {
+		total += count
+		if total > MaxNames {
 			err = errTooMany
 		}
 		if err != nil {

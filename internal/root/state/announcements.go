@@ -190,7 +190,7 @@ func (s *State) reserveFoundFloor(n *Node, floor power.Watts) {
 		n.FoundFloor = floor
 	}
 	s.reserve(n, max(n.Reserved, floor))
-	if floor != n.Published {
+	if floor != n.Published { // an acknowledgement on its way may be from before the device had this floor
 		s.awaitConfirmation(n)
 	}
 }

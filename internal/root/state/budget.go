@@ -63,7 +63,8 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 }
 
 // lowestLimit returns the lowest limit that a request may set: one that fits all floors,
-// reserved or asked for. Just after a restore the reserves are guesses, and are left out.
+// reserved or asked for. Checked against the reserved ones alone, a cap could be saved while a raised floor
+// still waited for room, and the two would never fit. Just after a restore the reserves are guesses, and are left out.
 func (s *State) lowestLimit(floors floorSums) power.Watts {
 	if s.Recovering {
 		return floors.asked

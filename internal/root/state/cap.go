@@ -30,7 +30,8 @@ func (s *State) setCap(kind Kind, limit power.Watts) {
 	}
 }
 
-// awaitCap makes a new cap pending, in the place of the lower ones that still are.
+// awaitCap makes a new cap pending, in the place of the lower ones that still are. A lowering that a raise
+// has overtaken would otherwise be called enforced whenever the draw next happened to fit it.
 func (s *State) awaitCap(next Pending) {
 	s.markReplaced(func(p Pending) bool {
 		undone := p.Cap != 0 && p.Cap < next.Cap

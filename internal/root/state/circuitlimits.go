@@ -35,6 +35,7 @@ func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
 	return nil
 }
 
+// setLimits replaces the lower limits that are still pending, as awaitCap does the lower caps.
 func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
 	next := make(map[string]power.Watts, len(limits))
 	for _, l := range limits {

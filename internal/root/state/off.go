@@ -69,11 +69,12 @@ func (s *State) depart(n *Node) {
 	delete(s.mismatches, n.Name)
 	delete(s.overdrawn, n.Name)
 	if n.Home != "" {
+		// Its device may keep its floor while it is off, and draw it as soon as it is powered: see Node.Dormant.
 		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant), Circuit: n.Circuit}
 	} else {
 		s.vacate(n)
 	}
-	if !n.Down && stray.Floor > 0 { // nobody has said that it is powered down
+	if !n.Down && stray.Floor > 0 { // nobody has said that it is powered down, so it may draw its floor for good
 		s.addStray(stray)
 	}
 }

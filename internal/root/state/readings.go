@@ -31,7 +31,7 @@ type ReplacedReading struct {
 	Revision, By uint64
 }
 
-// of returns false for a revision that is no reading's, or that of one which was met.
+// of returns a reading's outcome. It returns false for a revision that is no reading's, or that of one which was met.
 func (o *ReadingOutcomes) of(revision uint64, inHistory bool) (_ Outcome, known bool) {
 	if i := slices.IndexFunc(o.Replaced, func(r ReplacedReading) bool { return r.Revision == revision }); i >= 0 {
 		return Outcome{ReplacedBy: o.Replaced[i].By}, true

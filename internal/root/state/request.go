@@ -149,6 +149,8 @@ func (s *State) Answered(id string) bool {
 }
 
 func (s *State) request(r *Request) Result {
+	// A raise to 24 MW is saved, its answer is lost, and another operator lowers the cap to 18 MW.
+	// Applied again, the raise's retry would undo that.
 	if result, seen := s.results[r.ID]; seen {
 		return result
 	}

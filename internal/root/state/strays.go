@@ -161,7 +161,8 @@ func (s *State) dropStrays(name string) {
 	}
 }
 
-// asStray returns the record of a node's machine once it has lost the node's lease.
+// asStray returns the record of a node's machine once it has lost the node's lease. Its floor is Assumed only
+// if it is a recovery's guess: a late announcement could otherwise lower one that was really granted.
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,

@@ -88,6 +88,7 @@ func (s *State) update(u *Update) {
 // let it join its next enclave while it has a lease from this one.
 func (s *State) Awaits(p Progress) (floor, release bool) {
 	n := s.nodes[p.Step.Node]
+	// The fence is a second guard: a deposed manager's step stays true, since its successor gives a leaving node no headroom.
 	if n == nil || s.Enclave(n.Enclave).Fence != p.Fence {
 		return false, false
 	}
