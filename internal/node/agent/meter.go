@@ -86,6 +86,20 @@ func (m *meter) present(now clock.Time) power.Watts {
 	return m.draw
 }
 
+// readingBegan returns from when the last reading is likely to have held, given the time of the one before. A sensor
+// with no window sees only instants. The draw then most likely changed with the setting, or else halfway between the two.
+func (m *meter) readingBegan(previous clock.Time) clock.Time {
+	if m.sheet.Window > 0 {
+		return previous
+	}
+	for _, c := range slices.Backward(m.changes) {
+		if previous <= c.at && c.at < m.sampled {
+			return c.at
+		}
+	}
+	return previous + (m.sampled-previous)/2
+}
+
 // settings returns the lowest and the highest setting that were in force between two times.
 func (m *meter) settings(from, to clock.Time) (lowest, highest power.Watts) {
 	for i, c := range m.changes {

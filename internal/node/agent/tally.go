@@ -55,14 +55,16 @@ type tally struct {
 	throttled        [wire.Causes]time.Duration
 }
 
-// count takes in a reading from a sensor that gives one each period.
-func (t *tallies) count(at clock.Time, period time.Duration, u usage) {
-	span := at.Sub(t.counted)
-	if span > period+overdueReading {
-		t.miss(span - period)
-		span = period
+// count takes in a reading from a sensor that gives one each period. It stands for the time since from, and the last one for any before.
+func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
+	from = max(from, t.counted)
+	if at.Sub(t.counted) > period+overdueReading {
+		from = at.Add(-period)
+		t.miss(from.Sub(t.counted))
+	} else {
+		t.add(from.Sub(t.counted), t.last)
 	}
-	t.add(span, u)
+	t.add(at.Sub(from), u)
 	t.counted, t.last = at, u
 }
 
@@ -140,5 +142,5 @@ func (a *Agent) countReading(now clock.Time) {
 	if wire.Throttled(lacks, a.hardware.Span()) {
 		u.lacks = lacks
 	}
-	a.tallies.count(a.meter.sampled, a.hardware.Sample, u)
+	a.tallies.count(a.meter.readingBegan(a.tallies.counted), a.meter.sampled, a.hardware.Sample, u)
 }

@@ -17,7 +17,7 @@ func TestATallyLeavesOutAPauseAndIsSentThreeTimesOnceClosed(t *testing.T) {
 	read := func(samples int, u usage) {
 		for range samples {
 			now = now.Add(period)
-			counts.count(now, period, u)
+			counts.count(now.Add(-period), now, period, u)
 		}
 	}
 	read(3, usage{draw: 1200})
