@@ -23,6 +23,13 @@ after, and the transcripts were equal. That is stricter than a pass, and takes 2
 Some words still have two meanings, because users or stored data know both: *probe*, *margin*, *reading* (a sensor's and a meter's), *hold*
 (`device hold`), and *key* (`Hardware.Key` is a digest).
 
+## A fault
+
+Under a ramp, a manager reports all that its nodes have fallen by since its tenure began, and the leader takes the growth of that total off the ramp.
+A new leader had no earlier total, and took off the whole. So an election after some dips cut the machine, by half in a small script, and it
+came back only at the ramp's rate. The test of a failover under a ramp had no dip before it. A new leader now counts from the first summary that it gets. What falls
+during the election itself is not taken off.
+
 ## The cold start stays
 
 `coldstart.go` looked like a special case that the general mechanism could cover. The figures are `misplaced_pct` in the simulator, on `bmc`.

@@ -24,5 +24,6 @@ var scheduleRules = []rule{
 	{"a dip's watts come off the ramp", "manager/ramp.go", "n.enclave.ramp.shed += t.drawn - level", ""},
 	{"a ramp lets only small falls pass to other nodes", "root/ramp.go", "min(float64(watts), r.passable)", "float64(watts)"},
 	{"under a ramp, a node is held where it dipped to", "manager/ramp.go", "min(need.Want, n.regained(now)-n.Floor)", "need.Want"},
+	{"a new leader takes no old falls off the ramp", "root/enclave.go", "!e.inheritedUnheard()", "true"},
 	{"a ramp starts again after an outage of the roots", "root/ramp.go", "e.fallen = outage", "_ = outage"},
 }

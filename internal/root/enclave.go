@@ -88,8 +88,12 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	if !e.heardLately(now) {
 		t.inTouch = now
 	}
-	l.ramp.lower(s.Fallen - t.summary.Fallen)
-	l.ramp.shed(s.Shed - t.summary.Shed)
+	// These count from the tenure's start, and an earlier leader has taken them off the ramp. Taken
+	// again, hours of dips would send the whole machine to its floors at each election.
+	if !e.inheritedUnheard() {
+		l.ramp.lower(s.Fallen - t.summary.Fallen)
+		l.ramp.shed(s.Shed - t.summary.Shed)
+	}
 	t.addr, t.summary = from, *s
 	t.summary.Uses = nil
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)
@@ -131,6 +135,11 @@ func (e *enclave) reclaim(now clock.Time) {
 		}
 		n.account.Lapse(settled)
 	}
+}
+
+// inheritedUnheard reports whether an earlier leader chose the enclave's manager, and this one has had no summary from it.
+func (e *enclave) inheritedUnheard() bool {
+	return e.tenure.summary.Renewal.Number == 0 && e.tenure.Fence.Less(e.leader.fence)
 }
 
 func (e *enclave) heardLately(now clock.Time) bool {

@@ -89,7 +89,7 @@ func (e *enclave) rosterVersion() uint64 { return max(e.Roster, e.Jobs) }
 func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	t, version := &e.tenure, e.rosterVersion()
 	// A manager that an earlier leader chose most likely has the roster, and will say so.
-	mayHaveIt := t.summary.Renewal.Number == 0 && t.Fence.Less(e.leader.fence)
+	mayHaveIt := e.inheritedUnheard()
 	switch {
 	case t.summary.Roster >= version || mayHaveIt:
 		return clock.Never

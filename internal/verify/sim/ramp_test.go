@@ -105,3 +105,17 @@ func TestSmallJobsThatComeAndGoDoNotRampTheMachineDown(t *testing.T) {
 		t.Errorf("the machine has been ramped down to %v", last)
 	}
 }
+
+// Managers tell of all that has fallen in their tenures, and the last leader took that off the ramp already.
+func TestANewLeaderDoesNotTakeOldFallsOffTheRampAgain(t *testing.T) {
+	s := newScript(t, 3, 6000)
+	s.save(state.Request{Kind: state.SetRamp, Ramp: 6000})
+	s.wait(time.Second)
+	s.demandEverywhere(lowest)
+	s.wait(2 * time.Second)
+	s.demandEverywhere(highest)
+	s.wait(70 * time.Second)
+	s.demandAbout(6000)
+	s.leader().down()
+	s.watchUntil(s.seconds()+3, func() { s.demandAbout(6000) })
+}
