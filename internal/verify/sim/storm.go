@@ -31,10 +31,15 @@ type storm struct {
 	mix
 }
 
+// FirstOddSeed and the seeds after it look for rare misses of reuse. They draw no device that has
+// a name, and go on changing demands after the storm.
+const FirstOddSeed = 1_000_000_000_000
+
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
 // is healed, and must then use its whole cap again. It returns nil if all held.
 func Run(seed uint64, trace Trace) (failure *Failure) {
-	s := &storm{checker: newChecker(newWorld(seed, func(w *world) layout { return drawLayout(w, Wired(seed)) })), wired: Wired(seed)}
+	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed) }
+	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {
 		if r := recover(); r != nil {
@@ -74,7 +79,19 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	s.heal()
 	s.demandMachinesFound(nil)
 	s.demandRecovery()
+	if seed >= FirstOddSeed {
+		s.varyDemands()
+	}
 	return nil
+}
+
+// varyDemands changes demands on a healed cluster, at times that find its nodes at any stage of their probes.
+func (s *storm) varyDemands() {
+	for range 3 {
+		s.run(s.span(0, 2*reuseLimit))
+		s.drawDemands()
+		s.demandRecovery()
+	}
 }
 
 // drawConditions draws what holds for the whole run. Each seed leaves out most kinds of

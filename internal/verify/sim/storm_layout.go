@@ -24,11 +24,11 @@ var (
 )
 
 // drawHardware gives a layout its devices and types, and a cap that they must share.
-func (w *world) drawHardware(l *layout) {
-	usual := datasheet.Sheet{Range: usualRange, Device: w.drawDevice()}
+func (w *world) drawHardware(l *layout, odd bool) {
+	usual := datasheet.Sheet{Range: usualRange, Device: w.drawDevice(odd)}
 	types := []datasheet.Sheet{usual}
 	for range pick(w, 0, 0, 0, 1, 2) {
-		types = append(types, datasheet.Sheet{Range: pick(w, usualRange, pick(w, otherRanges...)), Device: w.drawDevice()})
+		types = append(types, datasheet.Sheet{Range: pick(w, usualRange, pick(w, otherRanges...)), Device: w.drawDevice(odd)})
 	}
 	l.variedWrites, l.genesis.Device = true, usual.Device
 	if w.chance(0.1) { // the roots then learn of slow devices from the agents alone
@@ -46,9 +46,9 @@ func (w *world) drawHardware(l *layout) {
 	l.genesis.Cap = rescale(w.watts(lowest+300, highest-400), all)
 }
 
-// drawDevice draws a device that has a name, or any other up to the limits.
-func (w *world) drawDevice() datasheet.Device {
-	if w.chance(0.75) {
+// drawDevice draws a device that has a name, or any other up to the limits. An odd one has no name.
+func (w *world) drawDevice(odd bool) datasheet.Device {
+	if !odd && w.chance(0.75) {
 		named, _ := datasheet.Named(pick(w, "ideal", "ideal", "ideal", "inband", "inband", "bmc", "bmc"))
 		return named
 	}
@@ -80,13 +80,13 @@ func tinyLayout(prefix string, roots, managers, enclaves, size int, limit power.
 	return l
 }
 
-func drawLayout(w *world, wired bool) layout {
+func drawLayout(w *world, wired, odd bool) layout {
 	prefix, enclaves, size := "n", pick(w, 2, 2, 2, 3, 4), pick(w, 2, 2, 3)
 	if w.chance(0.02) { // a roster then takes more than one datagram
 		prefix, enclaves, size = strings.Repeat("n", wire.MaxName-2), 2, 14
 	}
 	l := tinyLayout(prefix, pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, 0)
-	w.drawHardware(&l)
+	w.drawHardware(&l, odd)
 	l.snapshotAfter = pick(w, 0, 2000, 10_000)
 	if w.chance(0.15) {
 		// The root merges enclaves this small whenever operators make them.
