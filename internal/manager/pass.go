@@ -196,6 +196,13 @@ func (e *enclave) raise() {
 	if !e.wired() {
 		return
 	}
+	// A margin is a small raise. Behind all the larger ones it would wait for as long as any cut is
+	// settling, and until it comes its node cannot show that it wants more.
+	for _, n := range e.awake {
+		if n.nearlySatisfied() {
+			n.account.Raise(n.seat.Share())
+		}
+	}
 	for _, n := range e.awake {
 		e.raises.Add(n.account, n.seat.Share())
 	}
@@ -204,6 +211,12 @@ func (e *enclave) raise() {
 }
 
 func (n *member) belowShare() bool { return n.account.Offer() < n.seat.Share() }
+
+// nearlySatisfied reports whether a small raise would give the node all that it wants.
+func (n *member) nearlySatisfied() bool {
+	share := n.seat.Share()
+	return n.belowShare() && share-n.account.Offer() < n.Range.Span()/8 && n.Floor+share == n.want()
+}
 
 // unfinished reports whether the node waits for room, for a grant or to be reported to the root.
 func (n *member) unfinished(now clock.Time) bool {
