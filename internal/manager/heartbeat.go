@@ -83,6 +83,11 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 	m.root, m.welcome, m.welcomed = from, *w, now
 }
 
+// rootTicks returns about what the leader's clock reads.
+func (c *contact) rootTicks(now clock.Time) uint32 {
+	return uint32((c.welcome.Stamp.Sub(0) + now.Sub(c.welcomed)) / wire.RootTick)
+}
+
 // ping does a manager's part in a survey.
 func (m *Manager) ping(s *wire.Survey) {
 	if s.Session != m.config.Session {

@@ -71,7 +71,7 @@ func (a *Agent) Step() clock.Time {
 // look reads the device, and returns its clock.
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
-	a.meter.read(now, a.writes.landed)
+	a.meter.read(now, a.writes.landed, a.writes.holding(now))
 	if a.meter.sampled > a.tallies.counted {
 		a.countReading(now)
 	}
@@ -130,6 +130,7 @@ func (a *Agent) take(g *wire.Grant) {
 	a.unanswered = 0
 	a.announcer.noteGrant(now)
 	a.meter.gauge.SetJob(now, g.Job)
+	a.meter.gauge.SetRootTime(now, time.Duration(g.RootTicks)*wire.RootTick)
 	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)

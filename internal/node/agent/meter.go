@@ -22,10 +22,13 @@ const (
 
 // meter reads the sensor, and sets each reading beside the settings that it was taken under.
 type meter struct {
-	device  device.Device
-	sheet   datasheet.Sheet
-	gauge   estimate.Gauge
-	changes []change // of the setting, oldest first; the first began before any window still to come
+	device   device.Device
+	sheet    datasheet.Sheet
+	gauge    estimate.Gauge
+	settings history // as they were seen to land
+	// ceilings are the most that the node may have been let draw. They cover a write that landed
+	// and was replaced before the agent looked, which would pass for a high gain of the sensor.
+	ceilings history
 
 	began   clock.Time
 	sampled clock.Time
@@ -35,38 +38,32 @@ type meter struct {
 	within  bool        // the last reading was not above the bound, and all the settings behind that are known
 }
 
-type change struct {
-	at      clock.Time
-	setting power.Watts
-}
-
 func newMeter(now clock.Time, dev device.Device) meter {
 	sheet := dev.Describe().Sheet
 	landed, _ := dev.Read()
 	return meter{
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
-		changes: []change{{now, sheet.Max}, {now, landed.At(now)}}, // what came before is unknown, and may not have settled
-		began:   now, over: clock.Never,
+		// What came before is unknown, and may not have settled.
+		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
+		began: now, over: clock.Never,
 	}
 }
 
 // read notes the setting in force, and takes in the sensor's sample if it is new.
-func (m *meter) read(now clock.Time, landed device.Setting) {
-	if setting := landed.At(now); setting != m.changes[len(m.changes)-1].setting {
-		m.changes = append(m.changes, change{now, setting})
-	}
-	reach := m.sheet.Window + lease.Settling(m.sheet.Settle)
-	for len(m.changes) > 1 && m.changes[1].at < now.Add(-reach-2*m.sheet.Sample) {
-		m.changes = slices.Delete(m.changes, 0, 1)
-	}
+func (m *meter) read(now clock.Time, landed device.Setting, holding power.Watts) {
+	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
+	reach := window + lease.Settling(m.sheet.Settle)
+	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
+	m.ceilings.note(now, landed.Floor+holding, window+2*m.sheet.Sample)
 	r := m.device.Sense()
 	if r.At == m.sampled {
 		return
 	}
 	m.sampled, m.draw = r.At, min(max(r.Draw, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
-	sample.Lowest, _ = m.settings(r.At.Add(-m.sheet.Window), r.At)
-	_, m.bound = m.settings(r.At.Add(-reach), r.At)
+	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
+	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
+	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if explained := float64(m.bound) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
 		m.over = min(m.over, now)
 	} else {
@@ -79,7 +76,7 @@ func (m *meter) read(now clock.Time, landed device.Setting) {
 // present returns the last reading, unless the node kept to its bound then and a cut has settled since.
 // Summed with the readings of the nodes that got those watts, it would show a draw above the cap.
 func (m *meter) present(now clock.Time) power.Watts {
-	_, bound := m.settings(now.Add(1-lease.Settling(m.sheet.Settle)), now+1)
+	_, bound := m.settings.between(now.Add(1-lease.Settling(m.sheet.Settle)), now+1)
 	if m.over == clock.Never && bound < m.bound {
 		return min(m.draw, bound)
 	}
@@ -92,25 +89,12 @@ func (m *meter) readingBegan(previous clock.Time) clock.Time {
 	if m.sheet.Window > 0 {
 		return previous
 	}
-	for _, c := range slices.Backward(m.changes) {
+	for _, c := range slices.Backward(m.settings) {
 		if previous <= c.at && c.at < m.sampled {
 			return c.at
 		}
 	}
 	return previous + (m.sampled-previous)/2
-}
-
-// settings returns the lowest and the highest setting that were in force between two times.
-func (m *meter) settings(from, to clock.Time) (lowest, highest power.Watts) {
-	for i, c := range m.changes {
-		switch {
-		case i == 0 || c.at < from:
-			lowest, highest = c.setting, c.setting
-		case c.at < to:
-			lowest, highest = min(lowest, c.setting), max(highest, c.setting)
-		}
-	}
-	return lowest, highest
 }
 
 func (m *meter) overdrawn(now clock.Time) bool { return m.over < now.Add(-overdrawnAfter) }

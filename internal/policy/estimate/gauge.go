@@ -9,6 +9,7 @@ package estimate
 
 import (
 	"math"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -24,6 +25,8 @@ type Gauge struct {
 	phases   phases
 	since    clock.Time // readings from before this are of another job
 	last     reading
+	gain     gain
+	cycle    cycle
 }
 
 // NewGauge returns the gauge of a node that has not been measured.
@@ -32,6 +35,7 @@ func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
 	sheet.Sample = max((sheet.Window / 2).Truncate(sheet.Sample), sheet.Sample)
 	return Gauge{
 		sheet: sheet, phases: newPhases(sheet, float64(sheet.Max)), since: now,
+		gain: gain{sensor: sheet.Sensor}, cycle: newCycle(sheet.Timing),
 		belief: wire.Belief{Want: sheet.Max, Peak: sheet.Max, Idle: sheet.Min},
 	}
 }
@@ -55,6 +59,9 @@ func (g *Gauge) SetJob(now clock.Time, job uint32) {
 	g.phases = newPhases(g.sheet, float64(g.belief.Want))
 }
 
+// SetRootTime says what the root leader's clock reads now.
+func (g *Gauge) SetRootTime(now clock.Time, root time.Duration) { g.cycle.ahead = root - now.Sub(0) }
+
 // Assume returns what to believe of a node whose job has changed, until it is measured.
 func Assume(old wire.Belief, job uint32, r datasheet.Range) wire.Belief {
 	if job == 0 {
@@ -69,9 +76,10 @@ func (g *Gauge) Observe(s Sample) {
 		return
 	}
 	s.Draw = min(max(s.Draw, (g.sheet.Min+1)/2), 2*g.sheet.Max) // whatever a broken sensor says
-	r := read(s, g.sheet.Sensor)
+	g.calibrate(s)
+	r := read(s, g.sheet.Sensor, g.gain.least())
 	hasMargin := r.setting >= math.Floor(g.clearOfNoise())
-	g.countWait(r)
+	g.timeProbe(r)
 	outgrown := r.pinned && hasMargin && s.Lowest < g.sheet.Max
 	g.phases.observe(r, g.last, outgrown)
 	g.learnIdle(r)

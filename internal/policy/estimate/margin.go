@@ -12,7 +12,7 @@ import (
 func (g *Gauge) clearOfNoise() float64 {
 	l := g.phases.level
 	doubt := g.sheet.Error * l.mean / math.Sqrt(float64(1+l.age/g.sheet.Sample)) // of the level itself
-	return g.halfFree() + doubt + g.phases.amplitude()
+	return halfFree(l.mean, g.sheet.Sensor) + doubt + g.phases.amplitude()
 }
 
 // margin returns what to ask for above the level. It is more than clears the noise, since a
@@ -35,7 +35,8 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 		longest *= 2
 	}
 	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)
-	return g.phases.remembered || g.phases.level.watched < longest && g.worthWatching(r.at, hidden)
+	mayWatch := g.phases.level.watched < longest && !g.cycle.resting(r.at)
+	return g.phases.remembered || mayWatch && g.worthWatching(r.at, hidden)
 }
 
 // worthWatching reports whether a margin would pay, if without one a rise would be seen
@@ -50,5 +51,6 @@ func (g *Gauge) worthWatching(now clock.Time, delay time.Duration) bool {
 	if mayEnd && pays(p.high.mean, max(cmp.Or(p.dips.mean, usualDip), age)) {
 		return true
 	}
-	return pays(float64(g.sheet.Max), usualPhase)
+	idle := p.level.mean < float64(g.sheet.Min)+idlePart*float64(g.sheet.Span())
+	return (p.dipping || idle) && pays(float64(g.sheet.Max), usualPhase)
 }

@@ -22,7 +22,7 @@ func TestASmallSteadyNodeDoesNotTakeItsOwnMarginForARise(t *testing.T) {
 			g := NewGauge(0, datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}, Device: d})
 			for at := d.Sample; at < time.Minute; at += d.Sample {
 				read := power.Watts(math.Round(float64(draw) * (1 + d.Error*(2*errors.Float64()-1))))
-				g.Observe(Sample{At: clock.Time(at), Draw: read, Lowest: g.Belief().Want})
+				g.Observe(Sample{At: clock.Time(at), Draw: read, Lowest: g.Belief().Want, Highest: g.Belief().Want})
 				if want := g.Belief().Want; at > 15*time.Second && want > draw+100 {
 					t.Fatalf("%s: drawing %v for %v, it wants %v", name, draw, at, want)
 				}
@@ -112,7 +112,7 @@ func TestASmallSteadyNodeStillProbes(t *testing.T) {
 			if at < 30*time.Second {
 				draw = min(demand, setting)
 			}
-			g.Observe(Sample{At: clock.Time(at), Draw: draw + 2, Lowest: setting})
+			g.Observe(Sample{At: clock.Time(at), Draw: power.Watts(math.Round(float64(draw) * 1.007)), Lowest: setting, Highest: setting})
 		}
 		if want := g.Belief().Want; want < 900 {
 			t.Errorf("10 s after a rise from %v, it wants %v", demand, want)

@@ -31,6 +31,13 @@ func (n *noise) amplitude(s datasheet.Sensor) float64 {
 	return max(math.Sqrt(shortfallsPerSquare*n.shortfall), s.Error, leastNoise)
 }
 
+// ofDemand returns the part of the amplitude that the sensor's error does not explain. Less than a third
+// of that error cannot be told from none.
+func (n *noise) ofDemand(s datasheet.Sensor) float64 {
+	all := n.amplitude(s)
+	return max(math.Sqrt(all*all-s.Error*s.Error), s.Error/3, leastNoise)
+}
+
 // wide reports whether the level says little of where the demand is.
 func (n *noise) wide(s datasheet.Sensor) bool { return n.amplitude(s) > 5*usualNoise }
 

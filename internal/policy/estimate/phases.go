@@ -112,8 +112,9 @@ func (p *phases) rise(r reading) {
 		}
 	}
 	p.remembered = p.dipping && next.measured
-	p.low, p.level = p.level.mean, next
-	p.level.pinnedFor, p.busy = 0, r.at
+	// A rise that a probe has found is late already, so the probe goes on at the level that is guessed.
+	next.probe = probe{on: p.level.probe.on, tried: min(p.level.probe.tried, roundTrip(p.sheet.Timing))}
+	p.low, p.level, p.busy = p.level.mean, next, r.at
 	p.dipping, p.high = false, level{}
 }
 
@@ -146,19 +147,20 @@ func (p *phases) learn(r, last reading) {
 	if r.pinned && p.noise.trackable(p.sheet.Device) { // the next reading will be free
 		return
 	}
-	if !r.pinned {
-		p.noise.learn(min(max(l.mean-r.watts, 0), 1.25*amplitude)/l.mean, p.sheet.Sample)
-		l.average(r.watts, p.sheet.Sample)
+	// The further a setting is under the level, the less a reading says of that.
+	weight := 1.0
+	if r.pinned {
+		weight = min((r.setting-l.mean+amplitude)/(2*amplitude), 1)
+	}
+	// A level that followed its margin up would keep the margin from ever being whole.
+	underMargin := r.highest > halfFree(l.mean, p.sheet.Sensor)+amplitude/2
+	if weight <= 0 || r.pinned && underMargin {
 		return
 	}
-	// A pinned reading stands for any from the highest that is free to the top of the noise. Left
-	// out, they would make a node that is held at its level seem to want less and less.
-	from, top := r.setting-clearance(r.setting, p.sheet.Sensor), l.mean+amplitude
-	if from > l.mean-amplitude {
-		under := max(l.mean-from, 0)
-		p.noise.learn(under*math.Sqrt(under/(3*(amplitude+under)))/l.mean, p.sheet.Sample)
-		l.average(min((from+top)/2, float64(p.sheet.Max)+amplitude), p.sheet.Sample)
-	}
+	p.noise.learn(min(max(min(l.mean, r.setting)-r.watts, 0), 1.25*amplitude)/l.mean, p.sheet.Sample)
+	swing := p.noise.ofDemand(p.sheet.Sensor)
+	demand := r.watts + r.hidden(l.mean, swing*l.mean, p.sheet.Device)
+	l.average(min(demand, float64(p.sheet.Max)+amplitude), weight, p.sheet.Sample, swing, p.sheet.Error)
 }
 
 // depth returns that of the dip, in watts.

@@ -17,7 +17,16 @@ const (
 // These trade quick learning against steady estimates.
 const (
 	memory   = 4 * time.Second
-	averaged = 6 // dips, or falls
+	averaged = 6 // dips, falls or readings
+	// wander is how far a level is taken to stray in a second, as a fraction of it.
+	wander = 0.001
+	// Readings that are driftStep standard deviations to one side for driftTime shorten the level's memory.
+	driftStep, driftTime = 1.8, 1500 * time.Millisecond
+	// A sensor's gain is known after gainReadings of a throttled node. It may be gainDoubt amplitudes
+	// of the noise more than they show, divided by their number.
+	gainReadings, gainDoubt = 3, 4
+	// gainTrusted is for how long readings may be free only by that gain, before it is checked.
+	gainTrusted = 30 * time.Second
 )
 
 // These are in amplitudes of a node's noise.
@@ -43,10 +52,13 @@ const (
 	firstTry = 2.0 / 3
 	// rounding covers readings and wants being whole watts.
 	rounding = 2
-	// A node that is held at its level, and could want its whole range more, tries a margin after
-	// being pinned for shortestProbeGap. Sooner wastes watts, and later finds a rise later. The gap
-	// doubles after each try, but a rise must be served within the 10 s of the promise of reuse.
-	shortestProbeGap, longestProbeGap = 2 * time.Second, 8 * time.Second
+	// A node that is held at its level, and could want its whole range more, probes after being
+	// pinned for shortestProbeGap. Sooner wastes watts, and later finds a rise later.
+	shortestProbeGap = 2 * time.Second
+	// riseServed is the 10 s of the promise of reuse, less some for slow clocks and slower neighbours.
+	riseServed = 8500 * time.Millisecond
+	// A node that is not in a dip watches for a rise only in the lowest idlePart of its range, where a job may start unannounced.
+	idlePart = 0.2
 	// After longestWatch with a margin and no end to its dip, a node only probes: the margins of many are more than
 	// the promise of reuse lets stay unused for longer. It allows more on a device that takes slowSettle to settle.
 	longestWatch, slowSettle = 10 * time.Second, 500 * time.Millisecond

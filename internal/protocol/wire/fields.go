@@ -86,6 +86,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Pace)
 	c.flags(&m.Witness, &m.Ack, &m.Ramped)
 	number(c, &m.Cause)
+	number(c, &m.RootTicks)
 }
 
 func (s *Session) fields(c *codec) {

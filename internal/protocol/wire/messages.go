@@ -99,7 +99,11 @@ type Grant struct {
 	Ack          bool          // answer with a report once the device has taken it
 	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
+	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
 }
+
+// RootTick is the unit of Grant.RootTicks.
+const RootTick = 50 * time.Millisecond
 
 // Session names one run of one manager. A restarted manager is a new one.
 type Session struct {
