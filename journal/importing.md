@@ -33,6 +33,19 @@ A scenario has one power curve for a job, so 64 measured nodes become their mean
 | jobs that share a node each got one | hand each node on, in order of start, which keeps node-hours exact. Groningen's day has 4 such jobs | sizing the machine by distinct names: the jobs would queue for it |
 | a suspended job ran throughout | play it for its `Elapsed`, and pause it whenever it would make the machine larger than it has to be | playing it in one piece from its start, since no log says when it was suspended. That had the node-hours right, but it overlapped the job that had displaced it: 128 nodes for a machine of 64 |
 
+Re-saved forms of fifteen logs and traces showed no further silent misread of a number. One was found by thinking on from them: a German spreadsheet's `950` and `1.200` in one
+column made the peaks the troughs. It is refused when no other cell has a decimal point. A real `sacct` of a job that was suspended for another imports with the right size.
+
+| input | CPU time | memory |
+|---|---|---|
+| the four real files | 0.03 to 0.15 s | up to 61 MB |
+| `sacct`, 100,000 jobs | 0.8 s | 210 MB |
+| `sacct`, 2.5 million jobs (176 MB) | 5.0 s | 1.4 GB |
+| SWF, 3 million jobs (165 MB) | 4.6 s, from 8.8 s | 1.1 GB, from 1.9 GB |
+| power, 7 million rows (200 MB) | 7.6 s | 1.3 GB |
+
+These are single runs on a busy machine. The SWF reader had copied its list of jobs and indexed them all for bursts that most logs lack.
+
 ## One table reader
 
 The importer, a node's trace and the auditor's settings files each split lines in their own way. `internal/base/table` now does it for all, and for circuits.

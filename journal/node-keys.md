@@ -18,6 +18,17 @@ were weighed by reading the code; only the chosen ones were built.
 The first sketch kept one replay window for each node, and replaced it when the serial changed. An old key could then have reset the counters of the
 valid one with every message. Each serial has its own.
 
+## How it was checked
+
+Scripts and real processes cover takeovers, elections and restores, and each rule has a removal. Storms do not draw rotations. In a trial that had them replace
+three in four of the `node off` and `node on` faults, 10 of 2,262 seeds failed, all by one check: an announcement reached the log after its key had ended, and reserved
+nothing. That is the last choice above. With that check excused for ended keys, 12,000 seeds passed.
+
+Two things were missed at first. Surveys pinged with the first key, so an enclave of rotated nodes could not be moved away from a manager that had lost them; no test noticed until one was
+written for it. And Slurm's power saving took the silence of an ended key for a node that had powered down.
+
+To a manager such a node is a dead one: each takeover of its enclave waits out the reserve, about 5 s, before it raises anybody.
+
 ## Agents' versions
 
 An announcement carries the version, and the log keeps it, so a new leader knows it at once. Reports were passed over: they go twice a second, and the

@@ -38,3 +38,8 @@ QOS needs `slurmdbd` and a database, which the tests do not start. It was tried 
 `SuspendProgram` cannot just say `node off`: that is refused while any of the nodes is still heard, or if one is not registered. So `slurm off`
 switches each node as it falls silent. `slurm on` fails closed, unlike the hook, since a node that is powered with no floor reserved can break the cap.
 The token has a role of its own. An operator's could raise the cap, and widening `scheduler` would have given existing tokens new rights.
+
+## With an accounting database
+
+The tests' Slurm has none, so a stand-in answers for the QOS. One run with `slurmdbd` 22.05 and MariaDB agreed with it: a job of a QOS named in `qos.yaml` was high from its start, and kept its
+name, user, account and QOS through a suspension. A misspelt QOS got its warning.
