@@ -153,10 +153,10 @@ type Node struct {
 	Published    power.Watts // what grants carry
 	Reserved     power.Watts // the highest floor that its device may have
 	FloorVersion uint64      // revision that set Published
-	Unconfirmed  bool        // the device may not have Published yet
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
+	Unconfirmed  bool        // the device may not have Published yet
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"` // what it drew when last seen above its grant, until it is seen within one
 	counted      floorSums   // its share of the totals
