@@ -22,23 +22,45 @@ The first three were weighed on paper.
 | through the log, into a file | entries that leases wait behind, and a root that gets a snapshot has holes all the same. Not built |
 | **a bbolt file on each root, which copies the others'** | chosen. The copying is needed in any case, so it is the only mechanism. Of two records of one run, the one with more time measured wins |
 
-The price is that a backup does not hold the records. The plot is copied over the same connections.
+The plot is copied over the same connections. A backup is the snapshot and then the same batches that a root would copy, each a gzip member, so the leader holds one at a time
+and an older backup is a file with none. A root takes them in before the restored cluster exists, since after that a restore that was interrupted cannot be done again.
+With 680,000 jobs the file had 10 MB, and took 14 s to save and 20 s to restore at a load of 150 on 32 cores. Those records are more alike than real ones.
 
 ## Accuracy
 
-Against the auditor, in the simulator, for jobs of 100 samples or more. Errors are beyond the device's bias.
+A tally runs from when its node heard of the start to when it heard of the end, on the node's own clock. The auditor goes by the true times.
 
-| day | jobs | over 1% | with a gap | worst with none |
-|---|---|---|---|---|
-| `halcyon-day` | 830 | 1 | 0 | 1.01%, a job of 110 samples |
-| `rough-day` | 830 | 0 | 0 | 0.52% |
-| `lone-manager` | 787 | 0 | 0 | 0.89% |
-| `inband-day` | 670 | 0 | 0 | 0.04% |
-| `ride-through` | 12 | 1 | 0 | 1.5%, a job of 11 s that ended while many of its nodes were cut off |
-| `three-failures` | 5 | 4 | 2 | 2.0%, with half the nodes' clocks 5% slow |
+| how it is fitted to the job's notices | jobs over 1% on `three-failures`, of 68 | worst on `ride-through` |
+|---|---|---|
+| by its length, with one reading for the time at each end (58aec54) | 38 | 1.47% |
+| **by its age, with the node's draw before each end** | 4 | 0.14% |
 
-On real processes, `ride-through` gave 1.55% for the same job, and at most 0.43% for 27 others.
-A test kills leaders and managers within 100 ms of starts and ends, and the worst there is 0.8%.
+- A length cannot tell a slow clock from a late start, or show that both ends were late. An age can: each message ties the node's clock to the root's. A message that lay in a paused
+  manager's socket is told from drift by the 5% that drift cannot pass.
+- One reading cannot stand for the seconds in which a cut-off node fell to its floor, lost one job and got the next. The agent keeps eight stretches, and joins the two most alike.
+- Telling nodes the time of a notice would have been exact, but puts a time in every roster and grant. Not built.
+- On a sensor with no window, a reading stood for all the time since the last, and a job of 128 samples whose setting kept changing was 1.32% off. A change of draw is now dated by the setting's.
+
+The four that are left were on agents that were paused for 5 s. Nobody read their sensors, and the records show that as a gap.
+
+Against the auditor, in the simulator unless it says otherwise, for jobs of 100 samples or more. Errors are beyond the device's bias.
+
+| day | jobs | with a gap | worst with none |
+|---|---|---|---|
+| `halcyon-day` | 1,256 | 0 | 0.47% |
+| `rough-day` | 1,265 | 0 | 0.49% |
+| `lone-manager` | 1,194 | 0 | 0.51% |
+| `inband-day` | 1,049 | 0 | 0.05% |
+| `three-failures` | 68 | 4 | 0.20% |
+| `three-failures`, real processes | 68 | 4 | 0.32% |
+| `ride-through`, real processes | 69 | 0 | 0.27% |
+
+No job of `bmc-day` lasts 100 samples. Three that did, on `bmc` devices through failovers and a cut, were within the bias.
+
+## Naming the circuit
+
+An agent knows only that some circuit holds it, and a manager knows a part's number. A name in each offer and grant would load the lease path. So once a second a manager tells the roots how many
+of each job's nodes each part holds, and they look up the name. The same message gives the leader each part's energy.
 
 ## Cost
 
@@ -53,21 +75,15 @@ A test kills leaders and managers within 100 ms of starts and ends, and the wors
 In those lab runs each root had a full archive, and was reading the others' from the start. That took the roots from 0.5 to 2.2 cores,
 so copying now rests for as long as it works.
 
-With 700,000 jobs and 410 days of 2,000 users, the file has 440 MB. On 32 cores with a load of 60 to 80, whole commands took 49 to 129 ms for
-`job show`, and 0.4 to 0.9 s for `usage` by user over all days. An empty root copied it all in 19 s, before the rests were added.
-`go test -bench . ./internal/root/joblog` builds such an archive. Nothing was measured at 100,000 nodes.
+An empty root copied a full archive in 19 s, before the rests were added. The [manual](../docs/past.md#where-it-is-kept) has the times of `job show` and `usage`.
 
 ## What went wrong
 
-- Taken as they came, tallies missed 1% for 3 of 787 jobs on `lone-manager`. They are now fitted to the time between the job's notices.
-- The first fit looked only at a tally's length. A job whose start and end both met an election had the right length and was 2.7% off.
-  Notices are now dated from the client's first try, the root knows how late each was saved, and the agent gives its draw from before it heard.
-  That made the day with slow clocks worse, 2.0% for 0.5%, since time that a clock loses is taken for a late start.
+- A job whose start and end both met an election was 2.7% off. Notices are now dated from the client's first try.
 - Leaving `copying` as soon as one other root had been read to its end let a leader answer from half an archive, while it still read the third root's.
 
 ## Left out
 
 - A shared node's energy is not split. The other jobs show a gap.
-- A ramp is reported as the cap, and a circuit is not named, since an agent knows neither.
 - A long job counts on the day that it ends. Spreading it would need its energy by day, which nobody counts.
-- Circuits have no energy counter. Their draw needs every node's reading, which managers send only while someone looks.
+- Notices are dated by the leader's own clock, so one that is a day wrong dates them wrongly.

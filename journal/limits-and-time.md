@@ -60,9 +60,30 @@ Slowing the ceiling's rise would not slow the draw: an idle machine has its whol
 |---|---|
 | The allowance follows the sum of the wants, stuck watts included | After an outage of roots and managers, the first enclave to answer took the watts that the second still held: half the headroom in one jump. Enclaves that may be at their floors now count for nothing |
 | The root alone watches for falls | On real processes, managers that woke from a pause of 3.2 s granted their old offers before they read the new: 160 to 380 kW in 20 ms. Under a ramp, a manager now gives up its offer after such a pause |
-| It follows the sensors | Not built. A node that draws under its floor, or a job in a dip, would lower the level for all others, whose draw then falls too |
 | A silent node's watts count as unused | First dropped, as no test could tell: the simulator's forgave dips of 0.2 s, and such watts are freed 0.2 s after the fall. On real processes, agents that woke after 2.7 or 3 s jumped back. A manager now reports each lease that runs out in silence, and the root takes it off the allowance |
 | Under a ramp, managers keep no watts through dips | The steepest rise in 10 s went from 2.7 to 2.9 MW on `inband`, and from 5.0 to 4.9 MW on `bmc`. Dropped before it was committed |
 
-The last row is the ramp's real limit. Those rises are the ends of a large job's dips, which are over before a cut can land. Only holding the job at the level of its dips for good would prevent them.
-On `ideal` devices the steepest rise falls from 4.1 to 0.41 MW, where the rate gives 0.33 MW.
+## A ramp and a job's dips
+
+Following the wants was not enough. A dip is over before a cut can land, or its watts go to other nodes, and either way the draw comes back at once, at every dip. The steepest rise in 10 s, in MW, where
+the rate gives 0.33. Each cell has `ideal`, `inband` and `bmc`, in the simulator, from 12 s on, as means over a second:
+
+| design | first minute of `halcyon-day` | one job that dips for 1.3 s in 9, scaled to 24 MW | mean draw in that minute's last seconds |
+|---|---|---|---|
+| the allowance follows the wants (58aec54) | 0.46, 1.25, 4.93 | 0.38, 1.07, 4.01 | 19.5, 19.5, 22.5 |
+| every fall comes off it, and a node is held where it dipped to (c5fc9fb) | 0.01, 0.15, 0.77 | 0.31, 0.48, 0.59 | 13.5, 13.6, 14.8, and falling |
+| **the same, but 5 s worth may pass to other nodes each second** | 0.30, 0.42, 1.24 | 0.35, 0.52, 0.80 | 17.5, 17.7, 18.5 |
+
+The second is the tightest, but the ends of small jobs outran the rate, and a machine whose draw would have been level sank towards its floors. With 10 s worth passing, the draw was 1 to 2 MW higher
+and the rises up to a half steeper.
+
+Taking a dip off the allowance without holding the node would lower the level for all, and the job would dip as deep again. So what a node wants above its trough goes in the tier of peaks,
+which is filled after all wants. That needed no new kind of share.
+
+| wrong guess | what happened |
+|---|---|
+| Only a sensor's reading shows a fall | A job's nodes are cut once the first few have dipped, so the rest never read low, and a third of the dip stayed on the allowance. A want that falls counts too |
+| Any fall of a twentieth of the range is a dip | A sensor with 2% error on a range of 300 W took a steady job from 90 to 81 kW in 18 s. The agent knows its sensor, and now says when the draw has fallen |
+| A new job could start from a trough at its floor, which would end the dips of handing watts over | New jobs then take from each other. The rises on `small-day` were about the same, and a job of high priority would wait minutes |
+
+A first dip on `bmc` still comes back whole: 1.3 s is over before the sensor and a cut have taken their 3 s. Only holding every job at its floor would prevent that.
