@@ -86,6 +86,7 @@ func TestFilesOfRealTools(t *testing.T) {
 		{content: rows("time_s;watts", "%s;950", "%s.5;1.%w"), want: []string{`line 3: the point in "1.200" seems to mark thousands`}},
 		{content: rows("time_s;watts", "%s;%w", "%s.5;60.125", "%s.7;60.5"), want: []string{"930 to 3100 W"}},
 		{content: "```csv\n" + rows("time_s,watts", "%s,%w") + "\n```", want: []string{half}},
+		{content: rows("time_s,node,watts", "%s,n1,%w") + "\n3,nl,150", want: []string{half, "only one reading is left out; the first is on line 12"}},
 		{content: "json-lines.txt", want: []string{"JSON lines are not read"}},
 
 		{content: "cores-as-nodes.swf", want: []string{"8192 nodes", "--cores-per-node"}},

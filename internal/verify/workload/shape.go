@@ -68,11 +68,13 @@ func newShape(sensors [][]reading) (*Shape, error) {
 	return shape, nil
 }
 
+// isLone reports whether a sensor has one reading. That says nothing of a shape, and most likely its name is a slip.
+func isLone(readings []reading) bool { return len(readings) == 1 }
+
 // resample puts every sensor on one grid, at the usual distance between readings, and sums those of
 // each node. A gap keeps the last reading.
 func resample(sensors [][]reading, budget int) (step time.Duration, samples [][]float64, err error) {
-	// One reading says nothing of a node's shape, and most likely its name is a slip.
-	sensors = slices.DeleteFunc(sensors, func(readings []reading) bool { return len(readings) == 1 })
+	sensors = slices.DeleteFunc(sensors, isLone)
 	first, last := math.Inf(1), math.Inf(-1)
 	for _, readings := range sensors {
 		first, last = min(first, readings[0].at), max(last, readings[len(readings)-1].at)
