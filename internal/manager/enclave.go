@@ -23,6 +23,8 @@ type enclave struct {
 	level     water.Level // the machine's
 	confirmed wire.Renewal
 
+	reclaimed clock.Time // what had lapsed by then has been freed
+
 	limits  []*limit // the enclave's own is the first
 	byPart  map[uint32]*limit
 	roster  roster
@@ -75,6 +77,10 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 // reclaim frees what had lapsed when the root last confirmed this manager. Any
 // later, and a deposed manager could hand out watts that its successor is renewing.
 func (e *enclave) reclaim() {
+	if e.confirmed.Sent.Sub(e.reclaimed) < sweep { // it takes a walk over all members
+		return
+	}
+	e.reclaimed = e.confirmed.Sent
 	for _, n := range e.members {
 		// A node goes on drawing a lease that has run out, until it has settled.
 		n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))

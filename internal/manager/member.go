@@ -154,7 +154,12 @@ func (n *member) meet(now clock.Time, r *wire.Report) {
 func (n *member) acknowledge(now clock.Time, r *wire.Report) {
 	e, held := n.enclave, n.account.Held()
 	n.account.Ack(r.Acked, r.Holding)
-	n.sent.resend = n.sent.resend && r.Acked != n.sent.seq
+	if r.Acked == n.sent.seq {
+		n.sent.resend = false
+		if r.Obeying { // an agent that has given watts back needs no grant to say the same
+			n.sent.headroom = min(n.sent.headroom, r.Landed)
+		}
+	}
 	freed := n.account.Held() < held
 	awaited := e.raiseWaits || n.Leaving != 0 || slices.ContainsFunc(n.limits, (*limit).awaited)
 	floorTaken := n.FloorPending && r.FloorVersion > n.floorAcked

@@ -67,12 +67,12 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 				m := n.Member
 				m.Addr, m.Job, m.Priority = n.listed, run.Job, run.Priority
 				n.update(now, m)
+				n.wake()
 			}
 		}
 		rest = rest[count:]
 	}
-	r.version = page.Version
-	e.wakeAll()
+	r.version, e.dirty = page.Version, true
 	e.groupByJob()
 }
 

@@ -62,7 +62,7 @@ func (a *Agent) mayGiveBack(now clock.Time) bool {
 	if !instant || a.unanswered > 0 { // a node that gets no answers could not get the watts back
 		return false
 	}
-	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.grant.Want
+	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.report.Belief.Want
 	return satisfied && a.wantedSetting() < w.granted.Cap
 }
 
@@ -87,7 +87,7 @@ func (a *Agent) landingAwaited(now clock.Time) bool {
 
 // hasNews reports whether a manager that knows of that want should be told the new one.
 func (a *Agent) hasNews(known power.Watts) bool {
-	return a.meter.gauge.News(known, a.grant.Floor+a.grant.Headroom)
+	return a.meter.gauge.News(known, a.writes.granted.Cap)
 }
 
 // fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
