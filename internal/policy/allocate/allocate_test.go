@@ -269,3 +269,15 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 }
 
 func ms(n int) clock.Time { return clock.Time(time.Duration(n) * time.Millisecond) }
+
+func TestAFewNodesAtTheLevelDoNotPayForTheWholeMachinesRounding(t *testing.T) {
+	const want, few, each = 600, 8, 900
+	enclaves := []Claim{claim(few, span)}
+	for range 40 {
+		enclaves = append(enclaves, claim(256, want))
+	}
+	Divide(enclaves, few*each+40*256*want, 0, water.Top)
+	if got := enclaves[0].Share / few; got < each-part(span, 2*roundingDepth) || got > each {
+		t.Errorf("each of the few gets %v of its %v", got, power.Watts(each))
+	}
+}

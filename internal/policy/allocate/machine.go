@@ -8,6 +8,10 @@ import (
 	"wattlease/internal/protocol/water"
 )
 
+// roundingDepth is the most of their ranges that the nodes at the level lose to the root's slack and steps.
+// Less sends more offers while few nodes are there, and more nears the 8% that a job may be owed.
+const roundingDepth = 0.02
+
 // Zone is the nodes of one enclave that lie in the same shared circuits.
 type Zone struct {
 	Wants *water.Curve
@@ -33,23 +37,45 @@ func Divide(claims []Claim, budget power.Watts, old, top water.Level) water.Leve
 			c.most += z.Wants.Most()
 		}
 	}
-	taken := func(l water.Level) (total power.Watts) {
-		for i := range claims {
-			c := &claims[i]
-			c.Share = c.at(l, dither(i))
-			total += c.Share
-		}
-		return total
+	level := setShares(claims, budget, old, top, 1)
+	if roundingIsDear(claims, budget, level, top) {
+		level = setShares(claims, budget, old, top, 0)
 	}
-	slack := part(movable(claims), rootSlack)
-	level := fill(min(old, top), 0, top, budget, func(water.Level) power.Watts { return slack }, taken)
-	taken(level)
 	for _, c := range claims {
 		for _, z := range c.Zones {
 			z.Top = min(z.Top, level)
 		}
 	}
 	return level
+}
+
+// setShares returns the level at which the shares fit the budget, with the usual slack and steps times rounding.
+func setShares(claims []Claim, budget power.Watts, old, top water.Level, rounding float64) water.Level {
+	taken := func(l water.Level) (total power.Watts) {
+		for i := range claims {
+			c := &claims[i]
+			c.Share = c.at(l, dither(i), rounding)
+			total += c.Share
+		}
+		return total
+	}
+	slack := part(movable(claims), rootSlack*rounding)
+	level := fill(min(old, top), 0, top, budget, func(water.Level) power.Watts { return slack }, taken)
+	taken(level)
+	return level
+}
+
+// roundingIsDear reports whether rounding keeps the level more than roundingDepth too low. It grows with the
+// machine, and the nodes at the level alone pay for it: 14 kW is nothing to 4,000 nodes, and all that 8 could have.
+func roundingIsDear(claims []Claim, budget power.Watts, level, top water.Level) bool {
+	higher := level + roundingDepth
+	if higher >= min(top, water.TierPeak) {
+		return false
+	}
+	for i := range claims {
+		budget -= claims[i].wanted(higher)
+	}
+	return budget > 0
 }
 
 // Worth returns how long after the last log entry another is worth its cost, if it
@@ -96,13 +122,13 @@ func (c *Claim) wanted(l water.Level) power.Watts {
 	return wanted
 }
 
-func (c *Claim) at(l water.Level, dither float64) power.Watts {
-	step := float64(c.most) * enclaveStep
+func (c *Claim) at(l water.Level, dither, rounding float64) power.Watts {
+	step := float64(c.most) * enclaveStep * rounding
 	if l > water.TierPeak+spareStep {
 		step *= spareStep / finestStep
 	}
 	step = max(step, 1)
 	wanted := c.wanted(l) - c.Fixed
-	steps := math.Floor(float64(wanted+part(c.most, nodeSlack/2))/step + dither)
+	steps := math.Floor(float64(wanted+part(c.most, rounding*nodeSlack/2))/step + dither)
 	return c.Fixed + max(power.Watts(steps*step), wanted)
 }
