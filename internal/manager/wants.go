@@ -48,6 +48,7 @@ func (e *enclave) groupByJob() {
 			e.jobs[n.Job] = cmp.Or(known[n.Job], new(job))
 		}
 		if n.job = e.jobs[n.Job]; n.job != nil {
+			n.place.Rank = len(n.job.members)
 			n.job.members = append(n.job.members, n)
 			n.job.Nodes = len(n.job.members)
 		}

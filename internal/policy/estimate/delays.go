@@ -23,5 +23,8 @@ func lead(t datasheet.Timing) time.Duration {
 	return handOver(t) + (t.Sample+t.Window)/5 + controlDelay
 }
 
+// trial returns how long it takes from a small raise until a reading shows whether it is drawn.
+func trial(t datasheet.Timing) time.Duration { return roundTrip(t) * 7 / 10 }
+
 // trust returns for how long the first nodes to turn speak for the rest, whose own readings are due by then.
 func trust(t datasheet.Timing) time.Duration { return roundTrip(t) * 3 / 5 }

@@ -99,12 +99,17 @@ func (g *Gauge) learnIdle(r reading) {
 func (g *Gauge) publish(r reading) {
 	p, most := &g.phases, float64(g.sheet.Max)
 	want := min(g.want(r), most)
+	dip, watch := p.dipping && !p.ridingOut(r.at), 0.0
+	if dip && !p.noise.trackable(g.sheet.Device) {
+		watch = max(want-g.probe(), 0)
+	}
 	moved := math.Abs(want-float64(g.belief.Want)) > worthTelling*p.amplitude()
-	dip := p.dipping && !p.ridingOut(r.at)
+	moved = moved || math.Abs(watch-float64(g.belief.Watch)) > spareMargin*p.amplitude()
 	if moved || dip != g.belief.Dip || want == most {
 		peak := max(p.high.mean, p.level.mean) + g.margin()
 		g.belief.Want, g.belief.Peak = power.Watts(want), power.Watts(min(peak, most))
 		g.belief.Dip, g.belief.FirstDip = dip, dip && p.dips.count == 0
+		g.belief.Watch = power.Watts(watch)
 	}
 }
 

@@ -18,6 +18,7 @@ type Job struct {
 
 	timing datasheet.Timing // of the node that was heard last
 	rhythm rhythm
+	rises  rises
 
 	// Of the nodes that have followed into this dip: how many, and the sum of their delays.
 	followers int
@@ -33,6 +34,9 @@ type Job struct {
 
 // Place is where one node comes in its job's turns. The zero value is for a new job.
 type Place struct {
+	Rank int // among the job's nodes in the enclave, from 0
+
+	rose    rise
 	joined  int           // the number of the job's last dip that it was in
 	late    time.Duration // how long after the job's turn it reports its own
 	erratic bool          // that differed much between its last two dips
@@ -42,7 +46,7 @@ type Place struct {
 func (j *Job) Hear(now clock.Time, p *Place, old, b wire.Belief, t datasheet.Timing) {
 	j.timing = t
 	if b.Dip != old.Dip {
-		j.count(now, p, b.Dip)
+		j.count(now, p, old)
 	}
 	depth := math.Ceil(float64(b.Want)/float64(max(b.Peak, 1))/depthStep+0.5) * depthStep
 	if b.Dip && depth < j.depth && now.Sub(j.rhythm.fell) < roundTrip(t) {
@@ -50,16 +54,27 @@ func (j *Job) Hear(now clock.Time, p *Place, old, b wire.Belief, t datasheet.Tim
 	}
 }
 
-// count takes in a node that has fallen or risen.
-func (j *Job) count(now clock.Time, p *Place, fell bool) {
-	turned := j.rhythm.hear(now, fell, j.Nodes)
+// count takes in a node that has fallen or risen from an old belief.
+func (j *Job) count(now clock.Time, p *Place, old wire.Belief) {
+	fell, watching := !old.Dip, j.Nodes
+	if old.Watch > 0 {
+		watching = lookouts(j.Nodes)
+	}
+	convinced := j.rhythm.risesConvince(j.Nodes)
+	turned := j.rhythm.hear(now, fell, j.Nodes, watching)
+	if convinced != j.rhythm.risesConvince(j.Nodes) {
+		j.next = now
+	}
 	if turned && fell {
 		j.usual, j.depth, j.followers, j.delays, j.next = j.depth, 1, 0, 0, now
 	} else if turned {
 		j.spread, j.next = 2*j.delays/time.Duration(max(j.followers, 1)), now
 	}
 	if fell {
+		j.rises.learn(now, p.rose, j.Nodes, j.timing)
 		j.join(now, p)
+	} else {
+		p.rose = rise{now, old.Want}
 	}
 }
 
@@ -102,20 +117,15 @@ func (j *Job) Advance(now clock.Time) (changed bool, next clock.Time) {
 // Want returns what a node with that belief is likely to want by the time that a change takes effect.
 func (j *Job) Want(now clock.Time, p Place, b wire.Belief) power.Watts {
 	r, t := &j.rhythm, j.timing
+	if !b.Dip && j.rises.doubted(now, p.rose, t) {
+		return p.rose.firstPart(b.Want)
+	}
 	inStep := !p.erratic && p.joined >= r.falls-1
 	if r.falls == 0 || r.apart || !inStep {
 		return b.Want
 	}
 	now = now.Add(-j.lateness(p))
-	follows := func(turn clock.Time) bool { return turn.Add(-lead(t)) <= now && now < turn.Add(trust(t)) }
-	from, until := r.nextTurn(t)
-	falling, rising := follows(r.fell), follows(r.rose)
-	switch {
-	case from <= now && now < until:
-		falling, rising = !r.dipping, r.dipping
-	case falling && rising:
-		falling, rising = r.dipping, !r.dipping
-	}
+	falling, rising := j.turning(now)
 	// Readings may still hold part of the level before the dip.
 	blurred := r.dipping && j.usual > 0 && now.Sub(r.fell) < t.Window*3/2
 	switch {
@@ -125,9 +135,26 @@ func (j *Job) Want(now clock.Time, p Place, b wire.Belief) power.Watts {
 		return dipped(b, min(j.depth, j.usual+depthStep/2))
 	case falling && !b.Dip:
 		return dipped(b, j.depth)
+	case r.dipping && !isLookout(p.Rank, j.Nodes):
+		return b.Want - b.Watch
 	default:
 		return b.Want
 	}
+}
+
+// turning reports whether the job's first nodes should have their watts placed for a fall at that time, or for a rise.
+func (j *Job) turning(at clock.Time) (falling, rising bool) {
+	r, t := &j.rhythm, j.timing
+	follows := func(turn clock.Time) bool { return turn.Add(-lead(t)) <= at && at < turn.Add(trust(t)) }
+	from, until := r.nextTurn(t)
+	falling, rising = follows(r.fell), follows(r.rose)
+	switch {
+	case from <= at && at < until:
+		falling, rising = !r.dipping, r.dipping
+	case falling && rising:
+		falling, rising = r.dipping, !r.dipping
+	}
+	return falling && r.dipsLast(t), rising && r.risesConvince(j.Nodes)
 }
 
 // lateness returns how long after the job's first nodes a node turns. Up to one sample of the

@@ -82,7 +82,10 @@ func TestNodesFollowAQuorumUntilTheirOwnReadingsAreDue(t *testing.T) {
 	if c.wait(time.Second); c.wants[29] != busy.Want {
 		t.Errorf("a node that did not fall is still held to %v", c.wants[29])
 	}
-	if c.turn(0, quorum, time.Millisecond, busy); c.wants[29] != busy.Want || c.wants[19] != dip.Peak {
+	if c.turn(0, quorum, time.Millisecond, busy); c.wants[19] != dip.Want {
+		t.Errorf("followed too few in a first rise, to %v", c.wants[19])
+	}
+	if c.turn(quorum, 8, time.Millisecond, busy); c.wants[29] != busy.Want || c.wants[19] != dip.Peak {
 		t.Errorf("after the rise they want %v and %v", c.wants[29], c.wants[19])
 	}
 }

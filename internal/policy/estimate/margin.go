@@ -15,10 +15,25 @@ func (g *Gauge) clearOfNoise() float64 {
 	return halfFree(l.mean, g.sheet.Sensor) + doubt + g.phases.amplitude()
 }
 
+// wander returns how far a dip's level may move before that is taken for its end. The
+// deeper the dip and the slower the device, the more such a mistake costs.
+func (g *Gauge) wander() float64 {
+	if !g.phases.dipping || !g.marginsMayLast() {
+		return 0
+	}
+	return wanderPerSecond * g.phases.depth() * roundTrip(g.sheet.Timing).Seconds()
+}
+
 // margin returns what to ask for above the level. It is more than clears the noise, since a
 // share may fall a little short of a want.
 func (g *Gauge) margin() float64 {
-	return g.clearOfNoise() - g.phases.level.mean + spareMargin*g.phases.amplitude()
+	return g.clearOfNoise() - g.phases.level.mean + spareMargin*g.phases.amplitude() + g.wander()
+}
+
+// marginsMayLast reports whether the promise of reuse leaves room for wide and lasting margins. It allows
+// more on a slow device, but not the margins that a poor sensor needs.
+func (g *Gauge) marginsMayLast() bool {
+	return g.sheet.Settle >= slowSettle && g.sheet.Error < usualNoise/2
 }
 
 // needsMargin reports whether the node should have a margin now, and not only try one in a probe.
@@ -30,8 +45,7 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 	if !g.phases.dipping {
 		longest /= 2
 	}
-	// The promise allows more on a slow device, but not the margins that a poor sensor needs.
-	if g.sheet.Settle >= slowSettle && g.sheet.Error < usualNoise/2 {
+	if g.marginsMayLast() {
 		longest *= 2
 	}
 	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)

@@ -1,16 +1,19 @@
 package estimate
 
 import (
+	"cmp"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 )
 
 // rhythm follows a job's turns, into a dip and out of it, and foretells the next.
 type rhythm struct {
-	dipping    bool
-	apart      bool       // fewer than half of its nodes were in the last dip at once
-	falls      int        // turns into a dip so far
-	fell, rose clock.Time // when the last turn of each kind was heard of
+	dipping      bool
+	apart        bool       // fewer than half of its nodes were in the last dip at once
+	roseTogether bool       // at least half came out of the dip before that at once
+	falls        int        // turns into a dip so far
+	fell, rose   clock.Time // when the last turn of each kind was heard of
 	// against is how many more nodes are on the other side than when fewest were, since the last turn.
 	// So a node that turns by mistake and comes back leaves no trace.
 	against int
@@ -20,7 +23,8 @@ type rhythm struct {
 }
 
 // hear counts a node that has fallen or risen, and reports whether the job has turned with it.
-func (r *rhythm) hear(now clock.Time, fell bool, nodes int) bool {
+// Of its nodes, those that are watching could have told of the turn.
+func (r *rhythm) hear(now clock.Time, fell bool, nodes, watching int) bool {
 	switch {
 	case fell != r.dipping:
 		r.against++
@@ -29,7 +33,7 @@ func (r *rhythm) hear(now clock.Time, fell bool, nodes int) bool {
 	default:
 		r.with++
 	}
-	if r.against < max(quorum, nodes/quorumPart) {
+	if r.against < max(quorum, watching/quorumPart) {
 		return false
 	}
 	if r.falls > 0 {
@@ -37,6 +41,8 @@ func (r *rhythm) hear(now clock.Time, fell bool, nodes int) bool {
 	}
 	if r.dipping {
 		r.apart = 2*r.with < nodes
+	} else if r.falls > 0 {
+		r.roseTogether = 2*r.with >= nodes
 	}
 	r.dipping, r.with, r.against = fell, r.against, 0
 	if fell {
@@ -46,6 +52,16 @@ func (r *rhythm) hear(now clock.Time, fell bool, nodes int) bool {
 		r.rose = now
 	}
 	return true
+}
+
+// risesConvince reports whether the job's first nodes to rise should be followed.
+func (r *rhythm) risesConvince(nodes int) bool {
+	return r.roseTogether || !r.dipping && (r.with-r.against)*convincingPart >= nodes
+}
+
+// dipsLast reports whether the job's dips are long enough for their watts to be worth moving.
+func (r *rhythm) dipsLast(t datasheet.Timing) bool {
+	return cmp.Or(r.dips.mean, usualDip) > shortestChase(t)
 }
 
 func (r *rhythm) turned() clock.Time { return max(r.fell, r.rose) }

@@ -67,6 +67,17 @@ const (
 	longestRide = 2500 * time.Millisecond
 	// A job has turned once quorum of its nodes have, and one in quorumPart. Fewer are often false alarms.
 	quorum, quorumPart = 3, 10
+	// Until a job has once risen together, its nodes follow a rise only when one in convincingPart has made it.
+	// Fewer would now and then raise the whole job for nothing, and more would raise it later.
+	convincingPart = 4
+	// One node in lookoutPart keeps its margin in a dip. More waste watts, and fewer see its end later.
+	lookoutPart = 4
+	// Once mostlyVain of a job's rises come to nothing, a node first gets only doubtedPart of its rise.
+	// That wastes less on a false one, and delays a true one.
+	mostlyVain, doubtedPart = 0.7, 0.15
+	// In a dip, a margin grows by wanderPerSecond of the depth for each second of a round trip.
+	// More wastes watts, and less takes a small rise for the dip's end.
+	wanderPerSecond = 0.01
 	// controlDelay is about how long it takes to cut one node and raise another, apart from their devices.
 	controlDelay = 10 * time.Millisecond
 	// Watts are waited for only on a device whose handOver is this long. On a quicker one a

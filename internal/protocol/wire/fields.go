@@ -64,6 +64,7 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.Belief.Job)
 	c.watts(&m.Belief.Want)
 	c.watts(&m.Belief.Peak)
+	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
 	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell)
 	list(c, &m.Tallies)

@@ -73,6 +73,7 @@ type Belief struct {
 	Job      uint32 // the Grant.Job that it is for
 	Want     power.Watts
 	Peak     power.Watts // the most that it is likely to want soon
+	Watch    power.Watts // the part of Want that is there only to see a dip end
 	Idle     power.Watts // what the node wants with no job
 	Dip      bool        // its demand has fallen from Peak, and is expected back
 	FirstDip bool        // and its job has had no dip before, so nothing says for how long
