@@ -47,7 +47,7 @@ These are from [the check of circuits](promise-check-circuits.md#changes-to-olde
 
 ## The seeds' allowance for sensors
 
-Seeds allow *doubt*, twice the sensors' error and bias over all nodes, where the contract allows nothing. Taking it away was tried at 58aec54's policy:
+Seeds allow *doubt*, twice the sensors' error and bias over all nodes, where the contract allows nothing. Taking it away was tried on the seeds of d8f117e:
 
 | Doubt taken from | Seeds that fail |
 |---|---|
@@ -56,9 +56,12 @@ Seeds allow *doubt*, twice the sensors' error and bias over all nodes, where the
 | each node's limit, where no device is slow and no error is over 1% | 5 of 80,000 (10021, 18171, 22043, 38927, 63612) |
 | those, and the sum too where no error is over 1% | 20 of 3,000 |
 
-In the third row a node stays 9 to 15% of its range under its ideal. A job of that one node would break `reuse`. The likely cause is that on a machine of a few nodes,
+In the third row a node stays 8 to 15% of its range under its ideal. A job of that one node would break `reuse`. The likely cause is that on a machine of a few nodes,
 one at the water level pays for the margins of all the others. A scenario has at least 64 nodes, so the allowance stays, and the auditor gives none.
-Whether a small job alone at the water level of a large machine can suffer so was not tried.
+
+That suggested a scenario which no drawn day has: a steady high-priority job on all but 8 nodes, and a low-priority one alone at the water level. At 1f27e9c it
+holds on `inband` up to 9,600 nodes and on 256 `ideal` ones. On 2,048 `ideal` nodes it breaks `reuse`, as it does in 32c9820: each satisfied enclave is offered
+0.8 W a node above its wants, and the small job stays 260 W a node under its ideal.
 
 ## The page in a browser
 
