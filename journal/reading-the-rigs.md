@@ -61,7 +61,8 @@ one at the water level pays for the margins of all the others. A scenario has at
 
 That suggested a scenario which no drawn day has: a steady high-priority job on all but 8 nodes, and a low-priority one alone at the water level. At 1f27e9c it
 holds on `inband` up to 9,600 nodes and on 256 `ideal` ones. On 2,048 `ideal` nodes it breaks `reuse`, as it does in 32c9820: each satisfied enclave is offered
-0.8 W a node above its wants, and the small job stays 260 W a node under its ideal.
+0.8 W a node above its wants, and the small job stays 260 W a node under its ideal. cf47080 mends that case. At that commit the job
+still breaks `reuse` if the large one has a `noise` of 0.02, and on 9,600 `ideal` nodes even with none.
 
 ## The page in a browser
 
