@@ -23,6 +23,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [probes](probes.md) | How long can an estimate be wrong? |
 | | [turns](turns.md) | How are a job's turns followed and foretold? |
 | | [patience](patience.md) | Should a slow device keep its watts through a fall? |
+| | [wandering-demand](wandering-demand.md) | Why did a poller win on measured power, and when is a job worth following? |
 | | [estimating-wants](estimating-wants.md) | What did the first estimator, for exact sensors, teach? |
 | | [writes](writes.md) | How closely should settings follow the level? |
 | | [incremental-passes](incremental-passes.md) | How does a manager work only on what changed, and change fewer settings? |

@@ -28,5 +28,4 @@ went on collecting watts that it had wanted and never had.
 a half and moved no score by more than 0.25 either way. It was left out.
 
 **Left.** On the measured workloads wattlease beats an equal split on `bmc`, but not the best poller, whose margin and raise are chosen for
-each workload. On MLPerf, 3.6 points are watts that lie on a node for the time that it takes to see a fall and land the cut, where the
-device's delays explain about 2.3. I did not find the rest.
+each workload. [Wandering demand](wandering-demand.md) has what was found there since.
