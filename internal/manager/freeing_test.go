@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -101,5 +102,21 @@ func TestAFloorIsReportedOnlyOnceItsNodeHasAcknowledgedIt(t *testing.T) {
 	d.reportThat(wire.Report{Acked: d.granted().Seq, FloorVersion: 3})
 	if d.wait(lease.RootRenewal); d.progress.Floor != 3 {
 		t.Fatal("not reported")
+	}
+}
+
+func TestANodeThatHasGivenWattsBackGetsNoGrantToSaySo(t *testing.T) {
+	d := newServingDesk(0)
+	d.report()
+	d.wait(2 * resendGap)
+	before := len(d.grants)
+	d.offer.Headroom, d.offer.Level = 300, water.TierPeak
+	d.confirm()
+	d.hear(&wire.Report{
+		Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Want: 1500},
+		Acked: d.granted().Seq, Holding: 300, Landed: 300, Obeying: true,
+	})
+	if d.wait(2 * tick); len(d.grants) != before || d.Stats().Held != 300 {
+		t.Errorf("it holds %v, and was sent %+v", d.Stats().Held, d.grants[before:])
 	}
 }

@@ -19,8 +19,8 @@ const (
 	sweep = 100 * time.Millisecond
 	// recheck spaces those that look at the members with a timer running. More saves CPU, and makes resends and calls late.
 	recheck = 25 * time.Millisecond
-	// A pace of p also keeps an enclave's passes p/passesPerPace apart. More CPU goes to passes as it grows.
-	passesPerPace = 5
+	// A pace of p also keeps an enclave's passes p/passesPerPace apart. Fewer save CPU, and delay each hop of a handover.
+	passesPerPace = 15
 )
 
 // passes is what an enclave keeps from one pass to the next. A pass looks only at the members

@@ -36,9 +36,9 @@ func (e *enclave) summarize(now clock.Time) {
 	if full {
 		totals, e.lastFull = e.totals(now), now
 	}
-	uses := append(last.Uses[:0], e.whole().report())
-	for _, l := range limits[1:] {
-		if full || l.hasNews(l.pool.Slack()) {
+	uses := last.Uses[:0]
+	for _, l := range limits {
+		if full || l == e.whole() || l.hasNews(l.pool.Slack()) {
 			uses = append(uses, l.report())
 		}
 	}

@@ -26,6 +26,9 @@ const (
 	renewWithNewsAfter = lease.NodeRenewal * 7 / 10
 	// For lossMemory after a grant has gone missing, news is repeated until it is answered.
 	lossMemory = 10 * time.Second
+	// Under a pace, a want that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
+	// More of either strands fewer watts, and gives an overloaded manager less relief.
+	largeNewsPart, largeNewsHaste = 8, 4
 	// leeway is how early or late a report may go, to share a wake-up with a sample.
 	leeway = 25 * time.Millisecond
 )
@@ -33,7 +36,7 @@ const (
 // reportIfDue returns when it must be called next.
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
-	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.pace // or news would undo the back-off
+	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
 	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now))
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	switch {
@@ -53,6 +56,15 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 		next = min(next, begin.Add(leeway))
 	}
 	return next
+}
+
+// newsGap returns how long after the last report a new want may be told.
+func (a *Agent) newsGap() time.Duration {
+	change := a.meter.gauge.Belief().Want - a.report.Belief.Want
+	if max(change, -change) >= a.hardware.Span()/largeNewsPart {
+		return a.pace / largeNewsHaste
+	}
+	return a.pace
 }
 
 // mayGiveBack reports whether the node has exactly what it wanted, now wants less, and may lower its own setting. The report

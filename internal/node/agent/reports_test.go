@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -132,5 +133,22 @@ func TestNewsDoesNotUndoTheBackOff(t *testing.T) {
 	}
 	if reports := len(b.reports) - sent; reports > 2 {
 		t.Fatalf("%d reports in a second without answers", reports)
+	}
+}
+
+func TestALargeChangeOfWantWaitsForOnlyPartOfAPace(t *testing.T) {
+	for draw, told := range map[power.Watts]bool{1500: true, 1950: false} {
+		b := newBench()
+		b.satisfy()
+		b.call(5)
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: b.Agent.grant.Seq + 1, Floor: 1200, Headroom: 810,
+			Anchor: b.now, Until: b.now.Add(lease.NodeTerm), Pace: 400 * time.Millisecond,
+		})
+		sent := len(b.reports)
+		b.reading.Draw = draw
+		if b.wait(200 * time.Millisecond); len(b.reports) > sent != told {
+			t.Errorf("after a fall to %v it sent %+v", draw, b.reports[sent:])
+		}
 	}
 }
