@@ -6,7 +6,6 @@ import (
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -57,11 +56,7 @@ func (l *leader) propose(now clock.Time) {
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
-	differs, raises := false, power.Watts(0)
-	for n := range l.lines {
-		differs = differs || n.uncommitted()
-		raises += max(n.account.Offer()-n.saved.Offer, 0)
-	}
+	differs, raises := l.uncommitted()
 	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
 	if l.lowering() {
 		due = now

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/water"
@@ -125,6 +126,20 @@ func (l *leader) lines(yield func(*line) bool) {
 			}
 		}
 	}
+}
+
+// uncommitted reports whether any line differs from the log, and about how many watts wait for it. Those
+// that an enclave and its parts both wait for are the same watts, and count once.
+func (l *leader) uncommitted() (differs bool, raises power.Watts) {
+	for _, e := range l.enclaves {
+		var largest power.Watts
+		for _, n := range e.lines {
+			differs = differs || n.uncommitted()
+			largest = max(largest, n.account.Offer()-n.saved.Offer)
+		}
+		raises += largest
+	}
+	return differs, raises
 }
 
 func (l *leader) confirmed(barrier uint64) {
