@@ -199,7 +199,7 @@ func TestHeldDevicesAreRememberedThroughSilenceAndAnElection(t *testing.T) {
 
 	s.few.signal(syscall.SIGCONT)
 	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
-	eventually(t, "the cap is enforced", func() bool { return s.progress(revision).Enforced })
+	s.awaitStatus("the cap is enforced", func(api.Status) bool { return s.progress(revision).Enforced })
 }
 
 func TestARecoverySaysWhatItWaitsFor(t *testing.T) {
