@@ -39,6 +39,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | Plumbing | [event-loop](event-loop.md) | How do 1,000 processes stay cheap? |
 | | [shared-datagrams](shared-datagrams.md) | What does a message cost, and how do an agent's nodes share that? |
 | | [fewer-datagrams](fewer-datagrams.md) | Which messages does a lone node not need? |
+| | [managers-cores](managers-cores.md) | What do managers spend their cores on, and where does the loss on ideal devices go? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
 | | [device](device.md) | How does a setting outlive its agent? |

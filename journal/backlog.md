@@ -49,3 +49,19 @@ The whole scenario, on three fresh seeds, with the 50 ms:
 Coarser steps, and setting no pace, were tried on half a core too. The host's noise was larger than any difference: 1.10 to 2.08 and 1.00 to 2.16, on 16 s of swings.
 
 What is left is the work itself. A swing takes about 14,000 grants in 2,400 datagrams, and 16,000 reports: 70 ms of one core at the least.
+
+## What a pace holds back
+
+Under a pace of 400 ms, a swing's news waited as long as noise did, and each of a handover's four hops waited 80 ms for a pass. `reuse` needs the shortfall to be under
+120 kW once in every 10 s. Simulator, the busiest 22 s, with the manager paused for half of each 100 ms and its costs scaled to a slow host:
+
+| | Costs | `misplaced_pct` | Least shortfall in the worst 2 s, kW |
+|---|---|---|---|
+| as it was | 1.7 times | 1.05 | 105 |
+| no pace at all | | 1.00 | 91 |
+| **large news waits a quarter of the pace, and passes a fifteenth** | | 0.97 | 96 |
+| as it was | 2.1 times | 1.44 | 211 |
+| **the same change** | | 1.22 | 143 |
+
+Coarser steps and shorter turns gained nothing. On real processes, with the host's other cores overloaded, a bolder form of the change took that stretch from 2.7 to 2.0, and
+`reuse` broke both times. Renewals and news alone then take 12,000 datagrams a second, at 25 µs each, which is 0.3 of the half core.

@@ -45,7 +45,7 @@ often. One run each of the first 15 s of `halcyon-day`, on a busy machine:
 | 1 ms | 0.35 | 1.87 |
 | 3 ms | 0.38 | 1.57 |
 
-It costs energy and saves little, so it was taken out.
+It seemed to cost energy and save little, so it was taken out. Better measured, [a gap of 2 ms between turns](managers-cores.md) saves a quarter, and managers now keep one.
 
 ## Small socket buffers
 

@@ -31,7 +31,13 @@ With no circuits it is 0.24 and 6,600. On real processes the first day took the 
 
 We expected delegation to win on the first day, and it does not: five curves fit a datagram as well as two. It wins once an enclave has dozens of circuits,
 so it stays. Under `follow_jobs` nearly every rack is split and nothing is left to delegate. That doubles the leader's work, and the cost grows as jobs
-scatter the enclaves: 40,000 messages a second over a 90 s day. Sending only the parts that changed is the obvious next step.
+scatter the enclaves: 40,000 messages a second over a 90 s day.
+
+A summary now has only the parts that changed, and all of them every 100 ms. On 24 s of that day the simulator's summaries fell from 4,190 to 3,020 a second, at the same
+score. With the [gap between turns](managers-cores.md), real managers of 4,800 nodes fell from 1.76 cores to 1.30, and the roots stayed at 1.24. An offer still has every part,
+since a confirmation must cover them all. Rebuilding pools for a new roster is 0.4% of a manager, and lines for new wiring 1% of the roots, so both stay simple.
+
+A raise was counted once for its enclave and again for each part when the leader weighed a log entry. Counted once, circuits bring 14% more entries, not 18%.
 
 ## What went wrong
 
