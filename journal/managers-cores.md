@@ -26,6 +26,9 @@ Managers already ran on one thread, and read and sent in batches. But at 1,300 w
 The simulator keeps the same gap. There it costs 0.011 in that stretch, and nothing in one with the large job's swings (0.350, 0.348). A version that
 dropped the gap for 10 ms after a large change scored the same, in the simulator and in three real runs, so the gap is constant.
 
+Gaps of 3 and 4 ms cost another 0.017 and 0.028. A whole day gains less than that stretch: 1.73 cores against 1.98, one run each, with agents at 3.8 in both.
+The bound of 1.5 is missed on that host. What is left is spread thin, but for the 21% that it takes to wake agents.
+
 An [earlier try](event-loop.md) had found little gain. It compared single runs, one after the other.
 
 ## Fewer messages

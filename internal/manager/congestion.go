@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// watching is how long an enclave's nodes are pinged after a cut had to be sent again.
+	// watching is how long an enclave's nodes are pinged after a cut had to be sent again. More costs pings, and less may miss a queue.
 	watching = time.Second
 	// The usual round trip is the shortest of the last one or two periods. One that is longer by
 	// more than slightQueue sets a pace of queueGain times the rest, up to congestedPace.
+	// A smaller slightQueue takes jitter for a queue, and a smaller gain drains a real one more slowly.
 	period        = 2 * time.Second
 	slightQueue   = 30 * time.Millisecond
 	queueGain     = 8

@@ -11,7 +11,7 @@ import (
 )
 
 // heartbeat spaces Hellos. Only a timer sends them, so a manager whose clock has
-// stopped falls silent and is replaced.
+// stopped falls silent and is replaced. Longer costs the leader less, and delays takeovers.
 const heartbeat = 40 * time.Millisecond
 
 // leadersWork allows for a leader having more to do before it answers than a follower has.
@@ -38,8 +38,8 @@ func (m *Manager) hello(now clock.Time) {
 	m.beats++
 	leader := int(m.welcome.Root)
 	answers := m.root.IsValid() && now.Sub(m.welcomed) < heartbeat*3/2 && leader < len(m.links)
-	content := answers && !lease.ClearlySlower(m.links[leader].lag(now, 0), 0)
-	if content {
+	leaderSuffices := answers && !lease.ClearlySlower(m.links[leader].lag(now, 0), 0)
+	if leaderSuffices {
 		m.leaderOnly = m.beats
 	}
 	// Roots are compared on the heartbeats that all were sent. What this manager's own socket
@@ -49,7 +49,7 @@ func (m *Manager) hello(now clock.Time) {
 		lags[i] = m.links[i].lag(now, m.leaderOnly)
 	}
 	for i, root := range m.config.Roots {
-		if content && i != leader {
+		if leaderSuffices && i != leader {
 			m.links[i].skip(m.beats)
 			continue
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// remembered is how many heartbeats a link's loss is counted over.
+	// remembered is how many heartbeats a link's loss is counted over. More gives a steadier figure, later.
 	remembered = 32
 	// A link's delay is the shortest round trip that ended within lately. The shortest, because
 	// a process that is busy for a moment is no reason to replace it.
