@@ -18,8 +18,9 @@ func (p *Pool) Pour(now clock.Time, changed func(place int)) clock.Time {
 func (p *Pool) pourUnder(now clock.Time, ceiling water.Level, changed func(place int)) clock.Time {
 	if p.levelStale || p.ceiling != ceiling || p.waitUntil != 0 {
 		p.levelStale, p.ceiling = false, ceiling
-		p.moveTo(p.choose(now), changed)
+		p.follow(now, changed)
 	}
+	p.anchorIfStill(now, changed)
 	due := clock.Never
 	if p.waitUntil != 0 {
 		due = p.waitUntil

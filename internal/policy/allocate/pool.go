@@ -47,6 +47,8 @@ type Pool struct {
 	line    waterline   // for level
 	ceiling water.Level // the outer pool's level when this one's was last found
 	step    float64     // of its nodes' shares, as a fraction of their ranges
+	moved   clock.Time  // when the level last did
+	anchor  water.Level // where it last stood still; 0 if that is far off
 	needs   []need
 	nodes   int         // with those of the inner pools
 	taken   power.Watts // by needs, at level
@@ -153,6 +155,8 @@ func (p *Pool) SetInertia(inertia Inertia) {
 		return
 	}
 	p.line.inertia = inertia
+	// While nodes skipped changes, no level may have used the whole budget.
+	p.levelStale = p.levelStale || inertia == Inertia{}
 	for _, inner := range p.inner {
 		inner.SetInertia(inertia)
 	}
@@ -202,10 +206,11 @@ func (p *Pool) Taken(l water.Level) power.Watts {
 
 // moveTo calls changed for each node whose share changes.
 func (p *Pool) moveTo(l water.Level, changed func(place int)) {
-	if l == p.level {
+	line := p.lineAt(l)
+	if l == p.level && line == p.line {
 		return
 	}
-	p.level, p.line = l, p.lineAt(l)
+	p.level, p.line = l, line
 	for i := range p.needs {
 		n := &p.needs[i]
 		if share := p.line.share(n); share != n.share {

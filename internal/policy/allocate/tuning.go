@@ -11,10 +11,15 @@ const (
 	// A node's share follows the level in steps: up to its want, of loneStep if it has an agent
 	// to itself, and down to finestStep if it shares one; beyond its want, of spareStep.
 	loneStep, finestStep, spareStep = 1.0 / 36, 1.0 / 100, 1.0 / 6
+	// A level that has stood for stillAfter becomes the anchor, until it is anchorReach steps away.
+	// Sooner or nearer costs more writes, since every node gets one.
+	stillAfter, anchorReach = time.Second, 4
 	// enclaveStep is each node's part in a step of an enclave's share.
 	enclaveStep = 0.001
 	// nodeSlack and rootSlack are what a manager and the root may leave unused.
 	nodeSlack, rootSlack = 0.0008, 0.0003
+	// fewAtLevel is the part of a pool under which the others' margins could cost each of its nodes 8% of its range.
+	fewAtLevel = 0.1
 	// patience is how long a manager keeps to the root's level when that does not suit its offer.
 	patience = 20 * time.Millisecond
 	// inertiaRound is the time in which each node's inertia falls to nothing once.

@@ -1,0 +1,50 @@
+package allocate
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+func TestALevelThatStandsStillGivesEveryNodeExactlyItsShare(t *testing.T) {
+	p := alike(100, Need{power.Normal, span, span, span, span}, 0)
+	p.SetSteps(1)
+	spread := func(now time.Duration, budget power.Watts) (written int, gap int32) {
+		p.SetBudget(budget)
+		p.Pour(clock.Time(now), func(int) { written++ })
+		byShare := func(a, b need) int { return int(a.share - b.share) }
+		return written, slices.MaxFunc(p.needs, byShare).share - slices.MinFunc(p.needs, byShare).share
+	}
+	if _, gap := spread(0, 100_000); gap < 20 {
+		t.Fatalf("shares differ by only %d W, so there are no steps", gap)
+	}
+	if _, gap := spread(stillAfter, 100_000); gap != 0 {
+		t.Errorf("shares still differ by %d W", gap)
+	}
+	if written, _ := spread(stillAfter, 100_500); written > 20 {
+		t.Errorf("%d nodes were written for a small change", written)
+	}
+}
+
+// The node skips all shares near the one that it has, so it is cut far deeper than the budget asks.
+func TestWattsThatInertiaLeftUnusedAreUsedOnceItEnds(t *testing.T) {
+	p := alike(1, Need{power.Normal, span, span, span, span}, 0)
+	p.SetSteps(1)
+	pourUnder := func(budget power.Watts) power.Watts {
+		p.SetBudget(budget)
+		p.Pour(0, func(int) {})
+		return Seat{p, 0}.Share()
+	}
+	pourUnder(1000)
+	p.SetInertia(InertiaAt(0, time.Second))
+	if share := pourUnder(990); share > 970 {
+		t.Fatalf("the node skipped nothing, and has %v", share)
+	}
+	p.SetInertia(Inertia{})
+	if share := pourUnder(990); share < 985 {
+		t.Errorf("the node has %v of 990 W", share)
+	}
+}
