@@ -287,7 +287,7 @@ func (n *member) grant(now, until clock.Time) {
 		Node: n.Node, Serial: n.Serial, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Ramped: e.ramped(), Cause: n.cause(),
-		RootTicks: e.manager.rootTicks(now),
+		RootTicks: e.manager.rootTicks(now), Scarce: e.scarce,
 	}
 	e.manager.out.Send(n.Addr, g)
 }

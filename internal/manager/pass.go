@@ -29,6 +29,7 @@ type passes struct {
 	awake      []*member
 	watched    []*member // for the next recheck
 	raises     ledger.Raises
+	scarce     bool // as in wire.Grant, as of the last sweep
 	raiseWaits bool // for room
 
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
@@ -90,7 +91,7 @@ func (e *enclave) nextPass() clock.Time {
 func (e *enclave) pass(now clock.Time) {
 	e.forgoStaleOffer(now)
 	if now >= e.swept.Add(sweep) || !allFitted(e.limits) { // a takeover may move on without any news of a node
-		e.swept = now
+		e.swept, e.scarce = now, e.whole().pool.FewAtLevel()
 		e.listAll()
 	}
 	if now >= e.rechecked.Add(recheck) {

@@ -18,6 +18,7 @@ type cycle struct {
 	none     bool          // the device is so slow that a probe would last from one cycle to the next
 
 	ahead  time.Duration // the leader's clock, less the device's
+	scarce bool          // as in wire.Grant
 	number time.Duration // of the cycle that the last reading was in
 }
 
@@ -34,7 +35,7 @@ func newCycle(t datasheet.Timing) cycle {
 	c.deadline = max(deadline-c.firstTry, shortestProbeGap)
 	// The period is a little short, so that a probe of one cycle does not reach its deadline before the next.
 	c.period = (c.deadline + untilFree) * 19 / 20
-	if rest := handOver(t) + t.Sample + 3*wire.RootTick; rest < c.period/2 && !c.none {
+	if rest := handOver(t) + t.Sample + 6*wire.RootTick; rest < c.period/2 && !c.none {
 		c.rest = rest
 	}
 	return c
@@ -49,4 +50,22 @@ func (c *cycle) begins(now clock.Time) bool {
 
 func (c *cycle) resting(now clock.Time) bool {
 	return (now.Sub(0)+c.ahead)%c.period >= c.period-c.rest
+}
+
+// yields reports whether the node should now ask for no more than it is sure to use. Even a steady node leaves
+// a few watts unused. Where they are scarce, those of thousands could otherwise keep a small job at its floor for good.
+func (g *Gauge) yields(r reading) bool {
+	p := &g.phases
+	if !g.cycle.scarce || !g.cycle.resting(r.at) {
+		return false
+	}
+	steady := p.level.measured && !p.dipping && !p.remembered
+	return steady && r.setting >= p.level.mean-p.step()
+}
+
+func (g *Gauge) surelyUsed(r reading, tracking bool) float64 {
+	if tracking {
+		return min(r.watts, r.setting)
+	}
+	return g.lowestDemand()*(1-min(g.sheet.Error/3, mostYielded)) - 1
 }

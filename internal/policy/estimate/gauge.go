@@ -59,8 +59,10 @@ func (g *Gauge) SetJob(now clock.Time, job uint32) {
 	g.phases = newPhases(g.sheet, float64(g.belief.Want))
 }
 
-// SetRootTime says what the root leader's clock reads now.
-func (g *Gauge) SetRootTime(now clock.Time, root time.Duration) { g.cycle.ahead = root - now.Sub(0) }
+// SetCycle says what the root leader's clock reads now, and whether watts are scarce, as in wire.Grant.
+func (g *Gauge) SetCycle(now clock.Time, root time.Duration, scarce bool) {
+	g.cycle.ahead, g.cycle.scarce = root-now.Sub(0), scarce
+}
 
 // Assume returns what to believe of a node whose job has changed, until it is measured.
 func Assume(old wire.Belief, job uint32, r datasheet.Range) wire.Belief {
@@ -105,6 +107,7 @@ func (g *Gauge) publish(r reading) {
 	}
 	moved := math.Abs(want-float64(g.belief.Want)) > worthTelling*p.amplitude()
 	moved = moved || math.Abs(watch-float64(g.belief.Watch)) > spareMargin*p.amplitude()
+	moved = moved || g.yields(r) && want < float64(g.belief.Want)
 	if moved || dip != g.belief.Dip || want == most {
 		peak := max(p.high.mean, p.level.mean) + g.margin()
 		g.belief.Want, g.belief.Peak = power.Watts(want), power.Watts(min(peak, most))
@@ -123,6 +126,8 @@ func (g *Gauge) want(r reading) float64 {
 	switch {
 	case p.ridingOut(r.at):
 		return p.high.mean
+	case g.yields(r):
+		return g.surelyUsed(r, tracking)
 	case tracking && r.pinned && !g.last.pinned && p.noise.wide(g.sheet.Sensor):
 		return r.setting + firstTry*(float64(g.sheet.Max)-r.setting)
 	case g.needsMargin(r, tracking):

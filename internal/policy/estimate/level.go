@@ -44,7 +44,7 @@ func (l *level) average(watts, weight float64, sample time.Duration, demand, sen
 	l.drift += (watts - l.mean - l.drift) * weight / recent
 	// Each reading has a fresh error, but a demand's noise may last for many.
 	chance := l.mean * math.Hypot(sensor/math.Sqrt(6*recent), demand/4)
-	longest := max(math.Hypot(demand, sensor)*math.Sqrt(seconds/3)/wander, 1)
+	longest := max(math.Hypot(demand, sensor)*math.Sqrt(seconds/3)/wander, memory.Seconds())
 	if math.Abs(l.drift) > driftStep*chance {
 		longest = min(longest, recent*seconds*2/3)
 	}

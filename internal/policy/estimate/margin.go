@@ -18,7 +18,7 @@ func (g *Gauge) clearOfNoise() float64 {
 // wander returns how far a dip's level may move before that is taken for its end. The
 // deeper the dip and the slower the device, the more such a mistake costs.
 func (g *Gauge) wander() float64 {
-	if !g.phases.dipping || !g.marginsMayLast() {
+	if !g.phases.dipping || !g.marginsMayLast() || g.phases.level.watched > longestWander {
 		return 0
 	}
 	return wanderPerSecond * g.phases.depth() * roundTrip(g.sheet.Timing).Seconds()

@@ -157,7 +157,11 @@ func (p *phases) learn(r, last reading) {
 	if weight <= 0 || r.pinned && underMargin {
 		return
 	}
-	p.noise.learn(min(max(min(l.mean, r.setting)-r.watts, 0), 1.25*amplitude)/l.mean, p.sheet.Sample)
+	top := l.mean
+	if r.pinned {
+		top = min(top, r.setting)
+	}
+	p.noise.learn(min(max(top-r.watts, 0), 1.25*amplitude)/l.mean, p.sheet.Sample)
 	swing := p.noise.ofDemand(p.sheet.Sensor)
 	demand := r.watts + r.hidden(l.mean, swing*l.mean, p.sheet.Device)
 	l.average(min(demand, float64(p.sheet.Max)+amplitude), weight, p.sheet.Sample, swing, p.sheet.Error)

@@ -26,10 +26,8 @@ func (g *Gauge) probe() float64 {
 		return g.held()
 	case l.probe.tried < g.cycle.firstTry:
 		return halfFree(l.mean, g.sheet.Sensor)
-	case rounds == 0:
-		return l.mean + g.margin()
-	default: // a margin of a few watts may be too small for the sharing to notice
-		return l.mean + max(g.margin(), g.phases.step())*math.Pow(3, float64(rounds-1))
+	default: // a margin of a few watts may be lost in the sharing's rounding
+		return l.mean + max(g.margin(), leastProbe*float64(g.sheet.Span()))*math.Pow(3, float64(rounds))
 	}
 }
 
@@ -60,6 +58,9 @@ func (g *Gauge) held() float64 {
 // probeGap returns for how long the node may be pinned before it probes, whatever the cycle. That is the
 // longer, the less it could gain, the longer a probe takes, and the more often it has tried in vain.
 func (g *Gauge) probeGap() time.Duration {
+	if float64(g.belief.Want) >= math.Floor(g.clearOfNoise()) { // it has asked for a margin in vain
+		return shortestProbeGap
+	}
 	if g.cycle.none {
 		return max(shortestProbeGap, 3*g.sheet.Sample)
 	}

@@ -55,6 +55,12 @@ const (
 	// A node that is held at its level, and could want its whole range more, probes after being
 	// pinned for shortestProbeGap. Sooner wastes watts, and later finds a rise later.
 	shortestProbeGap = 2 * time.Second
+	// leastProbe is the smallest margin of a probe, as a fraction of the range.
+	leastProbe = 0.015
+	// mostYielded is the part of its level that a node with a poor sensor gives up, to be sure that it uses the rest.
+	mostYielded = 0.003
+	// A dip's margin allows for wander only for longestWander, since such margins can exceed what the promise of reuse lets last.
+	longestWander = 5 * time.Second
 	// riseServed is the 10 s of the promise of reuse, less some for slow clocks and slower neighbours.
 	riseServed = 8500 * time.Millisecond
 	// A node that is not in a dip watches for a rise only in the lowest idlePart of its range, where a job may start unannounced.

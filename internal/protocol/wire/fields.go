@@ -85,7 +85,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
-	c.flags(&m.Witness, &m.Ack, &m.Ramped)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 }

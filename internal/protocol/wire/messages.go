@@ -100,6 +100,7 @@ type Grant struct {
 	Ack          bool          // answer with a report once the device has taken it
 	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
+	Scarce       bool          // a few throttled nodes pay for all that the others leave unused
 	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
 }
 
