@@ -161,3 +161,11 @@ func TestPartOfAMarginIsGivenUpLikeAWholeOne(t *testing.T) {
 		t.Errorf("%+v", o)
 	}
 }
+
+func TestTheWideMarginOfADeepDipIsGivenUpWithinThePromise(t *testing.T) {
+	r := newRig(named("bmc"), 1, swing(3000, 1300, 10*time.Second, time.Hour))
+	r.run(21 * time.Second)
+	if o := r.run(2 * time.Second); o.wasted > 0.04*1300 {
+		t.Errorf("%+v", o)
+	}
+}

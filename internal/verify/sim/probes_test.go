@@ -95,14 +95,3 @@ func TestAnIdleNodesRiseIsServedInTimeOnTheSlowestDevice(t *testing.T) {
 		})
 	}
 }
-
-// Each idle node's margin is some 80 W while it allows for its dip to wander, and five are over 4% of the cap.
-func TestTheWideMarginsOfADeepDipDoNotLast(t *testing.T) {
-	bmc, _ := datasheet.Named("bmc")
-	s := sixNodes(t, bmc, 18_600, 3100, 3100, 3100, 3100, 3100, 3100)
-	for _, n := range s.world.nodes[:5] {
-		s.setDemand(n, lowest)
-	}
-	s.save(state.Request{Kind: state.SetCap, Watts: 8700})
-	s.settle()
-}
