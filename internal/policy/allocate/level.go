@@ -20,7 +20,7 @@ func (p *Pool) pourUnder(now clock.Time, ceiling water.Level, changed func(place
 		p.levelStale, p.ceiling = false, ceiling
 		p.follow(now, changed)
 	}
-	p.anchorIfStill(now, changed)
+	p.alignIfStill(now, changed)
 	due := clock.Never
 	if p.waitUntil != 0 {
 		due = p.waitUntil

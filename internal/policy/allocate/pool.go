@@ -48,7 +48,7 @@ type Pool struct {
 	ceiling water.Level // the outer pool's level when this one's was last found
 	step    float64     // of its nodes' shares, as a fraction of their ranges
 	moved   clock.Time  // when the level last did
-	anchor  water.Level // where it last stood still; 0 if that is far off
+	aligned water.Level // where it last stood still; 0 if that is far off
 	needs   []need
 	nodes   int         // with those of the inner pools
 	taken   power.Watts // by needs, at level

@@ -11,9 +11,9 @@ const (
 	// A node's share follows the level in steps: up to its want, of loneStep if it has an agent
 	// to itself, and down to finestStep if it shares one; beyond its want, of spareStep.
 	loneStep, finestStep, spareStep = 1.0 / 36, 1.0 / 100, 1.0 / 6
-	// A level that has stood for stillAfter becomes the anchor, until it is anchorReach steps away.
+	// A level that has stood for stillAfter has the steps aligned to it, until it is alignedFor steps away.
 	// Sooner or nearer costs more writes, since every node gets one.
-	stillAfter, anchorReach = time.Second, 4
+	stillAfter, alignedFor = time.Second, 4
 	// enclaveStep is each node's part in a step of an enclave's share.
 	enclaveStep = 0.001
 	// nodeSlack and rootSlack are what a manager and the root may leave unused.

@@ -24,7 +24,7 @@ type waterline struct {
 	tier uint8 // the one being filled
 	// In it, the level is that many steps, in parts of a whole one. A step is in parts of a whole range.
 	steps, step int64
-	anchor      int64 // the level at which all nodes have a step, in the units of steps; 0 for none
+	aligned     int64 // the level at which all nodes have a step, in the units of steps; 0 for none
 	inertia     Inertia
 }
 
@@ -36,8 +36,8 @@ func (p *Pool) lineAt(l water.Level) waterline {
 	}
 	inSteps := func(l water.Level) int64 { return int64(max(float64(l)-float64(tier), 0) / step * whole) }
 	w := waterline{tier: uint8(tier), steps: inSteps(l), step: int64(math.Ceil(step * whole)), inertia: p.line.inertia}
-	if int(p.anchor) == tier {
-		w.anchor = inSteps(p.anchor)
+	if int(p.aligned) == tier {
+		w.aligned = inSteps(p.aligned)
 	}
 	return w
 }
@@ -62,13 +62,13 @@ func (w *waterline) share(n *need) int32 {
 }
 
 // depth returns the node's nearest step to the level. Its dither shifts its steps, so nodes move one
-// after another as the level does, and none is more than half a step away. Around an
-// anchor all have the same steps, and the dither decides only when each takes the next.
+// after another as the level does, and none is more than half a step away. Aligned
+// steps are the same for all, and the dither decides only when each takes the next.
 func (w *waterline) depth(n *need) int32 {
 	level := w.steps * w.step >> 16
 	depth := (w.steps + int64(int16(n.dither-uint16(w.steps)))) * w.step >> 16
-	if w.anchor != 0 {
-		depth = (w.anchor + (w.steps-w.anchor+int64(n.dither))&^(whole-1)) * w.step >> 16
+	if w.aligned != 0 {
+		depth = (w.aligned + (w.steps-w.aligned+int64(n.dither))&^(whole-1)) * w.step >> 16
 	}
 	// The ends of the tier are steps too.
 	if depth < 0 || depth > 2*level {
