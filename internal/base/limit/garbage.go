@@ -21,14 +21,14 @@ const (
 // Each collection waits several times for every thread. On a machine that is short of cores,
 // that holds up the loop that renews leases for tens of milliseconds. The collector lets garbage
 // grow by as much as is in use, so an unused block puts it off by a fixed amount. A higher GOGC
-// would do so by a multiple, which a large cluster's root cannot spare. A heap that is larger than
-// the block has that room already, and gets none.
+// would do so by a multiple, which a large cluster's root cannot spare. A heap that, with
+// the stacks, is larger than the block has that room already, and gets none.
 func SpaceCollections(ctx context.Context) {
 	var s slack
-	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for tick := time.Tick(lookGap); ctx.Err() == nil; <-tick {
 		metrics.Read(heap)
-		s.look(time.Now(), heap[0].Value.Uint64(), heap[1].Value.Uint64())
+		s.look(time.Now(), heap[0].Value.Uint64(), heap[1].Value.Uint64()+heap[2].Value.Uint64())
 	}
 	runtime.KeepAlive(s.block)
 }
