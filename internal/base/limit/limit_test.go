@@ -245,5 +245,14 @@ func TestOrdinaryWorkPausesForUrgentWorkAndKeepsHalfTheTime(t *testing.T) {
 		time.AfterFunc(10*time.Millisecond, p.Claim())
 		late()
 		want(10*time.Millisecond, "the release of an earlier pause")
+
+		time.Sleep(10 * time.Millisecond)
+		time.AfterFunc(10*time.Millisecond, p.Claim())
+		for range 4 * resumedAtOnce {
+			go p.Yield(t.Context())
+		}
+		synctest.Wait()
+		want(10*time.Millisecond+4*resumeGap, "behind a crowd")
+		time.Sleep(resumeGap) // for the goroutine that woke it
 	})
 }

@@ -2,9 +2,12 @@ package limit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
+
+const resumedAtOnce, resumeGap = 25, time.Millisecond
 
 // Precedence pauses ordinary work while urgent work is under way. Goroutines have no
 // priorities, so urgent work would otherwise queue behind the rest at each of its steps.
@@ -19,9 +22,9 @@ type Precedence struct {
 }
 
 type pause struct {
-	began  time.Time
-	claims int
-	over   chan struct{}
+	began   time.Time
+	claims  int
+	waiting []chan struct{}
 }
 
 // NewPrecedence takes the longest that one pause may last.
@@ -35,7 +38,7 @@ func (p *Precedence) Claim() (release func()) {
 		return func() {}
 	}
 	if p.pause == nil {
-		begun := &pause{began: time.Now(), over: make(chan struct{})}
+		begun := &pause{began: time.Now()}
 		time.AfterFunc(p.longest, func() {
 			p.mu.Lock()
 			defer p.mu.Unlock()
@@ -57,21 +60,41 @@ func (p *Precedence) Claim() (release func()) {
 
 func (p *Precedence) end(ended *pause) {
 	if p.pause == ended {
-		close(ended.over)
+		go resume(ended.waiting)
 		p.pause, p.rested = nil, time.Now().Add(time.Since(ended.began))
 	}
 }
 
-// Yield returns once the present pause is over, or ctx has ended.
+// Yield returns once the present pause is over and those that it held longer have gone on, or ctx has ended.
 func (p *Precedence) Yield(ctx context.Context) {
-	p.mu.Lock()
-	present := p.pause
-	p.mu.Unlock()
-	if present == nil {
+	turn := p.queue()
+	if turn == nil {
 		return
 	}
 	select {
-	case <-present.over:
+	case <-turn:
 	case <-ctx.Done():
+	}
+}
+
+// queue returns nil if there is no pause.
+func (p *Precedence) queue() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pause == nil {
+		return nil
+	}
+	turn := make(chan struct{})
+	p.pause.waiting = append(p.pause.waiting, turn)
+	return turn
+}
+
+// resume wakes a few at a time. Thousands at once would hold up urgent work as much as they did before the pause.
+func resume(waiting []chan struct{}) {
+	for group := range slices.Chunk(waiting, resumedAtOnce) {
+		for _, turn := range group {
+			close(turn)
+		}
+		time.Sleep(resumeGap)
 	}
 }
