@@ -77,6 +77,20 @@ so copying now rests for as long as it works.
 
 An empty root copied a full archive in 19 s, before the rests were added. The [manual](../docs/past.md#where-it-is-kept) has the times of `job show` and `usage`.
 
+## Under a flood of notices
+
+None of that was measured under load, and `crowd overload` then took a root to 985 MB and a lowering to 456 ms. Profiles of the leader and the managers showed why.
+
+| Cause | Share | Change |
+|---|---|---|
+| Each job got a map sized for all its nodes, and lingered for 30 s whatever their number | about 330 MB of the peak | Maps grow as needed. The oldest ended jobs stop lingering past 300,000 tallies |
+| A start on shared nodes told the book of all 32 jobs of each | 3 of the leader's 35 s of CPU | Only jobs that gain or lose nodes are told |
+| The book was encoded into one growing buffer | up to 2.6 s of copying | It is saved a run at a time, and without the runs that are archived |
+| A manager sent all its tallies to five roots every 200 ms | 38% of the managers' time, and 50,000 datagrams a second at the roots | One a second for each node, the newest of each: 5%, and 16,000 |
+
+Sending tallies to the leader alone would have cut the datagrams fivefold too, but it leaves the load on the one root that matters, and an election would lose counts. It was not built.
+The price of the pace is a gap in the records of jobs that last under a second on most of a manager's nodes.
+
 ## What went wrong
 
 - A job whose start and end both met an election was 2.7% off. Notices are now dated from the client's first try.

@@ -59,6 +59,20 @@ The lab counts the scheduler's first list once for each of its 8,200 jobs, so th
 Names in an array of their own, lines resolved on several cores, and a parser written by hand might each save 15 to 40 ms. The sum would still
 be near 100 ms, so none was built. In a burst of single notices the limit is now the goroutine that serves the one HTTP/2 connection, at about 0.1 ms for each.
 
+The first of those was built later (d4111b5), with a guess at each range's place from its number. On a busy host it took the first list from 108 to 83 ms, and one that
+changes nothing from 78 to 57, before a last step that lets such a list visit no node. What is left is one cache miss for each node that gets a job. Traced on
+that host, the whole call took about 50 ms to parse, 20 to hash, count and encode, 15 to replicate, and 55 to 100 to decode and apply. No one stage is the bottleneck.
+
+Two designs would remove stages, and neither was built, since each needs the other to move the p99: jobs kept in an array by place and not in the nodes, with one pass of
+parsing; and a call that carries many notices in one log entry. Slurm's hooks send one notice each, so they would gain nothing from the second.
+
+## What the records of jobs cost at this size
+
+At 100,000 nodes, a fifth of a follower's time went to the book, and the leader's loop spent a twelfth of its own on jobs' keys, which are now kept. Three more costs follow
+from the code. A large job's end sent each root about 4,000 datagrams of tallies within 200 ms, just as its watts were handed on. The book was saved as one value of some 20 MB,
+whose copying the collector must wait for. And all five roots saved it in the same instant, on their logs' disks. All three are [gone](job-records.md#under-a-flood-of-notices),
+but **`giant-day` has not been run since**, so it is not known whether they caused the late starts and the election.
+
 ## Every run
 
 `giant-day` on the 37 machines, other than the final runs at 81d6946, which are in [performance](../docs/performance.md). Each row had new machines.
