@@ -42,6 +42,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [managers-cores](managers-cores.md) | What do managers spend their cores on, and where does the loss on ideal devices go? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
+| | [node-keys](node-keys.md) | How is one node's key ended with no stop? |
 | | [device](device.md) | How does a setting outlive its agent? |
 | | [drivers](drivers.md) | How does a loop that must not wait drive slow hardware? |
 | | [dead-nodes](dead-nodes.md) | What happens to datagrams for machines that are off? |
@@ -63,5 +64,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [checking circuits](checking-circuits.md) | How are circuits checked, and what did that find? |
 | | [simulator](simulator.md) | What do the seeds check, and what did they find? |
 | | [rule-removal](rule-removal.md) | Is each safety rule needed, and would its loss be noticed? |
+| | [tests-on-busy-machines](tests-on-busy-machines.md) | Why did tests of real clusters fail under load? |
+| | [reading-the-root](reading-the-root.md) | What could a new reader not follow in the root, and why does the cold start stay? |
+| | [reading-the-rigs](reading-the-rigs.md) | What could one not follow in the auditor, simulator and page, and which checks were too loose? |
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |
 | | [promise-check-circuits](promise-check-circuits.md) | Do they with circuits, limits and half failures? |

@@ -47,7 +47,8 @@ func (e *enclave) groupByJob() {
 		if n.Job != 0 && e.jobs[n.Job] == nil {
 			e.jobs[n.Job] = cmp.Or(known[n.Job], new(job))
 		}
-		if n.job = e.jobs[n.Job]; n.job != nil {
+		n.job = e.jobs[n.Job]
+		if n.job != nil {
 			n.place.Rank = len(n.job.members)
 			n.job.members = append(n.job.members, n)
 			n.job.Nodes = len(n.job.members)
