@@ -71,9 +71,9 @@ type Seat struct {
 // Reset takes out all nodes and inner pools, and puts the pool within outer, which may be nil.
 // outer must have been reset first.
 func (p *Pool) Reset(outer *Pool) {
-	version := p.version
+	version, moved, aligned := p.version, p.moved, p.aligned
 	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, shared: p.shared, root: p.root, level: p.level, line: p.line, needs: p.needs[:0]}
-	p.version = version
+	p.version, p.moved, p.aligned = version, moved, aligned
 	p.line.inertia = Inertia{}
 	if outer != nil {
 		outer.inner = append(outer.inner, p)
