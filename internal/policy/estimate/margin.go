@@ -49,7 +49,9 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 		longest *= 2
 	}
 	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)
-	mayWatch := g.phases.level.watched < longest && !g.cycle.resting(r.at)
+	watched := g.phases.level.watched
+	pauses := g.cycle.resting(r.at) && watched > usualDip // a short dip's end is too likely to be missed
+	mayWatch := watched < longest && !pauses
 	return g.phases.remembered || mayWatch && g.worthWatching(r.at, hidden)
 }
 
