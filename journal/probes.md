@@ -36,17 +36,52 @@ restarts the wait, and a probe first tries the setting under which half of the r
 
 The day's score beats the best poller's on 39 of the 40, against 37 before. The other has a 500 ms write, no settle and a 1 s sensor: 5.88 against 5.75, from 6.45.
 
-**Left.** The three days that break have a 500 ms write, a settle under 500 ms, and 3% error or 2% bias. With no noise, a node that is held low is owed
-all of it, and one that is held high wastes all of it. Most that break have an error or a bias of 2% or more. On some with nearly exact sensors the level creeps up instead, as pinned readings are given too wide a range.
+That left a noiseless job breaking `reuse` on half of the devices, and about one seed in 200,000 failing.
 
-A day of 2,400 nodes with a 200 ms write, a 400 ms settle and 2% error also breaks, as it did before, and by more: its best moment in the worst 10 s
-owes 1.1% against 0.5 to 0.7. Jobs ending and dipping keep 3% of the cap unused all that time. I did not find which change widened it.
+## Learning the gain, and probing together
 
-Of 250,000 seeds at 97111d7, 5 missed `reuse`. Four led to changes here, and one is owed to the sharing's steps. Seed 14550 is left: its job ends late, on the
-slowest device, with the demand still at its highest, and finding that takes two handovers.
+The design at 58aec54 lost to that of 461f649 and 564e7ff. With no noise, the watts that stay owed come from three things.
 
-At 81d6946, 1 of the first 200,000 failed. In seed 67768, six nodes with a 2 s settle and 2% error keep over 4% of the cap in margins and probes, since a probe
-there lasts longer than the gap between two. Ending a watch whose margin is only partly granted, which it also showed, does not mend it.
+| Cause | Change |
+|---|---|
+| A hidden bias holds each node that far from its demand | A reading over the setting, less the error, is a gain that the sensor has at least. The highest is kept, and a node is held a little low until it is known. |
+| Pinned readings stood for a range, so only the noise's lower edge was learned, and the level crept up | With the gain known they count for what they are, plus what the noise hides. |
+| A probe must be about twice the error high for a round trip, every 8 s: 0.6% on average with a 2% error and a 200 ms write | All like devices probe at once, by the root leader's clock. That wastes no less on average, but nothing is out in between. |
+
+This sweep has 40 devices with `error` to 3% and `bias` to 5%, and 64 nodes, of which 50 run the steady job and 14 a low-priority one. The days have 480 nodes.
+
+| Devices on which `reuse` breaks | Half idle | 2% noise | No noise | Rise of 12–16% | Rise at equal priority | Changes under 3% | No noise, near `max` | Day |
+|---|---|---|---|---|---|---|---|---|
+| 4a3340f | 4 | 4 | 17 | 17 | 1 | 18 | 16 | 3 |
+| 4e6ef64 | 0 | 1 | 4 | 4 | 0 | 9 | 5 | 0 |
+| Mean `misplaced_pct`, before | 1.20 | 1.67 | 1.50 | 2.57 | 2.29 | 1.89 | 1.24 | 3.94 |
+| and after | 1.16 | 1.51 | 1.25 | 2.35 | 1.78 | 1.71 | 1.02 | 3.90 |
+
+All that still break have a 3% error, but for four under small changes. [Devices](../docs/device.md#what-a-poor-sensor-costs) has the arithmetic. It bounds this
+way of averaging, not every estimator: pooling a job's readings would see a small change sooner, and was not built.
+
+The days gained little. On 640 nodes and four seeds, with the changes to [turns](turns.md) of the same hour: `inband` 1.64 to 1.62, `bmc` 5.39 to 5.32, `mixed` 2.95 to 2.96,
+`rough` 0.323 to 0.332, `halcyon` 0.297 to 0.306. Switching the new parts off one at a time won back only 0.002 of the last, so its cause is not known. The estimator grew by about 300 lines.
+
+**A small job paid for everyone's margins.** Each noisy node on `ideal` leaves about 5 W unused, so 9,500 of them kept 64 low-priority nodes at their floors. They now yield
+at the end of each cycle. That keeps the promise, which asks for one good moment in 10 s, but the small job is still short for most of the time. Yielding everywhere
+cost `rough-day` 0.009, so it is done only in enclaves with few throttled nodes.
+
+**Steps were worse than an equal split** on Aurora's flat trace, since half of the throttled nodes are under their shares: 0.111 on `ideal` against 0.06. Steps of half a
+watt while the level stood still gave 0.099 with 70% more writes, as any dip ended them. Aligning the steps to the still level gives 0.049 with no more writes.
+`inband` went from 0.165 to 0.12 and `bmc` from 0.18 to 0.15, so on those it is still worse than leaving things alone.
+
+## What rare seeds showed
+
+Seeds with only odd devices and further changes of demand showed these at one in 25 to 2,500.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 14550 at 97111d7 | A margin of a few watts was lost in the sharing's rounding, or waited behind larger raises: 7 s on `bmc` | A probe is at least 1.5% of the range, and a node's last few watts are served first. That mended 4 of 6 devices that found a rise too late; serving raises by age mended 1. |
+| 67768 at 81d6946 | With a 2 s `settle`, a probe outlasts the wait for the next | Such a device keeps a small margin, and probes only after a run of pinned readings. Its test passes on the old code too: only that seed's luck kept 4% unused for 13 s. |
+| 2097969 at 97111d7 | Not the steps: a level that was found under inertia stayed once the inertia had ended | The level is found again then. |
+| New | A node's level followed its margin up, so the margin was never whole | Pinned readings under a margin are not learned from. |
+| New | On a clock 5% fast, or when two writes landed at once, a reading held a setting that the agent did not count, and the gain came out too high | Windows allow for drift, and the gain is taken over the most that the node may have been let draw. |
 
 ## Tried and dropped
 
@@ -61,5 +96,7 @@ there lasts longer than the gap between two. Ending a watch whose margin is only
 | Skipping small changes of the level on devices with slow writes | Never better, and up to 0.2 worse. |
 | Waiting longer for first dips on `bmc`, or waiting unless most falls were long | Days 0.02 to 0.04 better, MLPerf 0.5 worse. |
 | Asking for part of the margin first, on any ideal device | `small-day`: 0.42 to 0.44 against 0.416. Kept only for wide noise, where `noisy` went from 1.10 to 1.05. |
-
-Not built: probing all nodes at the same instants. It would satisfy `reuse`, which needs only one good moment in 10 s, and waste no less.
+| Forgetting the gain after 100 to 200 readings | Each round lost a little of it, and the level rose to match: 2% in 50 s. It is now forgotten only when readings follow the setting down, or have relied on it for 30 s. |
+| Making a probe last until the level's doubt was small | `reuse` broke on 2 more devices near `max`, and on none fewer. |
+| A memory of 1 s for exact sensors | No better on any load. |
+| Pausing every margin at the end of a cycle | `mixed-day` 3.03 against 2.96. Only margins older than 2 s pause. |
