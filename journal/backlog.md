@@ -65,3 +65,4 @@ Under a pace of 400 ms, a swing's news waited as long as noise did, and each of 
 
 Coarser steps and shorter turns gained nothing. On real processes, with the host's other cores overloaded, a bolder form of the change took that stretch from 2.7 to 2.0, and
 `reuse` broke both times. Renewals and news alone then take 12,000 datagrams a second, at 25 µs each, which is 0.3 of the half core.
+The whole scenario broke it there too, at 2.6%, and on a full core misplaced 0.76. Neither was run on a quiet host.

@@ -37,6 +37,9 @@ A summary now has only the parts that changed, and all of them every 100 ms. On 
 score. With the [gap between turns](managers-cores.md), real managers of 4,800 nodes fell from 1.76 cores to 1.30, and the roots stayed at 1.24. An offer still has every part,
 since a confirmation must cover them all. Rebuilding pools for a new roster is 0.4% of a manager, and lines for new wiring 1% of the roots, so both stay simple.
 
+That does not make the whole day fit 14 slow cores, where agents and managers alone want 10. It misplaced 1.7 and 2.9%, with one drop in all, against 3.0% and 5,856 drops
+before. `reuse` broke in all three runs.
+
 A raise was counted once for its enclave and again for each part when the leader weighed a log entry. Counted once, circuits bring 14% more entries, not 18%.
 
 ## What went wrong
