@@ -94,10 +94,11 @@ The price of the pace is a gap in the records of jobs that last under a second o
 ## What went wrong
 
 - A job whose start and end both met an election was 2.7% off. Notices are now dated from the client's first try.
+- Notices were dated by the leader's own clock. One that was an hour fast put a job's start after its end, and its energy was lost with no gap shown. Each root now corrects its clock by the majority's.
+- A closed tally's three sends went a second apart while the next job was young, so a power cut of all roots just after an end lost the whole job. They are now at least 5 s apart.
 - Leaving `copying` as soon as one other root had been read to its end let a leader answer from half an archive, while it still read the third root's.
 
 ## Left out
 
 - A shared node's energy is not split. The other jobs show a gap.
 - A long job counts on the day that it ends. Spreading it would need its energy by day, which nobody counts.
-- Notices are dated by the leader's own clock, so one that is a day wrong dates them wrongly.

@@ -15,7 +15,8 @@ const (
 	// A report carries the tallies at most this often, and as often as that while its job is young.
 	minTallyGap, maxTallyGap = time.Second, 5 * time.Second
 
-	// A closed tally is sent this many times, since any one may be lost with its manager.
+	// A closed tally is sent this many times, at least maxTallyGap apart. Any one may be lost with its manager,
+	// and all that come within seconds may be lost if the roots' power fails before they have written the job.
 	closedSends = 3
 	// maxClosed is how many fit a report.
 	maxClosed = 3
@@ -49,6 +50,7 @@ type tally struct {
 	began             clock.Time
 	edges             wire.Edges
 	sends             int
+	resend            clock.Time // once it is closed
 
 	measured, missed time.Duration
 	joules, withheld float64
@@ -113,8 +115,10 @@ func (t *tallies) report(now clock.Time) []wire.Tally {
 		t.sent = append(t.sent, t.open.onWire(now, nil))
 	}
 	for i := range t.closed {
-		t.sent = append(t.sent, t.closed[i].onWire(now, new(t.closed[i].edges)))
-		t.closed[i].sends++
+		if c := &t.closed[i]; now >= c.resend {
+			t.sent = append(t.sent, c.onWire(now, new(c.edges)))
+			c.sends, c.resend = c.sends+1, now.Add(maxTallyGap)
+		}
 	}
 	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool { return c.sends == closedSends })
 	return t.sent

@@ -67,3 +67,21 @@ func TestTheRecentDrawKeepsItsStepsThroughNoiseAndOlderSwings(t *testing.T) {
 		t.Errorf("the last 2.5 s had %.0f J, want %.0f: %+v", joules, want, r.onWire())
 	}
 }
+
+func TestAClosedTallyIsStillSentTenSecondsIntoTheNextJob(t *testing.T) {
+	const period = 100 * time.Millisecond
+	var counts tallies
+	var lastSent clock.Time
+	counts.setJob(0, period, 7)
+	counts.setJob(0, period, 8)
+	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(period) {
+		for _, sent := range counts.report(now) {
+			if sent.Closed() {
+				lastSent = now
+			}
+		}
+	}
+	if since := lastSent.Sub(0); since < 10*time.Second || since > 20*time.Second {
+		t.Errorf("it was last sent after %v", since)
+	}
+}

@@ -159,6 +159,7 @@ func (s *server) captureSummary() (*summary, error) {
 		err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) {
 			began := time.Now()
 			captured = overview.CaptureSummary(now, r, earlier)
+			captured.Ahead = time.Since(s.root.Now())
 			s.summaries.gap = min(max(summaryGap, time.Since(began)*summaryRest), summaryLife)
 		})
 		if err != nil {

@@ -175,7 +175,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	for _, replica := range status.Replicas {
 		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
 	}
-	collectCluster(out, summary.described())
+	collectCluster(out, summary.described(), summary.AgreedTime())
 	collectEnclaves(out, summary.EnclaveTotals())
 	collectPriorities(out, c.root.Jobs().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
@@ -201,7 +201,7 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 	}
 }
 
-func collectCluster(out emitter, s api.Status) {
+func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "cap_watts", "The cap as last saved.", s.CapW)
 	gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
 	collectSchedule(out, s)
@@ -224,7 +224,7 @@ func collectCluster(out emitter, s api.Status) {
 	gauge(out, "jobs", "Announced jobs.", s.Jobs)
 	var age time.Duration
 	if len(s.Pending) > 0 && !s.Pending[0].Time.IsZero() {
-		age = s.Time.Sub(s.Pending[0].Time)
+		age = now.Sub(s.Pending[0].Time)
 	}
 	gauge(out, "oldest_pending_change_seconds", "Age of the oldest change that is saved but not enforced, or 0.", age.Seconds())
 	warnings := map[string]int{}

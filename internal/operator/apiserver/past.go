@@ -34,7 +34,7 @@ func unreadable(err error) *api.Problem {
 }
 
 func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.UsageReport], _ error) {
-	q, today := *in, joblog.DayOf(time.Now()).Time()
+	q, today := *in, joblog.DayOf(s.root.Now()).Time()
 	if q.Until.IsZero() {
 		q.Until = today
 	}

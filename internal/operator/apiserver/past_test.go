@@ -184,3 +184,27 @@ func TestAJobsRecordNamesTheRamp(t *testing.T) {
 	isRamp := func(h api.Hold) bool { return h.Code == "ramp" }
 	r.awaitJob("7", "a hold by the ramp", func(j api.JobReport) bool { return slices.ContainsFunc(j.ThrottledBy, isRamp) })
 }
+
+func TestALeadersWrongClockChangesNoJobsRecord(t *testing.T) {
+	r := start(t)
+	ctx := t.Context()
+	r.StartNodes()
+	r.Roots[1].ClockError = time.Hour
+	for first := true; first || r.leader() != 1; first = false {
+		restarted := r.leader()
+		if first {
+			restarted = 1
+		}
+		r.StopRoot(restarted)
+		r.StartRoot(restarted)
+		r.Await("every root", func(s api.Status) bool { return len(s.Warnings) == 0 })
+	}
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+	r.awaitJob("7", "tallies and no gap", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 })
+	r.StopRoot(1)
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+	job := r.awaitJob("7", "its energy", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 && !j.Running })
+	if job.Started.After(time.Now()) {
+		t.Errorf("it is dated %v", job.Started)
+	}
+}

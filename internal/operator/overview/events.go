@@ -42,7 +42,7 @@ func (w *Watcher) Follow(now time.Time, leader int, s *state.State) {
 func (w *Watcher) Lead(id int, term uint64, s *Summary) (events []state.Request) {
 	add := func(kind state.Kind, text string) {
 		if text != "" {
-			events = append(events, state.Request{Kind: kind, Title: text, At: s.Time.UnixMilli()})
+			events = append(events, state.Request{Kind: kind, Title: text, At: s.AgreedTime().UnixMilli()})
 		}
 	}
 	if term != w.term {

@@ -24,7 +24,8 @@ const maxPending = 20
 // Summary describes the cluster down to its enclaves.
 type Summary struct {
 	Stamp
-	Time time.Time
+	Time  time.Time
+	Ahead time.Duration // by how much Time is ahead of a majority of the roots' clocks
 
 	view             root.View
 	enclaves         []enclave
@@ -77,6 +78,9 @@ type pending struct {
 	state.Pending
 	waiting, circuits []string
 }
+
+// AgreedTime returns Time as a majority of the roots would give it. Requests are dated so.
+func (s *Summary) AgreedTime() time.Time { return s.Time.Add(-s.Ahead) }
 
 // CaptureSummary costs a step for each enclave and circuit, for each node that a change waits
 // for, and for each node of an enclave that is in trouble. earlier may be nil.

@@ -163,7 +163,7 @@ func (s *Summary) warnOfSilence(w *warnings, status api.Status) {
 
 func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 	for _, p := range status.Pending {
-		age := s.Time.Sub(p.Time)
+		age := s.AgreedTime().Sub(p.Time)
 		isRecovery := p.Time.IsZero() || p.Action == string(state.Restored) // which has warnings of its own
 		if isRecovery || age <= overdue+s.settle {
 			continue
@@ -184,7 +184,7 @@ func (s *Summary) warnOfChanges(w *warnings, status api.Status) {
 func (s *Summary) warnOfScheduler(w *warnings) {
 	const quiet = 2 * time.Minute
 	last := s.Reconciled
-	age := s.Time.Sub(time.UnixMilli(last.At))
+	age := s.AgreedTime().Sub(time.UnixMilli(last.At))
 	hasToken := slices.ContainsFunc(s.Accounts, func(a state.Account) bool { return a.Name == last.Actor })
 	if hasToken && age > quiet {
 		w.add("scheduler_quiet", "the scheduler has sent no list of jobs for %s, so jobs and priorities may be out of date: "+

@@ -29,6 +29,8 @@ const (
 
 // Keeper runs one root's Book and archive beside its loop, which never waits for either.
 type Keeper struct {
+	Now func() time.Time // may be replaced before the first use
+
 	follower Follower // belongs to the loop
 	inbox    chan func(*Book)
 	file     file
@@ -45,7 +47,7 @@ type Keeper struct {
 
 // Open returns the keeper of a data directory. If the archive cannot be read, its running jobs start empty.
 func Open(dir string, log *slog.Logger) *Keeper {
-	k := &Keeper{inbox: make(chan func(*Book), maxWaiting), file: file{path: filepath.Join(dir, FileName), log: log}}
+	k := &Keeper{Now: time.Now, inbox: make(chan func(*Book), maxWaiting), file: file{path: filepath.Join(dir, FileName), log: log}}
 	err := k.file.use(func(a *archive) (err error) {
 		k.book, err = a.book()
 		return err
@@ -84,7 +86,7 @@ func (k *Keeper) Tallied(m wire.Message) {
 }
 
 func (k *Keeper) post(f func(b *Book, now int64)) bool {
-	now := time.Now().UnixMilli()
+	now := k.Now().UnixMilli()
 	select {
 	case k.inbox <- func(b *Book) { f(b, now) }:
 		return true
@@ -100,7 +102,7 @@ func (k *Keeper) withBook(f func(b *Book, now int64)) {
 	for range len(k.inbox) {
 		(<-k.inbox)(k.book)
 	}
-	f(k.book, time.Now().UnixMilli())
+	f(k.book, k.Now().UnixMilli())
 }
 
 // Run returns once ctx has ended. Call Close afterwards.
@@ -179,7 +181,7 @@ func (k *Keeper) report(err error) {
 
 // AwaitTallies waits a moment for the last tallies of a job that has just ended, or with no id of any.
 func (k *Keeper) AwaitTallies(ctx context.Context, id string) {
-	asked := time.Now().UnixMilli()
+	asked := k.Now().UnixMilli()
 	for awaits := true; ctx.Err() == nil; time.Sleep(readGap / 4) {
 		k.withBook(func(b *Book, now int64) { awaits = b.awaitsTallies(now, asked, id) })
 		if !awaits {

@@ -96,8 +96,10 @@ func (r *run) record(now int64) Record {
 		fitted := r.fit(&h)
 		measured.add(fitted)
 		sums.Withheld += int64(h.Tally.Withheld)
+		left := fitted.millis // a node that heard late of the end has counted more
 		for cause, span := range h.Tally.Throttled {
-			throttled[cause] += min(int64(span), fitted.millis)
+			part := min(int64(span), left)
+			throttled[cause], left = throttled[cause]+part, left-part
 		}
 		missed += int64(h.Tally.Missed)
 		if !h.Tally.Closed() && now-h.At <= tallyAge {

@@ -27,6 +27,7 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 		h.links.Flush()
 		next = min(next, h.root.Step(now))
 	}
+	h.checkWall()
 	h.publish()
 	return next
 }

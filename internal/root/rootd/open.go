@@ -116,13 +116,14 @@ func (s *Server) load() (err error) {
 	}
 	s.replica, err = consensus.New(consensus.Config{
 		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without, Patient: c.Patient,
-		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry, Wall: func() time.Time { return time.Now().Add(c.ClockError) },
+		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry, Wall: s.ownWall,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {
 		return err
 	}
 	s.jobs = joblog.Open(c.DataDir, c.Log)
+	s.jobs.Now = s.Now
 	if c.Records != nil { // before the cluster exists, since only until then can a restore be done again
 		c.Log.Info("restoring the records of jobs")
 		if err := s.jobs.Import(c.Records); err != nil {

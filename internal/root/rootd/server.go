@@ -102,6 +102,7 @@ type Server struct {
 	links   *peers.Links
 	http    *http.Server
 	jobs    *joblog.Keeper
+	wall    agreedWall
 	peerKey string
 	secret  seal.Key
 

@@ -1,0 +1,66 @@
+package rootd
+
+import (
+	"sync/atomic"
+	"time"
+
+	"wattlease/internal/root/consensus"
+)
+
+const (
+	// wallGap is how often a root compares its wall clock with the others'.
+	wallGap = 100 * time.Millisecond
+	// wallTolerance is how far outside the majority's bounds a time may lie and still be used.
+	wallTolerance = 100 * time.Millisecond
+)
+
+// agreedWall is this root's wall clock, put right if a majority says that it is wrong. A leader whose
+// own was an hour fast would date a job's start after its end, and the job's energy would be lost.
+type agreedWall struct {
+	last atomic.Pointer[wallCheck]
+}
+
+// wallCheck ties the agreed time to the steady clock, so that a step of the wall clock does not show.
+type wallCheck struct {
+	agreed time.Time
+	at     time.Time
+}
+
+// check is called on the loop. own is what this root's wall clock says.
+func (w *agreedWall) check(own time.Time, majority consensus.Time) {
+	fits := func(t time.Time) bool {
+		return majority.Earliest.Sub(t) <= wallTolerance && t.Sub(majority.Latest) <= wallTolerance
+	}
+	agreed := w.now(own)
+	switch {
+	case fits(own):
+		agreed = own
+	case !fits(agreed): // otherwise it stays, as the bounds move with every hello
+		agreed = majority.Earliest.Add(majority.Latest.Sub(majority.Earliest) / 2)
+	}
+	w.last.Store(&wallCheck{agreed.Round(0), time.Now()})
+}
+
+// now returns own until a majority has been heard.
+func (w *agreedWall) now(own time.Time) time.Time {
+	last := w.last.Load()
+	if last == nil {
+		return own
+	}
+	return last.agreed.Add(time.Since(last.at))
+}
+
+func (s *Server) ownWall() time.Time { return time.Now().Add(s.config.ClockError).Round(0) }
+
+// checkWall is called on the loop.
+func (s *Server) checkWall() {
+	if last := s.wall.last.Load(); last != nil && time.Since(last.at).Abs() < wallGap {
+		return
+	}
+	if majority, known := s.replica.Time(); known {
+		s.wall.check(s.ownWall(), majority)
+	}
+}
+
+// Now returns the time by a majority of the roots' wall clocks. Requests and the records of jobs are dated by it.
+func (s *Server) Now() time.Time { return s.wall.now(s.ownWall()) }
