@@ -68,8 +68,8 @@ at the end of each cycle. That keeps the promise, which asks for one good moment
 cost `rough-day` 0.009, so it is done only in enclaves with few throttled nodes.
 
 **Steps were worse than an equal split** on Aurora's flat trace, since half of the throttled nodes are under their shares: 0.111 on `ideal` against 0.06. Steps of half a
-watt while the level stood still gave 0.099 with 70% more writes, as any dip ended them. Aligning the steps to the still level gives 0.049 with no more writes.
-`inband` went from 0.165 to 0.12 and `bmc` from 0.18 to 0.15, so on those it is still worse than leaving things alone.
+watt while the level stood still gave 0.099 with 70% more writes, as any dip ended them. Aligning the steps to the still level gives 0.046 with no more writes.
+`inband` went from 0.165 to 0.13 and `bmc` from 0.18 to 0.14, so on those it is still worse than leaving things alone.
 
 ## What rare seeds showed
 
