@@ -2,7 +2,9 @@ package apiserver
 
 import (
 	"net/http"
+	"time"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/root/rootd"
 )
 
@@ -12,5 +14,13 @@ func JammedHandler(root *rootd.Server) http.Handler {
 	for _, who := range []*access{notifiers, operators, capSetters, admins} {
 		s.laneOf(who).queue.TryAcquire(queueWork)
 	}
+	return s.handler()
+}
+
+// PausedHandler is a Handler that acts as if a lowering were under way for good.
+func PausedHandler(root *rootd.Server) http.Handler {
+	s := start(root)
+	s.admission.precedence = limit.NewPrecedence(time.Hour)
+	s.admission.precedence.Claim()
 	return s.handler()
 }

@@ -11,10 +11,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/apiserver"
+	"wattlease/internal/operator/client"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/allocated"
@@ -303,5 +305,21 @@ func TestANoticeIsChargedForTheJobsThatShareItsNodes(t *testing.T) {
 	calls.Wait()
 	if !limited.Load() {
 		t.Error("all were taken")
+	}
+}
+
+func TestOnlyALoweringGoesOnWhileAnotherIsUnderWay(t *testing.T) {
+	r := start(t)
+	for id, config := range r.Roots {
+		r.StopRoot(id)
+		config.Handler = apiserver.PausedHandler
+		r.StartRoot(id)
+	}
+	saved := must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000}))
+	must(r.Admin.Progress(t.Context(), saved.Revision, 0))
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := r.Admin.EndJob(ctx, api.EndJob{ID: "j"}); client.OutcomeOf(err) != client.Unknown {
+		t.Errorf("a notice was answered: %v", err)
 	}
 }
