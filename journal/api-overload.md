@@ -88,6 +88,35 @@ it cannot hurt them, held refusals and fewer handshakes for everyone else. That 
 
 Both misses that are left were the second lowering of their runs, as the 32,000 callers arrive at once.
 
+## A queue of its own was not enough
+
+With [records of jobs](job-records.md#under-a-flood-of-notices) and shared nodes, notices again delayed a lowering past its bound. It takes two commits and
+several reads, and each found a queueful of notices ahead of it. On nodes with 32 jobs each, a notice also cost about four times what it was charged.
+
+| Each row adds to the one before | Quiet median | `small-notices`: median, worst, ms; MB | `large-notices` |
+|---|---|---|---|
+| Before (58aec54) | 27 | 176, 456; 810 | 189, 295; 985 |
+| A bounded book | 28 | 140, 266; 653 | 193, 245; 652 |
+| Other calls pause for a lowering | 30 | 69, 99; 654 | 152, 222; 612 |
+| Shared nodes are charged, and tallies paced | 39 | 102, 120; 720 | 166, 197; 224 |
+| The result (b3ee919), twice, on a much busier host | 77 and 97 | 139, **376**; 655, and 174, 215; 667 | 172, 215; 209, and 126, 174; 227 |
+| 58aec54, between those two | 92 | 348, 703; 648 | 317, 412; 519 |
+
+These are single runs on 14 cores, which the callers shared, while other work filled the machine's other 18. The benchmark is meant for 32 idle ones.
+A smaller queue would have shortened each wait too, but a burst of notices takes a commit for each queueful.
+
+**`together` is not cured.** On those 14 cores its worst lowerings were 205 to 719 ms with these changes, against 606 in one run with only the first. One run in five had an election.
+With the roots on 4 threads, they were 129 to 369 ms in five runs, with no election. The leader then has up to 3,400 goroutines waiting for a thread,
+and one that the network wakes, as it does the loop, waits behind them. Three cures were tried on 4 threads, and none was kept:
+
+| Tried | Worst of each run, ms | Runs with an election |
+|---|---|---|
+| Busy connections and ordinary calls wait until few goroutines do | 378, 196, 271, 610 | 1 of 4 |
+| Four goroutines accept connections | 361, 530, 221 | 2 of 3 |
+| Connections over an address's rate wait with no goroutine, the newest first | 326, 320, 271 | 2 of 3 |
+
+The host was too busy to tell small gains from noise. Serving the API from a process of its own would let the kernel keep the loop apart; that was not built.
+
 ## What went wrong
 
 | Commit | `together`: elections; worst lowering, ms | What was found |
