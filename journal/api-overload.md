@@ -105,7 +105,8 @@ several reads, and each found a queueful of notices ahead of it. On nodes with 3
 These are single runs on 14 cores, which the callers shared, while other work filled the machine's other 18. The benchmark is meant for 32 idle ones.
 A smaller queue would have shortened each wait too, but a burst of notices takes a commit for each queueful.
 
-**`together` is not cured.** On those 14 cores its worst lowerings were 205 to 719 ms with these changes, against 606 in one run with only the first. One run in five had an election.
+**`together` is not cured.** On those 14 cores its worst lowerings were 205 to 719 ms with these changes, against 431 before them and 606 with only the first. One run in five had an election.
+In four of the five, 200,000 or more calls failed with no answer, against about 20,000 before; why was not found.
 With the roots on 4 threads, they were 129 to 369 ms in five runs, with no election. The leader then has up to 3,400 goroutines waiting for a thread,
 and one that the network wakes, as it does the loop, waits behind them. Three cures were tried on 4 threads, and none was kept:
 
