@@ -18,6 +18,8 @@ const (
 	// An agent that has grants still announces itself once in every one to two refreshGap. A manager may serve an
 	// upgraded agent whose first announcements were lost, and the roots would show its old version for good.
 	refreshGap = 5 * time.Minute
+	// Under a rotated key that gap starts at keyRefreshGap and doubles, since an operator is waiting to see the key in use.
+	keyRefreshGap = 4 * time.Second
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
@@ -27,6 +29,7 @@ type announcer struct {
 	granted   clock.Time // when the newest arrived
 	announced clock.Time
 	gap       time.Duration // 0 until the first announcement since then
+	refreshes int           // made while it had grants
 }
 
 func (s *announcer) noteGrant(now clock.Time) { s.served, s.granted, s.gap = true, now, 0 }
@@ -39,8 +42,8 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 		silence = witnessSilence + 2*a.pace
 	}
 	if s.served && now.Sub(s.granted) < silence {
-		spread := time.Duration(a.config.Run % uint64(refreshGap)) // so that a machine's agents do not all do it at once
-		if now.Sub(s.announced) > refreshGap+spread {
+		if now.Sub(s.announced) > a.nextRefreshGap() {
+			s.refreshes++
 			a.tellRoots(now, false)
 		}
 		return s.granted.Add(silence)
@@ -50,6 +53,14 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 		a.tellRoots(now, s.served)
 	}
 	return s.announced.Add(s.gap)
+}
+
+func (a *Agent) nextRefreshGap() time.Duration {
+	gap := refreshGap
+	if a.config.Serial > 0 {
+		gap = min(keyRefreshGap<<min(a.announcer.refreshes, 8), gap)
+	}
+	return gap + time.Duration(a.config.Run%uint64(gap)) // so that a machine's agents do not all do it at once
 }
 
 func (a *Agent) nextAnnounceGap() time.Duration {

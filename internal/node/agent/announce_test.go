@@ -66,3 +66,17 @@ func TestAnAgentWithGrantsRepeatsItsVersionNowAndThen(t *testing.T) {
 		t.Fatalf("announced %+v", b.announced)
 	}
 }
+
+func TestARotatedKeyIsSoonAnnouncedAgainThoughTheNodeIsServed(t *testing.T) {
+	b := newBench()
+	b.config.Serial = 9
+	b.grant(7, 5, 1, 100)
+	b.announces = 0
+	for seq := range uint64(30) {
+		b.now = b.now.Add(time.Second)
+		b.grant(7, 5, seq+2, 100)
+	}
+	if b.announces < 2 || b.announces > 4 || b.announced.Serial != 9 {
+		t.Fatalf("%d announcements, the last %+v", b.announces, b.announced)
+	}
+}
