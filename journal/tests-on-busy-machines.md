@@ -33,7 +33,8 @@ Only the clusters inside a test's process are patient. The tests of `rootd`, tho
 ## What is left
 
 The lab's tests hold real processes to promises in seconds, and one test of `rootd` demands that a slow entry causes no election. A machine that
-is busy enough must fail those, though none failed in these runs. At the lowest priority under a load average of 300, a manager got too little CPU to keep
+is busy enough must fail those. Under the race detector at a load average of 200, one test of the lab did so once, and roots with 250,000 nodes once took over
+a minute to start. At the lowest priority under a load average of 300, a manager got too little CPU to keep
 any lease, and the one test that we ran so failed in 6 runs of 80.
 
 That test, `TestHeldDevicesAreRememberedThroughSilenceAndAnElection`, once waited in vain for its cap to be enforced. The machine's disk was found full minutes later, which

@@ -105,15 +105,19 @@ func TestJobListShowsAnEnforcedLowering(t *testing.T) {
 
 func TestALoweringThatWasReplacedIsNotCalledEnforced(t *testing.T) {
 	s := startRunningSite(t, "--device", "settle=2s")
+	c := s.client() // connected ahead, since starting a command can take longer than the lowering
+	defer c.Close()
+	must(c.Cap(t.Context()))
 	s.few.signal(syscall.SIGSTOP) // the lowering must wait for their leases to run out and settle
 	defer s.few.signal(syscall.SIGCONT)
 	lowering := s.start("cap", "set", "120kW")
 	revision := lowering.await(`saved at revision (\d+)`)[1]
-	raise := ask[api.Progress](s.site, "cap", "set", "200kW")
+	raise := must(c.SetCap(t.Context(), api.SetCap{CapW: 200_000}))
 	if out := lowering.finish(7); strings.Contains(out, "enforced") || !strings.Contains(out, fmt.Sprint("replaced by revision ", raise.Revision)) {
 		t.Errorf("the lowering printed:\n%s", out)
 	}
 	s.run(0, words("history"), revision+` .* replaced +set the cap to 120kW`, `saved +set the cap to 200kW`)
+	eventually(t, "the raise is enforced", func() bool { return s.progress(raise.Revision).Enforced })
 }
 
 func TestAChangeThatWasReplacedAfterItLeftTheHistoryIsNotCalledEnforced(t *testing.T) {

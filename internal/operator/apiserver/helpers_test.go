@@ -38,7 +38,9 @@ func start(t *testing.T) rig {
 // startAlone is for a test that measures the process, or loads it enough to stall other tests' roots.
 func startAlone(t *testing.T, nodes int) rig {
 	c := clustertest.StartSized(t, nodes)
-	web := &http.Client{Transport: client.NewTransport(must(c.Config.CA()))}
+	transport := client.NewTransport(must(c.Config.CA()))
+	transport.HTTP2.PingTimeout = poll.Patience // since the rig does not try again
+	web := &http.Client{Transport: transport}
 	t.Cleanup(web.CloseIdleConnections)
 	return rig{c, t, web}
 }
