@@ -135,6 +135,24 @@ func TestPreviewMatchesWhatHappens(t *testing.T) {
 	})
 }
 
+// A busy machine can silence one cluster's manager at the wrong moment. A root that did
+// not wait for readings would fail in all three.
+func TestTheFirstWhyAndTheFirstAfterAChangeWaitForReadings(t *testing.T) {
+	ctx := t.Context()
+	var first, afterChange api.Why
+	for range 3 {
+		r := startAlone(t, clustertest.Nodes)
+		r.StartNodes()
+		first = must(r.Admin.Why(ctx, "n001"))
+		must(r.Admin.WaitDone(ctx, must(r.Admin.SetCap(ctx, api.SetCap{CapW: 400_000})).Revision))
+		afterChange = must(r.Admin.Why(ctx, "n001"))
+		if first.Answering == 1 && afterChange.Limits[0].Code == "cap" && afterChange.SettingW < 2000 {
+			return
+		}
+	}
+	t.Errorf("at first %+v, and after a lowering %+v", first, afterChange)
+}
+
 func TestADeniedChangeIsNotCalledEnforced(t *testing.T) {
 	r := start(t)
 	leader := r.leader()

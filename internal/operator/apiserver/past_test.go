@@ -97,6 +97,9 @@ func TestAgentsThatStopLeaveAGap(t *testing.T) {
 	lasted := job.Ended.Sub(job.Started).Seconds()
 	atFloor := job.ThrottledS / job.MeasuredS // a busy machine can cost leases
 	mean := 128 * (clustertest.Max - atFloor*(clustertest.Max-clustertest.Min))
+	if atFloor >= 0.25 {
+		t.Errorf("the job was throttled for %v s of %v", job.ThrottledS, job.MeasuredS)
+	}
 	if job.GapS < 2 || math.Abs(job.GapS+job.MeasuredS-lasted) > 0.01 || float64(*job.MeanDrawW) < 0.95*mean {
 		t.Errorf("%+v, with a mean of %d W", job, *job.MeanDrawW)
 	}

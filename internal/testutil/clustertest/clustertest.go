@@ -5,6 +5,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -124,7 +125,12 @@ func bind(addr string) (release func(), _ error) {
 
 // StartRoot starts a root that is stopped.
 func (c *Cluster) StartRoot(id int) {
-	server, err := rootd.Start(*c.Roots[id])
+	var server *rootd.Server
+	var err error
+	poll.Until(func() bool { // a child that another test is starting may still have the last run's sockets
+		server, err = rootd.Start(*c.Roots[id])
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	c.check(err)
 	c.servers[id] = server
 	c.tb.Cleanup(func() { c.check(server.Close()) })
