@@ -54,7 +54,12 @@ func (m *meter) read(now clock.Time, landed device.Setting, holding power.Watts)
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
-	m.ceilings.note(now, landed.Floor+holding, window+2*m.sheet.Sample)
+	ceiling := landed.Floor + holding
+	// An earlier agent may have replaced a higher setting. What the node still draws of that would be learned as its sensor's gain.
+	if now.Sub(m.began) < lease.Settling(m.sheet.Settle) {
+		ceiling = m.sheet.Max
+	}
+	m.ceilings.note(now, ceiling, window+2*m.sheet.Sample)
 	r := m.device.Sense()
 	if r.At == m.sampled {
 		return

@@ -3,6 +3,8 @@ package agent
 import (
 	"testing"
 	"time"
+
+	"wattlease/internal/base/datasheet"
 )
 
 func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
@@ -49,5 +51,18 @@ func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 	b.reading.Draw = 1200
 	if b.wait(2 * time.Second); !b.last().Within {
 		t.Errorf("%+v", b.last())
+	}
+}
+
+func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) {
+	b := benchOf(datasheet.Device{Timing: datasheet.Timing{Settle: time.Second, Sample: period}, Sensor: datasheet.Sensor{Bias: 0.01}})
+	b.restart()
+	b.call(5)
+	b.reading.Draw = 1208
+	b.wait(time.Second / 2)
+	b.reading.Draw = 1200
+	b.wait(2 * time.Second)
+	if want := b.meter.gauge.Belief().Want; want != 3100 {
+		t.Errorf("a node that is throttled at its floor wants %v", want)
 	}
 }

@@ -24,8 +24,8 @@ type cycle struct {
 
 func newCycle(t datasheet.Timing) cycle {
 	// After the deadline a probe must show the rise, a second try must measure it, and the excess must be given
-	// back. The promise of reuse allows for one of each of the device's delays.
-	deadline := riseServed - 3*handOver(t) - t.Window - t.Sample + t.Write + t.Settle
+	// back. The promise of reuse allows for one of each of the device's delays. A reading comes up to a sample late.
+	deadline := riseServed - 3*handOver(t) - t.Window - 2*t.Sample + t.Write + t.Settle
 	untilFree := handOver(t) + t.Window // from a probe's start, at the soonest
 	spare := deadline + untilFree - (roundTrip(t)+handOver(t))*6/5
 	c := cycle{none: spare < 0 && t.Settle >= slowSettle}

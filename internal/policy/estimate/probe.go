@@ -51,7 +51,7 @@ func (g *Gauge) held() float64 {
 		spared := min(max(1-4*g.sheet.Sample.Seconds(), 0), 0.6) * min(g.sheet.Error, blindness(g.sheet.Sensor))
 		return halfFree(l.mean, g.sheet.Sensor) - spared*l.mean
 	default:
-		return g.lowestDemand()
+		return g.lowestDemand() * (1 - heldUnder*g.sheet.Error)
 	}
 }
 

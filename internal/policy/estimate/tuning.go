@@ -25,6 +25,9 @@ const (
 	// A sensor's gain is known after gainReadings of a throttled node. It may be gainDoubt amplitudes
 	// of the noise more than they show, divided by their number.
 	gainReadings, gainDoubt = 3, 4
+	// Between probes a node is held heldUnder of its sensor's error below its level, since some of that error
+	// passes for noise in the demand. Less leaves watts unused on calm nodes, and more throttles them.
+	heldUnder = 0.07
 	// gainTrusted is for how long readings may be free only by that gain, before it is checked.
 	gainTrusted = 30 * time.Second
 )

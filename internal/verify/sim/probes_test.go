@@ -95,3 +95,19 @@ func TestAnIdleNodesRiseIsServedInTimeOnTheSlowestDevice(t *testing.T) {
 		})
 	}
 }
+
+// A window of four samples is read at every other one, and shows a probe's outcome late.
+func TestAnIdleNodesRiseIsServedInTimeWithALongWindow(t *testing.T) {
+	device := datasheet.Device{
+		Timing: datasheet.Timing{Settle: 450 * time.Millisecond, Sample: 250 * time.Millisecond, Window: time.Second},
+		Sensor: datasheet.Sensor{Bias: 0.002, Flag: true},
+	}
+	for idle := 20 * time.Second; idle < 30*time.Second; idle += 700 * time.Millisecond {
+		t.Run(fmt.Sprint(idle), func(t *testing.T) {
+			s := sixNodes(t, device, 10_600, 1200, 1200, 3100, 1200, 3100, 3100)
+			s.wait(idle)
+			s.setDemand(s.node(4), 1686)
+			s.settle()
+		})
+	}
+}
