@@ -68,6 +68,9 @@ That was not enough at first. Importing 9,766 circuits ten times into 250,000 si
 We had blamed the leader's stalls. A trace showed that the managers were the busy ones: with turns of 30 ms, some follower's answer was read one turn before the leader's.
 The wider margin keeps a leader whose traffic takes 10 ms, which costs about 0.7.
 
+**A lossy leader elected itself.** Its call to campaign was lost three times running, and twice it timed out first and won with its longer log (seed 9098).
+A leader that yields now waits one longest election timeout more than the others. It is not barred, since it may have the only log that can win.
+
 **Agents get no vote.** A leader that hears no agent cannot record a new address, so we let a follower that kept hearing one take over (`ecc07ec`). One agent with a lossy link then caused an election
 every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out. Such a leader still serves every node that it knows.
 

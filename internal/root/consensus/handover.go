@@ -51,6 +51,9 @@ func (r *Replica) yieldToFavourite(late time.Duration) bool {
 	}
 	r.yieldedUntil = r.ticks + shownSlowTicks
 	r.resignTo(r.isFavourite)
+	// The call to campaign may be lost on the very link that made this leader yield. The
+	// followers then time out first, or this replica would win again with its longer log.
+	r.waited -= electionTicks + electionRange
 	return true
 }
 

@@ -100,6 +100,22 @@ func TestLeaderIsReplaced(t *testing.T) {
 	}
 }
 
+// A lossy leader has the longest log and may lose its call to campaign. It must not then elect itself.
+func TestLeaderThatYieldsIsReplacedThoughItsCallIsLost(t *testing.T) {
+	eachSize(t, func(w *world) {
+		old, others := w.roles()
+		w.route = only(func(m consensus.Message) bool { return !is(m, "MsgTimeoutNow") })
+		for _, h := range others {
+			h.run.Favoured(1)
+		}
+		w.await("hand-over", time.Second, func() bool { return !old.run.Status().Leading })
+		w.await("leader", time.Second, func() bool { leader, _ := w.roles(); return leader != nil })
+		if leader, _ := w.roles(); leader == old {
+			w.failf("the leader that yielded was elected again")
+		}
+	})
+}
+
 func (w *world) expectOneLeadership(d time.Duration) {
 	w.t.Helper()
 	leaderships := len(w.leaderships)
