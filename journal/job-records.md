@@ -37,6 +37,8 @@ A tally runs from when its node heard of the start to when it heard of the end, 
 
 - A length cannot tell a slow clock from a late start, or show that both ends were late. An age can: each message ties the node's clock to the root's. A message that lay in a paused
   manager's socket is told from drift by the 5% that drift cannot pass.
+- A job of 14 s came out 7% high with no gap after all roots restarted 1.3 s before its end. The excess was 5.5% of its time at the draw of the job before, which is what a delay of 60 ms
+  between two sightings a second apart gives when it is taken for drift. Assuming no drift would be as wrong for a clock that has some, so the time in doubt is now a gap.
 - One reading cannot stand for the seconds in which a cut-off node fell to its floor, lost one job and got the next. The agent keeps eight stretches, and joins the two most alike.
 - Telling nodes the time of a notice would have been exact, but puts a time in every roster and grant. Not built.
 - On a sensor with no window, a reading stood for all the time since the last, and a job of 128 samples whose setting kept changing was 1.32% off. A change of draw is now dated by the setting's.

@@ -178,6 +178,23 @@ func TestATallyThatWasHeldUpIsDatedByItsRepeat(t *testing.T) {
 	}
 }
 
+// A root that starts near a job's end sees the node's clock for a second, in which a short delay looks like drift.
+func TestADelayThatLooksLikeDriftAddsNoEnergyOfTheJobBefore(t *testing.T) {
+	for _, delay := range []int64{0, 30, 70} {
+		d := newDesk()
+		tally := closed(d.tag(), 1, 14_000, 1200)
+		tally.Edges.Opening[0].Watts = 2700
+		d.tellAt(14_000+delay, wire.Tally{Job: d.tag(), ID: 1, Age: 13_000, Millis: 13_000, Joules: 15_600})
+		d.end(15_000)
+		d.tell(tally)
+		got := d.record()
+		drawn := 1.2 * float64(got.Measured)
+		if math.Abs(float64(got.Sums.Joules)-drawn) > drawn/100 || got.Measured < 13_200 {
+			t.Errorf("after a delay of %d ms: %+v", delay, got)
+		}
+	}
+}
+
 func TestASharedNodesEnergyCountsForOneJob(t *testing.T) {
 	d := newDesk()
 	d.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n1", Priority: power.High})

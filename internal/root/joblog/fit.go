@@ -71,6 +71,16 @@ func (h *heardTally) period() (from, until int64) {
 	return int64(opened), int64(opened) + int64(withinDrift(closed-opened, span))
 }
 
+// unsure returns by how much period may date the opening too late. A delay of the first sighting looks like a
+// fast clock, and the error grows when that pace is carried back for longer than it was measured.
+func (h *heardTally) unsure(from int64) int64 {
+	first := h.Opening
+	if first.Age <= h.Closing.Age-first.Age {
+		return 0
+	}
+	return max(from-(first.At-first.Age), 0)
+}
+
 // withinDrift returns the length nearest to one that a node's clock could have counted as another.
 func withinDrift(length, counted float64) float64 {
 	return min(max(length, counted*(1-maxDrift)), counted*(1+maxDrift))
@@ -109,6 +119,7 @@ func last(recent *wire.Recent, millis int64, pace float64) (e energy) {
 func (r *run) fit(h *heardTally) energy {
 	t := &h.Tally
 	from, until := h.period()
+	unsure := h.unsure(from) // is left as a gap, since the node's draw before it may be another job's
 	shift := max(-r.clockError(), r.Started-from) // no node hears of a start before its notice
 	from, until = from+shift, until+shift
 	pace := float64(until-from) / float64(max(h.span(), 1))
@@ -130,7 +141,7 @@ func (r *run) fit(h *heardTally) energy {
 		e.add(e.atMean(-past))
 	}
 	if h.Free != never {
-		e.add(last(&edges.Opening, from-h.Free, pace))
+		e.add(last(&edges.Opening, from-unsure-h.Free, pace))
 	}
 	return e
 }
