@@ -119,7 +119,8 @@ func last(recent *wire.Recent, millis int64, pace float64) (e energy) {
 func (r *run) fit(h *heardTally) energy {
 	t := &h.Tally
 	from, until := h.period()
-	unsure := h.unsure(from) // is left as a gap, since the node's draw before it may be another job's
+	// This much is left as a gap, since the node's draw in it may be another job's.
+	unsure := h.unsure(from)
 	shift := max(-r.clockError(), r.Started-from) // no node hears of a start before its notice
 	from, until = from+shift, until+shift
 	pace := float64(until-from) / float64(max(h.span(), 1))
