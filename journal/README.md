@@ -69,3 +69,4 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [reading-the-rigs](reading-the-rigs.md) | What could one not follow in the auditor, simulator and page, and which checks were too loose? |
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |
 | | [promise-check-circuits](promise-check-circuits.md) | Do they with circuits, limits and half failures? |
+| | [promise-check-keys](promise-check-keys.md) | Do they with ended keys, jobs' records and wrong clocks? |
