@@ -82,6 +82,12 @@ Seeds with only odd devices and further changes of demand showed these at one in
 | 2097969 at 97111d7 | Not the steps: a level that was found under inertia stayed once the inertia had ended | The level is found again then. |
 | New | A node's level followed its margin up, so the margin was never whole | Pinned readings under a margin are not learned from. |
 | New | On a clock 5% fast, or when two writes landed at once, a reading held a setting that the agent did not count, and the gain came out too high | Windows allow for drift, and the gain is taken over the most that the node may have been let draw. |
+| 55099 at f8b125e | A restarted agent learned a setting that was still settling as its sensor's gain. Its throttled node then seemed free for 30 s | No gain is learned in an agent's first `settle`. |
+| 74191 at f8b125e | The deadline left no time for a reading that comes a sample late | It does now. Its test passes on the old code too. |
+| 34942, 46946, 89098 and 99523 at 755d754 | With 500 ms writes and scarce watts, the rest at the end of each cycle cut every probe short | A probe under way goes on. |
+
+The test of a calm job with a 2% error passed on 114 of 120 phases of its sensors, and an unrelated change moved it to one of the six. Nodes sat about 0.4% above
+their demand. Holding them lower by 0.07 of the error broke on none of 120, by 0.15 on 2, and by 0.25 on 25. So that device is close to the edge either way.
 
 ## Tried and dropped
 

@@ -52,7 +52,7 @@ None of these granted a watt too many.
 | aa6b510 | The first three | The cases of jobs and tokens under wrong clocks held, and so did 9 of 9 power cuts |
 | f8b125e | The warning | It ended in 6 of 6 tries |
 
-The last one is open. No whole run has been made since those fixes.
+3a9492e makes a gap of the time that the last one most likely filled with the draw of the job before. That cause is inferred, and shown by a unit test.
 
 **Two failures were not the product's.** At 9,600 nodes `reuse` failed twice while the check's own reads stalled for 1.5 to 2.2 s; on 14 cores of its own the same binary held.
 And the settings once ran 2.6 s ahead of a ramp, where the earlier check allowed 2.5. The documents allow about 6, and so does the check now.

@@ -60,7 +60,8 @@ func (g *Gauge) yields(r reading) bool {
 		return false
 	}
 	steady := p.level.measured && !p.dipping && !p.remembered
-	return steady && r.setting >= p.level.mean-p.step()
+	// A probe goes on. With slow writes it would otherwise be cut short in every cycle, and never show a rise.
+	return steady && !p.level.probe.on && r.setting >= p.level.mean-p.step()
 }
 
 func (g *Gauge) surelyUsed(r reading, tracking bool) float64 {

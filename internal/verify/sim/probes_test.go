@@ -111,3 +111,19 @@ func TestAnIdleNodesRiseIsServedInTimeWithALongWindow(t *testing.T) {
 		})
 	}
 }
+
+// Where watts are scarce, steady nodes give theirs up at the end of each cycle.
+func TestAProbeWithSlowWritesOutlastsTheEndOfACycle(t *testing.T) {
+	device := datasheet.Device{
+		Timing: datasheet.Timing{Write: datasheet.MaxWrite, Settle: 30 * time.Millisecond, Sample: time.Second, Window: time.Second},
+		Sensor: datasheet.Sensor{Error: 0.005},
+	}
+	for idle := 10 * time.Second; idle < 20*time.Second; idle += 300 * time.Millisecond {
+		t.Run(fmt.Sprint(idle), func(t *testing.T) {
+			s := sixNodes(t, device, 8350, 1200, 3100, 1200, 1200, 1200, 1200)
+			s.wait(idle)
+			s.setDemand(s.node(4), highest)
+			s.settle()
+		})
+	}
+}
