@@ -16,6 +16,8 @@ const (
 	jitter = 20
 	// together is how far apart two notices, or two roots' clocks, may be and still mean the same instant.
 	together = 200
+	// firstHeard is the age by which a root usually first hears a tally. Over so short a time, a wrong pace costs little.
+	firstHeard = 2000
 
 	never = math.MaxInt64
 )
@@ -75,7 +77,7 @@ func (h *heardTally) period() (from, until int64) {
 // fast clock, and the error grows when that pace is carried back for longer than it was measured.
 func (h *heardTally) unsure(from int64) int64 {
 	first := h.Opening
-	if first.Age <= h.Closing.Age-first.Age {
+	if first.Age <= max(h.Closing.Age-first.Age, firstHeard) {
 		return 0
 	}
 	return max(from-(first.At-first.Age), 0)
