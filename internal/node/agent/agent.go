@@ -71,7 +71,7 @@ func (a *Agent) Step() clock.Time {
 // look reads the device, and returns its clock.
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
-	a.meter.read(now, a.writes.landed, a.writes.holding(now))
+	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now))
 	if a.meter.sampled > a.tallies.counted {
 		a.countReading(now)
 	}

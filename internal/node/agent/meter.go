@@ -49,12 +49,12 @@ func newMeter(now clock.Time, dev device.Device) meter {
 	}
 }
 
-// read notes the setting in force, and takes in the sensor's sample if it is new.
-func (m *meter) read(now clock.Time, landed device.Setting, holding power.Watts) {
+// read notes the setting in force, and takes in the sensor's sample if it is new. ceiling is the most that
+// the node may draw from now on, which takes in a higher floor that is still settling.
+func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts) {
 	window := lease.Settling(m.sheet.Window) // the device's clock may run fast
 	reach := window + lease.Settling(m.sheet.Settle)
 	m.settings.note(now, landed.At(now), reach+2*m.sheet.Sample)
-	ceiling := landed.Floor + holding
 	// An earlier agent may have replaced a higher setting. What the node still draws of that would be learned as its sensor's gain.
 	if now.Sub(m.began) < lease.Settling(m.sheet.Settle) {
 		ceiling = m.sheet.Max

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 )
 
 func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
@@ -62,6 +65,23 @@ func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) 
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(2 * time.Second)
+	if want := b.meter.gauge.Belief().Want; want != 3100 {
+		t.Errorf("a node that is throttled at its floor wants %v", want)
+	}
+}
+
+func TestAFloorThatIsStillSettlingIsNotTakenForTheSensorsGain(t *testing.T) {
+	b := benchOf(datasheet.Device{Timing: datasheet.Timing{Settle: time.Second, Sample: period}, Sensor: datasheet.Sensor{Bias: 0.01}})
+	for seq, floor := range []power.Watts{1210, 1200} {
+		b.reading.Draw = 1210
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: uint64(seq + 1), Floor: floor, Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
+		})
+		b.wait(time.Second / 2)
+	}
+	b.wait(time.Second / 2)
+	b.reading.Draw = 1200
+	b.wait(time.Second)
 	if want := b.meter.gauge.Belief().Want; want != 3100 {
 		t.Errorf("a node that is throttled at its floor wants %v", want)
 	}

@@ -48,3 +48,19 @@ func TestWattsThatInertiaLeftUnusedAreUsedOnceItEnds(t *testing.T) {
 		t.Errorf("the node has %v of 990 W", share)
 	}
 }
+
+func TestNoShareFallsAsTheLevelRisesFromALowOneThatStoodStill(t *testing.T) {
+	p := alike(20, Need{power.Normal, span, span, span, span}, 0)
+	p.SetSteps(1)
+	p.SetBudget(20 * 12)
+	p.Pour(0, func(int) {})
+	p.Pour(clock.Time(stillAfter), func(int) {})
+	before := p.Taken(p.level)
+	for l := p.level; l < p.level+0.05; l += 0.0005 {
+		taken := p.Taken(l)
+		if taken < before {
+			t.Fatalf("the pool takes %v at %v, and took %v below it", taken, l, before)
+		}
+		before = taken
+	}
+}

@@ -71,7 +71,8 @@ func (w *waterline) depth(n *need) int32 {
 		depth = (w.aligned + (w.steps-w.aligned+int64(n.dither))&^(whole-1)) * w.step >> 16
 	}
 	// The ends of the tier are steps too.
-	if depth < 0 || depth > 2*level {
+	lowest := depth <= w.step // an aligned step may be a whole one above the level, and must not be taken back
+	if depth < 0 || lowest && depth > 2*level {
 		depth = 0
 	} else if whole-depth > 2*(whole-level) {
 		depth = whole
