@@ -54,6 +54,9 @@ None of these granted a watt too many.
 
 3a9492e makes a gap of the time that the last one most likely filled with the draw of the job before. That cause is inferred, and shown by a unit test.
 
+A whole run at 7e42a48 gave 101 verdicts, of which 100 held. In the other, one `bmc` job of 96 was throttled for 103.65 s by its record, where the devices allowed 103.4.
+The record goes by the estimated want and the check by the true demand, so that is most likely the sensor's lag. The documents now say that it errs high.
+
 **Two failures were not the product's.** At 9,600 nodes `reuse` failed twice while the check's own reads stalled for 1.5 to 2.2 s; on 14 cores of its own the same binary held.
 And the settings once ran 2.6 s ahead of a ramp, where the earlier check allowed 2.5. The documents allow about 6, and so does the check now.
 
@@ -81,3 +84,5 @@ A case also proves nothing, and fails the run, if its devices were read under 5 
 | 75202a4 | as strict, but for what the next row takes away |
 | f2bddd3 | weaker in one respect: its roots bear about 8 s of silence, so the tests of the largest lists no longer see a shorter stall of the leader |
 | b67e642 | weaker in two: the bound on a job's mean draw comes from the record under test, and can fall from 95% to 37%; and a `why` whose first answer always lacked readings would pass |
+
+c405e61 tightened those three. A second review found the last still blind to a root that does not wait for readings, so a test of the first preview was added, which fails without that wait.

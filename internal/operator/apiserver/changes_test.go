@@ -153,6 +153,22 @@ func TestTheFirstWhyAndTheFirstAfterAChangeWaitForReadings(t *testing.T) {
 	t.Errorf("at first %+v, and after a lowering %+v", first, afterChange)
 }
 
+// It has three clusters for the same reason.
+func TestTheFirstPreviewWaitsForReadings(t *testing.T) {
+	ctx := t.Context()
+	var first *api.Preview
+	for range 3 {
+		r := startAlone(t, clustertest.Nodes)
+		r.StartNodes()
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+		first = must(r.Admin.SetCap(ctx, api.SetCap{Change: api.Change{DryRun: true}, CapW: 400_000})).Preview
+		if first.Silent == 0 {
+			return
+		}
+	}
+	t.Errorf("the preview is %+v", first)
+}
+
 func TestADeniedChangeIsNotCalledEnforced(t *testing.T) {
 	r := start(t)
 	leader := r.leader()
