@@ -86,3 +86,4 @@ A case also proves nothing, and fails the run, if its devices were read under 5 
 | b67e642 | weaker in two: the bound on a job's mean draw comes from the record under test, and can fall from 95% to 37%; and a `why` whose first answer always lacked readings would pass |
 
 c405e61 tightened those three. A second review found the last still blind to a root that does not wait for readings, so a test of the first preview was added, which fails without that wait.
+The bound on a job's mean draw is 95% again. The test of the longest list times only its apply, not the whole turn of the loop.

@@ -95,12 +95,7 @@ func TestAgentsThatStopLeaveAGap(t *testing.T) {
 	must(r.Admin.EndJob(t.Context(), api.EndJob{ID: "7"}))
 	job := must(r.Admin.Job(t.Context(), "7"))
 	lasted := job.Ended.Sub(job.Started).Seconds()
-	atFloor := job.ThrottledS / job.MeasuredS // a busy machine can cost leases
-	mean := 128 * (clustertest.Max - atFloor*(clustertest.Max-clustertest.Min))
-	if atFloor >= 0.25 {
-		t.Errorf("the job was throttled for %v s of %v", job.ThrottledS, job.MeasuredS)
-	}
-	if job.GapS < 2 || math.Abs(job.GapS+job.MeasuredS-lasted) > 0.01 || float64(*job.MeanDrawW) < 0.95*mean {
+	if job.GapS < 2 || math.Abs(job.GapS+job.MeasuredS-lasted) > 0.01 || *job.MeanDrawW < 128*clustertest.Max*95/100 {
 		t.Errorf("%+v, with a mean of %d W", job, *job.MeanDrawW)
 	}
 }
