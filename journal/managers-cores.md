@@ -74,3 +74,19 @@ So no hop is left whose removal would bring 0.21 in reach:
 
 The root's slack is a fraction of the machine, about 14 kW, and comes off the nodes at the level. With only eight there, they stayed 260 W under their ideal for
 good, even at 2,048 nodes. The root now divides again without rounding if that would raise the level by over 2% of a range. In a 16 s stretch of `halcyon-day` that never happened.
+
+## Against the release
+
+Run alternately with 32c9820, alone on 32 cores, on seeds 201 to 203.
+
+| | `misplaced_pct` | Cores: roots, managers, agents |
+|---|---|---|
+| `halcyon-day` at f8b125e | 0.33, 0.32, 0.31 | 1.25, 1.43, 3.38 |
+| the release | 0.40, 0.42, 0.35 | 1.07, 3.25, 5.56 |
+| `huge-day` at caeafd0 | 0.63 (0.62 to 0.67) | 2.30, 4.25, 7.30 |
+| the release | 1.13 (1.07 to 1.19) | 1.60, 9.94, 12.04 |
+
+The release's first two `halcyon-day`s met a busy host, so only the third pair is fair.
+
+`fast-swing` was 2.19 at 6dbe030 on 20 cores, and 2.86 at 7e42a48 on 16. In the simulator it went from 1.04 to 1.23 by the time of the probes' cycle, and
+stayed there. The rest of the difference may be the cores, or the gap between a manager's turns; they were not told apart.

@@ -56,6 +56,7 @@ None of these granted a watt too many.
 
 A whole run at 7e42a48 gave 101 verdicts, of which 100 held. In the other, one `bmc` job of 96 was throttled for 103.65 s by its record, where the devices allowed 103.4.
 The record goes by the estimated want and the check by the true demand, so that is most likely the sensor's lag. The documents now say that it errs high.
+A last run, at caeafd0, gave the same: 100 held, and one `bmc` job of 80 was 0.5 s over.
 
 **Two failures were not the product's.** At 9,600 nodes `reuse` failed twice while the check's own reads stalled for 1.5 to 2.2 s; on 14 cores of its own the same binary held.
 And the settings once ran 2.6 s ahead of a ramp, where the earlier check allowed 2.5. The documents allow about 6, and so does the check now.
