@@ -88,6 +88,7 @@ Seeds with only odd devices and further changes of demand showed these at one in
 | 439604 and 1000000014932 at 7e42a48 | A floor that had been lowered, and was still settling, was learned as gain | The old floor counts in what the node may have drawn. |
 | 406319 at 7e42a48 | Just above a tier's bottom, a node whose aligned step came next was put back to nothing. So shares fell as the level rose, and no level used the budget | Only the lowest step is rounded away. |
 | 1000000003412 at 7e42a48 | A probe's first try of 5 W was lost in the sharing's slack for 3 s, and the rise then came in two steps | **Not mended.** |
+| 458588 and 460687 at 7e42a48 | Not looked into. The first passes since the two changes above | **460687 is not mended.** |
 
 The test of a calm job with a 2% error passed on 114 of 120 phases of its sensors, and an unrelated change moved it to one of the six. Nodes sat about 0.4% above
 their demand. Holding them lower by 0.07 of the error broke on none of 120, by 0.15 on 2, and by 0.25 on 25. So that device is close to the edge either way.
