@@ -1,7 +1,11 @@
 // Command crowd loads the roots' API. It is for measuring, and is not released.
 package main
 
-import "github.com/alecthomas/kong"
+import (
+	"github.com/alecthomas/kong"
+
+	"wattlease/internal/base/flags"
+)
 
 func main() {
 	var commands struct {
@@ -9,6 +13,6 @@ func main() {
 		Overload overload `cmd:"" help:"Start 9,600 nodes on loopback for each kind of overload, and check that the roots stand it."`
 		Send     sender   `cmd:"" hidden:""`
 	}
-	command := kong.Parse(&commands)
+	command := kong.Parse(&commands, flags.Once())
 	command.FatalIfErrorf(command.Run())
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
+	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
@@ -17,21 +17,10 @@ type View struct {
 	Lag      time.Duration  // between it and a third of the managers, as in wire.Hello
 	Ramping  bool           // the ramp holds nodes under their wants
 	Clocks   consensus.Time // zero unless a majority's have been heard
-	Managers []ManagerView
+	Managers []placement.ManagerView
 	Enclaves []EnclaveView // in the state's order
-}
 
-// ManagerView describes one run of a manager.
-type ManagerView struct {
-	wire.Session
-	Addr string
-	Up   bool
-
-	Slow      bool     // it lags far behind the others
-	Unreached []string // some nodes that it misses and another manager reaches
-
-	NeighbourLimit uint64 // see wire.Hello
-	Version        string
+	Listened *time.Duration // how long ago a recovery last listened for machines, if one has under this leader
 }
 
 // EnclaveView describes an enclave as its manager last reported it.
@@ -39,7 +28,8 @@ type EnclaveView struct {
 	Name      string
 	Answering bool // if not, Totals are old or zero
 	Totals    wire.Totals
-	Stuck     power.Watts
+
+	AwaitsUpgrade bool // it has real nodes, and managers are up, but all are too old to serve it
 }
 
 // View returns the leader's view, or an empty one if this replica does not lead.
@@ -48,35 +38,16 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level, v.Ramping = l.cap.level, l.ramp.binds
+	v.Level, v.Ramping = l.books.Cap().Level(), l.ramp.binds
 	v.Clocks, _ = r.clocks()
-	v.Lag = l.managers.usualLag
-	for _, m := range l.managers.list {
-		// The managers' clock stands still when none is heard.
-		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version})
+	if l.recovery.lasted != 0 {
+		v.Listened = new(now.Sub(l.recovery.lasted))
 	}
+	v.Lag, v.Managers = l.placer.UsualLag(), l.placer.View(now)
 	for _, e := range l.enclaves {
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.floors() + e.Held), e.stuck()})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.Sums().Floors + e.Held), e.Guarded && l.placer.AllTooOld()})
 	}
 	return v
-}
-
-// floors returns the sum of those that its nodes are granted.
-func (e *enclave) floors() power.Watts {
-	if e.floorSum.roster != e.Roster {
-		e.floorSum = floorSum{roster: e.Roster}
-		for _, n := range e.Members {
-			e.floorSum.watts += n.Published
-		}
-	}
-	return e.floorSum.watts
-}
-
-// floorSum is kept until the roster changes.
-type floorSum struct {
-	roster uint64
-	watts  power.Watts
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or
@@ -85,11 +56,15 @@ func (r *Root) CircuitLevel(saved *state.Circuit) water.Level {
 	if r.leader == nil {
 		return water.Top
 	}
-	switch c := r.leader.circuits.known[saved]; {
-	case c != nil && c.shared:
-		return c.level
-	case c != nil && len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
-		return c.lines[0].use.Level
+	c := r.leader.books.Circuit(saved)
+	if c != nil && c.Shared() {
+		return c.Level()
+	}
+	if len(saved.Parts) == 1 {
+		p := saved.Parts[0]
+		if n := r.leader.byName[p.Enclave.Name].lines[p.ID]; n != nil && n.use.Part != wire.Whole {
+			return n.use.Level
+		}
 	}
 	return water.Top
 }

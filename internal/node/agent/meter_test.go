@@ -47,12 +47,15 @@ func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 	b.call(5)
 	b.grant(7, 5, 1, 800)
 	for range 20 {
-		if b.wait(100 * time.Millisecond); b.meter.within {
+		if b.wait(100 * time.Millisecond); b.meter.conduct.within {
 			t.Fatal("3.1 kW is within a setting of 2 kW")
 		}
 	}
 	b.reading.Draw = 1200
-	if b.wait(2 * time.Second); !b.last().Within {
+	if b.wait(lease.Probation); b.last().Within || !b.last().Overdrawn {
+		t.Errorf("before its probation has ended: %+v", b.last())
+	}
+	if b.wait(2 * time.Second); !b.last().Within || b.last().Overdrawn {
 		t.Errorf("%+v", b.last())
 	}
 }
@@ -65,8 +68,8 @@ func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) 
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(2 * time.Second)
-	if want := b.meter.gauge.Belief().Want; want != 3100 {
-		t.Errorf("a node that is throttled at its floor wants %v", want)
+	if sensed := b.meter.gauge.Tell(b.now); !sensed.AtBound {
+		t.Errorf("a node that is throttled at its floor tells %+v", sensed)
 	}
 }
 
@@ -82,7 +85,7 @@ func TestAFloorThatIsStillSettlingIsNotTakenForTheSensorsGain(t *testing.T) {
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(time.Second)
-	if want := b.meter.gauge.Belief().Want; want != 3100 {
-		t.Errorf("a node that is throttled at its floor wants %v", want)
+	if sensed := b.meter.gauge.Tell(b.now); !sensed.AtBound {
+		t.Errorf("a node that is throttled at its floor tells %+v", sensed)
 	}
 }

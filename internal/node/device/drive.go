@@ -132,10 +132,7 @@ func (d *driven) change(ctx context.Context, name string, call func(context.Cont
 // retry repeats a call until it succeeds.
 func (d *driven) retry(ctx context.Context, name string, call func(context.Context) error) {
 	for ctx.Err() == nil && !d.try(ctx, name, call) {
-		select {
-		case <-time.After(retryGap):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, retryGap)
 	}
 	d.events.Wake()
 }

@@ -72,9 +72,7 @@ func (d *driver) await(ctx context.Context, left func(*Device) time.Duration) er
 		if err := d.use(func(dev *Device) error { wait = left(dev); return nil }); err != nil || wait <= 0 {
 			return err
 		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, wait) {
 			return ctx.Err()
 		}
 	}
@@ -84,10 +82,10 @@ func (d *driver) Describe() datasheet.Hardware { return d.hardware }
 
 func (d *driver) Sample(ctx context.Context) (reading device.Reading, err error) {
 	err = d.await(ctx, func(dev *Device) time.Duration {
-		if dev.sampled == d.sampled {
+		if reading = dev.Sense(); dev.sampled == d.sampled {
 			return max(dev.rack.sampling.Sub(dev.rack.now), 1)
 		}
-		d.sampled, reading = dev.sampled, dev.Sense()
+		d.sampled = dev.sampled
 		return 0
 	})
 	return reading, err

@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"wattlease/internal/base/clock"
+
 	"context"
 	"net/http"
 	"slices"
@@ -69,10 +71,7 @@ func holdMemory(ctx context.Context, bytes int) *api.Problem {
 
 // overLimit returns a refusal after refusalWait.
 func overLimit(ctx context.Context, format string, args ...any) *api.Problem {
-	select {
-	case <-time.After(refusalWait):
-	case <-ctx.Done():
-	}
+	clock.Sleep(ctx, refusalWait)
 	return problemf(api.CodeRateLimited, format+"; wait, and try again", args...)
 }
 
@@ -88,7 +87,7 @@ func (s *server) admitted(next http.Handler) http.Handler {
 			writeProblem(w, problemf(api.CodeRateLimited, "too many calls are in progress; wait, and try again"))
 			return
 		}
-		if budget != s.admission.urgent {
+		if !s.passesPause(r, budget) {
 			s.admission.precedence.Yield(r.Context())
 		}
 		if r.ContentLength != 0 {
@@ -100,6 +99,13 @@ func (s *server) admitted(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), holdKey{}, hold)))
 	})
+}
+
+// passesPause reports whether a call goes on while a lowering is under way. A token that this root does
+// not know may be an operator's, if the root or the token is new. The anonymous budget bounds such calls.
+func (s *server) passesPause(r *http.Request, budget *limit.Budget) bool {
+	_, hasToken := tokenHash(r)
+	return budget == s.admission.urgent || budget == s.admission.anonymous && hasToken && isUrgent(r.URL.Path)
 }
 
 // classify returns the name under which a call is counted, and its budget. It goes

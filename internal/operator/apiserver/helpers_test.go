@@ -1,7 +1,6 @@
 package apiserver_test
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -106,10 +105,10 @@ func (r rig) lastRequest() api.Entry {
 }
 
 // preview returns the first that was made with the manager's readings, which a busy machine can hold up.
-func preview[R any](r rig, send func(context.Context, R) (api.Saved, error), dryRun R) *api.Preview {
+func preview(r rig, dryRun api.Request) *api.Preview {
 	var saved api.Saved
 	poll.Until(func() bool {
-		saved = must(send(r.t.Context(), dryRun))
+		saved = must(r.Admin.Change(r.t.Context(), dryRun))
 		return saved.Preview.Silent == 0
 	})
 	return saved.Preview

@@ -28,15 +28,16 @@ func (s *server) followVersions(ca *x509.CertPool) {
 	}
 }
 
-// addVersions says what the other roots run, as far as that is known.
-func (s *server) addVersions(roots []api.Root) {
+// addDescriptions adds what the other roots have lately said of themselves.
+func (s *server) addDescriptions(roots []api.Root) {
 	described := s.described.Load()
 	if described == nil {
 		return
 	}
 	for i, root := range roots {
 		if root.Version == "" && root.State != api.RootMissing {
-			roots[i].Version = (*described)[i].Version
+			said := (*described)[i]
+			roots[i].Version, roots[i].RecordsUnsaved, roots[i].RecordsLost = said.Version, said.RecordsUnsaved, said.RecordsLost
 		}
 	}
 }

@@ -24,7 +24,8 @@ func (m *Member) fields(c *codec) {
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
-	c.flags(&m.FloorPending, &differs)
+	guarded := m.Guard.Guarded()
+	c.flags(&m.FloorPending, &differs, &guarded)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -38,6 +39,11 @@ func (m *Member) fields(c *codec) {
 		c.previous = common{m.Range, m.Timing, m.Parts}
 	} else if c.decoding {
 		m.Range, m.Timing, m.Parts = c.previous.settings, c.previous.timing, c.previous.parts
+	}
+	if guarded {
+		c.guard(&m.Guard)
+	} else if c.decoding {
+		m.Guard = datasheet.Guard{}
 	}
 }
 

@@ -24,7 +24,7 @@ const recordsFollow = "the records of jobs follow"
 type Backup struct {
 	Taken time.Time
 	State *state.State
-	Jobs  int // runs that it has records of
+	Jobs  joblog.Exported
 
 	records []byte // compressed
 }
@@ -62,7 +62,7 @@ func Unpack(file []byte) (Backup, error) {
 	snapshot, err := io.ReadAll(io.LimitReader(zip, maxBytes))
 	if err == nil && zip.Comment == recordsFollow {
 		b.records = unread.Bytes()
-		b.Jobs, err = b.countJobs()
+		b.Jobs, err = b.checkJobs()
 	}
 	if err != nil {
 		return Backup{}, fmt.Errorf("the backup is damaged or cut off, so use another copy: %w", err)
@@ -74,12 +74,12 @@ func Unpack(file []byte) (Backup, error) {
 	return b, err
 }
 
-func (b *Backup) countJobs() (int, error) {
+func (b *Backup) checkJobs() (joblog.Exported, error) {
 	records := b.Records()
 	if records == nil {
-		return 0, io.ErrUnexpectedEOF
+		return joblog.Exported{}, io.ErrUnexpectedEOF
 	}
-	return joblog.CountExported(records)
+	return joblog.CheckExported(records)
 }
 
 // Records returns what joblog.Keeper.Import takes, or nil if the backup has none.

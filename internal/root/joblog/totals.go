@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -30,7 +31,7 @@ type Totals struct {
 
 func (t *Totals) add(name string, sums Sums, sign int64, room int) {
 	named, known := t.Names[name]
-	if !known && len(t.Names) >= room {
+	if !known && len(t.Names) >= room && name != idleName {
 		t.Others.add(sums, sign)
 		return
 	}
@@ -49,7 +50,7 @@ func (t *Totals) sum() Sums {
 // better reports whether t should replace another root's totals of the same day.
 func (t *Totals) better(other *Totals) bool {
 	a, b := t.sum(), other.sum()
-	return a.Jobs > b.Jobs || a.Jobs == b.Jobs && a.Gap < b.Gap
+	return cmp.Or(cmp.Compare(a.Had-a.Gap, b.Had-b.Gap), cmp.Compare(a.Had, b.Had), cmp.Compare(a.Jobs, b.Jobs)) > 0
 }
 
 type totalsKey struct {
@@ -79,12 +80,12 @@ func (c *change) editTotals(key totalsKey) (*storedTotals, error) {
 	}
 	stored := &storedTotals{Totals: Totals{Names: map[string]Sums{}}}
 	c.edited[key] = stored
-	return stored, decode(c.totals.Get(key.bytes()), stored)
+	return stored, get(c.totals, key.bytes(), stored)
 }
 
 func (c *change) writeTotals() error {
 	for key, stored := range c.edited {
-		if err := c.totals.Put(key.bytes(), encode(stored)); err != nil {
+		if err := put(c.totals, key.bytes(), stored); err != nil {
 			return err
 		}
 	}
@@ -167,12 +168,25 @@ const maxRows = 20_000
 // Usage is the totals of a span of days.
 type Usage struct {
 	Totals
-	Oldest Day // that the archive has; 0 if it has none
+	Idle   Sums // of the nodes that had no job
+	Oldest Day  // that the archive has; 0 if it has none
+	Lost   Lost
 }
 
-func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
-	usage := Usage{Totals: Totals{Names: map[string]Sums{}}}
-	err := a.db.View(func(tx *bbolt.Tx) error {
+// Sum returns that of the jobs and the idle nodes.
+func (u *Usage) Sum() Sums {
+	sum := u.sum()
+	sum.add(u.Idle, 1)
+	return sum
+}
+
+func (a *archive) usage(by Grouping, first, last Day, backlog []Record) (Usage, error) {
+	lost, _ := a.state()
+	usage := Usage{Totals: Totals{Names: map[string]Sums{}}, Lost: lost.during(first.Time().UnixMilli(), (last + 1).Time().UnixMilli())}
+	err := a.viewWith(backlog, func(tx *bbolt.Tx) error {
+		if err := tx.Bucket(totalsBucket).ForEach(checkValue); err != nil { // a damaged key would hide its day from the search below
+			return err
+		}
 		cursor := tx.Bucket(totalsBucket).Cursor()
 		oldest, _ := cursor.First()
 		usage.Oldest = parseTotalsKey(oldest).Day
@@ -182,7 +196,7 @@ func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
 				break
 			}
 			clear(day.Names)
-			if err := decode(value, &day); err != nil {
+			if err := decodeValue(key, value, &day); err != nil {
 				return err
 			}
 			usage.Others.add(day.Others, 1)

@@ -94,6 +94,14 @@ func (r *Request) NewLimit() NamedLimit {
 	return l
 }
 
+// FirstStep returns what the limit of a request of the kind AddLimit allows as soon as it is
+// saved, and how many seconds its ramp has from then.
+func (s *State) FirstStep(r *Request) (allowed power.Watts, seconds int64) {
+	l, window := r.NewLimit(), s.windowAt(s.Schedule.After(r.Now))
+	next, _ := l.Next(window.From)
+	return l.Lowest(window), next.Gap(window)
+}
+
 func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 	l := r.NewLimit()
 	if refusal := cmp.Or(checkName("a limit", l.Name), checkRamp(l.Ramp), s.checkNewLimit(&l, r.Now)); refusal != nil {
@@ -149,8 +157,8 @@ func (s *State) planRemoveLimit(name string) (func(), *Refusal) {
 	}, nil
 }
 
-// fallsToCap reports whether the limit CapRamp is on its way down.
-func (l *NamedLimit) fallsToCap() bool { return l.Until == calendar.Forever }
+// FallsToCap reports whether the limit CapRamp is on its way down.
+func (l *NamedLimit) FallsToCap() bool { return l.Until == calendar.Forever }
 
 // rampCap goes to a new cap from wherever the last one and its ramp have got to.
 func (s *State) rampCap(r *Request) {
@@ -175,7 +183,7 @@ func (s *State) rampCap(r *Request) {
 func (s *State) endCapRamp(next power.Watts) {
 	sc := &s.Schedule
 	ramp, found := sc.Limit(CapRamp)
-	if found && (ramp.fallsToCap() || next >= s.Cap) {
+	if found && (ramp.FallsToCap() || next >= s.Cap) {
 		sc.Limits = without(sc.Limits, CapRamp)
 		sc.sum()
 	}

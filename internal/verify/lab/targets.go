@@ -1,6 +1,8 @@
 package lab
 
 import (
+	"wattlease/internal/base/clock"
+
 	"context"
 	"slices"
 	"time"
@@ -33,7 +35,7 @@ func (r *run) lookUntil(at time.Duration, look func(context.Context)) cue {
 		ctx, cancel := context.WithTimeout(ctx, r.zero.Add(at).Sub(fault.True.Now()))
 		defer cancel()
 		look(ctx)
-		for sleep(ctx, quickPoll) {
+		for clock.Sleep(ctx, quickPoll) {
 			look(ctx)
 		}
 	}}

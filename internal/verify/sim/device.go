@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/guard"
 	"wattlease/internal/node/hardware/model"
 )
 
@@ -35,7 +36,11 @@ func (n *node) Sense() device.Reading { return n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
-	return datasheet.Hardware{ID: n.id, Sheet: n.sheet}
+	h := datasheet.Hardware{ID: n.id, Sheet: n.sheet, Guard: datasheet.Guard{Shadow: n.shadow}}
+	if n.real != nil {
+		h.Watchdog = guard.Linger
+	}
+	return h
 }
 
 // Read implements device.Device.

@@ -45,6 +45,7 @@ func newScriptIn(t *testing.T, l layout) *script {
 			t.Log("\n" + trace.String())
 		}
 	})
+	s.powerRealNodes()
 	for _, p := range s.processes {
 		p.setDrift(worstDrift(p))
 	}
@@ -84,7 +85,7 @@ func (s *script) until(what string, done func() bool) {
 // settle waits until everything is in order.
 func (s *script) settle() {
 	s.t.Helper()
-	s.demandRecovery()
+	s.demandOrder()
 	s.verdict()
 }
 
@@ -94,7 +95,8 @@ func (s *script) finish() {
 	s.wait(7 * time.Second)
 	s.heal()
 	s.demandMachinesFound(nil)
-	s.settle()
+	s.demandRecovery()
+	s.verdict()
 }
 
 // save waits for a request's answer, and returns its revision.

@@ -126,6 +126,7 @@ func (m *merger) write() error {
 	if err := record.Create(m.out, m.scenario); err != nil {
 		return err
 	}
+	var requests []record.Request
 	var files errgroup.Group
 	files.SetLimit(runtime.GOMAXPROCS(0))
 	for _, l := range m.lives {
@@ -135,10 +136,13 @@ func (m *merger) write() error {
 		for _, name := range record.Glob(l.dir, record.LedgerDir+"/*.jsonl") {
 			files.Go(func() error { return l.copyLedger(m.out, name) })
 		}
-		requests, unread := record.ReadLog[record.Request](filepath.Join(l.dir, record.RequestsFile)) // only the reference has any
-		err = errors.Join(err, unread, appendLines(filepath.Join(m.out, record.RequestsFile), requests))
+		own, unread := record.ReadLog[record.Request](filepath.Join(l.dir, record.RequestsFile)) // only the reference has any
+		requests, err = append(requests, own...), errors.Join(err, unread)
 	}
-	if err := errors.Join(err, files.Wait(), appendLines(filepath.Join(m.out, record.FaultsFile), faults)); err != nil {
+	err = errors.Join(err, files.Wait(),
+		record.WriteLog(filepath.Join(m.out, record.RequestsFile), requests),
+		record.WriteLog(filepath.Join(m.out, record.FaultsFile), faults))
+	if err != nil {
 		return err
 	}
 	return record.WriteRun(m.out, m.run)

@@ -1,0 +1,31 @@
+package main
+
+// billRules keep a job from being charged for what it did not draw.
+var billRules = []rule{
+	{"a stay never grows at its end", "node/agent/tally.go", "\t\t\ttold.Until = s.Until\n", "\t\t\t_ = s.Until\n"},
+	{"jobs that share a node divide its energy", "node/agent/tally.go", "return 1 / jobs, until", "return 1, until"},
+	{"a tally waits while the job before may have ended", "node/agent/tally.go", " || t.waits(s)", ""},
+	{"a node that asks is told whether its stay lasts", "root/joblog/stays.go", "!heard.asks && ", ""},
+	{"a reading that may have seen the neighbour is left out", "node/agent/past.go", "min(p.width, closeEnough) / 2;", "time.Duration(0);"},
+	{"a job's edge is not moved past a reading of its own", "node/agent/past.go", "case s.atReading:", "case false:"},
+	{"missed readings between unlike ones are a gap", "node/agent/past.go", "span > period*3/2 &&", "false &&"},
+	{"dates go back no faster than drift", "node/agent/past.go", "-drift(p.end().Sub(p.dated))", "-p.end().Sub(p.dated)/2"},
+	{"tallies are counted again when the dates move", "node/agent/tally.go", "t.recount(now, &t.stays[i])", "_ = i"},
+	{"a node is told of many stays in turns", "root/joblog/stays.go", "p.passedOver++", "p.passedOver = 0"},
+	{"missed readings are a gap", "node/agent/past.go", "span > period+longestGuess ||", "false ||"},
+	{"readings time themselves", "node/agent/past.go", "\t\treturn period\n", "\t\treturn span\n"},
+	{"a pause is timed at the pace that readings showed", "node/agent/past.go", "float64(span) * p.pace", "float64(span)"},
+	{"a step back of the clock must last", "node/agent/past.go", "now.Sub(p.stepSince) < stepLasts", "false"},
+	{"no tally is sent while the clock may have stepped back", "node/agent/past.go", "return p.stepBack == 0 && ", "return "},
+	{"a reading above the bound is billed as it is", "node/agent/readings.go", " || !r.sheet.Explains(own.draw, highest)", ""},
+	{"one old time puts no date back", "node/agent/past.go", "case by < 0 && (", "case false && ("},
+	{"no tally is sent before the leader's clock is found", "node/agent/tally.go", " || !t.past.isDated()", ""},
+	{"what a tally has beyond its stay goes at its peak", "root/joblog/run.go", "max(float64(t.Peak)/mean, 1)", "min(mean, 1)"},
+	{"a tally that was left open stops at a job that its agent missed", "root/joblog/run.go", "t.Through-sure", "t.Through-max(sure, until)"},
+	{"a new job on a node has the others' open tallies sent again", "node/agent/tally.go", "; changed.shares(", "; s.last.Closed && changed.shares("},
+	{"a stay's tallies together are no longer than it", "root/joblog/run.go", "int64(t.Millis)-room", "room*0"},
+	{"a node is told all that it has not answered at once", "root/joblog/stays.go", "; left > 0 {", "; left > 0 && p.asked == now {"},
+	{"a deposed manager counts no idle nodes", "manager/tallies.go", "Confirmed().Sent) > drawsGap", "Confirmed().Sent) < 0"},
+	{"every root names the time that a recovery may have lost", "root/joblog/following.go", "len(s.Gaps) > 0", "false"},
+	{"a root that is behind vouches for no later time", "root/joblog/feed.go", "if behind {", "if behind && false {"},
+}

@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+const (
+	// orphanWindow is how long an orphan's announcement counts. It outlasts the 4 s until its next.
+	orphanWindow = 5 * time.Second
+	// firstCalls is how long a new manager has to find an enclave's nodes, beyond its lag. Less would survey after every takeover.
+	firstCalls = 100 * time.Millisecond
+	// While the same nodes stay unserved, surveys back off from the first gap to the second. Dead nodes
+	// then cost few pings, and a manager that comes to reach them is found within maxSurveyGap.
+	minSurveyGap, maxSurveyGap = 125 * time.Millisecond, 4 * time.Second
+	// backoffReset is how long all must be served for the back-off to begin anew. With less, a node
+	// that comes and goes would be surveyed at the highest rate.
+	backoffReset = 500 * time.Millisecond
+)
+
+// surveyBackoff times the surveys of an enclave that has unserved nodes. It outlasts a takeover.
+type surveyBackoff struct {
+	rounds   int // surveys since the enclave was last served whole
+	unserved int // nodes, at the last of those
+	next     clock.Time
+	seen     clock.Time // when some node was last unserved
+}
+
+// due takes in how many nodes are unserved, and reports whether the next survey should begin.
+func (b *surveyBackoff) due(now clock.Time, unserved int) bool {
+	if unserved == 0 {
+		if now.Sub(b.seen) > backoffReset {
+			*b = surveyBackoff{}
+		}
+		return false
+	}
+	// A count that only wavers is no news. One that has fallen far and risen again is.
+	b.seen, b.unserved = now, min(b.unserved, unserved+sampleSize)
+	grown := unserved > b.unserved+b.unserved/8
+	return grown || now >= b.next
+}
+
+func (b *surveyBackoff) begun(now clock.Time, unserved int) {
+	gap := min(minSurveyGap<<min(b.rounds, 8), maxSurveyGap)
+	b.rounds, b.unserved, b.next = b.rounds+1, unserved, now.Add(gap)
+}
+
+// unserved returns about how many of the enclave's nodes are not being served.
+func (e *Enclave) unserved() int {
+	unserved := max(e.status.Members-e.status.Answering, len(e.tenure.orphans))
+	if e.status.Stuck { // a cut that is not acknowledged shows sooner than silence does
+		return max(unserved, 1)
+	}
+	return unserved
+}
+
+// surveyUnserved asks whether other managers would serve more of some enclaves' nodes. Those go first that have lost the most since their last survey.
+func (p *Placer) surveyUnserved(now clock.Time) {
+	var due []*Enclave
+	for _, e := range p.Enclaves {
+		if e.surveyIsDue(now) {
+			due = append(due, e)
+		}
+	}
+	lost := func(e *Enclave) int { return max(e.unserved()-e.surveyBackoff.unserved, 0) }
+	slices.SortStableFunc(due, func(a, b *Enclave) int {
+		return cmp.Or(lost(b)-lost(a), cmp.Compare(a.surveyBackoff.next, b.surveyBackoff.next))
+	})
+	p.paced = max(p.paced, now.Add(-reviewGap))
+	for _, e := range due {
+		if p.paced >= now {
+			return
+		}
+		from := p.find(e.status.Manager)
+		if from == nil || p.lacksManager(e, from) {
+			continue
+		}
+		e.source.WantReadings(now) // which name the silent nodes, for the next survey
+		p.beginSurvey(e, from, chooseRivals(p.candidates(from), e.surveyBackoff.rounds))
+		e.surveyBackoff.begun(now, e.unserved())
+		p.paced = p.paced.Add(p.waste.pace())
+	}
+}
+
+func (e *Enclave) surveyIsDue(now clock.Time) bool {
+	t := &e.tenure
+	if t.survey != nil || t.successor != nil {
+		return false
+	}
+	if e.status.Confirmed == 0 || now.Sub(e.status.Confirmed) < firstCalls+t.lag {
+		t.orphans = nil // they were waiting for the root, or for this manager to begin
+		return false
+	}
+	maps.DeleteFunc(t.orphans, func(_ string, at clock.Time) bool { return now.Sub(at) > orphanWindow })
+	return e.surveyBackoff.due(now, e.unserved())
+}
+
+// unservedNodes returns the members that are known, or were lately, to be unserved.
+func (e *Enclave) unservedNodes() []string {
+	if e.unserved() == 0 {
+		return nil
+	}
+	names := append(slices.Sorted(maps.Keys(e.tenure.orphans)), e.source.SilentNames()...)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, member := e.source.Target(name)
+		return !member
+	})
+}
