@@ -2,7 +2,6 @@ version: "2"
 
 run:
   allow-parallel-runners: true
-  build-tags: [guest]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused

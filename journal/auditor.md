@@ -1,7 +1,5 @@
 # An auditor that can be believed
 
-**Overturned in part:** [checking-circuits](checking-circuits.md) replaced the histogram of wants, and [judging-reuse](judging-reuse.md) the sampling of owed watts.
-
 **Problem.** Every claim about the system rests on one program. It has to find 1 W for 1 µs among 8 million writes, raise no false
 alarm on an honest run with 40 operators, and finish in seconds. It imports none of the protocol, and a test keeps it so.
 

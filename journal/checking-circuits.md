@@ -1,7 +1,5 @@
 # Checking circuits
 
-**Overturned in part:** [reading-the-rigs](reading-the-rigs.md) removed the allowance of unused watts for each part.
-
 **Problem.** A circuit has every promise that the cap has, and there may be 10,000. The checks had "the cap" written into them, and were to be
 written from the promises alone, while the ledger was being built.
 

@@ -1,7 +1,5 @@
 # Slow hardware behind a loop that must not wait
 
-**Overturned in part:** since [reprieves](reprieves.md), a slow node rides through the full cut of 2 s again.
-
 **Problem.** A real capping call takes from a millisecond to seconds, and can fail or hang. The agent called its simulated rack
 directly, on the goroutine that renews leases, and dropped write errors. One slow call would have cost the node its lease.
 

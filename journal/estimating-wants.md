@@ -1,7 +1,5 @@
 # Estimating what a node wants
 
-**Overturned:** this estimator was replaced in [estimators](estimators.md), and that one in [forecasting](forecasting.md).
-
 **Problem.** A throttled node shows only that it wants more. Jumping to the maximum wastes about 40 J each time the cause was noise; a small
 probe loses about 35 J each time it was a real swing. A margin that covers the noise wastes its size all the time. And a sensor is on average
 25 ms old. With transport at 5 ms, these were most of the loss.

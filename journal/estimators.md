@@ -1,7 +1,5 @@
 # Estimating wants with slow, noisy sensors
 
-**Overturned:** [forecasting](forecasting.md) has replaced the estimator that this entry is about.
-
 **Problem.** The first estimator needed an exact reading and a throttle flag. With a 20 ms write it misplaced 1.38%, with a reading 1 W
 under the setting 6.28%, and with a 1 s sensor more than an equal split. It had 22 constants and six special cases, so I started again.
 

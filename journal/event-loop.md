@@ -1,7 +1,5 @@
 # The event loop
 
-**Overturned in part:** [managers-cores](managers-cores.md) found that letting datagrams gather does pay.
-
 **Problem.** An agent for one node may use 0.3% of a core, though it wakes 20 times a second, and a manager core should serve
 15,000 nodes. Every 10 ms between a sensor and a write costs energy too. All figures are from one 32-core VM (Linux 7.3, Go 1.26)
 that had other work running.

@@ -1,7 +1,5 @@
 # Fewer datagrams for a lone node
 
-**Overturned in part:** since [forecasting](forecasting.md), an agent does not know its want, and gives no watts back by itself.
-
 **Problem.** A node with an agent to itself shares nothing. On `small-day` it exchanged 22.8 datagrams a second, and the target is 12 at a
 `misplaced_pct` of 0.45. Counted by cause in the simulator, for each node and second:
 

@@ -1,7 +1,5 @@
 # Managers call nodes
 
-**Overturned in part:** [half-failures](half-failures.md) replaced the guards on moves with surveys. Since [counting-machines](counting-machines.md), silence frees no removed node's floor, and since [root-at-size](root-at-size.md) a change of jobs sends no whole roster.
-
 **Problem.** After a takeover, a move or a restart, a node and its new manager must find each other within a few hundred milliseconds,
 without the root's load following the number of nodes. The cluster file knows only the roots' addresses.
 

@@ -72,17 +72,7 @@ The wider margin keeps a leader whose traffic takes 10 ms, which costs about 0.7
 A leader that yields now waits one longest election timeout more than the others. It is not barred, since it may have the only log that can win.
 
 **Agents get no vote.** A leader that hears no agent cannot record a new address, so we let a follower that kept hearing one take over (`ecc07ec`). One agent with a lossy link then caused an election
-every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out, and the half failure with it (9eafd18), which left such a node at its floor.
-
-**Followers relay instead.** A follower passes on an announcement that it hears for the second time, at most 4,096 a second. The half failure is back, and costs no lease in 3,000 seeds of half failures.
-
-| Option | Verdict |
-|---|---|
-| Relay what the log lacks after 100 ms | Not built. A queue could deliver an old address after the new one, and a second machine's lease needs announcements that are no news. |
-| A datagram between roots | Not built. It needs a new opening in firewalls. |
-| **A forwarded proposal on the replicas' link, which never reaches Raft** | Chosen. Older roots ignore it, where a new kind of message would end the connection. |
-
-At first a relayed announcement could cross a restore, and be believed in the new epoch (4 of 3,000 seeds). It now names its epoch.
+every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out. Such a leader still serves every node that it knows.
 
 ## Distant roots
 

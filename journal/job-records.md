@@ -1,7 +1,5 @@
 # Counting each job's energy, and keeping it
 
-**Overturned in part:** [stays](stays.md) replaced the fitting of tallies to notices, and [whole-records](whole-records.md) the test of whether an archive is whole.
-
 **Problem.** Nobody could say why a job had been slow last night, or what to charge for it. The energy must be within 1% for a job of
 100 samples, through failovers. A month is 600,000 records, and none of this may slow a lease.
 
@@ -30,7 +28,7 @@ With 680,000 jobs the file had 10 MB, and took 14 s to save and 20 s to restore 
 
 ## Accuracy
 
-This is how roots fitted tallies to the notices, until [stays](stays.md) replaced that. A tally ran from when its node heard of the start to when it heard of the end, on the node's own clock. The auditor goes by the true times.
+A tally runs from when its node heard of the start to when it heard of the end, on the node's own clock. The auditor goes by the true times.
 
 | how it is fitted to the job's notices | jobs over 1% on `three-failures`, of 68 | worst on `ride-through` |
 |---|---|---|
@@ -79,18 +77,7 @@ of each job's nodes each part holds, and they look up the name. The same message
 In those lab runs each root had a full archive, and was reading the others' from the start. That took the roots from 0.5 to 2.2 cores,
 so copying now rests for as long as it works.
 
-An empty root copied a full archive in 19 s, before the rests were added.
-
-With 700,000 jobs and 410 days of 2,000 users, the file has 440 MB. These are whole commands, on 14 cores of an AMD EPYC that also run `small-day`, in five pairs of runs on a shared host:
-
-| | median | four of the pairs | the fifth, with the host overloaded |
-|---|---|---|---|
-| `job show` | 55 ms | 48 to 94 ms | 293 ms |
-| `usage --by user` over all days | 0.53 s | 0.42 to 0.71 s | 1.96 s |
-| `misplaced_pct` with empty archives | 0.51 | 0.44 to 0.59 | 1.01 |
-| and with full ones | 0.52 | 0.47 to 0.57 | 1.15 |
-
-    go test ./internal/root/joblog -run '^$' -bench AMonthOfJobs -binary "$PWD/bin/wattlease"
+An empty root copied a full archive in 19 s, before the rests were added. The [manual](../docs/past.md#where-it-is-kept) has the times of `job show` and `usage`.
 
 ## Under a flood of notices
 
@@ -115,4 +102,5 @@ The price of the pace is a gap in the records of jobs that last under a second o
 
 ## Left out
 
+- A shared node's energy is not split. The other jobs show a gap.
 - A long job counts on the day that it ends. Spreading it would need its energy by day, which nobody counts.

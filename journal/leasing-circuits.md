@@ -1,7 +1,5 @@
 # Leasing circuits that enclaves cut across
 
-**Overturned in part:** since [root-kernel](root-kernel.md), an offer leaves out the parts that rest, and a circuit offers only half of its spare room.
-
 **Problem.** A rack or a row needs the cap's promises, but its nodes may be in any enclaves, and those move. One ledger must serve, and a machine with no
 circuits must not pay.
 

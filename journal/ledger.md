@@ -1,7 +1,5 @@
 # One ledger for both levels
 
-**Overturned in part:** since [floors-in-takeovers](floors-in-takeovers.md), a reserve has an offer. Since [slow-takeovers](slow-takeovers.md), a successor must fit its tenure's highest offer, and not the newest.
-
 **Problem.** The root and the managers face the same question: what is the most that a child may still have? Written twice, the answer
 would be wrong in two different ways.
 

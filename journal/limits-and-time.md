@@ -1,7 +1,5 @@
 # How can a limit start by itself, when leases must not depend on wall clocks?
 
-**Overturned in part:** since [ramp-promise](ramp-promise.md), a ramp promises a bound on the settings, and not on the draw. Since [doubting-meters](doubting-meters.md), a steep fall of a reading is not believed at once.
-
 One operator lowered the cap for a utility's event, another set the daytime cap, and the event was cancelled without a word. The cap was one number
 that belonged to whoever set it last, and nothing could happen at a time of day.
 

@@ -1,7 +1,5 @@
 # The managers' cores, and where the ideal device's loss goes
 
-**Overturned in part:** since [forecasting](forecasting.md), no agent makes a cut by itself.
-
 **Problem.** Twenty managers took 2.0 cores on `halcyon-day`, against a bound of 1.5. Figures are from a 32-core VM whose other cores were overloaded.
 The same binary's score differed twofold between runs there, so rivals ran at the same time, on half the machine each (4,800 nodes), with disks in memory.
 

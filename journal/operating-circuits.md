@@ -1,7 +1,5 @@
 # Circuits in the state, and how operators change them
 
-**Overturned in part:** since af0efa4, one `wattlease confirm` covers the circuits, the limits, the cap and the feed.
-
 **Problem.** A circuit needs all that the cap has in the replicated state: floors under it, offers that fit in the entry that lowers it, an
 outcome, and a rule for recovery. There may be 10,000, six deep, on 250,000 nodes, and a leader that is silent for 160 ms is replaced.
 

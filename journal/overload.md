@@ -1,7 +1,5 @@
 # Overload
 
-**Overturned in part:** [backlog](backlog.md) replaced most of the inertia, and d5cab85 and fff128a removed the rest.
-
 ## A manager that is behind in a swing
 
 **Problem.** `huge-day` lost 1.05%, against 0.3% at 9,600 nodes, and nearly all the difference was in the seconds when 41,666 nodes swung together. A
@@ -23,7 +21,7 @@ costs it gave 0.54 to 0.48, and nothing changes for a manager that keeps up. We 
 On real processes the gain did not show clearly. `huge-day` scored 1.01 to 1.09 before it (seed 1) and 1.03 to 1.10 after (other seeds, and a noisier host, where the
 first version scored 1.11 to 1.39). It was never timed alone.
 
-This inertia has since given way to [a backlog](backlog.md).
+This inertia has since given way to [a backlog](backlog.md). Only a manager that sets a pace still has any.
 
 ## Too few cores
 

@@ -1,7 +1,5 @@
 # Patience on slow devices
 
-**Overturned:** [forecasting](forecasting.md) has replaced the estimator that this entry is about.
-
 **Problem.** On `bmc`, watts take 2 s to pass from one node to another, and a fall takes 1 s more to be seen. The gap between two jobs is
 often shorter than that, and so are many dips. Giving the watts up then loses twice: they lie unused on the way out, and the node lacks
 them on the way back. An agent learns how long its job's dips last, but it has no record for a first dip, and sees too few gaps.

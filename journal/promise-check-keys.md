@@ -1,7 +1,5 @@
 # Checking every promise again, keys, records and clocks included
 
-**Overturned in part:** since [stays](stays.md), a job is counted between its notices' dates, and since [throttling](throttling.md) its time throttled no longer errs high.
-
 The simulator and the auditor share code and assumptions with the product. So the promises were listed afresh from the brief, the contract and the
 documents, and checked by a program that uses neither. A model wrote it and gave every verdict and cause below: they are model-labelled. It is not in the
 repository. It extends the check of [circuits](promise-check-circuits.md), and ran on 16 cores of a machine whose load average was 50 to 360.

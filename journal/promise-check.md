@@ -1,7 +1,5 @@
 # Checking the promises from outside
 
-**Overturned in part:** [half-failures](half-failures.md) replaced the hand-over after 1 s, and [counting-machines](counting-machines.md) the freeing of a floor after 15 s of silence. [judging-reuse](judging-reuse.md) ended the seeds' own allowances, and [reprieves](reprieves.md) the shortened cut.
-
 The auditor and the system were written together, so they could share a misreading. This check used only the written contract, the
 documents and real processes, on one 32-core machine whose load average was 27 to 270. A model wrote the checks and gave every
 verdict and cause below: they are model-labelled. The tools and the hand-written schedules are not in the repository.

@@ -1,7 +1,5 @@
 # Reading the auditor, the simulator, the lab and the page
 
-**Overturned in part:** [judging-reuse](judging-reuse.md) removed the seeds' allowance for sensors. In [half-failures](half-failures.md), followers now relay for a leader that hears no agent.
-
 `internal/verify`, `cmd/simulate` and `internal/operator/web` were read whole by a model that had not written them. The auditor and the
 simulator's checks were compared with the contract for scenarios and records, clause by clause.
 

@@ -1,7 +1,5 @@
 # Reading the root afresh
 
-**Overturned in part:** [shrinking](shrinking.md) gave *probe* and *margin* one meaning each.
-
 **Problem.** The root, its state and its replica were correct by their tests, and hard to follow. A model that had not written them read
 them as an engineer who knows Raft, with the protocol, the devices, `base`, `regroup` and the command line, and rewrote what it could not follow.
 

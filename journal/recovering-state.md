@@ -1,7 +1,5 @@
 # A recovery raises nothing
 
-**Overturned in part:** since af0efa4, a restore runs on one root, and `wattlease confirm` names the cap.
-
 **Problem.** A restore trusted the backup's cap and members. On 480 nodes under 1,000 kW, a backup older than a lowering put the machine
 249 kW over, and one older than an addition 325 kW. Accepting a loss started no new epoch at all: 121 kW. Lost revision numbers were
 used again, so a client that waited for one was told "enforced".
@@ -38,24 +36,8 @@ first heard. An operator who knows of such nodes restores without a cap, adds th
 **Old logs.** Upgraded roots replay entries of format 1 from snapshots at different places. Had those entries followed the new rules,
 a floor that silence once freed would stay reserved, and a later lowering that was reported saved would be refused on replay. So they
 keep their old outcomes. 3,000 random logs of 120 entries from 32c9820, half of them beginning with a restore, replay to the same states
-from every snapshot; eight are the fixture of `format1_test.go`. [Those rules](formats.md#where-format-1s-rules-live) have since moved.
+from every snapshot; eight are the fixture of `format1_test.go`.
 
 A snapshot of format 1 does not say which changes were replaced before they took effect, and they answered "enforced". Calling all old changes forgotten
 would be true, but would also disown the cap in force. So only those that a later change may have undone are: a cap with a higher one after it, and a floor or move that
 shares a node with a later one. The test compares each snapshot's answers with a replay of its log. It also found that format 1 did not wait for a move made just after a restore.
-
-## One command and one confirmation
-
-A recovery had grown to five steps: move each data directory away and copy `jobs.db` back, `restore --cap` on every root at once, `feed set`, `circuit confirm` and `limit confirm`.
-It raised four warnings, and no step showed what it was confirming.
-
-| Question | Chosen | Not chosen |
-|---|---|---|
-| How does one root restore for all? | It writes the backup as a lost disk, and accepts the loss. The others join as they would any accepted loss, so the consensus gained no rule | A creation that empty roots may join. Any root can win the first election, and one with no backup would have nothing to propose |
-| What of a root that still has data? | It is refused without `--replace`, which renames only `root.db` | Setting it aside unasked. That disk is mostly newer than the backup |
-| What is a confirmation? | The command sends the four existing changes, each tied to the revision of the one before | A new kind of entry. It would be atomic, but no node rises before the last change anyway, and older roots could not apply it |
-| Who confirms the feed? | An admin. For an operator it becomes the cap, as before | Anybody, who could then undo an admin's lost lowering |
-
-Offering the last cap made its value matter. A backup taken during a falling ramp remembered the cap that it was leaving, so it now remembers the one that it was falling to.
-A cap that was confirmed during the listening also paged as overdue when that ended; its age now counts from then.
-The first `--exit` left as soon as the log was saved, with the only copy of the jobs' records, and `records_lost` paged. It now waits until the others have copied them.

@@ -90,46 +90,3 @@ what each job got (d2a1c49), which every root keeps. In a follower's profile at 
 cause of the larger heap, of the collector's pause that cost an election, and of the later notices, but no run was made without it.
 
 A million nodes did not come up at 901a5f4 or 70b13d7: in 45 and 60 s, 561,000 and 815,000 had joined, through 10 and 11 elections.
-
-## 250,000 nodes on separate machines
-
-This section and the next were measured before 541ef50, with its estimator.
-
-`giant-day` [across](../docs/lab.md#across-machines) 37 virtual machines at an MTU of 1,500: five of 4 cores with a root each, and 32 of 8 cores with 64
-managers and 500 agents. Traffic went through tunnels that use the machines' own cores, with round trips of 3 ms, and processors may differ
-twofold. Each cell lists the runs on three fresh seeds. Version 0.1.0 played the same files, alternately.
-
-| | Must | Now | With the leader and a manager killed as the big job ends | 0.1.0 |
-|---|---|---|---|---|
-| `misplaced_pct` | 0.55; 0.65 with kills | 0.33, 0.31, 0.34 | 0.32, 0.35, 0.34 | 6.65, 9.23, 8.26 |
-| Promises | | held | held | `reuse` broke |
-| `floor_drops` | 0 | 0, 0, 0 | 0, 0, 0 | 304,000 to 383,000 |
-| Elections with no fault, start-up included | 0 | 0, 0, **1** | 0, 0, 0 | 10, 3, 5 |
-| `reuse_ms` max | 150 | 110, 62, 98 | 76, 74, 76 | 1,737 to 2,167 |
-| `start_ms` p99 | 200 | **630**, 160, **300** | **730**, **210**, **250** | 14,630 to 19,140 |
-| `spread_w` | 200 | 185, 137, 149 | 191, 160, 156 | 1,340 to 1,386 |
-| Job notices, p99 in ms | 100 | **266**, **287**, **339** | **431**, **263**, **386** | 1,031 to 1,863 |
-| Cores of the leader; all managers; all agents | | 1.1; 12; 20 | 1.1; 11; 19 | 0.9; 37; 42 |
-| A root's peak memory | | 1.8 GiB | 1.7 GiB | 0.9 GiB |
-
-- **Notices miss their must.** Their p50 is 15 to 32 ms. The slow ones are the scheduler's first list, of 8,200 jobs, and the 1,000 or so jobs that end in
-  one instant.
-- **`start_ms` misses it** in five runs of six. Its p50 is 40 to 50 ms.
-- **The election** followed a pause of 176 ms in the leader's garbage collector.
-- With the kills, 0.1.0 misplaced 7.65% and 6.67%. In a third run its nodes had not all joined in 25 s. They now join in 11 to 17 s.
-- On `inband` the same days misplace 0.90, 0.94 and 0.96%, with no drop or election. One with the rough loads of `inband-day` misplaced 0.91%.
-- In one more run, a lowering by 125 MW was enforced in 71 ms, and a new floor for every node in 1.9 s, with no drop or election.
-
-## A million nodes
-
-A cluster takes at most 250,000 nodes. For this measurement `MaxNodes` and the API's `longestList` were raised fourfold. The same machines ran 256
-managers and the first 12 s of such a day, twice, on different commits; the later run is given first. Every promise held and no node dropped.
-`misplaced_pct` was 1.82 and 1.33, a third to a half of it in the first second. What breaks, in order:
-
-| What | Measured | Why |
-|---|---|---|
-| Job notices | single ones waited 4.4 and 2.4 s at the median; `start_ms` p99 5,800 and 3,850 | The API takes 250,000 named nodes a second, whatever the size. The first list used that up for seconds, and over 22,000 tries were refused |
-| The leader's loop | 4 and 3 elections, most as nodes joined, which took 61 and 45 s | The first entry takes 3 to 4 s to apply. With 2,000 enclaves and 110,000 datagrams a second, turns reach 250 ms |
-| Snapshots | most roots reported a stalled disk as nodes joined | The log waits while about 200 MB is written |
-
-A root took 3.5 GiB. No manager used over a quarter of a core.

@@ -1,7 +1,5 @@
 # Can the checks fail? Removing each safety rule
 
-**Overturned in part:** since [root-kernel](root-kernel.md), the seeds spoil the policy by themselves, and `--hostile` is gone.
-
 **Problem.** Clean seeds prove nothing unless the same seeds fail when the protocol is wrong. Switches in production code would
 be a hazard of their own, so each rule is removed by a textual edit, laid over the source for one build.
 

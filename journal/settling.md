@@ -1,7 +1,5 @@
 # Reusing watts that have settled
 
-**Overturned in part:** since [starving](starving.md), overdue raises go before the largest.
-
 **Problem.** A cut freed its watts when the device had stored it, though a real node goes on drawing them. And each resend of a cut took
 a new sequence number and a new write, so on a slow device no write was ever the newest, and none was acknowledged.
 

@@ -1,7 +1,5 @@
 # What the seeded simulator checks, and what it found
 
-**Overturned in part:** since [judging-reuse](judging-reuse.md), the seeds have the audit's rule for `reuse`, and no allowance of their own.
-
 **Problem.** The races that matter need three to six faults within seconds of each other. A run on real processes takes
 half a minute and meets one schedule. The models that came before the code had found their sixth trap only after hundreds of
 thousands of clean seeds.

@@ -1,7 +1,5 @@
 # What operators are told
 
-**Overturned in part:** since [overdraws](overdraws.md), the others are cut for a device that ignores its grants, and "enforced" waits for the sensors.
-
 ## The problem
 
 Each of these was seen with real processes, by reading the devices from outside:
@@ -45,8 +43,8 @@ at 215.7 kW under 190 kW, the cap was "enforced" after an election, for 1 to 4 s
 A record ends when the agent reports a reading within settings that it has seen for a whole window. "Not departing" would not do: a new
 agent says that too.
 
-What is left: a removed node has no readings, and counts at its floor even if it was held higher. And a device that acknowledges a setting and ignores it is known only from its sensor, so a lowering
-that finished first was called enforced. [Overdraws](overdraws.md) goes on from there.
+What is left: a removed node has no readings, and counts at its floor even if it was held higher. And a device that acknowledges a setting and ignores it is known only from its sensor, a second or two later. A lowering
+that finishes first is called enforced, and `status` then takes that back.
 
 ## Reads after a change
 

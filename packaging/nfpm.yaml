@@ -12,9 +12,8 @@ description: |
   busy jobs the watts that idle ones do not need.
 depends:
   - systemd | systemd-sysusers
-  - ${LIBC}
 contents:
-  - {src: "${STAGE}", dst: /usr, type: tree, expand: true}
+  - {src: dist/stage, dst: /usr, type: tree}
 scripts:
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh

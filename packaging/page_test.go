@@ -25,7 +25,6 @@ func (s *site) read(path string) string {
 // followPage does what each code block of docs/slurm.md says, with the site's paths and user for the machine's.
 func (s *site) followPage() {
 	local := strings.NewReplacer("/etc/wattlease", s.cluster, "/usr/lib/", s.dir+"/lib/", "/usr/bin/wattlease", s.binary,
-		"/path/to/your/SuspendProgram", filepath.Join(s.dir, "suspend"),
 		"/usr/local/bin", filepath.Dir(s.binary), "-o slurm", "-o "+run(s.T, "id", "-un"), "\n   ", "\n").Replace
 	hook := filepath.Join(s.dir, "lib/wattlease/slurm-hook")
 	write(s.T, hook, local(s.read(hook)))

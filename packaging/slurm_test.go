@@ -8,9 +8,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -24,9 +22,9 @@ import (
 // site is three roots and a two-node Slurm on this machine, joined by the packaged hook.
 type site struct {
 	*testing.T
-	dir, binary, cluster   string
-	roots                  []*process.Process
-	slurmctld, firstSlurmd *process.Process
+	dir, binary, cluster string
+	roots                []*process.Process
+	slurmctld            *process.Process
 }
 
 const slurmConf = `ClusterName=test
@@ -123,20 +121,9 @@ func (s *site) startSlurm() {
 		listener.Close()
 	}
 	s.slurmctld = s.start("slurmctld", "slurmctld", "-D")
-	s.firstSlurmd = s.start("n0001", "slurmd", "-D", "-N", "n0001")
+	s.start("n0001", "slurmd", "-D", "-N", "n0001")
 	s.start("n0002", "slurmd", "-D", "-N", "n0002")
 	s.awaitIdle()
-	s.Cleanup(s.cancelAll)
-}
-
-// cancelAll ends the site's jobs while its daemons still run. Each job's slurmstepd leaves
-// its slurmd's process group, and would wait for them for ever.
-func (s *site) cancelAll() {
-	s.must(exec.Command("scancel", "--user", strconv.Itoa(os.Getuid())).Run()) // the test's context has ended
-	s.await("[]", func() string {
-		steps, _ := filepath.Glob(filepath.Join(s.dir, "spool-*", "n*_*.*"))
-		return fmt.Sprint(steps)
-	})
 }
 
 func (s *site) awaitIdle() {
@@ -263,10 +250,6 @@ func TestArrayTasksKeepTheirIdsOwnersAndNames(t *testing.T) {
 	s.must(s.reconcile())
 	s.wantJobs("after it was resumed", first+"; "+second)
 	wantOwners("from squeue")
-	number := run(t, "squeue", "--noheader", "--jobs="+array+"_1", "--format=%A")
-	if why := run(t, s.binary, "why", number); number == array || !strings.Contains(why, "setting 1.2kW") {
-		t.Errorf("the first task's number is %s, and why says: %s", number, why)
-	}
 	run(t, "scancel", array)
 	s.await("", s.jobs)
 
@@ -275,18 +258,6 @@ func TestArrayTasksKeepTheirIdsOwnersAndNames(t *testing.T) {
 	write(t, filepath.Join(filepath.Dir(s.binary), "squeue"), "#!/bin/sh\necho rush\n")
 	id := s.submit("--partition=scavenger", "--nodelist=n0001", "--job-name=rushed")
 	s.wantJobs("with a QOS", id+` high n0001 "rushed"`)
-}
-
-func TestAHeterogeneousJobIsKnownByItsComponents(t *testing.T) {
-	s := startSite(t)
-	id := s.submit("--nodelist=n0001", "--job-name=a", ":", "--nodelist=n0002", "--job-name=b")
-	components := id + `+0 %[1]s n0001 "a"; ` + id + `+1 %[1]s n0002 "b"`
-	s.await(fmt.Sprintf(components, "normal"), s.jobs)
-	run(t, s.binary, "job", "priority", id, "high", "--no-wait")
-	s.must(s.reconcile())
-	s.wantJobs("after reconciling", fmt.Sprintf(components, "high"))
-	run(t, "scancel", id)
-	s.await("", s.jobs)
 }
 
 func TestPowerSavingSwitchesNodes(t *testing.T) {
@@ -308,7 +279,9 @@ func TestPowerSavingSwitchesNodes(t *testing.T) {
 	run(t, "scontrol", "update", "nodename=n0001", "state=power_down")
 	agents["n0001"].Kill()
 	s.await(api.NodeOff, func() string { return state("n0001") })
-	s.await("idle~", func() string { return s.slurmState("n0001") })
+	s.await("idle~", func() string {
+		return run(t, "sinfo", "--noheader", "--nodes=n0001", "--partition=batch", "--format=%T")
+	})
 	run(t, "scontrol", "update", "nodename=n0001", "state=power_up")
 	s.await("n0001\n", func() string {
 		powered, _ := os.ReadFile(filepath.Join(s.dir, "powered"))
@@ -333,25 +306,6 @@ func TestPowerSavingSwitchesNodes(t *testing.T) {
 	if out, err := switchNodes("on", "n0001,login1"); err == nil || state("n0001") != api.NodeOff || !strings.Contains(out, "floors") {
 		t.Errorf("a node whose floor does not fit may be powered: %v, %s", err, out)
 	}
-}
-
-func TestANodeThatNeverBootsIsOffAgain(t *testing.T) {
-	s := startSite(t)
-	write(t, os.Getenv("SLURM_CONF"), s.read(os.Getenv("SLURM_CONF"))+"ResumeTimeout=3\n")
-	s.runAsAdmin("systemctl restart slurmctld")
-	switches := func() string {
-		return strings.Join(regexp.MustCompile(`switch o\w+`).FindAllString(run(t, s.binary, "history"), -1), "; ")
-	}
-	run(t, "scontrol", "update", "nodename=n0001", "state=power_down")
-	s.firstSlurmd.Kill()
-	s.await("idle~", func() string { return s.slurmState("n0001") })
-	s.await("switch off", switches)
-	run(t, "scontrol", "update", "nodename=n0001", "state=power_up")
-	s.await("switch off; switch on; switch off", switches)
-}
-
-func (s *site) slurmState(node string) string {
-	return run(s.T, "sinfo", "--noheader", "--nodes="+node, "--partition=batch", "--format=%T")
 }
 
 func (s *site) lowestCap() int64 {

@@ -51,17 +51,9 @@ func install(t *testing.T) (prefix, binary string) {
 	return prefix, binary
 }
 
-// installGuard builds the guard beside the binary. Only the guest tests run it.
-func installGuard(t *testing.T, binary string) string {
-	t.Helper()
-	run(t, "go", "build", "-o", binary+"-guard", "wattlease/cmd/wattlease-guard")
-	return binary + "-guard"
-}
-
 func TestUnitsAreValidAndNameRealCommands(t *testing.T) {
 	analyze := installed.Program(t, "systemd-analyze")
 	prefix, binary := install(t)
-	installGuard(t, binary)
 	units, _ := filepath.Glob(filepath.Join(prefix, "lib/systemd/system/*"))
 	if len(units) == 0 {
 		t.Fatal("no units")
@@ -72,7 +64,7 @@ func TestUnitsAreValidAndNameRealCommands(t *testing.T) {
 			t.Fatal(err)
 		}
 		if start := regexp.MustCompile(`ExecStart=wattlease (.*)`).FindSubmatch(content); start != nil {
-			args := strings.Fields(strings.NewReplacer("%i", "1", "$NODE_OPTIONS", "").Replace(string(start[1])))
+			args := strings.Fields(strings.ReplaceAll(string(start[1]), "%i", "1"))
 			// It must get as far as reading its cluster file.
 			out, _ := exec.Command(binary, append(args, "--cluster", filepath.Join(prefix, "absent"))...).CombinedOutput()
 			if !strings.Contains(string(out), "absent") {
@@ -103,22 +95,16 @@ func TestHookSucceedsWhateverTheBinaryDoes(t *testing.T) {
 	}
 }
 
-func TestEveryModuleInTheBinariesHasItsLicence(t *testing.T) {
+func TestEveryModuleInTheBinaryHasItsLicence(t *testing.T) {
 	prefix, binary := install(t)
 	run(t, "./licences.sh", prefix)
-	names := []string{"go", "uplot"}
-	for _, path := range []string{binary, installGuard(t, binary)} {
-		info, err := buildinfo.ReadFile(path)
-		if err != nil || len(info.Deps) == 0 {
-			t.Fatalf("%s lists no modules: %v", path, err)
-		}
-		for _, module := range info.Deps {
-			names = append(names, module.Path)
-		}
+	info, err := buildinfo.ReadFile(binary)
+	if err != nil || len(info.Deps) == 0 {
+		t.Fatalf("the binary lists no modules: %v", err)
 	}
-	notice, err := os.ReadFile(filepath.Join(prefix, "github.com/NVIDIA/go-nvml/NOTICE.nvml.h"))
-	if !strings.Contains(string(notice), "U.S. Government End Users Notice") {
-		t.Errorf("the notice of NVIDIA's header is missing: %v", err)
+	names := []string{"go", "uplot"}
+	for _, module := range info.Deps {
+		names = append(names, module.Path)
 	}
 	for _, name := range names {
 		if found, _ := filepath.Glob(filepath.Join(prefix, name, "[LC][IO][CP]*")); len(found) == 0 { // LICENSE or COPYING

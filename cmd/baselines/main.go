@@ -12,7 +12,6 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"wattlease/internal/base/flags"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/baseline"
 	"wattlease/internal/verify/record"
@@ -24,7 +23,7 @@ func main() {
 		Path         string `arg:"" type:"path" help:"A scenario, or the directory of a run's record to show that run too."`
 		NoPriorities bool   `help:"Make every job of the scenario normal."`
 	}
-	command := kong.Parse(&args, flags.Once(), kong.Description("Scores models of other power controllers, each at its best tuning."))
+	command := kong.Parse(&args, kong.Description("Scores models of other power controllers, each at its best tuning."))
 	command.FatalIfErrorf(compare(args.Path, args.NoPriorities))
 }
 

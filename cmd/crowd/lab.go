@@ -187,7 +187,7 @@ func newAccount(admin client.Config, name, role string) (client.Config, error) {
 	}
 	defer roots.Close()
 	token, hash := cluster.NewToken()
-	_, err = roots.Change(context.Background(), api.CreateToken{Name: name, Role: role, SHA256: fmt.Sprintf("%x", hash[:])})
+	_, err = roots.CreateToken(context.Background(), api.CreateToken{Name: name, Role: role, SHA256: fmt.Sprintf("%x", hash[:])})
 	admin.Token = token
 	return admin, err
 }

@@ -1,11 +1,7 @@
 // Command crowd loads the roots' API. It is for measuring, and is not released.
 package main
 
-import (
-	"github.com/alecthomas/kong"
-
-	"wattlease/internal/base/flags"
-)
+import "github.com/alecthomas/kong"
 
 func main() {
 	var commands struct {
@@ -13,6 +9,6 @@ func main() {
 		Overload overload `cmd:"" help:"Start 9,600 nodes on loopback for each kind of overload, and check that the roots stand it."`
 		Send     sender   `cmd:"" hidden:""`
 	}
-	command := kong.Parse(&commands, flags.Once())
+	command := kong.Parse(&commands)
 	command.FatalIfErrorf(command.Run())
 }

@@ -135,7 +135,7 @@ func timeLowerings(operator client.Config, length time.Duration) (took []time.Du
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		began := time.Now()
-		saved, err := fresh.Change(ctx, api.SetCap{CapW: lowCapW})
+		saved, err := fresh.SetCap(ctx, api.SetCap{CapW: lowCapW})
 		if err == nil {
 			_, err = fresh.WaitDone(ctx, saved.Revision)
 		}
@@ -143,7 +143,7 @@ func timeLowerings(operator client.Config, length time.Duration) (took []time.Du
 		late := ctx.Err() != nil
 		cancel()
 		if err == nil || late {
-			_, err = fresh.Change(context.Background(), api.SetCap{CapW: capW})
+			_, err = fresh.SetCap(context.Background(), api.SetCap{CapW: capW})
 		}
 		fresh.Close()
 		if err != nil && client.OutcomeOf(err) != client.Unknown {

@@ -66,7 +66,7 @@ func (s *sender) Run() (err error) {
 	if s.status, err = admin.Status(context.Background()); err != nil {
 		return err
 	}
-	if _, err := admin.Change(context.Background(), api.AddNodes{Nodes: silentNodes}); err != nil {
+	if _, err := admin.AddNodes(context.Background(), api.AddNodes{Nodes: silentNodes}); err != nil {
 		return err
 	}
 	loads := casesByName()[s.Case]

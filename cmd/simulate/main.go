@@ -5,7 +5,6 @@ package main
 import (
 	"github.com/alecthomas/kong"
 
-	"wattlease/internal/base/flags"
 	"wattlease/internal/verify/profile"
 )
 
@@ -13,7 +12,6 @@ type grammar struct {
 	Seeds    seedsCommand    `cmd:"" help:"Run a range of seeds in parallel, and list those that fail."`
 	Replay   replayCommand   `cmd:"" help:"Run one seed, and print what happens."`
 	Score    scoreCommand    `cmd:"" help:"Play scenario files in simulated time, and print the auditor's scores."`
-	Compare  compareCommand  `cmd:"" help:"Score many scenarios or drawn shapes of demand against the baselines, shape by shape."`
 	Removals removalsCommand `cmd:"" help:"Remove each safety rule in turn, and show which seeds and scripts notice."`
 
 	Profile string `help:"Write a CPU profile." placeholder:"FILE"`
@@ -21,6 +19,6 @@ type grammar struct {
 
 func main() {
 	var g grammar
-	command := kong.Parse(&g, flags.Once(), kong.Description("Runs the production state machines on simulated time, network, devices and disks."))
+	command := kong.Parse(&g, kong.Description("Runs the production state machines on simulated time, network, devices and disks."))
 	command.FatalIfErrorf(profile.While(g.Profile, func() error { return command.Run() }))
 }

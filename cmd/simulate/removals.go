@@ -17,6 +17,7 @@ type removalsCommand struct {
 	Only     *regexp.Regexp `help:"Remove only the rules whose names or files match." placeholder:"REGEXP"`
 	Seeds    uint64         `help:"The most seeds to run without each rule. With 0, only tests are run, and a removal that fails none is an error." default:"20000"`
 	Together bool           `help:"Remove all of those rules at once, to see whether they stand in for each other."`
+	Hostile  bool           `help:"Also make the sharing policy arbitrary, and check only safety."`
 }
 
 const (
@@ -33,10 +34,10 @@ var (
 	seedCount  = regexp.MustCompile(`(\d+ of \d+) seeds failed`)
 )
 
-// kernels are mostly tested through the packages above them.
-var kernels = []string{"manager/grants", "root/offers", "root/presence"}
-
 func (c *removalsCommand) Run() error {
+	if c.Hostile && c.Seeds == 0 {
+		return errors.New("--hostile needs seeds, since every test demands fair shares")
+	}
 	dir, err := os.MkdirTemp("", "removals")
 	if err != nil {
 		return err
@@ -76,14 +77,10 @@ func (c *removalsCommand) tryEach(chosen []rule, dir string) error {
 	return errors.Join(problems...)
 }
 
-// testedPackages returns the packages that the rules are in, those that drive their lease kernels, and then the simulator.
+// testedPackages returns the packages that the rules are in, and then the simulator.
 func testedPackages(edits []rule) (packages []string) {
 	for _, r := range edits {
-		dir := "./internal/" + filepath.Dir(r.file)
-		packages = append(packages, dir)
-		if slices.Contains(kernels, filepath.Dir(r.file)) {
-			packages = append(packages, "./"+filepath.Dir(dir))
-		}
+		packages = append(packages, "./internal/"+filepath.Dir(r.file))
 	}
 	slices.Sort(packages)
 	return append(slices.Compact(packages), simPackage)
@@ -92,6 +89,9 @@ func testedPackages(edits []rule) (packages []string) {
 // try runs seeds and tests with some edits, prints a row of the table, and reports
 // whether a test failed.
 func (c *removalsCommand) try(name string, edits []rule, packages []string, dir string) (failed bool, err error) {
+	if c.Hostile {
+		edits, packages = slices.Concat(edits, hostilePolicy), nil
+	}
 	edited, err := overlay(edits, dir)
 	if err != nil {
 		return false, err
@@ -105,7 +105,7 @@ func (c *removalsCommand) try(name string, edits []rule, packages []string, dir 
 		return false, err
 	}
 	fmt.Printf("| %s | %s | %s |\n", name, seeds, tests)
-	return tests != none, nil
+	return packages != nil && tests != none, nil
 }
 
 // runSeeds returns the table's two columns on seeds.
@@ -118,6 +118,9 @@ func (c *removalsCommand) runSeeds(edited, dir string) (string, error) {
 		return "", fmt.Errorf("%w: %s", err, out)
 	}
 	args := []string{"seeds", "--count", strconv.FormatUint(c.Seeds, 10), "--failures", enoughFailures}
+	if c.Hostile {
+		args = append(args, "--ignore", "reuse,floor_drops")
+	}
 	out, _ := exec.Command(simulate, args...).CombinedOutput() // it is expected to fail; what it prints says how
 	if !seedCount.Match(out) {
 		return "", fmt.Errorf("the seeds did not finish: %.2000s", out)
@@ -127,6 +130,9 @@ func (c *removalsCommand) runSeeds(edited, dir string) (string, error) {
 
 // runTests returns the table's column on tests. It stops at the first package that fails.
 func (c *removalsCommand) runTests(edited string, packages []string) (string, error) {
+	if packages == nil {
+		return "not run", nil
+	}
 	for _, name := range packages {
 		out, err := exec.Command("go", "test", "-overlay", edited, "-vet=off", "-failfast="+strconv.FormatBool(c.Seeds == 0), name).CombinedOutput()
 		if failedTest.Match(out) {

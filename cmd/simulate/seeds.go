@@ -21,8 +21,6 @@ type seedsCommand struct {
 	Failures uint64   `help:"Stop after this many have failed." default:"10"`
 	Ignore   []string `help:"Checks whose failure does not count." placeholder:"reuse"`
 	Circuits *bool    `help:"Play only those of the seeds that have circuits, or only the others." negatable:""`
-	Real     *bool    `help:"Play only those of the seeds that have real nodes, or only the others." negatable:""`
-	Shadow   *bool    `help:"Play only those that have nodes in shadow, or only the others." negatable:""`
 }
 
 func (c *seedsCommand) Run() error {
@@ -39,7 +37,7 @@ func (c *seedsCommand) Run() error {
 				if i >= c.Count {
 					return
 				}
-				if skips(c.Circuits, sim.Wired(c.First+i)) || skips(c.Real, sim.Real(c.First+i)) || skips(c.Shadow, sim.Shadowed(c.First+i)) {
+				if c.Circuits != nil && *c.Circuits != sim.Wired(c.First+i) {
 					continue
 				}
 				played.Add(1)
@@ -57,9 +55,6 @@ func (c *seedsCommand) Run() error {
 	}
 	return nil
 }
-
-// skips reports whether a flag, which is nil if it was not given, leaves out a seed that is or is not of its kind.
-func skips(only *bool, is bool) bool { return only != nil && *only != is }
 
 type replayCommand struct {
 	Seed     uint64 `arg:""`

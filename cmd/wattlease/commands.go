@@ -12,12 +12,11 @@ type commands struct {
 		List    cli.RootList   `cmd:"" help:"Ask each root what it is. This needs no majority and no token."`
 		Replace replaceCommand `cmd:"" help:"Ready this machine to stand in for a root whose disk or machine has died."`
 	} `cmd:"" group:"Operating" help:"Run and list the roots, or replace one whose disk has died."`
-	Restore restoreCommand `cmd:"" group:"Operating" help:"Bring the cluster back from a backup, on one root."`
+	Restore restoreCommand `cmd:"" group:"Operating" help:"Run an empty root from a backup."`
 
 	Completion completionCommand `cmd:"" group:"Setting up" help:"Print the lines that turn on completion in bash, zsh or fish."`
 	Init       initCommand       `cmd:"" group:"Setting up" help:"Write a new cluster's file, certificates and keys."`
 	NodeKey    nodeKeyCommand    `cmd:"" group:"Setting up" help:"Write the keys of nodes that were added after init."`
-	NewKeys    newKeysCommand    `cmd:"" group:"Setting up" help:"Copy the cluster directory with every key and certificate replaced."`
 	Manager    managerCommand    `cmd:"" group:"Setting up" help:"Run a manager, which splits enclaves' leases among their nodes."`
 	Slurm      struct {
 		Hook      slurmHookCommand      `cmd:"" help:"Report the job that slurmctld starts or ends. Give Slurm the slurm-hook script, which never fails, and not this command."`
@@ -30,11 +29,10 @@ type commands struct {
 	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke, and 2 if it cannot be judged."`
 	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
 	Device struct {
-		Check   deviceCheckCommand   `cmd:"" passthrough:"" help:"Find a real node's parts, and print its type for the cluster file. It only reads, unless given --measure."`
 		Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`
 		Hold    deviceHoldCommand    `cmd:"" help:"Make nodes obey this limit and not their grants, as if another controller had taken them over."`
 		Release deviceReleaseCommand `cmd:"" help:"Make held nodes obey their grants again."`
-	} `cmd:"" group:"Trying and testing" help:"Check a real node's power hardware, or read or override the simulated one."`
+	} `cmd:"" group:"Trying and testing" help:"Read or override this machine's simulated power hardware from outside."`
 	Lab struct {
 		Generate generateCommand   `cmd:"" help:"Print a scenario drawn from a seed: a named day, or jobs with operators' requests and faults."`
 		Import   importCommand     `cmd:"" help:"Print a scenario made from an SWF log, a table of jobs such as sacct --parsable2 prints, or a power CSV."`

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -111,21 +108,4 @@ func (c devicesFlag) read(nodes string) (_ []hardware.State, err error) {
 		}
 	}
 	return states, nil
-}
-
-// deviceCheckCommand passes its arguments on, since only the guard touches hardware.
-type deviceCheckCommand struct {
-	Args []string `arg:"" optional:"" help:"The flags of wattlease-guard check, which --help lists."`
-}
-
-func (c *deviceCheckCommand) Run() error {
-	const guard = "wattlease-guard"
-	self, _ := os.Executable()
-	path, err := exec.LookPath(filepath.Join(filepath.Dir(self), guard))
-	if err != nil {
-		if path, err = exec.LookPath(guard); err != nil {
-			return fmt.Errorf("%s is neither beside this program nor on PATH; install it on this node", guard)
-		}
-	}
-	return syscall.Exec(path, append([]string{guard, "check"}, c.Args...), os.Environ())
 }

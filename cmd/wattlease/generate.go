@@ -15,7 +15,6 @@ import (
 type generateCommand struct {
 	Seed   uint64 `help:"The same seed and options give the same scenario." default:"1"`
 	Day    string `help:"Draw a named scenario, such as small-day, inband-day, bmc-day, mixed-day, wired-day, big-job-ends or three-failures." placeholder:"NAME" xor:"source"`
-	Shape  string `help:"Draw a small machine under one shape of demand, such as shimmer, training, drift or arrays." placeholder:"NAME" xor:"source"`
 	Device string `help:"The nodes' hardware: ideal, inband, bmc, fields such as write=20ms,settle=100ms, or mixed for three types of node. Default: the day's own, or ideal." placeholder:"DEVICE" xor:"hardware"`
 
 	Nodes      int           `group:"A drawn schedule" help:"Size of the machine." default:"960"`
@@ -29,7 +28,7 @@ type generateCommand struct {
 	Case       string        `group:"A drawn schedule" help:"Add a special case: blackout (every root dies just after a lowering) or managers-restart." enum:"none,blackout,managers-restart" default:"none"`
 
 	From      string        `help:"Start from this scenario and draw nothing. Goes with --kill-every." placeholder:"FILE" xor:"source,hardware"`
-	KillEvery time.Duration `help:"With --day, --shape or --from: kill a manager and the root leader in turn, this far apart." placeholder:"15s"`
+	KillEvery time.Duration `help:"With --day or --from: kill a manager and the root leader in turn, this far apart." placeholder:"15s"`
 }
 
 func (c *generateCommand) Run(line *kong.Context) error {
@@ -48,17 +47,17 @@ func (c *generateCommand) Run(line *kong.Context) error {
 
 // check refuses the options that would otherwise be ignored.
 func (c *generateCommand) check(line *kong.Context) error {
-	drawsSchedule := c.Day == "" && c.Shape == "" && c.From == ""
+	drawsSchedule := c.Day == "" && c.From == ""
 	for _, given := range line.Path {
 		if given.Flag != nil && given.Flag.Group != nil && !drawsSchedule {
-			return fmt.Errorf("--%s shapes a drawn schedule, and does not go with --day, --shape or --from", given.Flag.Name)
+			return fmt.Errorf("--%s shapes a drawn schedule, and does not go with --day or --from", given.Flag.Name)
 		}
 	}
 	switch {
 	case c.From != "" && c.KillEvery == 0:
 		return errors.New("--from goes with --kill-every")
 	case drawsSchedule && c.KillEvery != 0:
-		return errors.New("--kill-every goes with --day, --shape or --from")
+		return errors.New("--kill-every goes with --day or --from")
 	}
 	return nil
 }
@@ -67,8 +66,6 @@ func (c *generateCommand) scenario() (*scenario.Scenario, error) {
 	switch {
 	case c.From != "":
 		return scenario.Load(c.From)
-	case c.Shape != "":
-		return generate.Shape(c.Shape, c.Seed, c.Device)
 	case c.Day != "":
 		return generate.Day(c.Day, c.Seed, c.Device)
 	}

@@ -22,21 +22,17 @@ var importRules = []struct {
 	packages, forbidden []string
 	reason              string
 }{
-	{[]string{"verify/audit", "verify/reuse"}, controller, "a judge that shared the protocol's code would share its mistakes"},
+	{[]string{"verify/audit"}, controller, "a judge that shared the protocol's code would share its mistakes"},
 	{controller, []string{"node/hardware"}, "it knows demand; a controller sees only readings"},
 	{[]string{"node/agentd", "node/device"}, []string{"node/hardware"}, "an agent must run on any driver"},
-	{[]string{"wattlease/cmd/wattlease", "verify/", "node/agentd"}, []string{"node/parts/", "github.com/NVIDIA/"}, "only wattlease-guard touches hardware, and only it is built with cgo"},
 	{[]string{"verify/baseline"}, controller, "a model that borrowed from wattlease would not be something to compare it with"},
 	{[]string{"policy/"}, []string{"protocol/ledger"}, "a bad policy may waste watts, but must have no way to over-grant them"},
 	{[]string{"wattlease/cmd/wattlease"}, []string{"verify/baseline", "verify/sim", "testutil/", "testing"}, "models, the simulator and tests' helpers are no part of a release"},
 }
 
 // dependencies returns all that each of the module's packages imports, directly or not.
-func dependencies() map[string][]string { return listed("Deps") }
-
-// listed returns one of go list's fields for each of the module's packages.
-func listed(field string) map[string][]string {
-	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, "wattlease/...").Output())
+func dependencies() map[string][]string {
+	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, "wattlease/...").Output())
 	all := map[string][]string{}
 	for line := range strings.Lines(strings.ReplaceAll(string(listing), "wattlease/internal/", "")) {
 		names := strings.Fields(line)
@@ -68,17 +64,6 @@ func TestForbiddenImports(t *testing.T) {
 		}
 		if checked < len(rule.packages) {
 			t.Errorf("some of %v do not exist", rule.packages)
-		}
-	}
-}
-
-// ledgerKeepers are the only packages that may import the ledger themselves.
-var ledgerKeepers = []string{"manager/grants", "root/offers", "root/state"}
-
-func TestOnlyTheLeaseKernelsChangeALedger(t *testing.T) {
-	for name, imports := range listed("Imports") {
-		if slices.Contains(imports, "protocol/ledger") != slices.Contains(ledgerKeepers, name) {
-			t.Errorf("%s: the ledger is for %v alone, so that the whole safety argument can be read there", name, ledgerKeepers)
 		}
 	}
 }

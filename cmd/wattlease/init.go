@@ -50,7 +50,7 @@ func (c *initCommand) Run() error {
 	if err := config.Complete(); err != nil {
 		return err
 	}
-	if err := rootd.Genesis(&config).Check(); err != nil {
+	if err := rootd.CheckFile(&config); err != nil {
 		return err
 	}
 	created, _, err := cluster.Create(config)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,13 +14,7 @@ import (
 )
 
 func initArgs(dir string, flags ...string) []string {
-	args := append([]string{"init", dir, "--roots", "127.0.0.11,127.0.0.12,127.0.0.13"}, flags...)
-	for flag, value := range map[string]string{"--nodes": "n[01-64]", "--cap": "150kW"} {
-		if !slices.Contains(flags, flag) {
-			args = append(args, flag, value)
-		}
-	}
-	return args
+	return append([]string{"init", dir, "--roots", "127.0.0.11,127.0.0.12,127.0.0.13", "--nodes", "n[01-64]", "--cap", "150kW"}, flags...)
 }
 
 func TestInitWritesFeedDeviceAndTypes(t *testing.T) {

@@ -24,7 +24,7 @@ func TestANodesKeyIsRevokedAndReplacedWhileTheOthersRun(t *testing.T) {
 	if !atFloor() {
 		t.Error("the revocation is enforced, and the node still has a lease")
 	}
-	s.awaitWarning("key_revoked", node, "is revoked")
+	s.awaitWarning("key_revoked", node)
 	s.run(0, words("why", node), "its key was revoked")
 	s.run(0, words("node", "list", node), "its key is revoked")
 	s.run(2, words("slurm", "off", node), "silence does not show that a node is down")
@@ -42,7 +42,7 @@ func TestANodesKeyIsRevokedAndReplacedWhileTheOthersRun(t *testing.T) {
 
 	s.run(2, words("node", "rotate-key", "n[81-82]"), "one node's name")
 	key := regexp.MustCompile(`(?m)^[0-9a-f]{64}-\d+$`).FindString(s.run(0, words("node", "rotate-key", node)))
-	s.awaitWarning("key_revoked", node, "was replaced")
+	s.awaitWarning("key_unused", node)
 	must(0, os.WriteFile(must(cluster.Load(s.dir)).NodeKeyFile(node), []byte(key+"\n"), 0o600))
 	s.few.signal(syscall.SIGTERM)
 	s.few.finish(0)
@@ -58,7 +58,7 @@ func TestARevokedKeyStaysRevokedAfterARestore(t *testing.T) {
 	s.guard(siteCap, s.mostDevices, s.fewDevices)
 	s.restore(s.backUp(), "--cap", siteCap.String())
 	s.awaitStatus("the recovery is over", func(status api.Status) bool { return status.Answering == 80 && !status.Recovering && status.HeldW > 0 })
-	s.awaitWarning("key_revoked", fewNodes, "is revoked")
+	s.awaitWarning("key_revoked", fewNodes)
 	if sum := sumOfSettings(s.fewDevices); sum != 16*1200 {
 		t.Errorf("the revoked nodes are set to %v", sum)
 	}

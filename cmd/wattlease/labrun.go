@@ -71,7 +71,14 @@ func (c *labRunCommand) span() (*lab.Span, error) {
 // play runs a scenario with this binary as the children, and audits its record.
 func play(ctx context.Context, config lab.Config, asJSON bool) error {
 	config.Child = []string{"lab", "child"}
-	if err := lab.Run(ctx, config); err != nil {
+	err := lab.Run(ctx, config)
+	if errors.Is(err, lab.ErrChangedByHand) {
+		if verdict := judge(config.Out, asJSON); verdict != nil {
+			return fmt.Errorf("%w (%s)", err, verdict.Error()) // with no exit code of its own
+		}
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	if config.Span != nil {

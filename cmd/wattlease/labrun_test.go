@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -314,28 +313,5 @@ func TestAddingNodesByHandLeavesTheDemoUnjudged(t *testing.T) {
 	start(t, "floor", "set", "extra[001-064]", "1.3kW", "--no-wait", "--cluster", cluster).finish(0)
 	if output := demo.finish(2); !strings.Contains(output, "changed by hand") {
 		t.Errorf("the cause is not in:\n%s", output)
-	}
-}
-
-// The limit leaves watts unused that the scenario's ideal would draw.
-func TestTheReportOfChangesByHandClaimsOnlyWhatIsKnown(t *testing.T) {
-	file, out := filepath.Join(t.TempDir(), "scenario.yaml"), filepath.Join(t.TempDir(), "record")
-	must(0, os.WriteFile(file, []byte(`
-duration: 14s
-machine: {nodes: 64, cap: 180kW, enclave_size: 64, roots: 3, managers: 1}
-jobs: [{id: hungry, nodes: "n[0001-0064]", start: 0s, power: 3kW}]`), 0o600))
-	run := start(t, "lab", "run", file, "--out", out)
-	cluster := run.await(`WATTLEASE_CLUSTER=(\S+) `)[1]
-	start(t, "cap", "set", "170kW", "--cluster", cluster).finish(0)
-	start(t, "limit", "add", "heat", "100kW", "--cluster", cluster).finish(0)
-	said := map[string]string{"lab run": run.finish(2), "audit": start(t, "audit", out).finish(2)}
-	said["the report"] = string(must(os.ReadFile(filepath.Join(out, "report.html"))))
-	for who, text := range said {
-		if !strings.Contains(text, "cannot be judged") || regexp.MustCompile(`broke reuse|broken \(|BROKEN|not done`).MatchString(text) {
-			t.Errorf("%s says:\n%.2000s", who, text)
-		}
-	}
-	if !strings.Contains(said["the report"], ", done after") {
-		t.Error("the cap that was set by hand is not done")
 	}
 }

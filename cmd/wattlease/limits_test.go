@@ -81,7 +81,7 @@ func TestDevicesKeepUnderLimitsAcrossSummerTimeWithADeadLeaderAndAWrongClock(t *
 	s.run(0, words("load", "set", "cooling", "5kW", "--ttl", "60s", "--fallback", "20kW"))
 	metered := elapsed()
 	finishWatch := watchDevices(devices, elapsed, max(85, metered+62))
-	s.awaitWarning("clocks_disagree", "", fmt.Sprintf("the clock of root %d is wrong", wrong+1))
+	s.awaitWarning("root_clock_wrong", "")
 	time.Sleep(time.Until(began.Add(37 * time.Second)))
 	roots[s.leader()].signal(os.Kill)
 
@@ -120,7 +120,7 @@ func TestDevicesKeepUnderLimitsAcrossSummerTimeWithADeadLeaderAndAWrongClock(t *
 func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	t.Parallel()
 	c := startBusyCluster(t)
-	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0]+"#token="+c.token("night-shift", api.RoleOperator), chromedp.Env("TZ=America/Denver"))
+	tab := browsertest.Open(t, c.start("page", "--port", "0").await(`http://\S+`)[0]+"#token="+c.token("night-shift", api.RoleOperator))
 	tab.See("#enforced", "160 kW")
 	if tab.Shown("#schedule-section") {
 		t.Error("the page has a section for limits though there are none")
@@ -128,10 +128,10 @@ func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	c.run(0, words("limit", "add", "dr-4711", "140kW", "--for", "4h", "--reason", "<b>the utility</b>"))
 	c.run(0, words("limit", "add", "night", "120kW", "--daily", "22:00-06:00", "--from", "2090-01-01 12:00", "--zone", "Europe/Berlin", "--ramp", "10kW/min"))
 	c.run(0, words("load", "set", "cooling", "10kW", "--ttl", "1s", "--fallback", "15kW"))
-	c.run(0, words("ramp", "set", "600kW/min")) // quick for now, since it also binds after a busy host has let the leases run out
+	c.run(0, words("ramp", "set", "6kW/min"))
 	tab.See(`#schedule [data-key="limit dr-4711"]`, "in effect, binds")
 	tab.See(`#schedule [data-key="limit dr-4711"]`, "<b>the utility</b>")
-	tab.See(`#schedule [data-key="limit night"]`, "from 1 Jan 2090 14:00:00") // 22:00 in Berlin
+	tab.See(`#schedule [data-key="limit night"]`, "2090-01-01 22:00 CET")
 	tab.See(`#schedule [data-key="load cooling"]`, "meter silent")
 	tab.See("#enforced", "125 kW")
 	tab.See("#enforced-note", "limit dr-4711 less loads of 15.00 kW")
@@ -139,7 +139,6 @@ func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	tab.See("#limits", "limited by limit dr-4711 of 140kW less other loads of 15kW")
 	tab.See("#history", "add limit night of 120kW daily 22:00-06:00 Europe/Berlin")
 
-	c.run(0, words("ramp", "set", "6kW/min"))
 	c.run(0, words("load", "set", "cooling", "100kW"))
 	tab.See("#warnings", "by 36.8kW")
 	tab.See("#enforced-note", "36.80 kW over the ceiling")

@@ -14,7 +14,6 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
-	"wattlease/internal/base/flags"
 	"wattlease/internal/operator/cli"
 )
 
@@ -30,7 +29,6 @@ func run() int {
 		kong.Name("wattlease"),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		flags.Once(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser)
 	args := expandShorthand(os.Args[1:])

@@ -40,14 +40,8 @@ type program struct {
 
 func start(t *testing.T, args ...string) *program {
 	t.Helper()
-	cmd := exec.Command(os.Args[0], args...)
-	cmd.Env = append(os.Environ(), programEnv...)
-	return startCommand(t, cmd)
-}
-
-func startCommand(t *testing.T, cmd *exec.Cmd) *program {
-	t.Helper()
-	p := &program{t: t, cmd: cmd, ended: make(chan struct{})}
+	p := &program{t: t, cmd: exec.Command(os.Args[0], args...), ended: make(chan struct{})}
+	p.cmd.Env = append(os.Environ(), programEnv...)
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = p, p, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.cmd.Start(); err != nil {
 		t.Fatal(err)

@@ -41,7 +41,7 @@ func TestSilenceFreesNoFloor(t *testing.T) {
 	stop := s.guard(siteCap, s.mostDevices, s.fewDevices)
 	s.run(1, words("node", "off", fewNodes), "heard")
 	s.run(0, words("node", "remove", fewNodes))
-	s.awaitWarning("node_heard_unknown", fewNodes, "removed, but")
+	s.awaitWarning("node_heard_removed", fewNodes)
 	s.few.signal(syscall.SIGSTOP)
 	time.Sleep(20 * time.Second) // longer than any timeout in the roots
 	if floors := s.status().FloorsW; floors != 96*1200 {
@@ -55,7 +55,7 @@ func TestSilenceFreesNoFloor(t *testing.T) {
 	s.awaitNoWarning()
 
 	s.startAgents(fewNodes, s.fewDevices)
-	s.awaitWarning("node_heard_unknown", fewNodes, "not registered")
+	s.awaitWarning("node_heard_unknown", fewNodes)
 	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices)
 }
 
@@ -84,7 +84,7 @@ func TestNodesGoOffForMaintenance(t *testing.T) {
 	s.run(0, words("cap", "set", "100kW"))
 	s.run(1, words("node", "on", fewNodes), "the lowest cap that would fit is 128kW")
 	s.few = s.startAgents(fewNodes, s.fewDevices)
-	s.awaitWarning("node_heard_unknown", fewNodes, "said to be off")
+	s.awaitWarning("node_heard_off", fewNodes)
 	s.awaitTaken(128*power.Kilowatt, s.mostDevices, s.fewDevices)
 	if warning := s.awaitWarning("floors_over_cap", ""); !strings.Contains(warning.Text, "28kW") {
 		t.Errorf("the warning does not say by how much: %s", warning.Text)
@@ -121,7 +121,7 @@ func TestAnOldFloorInADeviceIsReserved(t *testing.T) {
 func TestAnAgentsHigherMinimumIsReserved(t *testing.T) {
 	s := startRunningSite(t, "--min", "2.5kW")
 	s.guard(siteCap, s.mostDevices, s.fewDevices)
-	s.awaitWarning("hardware_mismatch", fewNodes, "not as registered")
+	s.awaitWarning("hardware_mismatch", fewNodes)
 	s.run(0, words("node", "list", "n81"), `1.2kW-3.1kW ideal \(its agent reports 2.5kW-3.1kW ideal\)`)
 	s.run(1, words("cap", "set", "120kW"), "the lowest cap that would fit is 136kW")
 	s.run(0, words("node", "set", fewNodes, "--min", "2.5kW"))
@@ -132,7 +132,7 @@ func TestAnAgentsHigherMinimumIsReserved(t *testing.T) {
 func TestAnAgentsLowerMaximumIsGranted(t *testing.T) {
 	s := startRunningSite(t, "--max", "1.5kW")
 	s.guard(siteCap, s.mostDevices, s.fewDevices)
-	s.awaitWarning("hardware_mismatch", fewNodes, "not as registered")
+	s.awaitWarning("hardware_mismatch", fewNodes)
 	s.run(0, words("job", "start", "small", fewNodes, "--priority", "high"))
 	s.awaitTaken(16*1500, s.fewDevices)
 	s.run(0, words("node", "set", fewNodes, "--max", "1.5kW"))
@@ -143,7 +143,7 @@ func TestTwoMachinesUnderOneNameShareNoLease(t *testing.T) {
 	s := startRunningSite(t)
 	twinDevices := t.TempDir()
 	twins := s.startAgents(fewNodes, twinDevices)
-	warning := s.awaitWarning("node_heard_unknown", fewNodes, "two machines have one name")
+	warning := s.awaitWarning("node_twins", fewNodes)
 	if strings.Count(warning.Text, "127.0.0.1:") < 2 {
 		t.Errorf("the warning lacks an address: %s", warning.Text)
 	}

@@ -19,8 +19,6 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/agentd"
-	"wattlease/internal/node/device"
-	"wattlease/internal/node/guard/link"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
 )
@@ -30,11 +28,9 @@ type nodeAgentCommand struct {
 	devicesFlag
 	Name   string         `help:"This node's name; the default is the short host name. A hostlist serves several nodes." placeholder:"HOSTLIST"`
 	Listen string         `help:"UDP address, which several nodes share. Port 0 takes a free one." default:":7401" placeholder:"[IP]:PORT"`
-	Guard  string         `xor:"device,min,max,shadow,workload" help:"The socket of this machine's wattlease-guard, to use its real hardware in place of a simulated device." placeholder:"SOCKET"`
-	Device datasheet.Spec `xor:"device" help:"The simulated hardware: ideal, inband, bmc, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`
-	Min    power.Watts    `xor:"min" help:"Its lowest setting, if not that of the node's type." placeholder:"POWER"`
-	Max    power.Watts    `xor:"max" help:"Its highest setting, if not that of the node's type." placeholder:"POWER"`
-	Shadow bool           `xor:"shadow" help:"The simulated hardware is in shadow: it holds its settings, and draws as if it had none."`
+	Device datasheet.Spec `help:"The simulated hardware: ideal, inband, bmc, or fields such as 'write=20ms,flag=false'. The default is that of the node's type in the cluster file." placeholder:"DEVICE"`
+	Min    power.Watts    `help:"Its lowest setting, if not that of the node's type." placeholder:"POWER"`
+	Max    power.Watts    `help:"Its highest setting, if not that of the node's type." placeholder:"POWER"`
 	Demand power.Watts    `xor:"workload" help:"What the simulated node would draw if nothing limited it. The default is the hardware's highest setting." placeholder:"POWER"`
 	Trace  string         `xor:"workload" help:"File of rows such as '1.5s,3.1kW', played over and over as that demand." placeholder:"FILE"`
 }
@@ -60,9 +56,6 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	if agents.Nodes, err = c.nodes(config, names); err != nil {
 		return err
 	}
-	if c.Guard != "" {
-		return c.followGuard(ctx, agents)
-	}
 	release, err := c.open(nodes, &agents)
 	if errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("%w; choose another directory with --devices", err)
@@ -71,17 +64,6 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 	}
 	defer release()
 	return adviseOnPort(agentd.Run(ctx, agents))
-}
-
-// followGuard runs the agent of a real node, afresh for each run of its guard.
-func (c *nodeAgentCommand) followGuard(ctx context.Context, agent agentd.Config) error {
-	if len(agent.Nodes) != 1 {
-		return errors.New("a guard holds one node; give --name one name")
-	}
-	return link.Follow(ctx, c.Guard, agent.Log, func(ctx context.Context, driver device.Driver) error {
-		agent.Drivers = []device.Driver{driver}
-		return adviseOnPort(agentd.Run(ctx, agent))
-	})
 }
 
 // open gives the agents their devices. Those whose writes take time go behind drivers, as real
@@ -131,15 +113,12 @@ func (c *nodeAgentCommand) hardware(config *cluster.Config, names []string) (nod
 	start := clock.Uptime{}.Now()
 	for _, name := range names {
 		sheet := config.Sheet(name)
-		if sheet.Boot != 0 && c.Guard == "" { // The cluster would count the node as capped while nothing holds it.
-			return nil, fmt.Errorf("%s is a real node, since its type has a boot, and a simulated device would not cap it; give --guard", name)
-		}
 		sheet.Min, sheet.Max = cmp.Or(c.Min, sheet.Min), cmp.Or(c.Max, sheet.Max)
 		sheet.Device = cmp.Or(datasheet.Device(c.Device), sheet.Device)
 		if err := sheet.Check(); err != nil {
 			return nil, fmt.Errorf("%s would take %v to %v: %w; check --min and --max", name, sheet.Min, sheet.Max, err)
 		}
-		node := hardware.Node{Name: name, Sheet: sheet, Shadow: c.Shadow, Demand: model.Steady(cmp.Or(c.Demand, sheet.Max))}
+		node := hardware.Node{Name: name, Sheet: sheet, Demand: model.Steady(cmp.Or(c.Demand, sheet.Max))}
 		if trace != nil {
 			if err := trace.Check(sheet.Min); err != nil {
 				return nil, fmt.Errorf("%s: %w", c.Trace, err)

@@ -78,7 +78,10 @@ func TestRestoringABackupFromBeforeALoweringRaisesNothing(t *testing.T) {
 
 	s.restore(file)
 	s.awaitStatus("the recovery waits only for a cap", func(status api.Status) bool {
-		return status.Answering == 96 && slices.Contains(status.Unconfirmed, api.UnconfirmedCap) && !status.Recovering
+		warns := func(code string) bool {
+			return slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == code })
+		}
+		return status.Answering == 96 && warns("cap_unnamed") && !warns("hold_off")
 	})
 	if sum := sumOfSettings(s.mostDevices, s.fewDevices); sum != floors {
 		t.Errorf("with no cap named, the devices are set to %v", sum)
@@ -97,10 +100,10 @@ func TestRestoringABackupFromBeforeACircuitsLoweringRaisesNothing(t *testing.T) 
 
 	s.restore(file, "--cap", "200kW")
 	s.awaitStatus("the recovery waits only for the circuits", func(status api.Status) bool {
-		inDoubt := slices.Contains(status.Unconfirmed, api.UnconfirmedCircuits)
+		inDoubt := slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == "circuits_in_doubt" })
 		return status.Answering == 96 && inDoubt && !status.Recovering
 	})
-	s.run(0, words("circuit", "set", "rack", lowered.String()), "wattlease confirm")
+	s.run(0, words("circuit", "set", "rack", lowered.String()), "circuit confirm")
 	if sum := sumOfSettings(s.mostDevices, s.fewDevices); sum != 96*1200 {
 		t.Errorf("before the circuits are confirmed, the devices are set to %v", sum)
 	}

@@ -106,6 +106,26 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 	}
 }
 
+// These are the steps in docs/security.md.
+func TestChangingEveryKey(t *testing.T) {
+	t.Parallel()
+	c, file, dir := clustertest.Start(t), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	start(t, "cap", "set", "500kW", "--cluster", c.Config.Dir).finish(0)
+	start(t, "backup", file, "--cluster", c.Config.Dir).finish(0)
+	start(t, "init", dir, "--nodes", c.Config.Nodes, "--cap", "600kW", "--roots", strings.Join(c.Config.Roots, ",")).finish(0)
+	for id := range c.Roots {
+		c.StopRoot(id)
+	}
+	for id := range c.Roots {
+		start(t, "restore", file, "--new-tokens", "--id", fmt.Sprint(id), "--data", t.TempDir(), "--cluster", dir)
+	}
+	history := start(t, "history", "--cluster", dir).finish(0)
+	if !strings.Contains(history, "set the cap to 500kW") || !strings.Contains(history, "every earlier token was dropped") {
+		t.Errorf("the history is\n%s", history)
+	}
+	start(t, "cap", "--cluster", dir, "--token-file", c.Config.AdminTokenFile()).finish(6)
+}
+
 func TestABackupHoldsTheRecordsOfJobs(t *testing.T) {
 	t.Parallel()
 	c, ctx, file := clustertest.Start(t), t.Context(), filepath.Join(t.TempDir(), "backup")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"wattlease/internal/base/limit"
@@ -86,7 +87,7 @@ type rootCommand struct {
 	Exit       bool        `help:"With --create: exit once every root has the cluster, instead of serving it."`
 	Without    []int       `help:"If the roots wait because no mark vouches for their disks, go on without these roots. Give it to one root, for one start." placeholder:"N"`
 	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start."`
-	Cap        power.Watts `help:"The cap to go on under after --accept-loss, and the new feed. Without it, every node stays at its floor until 'wattlease confirm'." placeholder:"POWER"`
+	Cap        power.Watts `help:"The cap to go on under after --accept-loss, and the new feed. Without it, every node stays at its floor until 'cap set'." placeholder:"POWER"`
 }
 
 func (c *rootCommand) Run(ctx context.Context) error {
@@ -106,8 +107,7 @@ type restoreCommand struct {
 	clusterFlag
 	rootFlags
 	cli.Restore
-	Replace bool `help:"Set this root's present data aside, if it has any. Its records of jobs stay."`
-	Exit    bool `help:"Exit once every root has the restored cluster, instead of serving it."`
+	Exit bool `help:"Exit once every root has the restored cluster, instead of serving it."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -115,16 +115,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil || c.DryRun {
 		return cli.Report(err, c.JSON)
 	}
-	if c.Replace && c.ID != 0 {
-		moved, err := store.SetAside(c.dataDir())
-		if err != nil {
-			return err
-		}
-		if moved != "" {
-			newLog().Info("the old data is set aside", "kept_as", moved)
-		}
-	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: backup.State.Snapshot(), Records: backup.Records(), Taken: backup.Taken, Cap: c.Cap}, c.Exit)
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: backup.State.Snapshot(), Records: backup.Records(), Cap: c.Cap}, c.Exit)
 }
 
 type replaceCommand struct {
@@ -136,5 +127,5 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 	if c.ID == 0 {
 		return errNoID
 	}
-	return c.Replace(ctx, c.ID, c.dataDir())
+	return c.Replace(ctx, c.ID, filepath.Join(c.dataDir(), store.FileName))
 }

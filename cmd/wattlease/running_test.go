@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -83,14 +82,11 @@ func (s *site) awaitStatus(what string, wanted func(api.Status) bool) (status ap
 	return status
 }
 
-// awaitWarning waits for a warning about exactly those nodes. One code can have several causes, which its words tell apart.
-func (s *site) awaitWarning(code, nodes string, says ...string) api.Warning {
+// awaitWarning waits for a warning about exactly those nodes.
+func (s *site) awaitWarning(code, nodes string) api.Warning {
 	s.t.Helper()
-	phrase := strings.Join(says, " ")
-	wanted := func(w api.Warning) bool {
-		return w.Code == code && w.Nodes == nodes && strings.Contains(w.Text, phrase)
-	}
-	status := s.awaitStatus("status warns of "+code+" "+nodes+" "+phrase, func(status api.Status) bool { return slices.ContainsFunc(status.Warnings, wanted) })
+	wanted := func(w api.Warning) bool { return w.Code == code && w.Nodes == nodes }
+	status := s.awaitStatus("status warns of "+code+" "+nodes, func(status api.Status) bool { return slices.ContainsFunc(status.Warnings, wanted) })
 	return status.Warnings[slices.IndexFunc(status.Warnings, wanted)]
 }
 

@@ -16,7 +16,7 @@ func TestARenewalDoesNotOvertakeAPartsLowering(t *testing.T) {
 	d := newInheritingDesk(0, wire.PartOffer{Part: 1, Headroom: 1900})
 	d.list(2, inPart)
 	d.report()
-	d.wait(2 * lease.RootRenewal)
+	d.wait(2 * sweep)
 	if d.granted().Headroom != 1900 {
 		t.Fatalf("the node has %v before the lowering", d.granted().Headroom)
 	}
@@ -35,14 +35,14 @@ func TestASuccessorExtendsNoDeadlineWhileAPartIsOverItsOffer(t *testing.T) {
 	d.list(2, inPart)
 	claimed := d.now.Add(time.Second)
 	d.reportThat(wire.Report{Holding: 1900, Landed: 1900, Until: claimed})
-	d.wait(2 * lease.RootRenewal)
+	d.wait(2 * sweep)
 	if d.granted().Until > claimed {
 		t.Errorf("its cut has not landed, and it is granted %+v", d.granted())
 	}
 	d.reportThat(wire.Report{Acked: d.granted().Seq, Holding: 500, Landed: 500, Until: claimed, Obeying: true})
-	d.wait(2 * lease.RootRenewal)
+	d.wait(2 * sweep)
 	d.reportThat(wire.Report{Acked: d.granted().Seq, Holding: 500, Landed: 500, Until: claimed, Obeying: true})
-	d.wait(2 * lease.RootRenewal)
+	d.wait(2 * sweep)
 	if d.granted().Until <= claimed {
 		t.Errorf("its cut has landed, and it is granted only %+v", d.granted())
 	}
@@ -53,11 +53,11 @@ func TestASummaryLeavesOutPartsThatHaveNotChanged(t *testing.T) {
 	d := newInheritingDesk(0, changing, steady)
 	d.list(2, inPart)
 	d.report()
-	d.wait(2 * lease.RootRenewal)
+	d.wait(2 * sweep)
 	for len(d.summary.Uses) < 3 || d.summary.Renewal.Sent != d.now {
 		d.wait(tick)
 	}
-	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Want: 1500})
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Want: 1500}})
 	d.step()
 	if uses := d.summary.Uses; len(uses) != 2 || uses[1].Part != changing.Part {
 		t.Fatalf("after a new want in one part: %+v", uses)

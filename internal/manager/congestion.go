@@ -59,7 +59,7 @@ func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
 	c.adjust(now)
 	if n := e.members[beat*stride%uint64(len(e.members))]; n.heardLately(now) {
 		c.link.send(now, beat)
-		e.manager.out.Send(n.addr, &wire.Ping{Node: n.Node, Serial: n.Serial, Beat: beat})
+		e.manager.out.Send(n.Addr, &wire.Ping{Node: n.Node, Serial: n.Serial, Beat: beat})
 	}
 }
 

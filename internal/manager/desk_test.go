@@ -29,7 +29,7 @@ type desk struct {
 
 var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
 
-const tick, turnGrants = 5 * time.Millisecond, 1000
+const tick = 5 * time.Millisecond
 
 // newInheritingDesk has the manager take up an enclave that holds that much, under an offer of 5 kW.
 func newInheritingDesk(held power.Watts, parts ...wire.PartOffer) *desk {
@@ -39,7 +39,7 @@ func newInheritingDesk(held power.Watts, parts ...wire.PartOffer) *desk {
 func newDeskUnder(offer, held power.Watts, parts ...wire.PartOffer) *desk {
 	session := wire.Session{Manager: 1, Run: 1}
 	d := &desk{now: 1e9, tenure: wire.Tenure{Session: session, Enclave: "e", Fence: lease.Fence{Revision: 2}}}
-	d.Manager, d.offer = New(Config{Session: session, Stopwatch: d.stopwatch}, d), wire.Offer{Tenure: d.tenure, Headroom: offer, Held: held, Level: 4}
+	d.Manager, d.offer = New(Config{Session: session}, d), wire.Offer{Tenure: d.tenure, Headroom: offer, Held: held, Level: 4}
 	d.offer.Parts, d.offer.Total = parts, uint32(len(parts))
 	d.step()
 	d.hear(&wire.Welcome{Session: session})
@@ -78,11 +78,6 @@ func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
 	}
 }
 
-// stopwatch has a grant take so long that turnGrants of them fill a turn.
-func (d *desk) stopwatch() time.Duration {
-	return time.Duration(len(d.grants)) * turnLength / turnGrants
-}
-
 func (d *desk) granted() wire.Grant { return d.grants[len(d.grants)-1] }
 
 func (d *desk) hear(m wire.Message) { d.Receive(d.now, somewhere, m) }
@@ -108,7 +103,7 @@ func (d *desk) confirm() {
 func (d *desk) lower(headroom power.Watts) {
 	d.offer.Headroom = headroom
 	d.confirm()
-	d.wait(lease.RootRenewal + tick)
+	d.wait(sweep + tick)
 }
 
 func (d *desk) list(version uint64, m wire.Member) {
@@ -122,6 +117,6 @@ func (d *desk) report() { d.reportThat(wire.Report{}) }
 // reportThat has the node ask for all that it can have, by default in run 1 and under the tenure's fence.
 func (d *desk) reportThat(r wire.Report) {
 	r.Node, r.Run, r.Fence = "n1", cmp.Or(r.Run, 1), cmp.Or(r.Fence, d.tenure.Fence)
-	r.Clock, r.Draw, r.Want, r.Renew = cmp.Or(r.Clock, d.now), 1200, 3100, true
+	r.Clock, r.Draw, r.Belief.Want, r.Renew = d.now, 1200, 3100, true
 	d.hear(&r)
 }

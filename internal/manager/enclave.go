@@ -1,11 +1,10 @@
 package manager
 
 import (
-	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/manager/grants"
-	"wattlease/internal/policy/estimate"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -14,58 +13,84 @@ import (
 type enclave struct {
 	manager *Manager
 	tenure  wire.Tenure
-	books   *grants.Books
-	level   water.Level // the machine's, from the root's newest offer
+	began   clock.Time
 
-	limits  []*limit // as in the books
+	// From the root's newest offer.
+	offers    uint64 // how many have been taken in
+	leader    lease.Fence
+	seen      uint64
+	wiredAt   uint64
+	level     water.Level // the machine's
+	confirmed wire.Renewal
+
+	reclaimed clock.Time // what had lapsed by then has been freed
+
+	limits  []*limit // the enclave's own is the first
 	byPart  map[uint32]*limit
 	roster  roster
 	members []*member
-	jobs    map[uint64]*job // the nodes with no job are under 0
-	learned estimate.Habits
-
-	nodesPerAgent, step float64 // as in allocate.Step, when the members were last seated
-
+	habits
 	passes
-	place
-	raises     raises
 	ramp       ramp
 	congestion congestion
-	poll       poll
 
 	summary    wire.Summary // the last one sent
 	urgent     bool         // the next one must go at once
-	knowsWants bool         // the policy has heard enough nodes for the root to share by what they want
-	lastFull   clock.Time   // when one last had new Totals
-	turn       int          // says which parts the next of those repeats
+	lastFull   clock.Time   // when one last had all parts, and new Totals
 	progressed clock.Time   // when steps were last sent
 	repeated   clock.Time   // and when all of them were
 }
 
 // newEnclave begins a tenure with its first offer.
 func newEnclave(m *Manager, now clock.Time, o *wire.Offer) *enclave {
-	e := &enclave{manager: m, tenure: o.Tenure, books: grants.Open(now, o, &m.renewals), ramp: ramp{unclaimed: o.Headroom}}
-	e.followLimits()
+	e := &enclave{manager: m, tenure: o.Tenure, began: now, byPart: map[uint32]*limit{}}
+	e.addLimit(wire.Whole, o.Held)
+	for _, p := range o.Parts {
+		e.addLimit(p.Part, min(p.Held, o.Held))
+	}
+	e.due = now
 	return e
 }
 
 func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
-	if !e.books.Accept(o) {
+	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
 		return
 	}
-	e.hurry()
-	if e.ramped() != (o.Ramp != 0) {
-		e.listAll()
-	}
-	e.ramp.rate, e.ramp.binds = o.Ramp, o.Ramping
-	e.level, e.learned.Even, e.poll.asked = o.Level, o.Even, o.Poll
-	e.followLimits()
-	e.follow(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Advice: o.Advice})
+	e.offers, e.ramp.rate, e.ramp.binds = e.offers+1, o.Ramp, o.Ramping
+	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
+	e.level = o.Level
+	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})
 	for _, p := range o.Parts {
-		e.follow(p)
+		e.accept(p)
 	}
-	e.lowered = slices.ContainsFunc(e.limits, (*limit).OverOffered)
+	e.dropEndedLimits()
+	if o.Confirmed.Number > e.confirmed.Number {
+		e.confirmed = o.Confirmed
+		e.reclaim()
+		e.confirmTakeovers()
+	}
 	if o.Inspect {
 		e.sendReadings(now)
 	}
+}
+
+// reclaim frees what had lapsed when the root last confirmed this manager. Any
+// later, and a deposed manager could hand out watts that its successor is renewing.
+func (e *enclave) reclaim() {
+	if e.confirmed.Sent.Sub(e.reclaimed) < sweep { // it takes a walk over all members
+		return
+	}
+	e.reclaimed = e.confirmed.Sent
+	for _, n := range e.members {
+		// A node goes on drawing a lease that has run out, until it has settled.
+		n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))
+	}
+}
+
+// slowestSettle returns the longest that a member goes on drawing a setting that has fallen.
+func (e *enclave) slowestSettle() (slowest time.Duration) {
+	for _, n := range e.members {
+		slowest = max(slowest, n.Timing.Settle)
+	}
+	return slowest
 }

@@ -113,28 +113,10 @@ func TestANodeThatHasGivenWattsBackGetsNoGrantToSaySo(t *testing.T) {
 	d.offer.Headroom, d.offer.Level = 300, water.TierPeak
 	d.confirm()
 	d.hear(&wire.Report{
-		Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Want: 1500,
+		Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Want: 1500},
 		Acked: d.granted().Seq, Holding: 300, Landed: 300, Obeying: true,
 	})
 	if d.wait(2 * tick); len(d.grants) != before || d.Stats().Held != 300 {
 		t.Errorf("it holds %v, and was sent %+v", d.Stats().Held, d.grants[before:])
-	}
-}
-
-// The root cuts other enclaves for stuck watts, in a deep lowering to their floors.
-func TestACutIsNotOverdueBecauseAnEarlierFloorTookLongToSettle(t *testing.T) {
-	d := newInheritingDesk(0)
-	d.list(2, wire.Member{Floor: 1200, FloorVersion: 2, FloorPending: true, Timing: datasheet.Timing{Settle: 2 * time.Second}})
-	answerFor := func(length time.Duration, r wire.Report) {
-		for range length / (100 * time.Millisecond) {
-			d.reportThat(r)
-			d.wait(100 * time.Millisecond)
-		}
-	}
-	answerFor(2*time.Second, wire.Report{})
-	d.lower(500)
-	answerFor(time.Second, wire.Report{Acked: 1, Holding: 1900, Landed: 500, FloorVersion: 2, Obeying: true})
-	if use := d.summary.Uses[0]; use.Holding != 1900 || use.Stuck != 0 {
-		t.Errorf("%v held, %v stuck", use.Holding, use.Stuck)
 	}
 }

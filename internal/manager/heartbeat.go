@@ -32,7 +32,7 @@ type contact struct {
 // could do clearly better, all roots get one, and each is told whether it is among the best.
 func (m *Manager) hello(now clock.Time) {
 	if m.root.IsValid() {
-		m.pacer.beat(max(now.Sub(m.nextHello), m.config.Queue()))
+		m.pacer.beat(now.Sub(m.nextHello))
 	}
 	m.nextHello = now.Add(heartbeat)
 	m.beats++
@@ -57,7 +57,7 @@ func (m *Manager) hello(now clock.Time) {
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
-			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Guards: true,
+			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork),
 		})
 	}
 }
@@ -81,6 +81,11 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		return
 	}
 	m.root, m.welcome, m.welcomed = from, *w, now
+}
+
+// rootTicks returns about what the leader's clock reads.
+func (c *contact) rootTicks(now clock.Time) uint32 {
+	return uint32((c.welcome.Stamp.Sub(0) + now.Sub(c.welcomed)) / wire.RootTick)
 }
 
 // ping does a manager's part in a survey.

@@ -4,120 +4,132 @@ import (
 	"net/netip"
 	"slices"
 
-	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/manager/grants"
 	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
-// limit is how one of the books' limits is shared out, and what the root has been told of it.
+// limit is one of the leases that a manager splits: the enclave's own, or that of its part of
+// a circuit. A node's account is in the ledgers of all the limits that it is under.
 type limit struct {
-	*grants.Limit
+	part     uint32
 	members  []*member
+	ledger   ledger.Ledger
+	takeover takeover
 	pool     allocate.Pool
-	promised power.Watts // what its offer will rise to, or what the root advises
-	advice   bool        // it does; see wire.Advice
 	stuck    power.Watts // held by the members that do not answer
-	starves  bool        // it had no room for a member that has waited long, in the last pass
+
+	// From the newest offer that had it.
+	offered  uint64      // its number among those taken in; 0 if there has been none
+	promised power.Watts // what the offer will rise to
 
 	counted  power.Watts // what the root counts as held, as far as this manager knows
 	reported wire.Use    // in the last summary that had it
-	drift    power.Watts // of its pool then
+	version  uint64      // of its pool then
 	wants    water.Curve // storage for reported.Wants
 }
 
 // whole returns the enclave's own limit.
 func (e *enclave) whole() *limit { return e.limits[0] }
 
-// followLimits keeps one limit for each that the books have.
-func (e *enclave) followLimits() {
-	if slices.EqualFunc(e.limits, e.books.Limits(), func(l *limit, kept *grants.Limit) bool { return l.Limit == kept }) {
-		return
+// limit returns a part's limit. One that is new has come into being after the tenure began.
+// No predecessor knew of it, so any unclaimed watts may be in it, and it binds like a lowering.
+func (e *enclave) limit(part uint32) *limit {
+	l := e.byPart[part]
+	if l == nil {
+		l = e.addLimit(part, e.whole().takeover.reserve.Held())
+		l.takeover.fitted, l.takeover.over = true, e.whole().takeover.over
 	}
-	known := e.byPart
-	e.limits, e.byPart = nil, map[uint32]*limit{}
-	for _, kept := range e.books.Limits() {
-		l := known[kept.Part()]
-		if l == nil {
-			l = &limit{Limit: kept}
-		}
-		e.limits, e.byPart[kept.Part()] = append(e.limits, l), l
-	}
+	return l
 }
 
-// follow takes in what an offer says of the sharing.
-func (e *enclave) follow(o wire.PartOffer) {
-	l := e.byPart[o.Part]
-	if l.advice != o.Advice.Given {
-		e.listAll()
-	}
-	l.promised, l.counted, l.advice = max(o.Share, o.Headroom), o.Held, o.Advice.Given
-	if l.advice {
-		l.promised = o.Advice.Share
-	}
+func (e *enclave) addLimit(part uint32, inherited power.Watts) *limit {
+	l := &limit{part: part}
+	l.takeover.reserve = l.ledger.Open()
+	l.takeover.reserve.Inherit(0, inherited, e.predecessorsEnd())
+	e.limits, e.byPart[part] = append(e.limits, l), l
+	return l
+}
+
+func (e *enclave) accept(o wire.PartOffer) {
+	l := e.limit(o.Part)
+	l.offered, l.promised, l.counted = e.offers, max(o.Share, o.Headroom), o.Held
+	l.ledger.SetLimit(o.Headroom)
+	l.takeover.highest = max(l.takeover.highest, o.Headroom)
 	l.pool.SetRoot(o.Shared, o.Level)
-	l.pool.SetApart(o.Advice.Apart)
 }
 
-// heeds reports whether a limit may hold the node back. One that enforces its settings takes no advice.
-func (n *member) heeds(l *limit) bool { return !l.advice || n.Guard.Shadow }
-
-// share returns what the node should have. Whether or not it heeds its pool, it has its seat there, so
-// that nodes in shadow get the shares that they would if all enforced.
-func (n *member) share() power.Watts {
-	if n.heeds(n.limits[len(n.limits)-1]) {
-		return n.seat.Share()
-	}
-	return n.seat.Most()
-}
-
-// reseat puts each member in the pool of the innermost limit that the books have it under.
-func (e *enclave) reseat() {
-	e.followLimits()
+// rewire puts each member under the limits of the parts that the roster names.
+func (e *enclave) rewire() {
 	for _, l := range e.limits {
 		l.members, l.stuck = l.members[:0], 0
 		l.pool.Reset(nil)
-		if !l.Offered() {
-			l.promised = l.Offer()
-		}
 	}
 	for place, n := range e.members {
-		n.place, n.limits = place, n.limits[:0]
-		for depth, kept := range n.Limits() {
-			l := e.byPart[kept.Part()]
+		n.enterLimits()
+		for depth, l := range n.limits {
 			if len(l.members) == 0 && depth > 0 {
 				l.pool.Reset(&n.limits[depth-1].pool)
 			}
-			l.members, n.limits = append(l.members, n), append(n.limits, l)
+			l.members = append(l.members, n)
 		}
-		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.Offer()), 0
+		n.seat, n.stuck = n.limits[len(n.limits)-1].pool.Add(place, len(e.members), n.account.Offer()), 0
 	}
-	e.nodesPerAgent = e.countNodesPerAgent()
-	e.step = e.bestStep()
-	e.whole().pool.SetStep(e.step)
-	e.raises.waiting = slices.DeleteFunc(e.raises.waiting, func(n *member) bool { return n.place >= len(e.members) || e.members[n.place] != n })
-	e.alarms = slices.Repeat([]clock.Time{clock.Never}, len(e.members))
-	e.listAll()
-	e.hurry()
+	e.whole().pool.SetSteps(e.nodesPerAgent())
+	for _, l := range e.limits {
+		if l.offered == 0 { // until the root has said more, its nodes keep what they have
+			l.promised = l.ledger.Held()
+			l.ledger.SetLimit(l.promised)
+		}
+	}
+	e.dropEndedLimits()
+	e.wakeAll()
 }
 
-func (e *enclave) bestStep() float64 { return allocate.Step(e.nodesPerAgent, e.manager.pacer.crowding) }
-
-func (e *enclave) countNodesPerAgent() float64 {
+func (e *enclave) nodesPerAgent() float64 {
 	agents := map[netip.AddrPort]bool{}
 	for _, n := range e.members {
-		agents[n.addr] = true
+		agents[n.Addr] = true
 	}
 	return float64(max(len(e.members), 1)) / float64(max(len(agents), 1))
 }
 
-// outOfReach returns the watts under the limit that cannot be moved now.
-func (l *limit) outOfReach() power.Watts { return l.stuck + l.Reserve() }
+func (n *member) enterLimits() {
+	if len(n.limits) > 0 && n.parts == n.Parts {
+		return
+	}
+	e := n.enclave
+	n.account.Close()
+	n.parts, n.limits = n.Parts, append(n.limits[:0], e.whole())
+	for _, part := range n.Parts {
+		if part != wire.Whole {
+			n.limits = append(n.limits, e.limit(part))
+		}
+	}
+	for _, l := range n.limits {
+		n.account.Enter(&l.ledger)
+	}
+}
 
-// unmovable returns those of them for which the root should cut other enclaves.
-func (l *limit) unmovable() power.Watts { return l.stuck + l.Unclaimed() }
+// dropEndedLimits forgets the parts that neither the newest offer nor the roster has.
+func (e *enclave) dropEndedLimits() {
+	e.limits = slices.DeleteFunc(e.limits, func(l *limit) bool {
+		ended := l.offered != e.offers && len(l.members) == 0
+		if ended {
+			delete(e.byPart, l.part)
+		}
+		return ended
+	})
+}
+
+// wired reports whether the roster says which nodes each offered part has. Until it does nothing
+// is granted, since a grant might prolong or raise watts in a circuit that has just been added.
+func (e *enclave) wired() bool { return e.roster.version != 0 && e.roster.version >= e.wiredAt }
+
+// outOfReach returns the watts under the limit that cannot be moved now.
+func (l *limit) outOfReach() power.Watts { return l.stuck + l.takeover.reserve.Held() }
 
 // awaited reports whether the root is waiting for watts that the limit's nodes hold.
-func (l *limit) awaited() bool { return l.counted > l.Offer() }
+func (l *limit) awaited() bool { return l.counted > l.ledger.Limit() }

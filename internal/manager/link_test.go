@@ -24,7 +24,7 @@ func TestABusyManagerDoesNotBlameTheLeaderForItsOwnDelay(t *testing.T) {
 	const delay = 39 * time.Millisecond
 	for late, favoured := range map[time.Duration]bool{0: false, 30 * time.Millisecond: true} {
 		var heard roots
-		m, now := New(Config{Roots: []netip.AddrPort{somewhere, somewhere}, Stopwatch: new(desk).stopwatch}, &heard), clock.Time(1e9)
+		m, now := New(Config{Roots: []netip.AddrPort{somewhere, somewhere}}, &heard), clock.Time(1e9)
 		for range 20 {
 			m.Step(now)
 			m.Receive(now, somewhere, &wire.Welcome{Beat: heard[1].Beat, Follower: true})

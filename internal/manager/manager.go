@@ -3,15 +3,12 @@
 package manager
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/manager/grants"
-	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -23,16 +20,6 @@ const TurnGap = 2 * time.Millisecond
 type Config struct {
 	Session wire.Session
 	Roots   []netip.AddrPort
-
-	// Stopwatch shows how much time the manager's work takes, where the time that Step is given stands still.
-	Stopwatch func() time.Duration
-
-	// Queue, if set, shows how far behind the reading of messages is.
-	Queue func() time.Duration
-
-	Forecaster estimate.Forecaster // nil for the trained one
-	// Distort, which only the simulator sets, spoils each target on its way to the books.
-	Distort func(power.Watts) power.Watts
 }
 
 // Stats describes a manager for monitoring.
@@ -48,7 +35,9 @@ type Manager struct {
 	out    wire.Outbox
 
 	contact
-	renewals grants.Renewals
+	// renewals counts the summaries of all enclaves. It never starts again, so an
+	// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
+	renewals uint64
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
@@ -57,19 +46,13 @@ type Manager struct {
 	backlog  backlog
 	relay    relay
 	grant    wire.Grant
-
-	estimator estimate.Estimator
 }
 
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
-	if config.Queue == nil {
-		config.Queue = func() time.Duration { return 0 }
-	}
 	return &Manager{
-		config: config, out: out, members: map[string]*member{}, paged: pagedOffers{}, backlog: backlog{stopwatch: config.Stopwatch},
-		estimator: estimate.Estimator{Forecaster: cmp.Or(config.Forecaster, estimate.Trained())},
-		contact:   contact{nextHello: -clock.Never, links: make([]link, len(config.Roots))},
+		config: config, out: out, members: map[string]*member{}, paged: pagedOffers{},
+		contact: contact{nextHello: -clock.Never, links: make([]link, len(config.Roots))},
 	}
 }
 
@@ -77,12 +60,10 @@ func New(config Config, out wire.Outbox) *Manager {
 func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message) {
 	switch msg := msg.(type) {
 	case *wire.Report:
-		if n := m.members[msg.Node]; n != nil && n.Accepts(msg) {
+		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
-			m.relay.keep(n.Node, msg.Tallies)
+			m.relay.keep(now, msg.Tallies)
 		}
-	case *wire.Stays:
-		m.receiveStays(msg)
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
 	case *wire.Survey:
@@ -113,12 +94,15 @@ func (m *Manager) Step(now clock.Time) clock.Time {
 		m.tellRoots(now)
 		for _, e := range m.enclaves {
 			e.watchCongestion(now, m.beats)
-			if len(e.members) > 0 && e.bestStep() != e.step {
-				e.reseat()
-			}
 		}
 	}
-	if more := m.backlog.work(now, m.enclaves); more {
+	for _, e := range m.enclaves {
+		if now >= e.nextPass() {
+			e.pass(now)
+		}
+	}
+	m.backlog.serve(now)
+	if m.backlog.behind {
 		return now
 	}
 	next := m.nextHello
@@ -134,8 +118,8 @@ func (m *Manager) Stats() Stats {
 	for _, e := range m.enclaves {
 		s.Nodes += len(e.members)
 		s.Answering += int(e.summary.Totals.Answering)
-		s.Offer += e.whole().Offer()
-		s.Held += e.whole().Held()
+		s.Offer += e.whole().ledger.Limit()
+		s.Held += e.whole().ledger.Held()
 	}
 	return s
 }
@@ -182,9 +166,8 @@ func (m *Manager) drop(e *enclave) {
 	for _, n := range e.members {
 		m.forget(n)
 	}
-	m.paged.forget(e.tenure)
 	same := func(other *enclave) bool { return other == e }
-	m.enclaves, m.backlog.toServe = slices.DeleteFunc(m.enclaves, same), slices.DeleteFunc(m.backlog.toServe, same)
+	m.enclaves, m.backlog.queue = slices.DeleteFunc(m.enclaves, same), slices.DeleteFunc(m.backlog.queue, same)
 }
 
 func (m *Manager) forget(n *member) {

@@ -2,9 +2,7 @@ package manager
 
 import (
 	"testing"
-	"time"
 
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -21,20 +19,11 @@ func TestNoGrantBeforeTheRootHasConfirmedTheRun(t *testing.T) {
 
 func TestAJobsEndLeavesItsNodesWhatIdleNodesDraw(t *testing.T) {
 	d := newDesk()
-	read := func(draw power.Watts) {
-		for range 10 {
-			d.now = d.now.Add(50 * time.Millisecond)
-			sensed := wire.Sensed{Count: 1, Draw: draw, MeanDraw: draw, Bound: 3100, MeanBound: 3100, Flag: true}
-			d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Sensed: sensed})
-			d.step()
-		}
-	}
-	read(1400)
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Belief: wire.Belief{Job: 3, Want: 3000, Idle: 1400}})
 	d.list(3, wire.Member{Floor: 1200, Job: 3})
-	read(3000)
 	d.list(4, wire.Member{Floor: 1200})
-	if d.step(); d.members["n1"].want() < 1380 || d.members["n1"].want() > 1420 {
-		t.Fatalf("want %d W after the job", d.members["n1"].want())
+	if want := d.members["n1"].want(); want != 1400 {
+		t.Fatalf("want %d W after the job", want)
 	}
 }
 
@@ -43,7 +32,7 @@ func TestAReportWithNoRunIsIgnored(t *testing.T) {
 	for range 2 { // it would make each later report a claim
 		d.hear(&wire.Report{Node: "n1", Fence: d.tenure.Fence, Clock: d.now, Holding: 1000})
 	}
-	if held, unclaimed := d.Stats().Held, d.members["n1"].Unclaimed(); held != 1900 || unclaimed {
+	if held, unclaimed := d.Stats().Held, d.members["n1"].unclaimed(); held != 1900 || unclaimed {
 		t.Fatalf("held %d; unclaimed: %v", held, unclaimed)
 	}
 }
@@ -56,19 +45,5 @@ func TestARenewalBetweenPassesKeepsUnderTheHighestSetting(t *testing.T) {
 	d.report()
 	if g := d.grants[len(d.grants)-1]; g.Floor != 1600 || g.Headroom != 1500 {
 		t.Fatalf("granted %d W above %d W", g.Headroom, g.Floor)
-	}
-}
-
-// It may have restarted just after a cut, and its node may still draw what it had before.
-func TestAnUnsureAgentsClaimFreesNothing(t *testing.T) {
-	d := newInheritingDesk(1900)
-	d.list(2, wire.Member{Floor: 1200})
-	claim := wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: d.now, Holding: 100, Unsure: true}
-	if d.hear(&claim); !d.members["n1"].Unclaimed() {
-		t.Fatal("an unsure claim was taken")
-	}
-	claim.Unsure = false
-	if d.hear(&claim); d.members["n1"].Unclaimed() {
-		t.Fatal("a sure claim was not taken")
 	}
 }

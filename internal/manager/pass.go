@@ -1,27 +1,43 @@
 package manager
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
 )
 
-// recheck is the grain of members' timers. More saves passes, and makes resends and calls late.
-const recheck = 25 * time.Millisecond
+const (
+	// coalesce is the least time between two passes over an enclave. More saves CPU, and delays each hop of a handover.
+	coalesce = time.Millisecond
+	// sweep spaces the passes that look at every member, for what only time has changed. More saves
+	// CPU, and notices a silent node later.
+	sweep = 100 * time.Millisecond
+	// recheck spaces those that look at the members with a timer running. More saves CPU, and makes resends and calls late.
+	recheck = 25 * time.Millisecond
+	// A pace of p also keeps an enclave's passes p/passesPerPace apart. Fewer save CPU, and delay each hop of a handover.
+	passesPerPace = 15
+)
 
-// passes is what an enclave keeps from one pass to the next. A pass looks only at the members that are awake: those to which
-// something has happened, for which something is left to do, or whose alarm has gone off. Fetching a member from memory is most of its cost.
+// passes is what an enclave keeps from one pass to the next. A pass looks only at the members
+// that are awake: those to which something has happened, or for which something is left to do.
 type passes struct {
-	awake     []*member
-	alarms    []clock.Time // when each member must next be looked at, by its place
-	nextAlarm clock.Time   // none is earlier
+	awake      []*member
+	watched    []*member // for the next recheck
+	raises     ledger.Raises
+	scarce     bool // as in wire.Grant, as of the last sweep
+	raiseWaits bool // for room
 
-	passed  clock.Time
-	due     clock.Time // of the next pass, apart from alarms and the enclave's renewal
-	lowered bool       // since the last pass, the root's offer has fallen below the nodes' offers
+	queued clock.Time  // since when it has been in the backlog; 0 if it is not
+	worth  power.Watts // of serving it, as of the last pass
+
+	passed, swept, rechecked clock.Time
+	due                      clock.Time
+	dirty                    bool // something has happened that should not wait for the next sweep
 }
 
 // list has the next pass look at the node.
@@ -34,101 +50,105 @@ func (n *member) list() {
 // wake also brings that pass forward.
 func (n *member) wake() {
 	n.list()
-	n.enclave.hurry()
+	n.enclave.dirty = true
 }
 
-// hurry asks for a pass in the next turn.
-func (e *enclave) hurry() { e.due = 0 }
+// wakeAll makes the next pass a sweep, and brings it forward.
+func (e *enclave) wakeAll() { e.swept, e.dirty = -clock.Never, true }
 
 func (e *enclave) listAll() {
-	e.awake = append(e.awake[:0], e.members...)
+	e.awake, e.watched = append(e.awake[:0], e.members...), e.watched[:0]
 	for _, n := range e.members {
-		n.awake = true
+		n.awake, n.watched = true, false
 	}
 }
 
-func (e *enclave) listAlarmed(now clock.Time) {
-	if now < e.nextAlarm {
-		return
+func (e *enclave) listWatched(now clock.Time) {
+	for _, n := range e.watched {
+		n.watched = false
+		n.list()
 	}
-	e.nextAlarm = clock.Never
-	for place, at := range e.alarms {
-		if at <= now {
-			e.alarms[place], at = clock.Never, clock.Never
-			e.members[place].list()
-		}
-		e.nextAlarm = min(e.nextAlarm, at)
-	}
+	e.watched, e.rechecked = e.watched[:0], now
 }
 
-// setAlarm finds the first time at which the node may need something, if nothing is heard of it.
-func (n *member) setAlarm(now clock.Time) {
-	at := min(n.Heard().Add(nodeSilence+n.sent.pace), n.resendAt(now))
-	switch {
-	case !n.sharing || at < now:
-		at = now
-	case n.enclave.ramped(): // what it has regained grows all the time
-		at = min(at, now.Add(lease.RootRenewal))
-	}
-	at = at.Add(recheck - at.Sub(0)%recheck)
-	if n.sensed && n.estimate.Due > now { // one that is due has been listed
-		at = min(at, n.estimate.Due)
-	}
-	e := n.enclave
-	e.alarms[n.place], e.nextAlarm = at, min(e.nextAlarm, at)
-}
-
-// nextPass returns when a pass is due. A pace holds back only those that no lease waits for.
+// nextPass returns when a pass is due.
 func (e *enclave) nextPass() clock.Time {
-	if e.urgent || e.lowered {
-		return 0
+	if e.dirty || e.urgent {
+		e.due = min(e.due, e.passed.Add(coalesce))
 	}
-	rested := e.passed.Add(e.pace() / passesPerPace)
-	return min(max(min(e.due, e.nextAlarm), rested), e.summary.Renewal.Sent.Add(lease.RootRenewal))
+	due := min(e.due, e.summary.Renewal.Sent.Add(lease.RootRenewal))
+	if len(e.watched) > 0 {
+		due = min(due, e.rechecked.Add(recheck))
+	}
+	rest := e.pace() / passesPerPace
+	if e.queued != 0 {
+		rest = max(rest, queuedRest)
+	}
+	return max(due, e.passed.Add(rest))
 }
 
-// pass brings the nodes' offers up to date, tells the root, and queues the enclave to tell its nodes. Without the
-// policy it does all that leases need: the last targets stand, scaled down if the root's offer has fallen below them.
-func (e *enclave) pass(now clock.Time, withPolicy bool) {
+// pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
+func (e *enclave) pass(now clock.Time) {
 	e.forgoStaleOffer(now)
-	if !e.books.Fitted() {
+	if now >= e.swept.Add(sweep) || !allFitted(e.limits) { // a takeover may move on without any news of a node
+		e.swept, e.scarce = now, e.whole().pool.FewAtLevel()
 		e.listAll()
 	}
-	e.listAlarmed(now)
-	e.passed, e.due, e.lowered, e.unshared = now, clock.Never, false, cmp.Or(e.unshared, now)
+	if now >= e.rechecked.Add(recheck) {
+		e.listWatched(now)
+	}
+	e.passed, e.due, e.dirty = now, e.swept.Add(sweep), false
+	e.whole().pool.SetInertia(allocate.InertiaAt(now, e.pace()))
+	e.followJobs(now)
 	for _, n := range e.awake {
 		n.review(now)
 	}
-	if withPolicy {
-		e.unshared = 0
-		e.share(now)
-	}
-	if !e.books.Collecting() && e.books.Fit() {
-		e.listAll()
-	}
-	fitted, awaits := e.books.Advance(now)
-	if e.urgent = e.urgent || awaits; fitted {
-		e.hurry()
-	}
-	e.knowsWants = e.knowsWants || withPolicy && e.books.ClaimsAreIn(now)
-	e.giveUpLapsed(now)
-	e.advancePoll(now)
+	e.lower(now)
+	e.raise()
+	e.advanceTakeovers(now)
 	e.summarize(now)
 	e.manager.backlog.add(now, e)
 }
 
+// serve sends the nodes what the passes since the last time have changed.
+func (e *enclave) serve(now clock.Time) {
+	if e.dirty {
+		e.pass(now)
+	}
+	for _, n := range e.awake {
+		n.serve(now)
+		if !n.watched && n.hasTimer(now) {
+			n.watched, e.watched = true, append(e.watched, n)
+		}
+	}
+	e.reportProgress(now)
+	e.awake = slices.DeleteFunc(e.awake, func(n *member) bool {
+		n.awake = n.unfinished(now)
+		return !n.awake
+	})
+}
+
 // review decides whether the node shares in the offer, or its watts are stuck.
 func (n *member) review(now clock.Time) {
-	n.Lower(n.usable(now))
-	answering := n.answering(now)
-	n.sharing = answering && n.Leaving == 0
-	stuck := n.Held()
-	if answering {
-		stuck = 0
-	} else if n.hasFallen(now) {
-		n.giveUp()
-		stuck = 0
+	most := n.most()
+	if n.Leaving != 0 || n.lost(now) {
+		most = 0
 	}
+	n.account.Lower(most)
+
+	var stuck power.Watts
+	var need allocate.Need
+	n.sharing = n.answering(now) && n.Leaving == 0
+	switch {
+	case n.sharing:
+		need = n.underRamp(now, n.need(now, most))
+	case n.hasFallen(now):
+		n.giveUp()
+	case !n.answering(now):
+		stuck = n.account.Held()
+	}
+	n.seat.Set(need)
+	n.corrected = n.Floor+need.Want != n.want()
 	if stuck != n.stuck {
 		for _, l := range n.limits {
 			l.stuck += stuck - n.stuck
@@ -137,23 +157,76 @@ func (n *member) review(now clock.Time) {
 	}
 }
 
-// serve sends the nodes what the passes since the last time have changed.
-func (e *enclave) serve(now clock.Time) {
-	for _, n := range e.awake {
-		n.serve(now)
-		n.setAlarm(now)
+// lower finds the level and makes its cuts. Afterwards the offers fit under every limit.
+func (e *enclave) lower(now clock.Time) {
+	for _, l := range e.limits {
+		l.pool.SetBudget(max(l.promised-l.outOfReach(), 0))
 	}
-	e.reportProgress(now)
-	if e.unshared != 0 || e.books.Collecting() { // the policy has yet to see to them
-		return
+	e.cut(now)
+	hurried := false
+	for _, l := range e.limits {
+		if l.ledger.OverOffered() {
+			l.pool.Hurry(now)
+			hurried = true
+		}
 	}
-	e.awake = slices.DeleteFunc(e.awake, func(n *member) bool {
-		n.awake = n.unfinished(now)
-		return !n.awake
-	})
+	if hurried { // the policy's cuts are better than Fit's
+		e.cut(now)
+	}
+	for _, l := range e.limits {
+		if l.ledger.OverOffered() {
+			l.ledger.Fit()
+			e.listAll()
+		}
+	}
 }
 
-// unfinished reports whether the node waits for a grant or to be reported to the root.
+func (e *enclave) cut(now clock.Time) {
+	e.due = min(e.due, e.whole().pool.Pour(now, func(place int) { e.members[place].list() }))
+	for _, n := range e.awake {
+		if n.sharing {
+			n.account.Lower(n.seat.Share())
+		}
+	}
+}
+
+// raise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
+// all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
+// once the roster arrived, before the cuts that make room for it in that part have landed.
+func (e *enclave) raise() {
+	if !e.wired() {
+		return
+	}
+	// A margin is a small raise. Behind all the larger ones it would wait for as long as any cut is
+	// settling, and until it comes its node cannot show that it wants more.
+	for _, n := range e.awake {
+		if n.nearlySatisfied() {
+			n.account.Raise(n.seat.Share())
+		}
+	}
+	for _, n := range e.awake {
+		e.raises.Add(n.account, n.seat.Share())
+	}
+	e.raises.Make()
+	e.raiseWaits = slices.ContainsFunc(e.awake, (*member).belowShare)
+}
+
+func (n *member) belowShare() bool { return n.account.Offer() < n.seat.Share() }
+
+// nearlySatisfied reports whether a small raise would give the node all that it wants.
+func (n *member) nearlySatisfied() bool {
+	share := n.seat.Share()
+	return n.belowShare() && share-n.account.Offer() < n.Range.Span()/8 && n.Floor+share == n.want()
+}
+
+// unfinished reports whether the node waits for room, for a grant or to be reported to the root.
 func (n *member) unfinished(now clock.Time) bool {
-	return (n.asked || n.changed()) && n.heardLately(now) || n.inProgress()
+	unserved := (n.asked || n.changed()) && n.heardLately(now)
+	return unserved || n.belowShare() || n.inProgress()
+}
+
+// hasTimer reports whether the node may soon need a call or a grant again, or a correction of its want end.
+func (n *member) hasTimer(now clock.Time) bool {
+	mayResend := n.owesAck() || n.sent.resend
+	return mayResend || n.corrected || !n.heardLately(now)
 }

@@ -15,39 +15,39 @@ const (
 	// large job ends, all its tallies at once would delay the cuts and raises that hand its watts on.
 	leastNodes = 1500
 
-	// This many may wait for each node. The leader asks again for any that it lacks.
+	// This many may wait for each node. Agents repeat their tallies.
 	talliesPerNode = 8
 )
 
 // relay holds what is on its way to the roots' records of jobs.
 type relay struct {
-	waiting   map[tallyKey]wire.Tally
-	order     []tallyKey // of waiting, the first heard first
-	nodes     int        // as of the last heartbeat
-	hasServed bool       // it has had nodes at some time
+	waiting map[tallyKey]heardTally
+	order   []tallyKey // of waiting, the first heard first
+	nodes   int        // as of the last heartbeat
 
 	talliesDue, drawsDue clock.Time
 }
 
-type tallyKey struct {
-	node    string
-	job, id uint32
+type tallyKey struct{ job, id uint32 }
+
+type heardTally struct {
+	wire.Tally
+	at clock.Time
 }
 
 // keep lets a tally take the place of an older one that still waits.
-func (r *relay) keep(node string, tallies []wire.Tally) {
+func (r *relay) keep(now clock.Time, tallies []wire.Tally) {
 	if r.waiting == nil {
-		r.waiting = map[tallyKey]wire.Tally{}
+		r.waiting = map[tallyKey]heardTally{}
 	}
 	for _, t := range tallies {
-		t.Node = node
-		key := tallyKey{node, t.Job, t.ID}
+		key := tallyKey{t.Job, t.ID}
 		old, waits := r.waiting[key]
 		switch {
-		case waits && t.Seq > old.Seq:
-			r.waiting[key] = t
+		case waits && !old.Closed() && t.Millis >= old.Millis:
+			r.waiting[key] = heardTally{t, now}
 		case !waits && len(r.order) < talliesPerNode*max(r.nodes, leastNodes):
-			r.waiting[key], r.order = t, append(r.order, key)
+			r.waiting[key], r.order = heardTally{t, now}, append(r.order, key)
 		}
 	}
 }
@@ -61,7 +61,9 @@ func (r *relay) take(now clock.Time, nodes int) []wire.Tally {
 	most := max(nodes, leastNodes) / int(time.Second/heartbeat)
 	tallies := make([]wire.Tally, min(len(r.order), most))
 	for i, key := range r.order[:len(tallies)] {
-		tallies[i] = r.waiting[key]
+		heard := r.waiting[key]
+		heard.Age += uint64(now.Sub(heard.at).Milliseconds())
+		tallies[i] = heard.Tally
 		delete(r.waiting, key)
 	}
 	r.order = r.order[len(tallies):]

@@ -13,16 +13,16 @@ func TestTalliesLeaveAtABoundedPaceAndOnlyTheNewestOfEach(t *testing.T) {
 	var r relay
 	now := clock.Time(1)
 	r.take(now, nodes)
-	for _, seq := range []uint64{7, 8, 6} {
+	for millis := range uint64(3) {
 		for id := range uint32(2 * talliesPerNode * nodes) {
-			r.keep("n1", []wire.Tally{{Job: 1, ID: id, Seq: seq}})
+			r.keep(now, []wire.Tally{{Job: 1, ID: id, Millis: 7 - millis%2 + millis/2}}) // 7, 6 and 8
 		}
 	}
 	began, sent := now, 0
 	for ; len(r.order) > 0; now = now.Add(heartbeat) {
 		for _, tally := range r.take(now, nodes) {
-			if tally.Seq != 8 || tally.Node != "n1" {
-				t.Fatalf("%+v", tally)
+			if waited := now.Sub(began).Milliseconds(); tally.Millis != 8 || int64(tally.Age) != waited {
+				t.Fatalf("after %d ms: %+v", waited, tally)
 			}
 			sent++
 		}

@@ -4,16 +4,17 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 )
 
 // maxRoster is well above what an enclave can have, leaving nodes included.
 const maxRoster = 1 << 18
 
-// roster is the pages of the lists that are on their way to a manager.
+// roster is what a manager has been told of an enclave's members.
 type roster struct {
+	version uint64 // of the list in use
 	members pages[wire.Member]
 	jobs    pages[wire.JobRun]
 }
@@ -51,10 +52,10 @@ func (p *pages[T]) add(page wire.Page, items []T, inUse uint64) bool {
 // never send the changes that it had missed, such as a node's move.
 func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	r := &e.roster
-	if e.books.Roster() < page.Since {
+	if r.version < page.Since {
 		return
 	}
-	complete := r.jobs.add(page.Page, page.Runs, e.books.Roster())
+	complete := r.jobs.add(page.Page, page.Runs, r.version)
 	if !complete {
 		return
 	}
@@ -64,26 +65,26 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 		for _, n := range rest[:count] {
 			if n.Job != run.Job || n.Priority != run.Priority {
 				m := n.Member
-				m.Job, m.Priority = run.Job, run.Priority
+				m.Addr, m.Job, m.Priority = n.listed, run.Job, run.Priority
 				n.update(now, m)
 				n.wake()
 			}
 		}
 		rest = rest[count:]
 	}
-	e.books.ListAgain(page.Version)
-	e.hurry()
+	r.version, e.dirty = page.Version, true
 	e.groupByJob()
 }
 
 func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
-	complete := e.roster.members.add(page.Page, page.Members, e.books.Roster())
+	complete := e.roster.members.add(page.Page, page.Members, e.roster.version)
 	if !complete {
 		return
 	}
+	e.roster.version = page.Version
 	listed := e.roster.members.items
 	// Both lists are in order of joining, so one walk matches them.
-	old, members, leases := e.members, make([]*member, 0, len(listed)), make([]*grants.Lease, 0, len(listed))
+	old, members := e.members, make([]*member, 0, len(listed))
 	for _, m := range listed {
 		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
 			e.dismiss(old[0])
@@ -95,23 +96,24 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 			n.update(now, m)
 		} else {
 			n = e.admit(m)
-			n.jobStarted, n.jobChanged = now, true
+			n.jobStarted = now
 		}
 		n.witness = len(members)%max(len(listed)/lease.Witnesses, 1) == 0
-		members, leases = append(members, n), append(leases, &n.Lease)
+		members = append(members, n)
 	}
 	for _, n := range old {
 		e.dismiss(n)
 	}
 	e.members = members
-	e.books.List(now, page.Version, leases)
-	e.reseat()
+	e.rewire()
 	e.groupByJob()
 }
 
 func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Lease: e.books.Admit(m), sender: sender{addr: m.Addr}, enclave: e}
-	if other := e.manager.members[m.Node]; other == nil || other.Fence().Less(n.Fence()) {
+	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: new(ledger.Account)}
+	n.fence.Revision = max(n.fence.Revision, m.Joined)
+	n.inherited = m.Joined <= e.tenure.Fence.Revision
+	if other := e.manager.members[m.Node]; other == nil || other.fence.Less(n.fence) {
 		e.manager.members[m.Node] = n
 	}
 	return n
@@ -119,16 +121,22 @@ func (e *enclave) admit(m wire.Member) *member {
 
 // dismiss forgets a node that this manager has released.
 func (e *enclave) dismiss(n *member) {
-	n.Close()
+	n.account.Close()
 	e.manager.forget(n)
 }
 
 func (n *member) update(now clock.Time, m wire.Member) {
 	if m.Job != n.Job {
-		n.trough.low, n.jobStarted, n.jobChanged = 0, now, true
+		n.leaveJob(now)
 	}
-	if m.Addr != n.Addr {
-		n.addr, n.callGap = m.Addr, 0
+	if m.Hardware != n.Hardware || m.Serial != n.Serial {
+		// The agent that was heard may not take the new range, and lacks the new key, so it counts as silent.
+		n.heard = n.heard.Add(-lease.NodeTerm)
 	}
-	n.Update(m)
+	if m.Addr != n.listed {
+		n.listed, n.callGap = m.Addr, 0
+	} else {
+		m.Addr = n.Addr
+	}
+	n.Member = m
 }

@@ -27,7 +27,7 @@ func TestAnOfferThatALoweringOvertookIsIgnored(t *testing.T) {
 // It would serve the enclave under the same fence, knowing nothing of the grants of its last run.
 func TestARestartedManagerRefusesAnOfferToItsLastRun(t *testing.T) {
 	d := newServingDesk(0)
-	d.Manager = New(Config{Session: wire.Session{Manager: 1, Run: 2}, Stopwatch: d.stopwatch}, d)
+	d.Manager = New(Config{Session: wire.Session{Manager: 1, Run: 2}}, d)
 	d.hear(&wire.Welcome{Session: d.config.Session})
 	if d.confirm(); d.Stats().Enclaves != 0 {
 		t.Fatal("it took the enclave up")
@@ -89,7 +89,7 @@ func TestANewRunGetsNoGrantUntilTheRootHasConfirmedIt(t *testing.T) {
 
 func TestALateReportDoesNotPutAnOldWantBack(t *testing.T) {
 	d := newServingDesk(0)
-	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: 1, Want: 1300})
+	d.hear(&wire.Report{Node: "n1", Run: 1, Fence: d.tenure.Fence, Clock: 1, Belief: wire.Belief{Want: 1300}})
 	if want := d.members["n1"].want(); want != 3100 {
 		t.Fatalf("want %v", want)
 	}

@@ -16,8 +16,6 @@ const (
 	// Steps are repeated after repeatPerStep for each of them. When all of a large machine gets a new
 	// floor, quicker repeats would bury the leader, and the renewals with it.
 	repeatPerStep = time.Millisecond
-	// repeatedParts is how many parts a full summary has that have no news. More cost the leader time, and fewer repair a loss later.
-	repeatedParts = 64
 )
 
 // summarize renews the enclave's lease, at once if there is news for the root.
@@ -25,30 +23,29 @@ func (e *enclave) summarize(now clock.Time) {
 	m, last := e.manager, &e.summary
 	// Without the roster, a new part would seem to hold nothing.
 	limits := e.limits
-	if !e.books.Wired() {
+	if !e.wired() {
 		limits = limits[:1]
 	}
-	due := e.urgent || now.Sub(last.Renewal.Sent) >= lease.RootRenewal || e.books.Roster() != last.Roster
-	slack, withWants := e.whole().pool.Slack(), e.knowsWants
-	if !due && !(withWants && slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) })) {
+	due := e.urgent || now.Sub(last.Renewal.Sent) >= lease.RootRenewal || e.roster.version != last.Roster
+	slack := e.whole().pool.Slack()
+	if !due && !slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) }) {
 		return
 	}
-	// A full summary has totals, which take a walk over all members. It also repeats parts in turn, which repairs those that were lost.
-	leader, seen := e.books.Seen()
-	totals, repeats := last.Totals, 0
-	if due || now.Sub(e.lastFull) >= lease.RootRenewal {
-		totals, repeats, e.lastFull, e.turn = e.totals(now), repeatedParts, now, e.turn+repeatedParts
+	// A full summary has every part, which repairs those that were lost, and totals, which take a walk over all members.
+	full, totals := due || now.Sub(e.lastFull) >= lease.RootRenewal, last.Totals
+	if full {
+		totals, e.lastFull = e.totals(now), now
 	}
-	uses, newLeader := last.Uses[:0], leader != last.Leader
-	for i, l := range limits {
-		if l == e.whole() || newLeader || (i+e.turn)%len(limits) < repeats || l.hasNews(l.pool.Slack()) {
-			uses = append(uses, l.report(withWants))
+	uses := last.Uses[:0]
+	for _, l := range limits {
+		if full || l == e.whole() || l.hasNews(l.pool.Slack()) {
+			uses = append(uses, l.report())
 		}
 	}
+	m.renewals++
 	*last = wire.Summary{
-		Tenure: e.tenure, Renewal: m.renewals.Next(now), Urgent: e.urgent,
-		Leader: leader, Seen: seen, Roster: e.books.Roster(), Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed, Unlanded: e.unlanded(now),
-		Patches: true, Polled: true, Sensed: e.poll.answered,
+		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent,
+		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)
@@ -56,26 +53,28 @@ func (e *enclave) summarize(now clock.Time) {
 	last.Uses, e.urgent = uses, false
 }
 
+func (l *limit) holding() power.Watts { return max(l.ledger.Held(), l.ledger.Limit()) }
+
 // hasNews reports whether the root could free or move watts if it knew more of the limit.
 func (l *limit) hasNews(slack power.Watts) bool {
-	if l.Holding() < l.counted || l.pool.Shared() != (l.reported.Wants != nil) {
+	if l.holding() < l.counted || l.pool.Shared() != (l.reported.Wants != nil) {
 		return true
 	}
 	if !l.pool.Shared() {
 		return false
 	}
-	if l.pool.Drift()-l.drift <= slack/2 && l.unmovable() == l.reported.Stuck {
+	if l.version == l.pool.Version() && l.outOfReach() == l.reported.Stuck {
 		return false
 	}
 	wants, last, level := l.pool.Curve(), l.reported.Wants, l.pool.Level()
-	moved := l.unmovable() + wants.At(level) - l.reported.Stuck - last.At(level)
+	moved := l.outOfReach() + wants.At(level) - l.reported.Stuck - last.At(level)
 	return max(moved, -moved) > slack/2 || wants.Distance(last) > 16*slack
 }
 
-func (l *limit) report(withWants bool) wire.Use {
-	l.counted, l.drift = l.Holding(), l.pool.Drift()
-	l.reported = wire.Use{Part: l.Part(), Holding: l.counted, Stuck: l.unmovable(), Level: l.pool.Binds()}
-	if l.pool.Shared() && withWants {
+func (l *limit) report() wire.Use {
+	l.counted, l.version = l.holding(), l.pool.Version()
+	l.reported = wire.Use{Part: l.part, Holding: l.counted, Stuck: l.outOfReach(), Level: l.pool.Binds()}
+	if l.pool.Shared() {
 		l.wants, l.reported.Wants = *l.pool.Curve(), &l.wants
 	}
 	return l.reported
@@ -89,18 +88,15 @@ func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 }
 
 func (n *member) reading(now clock.Time) wire.Reading {
-	r := wire.Reading{Setting: n.Floor + n.Held()}
-	if n.Met() {
-		r.Want = n.demand()
+	r := wire.Reading{Setting: n.Floor + n.account.Held()}
+	if n.run != 0 {
+		r.Want = min(n.want(), n.Range.Max)
 	}
-	if !n.heardLately(now) {
-		r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())
-		return r
+	if n.heardLately(now) {
+		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
+		r.Departing, r.Within = n.departing, n.within
 	}
-	r.Setting, r.Draw, r.Answering = n.Floor+n.sent.Headroom, n.measured, true
-	r.Departing, r.Overdrawn, r.Within, r.Untried = n.departing, n.overdrawn, n.within, n.untried
-	r.Throttled = n.throttled()
-	r.Clipped = r.Throttled && n.lacksOnlyPeaks()
+	r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())
 	return r
 }
 
@@ -111,7 +107,7 @@ func (e *enclave) sendReadings(now clock.Time) {
 	}
 	for first, page := range wire.Pages(readings) {
 		e.manager.out.Send(e.manager.root, &wire.Readings{
-			Tenure: e.tenure, Page: wire.Page{Version: e.books.Roster(), First: first, Total: uint32(len(readings))}, Nodes: page, Sensed: e.poll.answered,
+			Tenure: e.tenure, Page: wire.Page{Version: e.roster.version, First: first, Total: uint32(len(readings))}, Nodes: page,
 		})
 	}
 }
@@ -126,10 +122,10 @@ func (e *enclave) reportProgress(now clock.Time) {
 			continue
 		}
 		step := wire.Step{Node: n.Node}
-		if n.Release() {
+		if n.release() {
 			step.Released, step.Answering = n.Leaving, n.heardLately(now)
 		}
-		if n.FloorPending && n.HasFloor() {
+		if n.FloorPending && n.floorAcked == n.FloorVersion {
 			step.Floor = n.FloorVersion
 		}
 		if step.Released != 0 || step.Floor != 0 {

@@ -6,7 +6,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -40,10 +39,10 @@ func TestASuccessorRenewsOnceItsCutHasLandedAndNoSooner(t *testing.T) {
 }
 
 func TestAPredecessorsLateWriteLendsItsDeadlineOnlyToLowerGrants(t *testing.T) {
-	for landed, want := range map[power.Watts]power.Watts{100: 100, 800: 500} {
+	for landed, want := range map[power.Watts]clock.Time{100: claimed, 800: later} {
 		exchange := newSuccessor()
 		exchange(wire.Report{Landed: 500, Until: claimed})
-		if g := exchange(wire.Report{Landed: landed, Until: later}); g.Headroom != want || g.Until != later {
+		if g := exchange(wire.Report{Landed: landed, Until: later}); g.Headroom != 500 || g.Until != want {
 			t.Errorf("after %v landed: %+v", landed, g)
 		}
 	}
@@ -74,6 +73,18 @@ func TestASuccessorRevivesNoLeaseOnTheWordOfALateClaim(t *testing.T) {
 	}
 }
 
+// The takeover had fitted before the offer fell, so the node's next grant would have a full term.
+func TestALateClaimGetsNoOfferUnderALimitThatIsExceeded(t *testing.T) {
+	d := newDeskUnder(1000, 1900)
+	d.list(2, wire.Member{Floor: 1200})
+	e := d.enclaves[0]
+	e.whole().takeover.fitted = true
+	d.reportThat(wire.Report{Landed: 500, Holding: 1900, Until: claimed, Obeying: true})
+	if account := e.members[0].account; account.Offer() != 0 || account.Held() != 1900 {
+		t.Errorf("it is offered %v and holds %v", account.Offer(), account.Held())
+	}
+}
+
 // The root's answer to a renewal from before the last claim comes late. The manager may have been
 // deposed since, and the claim be that of an agent which restarted and forgot the successor.
 func TestASuccessorKeepsItsReserveUntilALaterRenewalIsConfirmed(t *testing.T) {
@@ -91,12 +102,12 @@ func TestASuccessorKeepsItsReserveUntilALaterRenewalIsConfirmed(t *testing.T) {
 	d.offer.Seq, d.offer.Confirmed = d.offer.Seq+1, early
 	d.hear(&d.offer)
 	unanswered()
-	if kept := d.enclaves[0].whole().outOfReach(); kept != 1900 {
+	if kept := d.summary.Uses[0].Stuck; kept != 1900 {
 		t.Errorf("%v is still reserved", kept)
 	}
 	d.confirm()
 	unanswered()
-	if kept := d.enclaves[0].whole().outOfReach(); kept != 0 {
+	if kept := d.summary.Uses[0].Stuck; kept != 0 {
 		t.Errorf("%v is still reserved after a later renewal was confirmed", kept)
 	}
 }
@@ -109,30 +120,7 @@ func TestARestartedAgentDoesNotClaimAgain(t *testing.T) {
 		d.reportThat(wire.Report{Run: 1 + run, Holding: 1000, Landed: 1000})
 		d.step()
 	}
-	if kept := d.enclaves[0].whole().outOfReach(); kept != 2000 {
+	if kept := d.summary.Uses[0].Stuck; kept != 2000 {
 		t.Errorf("%v is still reserved", kept)
-	}
-}
-
-// The offer falls to half after the takeover has fitted, and before the node has answered.
-func TestALateClaimGetsItsPartOfWhatWasKeptForIt(t *testing.T) {
-	d := newDeskUnder(2000, 2000)
-	d.list(2, wire.Member{Floor: 1200})
-	d.wait(grants.ClaimWait + 2*lease.RootRenewal)
-	d.lower(1000)
-	d.reportThat(wire.Report{Landed: 1600, Holding: 1600, Until: later, Obeying: true})
-	if offer := d.enclaves[0].members[0].Offer(); offer != 800 {
-		t.Errorf("it is offered %v", offer)
-	}
-}
-
-// The root cuts other enclaves to make room for stuck watts, in a deep lowering to their floors.
-func TestWhatNoNodeHasClaimedIsHeldButNotStuckOnceAllHaveAnswered(t *testing.T) {
-	d := newDeskUnder(1000, 1900)
-	d.list(2, wire.Member{Floor: 1200})
-	d.reportThat(wire.Report{Holding: 500, Landed: 500, Until: claimed})
-	d.step()
-	if use := d.summary.Uses[0]; use.Wants == nil || use.Holding != 1900 || use.Stuck != 0 {
-		t.Errorf("wants: %v; %v held, %v stuck", use.Wants != nil, use.Holding, use.Stuck)
 	}
 }

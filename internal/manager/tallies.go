@@ -1,52 +1,16 @@
 package manager
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
-const (
-	// The roots get the jobs' draws this often.
-	drawsGap = time.Second
-	// This many stays may wait for each node's grants. The leader repeats them.
-	staysPerNode = 4 * wire.MostStays
-)
-
-// receiveStays leaves each for its node's next grant, so that it costs no datagram.
-func (m *Manager) receiveStays(stays *wire.Stays) {
-	for _, s := range stays.List {
-		if n := m.members[s.Node]; n != nil {
-			n.stays = slices.DeleteFunc(n.stays, func(old wire.Stay) bool { return old.Job == s.Job })
-			n.stays = append(n.stays[max(0, len(n.stays)+1-staysPerNode):], s.Stay)
-		}
-	}
-}
-
-func (n *member) takeStays() (taken []wire.Stay) {
-	count := min(len(n.stays), wire.MostStays)
-	taken, n.stays = n.stays[:count], n.stays[count:]
-	return taken
-}
-
-// dating bounds the leader's wall clock, which was read between a heartbeat and its answer.
-func (c *contact) dating(now clock.Time) wire.Dating {
-	w, since := &c.welcome, now.Sub(c.welcomed)
-	if w.Wall == 0 || since > lately || int(w.Root) >= len(c.links) {
-		return wire.Dating{}
-	}
-	asked := c.links[w.Root].beats[w.Number%remembered]
-	if asked.number != w.Number {
-		return wire.Dating{}
-	}
-	least, most := 2*since-lease.Stretch(since), lease.Stretch(now.Sub(asked.sent))
-	return wire.Dating{Earliest: w.Wall + least.Milliseconds(), Latest: w.Wall + most.Milliseconds() + 2} // each was rounded down
-}
+// The roots get the jobs' draws this often.
+const drawsGap = time.Second
 
 // tellRoots is called with each heartbeat. Every root keeps its own records of jobs, so all are told.
 func (m *Manager) tellRoots(now clock.Time) {
@@ -69,9 +33,8 @@ func (m *Manager) tellRoots(now clock.Time) {
 			e.tellOfParts(now, span)
 		}
 	}
-	// Once begun, these go even with no enclave, since a root takes each word on idle nodes for all the time since the one before.
-	if r.hasServed = r.hasServed || nodes > 0; r.hasServed {
-		for _, page := range wire.Pages(m.jobDraws(now)) {
+	if draws := m.jobDraws(now); len(draws) > 0 {
+		for _, page := range wire.Pages(draws) {
 			m.sendToAll(&wire.Draws{Session: m.config.Session, Jobs: page})
 		}
 	}
@@ -83,19 +46,11 @@ func (m *Manager) sendToAll(message wire.Message) {
 	}
 }
 
-// jobDraws begins with the nodes that have no job. It leaves out an enclave that the root has not confirmed
-// lately, since another manager may count that by now, and its nodes may have been given jobs.
-func (m *Manager) jobDraws(now clock.Time) []wire.JobDraw {
-	draws, places := []wire.JobDraw{{}}, map[uint64]int{0: 0}
+func (m *Manager) jobDraws(now clock.Time) (draws []wire.JobDraw) {
+	places := map[uint64]int{}
 	for _, e := range m.enclaves {
-		if now.Sub(e.books.Confirmed().Sent) > drawsGap {
-			continue
-		}
 		for _, n := range e.members {
 			if !n.readsForJob(now) {
-				if n.Job == 0 {
-					draws[0].Unread++
-				}
 				continue
 			}
 			place, seen := places[n.Job]
@@ -104,7 +59,7 @@ func (m *Manager) jobDraws(now clock.Time) []wire.JobDraw {
 				draws = append(draws, wire.JobDraw{Job: n.jobTag()})
 			}
 			draws[place].Nodes++
-			draws[place].Draw += n.measured
+			draws[place].Draw += n.draw
 			if n.reading(now).Throttled {
 				draws[place].Throttled++
 			}
@@ -115,11 +70,7 @@ func (m *Manager) jobDraws(now clock.Time) []wire.JobDraw {
 
 // readsForJob reports whether the node's draw is known, and cannot be that of the job before.
 func (n *member) readsForJob(now clock.Time) bool {
-	return n.heardLately(now) && n.readSinceJobChanged()
-}
-
-func (n *member) readSinceJobChanged() bool {
-	return n.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
+	return n.job != nil && n.heardLately(now) && n.heard.Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
 }
 
 // tellOfParts gives the leader the energy of the enclave's parts over some time, and all roots the jobs that they hold back.
@@ -131,10 +82,10 @@ func (e *enclave) tellOfParts(now clock.Time, span time.Duration) {
 		var draw power.Watts
 		for _, n := range l.members {
 			if n.heardLately(now) {
-				draw += n.measured
+				draw += n.draw
 			}
 		}
-		energy = append(energy, wire.PartEnergy{Part: l.Part(), Joules: uint64(float64(draw) * span.Seconds())})
+		energy = append(energy, wire.PartEnergy{Part: l.part, Joules: uint64(float64(draw) * span.Seconds())})
 		holds = append(holds, l.holds(now)...)
 	}
 	for _, page := range wire.Pages(energy) {
@@ -150,7 +101,7 @@ func (e *enclave) tellOfParts(now clock.Time, span time.Duration) {
 
 // holds counts, job by job, the nodes that a part's limit throttles.
 func (l *limit) holds(now clock.Time) (holds []wire.PartHold) {
-	if l.pool.Binds() >= water.TierSpare {
+	if l.pool.Binds() >= water.TierPeak {
 		return nil
 	}
 	for _, n := range l.members {
@@ -158,12 +109,37 @@ func (l *limit) holds(now clock.Time) (holds []wire.PartHold) {
 			continue
 		}
 		if len(holds) == 0 || holds[len(holds)-1].Job != n.jobTag() { // a job's nodes are mostly neighbours
-			holds = append(holds, wire.PartHold{Part: l.Part(), Job: n.jobTag()})
+			holds = append(holds, wire.PartHold{Part: l.part, Job: n.jobTag()})
 		}
 		holds[len(holds)-1].Nodes++
 	}
 	return holds
 }
 
-// jobTag returns the short form of the job's key that grants carry.
-func (n *member) jobTag() uint32 { return wire.JobTag(n.Job) }
+// met returns the level at which the node has its want.
+func (n *member) met() water.Level { return water.Level(water.TierOf(n.Priority) + 1) }
+
+// binder returns the part that holds the node lowest, if that is under its want and under the machine's level.
+func (n *member) binder() (binder *limit) {
+	level := min(n.met(), n.enclave.level)
+	for _, l := range n.limits[1:] {
+		if l.pool.Binds() < level {
+			binder, level = l, l.pool.Binds()
+		}
+	}
+	return binder
+}
+
+// cause returns what would keep the node from getting more.
+func (n *member) cause() wire.Cause {
+	e := n.enclave
+	switch {
+	case n.binder() != nil:
+		return wire.ByCircuit
+	case e.level < n.met() && !e.ramp.binds:
+		return wire.ByCap
+	case e.ramped() && e.level < water.TierSpare: // see underRamp
+		return wire.ByRamp
+	}
+	return wire.CatchingUp
+}

@@ -37,28 +37,13 @@ type source struct {
 
 func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
-	r.hear(now, a, m.Orphaned)
-}
-
-// hear takes in an announcement, from its agent or by way of a follower.
-func (r *Root) hear(now clock.Time, a state.Announcement, orphaned bool) {
 	if r.state.HasEndedKey(&a) { // or its thief could keep `node off` from freeing the floors that it had claimed
 		return
 	}
-	if a.Hardware.Guarded() && r.state.Format() < state.GuardFormat {
-		// Some root may be too old to wait for its watchdog, so the log gets what that root would make of it. A follower
-		// may only be behind, and a leader may be about to raise the format. Those wait for the next announcement.
-		if r.leader == nil || r.Format() >= state.GuardFormat {
-			return
-		}
-		a.Hardware = a.Hardware.BeforeGuards()
-	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
-	again := r.hearing.Note(&a, stray)
+	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.leader != nil {
-		r.leader.takeAnnouncement(now, a, stray, orphaned)
-	} else if again {
-		r.relay.add(now, a)
+		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
 	}
 }
 
@@ -76,10 +61,10 @@ func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, o
 			l.recovery.noteStray()
 		}
 	case !stray && orphaned && n.Leaving == 0:
-		l.byName[n.Enclave].place.HearOrphan(now, n.Name)
+		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
 	}
 	if stray && n != nil {
-		l.presence.NoteTwin(n.Name)
+		l.twins.watch(n.Name)
 	}
 }
 

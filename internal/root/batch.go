@@ -1,11 +1,11 @@
 package root
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -46,36 +46,49 @@ func (b *batch) addProgress(s *state.State, m *wire.Progress) {
 func (l *leader) propose(now clock.Time) {
 	b := &l.next
 	u := &b.update
-	l.placer.Assign(now, l.root.out, func(enclave string, to wire.Session) {
-		u.Assignments = append(u.Assignments, state.Assignment{Enclave: enclave, Manager: to})
-	})
-	u.Sensed = max(u.Sensed, l.sensed(now))
+	u.Assignments = append(u.Assignments, l.assign(now)...)
 	if b.open {
 		return
 	}
 	u.Moves = l.regroup.plan(l, now)
-	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.presence.Handovers(now), l.recovery.quiet(now, l.state)
+	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.recovery.quiet(now, l.state)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
-	unsaved := l.books.Unsaved()
-	due := b.proposed.Add(min(allocate.Worth(unsaved.Raises, l.sharing.ranges), lazy))
-	if unsaved.Lowering {
+	differs, raises := l.uncommitted()
+	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
+	if l.lowering() {
 		due = now
 	}
-	idle := u.Empty() && !l.timeIsNews() && l.root.Format() == l.state.Format()
-	if (!unsaved.Differs || now < due) && idle {
-		if unsaved.Differs {
+	idle := u.Empty() && !l.timeIsNews()
+	if (!differs || now < due) && idle {
+		if differs {
 			l.due = min(l.due, due)
 		}
 		return
 	}
-	l.books.Propose(u)
-	u.Now = b.time
-	if l.ramped() && l.state.Format() >= 3 {
-		u.Ramped = power.Watts(l.ramp.allowed)
+	for n := range l.lines {
+		n.propose(u)
 	}
+	u.Now = b.time
 	l.root.leadership.propose(state.Command{Update: u}, nil)
 	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, open: true, proposed: now}
+}
+
+// lowering reports whether the state holds more than the cap or a circuit has room for.
+func (l *leader) lowering() bool {
+	over := func(c *circuit) bool { return c.Held() > c.ledger.Limit() }
+	return l.state.Held() > l.cap.headroom || slices.ContainsFunc(l.circuits.list, over)
+}
+
+func (n *line) propose(u *state.Update) {
+	n.proposed = n.account.Offer()
+	switch name, held := n.enclave.Name, n.account.Held(); {
+	case !n.uncommitted():
+	case n.part == wire.Whole:
+		u.Leases = append(u.Leases, state.Lease{Enclave: name, Offer: n.proposed, Held: held})
+	default:
+		u.PartLeases = append(u.PartLeases, state.PartLease{Enclave: name, Part: n.part, Offer: n.proposed, Held: held})
+	}
 }

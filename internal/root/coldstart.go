@@ -10,14 +10,14 @@ import (
 // those that answer a moment later. A slow device would take seconds to give them back. So the level
 // stays at an even share until all have answered, or for as long as giving them back would take.
 type coldStart struct {
-	cold  bool        // nothing was held at the last division
+	cold  bool        // nothing was held at the last rebalance
 	until clock.Time  // the end of the wait; Never before it has begun
 	even  water.Level // at which every node has an equal part of its range; 0 until it is needed
 }
 
 // highestLevel returns how far the level may rise for now.
 func (l *leader) highestLevel(now clock.Time) water.Level {
-	c, cold := &l.cold, l.books.Cap().Held() == 0
+	c, cold := &l.cold, l.cap.ledger.Held() == 0
 	if cold && !c.cold {
 		*c = coldStart{until: clock.Never}
 	}
@@ -27,9 +27,9 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 	}
 	answering := 0
 	for _, e := range l.enclaves {
-		answering += int(e.tenure.summary.Totals.Answering)
+		answering += e.answering()
 	}
-	if answering == 0 || l.state.Room() == 0 {
+	if answering == 0 || l.cap.headroom == 0 {
 		return water.Top
 	}
 	// The wait cannot count from the first lease: if only low jobs run, none is made during it.
@@ -38,7 +38,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 		return water.Top
 	}
 	if c.even == 0 {
-		c.even = water.TierNormal + water.Level(l.state.Room())/water.Level(l.spans())
+		c.even = water.TierNormal + water.Level(l.cap.headroom)/water.Level(l.spans())
 	}
 	return min(c.even, water.Top)
 }
@@ -46,7 +46,9 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 // spans returns the sum of all members' ranges, or 1 W if that is more.
 func (l *leader) spans() (sum power.Watts) {
 	for _, e := range l.enclaves {
-		sum += e.Sums().Spans
+		for _, n := range e.Members {
+			sum += n.Range().Span()
+		}
 	}
 	return max(sum, 1)
 }

@@ -26,7 +26,7 @@ type recentWants struct {
 
 // keepRecentWants raises the wants that were just heard to the highest recent ones, if the roots are distant.
 func (n *line) keepRecentWants(now clock.Time) {
-	lag := n.enclave.leader.placer.UsualLag()
+	lag := n.enclave.leader.managers.usualLag
 	if lag < distantLag || n.use.Wants == nil {
 		n.recent = nil
 		return
@@ -38,8 +38,8 @@ func (n *line) keepRecentWants(now clock.Time) {
 	if now >= p.periodEnd {
 		*p = recentWants{previous: p.current, periodEnd: now.Add(tripsPerTransfer * lag)}
 	}
-	for i := range n.use.Wants {
-		p.current[i] = max(p.current[i], n.use.Wants[i])
-		n.use.Wants[i] = max(p.current[i], p.previous[i])
+	for i := range n.wants {
+		p.current[i] = max(p.current[i], n.wants[i])
+		n.wants[i] = max(p.current[i], p.previous[i])
 	}
 }

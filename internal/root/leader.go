@@ -5,69 +5,68 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/placement"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/offers"
-	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
-// The least and the longest time between two divisions. More of either saves CPU. The first delays
+// The least and the longest time between two rebalances. More of either saves CPU. The first delays
 // every handover between enclaves, and the second what only time brings, such as a lapse.
-const minDivisionGap, maxDivisionGap = 2 * time.Millisecond, 20 * time.Millisecond
+const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
-// leader is what a replica knows only while it leads. Its books hold the cap, and all else in it only advises them.
+// leader is what a replica knows only while it leads.
+//
+// Its ledger runs ahead of the committed one. A cut is sent at once, since it is
+// safe whoever leads next. A raise is sent only once it is committed, in the same
+// entry as the cuts that paid for it.
 type leader struct {
 	root  *Root
 	state *state.State
 	fence lease.Fence
 
-	books    *offers.Books
-	barrier  uint64     // the newest confirmed
+	cap      budget
+	circuits circuits
 	enclaves []*enclave // as in the state
 	byName   map[string]*enclave
-	sharing  sharing
+	raises   ledger.Raises
 	rosters  rosters
-	page     wire.Offer // storage for the one that is being sent
+	seq      uint64 // of the newest offer to any enclave
+	barrier  uint64 // the newest confirmed
+	answered uint64 // the newest of those that may confirm renewals; see watchTime
 
-	placer   placement.Placer
+	managers managers
+	assigner assigner
+	surveys  uint64 // counts them
 	next     batch
 	heard    announcements
-	presence presence.Watch
+	hearing  *hearing // the root's
+	probes   probes
+	twins    twins
 	recovery recoveryWait
 	regroup  regrouper
 	cold     coldStart
 	ramp     ramp
 
-	sensing     []sensing // oldest first
-	sensingFrom uint64    // the revision of the last that began
-
 	passed    clock.Time
 	due       clock.Time
-	dirty     bool       // a division is needed
+	dirty     bool       // a rebalance is needed
 	news      bool       // there may be something to send or to propose
 	inspected clock.Time // until when operators want readings
 	watched   clock.Time // when readings of overdrawn nodes were last asked for
-
-	// See shadow.go.
-	advisedLayout uint64
-	anyAdvisory   bool
-	compared      clock.Time
 }
 
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now,
+		passed: now, due: now, inspected: now, hearing: &r.hearing,
 	}
-	l.presence = presence.Watch{State: r.state, Hearing: &r.hearing, Out: r.out, Enclave: func(name string) (presence.Enclave, bool) {
-		e, exists := l.byName[name]
-		return e, exists
-	}}
-	l.books = offers.Open(now, l.state, l.fence)
-	l.books.Cap().SetShared(true)
 	l.sync()
+	for _, n := range l.cap.lines {
+		n.inherit(now)
+	}
 	l.regroup.begin(l.state)
 	l.beginRamp(now)
 	return l
@@ -76,7 +75,9 @@ func newLeader(r *Root, now clock.Time) *leader {
 func (l *leader) applied(c state.Command, result state.Result) {
 	if c.Update != nil {
 		l.next.open = false
-		l.books.Applied()
+		for n := range l.lines {
+			n.proposed = unlimited
+		}
 	}
 	r := c.Request
 	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
@@ -90,27 +91,55 @@ func (l *leader) applied(c state.Command, result state.Result) {
 
 // sync follows the state's enclaves, their managers and the headroom.
 func (l *leader) sync() {
-	layout, headroom := l.books.Layout(), l.books.Cap().Headroom()
-	l.books.Follow()
-	if layout != l.books.Layout() || len(l.byName) == 0 {
-		known := l.byName
-		l.enclaves, l.placer.Enclaves, l.byName = nil, nil, map[string]*enclave{}
-		for _, kept := range l.books.Enclaves() {
-			e := known[kept.Saved().Name]
-			if e == nil || e.lease != kept {
-				e = newEnclave(l, kept)
-			}
-			l.enclaves, l.byName[e.Name] = append(l.enclaves, e), e
-			l.placer.Enclaves = append(l.placer.Enclaves, e.place)
+	for i, e := range l.enclaves {
+		inPlace := i < len(l.state.Enclaves) && l.state.Enclaves[i] == e.Enclave
+		if !inPlace && l.state.Enclave(e.Name) != e.Enclave {
+			e.whole().account.Close()
+			delete(l.byName, e.Name)
 		}
 	}
+	l.enclaves, l.cap.lines = l.enclaves[:0], l.cap.lines[:0]
+	for _, saved := range l.state.Enclaves {
+		e := l.byName[saved.Name]
+		if e == nil {
+			e = &enclave{Enclave: saved, leader: l}
+			e.lines = []*line{l.cap.open(e, wire.Whole, &saved.Line)}
+			e.whole().shared = true
+			l.byName[e.Name] = e
+		}
+		if e.tenure.Fence.Revision != e.Fence {
+			e.tenure = tenure{Tenure: wire.Tenure{Session: e.Manager, Enclave: e.Name, Fence: l.state.FenceAt(e.Fence)}}
+			l.dirty = true
+		}
+		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
+	}
+	l.dirty = l.dirty || l.cap.headroom != l.state.Headroom()
+	l.cap.setHeadroom(l.state.Headroom())
+}
+
+// lines yields all enclaves' lines.
+func (l *leader) lines(yield func(*line) bool) {
 	for _, e := range l.enclaves {
-		if e.tenure.Tenure != e.lease.Tenure() {
-			e.tenure, l.dirty = tenure{Tenure: e.lease.Tenure()}, true
-			e.place.BeginTenure()
+		for _, n := range e.lines {
+			if !yield(n) {
+				return
+			}
 		}
 	}
-	l.dirty = l.dirty || headroom != l.books.Cap().Headroom()
+}
+
+// uncommitted reports whether any line differs from the log, and about how many watts wait for it. Those
+// that an enclave and its parts both wait for are the same watts, and count once.
+func (l *leader) uncommitted() (differs bool, raises power.Watts) {
+	for _, e := range l.enclaves {
+		var largest power.Watts
+		for _, n := range e.lines {
+			differs = differs || n.uncommitted()
+			largest = max(largest, n.account.Offer()-n.saved.Offer)
+		}
+		raises += largest
+	}
+	return differs, raises
 }
 
 func (l *leader) confirmed(barrier uint64) {
@@ -120,12 +149,10 @@ func (l *leader) confirmed(barrier uint64) {
 func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		l.placer.Hear(now, from, m, l.fence)
-		l.root.out.Send(from, &wire.Welcome{Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: l.root.wall()})
+		l.managers.hear(now, from, m, l.fence)
+		l.root.out.Send(from, &wire.Welcome{Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed())})
 	case *wire.Reached:
-		if m.Serial == l.state.KeySerial(m.Node) {
-			l.placer.HearReached(m)
-		}
+		l.receiveReached(m)
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)
@@ -154,30 +181,52 @@ func (l *leader) served(t wire.Tenure) *enclave {
 }
 
 func (l *leader) step(now clock.Time) clock.Time {
-	l.books.FollowCircuits(now)
-	l.followAdvice()
+	l.syncCircuits(now)
 	l.checkOff(now)
 	l.watchOverdrawn(now)
-	l.watchOverruns(now)
-	if (l.dirty || l.sharing.layout != l.books.Layout()) && !l.sharing.running {
-		l.due = min(l.due, l.passed.Add(minDivisionGap))
+	if l.dirty {
+		l.due = min(l.due, l.passed.Add(coalesce))
 	}
 	if now >= l.due {
-		l.due, l.news = now.Add(maxDivisionGap), true
-		l.books.Reclaim(now)
-		l.advanceRamp(now)
-		if !l.sharing.running {
-			l.passed, l.dirty = now, false
-			l.divide(now)
-		}
+		l.passed, l.due, l.dirty, l.news = now, now.Add(sweep), false, true
+		l.rebalance(now)
 	}
 	if l.news {
 		l.news = false
 		l.watchTime()
-		l.keepToRamp()
-		l.books.Raise()
+		for n := range l.lines {
+			l.raises.Add(n.account, n.share)
+		}
+		l.raises.Make()
 		l.propose(now)
-		l.serveAll(now)
+		for _, e := range l.enclaves {
+			l.due = min(l.due, e.serve(now))
+		}
 	}
 	return l.due
+}
+
+// rebalance divides the circuits from the innermost outwards, and then the cap. So the watts
+// that a full circuit cannot use go to nodes elsewhere.
+func (l *leader) rebalance(now clock.Time) {
+	for _, e := range l.enclaves {
+		e.reclaim(now)
+		e.gatherZones()
+	}
+	l.watchFalls(now)
+	for _, c := range l.circuits.list {
+		if c.shared {
+			c.gather(now)
+			c.divide(c.headroom, water.Top)
+		}
+	}
+	l.cap.gather(now)
+	allowed := l.rampedHeadroom(now)
+	// What is held above a ramp stops only the total from rising. A ledger that is over its limit would move no watts at all.
+	l.cap.ledger.SetLimit(min(max(allowed, l.cap.ledger.Held()), l.cap.headroom))
+	l.cap.divide(allowed, l.highestLevel(now))
+	l.cap.cut()
+	for _, c := range l.circuits.list {
+		c.rebalance(now)
+	}
 }

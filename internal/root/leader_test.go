@@ -23,7 +23,6 @@ type desk struct {
 	index    uint64
 	proposed [][]byte
 	barrier  uint64
-	told     []byte     // the last that it passed to its leader
 	probed   []string   // the node of each probe
 	offer    wire.Offer // the last one sent
 }
@@ -31,7 +30,6 @@ type desk struct {
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
 func (d *desk) Barrier(id uint64)   { d.barrier = id }
 func (d *desk) Favoured(int)        {}
-func (d *desk) Tell(data []byte)    { d.told = data }
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
 func (d *desk) Remind(consensus.Commit)     {}
@@ -63,7 +61,7 @@ func newDesk(device datasheet.Device) *desk {
 }
 
 func (d *desk) step() {
-	d.now = d.now.Add(maxDivisionGap)
+	d.now = d.now.Add(sweep)
 	d.Step(d.now)
 }
 
@@ -77,7 +75,7 @@ func (d *desk) commit() {
 
 // wait lets time pass with a quorum that answers at once.
 func (d *desk) wait(length time.Duration) {
-	for range length / maxDivisionGap {
+	for range length / sweep {
 		d.step()
 		d.commit()
 		d.Confirmed(d.barrier)
@@ -123,7 +121,7 @@ func TestAReadWaitsForALaterBarrier(t *testing.T) {
 	if d.Confirmed(d.barrier); answers != 0 {
 		t.Fatal("the read was answered before any barrier that began after it")
 	}
-	if d.wait(maxDivisionGap); answers != 1 {
+	if d.wait(sweep); answers != 1 {
 		t.Fatalf("%d answers", answers)
 	}
 }
@@ -145,7 +143,7 @@ func TestALateSummaryDoesNotPutOldWantsBack(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(1500)})
 	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Uses: stuck(100)})
-	if d.wait(5 * maxDivisionGap); d.offer.Headroom != 1500 || d.offer.Confirmed.Number != 2 {
+	if d.wait(5 * sweep); d.offer.Headroom != 1500 || d.offer.Confirmed.Number != 2 {
 		t.Fatalf("offered %+v", d.offer)
 	}
 }
@@ -167,7 +165,7 @@ func TestASilentEnclaveIsHeldUntilItsNodesHaveSettled(t *testing.T) {
 func TestNoOfferCarriesWattsThatAnEntryUnderWayFrees(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.wait(lease.RootTerm)
-	for range time.Second / maxDivisionGap {
+	for range time.Second / sweep {
 		d.step()
 	}
 	if len(d.proposed) == 0 || d.state.Enclaves[0].Offer != 2000 {
@@ -191,8 +189,8 @@ func TestALoweringCutsTheOfferOfASilentEnclave(t *testing.T) {
 	if saved := d.state.Enclaves[0].Offer; saved != 500 {
 		t.Fatalf("the entry that lowered the cap left an offer of %v", saved)
 	}
-	if d.step(); d.leader.enclaves[0].whole.Offer() != 500 {
-		t.Fatalf("the leader offers %v", d.leader.enclaves[0].whole.Offer())
+	if d.step(); d.leader.cap.ledger.Offered() != 500 {
+		t.Fatalf("the leader offers %v", d.leader.cap.ledger.Offered())
 	}
 }
 

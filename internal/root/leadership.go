@@ -48,7 +48,6 @@ func (ls *leadership) create() {
 
 func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.proposals = append(ls.proposals, done)
-	c.Format = max(ls.root.Format(), c.LeastFormat())
 	ls.root.log.Propose(c.Encode())
 }
 

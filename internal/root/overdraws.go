@@ -22,7 +22,7 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 	}
 	l.watched = now
 	for n := range l.state.Overdrawn() {
-		l.byName[n.Enclave].WantReadings(now)
+		l.byName[n.Enclave].wantReadings(now)
 	}
 }
 
@@ -30,13 +30,9 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 // does not fit is noticed again in later ones.
 func (e *enclave) noteOverdraws() {
 	l, u := e.leader, &e.leader.next.update
-	recorded := l.state.AnyOverdrawn()
 	for i, reading := range e.tenure.readings.whole.Nodes {
-		if !recorded && !reading.Departing && !reading.Overdrawn { // then its node need not be fetched from memory
-			continue
-		}
 		n := e.Members[i]
-		draw := overdrawAfter(n, reading)
+		draw := overdrawAfter(n.Overdraw, reading)
 		if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
 			u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
 		}
@@ -45,21 +41,13 @@ func (e *enclave) noteOverdraws() {
 
 // overdrawAfter returns a node's record after a reading. Only a sensor clears it. A node that
 // is silent, or whose agent has just restarted, is not reported as departing, yet draws as before.
-func overdrawAfter(n *state.Node, r wire.Reading) power.Watts {
-	recorded, sensor := n.Overdraw, n.Sheet.Sensor
-	if n.Hardware != nil {
-		sensor = n.Hardware.Sensor
-	}
+func overdrawAfter(recorded power.Watts, r wire.Reading) power.Watts {
 	changed := max(r.Draw-recorded, recorded-r.Draw) > recorded/overdrawPart
 	switch {
 	case r.Within:
 		return 0
-	case r.Untried:
-		return recorded
-	case changed && r.Departing && !sensor.Explains(r.Draw, r.Setting): // an older agent or manager never says Overdrawn
+	case r.Departing && r.Draw > r.Setting && changed:
 		return r.Draw
-	case recorded == 0 && r.Overdrawn: // its high reading has passed
-		return max(r.Draw, 1)
 	}
 	return recorded
 }

@@ -30,18 +30,6 @@ func TestAnOverdrawStandsUntilAReadingClearsIt(t *testing.T) {
 	expect("once they are within their grants", 0)
 }
 
-func TestAnOverdrawIsTheAgentsToJudge(t *testing.T) {
-	for want, reading := range map[bool]wire.Reading{
-		true:  {Setting: 1200, Draw: 1200, Answering: true, Departing: true, Overdrawn: true}, // its high reading has passed
-		false: {Setting: 1200, Draw: 3100, Answering: true, Departing: true, Untried: true},   // a cut has yet to land
-	} {
-		d := newDesk(datasheet.Ideal)
-		if d.manage(time.Second, reading); d.state.AnyOverdrawn() != want {
-			t.Errorf("after %+v, %v is set aside", reading, d.state.SetAside())
-		}
-	}
-}
-
 func TestASensorsNoiseStaysOutOfTheLog(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	noisy, lower := heldNode, heldNode

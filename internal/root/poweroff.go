@@ -1,47 +1,178 @@
 package root
 
 import (
+	"iter"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/root/presence"
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
-// maxOffChecks bounds the requests that wait, and so the work of each step.
-const maxOffChecks = 16
+// `node off` frees floors, so the leader first makes sure that no agent runs on those machines. It has
+// three sources: managers' readings, for agents that have grants; announcements (hearing.go), for those that
+// have none; and probes (probes.go), in case those were lost. The request then enters the log with the names
+// that were heard, and the state refuses it if there are any.
 
-// offCheck is a `node off` whose client waits while package presence looks for its machines.
+const (
+	// offTimeout is how long a request waits for readings and probes before its client must ask again.
+	// It outlasts a takeover.
+	offTimeout = 2 * time.Second
+	// offLookGap spaces the looks at which of its nodes are heard, each of which visits them all.
+	offLookGap = 100 * time.Millisecond
+	// probeDelay lets managers answer first, so that nodes which they hear need no probes.
+	probeDelay = 300 * time.Millisecond
+	// maxOffChecks bounds the requests that wait, and so the work of each step.
+	maxOffChecks = 16
+	// maxNamedHeard bounds the nodes that a refusal names, and so its log entry.
+	maxNamedHeard = 64
+	// callsAnswered is how long a manager must have been in touch for its nodes to have answered its calls.
+	callsAnswered = time.Second
+)
+
+// offCheck is a request to switch nodes off that is not yet in the log.
 type offCheck struct {
-	presence.OffCheck
-	done func(state.Result, error)
+	request       state.Request
+	done          func(state.Result, error)
+	names         []string
+	probing       *probing // shared with its retries; nil until the first step after its arrival
+	asked, looked clock.Time
 }
 
-func (ls *leadership) submitOff(request state.Request, done func(state.Result, error)) {
-	if len(ls.offChecks) >= maxOffChecks {
+func (l *leader) submitOff(request state.Request, done func(state.Result, error)) {
+	if len(l.root.leadership.offChecks) >= maxOffChecks {
 		done(state.Result{}, ErrBusy)
 		return
 	}
-	ls.offChecks = append(ls.offChecks, &offCheck{presence.OffCheck{Request: request}, done})
+	names, _ := hostlist.Expand(request.Nodes) // the state refuses a bad list
+	l.root.leadership.offChecks = append(l.root.leadership.offChecks, &offCheck{request: request, done: done, names: names})
 }
 
 // checkOff proposes each request, with the nodes that are heard, as soon as that is known.
 func (l *leader) checkOff(now clock.Time) {
-	ls := l.root.leadership
-	ls.offChecks = slices.DeleteFunc(ls.offChecks, func(c *offCheck) bool {
-		over, known := l.presence.CheckOff(now, &c.OffCheck)
-		if known {
-			ls.propose(state.Command{Request: &c.Request}, c.done)
-		} else if over {
-			c.done(state.Result{}, ErrListening)
-		}
-		return over
-	})
-	l.presence.DropUnwantedProbes()
+	s := l.root.leadership
+	s.offChecks = slices.DeleteFunc(s.offChecks, func(c *offCheck) bool { return l.decideOff(now, c) })
+	l.probes.dropUnwanted(l.hearing.time)
 }
 
-// Contact makes an enclave a presence.Enclave.
-func (e *enclave) Contact(now clock.Time) presence.Contact {
-	r := &e.tenure.readings.whole
-	return presence.Contact{InTouch: e.heardLately(now), Since: e.tenure.inTouch, Renewed: e.lease.Renewed(), Names: r.Names, Nodes: r.Nodes, Read: r.At}
+// decideOff reports whether it has proposed the request or answered it.
+func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
+	if c.probing == nil {
+		l.beginOff(now, c)
+	}
+	if c.probing.sent > 0 || now.Sub(c.asked) >= probeDelay {
+		l.probes.send(l.hearing.time, c.probing, l.root.out)
+	}
+	mayWait := now.Sub(c.asked) < offTimeout
+	tooSoon := now.Sub(max(c.asked, c.looked)) < offLookGap
+	if tooSoon || mayWait && l.lacksReadings(c) {
+		return false
+	}
+	c.request.Heard, c.looked = l.heardOf(c), now
+	switch {
+	case c.request.Heard != "" || l.believesSilence(now, c):
+		c.probing.decided = true // the machines may be powered up just after, so a later request probes anew
+		l.root.leadership.propose(state.Command{Request: &c.request}, c.done)
+	case mayWait:
+		l.askForReadings(now, c)
+		return false
+	default:
+		c.done(state.Result{}, ErrListening)
+	}
+	return true
+}
+
+func (l *leader) beginOff(now clock.Time, c *offCheck) {
+	c.probing, c.asked = l.probes.of(l.state, &c.request, c.names), now
+	c.probing.enclaves = map[string]bool{}
+	for _, name := range c.names {
+		if n := l.state.Node(name); n != nil && !c.request.Spare {
+			c.probing.enclaves[n.Enclave] = true
+		}
+	}
+	c.probing.wanted = l.hearing.time
+	l.askForReadings(now, c)
+}
+
+// enclavesOf yields the enclaves of a request's nodes, in no fixed order.
+func (l *leader) enclavesOf(c *offCheck) iter.Seq[*enclave] {
+	return func(yield func(*enclave) bool) {
+		for name := range c.probing.enclaves {
+			if e := l.byName[name]; e != nil && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+func (l *leader) askForReadings(now clock.Time, c *offCheck) {
+	for e := range l.enclavesOf(c) {
+		e.wantReadings(now)
+	}
+}
+
+func (l *leader) lacksReadings(c *offCheck) bool {
+	for e := range l.enclavesOf(c) {
+		if e.tenure.readings.whole.At < c.asked {
+			return true
+		}
+	}
+	return false
+}
+
+// believesSilence reports whether any of the request's machines that runs would have been heard.
+// Without it, a request just after a root's start frees the floors of running strays, which
+// announce themselves only every 4 s, and their watts are leased to others until they do.
+func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
+	if !c.probing.allProbed() {
+		return false
+	}
+	if !l.hearing.longEnough(l.state.Recovering) && slices.ContainsFunc(c.names, l.state.HasFloor) {
+		return false
+	}
+	for e := range l.enclavesOf(c) {
+		if !e.wouldHaveHeard(now, c.asked) {
+			return false
+		}
+	}
+	return true
+}
+
+// wouldHaveHeard reports whether the enclave's running nodes show in readings from after a time,
+// or else have announced themselves for want of grants. A manager that has just taken over, or
+// was paused, shows all as silent until they have answered its calls.
+func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
+	t := &e.tenure
+	if e.heardLately(now) {
+		return t.readings.whole.At >= max(asked, t.inTouch.Add(callsAnswered))
+	}
+	// A silent manager may still be serving its nodes, which then announce nothing until its lease has run out.
+	return now.Sub(e.renewed) > lease.Stretch(lease.RootTerm)+firstAnnouncement
+}
+
+// heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.
+func (l *leader) heardOf(c *offCheck) string {
+	answering := map[string]bool{}
+	for e := range l.enclavesOf(c) {
+		if readings := e.tenure.readings.whole; readings.At >= c.asked {
+			for i, r := range readings.Nodes {
+				answering[readings.Names[i]] = answering[readings.Names[i]] || r.Answering
+			}
+		}
+	}
+	var heard []string
+	for _, name := range c.names {
+		_, announced := l.hearing.recently(speaker{name, false})
+		_, strayAnnounced := l.hearing.recently(speaker{name, true})
+		own, stray := announced || answering[name], strayAnnounced || l.hearing.justReleased(name)
+		if stray || own && !c.request.Spare {
+			heard = append(heard, name)
+		}
+	}
+	if len(heard) > maxNamedHeard {
+		return hostlist.Compress(heard[:maxNamedHeard]) + ",..."
+	}
+	return hostlist.Compress(heard)
 }

@@ -12,13 +12,6 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// The figures that package presence must keep to.
-const (
-	heardFor, firstAnnouncement, afterRecovery = 5 * time.Second, 7 * time.Second, 20 * time.Second
-	offTimeout, callsAnswered, probingLife     = 2 * time.Second, time.Second, 2 * time.Second
-	probeRounds, probeBurst                    = 12, 400
-)
-
 var agentAddr = netip.MustParseAddrPort("127.0.0.1:2")
 
 func (d *desk) announce(node string) {
@@ -44,7 +37,7 @@ func (d *desk) install(snapshot []byte) {
 
 // manage lets time pass with a manager that reports the same for each node.
 func (d *desk) manage(length time.Duration, reading wire.Reading) {
-	for range length / maxDivisionGap {
+	for range length / sweep {
 		e := d.leader.enclaves[0]
 		summary := wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}}
 		page := wire.Readings{Tenure: e.tenure.Tenure, Page: wire.Page{Version: e.Roster, Total: uint32(len(e.Members))}}
@@ -54,7 +47,7 @@ func (d *desk) manage(length time.Duration, reading wire.Reading) {
 		}
 		d.summarize(summary)
 		d.Receive(d.now, agentAddr, &page)
-		d.wait(maxDivisionGap)
+		d.wait(sweep)
 	}
 }
 
@@ -76,7 +69,7 @@ func (d *desk) off(node string, pass func(time.Duration)) string {
 		}
 	})
 	for outcome == "" {
-		pass(maxDivisionGap)
+		pass(sweep)
 	}
 	return outcome
 }
@@ -241,7 +234,7 @@ func TestALargeRequestIsProbedAtAPaceAndAcrossItsRetries(t *testing.T) {
 	d.wait(2 * firstAnnouncement)
 	pass := func(length time.Duration) {
 		before := len(d.probed)
-		if d.wait(length); len(d.probed)-before > probeBurst {
+		if d.wait(length); len(d.probed)-before > probesPerSweep {
 			t.Fatalf("%d probes at once", len(d.probed)-before)
 		}
 	}
@@ -260,7 +253,7 @@ func TestAnEnclaveIsNotMovedForBalanceWhileItsNodeIsSaidToBeOff(t *testing.T) {
 	d.manageSilent(2 * time.Second)
 	movable := func() bool {
 		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}, Roster: 1})
-		return !d.leader.enclaves[0].AwaitsNodes()
+		return d.leader.enclaves[0].movable(d.now)
 	}
 	if got := d.off("n1", d.manageSilent); got != "listening" || movable() {
 		t.Fatalf("%s, and movable is %v", got, movable())

@@ -4,10 +4,8 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 const (
@@ -30,9 +28,6 @@ type readings struct {
 	next     Readings // the one whose pages are arriving
 	version  uint64   // of the roster that next follows; 0 if the next page begins a new one
 	received int      // nodes of next
-	sensed   uint64   // the oldest poll that a page of next answers
-
-	draws map[*state.Circuit]power.Watts // the sums of whole, while a limit is advisory; nil stands for the enclave
 }
 
 // Inspect makes managers send readings once a second, for the next few seconds.
@@ -47,7 +42,7 @@ func (r *Root) Inspect(now clock.Time) {
 func (r *Root) Reinspect(now clock.Time) {
 	if r.leader != nil {
 		for _, e := range r.leader.enclaves {
-			e.WantReadings(now)
+			e.wantReadings(now)
 		}
 	}
 }
@@ -61,8 +56,8 @@ func (r *Root) Readings(enclave string) Readings {
 	return r.leader.byName[enclave].tenure.readings.whole
 }
 
-// WantReadings has the enclave's manager send readings that are newer than now.
-func (e *enclave) WantReadings(now clock.Time) { e.readingsWanted = now }
+// wantReadings has the enclave's manager send readings that are newer than now.
+func (e *enclave) wantReadings(now clock.Time) { e.readingsWanted = now }
 
 // inspect reports whether the next offer should ask for readings.
 func (e *enclave) inspect(now clock.Time) bool {
@@ -86,17 +81,16 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 		return
 	}
 	if r.version != page.Version {
-		r.version, r.received, r.next = page.Version, 0, Readings{Nodes: make([]wire.Reading, page.Total), Names: e.MemberNames(), At: now}
-		r.sensed = page.Sensed
+		r.version, r.received, r.next = page.Version, 0, Readings{Nodes: make([]wire.Reading, page.Total), At: now}
+		for _, n := range e.Members {
+			r.next.Names = append(r.next.Names, n.Name)
+		}
 	}
-	r.sensed = min(r.sensed, page.Sensed)
 	if len(page.Nodes) > 0 && r.next.Nodes[page.First] == (wire.Reading{}) { // or it is a copy
 		r.received += copy(r.next.Nodes[page.First:], page.Nodes)
 	}
 	if r.received == len(r.next.Nodes) {
-		r.whole, r.version, e.tenure.unnamed = r.next, 0, false
-		e.tenure.sensed = max(e.tenure.sensed, r.sensed)
+		r.whole, r.version = r.next, 0
 		e.noteOverdraws()
-		e.noteDraws()
 	}
 }

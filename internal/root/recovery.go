@@ -24,7 +24,6 @@ type recoveryWait struct {
 	sinceFound int        // seconds since that changed
 	sinceStray int        // seconds since the last stray was found, or else the first machine
 	counted    clock.Time // when the last second was
-	lasted     clock.Time // when the wait was last seen to go on; 0 if this leader has seen none
 }
 
 // noteStray is called for news of a machine that the backup has no place for. More may follow.
@@ -33,10 +32,9 @@ func (w *recoveryWait) noteStray() { w.sinceStray = 0 }
 // quiet returns the value for Update.Quiet: 0 until the wait is over. It does not begin to count until
 // some agent has been heard: roots that are cut off from all nodes have learned nothing by waiting.
 func (w *recoveryWait) quiet(now clock.Time, s *state.State) uint64 {
-	if !s.Unconfirmed.Machines {
+	if !s.Recovering {
 		return 0
 	}
-	w.lasted = now
 	if w.lastFound != s.LastFound {
 		w.lastFound, w.sinceFound, w.counted = s.LastFound, 0, now
 	}

@@ -11,7 +11,7 @@ import (
 func TestStragglersDoNotProlongARecoveryForGood(t *testing.T) {
 	var c recoveryWait
 	s := state.New()
-	s.Unconfirmed.Machines = true
+	s.Recovering = true
 	now := c.counted
 	for second := range 40 {
 		if second%11 == 0 {

@@ -20,9 +20,7 @@ type regrouper struct {
 }
 
 func (r *regrouper) begin(s *state.State) {
-	for _, j := range slices.SortedFunc(s.Jobs(), func(a, b *state.Job) int {
-		return cmp.Or(cmp.Compare(a.Started, b.Started), cmp.Compare(a.Name, b.Name)) // the jobs of one list start together
-	}) {
+	for _, j := range slices.SortedFunc(s.Jobs(), func(a, b *state.Job) int { return cmp.Compare(a.Started, b.Started) }) {
 		r.started(s, j.Name)
 	}
 }
@@ -63,19 +61,20 @@ type plannerView struct {
 func (m plannerView) Enclaves() []regroup.Enclave {
 	enclaves := make([]regroup.Enclave, len(m.enclaves))
 	for i, e := range m.enclaves {
-		s := e.Status(m.now)
-		moving := e.Size != len(e.Members) || e.Sums().Leavers
-		busy := moving || !s.Reporting || s.Stuck || s.Answering != e.Size
+		moving := e.Size != len(e.Members) || e.hasLeavers()
+		busy := moving || !e.runsSmoothly(m.now) || e.answering() != e.Size
 		enclaves[i] = regroup.Enclave{Name: e.Name, Size: e.Size, Busy: busy}
 	}
 	return enclaves
 }
 
-func (m plannerView) Members(enclave string) []string {
-	if e := m.byName[enclave]; e != nil {
-		return e.MemberNames()
+func (m plannerView) Members(enclave string) (names []string) {
+	if e := m.state.Enclave(enclave); e != nil {
+		for _, n := range e.Members {
+			names = append(names, n.Name)
+		}
 	}
-	return nil
+	return names
 }
 
 func (m plannerView) EnclaveOf(node string) string {

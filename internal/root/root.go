@@ -1,18 +1,16 @@
 // Package root is a root replica's side of the lease protocol, as a state machine that does no I/O.
 //
-// Every replica applies the log to package state, and notes which agents and managers it hears. The leader also keeps
-// the books of package offers, its lease kernel, which hold the cap. Each Step of the leader puts what has changed in
-// them into one log entry, and sends each manager its offer and roster.
+// Every replica applies the log to package state, and notes which agents and managers it hears. The leader
+// also keeps a ledger that runs ahead of the committed one. Each Step of the leader divides the headroom
+// among the enclaves, puts what has changed into one log entry, and sends each manager its offer and roster.
 //
-// Start with leader.go, enclave.go, batch.go and leadership.go, which connect the books to the log and the managers. The rest is:
+// Start with leader.go, line.go, enclave.go, batch.go and leadership.go, which hold the cap. The rest is:
 //
-//   - the books' targets: sharing.go, layout.go and ramp.go;
-//   - who serves which enclave: placing.go, which informs package placement;
-//   - which machines run: announce.go, relay.go, recovery.go, and poweroff.go, which asks package presence;
-//   - the time of day: time.go;
-//   - devices that ignore their grants: readings.go, overdraws.go and sensing.go;
+//   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
+//   - which machines run: announce.go, hearing.go, poweroff.go, probes.go, twins.go and recovery.go;
+//   - other limits: circuits.go, time.go and ramp.go;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
-//   - what operators see: view.go and stays.go.
+//   - what operators see: view.go, readings.go and overdraws.go.
 //
 // docs/architecture.md explains the protocol and its words.
 package root
@@ -21,14 +19,10 @@ import (
 	"cmp"
 	"errors"
 	"net/netip"
-	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/allocate"
-	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
-	"wattlease/internal/root/presence"
 	"wattlease/internal/root/state"
 )
 
@@ -58,48 +52,31 @@ type Config struct {
 	// that depends on the change is sent.
 	Applied func(*state.State)
 
-	// Divide calls d.Run on any goroutine, and then done where the Root's methods are called. Without it, the leader does both itself.
-	Divide func(d *allocate.Division, done func())
-
 	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it.
 	Tallied func(wire.Message)
 
-	// Wall is the clock that dates requests. Without it, agents count no job's energy.
-	Wall func() time.Time
-
 	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
 	Time func() (consensus.Time, bool)
-
-	// SharedFormat returns the newest state.Format that every root is known to read. Without it, the format never rises.
-	SharedFormat func() int
 }
 
 // Root is one replica. It implements consensus.Machine.
 type Root struct {
-	config  Config
-	log     consensus.Log
-	out     wire.Outbox
-	state   *state.State
-	replay  replay
-	warming warming
+	config Config
+	log    consensus.Log
+	out    wire.Outbox
+	state  *state.State
+	replay replay
 
-	hearing presence.Hearing
-	relay   relay
+	hearing hearing
 
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
 	barriers   uint64      // counts those of all its leaderships
-	favour     placement.Favour
+	favour     favour
 }
 
 // New returns a replica with an empty state.
 func New(config Config, log consensus.Log, out wire.Outbox) *Root {
-	if config.Divide == nil {
-		config.Divide = func(d *allocate.Division, done func()) {
-			d.Run()
-			done()
-		}
-	}
 	return &Root{config: config, log: log, out: out, state: state.New()}
 }
 
@@ -109,14 +86,6 @@ func (r *Root) State() *state.State { return r.state }
 // Leading reports whether the replica believes that it leads a created cluster.
 func (r *Root) Leading() bool { return r.leader != nil }
 
-// Format returns the format of the next entry.
-func (r *Root) Format() int {
-	if r.config.SharedFormat == nil {
-		return r.state.Format()
-	}
-	return max(r.state.Format(), r.config.SharedFormat())
-}
-
 // Apply implements consensus.Machine.
 func (r *Root) Apply(index uint64, data []byte) {
 	command := mustRead(state.DecodeCommand(data))
@@ -125,11 +94,10 @@ func (r *Root) Apply(index uint64, data []byte) {
 	result := r.state.Apply(index, command)
 	r.applied()
 	if r.state.Epoch != epoch { // a recovery has ended every tenure and lease that it knew, and agents' grants stop only now
-		r.leader = nil
-		r.listenAnew()
+		r.leader, r.hearing = nil, hearing{}
 	}
 	if command.Update != nil {
-		r.hearing.NoteReleases(command.Update.Progress)
+		r.hearing.noteReleases(command.Update.Progress)
 	}
 	if r.leader != nil {
 		r.leader.applied(command, result)
@@ -149,12 +117,10 @@ func (r *Root) Restore(data []byte) error {
 		return err
 	}
 	r.state, r.replay = s, replay{base: func() []byte { return data }}
-	r.listenAnew() // the snapshot may skip releases, or a recovery
+	r.hearing = hearing{} // the snapshot may skip releases, or a recovery
 	r.applied()
 	return nil
 }
-
-func (r *Root) listenAnew() { r.hearing, r.relay = presence.Hearing{}, relay{} }
 
 func (r *Root) applied() {
 	if r.config.Applied != nil && r.state.Created() {
@@ -192,12 +158,9 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		}
 		return
 	}
-	if summary, ok := m.(*wire.Summary); ok && r.fromTooOldManager(summary) {
-		return
-	}
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
-		r.favour.Hear(now, hello)
+		r.favour.hear(now, hello)
 		r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
 	}
 	if r.leader != nil {
@@ -210,10 +173,8 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // Step does what is due, and returns when it must be called next. It must also
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
-	r.warming.step(now, r.state.Enclaves)
-	r.log.Favoured(r.favour.Count(now))
-	r.hearing.Step(now)
-	r.relayToLeader()
+	r.log.Favoured(r.favour.count(now))
+	r.hearing.step(now)
 	s := r.leadership
 	if s == nil {
 		return clock.Never
@@ -234,12 +195,8 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 		done(state.Result{}, err)
 		return
 	}
-	if request.Boot != 0 && r.Format() < state.GuardFormat {
-		done(state.Result{Refusal: &bootTooNew}, nil)
-		return
-	}
 	if request.Kind == state.NodesOff && request.Denied == "" && !r.state.Answered(request.ID) {
-		r.leadership.submitOff(request, done)
+		r.leader.submitOff(request, done)
 		return
 	}
 	r.leadership.propose(state.Command{Request: &request}, done)

@@ -6,7 +6,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -18,9 +17,6 @@ const (
 	membersPerTurn = 2000
 	// membersPerStep bounds the turns that have passed unused, as after a slow entry, and so are due at once.
 	membersPerStep = 4 * membersPerTurn
-	// jobsPerMember is how many members' jobs count as one whole member. A thousand jobs that end together change every
-	// enclave in each of several commits. With a hundred enclaves to a step, the later commits neither wait nor cost as much again.
-	jobsPerMember = 6
 )
 
 // rosters is what the leader needs to send all enclaves their rosters.
@@ -29,7 +25,6 @@ type rosters struct {
 	booked int        // members in that turn
 	step   clock.Time // the last one in which a roster was sent
 	sent   int        // members in that step
-	first  int        // the enclave that is served first: the one after the last that filled a step
 
 	// Scratch space.
 	members []wire.Member
@@ -50,26 +45,11 @@ func (r *rosters) take(now clock.Time, members int) bool {
 	if r.step != now {
 		r.step, r.sent = now, 0
 	}
-	if r.full(now) {
+	if r.sent >= membersPerStep {
 		return false
 	}
 	r.sent += members
 	return true
-}
-
-func (r *rosters) full(now clock.Time) bool { return r.step == now && r.sent >= membersPerStep }
-
-// serveAll begins where the last step ran out of room for rosters, so that no enclave is passed over for good.
-func (l *leader) serveAll(now clock.Time) {
-	r, first := &l.rosters, l.rosters.first
-	for i := range l.enclaves {
-		place := (first + i) % len(l.enclaves)
-		wasFull := r.full(now)
-		l.due = min(l.due, l.enclaves[place].serve(now))
-		if r.full(now) && !wasFull {
-			r.first = place + 1
-		}
-	}
 }
 
 // sentRoster is the last roster that a tenure was sent.
@@ -85,20 +65,21 @@ func (e *enclave) serveRoster(now clock.Time) clock.Time {
 	if due := e.rosterDue(now); now < due {
 		return due
 	}
-	send, size := e.sendJobs, len(e.Members)/jobsPerMember
-	if t.summary.Roster < e.Roster {
+	if t.summary.Roster >= e.Roster {
+		e.sendJobs()
+	} else {
 		if sent.turn == 0 {
 			sent.turn = e.leader.rosters.book(now, len(e.Members))
 		}
 		if now < sent.turn {
 			return sent.turn
 		}
-		send, size = e.sendMembers, len(e.Members)
+		taken := e.leader.rosters.take(now, len(e.Members))
+		if !taken {
+			return now.Add(rosterGap)
+		}
+		e.sendMembers()
 	}
-	if !e.leader.rosters.take(now, size) {
-		return now.Add(rosterGap)
-	}
-	send()
 	*sent = sentRoster{version: e.rosterVersion(), at: now}
 	return clock.Never
 }
@@ -117,7 +98,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.roster.version != version:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
-		return t.roster.at.Add(offers.Resend + min(e.place.Lag(), offers.ManagerSilence)) // sooner, and copies could fill a narrow link
+		return t.roster.at.Add(resend + min(t.lag, silence)) // sooner, and copies could fill a narrow link
 	}
 	return clock.Never
 }
@@ -128,7 +109,7 @@ func (e *enclave) sendMembers() {
 		m := wire.Member{
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
-			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(), Guard: e.guardOf(n),
+			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 		}
 		m.Job, m.Priority = describeJob(n.Job)
 		depth := n.Circuit.Depth()

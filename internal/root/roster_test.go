@@ -95,24 +95,3 @@ func TestTurnsThatHavePassedAreNotAllTakenAtOnce(t *testing.T) {
 		t.Fatalf("one late step sent %d members", d.members-before)
 	}
 }
-
-func TestJobsGoToSomeEnclavesInEachStepAndToAllInTurn(t *testing.T) {
-	const nodes, enclaves = 60_000, 120
-	d := &rosterDesk{desk: newLargeDesk(nodes)}
-	d.out = d
-	d.acknowledge()
-	before := d.state.Revision
-	for range 2 {
-		d.Submit(state.Request{Kind: state.StartJob, Name: "all", Nodes: fmt.Sprintf("n[000001-%06d]", nodes)}, func(state.Result, error) {})
-		d.commit()
-		d.runs = 0
-		if d.step(); d.runs <= enclaves/2 || d.runs >= enclaves {
-			t.Fatalf("one step told %d enclaves of their jobs", d.runs)
-		}
-	}
-	for _, e := range d.leader.enclaves {
-		if e.tenure.roster.version <= before {
-			t.Errorf("%s was passed over twice", e.Name)
-		}
-	}
-}

@@ -40,22 +40,24 @@ func (r *Root) Date(request *state.Request) error {
 	return nil
 }
 
-// watchTime has the log told the time once a second, and lets the books confirm renewals as far as that time allows.
+// watchTime has the log told the time once a second, and stops all renewals while a limit is near that
+// the state has not yet applied. Say one starts at 14:00:00, and the disks stall at 13:59:50: leases
+// that were renewed under the old ceiling until 13:59:59 would outlast it by 4 s.
 func (l *leader) watchTime() {
+	sc := &l.state.Schedule
 	l.next.time = calendar.Period{}
-	now, known := l.next.time, false
-	if l.state.Schedule.Active() {
-		now, known = l.root.Now()
+	if sc.Active() {
+		now, known := l.root.Now()
+		if known {
+			l.next.time = now
+		} else {
+			now.Until = calendar.Forever
+		}
+		if !l.state.Covers(now) {
+			return
+		}
 	}
-	if known {
-		l.next.time = now
-	} else {
-		now.Until = calendar.Forever
-	}
-	if l.state.Lifted() { // no lease can break a limit that is advisory, so none need lapse for it
-		now = l.state.Schedule.Now
-	}
-	l.books.Confirm(l.barrier, now)
+	l.answered = l.barrier
 }
 
 // timeIsNews reports whether the time alone is worth an entry.

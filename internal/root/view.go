@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/placement"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
@@ -17,10 +17,21 @@ type View struct {
 	Lag      time.Duration  // between it and a third of the managers, as in wire.Hello
 	Ramping  bool           // the ramp holds nodes under their wants
 	Clocks   consensus.Time // zero unless a majority's have been heard
-	Managers []placement.ManagerView
+	Managers []ManagerView
 	Enclaves []EnclaveView // in the state's order
+}
 
-	Listened *time.Duration // how long ago a recovery last listened for machines, if one has under this leader
+// ManagerView describes one run of a manager.
+type ManagerView struct {
+	wire.Session
+	Addr string
+	Up   bool
+
+	Slow      bool     // it lags far behind the others
+	Unreached []string // some nodes that it misses and another manager reaches
+
+	NeighbourLimit uint64 // see wire.Hello
+	Version        string
 }
 
 // EnclaveView describes an enclave as its manager last reported it.
@@ -28,8 +39,7 @@ type EnclaveView struct {
 	Name      string
 	Answering bool // if not, Totals are old or zero
 	Totals    wire.Totals
-
-	AwaitsUpgrade bool // it has real nodes, and managers are up, but all are too old to serve it
+	Stuck     power.Watts
 }
 
 // View returns the leader's view, or an empty one if this replica does not lead.
@@ -38,16 +48,35 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level, v.Ramping = l.books.Cap().Level(), l.ramp.binds
+	v.Level, v.Ramping = l.cap.level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
-	if l.recovery.lasted != 0 {
-		v.Listened = new(now.Sub(l.recovery.lasted))
+	v.Lag = l.managers.usualLag
+	for _, m := range l.managers.list {
+		// The managers' clock stands still when none is heard.
+		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version})
 	}
-	v.Lag, v.Managers = l.placer.UsualLag(), l.placer.View(now)
 	for _, e := range l.enclaves {
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.Sums().Floors + e.Held), e.Guarded && l.placer.AllTooOld()})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.floors() + e.Held), e.stuck()})
 	}
 	return v
+}
+
+// floors returns the sum of those that its nodes are granted.
+func (e *enclave) floors() power.Watts {
+	if e.floorSum.roster != e.Roster {
+		e.floorSum = floorSum{roster: e.Roster}
+		for _, n := range e.Members {
+			e.floorSum.watts += n.Published
+		}
+	}
+	return e.floorSum.watts
+}
+
+// floorSum is kept until the roster changes.
+type floorSum struct {
+	roster uint64
+	watts  power.Watts
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or
@@ -56,15 +85,11 @@ func (r *Root) CircuitLevel(saved *state.Circuit) water.Level {
 	if r.leader == nil {
 		return water.Top
 	}
-	c := r.leader.books.Circuit(saved)
-	if c != nil && c.Shared() {
-		return c.Level()
-	}
-	if len(saved.Parts) == 1 {
-		p := saved.Parts[0]
-		if n := r.leader.byName[p.Enclave.Name].lines[p.ID]; n != nil && n.use.Part != wire.Whole {
-			return n.use.Level
-		}
+	switch c := r.leader.circuits.known[saved]; {
+	case c != nil && c.shared:
+		return c.level
+	case c != nil && len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
+		return c.lines[0].use.Level
 	}
 	return water.Top
 }

@@ -1,5 +1,4 @@
 # Example alert rules, for a Prometheus that scrapes every root.
-# A warning that follows from another has a "cause" label, and raises no alert of its own.
 groups:
   - name: wattlease
     rules:
@@ -25,13 +24,6 @@ groups:
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than a named limit or other loads leave.
           action: Run "wattlease status", which says why and names the nodes.
-      - alert: WattleaseCapNeedsAttention
-        expr: wattlease_warnings{cause="", code=~"floors_over_cap|cap_overdue"} > 0 unless on () wattlease_cap_enforced_watts > wattlease_ceiling_watts
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: The machine may be over its cap or a named limit ({{ $labels.code }}).
-          action: Run "wattlease status", which says why.
       - alert: WattleaseLimitNotEnforced
         expr: wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0
         for: 30s
@@ -41,49 +33,33 @@ groups:
           action: Run "wattlease status", which says why and names the nodes.
       # This one also covers the circuits that have no series of their own.
       - alert: WattleaseCircuitsNeedAttention
-        expr: wattlease_warnings{cause="", code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts
+        expr: wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts
         for: 30s
         labels: {severity: page}
         annotations:
           summary: Some circuits may be over their limits ({{ $labels.code }}).
           action: Run "wattlease status", which names them.
       - alert: WattleaseHeldAtFloors
-        expr: wattlease_warnings{cause="", code=~"hold_off"} > 0
+        expr: wattlease_warnings{code=~"cap_unnamed|circuits_in_doubt|hold_off"} > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: The roots were recovered, and every node is held at its floor.
-          action: Run "wattlease confirm".
+          action: Run "wattlease status". It may be waiting for "wattlease cap set" or "wattlease circuit confirm".
       - alert: WattleaseCannotSave
-        expr: wattlease_warnings{cause="", code=~"cannot_save"} > 0
+        expr: wattlease_warnings{code="cannot_save"} > 0
         for: 15s
         labels: {severity: page}
         annotations:
           summary: Most roots cannot write their disks, so the cap cannot be lowered.
           action: Make room in the data directories that "wattlease status" names.
       - alert: WattleaseEnclavesUnserved
-        expr: wattlease_warnings{cause="", code=~"enclaves_unserved"} > 0
+        expr: wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: Some enclaves have no manager, so their nodes are at their floors.
           action: Start "wattlease manager".
-      # This one has every warning that pages and has no rule above.
-      - alert: WattleaseUrgentWarning
-        expr: wattlease_warnings{cause="", code=~"overdraws_over_limit|shadow_under_enforced|records_lost"} > 0
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: The cluster needs an operator now ({{ $labels.code }}).
-          action: Run "wattlease status", which says what to do.
-      # A leader of another version may have codes that this file lacks. Nothing says that those can wait.
-      - alert: WattleaseUnknownWarning
-        expr: wattlease_warnings{cause="", code!~"floors_over_cap|floors_over_limit|overdraws_over_limit|shadow_under_enforced|cannot_save|enclaves_unserved|hold_off|cap_overdue|limit_overdue|records_lost|root_missing|root_disk_stalled|devices_departing|floors_over_coming_limit|load_silent|clocks_disagree|node_heard_unknown|node_removed_not_off|floors_assumed|key_revoked|hardware_mismatch|version_mismatch|neighbour_table_small|root_slow|manager_slow|nodes_silent|change_overdue|scheduler_quiet"} > 0
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: The leader has a warning that these rules do not know ({{ $labels.code }}).
-          action: Run "wattlease status", and install the alerts.yml of the leader's version.
       - alert: WattleaseRootMissing
         expr: min by (root) (wattlease_root_trusted) == 0
         for: 2m
@@ -98,35 +74,32 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is full or has stalled.
       - alert: WattleaseNodesSilent
-        expr: wattlease_nodes - wattlease_nodes_answering > 0 unless on () ALERTS{alertname="WattleaseEnclavesUnserved"}
+        expr: wattlease_nodes - wattlease_nodes_answering > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes do not answer, and stay at their floors."
           action: Run "wattlease node list --state silent".
-      # This one has every warning that can wait and has no rule of its own.
       - alert: WattleaseNodesNeedAttention
-        expr: wattlease_warnings{cause="", code=~"devices_departing|floors_over_coming_limit|load_silent|clocks_disagree|node_heard_unknown|floors_assumed|key_revoked|hardware_mismatch|version_mismatch|neighbour_table_small|root_slow|manager_slow|change_overdue|scheduler_quiet"} > 0
+        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|hardware_refused|floor_found|floors_assumed|node_twins|node_heard_.*|version_mismatch|neighbour_table_small|manager_misses_nodes|manager_slow|root_slow|roots_distant|scheduler_quiet"} > 0
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Something is not as the roots expect ({{ $labels.code }}).
+          summary: Some machines are not as the roots expect ({{ $labels.code }}).
           action: Run "wattlease status", which names them.
       - alert: WattleaseFloorsStranded
-        expr: wattlease_warnings{cause="", code=~"node_removed_not_off"} > 0
+        expr: wattlease_warnings{code="node_removed_not_off"} > 0
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: Floors are still reserved for nodes that were removed.
           action: Once they are powered down, run "wattlease node off".
       - alert: WattleaseWattsStranded
-        expr: >-
-          wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts
-          unless on () (wattlease_circuits_binding > 0 or wattlease_ramp_binds > 0 or ALERTS{severity="page"})
+        expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts unless wattlease_circuits_binding > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Jobs want more than the ceiling, yet over 5% of it is not drawn.
+          summary: Jobs want more than the cap, yet over 5% of it is not drawn.
           action: Look for high floors on idle nodes with "wattlease floor".
       - alert: WattleaseDatagramsDropped
         expr: rate(wattlease_datagrams_dropped_total[5m]) > 1

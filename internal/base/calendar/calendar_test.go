@@ -76,16 +76,3 @@ func TestTimesAsTyped(t *testing.T) {
 		}
 	}
 }
-
-func TestAForeignOffsetIsNotMixedWithABareTime(t *testing.T) {
-	const foreign = "2029-07-11T14:00-04:00"
-	for times, refused := range map[[2]string]bool{
-		{foreign, "19:00"}: true, {"2029-07-11 09:00", foreign}: true, {foreign, "22:00-06:00"}: true, {"yesterday", "2029-07-11T14:00Z"}: true,
-		{foreign, ""}: false, {"now", foreign}: false, {"7d", foreign}: false, {"1h30m", foreign}: false, {foreign, "2029-07-11T23:00Z"}: false,
-		{"14:00", "19:00"}: false, {"2029-07-11T14:00+02:00", "19:00"}: false,
-	} {
-		if err := CheckOffsets(zone(t, "Europe/Berlin"), times[:]...); (err != nil) != refused {
-			t.Errorf("%q: %v", times, err)
-		}
-	}
-}

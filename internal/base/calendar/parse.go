@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -70,44 +69,15 @@ func ParseEnd(s string, now, start time.Time) (time.Time, error) {
 	return parse(s, now, start.In(now.Location()), true)
 }
 
-// withOffset reads a time that names its offset from UTC.
-func withOffset(s string) (_ time.Time, ok bool) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04Z07:00", "2006-01-02 15:04:05Z07:00"} {
-		if t, err := time.Parse(layout, strings.TrimSpace(s)); err == nil {
-			return t, true
-		}
-	}
-	return time.Time{}, false
-}
-
-// relative matches the times that are the same in every zone: now, 12h or 7d, and one that was not given.
-var relative = regexp.MustCompile(`(?i)^\s*(now|[\d.]+[a-zµ][\d.a-zµ]*)?\s*$`)
-
-// CheckOffsets refuses the times of one command if one names an offset that is not the zone's, while another
-// names none. That one would be read in the zone, and was more likely meant at the offset.
-func CheckOffsets(zone *time.Location, times ...string) error {
-	var foreign, bare string
-	for _, s := range times {
-		switch t, ok := withOffset(s); {
-		case ok && !sameOffset(t, zone):
-			foreign = s
-		case !ok && !relative.MatchString(s):
-			bare = s
-		}
-	}
-	if foreign == "" || bare == "" {
-		return nil
-	}
-	return fmt.Errorf("%.40q has an offset and %.40q has none, so it would be read in %s; write both in the same way", foreign, bare, zone)
-}
-
 func parse(s string, now, base time.Time, afterBase bool) (time.Time, error) {
 	s = strings.TrimSpace(s)
 	if strings.EqualFold(s, "now") {
 		return now, nil
 	}
-	if t, ok := withOffset(s); ok {
-		return t.In(now.Location()), nil
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04Z07:00", "2006-01-02 15:04:05Z07:00"} {
+		if t, err := time.Parse(layout, s); err == nil {
+			return t.In(now.Location()), nil
+		}
 	}
 	date, clock := "", s
 	if i := strings.LastIndexAny(s, " T"); i >= 0 {
@@ -155,14 +125,6 @@ func midnightOf(date string, now, base time.Time) (reading int64, ok bool) {
 
 // ParsePast reads what ParseStart does, and also a day, such as yesterday or 2026-12-01, or how long ago, such as 12h or 7d.
 func ParsePast(s string, now time.Time) (time.Time, error) { return parseRelative(s, now, -1) }
-
-// ParseUntil is ParsePast for the end of a period, which takes in all of a day that is named with no time.
-func ParseUntil(s string, now time.Time) (time.Time, error) {
-	if reading, isDay := midnightOf(strings.TrimSpace(s), now, now); isDay && strings.TrimSpace(s) != "" {
-		s = time.Unix(reading+day, 0).UTC().Format(time.DateOnly)
-	}
-	return ParsePast(s, now)
-}
 
 // ParseFuture is ParsePast, except that 12h or 7d counts forward.
 func ParseFuture(s string, now time.Time) (time.Time, error) { return parseRelative(s, now, 1) }

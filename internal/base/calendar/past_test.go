@@ -20,9 +20,4 @@ func TestParsePast(t *testing.T) {
 			t.Errorf("%q: got %v, %v", text, got, err)
 		}
 	}
-	for text, want := range map[string]string{"yesterday": "2027-01-05T00:00:00+01:00", "2026-10-25": "2026-10-26T00:00:00+01:00", "1h": "2027-01-05T09:00:00+01:00"} {
-		if got, err := ParseUntil(text, now); err != nil || got.Format(time.RFC3339) != want {
-			t.Errorf("until %q: got %v, %v", text, got, err)
-		}
-	}
 }

@@ -3,7 +3,6 @@
 package clock
 
 import (
-	"context"
 	"math"
 	"time"
 )
@@ -27,13 +26,4 @@ func (t Time) Microseconds() int64 { return time.Duration(t).Microseconds() }
 // Clock is a source of readings that never go back.
 type Clock interface {
 	Now() Time
-}
-
-// Sleep waits on Go's own clock, unless ctx ends first. It reports whether ctx has yet to end.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -26,23 +26,14 @@ const (
 // MinSample bounds how often a sensor wakes its agent.
 const MinSample = time.Millisecond
 
-// MaxFraction bounds the error and the bias of a sensor that a person describes.
-const MaxFraction = 0.05
-
-// maxStoredFraction bounds them in a log, a backup or a message, which an earlier release may have written.
-const maxStoredFraction = 0.5
+// maxFraction bounds a sensor's error and its bias. Beyond it a reading says nothing.
+const maxFraction = 0.5
 
 // Sheet is all that may be known of a node's hardware.
 type Sheet struct {
 	Range
 	Device
-	// Boot is the most that a node draws from a reset until its guard has run, or 0 if nobody has said.
-	// Only a node's type has it: a machine cannot know it, and announces none.
-	Boot power.Watts `cbor:",omitempty" json:",omitempty"`
 }
-
-// LowestFloor returns the lowest floor that a node of this type may have. No lease covers a reboot, so its floor must.
-func (s Sheet) LowestFloor() power.Watts { return max(s.Min, s.Boot) }
 
 // Hardware is one machine's device, as its agent describes it.
 type Hardware struct {
@@ -50,20 +41,11 @@ type Hardware struct {
 	// agent, but may change when the machine boots.
 	ID uint64
 	Sheet
-	Guard
 }
 
-// Key returns a short name for the description, which is never 0. Agents and roots of
-// different versions must agree on it, so a field that was added later counts only where it is set.
+// Key returns a short name for the description, which is never 0.
 func (h Hardware) Key() uint32 {
-	parts := []any{h.ID, h.Range, h.Device}
-	if h.Guarded() {
-		parts = append(parts, h.Guard)
-	}
-	var fields []byte
-	for _, part := range parts {
-		fields, _ = binary.Append(fields, binary.BigEndian, part) // each has a fixed size
-	}
+	fields, _ := binary.Append(nil, binary.BigEndian, h) // every field has a fixed size
 	return max(crc32.ChecksumIEEE(fields), 1)
 }
 
@@ -102,15 +84,6 @@ type Sensor struct {
 	Flag  bool    // a reading says whether the node would have drawn more
 }
 
-// Explains reports whether a node that keeps to a bound can give a reading.
-func (s Sensor) Explains(reading, bound power.Watts) bool {
-	const overshoot = 0.02 // real caps bound an average, and are passed by about 1%
-	return float64(reading) <= float64(bound)*(1+s.Error)*(1+s.Bias+overshoot)
-}
-
-// Possible reports whether any device of the kind can give a reading, even one that ignores its settings.
-func (s Sheet) Possible(reading power.Watts) bool { return reading <= 2*s.Max }
-
 // Ideal obeys at once and measures exactly. It is the default.
 var Ideal = Device{Timing{Sample: 50 * time.Millisecond}, Sensor{Flag: true}}
 
@@ -125,9 +98,6 @@ var named = map[string]Device{
 		Sensor{Error: 0.005, Bias: 0.01},
 	},
 }
-
-// Delays returns the longest that a device takes to obey, and then to show it.
-func (t Timing) Delays() time.Duration { return t.Write + t.Settle + t.Sample + t.Window }
 
 // Slower returns the longer of each of two devices' delays.
 func (t Timing) Slower(o Timing) Timing {
@@ -157,9 +127,7 @@ func (d Device) Name() string {
 }
 
 // Check returns why the device cannot be served, or nil.
-func (d Device) Check() error { return d.check(maxStoredFraction) }
-
-func (d Device) check(maxFraction float64) error {
+func (d Device) Check() error {
 	for _, t := range []struct {
 		field            string
 		value, low, high time.Duration
@@ -180,12 +148,4 @@ func (d Device) check(maxFraction float64) error {
 }
 
 // Check returns why the hardware cannot be served, or nil.
-func (s Sheet) Check() error {
-	if s.Boot < 0 || s.Boot > max(s.Max, 0) {
-		return fmt.Errorf("boot, %v, must be at most max, %v, since a node's floor covers it", s.Boot, s.Max)
-	}
-	return errors.Join(s.Range.Check(), s.Device.Check())
-}
-
-// Check returns why the machine cannot be served, or nil.
-func (h Hardware) Check() error { return errors.Join(h.Sheet.Check(), h.Guard.Check()) }
+func (s Sheet) Check() error { return errors.Join(s.Range.Check(), s.Device.Check()) }

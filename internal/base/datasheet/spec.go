@@ -14,7 +14,7 @@ import (
 
 // Spec is a Device as people write it: a name, or some fields, with the others as in Ideal.
 // On a command line that is "inband" or "write=20ms,flag=false"; in YAML it is inband or
-// {write: 20ms, flag: false}. A *Spec is a flag's value, and takes only what passes Check, with an error and a bias up to MaxFraction.
+// {write: 20ms, flag: false}. A *Spec is a flag's value, and takes only what passes Check.
 // It is a type of its own so that Sheet, which embeds a Device, does not print as one.
 type Spec Device
 
@@ -60,7 +60,7 @@ func fromPairs(pairs [][2]string) (Device, error) {
 			return Device{}, err
 		}
 	}
-	return Device(spec), Device(spec).check(MaxFraction)
+	return Device(spec), Device(spec).Check()
 }
 
 func (f specField) set(text string) (err error) {
@@ -93,14 +93,20 @@ func (f specField) text() string {
 	}
 }
 
-// UnmarshalText reads what Parse does.
-func (s *Spec) UnmarshalText(text []byte) error {
-	d, err := Parse(string(text))
+// Set reads what Parse does.
+func (s *Spec) Set(text string) error {
+	d, err := Parse(text)
 	if err == nil {
 		*s = Spec(d)
 	}
 	return err
 }
+
+// UnmarshalText reads what Parse does, for flag parsers that do not know Set.
+func (s *Spec) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
+// Type names the flag's value in help texts.
+func (*Spec) Type() string { return "device" }
 
 // String writes what Parse reads.
 func (s Spec) String() string {
@@ -117,7 +123,7 @@ func (s Spec) String() string {
 // UnmarshalYAML reads a name or a mapping of fields.
 func (s *Spec) UnmarshalYAML(node *yaml.Node) error {
 	if node.Kind == yaml.ScalarNode {
-		return s.UnmarshalText([]byte(node.Value))
+		return s.Set(node.Value)
 	}
 	var values map[string]string
 	if node.Load(&values) != nil {

@@ -22,8 +22,8 @@ func TestSpec(t *testing.T) {
 		var fromFlag, fromYAML, fromString, fromDump Spec
 		dumped, _ := yaml.Dump(Spec(c.want))
 		errs := []error{
-			fromFlag.UnmarshalText([]byte(c.flag)), yaml.Load([]byte(c.yaml), &fromYAML),
-			fromString.UnmarshalText([]byte(Spec(c.want).String())), yaml.Load(dumped, &fromDump),
+			fromFlag.Set(c.flag), yaml.Load([]byte(c.yaml), &fromYAML),
+			fromString.Set(Spec(c.want).String()), yaml.Load(dumped, &fromDump),
 		}
 		for i, got := range []Spec{fromFlag, fromYAML, fromString, fromDump} {
 			if errs[i] != nil || Device(got) != c.want {
@@ -34,7 +34,6 @@ func TestSpec(t *testing.T) {
 	for text, cause := range map[string]string{
 		"rapl": "bmc, ideal, inband", "writes=1ms": "no field", "write=20": "unit", "write=1s": "500ms",
 		"bias=1%": "fraction", "error=NaN": "fractions", "flag=": "true or false", "write=0,write=0": "twice",
-		"error=0.051": "from 0 to 0.05", "bias=0.051": "from 0 to 0.05",
 	} {
 		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: got %v, want %q", text, err, cause)

@@ -53,15 +53,6 @@ func Count(expr string) (int, error) { return eachPattern(expr, func([]part) {})
 // Each visits the names that Expand would list, without keeping them: a name is
 // valid until visit returns. Some names may be visited before an error.
 func Each(expr string, visit func(name []byte)) error {
-	return EachRun(expr, func(name []byte, _ int) int {
-		visit(name)
-		return 0
-	})
-}
-
-// EachRun is Each for a caller that can take several names at once. visit is told that each of the next
-// few names Follows the one before it, and returns how many of those need no visit.
-func EachRun(expr string, visit func(name []byte, following int) (skip int)) error {
 	name := make([]byte, 0, min(len(expr), MaxNameLength))
 	_, err := eachPattern(expr, func(parts []part) { visitNames(name, parts, visit) })
 	return err
@@ -171,48 +162,23 @@ func (p part) measure() (choices uint64, length int) {
 	return max(choices, 1), len(p.text) + length
 }
 
-func visitNames(name []byte, parts []part, visit func([]byte, int) int) {
+func visitNames(name []byte, parts []part, visit func([]byte)) {
 	name = append(name, parts[0].text...)
 	if len(parts) == 1 {
-		visit(name, 0)
+		visit(name)
 		return
 	}
-	endsName := len(parts) == 2 && parts[1].text == ""
 	for _, s := range parts[0].spans {
 		var numbered []byte
 		for n := s.low; n <= s.high; n++ {
-			if numbered == nil || n%10 == 0 {
+			if n == s.low || n%10 == 0 {
 				numbered = appendPadded(name, n, s.width)
 			} else {
 				numbered[len(numbered)-1]++
 			}
-			if !endsName {
-				visitNames(numbered, parts[1:], visit)
-			} else if skip := visit(numbered, int(min(s.high, nines[len(numbered)-len(name)])-n)); skip > 0 {
-				n, numbered = n+uint64(skip), nil
-			}
+			visitNames(numbered, parts[1:], visit)
 		}
 	}
-}
-
-// nines has the highest number of each width.
-var nines = func() (highest [maxDigits + 1]uint64) {
-	for width := 1; width <= maxDigits; width++ {
-		highest[width] = highest[width-1]*10 + 9
-	}
-	return highest
-}()
-
-// Follows reports whether a name is an earlier one with its final number one higher, and no wider: n010 follows n009.
-func Follows(name, earlier string) bool {
-	if len(name) != len(earlier) {
-		return false
-	}
-	i := len(name) - 1
-	for i >= 0 && earlier[i] == '9' && name[i] == '0' {
-		i--
-	}
-	return i >= 0 && isDigit(earlier[i]) && isDigit(name[i]) && name[i] == earlier[i]+1 && name[:i] == earlier[:i]
 }
 
 func appendPadded(b []byte, n uint64, width int) []byte {

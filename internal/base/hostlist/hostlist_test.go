@@ -69,34 +69,6 @@ func FuzzRoundTrip(f *testing.F) {
 	})
 }
 
-// A caller that skips names takes them for those that Follow, without seeing them.
-func FuzzSkippedNamesFollow(f *testing.F) {
-	f.Add("n1[8-12,095-103],n[1-4]-ib,r[1-2]k[09-11],k[99-101]x", uint8(3))
-	f.Add("n[7-1003]", uint8(200))
-	f.Fuzz(func(t *testing.T, expr string, most uint8) {
-		names, err := Expand(expr)
-		if err != nil {
-			return
-		}
-		_ = EachRun(expr, func(name []byte, following int) int {
-			skip := min(following, int(most))
-			for i := range skip {
-				if !Follows(names[i+1], names[i]) {
-					t.Fatalf("in %q, %s was said to follow %s", expr, names[i+1], names[i])
-				}
-			}
-			if string(name) != names[0] {
-				t.Fatalf("in %q, %s came in place of %s", expr, name, names[0])
-			}
-			names = names[1+skip:]
-			return skip
-		})
-		if len(names) > 0 {
-			t.Errorf("%q left out %q", expr, names)
-		}
-	})
-}
-
 func BenchmarkRoundTrip100k(b *testing.B) {
 	for b.Loop() {
 		names, _ := Expand("n[000001-100000]")

@@ -39,9 +39,6 @@ func (t *Turns) Run(ctx context.Context, caller string, work func() error) error
 }
 
 func enter(ctx context.Context, places chan<- struct{}) error {
-	if err := ctx.Err(); err != nil { // select might take a free place, and the work would follow a wait that was cut short
-		return err
-	}
 	select {
 	case places <- struct{}{}:
 		return nil

@@ -49,9 +49,6 @@ func (f format) split(cells []string, row string) []string {
 	return cells
 }
 
-// width returns the number of cells in a line that has no quotes.
-func (f format) width(line string) int { return strings.Count(line, string(f.separator)) + 1 }
-
 func (f format) splitQuoted(row string) []string {
 	r := f.reader(row)
 	r.LazyQuotes = true

@@ -2,12 +2,13 @@
 //
 // Cells are separated by bars, tabs, semicolons, commas or spaces, and may be quoted as in CSV. Titles above the header,
 // repeats of it, blank rows, empty cells at a row's end, and comments that start with "# " are skipped.
-// Rows above the header, as in a sheet that was sorted with it, are read like the others.
 package table
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,6 +19,8 @@ const (
 	Separators = "|\t;,"
 	// PreambleLines is how far down a header is looked for.
 	PreambleLines = 1000
+	// maxRowLines is how many lines the quoted cells of one row may span.
+	maxRowLines = 100
 )
 
 // ErrNoHeader says that no line near the top of the file is the header that was asked for.
@@ -60,23 +63,27 @@ type Table struct {
 	Assumed bool
 	// Line is the number of the line that was read last.
 	Line int
-	// Repeats is how often a header has come again so far, as it does where files were joined.
-	Repeats int
-
-	// IsRow tells a row from a title, or from another table's header. It gets a cell for each column at least.
-	// By default a row has two cells that start with a digit.
-	IsRow func(cells []string) bool
-	// Mend, if set, gets each row with too many or too few cells, and may return it with the right number.
+	// Mend, if set, gets each row with too many cells, and may return it with the right number.
 	// It is for tools that do not quote the separator in text.
-	Mend func(cells []string) ([]string, error)
-	// Continues, if set, reports whether a line with too few cells belongs to the row before it, which has
-	// that width so far. It is for tools that do not quote a line break in text.
-	Continues func(width int, next []string) bool
+	Mend func(cells []string) []string
 
-	headerLine int
-	lines      *lines
-	padding    int // empty cells at the header's end
+	lines   *lines
+	padding int // empty cells at the header's end
 	format
+}
+
+// ReadFile calls read with a file, and puts the file's path before its error.
+func ReadFile[T any](path string, read func(io.Reader) (T, error)) (none T, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return none, err
+	}
+	defer file.Close()
+	value, err := read(file)
+	if err != nil {
+		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
 }
 
 // Open reads down to the header, which is the first line that isHeader takes. If there is none, the
@@ -86,7 +93,13 @@ func Open(r io.Reader, isHeader func(Header) bool, assumed ...string) (*Table, e
 	at := t.findHeader(isHeader)
 	switch {
 	case at >= 0:
-		t.setHeader(at)
+		line, _ := t.lines.peek(at)
+		t.format = formatOf(line)
+		names := t.split(nil, line)
+		t.Header = newHeader(names)
+		t.padding = len(names) - len(t.Names)
+		t.lines.take(at + 1)
+		t.Line = at + 1
 	case t.lines.err() != nil:
 		return nil, t.lines.err()
 	case len(assumed) == 0:
@@ -95,33 +108,6 @@ func Open(r io.Reader, isHeader func(Header) bool, assumed ...string) (*Table, e
 		t.Header, t.Assumed, t.format = newHeader(assumed), true, formatOf(t.firstRow(0))
 	}
 	return t, nil
-}
-
-// Each calls read, which is to return the error of Rows, for this table and for each one below it whose header isHeader takes.
-func (t *Table) Each(isHeader func(Header) bool, read func() error) error {
-	for {
-		err := read()
-		if !errors.Is(err, ErrAnotherTable) {
-			return err
-		}
-		at := t.findHeader(isHeader)
-		if at < 0 || t.Line <= t.lines.taken { // The other table must lie ahead.
-			return err
-		}
-		t.setHeader(at)
-		t.Repeats++
-	}
-}
-
-// setHeader takes the line after skip others as the header.
-func (t *Table) setHeader(skip int) {
-	line, _ := t.lines.peek(skip)
-	t.format = formatOf(line)
-	names := t.split(nil, line)
-	t.Header, t.Assumed = newHeader(names), false
-	t.padding = len(names) - len(t.Names)
-	t.headerLine = t.lines.taken + skip + 1
-	t.Line = t.headerLine
 }
 
 // findHeader returns how many lines lie above the header, or -1. A title can have a header's words, as in
@@ -156,9 +142,101 @@ func (t *Table) findHeader(isHeader func(Header) bool) int {
 func (t *Table) firstRow(skip int) string {
 	for i := skip; i < skip+PreambleLines; i++ {
 		line, ok := t.lines.peek(i)
-		if !ok || !isBlank(line) && !isComment(line) {
+		if !ok || strings.Trim(line, Separators+` "`) != "" && !isComment(line) {
 			return line
 		}
 	}
 	return ""
+}
+
+// Rows calls read with the cells of each row, one for each column and with no space around them, and
+// gives its error a line number. The slice is used again for the next row.
+func (t *Table) Rows(read func(cells []string) error) error {
+	var cells []string
+	for {
+		line, ok := t.lines.peek(0)
+		if !ok {
+			return t.lines.err()
+		}
+		t.Line = t.lines.taken + 1
+		if isComment(line) {
+			t.lines.take(1)
+			continue
+		}
+		row, err := t.takeRow(line)
+		if err == nil {
+			cells = t.split(cells[:0], row)
+			err = t.readRow(cells, read)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", t.Line, err)
+		}
+	}
+}
+
+// takeRow takes the next line and, if that ends inside a quoted cell, the lines up to the row's end.
+func (t *Table) takeRow(line string) (string, error) {
+	if !t.endsInQuote(line) {
+		t.lines.take(1)
+		return line, nil
+	}
+	lines := []string{line}
+	for count := 1; count < maxRowLines; count++ {
+		next, ok := t.lines.peek(count)
+		if !ok {
+			break
+		}
+		lines = append(lines, next)
+		row := strings.Join(lines, "\n")
+		if strings.Count(row, `"`)%2 == 1 {
+			continue
+		}
+		// Only strict CSV may span lines, or a stray quote would swallow the rows after it.
+		if _, err := t.reader(row).Read(); err != nil {
+			break
+		}
+		t.lines.take(count + 1)
+		return row, nil
+	}
+	return "", errors.New("a cell opens a quote that it does not close")
+}
+
+func (t *Table) readRow(cells []string, read func([]string) error) error {
+	filled, width := trimEmpty(cells, 0), len(t.Names)
+	if len(filled) == 0 || slices.Equal(filled, t.Names) {
+		return nil
+	}
+	cells = trimEmpty(cells, max(width, len(cells)-t.padding))
+	if len(cells) > width && t.Mend != nil {
+		cells = t.Mend(cells)
+	}
+	switch cells = trimEmpty(cells, width); {
+	case len(cells) < width:
+		return fmt.Errorf("the row has %d fields, not %d: remove a line that is not data, or check whether the file was cut off", len(cells), width)
+	case len(cells) > width:
+		return fmt.Errorf("the row has %d fields, not %d: put text that contains %q in quotes", len(cells), width, t.separator)
+	}
+	return read(cells)
+}
+
+// isComment wants a space after the mark, as #DIV/0! is a spreadsheet's error and no comment. Markdown's fences count too.
+func isComment(line string) bool {
+	return line == "#" || strings.HasPrefix(line, "# ") || strings.HasPrefix(line, "```")
+}
+
+// trimEmpty drops the empty cells at the end, but keeps at least width.
+func trimEmpty(cells []string, width int) []string {
+	for len(cells) > width && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+// IsAbsent reports whether a cell holds one of the usual marks for "no value".
+func IsAbsent(cell string) bool {
+	if cell != "" && unicode.IsDigit(rune(cell[0])) { // as most do
+		return false
+	}
+	marks := []string{"", "-", "nan", "na", "n/a", "#n/a", "null", "none", "unknown", "not supported", "unknown error"}
+	return slices.Contains(marks, strings.ToLower(strings.Trim(cell, "[]")))
 }

@@ -78,10 +78,3 @@ func FuzzRowsHaveTheHeadersWidth(f *testing.F) {
 		})
 	})
 }
-
-func TestRowsAboveTheHeaderAreRead(t *testing.T) {
-	got, err := readAll(strings.NewReader("Hall 2,\n1,2\n# 3,4\n\n5,6\nname,nodes\n7,8\n"))
-	if want := []string{"1=2", "5=6", "7=8"}; err != nil || !slices.Equal(got, want) {
-		t.Errorf("got %q, %v", got, err)
-	}
-}

@@ -15,7 +15,7 @@ var (
 // formula, a number or a date, it begins with an apostrophe.
 func Cell(name string) string {
 	name = Printable(name)
-	if name != "" && !word.MatchString(name) || value.MatchString(name) {
+	if !word.MatchString(name) || value.MatchString(name) {
 		name = "'" + name
 	}
 	if strings.ContainsAny(name, `",; `) { // some split at semicolons or spaces too

@@ -3,7 +3,6 @@
 package text
 
 import (
-	"fmt"
 	"io"
 	"os"
 	"strconv"
@@ -26,20 +25,6 @@ func Read(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(Reader(file))
-}
-
-// ReadFile calls read with a file, and puts the file's path before its error.
-func ReadFile[T any](path string, read func(io.Reader) (T, error)) (none T, _ error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return none, err
-	}
-	defer file.Close()
-	value, err := read(file)
-	if err != nil {
-		return none, fmt.Errorf("%s: %w", path, err)
-	}
-	return value, nil
 }
 
 // Printable spells out every character that a terminal would act on or hide,

@@ -5,47 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
-
-// LineError is a mistake on one line of a file.
-type LineError struct {
-	Line  int
-	Cause string
-}
-
-// AtLine returns a *LineError.
-func AtLine(line int, format string, args ...any) error {
-	return &LineError{line, Printable(fmt.Sprintf(format, args...))}
-}
-
-func (e *LineError) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Cause) }
-
-// YAML returns the value that data holds, or nil if there are only comments. It refuses a
-// second document, which would be left out without a word.
-func YAML(data []byte) (*yaml.Node, error) {
-	loader, err := yaml.NewLoader(bytes.NewReader(data))
-	if err != nil {
-		return nil, err
-	}
-	var first, second yaml.Node
-	if err = loader.Load(&first); errors.Is(err, io.EOF) {
-		return nil, nil
-	} else if err == nil {
-		err = loader.Load(&second)
-	}
-	switch {
-	case errors.Is(err, io.EOF):
-		return first.Content[0], nil
-	case err == nil:
-		return nil, AtLine(second.Line, "a second document starts here; remove the ---, or keep each in a file of its own")
-	}
-	line, cause := ExplainYAML(err, data)
-	return nil, &LineError{line, cause}
-}
 
 // ExplainYAML says where and why data did not parse, naming the usual slips.
 func ExplainYAML(err error, data []byte) (line int, cause string) {

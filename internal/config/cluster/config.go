@@ -40,11 +40,8 @@ type Config struct {
 	Types       []Type
 	Circuits    []Circuit
 	EnclaveSize int
-	// FollowJobs gathers each job into few enclaves, so that a manager's failure touches fewer jobs. It is off because a moved node
-	// sits at its floor for a moment: wired-day misplaces 0.39% for 0.32, with 40% more CPU in roots and managers. Turn it
-	// on where those have cores to spare, and failures should stay within a job. See journal/regrouping.md.
-	FollowJobs bool
-	AdminHash  TokenHash
+	FollowJobs  bool
+	AdminHash   TokenHash
 
 	// Dir holds the cluster file, and the keys that this machine needs.
 	Dir string

@@ -77,14 +77,18 @@ func Load(path string) (*Config, error) {
 }
 
 func (c *Config) parse(data []byte) error {
-	document, err := text.YAML(data)
-	if err != nil {
-		return err
+	var documents []yaml.Node
+	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
+		line, cause := text.ExplainYAML(err, data)
+		return fmt.Errorf("line %d: %s", line, cause)
 	}
-	if document == nil || document.Kind != yaml.MappingNode {
+	if len(documents) > 1 { // its types or feed would be left out without a word
+		return fmt.Errorf("line %d: a second document starts here; remove the ---", documents[1].Line)
+	}
+	if len(documents) == 0 || documents[0].Content[0].Kind != yaml.MappingNode {
 		return errors.New("this is not a cluster file; `wattlease init` writes one")
 	}
-	lines, err := decodeFields(document, c.fields())
+	lines, err := decodeFields(documents[0].Content[0], c.fields())
 	if err != nil {
 		return err
 	}
@@ -143,7 +147,7 @@ func decode(value *yaml.Node, into any) error {
 		}
 		return fmt.Errorf("this program reads version %d, not %d", formatVersion, found)
 	case *[]Type:
-		return decodeList(value, into, "type", "a name and nodes, and may have min, max, boot and device", func(t *Type, line int) []field {
+		return decodeList(value, into, "type", "a name and nodes, and may have min, max and device", func(t *Type, line int) []field {
 			t.line = line
 			return t.fields()
 		})

@@ -75,17 +75,13 @@ func (c *Config) NodeKey(name string) (NodeKey, error) {
 
 // WriteNodeKeys derives these nodes' first keys from the roots' secret, and writes
 // those that are not there yet.
-func (c *Config) WriteNodeKeys(names []string) error { return c.WriteKeysWithSerials(names, nil) }
-
-// WriteKeysWithSerials is WriteNodeKeys, but writes a later key for each node that has a serial.
-func (c *Config) WriteKeysWithSerials(names []string, serials map[string]uint64) error {
+func (c *Config) WriteNodeKeys(names []string) error {
 	secret, err := c.RootSecret()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		key := NodeKey{secret.NodeKey(name, serials[name]), serials[name]}
-		err := writeNew(c.NodeKeyFile(name), []byte(key.Text()+"\n"), ownerOnly)
+		err := writeNew(c.NodeKeyFile(name), keyText(secret.Node(name)), ownerOnly)
 		if errors.Is(err, fs.ErrExist) {
 			old, _ := c.NodeKey(name) // what cannot be read is not the key
 			if old.Key == secret.NodeKey(name, old.Serial) {

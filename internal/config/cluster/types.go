@@ -35,15 +35,12 @@ func (t *Type) fields() []field {
 		{key: "nodes", value: &t.Nodes},
 		{key: "min", value: &t.Min, optional: true},
 		{key: "max", value: &t.Max, optional: true},
-		{key: "boot", value: &t.Boot, optional: true},
 		{key: "device", value: (*datasheet.Spec)(&t.Device), optional: true},
 	}
 }
 
 // MarshalYAML writes a type as the cluster file has it.
-func (t Type) MarshalYAML() (any, error) {
-	return encodeFields(slices.DeleteFunc(t.fields(), func(f field) bool { return f.key == "boot" && t.Boot == 0 }))
-}
+func (t Type) MarshalYAML() (any, error) { return encodeFields(t.fields()) }
 
 // UnmarshalText reads a type from a command line, where its keys are words such as min=300W.
 func (t *Type) UnmarshalText(text []byte) error {

@@ -2,7 +2,6 @@
 package managerd
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -21,10 +20,6 @@ const (
 	lookEvery    = 500 * time.Millisecond
 	leaderless   = time.Second // longer than an ordinary election
 	patientLooks = 10          // after which a new manager says that it has found no leader
-
-	// Older reports are dropped. A manager that cannot keep up would otherwise answer each when it is of no
-	// use, and find the root's messages behind seconds of them. Less loses news in a mere burst.
-	staleAfter = 200 * time.Millisecond
 )
 
 // Config describes a manager process.
@@ -40,7 +35,6 @@ type Config struct {
 	Lookup datagram.Lookup
 	Clock  clock.Clock
 	Filter datagram.Filter
-	Waits  *datagram.Waits
 }
 
 // Run serves as a manager until ctx ends.
@@ -52,16 +46,13 @@ func Run(ctx context.Context, config Config) error {
 		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
 		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
 		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
-		Waits: cmp.Or(config.Waits, new(datagram.Waits)), StaleAfter: staleAfter,
 	})
 	if err != nil {
 		return err
 	}
 	defer loop.Close()
 	session := wire.Session{Manager: config.ID, Run: rand.Uint64() | 1}
-	started := time.Now()
-	stopwatch := func() time.Duration { return time.Since(started) }
-	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots(), Stopwatch: stopwatch, Queue: loop.Queue}, outbox{loop}), log: config.Log}
+	h := &handler{manager: manager.New(manager.Config{Session: session, Roots: loop.Roots()}, outbox{loop}), log: config.Log}
 	if config.Monitor != "" {
 		stop, err := serveMonitor(config.Monitor, loop, h)
 		if err != nil {

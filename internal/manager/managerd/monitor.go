@@ -99,8 +99,6 @@ func (m monitor) Collect(out chan<- prometheus.Metric) {
 	passed := describe("datagrams_total", "Authentic datagrams.", "direction")
 	out <- prometheus.MustNewConstMetric(passed, prometheus.CounterValue, float64(counts.Received), "received")
 	out <- prometheus.MustNewConstMetric(passed, prometheus.CounterValue, float64(counts.Sent), "sent")
-	waits, seconds, within := counts.Waits.Histogram()
-	out <- prometheus.MustNewConstHistogram(describe("loop_wait_seconds", "How long datagrams and timers waited for the loop that renews leases."), waits, seconds, within)
 	dropped := describe("dropped_datagrams_total", "Datagrams that were refused or could not be sent.", "reason")
 	for reason, n := range counts.Dropped {
 		out <- prometheus.MustNewConstMetric(dropped, prometheus.CounterValue, float64(n), reason)

@@ -8,8 +8,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/power"
-	"wattlease/internal/base/warm"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -22,8 +20,6 @@ type Config struct {
 	Version string // of its program
 	Run     uint64 // random, and not 0
 	Roots   []netip.AddrPort
-	// Failed, if set, hears of the device's errors. An agent can do nothing else about them, since a write may land despite one.
-	Failed func(error)
 }
 
 // Agent is one run of one node's agent.
@@ -35,7 +31,7 @@ type Agent struct {
 
 	manager netip.AddrPort
 	fence   lease.Fence
-	grant   terms // the newest; its Seq is 0 if it came under an earlier fence
+	grant   wire.Grant // the newest; its Seq is 0 if it came under an earlier fence
 	pace    time.Duration
 	ackOwed bool
 
@@ -43,36 +39,22 @@ type Agent struct {
 	meter     meter
 	announcer announcer
 	tallies   tallies
-	readings  readings
 
-	report     statement  // the last one sent
-	reported   clock.Time // when a report last asked for a grant
-	unanswered int        // such reports since the newest grant
-	told       clock.Time // when a report last had news
-	lossy      clock.Time // until then, news is repeated until a grant shows that it was heard
-}
-
-// terms is what an agent keeps of a wire.Grant, beside the setting. With thousands of
-// agents on one machine, every byte that a step loads takes time.
-type terms struct {
-	Seq             uint64
-	Anchor, Until   clock.Time
-	Want            power.Watts
-	Throttling      wire.Throttling
-	Job             uint32
-	Cause           wire.Cause
-	Witness, Ramped bool
+	report     wire.Report // the last one sent
+	reported   clock.Time  // when a report last asked for a grant
+	unanswered int         // such reports since the newest grant
+	lossy      clock.Time  // until then, news is repeated until a grant echoes it
 }
 
 // New returns an agent that has no manager yet. It leaves the device as it is, so
 // a quick restart costs the node nothing.
 func New(config Config, dev device.Device, out wire.Outbox) *Agent {
-	a := &Agent{config: config, out: out, hardware: dev.Describe(), writes: newWrites(dev, config.Failed)}
-	now, hardware := dev.Now(), &a.hardware
-	a.hardwareKey, a.meter = hardware.Key(), newMeter(now, dev, hardware)
-	a.tallies = tallies{id: uint32(config.Run), past: newPast(now, hardware.Timing)}
-	a.readings = readings{sheet: &hardware.Sheet, settings: device.HistoryOf(now, hardware.Max)}
-	return a
+	hardware, writes := dev.Describe(), newWrites(dev)
+	now := dev.Now()
+	return &Agent{
+		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
+		writes: writes, meter: newMeter(now, dev), tallies: tallies{nextID: uint32(config.Run)},
+	}
 }
 
 // Step does what is due. It must be called after each new sample, each write that
@@ -86,22 +68,13 @@ func (a *Agent) Step() clock.Time {
 	return min(next, a.reportIfDue(now))
 }
 
-// Warm loads what the next Step or Receive is likely to use. It is for processes with many agents.
-func (a *Agent) Warm(depth warm.Depth) {
-	if depth == warm.Own {
-		warm.Up(a)
-		return
-	}
-	stretches := a.tallies.past.stretches
-	warm.Keep(warm.Ends(stretches[max(len(stretches)-2, 0):]) + warm.Ends(a.writes.recent) +
-		warm.Ends(a.meter.settings) + warm.Ends(a.meter.ceilings) + warm.Ends(a.readings.settings))
-}
-
 // look reads the device, and returns its clock.
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
-	a.meter.read(now, a.writes.landed.At(now), a.writes.highestFloor()+a.writes.holding(now), a.grant.Want > a.writes.granted.Cap)
-	a.countReading(now)
+	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now))
+	if a.meter.sampled > a.tallies.counted {
+		a.countReading(now)
+	}
 	return now
 }
 
@@ -148,11 +121,7 @@ func (a *Agent) take(g *wire.Grant) {
 	if a.grant.Seq > 0 && g.Seq > a.grant.Seq+1 {
 		a.lossy = now.Add(lossMemory)
 	}
-	a.grant = terms{
-		Seq: g.Seq, Anchor: g.Anchor, Until: g.Until, Want: g.Want, Throttling: g.Throttling,
-		Job: g.Job, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped,
-	}
-	a.ackOwed = g.Ack
+	a.grant, a.ackOwed = *g, g.Ack
 	a.pace = min(g.Pace, lease.NodeTerm/2)
 	if a.unanswered > 0 || a.reported > g.Anchor {
 		// An answer that is slow has been in a queue, which news would only lengthen.
@@ -160,7 +129,9 @@ func (a *Agent) take(g *wire.Grant) {
 	}
 	a.unanswered = 0
 	a.announcer.noteGrant(now)
-	a.tallies.hear(now, g)
+	a.meter.gauge.SetJob(now, g.Job)
+	a.meter.gauge.SetCycle(now, time.Duration(g.RootTicks)*wire.RootTick, g.Scarce)
+	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)
 }

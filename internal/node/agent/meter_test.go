@@ -47,15 +47,12 @@ func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 	b.call(5)
 	b.grant(7, 5, 1, 800)
 	for range 20 {
-		if b.wait(100 * time.Millisecond); b.meter.conduct.within {
+		if b.wait(100 * time.Millisecond); b.meter.within {
 			t.Fatal("3.1 kW is within a setting of 2 kW")
 		}
 	}
 	b.reading.Draw = 1200
-	if b.wait(lease.Probation); b.last().Within || !b.last().Overdrawn {
-		t.Errorf("before its probation has ended: %+v", b.last())
-	}
-	if b.wait(2 * time.Second); !b.last().Within || b.last().Overdrawn {
+	if b.wait(2 * time.Second); !b.last().Within {
 		t.Errorf("%+v", b.last())
 	}
 }
@@ -68,8 +65,8 @@ func TestARestartedAgentDoesNotTakeASettlingDrawForItsSensorsGain(t *testing.T) 
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(2 * time.Second)
-	if sensed := b.meter.gauge.Tell(b.now); !sensed.AtBound {
-		t.Errorf("a node that is throttled at its floor tells %+v", sensed)
+	if want := b.meter.gauge.Belief().Want; want != 3100 {
+		t.Errorf("a node that is throttled at its floor wants %v", want)
 	}
 }
 
@@ -85,7 +82,7 @@ func TestAFloorThatIsStillSettlingIsNotTakenForTheSensorsGain(t *testing.T) {
 	b.wait(time.Second / 2)
 	b.reading.Draw = 1200
 	b.wait(time.Second)
-	if sensed := b.meter.gauge.Tell(b.now); !sensed.AtBound {
-		t.Errorf("a node that is throttled at its floor tells %+v", sensed)
+	if want := b.meter.gauge.Belief().Want; want != 3100 {
+		t.Errorf("a node that is throttled at its floor wants %v", want)
 	}
 }

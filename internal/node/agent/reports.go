@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"sync"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -10,12 +9,11 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// A report goes for one of three reasons: to renew the lease, to tell of a reading that its manager does not expect (news), or to acknowledge a cut.
+// A report goes for one of three reasons: to renew the lease, to tell of a new want (news), or to acknowledge a cut.
 
 const (
-	// Renewals that get no answer back off from firstGap. Less doubles a manager's work just when it is late with
-	// a large job's swing. Where grants have lately been lost, that is the likelier cause, and firstLossyGap holds.
-	firstGap, firstLossyGap = 100 * time.Millisecond, 25 * time.Millisecond
+	// Renewals that get no answer back off from firstGap, so as not to add to an overload.
+	firstGap = 25 * time.Millisecond
 	// For the last lastTries in which a write could still save the lease, they are only lastTryGap apart.
 	lastTries, lastTryGap = 290 * time.Millisecond, 40 * time.Millisecond
 	// A slow device is renewed sooner by its write time, up to maxHeadStart. After a takeover its lease
@@ -28,33 +26,23 @@ const (
 	renewWithNewsAfter = lease.NodeRenewal * 7 / 10
 	// For lossMemory after a grant has gone missing, news is repeated until it is answered.
 	lossMemory = 10 * time.Second
-	// Under a pace, a draw that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
+	// Under a pace, a want that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
 	// More of either strands fewer watts, and gives an overloaded manager less relief.
 	largeNewsPart, largeNewsHaste = 8, 4
 	// leeway is how early or late a report may go, to share a wake-up with a sample.
 	leeway = 25 * time.Millisecond
 )
 
-// statement is what an agent keeps of a wire.Report.
-type statement struct {
-	Clock              clock.Time
-	Acked              uint64
-	Landed, Draw       power.Watts
-	Obeying, Overdrawn bool
-}
-
-// reports lends the memory in which one is put together, so that it is in the processor's cache.
-var reports = sync.Pool{New: func() any { return new(wire.Report) }}
-
 // reportIfDue returns when it must be called next.
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
 	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
-	overdrew := a.meter.conduct.overdrawn && !a.report.Overdrawn
-	_, news := a.meter.gauge.News()
-	tell := overdrew || mayTell && (news || a.fellUnderRamp(now))
+	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now))
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	switch {
+	case (renew || tell) && a.mayGiveBack(now):
+		a.giveBack()
+		return now.Add(firstGap) // or sooner, when the write lands
 	case renew || tell:
 		a.send(now, renew || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
 	case canAck, mayTell && a.landingAwaited(now):
@@ -70,12 +58,34 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	return next
 }
 
-// newsGap returns how long after the last report news may be told.
+// newsGap returns how long after the last report a new want may be told.
 func (a *Agent) newsGap() time.Duration {
-	if change, _ := a.meter.gauge.News(); change >= a.hardware.Span()/largeNewsPart {
+	change := a.meter.gauge.Belief().Want - a.report.Belief.Want
+	if max(change, -change) >= a.hardware.Span()/largeNewsPart {
 		return a.pace / largeNewsHaste
 	}
 	return a.pace
+}
+
+// mayGiveBack reports whether the node has exactly what it wanted, now wants less, and may lower its own setting. The report
+// of its new want then frees the watts, with no cut to acknowledge. That takes a device which obeys at once.
+func (a *Agent) mayGiveBack(now clock.Time) bool {
+	w, instant := &a.writes, a.hardware.Write+a.hardware.Settle == 0
+	if !instant || a.unanswered > 0 { // a node that gets no answers could not get the watts back
+		return false
+	}
+	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.report.Belief.Want
+	return satisfied && a.wantedSetting() < w.granted.Cap
+}
+
+func (a *Agent) wantedSetting() power.Watts {
+	return max(a.meter.gauge.Belief().Want, a.writes.granted.Floor)
+}
+
+func (a *Agent) giveBack() {
+	lower := a.writes.granted
+	lower.Cap = a.wantedSetting()
+	a.writes.take(lower, receipt{a.grant.Seq, a.grant.FloorVersion}, a.grant.Anchor)
 }
 
 // landingAwaited reports whether the manager has yet to hear of a cut that has landed, and may be
@@ -85,6 +95,11 @@ func (a *Agent) landingAwaited(now clock.Time) bool {
 	short := a.grant.Until < a.grant.Anchor.Add(lease.NodeTerm)
 	untold := !a.report.Obeying || w.landed.Cap-w.landed.Floor < a.report.Landed
 	return short && untold && w.obeying(now)
+}
+
+// hasNews reports whether a manager that knows of that want should be told the new one.
+func (a *Agent) hasNews(known power.Watts) bool {
+	return a.meter.gauge.News(known, a.writes.granted.Cap)
 }
 
 // fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
@@ -103,45 +118,31 @@ func (a *Agent) lastTriesBegin() clock.Time {
 
 // nextRenewal returns when the next report that asks for a grant is due.
 func (a *Agent) nextRenewal(now clock.Time) clock.Time {
-	gap := firstGap
-	if now < a.lossy {
-		gap = firstLossyGap
-	}
-	gap = max(min(gap<<min(a.unanswered, 8), lease.NodeRenewal), a.pace)
+	gap := max(min(firstGap<<min(a.unanswered, 8), lease.NodeRenewal), a.pace)
 	if a.lastTriesBegin() <= now && now < a.writes.landed.Until {
 		gap = lastTryGap + a.pace/4
 	}
-	if _, news := a.meter.gauge.News(); now < a.lossy && (news || a.grant.Anchor < a.told) {
+	if now < a.lossy && a.hasNews(a.grant.Want) {
 		return a.reported.Add(gap)
 	}
 	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal-min(a.hardware.Write, maxHeadStart)))
 }
 
 func (a *Agent) send(now clock.Time, renew bool) {
-	w, c := &a.writes, &a.meter.conduct
-	if _, news := a.meter.gauge.News(); news {
-		a.told = now
-	}
-	r := reports.Get().(*wire.Report)
-	defer reports.Put(r)
-	*r = wire.Report{
+	w := &a.writes
+	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
-		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Floor: w.landed.Floor, Until: w.landed.Until,
-		Draw: a.meter.present(now), Want: a.hardware.Max, Sensed: a.meter.gauge.Tell(now), Departing: w.failing(now) || c.high || c.overdrawn, Renew: renew,
-		Obeying: w.obeying(now), Unsure: now < w.sure, Fell: a.fellUnderRamp(now),
-		Overdrawn: c.overdrawn, Within: c.within, Untried: !c.overdrawn && !c.within,
-	}
-	if a.hardware.Shadow {
-		r.Measured = a.meter.measured
+		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
+		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
+		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within, Fell: a.fellUnderRamp(now),
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
-		r.Tallies = a.tallies.report(now)
+		a.report.Tallies = a.tallies.report(now)
 	}
-	a.report = statement{Clock: now, Acked: r.Acked, Landed: r.Landed, Draw: r.Draw, Obeying: r.Obeying, Overdrawn: r.Overdrawn}
-	a.ackOwed = a.ackOwed && r.Acked != a.grant.Seq
+	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
 	if renew {
 		a.reported = now
 		a.unanswered++
 	}
-	a.out.Send(a.manager, r)
+	a.out.Send(a.manager, &a.report)
 }

@@ -12,218 +12,139 @@ import (
 )
 
 const (
-	// An open tally is sent at most this often, and as often as that just after the leader has told of its stay.
-	minTallyGap, maxTallyGap = 400 * time.Millisecond, 5 * time.Second
-	// A closed one is repeated for this long. The leader asks again if it has none, but cannot know that one was counted anew.
-	closedRepeats = 10 * time.Second
+	// A report carries the tallies at most this often, and as often as that while its job is young.
+	minTallyGap, maxTallyGap = time.Second, 5 * time.Second
 
-	// The past has up to maxStretches, which is 10 minutes of an even draw. Then the oldest go into their stays' counts.
-	maxStretches, oldStretches = 600, 60
+	// A closed tally is sent this many times, at least maxTallyGap apart. Any one may be lost with its manager,
+	// and all that come within seconds may be lost if the roots' power fails before they have written the job.
+	closedSends = 3
+	// maxClosed is how many fit a report.
+	maxClosed = 3
 
-	// maxStays is well above the number of jobs that may share a node.
-	maxStays = 128
+	// A reading stands for the time since the one before, unless it is this much overdue. That time is then left uncounted.
+	overdueReading = time.Second
 )
 
-// tallies counts energy and time throttled for the node's jobs. It learns only afterwards when exactly a job began
-// and ended, and much later if it is cut off. So it keeps the readings, and counts them whenever it reports.
+// tallies counts energy and time throttled for the node's job, and for those that it has just had.
 type tallies struct {
-	id    uint32
-	past  past
-	stays []stay
-	due   clock.Time   // no stay is due sooner
-	sent  []wire.Tally // storage for a report's
+	nextID uint32
+	open   tally
+	closed []tally // oldest first
+	due    clock.Time
+	sent   []wire.Tally // storage for a report's
+
+	counted clock.Time // how far the open tally goes
+	last    usage
+	recent  recent
 }
 
-type stay struct {
-	wire.Stay
-	earlier   counts     // before the past's start
-	last      wire.Tally // once that is closed it is sent as it is, so that all roots have the same
-	told, due clock.Time
+// usage is how a node stands at one reading.
+type usage struct {
+	draw  power.Watts
+	lacks power.Watts // 0 unless it is throttled
+	cause wire.Cause
 }
 
-type counts struct {
-	measured         time.Duration
+type tally struct {
+	job, previous, id uint32
+	began             clock.Time
+	edges             wire.Edges
+	sends             int
+	resend            clock.Time // once it is closed
+
+	measured, missed time.Duration
 	joules, withheld float64
-	least, most      float64              // joules withheld
-	wouldWithhold    float64              // joules
-	throttled        [wire.Causes]float64 // seconds
-	peak             float32
+	throttled        [wire.Causes]time.Duration
 }
 
-func (s *stay) from() clock.Time { return fromMillis(s.From) }
+// count takes in a reading from a sensor that gives one each period. It stands for the time since from, and the last one for any before.
+func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
+	from = max(from, t.counted)
+	if at.Sub(t.counted) > period+overdueReading {
+		from = at.Add(-period)
+		t.miss(from.Sub(t.counted))
+	} else {
+		t.add(from.Sub(t.counted), t.last)
+	}
+	t.add(at.Sub(from), u)
+	t.counted, t.last = at, u
+}
 
-func (s *stay) until() clock.Time { return cmp.Or(fromMillis(s.Until), clock.Never) }
+func (t *tallies) miss(span time.Duration) { t.open.missed, t.recent = t.open.missed+span, recent{} }
 
-// count takes in a reading, as past.count does.
-func (t *tallies) count(at clock.Time, first, second usage) {
-	t.past.count(at, first, second)
-	if len(t.past.stretches) < maxStretches {
+func (t *tallies) add(span time.Duration, u usage) {
+	t.recent.add(span, u.draw)
+	t.open.measured += span
+	t.open.joules += float64(u.draw) * span.Seconds()
+	if u.lacks > 0 {
+		t.open.withheld += float64(u.lacks) * span.Seconds()
+		t.open.throttled[u.cause] += span
+	}
+}
+
+// setJob closes the open tally if the job has changed. Its last reading stands for the time since.
+func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
+	if job == t.open.job {
 		return
 	}
-	start := t.past.boundary(oldStretches)
-	for i := range t.stays {
-		t.stays[i].earlier = t.countUntil(&t.stays[i], start)
+	since := max(now.Sub(t.counted), 0)
+	if t.last.draw > 0 && since <= period+overdueReading {
+		t.add(since, t.last)
+	} else {
+		t.miss(since)
 	}
-	t.past.forget(oldStretches)
-}
-
-// hear takes in what a grant says of the time and of jobs.
-func (t *tallies) hear(now clock.Time, g *wire.Grant) {
-	found := t.past.date(now, now.Sub(g.Anchor), g.Dating)
-	if !found && len(g.Stays) == 0 {
-		return
+	edge := t.recent.onWire()
+	if t.open.job != 0 {
+		t.open.edges.Closing = edge
+		t.closed, t.due = append(t.closed[max(0, len(t.closed)+1-maxClosed):], t.open), now
+	} else {
+		t.due = now.Add(minTallyGap / 2)
 	}
-	t.due = now
-	if found {
-		for i := range t.stays {
-			t.recount(now, &t.stays[i])
-		}
-	}
-	for _, told := range g.Stays {
-		i := slices.IndexFunc(t.stays, func(s stay) bool { return s.Job == told.Job })
-		if i < 0 {
-			t.makeRoom()
-			i, t.stays = len(t.stays), append(t.stays, stay{})
-		}
-		s := &t.stays[i]
-		// A stay only shrinks. Roots that were restored, or missed a change, know of a longer one than there was.
-		told.From = max(told.From, s.From)
-		if s.Until != 0 && (told.Until == 0 || s.Until < told.Until) {
-			told.Until = s.Until
-		}
-		s.Known = max(s.Known, told.Known, told.From)
-		if told.Known = s.Known; told != s.Stay {
-			t.recount(now, s)
-			s.Stay = told
-			t.recount(now, s)
-		}
-		s.told, s.due = now, now
-	}
-	for i := range t.stays {
-		if s := &t.stays[i]; len(g.Stays) > 0 && t.asks(s) {
-			s.told, s.due = now, now
-		}
-	}
-}
-
-// holdsUp reports whether the node may have missed this stay's end, and so cannot know another's share.
-// The other's tally then waits, since a gap is better than half the energy.
-func (s *stay) holdsUp(other *stay) bool {
-	return s.Until == 0 && !other.Void && s.shares(other.from(), other.until()) && s.Known < max(other.From, other.Until)
-}
-
-func (t *tallies) asks(s *stay) bool {
-	return slices.ContainsFunc(t.stays, func(other stay) bool { return s.holdsUp(&other) })
-}
-
-func (t *tallies) waits(s *stay) bool {
-	return slices.ContainsFunc(t.stays, func(other stay) bool { return other.holdsUp(s) })
-}
-
-// makeRoom forgets the oldest stay, and if it can one that is over.
-func (t *tallies) makeRoom() {
-	if len(t.stays) >= maxStays {
-		i := max(slices.IndexFunc(t.stays, func(s stay) bool { return s.Until != 0 || s.Void }), 0)
-		t.stays = slices.Delete(t.stays, i, i+1)
-	}
-}
-
-// recount has the tallies that share time with a stay counted and sent again. Roots take a tally for one job to mean that the others' allow for it.
-func (t *tallies) recount(now clock.Time, changed *stay) {
-	for i := range t.stays {
-		if s := &t.stays[i]; changed.shares(s.from(), s.until()) {
-			s.last.Closed, s.told, s.due = false, now, now
-		}
-	}
-}
-
-// shares reports whether the stay has any of the time between two dates.
-func (s *stay) shares(from, until clock.Time) bool {
-	return s.Job != 0 && !s.Void && s.from() < until && from < s.until()
-}
-
-// countUntil returns a stay's counts up to a date.
-func (t *tallies) countUntil(s *stay, until clock.Time) counts {
-	c := s.earlier
-	from, until := max(s.from(), t.past.start), min(s.until(), until)
-	for from < until && !s.Void {
-		share, next := t.shareAt(s, from)
-		t.past.between(from, min(next, until), func(span time.Duration, u usage) {
-			c.measured, c.peak = c.measured+span, max(c.peak, u.draw)
-			joules := func(watts float32) float64 { return share * span.Seconds() * float64(watts) }
-			c.joules, c.withheld, c.least, c.most = c.joules+joules(u.draw), c.withheld+joules(u.withheld), c.least+joules(u.least), c.most+joules(u.most)
-			c.wouldWithhold += joules(u.wouldWithhold)
-			c.throttled[u.cause] += span.Seconds() * float64(u.throttled)
-		})
-		from = next
-	}
-	return c
-}
-
-// shareAt returns a stay's share of the node's energy at a date, and until when that holds.
-func (t *tallies) shareAt(own *stay, at clock.Time) (share float64, until clock.Time) {
-	jobs, weights, weighed := 0.0, 0.0, true
-	until = clock.Never
-	for i := range t.stays {
-		if s := &t.stays[i]; s.shares(at, at+1) {
-			jobs, weights, weighed = jobs+1, weights+float64(s.Weight), weighed && s.Weight > 0
-			until = min(until, s.until())
-		} else if s.shares(at, until) {
-			until = s.from()
-		}
-	}
-	if weighed {
-		return float64(own.Weight) / weights, until
-	}
-	return 1 / jobs, until
+	t.nextID++
+	t.open, t.counted = tally{job: job, previous: cmp.Or(t.open.job, t.open.previous), id: t.nextID, began: now, edges: wire.Edges{Opening: edge}}, now
 }
 
 // report returns the tallies that are due, which are valid until the next call.
 func (t *tallies) report(now clock.Time) []wire.Tally {
-	if t.sent = t.sent[:0]; now < t.due {
-		return t.sent
+	if now < t.due {
+		return nil
 	}
-	for i := range t.stays {
-		s := &t.stays[i]
-		if now < s.due || s.Void || !t.past.isDated() || len(t.sent) == wire.MostStays || t.waits(s) {
-			continue
-		}
-		if !s.last.Closed {
-			s.last = t.tally(s)
-		}
-		switch since := now.Sub(s.told); {
-		case !s.last.Closed:
-			s.due = now.Add(min(max(since, minTallyGap), maxTallyGap))
-		case since < closedRepeats:
-			s.due = now.Add(maxTallyGap)
-		default:
-			s.due = clock.Never
-		}
-		t.sent = append(t.sent, s.last)
+	t.sent, t.due = t.sent[:0], now.Add(maxTallyGap)
+	if t.open.job != 0 {
+		t.due = now.Add(min(max(now.Sub(t.open.began), minTallyGap), maxTallyGap))
+		t.sent = append(t.sent, t.open.onWire(now, nil))
 	}
-	t.due = clock.Never
-	for i := range t.stays {
-		if s := &t.stays[i]; !s.Void {
-			t.due = min(t.due, s.due)
+	for i := range t.closed {
+		if c := &t.closed[i]; now >= c.resend {
+			t.sent = append(t.sent, c.onWire(now, new(c.edges)))
+			c.sends, c.resend = c.sends+1, now.Add(maxTallyGap)
 		}
 	}
+	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool { return c.sends == closedSends })
 	return t.sent
 }
 
-func (t *tallies) tally(s *stay) wire.Tally {
-	through := min(s.until(), t.past.end())
-	if s.Until == 0 { // since it last had word of the leader, another job may have come to share the node
-		through = min(through, t.past.dated)
-	}
-	c := t.countUntil(s, through)
-	round := func(x float64) uint64 { return uint64(math.Round(x)) }
+func (t *tally) onWire(now clock.Time, edges *wire.Edges) wire.Tally {
 	w := wire.Tally{
-		Job: s.Job, ID: t.id, Seq: s.last.Seq + 1, Dated: true, Through: time.Duration(through).Milliseconds(), Closed: through == s.until(), Asks: t.asks(s),
-		Millis: uint64(c.measured.Milliseconds()), Joules: round(c.joules), Peak: power.Watts(c.peak), WouldWithhold: round(c.wouldWithhold),
-		Withheld: round(min(c.withheld, c.most)), LeastWithheld: round(min(c.least, c.most)), MostWithheld: round(c.most),
+		Job: t.job, ID: t.id, Previous: t.previous, Edges: edges,
+		Age: uint64(now.Sub(t.began).Milliseconds()), Missed: uint64(t.missed.Milliseconds()),
+		Millis: uint64(t.measured.Milliseconds()), Joules: uint64(math.Round(t.joules)), Withheld: uint64(math.Round(t.withheld)),
 	}
-	for cause, seconds := range c.throttled {
-		w.Throttled[cause] = min(round(1000*seconds), w.Millis)
+	for cause, span := range t.throttled {
+		w.Throttled[cause] = uint64(span.Milliseconds())
 	}
 	return w
+}
+
+// countReading adds the sensor's new reading to the job's tally.
+func (a *Agent) countReading(now clock.Time) {
+	u, landed := usage{draw: a.meter.draw, cause: min(a.grant.Cause, wire.NoLease)}, a.writes.landed
+	if now >= landed.Until {
+		u.cause = wire.NoLease
+	}
+	lacks := min(a.meter.gauge.Belief().Want, a.hardware.Max) - landed.At(now)
+	if wire.Throttled(lacks, a.hardware.Span()) {
+		u.lacks = lacks
+	}
+	a.tallies.count(a.meter.readingBegan(a.tallies.counted), a.meter.sampled, a.hardware.Sample, u)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -22,11 +23,7 @@ const (
 // may still be drawing after they were replaced.
 type writes struct {
 	device device.Device
-	failed func(error) // may be nil
 	timing datasheet.Timing
-	// linger is how long the node may go on drawing a setting that has run out, on the device's clock. The agent
-	// cannot tell whether a real node's guard has written the floor or hangs, so it waits for the watchdog too.
-	linger time.Duration
 	// sure is when all that an earlier agent replaced has settled. Until then this one cannot
 	// say what the node holds, so it acknowledges nothing. It does ask for renewals.
 	sure clock.Time
@@ -46,20 +43,18 @@ type writes struct {
 type receipt struct{ seq, floorVersion uint64 }
 
 type write struct {
-	Cap, Floor power.Watts
-	Until      clock.Time // the latest deadline that it may have been given
+	device.Setting // with the latest deadline that it may have been given
 	receipt
 	serial   uint64
 	asked    clock.Time
 	replaced clock.Time // when a later write was seen to have landed; Never until then
 }
 
-func newWrites(dev device.Device, failed func(error)) writes {
-	h := dev.Describe()
-	w := writes{device: dev, failed: failed, timing: h.Timing, linger: lease.Settling(h.Watchdog + h.Settle), behind: clock.Never}
+func newWrites(dev device.Device) writes {
+	w := writes{device: dev, timing: dev.Describe().Timing, behind: clock.Never}
 	w.landed, w.serial = dev.Read()
 	w.sure = dev.Now().Add(lease.Settling(w.timing.Settle))
-	w.recent = []write{{Cap: w.landed.Cap, Floor: w.landed.Floor, Until: w.landed.Until, serial: w.serial, replaced: clock.Never}}
+	w.recent = []write{{Setting: w.landed, serial: w.serial, replaced: clock.Never}}
 	return w
 }
 
@@ -72,15 +67,8 @@ func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 		w.recent[last].receipt = r
 	} else if len(w.recent) < maxWrites && !w.comesTooLate(now, anchor) {
 		// An error changes nothing here: the write may land all the same.
-		serial, err := w.device.Write(s)
-		w.tell(err)
-		w.recent = append(w.recent, write{s.Cap, s.Floor, s.Until, r, serial, now, clock.Never})
-	}
-}
-
-func (w *writes) tell(err error) {
-	if err != nil && w.failed != nil {
-		w.failed(err)
+		serial, _ := w.device.Write(s)
+		w.recent = append(w.recent, write{s, r, serial, now, clock.Never})
 	}
 }
 
@@ -88,24 +76,21 @@ func (w *writes) tell(err error) {
 // cut came next, it could not be extended, and on a slow device it would run out before that cut
 // had landed. So the node keeps its setting until a fresh grant, as if this one had been lost.
 func (w *writes) comesTooLate(now, anchor clock.Time) bool {
-	if now >= w.landed.Until {
+	if w.granted.Floor != w.landed.Floor || now >= w.landed.Until {
 		return false
 	}
-	left, needed, coming := w.granted.Until.Sub(now), lease.Landing(w.timing), w.landed.Cap
-	if last := len(w.recent) - 1; last >= 0 && w.recent[last].serial > w.serial {
-		needed, coming = needed*3/2, min(coming, w.recent[last].Cap) // it has to wait for that write first
+	end := w.granted.Until
+	if w.granted.Cap <= w.landed.Cap {
+		// A cut is too late only if it was held up. A successor gives no more time until its cuts land.
+		end = anchor.Add(lease.NodeTerm)
 	}
-	if w.granted.Cap <= coming || w.granted.Floor != w.landed.Floor {
-		// A cut or a new floor is too late only if it was held up. A successor gives no more time until its cuts land.
-		return anchor.Add(lease.NodeTerm).Sub(now) < lease.Landing(w.timing)
-	}
-	return left < needed
+	return end.Sub(now) < lease.Landing(w.timing)
 }
 
 // serves reports whether a write gives the node its newest grant, or soon will.
 func (w *writes) serves(now clock.Time, o *write) bool {
 	if o.serial == w.serial {
-		return sameWatts(&w.landed, &w.granted) && now < w.landed.Until
+		return sameWatts(w.landed, w.granted) && now < w.landed.Until
 	}
 	// A write cannot be extended before it lands, nor afterwards if a cut has come. So one whose own
 	// deadline may not last until that cut has landed too is made again, with the later deadline.
@@ -113,10 +98,10 @@ func (w *writes) serves(now clock.Time, o *write) bool {
 	if brief && w.granted.Until > o.Until {
 		return false
 	}
-	return o.Cap == w.granted.Cap && o.Floor == w.granted.Floor && now.Sub(o.asked) < lease.Landing(w.timing)
+	return sameWatts(o.Setting, w.granted) && now.Sub(o.asked) < lease.Landing(w.timing)
 }
 
-func sameWatts(a, b *device.Setting) bool { return a.Cap == b.Cap && a.Floor == b.Floor }
+func sameWatts(a, b device.Setting) bool { return a.Cap == b.Cap && a.Floor == b.Floor }
 
 // follow brings the account up to date with the device, and the device's deadline
 // with the newest grant. It reads the clock last, so that no landing is dated too early.
@@ -136,41 +121,29 @@ func (w *writes) readBack() (now clock.Time) {
 			o.replaced = min(o.replaced, now)
 		}
 	}
-	w.forget(now)
+	settle := lease.Settling(w.timing.Settle)
+	var newest write
+	if len(w.recent) > 0 {
+		newest = w.recent[len(w.recent)-1]
+	}
+	w.recent = slices.DeleteFunc(w.recent, func(o write) bool {
+		// A write that lands after its deadline still sets its floor. If it were forgotten, the next
+		// lowering of the floor would be acknowledged at once, with the old one still settling.
+		covered := o.serial < newest.serial && o.Floor <= newest.Floor
+		tooLate := o.serial > w.serial && now.Sub(o.Until) >= settle
+		return tooLate && covered || o.replaced <= now.Add(-settle)
+	})
 	// A grant is acknowledged only when it or a later one has landed, and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
 	if now >= w.sure && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
 		w.acked = w.recent[0].receipt
 	}
-	if w.granted.Until <= now || sameWatts(&w.landed, &w.granted) {
+	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
 		w.behind = clock.Never
 	} else {
 		w.behind = min(w.behind, now)
 	}
 	return now
-}
-
-// forget drops the writes that the node can no longer draw.
-func (w *writes) forget(now clock.Time) {
-	if len(w.recent) == 0 {
-		return
-	}
-	settle, newest, kept := lease.Settling(w.timing.Settle), &w.recent[len(w.recent)-1], 0
-	for i := range w.recent {
-		o := &w.recent[i]
-		// A write that lands after its deadline still sets its floor. If it were forgotten, the next
-		// lowering of the floor would be acknowledged at once, with the old one still settling.
-		covered := o.serial < newest.serial && o.Floor <= newest.Floor
-		tooLate := o.serial > w.serial && now.Sub(o.Until) >= w.linger
-		if tooLate && covered || o.replaced <= now.Add(-settle) {
-			continue
-		}
-		if kept < i {
-			w.recent[kept] = *o
-		}
-		kept++
-	}
-	w.recent = w.recent[:kept]
 }
 
 // extend gives the setting in force the newest grant's deadline, and reports whether
@@ -179,34 +152,23 @@ func (w *writes) extend(now clock.Time) bool {
 	// A setting above the newest grant must run out on its old deadline. If the cut
 	// never landed, renewals would otherwise keep the old watts alive for good.
 	within := w.landed.Cap <= w.granted.Cap && w.landed.Floor == w.granted.Floor
-	o := w.inForce()
-	if !within || o == nil {
+	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial })
+	if !within || i < 0 {
 		return false
 	}
-	if w.landed.Until <= now || w.granted.Until <= o.Until {
+	if w.landed.Until <= now || w.granted.Until <= w.recent[i].Until {
 		return false
 	}
-	o.Until = w.granted.Until
-	w.tell(w.device.Extend(w.serial, w.granted)) // the next renewal tries again
+	w.recent[i].Until = w.granted.Until
+	_ = w.device.Extend(w.serial, w.granted) // the next renewal tries again
 	return true
-}
-
-// inForce returns the write that was last read back, or nil if it is not remembered.
-func (w *writes) inForce() *write {
-	for i := range w.recent {
-		if o := &w.recent[i]; o.serial == w.serial {
-			return o
-		}
-	}
-	return nil
 }
 
 // holding returns the most above its floor that the node may draw from now on.
 func (w *writes) holding(now clock.Time) power.Watts {
 	most := w.landed.At(now) - w.landed.Floor
-	for i := range w.recent {
-		o := &w.recent[i]
-		if now.Sub(o.Until) < w.linger && now.Sub(o.replaced) < lease.Settling(w.timing.Settle) {
+	for _, o := range w.recent {
+		if now.Sub(min(o.Until, o.replaced)) < lease.Settling(w.timing.Settle) {
 			most = max(most, o.Cap-o.Floor)
 		}
 	}
@@ -216,15 +178,14 @@ func (w *writes) holding(now clock.Time) power.Watts {
 // obeying reports whether the setting in force is that of a grant under the agent's fence.
 // No write from before that grant can land any more.
 func (w *writes) obeying(now clock.Time) bool {
-	o := w.inForce()
-	return now < w.landed.Until && o != nil && o.seq != 0
+	granted := func(o write) bool { return o.serial == w.serial && o.seq != 0 }
+	return now < w.landed.Until && slices.ContainsFunc(w.recent, granted)
 }
 
 // highestFloor returns the highest floor that the node may draw from now on.
 func (w *writes) highestFloor() power.Watts {
 	highest := w.landed.Floor
-	for i := range w.recent {
-		o := &w.recent[i]
+	for _, o := range w.recent {
 		highest = max(highest, o.Floor)
 	}
 	return highest

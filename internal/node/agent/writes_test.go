@@ -172,20 +172,3 @@ func TestARaiseThatWasHeldUpDoesNotOccupyASlowDevice(t *testing.T) {
 		t.Fatalf("writes: %+v", b.writes[1:])
 	}
 }
-
-// A successor repeats the setting that it was told of, while its predecessor's cut is landing. Behind that cut
-// the write would land with half a second left, and could not be extended once the next cut had come.
-func TestABriefRaiseIsNotQueuedBehindAWrite(t *testing.T) {
-	b := benchOf(settling)
-	b.grant(7, 5, 1, 700)
-	b.slow = true
-	b.grant(7, 5, 2, 600)
-	b.call(6)
-	asked := len(b.writes)
-	b.Receive(somewhere, &wire.Grant{
-		Node: "n1", Run: 7, Fence: lease.Fence{Revision: 6}, Seq: 1, Floor: 1200, Headroom: 700, Anchor: b.now, Until: b.now.Add(1400 * time.Millisecond),
-	})
-	if len(b.writes) != asked {
-		t.Errorf("wrote %+v", b.writes[asked])
-	}
-}

@@ -4,21 +4,22 @@ package agentd
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"runtime/debug"
 
-	"wattlease/internal/base/warm"
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/version"
+	"wattlease/internal/node/agent"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
+	"wattlease/internal/protocol/wire"
 )
 
 // bufferPerNode is room in the socket for a few grants, with the kernel's overhead. Up to
-// fewNodes, the system's default buffer is more, and huge pages would be mostly empty.
+// fewNodes, the system's default buffer is more.
 const bufferPerNode, fewNodes = 2 << 10, 50
-
-// heapPerNode is what a node comes to take once it has its whole past.
-const heapPerNode = 48 << 10
 
 // Config describes an agent process.
 type Config struct {
@@ -61,24 +62,37 @@ func Run(ctx context.Context, config Config) error {
 		}
 		h.rack = rack
 	}
-	h.start(config.Nodes, h.Roots(), h.Loop)
+	for i, d := range h.rack.Devices() {
+		node := config.Nodes[i]
+		own := agent.Config{Node: node.Name, Serial: node.Serial, Version: version.String(), Run: rand.Uint64() | 1, Roots: h.Roots()}
+		h.agents = append(h.agents, hosted{Agent: agent.New(own, logged{d, i, h.failures}, h.Loop), clock: d})
+	}
 	config.Log.Info("agent started", "node", config.Nodes[0].Name, "address", h.Addr(), "nodes", len(config.Nodes))
-	go tidyMemory(len(config.Nodes))
+	debug.FreeOSMemory() // an agent allocates so little from here on that start-up garbage would stay
 	return h.Run(ctx, h)
 }
 
-// tidyMemory waits for the kernel, and so runs beside the agents: after a restart their leases are already running out.
-func tidyMemory(nodes int) {
-	debug.FreeOSMemory() // an agent allocates so little from here on that start-up garbage would stay
-	if nodes > fewNodes {
-		warm.HugePages(uintptr(nodes) * heapPerNode)
-	}
+// handler steps each agent when it has news or has asked to be stepped.
+type handler struct {
+	*datagram.Loop
+	*failures
+	rack    device.Rack
+	agents  []hosted
+	places  map[string]int // in agents, by node
+	failure error          // of the rack
+}
+
+type hosted struct {
+	*agent.Agent
+	clock clock.Clock // its device's
+	due   clock.Time  // of its next step, on the rack's clock; 0 if it has news
 }
 
 func (h *handler) listen(config Config) (err error) {
+	h.places = make(map[string]int, len(config.Nodes))
 	keys := make(map[string]seal.Key, len(config.Nodes))
-	for _, node := range config.Nodes {
-		keys[node.Name] = node.Key
+	for i, node := range config.Nodes {
+		h.places[node.Name], keys[node.Name] = i, node.Key
 	}
 	var buffer int
 	if len(config.Nodes) > fewNodes {
@@ -89,4 +103,45 @@ func (h *handler) listen(config Config) (err error) {
 		Commit: func() error { return h.failure },
 	})
 	return err
+}
+
+func (h *handler) Now() clock.Time { return h.rack.Now() }
+
+// Receive gets messages only for nodes whose keys the process holds.
+func (h *handler) Receive(_ clock.Time, from netip.AddrPort, m wire.Message) {
+	a := &h.agents[h.places[m.Route().Node]]
+	a.Receive(from, m)
+	a.due = 0
+}
+
+// Step goes round until no agent has news, so that a write which lands at once is
+// acknowledged in the same turn.
+func (h *handler) Step(now clock.Time) (next clock.Time) {
+	for first := true; ; first = false {
+		next, h.failure = h.rack.Advance(h.changed)
+		stepped := false
+		for i := range h.agents {
+			a := &h.agents[i]
+			timedOut := first && a.due <= now // later rounds are for news alone, or they might never end
+			if a.due == 0 || timedOut {
+				a.step(now)
+				stepped = true
+			}
+			next = min(next, a.due)
+		}
+		if !stepped || h.failure != nil {
+			return next
+		}
+	}
+}
+
+func (h *handler) changed(index int) { h.agents[index].due = 0 }
+
+// step takes the device's clock to run at the rack's rate. If it drifts, the next step
+// is out by a few percent of the wait, which is at most the time between samples.
+func (a *hosted) step(now clock.Time) {
+	a.due = a.Step()
+	if a.due != clock.Never {
+		a.due = now.Add(max(a.due.Sub(a.clock.Now()), 0))
+	}
 }

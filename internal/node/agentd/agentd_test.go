@@ -2,7 +2,7 @@ package agentd
 
 import (
 	"context"
-	"io"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"strings"
@@ -12,6 +12,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/datagram"
@@ -108,53 +109,18 @@ func grantAndInspect(t *testing.T, dir string, config Config) {
 	}
 }
 
-type lastReport struct{ wire.Report }
+type rejecting struct{ device.Device }
 
-func (r *lastReport) Send(_ netip.AddrPort, m wire.Message) { r.Report = *m.(*wire.Report) }
-
-// calledHandler returns a handler of one node, n7, which has answered a call.
-func calledHandler(t *testing.T, log io.Writer) (*handler, *lastReport) {
-	sheet := datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}
-	rack, err := hardware.Open(hardware.Config{Dir: t.TempDir(), Nodes: []hardware.Node{{Name: "n7", Sheet: sheet, Demand: model.Steady(3000)}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(rack.Close)
-	h, out := &handler{rack: rack, failures: &failures{log: slog.New(slog.NewTextHandler(log, nil)), nodes: []Node{{Name: "n7"}}}}, &lastReport{}
-	h.start(h.nodes, nil, out)
-	h.Receive(0, loopback, &wire.Call{Node: "n7", Fence: fence})
-	return h, out
-}
-
-// The grant's storage is used again, as a decoder's is.
-func TestGrantsThatWaitAreDeliveredWholeAndBeforeALaterCall(t *testing.T) {
-	h, out := calledHandler(t, io.Discard)
-	g := wire.Grant{
-		Node: "n7", Run: out.Run, Fence: fence, Floor: 1200, Anchor: out.Clock, Until: out.Clock.Add(time.Hour),
-		Dating: wire.Dating{Earliest: 2000, Latest: 2001}, Stays: []wire.Stay{{Job: 5, From: 1000}},
-	}
-	for range maxGrants + 2 {
-		g.Seq, g.Headroom = g.Seq+1, g.Headroom+1
-		h.Receive(0, loopback, &g)
-	}
-	g.Headroom, g.Stays[0].Job = 0, 6
-	h.Receive(0, loopback, &wire.Call{Node: "n7", Fence: lease.Fence{Epoch: 2}})
-	if out.Fence.Epoch != 2 || out.Holding != maxGrants+2 || len(out.Tallies) != 1 || out.Tallies[0].Job != 5 {
-		t.Errorf("answered with %+v", out.Report)
-	}
-}
+func (rejecting) Write(device.Setting) (uint64, error) { return 1, errors.New("out of range") }
 
 func TestAFailedWriteIsLoggedButNotEveryTime(t *testing.T) {
 	var log strings.Builder
-	h, out := calledHandler(t, &log)
-	for seq := range uint64(3) {
-		h.Receive(0, loopback, &wire.Grant{
-			Node: "n7", Run: out.Run, Fence: fence, Seq: seq + 1, Floor: 1200, Headroom: 2000 + power.Watts(seq), Anchor: out.Clock, Until: out.Clock.Add(time.Hour),
-		})
-		h.Step(h.Now())
+	d := logged{rejecting{}, 0, &failures{log: slog.New(slog.NewTextHandler(&log, nil)), nodes: []Node{{Name: "n7"}}}}
+	for range 3 {
+		_, _ = d.Write(device.Setting{})
 	}
-	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, `node=n7 error="a cap of`) || h.unlogged != 2 {
-		t.Errorf("logged %q, and left out %d", text, h.unlogged)
+	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, `node=n7 error="out of range"`) {
+		t.Errorf("logged %q", text)
 	}
 }
 

@@ -30,10 +30,6 @@ type Reading struct {
 	Draw      power.Watts // the mean over the sensor's window
 	Throttled bool        // the node would have drawn more; never set by a sensor that has no flag
 	At        clock.Time  // when it was sampled; 0 if there is no sample yet
-
-	// Tied is how much more than its draw a node made of parts needs in its setting. An idle
-	// part ties up its lowest limit, and each is left a cushion.
-	Tied power.Watts
 }
 
 // Device is one node's power hardware, as the lease loop sees it: no call blocks.

@@ -132,7 +132,10 @@ func (d *driven) change(ctx context.Context, name string, call func(context.Cont
 // retry repeats a call until it succeeds.
 func (d *driven) retry(ctx context.Context, name string, call func(context.Context) error) {
 	for ctx.Err() == nil && !d.try(ctx, name, call) {
-		clock.Sleep(ctx, retryGap)
+		select {
+		case <-time.After(retryGap):
+		case <-ctx.Done():
+		}
 	}
 	d.events.Wake()
 }

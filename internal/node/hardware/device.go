@@ -1,14 +1,12 @@
 package hardware
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/warm"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/protocol/wire"
@@ -19,7 +17,6 @@ type Node struct {
 	Name   string
 	Sheet  datasheet.Sheet
 	Demand model.Demand
-	Shadow bool // it holds its settings, and draws as if it had none
 
 	// Dial is nil for a clock that does not drift. It must know the drift in advance,
 	// because a deadline is converted when it is written.
@@ -30,7 +27,6 @@ type Node struct {
 type Device struct {
 	node      Node
 	rack      *Rack
-	index     int // in the rack
 	lock      int
 	registers *registers
 	history   *history // nil if the node forgets a setting as soon as it falls
@@ -39,7 +35,6 @@ type Device struct {
 	write, extension request
 
 	landed  model.Write // as the file has it
-	flips   uint64      // likewise
 	latest  clock.Time  // the highest reading of the device's clock
 	sampled clock.Time  // when sample was taken, in true time
 	sample  device.Reading
@@ -62,9 +57,9 @@ func (d *Device) resume(logged int64) (err error) {
 	if d.history, err = openHistory(historyPath(d.rack.config.Dir, d.node.Name), d.node.Sheet.Timing, rebooted); err != nil {
 		return err
 	}
-	d.landed, d.flips = d.registers.inForce().write(), d.registers.flips.Load()
+	d.landed = d.registers.inForce().write()
 	config := model.Config{Device: d.node.Sheet.Device, Dial: d.node.Dial, Demand: d.node.Demand, Seed: digest(d.node.Name)}
-	d.model = d.history.replay(config, d.flips, d.landed, d.rack.now)
+	d.model = d.history.replay(config, d.registers.flips.Load(), d.landed, d.rack.now)
 	return nil
 }
 
@@ -77,22 +72,11 @@ func (d *Device) Now() clock.Time {
 
 // Describe implements device.Device.
 func (d *Device) Describe() datasheet.Hardware {
-	return datasheet.Hardware{ID: d.registers.id().Load(), Sheet: d.node.Sheet, Guard: datasheet.Guard{Shadow: d.node.Shadow}}
+	return datasheet.Hardware{ID: d.registers.id().Load(), Sheet: d.node.Sheet}
 }
 
-// Sense implements device.Device. The sample is worked out only now, so that a rack's
-// samples and its agents' steps take one pass through their memory and not two.
-func (d *Device) Sense() device.Reading {
-	if at := d.rack.sensors[d.index].sampled; at != d.sampled {
-		hold := d.registers.heldAt()
-		if d.node.Shadow {
-			hold = cmp.Or(hold, d.node.Sheet.Max)
-		}
-		d.model.Hold(0, hold)
-		d.sampled, d.sample = at, d.model.Sample(at)
-	}
-	return d.sample
-}
+// Sense implements device.Device.
+func (d *Device) Sense() device.Reading { return d.sample }
 
 // Read implements device.Device.
 func (d *Device) Read() (device.Setting, uint64) { return d.landed.Setting, d.landed.Serial }
@@ -119,7 +103,7 @@ func (d *Device) ask(r *request, serial uint64, s device.Setting) error {
 	if len(s.Enclave) > wire.MaxName {
 		return fmt.Errorf("the enclave's name is over %d bytes", wire.MaxName)
 	}
-	*r, d.rack.due, d.rack.dues[d.index] = request{model.Write{Setting: s, Serial: serial}, true}, 0, 0
+	*r, d.rack.due = request{model.Write{Setting: s, Serial: serial}, true}, 0
 	return nil
 }
 
@@ -143,23 +127,17 @@ func (d *Device) prepare(now clock.Time) (landed bool) {
 		return false
 	}
 	d.registers.spare().fill(d.model.Landed(), d.model.Expires())
-	d.history.add(d.flips+1, now, d.model.Expires(), d.model.Landed().Setting)
+	d.history.add(d.registers.flips.Load()+1, now, d.model.Expires(), d.model.Landed().Setting)
 	return true
 }
 
-// Warm loads what an agent's calls use.
-func (d *Device) Warm(depth warm.Depth) {
-	if depth == warm.Own {
-		warm.Up(d)
-		return
+// refresh takes the newest sample that is due, and returns when the next is.
+func (d *Device) refresh() (fresh bool, next clock.Time) {
+	period := d.node.Sheet.Sample
+	if now := d.rack.now; now >= d.sampled.Add(period) {
+		d.sampled, fresh = now-(now-d.sampled)%clock.Time(period), true
+		d.model.Hold(d.registers.heldAt())
+		d.sample = d.model.Sample(d.sampled)
 	}
-	warm.Keep(byte(d.registers.issued) + byte(d.registers.heldAt()) + byte(d.rack.sensors[d.index].sampled) + d.model.Warm())
-}
-
-// warmLanding loads what prepare uses.
-func (d *Device) warmLanding(depth warm.Depth) {
-	if d.Warm(depth); depth == warm.Pointed {
-		warm.Up(d.registers)
-		d.history.warm(d.flips + 1)
-	}
+	return fresh, d.sampled.Add(period)
 }

@@ -72,7 +72,9 @@ func (d *driver) await(ctx context.Context, left func(*Device) time.Duration) er
 		if err := d.use(func(dev *Device) error { wait = left(dev); return nil }); err != nil || wait <= 0 {
 			return err
 		}
-		if !clock.Sleep(ctx, wait) {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
@@ -82,10 +84,10 @@ func (d *driver) Describe() datasheet.Hardware { return d.hardware }
 
 func (d *driver) Sample(ctx context.Context) (reading device.Reading, err error) {
 	err = d.await(ctx, func(dev *Device) time.Duration {
-		if reading = dev.Sense(); dev.sampled == d.sampled {
+		if dev.sampled == d.sampled {
 			return max(dev.rack.sampling.Sub(dev.rack.now), 1)
 		}
-		d.sampled = dev.sampled
+		d.sampled, reading = dev.sampled, dev.Sense()
 		return 0
 	})
 	return reading, err

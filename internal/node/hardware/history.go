@@ -10,7 +10,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/warm"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 )
@@ -57,13 +56,6 @@ func openHistory(path string, timing datasheet.Timing, rebooted bool) (*history,
 func (h *history) add(flips uint64, at, expires clock.Time, s device.Setting) {
 	if h != nil {
 		h.landings[flips%historyLength] = landing{at, expires, s.Cap, s.Floor}
-	}
-}
-
-// warm loads what add will change.
-func (h *history) warm(flips uint64) {
-	if h != nil {
-		warm.Up(&h.landings[flips%historyLength])
 	}
 }
 

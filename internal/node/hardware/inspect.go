@@ -72,7 +72,7 @@ func inspectBy(uptime clock.Clock, dir, node string) (State, error) {
 		config.Settle = past.settle
 	}
 	m := past.replay(config, r.flips.Load(), inForce, now)
-	m.Hold(0, r.heldAt())
+	m.Hold(r.heldAt())
 	return State{
 		Node: node, Setting: cmp.Or(r.heldAt(), m.Setting(now)), Cap: inForce.Cap, Floor: inForce.Floor,
 		LeftUS:  max(0, s.expires.Sub(now)).Microseconds(),

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/warm"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 )
@@ -44,26 +43,7 @@ type Rack struct {
 	due      clock.Time // when a write next lands or sets out
 	sampling clock.Time // when a sample is next taken
 	landed   clock.Time // when writes last landed
-	ready    []int      // scratch space
-	landing  []*Device  // scratch space
-
-	// Each device's part in due and in sampling, so that Advance need not visit them all.
-	dues    clock.Dues
-	sensors []sensor
-}
-
-// sensor times one device's samples, in true time.
-type sensor struct {
-	period  time.Duration
-	sampled clock.Time
-}
-
-// refresh moves on to the newest sample that is due, and reports whether there is one.
-func (s *sensor) refresh(now clock.Time) (fresh bool) {
-	if fresh = now >= s.sampled.Add(s.period); fresh {
-		s.sampled = now - (now-s.sampled)%clock.Time(s.period)
-	}
-	return fresh
+	landing  []int      // scratch space
 }
 
 var _ device.Rack = (*Rack)(nil)
@@ -89,9 +69,8 @@ func openInStepWith(name string, config Config) (*Rack, error) {
 	}
 	for _, d := range r.devices {
 		period := d.node.Sheet.Sample
-		s := sensor{period, clock.Time(digest(name) % uint64(period)).Add(-2 * period)}
-		s.refresh(r.now)
-		r.sensors = append(r.sensors, s)
+		d.sampled = clock.Time(digest(name) % uint64(period)).Add(-2 * period)
+		d.refresh()
 	}
 	return r, nil
 }
@@ -128,11 +107,11 @@ func (r *Rack) add(node Node) (err error) {
 	if node.Dial == nil {
 		node.Dial = model.Exact{}
 	}
-	d, path := &Device{node: node, rack: r, index: len(r.devices)}, Path(r.config.Dir, node.Name)
+	d, path := &Device{node: node, rack: r}, Path(r.config.Dir, node.Name)
 	if d.lock, err = lock(path); err != nil {
 		return err
 	}
-	r.devices, r.dues = append(r.devices, d), append(r.dues, clock.Never)
+	r.devices = append(r.devices, d)
 	d.registers, err = mapFile[registers](path)
 	return err
 }
@@ -172,12 +151,12 @@ func (r *Rack) Advance(changed func(index int)) (next clock.Time, err error) {
 	}
 	if r.now >= r.sampling {
 		r.sampling = clock.Never
-		for i := range r.sensors {
-			s := &r.sensors[i]
-			if s.refresh(r.now) {
+		for i, d := range r.devices {
+			fresh, next := d.refresh()
+			r.sampling = min(r.sampling, next)
+			if fresh {
 				changed(i)
 			}
-			r.sampling = min(r.sampling, s.sampled.Add(s.period))
 		}
 	}
 	return min(r.due, r.sampling), r.failure
@@ -191,29 +170,24 @@ func (r *Rack) land(changed func(index int)) error {
 	for r.log != nil && r.now.Sub(r.landed) < time.Microsecond { // the record's resolution
 		r.Now()
 	}
-	r.landed, r.landing = r.now, r.landing[:0]
-	r.ready, r.due = r.dues.Split(r.now, r.ready[:0])
-	for _, i := range r.ready {
-		r.landing = append(r.landing, r.devices[i])
-	}
-	prepared := r.landing[:0]
-	warm.Each(r.landing, (*Device).warmLanding, func(_ int, d *Device) {
+	r.landed, r.due, r.landing = r.now, clock.Never, r.landing[:0]
+	for i, d := range r.devices {
 		if d.prepare(r.now) {
-			prepared = append(prepared, d)
+			r.landing = append(r.landing, i)
 		}
-		r.dues[d.index] = d.model.Due()
 		r.due = min(r.due, d.model.Due())
-	})
-	r.landing = prepared
+	}
 	if len(r.landing) == 0 {
 		return nil
 	}
 	if err := r.record(); err != nil {
 		return err
 	}
-	for _, d := range r.landing {
-		d.flips, d.landed = d.registers.flips.Add(1), d.model.Landed()
-		changed(d.index)
+	for _, i := range r.landing {
+		d := r.devices[i]
+		d.registers.flips.Add(1)
+		d.landed = d.model.Landed()
+		changed(i)
 	}
 	// An agent counts a cut's settling from the time at which it first sees the cut. After
 	// a pause in here, the last reading would be from before the cut was in force.
@@ -225,7 +199,8 @@ func (r *Rack) record() error {
 	if r.log == nil {
 		return nil
 	}
-	for _, d := range r.landing {
+	for _, i := range r.landing {
+		d := r.devices[i]
 		row := Row{At: r.now, Node: d.node.Name, Setting: d.model.Landed().Setting, Expires: d.model.Expires()}
 		d.registers.spare().rowEnd.Store(r.log.add(row))
 	}

@@ -1,8 +1,6 @@
 package hardware
 
 import (
-	"wattlease/internal/base/text"
-
 	"cmp"
 	"errors"
 	"fmt"
@@ -68,7 +66,7 @@ func (t Trace) From(start clock.Time) model.Demand {
 
 // LoadTrace reads rows of a time and a demand, such as "1.5s, 3.1kW". Bare numbers
 // are seconds and watts, and times count from the first row's.
-func LoadTrace(path string) (Trace, error) { return text.ReadFile(path, readTrace) }
+func LoadTrace(path string) (Trace, error) { return table.ReadFile(path, readTrace) }
 
 func readTrace(r io.Reader) (Trace, error) {
 	// Other names may stand for other units.

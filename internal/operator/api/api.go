@@ -17,9 +17,7 @@ const HeaderDirect = "Wattlease-Direct"
 
 // HeaderWaited gives the milliseconds for which a client has been trying a call. A job's notice is
 // dated that much earlier, up to MaxWaited, so that an election does not shift the job's energy.
-// HeaderDate gives its date in Unix milliseconds, by the clock of Health.Time. That counts if it is earlier still, by up to as much.
 const (
-	HeaderDate   = "Wattlease-Date-Ms"
 	HeaderWaited = "Wattlease-Waited-Ms"
 	MaxWaited    = 30_000
 )
@@ -73,32 +71,28 @@ type Health struct {
 	Leading bool   `json:"leading"`
 	Created bool   `json:"created" doc:"It holds a cluster that has been created or restored"`
 	Roots   []Root `json:"roots"`
-
-	Time time.Time `json:"time,omitzero" doc:"By the clock that dates job notices"`
 }
 
 // The states of a root replica.
 const (
-	RootLeader     = "leader"
-	RootFollower   = "follower"
-	RootRecovering = "recovering" // running, but not caught up
-	RootMissing    = "missing"
-	RootForeign    = "foreign" // its disk holds another cluster
+	RootLeader       = "leader"
+	RootFollower     = "follower"
+	RootRecovering   = "recovering" // running, but not caught up
+	RootMissing      = "missing"
+	RootForeign      = "foreign"       // its disk holds another cluster
+	RootOtherVersion = "other-version" // it runs a version that this root cannot talk to
 )
 
 // Root is one replica, as another sees it.
 type Root struct {
 	ID      int    `json:"id"`
 	Address string `json:"address"`
-	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign"`
+	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign,other-version"`
 	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
 	Version string `json:"version,omitempty" doc:"Of its program. The leader asks the others every 5 s"`
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
-
-	RecordsUnsaved bool `json:"records_unsaved,omitempty" doc:"It cannot write its records of jobs. The leader asks the others every 5 s"`
-	RecordsLost    bool `json:"records_lost,omitempty" doc:"Its records of jobs are damaged or missing, and no root that answers has them"`
 }
 
 // Account is a token without its secret.

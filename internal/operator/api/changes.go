@@ -1,7 +1,6 @@
 package api
 
 import (
-	"reflect"
 	"time"
 
 	"wattlease/internal/base/datasheet"
@@ -15,60 +14,40 @@ type Change struct {
 	DryRun     bool   `json:"dry_run,omitempty" doc:"Check and preview the change, and save nothing"`
 }
 
-// Request is the body of any change. Each embeds a Change, whose tags give its path and its summary in the schema.
-type Request interface{ Common() Change }
-
 // Common returns the part that all changes share.
-func (c Change) Common() Change { return c }
-
-// Route returns where a request is posted, and what it does.
-func Route(r Request) (path, summary string) {
-	field, _ := reflect.TypeOf(r).FieldByName("Change")
-	return field.Tag.Get("post"), field.Tag.Get("summary")
-}
-
-// With returns a copy of a request that has another common part.
-func With(r Request, common Change) Request {
-	original := reflect.Indirect(reflect.ValueOf(r)) // a pointer to a request has its methods too
-	changed := reflect.New(original.Type()).Elem()
-	changed.Set(original)
-	changed.FieldByName("Change").Set(reflect.ValueOf(common))
-	return changed.Interface().(Request)
-}
+func (c *Change) Common() *Change { return c }
 
 // SetCap changes the machine's cap.
 type SetCap struct {
-	Change      `post:"/v1/cap" summary:"Set the cap"`
+	Change
 	CapW        int64 `json:"cap_w"`
 	RampWPerMin int64 `json:"ramp_w_per_min,omitempty" minimum:"1" doc:"Go there at this rate, not at once"`
 }
 
 // SetFeed says what the building delivers. No cap may be higher.
 type SetFeed struct {
-	Change `post:"/v1/feed" summary:"Say what the building delivers, which no cap may pass"`
-	FeedW  int64 `json:"feed_w"`
+	Change
+	FeedW int64 `json:"feed_w"`
 }
 
 // SetFloor changes the floor of some nodes.
 type SetFloor struct {
-	Change `post:"/v1/floors" summary:"Set the floor of some nodes"`
+	Change
 	Nodes  string `json:"nodes" example:"n[0001-0064]"`
 	FloorW int64  `json:"floor_w"`
 }
 
 // Move puts nodes in an enclave. A new name makes one, and an emptied one ends.
 type Move struct {
-	Change `post:"/v1/nodes/move" summary:"Move nodes to an enclave, which may be new"`
-	Nodes  string `json:"nodes"`
-	To     string `json:"to" minLength:"1" maxLength:"63"`
+	Change
+	Nodes string `json:"nodes"`
+	To    string `json:"to" minLength:"1" maxLength:"63"`
 }
 
 // HardwareChange gives some of the fields of Hardware.
 type HardwareChange struct {
-	Type   string `json:"type,omitempty" maxLength:"63" doc:"A type in the roots' cluster file, or default. It gives the fields that are left out"`
 	MinW   int64  `json:"min_w,omitempty" minimum:"1" doc:"The lowest setting"`
 	MaxW   int64  `json:"max_w,omitempty" minimum:"1" doc:"The highest setting"`
-	BootW  int64  `json:"boot_w,omitempty" minimum:"1" doc:"The most that a real node draws from a reset until its guard has run. No floor is lower"`
 	Device Device `json:"device,omitempty" maxLength:"200" doc:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms"`
 }
 
@@ -84,81 +63,68 @@ func (d *Device) UnmarshalText(text []byte) error {
 
 // SetNodes changes what is registered of some nodes' hardware. What it leaves out stays.
 type SetNodes struct {
-	Change `post:"/v1/nodes/set" summary:"Change the range or the device that is registered for nodes"`
-	Nodes  string `json:"nodes"`
+	Change
+	Nodes string `json:"nodes"`
 	HardwareChange
 }
 
 // NodesOff says that some nodes have been powered down.
 type NodesOff struct {
-	Change `post:"/v1/nodes/off" summary:"Say that nodes are powered down, which frees their floors"`
-	Nodes  string `json:"nodes" doc:"They may also be removed or unknown ones whose floors are reserved"`
-	Spare  bool   `json:"spare,omitempty" doc:"Only the machines under these names that get no lease are down; the nodes stay on"`
+	Change
+	Nodes string `json:"nodes" doc:"They may also be removed or unknown ones whose floors are reserved"`
+	Spare bool   `json:"spare,omitempty" doc:"Only the machines under these names that get no lease are down; the nodes stay on"`
 }
 
 // NodesOn says that some nodes which are off are about to be powered up.
 type NodesOn struct {
-	Change `post:"/v1/nodes/on" summary:"Reserve the floors of nodes that are off, before they are powered"`
-	Nodes  string `json:"nodes"`
+	Change
+	Nodes string `json:"nodes"`
 }
 
-// AddNodes registers nodes, each with its lowest setting as its floor. What it does not say of their
-// hardware is as the cluster file had it. Where nodes differ in range, it needs a type or a whole range.
+// AddNodes registers nodes, each with its lowest setting as its floor. What it does
+// not say of their hardware is as the cluster file had it.
 type AddNodes struct {
-	Change `post:"/v1/nodes/add" summary:"Register nodes"`
-	Nodes  string `json:"nodes"`
+	Change
+	Nodes string `json:"nodes"`
 	HardwareChange
 	To string `json:"to,omitempty" maxLength:"63" doc:"Their enclave; by default the root chooses"`
 }
 
 // RemoveNodes gives up nodes. The floor of one that is not off stays reserved.
 type RemoveNodes struct {
-	Change `post:"/v1/nodes/remove" summary:"Give up nodes; each keeps its floor until it is off"`
-	Nodes  string `json:"nodes"`
-}
-
-// ShadowNodes says that nodes are meant to be in shadow, which makes the cap and their circuits advisory.
-type ShadowNodes struct {
-	Change `post:"/v1/nodes/shadow" summary:"Say that nodes are meant to be in shadow, which makes the cap and their circuits advisory"`
-	Nodes  string `json:"nodes" doc:"Each is in shadow, or has never been heard"`
+	Change
+	Nodes string `json:"nodes"`
 }
 
 // RevokeKeys ends some nodes' keys. They stay at their floors until they have new ones.
 type RevokeKeys struct {
-	Change `post:"/v1/nodes/revoke-key" summary:"End nodes' keys; each keeps its floor and gets no lease"`
-	Nodes  string `json:"nodes" doc:"They may also be removed or unknown ones whose floors are reserved"`
+	Change
+	Nodes string `json:"nodes" doc:"They may also be removed or unknown ones whose floors are reserved"`
 }
 
 // RotateKey ends a node's key, and asks for a new one.
 type RotateKey struct {
-	Change `post:"/v1/nodes/rotate-key" summary:"End a node's key, and get a new one"`
-	Node   string `json:"node" maxLength:"63" pattern:"^[^\\[\\],\\s]+$" patternDescription:"one node's name"`
-}
-
-// CreateEnclave is Move to a name that must be new.
-type CreateEnclave struct {
-	Change `post:"/v1/enclaves/create" summary:"Move nodes to an enclave that must be new"`
-	Nodes  string `json:"nodes"`
-	To     string `json:"to" minLength:"1" maxLength:"63"`
+	Change
+	Node string `json:"node" maxLength:"63" pattern:"^[^\\[\\],\\s]+$" patternDescription:"one node's name"`
 }
 
 // SplitEnclave moves the second half of an enclave to a new one.
 type SplitEnclave struct {
-	Change  `post:"/v1/enclaves/split" summary:"Move half of an enclave to a new one"`
+	Change
 	Enclave string `json:"enclave" minLength:"1" maxLength:"63"`
 	To      string `json:"to" minLength:"1" maxLength:"63"`
 }
 
 // MergeEnclaves moves all nodes of some enclaves into another.
 type MergeEnclaves struct {
-	Change   `post:"/v1/enclaves/merge" summary:"Move whole enclaves into another"`
+	Change
 	Enclaves []string `json:"enclaves" minItems:"1" maxItems:"8"`
 	To       string   `json:"to" minLength:"1" maxLength:"63"`
 }
 
 // EndEnclave spreads an enclave's nodes over the others.
 type EndEnclave struct {
-	Change  `post:"/v1/enclaves/end" summary:"Spread an enclave over the others"`
+	Change
 	Enclave string `json:"enclave" minLength:"1" maxLength:"63"`
 }
 
@@ -171,33 +137,33 @@ type ListedCircuit struct {
 
 // AddCircuit gives some registered nodes a limit of their own.
 type AddCircuit struct {
-	Change `post:"/v1/circuits/add" summary:"Give some nodes a limit of their own"`
+	Change
 	ListedCircuit
 }
 
 // SetLimit changes a circuit's limit.
 type SetLimit struct {
-	Change `post:"/v1/circuits/set" summary:"Set a circuit's limit"`
+	Change
 	Name   string `json:"name" minLength:"1" maxLength:"63"`
 	LimitW int64  `json:"limit_w"`
 }
 
 // RemoveCircuit ends a circuit. Those inside it stay.
 type RemoveCircuit struct {
-	Change `post:"/v1/circuits/remove" summary:"End a circuit; those inside it stay"`
-	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Change
+	Name string `json:"name" minLength:"1" maxLength:"63"`
 }
 
 // ImportCircuits adds circuits, and gives those that exist the listed nodes and limits.
 type ImportCircuits struct {
-	Change   `post:"/v1/circuits/import" summary:"Add and change many circuits as one change"`
+	Change
 	Circuits []ListedCircuit `json:"circuits" minItems:"1" maxItems:"10000"`
 	Prune    bool            `json:"prune,omitempty" doc:"Remove the circuits that are not listed"`
 }
 
 // ConfirmCircuits says that the circuits are as they should be after a recovery.
 type ConfirmCircuits struct {
-	Change `post:"/v1/circuits/confirm" summary:"Say that the circuits are right after a recovery"`
+	Change
 }
 
 // JobNotice names a running job.
@@ -206,8 +172,6 @@ type JobNotice struct {
 	Name     string `json:"name,omitempty" maxLength:"256"`
 	Nodes    string `json:"nodes"`
 	Priority string `json:"priority,omitempty" enum:"high,normal,low" doc:"normal by default"`
-	Cores    uint32 `json:"cores,omitempty" maximum:"100000000" doc:"On all its nodes together. Jobs that share a node divide its energy by their cores a node"`
-	Number   uint32 `json:"number,omitempty" doc:"By which an array's task is found too: its SLURM_JOB_ID"`
 	JobOwner
 }
 
@@ -221,34 +185,34 @@ type JobOwner struct {
 
 // StartJob announces a job. A node that jobs share is served at the highest of their priorities.
 type StartJob struct {
-	Change `post:"/v1/jobs/start" summary:"Announce a job's start"`
+	Change
 	JobNotice
 }
 
 // EndJob announces a job's end. Ending a job that is not known succeeds.
 type EndJob struct {
-	Change `post:"/v1/jobs/end" summary:"Announce a job's end"`
-	ID     string `json:"id" minLength:"1" maxLength:"128"`
+	Change
+	ID string `json:"id" minLength:"1" maxLength:"128"`
 }
 
 // SetJobPriority gives a running job a priority that lasts until it ends, whatever
 // its scheduler says.
 type SetJobPriority struct {
-	Change   `post:"/v1/jobs/priority" summary:"Give a running job a priority that lasts"`
+	Change
 	ID       string `json:"id" minLength:"1" maxLength:"128"`
 	Priority string `json:"priority" enum:"high,normal,low"`
 }
 
 // ReconcileJobs replaces the list of running jobs.
 type ReconcileJobs struct {
-	Change `post:"/v1/jobs/reconcile" summary:"Replace the list of running jobs"`
-	Jobs   []JobNotice `json:"jobs"`
-	AsOf   uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
+	Change
+	Jobs []JobNotice `json:"jobs"`
+	AsOf uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
 }
 
 // CreateToken makes an account.
 type CreateToken struct {
-	Change `post:"/v1/tokens/create" summary:"Make an account"`
+	Change
 	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
 	Role   string `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
@@ -258,8 +222,8 @@ type CreateToken struct {
 
 // RevokeToken ends an account.
 type RevokeToken struct {
-	Change `post:"/v1/tokens/revoke" summary:"End an account"`
-	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Change
+	Name string `json:"name" minLength:"1" maxLength:"63"`
 }
 
 // Saved answers a change that a majority of roots has on disk, or a dry run.
@@ -301,12 +265,11 @@ type Progress struct {
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect. It will never be enforced"`
 	Lost       bool   `json:"lost,omitempty" doc:"The roots lost it, and replaced_by is their recovery"`
 	Forgotten  bool   `json:"forgotten,omitempty" doc:"It was either enforced or replaced. It has left the history, or is from version 0.1.0, which kept no record of that"`
-	Advisory   bool   `json:"advisory,omitempty" doc:"It is of an advisory limit, so it will never be called enforced. Any other limits that it set are"`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"The nodes that it waits for"`
 }
 
 // Done reports whether there is nothing left to wait for.
-func (p Progress) Done() bool { return p.Enforced || p.Advisory || p.ReplacedBy != 0 || p.Forgotten }
+func (p Progress) Done() bool { return p.Enforced || p.ReplacedBy != 0 || p.Forgotten }
 
 // Entry is one request in the history.
 type Entry struct {
@@ -319,7 +282,6 @@ type Entry struct {
 	Refusal  string    `json:"refusal,omitempty" doc:"Why it was refused; empty if it was saved"`
 
 	ReplacedBy uint64 `json:"replaced_by,omitempty" doc:"The revision that replaced it before it took effect"`
-	Advisory   bool   `json:"advisory,omitempty" doc:"It is of a limit that was advisory"`
 	Was        string `json:"was,omitempty" doc:"What it replaced, in words"`
 	Event      bool   `json:"event,omitempty" doc:"Nobody asked for it. Its action is election, takeover, fall or return"`
 }
@@ -335,6 +297,5 @@ type HistoryQuery struct {
 	Limit  int       `query:"limit" default:"50" minimum:"1" maximum:"26000"`
 	Before uint64    `query:"before" doc:"Only entries with a lower revision"`
 	Since  time.Time `query:"since" doc:"Only entries from this time on"`
-	Until  time.Time `query:"until" doc:"Only entries before this time"`
 	Who    string    `query:"who" maxLength:"64" doc:"Only those of this token's name, or of 'the cluster'"`
 }

@@ -11,12 +11,9 @@ type Circuit struct {
 
 	LimitW    int64 `json:"limit_w" doc:"As last saved"`
 	EnforcedW int64 `json:"enforced_w" doc:"The most that its nodes can be set to now. The limit is enforced only while this is not above limit_w"`
-	Unsensed  bool  `json:"unsensed,omitempty" doc:"Its limit is not yet enforced, since the sensors have yet to show that the devices obey it"`
 	FloorsW   int64 `json:"floors_w" doc:"Reserved for floors"`
 	HeldW     int64 `json:"held_w" doc:"The most that its nodes may have above their floors"`
 	Usage
-	Advisory *Advisory `json:"advisory,omitempty" doc:"Set while its limit is not enforced because nodes are in shadow"`
-
 	MarginW int64 `json:"margin_w" doc:"limit_w less draw_w. The true margin may be up to unmeasured_w more"`
 	Binds   bool  `json:"binds" doc:"Its own limit holds some of its nodes under their wants"`
 }

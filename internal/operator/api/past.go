@@ -5,11 +5,7 @@ import "time"
 // JobReport says what a job got.
 type JobReport struct {
 	JobRun
-	Earlier []JobRun `json:"earlier,omitempty" doc:"Up to 19 earlier runs, as when it was suspended or requeued; the newest first"`
-	Total   *JobRun  `json:"total,omitempty" doc:"The sum of its last 10,000 runs. Absent if it has had only one"`
-	Runs    int      `json:"runs,omitempty" doc:"How many total sums"`
-	Others  []JobRun `json:"others,omitempty" doc:"Up to 19 runs of older jobs that had this id, and another user or account"`
-	Parts   []JobRun `json:"parts,omitempty" doc:"For a whole array or heterogeneous job: the runs of its tasks or components, which the other fields sum"`
+	Earlier []JobRun `json:"earlier,omitempty" doc:"Earlier runs under this id, as when it was suspended or requeued; the newest first"`
 }
 
 // JobRun is what a job got between one start and one end. Its seconds are means over its nodes.
@@ -34,50 +30,16 @@ type JobRun struct {
 
 	ThrottledS  float64 `json:"throttled_s"`
 	ThrottledBy []Hold  `json:"throttled_by" doc:"The longest first"`
-	WithheldJ   *int64  `json:"withheld_j" doc:"A rough estimate of what more it would have drawn with no limit, which no sensor can measure"`
-
-	WouldWithholdJ int64 `json:"would_withhold_j,omitempty" doc:"The part of energy_j that its nodes in shadow would not have got if they had enforced"`
-
-	WithheldRange *EnergyRange `json:"withheld_range,omitempty" doc:"Absent if nothing was measured, or an older agent or root counted some of it"`
-}
-
-// EnergyRange is what an estimated energy most likely lies between.
-type EnergyRange struct {
-	LeastJ int64 `json:"least_j" doc:"If its nodes wanted no more than they had been seen to draw"`
-	MostJ  int64 `json:"most_j" doc:"If they wanted their highest settings whenever they may have been throttled"`
+	WithheldJ   *int64  `json:"withheld_j" doc:"An estimate of what more it would have drawn with no limit, which errs high"`
 }
 
 // Hold is how long one thing throttled a job.
 type Hold struct {
-	Code    string  `json:"code" enum:"cap,limit,load,circuit,ramp,hold_off,catching_up,no_lease"`
+	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease"`
 	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
-	Load    string  `json:"load,omitempty" doc:"With the code load: the name of the largest"`
 	Circuit string  `json:"circuit,omitempty" doc:"With the code circuit: its name. Empty for all beyond the five that throttled the job most"`
 	Seconds float64 `json:"seconds"`
 	Text    string  `json:"text"`
-}
-
-// MaxEnded is the highest Limit of an EndedQuery.
-const MaxEnded = 10_000
-
-// EndedQuery picks jobs that have ended.
-type EndedQuery struct {
-	Name      string    `query:"name" maxLength:"256" doc:"A part of the job's name, with a to z in either case"`
-	User      string    `query:"user" maxLength:"64"`
-	Account   string    `query:"account" maxLength:"64"`
-	Partition string    `query:"partition" maxLength:"64"`
-	Since     time.Time `query:"since" doc:"Only jobs that ended from this time on"`
-	Until     time.Time `query:"until" doc:"Only jobs that ended before this time"`
-	Limit     int       `query:"limit" default:"50" minimum:"1" maximum:"10000"`
-	After     string    `query:"after" maxLength:"600" doc:"The next of an earlier answer"`
-}
-
-// EndedJobs lists jobs that have ended.
-type EndedJobs struct {
-	Jobs   []JobRun     `json:"jobs" doc:"The last to end is first. A job that was suspended or requeued has an item for each run"`
-	Next   string       `json:"next,omitempty" doc:"Set if there are more: ask again with it as after"`
-	Oldest string       `json:"oldest,omitempty" format:"date" doc:"Set if jobs that were asked for are no longer kept: the first day, in UTC, that is"`
-	Lost   []LostPeriod `json:"lost,omitempty" doc:"Periods in this time whose ended jobs the list may lack"`
 }
 
 // UsageQuery picks the jobs that ended on some days.
@@ -94,29 +56,18 @@ type UsageReport struct {
 	Until  string     `json:"until" format:"date"`
 	Oldest string     `json:"oldest,omitempty" format:"date" doc:"The first day that has any record"`
 	Rows   []UsageRow `json:"rows" doc:"The most energy first"`
-	Idle   UsageRow   `json:"idle" doc:"The nodes that had no job, on those days"`
-	Total  UsageRow   `json:"total" doc:"The sum of the rows and idle"`
 
-	Lost []LostPeriod `json:"lost,omitempty" doc:"Periods in these days whose ended jobs the rows may lack"`
-}
-
-// LostPeriod is a time of which no root that answers has the records, as after a restore.
-type LostPeriod struct {
-	From  time.Time `json:"from,omitzero" required:"false" doc:"Absent if all earlier records are lost"`
-	Until time.Time `json:"until"`
-	Text  string    `json:"text"`
+	Copying bool `json:"copying,omitempty" doc:"The leader has just started, and may lack records that other roots have"`
 }
 
 // UsageRow sums one name's jobs.
 type UsageRow struct {
 	Name   string `json:"name" doc:"Empty for the jobs that gave none"`
 	Others bool   `json:"others,omitempty" doc:"It stands for the names that there was no room for"`
-	Jobs   int64  `json:"jobs" doc:"A job with several runs counts on the day that its first one ends"`
+	Jobs   int64  `json:"jobs" doc:"Each run counts"`
 
 	EnergyJ   *int64 `json:"energy_j" doc:"As measured, which leaves out gap_node_s; null if nothing was"`
-	WithheldJ *int64 `json:"withheld_j" doc:"The sum of its jobs' rough estimates"`
-
-	WouldWithholdJ int64 `json:"would_withhold_j,omitempty" doc:"The part of energy_j that nodes in shadow would not have got if they had enforced"`
+	WithheldJ *int64 `json:"withheld_j" doc:"An estimate, which errs high"`
 
 	NodeS          float64 `json:"node_s" doc:"Seconds times nodes"`
 	ThrottledNodeS float64 `json:"throttled_node_s"`

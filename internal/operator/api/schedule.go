@@ -13,7 +13,7 @@ const CapRamp = "cap"
 
 // AddLimit holds the whole machine under a named limit for some time.
 type AddLimit struct {
-	Change `post:"/v1/limits/add" summary:"Hold the machine under a named limit for some time"`
+	Change
 	Name   string `json:"name" minLength:"1" maxLength:"63"`
 	LimitW int64  `json:"limit_w"`
 
@@ -52,19 +52,18 @@ func (r *AddLimit) Check() error {
 
 // RemoveLimit ends a named limit. One with a ramp is left at that rate, unless it is removed again.
 type RemoveLimit struct {
-	Change `post:"/v1/limits/remove" summary:"End a named limit"`
-	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Change
+	Name string `json:"name" minLength:"1" maxLength:"63"`
 }
 
 // ConfirmLimits says that the limits, the loads and the ramp are as they should be after a recovery.
 type ConfirmLimits struct {
-	Change `post:"/v1/limits/confirm" summary:"Say that the limits and loads are right after a recovery"`
+	Change
 }
 
-// SetLoad gives a meter's reading of another load on the feed. What it leaves out stays as it is, and so do
-// the TTL and the fallback of a load that has one, if a meter's token sends it.
+// SetLoad gives a meter's reading of another load on the feed. What it leaves out stays as it is.
 type SetLoad struct {
-	Change    `post:"/v1/loads/set" summary:"Give a meter's reading of another load on the feed"`
+	Change
 	Name      string `json:"name" minLength:"1" maxLength:"63"`
 	LoadW     int64  `json:"load_w" minimum:"0"`
 	TTLS      *int64 `json:"ttl_s,omitempty" minimum:"0" doc:"Seconds that a reading lasts; 0 for ever"`
@@ -73,13 +72,13 @@ type SetLoad struct {
 
 // RemoveLoad forgets a load.
 type RemoveLoad struct {
-	Change `post:"/v1/loads/remove" summary:"Forget a load"`
-	Name   string `json:"name" minLength:"1" maxLength:"63"`
+	Change
+	Name string `json:"name" minLength:"1" maxLength:"63"`
 }
 
-// SetRamp bounds how fast the sum of the settings may rise.
+// SetRamp bounds how fast the machine's draw may rise.
 type SetRamp struct {
-	Change      `post:"/v1/ramp" summary:"Bound how fast the sum of the settings may rise"`
+	Change
 	RampWPerMin int64 `json:"ramp_w_per_min" minimum:"0" doc:"0 for no bound"`
 }
 
@@ -87,7 +86,7 @@ type SetRamp struct {
 type Schedule struct {
 	Limits      []NamedLimit `json:"limits" doc:"In effect or still to come, by start"`
 	Loads       []Load       `json:"loads"`
-	RampWPerMin int64        `json:"ramp_w_per_min,omitempty" doc:"How fast the sum of the settings may rise"`
+	RampWPerMin int64        `json:"ramp_w_per_min,omitempty" doc:"How fast the machine's draw may rise"`
 	Ramping     bool         `json:"ramping,omitempty" doc:"That holds nodes back now"`
 }
 
@@ -128,8 +127,7 @@ type NamedLimit struct {
 type Load struct {
 	Name      string    `json:"name"`
 	LoadW     int64     `json:"load_w" doc:"What is taken off the cap for it now"`
-	ReadingW  int64     `json:"reading_w" doc:"The last that was believed"`
-	DoubtedW  *int64    `json:"doubted_w,omitempty" doc:"The meter's latest reading, if it fell too far to be believed yet"`
+	ReadingW  int64     `json:"reading_w"`
 	Read      time.Time `json:"read" doc:"When that reading came"`
 	TTLS      int64     `json:"ttl_s,omitempty"`
 	FallbackW int64     `json:"fallback_w,omitempty"`

@@ -20,30 +20,8 @@ type Cap struct {
 	LoadsW       int64  `json:"loads_w,omitempty" doc:"What other loads take"`
 	FallingToW   int64  `json:"falling_to_w,omitempty" doc:"The lower cap that a ramp is on its way to"`
 
-	Advisory *Advisory `json:"advisory,omitempty" doc:"Set while the cap, and all that lowers the ceiling, is not enforced because nodes are in shadow"`
-
-	Unsensed   bool  `json:"unsensed,omitempty" doc:"A lowering is not yet enforced, since the sensors have yet to show that the devices obey it"`
 	Recovering bool  `json:"recovering,omitempty" doc:"The roots are listening for machines that they may have lost, so enforced_w may leave some out"`
 	FormerW    int64 `json:"former_w,omitempty" doc:"While cap_w is 0, the last cap known before the recovery"`
-
-	Unconfirmed []string `json:"unconfirmed,omitempty" enum:"cap,feed,circuits,limits" doc:"What a recovery may have lost changes of, until an operator confirms it"`
-}
-
-// The parts of Cap.Unconfirmed.
-const (
-	UnconfirmedCap      = "cap"
-	UnconfirmedFeed     = "feed"
-	UnconfirmedCircuits = "circuits"
-	UnconfirmedLimits   = "limits"
-)
-
-// Advisory describes a limit that is not enforced until all its nodes enforce. It cuts none that does.
-type Advisory struct {
-	Shadow    int     `json:"shadow" doc:"Its nodes that are in shadow"`
-	Unheard   int     `json:"unheard" doc:"Its nodes whose agents have never been heard"`
-	OverS     float64 `json:"over_s" doc:"For how long the real draw has been above it while it was advisory, by a look once a second"`
-	MostOverW int64   `json:"most_over_w"`
-	Text      string  `json:"text"`
 }
 
 // Usage sums the readings of some nodes. Each power includes their floors. A node
@@ -72,7 +50,6 @@ type Status struct {
 	MaxW     int64     `json:"max_w" doc:"The highest setting of a node that is added with none"`
 	Enclaves int       `json:"enclaves"`
 	Off      int       `json:"off" doc:"Nodes that are said to be powered down. They are not counted in nodes"`
-	Shadow   int       `json:"shadow,omitempty" doc:"Nodes that no setting limits. They count in setting_w and throttled as if they enforced"`
 	Jobs     int       `json:"jobs"`
 	Circuits int       `json:"circuits"`
 	Binding  int       `json:"binding" doc:"Circuits whose own limits hold nodes back"`
@@ -81,8 +58,6 @@ type Status struct {
 	Agents   []Agents  `json:"agents" doc:"The commonest versions first, and at most 20"`
 	Pending  []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
 	Warnings []Warning `json:"warnings"`
-
-	AdvisoryCircuits int `json:"advisory_circuits,omitempty" doc:"Circuits whose limits are not enforced because nodes are in shadow"`
 }
 
 // Manager is a manager that the leader hears.
@@ -108,11 +83,9 @@ type Pending struct {
 
 // Warning is something that an operator should look at. Its code is stable.
 type Warning struct {
-	Code     string `json:"code"`
-	Severity string `json:"severity" enum:"page,ticket,note"`
-	Cause    string `json:"cause,omitempty" doc:"The code of another warning in the list, from which this one follows"`
-	Text     string `json:"text"`
-	Nodes    string `json:"nodes,omitempty" doc:"The nodes that it is about, where the text may have room only for some"`
+	Code  string `json:"code"`
+	Text  string `json:"text"`
+	Nodes string `json:"nodes,omitempty" doc:"The nodes that it is about, where the text may have room only for some"`
 }
 
 // Sample is one point of the recent past.
@@ -126,7 +99,6 @@ type Sample struct {
 	WantW     int64 `json:"want_w"`
 
 	UnmeasuredW int64 `json:"unmeasured_w" doc:"The part of draw_w that no sensor has read"`
-	Advisory    bool  `json:"advisory,omitempty" doc:"The cap was advisory"`
 }
 
 // Enclave describes one enclave.
@@ -181,7 +153,6 @@ type Node struct {
 	DrawW    *int64 `json:"draw_w" doc:"What its sensor says; null if it does not answer"`
 	WantW    *int64 `json:"want_w" doc:"As last known; null if it is not"`
 	Hardware
-	Shadow   bool      `json:"shadow,omitempty" doc:"No setting limits it. Its setting, and the state throttled, are what it would have if it enforced"`
 	Reported *Hardware `json:"reported,omitempty" doc:"What its agent says, if that is not what is registered"`
 	Address  string    `json:"address,omitempty" doc:"Of the agent that is served"`
 	Version  string    `json:"version,omitempty" doc:"Of that agent, as it last announced"`
@@ -199,17 +170,12 @@ type Machine struct {
 type Hardware struct {
 	MinW   int64  `json:"min_w"`
 	MaxW   int64  `json:"max_w"`
-	BootW  int64  `json:"boot_w,omitempty" doc:"The most that it draws from a reset until its guard has run, if that is registered"`
 	Device string `json:"device" doc:"A name such as inband, or fields such as write=20ms,settle=100ms"`
 }
 
 // Describe puts it into words.
 func (h Hardware) Describe() string {
-	words := fmt.Sprintf("%v-%v %s", power.Watts(h.MinW), power.Watts(h.MaxW), h.Device)
-	if h.BootW != 0 {
-		words += " boot " + power.Watts(h.BootW).String()
-	}
-	return words
+	return fmt.Sprintf("%v-%v %s", power.Watts(h.MinW), power.Watts(h.MaxW), h.Device)
 }
 
 // Readings holds every node's reading, compactly.
@@ -238,7 +204,6 @@ type Job struct {
 	Pinned   bool      `json:"pinned,omitempty" doc:"An operator chose the priority"`
 	Members  string    `json:"members"`
 	Started  time.Time `json:"started"`
-	Cores    uint32    `json:"cores,omitempty"`
 	JobOwner
 	Usage
 }
@@ -262,7 +227,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,load,ramp,circuit,floors,hardware,catching_up,departing,silent,key,off,unregistered,no_manager,moving,hold_off,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,key,off,unregistered,no_manager,moving,hold_off,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

@@ -111,8 +111,9 @@ func beforeParsing(op *huma.Operation, check func(*http.Request) *api.Problem) {
 // caller is who made a request.
 type caller struct {
 	state.Account
-	seen overview.Stamp // for a read, taken after a barrier that began after it arrived
-	bill bill           // for a change
+	seen   overview.Stamp // for a read, taken after a barrier that began after it arrived
+	bill   bill           // for a change
+	waited int64          // for a notice, as in api.HeaderWaited
 }
 
 type callerKey struct{}

@@ -27,7 +27,6 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/history", "", "voa"},
 	{"/v1/job?id=shown", "", "voa"},
 	{"/v1/usage", "", "voa"},
-	{"/v1/ended", "", "voa"},
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},
 	{"/v1/whoami", "", "vspmoa"},
@@ -64,7 +63,6 @@ var calls = []struct{ path, body, roles string }{
 	{"/v1/jobs/reconcile", `{"jobs":[]}`, "soa"},
 	{"/v1/jobs/priority", `{"id":"x","priority":"low"}`, "oa"},
 	{"/v1/tokens/create", `{"name":"admin","role":"admin","sha256":"` + strings.Repeat("0", 64) + `"}`, "a"},
-	{"/v1/nodes/shadow", `{"nodes":"x"}`, "a"},
 	{"/v1/nodes/revoke-key", `{"nodes":"x"}`, "a"},
 	{"/v1/nodes/rotate-key", `{"node":"x"}`, "a"},
 	{"/v1/tokens/revoke", `{"name":"x"}`, "a"},
@@ -72,7 +70,7 @@ var calls = []struct{ path, body, roles string }{
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 	r := start(t)
-	must(r.Admin.Change(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
 	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
 		token := r.Token("a-"+role, role)
 		for _, c := range calls {
@@ -113,7 +111,7 @@ func TestRevokedTokenIsRefusedOnEveryRoot(t *testing.T) {
 	for root := 1; root <= 3; root++ {
 		r.want(root, token, "/v1/whoami", "", http.StatusOK, "leaver")
 	}
-	must(r.Admin.Change(t.Context(), api.RevokeToken{Name: "leaver"}))
+	must(r.Admin.RevokeToken(t.Context(), api.RevokeToken{Name: "leaver"}))
 	// At once, while the leader's copy of the accounts still has the token.
 	r.want(1, token, "/v1/cap", `{"cap_w":500000}`, http.StatusUnauthorized, "revoked")
 	refusedBy := func(root int) {

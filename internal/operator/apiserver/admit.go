@@ -1,8 +1,6 @@
 package apiserver
 
 import (
-	"wattlease/internal/base/clock"
-
 	"context"
 	"net/http"
 	"slices"
@@ -71,7 +69,10 @@ func holdMemory(ctx context.Context, bytes int) *api.Problem {
 
 // overLimit returns a refusal after refusalWait.
 func overLimit(ctx context.Context, format string, args ...any) *api.Problem {
-	clock.Sleep(ctx, refusalWait)
+	select {
+	case <-time.After(refusalWait):
+	case <-ctx.Done():
+	}
 	return problemf(api.CodeRateLimited, format+"; wait, and try again", args...)
 }
 
@@ -87,7 +88,7 @@ func (s *server) admitted(next http.Handler) http.Handler {
 			writeProblem(w, problemf(api.CodeRateLimited, "too many calls are in progress; wait, and try again"))
 			return
 		}
-		if !s.passesPause(r, budget) {
+		if budget != s.admission.urgent {
 			s.admission.precedence.Yield(r.Context())
 		}
 		if r.ContentLength != 0 {
@@ -99,13 +100,6 @@ func (s *server) admitted(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), holdKey{}, hold)))
 	})
-}
-
-// passesPause reports whether a call goes on while a lowering is under way. A token that this root does
-// not know may be an operator's, if the root or the token is new. The anonymous budget bounds such calls.
-func (s *server) passesPause(r *http.Request, budget *limit.Budget) bool {
-	_, hasToken := tokenHash(r)
-	return budget == s.admission.urgent || budget == s.admission.anonymous && hasToken && isUrgent(r.URL.Path)
 }
 
 // classify returns the name under which a call is counted, and its budget. It goes

@@ -6,16 +6,20 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/root"
 	"wattlease/internal/root/backup"
 	"wattlease/internal/root/joblog"
 )
 
-const noRecordsAdvice = "; `wattlease backup --no-records` saves all else"
+const noRecordsAdvice = "`wattlease backup --no-records` saves all else"
 
 func (s *server) backup(ctx context.Context, in *struct {
 	Records bool `query:"records" default:"true" doc:"Include the records of ended jobs, and the daily totals"`
 }) (*answer[none], error) {
+	if in.Records && s.copying() {
+		return nil, problemf(api.CodeUnknown, "the leading root is still copying the others' records of jobs, so try again in a minute; %s", noRecordsAdvice)
+	}
 	file := &answer[none]{contentType: "application/gzip"}
 	err := s.inTurn(ctx, func() error {
 		var snapshot func() []byte
@@ -37,6 +41,7 @@ func (s *server) backup(ctx context.Context, in *struct {
 // followWithRecords returns what writes a whole file. It takes a turn for each batch, so that neither a full archive nor a slow
 // caller holds up others. The first is read now, while a failure can still be explained; a later one leaves the file cut off.
 func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.Writer) error, error) {
+	s.root.Jobs().Flush(ctx)
 	var cursor joblog.Cursor
 	var packed []byte
 	var more bool
@@ -45,12 +50,8 @@ func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.W
 		packed = backup.PackRecords(packed)
 		return err
 	}
-	err := whenCopied(ctx, noRecordsAdvice, func() error {
-		s.root.Jobs().Flush(ctx)
-		return s.inTurn(ctx, packNext)
-	})
-	if err != nil {
-		return nil, err
+	if err := s.inTurn(ctx, packNext); err != nil {
+		return nil, problemf(api.CodeUnknown, "%s; %s", unreadable(err).Message, noRecordsAdvice)
 	}
 	return func(w io.Writer) error {
 		_, err := w.Write(append(start, packed...))

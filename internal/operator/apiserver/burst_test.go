@@ -25,7 +25,7 @@ func burst(tb testing.TB, c *client.Client, notices int) int64 {
 	for i := range notices {
 		sent.Go(func() {
 			job := api.JobNotice{ID: fmt.Sprint(i), Nodes: fmt.Sprintf("n%03d", 1+i%clustertest.Nodes)}
-			if _, err := c.Change(ctx, api.StartJob{JobNotice: job}); err != nil {
+			if _, err := c.StartJob(ctx, api.StartJob{JobNotice: job}); err != nil {
 				tb.Error(err)
 			}
 		})
@@ -69,16 +69,16 @@ func BenchmarkLargestScheduler(b *testing.B) {
 	var listed, ended time.Duration
 	for b.Loop() {
 		scheduler := c.Client(c.Token(fmt.Sprint("scheduler", listed.Nanoseconds()), api.RoleScheduler))
-		must(scheduler.Change(b.Context(), api.ReconcileJobs{Jobs: []api.JobNotice{}}))
+		must(scheduler.ReconcileJobs(b.Context(), api.ReconcileJobs{Jobs: []api.JobNotice{}}))
 		time.Sleep(2 * time.Second) // for the budget of all tokens
 		began := time.Now()
-		must(scheduler.Change(b.Context(), list))
+		must(scheduler.ReconcileJobs(b.Context(), list))
 		listed += time.Since(began)
 		time.Sleep(time.Second)
 		began = time.Now()
 		var sent sync.WaitGroup
 		for _, j := range list.Jobs[1:][:ends] {
-			sent.Go(func() { must(scheduler.Change(b.Context(), api.EndJob{ID: j.ID})) })
+			sent.Go(func() { must(scheduler.EndJob(b.Context(), api.EndJob{ID: j.ID})) })
 		}
 		sent.Wait()
 		ended += time.Since(began)

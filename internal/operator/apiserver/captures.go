@@ -35,9 +35,6 @@ const (
 	// visitGap lets the loop do its own work between the parts of a detailed capture.
 	visitGap = 2 * time.Millisecond
 
-	// What changes between those parts is copied again, up to about this many times in all. The last part takes what is left.
-	copiesPerDetail = 4
-
 	// Their jobs alone are brought up to date this many times as often.
 	jobsPerDetail = 16
 
@@ -161,7 +158,7 @@ func (s *server) captureSummary() (*summary, error) {
 	for ; ; time.Sleep(recheck) {
 		err := s.whileLeading(s.root.Context(), func(now clock.Time, r *root.Root) {
 			began := time.Now()
-			captured = overview.CaptureSummary(now, r)
+			captured = overview.CaptureSummary(now, r, earlier)
 			captured.Ahead = time.Since(s.root.Now())
 			s.summaries.gap = min(max(summaryGap, time.Since(began)*summaryRest), summaryLife)
 		})
@@ -211,9 +208,9 @@ func (s *server) captureDetail() (*detail, error) {
 	}
 	ctx, run := s.root.Context(), &s.inspected
 	d := overview.NewDetail(run.nodes)
-	for visit, more := 0, true; more && visit < copiesPerDetail*(run.nodes/overview.NodesPerVisit); visit++ {
+	for range run.nodes / overview.NodesPerVisit {
 		time.Sleep(visitGap)
-		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { more = d.Prepare(r.State()) }); err != nil {
+		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { d.Prepare(r.State()) }); err != nil {
 			return nil, err
 		}
 	}

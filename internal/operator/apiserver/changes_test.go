@@ -3,14 +3,11 @@ package apiserver_test
 import (
 	"fmt"
 	"net/http"
-	"reflect"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"wattlease/internal/base/datasheet"
-	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/clustertest"
 )
@@ -46,7 +43,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	} {
 		r.want(r.leader(), r.AdminToken, test.path, test.body, test.status, test.text)
 	}
-	if after := must(r.Admin.Cap(t.Context())); !reflect.DeepEqual(after, before) {
+	if after := must(r.Admin.Cap(t.Context())); after != before {
 		t.Errorf("the cap went from %+v to %+v", before, after)
 	}
 }
@@ -54,14 +51,14 @@ func TestBadInputChangesNothing(t *testing.T) {
 func TestRetryIsAppliedOnceAcrossLeaders(t *testing.T) {
 	r := start(t)
 	lower := api.SetCap{Change: api.Change{RequestID: "one"}, CapW: 500_000}
-	first := must(r.Admin.Change(t.Context(), lower))
-	must(r.Admin.Change(t.Context(), api.SetCap{CapW: 400_000}))
+	first := must(r.Admin.SetCap(t.Context(), lower))
+	must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 400_000}))
 	r.StopRoot(r.leader())
-	if again := must(r.Admin.Change(t.Context(), lower)); again != first || must(r.Admin.Cap(t.Context())).CapW != 400_000 {
+	if again := must(r.Admin.SetCap(t.Context(), lower)); again != first || must(r.Admin.Cap(t.Context())).CapW != 400_000 {
 		t.Errorf("the retry got %+v, not %+v, or was applied again", again, first)
 	}
 	lower.CapW = 450_000
-	if must(r.Admin.Change(t.Context(), lower)); must(r.Admin.Cap(t.Context())).CapW != 450_000 {
+	if must(r.Admin.SetCap(t.Context(), lower)); must(r.Admin.Cap(t.Context())).CapW != 450_000 {
 		t.Error("another change under the same id was called saved, and not made")
 	}
 }
@@ -69,7 +66,7 @@ func TestRetryIsAppliedOnceAcrossLeaders(t *testing.T) {
 func TestOnlyOneOfTwoOperatorsWins(t *testing.T) {
 	r := start(t)
 	revision := must(r.Admin.Cap(t.Context())).Revision
-	must(r.Admin.Change(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "is-no-conflict", Nodes: "n001"}}))
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "is-no-conflict", Nodes: "n001"}}))
 	body := fmt.Sprintf(`{"cap_w":500000,"if_revision":%d}`, revision)
 	r.want(1, r.AdminToken, "/v1/cap", body, http.StatusOK, "revision")
 	r.want(2, r.AdminToken, "/v1/cap", body, http.StatusConflict, `"cause":"conflict"`)
@@ -93,23 +90,23 @@ func TestReadsShowEveryAcknowledgedChange(t *testing.T) {
 		}
 	})
 	for i := range int64(6) {
-		must(r.Admin.Change(ctx, api.SetCap{CapW: 500_000 + i}))
+		must(r.Admin.SetCap(ctx, api.SetCap{CapW: 500_000 + i}))
 		r.want(1+int(i)%3, r.AdminToken, "/v1/status", "", http.StatusOK, fmt.Sprintf(`"cap_w":%d,`, 500_000+i))
-		must(r.Admin.Change(ctx, api.StartJob{JobNotice: api.JobNotice{ID: fmt.Sprint("j", i), Nodes: "n001"}}))
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: fmt.Sprint("j", i), Nodes: "n001"}}))
 		r.want(1+int(i)%3, r.AdminToken, "/v1/jobs", "", http.StatusOK, fmt.Sprintf(`"id":"j%d"`, i))
 	}
 }
 
 func TestStatusNamesTheNodesThatAChangeWaitsFor(t *testing.T) {
 	r := start(t)
-	saved := must(r.Admin.Change(t.Context(), api.SetFloor{Nodes: "n[001-004]", FloorW: 1500}))
+	saved := must(r.Admin.SetFloor(t.Context(), api.SetFloor{Nodes: "n[001-004]", FloorW: 1500}))
 	if p := must(r.Admin.Progress(t.Context(), saved.Revision, 50*time.Millisecond)); p.Enforced || p.WaitingFor != "n[001-004]" {
 		t.Errorf("with no node running, progress is %+v", p)
 	}
 	if pending := must(r.Admin.Status(t.Context())).Pending; len(pending) != 1 || pending[0].WaitingFor != "n[001-004]" || pending[0].Actor != "admin" {
 		t.Errorf("pending is %+v", pending)
 	}
-	must(r.Admin.Change(t.Context(), api.SetFloor{Nodes: "n[001-004]", FloorW: clustertest.Min}))
+	must(r.Admin.SetFloor(t.Context(), api.SetFloor{Nodes: "n[001-004]", FloorW: clustertest.Min}))
 	r.StartNodes()
 	if _, err := r.Admin.WaitDone(t.Context(), saved.Revision); err != nil {
 		t.Fatal(err)
@@ -120,10 +117,10 @@ func TestPreviewMatchesWhatHappens(t *testing.T) {
 	r := start(t)
 	r.StartNodes()
 	ctx := t.Context()
-	must(r.Admin.Change(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "vital", Nodes: "n[001-064]", Priority: "high"}}))
-	must(r.Admin.Change(ctx, &api.StartJob{JobNotice: api.JobNotice{ID: "filler", Nodes: "n[065-128]", Priority: "low"}}))
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "vital", Nodes: "n[001-064]", Priority: "high"}}))
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "filler", Nodes: "n[065-128]", Priority: "low"}}))
 	const capW, left = 480_000, 480_000 - 128*clustertest.Min - 64*clustertest.Max
-	effects := preview(r, api.SetCap{Change: api.Change{DryRun: true}, CapW: capW}).Effects
+	effects := preview(r, r.Admin.SetCap, api.SetCap{Change: api.Change{DryRun: true}, CapW: capW}).Effects
 	near := func(w int64) bool { return w > left*97/100 && w <= left }
 	if len(effects) != 1 || effects[0].Job != "filler" || !near(effects[0].AfterW) {
 		t.Fatalf("effects are %+v, want only filler, down to about %d W", effects, left)
@@ -131,7 +128,7 @@ func TestPreviewMatchesWhatHappens(t *testing.T) {
 	if got := must(r.Admin.Cap(ctx)).CapW; got != int64(clustertest.Cap) {
 		t.Fatalf("a dry run set the cap to %d", got)
 	}
-	must(r.Admin.Change(ctx, api.SetCap{CapW: capW}))
+	must(r.Admin.SetCap(ctx, api.SetCap{CapW: capW}))
 	r.Await("filler alone to be limited by the cap", func(api.Status) bool {
 		filler, vital := must(r.Admin.Why(ctx, "filler")), must(r.Admin.Why(ctx, "vital"))
 		return near(filler.DrawW) && filler.Limits[0].Code == "cap" && vital.DrawW > 64*clustertest.Max*99/100 && vital.Limits[0].Code != "cap"
@@ -147,7 +144,7 @@ func TestTheFirstWhyAndTheFirstAfterAChangeWaitForReadings(t *testing.T) {
 		r := startAlone(t, clustertest.Nodes)
 		r.StartNodes()
 		first = must(r.Admin.Why(ctx, "n001"))
-		must(r.Admin.WaitDone(ctx, must(r.Admin.Change(ctx, api.SetCap{CapW: 400_000})).Revision))
+		must(r.Admin.WaitDone(ctx, must(r.Admin.SetCap(ctx, api.SetCap{CapW: 400_000})).Revision))
 		afterChange = must(r.Admin.Why(ctx, "n001"))
 		if first.Answering == 1 && afterChange.Limits[0].Code == "cap" && afterChange.SettingW < 2000 {
 			return
@@ -163,8 +160,8 @@ func TestTheFirstPreviewWaitsForReadings(t *testing.T) {
 	for range 3 {
 		r := startAlone(t, clustertest.Nodes)
 		r.StartNodes()
-		must(r.Admin.Change(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
-		first = must(r.Admin.Change(ctx, api.SetCap{Change: api.Change{DryRun: true}, CapW: 400_000})).Preview
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+		first = must(r.Admin.SetCap(ctx, api.SetCap{Change: api.Change{DryRun: true}, CapW: 400_000})).Preview
 		if first.Silent == 0 {
 			return
 		}
@@ -178,22 +175,4 @@ func TestADeniedChangeIsNotCalledEnforced(t *testing.T) {
 	r.want(leader, r.Token("watcher", api.RoleViewer), "/v1/cap", `{"cap_w":500000}`, http.StatusForbidden, "has the role viewer")
 	denied := r.lastRequest().Revision
 	r.want(leader, r.AdminToken, fmt.Sprint("/v1/revisions/", denied), "", http.StatusNotFound, "no change was saved")
-}
-
-func TestANewNodeHasItsTypesHardwareAndNoneIsGuessed(t *testing.T) {
-	r := start(t)
-	typed := *r.Config
-	typed.Types = []cluster.Type{{Name: "cpu", Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 300, Max: 900}, Device: must(datasheet.Parse("bmc")), Boot: 500}}}
-	for id, root := range r.Roots {
-		r.StopRoot(id)
-		root.Cluster = &typed
-		r.StartRoot(id)
-	}
-	if _, err := r.Admin.Change(t.Context(), api.AddNodes{Nodes: "c1"}); err == nil || !strings.Contains(err.Error(), "cpu (300W-900W)") {
-		t.Errorf("with no type: %v", err)
-	}
-	must(r.Admin.Change(t.Context(), api.AddNodes{Nodes: "c1", HardwareChange: api.HardwareChange{Type: "cpu"}}))
-	if got := must(r.Admin.Nodes(t.Context(), "c1", ""))[0]; got.Hardware != (api.Hardware{MinW: 300, MaxW: 900, BootW: 500, Device: "bmc"}) || got.FloorW != 500 {
-		t.Errorf("got %+v", got)
-	}
 }

@@ -1,8 +1,6 @@
 package apiserver
 
 import (
-	"wattlease/internal/base/clock"
-
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -44,7 +42,7 @@ func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, 
 			return n
 		})
 		if err != nil {
-			writeProblem(w, problemf(api.CodeUnknown, "%v", err))
+			writeProblem(w, unreadable(err))
 			return
 		}
 		_, _ = w.Write(data) // the other root asks again
@@ -53,65 +51,63 @@ func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, 
 
 func (s *server) serveRoots(mux *http.ServeMux) {
 	mux.Handle("GET "+recordsPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
-		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")}, number("fresh") != 0)
+		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")})
 	}))
 	mux.Handle("GET "+samplesPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
 		return json.Marshal(s.series.after(int64(number("since_ms"))))
 	}))
-	mux.Handle("GET "+leaderlessPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
-		return json.Marshal(s.led.ago(number("term")))
-	}))
 }
 
-func (s *server) fetchFromRoot(ctx context.Context, id int, path string) ([]byte, error) {
-	body, status, err := s.askRoot(ctx, id, path, http.Header{keyHeader: {s.root.PeerKey()}}, copyWait)
-	if err == nil && status != http.StatusOK {
-		return nil, fmt.Errorf("root %d answered %d %s", id, status, http.StatusText(status))
-	}
-	return body, err
-}
-
-// askRoot makes a GET of another root.
-func (s *server) askRoot(ctx context.Context, id int, path string, header http.Header, wait time.Duration) (body []byte, status int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+func (s *server) fetchFromRoot(id int, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(s.root.Context(), copyWait)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Cluster().Roots[id-1]+path, nil)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	request.Header = header
+	request.Header.Set(keyHeader, s.root.PeerKey())
 	response, err := s.peers.RoundTrip(request)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxCopied))
-	return body, response.StatusCode, err
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("root %d answered %s", id, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxCopied))
+}
+
+// pause reports whether the root still runs afterwards.
+func (s *server) pause(d time.Duration) bool {
+	select {
+	case <-s.root.Context().Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }
 
 // copyRecords follows another root's archive until this one stops.
 func (s *server) copyRecords(id int) {
-	fetch := func(after joblog.Cursor, fresh bool) ([]byte, error) {
-		path := fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place)
-		if fresh {
-			path += "&fresh=1"
-		}
-		return s.fetchFromRoot(s.root.Context(), id, path)
+	fetch := func(after joblog.Cursor) ([]byte, error) {
+		return s.fetchFromRoot(id, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
 	}
-	for gap := time.Duration(0); clock.Sleep(s.root.Context(), gap); {
+	for gap := time.Duration(0); s.pause(gap); {
 		_ = s.root.Jobs().Copy(id, fetch) // that root may be down
 		gap = min(2*gap+100*time.Millisecond, recordsGap)
 	}
 }
 
+func (s *server) copying() bool { return s.root.Jobs().Copying(len(s.root.Cluster().Roots)) }
+
 // copySamples keeps the leader's, so that a page has the same plot after an election. It runs until the root stops.
 func (s *server) copySamples() {
-	for clock.Sleep(s.root.Context(), samplesGap) {
+	for s.pause(samplesGap) {
 		status := s.root.Replicas()
 		if !canForward(status) {
 			continue
 		}
-		data, err := s.fetchFromRoot(s.root.Context(), status.Leader, fmt.Sprintf("%s?since_ms=%d", samplesPath, s.series.newest()))
+		data, err := s.fetchFromRoot(status.Leader, fmt.Sprintf("%s?since_ms=%d", samplesPath, s.series.newest()))
 		if err != nil {
 			continue
 		}

@@ -2,8 +2,6 @@ package apiserver_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +15,7 @@ func TestTheHistoryHasElectionsAndFallsAndTakesFilters(t *testing.T) {
 	r := start(t)
 	ctx := t.Context()
 	r.StartNodes()
-	saved := must(r.Admin.Change(ctx, api.SetCap{CapW: 590_000}))
+	saved := must(r.Admin.SetCap(ctx, api.SetCap{CapW: 590_000}))
 	since := r.lastRequest().Time.Add(time.Millisecond)
 	awaitEvent := func(action, text string) {
 		t.Helper()
@@ -45,45 +43,8 @@ func TestTheHistoryHasElectionsAndFallsAndTakesFilters(t *testing.T) {
 	if got := must(r.Admin.History(ctx, api.HistoryQuery{Limit: 100, Since: since, Who: "admin"})); len(got) != 0 {
 		t.Errorf("since the last change: %+v", got)
 	}
-	must(r.Admin.Change(ctx, api.SetCap{Change: api.Change{IfRevision: saved.Revision}, CapW: 580_000}))
+	must(r.Admin.SetCap(ctx, api.SetCap{Change: api.Change{IfRevision: saved.Revision}, CapW: 580_000}))
 	if got := must(r.Admin.History(ctx, api.HistoryQuery{Limit: 100, Who: "admin"})); len(got) != 2 || got[0].Was != "590kW" {
 		t.Errorf("the admin's: %+v", got)
-	}
-}
-
-// setLed makes a stopped root believe that it last knew a leader so long ago.
-func (r rig) setLed(root int, ago time.Duration) {
-	path := filepath.Join(r.Roots[root].DataDir, "led")
-	poll.Until(func() bool { // a write that the root had begun may yet land
-		must(0, os.Chtimes(path, time.Time{}, time.Now().Add(-ago)))
-		time.Sleep(100 * time.Millisecond)
-		return time.Since(must(os.Stat(path)).ModTime()) >= ago
-	})
-}
-
-func TestAnOutageOfAllRootsIsRecordedOnceItIsOver(t *testing.T) {
-	r := start(t)
-	for id := range r.Roots {
-		if !poll.Until(func() bool { return must(os.Stat(filepath.Join(r.Roots[id].DataDir, "led"))).ModTime().Unix() > 0 }) {
-			t.Fatalf("root %d does not note that it has a leader", id)
-		}
-	}
-	for id := range r.Roots {
-		r.StopRoot(id)
-	}
-	for id := range r.Roots {
-		r.setLed(id, 3*time.Hour)
-	}
-	for id := range r.Roots {
-		r.StartRoot(id)
-	}
-	var events []api.Entry
-	if !poll.Until(func() bool {
-		events, _ = r.Admin.History(t.Context(), api.HistoryQuery{Limit: 100, Who: api.TheCluster})
-		return slices.ContainsFunc(events, func(e api.Entry) bool {
-			return e.Action == "fall" && strings.Contains(e.Summary, "no root led for about 3h")
-		})
-	}) {
-		t.Fatalf("no outage in %+v", events)
 	}
 }

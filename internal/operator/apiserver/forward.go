@@ -6,10 +6,8 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"strconv"
 	"time"
 
-	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
@@ -69,7 +67,6 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		s.await(ctx, func(now consensus.Status) bool { return now.Leader != leader && now.Leader != 0 })
 		cancel()
 	}()
-	s.claimForNewToken(r.WithContext(ctx))
 	transport := s.peers
 	mayLower := r.URL.Path == capPath || r.URL.Path == limitPath || r.URL.Path == addLimitPath
 	if mayLower && r.ContentLength <= smallBody {
@@ -81,7 +78,6 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(&url.URL{Scheme: "https", Host: s.root.Cluster().Roots[leader-1]})
 			r.Out.Header.Set(api.HeaderDirect, "1")
-			r.Out.Header.Set(api.HeaderWaited, strconv.FormatInt(waited(ctx).Milliseconds(), 10))
 			r.Out.Header.Del("Origin") // this root has answered that already
 		},
 		ModifyResponse: func(response *http.Response) error {
@@ -99,18 +95,4 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
-}
-
-// claimForNewToken asks the leader about a token that this root has not heard of, before a large
-// body is passed on. The connection would otherwise stay anonymous, and be paced too hard for that body.
-func (s *server) claimForNewToken(r *http.Request) {
-	if 0 <= r.ContentLength && r.ContentLength <= smallBody {
-		return
-	}
-	if _, known := s.recognize(r); known {
-		return
-	}
-	if account, err := s.identify(r); err == nil { // a refusal comes again, as the answer to the call
-		limit.ConnOf(r.Context()).Claim(account.Name)
-	}
 }

@@ -55,14 +55,14 @@ func (s *server) registerHealth() {
 func (s *server) health(status consensus.Status) api.Health {
 	led := status.Leading || canForward(status)
 	ready := led && !status.Stalled && status.CanCommit()
-	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Roots: s.roots(status), Time: s.root.Now().UTC()}
+	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Roots: s.roots(status)}
 }
 
 // surroundings is what a status needs that is not on the root's loop.
 func (s *server) surroundings() overview.Surroundings {
 	status := s.root.Replicas()
 	roots := s.roots(status)
-	s.addDescriptions(roots)
+	s.addVersions(roots)
 	return overview.Surroundings{Roots: roots, CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
 }
 
@@ -73,6 +73,8 @@ func (s *server) roots(status consensus.Status) []api.Root {
 		switch {
 		case replica.Phase == consensus.Missing:
 			roots[i].State = api.RootMissing
+		case replica.Phase == consensus.OtherVersion:
+			roots[i].State = api.RootOtherVersion
 		case replica.Phase == consensus.Foreign:
 			roots[i].State = api.RootForeign
 		case replica.Phase == consensus.Trusted && replica.ID == status.Leader:
@@ -84,7 +86,6 @@ func (s *server) roots(status consensus.Status) []api.Root {
 	self := &roots[status.ID-1]
 	self.Version = version.String()
 	self.Note = status.Waiting
-	self.RecordsUnsaved, self.RecordsLost = s.root.Jobs().Trouble()
 	if status.Stalled {
 		self.Note = "its disk has stalled or is full"
 	}

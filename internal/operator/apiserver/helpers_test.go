@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -105,10 +106,10 @@ func (r rig) lastRequest() api.Entry {
 }
 
 // preview returns the first that was made with the manager's readings, which a busy machine can hold up.
-func preview(r rig, dryRun api.Request) *api.Preview {
+func preview[R any](r rig, send func(context.Context, R) (api.Saved, error), dryRun R) *api.Preview {
 	var saved api.Saved
 	poll.Until(func() bool {
-		saved = must(r.Admin.Change(r.t.Context(), dryRun))
+		saved = must(send(r.t.Context(), dryRun))
 		return saved.Preview.Silent == 0
 	})
 	return saved.Preview

@@ -22,10 +22,10 @@ func TestReadsShowEveryJobNotice(t *testing.T) {
 		running = slices.DeleteFunc(running, func(j api.JobNotice) bool { return j.ID == id })
 		var saved api.Saved
 		if nodes := fmt.Sprintf("n[%03d-%03d]", first, first+random.IntN(20)); random.IntN(3) > 0 {
-			saved = must(r.Admin.Change(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: nodes}}))
+			saved = must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: nodes}}))
 			running = append(running, api.JobNotice{ID: id, Nodes: nodes})
 		} else {
-			saved = must(r.Admin.Change(ctx, api.EndJob{ID: id}))
+			saved = must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
 		}
 
 		want, wantMembers := map[string]string{}, map[string]string{} // the job that each node counts for, and each job's nodes
@@ -57,7 +57,7 @@ func TestReadsShowEveryJobNotice(t *testing.T) {
 func TestAHostlistWithoutRanges(t *testing.T) {
 	r, ctx := start(t), t.Context()
 	names := must(r.Config.NodeNames())
-	must(r.Admin.Change(ctx, api.SetFloor{Nodes: strings.Join(names, ","), FloorW: 1300}))
+	must(r.Admin.SetFloor(ctx, api.SetFloor{Nodes: strings.Join(names, ","), FloorW: 1300}))
 	if got, want := r.lastRequest().Summary, "set the floor of n[001-256] to 1.3kW"; got != want {
 		t.Errorf("the history has %q, want %q", got, want)
 	}

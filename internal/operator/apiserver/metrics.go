@@ -88,14 +88,23 @@ func (s *server) identify(r *http.Request) (account api.Account, _ error) {
 	if !canForward(status) {
 		return account, root.ErrNotLeader
 	}
-	header := http.Header{"Authorization": {r.Header.Get("Authorization")}, api.HeaderDirect: {"1"}}
-	switch body, code, err := s.askRoot(r.Context(), status.Leader, "/v1/whoami", header, loopWait); {
-	case err != nil:
+	ctx, cancel := context.WithTimeout(r.Context(), loopWait)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Cluster().Roots[status.Leader-1]+"/v1/whoami", nil)
+	if err != nil {
 		return account, err
-	case code == http.StatusOK:
-		err = json.Unmarshal(body, &account)
+	}
+	request.Header = http.Header{"Authorization": {r.Header.Get("Authorization")}, api.HeaderDirect: {"1"}}
+	response, err := s.peers.RoundTrip(request)
+	if err != nil {
 		return account, err
-	case code == http.StatusUnauthorized:
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		err = json.NewDecoder(response.Body).Decode(&account)
+		return account, err
+	case http.StatusUnauthorized:
 		return account, badToken("is unknown, revoked or expired")
 	}
 	return account, root.ErrNotLeader
@@ -125,7 +134,7 @@ func (scrape) Describe(chan<- *prometheus.Desc) {}
 
 type emitter chan<- prometheus.Metric
 
-// emit takes the names of the labels, and then their values.
+// emit takes the name and value of at most one label.
 func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("wattlease_"+name, help, label[:half], nil), kind, value, label[half:]...)
@@ -158,9 +167,6 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	for reason, n := range datagrams.Dropped {
 		counter(out, "datagrams_dropped_total", "Lease datagrams dropped.", n, "reason", reason)
 	}
-	waits, seconds, within := datagrams.Waits.Histogram()
-	waited := prometheus.NewDesc("wattlease_root_loop_wait_seconds", "How long datagrams and timers waited for the loop that renews leases.", nil, nil)
-	out <- prometheus.MustNewConstHistogram(waited, waits, seconds, within)
 	collectEnergy(out, c.energy.read())
 	summary := c.summary
 	if summary == nil {
@@ -187,11 +193,7 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
 		label := []string{"circuit", circuit.Name}
 		gauge(out, "circuit_limit_watts", "A circuit's limit as last saved.", circuit.LimitW, label...)
-		if a := circuit.Advisory; a != nil {
-			counter(out, "circuit_advisory_over_seconds_total", "Time for which the draw was above a circuit's limit. Only while that is advisory.", a.OverS, label...)
-		} else {
-			gauge(out, "circuit_enforced_watts", "The most that a circuit's nodes can be set to now.", circuit.EnforcedW, label...)
-		}
+		gauge(out, "circuit_enforced_watts", "The most that a circuit's nodes can be set to now.", circuit.EnforcedW, label...)
 		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)
 		gauge(out, "circuit_draw_unmeasured_watts", "The part of a circuit's draw that no sensor has read.", circuit.UnmeasuredW, label...)
 		counter(out, "circuit_energy_joules_total", "What a circuit's sensors measured while this root led.", joules[circuit.Name], label...)
@@ -201,13 +203,7 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 
 func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "cap_watts", "The cap as last saved.", s.CapW)
-	flag(out, "cap_advisory", "Whether the cap is not enforced because nodes are in shadow.", s.Advisory != nil)
-	if s.Advisory != nil {
-		counter(out, "cap_advisory_over_seconds_total", "Time for which the draw was above the ceiling. Only while that is advisory.", s.Advisory.OverS)
-	} else {
-		gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
-	}
-	gauge(out, "nodes_shadow", "Nodes that no setting limits.", s.Shadow)
+	gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
 	collectSchedule(out, s)
 	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)
@@ -231,15 +227,11 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 		age = now.Sub(s.Pending[0].Time)
 	}
 	gauge(out, "oldest_pending_change_seconds", "Age of the oldest change that is saved but not enforced, or 0.", age.Seconds())
-	warnings := map[api.Warning]int{}
+	warnings := map[string]int{}
 	for _, w := range s.Warnings {
-		warnings[api.Warning{Code: w.Code, Cause: w.Cause}]++
+		warnings[w.Code]++
 	}
-	for w, n := range warnings {
-		labels := []string{"code", w.Code}
-		if w.Cause != "" {
-			labels = []string{"code", "cause", w.Code, w.Cause}
-		}
-		gauge(out, "warnings", "Warnings that `wattlease status` shows.", n, labels...)
+	for code, n := range warnings {
+		gauge(out, "warnings", "Warnings that `wattlease status` shows.", n, "code", code)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -45,7 +44,7 @@ func TestMetricsAndAlertRules(t *testing.T) {
 	promtool := installed.Program(t, "promtool")
 	r := start(t)
 	leader := r.leader()
-	must(r.Admin.Change(t.Context(), api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack1", Nodes: "n[001-064]", LimitW: 150_000}}))
+	must(r.Admin.AddCircuit(t.Context(), api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack1", Nodes: "n[001-064]", LimitW: 150_000}}))
 	metrics := r.want(leader, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_cap_watts 600000\n")
 	for _, unknown := range []string{"draw_watts", "draw_unmeasured_watts", "setting_watts"} { // no node runs
 		if !strings.Contains(metrics, "\nwattlease_"+unknown+" 307200\n") {
@@ -55,7 +54,7 @@ func TestMetricsAndAlertRules(t *testing.T) {
 	if follower := r.want(1+leader%3, r.AdminToken, "/metrics", "", http.StatusOK, "wattlease_root_leading 0\n"); strings.Contains(follower, "wattlease_cap_watts") {
 		t.Error("a follower describes the cluster")
 	}
-	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", rules + "alerts.yml"}, append([]string{"test", "rules"}, must(filepath.Glob(rules+"*_test.yml"))...)} {
+	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", rules + "alerts.yml"}, {"test", "rules", rules + "alerts_test.yml"}} {
 		check := exec.Command(promtool, args...)
 		check.Stdin = strings.NewReader(metrics)
 		if out, err := check.CombinedOutput(); err != nil {

@@ -30,9 +30,6 @@ func (r rig) awaitJob(id, what string, wanted func(api.JobReport) bool) (job api
 	return job
 }
 
-// isWhole reports whether a job on the first rack has no gap, but for readings that its agents truly missed.
-func (r rig) isWhole(job api.JobReport) bool { return job.GapS <= r.Stalled().Seconds() }
-
 // stored waits until a root's own archive has a job's record.
 func (r rig) stored(root int, id string) {
 	r.t.Helper()
@@ -48,18 +45,15 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 	r := start(t)
 	ctx := t.Context()
 	r.StartNodes()
-	must(r.Admin.Change(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]", JobOwner: api.JobOwner{Account: "climate"}}}))
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]", JobOwner: api.JobOwner{Account: "climate"}}}))
 	r.awaitJob("7", "a peak", func(j api.JobReport) bool { return j.MeasuredS > 1 })
 	leader := r.leader()
 	r.StopRoot(leader)
 	r.StartRoot(leader)
-	must(r.Admin.Change(ctx, api.EndJob{ID: "7"}))
-	job := r.awaitJob("7", "the last tallies", func(j api.JobReport) bool { return r.isWhole(j) && !j.Running })
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+	job := r.awaitJob("7", "the last tallies", func(j api.JobReport) bool { return j.GapS == 0 && !j.Running })
 	checkEnergy := func() {
-		if !r.isWhole(job) {
-			t.Errorf("a gap of %v s, where the agents stalled for %v", job.GapS, r.Stalled())
-		}
-		want := 64 * clustertest.Max * (job.Ended.Sub(job.Started).Seconds() - job.GapS)
+		want := 64 * clustertest.Max * job.Ended.Sub(job.Started).Seconds()
 		if got := float64(*job.EnergyJ); math.Abs(got/want-1) > 0.02 || *job.PeakDrawW > 64*clustertest.Max*101/100 {
 			t.Errorf("%v J, want %v; a peak of %d W", got, want, *job.PeakDrawW)
 		}
@@ -94,11 +88,11 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 func TestAgentsThatStopLeaveAGap(t *testing.T) {
 	r := start(t)
 	r.StartNodes()
-	must(r.Admin.Change(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-128]"}}))
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-128]"}}))
 	r.awaitJob("7", "tallies", func(j api.JobReport) bool { return j.MeasuredS > 1 })
 	r.StopRack(1)
-	r.awaitJob("7", "a gap", func(j api.JobReport) bool { return j.GapS >= 2 }) // a busy host may cause a short one earlier
-	must(r.Admin.Change(t.Context(), api.EndJob{ID: "7"}))
+	r.awaitJob("7", "a gap", func(j api.JobReport) bool { return j.GapS > 0 })
+	must(r.Admin.EndJob(t.Context(), api.EndJob{ID: "7"}))
 	job := must(r.Admin.Job(t.Context(), "7"))
 	lasted := job.Ended.Sub(job.Started).Seconds()
 	if job.GapS < 2 || math.Abs(job.GapS+job.MeasuredS-lasted) > 0.01 || *job.MeanDrawW < 128*clustertest.Max*95/100 {
@@ -145,7 +139,7 @@ func TestOnlyRootsCopyFromRoots(t *testing.T) {
 func TestMetricsCountEnergyByEnclaveAndPriority(t *testing.T) {
 	r := start(t)
 	r.StartNodes()
-	must(r.Admin.Change(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-010]", Priority: "high"}}))
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-010]", Priority: "high"}}))
 	for _, line := range []string{
 		`priority_draw_watts\{priority="high"\} 3\d{4}`, `priority_energy_joules_total\{priority="high"\} [1-9].*`, `priority_nodes\{priority="low"\} 0`,
 		`enclave_draw_watts\{enclave="e002"\} 153600`, `enclave_energy_joules_total\{enclave="e001"\} [1-9].*`, `energy_joules_total [1-9].*`,
@@ -167,10 +161,10 @@ func (r rig) awaitMetric(line string) {
 func TestAJobsRecordAndTheMetricsNameItsCircuit(t *testing.T) {
 	r := wired(t)
 	ctx := t.Context()
-	must(r.Admin.Change(ctx, api.SetLimit{Name: "rack2", LimitW: 100_000}))
+	must(r.Admin.SetLimit(ctx, api.SetLimit{Name: "rack2", LimitW: 100_000}))
 	isRack := func(h api.Hold) bool { return h.Code == "circuit" && h.Circuit == "rack2" }
 	r.awaitJob("7", "a hold by its circuit", func(j api.JobReport) bool { return slices.ContainsFunc(j.ThrottledBy, isRack) })
-	must(r.Admin.Change(ctx, api.EndJob{ID: "7"}))
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
 	r.want(1, r.AdminToken, "/v1/why?subject=7", "", http.StatusOK, `"circuits":"rack2"`)
 	r.awaitMetric(`circuit_energy_joules_total\{circuit="rack2"\} [1-9].*`)
 }
@@ -178,11 +172,11 @@ func TestAJobsRecordAndTheMetricsNameItsCircuit(t *testing.T) {
 func TestAJobsRecordNamesTheRamp(t *testing.T) {
 	r := start(t)
 	r.StartNodes()
-	must(r.Admin.Change(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
-	must(r.Admin.Change(t.Context(), api.SetRamp{RampWPerMin: 60}))
+	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+	must(r.Admin.SetRamp(t.Context(), api.SetRamp{RampWPerMin: 60}))
 	was := must(r.Admin.Status(t.Context())).CapW
 	for _, watts := range []int64{must(r.Admin.Status(t.Context())).FloorsW + 10_000, was} {
-		must(r.Admin.Change(t.Context(), api.SetCap{CapW: watts}))
+		must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: watts}))
 		r.Await("the cap", func(s api.Status) bool { return s.SettingW <= watts })
 	}
 	isRamp := func(h api.Hold) bool { return h.Code == "ramp" }
@@ -203,11 +197,11 @@ func TestALeadersWrongClockChangesNoJobsRecord(t *testing.T) {
 		r.StartRoot(restarted)
 		r.Await("every root", func(s api.Status) bool { return len(s.Warnings) == 0 })
 	}
-	must(r.Admin.Change(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
-	r.awaitJob("7", "tallies and no gap", func(j api.JobReport) bool { return j.MeasuredS > 1 && r.isWhole(j) })
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+	r.awaitJob("7", "tallies and no gap", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 })
 	r.StopRoot(1)
-	must(r.Admin.Change(ctx, api.EndJob{ID: "7"}))
-	job := r.awaitJob("7", "its energy", func(j api.JobReport) bool { return j.MeasuredS > 1 && r.isWhole(j) && !j.Running })
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+	job := r.awaitJob("7", "its energy", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 && !j.Running })
 	if job.Started.After(time.Now()) {
 		t.Errorf("it is dated %v", job.Started)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"wattlease/internal/base/hostlist"
-	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
 	"wattlease/internal/root"
@@ -17,7 +16,6 @@ type checked struct {
 	overview.Stamp
 	refusal *state.Refusal
 	note    string
-	jumpTo  power.Watts // as overview.JumpOf returns it
 }
 
 // check asks the state once it holds every change that was saved before the call.
@@ -31,7 +29,7 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
 		defer done()
 		failure = cmp.Or(callerOf(ctx).recheck(r), r.Date(&q.Request))
-		now = checked{overview.CaptureStamp(r.State()), r.State().Check(&q.Request), overview.Caution(r.State(), &q.Request), overview.JumpOf(r.State(), &q.Request)}
+		now = checked{overview.CaptureStamp(r.State()), r.State().Check(&q.Request), overview.Caution(r.State(), &q.Request)}
 	})
 	return now, cmp.Or(err, failure)
 }
@@ -56,7 +54,6 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 		if q.Kind == state.NodesOff && !q.Spare {
 			saved.Note = cmp.Or(d.StillHeard(names), saved.Note)
 		}
-		saved.Note += d.DescribeJump(now.jumpTo)
 		saved.Preview = d.Preview(&q.Request, names)
 		if !jobReaders.allow(c.Role) {
 			saved.Preview.Effects, saved.Preview.Circuits = []api.Effect{}, nil

@@ -23,19 +23,11 @@ const (
 	longestRest = 200 * time.Millisecond
 )
 
-// queue holds back changes that the loop has no room for. A large one, which takes queueWork or more, waits
-// apart from the others. Or a starting job would wait for each list of all jobs, and for the rest after it.
-type queue struct{ small, large *semaphore.Weighted }
-
-func newQueue() *queue {
-	return &queue{semaphore.NewWeighted(queueWork), semaphore.NewWeighted(queueWork)}
-}
-
 // queued is a change on its way to the loop.
 type queued struct {
 	state.Request
 	work    int // on the loop
-	queue   *queue
+	queue   *semaphore.Weighted
 	reading bool // the loop has found it to be only a meter's news
 }
 
@@ -74,7 +66,7 @@ func (s *server) lowers(ctx context.Context, request *state.Request) (lowers boo
 	return lowers, err
 }
 
-// submitFirst is submit for a lowering. Other calls pause until the ledger fits it, since that takes
+// submitFirst is submit for a lowering. Other calls pause until it is enforced, since that takes
 // several commits and reads, and each would find a queueful of changes ahead of it.
 func (s *server) submitFirst(ctx context.Context, q *queued) (_ state.Result, note string, _ error) {
 	release := s.admission.precedence.Claim()
@@ -85,26 +77,23 @@ func (s *server) submitFirst(ctx context.Context, q *queued) (_ state.Result, no
 		defer cancel()
 		for waits := err == nil && result.Refusal == nil; waits; {
 			now, err := s.applied.fresh(ctx)
-			waits = err == nil && !now.Progress(result.Revision).Done() && !now.AwaitsSensors(result.Revision)
+			waits = err == nil && !now.Progress(result.Revision).Done()
 		}
 	}()
 	return result, note, err
 }
 
-// enter waits for room in the queue. A large change keeps it for twice
+// enter waits for room in the queue. A change that needs all of it keeps it for twice
 // as long as it took, so that a run of such changes leaves the loop time for leases.
 func (s *server) enter(ctx context.Context, q *queued, work int) (leave func(), _ error) {
-	line, room := q.queue.small, int64(work)
-	if room >= queueWork {
-		line, room = q.queue.large, queueWork
-	}
-	if line.Acquire(ctx, room) != nil {
+	room := int64(min(work, queueWork))
+	if q.queue.Acquire(ctx, room) != nil {
 		return nil, problemf(api.CodeRateLimited, "too many changes are waiting; try again")
 	}
 	if q.queue != s.lowerings {
 		s.admission.precedence.Yield(ctx)
 	}
-	began, release := time.Now(), func() { line.Release(room) }
+	began, release := time.Now(), func() { q.queue.Release(room) }
 	if room < queueWork {
 		return sync.OnceFunc(release), nil
 	}

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -52,12 +51,11 @@ func fromDetail[Out any](s *server, pick func(*detail) *answer[Out]) func(contex
 	}
 }
 
-// settled gives one caller an answer from a settled capture, in its turn.
-func settled[Out any](ctx context.Context, s *server, build func(*detail) (*answer[Out], error)) (a *answer[Out], _ error) {
-	err := s.withDetail(ctx, func(d *detail) (err error) {
-		if a, err = build(d); err == nil {
-			a.ready()
-		}
+// buildAnswer builds an answer for one caller, from a detailed capture.
+func buildAnswer[Out any](ctx context.Context, s *server, build func(*detail) (Out, error)) (a *answer[Out], _ error) {
+	err := s.withDetail(ctx, func(d *detail) error {
+		value, err := build(d)
+		a = encode(value).ready()
 		return err
 	})
 	return a, err
@@ -75,7 +73,6 @@ func (s *server) registerReads() {
 	get(s, "readings", "Every node's reading, compactly", readers, fromDetail(s, func(d *detail) *answer[api.Readings] { return d.readings() }))
 	get(s, "jobs", "The announced jobs, the most throttled first", jobReaders, s.jobs)
 	get(s, "job", "What a job has got, while it runs or afterwards", readers, s.job)
-	get(s, "ended", "Jobs that have ended, by name, owner and time", readers, s.ended)
 	get(s, "usage", "The energy of ended jobs, by account, user or partition", readers, s.usage)
 	get(s, "cap", "The cap", readers, func(ctx context.Context, _ *none) (*answer[api.Cap], error) {
 		seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
@@ -110,7 +107,7 @@ func (s *server) nodes(ctx context.Context, in *struct {
 	Nodes string `query:"nodes" doc:"A hostlist; all nodes by default"`
 	State string `query:"state" enum:"ok,throttled,departing,silent,off,removed,unknown" doc:"Only nodes in this state"`
 }) (*answer[[]api.Node], error) {
-	return settled(ctx, s, func(d *detail) (*answer[[]api.Node], error) {
+	return buildAnswer(ctx, s, func(d *detail) ([]api.Node, error) {
 		names, err := expand(in.Nodes)
 		if err != nil {
 			return nil, err
@@ -119,7 +116,7 @@ func (s *server) nodes(ctx context.Context, in *struct {
 		if unknown != "" {
 			return nil, problemf(api.CodeNotFound, "node %s is not registered", unknown)
 		}
-		return encode(nodes), nil
+		return nodes, nil
 	})
 }
 
@@ -128,10 +125,9 @@ func (s *server) why(ctx context.Context, in *struct {
 	Kind    string `query:"kind" enum:"node,job,enclave,circuit,nodes" doc:"Which of those the subject is, where names clash"`
 }) (*answer[api.Why], error) {
 	var unknown error
-	a, err := settled(ctx, s, func(d *detail) (*answer[api.Why], error) {
-		why, err := d.Why(in.Subject, in.Kind)
-		unknown = err
-		return encode(why), nil
+	a, err := buildAnswer(ctx, s, func(d *detail) (why api.Why, _ error) {
+		why, unknown = d.Why(in.Subject, in.Kind)
+		return why, nil
 	})
 	if err != nil || unknown == nil {
 		return a, err
@@ -141,29 +137,34 @@ func (s *server) why(ctx context.Context, in *struct {
 		if err == nil && !job.Running {
 			return encode(overview.WhyEnded(job)), nil
 		}
-		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code != api.CodeNotFound {
-			return nil, problem
-		}
 	}
 	return nil, problemf(api.CodeNotFound, "%v", unknown)
 }
 
 func (s *server) circuits(ctx context.Context, in *struct {
 	Name string `query:"name" maxLength:"63" doc:"Only this circuit and those inside it"`
-}) (*answer[api.Circuits], error) {
-	return settled(ctx, s, func(d *detail) (*answer[api.Circuits], error) {
+}) (a *answer[api.Circuits], _ error) {
+	err := s.withDetail(ctx, func(d *detail) error {
 		if in.Name == "" {
-			return d.circuits(), nil
+			a = d.circuits().ready()
+			return nil
 		}
-		if circuits, found := d.Circuits(in.Name); found {
-			return encode(circuits), nil
+		circuits, found := d.Circuits(in.Name)
+		if !found {
+			return problemf(api.CodeNotFound, "no circuit is named %q; `wattlease circuit list` shows them", in.Name)
 		}
-		return nil, problemf(api.CodeNotFound, "no circuit is named %q; `wattlease circuit list` shows them", in.Name)
+		a = encode(circuits).ready()
+		return nil
 	})
+	return a, err
 }
 
-func (s *server) jobs(ctx context.Context, _ *none) (*answer[api.Jobs], error) {
-	return settled(ctx, s, func(d *detail) (*answer[api.Jobs], error) { return d.jobs(), nil })
+func (s *server) jobs(ctx context.Context, _ *none) (a *answer[api.Jobs], _ error) {
+	err := s.withDetail(ctx, func(d *detail) error {
+		a = d.jobs().ready()
+		return nil
+	})
+	return a, err
 }
 
 // progress needs no barrier after the caller's first: a change that any applied

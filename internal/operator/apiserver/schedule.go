@@ -11,16 +11,22 @@ import (
 )
 
 func (s *server) registerSchedule() {
-	post(s, state.AddLimit, capSetters, func(in *api.AddLimit, r *state.Request) {
+	post(s, addLimitPath, state.AddLimit, "Hold the machine under a named limit for some time", capSetters, func(in *api.AddLimit, r *state.Request) {
 		r.Name, r.Watts, r.Ramp, r.Times = in.Name, power.Watts(in.LimitW), power.Rate(in.RampWPerMin), timesOf(in)
 	})
-	post(s, state.RemoveLimit, operators, func(in *api.RemoveLimit, r *state.Request) { r.Name = in.Name })
-	post(s, state.ConfirmLimits, operators, func(*api.ConfirmLimits, *state.Request) {})
-	post(s, state.SetLoad, meters, func(in *api.SetLoad, r *state.Request) {
+	post(s, "/v1/limits/remove", state.RemoveLimit, "End a named limit", operators, func(in *api.RemoveLimit, r *state.Request) {
+		r.Name = in.Name
+	})
+	post(s, "/v1/limits/confirm", state.ConfirmLimits, "Say that the limits and loads are right after a recovery", operators, func(*api.ConfirmLimits, *state.Request) {})
+	post(s, "/v1/loads/set", state.SetLoad, "Give a meter's reading of another load on the feed", meters, func(in *api.SetLoad, r *state.Request) {
 		r.Name, r.Watts, r.Terms = in.Name, power.Watts(in.LoadW), state.LoadTerms{TTL: in.TTLS, Fallback: (*power.Watts)(in.FallbackW)}
 	})
-	post(s, state.RemoveLoad, operators, func(in *api.RemoveLoad, r *state.Request) { r.Name = in.Name })
-	post(s, state.SetRamp, operators, func(in *api.SetRamp, r *state.Request) { r.Ramp = power.Rate(in.RampWPerMin) })
+	post(s, "/v1/loads/remove", state.RemoveLoad, "Forget a load", operators, func(in *api.RemoveLoad, r *state.Request) {
+		r.Name = in.Name
+	})
+	post(s, "/v1/ramp", state.SetRamp, "Bound how fast the machine's draw may rise", operators, func(in *api.SetRamp, r *state.Request) {
+		r.Ramp = power.Rate(in.RampWPerMin)
+	})
 }
 
 // timesOf rounds outwards to whole seconds. It returns nil for a request that fails its Check.
@@ -54,7 +60,7 @@ func (s *server) limits(ctx context.Context, _ *none) (*answer[api.Limits], erro
 
 func collectSchedule(out emitter, s api.Status) {
 	gauge(out, "ceiling_watts", "The lowest of the cap and the limits in effect, less other loads.", s.CeilingW)
-	gauge(out, "ramp_watts_per_minute", "How fast the sum of the settings may rise, or 0 for no bound.", s.RampWPerMin)
+	gauge(out, "ramp_watts_per_minute", "How fast the machine's draw may rise, or 0 for no bound.", s.RampWPerMin)
 	flag(out, "ramp_binds", "Whether the ramp holds nodes back.", s.Ramping)
 	for _, l := range s.Limits {
 		gauge(out, "limit_watts", "A named limit, in effect or still to come.", l.LimitW, "limit", l.Name)

@@ -39,7 +39,7 @@ func (s *server) sample() {
 		case status.Leading:
 			s.sampleAsLeader(ctx, status.ID)
 		case canForward(status):
-			_ = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { s.watcher.Follow(status.Leader, r.State()) }) // it has stopped
+			_ = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { s.watcher.Follow(time.Now(), status.Leader, r.State()) }) // it has stopped
 		}
 	}
 }
@@ -51,8 +51,7 @@ func (s *server) sampleAsLeader(ctx context.Context, id int) {
 	}
 	s.series.add(summary.Sample())
 	s.energy.add(summary.Summary, s.root.Jobs().Classes())
-	outage := func() time.Duration { return s.outageBefore(ctx, summary.term) }
-	for _, event := range s.watcher.Lead(id, summary.term, summary.Summary, outage) {
+	for _, event := range s.watcher.Lead(id, summary.term, summary.Summary) {
 		s.log.Info(event.Title, "event", event.Kind) // which is all that remains of it, if this root stops leading now
 		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.Submit(event, func(state.Result, error) {}) })
 	}

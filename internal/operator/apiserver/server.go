@@ -13,6 +13,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"wattlease/internal/base/limit"
@@ -53,12 +54,11 @@ type server struct {
 	lanes     sync.Map      // *access to *lane
 	raises    *limit.Budget // caps that lower nothing
 	turns     *limit.Turns
-	lowerings *queue // their own queue
+	lowerings *semaphore.Weighted // their own queue
 	denials   *rate.Limiter
 	energy    energy
 	series    series
 	watcher   overview.Watcher // belongs to sample
-	led       led
 	metrics   *metrics
 }
 
@@ -71,16 +71,14 @@ func start(root *rootd.Server) *server {
 		root: root, log: root.Log(), peers: client.NewTransport(ca), capPeers: client.NewTransport(ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
-		lowerings: newQueue(),
+		lowerings: semaphore.NewWeighted(queueWork),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
 	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName
-	s.peers.ExpectContinueTimeout = bodyWait // so that a caller who asks first hears the leader's refusal, and sends nothing
 	context.AfterFunc(root.Context(), s.capPeers.CloseIdleConnections)
 	s.shareCaptures()
 	root.Passes = s.holderOfPass
 	s.metrics = newMetrics()
-	s.followLeaders()
 	go s.sample()
 	go s.followAccounts()
 	go s.followVersions(ca)
@@ -94,7 +92,7 @@ func start(root *rootd.Server) *server {
 }
 
 func (s *server) handler() http.Handler {
-	return timed(s.admitted(web.Handler(s.root.Cluster().Roots, s.routes())))
+	return s.admitted(web.Handler(s.root.Cluster().Roots, s.routes()))
 }
 
 func (s *server) routes() http.Handler {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -17,17 +18,21 @@ import (
 	"wattlease/internal/root/state"
 )
 
+type changeBody[T any] interface {
+	*T
+	Common() *api.Change
+}
+
 // post registers a change. fill copies what is particular to its kind.
-func post[T api.Request](s *server, kind state.Kind, who *access, fill func(*T, *state.Request)) {
-	path, summary := api.Route(*new(T))
+func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summary string, who *access, fill func(P, *state.Request)) {
 	op := withSchema[api.Saved](s, huma.Operation{
 		OperationID: string(kind), Method: http.MethodPost, Path: path, MaxBodyBytes: api.MaxBody,
 		Summary: summary, Description: "Roles: " + who.String() + ".",
 	})
-	toRequest := func(ctx context.Context, body T) state.Request {
+	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
-		request := state.Request{Kind: kind, Actor: actor, Reason: common.Reason, IfRevision: common.IfRevision, At: s.date(ctx, kind)}
-		fill(&body, &request)
+		request := state.Request{Kind: kind, Actor: actor, Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli() - callerOf(ctx).waited}
+		fill(body, &request)
 		if common.RequestID != "" {
 			request.ID = requestID(actor, kind, body)
 		}
@@ -36,6 +41,9 @@ func post[T api.Request](s *server, kind state.Kind, who *access, fill func(*T, 
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		ctx, c := r.Context(), callerOf(r.Context())
 		c.bill = bill{lane: s.laneOf(who), account: c.Name}
+		if waited, err := strconv.ParseInt(r.Header.Get(api.HeaderWaited), 10, 64); err == nil && kind.IsNotice() {
+			c.waited = min(max(waited, 0), api.MaxWaited)
+		}
 		problem := s.permit(ctx, who, c.describe())
 		if problem == nil {
 			return s.screenBody(r, who, kind)
@@ -43,40 +51,23 @@ func post[T api.Request](s *server, kind state.Kind, who *access, fill func(*T, 
 		if problem.Code != api.CodeForbidden || !s.denials.Allow() {
 			return problem
 		}
-		if body := readSmall[T](r); body != nil && !(*body).Common().DryRun {
-			return s.deny(ctx, toRequest(ctx, *body), problem)
+		if body := P(readSmall[T](r)); body != nil && !body.Common().DryRun {
+			return s.deny(ctx, toRequest(ctx, body), problem)
 		}
 		s.log.Warn("a call was denied", "actor", c.Name, "path", path)
 		return problem
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *struct{ Body T }) (*huma.StreamResponse, error) {
-		if err := s.complete(ctx, &in.Body); err != nil {
-			return nil, s.undone(err)
+		body := P(&in.Body)
+		if checked, ok := any(body).(interface{ Check() error }); ok && checked.Check() != nil {
+			return nil, problemf(api.CodeInvalid, "%v", checked.Check())
 		}
-		saved, err := s.change(ctx, toRequest(ctx, in.Body), in.Body.Common().DryRun)
+		saved, err := s.change(ctx, toRequest(ctx, body), body.Common().DryRun)
 		if err != nil {
 			return nil, s.undone(err)
 		}
 		return encode(saved).response(), nil
 	})
-}
-
-// complete checks in a body what its schema cannot, and fills in what it names.
-func (s *server) complete(ctx context.Context, body any) error {
-	switch in := body.(type) {
-	case *api.AddLimit:
-		if err := in.Check(); err != nil {
-			return problemf(api.CodeInvalid, "%v", err)
-		}
-	case *api.AddNodes:
-		if in.Type == "" && (in.MinW == 0 || in.MaxW == 0) {
-			return s.checkAlike(ctx)
-		}
-		return s.fillType(&in.HardwareChange)
-	case *api.SetNodes:
-		return s.fillType(&in.HardwareChange)
-	}
-	return nil
 }
 
 // requestID covers the caller and the whole body, so that an id that is reused by
@@ -92,7 +83,6 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	if c.Role == api.RoleScheduler || c.Role == api.RoleMeter {
 		request.Reason = "" // or its notices could push operators' changes out of the history
 	}
-	request.Metered = c.Role == api.RoleMeter
 	if err := checkWatts(&request); err != nil {
 		return api.Saved{}, err
 	}
@@ -132,8 +122,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 // deny puts an attempt beyond the caller's role in the history.
 func (s *server) deny(ctx context.Context, request state.Request, denial *api.Problem) *api.Problem {
 	s.log.Warn("a change was denied", "actor", request.Actor, "change", overview.Describe(&request))
-	request.ID, request.Denied, request.Nodes = "", denial.Message, api.Shorten(request.Nodes, 200)
-	request.Jobs, request.Cores, request.Numbers = nil, nil, nil
+	request.ID, request.Denied, request.Jobs, request.Nodes = "", denial.Message, nil, api.Shorten(request.Nodes, 200)
 	_, _, err := s.submit(ctx, &queued{Request: request, work: changeWork, queue: s.laneOf(operators).queue})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
 		return problem

@@ -28,16 +28,15 @@ func (s *server) followVersions(ca *x509.CertPool) {
 	}
 }
 
-// addDescriptions adds what the other roots have lately said of themselves.
-func (s *server) addDescriptions(roots []api.Root) {
+// addVersions says what the other roots run, as far as that is known.
+func (s *server) addVersions(roots []api.Root) {
 	described := s.described.Load()
 	if described == nil {
 		return
 	}
 	for i, root := range roots {
 		if root.Version == "" && root.State != api.RootMissing {
-			said := (*described)[i]
-			roots[i].Version, roots[i].RecordsUnsaved, roots[i].RecordsLost = said.Version, said.RecordsUnsaved, said.RecordsLost
+			roots[i].Version = (*described)[i].Version
 		}
 	}
 }

@@ -3,6 +3,8 @@ package apiserver
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -21,8 +23,8 @@ const (
 	// A notice's node counts once more for this many jobs on the average node, as each has to be copied.
 	sharersPerWork = 8
 
-	// queueWork bounds the small changes of one kind that are between the API and the applied
-	// state. That, and one large change, is all that a lowering, a heartbeat or a renewal can find ahead of it.
+	// queueWork bounds the changes of one kind that are between the API and the applied
+	// state. That is all that a lowering, a heartbeat or a renewal can find ahead of it.
 	// It holds 400 small notices. A large machine ends thousands of jobs at once, and each
 	// queueful takes a commit.
 	queueWork = 20_000
@@ -32,13 +34,13 @@ const (
 type lane struct {
 	rate   limit.Rate
 	budget *limit.Budget
-	queue  *queue
+	queue  *semaphore.Weighted
 }
 
 func (s *server) laneOf(who *access) *lane {
 	stored, found := s.lanes.Load(who)
 	if !found {
-		stored, _ = s.lanes.LoadOrStore(who, &lane{who.work, limit.NewBudget(who.work), newQueue()})
+		stored, _ = s.lanes.LoadOrStore(who, &lane{who.work, limit.NewBudget(who.work), semaphore.NewWeighted(queueWork)})
 	}
 	return stored.(*lane)
 }

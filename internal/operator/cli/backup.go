@@ -13,9 +13,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
 	"wattlease/internal/config/cluster"
-	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
-	"wattlease/internal/operator/overview"
 	"wattlease/internal/root/backup"
 	"wattlease/internal/root/state"
 )
@@ -38,13 +36,11 @@ type contents struct {
 	Tokens   int       `json:"tokens"`
 	History  int       `json:"history"`
 	Jobs     int       `json:"job_records"`
-
-	Lost []api.LostPeriod `json:"lost,omitempty"`
 }
 
 func contentsOf(file string, b backup.Backup) contents {
 	s := b.State
-	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials), b.Jobs.Runs, overview.DescribeLost(b.Jobs.Lost)}
+	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials), b.Jobs}
 }
 
 func printContents(p printer, c contents) {
@@ -55,7 +51,6 @@ func printContents(p printer, c contents) {
 	p.linef("%s, taken %s at revision %d: cap %s, %d nodes, %s, %s, %s, %s", c.File, stamp(c.Taken), c.Revision, exact(c.CapW), c.Nodes,
 		groups, text.Count(c.Tokens, "token", "tokens"), text.Count(c.History, "history entry", "history entries"),
 		text.Count(c.Jobs, "job record", "job records"))
-	noteLost(c.Lost)
 }
 
 func (cmd *backupCmd) Run(ctx context.Context) error {
@@ -78,18 +73,18 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 
 // Restore holds what the command that restores a backup needs beside a root's flags.
 type Restore struct {
-	File      string      `arg:"" help:"What backup wrote."`
-	Cap       power.Watts `placeholder:"POWER" help:"Name today's cap now, and not in 'wattlease confirm'. It becomes the feed too."`
-	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys."`
+	File      string      `arg:"" help:"What backup wrote. Give every root the same file."`
+	Cap       power.Watts `placeholder:"POWER" help:"The cap to start under, and the new feed. Without it, nodes stay at their floors until 'cap set'. Give every root the same."`
+	NewTokens bool        `help:"Drop the backup's tokens, and admit only this cluster directory's admin.token, as after a change of keys. Give it to every root."`
 	DryRun    bool        `short:"n" help:"Only check the file, and say what it holds."`
 	JSON      bool        `help:"Say what it holds as one line of JSON."`
 }
 
 // Help is kong's longer description.
 func (*Restore) Help() string {
-	return `For when the roots' disks are lost; if most are left, see "wattlease root replace". Run this on one root in place of "wattlease root", and start the others as usual, with no data. A root that still has data needs this command too, with --replace and the same file and options. Managers and nodes can keep running. Later starts are plain "wattlease root".
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for about 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
-Changes made after the backup are lost, so nodes stay at their floors until "wattlease confirm".`
+Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor are its circuits: if it has any, nodes stay at their floors until "wattlease circuit confirm". If the first were added after it, import them before you name a cap.`
 }
 
 // Open says what the backup holds, and returns it as it is to be restored.
@@ -120,8 +115,11 @@ func (cmd *Restore) noteWhatFollows(s *state.State) {
 	if cmd.Cap != 0 {
 		notef("the feed will be %s too, since a lowering of it may have been lost; `wattlease feed set` changes it", exact(int64(cmd.Cap)))
 	}
-	if cmd.Cap == 0 || len(s.Circuits) > 0 || s.Schedule.Used() {
-		notef("nodes will stay at their floors until `wattlease confirm`, since a lowering may have been lost")
+	if len(s.Circuits) > 0 {
+		notef("nodes will stay at their floors until you have checked the circuits and said `wattlease circuit confirm`, since a change of them may have been lost")
+	}
+	if s.Schedule.Used() {
+		notef("nodes will stay at their floors until you have checked the limits and loads and said `wattlease limit confirm`, since a change of them may have been lost")
 	}
 }
 

@@ -55,13 +55,9 @@ func printCap(p printer, c api.Cap) {
 func describeCeiling(c api.Cap) string {
 	switch {
 	case c.FormerW != 0:
-		return fmt.Sprintf("none named since the recovery, and %s before it; the nodes are held at their floors, and may take %s", exact(c.FormerW), about(c.EnforcedW))
-	case c.Advisory != nil:
-		return fmt.Sprintf("%s, %s", exact(c.CeilingW), c.Advisory.Text)
+		return fmt.Sprintf("none named since the recovery; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
 	case c.EnforcedW > c.CeilingW:
 		return fmt.Sprintf("%s saved, but NOT in force: the nodes may take %s, which is %s over", exact(c.CeilingW), about(c.EnforcedW), about(c.EnforcedW-c.CeilingW))
-	case c.Unsensed:
-		return fmt.Sprintf("%s saved, but not yet known to be in force: the sensors have yet to show it", exact(c.CeilingW))
 	case c.Recovering:
 		return fmt.Sprintf("%s saved, but not yet known to be in force: the roots are listening for machines that they may have lost", exact(c.CeilingW))
 	}
@@ -74,21 +70,28 @@ type capChange struct {
 	Ramp power.Rate `placeholder:"RATE" help:"Go there at this rate, such as 1MW/min, and do not wait for that."`
 }
 
-// request also has a ramp printed back, and not waited for.
-func (f *capChange) request(capW int64) api.SetCap {
+func (f *capChange) apply(ctx context.Context, send sender[api.SetCap]) error {
+	request := api.SetCap{Change: f.change(), RampWPerMin: int64(f.Ramp)}
 	if f.Ramp != 0 {
-		f.showLimit(api.CapRamp)
+		return applyLimit(ctx, &f.changing, api.CapRamp, send, request)
 	}
-	return api.SetCap{CapW: capW, RampWPerMin: int64(f.Ramp)}
+	return apply(ctx, &f.changing, send, request)
 }
 
 type capSetCmd struct {
 	capChange
-	Power watts `arg:"" help:"The new cap, with its unit: 24MW, 24 MW or 24000kW."`
+	Power []string `arg:"" help:"The new cap, with its unit: 24MW, 24 MW or 24000kW."`
 }
 
 func (cmd *capSetCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, cmd.request(int64(cmd.Power)))
+	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
+		watts, err := parsePower(cmd.Power)
+		if err != nil {
+			return api.Saved{}, err
+		}
+		request.CapW = watts
+		return c.SetCap(ctx, request)
+	})
 }
 
 type capLowerCmd struct{ capStep }
@@ -101,31 +104,35 @@ func (cmd *capRaiseCmd) Run(ctx context.Context) error { return cmd.step(ctx, "r
 
 type capStep struct {
 	capChange
-	Power watts `arg:"" help:"By how much, with its unit."`
+	Power []string `arg:"" help:"By how much, with its unit."`
 }
 
 // step ties the change to the cap that it read, so that it cannot undo another
 // operator's change in between.
 func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
-	return cmd.applyBy(ctx, func(c *client.Client) (api.Saved, error) {
+	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
+		amount, err := parsePower(cmd.Power)
+		if err != nil {
+			return api.Saved{}, err
+		}
 		current, err := c.Cap(ctx)
 		if err != nil {
 			return api.Saved{}, err
 		}
 		if current.FormerW != 0 {
-			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; see `wattlease confirm`"}
+			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; name one with `wattlease cap set`"}
 		}
 		current.CapW = cmp.Or(current.FallingToW, current.CapW) // or a lowering could undo one that is under way
-		request := cmd.request(current.CapW + sign*int64(cmd.Power))
+		request.CapW = current.CapW + sign*amount
 		if request.CapW <= 0 {
 			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
 				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
 		}
-		cmd.IfRevision = cmp.Or(cmd.IfRevision, &current.Revision)
+		request.IfRevision = cmp.Or(request.IfRevision, current.Revision)
 		if !cmd.JSON && !cmd.DryRun {
 			fmt.Printf("%s the cap from %s to %s\n", verb, exact(current.CapW), exact(request.CapW))
 		}
-		return cmd.save(ctx, c, request)
+		return c.SetCap(ctx, request)
 	})
 }
 
@@ -146,9 +153,11 @@ func (cmd *feedGetCmd) Run(ctx context.Context) error {
 
 type feedSetCmd struct {
 	changing
-	Power watts `arg:"" help:"What the building delivers, with its unit."`
+	Power []string `arg:"" help:"What the building delivers, with its unit."`
 }
 
 func (cmd *feedSetCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.SetFeed{FeedW: int64(cmd.Power)})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetFeed, func(watts int64) api.SetFeed {
+		return api.SetFeed{Change: cmd.change(), FeedW: watts}
+	})
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -24,7 +22,7 @@ type changing struct {
 	Wait       time.Duration `default:"30s" help:"How long to wait for the change to be enforced."`
 
 	// afterSaving, if set, says more of a change that has been saved, and reports whether it is one for later.
-	afterSaving func(context.Context, *client.Client) (later bool)
+	afterSaving func(*client.Client) (later bool)
 }
 
 // Validate is called by kong.
@@ -46,21 +44,14 @@ func (f *changing) change() api.Change {
 	return change
 }
 
-// save sends a request with the common part that the flags give.
-func (f *changing) save(ctx context.Context, c *client.Client, request api.Request) (api.Saved, error) {
-	return c.Change(ctx, api.With(request, f.change()))
-}
+// sender makes a change, as the client's methods do.
+type sender[R any] = func(*client.Client, context.Context, R) (api.Saved, error)
 
 // apply is a command that sends one change and follows it to its end.
-func (f *changing) apply(ctx context.Context, request api.Request) error {
-	return f.applyBy(ctx, func(c *client.Client) (api.Saved, error) { return f.save(ctx, c, request) })
-}
-
-// applyBy is apply for a command that has more to do with the cluster than to send its request.
-func (f *changing) applyBy(ctx context.Context, send func(*client.Client) (api.Saved, error)) error {
+func apply[R any](ctx context.Context, f *changing, send sender[R], request R) error {
 	return f.run(func(c *client.Client) error {
 		sent := time.Now()
-		saved, err := send(c)
+		saved, err := send(c, ctx, request)
 		if err != nil {
 			return err
 		}
@@ -74,7 +65,7 @@ func (f *changing) applyBy(ctx context.Context, send func(*client.Client) (api.S
 			fmt.Printf("saved at revision %d\n", saved.Revision)
 		}
 		progress := api.Progress{Revision: saved.Revision}
-		later := f.afterSaving != nil && f.afterSaving(ctx, c)
+		later := f.afterSaving != nil && f.afterSaving(c)
 		if !f.NoWait && !later {
 			progress, err = f.follow(ctx, c, saved.Revision)
 		}
@@ -116,8 +107,6 @@ func outcomeError(progress api.Progress) error {
 	switch {
 	case progress.Enforced:
 		return nil
-	case progress.Advisory:
-		return &exitError{exitAdvisory, "saved as advisory: a limit that it concerns has nodes in shadow, and cuts nobody until all its nodes enforce; see `wattlease status`"}
 	case progress.Lost:
 		return &exitError{exitReplaced, fmt.Sprintf("lost: the roots were recovered at revision %d without it; check `wattlease status`, and make the change again", progress.ReplacedBy)}
 	case progress.ReplacedBy != 0:
@@ -126,16 +115,17 @@ func outcomeError(progress api.Progress) error {
 	return &exitError{exitForgotten, "saved, but whether it was enforced or replaced is no longer kept; `wattlease status` shows what holds now"}
 }
 
-// watts is a command's last argument. It takes several words, since 24 MW is typed without quotes.
-type watts int64
+// parsePower takes several words, since 24 MW is typed without quotes.
+func parsePower(words []string) (int64, error) {
+	watts, err := power.Parse(strings.Join(words, " "))
+	return int64(watts), err
+}
 
-// Decode is called by kong.
-func (w *watts) Decode(ctx *kong.DecodeContext) error {
-	var words []string
-	for _, token := range ctx.Scan.PopWhile(kong.Token.IsValue) {
-		words = append(words, token.String())
+// applyPower is apply for a request that has an amount of power.
+func applyPower[R any](ctx context.Context, f *changing, words []string, send sender[R], request func(watts int64) R) error {
+	watts, err := parsePower(words)
+	if err != nil {
+		return Report(err, f.JSON)
 	}
-	parsed, err := power.Parse(strings.Join(words, " "))
-	*w = watts(parsed)
-	return err
+	return apply(ctx, f, send, request(watts))
 }

@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"wattlease/internal/base/text"
-
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,202 +8,128 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/table"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
 )
 
-const maxSheetMiB = 64
-
 var (
+	nameColumns  = []string{"name", "circuit", "circuit_name"}
+	nodesColumns = []string{"nodes", "hostlist", "nodelist", "node_list", "members"}
+
+	// limitColumn matches a header's key, and captures what it has after the word, such as a unit.
+	limitColumn = regexp.MustCompile(`^(?:power_)?limit(?:_in)?(?:_(.+))?$`)
+	headerUnits = map[string]string{"": "", "w": "W", "watts": "W", "kw": "kW", "mw": "MW"}
+
 	// decimalComma cannot mark thousands, which takes three digits.
 	decimalComma = regexp.MustCompile(`^(\d+),(\d{1,2}(?:\D*))$`)
-	// grouped matches a number whose marks can only be for thousands, and perhaps then for decimals: 1,500.25, 1.500,25, 1 500 or 1,500,000.
-	grouped = regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d{3})+)\.(\d+\D*)$` + `|^([1-9]\d{0,2}(?:\.\d{3})+),(\d+\D*)$` +
-		`|^([1-9]\d{0,2}(?:(?:\pZ\d{3})+|(?:,\d{3}){2,}|(?:\.\d{3}){2,}))(?:[.,](\d{1,2}))?(\D*)$`)
-	// splitNumber matches two cells that a comma within a number has made.
-	splitNumber = regexp.MustCompile(`^\d+,\d{1,3} ?([kM]?W)?$`)
-	// limitLike matches a number with any marks and unit, but no date or time.
-	limitLike = regexp.MustCompile(`^\d[\d.,\pZ]*\pL*$`)
-	// namesLike matches the start of a list of nodes or racks, such as gpu001 or Rack 7.
-	namesLike  = regexp.MustCompile(`^(\pL[-\pL_.]*|(?i:rack) )\d`)
-	totalLabel = regexp.MustCompile(`(?i)\b((sub-?)?totals?|sum)\b`)
 )
 
-// sheet is a file of circuits as it was written. What its lists name depends on the cluster; see resolve.
-type sheet struct {
-	circuits []*sheetCircuit
-	byName   map[string]*sheetCircuit
-	notes    []string
-}
-
-type sheetCircuit struct {
-	name, column string // the column is that of its name
-	limit        power.Watts
-	lists        []sheetList
-}
-
-// sheetList is a cell of nodes or racks.
-type sheetList struct {
-	line       int
-	text, next string // next is the cell after it
-}
-
-func readCircuitFile(path string) (*sheet, error) {
+func readCircuitFile(path string) ([]api.ListedCircuit, error) {
 	if path == "-" {
-		return readSheet(os.Stdin)
+		return readCircuits(os.Stdin)
 	}
-	return text.ReadFile(path, readSheet)
+	return table.ReadFile(path, readCircuits)
 }
 
-// sheetReader turns a table's rows into circuits.
-type sheetReader struct {
+// circuitReader turns a table's rows into circuits.
+type circuitReader struct {
 	*table.Table
-	sheetColumns
-	*sheet
-	limits map[[2]string]power.Watts // by cell and unit
+	name, nodes, limit int    // columns
+	unit               string // of a limit that is a bare number, if the header names one
+
+	circuits []api.ListedCircuit
+	lines    map[string]int // by name
+	size     int            // of the hostlists, in bytes
 }
 
-func readSheet(file io.Reader) (*sheet, error) {
-	limited := &io.LimitedReader{R: file, N: maxSheetMiB << 20}
-	t, err := table.Open(limited, isCircuitHeader, "name", "nodes", "limit")
+func readCircuits(file io.Reader) ([]api.ListedCircuit, error) {
+	isHeader := func(h table.Header) bool {
+		return h.Column(nameColumns...) >= 0 && h.Column(nodesColumns...) >= 0 && slices.ContainsFunc(h.Keys, limitColumn.MatchString)
+	}
+	t, err := table.Open(file, isHeader, "name", "nodes", "limit")
 	if err != nil {
 		return nil, err
 	}
-	r := sheetReader{Table: t, sheet: &sheet{byName: map[string]*sheetCircuit{}}, limits: map[[2]string]power.Watts{}}
-	t.Mend, t.IsRow = r.mend, r.isRow
-	err = t.Each(isCircuitHeader, r.readTable)
-	const needed = "must name the columns name, nodes and limit; or, with a row for each device, node, rack and limit"
-	switch {
-	case limited.N == 0:
-		return nil, fmt.Errorf("it is larger than %d MiB; remove the columns that are not needed", maxSheetMiB)
-	case errors.Is(err, table.ErrAnotherTable):
-		return nil, fmt.Errorf("%w; remove it, or else its header %s", err, needed)
-	case err != nil && t.Assumed && len(r.circuits) == 0:
-		return nil, fmt.Errorf("%w; a header %s", err, needed)
-	case err != nil:
+	r := circuitReader{Table: t, name: t.Column(nameColumns...), nodes: t.Column(nodesColumns...), lines: map[string]int{}}
+	if err := r.findLimit(); err != nil {
 		return nil, err
-	case len(r.circuits) == 0:
+	}
+	t.Mend = joinRanges
+	err = t.Rows(r.read)
+	switch {
+	case err != nil && t.Assumed && len(r.circuits) == 0:
+		return nil, fmt.Errorf("%w; the header, if any, must name the columns name, nodes and limit", err)
+	case err == nil && len(r.circuits) == 0:
 		return nil, errors.New("no row has a circuit, such as rack001,n[0001-0064],178kW")
 	}
-	if i := slices.IndexFunc(r.circuits, func(c *sheetCircuit) bool { return c.limit == 0 }); i >= 0 {
-		return nil, fmt.Errorf("line %d: circuit %s: it has no limit", r.circuits[i].lists[0].line, r.circuits[i].name)
-	}
-	return r.sheet, nil
+	return r.circuits, err
 }
 
-func (r *sheetReader) readTable() (err error) {
-	if r.sheetColumns, err = findColumns(r.Header); err != nil {
-		return fmt.Errorf("line %d: %w", r.Line, err)
-	}
-	if r.unread != nil {
-		r.notes = append(r.notes, fmt.Sprintf("the limits are read from %.40q, and not from %.40q", r.Names[r.levels[0].limit], r.unread))
-	}
-	return r.Rows(r.read)
-}
-
-// isRow takes a line with a slip or a gap in it too, since a circuit that is left out may be pruned.
-func (r *sheetReader) isRow(cells []string) bool {
-	name, members := cells[r.levels[0].name], cells[r.members]
-	return strings.Contains(members, "[") || limitLike.MatchString(cells[r.levels[0].limit]) && name+members != "" || name != "" && namesLike.MatchString(members)
-}
-
-// isTotal reports whether a row sums others. A circuit may be called Total too, but it lists nodes and does not count them.
-func (r *sheetReader) isTotal(cells []string) bool {
-	label, members := slices.IndexFunc(cells, func(cell string) bool { return cell != "" }), ""
-	if r.members < len(cells) && r.members != label {
-		members = strings.ToLower(cells[r.members])
-	}
-	listsNone := table.IsAbsent(members) || table.StartsWithDigit(members) || members == "all"
-	return listsNone && slices.ContainsFunc(cells[:max(label, min(r.levels[0].name, len(cells)-1))+1], totalLabel.MatchString)
-}
-
-func (r *sheetReader) read(cells []string) error {
-	list := sheetList{line: r.Line, text: cells[r.members]}
-	column := r.members
-	if r.racks >= 0 && table.IsAbsent(list.text) && !table.IsAbsent(cells[r.racks]) {
-		column, list.text = r.racks, cells[r.racks]
-	} else if r.isTotal(cells) {
-		r.notes = append(r.notes, fmt.Sprintf("line %d is a total, and no circuit", r.Line))
-		return nil
-	}
-	if column+1 < len(cells) && !slices.ContainsFunc(r.levels, func(l level) bool { return l.name == column+1 }) {
-		list.next = cells[column+1]
-	}
-	for _, l := range r.levels {
-		if err := r.add(l, cells, list); err != nil {
-			return err
+// findLimit refuses to choose between two columns, or to take amperes or kVA for watts.
+func (r *circuitReader) findLimit() error {
+	var found, others []string
+	for i, key := range r.Keys {
+		match := limitColumn.FindStringSubmatch(key)
+		if match == nil {
+			continue
 		}
+		if unit, inWatts := headerUnits[match[1]]; inWatts {
+			r.limit, r.unit = i, unit
+			found = append(found, r.Names[i])
+		} else {
+			others = append(others, r.Names[i])
+		}
+	}
+	switch {
+	case len(found) == 0:
+		return fmt.Errorf("line %d: column %.40q is not in watts; give the limits in W, kW or MW, under a header such as \"limit (kW)\"", r.Line, others[0])
+	case len(found) > 1:
+		return fmt.Errorf("line %d: both %.40q and %.40q could be the limit; rename one", r.Line, found[0], found[1])
 	}
 	return nil
 }
 
-// circuitName makes "Rack 7" Rack-7.
-func circuitName(cell string) string { return strings.Join(strings.Fields(cell), "-") }
-
-func (r *sheetReader) add(l level, cells []string, list sheetList) error {
-	name := circuitName(cells[l.name])
-	if name == "" {
-		return fmt.Errorf("the column %.40q is empty; fill it in on every row, or remove the row", r.Names[l.name])
-	}
-	if refusal := state.CheckCircuit(name, list.text); refusal != nil {
+func (r *circuitReader) read(cells []string) error {
+	name, nodes := strings.Join(strings.Fields(cells[r.name]), "-"), cells[r.nodes] // "Rack 7" is Rack-7
+	if refusal := state.CheckCircuit(name, nodes); refusal != nil {
 		return errors.New(refusal.Message)
 	}
-	c, seen := r.byName[name]
-	limit, err := r.limitOf(cells[l.limit], l.unit)
+	limit, err := r.parseLimit(cells[r.limit])
+	r.size += len(nodes)
 	switch {
 	case err != nil:
 		return fmt.Errorf("circuit %s: %w", name, err)
-	case !seen && len(r.circuits) == state.MaxCircuits:
+	case r.lines[name] != 0:
+		return fmt.Errorf("circuit %s is on line %d too; give each circuit one row, with all its nodes", name, r.lines[name])
+	case len(r.circuits) == state.MaxCircuits:
 		return fmt.Errorf("a cluster takes at most %d circuits", state.MaxCircuits)
-	case !seen:
-		c = &sheetCircuit{name: name, column: r.Keys[l.name]}
-		r.circuits, r.byName[name] = append(r.circuits, c), c
-	case !l.repeats || c.column != r.Keys[l.name]:
-		return fmt.Errorf("circuit %s is on line %d too; give each circuit one row with all its nodes, or head a column of single nodes \"node\"", name, c.lists[0].line)
-	case limit != 0 && c.limit != 0 && limit != c.limit:
-		return fmt.Errorf("circuit %s has a limit of %v here, and of %v above; give the whole circuit's on each of its rows", name, limit, c.limit)
+	case r.size > api.MaxBody:
+		return fmt.Errorf("the hostlists take more than %d MiB; write them with ranges, as in n[0001-0064]", api.MaxBody>>20)
 	}
-	c.limit, c.lists = cmp.Or(limit, c.limit), append(c.lists, list)
+	r.circuits = append(r.circuits, api.ListedCircuit{Name: name, Nodes: nodes, LimitW: int64(limit)})
+	r.lines[name] = r.Line
 	return nil
 }
 
-// limitOf remembers what it has parsed, since a sheet of devices repeats each limit many times.
-func (r *sheetReader) limitOf(cell, unit string) (limit power.Watts, err error) {
-	key := [2]string{cell, unit}
-	if r.limits[key] == 0 {
-		r.limits[key], err = parseLimit(cell, unit)
-	}
-	return r.limits[key], err
-}
-
-// parseLimit returns 0 for an empty cell, since a circuit of several rows needs its limit on only one.
-func parseLimit(cell, unit string) (power.Watts, error) {
+func (r *circuitReader) parseLimit(cell string) (power.Watts, error) {
 	if table.IsAbsent(cell) {
-		return 0, nil
+		return 0, errors.New("it has no limit")
 	}
 	cell = decimalComma.ReplaceAllString(cell, "$1.$2")
-	if m := grouped.FindStringSubmatch(cell); m != nil {
-		whole := strings.FieldsFunc(m[1]+m[3]+m[5], func(r rune) bool { return !unicode.IsDigit(r) })
-		cell = strings.Join(whole, "") + "." + cmp.Or(m[2]+m[4]+m[6], "0") + m[7]
-	}
-	if !table.StartsWithDigit(cell[len(cell)-1:]) {
+	if last := cell[len(cell)-1]; last < '0' || last > '9' {
 		return power.Parse(cell)
 	}
-	if unit == "" {
+	if r.unit == "" {
 		return 0, fmt.Errorf("limit %.40q has no unit: add W, kW or MW, or name the unit in the header, as in \"limit (kW)\"", cell)
 	}
-	return power.Parse(cell + unit)
+	return power.Parse(cell + r.unit)
 }
 
-// mend fills up a total that ends early, and joins a hostlist such as n[1-4,9] that has no quotes.
-func (r *sheetReader) mend(cells []string) (joined []string, _ error) {
-	width := len(r.Names)
-	if len(cells) < width && r.isTotal(cells) {
-		return append(cells, make([]string, width-len(cells))...), nil
-	}
+// joinRanges mends a row in which a hostlist such as n[1-4,9] has no quotes.
+func joinRanges(cells []string) (joined []string) {
 	start, open := 0, 0
 	for i, cell := range cells {
 		open += strings.Count(cell, "[") - strings.Count(cell, "]")
@@ -215,14 +138,5 @@ func (r *sheetReader) mend(cells []string) (joined []string, _ error) {
 			start, open = i+1, 0
 		}
 	}
-	if r.Assumed && len(r.circuits) == 0 && len(joined) != width && joined[len(joined)-1] != "" {
-		return nil, fmt.Errorf("the row has %d fields, and no header was found", len(joined))
-	}
-	// An empty last cell would hide that the row is one too wide.
-	if limit := r.levels[0].limit; len(joined) > width && joined[len(joined)-1] == "" {
-		if number := joined[limit] + "," + joined[limit+1]; splitNumber.MatchString(number) {
-			return nil, fmt.Errorf("the row has a field too many, so its limit may be %q; write numbers as 1234.5", number)
-		}
-	}
-	return joined, nil
+	return joined
 }

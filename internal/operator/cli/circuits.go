@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -16,7 +15,7 @@ type circuitCmd struct {
 	Set     circuitSetCmd     `cmd:"" help:"Set a circuit's limit, as in: circuit set rack001 150kW"`
 	Remove  circuitRemoveCmd  `cmd:"" help:"End a circuit. Those inside it stay."`
 	Import  circuitImportCmd  `cmd:"" help:"Add and change circuits from a CSV file of name, nodes and limit, as one change."`
-	Confirm circuitConfirmCmd `cmd:"" hidden:"" help:"Confirm only the circuits after a recovery; see 'wattlease confirm'."`
+	Confirm circuitConfirmCmd `cmd:"" help:"Say that the circuits are right after a recovery. Until then, nodes stay at their floors."`
 }
 
 type circuitListCmd struct {
@@ -49,12 +48,8 @@ func marginOf(c api.Circuit) string {
 
 func stateOf(c api.Circuit) string {
 	switch {
-	case c.Advisory != nil:
-		return c.Advisory.Text
 	case c.EnforcedW > c.LimitW:
 		return fmt.Sprintf("NOT in force: may take %s", about(c.EnforcedW))
-	case c.Unsensed:
-		return "not yet known to be in force"
 	case c.Binds:
 		return "binds"
 	}
@@ -63,23 +58,27 @@ func stateOf(c api.Circuit) string {
 
 type circuitAddCmd struct {
 	changing
-	Name  string `arg:"" help:"A name for it."`
-	Nodes string `arg:"" help:"A hostlist of registered nodes."`
-	Power watts  `arg:"" name:"limit" help:"The most that they may draw together, with its unit."`
+	Name  string   `arg:"" help:"A name for it."`
+	Nodes string   `arg:"" help:"A hostlist of registered nodes."`
+	Power []string `arg:"" name:"limit" help:"The most that they may draw together, with its unit."`
 }
 
 func (cmd *circuitAddCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: cmd.Name, Nodes: cmd.Nodes, LimitW: int64(cmd.Power)}})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).AddCircuit, func(watts int64) api.AddCircuit {
+		return api.AddCircuit{Change: cmd.change(), ListedCircuit: api.ListedCircuit{Name: cmd.Name, Nodes: cmd.Nodes, LimitW: watts}}
+	})
 }
 
 type circuitSetCmd struct {
 	changing
-	Name  string `arg:"" help:"The circuit."`
-	Power watts  `arg:"" name:"limit" help:"Its new limit, with its unit."`
+	Name  string   `arg:"" help:"The circuit."`
+	Power []string `arg:"" name:"limit" help:"Its new limit, with its unit."`
 }
 
 func (cmd *circuitSetCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.SetLimit{Name: cmd.Name, LimitW: int64(cmd.Power)})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetLimit, func(watts int64) api.SetLimit {
+		return api.SetLimit{Change: cmd.change(), Name: cmd.Name, LimitW: watts}
+	})
 }
 
 type circuitRemoveCmd struct {
@@ -88,7 +87,7 @@ type circuitRemoveCmd struct {
 }
 
 func (cmd *circuitRemoveCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.RemoveCircuit{Name: cmd.Name})
+	return apply(ctx, &cmd.changing, (*client.Client).RemoveCircuit, api.RemoveCircuit{Change: cmd.change(), Name: cmd.Name})
 }
 
 type circuitImportCmd struct {
@@ -105,60 +104,32 @@ func (*circuitImportCmd) Help() string {
   row001,n[0001-0960],2.48MW
   rack001,n[0001-0064],178kW
 
-Nodes may also be a range, such as gpu001-gpu032, or a list of other circuits. Or the file has a row for each device, under node,rack,limit. Other columns are ignored. A limit needs its unit, in the cell or in the header, as in "limit (kW)". A circuit that exists takes the file's nodes and limit. If any row is refused, nothing is changed.`
+Other columns are ignored. A limit needs its unit, in the cell or in the header, as in "limit (kW)". A circuit that exists takes the file's nodes and limit. If any row is refused, nothing is changed.`
 }
 
 func (cmd *circuitImportCmd) Run(ctx context.Context) error {
-	file, err := readCircuitFile(cmd.File)
+	circuits, err := readCircuitFile(cmd.File)
 	if err != nil {
 		return Report(err, cmd.JSON)
 	}
-	return cmd.applyBy(ctx, func(c *client.Client) (api.Saved, error) {
-		request := api.ImportCircuits{Prune: cmd.Prune}
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.ImportCircuits) (api.Saved, error) {
+		if cmd.JSON {
+			return c.ImportCircuits(ctx, request)
+		}
 		before, err := c.Circuits(ctx, "")
 		if err != nil {
 			return api.Saved{}, err
 		}
-		registered, err := registeredNodes(ctx, c)
-		if err != nil {
-			return api.Saved{}, err
-		}
-		if request.Circuits, err = file.resolve(registered, before.Circuits, cmd.Prune); err != nil {
-			return api.Saved{}, fmt.Errorf("%s: %w", cmd.File, err)
-		}
-		saved, err := cmd.save(ctx, c, request)
+		saved, err := c.ImportCircuits(ctx, request)
 		if err != nil {
 			return saved, err
 		}
-		for _, note := range file.notes {
-			notef("note: %s", note)
-		}
-		if cmd.JSON {
-			return saved, nil
-		}
 		return saved, show(&cmd.common, compareCircuits(before.Circuits, request), printDifferences)
-	})
-}
-
-// registeredNodes asks for the floors, which name all nodes that are on in a few hostlists.
-func registeredNodes(ctx context.Context, c *client.Client) (names []string, _ error) {
-	floors, err := c.Floors(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, floor := range floors {
-		nodes, _ := hostlist.Expand(floor.Nodes) // the roots have written it
-		names = append(names, nodes...)
-	}
-	off, err := c.Nodes(ctx, "", api.NodeOff)
-	for _, n := range off {
-		names = append(names, n.Name)
-	}
-	return names, err
+	}, api.ImportCircuits{Change: cmd.change(), Circuits: circuits, Prune: cmd.Prune})
 }
 
 type circuitConfirmCmd struct{ changing }
 
 func (cmd *circuitConfirmCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.ConfirmCircuits{})
+	return apply(ctx, &cmd.changing, (*client.Client).ConfirmCircuits, api.ConfirmCircuits{Change: cmd.change()})
 }

@@ -37,7 +37,7 @@ type enclaveCreateCmd struct {
 }
 
 func (cmd *enclaveCreateCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.CreateEnclave{Nodes: cmd.Nodes, To: cmd.Name})
+	return apply(ctx, &cmd.changing, (*client.Client).CreateEnclave, api.Move{Change: cmd.change(), Nodes: cmd.Nodes, To: cmd.Name})
 }
 
 type enclaveSplitCmd struct {
@@ -47,7 +47,7 @@ type enclaveSplitCmd struct {
 }
 
 func (cmd *enclaveSplitCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.SplitEnclave{Enclave: cmd.Enclave, To: cmd.Name})
+	return apply(ctx, &cmd.changing, (*client.Client).SplitEnclave, api.SplitEnclave{Change: cmd.change(), Enclave: cmd.Enclave, To: cmd.Name})
 }
 
 type enclaveMergeCmd struct {
@@ -57,7 +57,7 @@ type enclaveMergeCmd struct {
 }
 
 func (cmd *enclaveMergeCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.MergeEnclaves{Enclaves: cmd.Others, To: cmd.Into})
+	return apply(ctx, &cmd.changing, (*client.Client).MergeEnclaves, api.MergeEnclaves{Change: cmd.change(), Enclaves: cmd.Others, To: cmd.Into})
 }
 
 type enclaveEndCmd struct {
@@ -66,5 +66,5 @@ type enclaveEndCmd struct {
 }
 
 func (cmd *enclaveEndCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.EndEnclave{Enclave: cmd.Enclave})
+	return apply(ctx, &cmd.changing, (*client.Client).EndEnclave, api.EndEnclave{Change: cmd.change(), Enclave: cmd.Enclave})
 }

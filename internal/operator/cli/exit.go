@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"os"
-	"slices"
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
@@ -20,7 +19,6 @@ const (
 	exitDenied      = 6
 	exitReplaced    = 7 // saved, but another change replaced it before it took effect
 	exitForgotten   = 8 // saved, but its outcome is no longer kept
-	exitAdvisory    = 9 // saved, but nothing enforces it
 )
 
 // exitError chooses the process's exit code. Its message may quote users' text.
@@ -40,7 +38,7 @@ func Report(err error, asJSON bool) error {
 		return nil
 	}
 	failure := classify(err)
-	printedProgress := slices.Contains([]int{exitNotEnforced, exitReplaced, exitForgotten, exitAdvisory}, failure.Code)
+	printedProgress := failure.Code == exitNotEnforced || failure.Code == exitReplaced || failure.Code == exitForgotten
 	if asJSON && !printedProgress {
 		_ = printJSON(os.Stdout, failure) // the failure itself matters more
 	}

@@ -25,10 +25,12 @@ func (cmd *floorListCmd) Run(ctx context.Context) error {
 
 type floorSetCmd struct {
 	changing
-	Nodes string `arg:"" help:"A hostlist."`
-	Power watts  `arg:"" help:"Each node's new floor, with its unit."`
+	Nodes string   `arg:"" help:"A hostlist."`
+	Power []string `arg:"" help:"Each node's new floor, with its unit."`
 }
 
 func (cmd *floorSetCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.SetFloor{Nodes: cmd.Nodes, FloorW: int64(cmd.Power)})
+	return applyPower(ctx, &cmd.changing, cmd.Power, (*client.Client).SetFloor, func(watts int64) api.SetFloor {
+		return api.SetFloor{Change: cmd.change(), Nodes: cmd.Nodes, FloorW: watts}
+	})
 }

@@ -9,8 +9,7 @@ import (
 )
 
 type jobCmd struct {
-	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the running jobs, the most throttled first."`
-	Ended    jobEndedCmd    `cmd:"" help:"Find jobs that have ended, by name, user, account and time."`
+	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the announced jobs, the most throttled first."`
 	Show     jobShowCmd     `cmd:"" help:"Show a job's energy and what throttled it, while it runs or for a month afterwards."`
 	Priority jobPriorityCmd `cmd:"" help:"Change a running job's priority. It lasts until the job ends, whatever the scheduler says."`
 	Start    jobStartCmd    `cmd:"" help:"Announce that a job has started."`
@@ -33,12 +32,12 @@ func (cmd *jobListCmd) Run(ctx context.Context) error {
 
 type jobPriorityCmd struct {
 	changing
-	ID       string `arg:"" help:"The job's id. That of an array or a heterogeneous job covers its parts."`
+	ID       string `arg:"" help:"The job's id."`
 	Priority string `arg:"" name:"class" enum:"high,normal,low" help:"Low jobs go short first: ${enum}."`
 }
 
 func (cmd *jobPriorityCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.SetJobPriority{ID: cmd.ID, Priority: cmd.Priority})
+	return apply(ctx, &cmd.changing, (*client.Client).SetJobPriority, api.SetJobPriority{Change: cmd.change(), ID: cmd.ID, Priority: cmd.Priority})
 }
 
 type jobStartCmd struct {
@@ -47,7 +46,6 @@ type jobStartCmd struct {
 	Nodes    string `arg:"" help:"A hostlist."`
 	Priority string `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
 	Name     string `help:"Shown beside the id."`
-	Cores    uint32 `placeholder:"N" help:"On all its nodes together. Jobs that share a node divide its energy by their cores, or else equally."`
 
 	User      string `help:"Whose it is."`
 	Account   string `help:"What its energy is charged to."`
@@ -60,9 +58,9 @@ const byHand = "announced by hand"
 
 func (cmd *jobStartCmd) Run(ctx context.Context) error {
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
-	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority, Cores: cmd.Cores}
+	job := api.JobNotice{ID: cmd.ID, Name: cmd.Name, Nodes: cmd.Nodes, Priority: cmd.Priority}
 	job.JobOwner = api.JobOwner{User: cmd.User, Account: cmd.Account, QOS: cmd.QOS, Partition: cmd.Partition}
-	return cmd.apply(ctx, api.StartJob{JobNotice: job})
+	return apply(ctx, &cmd.changing, (*client.Client).StartJob, api.StartJob{Change: cmd.change(), JobNotice: job})
 }
 
 type jobEndCmd struct {
@@ -72,5 +70,5 @@ type jobEndCmd struct {
 
 func (cmd *jobEndCmd) Run(ctx context.Context) error {
 	cmd.Reason = cmp.Or(cmd.Reason, byHand)
-	return cmd.apply(ctx, api.EndJob{ID: cmd.ID})
+	return apply(ctx, &cmd.changing, (*client.Client).EndJob, api.EndJob{Change: cmd.change(), ID: cmd.ID})
 }

@@ -13,7 +13,7 @@ type revokeKeyCmd struct {
 }
 
 func (cmd *revokeKeyCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.RevokeKeys{Nodes: cmd.Nodes})
+	return apply(ctx, &cmd.changing, (*client.Client).RevokeKeys, api.RevokeKeys{Change: cmd.change(), Nodes: cmd.Nodes})
 }
 
 type rotateKeyCmd struct {
@@ -24,12 +24,12 @@ type rotateKeyCmd struct {
 // Run prints nothing but the key on standard output, so that it can go to a file. It does not wait
 // for the old key's lease to run out, since the node is at its floor until it has the new key.
 func (cmd *rotateKeyCmd) Run(ctx context.Context) error {
-	request := api.RotateKey{Node: cmd.Node}
+	request := api.RotateKey{Change: cmd.change(), Node: cmd.Node}
 	if cmd.DryRun {
-		return cmd.apply(ctx, request)
+		return apply(ctx, &cmd.changing, (*client.Client).RotateKey, request)
 	}
 	return cmd.run(func(c *client.Client) error {
-		saved, err := cmd.save(ctx, c, request)
+		saved, err := c.RotateKey(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ type limitCmd struct {
 	List    limitListCmd    `cmd:"" default:"withargs" help:"Show the limits that are in effect or still to come."`
 	Add     limitAddCmd     `cmd:"" help:"Add a limit, as in: limit add dr-4711 18MW --from 'tomorrow 14:00' --until 18:00"`
 	Remove  limitRemoveCmd  `cmd:"" help:"End a limit. One with a ramp is left at that rate, unless you remove it again."`
-	Confirm limitConfirmCmd `cmd:"" hidden:"" help:"Confirm only the limits and loads after a recovery; see 'wattlease confirm'."`
+	Confirm limitConfirmCmd `cmd:"" help:"Say that the limits and loads are right after a recovery. Until then, nodes stay at their floors."`
 }
 
 type limitListCmd struct{ common }
@@ -87,7 +87,7 @@ func printSchedule(p printer, s api.Schedule) {
 type limitAddCmd struct {
 	changing
 	Name  string         `arg:"" help:"A name for it, such as the utility's number for the event."`
-	Power watts          `arg:"" name:"limit" help:"The most that the machine and the other loads may draw together, with its unit."`
+	Power []string       `arg:"" name:"limit" help:"The most that the machine and the other loads may draw together, with its unit."`
 	From  string         `placeholder:"TIME" help:"When it must be in force: 14:00 (today), 'tomorrow 14:00', '2027-01-06 14:00' or 2027-01-06T14:00+01:00. Now by default."`
 	Until string         `placeholder:"TIME" xor:"end" help:"When it ends. A bare time of day is the next after its start. Never by default."`
 	For   *time.Duration `placeholder:"4h" xor:"end" help:"How long it lasts."`
@@ -101,12 +101,15 @@ func (cmd *limitAddCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return Report(err, cmd.JSON)
 	}
-	cmd.showLimit(cmd.Name)
-	return cmd.apply(ctx, request)
+	return applyLimit(ctx, &cmd.changing, cmd.Name, (*client.Client).AddLimit, request)
 }
 
 func (cmd *limitAddCmd) request() (api.AddLimit, error) {
-	r := api.AddLimit{Name: cmd.Name, LimitW: int64(cmd.Power), Daily: cmd.Daily, Zone: cmd.Zone, RampWPerMin: int64(cmd.Ramp)}
+	watts, err := parsePower(cmd.Power)
+	if err != nil {
+		return api.AddLimit{}, err
+	}
+	r := api.AddLimit{Change: cmd.change(), Name: cmd.Name, LimitW: watts, Daily: cmd.Daily, Zone: cmd.Zone, RampWPerMin: int64(cmd.Ramp)}
 	for _, read := range []func(*api.AddLimit) error{cmd.readLength, cmd.readZone, cmd.readTimes} {
 		if err := read(&r); err != nil {
 			return api.AddLimit{}, err
@@ -142,9 +145,6 @@ func (cmd *limitAddCmd) readTimes(r *api.AddLimit) error {
 	if err != nil {
 		return err
 	}
-	if err := calendar.CheckOffsets(location, cmd.From, cmd.Until, cmd.Daily); err != nil && cmd.Zone == "" {
-		return fmt.Errorf("%w, or name their zone with --zone", err)
-	}
 	now := time.Now().In(location)
 	start := now
 	if cmd.From != "" && cmd.From != "now" { // which is left to the roots' clocks
@@ -164,9 +164,9 @@ func wholeSeconds(flag string, d time.Duration) (int64, error) {
 	return int64(d / time.Second), nil
 }
 
-// showLimit prints back the limit that a change has made, and waits only for one that is in effect.
-func (f *changing) showLimit(name string) {
-	f.afterSaving = func(ctx context.Context, c *client.Client) (later bool) {
+// applyLimit prints back the limit that a change has made, and waits only for one that is in effect.
+func applyLimit[R any](ctx context.Context, f *changing, name string, send sender[R], request R) error {
+	f.afterSaving = func(c *client.Client) (later bool) {
 		list, _ := c.Limits(ctx) // the change is saved either way, and the wait reports an outage
 		i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name })
 		if i < 0 {
@@ -177,6 +177,7 @@ func (f *changing) showLimit(name string) {
 		}
 		return list.Limits[i].State != api.LimitInEffect
 	}
+	return apply(ctx, f, send, request)
 }
 
 type limitRemoveCmd struct {
@@ -185,12 +186,11 @@ type limitRemoveCmd struct {
 }
 
 func (cmd *limitRemoveCmd) Run(ctx context.Context) error {
-	cmd.showLimit(cmd.Name)
-	return cmd.apply(ctx, api.RemoveLimit{Name: cmd.Name})
+	return applyLimit(ctx, &cmd.changing, cmd.Name, (*client.Client).RemoveLimit, api.RemoveLimit{Change: cmd.change(), Name: cmd.Name})
 }
 
 type limitConfirmCmd struct{ changing }
 
 func (cmd *limitConfirmCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.ConfirmLimits{})
+	return apply(ctx, &cmd.changing, (*client.Client).ConfirmLimits, api.ConfirmLimits{Change: cmd.change()})
 }

@@ -15,7 +15,7 @@ import (
 
 type loadCmd struct {
 	List   loadListCmd   `cmd:"" default:"withargs" help:"Show the other loads, and whether their meters are heard."`
-	Set    loadSetCmd    `cmd:"" help:"Give a reading, as in: load set cooling 3.1MW --ttl 60s --fallback 4MW. An operator's is believed at once, and so confirms a meter's that is doubted."`
+	Set    loadSetCmd    `cmd:"" help:"Give a meter's reading, as in: load set cooling 3.1MW --ttl 60s --fallback 4MW"`
 	Remove loadRemoveCmd `cmd:"" help:"Forget a load."`
 }
 
@@ -40,8 +40,6 @@ func (cmd *loadListCmd) Run(ctx context.Context) error {
 
 func meterState(l api.Load) string {
 	switch {
-	case l.DoubtedW != nil:
-		return fmt.Sprintf("reading of %s doubted", exact(*l.DoubtedW))
 	case l.Silent:
 		return "meter silent"
 	case l.TTLS == 0:
@@ -59,7 +57,7 @@ type loadSetCmd struct {
 }
 
 func (cmd *loadSetCmd) Run(ctx context.Context) error {
-	request := api.SetLoad{Name: cmd.Name}
+	request := api.SetLoad{Change: cmd.change(), Name: cmd.Name}
 	reading, readingErr := power.ParseReading(strings.Join(cmd.Power, " "))
 	request.LoadW = int64(reading)
 	var ttlErr, fallbackErr error
@@ -75,12 +73,12 @@ func (cmd *loadSetCmd) Run(ctx context.Context) error {
 	if err := errors.Join(readingErr, ttlErr, fallbackErr); err != nil {
 		return Report(err, cmd.JSON)
 	}
-	return cmd.applyBy(ctx, func(c *client.Client) (api.Saved, error) {
-		saved, err := cmd.save(ctx, c, request)
-		// A note may say that the floors do not fit. A meter's loop must not wait for room that cannot be made.
+	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.SetLoad) (api.Saved, error) {
+		saved, err := c.SetLoad(ctx, request)
+		// A note says that the floors do not fit. A meter's loop must not wait for room that cannot be made.
 		cmd.NoWait = cmd.NoWait || saved.Note != ""
 		return saved, err
-	})
+	}, request)
 }
 
 type loadRemoveCmd struct {
@@ -89,5 +87,5 @@ type loadRemoveCmd struct {
 }
 
 func (cmd *loadRemoveCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.RemoveLoad{Name: cmd.Name})
+	return apply(ctx, &cmd.changing, (*client.Client).RemoveLoad, api.RemoveLoad{Change: cmd.change(), Name: cmd.Name})
 }

@@ -17,12 +17,11 @@ import (
 type nodeCmd struct {
 	kong.Plugins
 	List   nodeListCmd   `cmd:"" help:"Show nodes with their readings."`
-	Add    nodeAddCmd    `cmd:"" help:"Register nodes and reserve their floors. Where nodes differ, give --type, or --min and --max."`
+	Add    nodeAddCmd    `cmd:"" help:"Register nodes and reserve their floors."`
 	Set    nodeSetCmd    `cmd:"" help:"Change the range or the device that is registered for nodes."`
 	Off    nodeOffCmd    `cmd:"" help:"Say that nodes have been powered down, which frees their floors. Refused while their agents are heard."`
 	On     nodeOnCmd     `cmd:"" help:"Reserve the floors of nodes that are off. Power them up once this is enforced."`
 	Remove nodeRemoveCmd `cmd:"" help:"Give up nodes. Each keeps its floor reserved until it is off; see 'node off'."`
-	Shadow nodeShadowCmd `cmd:"" help:"Say that nodes are meant to be in shadow. The cap and their circuits are then advisory, and cut no node that enforces."`
 	Move   nodeMoveCmd   `cmd:"" help:"Move nodes to another enclave."`
 
 	RotateKey rotateKeyCmd `cmd:"" help:"End a node's key and print a new one. The node stays at its floor until its agent runs with that."`
@@ -59,9 +58,6 @@ func describeHardware(n api.Node) string {
 	if n.Device != "" {
 		notes = append(notes, n.Describe())
 	}
-	if n.Shadow {
-		notes = append(notes, "(in shadow)")
-	}
 	if n.Key != "" {
 		notes = append(notes, fmt.Sprintf("(its key is %s)", n.Key))
 	}
@@ -79,15 +75,13 @@ func describeHardware(n api.Node) string {
 
 // hardwareFlags describe nodes' hardware. Each may be left out.
 type hardwareFlags struct {
-	Type   string      `placeholder:"NAME" help:"A type in the roots' cluster.yaml, or default. The flags below replace its figures."`
 	Min    power.Watts `placeholder:"POWER" help:"Each node's lowest setting."`
 	Max    power.Watts `placeholder:"POWER" help:"Each node's highest setting."`
-	Boot   power.Watts `placeholder:"POWER" help:"The most that each real node draws from a reset until its guard has run. No floor is lower."`
 	Device api.Device  `placeholder:"DEVICE" help:"ideal, inband, bmc, or fields such as write=20ms,settle=100ms."`
 }
 
 func (f hardwareFlags) hardware() api.HardwareChange {
-	return api.HardwareChange{Type: f.Type, MinW: int64(f.Min), MaxW: int64(f.Max), BootW: int64(f.Boot), Device: f.Device}
+	return api.HardwareChange{MinW: int64(f.Min), MaxW: int64(f.Max), Device: f.Device}
 }
 
 type nodeAddCmd struct {
@@ -98,8 +92,8 @@ type nodeAddCmd struct {
 }
 
 func (cmd *nodeAddCmd) Run(ctx context.Context) error {
-	request := api.AddNodes{Nodes: cmd.Nodes, To: cmd.To, HardwareChange: cmd.hardware()}
-	return cmd.apply(ctx, request)
+	request := api.AddNodes{Change: cmd.change(), Nodes: cmd.Nodes, To: cmd.To, HardwareChange: cmd.hardware()}
+	return apply(ctx, &cmd.changing, (*client.Client).AddNodes, request)
 }
 
 type nodeSetCmd struct {
@@ -110,9 +104,9 @@ type nodeSetCmd struct {
 
 func (cmd *nodeSetCmd) Run(ctx context.Context) error {
 	if cmd.hardwareFlags == (hardwareFlags{}) {
-		return Report(errors.New("give --type, --min, --max, --boot or --device; for a floor, see `wattlease floor set`"), cmd.JSON)
+		return Report(errors.New("give --min, --max or --device; for a floor, see `wattlease floor set`"), cmd.JSON)
 	}
-	return cmd.apply(ctx, api.SetNodes{Nodes: cmd.Nodes, HardwareChange: cmd.hardware()})
+	return apply(ctx, &cmd.changing, (*client.Client).SetNodes, api.SetNodes{Change: cmd.change(), Nodes: cmd.Nodes, HardwareChange: cmd.hardware()})
 }
 
 type nodeOffCmd struct {
@@ -122,7 +116,7 @@ type nodeOffCmd struct {
 }
 
 func (cmd *nodeOffCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.NodesOff{Nodes: cmd.Nodes, Spare: cmd.Spare})
+	return apply(ctx, &cmd.changing, (*client.Client).NodesOff, api.NodesOff{Change: cmd.change(), Nodes: cmd.Nodes, Spare: cmd.Spare})
 }
 
 type nodeOnCmd struct {
@@ -131,7 +125,7 @@ type nodeOnCmd struct {
 }
 
 func (cmd *nodeOnCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.NodesOn{Nodes: cmd.Nodes})
+	return apply(ctx, &cmd.changing, (*client.Client).NodesOn, api.NodesOn{Change: cmd.change(), Nodes: cmd.Nodes})
 }
 
 type nodeRemoveCmd struct {
@@ -140,17 +134,7 @@ type nodeRemoveCmd struct {
 }
 
 func (cmd *nodeRemoveCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.RemoveNodes{Nodes: cmd.Nodes})
-}
-
-type nodeShadowCmd struct {
-	changing
-	Nodes string `arg:"" help:"A hostlist of nodes that are in shadow, or have never been heard."`
-}
-
-func (cmd *nodeShadowCmd) Run(ctx context.Context) error {
-	cmd.NoWait = true // it holds once it is saved
-	return cmd.apply(ctx, api.ShadowNodes{Nodes: cmd.Nodes})
+	return apply(ctx, &cmd.changing, (*client.Client).RemoveNodes, api.RemoveNodes{Change: cmd.change(), Nodes: cmd.Nodes})
 }
 
 type nodeMoveCmd struct {
@@ -160,5 +144,5 @@ type nodeMoveCmd struct {
 }
 
 func (cmd *nodeMoveCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.Move{Nodes: cmd.Nodes, To: cmd.To})
+	return apply(ctx, &cmd.changing, (*client.Client).Move, api.Move{Change: cmd.change(), Nodes: cmd.Nodes, To: cmd.To})
 }

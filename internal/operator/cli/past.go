@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -35,36 +34,14 @@ func printJob(p printer, j api.JobReport) {
 	}
 	p.row("priority", j.Priority)
 	p.row("nodes", fmt.Sprintf("%d: %s", j.Nodes, brief(j.Members)))
-	all := *cmp.Or(j.Total, &j.JobRun)
-	if j.Total == nil {
-		p.row("time", describeSpan(all))
-	} else {
-		p.row("time", fmt.Sprintf("%s, in %d runs", describeSpan(all), j.Runs))
-	}
-	p.row("energy", describeEnergy(all))
-	if all.MeanDrawW != nil {
-		p.row("draw", fmt.Sprintf("mean %s, peak %s", aboutOrUnknown(all.MeanDrawW), aboutOrUnknown(all.PeakDrawW)))
-	}
-	if all.EnergyJ != nil {
-		printHolds(p, all)
-	}
-	if all.WouldWithholdJ > 0 {
-		p.row("in shadow", fmt.Sprintf("enforcing would have withheld %s, or %s of its energy", energy(&all.WouldWithholdJ), share(float64(all.WouldWithholdJ), float64(*all.EnergyJ))))
-	}
-	list := func(label string, run api.JobRun) {
-		p.row(label, fmt.Sprintf("%s: %s; throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
-	}
-	if j.Total != nil {
-		list("last run", j.JobRun)
+	p.row("time", describeSpan(j.JobRun))
+	p.row("energy", describeEnergy(j.JobRun))
+	if j.EnergyJ != nil {
+		p.row("draw", fmt.Sprintf("mean %s, peak %s", aboutOrUnknown(j.MeanDrawW), aboutOrUnknown(j.PeakDrawW)))
+		printHolds(p, j.JobRun)
 	}
 	for _, run := range j.Earlier {
-		list("earlier", run)
-	}
-	for _, run := range j.Parts {
-		list(run.ID, run)
-	}
-	for _, run := range j.Others {
-		p.row("other job", fmt.Sprintf("of %s, with the same id: %s: %s", strings.TrimSpace(run.User+" "+run.Account), describeSpan(run), describeEnergy(run)))
+		p.row("earlier", fmt.Sprintf("%s: %s; throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
 	}
 }
 
@@ -77,11 +54,7 @@ func printHolds(p printer, run api.JobRun) {
 	for _, h := range run.ThrottledBy {
 		p.row("", fmt.Sprintf("%s by %s", api.Seconds(h.Seconds), h.Text))
 	}
-	withheld := "roughly " + energy(run.WithheldJ)
-	if r := run.WithheldRange; r != nil {
-		withheld = fmt.Sprintf("between %s and %s; the estimate is %s", energy(&r.LeastJ), energy(&r.MostJ), energy(run.WithheldJ))
-	}
-	p.row("withheld", withheld)
+	p.row("withheld", "up to about "+energy(run.WithheldJ))
 }
 
 func describeSpan(run api.JobRun) string {
@@ -122,25 +95,20 @@ func energy(joules *int64) string {
 	return fmt.Sprintf("%.4g%s", amount, units[0])
 }
 
-// tabular holds the flags of a command that can print for a spreadsheet.
-type tabular struct {
-	common
-	CSV bool `name:"csv" help:"Print all rows, for a spreadsheet."`
-}
-
-// Validate is called by kong.
-func (f *tabular) Validate() error {
-	if f.CSV && f.JSON {
-		return errors.New("give --csv or --json, not both")
-	}
-	return nil
-}
-
 type usageCmd struct {
-	tabular
+	common
 	Since string `placeholder:"DAY" help:"The first day, in UTC: 2026-12-01, yesterday or 7d. By default the first of the month."`
 	Until string `placeholder:"DAY" help:"The last day. By default today."`
 	By    string `enum:"account,user,partition" default:"account" help:"One row for each: ${enum}."`
+	CSV   bool   `name:"csv" help:"Print a table for a spreadsheet."`
+}
+
+// Validate is called by kong.
+func (cmd *usageCmd) Validate() error {
+	if cmd.CSV && cmd.JSON {
+		return errors.New("give --csv or --json, not both")
+	}
+	return nil
 }
 
 func parseDay(day string) (time.Time, error) {
@@ -153,7 +121,7 @@ func parseDay(day string) (time.Time, error) {
 func (cmd *usageCmd) Run(ctx context.Context) error {
 	since, sinceErr := parseDay(cmd.Since)
 	until, untilErr := parseDay(cmd.Until)
-	if err := cmp.Or(sinceErr, untilErr, calendar.CheckOffsets(time.UTC, cmd.Since, cmd.Until)); err != nil {
+	if err := cmp.Or(sinceErr, untilErr); err != nil {
 		return Report(err, cmd.JSON)
 	}
 	return cmd.run(func(c *client.Client) error {
@@ -161,8 +129,10 @@ func (cmd *usageCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if report.Copying {
+			notef("note: the leading root has just started, and may lack some jobs; try again in a minute")
+		}
 		if cmd.CSV {
-			noteLost(report.Lost)
 			_, err := os.Stdout.WriteString(usageCSV(report))
 			return err
 		}
@@ -170,51 +140,24 @@ func (cmd *usageCmd) Run(ctx context.Context) error {
 	})
 }
 
-func noteLost(lost []api.LostPeriod) {
-	for _, period := range lost {
-		notef("note: %s", period.Text)
+func rowName(row api.UsageRow) string {
+	if row.Others {
+		return "(others)"
 	}
-}
-
-// usageRows returns a report's rows under the names that are printed, and then that of the idle nodes if there were any.
-func usageRows(report api.UsageReport) (rows []api.UsageRow) {
-	for _, row := range report.Rows {
-		if row.Name = cmp.Or(row.Name, "(none)"); row.Others {
-			row.Name = "(others)"
-		}
-		rows = append(rows, row)
-	}
-	if report.Idle.Name = "(idle)"; report.Idle.NodeS > 0 {
-		rows = append(rows, report.Idle)
-	}
-	return rows
+	return cmp.Or(row.Name, "(none)")
 }
 
 func printUsage(p printer, report api.UsageReport) {
-	shadow := report.Total.WouldWithholdJ > 0 // otherwise the last column is left out
-	line := func(cells ...any) {
-		if !shadow {
-			cells = cells[:len(cells)-1]
-		}
-		p.row(cells...)
-	}
-	line(strings.ToUpper(report.By), "JOBS", "NODE-HOURS", "ENERGY", "THROTTLED", "WITHHELD", "UNMEASURED", "WOULD WITHHOLD")
-	rows := usageRows(report)
-	if report.Total.Name = "(total)"; report.Total.NodeS > 0 { // an older root gives none
-		rows = append(rows, report.Total)
-	}
-	for _, row := range rows {
-		line(row.Name, row.Jobs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
-			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS), energy(&row.WouldWithholdJ))
+	p.row(strings.ToUpper(report.By), "JOBS", "NODE-HOURS", "ENERGY", "THROTTLED", "WITHHELD", "UNMEASURED")
+	for _, row := range report.Rows {
+		p.row(rowName(row), row.Jobs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
+			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS))
 	}
 	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)
 	if report.Oldest > report.Since {
 		footer += "; the records begin on " + report.Oldest
 	}
 	p.linef("%s", footer)
-	for _, period := range report.Lost {
-		p.linef("%s", period.Text)
-	}
 }
 
 func share(part, whole float64) string {
@@ -227,30 +170,19 @@ func share(part, whole float64) string {
 	return fmt.Sprintf("%.1f%%", 100*part/whole)
 }
 
-// orEmpty is for a cell of a spreadsheet whose number may be unknown.
-func orEmpty(number *int64) string {
-	if number == nil {
-		return ""
-	}
-	return strconv.FormatInt(*number, 10)
-}
-
-// usageCSV has no total, which would double a column's sum.
+// usageCSV leaves an unknown energy empty.
 func usageCSV(report api.UsageReport) string {
-	var table strings.Builder
-	shadow := report.Total.WouldWithholdJ > 0
-	endLine := func(last any) {
-		if shadow {
-			fmt.Fprint(&table, ",", last)
+	known := func(joules *int64) string {
+		if joules == nil {
+			return ""
 		}
-		table.WriteByte('\n')
+		return fmt.Sprint(*joules)
 	}
-	fmt.Fprintf(&table, "%s,jobs,node_s,energy_j,throttled_node_s,withheld_j,gap_node_s", report.By)
-	endLine("would_withhold_j")
-	for _, row := range usageRows(report) {
-		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f",
-			text.Cell(row.Name), row.Jobs, row.NodeS, orEmpty(row.EnergyJ), row.ThrottledNodeS, orEmpty(row.WithheldJ), row.GapNodeS)
-		endLine(row.WouldWithholdJ)
+	var table strings.Builder
+	fmt.Fprintf(&table, "%s,jobs,node_s,energy_j,throttled_node_s,withheld_j,gap_node_s\n", report.By)
+	for _, row := range report.Rows {
+		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f\n",
+			text.Cell(rowName(row)), row.Jobs, row.NodeS, known(row.EnergyJ), row.ThrottledNodeS, known(row.WithheldJ), row.GapNodeS)
 	}
 	return table.String()
 }

@@ -11,9 +11,9 @@ import (
 )
 
 type rampCmd struct {
-	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the sum of the settings may rise."`
+	Get rampGetCmd `cmd:"" default:"withargs" help:"Show how fast the machine's draw may rise."`
 	Set rampSetCmd `cmd:"" help:"Bound that, as in: ramp set 2MW/min"`
-	Off rampOffCmd `cmd:"" help:"Let the settings rise at once again."`
+	Off rampOffCmd `cmd:"" help:"Let the draw rise at once again."`
 }
 
 type rampGetCmd struct{ common }
@@ -27,9 +27,9 @@ func describeRamp(s api.Schedule) string {
 	case s.RampWPerMin == 0:
 		return "off"
 	case s.Ramping:
-		return fmt.Sprintf("the sum of the settings may rise by %s, which holds nodes back now", rateOf(s.RampWPerMin))
+		return fmt.Sprintf("the draw may rise by %s, which holds nodes back now", rateOf(s.RampWPerMin))
 	}
-	return "the sum of the settings may rise by " + rateOf(s.RampWPerMin)
+	return "the draw may rise by " + rateOf(s.RampWPerMin)
 }
 
 type rampSetCmd struct {
@@ -42,9 +42,11 @@ func (cmd *rampSetCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return Report(err, cmd.JSON)
 	}
-	return cmd.apply(ctx, api.SetRamp{RampWPerMin: int64(rate)})
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change(), RampWPerMin: int64(rate)})
 }
 
 type rampOffCmd struct{ changing }
 
-func (cmd *rampOffCmd) Run(ctx context.Context) error { return cmd.apply(ctx, api.SetRamp{}) }
+func (cmd *rampOffCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).SetRamp, api.SetRamp{Change: cmd.change()})
+}

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
-	"wattlease/internal/root/consensus/store"
 )
 
 // RootReplace is the command that readies a machine to take a lost root's place.
@@ -28,17 +32,17 @@ type replacement struct {
 }
 
 // Replace sets root id's data file aside, if the other roots can do without it.
-func (cmd *RootReplace) Replace(ctx context.Context, id int, dir string) error {
+func (cmd *RootReplace) Replace(ctx context.Context, id int, file string) error {
 	cmd.Anonymous = true
 	return cmd.run(func(c *client.Client) error {
 		if err := canReplace(c.Roots(ctx, cmd.Timeout), id); err != nil {
 			return err
 		}
 		done := replacement{Root: id}
-		if !cmd.DryRun {
-			var err error
-			if done.MovedTo, err = store.SetAside(dir); err != nil {
-				return fmt.Errorf("%w; mount a working disk at %s, or name another directory with --data", err, dir)
+		if _, err := os.Lstat(file); !errors.Is(err, fs.ErrNotExist) && !cmd.DryRun {
+			done.MovedTo = file + ".replaced-" + time.Now().UTC().Format("20060102T150405")
+			if err := os.Rename(file, done.MovedTo); err != nil {
+				return fmt.Errorf("%w; mount a working disk at %s, or name another directory with --data", err, filepath.Dir(file))
 			}
 		}
 		return show(&cmd.common, done, func(p printer, done replacement) {

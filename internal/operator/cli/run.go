@@ -14,19 +14,18 @@ type Commands struct {
 	Cap     capCmd     `cmd:"" group:"Operating" help:"Show or change the machine's power cap."`
 	Limit   limitCmd   `cmd:"" group:"Operating" help:"Show, add or remove named limits, which come and go by themselves. The lowest wins."`
 	Load    loadCmd    `cmd:"" group:"Operating" help:"Show or set other loads on the feed, which are taken off the cap."`
-	Ramp    rampCmd    `cmd:"" group:"Operating" help:"Show or bound how fast the sum of the settings may rise."`
+	Ramp    rampCmd    `cmd:"" group:"Operating" help:"Show or bound how fast the machine's draw may rise."`
 	Feed    feedCmd    `cmd:"" group:"Operating" help:"Show or change what the building delivers, which no cap may pass."`
 	Circuit circuitCmd `cmd:"" group:"Operating" help:"Show or change the limits of racks, rows and other fixed sets of nodes."`
 	Why     whyCmd     `cmd:"" group:"Operating" help:"Say what slows a job or limits a node now, or what slowed a job that has ended."`
 	Floor   floorCmd   `cmd:"" group:"Operating" help:"Show or change the power that nodes are sure to get."`
 	Node    nodeCmd    `cmd:"" group:"Operating" help:"Run a node's agent, or list, add, change, move, switch and remove nodes."`
 	Enclave enclaveCmd `cmd:"" group:"Operating" help:"List, create, split, merge and end enclaves."`
-	Job     jobCmd     `cmd:"" group:"Operating" help:"List running or ended jobs, show what one got, change a priority, or announce a start or an end."`
+	Job     jobCmd     `cmd:"" group:"Operating" help:"List jobs, show what one got, change a priority, or announce a start or an end."`
 	Usage   usageCmd   `cmd:"" group:"Operating" help:"Sum the energy of ended jobs by account, user or partition."`
 	History historyCmd `cmd:"" group:"Operating" help:"Show who changed what, when and why."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"List, create and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Save the cluster's state to a file."`
-	Confirm confirmCmd `cmd:"" group:"Operating" help:"End a recovery: show the cap, feed, circuits and limits that it will trust, and ask if they are right."`
 }
 
 // common holds the flags of every command that calls the API.

@@ -60,11 +60,7 @@ func printStatus(p printer, s api.Status) {
 	p.row("floors", fmt.Sprintf("%s reserved; %s held above them", about(s.FloorsW), about(s.HeldW)))
 	p.row("nodes", describeNodes(s))
 	if s.Circuits > 0 {
-		circuits := fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding)
-		if s.AdvisoryCircuits > 0 {
-			circuits += "; " + text.Count(s.AdvisoryCircuits, "is advisory", "are advisory")
-		}
-		p.row("circuits", circuits)
+		p.row("circuits", fmt.Sprintf("%d, of which %d hold nodes back", s.Circuits, s.Binding))
 	}
 	p.row("jobs", s.Jobs)
 	p.row("managers", describeManagers(s.Managers))
@@ -85,19 +81,8 @@ func printStatus(p printer, s api.Status) {
 		}
 		p.row("pending", line)
 	}
-	printWarnings(p, s.Warnings)
-}
-
-// printWarnings has a row for each cause, which ends with the codes of the warnings that follow from it.
-func printWarnings(p printer, warnings []api.Warning) {
-	effects := map[string][]string{}
-	for _, w := range warnings {
-		effects[w.Cause] = append(effects[w.Cause], ", hence ["+w.Code+"]")
-	}
-	for _, w := range warnings {
-		if w.Cause == "" {
-			p.row("warning", fmt.Sprintf("%s [%s]%s", w.Text, w.Code, strings.Join(slices.Compact(effects[w.Code]), "")))
-		}
+	for _, warning := range s.Warnings {
+		p.row("warning", fmt.Sprintf("%s [%s]", warning.Text, warning.Code))
 	}
 }
 
@@ -151,14 +136,11 @@ func describeDraw(s api.Status) string {
 	if s.CeilingW > 0 {
 		draw += fmt.Sprintf(" (%.1f%% of the %s)", 100*float64(s.DrawW)/float64(s.CeilingW), whole)
 	}
-	return fmt.Sprintf("%s; settings %s; wanted %s", draw, about(s.SettingW), wantOf(s.Usage))
+	return fmt.Sprintf("%s; settings %s; wanted %s", draw, about(s.SettingW), about(s.WantW))
 }
 
 func describeNodes(s api.Status) string {
 	nodes := fmt.Sprintf("%d in %s; %d answering, %d throttled", s.Nodes, text.Count(s.Enclaves, "enclave", "enclaves"), s.Answering, s.Throttled)
-	if s.Shadow > 0 {
-		nodes += fmt.Sprintf("; %d in shadow, which are throttled only on paper", s.Shadow)
-	}
 	if s.Off > 0 {
 		nodes += fmt.Sprintf("; another %d off", s.Off)
 	}

@@ -56,7 +56,7 @@ type createdToken struct {
 // Run prints nothing but the token on standard output, so that it can go to a file.
 func (cmd *tokenCreateCmd) Run(ctx context.Context) error {
 	token, hash := cluster.NewToken()
-	request := api.CreateToken{Name: cmd.Name, Role: cmd.Role, SHA256: hex.EncodeToString(hash[:])}
+	request := api.CreateToken{Change: cmd.change(), Name: cmd.Name, Role: cmd.Role, SHA256: hex.EncodeToString(hash[:])}
 	if cmd.Expires != nil {
 		expires, err := calendar.ParseFuture(*cmd.Expires, time.Now())
 		if err != nil {
@@ -65,10 +65,10 @@ func (cmd *tokenCreateCmd) Run(ctx context.Context) error {
 		request.Expires = expires.UTC().Truncate(time.Millisecond)
 	}
 	if cmd.DryRun {
-		return cmd.apply(ctx, request)
+		return apply(ctx, &cmd.changing, (*client.Client).CreateToken, request)
 	}
 	return cmd.run(func(c *client.Client) error {
-		saved, err := cmd.save(ctx, c, request)
+		saved, err := c.CreateToken(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -85,5 +85,5 @@ type tokenRevokeCmd struct {
 }
 
 func (cmd *tokenRevokeCmd) Run(ctx context.Context) error {
-	return cmd.apply(ctx, api.RevokeToken{Name: cmd.Name})
+	return apply(ctx, &cmd.changing, (*client.Client).RevokeToken, api.RevokeToken{Change: cmd.change(), Name: cmd.Name})
 }

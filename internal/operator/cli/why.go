@@ -20,12 +20,9 @@ func (cmd *whyCmd) Run(ctx context.Context) error {
 			for _, limit := range why.Limits {
 				p.linef("%s", limit.Text)
 			}
-			if why.Ended.Runs > 1 {
-				p.linef("that was the last of %d runs; see `wattlease job show`", why.Ended.Runs)
-			}
 			return
 		}
-		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), drawOf(why.Usage), about(why.SettingW), wantOf(why.Usage))
+		p.linef("%s %s: draw %s, setting %s, want %s", why.Kind, brief(why.Subject), drawOf(why.Usage), about(why.SettingW), about(why.WantW))
 		for _, limit := range why.Limits {
 			if why.Nodes == 1 {
 				p.linef("%s", limit.Text)
@@ -34,12 +31,4 @@ func (cmd *whyCmd) Run(ctx context.Context) error {
 			}
 		}
 	})
-}
-
-// wantOf marks a guess, since no sensor shows what a throttled node would draw.
-func wantOf(u api.Usage) string {
-	if u.Throttled > 0 {
-		return about(u.WantW).String() + " (a guess)"
-	}
-	return about(u.WantW).String()
 }

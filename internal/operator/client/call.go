@@ -1,8 +1,6 @@
 package client
 
 import (
-	"wattlease/internal/base/clock"
-
 	"bytes"
 	"context"
 	"encoding/json"
@@ -27,8 +25,8 @@ const (
 	// pause separates two tries at one root.
 	pause = 20 * time.Millisecond
 
-	// leadWait is how long a root holds the question whether it leads.
-	leadWait = time.Second
+	// probeWait is how long a root holds the question whether it leads.
+	probeWait = time.Second
 )
 
 // call is one request, with all its tries.
@@ -36,7 +34,6 @@ type call struct {
 	method, path string
 	body         []byte
 	change       bool
-	edge         edge
 	began        time.Time
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 }
@@ -149,29 +146,26 @@ func (c *Client) pursue(ctx context.Context, r *call, root int, leads bool, trie
 		case tries <- t:
 		case <-ctx.Done():
 		}
-		clock.Sleep(ctx, pause)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
 	}
 }
 
-// awaitLead waits up to leadWait for a root to lead.
+// awaitLead waits up to probeWait for a root to lead. Concurrent calls share one request.
 func (c *Client) awaitLead(ctx context.Context, root int) (bool, error) {
-	health, err := share(ctx, c, strconv.Itoa(root), func(ctx context.Context) (api.Health, error) { return c.health(ctx, root, leadWait) })
-	return health.Leading, err
-}
-
-// share makes one request for all the concurrent calls that ask the same question.
-func share[T any](ctx context.Context, c *Client, question string, ask func(context.Context) (T, error)) (answer T, _ error) {
-	asked := c.questions.DoChan(question, func() (any, error) {
-		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*leadWait)
+	probe := c.probes.DoChan(strconv.Itoa(root), func() (any, error) {
+		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*probeWait)
 		defer cancel()
-		return ask(shared)
+		return c.health(shared, root, probeWait)
 	})
 	select {
-	case result := <-asked:
-		answer, _ = result.Val.(T)
-		return answer, result.Err
+	case result := <-probe:
+		health, _ := result.Val.(api.Health)
+		return health.Leading, result.Err
 	case <-ctx.Done():
-		return answer, ctx.Err()
+		return false, ctx.Err()
 	}
 }
 
@@ -182,12 +176,6 @@ func (c *Client) health(ctx context.Context, root int, wait time.Duration) (api.
 
 // send makes one try. Its error is an *api.Problem only if the root wrote one.
 func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
-	header := http.Header{}
-	if r.edge != noNotice {
-		if err := c.dateNotice(ctx, r, root, header); err != nil {
-			return nil, err
-		}
-	}
 	var connections atomic.Int32 // more than one if the transport itself tried again
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		connections.Add(1)
@@ -198,10 +186,12 @@ func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.Header = header
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(api.HeaderDirect, "1")
+	if r.change {
+		request.Header.Set(api.HeaderWaited, fmt.Sprint(time.Since(r.began).Milliseconds()))
+	}
 	if c.config.UserAgent != "" {
 		request.Header.Set("User-Agent", c.config.UserAgent)
 	}

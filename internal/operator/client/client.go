@@ -32,11 +32,10 @@ type Config struct {
 
 // Client is safe for concurrent use, and keeps its connections open.
 type Client struct {
-	config    Config
-	http      *http.Client
-	leader    atomic.Int32 // position in config.Roots of the last root that answered as leader
-	questions singleflight.Group
-	clocks    []atomic.Pointer[reading] // one for each root
+	config Config
+	http   *http.Client
+	leader atomic.Int32 // position in config.Roots of the last root that answered as leader
+	probes singleflight.Group
 }
 
 // New returns a client. It connects on the first call.
@@ -50,7 +49,7 @@ func New(config Config) (*Client, error) {
 	transport := NewTransport(config.CA)
 	transport.TLSClientConfig.ServerName = config.ServerName
 	transport.TLSClientConfig.NextProtos = []string{cluster.Pass(sha256.Sum256([]byte(config.Token)))} // the transport adds HTTP's
-	return &Client{config: config, http: &http.Client{Transport: transport}, clocks: make([]atomic.Pointer[reading], len(config.Roots))}, nil
+	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
 }
 
 // NewTransport returns a transport to roots. It notices a dead connection by

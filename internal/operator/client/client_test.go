@@ -99,7 +99,7 @@ func setCap(ctx context.Context, t *testing.T, config client.Config) error {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	_, err = c.Change(ctx, api.SetCap{CapW: 1})
+	_, err = c.SetCap(ctx, api.SetCap{CapW: 1})
 	return err
 }
 

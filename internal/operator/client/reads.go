@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -21,21 +20,6 @@ import (
 // maxQuery is the longest hostlist that goes in a URL. For a longer one, the client
 // picks from all nodes.
 const maxQuery = 16 << 10
-
-// encodeQuery writes those fields of one of the API's queries that are set, as their tags say.
-func encodeQuery(q any) string {
-	query := url.Values{}
-	for field, value := range reflect.ValueOf(q).Fields() {
-		text := fmt.Sprint(value)
-		if t, isTime := reflect.TypeAssert[time.Time](value); isTime {
-			text = t.UTC().Format(cmp.Or(field.Tag.Get("timeFormat"), time.RFC3339Nano))
-		}
-		if !value.IsZero() {
-			query.Set(field.Tag.Get("query"), text)
-		}
-	}
-	return query.Encode()
-}
 
 func get[T any](ctx context.Context, c *Client, path string) (T, error) {
 	return decode[T](c.do(ctx, &call{method: http.MethodGet, path: path}, c.config.Timeout))
@@ -99,14 +83,15 @@ func (c *Client) Job(ctx context.Context, id string) (api.JobReport, error) {
 	return get[api.JobReport](ctx, c, "/v1/job?id="+url.QueryEscape(id))
 }
 
-// Ended lists jobs that have ended.
-func (c *Client) Ended(ctx context.Context, q api.EndedQuery) (api.EndedJobs, error) {
-	return get[api.EndedJobs](ctx, c, "/v1/ended?"+encodeQuery(q))
-}
-
 // Usage sums the jobs that ended on some days.
 func (c *Client) Usage(ctx context.Context, q api.UsageQuery) (api.UsageReport, error) {
-	return get[api.UsageReport](ctx, c, "/v1/usage?"+encodeQuery(q))
+	query := url.Values{"by": {q.By}}
+	for name, day := range map[string]time.Time{"since": q.Since, "until": q.Until} {
+		if !day.IsZero() {
+			query.Set(name, day.UTC().Format(time.DateOnly))
+		}
+	}
+	return get[api.UsageReport](ctx, c, "/v1/usage?"+query.Encode())
 }
 
 // Why says what limits a node or a job now.
@@ -119,7 +104,14 @@ func (c *Client) Why(ctx context.Context, subject string) (api.Why, error) {
 
 // History returns requests and events, the newest first.
 func (c *Client) History(ctx context.Context, q api.HistoryQuery) ([]api.Entry, error) {
-	return get[[]api.Entry](ctx, c, "/v1/history?"+encodeQuery(q))
+	query := url.Values{"limit": {fmt.Sprint(q.Limit)}, "before": {fmt.Sprint(q.Before)}}
+	if !q.Since.IsZero() {
+		query.Set("since", q.Since.Format(time.RFC3339Nano))
+	}
+	if q.Who != "" {
+		query.Set("who", q.Who)
+	}
+	return get[[]api.Entry](ctx, c, "/v1/history?"+query.Encode())
 }
 
 // Limits returns the named limits, the other loads and the ramp.
@@ -154,7 +146,7 @@ func (c *Client) Backup(ctx context.Context, records bool) ([]byte, error) {
 // AllCreated reports whether every root that is still running holds the cluster.
 // One that has stopped is not waited for, since it may have seen this and exited.
 func (c *Client) AllCreated(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, leadWait)
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
 	for i := range c.config.Roots {
 		health, err := c.health(ctx, i, 0)
@@ -168,7 +160,7 @@ func (c *Client) AllCreated(ctx context.Context) bool {
 // Roots asks each root what it is. It needs no quorum and no token. A root is
 // missing if it has not answered after wait, or after a second if that is zero.
 func (c *Client) Roots(ctx context.Context, wait time.Duration) []api.Root {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, leadWait))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, probeWait))
 	defer cancel()
 	roots := make([]api.Root, len(c.config.Roots))
 	var asked sync.WaitGroup

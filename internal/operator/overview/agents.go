@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"wattlease/internal/operator/api"
-	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/state"
 )
 
@@ -16,7 +15,6 @@ const maxVersions = 20
 type agents struct {
 	versions map[string]int
 	keys     map[string]string // api.KeyRevoked or api.KeyUnused, for the nodes that have not been heard under their valid keys
-	keyless  int               // how many of those are not off
 }
 
 // captureAgents costs a step for each version, and for each key that is not in use.
@@ -24,9 +22,6 @@ func captureAgents(s *state.State) agents {
 	captured := agents{versions: s.AgentVersions(), keys: map[string]string{}}
 	for _, key := range s.UnusedKeys() {
 		captured.keys[key.Node] = api.KeyUnused
-		if s.Node(key.Node) != nil {
-			captured.keyless++
-		}
 		if key.Revoked {
 			captured.keys[key.Node] = api.KeyRevoked
 		}
@@ -48,7 +43,7 @@ func (a agents) warnOfKeys(w *warnings) {
 	for node, key := range a.keys {
 		names[key] = append(names[key], node)
 	}
-	w.about(names[api.KeyRevoked], warning.KeyRevoked, "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")
-	w.about(names[api.KeyUnused], warning.KeyRevoked, "the key was replaced, and no agent has been heard with the new one. "+
+	w.about(names[api.KeyRevoked], "key_revoked", "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")
+	w.about(names[api.KeyUnused], "key_unused", "the key was replaced, and no agent has been heard with the new one. "+
 		"Put it on the node and restart the agent, or make another with `wattlease node rotate-key`")
 }

@@ -7,7 +7,6 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
@@ -19,28 +18,19 @@ type circuit struct {
 	original, parent     *state.Circuit
 	limit                power.Watts
 	floors, lowest, held power.Watts
-	aside, uncapped      power.Watts
-	standing             state.Standing
-	census               state.Census
-	limitSet             uint64
 	// level is the lowest water level of the circuit, those around it, and the cap. binder is the circuit that has it, or nil for the cap.
 	level  water.Level
 	binder *state.Circuit
 }
 
 func captureCircuit(r *root.Root, c *state.Circuit, machine water.Level) circuit {
-	apart := !c.Standing.Advisory() // no advisory limit around it holds its nodes back
-	if apart && r.State().Standing.Advisory() {
-		machine = water.Top
-	}
 	captured := circuit{
-		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(),
-		aside: c.SetAside(), uncapped: c.Uncapped(), standing: c.Standing, census: c.Census(), limitSet: c.LimitSet, level: machine,
+		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
 	}
 	lowest := water.Top
 	for around := range c.Outward() {
 		// Of two at one level, the outer holds the inner there.
-		if level := r.CircuitLevel(around); level < min(machine, water.TierPeak) && level <= lowest && (!apart || !around.Standing.Advisory()) {
+		if level := r.CircuitLevel(around); level < min(machine, water.TierPeak) && level <= lowest {
 			captured.level, captured.binder, lowest = level, around, level
 		}
 	}
@@ -51,9 +41,9 @@ func (c circuit) binds() bool { return c.binder == c.original }
 
 // circuitCounts is what a summary has of the circuits.
 type circuitCounts struct {
-	circuits, binding    int
-	advisory, unenforced int
-	overLimit            []circuit // their reserved floors pass their limits
+	circuits, binding int
+	unenforced        int
+	overLimit         []circuit // their reserved floors pass their limits
 }
 
 // countCircuits costs a step for each circuit.
@@ -63,11 +53,7 @@ func countCircuits(r *root.Root, machine water.Level) (counts circuitCounts) {
 		if r.CircuitLevel(original) < water.TierPeak && captureCircuit(r, original, machine).binds() {
 			counts.binding++
 		}
-		if original.Standing.Advisory() {
-			counts.advisory++
-			continue
-		}
-		if original.Floors()+original.SetAside()+original.Held() > original.Limit {
+		if original.Floors()+original.Held() > original.Limit {
 			counts.unenforced++
 		}
 		if original.Excess() > 0 {
@@ -82,9 +68,8 @@ func (s *Summary) UnenforcedCircuits() int { return s.unenforced }
 
 // waitingForLimits lists the nodes of the parts that still hold too much of the limits that a change has set.
 func waitingForLimits(s *state.State, limits []state.AwaitedLimit) (nodes []string) {
-	over, awaited := map[*state.Enclave]map[*state.Circuit]bool{}, map[*state.Circuit]bool{}
+	over := map[*state.Enclave]map[*state.Circuit]bool{}
 	for _, l := range limits {
-		awaited[s.Circuit(l.Circuit)] = true
 		for _, p := range s.Circuit(l.Circuit).Parts {
 			if p.Held <= p.Offer {
 				continue
@@ -97,25 +82,23 @@ func waitingForLimits(s *state.State, limits []state.AwaitedLimit) (nodes []stri
 	}
 	for e, circuits := range over {
 		for _, n := range e.Members {
-			if liesIn(n, circuits) {
-				nodes = append(nodes, n.Name)
+			for c := range n.Circuit.Outward() {
+				if circuits[c] {
+					nodes = append(nodes, n.Name)
+					break
+				}
 			}
 		}
 	}
-	return orOverdrawn(s, nodes, func(n *state.Node) bool { return liesIn(n, awaited) })
-}
-
-func liesIn(n *state.Node, circuits map[*state.Circuit]bool) bool {
-	for c := range n.Circuit.Outward() {
-		if circuits[c] {
-			return true
-		}
-	}
-	return false
+	return nodes
 }
 
 func (s *Summary) warnOfCircuits(w *warnings) {
-	if len(s.overLimit) == 0 || s.Unconfirmed.Machines {
+	if s.CircuitsInDoubt {
+		w.add("circuits_in_doubt", "the roots were recovered and may have lost a circuit or a lowering of one, so all nodes stay at their floors: "+
+			"check `wattlease circuit list`, import what is missing, and then say `wattlease circuit confirm`")
+	}
+	if len(s.overLimit) == 0 || s.Recovering {
 		return
 	}
 	worst := slices.MaxFunc(s.overLimit, func(a, b circuit) int { return cmp.Compare(a.floors-a.limit, b.floors-b.limit) })
@@ -129,7 +112,7 @@ func (s *Summary) warnOfCircuits(w *warnings) {
 	if len(others) > 0 {
 		also = ". The same goes for " + briefList(others)
 	}
-	w.add(warning.FloorsOverLimit, "the reserved floors in circuit %s, %v, pass its limit by %v, so its nodes stay at their floors: "+
+	w.add("floors_over_limit", "the reserved floors in circuit %s, %v, pass its limit by %v, so its nodes stay at their floors: "+
 		"lower some floors, power nodes down and say `wattlease node off`, or raise the limit%s", worst.original.Name, worst.floors, worst.floors-worst.limit, also)
 }
 
@@ -214,11 +197,10 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 		membersFloors += m.reserved
 	}
 	totals = totals.AtMost(membersFloors + b.held)
-	above := mostAboveFloors(b.standing, b.census, b.held+max(b.aside, totals.Excess), b.uncapped)
 	described := api.Circuit{
-		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Unsensed: d.AwaitsSensors(b.limitSet),
-		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+above)), FloorsW: int64(b.floors), HeldW: int64(b.held),
-		Usage: usageOf(len(b.members), totals), Advisory: describeAdvisory(b.standing, b.census),
+		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(),
+		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+totals.Excess)), FloorsW: int64(b.floors), HeldW: int64(b.held),
+		Usage: usageOf(len(b.members), totals),
 	}
 	addUsage(&described.Usage, unleased(b.floors-membersFloors))
 	described.MarginW = described.LimitW - described.DrawW

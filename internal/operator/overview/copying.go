@@ -9,9 +9,6 @@ import (
 // NodesPerVisit is how many nodes a few milliseconds of the root's loop copy.
 const NodesPerVisit = 8192
 
-// jobsPerCopy is how many nodes' jobs can be copied in the time of one whole node.
-const jobsPerCopy = 8
-
 // copied says which version of an enclave's members a Detail has.
 type copied struct {
 	enclave               *state.Enclave
@@ -22,16 +19,16 @@ type copied struct {
 // NewDetail makes room for that many nodes.
 func NewDetail(nodes int) *Detail { return &Detail{members: make([]member, nodes)[:0]} }
 
-// Prepare copies about NodesPerVisit nodes, which Capture then skips unless their enclaves change. It reports whether more are left.
+// Prepare copies about NodesPerVisit nodes, which Capture then skips unless their enclaves change.
 // Copying a large cluster in one visit to the loop would outlast the election timeout.
-func (d *Detail) Prepare(s *state.State) (more bool) { return d.copyMembers(s, NodesPerVisit) }
+func (d *Detail) Prepare(s *state.State) { d.copyMembers(s, NodesPerVisit) }
 
 // copyMembers brings the members up to date, by whole enclaves, until it has copied most or more.
-func (d *Detail) copyMembers(s *state.State, most int) (more bool) {
+func (d *Detail) copyMembers(s *state.State, most int) {
 	first := 0
 	for i, e := range s.Enclaves {
 		if most <= 0 {
-			return true
+			return
 		}
 		version := copied{e, len(e.Members), e.Roster, e.Jobs, s.Changed}
 		end := first + len(e.Members)
@@ -40,28 +37,21 @@ func (d *Detail) copyMembers(s *state.State, most int) (more bool) {
 			d.copied = append(d.copied[:i], copied{})
 			d.members = slices.Grow(d.members[:first], len(e.Members))[:end]
 		}
-		switch had := d.copied[i]; had {
-		case version:
-		case copied{e, len(e.Members), e.Roster, had.jobs, s.Changed}: // as on a large machine, all the time
-			for k, n := range e.Members {
-				d.members[first+k].nodeJobs = jobsOfNode(n)
-			}
-			most -= len(e.Members) / jobsPerCopy
-		default:
+		if d.copied[i] != version {
 			for k, n := range e.Members {
 				d.members[first+k] = memberOf(n, i)
 			}
+			d.copied[i] = version
 			most -= len(e.Members)
 		}
-		d.copied[i], first = version, end
+		first = end
 	}
 	d.copied, d.members = d.copied[:len(s.Enclaves)], d.members[:first]
-	return false
 }
 
 func memberOf(n *state.Node, enclave int) member {
 	return member{
-		name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.TargetFloor(), reserved: n.Reserved, aside: n.SetAside(), enclave: int32(enclave),
+		name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.TargetFloor(), reserved: n.Reserved, enclave: int32(enclave),
 		limits: n.Range(), registered: n.Sheet, reported: n.Hardware, circuit: n.Circuit,
 		floorPending: n.FloorSince != 0, moving: n.Leaving != 0, goingOff: n.Home != "", addr: n.Addr, version: n.Version,
 	}

@@ -44,16 +44,3 @@ func TestMembersCopiedInVisitsAreThoseOfTheLastVisit(t *testing.T) {
 		}
 	})
 }
-
-// Otherwise the last visit would have to copy nearly all nodes.
-func TestCopyingGetsOnWhileJobsKeepStarting(t *testing.T) {
-	s := state.New()
-	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, EnclaveSize: 64}, Cap: power.Megawatt * 10, Nodes: "n[0001-6400]"}})
-	d := NewDetail(0)
-	for visits := 1; d.copyMembers(s, 4*64); visits++ {
-		if visits > 50 {
-			t.Fatalf("only %d nodes are copied", len(d.members))
-		}
-		s.Apply(s.Revision+1, state.Command{Request: &state.Request{Kind: state.StartJob, Name: "in eight enclaves", Nodes: "n[0001-0512]"}})
-	}
-}

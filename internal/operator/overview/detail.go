@@ -51,7 +51,6 @@ type member struct {
 	nodeJobs     // at the capture; see jobsOf
 	floor        power.Watts
 	reserved     power.Watts         // the highest floor that its device may have
-	aside        power.Watts         // above that, while it is overdrawn
 	limits       datasheet.Range     // what both of the next two allow
 	registered   *datasheet.Sheet    // never changed
 	reported     *datasheet.Hardware // never changed; nil until its agent has been heard
@@ -86,7 +85,7 @@ func fresh(now clock.Time, readings root.Readings) root.Readings {
 
 // Capture costs a step for each circuit, and each node that Prepare has not copied. Call Finish afterwards.
 func (d *Detail) Capture(now clock.Time, r *root.Root) {
-	d.Summary, d.off = CaptureSummary(now, r), captureOff(r.State())
+	d.Summary, d.off = CaptureSummary(now, r, nil), captureOff(r.State())
 	d.JobsRevision = d.Revision
 	d.circuitCopies = make([]circuit, len(r.State().Circuits))
 	for i, c := range r.State().Circuits {

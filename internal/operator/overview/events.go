@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,52 +17,39 @@ import (
 type Watcher struct {
 	managers map[string]wire.Session // by enclave
 	leader   int                     // the last root that was known to lead; 0 for none
+	led      time.Time               // when
 	term     uint64                  // in which this root last led
 
-	looks  []look // of the last lease term
-	served int    // nodes that had leases, at the last event or the highest since
-	fallen int    // nodes that were said to have fallen, and not to be back
+	counts []answering // of the last lease term
+	served int         // nodes that had leases, at the last event or the highest since
+	fallen int         // nodes that were said to have fallen, and not to be back
 }
 
-// look is how much of the cluster answered at one time.
-type look struct {
-	summary        *Summary
-	nodes, managed int // nodes that answered, and enclaves whose managers did
-}
-
-func lookAt(s *Summary) look {
-	l := look{summary: s, nodes: s.Usage().Answering}
-	for _, e := range s.enclaves {
-		if e.Answering {
-			l.managed++
-		}
-	}
-	return l
+type answering struct {
+	at    time.Time
+	nodes int
 }
 
 // Follow is called on the loop of a root that knows another to lead. It costs a step for each enclave.
-func (w *Watcher) Follow(leader int, s *state.State) {
-	*w = Watcher{managers: make(map[string]wire.Session, len(s.Enclaves)), leader: leader}
+func (w *Watcher) Follow(now time.Time, leader int, s *state.State) {
+	*w = Watcher{managers: make(map[string]wire.Session, len(s.Enclaves)), leader: leader, led: now}
 	for _, e := range s.Enclaves {
 		w.managers[e.Name] = e.Manager
 	}
 }
 
-// Lead returns what has happened since the last call, on a root that leads. In a new term it
-// asks for how long the nodes had no root, which is 0 if that cost them no lease.
-func (w *Watcher) Lead(id int, term uint64, s *Summary, outage func() time.Duration) (events []state.Request) {
+// Lead returns what has happened since the last call, on a root that leads.
+func (w *Watcher) Lead(id int, term uint64, s *Summary) (events []state.Request) {
 	add := func(kind state.Kind, text string) {
 		if text != "" {
 			events = append(events, state.Request{Kind: kind, Title: text, At: s.AgreedTime().UnixMilli()})
 		}
 	}
 	if term != w.term {
-		if gap := outage(); gap > 0 {
-			add(state.Fell, fmt.Sprintf("all nodes fell to their floors, as no root led for about %v", gap.Round(time.Second)))
-		}
+		add(state.Fell, w.leaderless(s.Time))
 		add(state.Elected, w.election(id, term))
 	}
-	w.leader, w.term = id, term
+	w.leader, w.led, w.term = id, s.Time, term
 	add(state.TookOver, w.takeovers(s))
 	add(w.falls(s))
 	return events
@@ -74,6 +60,14 @@ func (w *Watcher) election(id int, term uint64) string {
 		return fmt.Sprintf("root %d was elected, in term %d", id, term)
 	}
 	return fmt.Sprintf("root %d was elected after root %d, in term %d", id, w.leader, term)
+}
+
+func (w *Watcher) leaderless(now time.Time) string {
+	gap := now.Sub(w.led)
+	if w.leader == 0 || gap <= lease.Stretch(lease.RootTerm) {
+		return ""
+	}
+	return fmt.Sprintf("all nodes fell to their floors, as no root led for about %v", gap.Round(time.Second))
 }
 
 func (w *Watcher) takeovers(s *Summary) string {
@@ -102,16 +96,15 @@ func (w *Watcher) takeovers(s *Summary) string {
 // are as many as the smallest enclave has, or half of a small cluster.
 func (w *Watcher) falls(s *Summary) (state.Kind, string) {
 	u := s.Usage()
-	w.looks = slices.DeleteFunc(w.looks, func(l look) bool { return s.Time.Sub(l.summary.Time) > lease.NodeTerm })
-	w.looks = append(w.looks, lookAt(s))
-	// The best look gives both the count and the cause, so a silence that was too short to cost a lease is in neither.
-	best := slices.MaxFunc(w.looks, func(a, b look) int { return cmp.Or(a.nodes-b.nodes, a.managed-b.managed) })
-	served, many := best.nodes, min(lease.MinEnclave, u.Nodes/2+1)
+	w.counts = slices.DeleteFunc(w.counts, func(a answering) bool { return s.Time.Sub(a.at) > lease.NodeTerm })
+	w.counts = append(w.counts, answering{s.Time, u.Answering})
+	served := slices.MaxFunc(w.counts, func(a, b answering) int { return a.nodes - b.nodes }).nodes
+	many := min(lease.MinEnclave, u.Nodes/2+1)
 	lost, silent := w.served-served, u.Nodes-served
 	switch {
 	case min(lost, silent) >= many:
 		w.served, w.fallen = served, silent
-		return state.Fell, fmt.Sprintf("%d of %d nodes fell to their floors, as %s", min(lost, silent), u.Nodes, best.summary.silence())
+		return state.Fell, fmt.Sprintf("%d of %d nodes fell to their floors, as %s", min(lost, silent), u.Nodes, s.silence())
 	case w.fallen > 0 && silent < many:
 		w.served, w.fallen = served, 0
 		return state.Returned, fmt.Sprintf("%d of %d nodes answer again", served, u.Nodes)

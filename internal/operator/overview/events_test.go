@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,7 @@ import (
 func TestAWatcherTellsEachEventOnce(t *testing.T) {
 	var w Watcher
 	now := time.Unix(1e9, 0)
-	w.Follow(1, &state.State{Enclaves: []*state.Enclave{{Name: "e001", Manager: wire.Session{Manager: 1, Run: 1}}}})
+	w.Follow(now, 1, &state.State{Enclaves: []*state.Enclave{{Name: "e001", Manager: wire.Session{Manager: 1, Run: 1}}}})
 	for _, step := range []struct {
 		after            time.Duration
 		seconds          int
@@ -30,44 +29,19 @@ func TestAWatcherTellsEachEventOnce(t *testing.T) {
 		{0, 5, 2, wire.Session{Manager: 2, Run: 2}, 200, 200, nil}, // and removed
 		{0, 9, 2, wire.Session{Manager: 2, Run: 2}, 200, 100, []string{"100 of 200 nodes fell to their floors, as agents did not answer in e001"}},
 		{0, 5, 2, wire.Session{Manager: 2, Run: 2}, 200, 199, []string{"199 of 200 nodes answer again"}},
-		{time.Minute, 5, 4, wire.Session{Manager: 2, Run: 2}, 200, 199, []string{"all nodes fell to their floors, as no root led for about 1m0s", "root 3 was elected, in term 4"}},
+		{time.Minute, 5, 4, wire.Session{Manager: 2, Run: 2}, 200, 199, []string{"all nodes fell to their floors, as no root led for about 1m1s", "root 3 was elected, in term 4"}},
 	} {
 		var got []string
 		now = now.Add(step.after)
 		for range 2 * step.seconds {
 			now = now.Add(500 * time.Millisecond)
 			view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: uint32(step.answering)}}
-			for _, event := range w.Lead(3, step.term, &Summary{Time: now, enclaves: []enclave{{EnclaveView: view, manager: step.manager, nodes: step.nodes}}}, func() time.Duration { return step.after }) {
+			for _, event := range w.Lead(3, step.term, &Summary{Time: now, enclaves: []enclave{{EnclaveView: view, manager: step.manager, nodes: step.nodes}}}) {
 				got = append(got, event.Title)
 			}
 		}
 		if !slices.Equal(got, step.want) {
 			t.Errorf("got %q, want %q", got, step.want)
-		}
-	}
-}
-
-func TestAManagersStallIsNotBlamedForAFallThatAgentsCaused(t *testing.T) {
-	for _, answering := range []uint32{0, 100} {
-		for stalled := 1; stalled < 10; stalled++ {
-			w := Watcher{term: 1}
-			var got []string
-			for look := range 10 {
-				view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: answering}}
-				switch look {
-				case 0:
-					view.Totals.Answering = 200
-				case stalled:
-					view = root.EnclaveView{Name: "e001"}
-				}
-				now := time.Unix(1e9, 0).Add(time.Duration(look) * 500 * time.Millisecond)
-				for _, event := range w.Lead(1, 1, &Summary{Time: now, enclaves: []enclave{{EnclaveView: view, nodes: 200}}}, nil) {
-					got = append(got, event.Title)
-				}
-			}
-			if want := fmt.Sprint(200-answering, " of 200 nodes fell to their floors, as agents did not answer in e001"); !slices.Equal(got, []string{want}) {
-				t.Errorf("with a stall at look %d: got %q, want %q", stalled, got, want)
-			}
 		}
 	}
 }

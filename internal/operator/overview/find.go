@@ -27,7 +27,7 @@ func (d *Detail) find(subject, kind string) (api.Why, group, error) {
 	}
 	switch len(ids) {
 	case 0:
-		return api.Why{}, nil, fmt.Errorf("%.100q is no node, announced job, enclave or circuit; see `wattlease job list` and `wattlease job ended`, or ask about one of the job's nodes", subject)
+		return api.Why{}, nil, fmt.Errorf("%.100q is no node, announced job, enclave or circuit; see `wattlease job list`, or ask about one of the job's nodes", subject)
 	case 1:
 		return d.find(ids[0], "job")
 	}
@@ -41,8 +41,11 @@ func (d *Detail) membersOf(kind, name string) (_ group, found bool) {
 		m := d.entryOf(name)
 		return group{m}, m != nil
 	case "job":
-		ids := d.jobsNamed(name)
-		return d.nodesOfJobs(ids), len(ids) > 0
+		for j, members := range d.inJob {
+			if j.Name == name {
+				return members, true
+			}
+		}
 	case "enclave":
 		if i := slices.IndexFunc(d.enclaves, func(e enclave) bool { return e.Name == name }); i >= 0 {
 			return d.inEnclave[i], true

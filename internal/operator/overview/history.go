@@ -57,8 +57,7 @@ func (s Stamp) History(q api.HistoryQuery) []api.Entry {
 }
 
 func matches(q api.HistoryQuery, r *state.Request) bool {
-	at := fromMillis(r.At)
-	return !at.Before(q.Since) && (q.Until.IsZero() || at.Before(q.Until)) && (q.Who == "" || q.Who == actor(r))
+	return !fromMillis(r.At).Before(q.Since) && (q.Who == "" || q.Who == actor(r))
 }
 
 func actor(r *state.Request) string {
@@ -71,7 +70,7 @@ func actor(r *state.Request) string {
 func entry(c *state.Change) api.Entry {
 	r := &c.Request
 	e := api.Entry{Revision: c.Result.Revision, Time: fromMillis(r.At), Actor: actor(r), Action: string(r.Kind), Summary: Describe(r), Reason: r.Reason}
-	e.Was, e.ReplacedBy, e.Advisory, e.Event = c.Was, c.ReplacedBy, c.Advisory, r.Kind.IsEvent()
+	e.Was, e.ReplacedBy, e.Event = c.Was, c.ReplacedBy, r.Kind.IsEvent()
 	if c.Result.Refusal != nil {
 		e.Refusal = c.Result.Refusal.Message
 	}

@@ -115,7 +115,7 @@ func (d *Detail) Jobs() api.Jobs {
 	for j, members := range d.inJob {
 		jobs = append(jobs, api.Job{
 			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned, JobOwner: describeOwner(j.Owner),
-			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Cores: j.Cores, Usage: d.usage(members),
+			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(members),
 		})
 	}
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })

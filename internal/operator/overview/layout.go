@@ -96,9 +96,6 @@ func (d *Detail) takeReadings() {
 				m.Reading = readings.Nodes[i]
 			}
 		}
-		for _, m := range members {
-			m.Departing = m.Departing || m.aside > 0 // an agent that has just restarted does not say so
-		}
 	}
 }
 

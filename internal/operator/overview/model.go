@@ -59,9 +59,9 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 	case state.SetCap:
 		after.cap = r.Watts
 	case state.EndJob:
-		after.replaceJobs(d.jobsNamed(r.Name), nil)
+		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
-		after.replaceJobs(d.jobsNamed(r.Name), job)
+		after.replaceJob(r.Name, job)
 	case state.SetLimit:
 		if c := after.circuits[r.Name]; c != nil { // it may have been removed since the check
 			c.limit, c.set = r.Watts, true
@@ -105,19 +105,10 @@ func (d *Detail) newCircuit(name, nodes string, limit power.Watts) *modelCircuit
 	return c
 }
 
-// replaceJobs ends the jobs with these ids, or gives them the priority of one that is not nil.
-func (m *model) replaceJobs(ids map[string]bool, like *state.Job) {
-	replacements := map[string]*state.Job{}
-	for id := range ids {
-		if like != nil {
-			replacements[id] = &state.Job{Name: id, Priority: like.Priority}
-		}
-	}
-	named := func(j *state.Job) bool { return ids[j.Name] }
+func (m *model) replaceJob(id string, replacement *state.Job) {
 	for i := range m.members {
-		n := &m.members[i]
-		if place := slices.IndexFunc(n.all(), named); place >= 0 {
-			n.job = n.foremost(named, replacements[n.all()[place].Name])
+		if n := &m.members[i]; n.has(id) {
+			n.job = n.foremost(id, replacement)
 		}
 	}
 }
@@ -131,7 +122,7 @@ func (d *Detail) growOutside(after *model, r *state.Request, m *member) {
 	case r.Kind == state.NodesOff:
 		growth = -reserved
 	case r.Kind == state.AddNodes:
-		growth = max(max(cmp.Or(r.Min, d.Min), r.Boot)-reserved, 0)
+		growth = max(cmp.Or(r.Min, d.Min)-reserved, 0)
 	case r.Kind == state.NodesOn && m.outsider != nil:
 		growth = max(m.floor-reserved, 0)
 	default:
@@ -148,7 +139,7 @@ func (d *Detail) growOutside(after *model, r *state.Request, m *member) {
 func (m *member) change(r *state.Request, job *state.Job) {
 	switch {
 	case r.Kind == state.StartJob:
-		m.job, m.Want = m.foremost(func(j *state.Job) bool { return j.Name == r.Name }, job), m.limits.Max // as its manager will assume
+		m.job, m.Want = m.foremost(r.Name, job), m.limits.Max // as its manager will assume
 	case r.Kind == state.SetFloor:
 		m.floor = r.Watts
 	case r.Kind == state.SetHardware:
@@ -158,7 +149,7 @@ func (m *member) change(r *state.Request, job *state.Job) {
 	case r.Kind == state.RemoveNodes, r.Kind == state.RevokeKeys, r.Kind == state.RotateKey: // it keeps its floor until it is off
 		m.Answering = false
 	case r.Kind == state.NodesOff && !r.Spare:
-		m.floor, m.aside, m.Reading = 0, 0, wire.Reading{}
+		m.floor, m.Reading = 0, wire.Reading{}
 	}
 }
 
@@ -169,10 +160,14 @@ func (n nodeJobs) all() []*state.Job {
 	return n.sharing
 }
 
-// foremost returns the job whose priority the node would get, if some of its jobs
+func (n nodeJobs) has(id string) bool {
+	return slices.ContainsFunc(n.all(), func(j *state.Job) bool { return j.Name == id })
+}
+
+// foremost returns the job whose priority the node would get, if the one with that id
 // were replaced by another, which may be nil.
-func (n nodeJobs) foremost(replaced func(*state.Job) bool, replacement *state.Job) *state.Job {
-	jobs := slices.DeleteFunc(slices.Clone(n.all()), replaced)
+func (n nodeJobs) foremost(id string, replacement *state.Job) *state.Job {
+	jobs := slices.DeleteFunc(slices.Clone(n.all()), func(j *state.Job) bool { return j.Name == id })
 	if replacement != nil {
 		jobs = append(jobs, replacement)
 	}
@@ -182,12 +177,11 @@ func (n nodeJobs) foremost(replaced func(*state.Job) bool, replacement *state.Jo
 // draws returns what each node would draw once the cluster had settled. A
 // silent node gets nothing above its floor, and may draw all of that.
 func (m *model) draws() []power.Watts {
-	needs, headroom := make([]allocate.Need, len(m.members)), m.ceiling-m.floors
+	needs := make([]allocate.Need, len(m.members))
 	for i := range m.members {
 		n := &m.members[i]
 		needs[i] = allocate.Need{Priority: priorityOf(n.job), Span: max(n.limits.Span(), 1)}
-		headroom -= n.aside
-		if n.Answering && n.aside == 0 {
+		if n.Answering {
 			needs[i].Most = max(n.limits.Max-n.floor, 0)
 			needs[i].Want = min(max(n.Want-n.floor, 0), needs[i].Most)
 		}
@@ -199,7 +193,7 @@ func (m *model) draws() []power.Watts {
 	for _, c := range innerFirst {
 		m.holdUnder(c, needs)
 	}
-	draws := allocate.Share(needs, max(headroom, 0))
+	draws := allocate.Share(needs, max(m.ceiling-m.floors, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}
@@ -218,13 +212,13 @@ func (m *model) draws() []power.Watts {
 
 // holdUnder shares out a circuit's limit if its nodes want more, and lets no wider limit give them more than that.
 func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
-	var wanted, aside power.Watts
+	var wanted power.Watts
 	c.floors = c.outside
 	for _, place := range c.places {
 		c.floors += m.members[place].floor
-		wanted, aside = wanted+needs[place].Want, aside+m.members[place].aside
+		wanted += needs[place].Want
 	}
-	headroom := max(c.limit-c.floors-aside, 0)
+	headroom := max(c.limit-c.floors, 0)
 	c.binds = wanted > headroom
 	if !c.binds {
 		return

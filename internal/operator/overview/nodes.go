@@ -33,7 +33,7 @@ func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown 
 
 func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	n := api.Node{Name: m.name, State: m.state(), FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: m.draw(), Address: addressOf(m.addr), Version: m.version}
-	n.Key, n.Shadow = d.keys[m.name], m.inShadow()
+	n.Key = d.keys[m.name]
 	if m.registered != nil {
 		n.Hardware = described.of(*m.registered)
 	}
@@ -51,7 +51,7 @@ func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	if m.Want != 0 {
 		n.WantW = (*int64)(&m.Want)
 	}
-	if m.reported != nil && (m.reported.Range != m.registered.Range || m.reported.Device != m.registered.Device) {
+	if m.reported != nil && m.reported.Sheet != *m.registered {
 		n.Reported = new(described.of(m.reported.Sheet))
 	}
 	switch {

@@ -3,8 +3,8 @@ package overview
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"strings"
+	"time"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
@@ -12,92 +12,88 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// phrases has each kind of request in words. A word after a $ stands for what partOf returns for it.
-var phrases = map[state.Kind]string{
-	state.SetCap:   "set the cap to $watts$ramp",
-	state.SetFeed:  "set the feed to $watts",
-	state.Restored: "recover from lost data, with a cap and a feed of $watts",
-
-	state.StartJob:       "start job $name on $nodes at $priority priority",
-	state.EndJob:         "end job $name",
-	state.SetJobPriority: "give job $name $priority priority",
-	state.ReconcileJobs:  "replace the list of jobs",
-
-	state.AddToken:    "create the $account",
-	state.RevokeToken: "revoke the token $name",
-
-	state.AddNodes:    "add $nodes to $to$hardware",
-	state.SetHardware: "register $nodes$hardware",
-	state.NodesOff:    "switch off $nodes",
-	state.NodesOn:     "switch on $nodes",
-	state.SetFloor:    "set the floor of $nodes to $watts",
-	state.MoveNodes:   "move $nodes to $to",
-	state.RemoveNodes: "remove $nodes",
-	state.RevokeKeys:  "revoke the key of $nodes",
-	state.RotateKey:   "replace the key of $nodes",
-	state.ShadowNodes: "make the limits over $nodes advisory",
-
-	state.CreateEnclave: "create enclave $to from $nodes",
-	state.SplitEnclave:  "move half of $name to $to",
-	state.MergeEnclaves: "merge $names into $to",
-	state.EndEnclave:    "end enclave $name",
-
-	state.AddCircuit:      "add circuit $name of $nodes with a limit of $watts",
-	state.SetLimit:        "set the limit of $name to $watts",
-	state.RemoveCircuit:   "remove circuit $name",
-	state.ConfirmCircuits: "confirm the circuits after a recovery",
-
-	state.AddLimit:      "add limit $name of $watts$times$ramp",
-	state.RemoveLimit:   "remove limit $name",
-	state.ConfirmLimits: "confirm the limits and loads after a recovery",
-	state.SetLoad:       "set load $name to $watts$terms",
-	state.RemoveLoad:    "remove load $name",
-	state.SetRamp:       "let the sum of the settings rise by at most $rate",
-}
-
 // Describe puts a request into words.
 func Describe(r *state.Request) string {
-	switch {
-	case r.Kind.IsEvent():
+	switch r.Kind {
+	case state.Elected, state.TookOver, state.Fell, state.Returned:
 		return r.Title
-	case r.Kind == state.ImportCircuits:
-		return describeImport(r)
-	case r.Kind == state.Restored && r.Watts == 0:
-		return "recover from lost data, with no cap named"
-	case r.Kind == state.NodesOff && r.Spare:
-		return "switch off the spare machines named " + shorten(r.Nodes)
-	case r.Kind == state.SetRamp && r.Ramp == 0:
-		return "turn the ramp off"
+	case state.SetCap:
+		return fmt.Sprintf("set the cap to %v%s", r.Watts, describeRamp(r.Ramp))
+	case state.SetFeed:
+		return fmt.Sprintf("set the feed to %v", r.Watts)
+	case state.Restored:
+		if r.Watts == 0 {
+			return "recover from lost data, with no cap named"
+		}
+		return fmt.Sprintf("recover from lost data, with a cap and a feed of %v", r.Watts)
+	case state.StartJob:
+		return fmt.Sprintf("start job %s on %s at %v priority", r.Name, shorten(r.Nodes), r.Priority)
+	case state.EndJob:
+		return "end job " + r.Name
+	case state.SetJobPriority:
+		return fmt.Sprintf("give job %s %v priority", r.Name, r.Priority)
+	case state.ReconcileJobs:
+		return "replace the list of jobs"
+	case state.AddToken:
+		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
+	case state.RevokeToken:
+		return "revoke the token " + r.Name
 	}
-	return os.Expand(cmp.Or(phrases[r.Kind], string(r.Kind)), func(part string) string { return partOf(r, part) })
+	return cmp.Or(describeNodesRequest(r), describeWiring(r), describeScheduling(r), string(r.Kind))
 }
 
-func partOf(r *state.Request, part string) string {
-	switch part {
-	case "account":
-		return fmt.Sprintf("%s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
-	case "hardware":
-		return describeHardware(r)
-	case "times":
-		return describeTimes(r)
-	case "terms":
-		return strings.TrimSuffix(describeTerms(r.Terms)+", "+r.Title, ", ")
-	case "names":
-		return shorten(strings.Join(r.Names, ", "))
-	case "nodes":
-		return shorten(r.Nodes)
-	case "to":
-		return cmp.Or(r.To, "the cluster")
-	case "watts":
-		return r.Watts.String()
-	case "priority":
-		return r.Priority.String()
-	case "rate":
-		return r.Ramp.String()
-	case "ramp":
-		return describeRamp(r.Ramp)
+// describeNodesRequest returns "" for a request that is not about nodes or enclaves.
+func describeNodesRequest(r *state.Request) string {
+	nodes := shorten(r.Nodes)
+	switch r.Kind {
+	case state.SetHardware:
+		return "register " + nodes + describeHardware(r)
+	case state.NodesOff:
+		if r.Spare {
+			return "switch off the spare machines named " + nodes
+		}
+		return "switch off " + nodes
+	case state.NodesOn:
+		return "switch on " + nodes
+	case state.SetFloor:
+		return fmt.Sprintf("set the floor of %s to %v", nodes, r.Watts)
+	case state.MoveNodes:
+		return fmt.Sprintf("move %s to %s", nodes, r.To)
+	case state.AddNodes:
+		return fmt.Sprintf("add %s to %s%s", nodes, cmp.Or(r.To, "the cluster"), describeHardware(r))
+	case state.RemoveNodes:
+		return "remove " + nodes
+	case state.RevokeKeys:
+		return "revoke the key of " + nodes
+	case state.RotateKey:
+		return "replace the key of " + nodes
+	case state.CreateEnclave:
+		return fmt.Sprintf("create enclave %s from %s", r.To, nodes)
+	case state.SplitEnclave:
+		return fmt.Sprintf("move half of %s to %s", r.Name, r.To)
+	case state.MergeEnclaves:
+		return fmt.Sprintf("merge %s into %s", shorten(strings.Join(r.Names, ", ")), r.To)
+	case state.EndEnclave:
+		return "end enclave " + r.Name
 	}
-	return r.Name
+	return ""
+}
+
+// describeWiring returns "" for a request that is not about circuits.
+func describeWiring(r *state.Request) string {
+	switch r.Kind {
+	case state.AddCircuit:
+		return fmt.Sprintf("add circuit %s of %s with a limit of %v", r.Name, shorten(r.Nodes), r.Watts)
+	case state.SetLimit:
+		return fmt.Sprintf("set the limit of %s to %v", r.Name, r.Watts)
+	case state.RemoveCircuit:
+		return "remove circuit " + r.Name
+	case state.ImportCircuits:
+		return describeImport(r)
+	case state.ConfirmCircuits:
+		return "confirm the circuits after a recovery"
+	}
+	return ""
 }
 
 func describeImport(r *state.Request) string {
@@ -124,9 +120,6 @@ func describeHardware(r *state.Request) string {
 	if r.Max != 0 {
 		parts = append(parts, "max "+r.Max.String())
 	}
-	if r.Boot != 0 {
-		parts = append(parts, "boot "+r.Boot.String())
-	}
 	if r.Device != nil {
 		parts = append(parts, "device "+datasheet.Spec(*r.Device).String())
 	}
@@ -140,7 +133,7 @@ func describeExpiry(a *state.Account) string {
 	if a.Expires == 0 {
 		return ""
 	}
-	return ", until " + calendar.Format(fromMillis(a.Expires))
+	return ", until " + fromMillis(a.Expires).Format(time.RFC3339)
 }
 
 func describeRamp(rate power.Rate) string {
@@ -148,6 +141,28 @@ func describeRamp(rate power.Rate) string {
 		return ""
 	}
 	return fmt.Sprintf(", with a ramp of %v", rate)
+}
+
+// describeScheduling returns "" for a request that is not about limits, loads or the ramp.
+func describeScheduling(r *state.Request) string {
+	switch r.Kind {
+	case state.AddLimit:
+		return fmt.Sprintf("add limit %s of %v%s%s", r.Name, r.Watts, describeTimes(r), describeRamp(r.Ramp))
+	case state.RemoveLimit:
+		return "remove limit " + r.Name
+	case state.ConfirmLimits:
+		return "confirm the limits and loads after a recovery"
+	case state.SetLoad:
+		return fmt.Sprintf("set load %s to %v%s", r.Name, r.Watts, describeTerms(r.Terms))
+	case state.RemoveLoad:
+		return "remove load " + r.Name
+	case state.SetRamp:
+		if r.Ramp == 0 {
+			return "turn the ramp off"
+		}
+		return fmt.Sprintf("let the draw rise by at most %v", r.Ramp)
+	}
+	return ""
 }
 
 // describeTimes begins with a space, unless it is empty. A request has no time of its own until the leader has taken it.

@@ -10,7 +10,6 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/state"
 )
 
@@ -22,10 +21,8 @@ func (s Stamp) describeCeiling() string {
 	described := fmt.Sprintf("the cap of %v", s.Cap)
 	if name := s.BindingLimit(); name == state.CapRamp {
 		described = fmt.Sprintf("the cap's ramp, which is at %v", s.Gross())
-	} else if l, found := s.Schedule.Limit(name); found && l.Watts == s.Gross() {
-		described = fmt.Sprintf("limit %s of %v", name, l.Watts)
-	} else if found {
-		described = fmt.Sprintf("limit %s of %v, whose ramp is at %v", name, l.Watts, s.Gross())
+	} else if name != "" {
+		described = fmt.Sprintf("limit %s of %v", name, s.Gross())
 	}
 	if s.Schedule.Loaded != 0 {
 		described += fmt.Sprintf(" less other loads of %v", s.Schedule.Loaded)
@@ -49,14 +46,10 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 	}
 	slices.SortStableFunc(described.Limits, func(a, b api.NamedLimit) int { return a.From.Compare(b.From) })
 	for _, l := range sc.Loads {
-		load := api.Load{
+		described.Loads = append(described.Loads, api.Load{
 			Name: l.Name, LoadW: int64(l.Most(sc.Window)), ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
 			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window),
-		}
-		if l.Doubt != nil {
-			load.DoubtedW = new(int64(l.Doubt.Watts))
-		}
-		described.Loads = append(described.Loads, load)
+		})
 	}
 	return described
 }
@@ -93,16 +86,6 @@ func (s Stamp) describeLimit(l state.NamedLimit) api.NamedLimit {
 	return d
 }
 
-func describeDoubt(l state.Load) string {
-	size, until := "under half", fmt.Sprintf("it has lasted %d s, or ", state.MustLast)
-	before := l.Highest(l.Watts)
-	if l.Doubt.NeedsOperator() {
-		size, until, before = "next to nothing", "", max(before, l.Peak.Watts)
-	}
-	return fmt.Sprintf("the meter of %s reads %v, which is %s of the %v before, so it frees no watts until %san operator confirms it with `wattlease load set %[1]s %[2]v`",
-		l.Name, l.Doubt.Watts, size, before, until)
-}
-
 // locations saves reading a zone's file for each status. Only names of zones that exist get into it.
 var locations sync.Map
 
@@ -128,28 +111,30 @@ func describePeriod(p calendar.Period, zone string) string {
 
 func (s *Summary) warnOfSchedule(w *warnings) {
 	sc, clocks := &s.Schedule, s.view.Clocks
+	if sc.InDoubt {
+		w.add("limits_in_doubt", "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
+			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease limit confirm`")
+	}
 	if !sc.Active() {
 		return
 	}
 	name, limit, loads := s.Tightest()
 	fitsNow := s.Floors <= s.Ceiling()
-	if over := s.Floors + loads - limit; over > 0 && fitsNow && !s.Unconfirmed.Machines {
-		w.add(warning.FloorsOverComingLimit, "the reserved floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
+	if over := s.Floors + loads - limit; over > 0 && fitsNow && !s.Recovering {
+		w.add("floors_over_coming_limit", "the reserved floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
 			s.Floors, loads, cmp.Or(name, "the cap"), limit, over)
 	}
 	for _, l := range sc.Loads {
-		if l.Doubt != nil {
-			w.add(warning.LoadSilent, "%s", describeDoubt(l))
-		} else if l.Silent(sc.Window) {
-			w.add(warning.LoadSilent, "the meter of %s has sent nothing usable since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
+		if l.Silent(sc.Window) {
+			w.add("load_silent", "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		}
 	}
 	for _, id := range clocks.Outvoted {
-		w.add(warning.ClocksDisagree, "the clock of root %d is wrong, so limits go by the others: set it, and check its time service", id)
+		w.add("root_clock_wrong", "the clock of root %d is wrong, so limits go by the others: set it, and check its time service", id)
 	}
 	const wide = 5 * time.Second
 	if apart := clocks.Latest.Sub(clocks.Earliest); apart > wide {
-		w.add(warning.ClocksDisagree, "the roots' clocks are %v apart and no majority agrees, so every limit holds that is in effect at any time between them: "+
+		w.add("clocks_disagree", "the roots' clocks are %v apart and no majority agrees, so every limit holds that is in effect at any time between them: "+
 			"set the clocks, or start the missing root", apart.Round(time.Second))
 	}
 }

@@ -14,7 +14,6 @@ import (
 type Stamp struct {
 	state.Machine
 	Floors, Lowest, Held power.Watts
-	SetAside             power.Watts // for the nodes that were seen above their grants
 	Excess               power.Watts // what devices draw above their grants; see WithDepartures
 	Noticed, Metered     uint64
 	NodeCount            int
@@ -24,8 +23,7 @@ type Stamp struct {
 
 	Overdrawn bool // some node was last seen above its grant
 
-	census           state.Census
-	uncapped         power.Watts
+	capUnnamed       bool
 	departing        []string                       // the nodes that readings or the state name
 	circuitExcess    map[*state.Circuit]power.Watts // the part of Excess in each
 	suspects         []suspect
@@ -38,9 +36,9 @@ type Stamp struct {
 // CaptureStamp costs a step for each enclave, each pending change and each node that was seen above its grant.
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
-		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(), SetAside: s.SetAside(),
+		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), JobsPerNode: s.JobsPerNode(),
-		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), census: s.Census(), uncapped: s.Uncapped(),
+		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, awaited: slices.Clone(s.Pending), gaps: s.Gaps, suspects: suspects(s),
 	}
 }
@@ -73,12 +71,7 @@ func (s Stamp) Progress(revision uint64) api.Progress {
 	if outcome.Enforced && (s.capIsPassed(revision) || s.limitIsPassed(revision)) {
 		return api.Progress{Revision: revision, WaitingFor: hostlist.Compress(s.departing)}
 	}
-	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten, Advisory: outcome.Advisory}
-}
-
-// AwaitsSensors reports whether the ledger fits the change at a revision, and the sensors have yet to bear it out.
-func (s Stamp) AwaitsSensors(revision uint64) bool {
-	return s.Sensing() && slices.ContainsFunc(s.awaited, func(p state.Pending) bool { return p.Revision == revision && p.Fitted > s.Sensed })
+	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
 }
 
 // capIsPassed reports whether a revision set a part of the present ceiling, and devices that depart from their grants draw more.
@@ -98,30 +91,18 @@ func (s Stamp) capIsPassed(revision uint64) bool {
 }
 
 // DescribeCap takes the enforced cap from the ledger, which bounds every setting
-// of a device that obeys, and adds what the others may draw beyond that.
+// of a device that obeys, and adds what the others are seen to draw beyond that.
 func (s Stamp) DescribeCap() api.Cap {
-	enforced := max(s.Ceiling(), s.Floors+mostAboveFloors(s.Standing, s.census, s.Held+max(s.SetAside, s.Excess), s.uncapped))
-	ceiling := min(enforced, s.DueCeiling()) // nodes that are on their way down ahead of time pass nothing
 	c := api.Cap{
-		CapW: int64(s.Cap), EnforcedW: int64(enforced), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
-		Revision: s.Changed, Recovering: s.Unconfirmed.Machines, Advisory: describeAdvisory(s.Standing, s.census),
-		Unsensed: slices.ContainsFunc(s.awaited, func(p state.Pending) bool { return p.Cap != 0 && p.Fitted > s.Sensed }),
-		CeilingW: int64(ceiling), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
+		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.Held+s.Excess)), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
+		Revision: s.Changed, Recovering: s.Recovering,
+		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
 	}
 	if ramp, found := s.Schedule.Limit(state.CapRamp); found && !ramp.Ended(s.Schedule.Window) {
 		c.FallingToW = int64(ramp.Watts)
 	}
-	if s.CapUnnamed() {
-		c.FormerW, c.Unconfirmed = int64(s.FormerCap), append(c.Unconfirmed, api.UnconfirmedCap)
-	}
-	if s.Unconfirmed.Feed {
-		c.Unconfirmed = append(c.Unconfirmed, api.UnconfirmedFeed)
-	}
-	if s.Unconfirmed.Circuits {
-		c.Unconfirmed = append(c.Unconfirmed, api.UnconfirmedCircuits)
-	}
-	if s.Unconfirmed.Limits {
-		c.Unconfirmed = append(c.Unconfirmed, api.UnconfirmedLimits)
+	if s.capUnnamed {
+		c.FormerW = int64(s.FormerCap)
 	}
 	return c
 }

@@ -30,17 +30,35 @@ type Summary struct {
 	view             root.View
 	enclaves         []enclave
 	nodes, off, jobs int
-	linger           time.Duration // the longest of any node
+	settle           time.Duration // the longest of any node
+	capacity         capacity
 	pending          []pending
-	unadvised        []string
 	agents
 	surprises
 	circuitCounts
 }
 
+// capacity is what all registered nodes can be set to together. It is worked out anew
+// only when they may have changed.
+type capacity struct {
+	most    power.Watts
+	changed uint64
+	nodes   int
+}
+
+func (c capacity) update(s *state.State) capacity {
+	nodes := s.NodeCount() + s.OffCount()
+	if c.changed == s.Changed && c.nodes == nodes {
+		return c
+	}
+	return capacity{sumOfMaxima(s), s.Changed, nodes}
+}
+
 func sumOfMaxima(s *state.State) (most power.Watts) {
 	for _, e := range s.Enclaves {
-		most += e.Sums().Registered
+		for _, n := range e.Members {
+			most += n.Sheet.Max
+		}
 	}
 	for n := range s.OffNodes() {
 		most += n.Sheet.Max
@@ -65,13 +83,17 @@ type pending struct {
 func (s *Summary) AgreedTime() time.Time { return s.Time.Add(-s.Ahead) }
 
 // CaptureSummary costs a step for each enclave and circuit, for each node that a change waits
-// for, and for each node of an enclave that is in trouble.
-func CaptureSummary(now clock.Time, r *root.Root) *Summary {
+// for, and for each node of an enclave that is in trouble. earlier may be nil.
+func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
 	summary := &Summary{
 		Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), off: s.OffCount(), jobs: s.JobCount(),
-		agents: captureAgents(s), surprises: captureSurprises(s), unadvised: unadvised(s),
+		agents: captureAgents(s), surprises: captureSurprises(s),
 	}
+	if earlier != nil {
+		summary.capacity = earlier.capacity
+	}
+	summary.capacity = summary.capacity.update(s)
 	summary.circuitCounts = countCircuits(r, summary.view.Level)
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
@@ -80,7 +102,7 @@ func CaptureSummary(now clock.Time, r *root.Root) *Summary {
 		if view.Totals.Departing > 0 || overdrawn[e.Name] {
 			summary.addDepartures(e, fresh(now, r.Readings(e.Name)), &view.Totals)
 		}
-		summary.linger = max(summary.linger, e.Linger())
+		summary.settle = max(summary.settle, e.Settle())
 		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
@@ -102,13 +124,16 @@ func viewOf(e *state.Enclave, position int, all root.View) root.EnclaveView {
 			return view
 		}
 	}
-	most := e.Held + e.Sums().Floors
+	most := e.Held
+	for _, n := range e.Members {
+		most += n.Published
+	}
 	return root.EnclaveView{Name: e.Name, Totals: wire.Totals{Setting: most, Want: most, Unmeasured: most}}
 }
 
 // CaptureWaiting lists the nodes that the change saved at a revision waits for.
 // For a cap or a limit the root knows only the enclaves or parts, so those are all of their nodes.
-func CaptureWaiting(s *state.State, revision uint64) []string {
+func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision })
 	if i < 0 {
 		return nil
@@ -119,13 +144,14 @@ func CaptureWaiting(s *state.State, revision uint64) []string {
 	if kind := s.Pending[i].Kind; kind != state.SetCap && kind != state.AddLimit {
 		return s.Waiting(s.Pending[i])
 	}
-	var uncut [][]string
 	for _, e := range s.Enclaves {
 		if e.Held > e.Offer {
-			uncut = append(uncut, e.Sums().Names)
+			for _, n := range e.Members {
+				nodes = append(nodes, n.Name)
+			}
 		}
 	}
-	return orOverdrawn(s, slices.Concat(uncut...), func(*state.Node) bool { return true })
+	return nodes
 }
 
 // Reported says whether every enclave's manager has been heard lately.
@@ -197,7 +223,7 @@ func (s *Summary) Sample() api.Sample {
 	c, u := s.DescribeCap(), s.Usage()
 	return api.Sample{
 		UnixMS: s.Time.UnixMilli(), CapW: c.CapW, CeilingW: c.CeilingW, EnforcedW: c.EnforcedW,
-		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW, Advisory: c.Advisory != nil,
+		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW,
 	}
 }
 
@@ -212,9 +238,8 @@ type Surroundings struct {
 func (s *Summary) Status(around Surroundings) api.Status {
 	status := api.Status{
 		Time: s.Time, Cap: s.DescribeCap(), Schedule: s.DescribeSchedule(), Usage: s.Usage(), FloorsW: int64(s.Floors), HeldW: int64(s.Held),
-		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Shadow: int(s.census.Shadow), Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
-		AdvisoryCircuits: s.advisory,
-		Roots:            around.Roots, Managers: s.describeManagers(), Agents: s.describeVersions(), Pending: s.describePending(),
+		MinW: int64(s.Min), MaxW: int64(s.Max), Enclaves: len(s.enclaves), Off: s.off, Jobs: s.jobs, Circuits: s.circuits, Binding: s.binding,
+		Roots: around.Roots, Managers: s.describeManagers(), Agents: s.describeVersions(), Pending: s.describePending(),
 	}
 	status.Warnings = s.warnings(status, around)
 	return status
@@ -245,9 +270,6 @@ func (s *Summary) describePending() []api.Pending {
 		entry, found := s.Entry(p.Revision)
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: api.TheCluster, Action: string(p.Kind), Summary: "finish a change that is not in the history"}
-		}
-		if p.Begun && !found {
-			entry.Summary = "enforce a limit that was advisory"
 		}
 		described = append(described, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
 	}

@@ -29,9 +29,6 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 		} else {
 			described.Text = d.explain(limit)
 		}
-		if limit.shadow {
-			described.Text = "in shadow, so nothing holds it back. Out of shadow it would be " + described.Text
-		}
 		if limit.code == "limit" {
 			described.Limit = d.BindingLimit()
 		}
@@ -46,14 +43,12 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 // limit is what holds a node back.
 type limit struct {
 	code     string
-	shadow   bool            // it only would
 	priority power.Priority  // only where the cap or a circuit does
 	limits   datasheet.Range // only where one of those or the hardware does
 }
 
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m)}
-	l.shadow = m.inShadow() && m.Throttled && m.Answering && !m.Departing
 	switch l.code {
 	case "cap", "limit", "circuit":
 		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
@@ -72,9 +67,9 @@ func (d *Detail) levelOf(m *member) (water.Level, *branch) {
 	return innermost.level, d.tree().byState[innermost.binder]
 }
 
-// wantsMet reports whether a level has room for all of a priority's wants.
-func wantsMet(p power.Priority, level water.Level) bool {
-	return level >= water.Level(water.TierOf(p)+1)
+// servedBefore reports whether a's wants are all met before b gets anything.
+func servedBefore(a, b power.Priority) bool {
+	return a != b && (a == power.High || b == power.Low)
 }
 
 // floorsTakeAll reports whether they leave under a thousandth of a limit, which is
@@ -83,6 +78,7 @@ func floorsTakeAll(limit, floors power.Watts) bool { return limit-floors < limit
 
 func (d *Detail) limitCode(m *member) string {
 	level, binder := d.levelOf(m)
+	filling, _, spare := level.Split()
 	switch {
 	case m.state() == api.NodeOff:
 		return "off"
@@ -98,21 +94,18 @@ func (d *Detail) limitCode(m *member) string {
 		return "silent"
 	case m.Departing:
 		return "departing"
-	case m.Setting >= m.limits.Max-m.limits.Max/100 && m.Want >= m.limits.Max-m.limits.Max/50: // shares move in steps, and sensors err
+	case min(m.Setting, m.Want) >= m.limits.Max-m.limits.Max/100: // shares move in steps
 		return "hardware"
 	case !m.Throttled:
 		return "none"
-	case d.HeldOff():
+	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt || d.Schedule.InDoubt:
 		return "hold_off"
-	case floorsTakeAll(d.Gross(), d.Lowest) && (m.inShadow() || !d.Standing.Advisory()):
+	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"
-	case m.Clipped && level < water.TierSpare: // its peaks wait for all other wants, so whatever binds those is the cause
-	case d.Schedule.Ramp != 0 && level >= water.TierPeak && level < water.TierSpare: // it is held where it dipped to
+	case d.Schedule.Ramp != 0 && spare && level < water.TierSpare: // it is held where it dipped to
 		return "ramp"
-	case wantsMet(priorityOf(d.jobOf(m)), level):
+	case spare || servedBefore(priorityOf(d.jobOf(m)), filling):
 		return "catching_up"
-	}
-	switch {
 	case binder != nil:
 		return "circuit"
 	case d.view.Ramping:
@@ -134,14 +127,14 @@ func (d *Detail) explain(l limit) string {
 			"hardware":     fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
 			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
 			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
-			"ramp":         fmt.Sprintf("throttled for now: the sum of the settings may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp),
+			"ramp":         fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp),
 			"hold_off":     "at the floor after a recovery of the roots; `wattlease status` says what ends that",
 			"off":          "an operator has said that it is powered down; `wattlease node on` brings it back",
 			"unregistered": "at the floor because it is not registered; see `wattlease node add`",
 			"catching_up":  "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
-	return fmt.Sprintf("limited by %s: %s. For more, raise %s", d.describeCeiling(), l.shareAt(d.view.Level), l.remedy(d.view.Level, d.grossNoun()))
+	return fmt.Sprintf("limited by %s: %s. For more, raise %s", d.describeCeiling(), l.shareAt(d.view.Level), l.remedy(d.grossNoun()))
 }
 
 // explainCircuits gives one line for all the circuits that bind some nodes, as a large job may span hundreds.
@@ -162,13 +155,10 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 	if floorsTakeAll(b.limit, b.lowest) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
 	}
-	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s", which, l.shareAt(b.level), l.remedy(b.level, "the limit"))
+	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s", which, l.shareAt(b.level), l.remedy("the limit"))
 }
 
 func (l limit) shareAt(level water.Level) string {
-	if wantsMet(l.priority, level) {
-		return "throttled at its peaks, since the watts for those go to nodes that use them for more of the time"
-	}
 	filling, fraction, _ := level.Split()
 	if filling != l.priority {
 		return fmt.Sprintf("higher priorities take all that the floors leave, so %v-priority nodes stay at the floor", l.priority)
@@ -176,8 +166,8 @@ func (l limit) shareAt(level water.Level) string {
 	return fmt.Sprintf("%v-priority nodes get at most about %v above the floor", filling, power.Watts(fraction*float64(l.limits.Span())).Round())
 }
 
-func (l limit) remedy(level water.Level, limit string) string {
-	if l.priority == power.High || wantsMet(l.priority, level) {
+func (l limit) remedy(limit string) string {
+	if l.priority == power.High {
 		return limit + " or the floor"
 	}
 	return limit + ", the floor or the job's priority"

@@ -1,16 +1,13 @@
 package slurm
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"wattlease/internal/operator/api"
@@ -23,13 +20,8 @@ const squeueDeadline = 20 * time.Second
 // and a COMPLETING one its epilog; a SUSPENDED one has lent its nodes to others.
 var squeueArgs = []string{"--all", "--local", "--noheader", "--states=RUNNING,CONFIGURING"}
 
-// squeueFields are all that a site's wrapper around squeue has to know.
+// squeueFields are in the order of job's.
 var squeueFields = []string{"%A", "%F", "%K", "%P", "%N", "%u", "%a", "%q", "%j"}
-
-// squeueExtras end the line: a job's cores, and the id of a heterogeneous job's component. A wrapper may print anything for them.
-const squeueExtras = "%C %i"
-
-var componentID = regexp.MustCompile(`^\d+\+\d+$`)
 
 // Reconcile makes the roots' list of jobs that of squeue, and returns its length.
 // If squeue fails, nothing is changed.
@@ -42,7 +34,7 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (int, er
 	// squeue prints names raw, so a user who knew the separator could forge a line for a high-priority
 	// job. It is drawn anew each time, and kept off the command line, which other users can read.
 	separator := "|" + rand.Text()
-	format := "SQUEUE_FORMAT=" + strings.Join(squeueFields, separator) + separator + squeueExtras
+	format := "SQUEUE_FORMAT=" + strings.Join(squeueFields, separator) + separator
 	listing, err := run(ctx, []string{format}, "squeue", squeueArgs...)
 	if err != nil {
 		return 0, fmt.Errorf("squeue failed, so no job was changed: %w", err)
@@ -52,19 +44,13 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (int, er
 		return 0, err
 	}
 	omitKnown(jobs, known.Jobs)
-	list := api.ReconcileJobs{Jobs: jobs, AsOf: known.Revision}
-	if _, err = roots.Change(ctx, list); refusesNewFields(err) {
-		for i := range jobs {
-			jobs[i].Cores, jobs[i].Number = 0, 0
-		}
-		_, err = roots.Change(ctx, list)
-	}
+	_, err = roots.ReconcileJobs(ctx, api.ReconcileJobs{Jobs: jobs, AsOf: known.Revision})
 	return len(jobs), err
 }
 
 // run returns the output of one of Slurm's commands, with more variables in its environment.
 func run(ctx context.Context, variables []string, program string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, squeueDeadline, fmt.Errorf("no answer in %v", squeueDeadline))
+	ctx, cancel := context.WithTimeout(ctx, squeueDeadline)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
 	// These filter or redirect the listing, and every job left out would be ended.
@@ -74,19 +60,14 @@ func run(ctx context.Context, variables []string, program string, args ...string
 	command.Env = append(command.Env, variables...)
 	var complaint strings.Builder
 	command.Stderr = &complaint
-	// A site may wrap the program in a script, whose children would outlive it and keep its output open.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	command.WaitDelay = time.Second // for those that have left its process group
 	listing, err := command.Output()
 	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
 		return "", fmt.Errorf("%w: %.200q; check that `%s` works for this user", err, strings.TrimSpace(complaint.String()), program)
 	}
 	return string(listing), nil
 }
 
-// parseListing reads lines in which each of squeueFields ends with the separator.
+// parseListing reads lines in which each field, the last included, ends with the separator.
 func parseListing(listing, separator string, priorities Priorities) ([]api.JobNotice, error) {
 	jobs := []api.JobNotice{}
 	for rest := listing; rest != ""; {
@@ -94,18 +75,11 @@ func parseListing(listing, separator string, priorities Priorities) ([]api.JobNo
 		if len(f) <= len(squeueFields) || strings.Trim(f[0], "0123456789") != "" {
 			return nil, fmt.Errorf("squeue printed %.80q, not the fields that it was asked for, so no job was changed", rest)
 		}
-		var extras string
-		extras, rest, _ = strings.Cut(f[len(squeueFields)], "\n")
-		cores, shown, _ := strings.Cut(extras, " ")
-		j := job{id: f[0], number: f[0], partition: f[3], nodes: f[4], user: f[5], account: f[6], qos: f[7], name: f[8], cores: cores}
-		if array, task := f[1], f[2]; task != "" && task != "N/A" {
-			j.id = array + "_" + task
-		} else if componentID.MatchString(shown) {
-			j.id = shown
-		}
+		j := job{number: f[0], array: f[1], task: f[2], partition: f[3], nodes: f[4], user: f[5], account: f[6], qos: f[7], name: f[8]}
 		if j.nodes != "" {
 			jobs = append(jobs, j.notice(priorities))
 		}
+		rest = strings.TrimPrefix(f[len(squeueFields)], "\n")
 	}
 	return jobs, nil
 }

@@ -15,47 +15,35 @@ import (
 
 // Roots is the part of the API's client that a scheduler may use.
 type Roots interface {
-	Change(context.Context, api.Request) (api.Saved, error)
+	StartJob(context.Context, api.StartJob) (api.Saved, error)
+	EndJob(context.Context, api.EndJob) (api.Saved, error)
 	Jobs(context.Context) (api.Jobs, error)
+	ReconcileJobs(context.Context, api.ReconcileJobs) (api.Saved, error)
 }
 
 // Hook reports the start or the end that slurmctld describes in the environment of its prolog or epilog.
 func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(string) string) (err error) {
 	j := job{
-		id: idOf(getenv), number: getenv("SLURM_JOB_ID"), partition: getenv("SLURM_JOB_PARTITION"), nodes: getenv("SLURM_JOB_NODELIST"), name: getenv("SLURM_JOB_NAME"),
-		user: getenv("SLURM_JOB_USER"), account: getenv("SLURM_JOB_ACCOUNT"), qos: getenv("SLURM_JOB_QOS"), cores: getenv("SLURM_JOB_CPUS_PER_NODE"),
+		number: getenv("SLURM_JOB_ID"), array: getenv("SLURM_ARRAY_JOB_ID"), task: getenv("SLURM_ARRAY_TASK_ID"),
+		partition: getenv("SLURM_JOB_PARTITION"), nodes: getenv("SLURM_JOB_NODELIST"), name: getenv("SLURM_JOB_NAME"),
+		user: getenv("SLURM_JOB_USER"), account: getenv("SLURM_JOB_ACCOUNT"), qos: getenv("SLURM_JOB_QOS"),
 	}
 	switch script := getenv("SLURM_SCRIPT_CONTEXT"); script {
 	case "prolog_slurmctld":
 		if j.qos == "" && len(priorities.qos) > 0 {
-			j.qos = askQOS(ctx, j.number)
+			j.qos = askQOS(ctx, j.id())
 		}
-		start := api.StartJob{JobNotice: j.notice(priorities)}
-		if _, err = roots.Change(ctx, start); refusesNewFields(err) {
-			start.Cores, start.Number = 0, 0
-			_, err = roots.Change(ctx, start)
-		}
+		_, err = roots.StartJob(ctx, api.StartJob{JobNotice: j.notice(priorities)})
 	case "epilog_slurmctld":
 		// By id, not by nodes: the next job on them may have been announced already.
-		_, err = roots.Change(ctx, api.EndJob{ID: j.id})
+		_, err = roots.EndJob(ctx, api.EndJob{ID: j.id()})
 	default:
 		return fmt.Errorf("SLURM_SCRIPT_CONTEXT is %q; run the hook as PrologSlurmctld and EpilogSlurmctld only", script)
 	}
 	if err != nil {
-		return fmt.Errorf("job %q: %w; the next reconciliation makes up for it", j.id, err)
+		return fmt.Errorf("job %q: %w; the next reconciliation makes up for it", j.id(), err)
 	}
 	return nil
-}
-
-// idOf returns what squeue prints for the hook's job.
-func idOf(getenv func(string) string) string {
-	if task := getenv("SLURM_ARRAY_TASK_ID"); task != "" {
-		return getenv("SLURM_ARRAY_JOB_ID") + "_" + task
-	}
-	if offset := getenv("SLURM_HET_JOB_OFFSET"); offset != "" {
-		return getenv("SLURM_HET_JOB_ID") + "+" + offset
-	}
-	return getenv("SLURM_JOB_ID")
 }
 
 // qosDeadline leaves the notice its time within the second that the hook has.
@@ -63,10 +51,10 @@ const qosDeadline = 300 * time.Millisecond
 
 // askQOS is for Slurm 22.05, which does not give the hook a QOS. It costs slurmctld a call for
 // each job, so it is used only where priorities depend on it. If it fails, reconciliation follows.
-func askQOS(ctx context.Context, number string) string {
+func askQOS(ctx context.Context, id string) string {
 	ctx, cancel := context.WithTimeout(ctx, qosDeadline)
 	defer cancel()
-	qos, _ := run(ctx, nil, "squeue", "--local", "--noheader", "--jobs="+number, "--format=%q")
-	first, _, _ := strings.Cut(qos, "\n") // A whole job's number lists its other parts too.
+	qos, _ := run(ctx, nil, "squeue", "--local", "--noheader", "--jobs="+id, "--format=%q")
+	first, _, _ := strings.Cut(qos, "\n") // the parts of a heterogeneous job have a line each
 	return first
 }

@@ -67,7 +67,7 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) err
 		}
 	}
 	if len(silent) > 0 {
-		_, err = roots.Change(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(silent)})
+		_, err = roots.NodesOff(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(silent)})
 	}
 	switch {
 	case err != nil:
@@ -92,17 +92,20 @@ func SwitchOn(ctx context.Context, roots *client.Client, list string) error {
 	for i, n := range nodes {
 		names[i] = n.Name
 	}
-	saved, err := roots.Change(ctx, api.NodesOn{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(names)})
+	saved, err := roots.NodesOn(ctx, api.NodesOn{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(names)})
 	if err != nil {
 		return err
 	}
-	switch progress, err := roots.WaitDone(ctx, saved.Revision); {
-	case progress.Enforced:
-		return nil
-	case progress.Done():
-		return fmt.Errorf("revision %d did not take effect; `wattlease history` shows who changed what", saved.Revision)
-	case client.OutcomeOf(err) == client.Refused:
-		return err
+	for ctx.Err() == nil {
+		progress, err := roots.Progress(ctx, saved.Revision, time.Second)
+		switch {
+		case progress.Enforced:
+			return nil
+		case progress.Done():
+			return fmt.Errorf("revision %d did not take effect; `wattlease history` shows who changed what", saved.Revision)
+		case client.OutcomeOf(err) == client.Refused:
+			return err
+		}
 	}
 	return fmt.Errorf("revision %d is saved, but the floors are not yet free; `wattlease status` shows what it waits for", saved.Revision)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/web"
@@ -62,7 +61,6 @@ func openScripted(t *testing.T, enclaves ...api.EnclaveReadings) (*script, *brow
 		"/v1/series":  always([]api.Sample{}),
 		"/v1/history": always([]api.Entry{}),
 		"/v1/jobs":    always(api.Jobs{Jobs: []api.Job{}}),
-		"/v1/ended":   always(api.EndedJobs{Jobs: []api.JobRun{}}),
 		"/v1/usage":   always(api.UsageReport{Rows: []api.UsageRow{}}),
 		"/v1/why":     always(api.Why{Kind: "node", Limits: []api.Limit{}}),
 		"/v1/nodes":   always([]api.Node{{State: api.NodeOK}}),
@@ -197,17 +195,11 @@ func TestAReplacedChangeIsNotCalledEnforced(t *testing.T) {
 	s, tab := openScripted(t)
 	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
 	s.on("/v1/revisions/9", always(api.Progress{ReplacedBy: 12}))
-	s.on("/v1/history", always([]api.Entry{{Revision: 12, Actor: "bo", Summary: "set the cap to 20MW"}, {Revision: 9, Time: time.Now(), ReplacedBy: 12}}))
+	s.on("/v1/history", always([]api.Entry{{Revision: 9, Time: time.Now(), ReplacedBy: 12}}))
 	previewCap(tab, "16")
 	tab.Click("#change-confirm")
 	tab.See("#progress", "revision 12 replaced it before it took effect")
 	tab.See("#history", "replaced")
-	tab.See("#progress", "bo asked to set the cap to 20MW")
-	s.on("/v1/revisions/12", always(api.Progress{Enforced: true}))
-	tab.Click("#progress-follow")
-	tab.See("#progress", "revision 12, and was enforced")
-	tab.Click("#progress-close")
-	tab.Await(`document.querySelector("#progress-notice").innerText === ""`)
 }
 
 func TestAForgottenChangeIsNotCalledEnforced(t *testing.T) {
@@ -235,28 +227,6 @@ func TestWhatNoSensorHasReadIsUnknown(t *testing.T) {
 	tab.See("#trouble-count", "1 warning")
 	tab.Fill("#subject", "n1"+kb.Enter)
 	tab.See("#facts", "unknown")
-}
-
-func TestThePlotHasTheCeilingAndDrawsOnlyWhatWasMeasured(t *testing.T) {
-	t.Parallel()
-	s, tab := openScripted(t)
-	sample := api.Sample{UnixMS: time.Now().UnixMilli(), CapW: 24e6, CeilingW: 18e6, EnforcedW: 18e6, SettingW: 17e6, DrawW: 16e6, UnmeasuredW: 5e6}
-	s.on("/v1/series", always([]api.Sample{sample}))
-	for _, want := range []string{"Ceiling18.00 MW", "Draw11.00 MW", "Draw at most16.00 MW"} {
-		tab.Await(fmt.Sprintf(`document.querySelector("#plot .u-legend").textContent.includes(%q)`, want))
-	}
-}
-
-func TestAWarningThatFollowsFromAnotherIsNotShown(t *testing.T) {
-	t.Parallel()
-	s, tab := openScripted(t)
-	s.on("/v1/status", func(*http.Request) any {
-		troubled := status(time.Now(), 24e6, 24e6)
-		troubled.Warnings = []api.Warning{{Code: "enclaves_unserved", Text: "no manager answers"}, {Code: "cap_overdue", Cause: "enclaves_unserved", Text: "late"}}
-		return troubled
-	})
-	tab.See("#warnings", "no manager answers")
-	tab.See("#trouble-count", "1 warning")
 }
 
 func TestTenThousandCircuitsAreFoldedAndFound(t *testing.T) {
@@ -370,52 +340,4 @@ func TestTheLimitThatBindsIsListedFirstAtItsPresentValue(t *testing.T) {
 	})
 	tab.See("#schedule tr", "19.00 MW")
 	tab.See("#schedule tr", "ramping up, binds")
-}
-
-func TestAFailedLoadIsTriedAgainSoonHoweverSeldomItIsRepeated(t *testing.T) {
-	t.Parallel()
-	s, tab := openScripted(t)
-	tab.See("#usage", "total")
-	s.on("/v1/usage", func(*http.Request) any {
-		s.answers["/v1/usage"] = always(api.UsageReport{Rows: []api.UsageRow{{Name: "climate"}}})
-		return api.Problem{Status: http.StatusServiceUnavailable, Code: api.CodeNotLeader}
-	})
-	// The page's long timers never fire, so only a retry can bring the row.
-	browsertest.Eval[bool](tab, `(real => { setTimeout = (f, ms) => real(f, ms > 20000 ? 1e9 : ms) })(setTimeout); document.dispatchEvent(new Event("visibilitychange"))`)
-	tab.See("#usage", "climate")
-}
-
-func TestTimesAreInTheBrowsersZone(t *testing.T) {
-	t.Parallel()
-	_, tab := openScripted(t)
-	at := time.Date(2026, 7, 1, 12, 0, 0, 0, time.UTC)
-	for _, zone := range []*time.Location{time.UTC, time.FixedZone("CEST", 7200), time.FixedZone("", -12600)} {
-		written := fmt.Sprintf(`import("/plot/format.js").then(m => m.localTimes("from %s on") === "from " + m.when(%d) + " on")`, calendar.Format(at.In(zone)), at.UnixMilli())
-		if !browsertest.Eval[bool](tab, written) {
-			t.Errorf("false: %s", written)
-		}
-	}
-}
-
-func TestEndedJobsAreFoundAndLongNamesFitAPhone(t *testing.T) {
-	t.Parallel()
-	s, tab := openScripted(t)
-	long := strings.Repeat("W", 63)
-	s.on("/v1/ended", func(r *http.Request) any {
-		job := api.JobRun{ID: "11_1", Name: r.URL.Query().Get("name") + long, JobOwner: api.JobOwner{User: long, Account: long}, Started: time.Now(), Ended: time.Now()}
-		return api.EndedJobs{Jobs: []api.JobRun{job}}
-	})
-	s.on("/v1/history", always([]api.Entry{{Time: time.Now(), Actor: long, Summary: long}}))
-	s.on("/v1/whoami", always(api.Account{Name: long, Role: api.RoleOperator}))
-	s.on("/v1/status", func(*http.Request) any {
-		named := status(time.Now(), 24e6, 18e6)
-		named.CeilingW, named.BindingLimit, named.Limits = 18e6, long, []api.NamedLimit{{Name: long, Actor: long, State: api.LimitInEffect, Binds: true}}
-		return named
-	})
-	tab.Do(chromedp.EmulateViewport(360, 640), chromedp.Reload())
-	tab.See("#history", long)
-	tab.See("#schedule", long)
-	tab.Fill("#ended-name", "ocean")
-	tab.See("#ended", "11_1 ocean")
-	tab.Await(`[document.documentElement, ...document.querySelectorAll("section, .scroll, .figures > div")].every(e => e.scrollWidth <= e.clientWidth)`)
 }

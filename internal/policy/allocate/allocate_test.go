@@ -3,9 +3,11 @@ package allocate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
@@ -83,6 +85,30 @@ func TestFillUsesTheBudgetAndKeepsToPriorities(t *testing.T) {
 	})
 }
 
+func TestFewerNodesCarryACutWhenTheManagerIsBehind(t *testing.T) {
+	changed := func(pace time.Duration) (nodes int) {
+		p := alike(400, Need{power.Normal, span, 1000, 1000, 1000}, 2)
+		p.SetInertia(Inertia{most: 1 << 30}) // so that they keep 1000 W while they come to want more
+		for i := range 400 {
+			Seat{p, i}.Set(Need{power.Normal, span, span, span, span})
+		}
+		p.SetInertia(InertiaAt(0, pace))
+		level := fillTo(p, 400*950)
+		if taken := p.Taken(level); taken > 400*950 || taken < 400*948 {
+			t.Errorf("%d W taken of %d", taken, 400*950)
+		}
+		for _, share := range pour(p, level) {
+			if share != 1000 {
+				nodes++
+			}
+		}
+		return nodes
+	}
+	if idle, behind := changed(0), changed(4*time.Second); idle != 400 || behind > 150 {
+		t.Fatalf("%d nodes changed when idle, %d when behind", idle, behind)
+	}
+}
+
 func TestSmallNodesGetFineSteps(t *testing.T) {
 	p := alike(100, Need{power.Normal, span / 10, span / 10, 0, span / 10}, 0)
 	shares := pour(p, fillTo(p, 100*100))
@@ -124,6 +150,19 @@ func TestALevelThatChangesNoShareStaysNearTheRoots(t *testing.T) {
 	}
 }
 
+func TestNoNodeStaysShortUnderLastingLoad(t *testing.T) {
+	p := alike(100, Need{power.High, span, 700, 700, 1000}, 1)
+	for now := ms(0); now <= clock.Time(inertiaRound); now += ms(50) {
+		p.SetInertia(InertiaAt(now, 4*time.Second))
+		for i := range 100 {
+			Seat{p, i}.Set(Need{power.High, span, 1000, 1000, 1000})
+		}
+	}
+	if least := slices.Min(pour(p, 1)); least != 1000 {
+		t.Fatalf("a node still has %d W of 1000 W", least)
+	}
+}
+
 func TestCurveAgainstAPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawPool(t)
@@ -143,7 +182,7 @@ func TestCurveAgainstAPlainSum(t *testing.T) {
 }
 
 func claim(nodes int, want power.Watts) Claim {
-	return Claim{Zones: []Zone{{alike(nodes, Need{power.Normal, span, want, want, span}, 0).Curve(), water.Top}}}
+	return Claim{Zones: []*Zone{{alike(nodes, Need{power.Normal, span, want, want, span}, 0).Curve(), water.Top}}}
 }
 
 func TestWattsThatAFullCircuitCannotUseGoElsewhere(t *testing.T) {
@@ -228,6 +267,8 @@ func TestDivideGivesEqualNodesOneLevel(t *testing.T) {
 		}
 	}
 }
+
+func ms(n int) clock.Time { return clock.Time(time.Duration(n) * time.Millisecond) }
 
 func TestAFewNodesAtTheLevelDoNotPayForTheWholeMachinesRounding(t *testing.T) {
 	const want, few, each = 600, 8, 900

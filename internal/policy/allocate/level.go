@@ -16,9 +16,6 @@ func (p *Pool) Pour(now clock.Time, changed func(place int)) clock.Time {
 }
 
 func (p *Pool) pourUnder(now clock.Time, ceiling water.Level, changed func(place int)) clock.Time {
-	if p.apart {
-		ceiling = highest
-	}
 	if p.levelStale || p.ceiling != ceiling || p.waitUntil != 0 {
 		p.levelStale, p.ceiling = false, ceiling
 		p.follow(now, changed)

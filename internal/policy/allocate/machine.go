@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"math"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
@@ -20,7 +21,7 @@ type Zone struct {
 // Claim is the root's view of what an enclave wants of the cap, or of one circuit.
 type Claim struct {
 	Fixed power.Watts // out of reach for now, whatever the level
-	Zones []Zone
+	Zones []*Zone     // none if it cannot be changed at all
 	Share power.Watts // set by Divide
 	most  power.Watts // that its zones take at any level
 }
@@ -41,8 +42,8 @@ func Divide(claims []Claim, budget power.Watts, old, top water.Level) water.Leve
 		level = setShares(claims, budget, old, top, 0)
 	}
 	for _, c := range claims {
-		for i := range c.Zones {
-			c.Zones[i].Top = min(c.Zones[i].Top, level)
+		for _, z := range c.Zones {
+			z.Top = min(z.Top, level)
 		}
 	}
 	return level
@@ -77,8 +78,17 @@ func roundingIsDear(claims []Claim, budget power.Watts, level, top water.Level) 
 	return budget > 0
 }
 
-// rounding returns the most of a budget that Divide leaves unused while wants or peaks are unmet.
-func rounding(claims []Claim) power.Watts {
+// Worth returns how long after the last log entry another is worth its cost, if it
+// would move that many watts in a machine with these claims, which have been divided.
+func Worth(watts power.Watts, claims []Claim) time.Duration {
+	return time.Duration(float64(entryCost) * float64(movable(claims)) / max(float64(watts), 1))
+}
+
+// Wanted returns what meets all the claim's wants and peaks, as far as the limits that have been divided let it.
+func (c *Claim) Wanted() power.Watts { return c.wanted(water.TierSpare) }
+
+// Rounding returns the most of a budget that Divide leaves unused while wants or peaks are unmet.
+func Rounding(claims []Claim) power.Watts {
 	var most, largest power.Watts
 	for _, c := range claims {
 		for _, z := range c.Zones {
@@ -94,6 +104,13 @@ func movable(claims []Claim) (total power.Watts) {
 		total += claims[i].most
 	}
 	return total
+}
+
+// Suffices reports whether an earlier share will do, once the limits further out have been divided too.
+// It must leave some room above what those let the claim take.
+func (c *Claim) Suffices(share power.Watts) bool {
+	taken := c.wanted(highest)
+	return share >= taken+(c.Share-taken)/4
 }
 
 // wanted returns what the claim takes at a level.

@@ -1,6 +1,8 @@
 package allocate
 
 import (
+	"math"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
@@ -37,7 +39,6 @@ type Pool struct {
 	inner  []*Pool
 	budget power.Watts
 
-	apart     bool // see SetApart
 	shared    bool
 	root      water.Level
 	waitUntil clock.Time // when it stops waiting for the root; 0 while it does not wait
@@ -58,7 +59,7 @@ type Pool struct {
 	curve     water.Curve
 	// These say that something in the pool has changed since its level, or its curve, was found.
 	levelStale, curveStale bool
-	drift                  power.Watts // see Drift
+	version                uint64 // counts such changes
 }
 
 // Seat is a node's place in a Pool.
@@ -70,14 +71,14 @@ type Seat struct {
 // Reset takes out all nodes and inner pools, and puts the pool within outer, which may be nil.
 // outer must have been reset first.
 func (p *Pool) Reset(outer *Pool) {
-	drift, moved, aligned := p.drift, p.moved, p.aligned
-	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, apart: p.apart, shared: p.shared, root: p.root, level: p.level, line: p.line, needs: p.needs[:0]}
-	p.drift, p.moved, p.aligned = drift, moved, aligned
+	version, moved, aligned := p.version, p.moved, p.aligned
+	*p = Pool{outer: outer, inner: p.inner[:0], budget: p.budget, shared: p.shared, root: p.root, level: p.level, line: p.line, needs: p.needs[:0]}
+	p.version, p.moved, p.aligned = version, moved, aligned
+	p.line.inertia = Inertia{}
 	if outer != nil {
 		outer.inner = append(outer.inner, p)
 	}
 	p.touch(0, 0)
-	p.bend(power.Max)
 }
 
 // Add seats a node that has some watts and no need yet. It is at place among the enclave's nodes.
@@ -91,15 +92,12 @@ func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
 	return Seat{p, len(p.needs) - 1}
 }
 
-// Step returns the part of its range by which a node's share should follow the level. It is the finer, the less a
-// change costs: nodes that share an agent also share datagrams, and a crowded manager's work delays other work.
-func Step(nodesPerAgent float64, crowding int) float64 {
-	return min(max(2*loneStep/(nodesPerAgent+1), finestStep*float64(1+crowding)), loneStep)
+// SetSteps comes after the nodes have been added, and before their needs are set. Steps are the finer,
+// the less a change costs: nodes that share an agent also share datagrams. They are also no wider than
+// the slack, or no level might do. Only a small circuit's may be, to keep its nodes from being written so often.
+func (p *Pool) SetSteps(nodesPerAgent float64) {
+	p.setStep(min(max(loneStep/math.Sqrt(nodesPerAgent), finestStep), float64(p.nodes)*nodeSlack))
 }
-
-// SetStep comes after the nodes have been added, and before their needs are set. Steps are no wider than the
-// slack, or no level might do. Only a small circuit's may be, to keep its nodes from being written so often.
-func (p *Pool) SetStep(step float64) { p.setStep(min(step, float64(p.nodes)*nodeSlack)) }
 
 func (p *Pool) setStep(step float64) {
 	p.step = step
@@ -124,31 +122,14 @@ func (s Seat) Set(to Need) {
 	p.histogram.count(n, 1)
 	p.taken += power.Watts(n.share - old.share)
 	p.touch(power.Watts(n.span-old.span), to.Span)
-	if n.tier != old.tier || n.span != old.span {
-		p.bend(power.Watts(max(n.span, old.span)))
-	} else {
-		p.bend(power.Watts(apart(n.want, old.want) + apart(n.peak, old.peak) + apart(n.most, old.most)))
-	}
 }
-
-func apart[T ~int32 | ~int64](a, b T) T { return max(a-b, b-a) }
 
 // Share returns what the node should have.
 func (s Seat) Share() power.Watts { return power.Watts(s.pool.needs[s.index].share) }
 
-// Most returns what the node would have if no pool had a limit.
-func (s Seat) Most() power.Watts { return power.Watts(s.pool.needs[s.index].most) }
-
-// SetApart lets an inner pool use all of its own budget, whatever the outer level. The outer pool goes on counting
-// what it would take at that level, so the shares of all other nodes stay as they were.
-func (p *Pool) SetApart(apart bool) { p.apart = apart }
-
 // SetBudget sets the most that the pool's nodes should have together.
 func (p *Pool) SetBudget(budget power.Watts) {
 	if budget != p.budget {
-		if !p.shared {
-			p.outer.bend(apart(budget, p.budget))
-		}
 		p.budget, p.waitUntil = budget, 0
 		p.touch(0, 0)
 	}
@@ -160,7 +141,6 @@ func (p *Pool) SetRoot(shared bool, root water.Level) {
 	if shared != p.shared {
 		p.shared, p.waitUntil = shared, 0
 		p.touch(0, 0)
-		p.outer.bend(p.spans)
 	}
 	p.root, p.levelStale = root, p.levelStale || root != p.root
 }
@@ -168,26 +148,31 @@ func (p *Pool) SetRoot(shared bool, root water.Level) {
 // Shared returns what SetRoot last said.
 func (p *Pool) Shared() bool { return p.shared }
 
+// SetInertia lets nodes skip small changes. It applies to a node from when its need is next set or
+// the level changes.
+func (p *Pool) SetInertia(inertia Inertia) {
+	if inertia == p.line.inertia {
+		return
+	}
+	p.line.inertia = inertia
+	// While nodes skipped changes, no level may have used the whole budget.
+	p.levelStale = p.levelStale || inertia == Inertia{}
+	for _, inner := range p.inner {
+		inner.SetInertia(inertia)
+	}
+}
+
 // touch notes a change in the pool and all around it.
 func (p *Pool) touch(spans, span power.Watts) {
 	for ; p != nil; p = p.outer {
 		p.spans, p.widest = p.spans+spans, max(p.widest, span)
-		p.levelStale = true
+		p.levelStale, p.curveStale = true, true
+		p.version++
 	}
 }
 
-// bend notes that the pool's curve may have moved by some watts, and so may those that include it. The pool may be nil.
-func (p *Pool) bend(watts power.Watts) {
-	for ; p != nil; p = p.outer {
-		p.curveStale, p.drift = true, p.drift+watts
-		if p.shared {
-			return
-		}
-	}
-}
-
-// Drift rises by at least as much as the Curve changes at any level. It is far cheaper to ask.
-func (p *Pool) Drift() power.Watts { return p.drift }
+// Version changes whenever the Curve may have.
+func (p *Pool) Version() uint64 { return p.version }
 
 // Level returns the level that was last poured.
 func (p *Pool) Level() water.Level { return p.level }

@@ -24,7 +24,7 @@ func (p *Pool) follow(now clock.Time, changed func(place int)) {
 }
 
 func (p *Pool) alignIfStill(now clock.Time, changed func(place int)) {
-	still := now.Sub(p.moved) >= stillAfter && p.waitUntil == 0
+	still := now.Sub(p.moved) >= stillAfter && p.waitUntil == 0 && p.line.inertia == Inertia{}
 	if !still || p.level >= water.TierPeak {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestALevelThatStandsStillGivesEveryNodeExactlyItsShare(t *testing.T) {
 	p := alike(100, Need{power.Normal, span, span, span, span}, 0)
-	p.SetStep(loneStep)
+	p.SetSteps(1)
 	spread := func(now time.Duration, budget power.Watts) (written int, gap int32) {
 		p.SetBudget(budget)
 		p.Pour(clock.Time(now), func(int) { written++ })
@@ -29,9 +29,29 @@ func TestALevelThatStandsStillGivesEveryNodeExactlyItsShare(t *testing.T) {
 	}
 }
 
+// The node skips all shares near the one that it has, so it is cut far deeper than the budget asks.
+func TestWattsThatInertiaLeftUnusedAreUsedOnceItEnds(t *testing.T) {
+	p := alike(1, Need{power.Normal, span, span, span, span}, 0)
+	p.SetSteps(1)
+	pourUnder := func(budget power.Watts) power.Watts {
+		p.SetBudget(budget)
+		p.Pour(0, func(int) {})
+		return Seat{p, 0}.Share()
+	}
+	pourUnder(1000)
+	p.SetInertia(InertiaAt(0, time.Second))
+	if share := pourUnder(990); share > 970 {
+		t.Fatalf("the node skipped nothing, and has %v", share)
+	}
+	p.SetInertia(Inertia{})
+	if share := pourUnder(990); share < 985 {
+		t.Errorf("the node has %v of 990 W", share)
+	}
+}
+
 func TestNoShareFallsAsTheLevelRisesFromALowOneThatStoodStill(t *testing.T) {
 	p := alike(20, Need{power.Normal, span, span, span, span}, 0)
-	p.SetStep(loneStep)
+	p.SetSteps(1)
 	p.SetBudget(20 * 12)
 	p.Pour(0, func(int) {})
 	p.Pour(clock.Time(stillAfter), func(int) {})
@@ -42,15 +62,5 @@ func TestNoShareFallsAsTheLevelRisesFromALowOneThatStoodStill(t *testing.T) {
 			t.Fatalf("the pool takes %v at %v, and took %v below it", taken, l, before)
 		}
 		before = taken
-	}
-}
-
-func TestStepsWidenWithTheCostOfAChange(t *testing.T) {
-	lone, shared := Step(1, 0), Step(500, 0)
-	if lone != loneStep || shared != finestStep {
-		t.Errorf("a lone node's step is %v, and that of nodes which share an agent %v", lone, shared)
-	}
-	if a, b := Step(500, 1), Step(500, 100); a <= shared || b != lone {
-		t.Errorf("a crowded manager's steps are %v, and at most %v", a, b)
 	}
 }

@@ -10,21 +10,22 @@ import (
 const (
 	// A node's share follows the level in steps: up to its want, of loneStep if it has an agent
 	// to itself, and down to finestStep if it shares one; beyond its want, of spareStep.
-	loneStep, finestStep, spareStep = 1.0 / 25, 1.0 / 100, 1.0 / 6
+	loneStep, finestStep, spareStep = 1.0 / 36, 1.0 / 100, 1.0 / 6
 	// A level that has stood for stillAfter has the steps aligned to it, until it is alignedFor steps away.
 	// Sooner or nearer costs more writes, since every node gets one.
 	stillAfter, alignedFor = time.Second, 4
 	// enclaveStep is each node's part in a step of an enclave's share.
 	enclaveStep = 0.001
-	// A circuit that does not bind has room beyond what its parts take. A part is given partRoom of its share of that, and
-	// more once it is down to leastPartRoom. The rest is offered to nobody, so most raises need no cut first.
-	partRoom, leastPartRoom = 1.0 / 2, 1.0 / 16
-	// maxMoves bounds the parts that one division changes, and so the leader's turn that logs and offers them.
-	maxMoves = 2048
 	// nodeSlack and rootSlack are what a manager and the root may leave unused.
 	nodeSlack, rootSlack = 0.0008, 0.0003
+	// fewAtLevel is the part of a pool under which the others' margins could cost each of its nodes 8% of its range.
+	fewAtLevel = 0.1
 	// patience is how long a manager keeps to the root's level when that does not suit its offer.
 	patience = 20 * time.Millisecond
+	// inertiaRound is the time in which each node's inertia falls to nothing once.
+	inertiaRound = 3 * time.Second
+	// inertiaPerSecond is the largest change that a node skips, for each second of an overloaded manager's pace.
+	inertiaPerSecond = 0.075
 	// A log entry is taken to cost as much as leaving every node at its floor for entryCost.
 	entryCost = 2600 * time.Nanosecond
 )

@@ -25,6 +25,7 @@ type waterline struct {
 	// In it, the level is that many steps, in parts of a whole one. A step is in parts of a whole range.
 	steps, step int64
 	aligned     int64 // the level at which all nodes have a step, in the units of steps; 0 for none
+	inertia     Inertia
 }
 
 // lineAt makes a level ready for the pool's nodes.
@@ -34,7 +35,7 @@ func (p *Pool) lineAt(l water.Level) waterline {
 		step = spareStep
 	}
 	inSteps := func(l water.Level) int64 { return int64(max(float64(l)-float64(tier), 0) / step * whole) }
-	w := waterline{tier: uint8(tier), steps: inSteps(l), step: int64(math.Ceil(step * whole))}
+	w := waterline{tier: uint8(tier), steps: inSteps(l), step: int64(math.Ceil(step * whole)), inertia: p.line.inertia}
 	if int(p.aligned) == tier {
 		w.aligned = inSteps(p.aligned)
 	}
@@ -53,6 +54,9 @@ func (w *waterline) share(n *need) int32 {
 		share = min(n.want+w.depth(n), n.peak)
 	default:
 		share = min(n.peak+w.depth(n), n.most)
+	}
+	if w.inertia.most != 0 && share > 0 && w.inertia.skips(n, share) {
+		return n.share
 	}
 	return share
 }

@@ -83,11 +83,6 @@ type Config struct {
 	// WatchNeighbours is for processes with many peers; see Loop.NeighbourLimit.
 	WatchNeighbours bool
 
-	// Waits, if set, counts how long datagrams and timers wait for the loop.
-	Waits *Waits
-	// StaleAfter, if it and Waits are set, is the longest wait after which nodes' reports are still opened.
-	StaleAfter time.Duration
-
 	// Commit, if set, is called after each turn and before any datagram leaves.
 	// An error ends the loop with nothing more sent.
 	Commit func() error
@@ -115,9 +110,6 @@ type Loop struct {
 
 	armed    clock.Time // what the timer is set for; 0 once it has fired
 	lastStep clock.Time
-	due      clock.Time    // when Step asked to be called; 0 before the first
-	arrived  []int64       // when this turn's datagrams did, in Unix nanoseconds, if Config.Waits is set
-	queue    time.Duration // see Queue
 	readFor  time.Duration // how long the next turn may read
 
 	posts   chan func()
@@ -171,12 +163,6 @@ func (l *Loop) add(addr netip.AddrPort, join bool) error {
 	}
 	l.sockets = append(l.sockets, s)
 	l.senders = slices.Insert(l.senders, 0, s.fd)
-	if l.config.Waits != nil {
-		l.in.dateArrivals()
-		if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
-			return err
-		}
-	}
 	return l.poller.watch(s.fd, len(l.sockets)-1, 0)
 }
 
@@ -255,7 +241,6 @@ func (l *Loop) work(ctx context.Context) (stop bool) {
 // turn does a bounded amount of work, and reports whether more may be waiting.
 func (l *Loop) turn(maySleep bool) (more bool) {
 	received := l.counters.received.Load()
-	l.queue = 0
 	l.catchUp()
 	began := time.Now()
 	for more = l.read(); more && time.Since(began) < l.readFor; {
@@ -268,9 +253,7 @@ func (l *Loop) turn(maySleep bool) (more bool) {
 	l.release()
 	stepBegan := time.Now()
 	now := l.config.Clock.Now()
-	l.countWaits(stepBegan, now)
 	next := l.handler.Step(now)
-	l.due = max(next, now)
 	l.flush()
 	l.readFor = min(max(readShare*time.Since(stepBegan), shortestRead), cmp.Or(l.config.LongestRead, longestRead))
 	more = more || waiting > turnPosts || l.backlog.bytes > 0
@@ -305,21 +288,8 @@ func (l *Loop) read() (more bool) {
 func (l *Loop) receive(s *socket) int {
 	n := l.in.receive(s.fd)
 	now := l.config.Clock.Now() // after the read: leases are timed from arrival
-	var datagrams [batchSize][]byte
 	for i := range n {
-		datagrams[i] = l.in.data[i][:l.in.headers[i].length]
-	}
-	l.config.Sealer.Warm(datagrams[:n])
-	wall := time.Now()
-	for i := range n {
-		if l.config.Waits != nil {
-			l.noteArrival(wall, l.in.arrivals[i].at.Nano())
-		}
-		if peer := l.in.peers[i].get(); l.stale(datagrams[i]) {
-			l.refuse(peer, errStale)
-		} else {
-			l.unpack(peer, datagrams[i], now)
-		}
+		l.unpack(l.in.peers[i].get(), l.in.data[i][:l.in.headers[i].length], now)
 	}
 	return n
 }

@@ -127,11 +127,10 @@ type mmsghdr struct {
 
 // batch is the storage for one recvmmsg or sendmmsg. It must not be copied.
 type batch struct {
-	headers  [batchSize]mmsghdr
-	vectors  [batchSize]unix.Iovec
-	peers    [batchSize]sockaddr
-	arrivals [batchSize]arrival
-	data     [batchSize][slotSize]byte
+	headers [batchSize]mmsghdr
+	vectors [batchSize]unix.Iovec
+	peers   [batchSize]sockaddr
+	data    [batchSize][slotSize]byte
 }
 
 func newBatch() *batch {

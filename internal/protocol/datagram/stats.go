@@ -34,8 +34,7 @@ type Stats struct {
 	// another version.
 	Mismatches []Mismatch
 
-	NeighbourLimit uint64     // see Loop.NeighbourLimit
-	Waits          WaitCounts // zero unless Config.Waits is set
+	NeighbourLimit uint64 // see Loop.NeighbourLimit
 }
 
 // Mismatch is a peer that has the cluster's keys, but runs a version that cannot be understood.
@@ -72,9 +71,6 @@ func (l *Loop) Stats() Stats {
 	s := Stats{
 		Received: c.received.Load(), Sent: c.sent.Load(), Dropped: map[string]uint64{},
 		Mismatches: slices.Clone(c.mismatches), NeighbourLimit: l.NeighbourLimit(),
-	}
-	if l.config.Waits != nil {
-		s.Waits = l.config.Waits.Read()
 	}
 	for reason, d := range c.dropped {
 		s.Dropped[reason] = d.total

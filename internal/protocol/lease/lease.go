@@ -33,9 +33,6 @@ const (
 	MayFall = NodeTerm - NodeRenewal
 )
 
-// Probation is how long the readings of a node that has drawn above its grant must obey before it is trusted again.
-const Probation = 10 * time.Second
-
 // Stretch returns how long a parent whose clock is 5% fast must wait to be sure
 // that term has passed on a device whose clock is 5% slow.
 func Stretch(term time.Duration) time.Duration { return term*105/95 + time.Microsecond }
@@ -48,14 +45,11 @@ func Settling(settle time.Duration) time.Duration { return (settle*105 + 99) / 1
 // here: it may have to finish another first.
 func Landing(t datasheet.Timing) time.Duration { return Settling(2 * t.Write) }
 
-// SensorLag returns how long after a cut has settled a sensor may take to show that it was ignored, on any clock here.
-func SensorLag(t datasheet.Timing) time.Duration { return Settling(t.Window + t.Sample) }
-
 // Aftermath returns how long a parent must wait after a lease has run out, to be sure
-// that a node which may linger for that long has stopped, and that its agent no longer counts those watts. It is the agent's
+// that the node has settled and that its agent no longer counts those watts. It is the agent's
 // own wait on the parent's clock, less the rounding that the lease's stretched term has already.
-func Aftermath(linger time.Duration) time.Duration {
-	return Stretch(Settling(linger)) - Stretch(0)
+func Aftermath(settle time.Duration) time.Duration {
+	return Stretch(Settling(settle)) - Stretch(0)
 }
 
 // ClearlySlower reports whether one round trip is so much longer than another that

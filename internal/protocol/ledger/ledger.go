@@ -174,9 +174,6 @@ func (a *Account) Send(seq uint64, atMost power.Watts, expiry clock.Time) power.
 	return w
 }
 
-// Repeat records that a lease which the child may still have is sent again. Its watts are at most Sent.
-func (a *Account) Repeat(seq uint64, w power.Watts, expiry clock.Time) { a.record(seq, w, expiry) }
-
 // Ack records the child's word that it will have at most holding until it gets
 // a lease newer than seq. Such a word stays true, so its age does not matter.
 func (a *Account) Ack(seq uint64, holding power.Watts) {

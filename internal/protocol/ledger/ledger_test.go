@@ -130,8 +130,8 @@ func TestTheLargestRaisesGetRoomFirst(t *testing.T) {
 	l.SetLimit(1000)
 	small, large := l.Open(), l.Open()
 	var raises Raises
-	raises.Add(small, 50, 1)
-	raises.Add(large, 980, 1)
+	raises.Add(small, 50)
+	raises.Add(large, 980)
 	raises.Make()
 	if large.Offer() != 980 || small.Offer() != 20 {
 		t.Fatalf("offers of %v and %v", small.Offer(), large.Offer())

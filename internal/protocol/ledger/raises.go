@@ -16,10 +16,10 @@ type raise struct {
 	place   int // among those added, which settles ties
 }
 
-// Add lists an account if its offer is below w and has room to rise. The raise counts as urgency times its size.
-func (r *Raises) Add(a *Account, w power.Watts, urgency float64) {
+// Add lists an account if its offer is below w and has room to rise.
+func (r *Raises) Add(a *Account, w power.Watts) {
 	if a.reach(w) > a.offer {
-		*r = append(*r, raise{a, w, power.Watts(float64(w-a.offer) * urgency), len(*r)})
+		*r = append(*r, raise{a, w, w - a.offer, len(*r)})
 	}
 }
 

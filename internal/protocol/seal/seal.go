@@ -5,8 +5,6 @@
 // all that. The key is that of the node or manager that the message's route names.
 // Any key that a node has ever had opens here: the state machines know which serial is valid.
 //
-// Each kind of message travels one way, so none can be reflected to its sender.
-//
 // A datagram is one or more of them. Each stands alone, so nodes that share an agent share
 // datagrams, and still no node's key is good for another.
 //
@@ -89,7 +87,6 @@ type Sealer struct {
 	encoder  wire.Encoder
 	decoder  wire.Decoder
 	signer   signer
-	warming  warming
 }
 
 // ForNodes returns the Sealer of an agent that holds the keys of these nodes.

@@ -208,7 +208,6 @@ func exchange(t testing.TB) func() {
 		report.Acked++
 		report.Node = names[report.Acked%2]
 		data, _ := a.Seal(buf, report)
-		manager.Warm([][]byte{data, data[:headerSize+2], nil})
 		if _, err := manager.Open(data); err != nil {
 			t.Fatal(err)
 		}
@@ -238,7 +237,6 @@ func FuzzOpen(f *testing.F) {
 	receivers := []*Sealer{ForRoot(other), ForManager(other, 1), ForNodes(map[string]Key{"a": other})}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, s := range receivers {
-			s.Warm([][]byte{data})
 			first, _ := Split(data)
 			if m, err := s.Open(first); err == nil || len(s.nodes) > 1 || len(s.managers) > 0 {
 				t.Fatalf("opened %+v, or kept state for it", m)

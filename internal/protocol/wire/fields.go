@@ -13,14 +13,6 @@ func (c *codec) node(name *string, serial *uint64) {
 	number(c, serial)
 }
 
-// retired keeps the places of numbers that are no longer used, since older programs expect them.
-func (c *codec) retired(numbers int) {
-	for range numbers {
-		var unused uint64
-		number(c, &unused)
-	}
-}
-
 func (c *codec) fence(f *lease.Fence) {
 	number(c, &f.Epoch)
 	number(c, &f.Revision)
@@ -38,30 +30,16 @@ func (c *codec) timing(t *datasheet.Timing) {
 	number(c, &t.Window)
 }
 
-func (c *codec) guard(g *datasheet.Guard) {
-	number(c, &g.Watchdog)
-	c.flags(&g.Shadow)
-}
-
-// A real node's lowest setting follows its guard, where an older root does not read it.
 func (m *Announce) fields(c *codec) {
-	guarded, shown := m.Hardware.Guarded(), m.Hardware.BeforeGuards().Range
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &guarded)
+	c.flags(&m.Orphaned, &m.Hardware.Flag)
 	number(c, &m.Hardware.ID)
-	c.settings(&shown)
+	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)
 	c.float(&m.Hardware.Error)
 	c.float(&m.Hardware.Bias)
 	c.watts(&m.Floor)
 	c.name(&m.Version)
-	if c.decoding {
-		m.Hardware.Range, m.Hardware.Guard = shown, datasheet.Guard{}
-	}
-	if guarded {
-		c.guard(&m.Hardware.Guard)
-		c.watts(&m.Hardware.Min)
-	}
 }
 
 func (m *Probe) fields(c *codec) { c.node(&m.Node, &m.Serial) }
@@ -83,28 +61,13 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.FloorVersion)
 	c.watts(&m.Draw)
-	c.retired(1)
-	c.watts(&m.Want)
-	c.retired(3)
-	var retired bool
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &retired, &retired, &m.Within, &m.Fell, &m.Overdrawn, &m.Untried)
+	number(c, &m.Belief.Job)
+	c.watts(&m.Belief.Want)
+	c.watts(&m.Belief.Peak)
+	c.watts(&m.Belief.Watch)
+	c.watts(&m.Belief.Idle)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell)
 	list(c, &m.Tallies)
-	c.watts(&m.Floor)
-	m.Sensed.fields(c)
-	c.watts(&m.Measured)
-}
-
-func (s *Sensed) fields(c *codec) {
-	number(c, &s.Count)
-	number(c, &s.Pinned)
-	number(c, &s.Age)
-	c.watts(&s.Draw)
-	c.watts(&s.Bound)
-	c.watts(&s.MeanDraw)
-	c.watts(&s.MeanBound)
-	c.watts(&s.Error)
-	c.watts(&s.Doubt)
-	c.flags(&s.Flag, &s.AtBound)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -122,14 +85,9 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
-	c.flags(&m.Witness, &m.Ack, &m.Ramped)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce)
 	number(c, &m.Cause)
-	c.retired(1)
-	number(c, &m.Dating.Earliest)
-	number(c, &m.Dating.Latest)
-	list(c, &m.Stays)
-	number(c, &m.Throttling.Permille)
-	c.watts(&m.Throttling.Lack)
+	number(c, &m.RootTicks)
 }
 
 func (s *Session) fields(c *codec) {
@@ -145,7 +103,7 @@ func (m *Hello) fields(c *codec) {
 	m.Beat.fields(c)
 	number(c, &m.Lag)
 	number(c, &m.Pace)
-	c.flags(&m.Favoured, &m.Guards)
+	c.flags(&m.Favoured)
 	m.Saved.fields(c)
 	c.name(&m.Version)
 }
@@ -168,7 +126,6 @@ func (m *Welcome) fields(c *codec) {
 	m.Beat.fields(c)
 	c.flags(&m.Follower)
 	m.Saved.fields(c)
-	number(c, &m.Wall)
 }
 
 func (t *Tenure) fields(c *codec) {
@@ -185,7 +142,7 @@ func (r *Renewal) fields(c *codec) {
 func (m *Summary) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
-	c.flags(&m.Urgent, &m.Polled, &m.Patches)
+	c.flags(&m.Urgent)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
 	number(c, &m.Roster)
@@ -200,8 +157,6 @@ func (m *Summary) fields(c *codec) {
 	list(c, &m.Uses)
 	c.watts(&m.Fallen)
 	c.watts(&m.Shed)
-	c.watts(&m.Unlanded)
-	number(c, &m.Sensed)
 }
 
 func (u *Use) fields(c *codec) {
@@ -221,16 +176,12 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Guarded)
+	c.flags(&m.Inspect, &m.Ramping)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
 	list(c, &m.Parts)
 	number(c, &m.Ramp)
-	c.watts(&m.Even)
-	number(c, &m.Poll)
-	number(c, &m.Base)
-	c.advice(&m.Advice)
 }
 
 func (p *PartOffer) fields(c *codec) {
@@ -240,12 +191,6 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Held)
 	c.flags(&p.Shared)
 	c.level(&p.Level)
-	c.advice(&p.Advice)
-}
-
-func (c *codec) advice(a *Advice) {
-	c.flags(&a.Given, &a.Apart)
-	c.watts(&a.Share)
 }
 
 func (p *Page) fields(c *codec) {
@@ -270,12 +215,11 @@ func (m *Readings) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Page.fields(c)
 	list(c, &m.Nodes)
-	number(c, &m.Sensed)
 }
 
 func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Overdrawn, &r.Untried, &r.Clipped)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within)
 }

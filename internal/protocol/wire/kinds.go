@@ -26,7 +26,6 @@ const (
 	KindTallies
 	KindDraws
 	KindPartDraws
-	KindStays
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -37,7 +36,7 @@ func blanks() []Message {
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
-		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindStays: &Stays{},
+		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{},
 	}
 }
 

@@ -53,35 +53,30 @@ type Report struct {
 	Acked        uint64      // newest grant under Fence that has landed in this run, with all before it settled
 	Holding      power.Watts // the most above its floor that it may draw without a newer grant
 	Landed       power.Watts // its setting now, above its floor
-	Floor        power.Watts // in the device; 0 from an agent that does not say
 	Until        clock.Time  // the deadline in the device
 	FloorVersion uint64      // carried by the grant Acked
 	Draw         power.Watts // the sensor's latest
-	Measured     power.Watts // from a node in shadow, what its sensor really says. Draw and Sensed are then as if it enforced
-	Want         power.Watts // with its floor; it counts only if nothing is Sensed
-	Departing    bool        // as in Reading
-	Overdrawn    bool        // as in Reading
-	Within       bool        // as in Reading
-	Untried      bool        // as in Reading
-	Fell         bool        // under a ramp: Draw is lower than the last report's, by more than the sensor's noise
-	Renew        bool        // answer with a grant
-	Obeying      bool        // Landed is that of a grant under Fence, which has not run out
-	Unsure       bool        // Holding may be too low: what an earlier agent replaced may still be settling
+	Belief       Belief
+	Departing    bool // as in Reading
+	Within       bool // as in Reading
+	Fell         bool // under a ramp: Draw is lower than the last report's, by more than the sensor's noise
+	Renew        bool // answer with a grant
+	Obeying      bool // Landed is that of a grant under Fence, which has not run out
+	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
 
 	Tallies []Tally // in one report every few seconds
-	Sensed  Sensed
 }
 
-// Sensed is what a node's sensor has shown since the last report, corrected for its bias. It is zero if the sensor gives nothing.
-type Sensed struct {
-	Count               uint32        // of readings; 0 repeats the newest
-	Pinned              uint32        // how many of them were AtBound
-	Age                 time.Duration // of the newest, at Report.Clock
-	Draw, Bound         power.Watts   // in the newest one's window, as means
-	MeanDraw, MeanBound power.Watts   // over all of them
-	Error, Doubt        power.Watts   // the most that Draw is off by chance, and through what is left of the bias
-	Flag                bool          // the sensor says when the node is throttled
-	AtBound             bool          // the newest says so, or is within the error of its bound
+// Belief is an agent's estimate of what its node would draw with no limit. All powers
+// include the floor.
+type Belief struct {
+	Job      uint32 // the Grant.Job that it is for
+	Want     power.Watts
+	Peak     power.Watts // the most that it is likely to want soon
+	Watch    power.Watts // the part of Want that is there only to see a dip end
+	Idle     power.Watts // what the node wants with no job
+	Dip      bool        // its demand has fallen from Peak, and is expected back
+	FirstDip bool        // and its job has had no dip before, so nothing says for how long
 }
 
 // Grant is a node's lease.
@@ -96,7 +91,7 @@ type Grant struct {
 	Floor        power.Watts
 	FloorVersion uint64
 	Headroom     power.Watts   // above Floor
-	Want         power.Watts   // with its floor, as its manager estimates it
+	Want         power.Watts   // the last Belief.Want heard
 	Job          uint32        // changes when an announced job starts or ends; 0 for none
 	Until        clock.Time    // on the device's clock
 	Anchor       clock.Time    // the newest Report.Clock heard
@@ -105,11 +100,12 @@ type Grant struct {
 	Ack          bool          // answer with a report once the device has taken it
 	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
-	Throttling   Throttling
-
-	Dating Dating // as of its sending
-	Stays  []Stay
+	Scarce       bool          // a few throttled nodes pay for all that the others leave unused
+	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
 }
+
+// RootTick is the unit of Grant.RootTicks.
+const RootTick = 50 * time.Millisecond
 
 // Session names one run of one manager. A restarted manager is a new one.
 type Session struct {
@@ -130,7 +126,6 @@ type Hello struct {
 	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
 	Pace     time.Duration // as in Grant
 	Favoured bool          // this root answers, and no other is clearly quicker
-	Guards   bool          // it waits for real nodes' watchdogs, which an older manager does not
 
 	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
 
@@ -158,7 +153,6 @@ type Welcome struct {
 	Follower bool // it does not lead, and answers only so that the way to it can be measured
 
 	Saved Commit // the latest, from a leader
-	Wall  int64  // a leader's wall clock, in Unix milliseconds
 }
 
 // Tenure names one manager's charge of one enclave.
@@ -187,13 +181,6 @@ type Summary struct {
 	Uses    []Use
 	Fallen  power.Watts // under a ramp: all the headroom that silent nodes' leases had when they ran out, in this tenure
 	Shed    power.Watts // under a ramp: all that its nodes' demand has fallen by, in this tenure
-
-	Unlanded power.Watts // under a ramp: the part of the Whole's Holding that is not Stuck, and not known to be in a device
-
-	Polled bool   // its manager answers polls and waits for watchdogs, which an older one does not
-	Sensed uint64 // the newest Offer.Poll that every node it hears has answered; Totals are from after that
-
-	Patches bool // its manager takes offers with a Base, which an older one does not
 }
 
 // Whole stands for the whole enclave where a part is named. A part is the nodes of an
@@ -205,7 +192,7 @@ type Use struct {
 	Part    uint32
 	Holding power.Watts // the most that it may have without a newer offer
 	Stuck   power.Watts // held by nodes that do not answer; they are not in Wants
-	// Wants is nil unless this is the Whole or a Shared part, and while a successor collects claims. It leaves out the shared
+	// Wants is nil unless this is the Whole or a Shared part. It leaves out the shared
 	// parts within, and counts each other one only up to its offer.
 	Wants *water.Curve
 	Level water.Level // at which its offer holds its nodes back; water.Top if it does not
@@ -262,22 +249,12 @@ type Offer struct {
 	Level     water.Level
 	Inspect   bool // answer with Readings
 	Ramping   bool // the ramp holds nodes under their wants
-	Guarded   bool // the enclave has had a real node
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
 	Parts        []PartOffer
 
-	Ramp power.Rate  // one node's even part of how fast the sum of the settings may rise; 0 for no ramp
-	Even power.Watts // one node's even part of the machine's headroom; 0 if that is not known
-
-	Poll uint64 // a revision whose cuts have settled, and wait for the sensors to bear them out; 0 for none
-
-	// Base, unless it is 0, makes the offer a patch. It is the Seq of an offer that the manager has told of. There
-	// are the same parts as in that one, and those that Parts leaves out have not changed since.
-	Base uint64
-
-	Advice Advice
+	Ramp power.Rate // one node's even part of how fast the machine's draw may rise; 0 for no ramp
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.
@@ -286,17 +263,6 @@ type PartOffer struct {
 	Headroom, Share, Held power.Watts
 	Shared                bool        // the root divides the circuit by what its parts want
 	Level                 water.Level // of a shared circuit
-
-	Advice Advice
-}
-
-// Advice is zero unless the cap is advisory and has nodes that enforce. No lease depends on it.
-type Advice struct {
-	// Given says that this limit is so too, as are all around it. Its Headroom then takes all its nodes to their
-	// highest settings, and Share is what they would have if it were enforced. Only those in shadow follow that.
-	Given bool
-	Share power.Watts
-	Apart bool // this limit is enforced, and the one around it gives advice
 }
 
 // Revoke tells a manager that its tenure has ended.
@@ -337,11 +303,7 @@ type Member struct {
 	Hardware uint32
 	Range    datasheet.Range  // grants stay within it, and none is sent while Floor is under it
 	Timing   datasheet.Timing // of that hardware, or slower
-	Guard    datasheet.Guard  // of that hardware, or with a longer watchdog
 }
-
-// Linger returns the longest that the node may go on drawing a lease that has run out.
-func (m *Member) Linger() time.Duration { return m.Guard.Watchdog + m.Timing.Settle }
 
 // Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the
 // Roster of its Version, which is twenty times as long, if nothing else has changed.
@@ -382,20 +344,16 @@ type Step struct {
 type Readings struct {
 	Tenure
 	Page
-	Nodes  []Reading
-	Sensed uint64 // as in Summary
+	Nodes []Reading
 }
 
 // Reading is a manager's view of one node. All powers include the floor.
 type Reading struct {
 	Setting   power.Watts // as granted; for a node that does not answer, the most that it may have
 	Draw      power.Watts // what its sensor says; 0 for unknown if it does not answer
-	Want      power.Watts // an estimate of its draw with no limit, as last known; 0 if it never answered this manager
+	Want      power.Watts // as last known; 0 if it never answered this manager
 	Throttled bool
-	Clipped   bool // it is throttled only at its peaks, which are served after every want
 	Answering bool
 	Departing bool // its device does not follow its grants: it draws more, or takes no writes
-	Overdrawn bool // it has had a reading above what its settings allow in the last lease.Probation
-	Within    bool // its agent has watched it for that long, and seen none
-	Untried   bool // neither: its agent is new, or its sensor is broken
+	Within    bool // its sensor shows that it draws no more than its settings allow. A new agent cannot tell yet
 }

@@ -24,8 +24,7 @@ func (m *Member) fields(c *codec) {
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
-	guarded := m.Guard.Guarded()
-	c.flags(&m.FloorPending, &differs, &guarded)
+	c.flags(&m.FloorPending, &differs)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -39,11 +38,6 @@ func (m *Member) fields(c *codec) {
 		c.previous = common{m.Range, m.Timing, m.Parts}
 	} else if c.decoding {
 		m.Range, m.Timing, m.Parts = c.previous.settings, c.previous.timing, c.previous.parts
-	}
-	if guarded {
-		c.guard(&m.Guard)
-	} else if c.decoding {
-		m.Guard = datasheet.Guard{}
 	}
 }
 

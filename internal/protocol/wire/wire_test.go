@@ -44,11 +44,10 @@ func (f filler) fill(v reflect.Value) {
 			c[i] = c[max(0, i-1)] + int64(f.upTo(1<<29-1)*f.upTo(1))
 		}
 		*p = []*water.Curve{nil, c, c, c}[f.upTo(3)]
+	case **Edges:
+		*p = []*Edges{nil, filled[Edges](f)}[f.upTo(1)]
 	case *netip.AddrPort:
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
-	case *datasheet.Hardware:
-		f.fillKind(v)
-		p.Boot = 0 // only a node's type has one
 	case *float64:
 		*p = float64(f.upTo(1<<20-1)) / 3
 	case *string:
@@ -92,7 +91,7 @@ func (f filler) messages() []Message {
 		filled[Announce](f), filled[Probe](f), filled[Call](f), filled[Report](f), filled[Grant](f), filled[Hello](f), filled[Welcome](f),
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
-		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f), filled[Stays](f),
+		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f),
 	}
 }
 
@@ -160,7 +159,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		{}, {byte(KindCall), 3, 'a', 'b'}, {byte(KindCall), 1, 'a', 0x80},
 		append(encode(&Revoke{}), make([]byte, MaxMessage)...),
 		bytes.TrimSuffix(encode(&Progress{Steps: []Step{{Floor: 9}}}), []byte{9}),
-		encode(&Report{Want: -1}), encode(&Report{Draw: maxWatts + 1}),
+		encode(&Report{Belief: Belief{Want: -1}}), encode(&Report{Draw: maxWatts + 1}),
 		encode(&Offer{Level: water.Level(math.NaN())}),
 		encode(&Summary{Uses: []Use{{Wants: &water.Curve{5, 4}}}}),
 		encode(&Call{Node: strings.Repeat("x", MaxName+1)}),

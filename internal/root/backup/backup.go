@@ -24,7 +24,7 @@ const recordsFollow = "the records of jobs follow"
 type Backup struct {
 	Taken time.Time
 	State *state.State
-	Jobs  joblog.Exported
+	Jobs  int // runs that it has records of
 
 	records []byte // compressed
 }
@@ -62,7 +62,7 @@ func Unpack(file []byte) (Backup, error) {
 	snapshot, err := io.ReadAll(io.LimitReader(zip, maxBytes))
 	if err == nil && zip.Comment == recordsFollow {
 		b.records = unread.Bytes()
-		b.Jobs, err = b.checkJobs()
+		b.Jobs, err = b.countJobs()
 	}
 	if err != nil {
 		return Backup{}, fmt.Errorf("the backup is damaged or cut off, so use another copy: %w", err)
@@ -74,12 +74,12 @@ func Unpack(file []byte) (Backup, error) {
 	return b, err
 }
 
-func (b *Backup) checkJobs() (joblog.Exported, error) {
+func (b *Backup) countJobs() (int, error) {
 	records := b.Records()
 	if records == nil {
-		return joblog.Exported{}, io.ErrUnexpectedEOF
+		return 0, io.ErrUnexpectedEOF
 	}
-	return joblog.CheckExported(records)
+	return joblog.CountExported(records)
 }
 
 // Records returns what joblog.Keeper.Import takes, or nil if the backup has none.

@@ -23,6 +23,8 @@ const (
 	missingTicks  = 50 // a replica that is silent for this long is missing
 	stalledTicks  = 50 // a disk that takes this long over a write has stalled
 
+	patientFactor = 50 // see Config.Patient
+
 	// admissionTicks is how long a run with a vouched disk waits for the others to admit it.
 	admissionTicks = 15
 
@@ -66,15 +68,23 @@ func (r *Replica) tick() {
 		r.writeTicks++
 	}
 	for _, p := range r.peers {
-		p.quiet++
+		if !r.forgives(p) {
+			p.quiet++
+		}
 	}
 	switch {
 	case r.node == nil:
 	case r.leadTerm != 0:
 		r.tickLeader(late)
-	default:
+	case !r.forgives(r.peer(int(r.node.BasicStatus().Lead))):
 		r.tickFollower()
 	}
+}
+
+// forgives reports whether this tick is not held against a peer, which may be nil.
+func (r *Replica) forgives(p *peer) bool {
+	connected := p != nil && p.run != 0 && !p.absent
+	return r.config.Patient && connected && r.ticks%patientFactor != 0
 }
 
 func (r *Replica) tickFollower() {

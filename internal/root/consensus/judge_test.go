@@ -144,8 +144,6 @@ func (r *run) Follow() {
 	r.leadership = 0
 }
 
-func (r *run) Told([]byte) {}
-
 // Confirmed is given the newest index that anyone had applied when the barrier began.
 func (r *run) Confirmed(newest uint64) {
 	if r.leadership == 0 || r.index < newest {

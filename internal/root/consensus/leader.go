@@ -39,19 +39,6 @@ func (r *Replica) Barrier(id uint64) {
 	}
 }
 
-// Tell implements Log. The data goes as a forwarded proposal, which never reaches raft. A
-// replica that does not know Tell ignores those, where a new kind of message would end its connection.
-func (r *Replica) Tell(data []byte) {
-	if r.node == nil {
-		return
-	}
-	if leader := r.peer(int(r.node.BasicStatus().Lead)); leader != nil {
-		r.sendRaft(&raftpb.Message{
-			Type: raftpb.MsgProp.Enum(), From: new(uint64(r.config.ID)), To: new(uint64(leader.id)), Entries: []*raftpb.Entry{{Data: data}},
-		})
-	}
-}
-
 // submit hands raft all that the Machine has asked for, as one append and one
 // round of heartbeats.
 func (r *Replica) submit() {
@@ -147,7 +134,9 @@ func (r *Replica) leaveOffice() {
 func (r *Replica) tickLeader(late time.Duration) {
 	answering := 1
 	for _, p := range r.peers {
-		p.unanswered++
+		if !r.forgives(p) {
+			p.unanswered++
+		}
 		if p.follows() {
 			answering++
 		}
@@ -165,7 +154,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 	if r.lineage == 0 && r.applied.Term == r.leadTerm {
 		r.proposeLineage()
 	}
-	if r.yieldToFavourite(late) {
+	if !r.config.Patient && r.yieldToFavourite(late) {
 		return
 	}
 	r.chooseEager()

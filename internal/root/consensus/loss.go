@@ -9,12 +9,6 @@ type Acceptance struct {
 	Terms uint64 // for Config.LossEntry
 }
 
-// Planted returns a disk that holds only a snapshot from elsewhere, such as a backup. It counts as lost, so
-// a cluster goes on from it only by an Acceptance. The other disks must be empty, or planted with the same lineage.
-func Planted(lineage uint64, snapshot []byte) Stored {
-	return Stored{Label: Label{Lineage: lineage, Term: 1, Soundness: Lost}, Snapshot: Snapshot{Position{1, 1}, snapshot}}
-}
-
 // succession says that a cluster has gone on after a loss, under a new lineage.
 //
 // The holder of the longest log appends Config.LossEntry to it, in a new term and

@@ -27,12 +27,9 @@ type Machine interface {
 	// Confirmed says that a quorum still followed this leader after Barrier(id)
 	// was called, and that all it had committed by then has been applied.
 	Confirmed(id uint64)
-
-	// Told gives a leader what a follower's Machine has passed to Tell.
-	Told(data []byte)
 }
 
-// Log is what a Machine may ask of its replica. All but Tell, Favoured and Remind are for the time
+// Log is what a Machine may ask of its replica. All but Favoured and Remind are for the time
 // between Lead and Follow.
 type Log interface {
 	// Propose appends data. Unless Follow comes first, it is applied, and in the
@@ -47,9 +44,6 @@ type Log interface {
 
 	// Remind passes on what a client remembers, at any time. The client must be authentic.
 	Remind(c Commit)
-
-	// Tell sends data from a follower to its leader, if it has one. It may be lost, repeated or late.
-	Tell(data []byte)
 
 	// Favoured says how many clients have found no replica clearly quicker to reach than
 	// this one. A leader hands over to a follower that has far more.

@@ -48,9 +48,6 @@ type hello struct {
 	Create     uint64
 	Without    replicaSet
 	Acceptance Acceptance
-
-	// A hello may gain fields here. An older reader skips them, and they are zero from an older sender.
-	Format uint8 // see Config.Format
 }
 
 // Position is a place in a log.
@@ -129,9 +126,7 @@ func (m *Message) UnmarshalBinary(b []byte) error {
 	*m = Message{From: int(h.From), To: int(h.To), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
 	if h.Hello {
 		m.hello = new(hello)
-		padded := make([]byte, binary.Size(m.hello))
-		copy(padded, b[n:])
-		_, err = binary.Decode(padded, binary.BigEndian, m.hello)
+		_, err = binary.Decode(b[n:], binary.BigEndian, m.hello)
 		return err
 	}
 	m.raft = new(raftpb.Message)

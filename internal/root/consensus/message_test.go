@@ -31,31 +31,3 @@ func FuzzMessage(f *testing.F) {
 		}
 	})
 }
-
-func TestTheSharedFormatIsThatOfTheOldestReplica(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	for i, h := range w.hosts {
-		h.config.Format = uint8(3 + i)
-	}
-	w.startAll()
-	w.settle()
-	last := w.hosts[2].run
-	if got := last.SharedFormat(); got != 3 {
-		t.Errorf("replicas of formats 3 to 5 share %d", got)
-	}
-	w.route = only(func(m consensus.Message) bool {
-		if m.From != 1 || m.To != 3 || !strings.Contains(m.String(), "hello") {
-			return false
-		}
-		encoded, _ := m.AppendBinary(nil) // Send has checked it
-		if err := m.UnmarshalBinary(encoded[:len(encoded)-1]); err != nil {
-			t.Fatalf("a hello that names no format: %v", err)
-		}
-		last.Receive(m)
-		return false
-	})
-	w.run(100 * ms)
-	if got := last.SharedFormat(); got != 0 {
-		t.Errorf("a replica that names no format shares %d", got)
-	}
-}

@@ -17,8 +17,9 @@ type peer struct {
 	lineage uint64 // which came with it
 	foreign bool   // its disk is another cluster's
 
-	invited        bool // its run may join this run's succession
-	acceptanceUsed bool // any Acceptance that its run has was acted on, or was not needed
+	otherVersionUntil int  // the tick until which it is shown as OtherVersion
+	invited           bool // its run may join this run's succession
+	acceptanceUsed    bool // any Acceptance that its run has was acted on, or was not needed
 
 	clock   clock.Time       // the highest reading that it has sent
 	quiet   int              // ticks since that reading

@@ -167,7 +167,7 @@ func (r *Replica) report() hello {
 		// Entries that are only in memory are no part of any promise. If they counted, a
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
-		Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(), Format: r.config.Format,
+		Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
 	}
 	if r.mayLead() {

@@ -72,15 +72,16 @@ type Config struct {
 	// replica needs it.
 	LossEntry func(terms uint64) []byte
 
-	// Format is the newest format of proposals that this run's Machine can apply. See SharedFormat.
-	Format uint8
-
 	// Wall reads this machine's wall clock, which only Time depends on. It may be nil if nothing calls that.
 	Wall func() time.Time
 
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int
+
+	// Patient is for tests in which a busy machine must cause no election. A silent peer
+	// gets patientFactor times as long unless it has hung up, and a slow leader stays.
+	Patient bool
 }
 
 // Network carries messages to other replicas. It may lose, repeat, delay and
@@ -162,15 +163,6 @@ func (r *Replica) Start(machine Machine) error {
 // Err returns the reason why the replica has stopped for good, if it has.
 func (r *Replica) Err() error { return r.err }
 
-// SharedFormat returns the lowest Config.Format of all replicas, by their last hellos. It is 0 until each has been heard.
-func (r *Replica) SharedFormat() int {
-	format := r.config.Format
-	for _, p := range r.peers {
-		format = min(format, p.report.Format)
-	}
-	return int(format)
-}
-
 // Step does all the work that earlier calls and the passing of time have left,
 // and returns when it next has some.
 func (r *Replica) Step(now clock.Time) (next clock.Time) {
@@ -210,6 +202,7 @@ func (r *Replica) Receive(m Message) {
 	if m.hello != nil {
 		r.joinSuccession(m)
 	}
+	p.otherVersionUntil = 0
 	p.foreign = m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
 	if p.foreign {
 		p.quiet = 0
@@ -223,11 +216,6 @@ func (r *Replica) Receive(m Message) {
 		return
 	}
 	p.heard(r.now, m.clock)
-	if m.raft.GetType() == raftpb.MsgProp && r.leading {
-		for _, e := range m.raft.GetEntries() {
-			r.machine.Told(e.GetData())
-		}
-	}
 	if !r.accepts(p, m.raft) {
 		return
 	}

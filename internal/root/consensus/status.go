@@ -7,15 +7,15 @@ type Phase uint8
 
 // The phases of a replica, as another sees it.
 const (
-	Missing    Phase = iota // not heard from for a second, or its clock has stopped
-	_                       // hellos carry these numbers, so none may change
-	Foreign                 // its disk belongs to another cluster, so it is ignored
-	Recovering              // not yet admitted: it takes no part
-	CatchingUp              // admitted, but its state may be old
-	Trusted                 // it has applied all that was committed before it started, and its disk is whole
+	Missing      Phase = iota // not heard from for a second, or its clock has stopped
+	OtherVersion              // it runs a version whose messages this one cannot read
+	Foreign                   // its disk belongs to another cluster, so it is ignored
+	Recovering                // not yet admitted: it takes no part
+	CatchingUp                // admitted, but its state may be old
+	Trusted                   // it has applied all that was committed before it started, and its disk is whole
 )
 
-var phaseNames = []string{"missing", "unknown", "foreign", "recovering", "catching-up", "trusted"}
+var phaseNames = []string{"missing", "other-version", "foreign", "recovering", "catching-up", "trusted"}
 
 func (p Phase) String() string {
 	if int(p) >= len(phaseNames) {
@@ -33,9 +33,6 @@ type Status struct {
 	Applied  uint64
 	Stalled  bool     // this replica's disk has been at one write for a second or more
 	Replicas []Member // by id, this replica too
-
-	// InTouch means that this replica hears a leader, has applied all that earlier leaders left, and can save more.
-	InTouch bool
 
 	// Waiting says why this replica takes no part, or has had no leader for a second,
 	// and what to do about it. Otherwise it is empty.
@@ -74,10 +71,19 @@ func (s Status) CanCommit() bool {
 // Trusted, its Machine's state must not be used to answer anyone.
 func (s Status) Phase() Phase { return s.Replicas[s.ID-1].Phase }
 
-// HungUp says that a connection from a replica has ended. It changes only Status.
+// HungUp says that a connection from a replica has ended. It changes only Status,
+// unless this replica is Patient.
 func (r *Replica) HungUp(id int) {
 	if p := r.peer(id); p != nil {
 		p.absent = true
+	}
+}
+
+// CalledByOtherVersion says that a replica has called with another version of the
+// messages. It changes only Status.
+func (r *Replica) CalledByOtherVersion(id int) {
+	if p := r.peer(id); p != nil {
+		p.otherVersionUntil = r.ticks + missingTicks
 	}
 }
 
@@ -85,7 +91,7 @@ func (r *Replica) HungUp(id int) {
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
-		phase := p.phase()
+		phase := p.phase(r.ticks)
 		running := phase >= Recovering
 		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running})
 	}
@@ -96,7 +102,6 @@ func (r *Replica) Status() Status {
 	case r.leadTerm != 0 || r.silence < quorumTicks:
 		status.Leader = int(r.node.BasicStatus().Lead)
 	}
-	status.InTouch = status.Leader != 0 && r.applied.Term == r.term && !status.Stalled
 	return status
 }
 
@@ -111,8 +116,10 @@ func (r *Replica) phase() Phase {
 	}
 }
 
-func (p *peer) phase() Phase {
+func (p *peer) phase(ticks int) Phase {
 	switch {
+	case ticks < p.otherVersionUntil:
+		return OtherVersion
 	case p.quiet >= missingTicks || p.absent:
 		return Missing
 	case p.foreign:

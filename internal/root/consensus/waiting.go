@@ -19,7 +19,7 @@ func (r *Replica) waiting(members []Member) string {
 	withDisk := func(disk Soundness) []int {
 		return ids(func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
 	}
-	foreign, missing := inPhase(Foreign), inPhase(Missing)
+	otherVersion, foreign, missing := inPhase(OtherVersion), inPhase(Foreign), inPhase(Missing)
 	stalled := ids(func(m Member) bool { return m.Stalled })
 	lost, unvouched, vouched := withDisk(Lost), withDisk(Unvouched), withDisk(Vouched)
 	mostAreWhole := len(unvouched)+len(vouched) > len(members)/2
@@ -28,8 +28,10 @@ func (r *Replica) waiting(members []Member) string {
 	rolledBack := mostAreWhole && live.last.before(live.committed)
 
 	switch {
+	case len(otherVersion) > 0:
+		return fmt.Sprintf("roots %v run another version of wattlease than root %d: upgrade and restart every root", otherVersion, r.config.ID)
 	case len(foreign) > 0:
-		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date, or restore the same backup with the same options on each", foreign, r.config.ID)
+		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
 	case len(stalled) > 0:
 		return fmt.Sprintf("roots %v cannot write their disks, which are full or have stalled: make room on them", stalled)
 	case rolledBack && len(missing) > 0:
@@ -46,7 +48,7 @@ func (r *Replica) waiting(members []Member) string {
 	case all.create || r.enough(all):
 		return "waiting for a leader: check that the roots can reach each other"
 	case !all.hasLineage && r.config.Create != 0:
-		return "the roots would not create the same cluster: give every one --create and the same cluster file"
+		return "the roots would not create the same cluster: give every one --create and the same cluster file, or the same backup and options"
 	case !all.hasLineage:
 		return "every root is empty: restore a backup or, to make a new cluster, start them all with --create and the same cluster file"
 	default:

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,15 +23,12 @@ const (
 	maxBytes = 256 << 20
 
 	format = 1
-
-	// minPages is how many bbolt gives a new file. It would take an emptied file for a new one.
-	minPages = 4
 )
 
 // The buckets. Numbers in keys are big-endian.
 var (
 	jobsBucket   = []byte("jobs")   // jobKey to storedRecord
-	endedBucket  = []byte("ended")  // the day, then jobKey, to a task's Number or to nothing
+	endedBucket  = []byte("ended")  // the day, then jobKey, to nothing
 	totalsBucket = []byte("totals") // totalsKey to storedTotals
 	feedBucket   = []byte("feed")   // a sequence number to 'j' and a jobKey, or 't' and a totalsKey
 	bookBucket   = []byte("book")   // a sequence number to one of Book.pieces
@@ -51,11 +46,7 @@ type head struct {
 	Sealed Day    // the days up to this one have only their totals
 	Bytes  int    // of the records
 
-	Cursors map[int]Cursor `cbor:",omitempty"` // how far each other root's feed has been copied
-
-	// These are as in coverage.
-	Lost    Lost
-	Written int64
+	Cursors map[int]Cursor // how far each other root's feed has been copied
 }
 
 type storedRecord struct {
@@ -68,9 +59,6 @@ type storedRecord struct {
 type archive struct {
 	db       *bbolt.DB
 	maxBytes int
-	coverage
-
-	abandoned chan struct{} // is closed when the file is set aside
 }
 
 // Names are stored as given, so the decoder takes any bytes as text.
@@ -81,58 +69,27 @@ func encode(v any) []byte {
 	return data
 }
 
-// openArchive makes the file if there is none.
-func openArchive(path string, now func() int64) (*archive, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() < int64(minPages*os.Getpagesize()) {
-		return nil, fmt.Errorf("%w: it has only %d bytes", errDamaged, info.Size())
+// decode leaves v as it is if there are no data.
+func decode(data []byte, v any) error {
+	if data == nil {
+		return nil
 	}
+	if err := decoder.Unmarshal(data, v); err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return nil
+}
+
+func openArchive(path string) (*archive, error) {
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
 	if err != nil {
 		return nil, err
 	}
-	a := &archive{db: db, maxBytes: maxBytes, coverage: coverage{roots: map[int]progress{}}, abandoned: make(chan struct{})}
-	if err := a.load(now()); err != nil {
+	a := &archive{db, maxBytes}
+	if err := a.update(func(*change) error { return nil }); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	a.resume(now(), shortStop)
 	return a, nil
-}
-
-// load writes only to a new file, so that an archive on a full disk can still be read.
-func (a *archive) load(now int64) error {
-	h := head{Format: format, ID: rand.Uint64(), Lost: Lost{{From: unexplained, Until: now}}, Written: now}
-	isNew := false
-	err := a.db.View(func(tx *bbolt.Tx) (err error) {
-		firstBucket, _ := tx.Cursor().First()
-		if isNew = firstBucket == nil; !isNew {
-			h, err = readHead(tx)
-		}
-		return err
-	})
-	a.lost, a.written, a.followed = h.Lost, h.Written, h.Written
-	if !isNew {
-		return err
-	}
-	return a.db.Update(func(tx *bbolt.Tx) error {
-		for _, name := range [][]byte{jobsBucket, endedBucket, totalsBucket, feedBucket, metaBucket} {
-			if _, err := tx.CreateBucket(name); err != nil {
-				return err
-			}
-		}
-		return put(tx.Bucket(metaBucket), headKey, h)
-	})
-}
-
-func readHead(tx *bbolt.Tx) (head, error) {
-	h := head{Cursors: map[int]Cursor{}}
-	err := get(tx.Bucket(metaBucket), headKey, &h)
-	switch {
-	case err == nil && h.Format == 0:
-		err = fmt.Errorf("%w: it has no head", errDamaged)
-	case err == nil && h.Format != format:
-		err = fmt.Errorf("the file has format %d, and this version reads format %d", h.Format, format)
-	}
-	return h, err
 }
 
 // change is one transaction that writes.
@@ -142,13 +99,13 @@ type change struct {
 
 	maxBytes int
 	edited   map[totalsKey]*storedTotals // are written at the end
-	refused  []int64                     // the ends of the records that there was no room for
+	refused  int                         // records that there was no room for
 }
 
 func (a *archive) update(edit func(*change) error) error {
 	return a.db.Update(func(tx *bbolt.Tx) error {
-		c, err := a.begin(tx)
-		if err != nil {
+		c := &change{maxBytes: a.maxBytes, edited: map[totalsKey]*storedTotals{}}
+		if err := c.begin(tx); err != nil {
 			return err
 		}
 		if err := edit(c); err != nil {
@@ -157,37 +114,30 @@ func (a *archive) update(edit func(*change) error) error {
 		if err := errors.Join(c.writeTotals(), c.prune(), c.writeTotals()); err != nil {
 			return err
 		}
-		if len(c.refused) > 0 {
-			a.locked(func() { a.lost = a.lost.with(slices.Min(c.refused), slices.Max(c.refused)+1) })
-		}
-		c.Lost, _ = a.state()
-		return put(c.meta, headKey, c.head)
+		return c.meta.Put(headKey, encode(c.head))
 	})
 }
 
-// viewWith reads the archive as if it had some more records. Nothing is written, so a full disk does not matter.
-func (a *archive) viewWith(records []Record, read func(*bbolt.Tx) error) error {
-	if len(records) == 0 {
-		return a.db.View(read)
+func (c *change) begin(tx *bbolt.Tx) error {
+	var errs []error
+	open := func(name []byte) *bbolt.Bucket {
+		bucket, err := tx.CreateBucketIfNotExists(name)
+		errs = append(errs, err)
+		return bucket
 	}
-	tx, err := a.db.Begin(true)
-	if err != nil {
+	c.jobs, c.ended, c.totals, c.feed, c.meta = open(jobsBucket), open(endedBucket), open(totalsBucket), open(feedBucket), open(metaBucket)
+	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	defer tx.Rollback() //nolint:errcheck // it fails only once a transaction is closed
-	c, err := a.begin(tx)
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.putAll(records), c.writeTotals(), read(tx))
-}
-
-func (a *archive) begin(tx *bbolt.Tx) (*change, error) {
-	h, err := readHead(tx)
-	c := &change{head: h, maxBytes: a.maxBytes, edited: map[totalsKey]*storedTotals{}}
-	c.jobs, c.ended, c.totals, c.feed, c.meta = tx.Bucket(jobsBucket), tx.Bucket(endedBucket), tx.Bucket(totalsBucket), tx.Bucket(feedBucket), tx.Bucket(metaBucket)
 	c.feed.FillPercent = 1 // it only grows at its end
-	return c, err
+	c.head = head{Format: format, ID: rand.Uint64(), Cursors: map[int]Cursor{}}
+	if err := decode(c.meta.Get(headKey), &c.head); err != nil {
+		return err
+	}
+	if c.Format != format {
+		return fmt.Errorf("the file has format %d, and this version reads format %d", c.Format, format)
+	}
+	return nil
 }
 
 func idPrefix(id string) []byte { return append(binary.AppendUvarint(nil, uint64(len(id))), id...) }
@@ -198,40 +148,21 @@ func endedKey(r *Record) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(r.day())), jobKey(r.Key)...)
 }
 
-func endedValue(r *Record) []byte {
-	if r.Number == 0 {
-		return []byte{}
-	}
-	return binary.AppendUvarint(nil, uint64(r.Number))
-}
-
 func placeKey(place uint64) []byte { return binary.BigEndian.AppendUint64(nil, place) }
-
-func (c *change) putAll(records []Record) error {
-	for _, r := range records {
-		if err := c.put(r); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // put keeps a record, unless it has one as good. The totals of a sealed day may have it already.
 func (c *change) put(r Record) error {
 	key := jobKey(r.Key)
 	var old *storedRecord
-	if err := get(c.jobs, key, &old); err != nil {
+	if err := decode(c.jobs.Get(key), &old); err != nil {
 		return err
 	}
 	if r.day() <= c.Sealed || old != nil && !r.better(&old.Record) {
 		return nil
 	}
 	if old == nil && c.Bytes > c.maxBytes && r.day() == c.oldestDay() {
-		c.refused = append(c.refused, r.Ended)
+		c.refused++
 		return nil
-	}
-	if err := c.countJob(key, &r); err != nil { // before the removal, since a cursor cannot go back over an emptied page
-		return err
 	}
 	if old != nil {
 		if err := errors.Join(c.count(&old.Record, -1), c.remove(old)); err != nil {
@@ -239,15 +170,9 @@ func (c *change) put(r Record) error {
 		}
 	}
 	place, err := c.publish('j', key)
-	return errors.Join(err, c.store(&storedRecord{Place: place, Record: r}), c.ended.Put(endedKey(&r), endedValue(&r)), c.count(&r, 1))
-}
-
-// store leaves the totals as they are.
-func (c *change) store(stored *storedRecord) error {
-	key := jobKey(stored.Record.Key)
-	value := withChecksum(key, encode(stored))
-	c.Bytes += len(value) - len(c.jobs.Get(key))
-	return c.jobs.Put(key, value)
+	value := encode(storedRecord{Place: place, Record: r})
+	c.Bytes += len(value)
+	return errors.Join(err, c.jobs.Put(key, value), c.ended.Put(endedKey(&r), []byte{}), c.count(&r, 1))
 }
 
 // remove leaves the totals as they are.
@@ -305,7 +230,7 @@ func (c *change) seal(last Day) error {
 	}
 	for _, key := range keys {
 		var stored storedRecord
-		if err := errors.Join(get(c.jobs, key, &stored), c.remove(&stored)); err != nil {
+		if err := errors.Join(decode(c.jobs.Get(key), &stored), c.remove(&stored)); err != nil {
 			return err
 		}
 	}
@@ -319,7 +244,7 @@ func (a *archive) records(id string, most int) (records []Record, _ error) {
 		cursor.Seek(jobKey(Key{id, -1})) // past them all
 		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < most; key, value = cursor.Prev() {
 			var stored storedRecord
-			if err := decodeValue(key, value, &stored); err != nil {
+			if err := decode(value, &stored); err != nil {
 				return err
 			}
 			records = append(records, stored.Record)
@@ -329,21 +254,20 @@ func (a *archive) records(id string, most int) (records []Record, _ error) {
 	return records, err
 }
 
-// save takes all the ended jobs that the archive lacks, and nil for no book. It returns how many there was no room for.
+// save takes nil for no book, and returns how many records there was no room for.
 func (a *archive) save(records []Record, book [][]byte) (refused int, _ error) {
-	var followed int64
-	a.locked(func() { followed = a.followed })
 	err := a.update(func(c *change) error {
-		err := c.putAll(records)
-		c.Written, refused = followed, len(c.refused)
-		if err != nil || book == nil {
-			return err
+		for _, r := range records {
+			if err := c.put(r); err != nil {
+				return err
+			}
+		}
+		refused = c.refused
+		if book == nil {
+			return nil
 		}
 		return putBook(c.meta.Tx(), book)
 	})
-	if err == nil {
-		a.locked(func() { a.written = followed })
-	}
 	return refused, err
 }
 
@@ -355,8 +279,7 @@ func putBook(tx *bbolt.Tx, pieces [][]byte) error {
 	}
 	bucket.FillPercent = 1
 	for i, piece := range pieces {
-		key := placeKey(uint64(i))
-		if err := bucket.Put(key, withChecksum(key, piece)); err != nil {
+		if err := bucket.Put(placeKey(uint64(i)), piece); err != nil {
 			return err
 		}
 	}
@@ -373,11 +296,11 @@ func (a *archive) book() (*Book, error) {
 		}
 		return bucket.ForEach(func(place, piece []byte) error {
 			if bytes.Equal(place, placeKey(0)) {
-				return decodeValue(place, piece, book)
+				return decode(piece, book)
 			}
 			r := new(run)
 			book.Runs = append(book.Runs, r)
-			return decodeValue(place, piece, r)
+			return decode(piece, r)
 		})
 	})
 	return book.index(), err

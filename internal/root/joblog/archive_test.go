@@ -21,7 +21,6 @@ func must[T any](v T, err error) T {
 func newKeeper(tb testing.TB) (*Keeper, *archive) {
 	k := Open(tb.TempDir(), slog.New(slog.DiscardHandler))
 	k.file.archive.db.NoSync = true
-	k.Begin()
 	tb.Cleanup(func() { k.Close() })
 	return k, k.file.archive
 }
@@ -80,7 +79,11 @@ func TestJobsAreKeptForAMonthAndTotalsForThirteen(t *testing.T) {
 	}
 	must(a.save([]Record{ended("100", 100, "ana", 5)}, nil)) // a late copy of a job that its day's totals have
 	fresh, _ := newKeeper(t)
+	before := fresh.Copying(3)
 	must(0, fresh.Copy(1, old.Feed))
+	if !before || fresh.Copying(3) || !fresh.Copying(5) {
+		t.Error("a root should be copying until it has read a majority's records")
+	}
 	for _, k := range []*Keeper{old, fresh} {
 		if got := must(k.Usage(ByUser, 0, days)); got.Names["ana"] != (Sums{Jobs: totalDays, Joules: totalDays}) || got.Oldest != 21 {
 			t.Errorf("%+v", got)

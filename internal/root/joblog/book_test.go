@@ -2,10 +2,9 @@ package joblog
 
 import (
 	"fmt"
+	"math"
 	"reflect"
-	"slices"
 	"testing"
-	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -56,161 +55,48 @@ func (d *desk) tellAt(at int64, tallies ...wire.Tally) {
 	d.tell(tallies...)
 }
 
-// counted returns a node's tally of some time in which it has always drawn the same.
-func counted(job uint32, node string, from, through int64, watts uint64) wire.Tally {
-	millis := uint64(through - from)
-	return wire.Tally{Node: node, Job: job, ID: 1, Seq: uint64(through), Dated: true, Through: through, Millis: millis, Joules: millis * watts / 1000, Peak: power.Watts(watts)}
+// closed returns a tally that is sent as it closes, from a node that has always drawn the same.
+func closed(job, id uint32, millis uint64, watts uint32) wire.Tally {
+	steady := wire.Recent{{Millis: 60_000, Watts: watts}}
+	return wire.Tally{Job: job, ID: id, Age: millis, Millis: millis, Joules: millis * uint64(watts) / 1000, Edges: &wire.Edges{Opening: steady, Closing: steady}}
 }
 
-func closed(t wire.Tally) wire.Tally {
-	t.Closed = true
-	return t
-}
-
-// wantStays compares what the leader would tell nodes at a time.
-func (d *desk) wantStays(t *testing.T, at int64, want ...wire.NodeStay) {
-	t.Helper()
-	d.now = at
-	for i, s := range want {
-		if s.Until == 0 && !s.Void {
-			want[i].Known = at
-		}
-	}
-	if got := d.Stays(at); !slices.Equal(got, want) {
-		t.Errorf("at %d ms it tells %+v, want %+v", at, got, want)
-	}
-}
-
-func stayOf(node string, job uint32, from, until int64) wire.NodeStay {
-	return wire.NodeStay{Node: node, Stay: wire.Stay{Job: job, From: from, Until: until}}
-}
-
-func TestTalliesCountOnceInAnyOrderAndWheneverTheyCome(t *testing.T) {
+func TestTalliesCountOnceInAnyOrderAndAreFittedToTheNotices(t *testing.T) {
 	d := newDesk()
 	tag := d.tag()
 	d.end(11_000)
-	d.tellAt(11_000, closed(counted(tag, "n1", 1000, 11_000, 2000)), counted(tag, "n1", 1000, 4000, 3000))
-	if got := d.Ended(d.now + 2*linger); len(got) != 1 || got[0].Sums.Gap != 10_000 {
-		t.Errorf("while a node is cut off: %+v", got)
-	}
-	late := closed(counted(tag, "n2", 1000, 11_000, 3000))
-	d.tellAt(d.now+2*linger, late, late)
-	if got := d.record(); got.Sums.Gap != 0 || got.Measured != 20_000 || got.Sums.Joules != 50_000 {
+	lateStart, lateEnd := closed(tag, 1, 6000, 3000), closed(tag, 2, 13_000, 3000)
+	lateStart.Edges.Opening = wire.Recent{{Millis: 3000, Watts: 1000}, {Millis: 5000, Watts: 2000}} // it was cut off, and fell to its floor
+	lateEnd.Edges.Closing = wire.Recent{{Millis: 2000, Watts: 3500}, {Millis: 1000, Watts: 2000}, {Millis: 9000, Watts: 3000}}
+	d.tellAt(11_000, lateStart, wire.Tally{Job: tag, ID: 1, Age: 3000, Millis: 3000, Joules: 9000})
+	d.tellAt(14_000, lateEnd, lateEnd)
+	if got := d.record(); got.Sums.Gap != 0 || got.Measured != 20_000 || got.Sums.Joules != (2000+3000+18_000)+30_000 {
 		t.Errorf("%+v", got)
 	}
-	if first, again := d.Ended(d.now), d.Ended(d.now+1); len(first) != 1 || len(again) != 0 || len(d.Runs) != 0 {
+	if first, again := d.Ended(d.now), d.Ended(d.now+linger+1); len(first) != 1 || len(again) != 0 || len(d.Runs) != 0 {
 		t.Errorf("archived %v, then %v, and kept %v", first, again, d.Runs)
-	}
-}
-
-func TestANodeIsToldOfItsStayUntilItAnswers(t *testing.T) {
-	d := newDesk()
-	tag := d.tag()
-	d.wantStays(t, 5000, stayOf("n1", tag, 1000, 0), stayOf("n2", tag, 1000, 0))
-	d.tell(counted(tag, "n1", 1000, 5000, 2000))
-	d.wantStays(t, 5100)
-	d.wantStays(t, 5000+askGap, stayOf("n2", tag, 1000, 0))
-	d.wantStays(t, 5001+tallyAge, stayOf("n1", tag, 1000, 0), stayOf("n2", tag, 1000, 0)) // its agent may have restarted
-	d.end(12_000)
-	d.wantStays(t, 12_000, stayOf("n1", tag, 1000, 12_000), stayOf("n2", tag, 1000, 12_000))
-	d.tell(closed(counted(tag, "n1", 1000, 12_000, 2000)), counted(tag, "n2", 1000, 12_000, 2000))
-	d.wantStays(t, 12_000+askGap, stayOf("n2", tag, 1000, 12_000))
-}
-
-func TestANodeIsToldOfTheEndThatItMissedWithItsNextJob(t *testing.T) {
-	d := newDesk()
-	first := d.tag()
-	d.end(11_000)
-	d.Stays(11_000)
-	d.now = 11_100
-	d.ask(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n2"})
-	d.wantStays(t, 11_100, stayOf("n2", first, 1000, 11_000), stayOf("n2", d.tag(), 11_100, 0))
-}
-
-func TestANodeThatCountsForAnUnknownJobIsToldToStop(t *testing.T) {
-	d := newDesk()
-	tag := d.tag()
-	d.tellAt(5000, counted(tag, "n1", 1000, 5000, 1), counted(tag, "n2", 1000, 5000, 1), counted(tag+1, "n2", 0, 5000, 1))
-	d.wantStays(t, 5000, wire.NodeStay{Node: "n2", Stay: wire.Stay{Job: tag + 1, Void: true}})
-}
-
-func TestATallyThatRanPastTheEndBringsNoEnergyOfTheNextJob(t *testing.T) {
-	d := newDesk()
-	overran := counted(d.tag(), "n1", 1000, 13_000, 1200)
-	overran.Joules, overran.Peak = 10*1200+2*3000, 3000
-	d.tellAt(13_000, overran)
-	d.end(11_000)
-	if got := d.record(); got.Sums.Joules != 12_000 || got.Measured > 10_000 {
-		t.Errorf("%+v", got)
-	}
-}
-
-func TestTwoMachinesUnderOneNameMakeNoRecordLongerThanItsRun(t *testing.T) {
-	d := newDesk()
-	first, twin := counted(d.tag(), "n1", 1000, 8000, 2000), closed(counted(d.tag(), "n1", 1000, 11_000, 2000))
-	twin.ID++
-	d.end(11_000)
-	d.tell(first, twin)
-	if got := d.record(); got.Measured != 10_000 || got.Sums.Joules != 20_000 {
-		t.Errorf("%+v", got)
 	}
 }
 
 func TestARestartedAgentLeavesAGapAndLosesNoEarlierEnergy(t *testing.T) {
 	d := newDesk()
 	tag := d.tag()
-	d.tellAt(5000, counted(tag, "n1", 1000, 5000, 1000))
+	d.tellAt(5000, wire.Tally{Job: tag, ID: 1, Age: 4000, Millis: 4000, Joules: 4000})
 	_, a := newKeeper(t)
 	must(a.save(nil, d.pieces()))
 	d.Book = must(a.book()) // and so does the root
 	d.end(11_000)
-	restarted := closed(counted(tag, "n1", 8000, 11_000, 1000))
-	restarted.ID++
-	d.tell(restarted, closed(counted(tag, "n2", 1000, 11_000, 1000)))
+	restarted := closed(tag, 9, 3000, 1000)
+	restarted.Edges.Opening = wire.Recent{}
+	d.tell(restarted, closed(tag, 2, 10_000, 1000))
 	if got := d.record(); got.Sums.Joules != 17_000 || got.Sums.Gap != 3000 || got.Mean() != 2000 {
 		t.Errorf("%+v", got)
 	}
 }
 
-// The run is as a root of the last release saved it, with a tally of 4 s from each of its nodes.
-func TestAJobThatRunsThroughAnUpgradeKeepsItsEnergy(t *testing.T) {
-	d := newDesk()
-	tag := d.tag()
-	saved := func(id uint32) []any {
-		tally := map[string]any{"Job": tag, "ID": id, "Age": 4000, "Millis": 4000, "Joules": 4000, "Edges": nil}
-		return []any{tally, 5000, []int{2000, 1000}, []int{5000, 4000}, 1000}
-	}
-	old := map[any]any{1: "7", 2: 1000, 7: 2, "Tags": []uint32{tag}, "Size": 2, "Resized": 1000, "Tallies": map[uint32]any{1: saved(1), 2: saved(2)}}
-	_, a := newKeeper(t)
-	must(a.save(nil, [][]byte{d.pieces()[0], encode(old)}))
-	d.Book = must(a.book())
-	d.follower.Forget()
-	d.follow()
-	d.tellAt(9000, wire.Tally{Job: tag, ID: 1, Seq: 8000, Millis: 8000, Joules: 8000}) // its agent is not yet upgraded
-	d.end(11_000)
-	d.tell(closed(counted(tag, "n2", 6000, 11_000, 1000)))
-	if got := d.record(); got.Sums.Joules != 17_000 || got.Sums.Gap != 3000 || got.Withheld.Known {
-		t.Errorf("%+v", got)
-	}
-}
-
-func TestARecordThatHasBeenReadIsOnDisk(t *testing.T) {
-	d := newDesk()
-	tag := d.tag()
-	d.end(dayMillis)
-	d.tell(closed(counted(tag, "n1", 1000, dayMillis, 1000)), closed(counted(tag, "n2", 1000, dayMillis, 1000)))
-	k, a := newKeeper(t)
-	k.book, k.Now = d.Book, func() time.Time { return time.UnixMilli(d.now) }
-	if read, stored := must(k.Job(t.Context(), "7")), must(a.records("7", 1)); len(stored) != 1 || stored[0].Sums != read[0].Sums {
-		t.Errorf("read %+v, and stored %+v", read, stored)
-	}
-}
-
 func TestARunningJobShowsEvenAShortGap(t *testing.T) {
 	d := newDesk()
-	paused := counted(d.tag(), "n1", 1000, 6000, 1)
-	paused.Millis -= 1500
-	d.tellAt(6000, paused, counted(d.tag(), "n2", 1000, 5900, 1))
+	d.tellAt(6000, wire.Tally{Job: d.tag(), ID: 1, Age: 5000, Millis: 3500, Missed: 1500}, wire.Tally{Job: d.tag(), ID: 2, Age: 4900, Millis: 4900})
 	if got := d.record().Sums.Gap; got != 1500 {
 		t.Errorf("the gap is %d ms", got)
 	}
@@ -218,22 +104,12 @@ func TestARunningJobShowsEvenAShortGap(t *testing.T) {
 
 func TestAJobThatChangesStaysOneRun(t *testing.T) {
 	d := newDesk()
-	first := d.tag()
-	d.now = 2000
+	d.tellAt(2000, closed(d.tag(), 1, 1000, 10))
 	d.ask(state.Request{Kind: state.SetJobPriority, Name: "7", Priority: power.High})
 	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n[1-3]"}}})
-	second := d.tag()
-	d.now = 9000
-	d.ask(state.Request{Kind: state.RemoveNodes, Nodes: "n2"})
-	released := state.Progress{Fence: d.state.Enclaves[0].Fence, Step: wire.Step{Node: "n2", Released: d.state.Node("n2").Leaving}}
-	d.state.Apply(d.state.Revision+1, state.Command{Update: &state.Update{Progress: []state.Progress{released}}})
-	d.now = 9900 // as on a root that applies it late
-	d.follow()
+	d.tellAt(4000, closed(d.tag(), 2, 1000, 10))
 	d.end(10_000)
-	d.wantStays(t, 10_000, stayOf("n1", first, 1000, 2000), stayOf("n1", second, 2000, 10_000),
-		stayOf("n2", first, 1000, 2000), stayOf("n2", second, 2000, 9000), stayOf("n3", second, 2000, 10_000))
-	d.tell(closed(counted(first, "n1", 1000, 2000, 10)), closed(counted(second, "n2", 3000, 4000, 10)))
-	if got := d.Records(d.now, "7"); len(got) != 1 || got[0].Sums != (Sums{Jobs: 1, Joules: 20, Had: 25_000, Gap: 23_000}) || got[0].Priority != power.High {
+	if got := d.Records(d.now, "7"); len(got) != 1 || got[0].Sums != (Sums{Jobs: 1, Joules: 20, Had: 26_000, Gap: 24_000}) || got[0].Priority != power.High {
 		t.Errorf("%+v", got)
 	}
 }
@@ -246,47 +122,6 @@ func TestARootThatMissesAnEndSaysSo(t *testing.T) {
 	guessed := d.record()
 	if seen := (Record{Ended: 5000}); !guessed.EndGuessed || guessed.Ended != 1000 || !seen.better(&guessed) {
 		t.Errorf("%+v", guessed)
-	}
-}
-
-func TestARootThatMissesAChangeOfNodesBillsNoneThatItMayHaveLost(t *testing.T) {
-	d := newDesk()
-	first := d.tag()
-	d.now = 3000
-	d.ask(state.Request{Kind: state.StartJob, Name: "8", Nodes: "n9"})
-	for _, missed := range []state.Request{
-		{Kind: state.ReconcileJobs, At: 5000, Jobs: []state.ListedJob{{Name: "7", Nodes: "n3"}}},
-		{Kind: state.SetCap, At: 9000, Watts: 190_000},
-	} {
-		d.state.Apply(d.state.Revision+1, state.Command{Request: &missed})
-	}
-	d.state, d.now = must(state.Restore(d.state.Snapshot())), 10_000
-	d.follow()
-	d.wantStays(t, 10_000, stayOf("n1", first, 1000, 3000), stayOf("n2", first, 1000, 3000), stayOf("n3", d.tag(), 9000, 0))
-}
-
-func TestAGuessedEndIsNotTheTimeOfARestart(t *testing.T) {
-	d := newDesk()
-	d.state, d.now = must(state.Restore(d.state.Snapshot())), 50_000
-	d.follow()
-	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.EndJob, Name: "7", At: 2000}})
-	d.state = must(state.Restore(d.state.Snapshot()))
-	d.follow()
-	if got := d.record(); !got.EndGuessed || got.Ended > 2000 {
-		t.Errorf("%+v", got)
-	}
-}
-
-func TestAnEndThatIsSavedAfterALaterChangeKeepsItsDate(t *testing.T) {
-	d := newDesk()
-	first := d.tag()
-	d.now = 5000
-	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n1"}}})
-	second := d.tag()
-	d.end(3000)
-	d.wantStays(t, 6000, stayOf("n1", first, 1000, 3000), stayOf("n1", second, 5000, 5000), stayOf("n2", first, 1000, 3000))
-	if got := d.record(); got.Ended != 3000 || got.Sums.Had != 4000 {
-		t.Errorf("%+v", got)
 	}
 }
 
@@ -305,7 +140,7 @@ func TestTimeUnderANamedLimitIsBlamedOnIt(t *testing.T) {
 	d := newDesk()
 	throttled := func(at int64, millis uint64) {
 		d.now = at
-		d.tell(wire.Tally{Node: "n1", Job: d.tag(), Dated: true, Seq: uint64(at), Through: at, Millis: uint64(at - 1000), Throttled: [wire.Causes]uint64{wire.ByCap: millis, wire.ByCircuit: 7}})
+		d.tell(wire.Tally{Job: d.tag(), ID: 1, Millis: uint64(at), Throttled: [wire.Causes]uint64{wire.ByCap: millis, wire.ByCircuit: 7}})
 	}
 	throttled(5000, 1000)
 	d.Apply(6000, Changes{ceiling: ceiling{100_000, "dr"}})
@@ -318,33 +153,76 @@ func TestTimeUnderANamedLimitIsBlamedOnIt(t *testing.T) {
 	}
 }
 
-func TestARecordIsTheSameOnARootWithAWrongClockOrOneThatRestarted(t *testing.T) {
-	recordOf := func(ahead int64) Record {
-		d := newDesk()
-		tag := d.tag()
-		d.end(11_000)
-		d.Runs[0].Opened, d.Runs[0].Closed = 1000+ahead, 11_000+ahead
-		d.tellAt(11_000+ahead, closed(counted(tag, "n1", 1000, 11_000, 2000)))
-		return d.record()
+func TestANodesClockThatDriftsChangesNoEnergy(t *testing.T) {
+	const week = 7 * dayMillis
+	d := newDesk()
+	tag := d.tag()
+	d.tellAt(2000, wire.Tally{Job: tag, ID: 1, Age: 950, Millis: 950}, wire.Tally{Job: tag, ID: 2, Age: 1000, Millis: 1000})
+	d.end(1000 + week)
+	d.tell(closed(tag, 1, week*95/100, 3000), closed(tag, 2, week+90_000, 3000))
+	if got := d.record().Sums; got.Gap != 0 || math.Abs(float64(got.Joules-2*3*week)) > 10 {
+		t.Errorf("%+v", got)
 	}
-	for _, ahead := range []int64{-500, 3000, dayMillis} {
-		if right, other := recordOf(0), recordOf(ahead); !reflect.DeepEqual(right, other) || other.better(&right) {
-			t.Errorf("with a clock %d ms ahead, %+v is not %+v", ahead, other, right)
+}
+
+func TestATallyThatWasHeldUpIsDatedByItsRepeat(t *testing.T) {
+	d := newDesk()
+	tally := closed(d.tag(), 1, 10_000, 3000)
+	tally.Edges.Opening[0].Watts = 1200
+	d.end(11_000)
+	d.tellAt(15_000, tally)
+	tally.Age += 5000
+	d.tellAt(16_000, tally)
+	if got := d.record(); got.Measured != 10_000 || got.Sums.Joules != 30_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
+// A root that starts near a job's end sees the node's clock for a second, in which a short delay looks like drift.
+func TestADelayThatLooksLikeDriftAddsNoEnergyOfTheJobBefore(t *testing.T) {
+	for _, delay := range []int64{0, 30, 70} {
+		d := newDesk()
+		tally := closed(d.tag(), 1, 14_000, 1200)
+		tally.Edges.Opening[0].Watts = 2700
+		d.tellAt(14_000+delay, wire.Tally{Job: d.tag(), ID: 1, Age: 13_000, Millis: 13_000, Joules: 15_600})
+		d.end(15_000)
+		d.tell(tally)
+		got := d.record()
+		drawn := 1.2 * float64(got.Measured)
+		if math.Abs(float64(got.Sums.Joules)-drawn) > drawn/100 || got.Measured < 13_200 {
+			t.Errorf("after a delay of %d ms: %+v", delay, got)
 		}
 	}
 }
 
-func TestATallyThatWasCountedAgainReplacesTheRecordWhetherHigherOrLower(t *testing.T) {
-	for _, watts := range []uint64{1000, 3000} {
+func TestASharedNodesEnergyCountsForOneJob(t *testing.T) {
+	d := newDesk()
+	d.ask(state.Request{Kind: state.StartJob, Name: "urgent", Nodes: "n1", Priority: power.High})
+	tally := closed(d.tag(), 1, 4000, 3000)
+	tally.Previous = wire.JobTag(d.state.Job("urgent").Key())
+	d.now = 6000
+	d.ask(state.Request{Kind: state.EndJob, Name: "urgent"})
+	d.end(11_000)
+	d.tell(tally)
+	if got := d.record(); got.Measured != 5000 || got.Sums.Joules != 15_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestARootWithAWrongClockLosesToOneWithARightOne(t *testing.T) {
+	recordOf := func(ahead int64) Record {
 		d := newDesk()
-		first, again := closed(counted(d.tag(), "n1", 1000, 11_000, 2000)), closed(counted(d.tag(), "n1", 1000, 11_000, watts))
-		again.Seq++
+		d.Runs[0].Opened += ahead
+		tally := closed(d.tag(), 1, 10_000, 2000)
+		tally.Edges.Opening[0].Watts = 3000
 		d.end(11_000)
-		d.tell(first)
-		before := d.record()
-		d.tell(again, first)
-		if got := Best(before, d.record()).Sums.Joules; got != 10*int64(watts) {
-			t.Errorf("at %d W the record has %d J", watts, got)
+		d.Runs[0].Closed += ahead
+		d.tellAt(11_000+ahead, tally)
+		return d.record()
+	}
+	for _, ahead := range []int64{-500, 3000, dayMillis} {
+		if right, wrong := recordOf(0), recordOf(ahead); !right.better(&wrong) || wrong.better(&right) {
+			t.Errorf("with a clock %d ms ahead, %+v is no worse than %+v", ahead, wrong, right)
 		}
 	}
 }
@@ -357,7 +235,7 @@ func TestAFloodOfJobsLingersLessAndLosesNoRecord(t *testing.T) {
 		d.now++
 		d.ask(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n[1-64]"})
 		for id := range uint32(64) {
-			d.tell(counted(d.tag(), fmt.Sprint("n", id+1), 0, 1, 1))
+			d.tell(wire.Tally{Job: d.tag(), ID: id, Millis: 1})
 		}
 		if i%100 == 0 {
 			archived += len(d.Ended(d.now))
@@ -375,23 +253,13 @@ func TestRunningJobsTakeOnlySoManySpareTallies(t *testing.T) {
 		name := fmt.Sprint("job", i)
 		d.Apply(d.now, Changes{jobs: []changedJob{{&state.Job{Name: name, Started: uint64(i + 1)}, 64, func() string { return "n[1-64]" }}}})
 		for id := range uint32(64 * talliesPerNode) {
-			d.tell(wire.Tally{Node: fmt.Sprint("n", id%64+1), Job: d.Runs[i+1].Tags[0], ID: id, Seq: 1, Dated: true})
+			d.tell(wire.Tally{Job: d.Runs[i+1].Tags[0], ID: id, Millis: 1})
 		}
 		d.Ended(d.now)
 	}
 	last := d.Runs[len(d.Runs)-1]
-	if _, spare := d.countTallies(); spare > maxSpare+64*talliesPerNode || last.tallies() != 64 {
-		t.Errorf("%d tallies are spare, and the last job has %d", spare, last.tallies())
-	}
-}
-
-func TestAStartThatTakesANodeFromAnOldJobListsNoNodesOfThat(t *testing.T) {
-	d := newDesk()
-	for i := range state.MaxJobsPerNode {
-		d.ask(state.Request{Kind: state.StartJob, Name: fmt.Sprint("guest", i), Nodes: "n2"})
-	}
-	if has, placings := d.state.Job("7").Size(), d.Runs[0].Placings; has != 1 || len(placings) != 1 || placings[0].Size != 2 {
-		t.Errorf("the job has %d nodes, and the book %+v", has, placings)
+	if _, spare := d.countTallies(); spare > maxSpare+64*talliesPerNode || len(last.Tallies) != 64 {
+		t.Errorf("%d tallies are spare, and the last job has %d", spare, len(last.Tallies))
 	}
 }
 
@@ -400,19 +268,5 @@ func TestAStartOnSharedNodesTellsTheBookOfNoOtherJob(t *testing.T) {
 	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.StartJob, Name: "8", Nodes: "n[1-2]"}})
 	if changes, _ := d.follower.Follow(d.state); len(changes.jobs) != 1 {
 		t.Errorf("%d jobs changed", len(changes.jobs))
-	}
-}
-
-func TestANodeWhoseTallyOpensAgainIsCountedAsClosedOnce(t *testing.T) {
-	d := newDesk()
-	tag := d.tag()
-	d.end(11_000)
-	for seq, isClosed := range []bool{true, false, true} {
-		tally := counted(tag, "n1", 1000, 11_000, 2000)
-		tally.Seq, tally.Closed = uint64(1+seq), isClosed
-		d.tell(tally)
-	}
-	if !d.Runs[0].lacksTallies() {
-		t.Error("it no longer waits for n2")
 	}
 }

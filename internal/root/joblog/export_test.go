@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 )
 
 func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
@@ -30,16 +29,16 @@ func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 		batches = append(batches, data)
 	}
 	whole := slices.Concat(batches...)
-	if runs := must(CheckExported(bytes.NewReader(whole))).Runs; runs != JobDays*perDay || len(batches) < 2 {
+	if runs := must(CountExported(bytes.NewReader(whole))); runs != JobDays*perDay || len(batches) < 2 {
 		t.Fatalf("%d batches have %d runs", len(batches), runs)
 	}
-	if _, err := CheckExported(bytes.NewReader(batches[0])); err == nil {
+	if _, err := CountExported(bytes.NewReader(batches[0])); err == nil {
 		t.Error("the first batch passes for a whole export")
 	}
 
 	restored, _ := newKeeper(t)
 	for range 2 { // a restore may be done again
-		must(0, restored.Import(bytes.NewReader(whole), time.Now()))
+		must(0, restored.Import(bytes.NewReader(whole)))
 		if got, want := must(restored.Usage(ByUser, 0, days)), must(old.Usage(ByUser, 0, days)); !reflect.DeepEqual(got, want) {
 			t.Errorf("the usage is %+v, and was %+v", got, want)
 		}

@@ -1,8 +1,6 @@
 package joblog
 
 import (
-	"cmp"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -26,9 +24,6 @@ type batch struct {
 	More    bool
 	Records []Record
 	Totals  []sealedTotals
-	Lost    Lost          // what the whole feed lacks
-	Behind  bool          `cbor:",omitempty"` // its root is out of touch with the log, so it must be read again
-	Tallies []handedTally `cbor:",omitempty"`
 }
 
 type sealedTotals struct {
@@ -45,6 +40,11 @@ func (c *change) publish(kind byte, key []byte) (place uint64, err error) {
 	return place, c.feed.Put(placeKey(place), append([]byte{kind}, key...))
 }
 
+func readHead(tx *bbolt.Tx) (h head, _ error) {
+	err := decode(tx.Bucket(metaBucket).Get(headKey), &h)
+	return h, err
+}
+
 // cursor returns how far another root's feed has been copied.
 func (a *archive) cursor(root int) (cursor Cursor, _ error) {
 	err := a.db.View(func(tx *bbolt.Tx) error {
@@ -57,7 +57,6 @@ func (a *archive) cursor(root int) (cursor Cursor, _ error) {
 
 // read returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
 func (a *archive) read(after Cursor) (b batch, _ error) {
-	b.Lost, _ = a.state() // first, so that all which has shortened it is in the feed
 	err := a.db.View(func(tx *bbolt.Tx) error {
 		h, err := readHead(tx)
 		feed := tx.Bucket(feedBucket)
@@ -80,22 +79,18 @@ func (a *archive) read(after Cursor) (b batch, _ error) {
 	return b, err
 }
 
-func (b *batch) add(tx *bbolt.Tx, kind byte, key []byte) (size int, err error) {
-	var value []byte
+func (b *batch) add(tx *bbolt.Tx, kind byte, key []byte) (size int, _ error) {
 	if kind == 'j' {
 		var stored storedRecord
-		value = tx.Bucket(jobsBucket).Get(key)
-		err = decodeValue(key, value, &stored)
+		value := tx.Bucket(jobsBucket).Get(key)
+		err := decode(value, &stored)
 		b.Records = append(b.Records, stored.Record)
-	} else {
-		var stored storedTotals
-		value = tx.Bucket(totalsBucket).Get(key)
-		err = decodeValue(key, value, &stored)
-		b.Totals = append(b.Totals, sealedTotals{parseTotalsKey(key), stored.Totals})
+		return len(value), err
 	}
-	if value == nil {
-		err = fmt.Errorf("%w: its feed lists what it does not have", errDamaged)
-	}
+	var stored storedTotals
+	value := tx.Bucket(totalsBucket).Get(key)
+	err := decode(value, &stored)
+	b.Totals = append(b.Totals, sealedTotals{parseTotalsKey(key), stored.Totals})
 	return len(value), err
 }
 
@@ -107,8 +102,10 @@ func (a *archive) copy(root int, b batch) error {
 }
 
 func (b *batch) putInto(c *change) error {
-	if err := c.putAll(b.Records); err != nil {
-		return err
+	for _, r := range b.Records {
+		if err := c.put(r); err != nil {
+			return err
+		}
 	}
 	for _, t := range b.Totals {
 		if err := c.putTotals(t.Key, t.Totals); err != nil {
@@ -118,68 +115,56 @@ func (b *batch) putInto(c *change) error {
 	return nil
 }
 
-// Feed returns what another root lacks, for its Copy. With fresh, that includes the jobs that have only just ended.
-func (k *Keeper) Feed(after Cursor, fresh bool) ([]byte, error) {
-	b, err := use(&k.file, func(a *archive) (batch, error) {
-		until, behind := k.following.tell(&a.coverage, k.file.now())
-		b, err := a.read(after)
-		if err == nil && fresh && !b.More {
-			k.Flush(context.Background())
-			b, err = a.read(after)
-			k.withBook(func(book *Book, now int64) { b.Tallies = book.unrepeated(now) })
-		}
-		if behind {
-			b.Lost, b.Behind = b.Lost.with(until, never), true
-		}
-		if _, written := a.state(); k.failing.Load() {
-			b.Lost = b.Lost.with(written, never)
-		}
-		return b, err
-	})
-	return encode(b), err
+// Feed returns what another root lacks, for its Copy.
+func (k *Keeper) Feed(after Cursor) ([]byte, error) {
+	data, _, err := k.Export(&after)
+	return data, err
 }
 
 // Copy takes in all that is new in another root's archive. fetch gets the result of that one's Feed.
-func (k *Keeper) Copy(root int, fetch func(after Cursor, fresh bool) ([]byte, error)) error {
+func (k *Keeper) Copy(root int, fetch func(Cursor) ([]byte, error)) error {
 	for {
 		began := time.Now()
-		more, err := use(&k.file, func(a *archive) (bool, error) {
-			defer func() { k.copying.Store(a.awaitsOthers(k.Others)) }()
-			return k.copyBatch(a, root, fetch)
-		})
-		if err != nil || !more {
+		var after Cursor
+		err := k.file.use(func(a *archive) (err error) {
+			after, err = a.cursor(root)
 			return err
+		})
+		if err != nil {
+			return err
+		}
+		data, err := fetch(after)
+		if err != nil {
+			k.copied.CompareAndDelete(root, false) // it may never be back
+			return err
+		}
+		var b batch
+		if err := decoder.Unmarshal(data, &b); err != nil {
+			return fmt.Errorf("root %d's records: %w", root, err)
+		}
+		if b.Next != after {
+			err = k.file.use(func(a *archive) error { return a.copy(root, b) })
+		}
+		if err != nil {
+			return err
+		}
+		k.copied.Store(root, !b.More)
+		if !b.More {
+			return nil
 		}
 		time.Sleep(min(time.Since(began), time.Second)) // which leaves the disk and a core to the log
 	}
 }
 
-func (k *Keeper) copyBatch(a *archive, root int, fetch func(Cursor, bool) ([]byte, error)) (more bool, _ error) {
-	after, err := a.cursor(root)
-	if err != nil {
-		return false, err
-	}
-	_, behind := k.following.tell(&a.coverage, k.file.now()) // the book may then lack the jobs that it is handed tallies of
-	var b batch
-	data, err := fetch(after, !a.hasRead(root))
-	if err := cmp.Or(err, decoder.Unmarshal(data, &b)); err != nil {
-		a.note(root, unreachable)
-		return false, fmt.Errorf("root %d's records: %w", root, err)
-	}
-	if len(b.Tallies) > 0 {
-		k.withBook(func(book *Book, now int64) { book.takeHanded(now, b.Tallies) })
-	}
-	if b.Next != after {
-		a.note(root, partRead)
-		if err := a.copy(root, b); err != nil || b.More {
-			return true, err
+// Copying reports whether this root may lack records that others have: it is in the middle of
+// one's feed, or has yet to read enough to make a majority with its own.
+func (k *Keeper) Copying(roots int) bool {
+	read := 0
+	for _, reachedEnd := range k.copied.Range {
+		if !reachedEnd.(bool) {
+			return true
 		}
+		read++
 	}
-	a.fill(b.Lost)
-	if b.Behind || behind {
-		a.note(root, unreachable)
-	} else {
-		a.note(root, wholeRead)
-	}
-	return false, nil
+	return read < roots/2
 }

@@ -4,37 +4,15 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 // maxLimits is how many one job's record names.
 const maxLimits = 8
 
 var codes = [wire.Causes]string{wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: "circuit", wire.ByRamp: "ramp", wire.NoLease: "no_lease"}
-
-// ceiling is what the whole machine is held under.
-type ceiling struct {
-	watts power.Watts
-	// limit is "" for the cap, and the name of a named limit. For anything else it is a Hold's code, a space and any name.
-	limit string
-}
-
-// ceilingOf blames a recovery, or else whichever takes more from the cap, the lowest limit or the loads.
-func ceilingOf(m *state.Machine) ceiling {
-	sc := &m.Schedule
-	switch {
-	case m.HeldOff():
-		return ceiling{0, "hold_off "}
-	case sc.Loaded > m.Cap-m.Gross():
-		largest := slices.MaxFunc(sc.Loads, func(a, b state.Load) int { return cmp.Compare(a.Most(sc.Window), b.Most(sc.Window)) })
-		return ceiling{m.Ceiling(), "load " + largest.Name}
-	}
-	return ceiling{m.Ceiling(), m.BindingLimit()}
-}
 
 // ceilings are those that a new tally may have been counted under, the oldest first. Agents cannot tell one from another.
 type ceilings []datedCeiling
@@ -68,7 +46,7 @@ func (c *ceilings) tightestLimit(now int64) string {
 	return tightest.limit
 }
 
-// blame gives a ceiling's limit some time throttled, which may be no more than one tally adds to the one before.
+// blame gives a named limit some time throttled, which may be no more than one tally adds to the one before.
 func (r *run) blame(limit string, millis int64) {
 	_, known := r.Limits[limit]
 	if limit == "" || millis <= 0 {
@@ -82,15 +60,11 @@ func (r *run) blame(limit string, millis int64) {
 	}
 }
 
-// holds names the limits, loads and circuits among the causes of a job's time throttled.
+// holds names the limits and circuits among the causes of a job's time throttled.
 func (r *run) holds(throttled [wire.Causes]int64) (holds []Hold) {
-	for _, limit := range slices.Sorted(maps.Keys(r.Limits)) {
-		code, name, found := strings.Cut(limit, " ")
-		if !found {
-			code, name = "limit", limit
-		}
-		part := min(r.Limits[limit], throttled[wire.ByCap])
-		holds = append(holds, Hold{Code: code, Name: name, NodeMillis: part})
+	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
+		part := min(r.Limits[name], throttled[wire.ByCap])
+		holds = append(holds, Hold{Code: "limit", Name: name, NodeMillis: part})
 		throttled[wire.ByCap] -= part
 	}
 	holds, throttled[wire.ByCircuit] = append(holds, r.circuitHolds(throttled[wire.ByCircuit])...), 0

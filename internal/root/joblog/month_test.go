@@ -43,7 +43,7 @@ func BenchmarkAMonthOfJobs(b *testing.B) {
 	fillDisks(b, disks, must(strconv.Atoi(string(regexp.MustCompile(`roots: (\d)`).FindSubmatch(text)[1]))))
 
 	var empty, full []float64
-	var shows, usages, searches, exports []time.Duration
+	var shows, usages []time.Duration
 	for range *pairs {
 		empty = append(empty, playLab(b, func(string) {}, scenario))
 		full = append(full, playLab(b, func(cluster string) {
@@ -52,15 +52,12 @@ func BenchmarkAMonthOfJobs(b *testing.B) {
 				shows = append(shows, timeCommand(b, cluster, "ocean-ensemble-member", "job", "show", fmt.Sprint(1_800_000+i*60_000)))
 				if i%3 == 0 {
 					usages = append(usages, timeCommand(b, cluster, "user1999", "usage", "--since", "420d", "--by", "user", "--csv"))
-					searches = append(searches, timeCommand(b, cluster, "no such job", "job", "ended", "--name", "land"))
 				}
 			}
-			exports = append(exports, timeCommand(b, cluster, "user1999", "job", "ended", "--since", "2d", "--csv"))
 		}, scenario, "--disks", disks))
 	}
 	b.Logf("misplaced_pct with empty disks %v, and with full ones %v", empty, full)
 	b.Logf("job show: median %v, slowest %v; usage: median %v, slowest %v", median(shows), slices.Max(shows), median(usages), slices.Max(usages))
-	b.Logf("job ended: median %v for a name that none has, and %v for two days as CSV", median(searches), median(exports))
 	if median(shows) > jobShowBound || median(usages) > usageBound || median(full) > misplacedBound*median(empty) {
 		b.Error("a bound is missed")
 	}
@@ -102,7 +99,7 @@ func fillDisks(b *testing.B, disks string, roots int) {
 	for root := 1; root <= roots; root++ {
 		dir := filepath.Join(disks, fmt.Sprint("root-", root))
 		must(0, os.CopyFS(dir, os.DirFS(first)))
-		a := must(openArchive(filepath.Join(dir, FileName), k.file.now))
+		a := must(openArchive(filepath.Join(dir, FileName)))
 		must(0, a.update(func(c *change) error {
 			c.ID = uint64(root)
 			for other := 1; other <= roots; other++ {

@@ -9,8 +9,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -26,10 +24,9 @@ type Record struct {
 	Key
 	Title    string         `cbor:"3,keyasint,omitempty"`
 	Owner    state.Owner    `cbor:"4,keyasint,omitzero"`
-	Priority power.Priority `cbor:"5,keyasint,omitempty"`  // the last that it had
-	Members  string         `cbor:"6,keyasint"`            // shortened to maxMembers
-	Nodes    int            `cbor:"7,keyasint"`            // the most that it had
-	Number   uint32         `cbor:"16,keyasint,omitempty"` // as in state.Job
+	Priority power.Priority `cbor:"5,keyasint,omitempty"` // the last that it had
+	Members  string         `cbor:"6,keyasint"`           // shortened to maxMembers
+	Nodes    int            `cbor:"7,keyasint"`           // the most that it had
 
 	Ended      int64 `cbor:"8,keyasint,omitempty"` // 0 while it runs
 	EndGuessed bool  `cbor:"9,keyasint,omitempty"` // this root missed the end, and Ended is when it last knew of the job
@@ -39,16 +36,8 @@ type Record struct {
 	Holds    []Hold      `cbor:"12,keyasint,omitempty"` // the longest first
 	Sums     Sums        `cbor:"13,keyasint"`
 
-	Seqs int64 `cbor:"15,keyasint,omitempty"` // the sum of its tallies' Seq
-
-	Withheld Range `cbor:"17,keyasint,omitzero"` // that Sums.Withheld lies in
-}
-
-// Range is the least and the most joules.
-type Range struct {
-	_           struct{} `cbor:",toarray"`
-	Least, Most int64
-	Known       bool // older agents and roots give none
+	// Doubt is how far from their dates this root's clock saw the job's notices, in coarse steps. A wrong clock misplaces the tallies.
+	Doubt int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // Hold is how long one thing throttled a job.
@@ -61,29 +50,12 @@ type Hold struct {
 
 // Sums add up over jobs.
 type Sums struct {
+	_                struct{} `cbor:",toarray"`
 	Jobs             int64
 	Joules, Withheld int64
-	WouldWithhold    int64 // the part of Joules that nodes in shadow drew above their bounds
 
 	// These are node-milliseconds: all that the jobs had, those that nobody measured, and those throttled.
 	Had, Gap, Throttled int64
-}
-
-// MarshalCBOR writes an array. An older root reads only one of six numbers, and no node is in shadow while there is such a root.
-func (s Sums) MarshalCBOR() ([]byte, error) {
-	numbers := []int64{s.Jobs, s.Joules, s.Withheld, s.Had, s.Gap, s.Throttled}
-	if s.WouldWithhold != 0 {
-		numbers = append(numbers, s.WouldWithhold)
-	}
-	return cbor.Marshal(numbers)
-}
-
-// UnmarshalCBOR takes a number that is missing for 0.
-func (s *Sums) UnmarshalCBOR(data []byte) error {
-	var n [7]int64
-	err := cbor.Unmarshal(data, &n)
-	*s = Sums{Jobs: n[0], Joules: n[1], Withheld: n[2], Had: n[3], Gap: n[4], Throttled: n[5], WouldWithhold: n[6]}
-	return err
 }
 
 // add takes a sign of 1 or -1.
@@ -91,7 +63,6 @@ func (s *Sums) add(other Sums, sign int64) {
 	s.Jobs += sign * other.Jobs
 	s.Joules += sign * other.Joules
 	s.Withheld += sign * other.Withheld
-	s.WouldWithhold += sign * other.WouldWithhold
 	s.Had += sign * other.Had
 	s.Gap += sign * other.Gap
 	s.Throttled += sign * other.Throttled
@@ -105,28 +76,15 @@ func (r *Record) Mean() power.Watts {
 	return power.Watts(float64(r.Sums.Joules) * 1000 * float64(r.Nodes) / float64(r.Measured))
 }
 
-// better reports whether r should replace another record of the same run. All roots agree on that. A later end is that of a job
-// which a restore brought back. Two that cover the same time differ only if a node has counted again, on learning who else had it.
+// better reports whether r should replace another record of the same run. All roots agree on that.
 func (r *Record) better(other *Record) bool {
 	if r.EndGuessed != other.EndGuessed {
 		return other.EndGuessed
 	}
-	ended := cmp.Compare(other.Ended, r.Ended)
-	if r.EndGuessed { // a guess is never too late
-		ended = -ended
-	}
 	return cmp.Or(
-		ended, cmp.Compare(r.Measured, other.Measured), cmp.Compare(r.Sums.Had, other.Sums.Had), cmp.Compare(r.Seqs, other.Seqs),
-		cmp.Compare(other.Sums.Joules, r.Sums.Joules), cmp.Compare(r.Peak, other.Peak), cmp.Compare(r.Withheld.Most, other.Withheld.Most),
+		cmp.Compare(other.Sums.Gap, r.Sums.Gap), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Measured, other.Measured), cmp.Compare(r.Peak, other.Peak),
+		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended),
 	) > 0
-}
-
-// Best returns the one of two records of a run that all roots come to keep.
-func Best(a, b Record) Record {
-	if b.better(&a) {
-		return b
-	}
-	return a
 }
 
 // Day counts days in UTC from 1970.

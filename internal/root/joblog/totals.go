@@ -1,7 +1,6 @@
 package joblog
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -31,7 +30,7 @@ type Totals struct {
 
 func (t *Totals) add(name string, sums Sums, sign int64, room int) {
 	named, known := t.Names[name]
-	if !known && len(t.Names) >= room && name != idleName {
+	if !known && len(t.Names) >= room {
 		t.Others.add(sums, sign)
 		return
 	}
@@ -50,7 +49,7 @@ func (t *Totals) sum() Sums {
 // better reports whether t should replace another root's totals of the same day.
 func (t *Totals) better(other *Totals) bool {
 	a, b := t.sum(), other.sum()
-	return cmp.Or(cmp.Compare(a.Had-a.Gap, b.Had-b.Gap), cmp.Compare(a.Had, b.Had), cmp.Compare(a.Jobs, b.Jobs)) > 0
+	return a.Jobs > b.Jobs || a.Jobs == b.Jobs && a.Gap < b.Gap
 }
 
 type totalsKey struct {
@@ -80,12 +79,12 @@ func (c *change) editTotals(key totalsKey) (*storedTotals, error) {
 	}
 	stored := &storedTotals{Totals: Totals{Names: map[string]Sums{}}}
 	c.edited[key] = stored
-	return stored, get(c.totals, key.bytes(), stored)
+	return stored, decode(c.totals.Get(key.bytes()), stored)
 }
 
 func (c *change) writeTotals() error {
 	for key, stored := range c.edited {
-		if err := put(c.totals, key.bytes(), stored); err != nil {
+		if err := c.totals.Put(key.bytes(), encode(stored)); err != nil {
 			return err
 		}
 	}
@@ -168,25 +167,12 @@ const maxRows = 20_000
 // Usage is the totals of a span of days.
 type Usage struct {
 	Totals
-	Idle   Sums // of the nodes that had no job
-	Oldest Day  // that the archive has; 0 if it has none
-	Lost   Lost
+	Oldest Day // that the archive has; 0 if it has none
 }
 
-// Sum returns that of the jobs and the idle nodes.
-func (u *Usage) Sum() Sums {
-	sum := u.sum()
-	sum.add(u.Idle, 1)
-	return sum
-}
-
-func (a *archive) usage(by Grouping, first, last Day, backlog []Record) (Usage, error) {
-	lost, _ := a.state()
-	usage := Usage{Totals: Totals{Names: map[string]Sums{}}, Lost: lost.during(first.Time().UnixMilli(), (last + 1).Time().UnixMilli())}
-	err := a.viewWith(backlog, func(tx *bbolt.Tx) error {
-		if err := tx.Bucket(totalsBucket).ForEach(checkValue); err != nil { // a damaged key would hide its day from the search below
-			return err
-		}
+func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
+	usage := Usage{Totals: Totals{Names: map[string]Sums{}}}
+	err := a.db.View(func(tx *bbolt.Tx) error {
 		cursor := tx.Bucket(totalsBucket).Cursor()
 		oldest, _ := cursor.First()
 		usage.Oldest = parseTotalsKey(oldest).Day
@@ -196,7 +182,7 @@ func (a *archive) usage(by Grouping, first, last Day, backlog []Record) (Usage, 
 				break
 			}
 			clear(day.Names)
-			if err := decodeValue(key, value, &day); err != nil {
+			if err := decode(value, &day); err != nil {
 				return err
 			}
 			usage.Others.add(day.Others, 1)

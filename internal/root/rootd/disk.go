@@ -16,7 +16,6 @@ type disk struct{ *Server }
 
 // Write keeps trying, so to the replica a full disk is one that has stalled.
 func (d disk) Write(w consensus.Write) {
-	d.store.Require(d.root.Format()) // no other write is under way
 	d.work.Go(func() {
 		for failures := 0; d.ctx.Err() == nil; failures++ {
 			err := d.write(w)

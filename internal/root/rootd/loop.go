@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
 )
@@ -36,14 +35,6 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 // post runs f on the loop, unless the root stops first.
 func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, f) }
 
-// divide runs the sharing policy beside the loop, which it therefore cannot delay.
-func (s *Server) divide(d *allocate.Division, done func()) {
-	go func() {
-		d.Run()
-		s.post(done)
-	}()
-}
-
 // network implements consensus.Network.
 type network struct{ *Server }
 
@@ -55,6 +46,8 @@ type receiver struct{ *Server }
 func (r receiver) Receive(m consensus.Message) {
 	r.post(func() { r.filter(m, m.From, false, r.replica.Receive) })
 }
+
+func (r receiver) CalledByOtherVersion(id int) { r.post(func() { r.replica.CalledByOtherVersion(id) }) }
 
 func (r receiver) HungUp(id int) { r.post(func() { r.replica.HungUp(id) }) }
 

@@ -68,7 +68,6 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
 		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true, LongestRead: longestRead,
-		Waits: cmp.Or(c.Waits, new(datagram.Waits)),
 	})
 	if err != nil {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)
@@ -111,25 +110,25 @@ func (s *Server) load() (err error) {
 	if c.AcceptLoss {
 		c.Log.Warn("if most disks are lost, the cluster will go on without their changes; leave out --accept-loss next time")
 	}
-	if c.Backup != nil {
-		if stored, err = s.plantBackup(stored); err != nil {
-			return err
-		}
-	}
 	create, err := s.creation(stored)
 	if err != nil {
 		return err
 	}
 	s.replica, err = consensus.New(consensus.Config{
-		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without, Format: state.Format,
-		Acceptance: consensus.Acceptance{Given: c.AcceptLoss || c.Backup != nil, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry, Wall: s.ownWall,
+		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without, Patient: c.Patient,
+		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry, Wall: s.ownWall,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
 	if err != nil {
 		return err
 	}
-	if err := s.openJobs(create != 0); err != nil {
-		return err
+	s.jobs = joblog.Open(c.DataDir, c.Log)
+	s.jobs.Now = s.Now
+	if c.Records != nil { // before the cluster exists, since only until then can a restore be done again
+		c.Log.Info("restoring the records of jobs")
+		if err := s.jobs.Import(c.Records); err != nil {
+			return fmt.Errorf("the records of jobs cannot be restored: %w", err)
+		}
 	}
 	noteCreated := sync.OnceFunc(func() { close(s.created) })
 	applied := func(current *state.State) {
@@ -139,33 +138,8 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{
-		Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Wall: s.Now, Time: s.replica.Time, SharedFormat: s.replica.SharedFormat,
-		Divide: s.divide,
-	}, s.replica, s.loop)
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Time: s.replica.Time}, s.replica, s.loop)
 	return s.replica.Start(machine{s.root, &s.pulse})
-}
-
-// openJobs restores any records before the cluster exists, since only until then can a restore be done again.
-func (s *Server) openJobs(creating bool) error {
-	c := s.config
-	s.jobs = joblog.Open(c.DataDir, c.Log)
-	s.jobs.Now, s.jobs.Others = s.Now, len(c.Cluster.Roots)-1
-	s.jobs.InTouch(false)
-	switch {
-	case c.Backup != nil || c.AcceptLoss:
-		s.jobs.Recover(c.Taken)
-	case creating:
-		s.jobs.Begin()
-	}
-	if c.Records == nil {
-		return nil
-	}
-	c.Log.Info("restoring the records of jobs")
-	if err := s.jobs.Import(c.Records, c.Taken); err != nil {
-		return fmt.Errorf("the records of jobs cannot be restored: %w", err)
-	}
-	return nil
 }
 
 // openMark returns the mark's stamp, or zero if there is none.

@@ -147,6 +147,29 @@ func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
 	r.await("the roots to say so", func() bool { return strings.Contains(r.log.String(), "stopped half-way") })
 }
 
+// The first release speaks wattlease-root/1.
+func TestRootOfAnotherVersionIsNamed(t *testing.T) {
+	r := newRoots(t, 3, nil)
+	r.start(1)
+	file := r.configs[1].Cluster
+	ca, err := file.CA()
+	check(t, err)
+	certificate, err := file.RootCertificate()
+	check(t, err)
+	conn, err := tls.Dial("tcp", file.Roots[0], &tls.Config{
+		RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/1"}, Certificates: []tls.Certificate{certificate},
+	})
+	check(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "2 %s\n", file.Roots[1])
+	check(t, err)
+	r.await("the mismatch to be named", func() bool {
+		_, err := io.WriteString(conn, "\x00\x00\x00\x05hello")
+		check(t, err)
+		return strings.Contains(r.servers[1].Replicas().Waiting, "roots [2] run another version")
+	})
+}
+
 func TestRootMovesToNewAddress(t *testing.T) {
 	r := startRoots(t, 3, nil)
 	r.setCap(200_000)
@@ -175,11 +198,11 @@ func TestRestore(t *testing.T) {
 		config.DataDir = t.TempDir()
 	}
 
-	r.configs[2].Backup, r.configs[3].Cap = nil, 210_000
+	r.configs[3].Backup = nil
 	r.start(1, 2, 3)
 	r.await("the roots to disagree", func() bool { return strings.Contains(r.servers[1].Replicas().Waiting, "the same") })
 	r.stop(3)
-	r.configs[3].Cap = 200_000
+	r.configs[3].Backup = backup
 	r.start(3)
 	r.expectCap(200_000)
 	r.do(1, func(r *root.Root) {

@@ -52,13 +52,12 @@ type Config struct {
 	DataDir string
 	Mark    string // the file that vouches for DataDir; empty for the one in the cluster directory
 
-	// Create makes a new cluster from the cluster file, once, if every root is empty and has it set.
+	// Create makes a new cluster if every root is empty and has it set. Its first
+	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
 	Create bool
-	// Backup, with Create, is a snapshot to go on from instead. One root with it is enough, if the others are empty.
 	Backup []byte
-	// Records, if set, are those of the jobs in a backup that was Taken at some time. They are added to any that DataDir has.
+	// Records, if set, are a backup's records of jobs. They are added to any that DataDir has.
 	Records io.Reader
-	Taken   time.Time
 
 	// Disposable is for the lab, which makes a new cluster from one directory for
 	// every run. Its creation is not noted there.
@@ -78,9 +77,8 @@ type Config struct {
 	Applied func(*state.State)         // as in root.Config
 	Log     *slog.Logger               // nil for none
 
-	Waits *datagram.Waits // where the lab has the loop's waits counted; nil for the root's own memory
-
 	ClockError time.Duration // tests add this to the wall clock that limits go by
+	Patient    bool          // tests set this; see consensus.Config
 
 	// The lab makes faults with these. All are called on the loop, or while it applies an entry.
 	Clock      clock.Clock // nil for clock.Steady
@@ -172,7 +170,6 @@ func (s *Server) start() error {
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.beat)
 	s.work.Go(func() { s.jobs.Run(s.ctx) })
-	s.work.Go(s.tellStays)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}
@@ -207,9 +204,6 @@ func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) e
 
 // Cluster returns the cluster file that the root was started with.
 func (s *Server) Cluster() *cluster.Config { return s.config.Cluster }
-
-// DataDir returns the root's data directory.
-func (s *Server) DataDir() string { return s.config.DataDir }
 
 // Jobs returns this root's records of jobs.
 func (s *Server) Jobs() *joblog.Keeper { return s.jobs }

@@ -41,7 +41,6 @@ func (s *Server) publish() {
 	old, status := s.watch.status, s.replica.Status() // only this goroutine writes it
 	changed := old.Leader != status.Leader || old.Leading != status.Leading ||
 		!slices.EqualFunc(old.Replicas, status.Replicas, func(a, b consensus.Member) bool { return a.Phase == b.Phase && a.Stalled == b.Stalled })
-	s.jobs.InTouch(status.InTouch)
 	s.watch.Lock()
 	s.watch.status = status
 	if changed {

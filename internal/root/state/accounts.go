@@ -39,16 +39,12 @@ func (s *State) isScheduler(name string) bool {
 	return found && s.Accounts[i].Role == schedulerRole
 }
 
-func (s *State) checkAccounts(kind Kind) *Refusal {
-	if kind == AddToken && len(s.Accounts) >= maxAccounts {
-		return refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)
-	}
-	return nil
-}
-
 func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	if a == nil {
 		return nil, refuse(Invalid, "the request has no account")
+	}
+	if len(s.Accounts) >= maxAccounts && !s.format1 {
+		return nil, refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)
 	}
 	if a.Expired(time.UnixMilli(a.At)) {
 		return nil, refuse(Invalid, "the token would have expired already; name a later time")

@@ -31,9 +31,8 @@ type Announcements struct {
 // Likeness is what most agents say alike.
 type Likeness struct {
 	Sheet   datasheet.Sheet
-	Guard   datasheet.Guard `cbor:",omitzero"` // from format 3
-	Serial  uint64          `cbor:",omitempty"`
-	Version string          `cbor:",omitempty"`
+	Serial  uint64 `cbor:",omitempty"`
+	Version string `cbor:",omitempty"`
 }
 
 type announced struct {
@@ -48,7 +47,7 @@ type announced struct {
 func Group(all []Announcement) (groups []Announcements) {
 	places := map[Likeness]int{}
 	for _, a := range all {
-		likeness := Likeness{a.Hardware.Sheet, a.Hardware.Guard, a.Serial, a.Version}
+		likeness := Likeness{a.Hardware.Sheet, a.Serial, a.Version}
 		place, seen := places[likeness]
 		if !seen {
 			place = len(groups)
@@ -63,7 +62,7 @@ func Group(all []Announcement) (groups []Announcements) {
 func (u *Update) Announcements() (all []Announcement) {
 	for _, g := range u.Heard {
 		for _, m := range g.Machines {
-			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet, Guard: g.Guard}, m.Floor, g.Serial, g.Version})
+			all = append(all, Announcement{m.Node, m.Addr, datasheet.Hardware{ID: m.ID, Sheet: g.Sheet}, m.Floor, g.Serial, g.Version})
 		}
 	}
 	return all
@@ -82,7 +81,7 @@ func (s *State) credibleFloor(name string) power.Watts {
 
 // servable reports whether a manager could serve the hardware that an agent describes.
 func (s *State) servable(a *Announcement) bool {
-	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && s.unleasedDraw(a) <= s.credibleFloor(a.Node)
+	return a.Hardware.ID != 0 && a.Hardware.Check() == nil && a.leastDraw() <= s.credibleFloor(a.Node)
 }
 
 // Speaker says which machine an announcement came from.
@@ -161,9 +160,8 @@ func (s *State) hear(a *Announcement) {
 	// The node has been rebooted or replaced.
 	successor := s.strayFrom(a)
 	successor.FoundIn = n.FoundIn
-	n.Uncapped = max(n.Uncapped, successor.Uncapped)
 	s.handOver(n, successor)
-	s.reserveFoundFloor(n, successor.Floor)
+	s.reserveFoundFloor(n, a.leastDraw())
 }
 
 // describe takes in the word of the node's own machine.
@@ -175,13 +173,11 @@ func (s *State) describe(n *Node, a *Announcement) {
 	hardware := a.Hardware
 	n.Addr, n.Hardware, n.Key, n.Dormant = a.Addr, &hardware, hardware.Key(), 0
 	s.setVersion(n, a.Version)
-	s.noteShadow(n)
 	s.reserveFoundFloor(n, floor)
 	if n.Published < hardware.Min || n.Published > n.Reserved {
 		// Until its own floor has room, it keeps the one that it has. That raises nothing.
 		s.publishFloor(n, min(n.TargetFloor(), a.leastDraw()))
 	}
-	s.reserve(n, max(n.Reserved, n.boot())) // it may reset at any moment, whether or not there is room
 	s.publishIfReserved(n)
 	s.noteMismatch(n)
 	s.touch(n)

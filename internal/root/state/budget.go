@@ -17,51 +17,30 @@ type floorSums struct {
 	reserved power.Watts // the highest that their devices may have
 	needed   power.Watts // what a limit must leave for them: reserved, or asked for if that is more
 	asked    power.Watts // what operators have asked for; strays have none
-	aside    power.Watts // what overdrawn nodes may draw above their reserved floors; see overdraws.go
-
-	// See shadow.go.
-	uncapped power.Watts // what machines in shadow may draw above their reserved floors
-	Census
 }
 
 func (f *floorSums) add(more floorSums) {
-	census := Census{f.Unheard + more.Unheard, f.Shadow + more.Shadow, f.Enforcing + more.Enforcing}
-	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.aside + more.aside, f.uncapped + more.uncapped, census}
+	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked}
 }
 
-func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.aside, -f.uncapped, Census{-f.Unheard, -f.Shadow, -f.Enforcing}}
-}
+func (f floorSums) negated() floorSums { return floorSums{-f.reserved, -f.needed, -f.asked} }
 
 // budget is a limit, the floors under it, and the most that is held above those.
 type budget struct {
 	limit power.Watts
 	floorSums
-	held             power.Watts
-	advisory, lifted bool // see shadow.go
+	held power.Watts
 }
 
-func (s *State) capBudget() budget {
-	return budget{s.Ceiling(), s.floors, s.Held(), s.Standing.Advisory(), s.Lifted()}
-}
+func (s *State) capBudget() budget { return budget{s.Ceiling(), s.floors, s.Held()} }
 
-func (c *Circuit) budget() budget {
-	return budget{c.Limit, c.floors, c.held, c.Standing.Advisory(), c.lifted()}
-}
+func (c *Circuit) budget() budget { return budget{c.Limit, c.floors, c.held} }
 
-// setAside returns what is counted for the machines that no grant holds down.
-func (b budget) setAside() power.Watts {
-	if b.advisory {
-		return b.aside
-	}
-	return b.aside + b.uncapped
-}
-
-// committed returns the most that the nodes may draw.
-func (b budget) committed() power.Watts { return b.reserved + b.setAside() + b.held }
+// committed returns the most that the nodes may be set to.
+func (b budget) committed() power.Watts { return b.reserved + b.held }
 
 // hasRoom reports whether all the floors that were asked for can be reserved now.
-func (b budget) hasRoom() bool { return b.needed+b.setAside()+b.held <= b.limit || b.lifted }
+func (b budget) hasRoom() bool { return b.needed+b.held <= b.limit }
 
 // countFloors adds to the floors of the machine, of a circuit, and of those around that.
 func (s *State) countFloors(innermost *Circuit, change floorSums) {
@@ -72,27 +51,22 @@ func (s *State) countFloors(innermost *Circuit, change floorSums) {
 	s.touchCircuits(innermost)
 }
 
-// room returns what a limit leaves to share out above the floors.
-func (s *State) room(b budget) power.Watts {
+// frozen reports whether nothing may be leased and no floor may rise. A node that was added
+// after a backup may be drawing any of the headroom, and a circuit's limit or the ceiling may have been lower.
+func (s *State) frozen() bool { return s.Recovering || s.CircuitsInDoubt || s.Schedule.InDoubt }
+
+func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 	if s.frozen() {
 		return 0
 	}
-	return max(b.limit-b.needed-b.setAside(), 0)
-}
-
-// headroom returns what may be leased.
-func (s *State) headroom(b budget) power.Watts {
-	if b.lifted && !s.frozen() {
-		return power.Max
-	}
-	return s.room(b)
+	return max(limit-floors.needed, 0)
 }
 
 // lowestLimit returns the lowest limit that a request may set: one that fits all floors,
 // reserved or asked for. Checked against the reserved ones alone, a cap could be saved while a raised floor
 // still waited for room, and the two would never fit. Just after a restore the reserves are guesses, and are left out.
 func (s *State) lowestLimit(floors floorSums) power.Watts {
-	if s.Unconfirmed.Machines {
+	if s.Recovering {
 		return floors.asked
 	}
 	return floors.needed
@@ -100,7 +74,7 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 
 // holds reports whether a limit is in force. None is during a recovery, and then a cap of 0, which nobody has named, is.
 func (s *State) holds(limit power.Watts, b budget) bool {
-	return !s.Unconfirmed.Machines && (limit == 0 || b.committed() <= limit)
+	return !s.Recovering && (limit == 0 || b.committed() <= limit)
 }
 
 // Line is a line of a ledger: an enclave's under the cap, or a part's under a circuit's limit.
@@ -168,8 +142,8 @@ func (s *State) checkGrowth(g growth) *Refusal {
 // is named. That is safe, since a floor is only published once it fits.
 func (s *State) allows(b budget, more power.Watts) bool {
 	fits := b.needed+more <= b.limit
-	harmless := more <= 0 || s.Unconfirmed.Machines || s.CapUnnamed()
-	return fits || harmless
+	harmless := more <= 0 || s.Recovering || s.CapUnnamed()
+	return fits || harmless && !s.format1
 }
 
 // underFloors refuses a named limit, or the cap if name is empty.

@@ -4,10 +4,13 @@ import "wattlease/internal/base/power"
 
 func (s *State) planCap(r *Request) (func(), *Refusal) {
 	limit := r.Watts
-	if limit > s.Feed {
+	if limit > s.Feed && !s.format1 {
 		return nil, aboveFeed(limit, s.Feed)
 	}
-	lowest := max(s.LowestCap(), 1) // 0 stands for a cap that nobody has named
+	lowest := s.LowestCap()
+	if !s.format1 {
+		lowest = max(lowest, 1) // 0 stands for a cap that nobody has named
+	}
 	if limit < lowest {
 		return nil, underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
 	}
@@ -22,8 +25,8 @@ func (s *State) setCap(kind Kind, limit power.Watts) {
 	s.endCapRamp(limit)
 	s.Cap = limit
 	// A backup from before a lowering of the feed would otherwise let the next cap pass the true one.
-	if s.Unconfirmed.Feed && limit != 0 {
-		s.Feed, s.Unconfirmed.Feed = limit, false
+	if s.FeedInDoubt && limit != 0 {
+		s.Feed, s.FeedInDoubt = limit, false
 	}
 }
 
@@ -40,7 +43,7 @@ func (s *State) awaitCap(next Pending) {
 
 // awaitsCap reports whether p set a cap or a named limit that is not yet in force. machine is the cap's budget.
 func (s *State) awaitsCap(p Pending, machine budget) bool {
-	if !p.Kind.setsCap() && p.Kind != AddLimit || machine.advisory {
+	if !p.Kind.setsCap() && p.Kind != AddLimit {
 		return false
 	}
 	machine.held += s.Schedule.Loaded
@@ -61,7 +64,7 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 	case feed < s.Cap:
 		return nil, refuse(AboveFeed, "a feed of %v is under the cap of %v; lower the cap first", feed, s.Cap)
 	}
-	return func() { s.Feed, s.Unconfirmed.Feed = feed, false }, nil
+	return func() { s.Feed, s.FeedInDoubt = feed, false }, nil
 }
 
 // LowestCap returns the lowest cap or named limit that a request may set.
@@ -75,10 +78,7 @@ func (s *State) Floors() power.Watts { return s.floors.reserved }
 func (s *State) Excess() power.Watts { return max(s.floors.reserved-s.Ceiling(), 0) }
 
 // Headroom returns what the root may lease out.
-func (s *State) Headroom() power.Watts { return s.headroom(s.capBudget()) }
-
-// Room returns what the ceiling leaves to share out above the floors. It is the Headroom, unless the cap is Lifted.
-func (s *State) Room() power.Watts { return s.room(s.capBudget()) }
+func (s *State) Headroom() power.Watts { return s.headroom(s.Ceiling(), s.floors) }
 
 // Held returns the most that all nodes may still have above their floors.
 func (s *State) Held() power.Watts {

@@ -60,18 +60,13 @@ func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
 		if slices.ContainsFunc(p.Limits, undone) {
 			s.Pending[i].Limits = s.WaitingLimits(p)
 		}
-		if p.Fitted == 0 && slices.ContainsFunc(p.Cuts, undone) {
-			s.Pending[i].Cuts = slices.DeleteFunc(slices.Clone(p.Cuts), func(l AwaitedLimit) bool { return undone(l) && !s.awaitsLimit(l) })
-		}
 	}
-	s.markReplaced(func(p Pending) bool {
-		return slices.ContainsFunc(p.Limits, undone) || slices.ContainsFunc(p.Cuts, undone)
-	})
+	s.markReplaced(func(p Pending) bool { return slices.ContainsFunc(p.Limits, undone) })
 }
 
 func (s *State) awaitsLimit(l AwaitedLimit) bool {
 	c := s.Circuit(l.Circuit)
-	return c != nil && !c.Standing.Advisory() && !s.holds(l.Limit, c.budget())
+	return c != nil && !s.holds(l.Limit, c.budget())
 }
 
 // WaitingLimits returns the limits that p still waits for.
@@ -83,4 +78,10 @@ func (s *State) WaitingLimits(p Pending) []AwaitedLimit {
 		}
 	}
 	return waiting
+}
+
+// confirmCircuits takes an operator's word that a recovery has left the circuits as they should be.
+func (s *State) confirmCircuits() {
+	s.CircuitsInDoubt = false
+	s.touchAllCircuits()
 }

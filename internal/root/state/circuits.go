@@ -29,8 +29,7 @@ type ListedCircuit struct {
 // A name stays in its circuits while its node is off or removed.
 type Circuit struct {
 	ListedCircuit
-	LimitSet uint64 // revision that last set its limit, even to what it was
-	Standing Standing
+	LimitSet uint64   // revision that last set its limit, even to what it was
 	Size     int      // its names
 	Parent   *Circuit // the next around it, or nil; of two with the same nodes, the first by name is the outer
 	Parts    []*Part  // by the names of their enclaves
@@ -72,10 +71,7 @@ func (c *Circuit) Held() power.Watts { return c.held }
 func (c *Circuit) Excess() power.Watts { return max(c.floors.reserved-c.Limit, 0) }
 
 // CircuitHeadroom returns what the root may lease out to a circuit's parts.
-func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.budget()) }
-
-// CircuitRoom returns what Room does for the cap.
-func (s *State) CircuitRoom(c *Circuit) power.Watts { return s.room(c.budget()) }
+func (s *State) CircuitHeadroom(c *Circuit) power.Watts { return s.headroom(c.Limit, c.floors) }
 
 // LowestLimit returns the lowest limit that a request may give a circuit.
 func (s *State) LowestLimit(c *Circuit) power.Watts { return s.lowestLimit(c.floors) }

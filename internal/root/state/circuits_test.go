@@ -63,7 +63,7 @@ func TestALoweringOfALimitCutsItsPartsInItsOwnEntry(t *testing.T) {
 	if rack.Parts[1].Offer != 200 || a.Held() != 0 {
 		t.Fatal("a rebalance with a raise that no longer fits was applied")
 	}
-	if a.lease(rack, 300, 200); !a.enforcedOnceSensed(lowered) {
+	if a.lease(rack, 300, 200); !a.Enforced(lowered) {
 		t.Fatal("the parts fit, but the lowering is not enforced")
 	}
 }
@@ -79,7 +79,7 @@ func TestANewCircuitWaitsForAllThatItsEnclavesHold(t *testing.T) {
 	if e := a.Enclave("e002"); e.Wired != added || e.Roster != added || a.Enclave("e003").Wired != 0 {
 		t.Fatal("the wrong managers would learn of it")
 	}
-	if a.lease(rack, 750, 250); !a.enforcedOnceSensed(added) {
+	if a.lease(rack, 750, 250); !a.Enforced(added) {
 		t.Fatal("the parts fit, but the circuit is not enforced")
 	}
 }
@@ -115,7 +115,7 @@ func TestAnImportDoesNotWaitAgainForALimitThatWasInForce(t *testing.T) {
 	a.lease(row, 500, 500)
 	a.ask(Request{Kind: SetLimit, Name: "row", Watts: 8000}, "")
 	a.lease(row, 2000, 2000)
-	if a.lease(rack, 250, 250); !a.enforcedOnceSensed(imported) {
+	if a.lease(rack, 250, 250); !a.Enforced(imported) {
 		t.Fatalf("outcome %+v, pending %+v", a.Outcome(imported), a.Pending)
 	}
 }
@@ -281,7 +281,7 @@ func TestARecoveryLeasesNothingUntilTheCircuitsAreConfirmed(t *testing.T) {
 	a.tell(Update{Heard: Group([]Announcement{{Node: "n001", Addr: address(1), Hardware: datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}, Floor: 100}})})
 	row := a.Circuit("row")
 	a.ask(Request{Kind: SetLimit, Name: "row", Watts: 20_000}, "")
-	if a.tell(Update{Quiet: a.LastFound}); a.Unconfirmed.Machines || a.Headroom() != 0 || a.CircuitHeadroom(row) != 0 || row.Held() != 0 {
+	if a.tell(Update{Quiet: a.LastFound}); a.Recovering || a.Headroom() != 0 || a.CircuitHeadroom(row) != 0 || row.Held() != 0 {
 		t.Fatalf("headroom %v, and %v in the row", a.Headroom(), a.CircuitHeadroom(row))
 	}
 	if a.ask(Request{Kind: ConfirmCircuits}, ""); a.Headroom() == 0 || a.CircuitHeadroom(row) != 8000 {

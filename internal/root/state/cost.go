@@ -14,12 +14,8 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		nodes = s.pendingNames() / glancesPerVisit
 	}
 	switch r.Kind {
-	case StartJob:
+	case StartJob, EndJob, SetJobPriority:
 		if j := s.jobs[r.Name]; j != nil {
-			nodes += j.has
-		}
-	case EndJob, SetJobPriority:
-		for _, j := range s.JobsNamed(r.Name) {
 			nodes += j.has
 		}
 	case ReconcileJobs, SplitEnclave, MergeEnclaves, EndEnclave:

@@ -16,7 +16,3 @@ const MaxEvents = 5000
 
 // IsEvent reports whether the cluster sends this kind itself.
 func (k Kind) IsEvent() bool { return slices.Contains([]Kind{Elected, TookOver, Fell, Returned}, k) }
-
-func (s *State) addEvent(c *Change) {
-	s.Events = append(s.Events[max(0, len(s.Events)+1-MaxEvents):], c)
-}

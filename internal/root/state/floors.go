@@ -24,41 +24,28 @@ func (n *Node) reserveGoal() power.Watts { return max(n.TargetFloor(), n.Dormant
 func (s *State) reserve(n *Node, reserved power.Watts) {
 	s.unreserve(n)
 	n.Reserved = reserved
-	n.share = &floorSums{
-		reserved: reserved, needed: max(reserved, n.Floor, n.reserveGoal()), asked: n.TargetFloor(),
-		aside: s.asideFor(n), uncapped: max(n.Uncapped-reserved, 0), Census: n.census(),
-	}
-	s.countFloors(n.Circuit, n.counted())
-	if reserved < n.reserveGoal() || n.underBoot() {
+	n.counted = floorSums{reserved: reserved, needed: max(reserved, n.Floor, n.reserveGoal()), asked: n.TargetFloor()}
+	s.countFloors(n.Circuit, n.counted)
+	if reserved < n.reserveGoal() {
 		s.raising[n.Name] = n
 	}
 }
 
-func (n *Node) counted() floorSums {
-	if n.share == nil {
-		return floorSums{}
-	}
-	return *n.share
-}
-
 // unreserve takes a node out of the totals. Its floors stay as they are.
 func (s *State) unreserve(n *Node) {
-	s.countFloors(n.Circuit, n.counted().negated())
-	n.share = nil
+	s.countFloors(n.Circuit, n.counted.negated())
+	n.counted = floorSums{}
 	delete(s.raising, n.Name)
 }
 
 func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 	var growth growth
 	for _, n := range nodes {
-		if refusal := n.refuseUnderBoot(floor); refusal != nil {
-			return nil, refusal
-		}
 		if r := n.Range(); floor < r.Min || floor > r.Max {
 			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
 		}
 		if n.member() {
-			growth.add(n.Circuit, max(n.Reserved, n.Dormant, floor)-n.counted().needed)
+			growth.add(n.Circuit, max(n.Reserved, n.Dormant, floor)-n.counted.needed)
 		}
 	}
 	return func() {
@@ -79,7 +66,7 @@ func (s *State) floorAsked(n *Node) {
 	if n.FloorSince == 0 {
 		n.FloorSince = s.Revision
 	}
-	if n.Hardware == nil && !n.Unconfirmed { // nobody knows yet what floor its device has
+	if n.Hardware == nil && !n.Unconfirmed && !s.format1 { // nobody knows yet what floor its device has
 		s.awaitConfirmation(n)
 	}
 	s.publishIfReserved(n)
@@ -90,7 +77,7 @@ func (s *State) floorAsked(n *Node) {
 func (s *State) publishIfReserved(n *Node) {
 	s.reserve(n, n.Reserved) // to count the new floor as needed
 	target := n.TargetFloor()
-	hasRoom := target <= n.Published || target <= n.Reserved && s.roomIsKnown(n) && !n.underBoot()
+	hasRoom := target <= n.Published || target <= n.Reserved && s.roomIsKnown(n)
 	if hasRoom {
 		s.publishFloor(n, target)
 	}
@@ -99,8 +86,8 @@ func (s *State) publishIfReserved(n *Node) {
 // roomIsKnown reports whether a reserve is also room under the cap and the node's circuits.
 // After a restore it is a guess, and a backup's floor that went out under it could undo a lost lowering.
 func (s *State) roomIsKnown(n *Node) bool {
-	fits := func(b budget) bool { return b.needed <= b.limit || b.lifted }
-	return !s.frozen() && fits(s.capBudget()) && allCircuits(n.Circuit, fits)
+	fits := func(b budget) bool { return b.needed <= b.limit }
+	return !s.frozen() && s.floors.needed <= s.Ceiling() && allCircuits(n.Circuit, fits)
 }
 
 // reserveFloors finishes raises once their headroom has been reclaimed, under the cap and in each
@@ -112,7 +99,7 @@ func (s *State) reserveFloors() {
 		}
 		goal := n.reserveGoal()
 		n.Dormant = 0
-		s.reserve(n, max(n.Reserved, goal))
+		s.reserve(n, goal)
 		s.publishFloor(n, n.TargetFloor())
 		if n.Reserved > n.Published {
 			s.awaitConfirmation(n)
@@ -124,7 +111,6 @@ func (s *State) reserveFloors() {
 func (s *State) publishFloor(n *Node, floor power.Watts) {
 	if n.Published != floor {
 		n.Published = floor
-		s.reserve(n, n.Reserved) // it may no longer be under its boot
 		s.awaitConfirmation(n)
 	}
 	n.noteFloorDone()
@@ -140,8 +126,7 @@ func (s *State) awaitConfirmation(n *Node) {
 // confirmFloor frees an older, higher floor: the node has settled under the published one.
 func (s *State) confirmFloor(n *Node) {
 	n.Unconfirmed, n.Guessed, n.FoundFloor, n.Dormant = false, false, 0, 0
-	n.Uncapped = s.drawInShadow(n.Name, n.Hardware)
-	s.reserve(n, min(n.Reserved, max(n.Published, n.boot()))) // a new node's floor still waits for room
+	s.reserve(n, min(n.Reserved, n.Published)) // a new node's floor still waits for room
 	n.noteFloorDone()
 	s.touch(n)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // oldEntry is what version 32c9820 made of one entry. The fixture has random logs of its
-// making. Some begin with the restore of a backup, and some have enclaves that are too small.
+// making, every second of which begins with the restore of a backup.
 type oldEntry struct {
 	Entry    []byte
 	Refusal  Code

@@ -33,6 +33,8 @@ type Genesis struct {
 	Types  []NodeType       // where two name one node, the later counts
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
+
+	format1 bool // it was read from a log entry of that format
 }
 
 // NodeType gives some of a new cluster's nodes their own hardware.
@@ -90,6 +92,9 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	s.Feed, s.Device = cmp.Or(g.Feed, g.Cap), cmp.Or(g.Device, datasheet.Ideal)
 	if s.Cap > s.Feed {
 		return nil, fmt.Errorf("the cap of %v is above the feed of %v", s.Cap, s.Feed)
+	}
+	if g.format1 {
+		s.Feed = 0
 	}
 	sheets, err := g.sheets()
 	if err = errors.Join(err, s.defaultSheet().Check()); err != nil {

@@ -12,14 +12,13 @@ import (
 func clamp(w power.Watts, r datasheet.Range) power.Watts { return min(max(w, r.Min), r.Max) }
 
 // Range returns the settings that both the registered and the reported hardware take.
-// If there are none, it is the device's nearest. None is under what the node draws as it boots.
+// If there are none, it is the device's nearest.
 func (n *Node) Range() datasheet.Range {
 	r := n.Sheet.Range
 	if h := n.Hardware; h != nil {
-		r = datasheet.Range{Min: clamp(r.Min, h.Range), Max: clamp(r.Max, h.Range)}
+		return datasheet.Range{Min: clamp(r.Min, h.Range), Max: clamp(r.Max, h.Range)}
 	}
-	boot := n.boot()
-	return datasheet.Range{Min: max(r.Min, boot), Max: max(r.Max, boot)}
+	return r
 }
 
 // Grantable returns the range that the node's manager is told. A registered minimum that
@@ -29,9 +28,6 @@ func (n *Node) Grantable() datasheet.Range {
 	r := n.Range()
 	if n.Hardware != nil && n.Published >= n.Hardware.Min {
 		r.Min = min(r.Min, n.Published)
-	}
-	if n.SetAside() > 0 { // a lease would count the same watts again, and hide whether its device obeys
-		r.Max = max(r.Min, n.Published)
 	}
 	return r
 }
@@ -44,16 +40,8 @@ func (n *Node) Timing() datasheet.Timing {
 	return n.Sheet.Slower(n.Hardware.Timing)
 }
 
-// Guard returns that of the node's machine. It is zero until an agent has been heard.
-func (n *Node) Guard() datasheet.Guard {
-	if n.Hardware == nil {
-		return datasheet.Guard{}
-	}
-	return n.Hardware.Guard
-}
-
 // Mismatched yields, in no fixed order, the nodes whose agents report another range or
-// timing than is registered, and those with a FoundFloor or whose boot is unknown, or that are Unguarded.
+// timing than is registered, or have a FoundFloor.
 func (s *State) Mismatched() iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
 		for n := range maps.Values(s.mismatches) {
@@ -69,7 +57,7 @@ func (n *Node) mismatched() bool {
 	if h == nil {
 		return false
 	}
-	return h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0 || n.BootUnknown() || n.Unguarded()
+	return h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0
 }
 
 // noteMismatch follows every change that can make a node mismatched.
@@ -88,7 +76,6 @@ func (s *State) defaultSheet() *datasheet.Sheet {
 // amend returns a sheet with what the request says of hardware.
 func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 	sheet.Min, sheet.Max = cmp.Or(r.Min, sheet.Min), cmp.Or(r.Max, sheet.Max)
-	sheet.Boot = cmp.Or(r.Boot, sheet.Boot)
 	if r.Device != nil {
 		sheet.Device = *r.Device
 	}
@@ -102,8 +89,8 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 }
 
 func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
-	if r.Min == 0 && r.Max == 0 && r.Boot == 0 && r.Device == nil {
-		return nil, refuse(Invalid, "the request changes none of min, max, boot and device")
+	if r.Min == 0 && r.Max == 0 && r.Device == nil {
+		return nil, refuse(Invalid, "the request changes none of min, max and device")
 	}
 	amended := map[*datasheet.Sheet]*datasheet.Sheet{}
 	var growth growth
@@ -120,13 +107,11 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		}
 		if n.member() {
 			after := Node{Sheet: amended[n.Sheet], Hardware: n.Hardware, Floor: n.floorUnder(amended[n.Sheet]), Dormant: n.Dormant}
-			growth.add(n.Circuit, max(n.Reserved, after.Floor, after.reserveGoal())-n.counted().needed)
+			growth.add(n.Circuit, max(n.Reserved, after.Floor, after.reserveGoal())-n.counted.needed)
 		}
 	}
 	return func() {
-		s.replacePending(SetHardware, nodes, func(n *Node) bool {
-			return n.Sheet.Range != amended[n.Sheet].Range || n.Sheet.Boot != amended[n.Sheet].Boot
-		})
+		s.replacePending(SetHardware, nodes, func(n *Node) bool { return n.Sheet.Range != amended[n.Sheet].Range })
 		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != n.floorUnder(amended[n.Sheet]) })
 		for _, n := range nodes {
 			s.setSheet(n, amended[n.Sheet])
@@ -154,29 +139,22 @@ func (n *Node) Amended(r *Request) *Node {
 }
 
 // floorUnder returns the node's floor once it has another sheet. A floor at the lowest
-// that it may have follows that, and any other stays as near as it can.
+// setting follows it, and any other stays as near as it can.
 func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
-	if n.Floor == n.Sheet.LowestFloor() {
-		return sheet.LowestFloor()
+	if n.Floor == n.Sheet.Min {
+		return sheet.Min
 	}
-	return max(clamp(n.Floor, sheet.Range), sheet.Boot)
+	return clamp(n.Floor, sheet.Range)
 }
 
 func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
-	highest, boot := n.Range().Max, n.boot()
+	highest := n.Range().Max
 	n.Floor, n.Sheet = n.floorUnder(sheet), sheet
 	if !n.member() {
 		return
 	}
 	if n.Range().Max < highest { // the change is not enforced while an older grant may be above it
 		s.awaitConfirmation(n)
-	}
-	if n.boot() < boot && n.Reserved > n.Published { // the old one was reserved before its floor had room, and only a confirmation frees it
-		s.awaitConfirmation(n)
-	}
-	if n.Unguarded() {
-		s.noteShadow(n)
-		s.reserve(n, n.Reserved)
 	}
 	s.floorAsked(n)
 	s.noteMismatch(n)

@@ -34,7 +34,6 @@ type Change struct {
 	Was     string `cbor:",omitempty"` // what it replaced, in words
 
 	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
-	Advisory   bool   `cbor:",omitempty"` // as in Outcome
 	Doubted    bool   `cbor:",omitempty"` // it is from format 1, and may have been replaced
 }
 
@@ -71,7 +70,7 @@ func (s *State) remember(r *Request, result Result) {
 	case r.Denied != "":
 		s.Denials = append(s.Denials[max(0, len(s.Denials)+1-maxDenials):], record(r, result))
 	case r.Kind.IsEvent():
-		s.addEvent(record(r, result))
+		s.Events = append(s.Events[max(0, len(s.Events)+1-MaxEvents):], record(r, result))
 	case r.Kind.IsNotice():
 		n := notice{ID: r.ID, Result: result}
 		if r.Kind == EndJob && result.Refusal == nil {
@@ -85,7 +84,7 @@ func (s *State) remember(r *Request, result Result) {
 		}
 	default:
 		s.index(r.ID, result)
-		if result.Refusal == nil && r.Kind.Conflicts() {
+		if result.Refusal == nil && (r.Kind.Conflicts() || s.format1) { // in format 1 tokens did, and its log must replay as it was decided
 			s.Changed = s.Revision
 		}
 		s.addToHistory(record(r, result))
@@ -116,8 +115,8 @@ func (r Result) textSize() int {
 
 func record(r *Request, result Result) *Change {
 	c := &Change{Request: *r, Result: result, Was: r.was}
-	c.Request.was, c.Request.Metered = "", false // a root of format 2 would not keep the second
-	c.Request.Jobs, c.Request.Cores, c.Request.Numbers, c.Request.Cells, c.Request.Circuits = nil, nil, nil, nil, nil
+	c.Request.was = ""
+	c.Request.Jobs, c.Request.Cells, c.Request.Circuits = nil, nil, nil
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})
 	}

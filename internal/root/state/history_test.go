@@ -44,7 +44,6 @@ func TestAChangeThatHasLeftTheHistoryIsNotCalledEnforced(t *testing.T) {
 	replaced := a.ask(Request{Kind: SetCap, Watts: a.LowestCap()}, "")
 	waiting := a.ask(Request{Kind: MoveNodes, Nodes: "n001", To: "e002"}, "")
 	kept := a.ask(Request{Kind: SetCap, Watts: power.Megawatt}, "")
-	a.tell(Update{Sensed: a.Unsensed})
 	for range MaxHistory - 1 {
 		a.ask(Request{Kind: SetCap, Watts: 1}, UnderFloors)
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"wattlease/internal/base/hostlist"
-	"wattlease/internal/base/jobid"
 	"wattlease/internal/base/power"
 )
 
@@ -25,8 +24,6 @@ type Job struct {
 	Name     string
 	Title    string // for people
 	Owner    Owner  `cbor:",omitzero"`
-	Cores    uint32 `cbor:",omitempty"` // on all its nodes together; 0 if its scheduler has not said
-	Number   uint32 `cbor:",omitempty"` // that an array's task has beside its id, or 0
 	Priority power.Priority
 	Pinned   bool   `cbor:",omitempty"` // an operator chose Priority, so no notice changes it
 	Started  uint64 // revision
@@ -70,12 +67,9 @@ func (j *Job) nodesWhere(wanted func(*Node) bool) iter.Seq[*Node] {
 // Size returns how many nodes the job has, which is 0 once it has ended or been replaced.
 func (j *Job) Size() int { return j.has }
 
-// Hostlist returns a function that names the job's nodes, unless it has ended. Anyone may call that.
+// Hostlist returns a function that names the job's nodes, and some that it may have lost. Anyone may call that.
 func (j *Job) Hostlist() func() string {
 	named := j.named
-	if 0 < j.has && j.has < len(named) {
-		named = slices.Collect(j.AllNodes())
-	}
 	return func() string {
 		names := make([]string, len(named))
 		for i, n := range named {
@@ -87,22 +81,12 @@ func (j *Job) Hostlist() func() string {
 
 // JobChanges are the jobs that one entry started, replaced, resized or ended.
 type JobChanges struct {
-	Jobs   []*Job
-	At     int64 // as in its Request, or 0
-	Listed bool  // it was a scheduler's list
+	Jobs []*Job
+	At   int64 // as in its Request, or 0
 }
 
 // JobChanges returns those of the last entry that was applied.
 func (s *State) JobChanges() JobChanges { return s.jobChanges }
-
-// LastAsked returns the date of the last request in the history, or 0. That is the latest
-// known date for an entry that has none, such as the one that completes a node's removal.
-func (s *State) LastAsked() int64 {
-	if len(s.History) == 0 {
-		return 0
-	}
-	return s.History[len(s.History)-1].Request.At
-}
 
 // ChangedSince reports whether the job or its nodes may differ from those of a revision.
 func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
@@ -113,49 +97,11 @@ func (j *Job) Key() uint64 { return j.Started + uint64(j.nameSum) }
 
 // putJob lists a job that has no node yet.
 func (s *State) putJob(j *Job) {
-	if old := s.jobs[j.Name]; old != nil {
-		s.dropJob(old)
-	}
 	j.nameSum, s.jobs[j.Name] = crc32.ChecksumIEEE([]byte(j.Name)), j
-	for _, number := range jobid.Numbers(j.Name, j.Number) {
-		if s.numbered[number] == nil {
-			s.numbered[number] = map[string]*Job{}
-		}
-		s.numbered[number][j.Name] = j
-	}
-}
-
-func (s *State) dropJob(j *Job) {
-	delete(s.jobs, j.Name)
-	for _, number := range jobid.Numbers(j.Name, j.Number) {
-		if delete(s.numbered[number], j.Name); len(s.numbered[number]) == 0 {
-			delete(s.numbered, number)
-		}
-	}
 }
 
 // Job returns the running job with that name, or nil.
 func (s *State) Job(name string) *Job { return s.jobs[name] }
-
-// JobsNamed returns the running job with that name, or else the tasks or components that it stands for. Format 2 knew no such parts.
-func (s *State) JobsNamed(name string) (jobs []*Job) {
-	if j := s.jobs[name]; j != nil {
-		return []*Job{j}
-	}
-	if whole, ok := jobid.Parse(name); ok && s.Format() >= 3 {
-		for _, id := range jobid.Parts(name, Numbers(maps.Values(s.numbered[whole.Number]))) {
-			jobs = append(jobs, s.jobs[id])
-		}
-	}
-	return jobs
-}
-
-// Numbers yields the id and the Number of each job.
-func Numbers(jobs iter.Seq[*Job]) iter.Seq2[string, uint32] {
-	return func(yield func(string, uint32) bool) {
-		jobs(func(j *Job) bool { return yield(j.Name, j.Number) })
-	}
-}
 
 // Jobs yields the running jobs in no fixed order.
 func (s *State) Jobs() iter.Seq[*Job] { return maps.Values(s.jobs) }
@@ -175,13 +121,13 @@ func (f *finder) placesOfJob(job, list string) ([]int, *Refusal) {
 func MostJobs(nodes int) int { return min(nodes+spareJobs, maxJobs) }
 
 func (s *State) checkJobCount(jobs int) *Refusal {
-	if most := MostJobs(len(s.nodes)); jobs > most {
+	if most := MostJobs(len(s.nodes)); jobs > most && !s.format1 {
 		return refuse(Conflict, "this cluster takes at most %d running jobs; end those that are over, or reconcile the list", most)
 	}
 	return nil
 }
 
-func (s *State) planStartJob(r *Request, perNode int) (func(), *Refusal) {
+func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	find := finder{state: s}
 	places, refusal := find.placesOfJob(r.Name, r.Nodes)
 	if refusal != nil {
@@ -191,21 +137,28 @@ func (s *State) planStartJob(r *Request, perNode int) (func(), *Refusal) {
 		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
 	}
 	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: s.nodesAt(places)}
-	j.Cores, j.Number = s.onLine(r.Cores, 0), s.onLine(r.Numbers, 0)
 	old := s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
-	s.applyPin(j, old)
-	return func() { s.startJob(j, s.Revision, perNode) }, refusal
+	j.keepPin(old)
+	return func() { s.startJob(j, s.Revision, r.jobsPerNode()) }, refusal
 }
 
-// onLine returns the cores or the number of the job on one line of a request, or 0. Format 2 knew neither.
-func (s *State) onLine(values []uint32, line int) uint32 {
-	if s.Format() < 3 || line >= len(values) {
-		return 0
+func (j *Job) keepPin(old *Job) {
+	if old != nil && old.Pinned {
+		j.Priority, j.Pinned = old.Priority, true
 	}
-	return values[line]
+}
+
+func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
+	old := s.jobs[name]
+	if old == nil {
+		return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
+	}
+	return func() {
+		s.amendJob(old, &Job{Name: name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At})
+	}, nil
 }
 
 // amendJob puts j in old's place, on its nodes and with its Key, so that managers see no new start.
@@ -232,14 +185,6 @@ func (s *State) startJob(j *Job, asOf uint64, perNode int) {
 		jobs = slices.Insert(jobs, place, j)
 		return jobs[max(0, len(jobs)-perNode):]
 	})
-}
-
-// endJobsNamed ends a job with all its parts.
-func (s *State) endJobsNamed(name string) {
-	for _, j := range s.JobsNamed(name) {
-		s.endJob(j.Name)
-	}
-	s.dropPins(name)
 }
 
 func (s *State) endJob(name string) {

@@ -181,17 +181,3 @@ func TestOnlyASchedulersReconciliationIsNoted(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
-
-func TestAWholeJobsNumberCoversItsPartsFromFormat3(t *testing.T) {
-	for format, want := range map[int]int{OldestSharedFormat: 3, Format: 1} {
-		s := New()
-		s.Apply(1, Command{Format: format, Genesis: &Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300, EnclaveSize: 64}, Cap: power.Megawatt, Nodes: "n[01-64]"}})
-		for _, name := range []string{"50+0", "50+1", "500"} {
-			s.Apply(s.Revision+1, Command{Format: format, Request: &Request{Kind: StartJob, Name: name, Nodes: "n01"}})
-		}
-		s.Apply(s.Revision+1, Command{Format: format, Request: &Request{Kind: EndJob, Name: "50"}})
-		if s.JobCount() != want {
-			t.Errorf("format %d: %d jobs are left, want %d", format, s.JobCount(), want)
-		}
-	}
-}

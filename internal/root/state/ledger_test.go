@@ -32,7 +32,7 @@ func TestALoweringCutsTheOffersInItsOwnEntry(t *testing.T) {
 		t.Fatal("a raise that no longer fits was applied")
 	}
 	a.tell(Update{Leases: []Lease{{Enclave: "e001", Offer: 3000, Held: 3000}, {Enclave: "e002", Offer: 2000, Held: 2000}}})
-	if !a.enforcedOnceSensed(lowered) {
+	if !a.Enforced(lowered) {
 		t.Fatal("the ledger fits, but the lowering is not enforced")
 	}
 }
@@ -116,7 +116,7 @@ func drawCommand(t *rapid.T, s *State) Command {
 func drawMachines(t *rapid.T, s *State) Command {
 	small := func(label string) int { return rapid.IntRange(1, 3).Draw(t, label) }
 	node := fmt.Sprint("n", 10+small("node")) // the last is not registered
-	switch rapid.IntRange(0, 10).Draw(t, "what") {
+	switch rapid.IntRange(0, 9).Draw(t, "what") {
 	case 0, 1, 2:
 		sheet := datasheet.Sheet{Range: datasheet.Range{Min: 5 * power.Watts(small("min")), Max: 30}, Device: datasheet.Ideal}
 		hardware := datasheet.Hardware{ID: uint64(small("id")), Sheet: sheet}
@@ -131,8 +131,6 @@ func drawMachines(t *rapid.T, s *State) Command {
 		return Command{Update: &u}
 	case 6:
 		return Command{Genesis: &Genesis{Recover: small("recover") == 1, Cap: 300}}
-	case 7:
-		return Command{Update: &Update{Overdraws: []Overdraw{{Node: node, Draw: 15 * power.Watts(small("draw")-1)}}}}
 	}
 	kind := rapid.SampledFrom([]Kind{NodesOff, NodesOn, AddNodes, RemoveNodes, SetHardware, SetFloor}).Draw(t, "kind")
 	return Command{Request: &Request{Kind: kind, Nodes: node, Min: 5 * power.Watts(small("min")), Watts: 20, Spare: small("spare") == 1}}

@@ -23,17 +23,12 @@ const (
 // Load is something else on the feed, whose draw is taken off the cap and the limits.
 type Load struct {
 	Name     string
-	Watts    power.Watts // the last reading that was believed
+	Watts    power.Watts // its meter's last reading
 	TTL      int64       `cbor:",omitempty"` // seconds that a reading lasts; 0 for ever
 	Fallback power.Watts `cbor:",omitempty"`
 	Revision uint64      // of that reading
 	Read     int64       // when that reading came
 	Due      int64       `cbor:",omitempty"` // when the fallback must be in force, with a TTL
-
-	Fallen    []Belief    `cbor:",omitempty"` // higher readings that were believed in the last MustLast seconds, the highest first
-	Peak      Belief      `cbor:",omitzero"`  // the highest that was believed since an operator's, until it has faded below another
-	Doubt     *Doubt      `cbor:",omitempty"`
-	Plausible power.Watts `cbor:",omitempty"` // while Watts is above the feed, the last believed reading that was not
 }
 
 // LoadTerms are what a request changes besides the reading. What is nil stays as it is.
@@ -62,25 +57,15 @@ func (l *Load) Most(window calendar.Period) power.Watts {
 	return l.Watts
 }
 
-// read returns the load with a request's reading and terms, if that is believed.
-func (l Load) read(r *Request) Load {
-	next := Load{Name: r.Name, Watts: r.Watts, Read: r.Now.From, TTL: l.TTL, Fallback: l.Fallback}
-	if r.Terms.TTL != nil && l.mayChangeTerms(r) {
-		next.TTL = *r.Terms.TTL
-	}
-	if r.Terms.Fallback != nil && l.mayChangeTerms(r) {
-		next.Fallback = *r.Terms.Fallback
-	}
-	return next
-}
-
-// LoadAfter returns the load as a request of the kind SetLoad leaves it.
-func (s *State) LoadAfter(r *Request) Load {
+// loadAfter returns the load as a request of the kind SetLoad leaves it.
+func (s *State) loadAfter(r *Request) Load {
 	l, _ := s.Schedule.Load(r.Name)
-	if s.Format() >= 3 {
-		l = l.weigh(r, s.Feed)
-	} else {
-		l = l.read(&Request{Name: r.Name, Watts: r.Watts, Now: r.Now, Terms: r.Terms}) // a meter counts as an operator
+	l.Name, l.Watts, l.Read, l.Due = r.Name, r.Watts, r.Now.From, 0
+	if r.Terms.TTL != nil {
+		l.TTL = *r.Terms.TTL
+	}
+	if r.Terms.Fallback != nil {
+		l.Fallback = *r.Terms.Fallback
 	}
 	if l.TTL != 0 {
 		const rounding = 2 // of both times, to whole seconds
@@ -91,10 +76,10 @@ func (s *State) LoadAfter(r *Request) Load {
 
 // planLoad takes a reading whether or not the floors fit under what it leaves: the load draws it either way.
 func (s *State) planLoad(r *Request) (func(), *Refusal) {
-	sc, l := &s.Schedule, s.LoadAfter(r)
+	sc, l := &s.Schedule, s.loadAfter(r)
 	_, exists := sc.Load(l.Name)
 	switch {
-	case min(r.Watts, l.Fallback) < 0 || l.WhenSilent() > power.Max:
+	case min(l.Watts, l.Fallback) < 0 || l.WhenSilent() > power.Max:
 		return nil, refuse(Invalid, "a load and its fallback must be from 0 W to %v", power.Max)
 	case l.TTL < 0 || l.TTL > MaxTTL:
 		return nil, refuse(Invalid, "a reading may last at most 30 days")
@@ -123,24 +108,20 @@ func (s *State) planRemoveLoad(name string) (func(), *Refusal) {
 }
 
 // IsReading reports whether a request is only a meter's news. Those are too many for the history,
-// and are no operator's change. A new load, new terms, a reason and an operator's answer to a doubt are.
+// and are no operator's change. A new load, new terms and a reason are.
 func (s *State) IsReading(r *Request) bool {
 	if r.Kind != SetLoad || r.Reason != "" || r.Denied != "" {
 		return false
 	}
 	before, exists := s.Schedule.Load(r.Name)
-	after := s.LoadAfter(r)
+	after := s.loadAfter(r)
 	sameTerms := before.TTL == after.TTL && before.Fallback == after.Fallback
-	answers := before.Doubt != nil && !r.Metered
-	return exists && sameTerms && !answers || s.Check(r) != nil // a meter that is set up wrongly is as quick
+	return exists && sameTerms || s.Check(r) != nil // a meter that is set up wrongly is as quick
 }
 
 // rememberReading keeps a late retry from putting an old reading in the place of a newer one.
-func (s *State) rememberReading(r *Request, result Result, wasFloored bool) {
+func (s *State) rememberReading(r *Request, result Result) {
 	s.readings = s.keepForRetries(s.readings, maxReadings, notice{ID: r.ID, Result: result})
-	if s.Format() >= 3 && s.floored() != wasFloored {
-		s.recordTurn(r, result)
-	}
 }
 
 // Metered returns the revision of the last reading, or 0.

@@ -214,11 +214,11 @@ func TestARecoveryDoesNotEndOnAStaleCount(t *testing.T) {
 	a.hear(machine("n001", 1, 1, 100))
 	found := a.LastFound
 	a.tell(Update{Heard: Group([]Announcement{machine("unknown", 2, 2, 100)}), Quiet: found})
-	if !a.Unconfirmed.Machines || a.Headroom() != 0 {
+	if !a.Recovering || a.Headroom() != 0 {
 		t.Fatal("it ended in the entry that found a machine")
 	}
 	a.tell(Update{Quiet: a.LastFound})
-	if a.Unconfirmed.Machines || a.Headroom() == 0 {
+	if a.Recovering || a.Headroom() == 0 {
 		t.Fatal("it did not end")
 	}
 }
@@ -257,15 +257,6 @@ func TestAStraysWordCountsOnlyAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestALateWordOfANarrowerRangeFreesNothingInARecovery(t *testing.T) {
-	a := newAsked(t).recovered(power.Megawatt)
-	assumed, late, wider := a.Floors(), machine("unknown", 1, 1, 100), machine("unknown", 1, 1, 500)
-	wider.Hardware.Max = 600
-	if a.hear(wider, late); a.Floors() != assumed+600 {
-		t.Fatalf("%d W is reserved", a.Floors()-assumed)
-	}
-}
-
 func TestNoRequestSetsACapOfZero(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: NodesOff, Nodes: "n[001-512]"}, "")
@@ -282,7 +273,7 @@ func TestARecoveryInPlaceIsARestore(t *testing.T) {
 	saved := a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 250}, "")
 	want, before := a.recovered(0), a.Revision
 	a.Apply(before+1, Command{Genesis: &Genesis{Epoch: a.Epoch + 1, Recover: true, Cap: power.Gigawatt}}) // above the feed
-	if !a.CapUnnamed() || a.Epoch != want.Epoch || a.Floors() != want.Floors() || a.Held() != 0 || !a.Unconfirmed.Machines {
+	if !a.CapUnnamed() || a.Epoch != want.Epoch || a.Floors() != want.Floors() || a.Held() != 0 || !a.Recovering {
 		t.Fatalf("%+v, want %+v", a.Machine, want.Machine)
 	}
 	if kept, lost := a.Outcome(saved), a.Outcome(before+1); kept.Lost || lost != (Outcome{ReplacedBy: a.Revision, Lost: true}) {
@@ -358,19 +349,6 @@ func TestAnOverdrawIsInSnapshotsUntilItsNodeIsOff(t *testing.T) {
 	a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
 	if a.release("n001"); a.AnyOverdrawn() {
 		t.Fatal("a node that is off overdraws")
-	}
-}
-
-// A root of format 2 records an overdraw, and sets nothing aside.
-func TestWattsAreSetAsideOnlyFromFormat3(t *testing.T) {
-	s := New()
-	s.Apply(1, Command{Format: 2, Genesis: &Genesis{Limits: Limits{Min: 100, Max: 300, MinEnclave: 1}, Cap: 500, Nodes: "n[1-2]"}})
-	s.Apply(2, Command{Format: 2, Update: &Update{Overdraws: []Overdraw{{Node: "n1", Draw: 250}}}})
-	if s = must(Restore(s.Snapshot())); s.Headroom() != 300 || s.Node("n1").Grantable().Max != 300 {
-		t.Errorf("under format 2 the headroom is %v, and n1 is granted %v", s.Headroom(), s.Node("n1").Grantable())
-	}
-	if s.Apply(3, Command{Format: 3, Update: &Update{}}); s.Headroom() != 100 || s.Node("n1").Grantable().Max != 100 {
-		t.Errorf("under format 3 the headroom is %v, and n1 is granted %v", s.Headroom(), s.Node("n1").Grantable())
 	}
 }
 

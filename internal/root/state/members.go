@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -31,15 +30,14 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 		case len(name) > wire.MaxName:
 			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
 		}
-		sheet := cmp.Or(r.sheets[name], usual)
-		growth.add(s.vacant[name], s.growthFrom(name, sheet.LowestFloor(), sheet))
+		growth.add(s.vacant[name], s.growthFrom(name, cmp.Or(r.sheets[name], usual).Min))
 	}
 	moves := s.place(names, r.To)
 	return func() {
 		nodes := make([]*Node, len(moves))
 		for i, m := range moves {
 			sheet := cmp.Or(r.sheets[m.Node], usual)
-			nodes[i] = &Node{Name: m.Node, Sheet: sheet, Floor: sheet.LowestFloor(), Circuit: s.vacant[m.Node]}
+			nodes[i] = &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
 			delete(s.vacant, m.Node)
 			s.enter(nodes[i], m.To)
 		}
@@ -47,11 +45,10 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 	}, cmp.Or(s.checkGrowth(growth), s.checkSizes(moves))
 }
 
-// growthFrom returns how much more the floors need once a node with that floor and sheet enters.
-func (s *State) growthFrom(name string, floor power.Watts, sheet *datasheet.Sheet) power.Watts {
+// growthFrom returns how much more the floors need once a node with that floor enters.
+func (s *State) growthFrom(name string, floor power.Watts) power.Watts {
 	if i := s.adoptable(name); i >= 0 {
-		stray := s.strays[name][i]
-		return max(max(floor, bootDraw(sheet.Boot, stray.Hardware))-stray.Floor, 0)
+		return max(floor-s.strays[name][i].Floor, 0)
 	}
 	return floor
 }

@@ -50,18 +50,14 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 		if e := s.Enclave(name); e != nil {
 			before = e.Size
 		}
-		if before != 0 && before < least {
+		if before != 0 && before < least && !s.format1 {
 			least = 1 // its other nodes are off, which must not freeze the rest
 		}
 		if size := before + growth[name]; size != 0 && (size < least || size > s.MaxEnclave) {
-			return s.wrongSize(name, size)
+			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, size, s.MinEnclave, s.MaxEnclave)
 		}
 	}
 	return nil
-}
-
-func (s *State) wrongSize(enclave string, size int) *Refusal {
-	return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", enclave, size, s.MinEnclave, s.MaxEnclave)
 }
 
 // planMove also plans a removal, which is a move to no enclave.

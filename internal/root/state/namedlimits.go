@@ -94,14 +94,6 @@ func (r *Request) NewLimit() NamedLimit {
 	return l
 }
 
-// FirstStep returns what the limit of a request of the kind AddLimit allows as soon as it is
-// saved, and how many seconds its ramp has from then.
-func (s *State) FirstStep(r *Request) (allowed power.Watts, seconds int64) {
-	l, window := r.NewLimit(), s.windowAt(s.Schedule.After(r.Now))
-	next, _ := l.Next(window.From)
-	return l.Lowest(window), next.Gap(window)
-}
-
 func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 	l := r.NewLimit()
 	if refusal := cmp.Or(checkName("a limit", l.Name), checkRamp(l.Ramp), s.checkNewLimit(&l, r.Now)); refusal != nil {
@@ -157,8 +149,8 @@ func (s *State) planRemoveLimit(name string) (func(), *Refusal) {
 	}, nil
 }
 
-// FallsToCap reports whether the limit CapRamp is on its way down.
-func (l *NamedLimit) FallsToCap() bool { return l.Until == calendar.Forever }
+// fallsToCap reports whether the limit CapRamp is on its way down.
+func (l *NamedLimit) fallsToCap() bool { return l.Until == calendar.Forever }
 
 // rampCap goes to a new cap from wherever the last one and its ramp have got to.
 func (s *State) rampCap(r *Request) {
@@ -183,7 +175,7 @@ func (s *State) rampCap(r *Request) {
 func (s *State) endCapRamp(next power.Watts) {
 	sc := &s.Schedule
 	ramp, found := sc.Limit(CapRamp)
-	if found && (ramp.FallsToCap() || next >= s.Cap) {
+	if found && (ramp.fallsToCap() || next >= s.Cap) {
 		sc.Limits = without(sc.Limits, CapRamp)
 		sc.sum()
 	}

@@ -70,7 +70,7 @@ func (s *State) addToRegion(r *region, name string, n *Node) {
 	if !n.member() {
 		return
 	}
-	r.floors.add(n.counted())
+	r.floors.add(n.counted)
 	if len(r.members) == 0 || r.members[len(r.members)-1].enclave.Name != n.Enclave {
 		r.members = append(r.members, partShare{enclave: s.Enclave(n.Enclave)})
 	}

@@ -60,6 +60,9 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 // depart takes a released node out of the cluster.
 func (s *State) depart(n *Node) {
 	stray := n.asStray()
+	if s.format1 {
+		stray = s.strayAsFormat1(n)
+	}
 	s.unreserve(n)
 	s.setJobs(n, nil)
 	s.dropMember(n)
@@ -88,7 +91,7 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 		case n.Home == "":
 			continue
 		case !n.member():
-			growth.add(n.Circuit, s.growthFrom(n.Name, n.reserveGoal(), n.Sheet))
+			growth.add(n.Circuit, s.growthFrom(n.Name, n.reserveGoal()))
 		}
 		returning = append(returning, n)
 	}

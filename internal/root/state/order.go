@@ -7,15 +7,14 @@ import (
 )
 
 // The members are also kept in the order in which they were added, which is mostly that of a
-// hostlist's ranges. So a range is found by its first name alone, and mostly without the map or the nodes, where each
-// name costs several cache misses on a large cluster. No result depends on this order.
+// hostlist's ranges. So most of a list's names are found without the map or the nodes, where each
+// costs several cache misses on a large cluster. No result depends on this order.
 
 // addMember puts a node among those that are in an enclave.
 func (s *State) addMember(n *Node) {
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
-	s.names, s.follows = append(s.names, n.Name), append(s.follows, false)
-	s.noteFollows(n.place)
+	s.names = append(s.names, n.Name)
 	s.countVersion(n, 1)
 }
 
@@ -23,17 +22,9 @@ func (s *State) dropMember(n *Node) {
 	end := len(s.ordered) - 1
 	last := s.ordered[end]
 	s.ordered[n.place], s.names[n.place], last.place = last, last.Name, n.place
-	s.ordered[end], s.ordered, s.names, s.follows = nil, s.ordered[:end], s.names[:end], s.follows[:end]
-	s.noteFollows(n.place)
-	s.noteFollows(n.place + 1)
+	s.ordered[end], s.ordered, s.names = nil, s.ordered[:end], s.names[:end]
 	delete(s.nodes, n.Name)
 	s.countVersion(n, -1)
-}
-
-func (s *State) noteFollows(place int) {
-	if 0 < place && place < len(s.names) {
-		s.follows[place] = hostlist.Follows(s.names[place], s.names[place-1])
-	}
 }
 
 // finder looks up the names of one list.
@@ -85,17 +76,11 @@ func lastNumber(name string) (number int) {
 // out nodes that are not registered: a scheduler may have more than are under this cap.
 func (f *finder) places(list string) ([]int, *Refusal) {
 	named, places := 0, f.found[:0]
-	err := hostlist.EachRun(list, func(name []byte, following int) (skip int) {
+	err := hostlist.Each(list, func(name []byte) {
 		named++
-		place, found := f.place(string(name))
-		if !found {
-			return 0
+		if place, found := f.place(string(name)); found {
+			places = append(places, place)
 		}
-		places = append(places, place)
-		for ; skip < following && f.next < len(f.state.follows) && f.state.follows[f.next]; skip++ {
-			places, f.next = append(places, f.next), f.next+1
-		}
-		return skip
 	})
 	f.found = places
 	return withoutRepeats(places, cmp.Compare[int]), checkHostlist(named, err)

@@ -7,7 +7,6 @@ type Outcome struct {
 	Enforced   bool   // every node concerned has obeyed it, and has settled
 	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
 	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
-	Advisory   bool   // it is of an advisory limit, so nothing enforces it; any other limits that it set are enforced
 	Forgotten  bool   // it was either enforced or replaced, and the history does not say which
 }
 
@@ -25,9 +24,6 @@ func (s *State) Outcome(revision uint64) Outcome {
 	waits := slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Revision == revision })
 	if waits || revision > s.Revision {
 		return Outcome{}
-	}
-	if found && s.History[i].Advisory {
-		return Outcome{Advisory: true}
 	}
 	if outcome, known := s.Schedule.Outcomes.of(revision, found); known {
 		return outcome
@@ -51,9 +47,6 @@ func (s *State) markReplacedBy(revision uint64, replaced func(Pending) bool) {
 	s.Pending = slices.DeleteFunc(s.Pending, func(p Pending) bool {
 		if !replaced(p) {
 			return false
-		}
-		if p.Limiting() && s.format >= 3 { // its cuts may be all that its successor needs
-			s.Unsensed = s.Revision
 		}
 		if i, found := s.findChange(p.Revision); found {
 			if !copied { // readers share the history

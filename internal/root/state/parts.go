@@ -38,12 +38,8 @@ func (c *Circuit) findPart(e *Enclave) (int, bool) {
 	return slices.BinarySearchFunc(c.Parts, e.Name, func(p *Part, name string) int { return strings.Compare(p.Enclave.Name, name) })
 }
 
-// findPart looks only where the ID can be. They count from 1, so each part that has ended moves it forward by at most one place.
 func (e *Enclave) findPart(id uint32) (int, bool) {
-	end := min(int(id), len(e.Parts))
-	first := min(max(int(id)-1-(int(e.LastPart)-len(e.Parts)), 0), end)
-	i, found := slices.BinarySearchFunc(e.Parts[first:end], id, func(p *Part, id uint32) int { return cmp.Compare(p.ID, id) })
-	return first + i, found
+	return slices.BinarySearchFunc(e.Parts, id, func(p *Part, id uint32) int { return cmp.Compare(p.ID, id) })
 }
 
 // needPart returns the enclave's part of a circuit. If there is none, it makes one that holds nothing.

@@ -23,11 +23,6 @@ type Pending struct {
 	Cap      power.Watts    `cbor:",omitempty"` // that it set
 	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
-	Begun    bool           `cbor:",omitempty"` // nobody asked for it: those limits have ended being advisory
-
-	// See sensing.go.
-	Cuts   []AwaitedLimit `cbor:",omitempty"` // those of its Limits that the sensors must bear out, done or not
-	Fitted uint64         `cbor:",omitempty"` // the revision at which the ledger first fitted it; 0 until then
 }
 
 // Waiting returns the nodes that p still waits for. A cap waits instead for the
@@ -47,7 +42,7 @@ var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNode
 
 // checkPending refuses a change that might wait while too many do, as each entry looks at them all.
 func (s *State) checkPending(kind Kind) *Refusal {
-	if !slices.Contains(waitingKinds, kind) {
+	if s.format1 || !slices.Contains(waitingKinds, kind) {
 		return nil
 	}
 	allowance := 1
@@ -144,16 +139,13 @@ func (s *State) prunePending() {
 	}
 	kept, machine := s.Pending[:0], s.capBudget()
 	for _, p := range s.Pending {
-		if p.Revision == s.Revision {
-			p.Cuts = s.noteCuts(p.Limits)
-		}
 		for len(p.Nodes) > 0 && !s.waitsFor(p, p.Nodes[0]) {
 			p.Nodes = p.Nodes[1:]
 		}
 		for len(p.Limits) > 0 && !s.awaitsLimit(p.Limits[0]) {
 			p.Limits = p.Limits[1:]
 		}
-		if len(p.Nodes)+len(p.Limits) > 0 || s.awaitsCap(p, machine) || s.awaitsSensors(&p) {
+		if len(p.Nodes)+len(p.Limits) > 0 || s.awaitsCap(p, machine) {
 			kept = append(kept, p)
 		}
 	}

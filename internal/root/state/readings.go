@@ -25,7 +25,7 @@ type UnmetReading struct {
 	Watts    power.Watts
 }
 
-// ReplacedReading is one that was undone before that, or, with a By of 0, one that lowered an advisory ceiling.
+// ReplacedReading is one that was undone before that.
 type ReplacedReading struct {
 	_            struct{} `cbor:",toarray"`
 	Revision, By uint64
@@ -34,7 +34,7 @@ type ReplacedReading struct {
 // of returns a reading's outcome. It returns false for a revision that is no reading's, or that of one which was met.
 func (o *ReadingOutcomes) of(revision uint64, inHistory bool) (_ Outcome, known bool) {
 	if i := slices.IndexFunc(o.Replaced, func(r ReplacedReading) bool { return r.Revision == revision }); i >= 0 {
-		return Outcome{ReplacedBy: o.Replaced[i].By, Advisory: o.Replaced[i].By == 0}, true
+		return Outcome{ReplacedBy: o.Replaced[i].By}, true
 	}
 	if slices.ContainsFunc(o.Unmet, func(r UnmetReading) bool { return r.Revision == revision }) {
 		return Outcome{}, true
@@ -67,19 +67,6 @@ func (s *State) replaceReadings(undone func(UnmetReading) bool) {
 		}
 	}
 	o.Unmet = kept
-	o.trim()
-}
-
-// advise ends the wait of all readings, since the ceiling is advisory.
-func (o *ReadingOutcomes) advise() {
-	for _, r := range o.Unmet {
-		o.Replaced = append(o.Replaced, ReplacedReading{Revision: r.Revision})
-	}
-	o.Unmet = nil
-	o.trim()
-}
-
-func (o *ReadingOutcomes) trim() {
 	for len(o.Replaced) > maxOutcomes {
 		o.Dropped, o.Replaced = max(o.Dropped, o.Replaced[0].Revision), o.Replaced[1:]
 	}

@@ -23,21 +23,31 @@ type Reconciliation struct {
 	At    int64 // Unix milliseconds
 }
 
+// UnmarshalCBOR also reads a line of format 1, which ends before the owner.
+func (j *ListedJob) UnmarshalCBOR(data []byte) error {
+	const arrayOfFour, arrayOfFive, null = 0x84, 0x85, 0xf6
+	if data[0] == arrayOfFour {
+		data = slices.Concat([]byte{arrayOfFive}, data[1:], []byte{null})
+	}
+	type plain ListedJob
+	return decoder.Unmarshal(data, (*plain)(j))
+}
+
 // planReconcile makes the running jobs those of a list, and touches no job that
 // already agrees with it. The list is older than the notices after r.AsOf, so
 // those win; of two lines that name one node, the later is the newer job.
-func (s *State) planReconcile(r *Request, perNode int) (func(), *Refusal) {
+func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	settled := make(map[string]bool, len(r.Jobs)) // jobs whose line is not to be followed
 	ahead := s.countByPlace(newer)                // each node's newer jobs, and then the later lines that name it
-	full := func(place int) bool { return int(ahead[place]) >= perNode }
+	full := func(place int) bool { return int(ahead[place]) >= r.jobsPerNode() }
 	find := finder{state: s}
 	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines
 	var starts []*Job
-	var amended []*Job // kept, but with news of their owners, cores or numbers, as Slurm's hook is not told all of that
+	var amended []*Job // kept, but with news of their owners, as Slurm's hook is not told the QOS
 	s.markEndedSince(asOf, settled)
-	for i, line := range slices.Backward(r.Jobs) {
+	for _, line := range slices.Backward(r.Jobs) {
 		places, refusal := find.placesOfJob(line.Name, line.Nodes)
 		if refusal != nil {
 			return nil, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
@@ -52,18 +62,16 @@ func (s *State) planReconcile(r *Request, perNode int) (func(), *Refusal) {
 		}
 		settled[line.Name] = true
 		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: s.nodesAt(places)}
-		j.Cores, j.Number = s.onLine(r.Cores, i), s.onLine(r.Numbers, i)
 		if old != nil {
 			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
-			j.Cores, j.Number = cmp.Or(j.Cores, old.Cores), cmp.Or(j.Number, old.Number)
 		}
-		s.applyPin(j, old)
+		j.keepPin(old)
 		if !j.sameAs(old) {
 			starts = append(starts, j)
 			continue
 		}
 		kept[old] = true
-		if j.Owner != old.Owner || j.Cores != old.Cores || j.Number != old.Number {
+		if j.Owner != old.Owner {
 			amended = append(amended, j)
 		}
 	}
@@ -71,33 +79,24 @@ func (s *State) planReconcile(r *Request, perNode int) (func(), *Refusal) {
 		if s.isScheduler(r.Actor) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
-		s.jobChanges.Listed = true
 		s.endAll(func(j *Job) bool { return !kept[j] && !newer(j) })
 		for _, j := range amended {
 			s.amendJob(s.jobs[j.Name], j)
 		}
 		for _, j := range starts { // the last line first, so each goes behind those before it
-			s.startJob(j, min(asOf, s.Revision-1), perNode)
+			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
 		}
 	}, s.checkJobCount(len(kept) + len(starts))
 }
 
-// endAll ends the jobs that are over. A shared node loses them all at its first visit.
+// endAll ends the jobs that are over in one pass over the nodes. A pass for each
+// job would visit a shared node up to MaxJobsPerNode times.
 func (s *State) endAll(over func(*Job) bool) {
-	ended := slices.DeleteFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return !over(j) })
-	if len(ended) == 0 {
+	if !slices.ContainsFunc(slices.Collect(s.Jobs()), over) {
 		return
 	}
-	slices.SortFunc(ended, func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) }) // so that JobChanges is the same on every root
-	for _, j := range ended {
-		if j.has > 0 {
-			s.endJobs(j.AllNodes(), over)
-		}
-	}
-	for _, e := range s.Enclaves { // as roots of every format do, so that all give a roster the same version
-		if len(e.Members) > 0 {
-			e.Jobs = s.Revision
-		}
+	for _, e := range s.Enclaves {
+		s.endJobs(slices.Values(e.Members), over)
 	}
 }
 

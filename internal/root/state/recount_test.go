@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -51,7 +50,7 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 			floors.add(floorSums{reserved: stray.Floor, needed: stray.Floor})
 		}
 		if n := s.Node(name); n != nil {
-			floors.add(floorSums{n.Reserved, max(n.Reserved, n.Floor, n.TargetFloor(), n.Dormant), n.TargetFloor(), s.asideFor(n), max(n.Uncapped-n.Reserved, 0), n.census()})
+			floors.add(floorSums{n.Reserved, max(n.Reserved, n.Floor, n.TargetFloor(), n.Dormant), n.TargetFloor()})
 			members[n.Enclave]++
 		}
 	}
@@ -117,13 +116,8 @@ func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 			for _, c := range s.Circuits {
 				recount(t, s, c)
 				recount(t, restored, restored.Circuit(c.Name))
-				if b, existed := before[c]; existed && !found && c.budget().committed() > max(c.Limit, b.committed()+max(c.SetAside()-b.aside, 0)) {
+				if b, existed := before[c]; existed && !found && c.budget().committed() > max(c.Limit, b.committed()) {
 					t.Fatalf("circuit %s rose from %+v to %+v", c.Name, b, c.budget())
-				}
-			}
-			for _, e := range s.Enclaves {
-				if kept, anew := e.Sums(), e.sum(); !reflect.DeepEqual(kept, anew) {
-					t.Fatalf("%s has kept %+v, and now sums to %+v", e.Name, kept, anew)
 				}
 			}
 			recountNesting(t, s)

@@ -18,33 +18,8 @@ type Gap struct {
 	Recovery uint64   // the recovery's own
 }
 
-// Unconfirmed is what a recovery may have lost changes of, and nobody has vouched for since. The cap is no part of it: see CapUnnamed.
-type Unconfirmed struct {
-	Machines bool // Some may be running that the state lacks, until the leader has listened for long enough.
-	Feed     bool // It may have been lowered, until an operator names a cap or a feed.
-	Circuits bool // One may have been added or lowered, until an operator confirms them.
-	Limits   bool // The same goes for named limits, loads and the ramp.
-}
-
 // CapUnnamed reports whether a recovery holds all nodes at their floors until an operator sets a cap.
-func (m *Machine) CapUnnamed() bool { return m.Cap == 0 && m.FormerCap != 0 }
-
-// frozen reports whether nothing may be leased and no floor may rise. A node that was added
-// after a backup may be drawing any of the headroom, and a circuit's limit or the ceiling may have been lower.
-func (m *Machine) frozen() bool {
-	return m.Unconfirmed.Machines || m.Unconfirmed.Circuits || m.Unconfirmed.Limits
-}
-
-// HeldOff reports whether a recovery holds all nodes at their floors, for any reason.
-func (m *Machine) HeldOff() bool { return m.frozen() || m.CapUnnamed() }
-
-// planConfirm takes an operator's word that a recovery has left one part of Unconfirmed as it should be.
-func (s *State) planConfirm(unconfirmed *bool) (func(), *Refusal) {
-	return func() {
-		*unconfirmed = false
-		s.touchAllCircuits()
-	}, nil
-}
+func (s *State) CapUnnamed() bool { return s.Cap == 0 && s.FormerCap != 0 }
 
 // Unheard reports whether the node's agent has yet to say what floor it has, as after a
 // recovery. No floor is published for it, so its device is left as it is.
@@ -57,6 +32,10 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	}
 	if !s.Created() {
 		return nil, errors.New("the backup holds no cluster")
+	}
+	if g.format1 {
+		s.restoreAsFormat1(g.Epoch, index)
+		return s, nil
 	}
 	return s, s.recover(g, index)
 }
@@ -76,12 +55,11 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	if g.Cap > feed {
 		return errors.New(aboveFeed(g.Cap, feed).Message)
 	}
+	s.Feed, s.FeedInDoubt = feed, true
 	s.beginEpoch(g.Epoch, index)
-	s.Unconfirmed = Unconfirmed{Machines: true, Feed: true, Circuits: s.Unconfirmed.Circuits || len(s.Circuits) > 0, Limits: s.Schedule.Used()}
-	s.Feed, s.LastFound, s.FormerCap = feed, 0, cmp.Or(s.Cap, s.FormerCap)
-	if ramp, found := s.Schedule.Limit(CapRamp); found && ramp.FallsToCap() { // an operator must not be offered the cap that it was leaving
-		s.FormerCap = ramp.Watts
-	}
+	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
+	s.CircuitsInDoubt = s.CircuitsInDoubt || len(s.Circuits) > 0
+	s.Schedule.InDoubt = s.Schedule.Used()
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
@@ -91,10 +69,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	}
 	s.distrustStrays()
 	for _, e := range s.Enclaves {
-		*e = Enclave{
-			Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart,
-			LongestSettle: e.LongestSettle, LongestWatchdog: e.LongestWatchdog, Guarded: e.Guarded,
-		}
+		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle}
 		for _, p := range e.Parts {
 			p.set(0, 0)
 		}
@@ -111,7 +86,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 // noteFound takes and returns the FoundIn of a machine that is heard. Only its first announcement in a
 // recovery begins the wait anew: a machine announces itself again whenever it gains or loses a node's lease.
 func (s *State) noteFound(foundIn uint64) uint64 {
-	if !s.Unconfirmed.Machines || foundIn == s.Epoch {
+	if !s.Recovering || foundIn == s.Epoch {
 		return foundIn
 	}
 	s.LastFound = s.Revision
@@ -137,9 +112,9 @@ func (s *State) distrustStrays() {
 	for _, strays := range s.strays {
 		for i := range strays {
 			stray := &strays[i]
-			s.countFloors(s.CircuitOf(stray.Node), stray.sums().negated())
-			stray.Floor, stray.Assumed, stray.Heard = max(stray.Floor, s.highestSetting(*stray)), true, false
-			s.countFloors(s.CircuitOf(stray.Node), stray.sums())
+			growth := max(s.highestSetting(*stray)-stray.Floor, 0)
+			stray.Floor, stray.Assumed, stray.Heard = stray.Floor+growth, true, false
+			s.countFloors(s.CircuitOf(stray.Node), Stray{Floor: growth}.sums())
 		}
 	}
 }

@@ -21,18 +21,17 @@ const (
 	AddLimit      Kind = "add_limit"      // Name, Watts, Times, Ramp
 	RemoveLimit   Kind = "remove_limit"   // Name
 	ConfirmLimits Kind = "confirm_limits" // after a recovery
-	SetLoad       Kind = "set_load"       // Name, Watts, Terms, Metered
+	SetLoad       Kind = "set_load"       // Name, Watts, Terms
 	RemoveLoad    Kind = "remove_load"    // Name
 	SetRamp       Kind = "set_ramp"       // Ramp
 
 	SetFloor    Kind = "set_floor"    // Nodes, Watts
-	SetHardware Kind = "set_hardware" // Nodes, and any of Min, Max, Boot and Device
+	SetHardware Kind = "set_hardware" // Nodes, and any of Min, Max and Device
 	MoveNodes   Kind = "move"         // Nodes, To
-	AddNodes    Kind = "add_nodes"    // Nodes, and any of To, Min, Max, Boot and Device
+	AddNodes    Kind = "add_nodes"    // Nodes, and any of To, Min, Max and Device
 	RemoveNodes Kind = "remove_nodes" // Nodes
 	NodesOff    Kind = "nodes_off"    // Nodes, Spare
 	NodesOn     Kind = "nodes_on"     // Nodes
-	ShadowNodes Kind = "shadow_nodes" // Nodes
 	RevokeKeys  Kind = "revoke_keys"  // Nodes
 	RotateKey   Kind = "rotate_key"   // Nodes, of which there is one
 
@@ -76,8 +75,6 @@ type Request struct {
 	Owner    Owner          `cbor:",omitzero"`
 	Priority power.Priority `cbor:",omitempty"`
 	Jobs     []ListedJob    `cbor:",omitempty"`
-	Cores    []uint32       `cbor:",omitempty"` // of each of Jobs, or of the one that starts; 0 keeps what a listed job has
-	Numbers  []uint32       `cbor:",omitempty"` // are given as Cores are; see Job.Number
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 
@@ -86,8 +83,6 @@ type Request struct {
 	Ramp  power.Rate      `cbor:",omitempty"`
 	Terms LoadTerms       `cbor:",omitzero"`
 
-	Metered bool `cbor:",omitempty"` // a meter sent it, and not an operator
-
 	Circuits []ListedCircuit `cbor:",omitempty"`
 	Cells    []Cell          `cbor:",omitempty"` // of the circuits that it lists or adds; see Divide
 	Omitted  int             `cbor:",omitempty"` // in the history: how many of Circuits were left out
@@ -95,12 +90,12 @@ type Request struct {
 
 	Min    power.Watts       `cbor:",omitempty"`
 	Max    power.Watts       `cbor:",omitempty"`
-	Boot   power.Watts       `cbor:",omitempty"` // from format 3
 	Device *datasheet.Device `cbor:",omitempty"`
 	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
 	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
 
-	was string // for its Change; set while it is applied
+	format1 bool   // it was read from a log entry of format 1
+	was     string // for its Change; set while it is applied
 
 	sheets map[string]*datasheet.Sheet // by node, from a Genesis
 }
@@ -153,54 +148,46 @@ func (s *State) Answered(id string) bool {
 	return seen
 }
 
-func (s *State) request(r *Request, plan planner) Result {
+func (s *State) request(r *Request) Result {
 	// A raise to 24 MW is saved, its answer is lost, and another operator lowers the cap to 18 MW.
 	// Applied again, the raise's retry would undo that.
 	if result, seen := s.results[r.ID]; seen {
 		return result
 	}
-	reading, wasFloored := s.IsReading(r), s.floored()
-	change, refusal := plan(r)
+	remember := s.remember
+	if s.IsReading(r) {
+		remember = s.rememberReading
+	}
+	change, refusal := s.plan(r)
 	if refusal == nil {
 		r.was = s.former(r)
 		change()
 	}
 	result := Result{Revision: s.Revision, Refusal: refusal}
-	if reading {
-		s.rememberReading(r, result, wasFloored)
-	} else {
-		s.remember(r, result)
-	}
+	remember(r, result)
 	return result
 }
 
+// plan checks a request and returns the function that carries it out.
 func (s *State) plan(r *Request) (func(), *Refusal) {
-	if refusal := cmp.Or(s.checkTerms(r), s.checkPending(r.Kind), s.checkAccounts(r.Kind)); refusal != nil {
+	if r.Denied != "" {
+		return nil, refuse(Denied, "%s", r.Denied)
+	}
+	if r.IfRevision > s.Revision { // or a mistyped number would guard against nothing
+		return nil, refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)
+	}
+	if r.IfRevision != 0 && s.Changed > r.IfRevision {
+		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
+	}
+	if refusal := s.checkPending(r.Kind); refusal != nil {
 		return nil, refusal
 	}
-	return s.planKind(r)
-}
-
-// checkTerms refuses a request of any kind for who sent it, or for when.
-func (s *State) checkTerms(r *Request) *Refusal {
-	switch {
-	case r.Denied != "":
-		return refuse(Denied, "%s", r.Denied)
-	case r.IfRevision > s.Revision: // or a mistyped number would guard against nothing
-		return refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)
-	case r.IfRevision != 0 && s.Changed > r.IfRevision:
-		return refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
-	}
-	return nil
-}
-
-func (s *State) planKind(r *Request) (func(), *Refusal) {
 	switch r.Kind {
 	case Elected, TookOver, Fell, Returned:
 		return func() {}, nil
 	case SetCap:
 		return s.planCap(r)
-	case AddLimit, RemoveLimit, SetLoad, RemoveLoad, SetRamp:
+	case AddLimit, RemoveLimit, ConfirmLimits, SetLoad, RemoveLoad, SetRamp:
 		return s.planSchedule(r)
 	case SetFeed:
 		return s.planFeed(r.Watts)
@@ -211,9 +198,7 @@ func (s *State) planKind(r *Request) (func(), *Refusal) {
 	case RemoveCircuit:
 		return s.planRemoveCircuit(r.Name)
 	case ConfirmCircuits:
-		return s.planConfirm(&s.Unconfirmed.Circuits)
-	case ConfirmLimits:
-		return s.planConfirm(&s.Unconfirmed.Limits)
+		return s.confirmCircuits, nil
 	case SplitEnclave:
 		return s.planSplit(r.Name, r.To)
 	case MergeEnclaves:
@@ -221,18 +206,18 @@ func (s *State) planKind(r *Request) (func(), *Refusal) {
 	case EndEnclave:
 		return s.planEnd(r.Name)
 	case StartJob:
-		return s.planStartJob(r, MaxJobsPerNode)
+		return s.planStartJob(r)
 	case ReconcileJobs:
-		return s.planReconcile(r, MaxJobsPerNode)
+		return s.planReconcile(r)
 	case SetJobPriority:
 		return s.planJobPriority(r.Name, r.Priority)
 	case EndJob:
-		return func() { s.endJobsNamed(r.Name) }, nil
+		return func() { s.endJob(r.Name) }, nil
 	case AddToken:
 		return s.planAddToken(r.Account)
 	case RevokeToken:
 		return s.planRevokeToken(r.Name)
-	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, ShadowNodes, RevokeKeys, RotateKey, CreateEnclave:
+	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave:
 		return s.planForNodes(r)
 	}
 	return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
@@ -273,8 +258,6 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 		return s.planRemove(nodes)
 	case NodesOn:
 		return s.planOn(nodes)
-	case ShadowNodes:
-		return s.planShadow(nodes)
 	default:
 		return s.planCreate(nodes, r.To)
 	}

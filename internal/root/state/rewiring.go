@@ -245,16 +245,12 @@ func (w *rewiring) countMembers() map[*Part]power.Watts {
 func (s *State) offerShares(w *rewiring) {
 	spans := w.countMembers()
 	for c := range w.added {
-		headroom := s.CircuitHeadroom(c)
 		var total power.Watts
 		for _, p := range c.Parts {
 			total += spans[p]
 		}
-		if s.stageOf(c) == Advisory && c.Census().Enforcing > 0 { // it is about to be lifted, and must not cut those nodes first
-			headroom = total
-		}
 		for _, p := range c.Parts {
-			e, offer := p.Enclave, ledger.Scale(spans[p], headroom, max(total, 1))
+			e, offer := p.Enclave, ledger.Scale(spans[p], s.CircuitHeadroom(c), max(total, 1))
 			p.set(offer, max(offer, e.Held))
 			e.Wired, e.Roster = s.Revision, s.Revision
 		}

@@ -13,7 +13,7 @@ import (
 type Schedule struct {
 	Limits []NamedLimit `cbor:",omitempty"` // by name
 	Loads  []Load       `cbor:",omitempty"` // by name
-	Ramp   power.Rate   `cbor:",omitempty"` // how fast the sum of the settings may rise; 0 for no bound
+	Ramp   power.Rate   `cbor:",omitempty"` // how fast the machine's draw may rise; 0 for no bound
 
 	// Now holds the true time at which the last entry that told it was proposed. Window begins just
 	// before it, and ends after any lease that is renewed by then has run out and settled. Whatever
@@ -25,6 +25,8 @@ type Schedule struct {
 	Loaded  power.Watts `cbor:",omitempty"` // the most that the loads take in Window
 
 	Outcomes ReadingOutcomes `cbor:",omitempty"`
+
+	InDoubt bool `cbor:",omitempty"` // a change may have been lost, so nothing is leased until an operator confirms it
 }
 
 // Active reports whether the state needs to know the time.
@@ -39,16 +41,6 @@ func (m *Machine) Ceiling() power.Watts { return max(m.Gross()-m.Schedule.Loaded
 // Gross returns the ceiling before the loads are taken off.
 func (m *Machine) Gross() power.Watts { return min(m.Cap, cmp.Or(m.Schedule.Lowest, m.Cap)) }
 
-// DueCeiling returns the ceiling that must hold by now. Ceiling is lower while a limit is near or a ramp falls,
-// as it runs ahead by the length of a lease.
-func (m *Machine) DueCeiling() power.Watts {
-	due, present := m.Cap, calendar.Period{From: m.Schedule.Window.From, Until: m.Schedule.Now.Until}
-	for _, l := range m.Schedule.Limits {
-		due = min(due, l.Lowest(present))
-	}
-	return max(due-m.Schedule.Loaded, 0)
-}
-
 // BindingLimit returns the limit that is under the cap and all others, or "".
 func (m *Machine) BindingLimit() string {
 	if m.Gross() < m.Cap {
@@ -61,7 +53,8 @@ func (m *Machine) BindingLimit() string {
 func (s *State) updateCeiling() {
 	sc := &s.Schedule
 	ramp, found := sc.Limit(CapRamp)
-	if found && s.arrived(ramp) {
+	arrived := found && ramp.fallsToCap() && ramp.From <= sc.Window.Until
+	if arrived {
 		s.Cap, sc.Limits = ramp.Watts, without(sc.Limits, CapRamp)
 	}
 	over := func(l NamedLimit) bool { return l.Ended(sc.Window) && l.Lowest(sc.Window) >= cmp.Or(s.Cap, s.Feed) }
@@ -73,14 +66,6 @@ func (s *State) updateCeiling() {
 		l, found := sc.Limit(p.Limit)
 		return p.Kind == AddLimit && (!found || l.Lowest(sc.Window) > p.Cap)
 	})
-}
-
-// arrived reports whether the cap's ramp has ended its fall. The cap takes its last step once the
-// machine has, or when that is due, so that a ramp which is kept never shows a cap that is not in force.
-func (s *State) arrived(ramp NamedLimit) bool {
-	sc := &s.Schedule
-	fits := s.capBudget().committed()+sc.Loaded <= ramp.Watts
-	return ramp.FallsToCap() && ramp.From <= sc.Window.Until && (fits || ramp.From <= sc.Now.Until || s.Format() < 3)
 }
 
 // sum works out Lowest, Binding and Loaded.
@@ -108,8 +93,7 @@ func (m *Machine) CeilingAfter(r *Request) power.Watts {
 	case RemoveLimit:
 		sc.Limits = without(sc.Limits, r.Name)
 	case SetLoad:
-		l, _ := sc.Load(r.Name)
-		sc.Loads = with(sc.Loads, Load{Name: r.Name, Watts: l.weigh(r, m.Feed).Watts})
+		sc.Loads = with(sc.Loads, Load{Name: r.Name, Watts: r.Watts})
 	case RemoveLoad:
 		sc.Loads = without(sc.Loads, r.Name)
 	default:
@@ -132,27 +116,14 @@ func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
 	return name, limit, loads
 }
 
-// FloorsWithAllOn returns how many nodes are off within a circuit, or in the machine if that is nil, and
-// what the floors there would need if they all came back.
-func (s *State) FloorsWithAllOn(within *Circuit) (off int, needed power.Watts) {
-	needed = s.floors.needed
-	if within != nil {
-		needed = within.floors.needed
-	}
-	for _, n := range s.off {
-		if within == nil || slices.Contains(slices.Collect(n.Circuit.Outward()), within) {
-			off, needed = off+1, needed+s.growthFrom(n.Name, n.reserveGoal(), n.Sheet)
-		}
-	}
-	return off, needed
-}
-
 func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	switch r.Kind {
 	case AddLimit:
 		return s.planAddLimit(r)
 	case RemoveLimit:
 		return s.planRemoveLimit(r.Name)
+	case ConfirmLimits:
+		return s.confirmLimits, nil
 	case SetLoad:
 		return s.planLoad(r)
 	case RemoveLoad:
@@ -160,6 +131,12 @@ func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	default:
 		return func() { s.Schedule.Ramp = r.Ramp }, checkRamp(r.Ramp)
 	}
+}
+
+// confirmLimits takes an operator's word that a recovery has left the schedule as it should be.
+func (s *State) confirmLimits() {
+	s.Schedule.InDoubt = false
+	s.touchAllCircuits()
 }
 
 func checkRamp(rate power.Rate) *Refusal {

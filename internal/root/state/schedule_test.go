@@ -79,7 +79,7 @@ func TestACapGoesDownItsRampAndIsEnforcedAtTheEnd(t *testing.T) {
 		t.Error("the cap is called enforced halfway")
 	}
 	a.wantCeiling(200, 800)
-	if !a.enforcedOnceSensed(revision) || a.Cap != 800_000 {
+	if !a.Enforced(revision) || a.Cap != 800_000 {
 		t.Errorf("at the end the cap is %v, with the outcome %+v", a.Cap, a.Outcome(revision))
 	}
 	a.ask(Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 60_000, Now: secondsIn(200)}, "")
@@ -163,16 +163,5 @@ func TestALimitThatAnotherHidesStillHoldsUpRenewals(t *testing.T) {
 	a.ask(limitFor("hidden", 500_000, 100, 200), "")
 	if !a.Covers(secondsIn(50)) || a.Covers(secondsIn(95)) {
 		t.Error("renewals must go on until a limit is near, and no longer")
-	}
-}
-
-func TestARecoveryRemembersTheCapThatARampWasFallingTo(t *testing.T) {
-	a := newAsked(t)
-	lower := a.Cap - 1000
-	a.ask(Request{Kind: SetCap, Watts: lower, Ramp: 1, Now: calendar.Period{From: 1_800_000_000, Until: 1_800_000_001}}, "")
-	restored := New()
-	restored.Apply(1, Command{Genesis: &Genesis{Backup: a.Snapshot()}})
-	if a.Cap == lower || restored.FormerCap != lower {
-		t.Errorf("a cap of %v that was falling to %v is remembered as %v", a.Cap, lower, restored.FormerCap)
 	}
 }

@@ -12,6 +12,15 @@ import (
 // oldest, whose end notice was most likely lost.
 const MaxJobsPerNode = 32
 
+// jobsPerNode applies an entry of format 1 as the version that wrote it did. Or a
+// root that replays the entry would keep a job that another's snapshot has ended.
+func (r *Request) jobsPerNode() int {
+	if r.format1 {
+		return 1
+	}
+	return MaxJobsPerNode
+}
+
 // JobsPerNode returns how many jobs a node has on average, rounded down.
 func (s *State) JobsPerNode() int { return s.jobSizes / max(len(s.nodes), 1) }
 
@@ -102,7 +111,7 @@ func (s *State) shrink(jobs []*Job, nodes int) {
 	for _, j := range jobs {
 		s.resize(j, -nodes)
 		if j.has == 0 && s.jobs[j.Name] == j {
-			s.dropJob(j)
+			delete(s.jobs, j.Name)
 		}
 		if j.has > 0 && j.has < len(j.named)/2 { // or thousands of jobs with one node left could each keep a list of all
 			j.named = slices.Collect(j.AllNodes())

@@ -14,10 +14,13 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
+// Format is the version of snapshots and log entries that this code writes. It also reads format 1.
+const Format = 2
+
 // image is a State as it is stored.
 type image struct {
 	Format   int
-	Machine  storedMachine
+	Machine  Machine
 	Enclaves []Enclave
 	Sheets   []datasheet.Sheet // each once
 	Nodes    []storedNode      // by enclave, in order of joining
@@ -37,42 +40,16 @@ type image struct {
 	Accounts []Account
 }
 
-// storedMachine has the parts of Machine.Unconfirmed where roots of format 2 look for them.
-type storedMachine struct {
-	Machine
-	Recovering                   bool
-	FeedInDoubt, CircuitsInDoubt bool `cbor:",omitempty"`
-
-	Schedule struct {
-		Schedule
-		InDoubt bool `cbor:",omitempty"`
-	}
-}
-
-func storeMachine(m Machine) storedMachine {
-	stored := storedMachine{Machine: m, Recovering: m.Unconfirmed.Machines, FeedInDoubt: m.Unconfirmed.Feed, CircuitsInDoubt: m.Unconfirmed.Circuits}
-	stored.Schedule.Schedule, stored.Schedule.InDoubt = m.Schedule, m.Unconfirmed.Limits
-	return stored
-}
-
-func (stored storedMachine) restored() Machine {
-	m := stored.Machine
-	m.Schedule = stored.Schedule.Schedule
-	m.Unconfirmed = Unconfirmed{Machines: stored.Recovering, Feed: stored.FeedInDoubt, Circuits: stored.CircuitsInDoubt, Limits: stored.Schedule.InDoubt}
-	return m
-}
-
 // storedNodeSize is ample for an encoded node and its part of the rest, if its name is the longest.
 const storedNodeSize = 320
 
 type storedNode struct {
 	Node
-	SheetAt    int32           `cbor:",omitempty"` // its place in image.Sheets
-	ReportedAt int32           `cbor:",omitempty"` // that of its Hardware's
-	ID         uint64          `cbor:",omitempty"` // of its Hardware; 0 if it has none
-	GuardedBy  datasheet.Guard `cbor:",omitzero"`  // its Hardware's Guard
-	JobName    string          `cbor:",omitempty"`
-	Sharing    []int           `cbor:",omitempty"` // places in image.Jobs
+	SheetAt    int    `cbor:",omitempty"` // its place in image.Sheets
+	ReportedAt int    `cbor:",omitempty"` // that of its Hardware's
+	ID         uint64 `cbor:",omitempty"` // of its Hardware; 0 if it has none
+	JobName    string `cbor:",omitempty"`
+	Sharing    []int  `cbor:",omitempty"` // places in image.Jobs
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
@@ -91,7 +68,7 @@ func must[T any](v T, err error) T {
 // Snapshot encodes the state. That takes too long for a root's loop.
 func (s *State) Snapshot() []byte {
 	img := image{
-		Format: s.format, Machine: storeMachine(s.Machine), Nodes: make([]storedNode, 0, len(s.nodes)),
+		Format: Format, Machine: s.Machine, Nodes: make([]storedNode, 0, len(s.nodes)),
 		Jobs:    make([]Job, 0, len(s.jobs)),
 		Pending: s.Pending, Accounts: s.Accounts, Strays: s.storedStrays(), Gaps: s.Gaps, Wiring: s.storeWiring(), Keys: s.storeKeys(),
 		History: s.History, Denials: s.Denials, Events: s.Events, Notices: s.notices, Readings: s.readings,
@@ -145,10 +122,10 @@ func (img *image) roomNeeded() int {
 // storeSheets stores each data sheet once, as thousands of nodes have the same.
 func (img *image) storeSheets() {
 	img.Sheets = nil
-	places := map[datasheet.Sheet]int32{}
-	place := func(sheet datasheet.Sheet) int32 {
+	places := map[datasheet.Sheet]int{}
+	place := func(sheet datasheet.Sheet) int {
 		if _, seen := places[sheet]; !seen {
-			places[sheet], img.Sheets = int32(len(img.Sheets)), append(img.Sheets, sheet)
+			places[sheet], img.Sheets = len(img.Sheets), append(img.Sheets, sheet)
 		}
 		return places[sheet]
 	}
@@ -157,7 +134,7 @@ func (img *image) storeSheets() {
 			n := &nodes[i]
 			n.SheetAt = place(*n.Sheet)
 			if n.Hardware != nil {
-				n.ReportedAt, n.ID, n.GuardedBy = place(n.Hardware.Sheet), n.Hardware.ID, n.Hardware.Guard
+				n.ReportedAt, n.ID = place(n.Hardware.Sheet), n.Hardware.ID
 			}
 		}
 	}
@@ -166,12 +143,12 @@ func (img *image) storeSheets() {
 // node undoes storeSheets for one node.
 func (img *image) node(stored *storedNode) (*Node, error) {
 	n := stored.Node
-	if min(stored.SheetAt, stored.ReportedAt) < 0 || int(max(stored.SheetAt, stored.ReportedAt)) >= len(img.Sheets) {
+	if min(stored.SheetAt, stored.ReportedAt) < 0 || max(stored.SheetAt, stored.ReportedAt) >= len(img.Sheets) {
 		return nil, fmt.Errorf("the snapshot lacks a data sheet of node %q", n.Name)
 	}
 	n.Sheet = &img.Sheets[stored.SheetAt]
 	if stored.ID != 0 {
-		n.Hardware = &datasheet.Hardware{ID: stored.ID, Sheet: img.Sheets[stored.ReportedAt], Guard: stored.GuardedBy}
+		n.Hardware = &datasheet.Hardware{ID: stored.ID, Sheet: img.Sheets[stored.ReportedAt]}
 	}
 	return &n, nil
 }
@@ -189,8 +166,7 @@ func Restore(data []byte) (*State, error) {
 		return nil, errors.New("the snapshot's history has an empty entry")
 	}
 	s := New()
-	s.format = max(s.format, img.Format)
-	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine.restored(), img.Pending, img.Accounts, img.Gaps
+	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps
 	s.History, s.Denials, s.Events, s.notices = img.History, img.Denials, img.Events, img.Notices
 	for _, c := range s.History {
 		s.index(c.Request.ID, c.Result)

@@ -37,18 +37,16 @@ type State struct {
 	nodes       map[string]*Node // the members of enclaves
 	ordered     []*Node          // the same; see order.go
 	names       []string         // theirs, in that order
-	follows     []bool           // for each of those, whether it hostlist.Follows the one before
 	off         map[string]*Node
 	strays      map[string][]Stray
 	keys        map[string]NodeKey
 	unusedKeys  map[string]bool // those of keys under which no agent has been heard
 	versions    map[string]int  // members, by Version
 	jobs        map[string]*Job
-	numbered    map[string]map[string]*Job // those that are parts of others, under each of their jobid.Numbers
-	jobSizes    int                        // their sum
-	notices     []notice                   // the latest job notices, oldest first
-	readings    []notice                   // and the latest of meters
-	historyText int                        // bytes
+	jobSizes    int      // their sum
+	notices     []notice // the latest job notices, oldest first
+	readings    []notice // and the latest of meters
+	historyText int      // bytes
 	results     map[string]Result
 	floors      floorSums           // of all members and strays
 	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
@@ -57,7 +55,7 @@ type State struct {
 	raising     map[string]*Node    // those that wait for a floor to be reserved
 	mismatches  map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn   map[string]*Node    // those that have an Overdraw
-	format      int                 // the highest that an entry has had; see versions.go
+	format1     bool                // the entry being applied has that format
 }
 
 // Machine holds the state's single values.
@@ -74,20 +72,16 @@ type Machine struct {
 	Device   datasheet.Device // of nodes that are added with none
 
 	Schedule Schedule `cbor:",omitempty"`
-	Standing Standing `cbor:",omitzero"` // of the cap, and so of all that lowers the ceiling
 
-	Reconciled Reconciliation `cbor:",omitzero"`  // the last
-	ArrayPins  []ArrayPin     `cbor:",omitempty"` // oldest first; replaced whole, so a reader may keep it
-
-	Unsensed uint64 `cbor:",omitempty"` // the newest revision whose cuts the sensors must bear out; see sensing.go
-	Sensed   uint64 `cbor:",omitempty"` // the newest for which they have
-
-	Ramped power.Watts `cbor:",omitempty"` // as in the last Update
+	Reconciled Reconciliation `cbor:",omitzero"` // the last
 
 	// What a recovery leaves; see State.recover.
-	Unconfirmed Unconfirmed `cbor:"-"`
+	Recovering  bool        // nothing is leased, as machines may be running that nobody has heard
 	LastFound   uint64      // revision that last recorded a machine not heard since; 0 for none
 	FormerCap   power.Watts // the last that was known before it
+	FeedInDoubt bool        `cbor:",omitempty"` // a lowering of it may have been lost, and no cap or feed has been named since
+
+	CircuitsInDoubt bool `cbor:",omitempty"` // a change of them may have been lost, so nothing is leased until an operator confirms them
 }
 
 // Limits are fixed when a cluster is created.
@@ -114,16 +108,8 @@ type Enclave struct {
 	LastPart uint32  `cbor:",omitempty"` // the highest ID that a part has had
 	Wired    uint64  `cbor:",omitempty"` // revision that last put any of its members into a new circuit
 
-	// These cover all the members that it has had.
-	LongestSettle   time.Duration
-	LongestWatchdog time.Duration `cbor:",omitempty"`
-	Guarded         bool          `cbor:",omitempty"` // one was a real node
-
-	sums *Sums
+	LongestSettle time.Duration // of all the members that it has had
 }
-
-// Linger returns at least the longest that one of its nodes may go on drawing a lease that has run out.
-func (e *Enclave) Linger() time.Duration { return e.LongestWatchdog + e.LongestSettle }
 
 // Settle returns at least the longest that one of its nodes goes on drawing a setting that has fallen.
 func (e *Enclave) Settle() time.Duration { return e.LongestSettle }
@@ -138,13 +124,13 @@ func (s *State) LongestSettle() (settle time.Duration) {
 
 // Node is one registered node.
 type Node struct {
-	// A job notice visits only these, so they fill one line of a processor's cache.
+	// A job notice visits only these, so they lie together in memory.
 	Name    string
+	place   int    // in State.ordered, while it is a member
 	Job     *Job   `cbor:"-"` // the one that it counts for
 	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
 	Enclave string // it draws from this one; empty while it is off
 
-	place   int // in State.ordered, while it is a member
 	Addr    netip.AddrPort
 	Version string `cbor:",omitempty"` // of its agent, as last announced
 
@@ -152,7 +138,6 @@ type Node struct {
 	Sheet     *datasheet.Sheet    `cbor:"-"` // as registered
 	Hardware  *datasheet.Hardware `cbor:"-"` // as its agent reported; nil until then
 	Key       uint32              // of Hardware, or 0
-	Down      bool                `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
 	FoundIn   uint64              `cbor:",omitempty"` // the epoch of the last recovery that heard its machine
 	Successor *Stray              `cbor:",omitempty"` // the machine that gets its lease once it is released
 
@@ -161,6 +146,7 @@ type Node struct {
 	Leaving   uint64 // revision that told it to leave; 0 while it stays
 	MoveSince uint64 // oldest request that waits for it to move
 	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
+	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
 
 	// See floors.go.
 	Floor        power.Watts // as last asked
@@ -171,10 +157,9 @@ type Node struct {
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
 	Unconfirmed  bool        // the device may not have Published yet
-	Uncapped     power.Watts `cbor:",omitempty"` // the most that it may draw in shadow, until it has settled since; otherwise 0
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone
 	Overdraw     power.Watts `cbor:",omitempty"` // what it drew when last seen above its grant, until it is seen within one
-	share        *floorSums  // of the totals; nil for none. It lies outside, as a snapshot copies every Node
+	counted      floorSums   // its share of the totals
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil
 }
@@ -185,9 +170,7 @@ func (n *Node) member() bool { return n.Enclave != "" }
 // New returns the state before the first entry.
 func New() *State {
 	return &State{
-		format: OldestSharedFormat,
-
-		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{}, numbered: map[string]map[string]*Job{},
+		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
 		results: map[string]Result{}, raising: map[string]*Node{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
@@ -208,7 +191,13 @@ func (s *State) Node(name string) *Node { return s.nodes[name] }
 func (s *State) NodeCount() int { return len(s.nodes) }
 
 // NodeNames returns the registered nodes, in no fixed order.
-func (s *State) NodeNames() []string { return slices.Clone(s.names) }
+func (s *State) NodeNames() []string {
+	names := make([]string, 0, len(s.nodes))
+	for name := range s.nodes {
+		names = append(names, name)
+	}
+	return names
+}
 
 // Enclave returns the enclave with that name, or nil.
 func (s *State) Enclave(name string) *Enclave {
@@ -228,6 +217,5 @@ func (s *State) findEnclave(name string) (int, bool) {
 func (s *State) touch(n *Node) {
 	e := s.Enclave(n.Enclave)
 	e.Roster, e.LongestSettle = s.Revision, max(e.LongestSettle, n.Timing().Settle)
-	e.LongestWatchdog, e.Guarded = max(e.LongestWatchdog, n.Guard().Watchdog), e.Guarded || n.Guard().Guarded()
 	s.touchCircuits(n.Circuit)
 }

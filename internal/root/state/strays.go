@@ -23,9 +23,6 @@ type Stray struct {
 	Heard    bool   `cbor:",omitempty"` // it has announced itself as a stray
 	Assumed  bool   `cbor:",omitempty"` // Floor is the most that it can have, until it is heard after a recovery
 	FoundIn  uint64 `cbor:",omitempty"` // the epoch of the last recovery that heard it
-
-	// Uncapped is the most that it may have drawn in shadow, or 0. It acknowledges no grant, so nothing says when it has settled.
-	Uncapped power.Watts `cbor:",omitempty"`
 }
 
 // StrayCause says why a machine gets no lease.
@@ -88,7 +85,7 @@ func (s *State) findStray(name string, id uint64, addr netip.AddrPort) int {
 }
 
 func (s *State) strayFloor(a *Announcement) power.Watts {
-	return min(s.unleasedDraw(a), s.credibleFloor(a.Node))
+	return min(a.leastDraw(), s.credibleFloor(a.Node))
 }
 
 func (s *State) isNewsOfStray(a *Announcement) bool {
@@ -98,7 +95,7 @@ func (s *State) isNewsOfStray(a *Announcement) bool {
 	}
 	stray := &s.strays[a.Node][i]
 	known := stray.Heard && stray.Addr == a.Addr && stray.Hardware.Key() == a.Hardware.Key()
-	endsGuess := stray.Assumed && !s.Unconfirmed.Machines
+	endsGuess := stray.Assumed && !s.Recovering
 	return !known || s.strayFloor(a) > stray.Floor || endsGuess
 }
 
@@ -107,17 +104,14 @@ func (s *State) strayFrom(a *Announcement) Stray {
 	if s.registered(a.Node) != nil {
 		cause = StrayRemoved // should it outlast its node
 	}
-	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Version: a.Version, Floor: s.strayFloor(a), Cause: cause, Heard: true, Uncapped: s.drawInShadow(a.Node, &hardware)}
+	return Stray{Node: a.Node, Addr: a.Addr, Hardware: &hardware, Version: a.Version, Floor: s.strayFloor(a), Cause: cause, Heard: true}
 }
 
 func (s *State) hearStray(a *Announcement) {
 	heard, i := s.strayFrom(a), s.findStray(a.Node, a.Hardware.ID, a.Addr)
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
-		if s.Unconfirmed.Machines && before.Heard && s.format >= 3 { // this may be a late word, from when it had a narrower range
-			before.Assumed = false // so that floorWith keeps the higher
-		}
-		heard.Floor, heard.FoundIn, heard.Uncapped = before.floorWith(heard.Floor), before.FoundIn, max(heard.Uncapped, before.Uncapped)
+		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
 		}
@@ -126,7 +120,7 @@ func (s *State) hearStray(a *Announcement) {
 	if !s.servable(a) {
 		heard.Cause = StrayRefused
 	}
-	if s.Unconfirmed.Machines {
+	if s.Recovering {
 		// A manager of the old epoch may raise its floor just after this announcement, and it
 		// may then be cut off. So its word counts only once the recovery is over.
 		heard.Floor, heard.Assumed = max(heard.Floor, s.highestSetting(heard)), true
@@ -143,9 +137,7 @@ func (stray Stray) floorWith(announced power.Watts) power.Watts {
 	return max(stray.Floor, announced)
 }
 
-func (stray Stray) sums() floorSums {
-	return floorSums{reserved: stray.Floor, needed: stray.Floor, uncapped: max(stray.Uncapped-stray.Floor, 0)}
-}
+func (stray Stray) sums() floorSums { return floorSums{reserved: stray.Floor, needed: stray.Floor} }
 
 func (s *State) addStray(stray Stray) {
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
@@ -174,7 +166,7 @@ func (s *State) dropStrays(name string) {
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
-		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Uncapped: n.Uncapped,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn,
 	}
 }
 
@@ -193,8 +185,6 @@ func (s *State) adopt(n *Node, stray Stray) {
 	n.Addr, n.Hardware, n.Key, n.FoundFloor = stray.Addr, stray.Hardware, 0, 0
 	n.Guessed, n.FoundIn = stray.Assumed, stray.FoundIn
 	s.setVersion(n, stray.Version)
-	n.Uncapped = max(n.Uncapped, stray.Uncapped)
-	s.noteShadow(n)
 	if stray.Hardware != nil {
 		n.Key = stray.Hardware.Key()
 	}

@@ -16,16 +16,15 @@ type Update struct {
 	Heard       []Announcements `cbor:",omitempty"`
 	Handovers   []Handover      `cbor:",omitempty"`
 	Overdraws   []Overdraw      `cbor:",omitempty"`
-	Overruns    []Overrun       `cbor:",omitempty"` // from format 3
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
 	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
 	Quiet       uint64          `cbor:",omitempty"` // LastFound, once it has stood for long enough to end a recovery
-	Sensed      uint64          `cbor:",omitempty"` // an Unsensed, once every sensor has had the time to object; from format 3
-	Ramped      power.Watts     `cbor:",omitempty"` // what a ramp allows above the floors, for the next leader to go on from; from format 3
 
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
-	updateOfFormat1
+	// Only format 1 has these.
+	Addresses []Address `cbor:",omitempty"`
+	Gone      []string  `cbor:",omitempty"` // removed nodes that had fallen silent
 }
 
 // Assignment gives an enclave to a manager, under a new fence.
@@ -43,12 +42,15 @@ type Progress struct {
 
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
-	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Handovers) + len(u.Overdraws) + len(u.Overruns) + len(u.Moves)
-	return items == 0 && u.Feed == 0 && u.Quiet == 0 && u.Sensed == 0
+	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
+	return items == 0 && u.Feed == 0 && u.Quiet == 0
 }
 
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases, u.PartLeases)
+	for _, name := range u.Gone { // before any removal that this entry finishes
+		s.dropStrays(name)
+	}
 	for _, a := range u.Announcements() { // before any floor that this entry frees
 		s.hear(&a)
 	}
@@ -58,18 +60,22 @@ func (s *State) update(u *Update) {
 			e.Manager, e.Fence, e.Roster = a.Manager, s.Revision, s.Revision
 		}
 	}
+	for _, a := range u.Addresses {
+		if n := s.nodes[a.Node]; n != nil && n.Addr != a.Addr {
+			n.Addr = a.Addr
+			s.touch(n)
+		}
+	}
 	for _, h := range u.Handovers {
 		s.handOverToStray(h)
 	}
 	s.recordOverdraws(u.Overdraws)
-	s.recordOverruns(u.Overruns)
-	s.Sensed, s.Ramped = max(s.Sensed, u.Sensed), u.Ramped
 	if u.Feed != 0 && s.Feed == 0 {
 		s.Feed = max(s.Cap, u.Feed)
 	}
 	// If this entry or one before it has found another machine, more may follow, and the wait begins anew.
 	if u.Quiet != 0 && u.Quiet == s.LastFound {
-		s.Unconfirmed.Machines = false
+		s.Recovering = false
 		s.touchAllCircuits()
 	}
 	if len(u.Moves) > 0 {

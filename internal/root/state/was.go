@@ -13,6 +13,9 @@ import (
 
 // former returns Change.Was: what a request is about to replace, in words, or "".
 func (s *State) former(r *Request) string {
+	if r.format1 { // or a root that replays the entry would differ from one whose snapshot has it
+		return ""
+	}
 	switch r.Kind {
 	case SetCap:
 		return wattsIfAny(s.Cap)
@@ -35,7 +38,7 @@ func (s *State) former(r *Request) string {
 	case ImportCircuits:
 		return s.formerLimits(r.Circuits)
 	case SetJobPriority:
-		return s.formerPriorities(r.Name)
+		return s.jobs[r.Name].Priority.String()
 	case SetFloor:
 		return formerOfNodes(s, r.Nodes, func(n *Node) power.Watts { return n.Floor })
 	case MoveNodes, CreateEnclave:
@@ -49,11 +52,7 @@ func (s *State) former(r *Request) string {
 type wordedSheet datasheet.Sheet
 
 func (w wordedSheet) String() string {
-	words := fmt.Sprintf("%v-%v %v", w.Min, w.Max, datasheet.Spec(w.Device))
-	if w.Boot != 0 {
-		words += " boot " + w.Boot.String()
-	}
-	return words
+	return fmt.Sprintf("%v-%v %v", w.Min, w.Max, datasheet.Spec(w.Device))
 }
 
 func wattsIfAny(w power.Watts) string {
@@ -72,15 +71,6 @@ func (s *State) formerLimits(listed []ListedCircuit) string {
 		}
 	}
 	return strings.Join(limits, ", ")
-}
-
-func (s *State) formerPriorities(job string) string {
-	var words []string
-	for _, j := range s.JobsNamed(job) {
-		words = append(words, j.Priority.String())
-	}
-	slices.Sort(words)
-	return strings.Join(slices.Compact(words), ", ")
 }
 
 // formerOfNodes names the first few values that some nodes have.

@@ -29,11 +29,8 @@ func (r *Request) NeedsTime() bool {
 // leadTime returns how long before its start a limit is applied. A lease that is renewed 4 s before
 // would otherwise still be drawn after the start, if the roots or its manager died in between.
 func (s *State) leadTime() int64 {
-	var linger time.Duration
-	for _, e := range s.Enclaves {
-		linger = max(linger, e.Linger())
-	}
-	return loweringTime + int64((linger+time.Second-1)/time.Second) + clockError + commitTime
+	settle := int64((s.LongestSettle() + time.Second - 1) / time.Second)
+	return loweringTime + settle + clockError + commitTime
 }
 
 func (s *State) windowAt(now calendar.Period) calendar.Period {

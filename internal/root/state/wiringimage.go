@@ -8,10 +8,9 @@ import (
 
 // storedWiring is the circuits and their parts in a snapshot. All else about them follows from the nodes.
 type storedWiring struct {
-	Circuits  []ListedCircuit `cbor:",omitempty"`
-	LimitSet  []uint64        `cbor:",omitempty"` // of each circuit
-	Standings []Standing      `cbor:",omitempty"` // of each circuit, from format 3
-	Parts     []storedPart    `cbor:",omitempty"` // by enclave, and then by ID
+	Circuits []ListedCircuit `cbor:",omitempty"`
+	LimitSet []uint64        `cbor:",omitempty"` // of each circuit
+	Parts    []storedPart    `cbor:",omitempty"` // by enclave, and then by ID
 }
 
 type storedPart struct {
@@ -24,9 +23,6 @@ type storedPart struct {
 func (s *State) storeWiring() (w storedWiring) {
 	for _, c := range s.Circuits {
 		w.Circuits, w.LimitSet = append(w.Circuits, c.ListedCircuit), append(w.LimitSet, c.LimitSet)
-		if s.format >= 3 {
-			w.Standings = append(w.Standings, c.Standing)
-		}
 	}
 	for _, e := range s.Enclaves {
 		for _, p := range e.Parts {
@@ -37,7 +33,7 @@ func (s *State) storeWiring() (w storedWiring) {
 }
 
 func (w storedWiring) roomNeeded() (room int) {
-	const numbers = 80 // and the lengths of the texts
+	const numbers = 32 // and the lengths of the texts
 	for _, c := range w.Circuits {
 		room += numbers + len(c.Name) + len(c.Nodes)
 	}
@@ -63,9 +59,6 @@ func (s *State) restoreWiring(stored storedWiring) error {
 	s.addCircuits(w)
 	for i, c := range w.listed[:min(len(w.listed), len(stored.LimitSet))] {
 		c.LimitSet = stored.LimitSet[i]
-	}
-	for i, c := range w.listed[:min(len(w.listed), len(stored.Standings))] {
-		c.Standing = stored.Standings[i]
 	}
 	for _, p := range stored.Parts {
 		e, c := s.Enclave(p.Enclave), s.Circuit(p.Circuit)

@@ -1,5 +1,6 @@
 // Package clustertest runs a small real cluster inside a test's process: three
-// roots with their API, a manager and the nodes, on real sockets and disks.
+// roots with their API, a manager and the nodes, on real sockets and disks. However
+// busy the machine is, the leader changes only when the test stops a root.
 package clustertest
 
 import (
@@ -56,7 +57,7 @@ func Start(tb testing.TB) *Cluster { return StartSized(tb, Nodes) }
 
 // StartSized starts only the roots of a cluster with more nodes, and a cap in proportion.
 func StartSized(tb testing.TB, nodes int) *Cluster {
-	c := &Cluster{tb: tb, Log: NewLog(tb), Devices: deviceDir(tb), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
+	c := &Cluster{tb: tb, Log: NewLog(tb), Devices: tb.TempDir(), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
 	var err error
 	c.Config, c.AdminToken, err = cluster.Create(cluster.Config{
 		Dir: tb.TempDir(), Roots: []string{FreeAddress(tb), FreeAddress(tb), FreeAddress(tb)},
@@ -64,7 +65,7 @@ func StartSized(tb testing.TB, nodes int) *Cluster {
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {
-		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: c.Log.Root(id)}
+		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Patient: true, Handler: apiserver.Handler, Log: c.Log.Root(id)}
 		c.StartRoot(id)
 	}
 	c.Admin = c.Client(c.AdminToken)
@@ -145,7 +146,7 @@ func (c *Cluster) StopRoot(id int) { c.check(c.servers[id].Close()) }
 func (c *Cluster) Client(token string) *client.Client {
 	ca, err := c.Config.CA()
 	c.check(err)
-	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token})
+	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token, Timeout: poll.Patience})
 	c.check(err)
 	c.tb.Cleanup(made.Close)
 	return made
@@ -154,7 +155,7 @@ func (c *Cluster) Client(token string) *client.Client {
 // Token makes an account.
 func (c *Cluster) Token(name, role string) string {
 	token, hash := cluster.NewToken()
-	_, err := c.Admin.Change(c.tb.Context(), api.CreateToken{Name: name, Role: role, SHA256: fmt.Sprintf("%x", hash[:])})
+	_, err := c.Admin.CreateToken(c.tb.Context(), api.CreateToken{Name: name, Role: role, SHA256: fmt.Sprintf("%x", hash[:])})
 	c.check(err)
 	return token
 }
@@ -193,21 +194,18 @@ func (c *Cluster) StartNodes() {
 		c.StartRack(len(c.racks))
 	}
 	c.Await("the nodes to get their watts", func(s api.Status) bool { return s.Answering == Nodes && s.DrawW > Nodes/2*(Min+Max)*99/100 })
-	c.racks[0].clock.stalled.Store(0)
 }
 
 // rack is the agents of 64 nodes. The first is n001 to n064.
 type rack struct {
 	hardware hardware.Config
 	agents   agentd.Config
-	clock    stallClock
 	stop     func()
 }
 
 // StartRack starts agents that are stopped.
 func (c *Cluster) StartRack(number int) {
 	r := c.racks[number-1]
-	r.hardware.Clock = &r.clock
 	opened, err := hardware.Open(r.hardware)
 	c.check(err)
 	r.agents.Rack = opened

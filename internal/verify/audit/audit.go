@@ -18,7 +18,6 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/verify/record"
-	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -26,6 +25,7 @@ import (
 const (
 	FloorWithin = 3 * time.Second
 	LowerWithin = 5 * time.Second
+	ReuseWithin = 10 * time.Second
 )
 
 // Times are microseconds on the record's clock.
@@ -38,7 +38,8 @@ const (
 	never   int64 = math.MaxInt64 / 2
 
 	floorWithin = int64(FloorWithin / time.Microsecond)
-	reuseWithin = int64(reuse.Within / time.Microsecond)
+	lowerWithin = int64(LowerWithin / time.Microsecond)
+	reuseWithin = int64(ReuseWithin / time.Microsecond)
 )
 
 // longestRun keeps a wrong end_us from asking for more samples than fit in memory.
@@ -51,26 +52,28 @@ func Judge(r *record.Record) (*Report, error) {
 		return nil, errors.New("the record has no settings or no ledger, so it proves nothing")
 	}
 	a, err := newAuditor(r)
-	if err != nil && r.Run.ChangedByHand {
-		return nil, fmt.Errorf("%w (%w)", errChangedByHand, err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	var analysis *Analysis
-	checkReuse := func() { analysis = a.sampler().checkReuse() }
-	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, a.checkRamp, checkReuse}
+	w := a.sampler()
+	score := func() {
+		analysis = w.analyze()
+		a.checkShortfall(analysis)
+	}
+	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, w.checkOwed, score}
 	parallel(len(checks), func(i int) { checks[i]() })
 	return a.report(analysis), nil
 }
 
-// Score takes the scores alone, without those of what was owed. It needs no ledger, so it
-// also suits a model of a controller that keeps none.
+// Score takes the scores alone. It needs no ledger, so it also suits a model of
+// a controller that keeps none.
 func Score(r *record.Record) (*Analysis, error) {
 	a, err := newAuditor(r)
 	if err != nil {
 		return nil, err
 	}
-	return a.sampler().analyze(nil), nil
+	return a.sampler().analyze(), nil
 }
 
 // auditor is one record, prepared for the checks. They only read it, apart from
@@ -89,6 +92,7 @@ type auditor struct {
 	history
 	findings
 	settingChanges func() signal // of the sum of all settings, in time order
+	unhealthyTimes func() []interval
 }
 
 func newAuditor(r *record.Record) (*auditor, error) {
@@ -99,6 +103,7 @@ func newAuditor(r *record.Record) (*auditor, error) {
 	}
 	a.promises = newPromises()
 	a.settingChanges = sync.OnceValue(func() signal { return a.sumLevels(a.theCap().nodes, level.settingOf) })
+	a.unhealthyTimes = sync.OnceValue(a.unhealthy)
 	a.sheets = make([]datasheet.Sheet, a.machine.Nodes)
 	for i := range a.sheets {
 		a.sheets[i] = a.machine.Sheet(i + 1)

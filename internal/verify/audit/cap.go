@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"slices"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
@@ -10,23 +9,12 @@ import (
 
 // checkCap sweeps every change and every expiry.
 func (a *auditor) checkCap() {
-	checks := []func(){a.checkFloorsFit, a.checkEnclavesFit}
-	if !a.lifted(a.theCap()) {
-		checks = append(checks, a.checkLedgerFits)
-	}
+	checks := []func(){a.checkLedgerFits, a.checkFloorsFit, a.checkEnclavesFit}
 	longestSettle := a.machine.Slowest().Settle
 	for circuit := range a.limits {
-		if !a.lifted(&a.limits[circuit]) {
-			checks = append(checks, func() { a.checkLimit(circuit, longestSettle) })
-		}
+		checks = append(checks, func() { a.checkLimit(circuit, longestSettle) })
 	}
 	parallel(len(checks), func(i int) { checks[i]() })
-}
-
-// lifted reports whether a limit has both nodes in shadow and others, so that not even the settings need fit it.
-func (a *auditor) lifted(l *limit) bool {
-	enforces := func(node int) bool { return !a.machine.InShadow(node) }
-	return slices.ContainsFunc(l.nodes, a.machine.InShadow) && slices.ContainsFunc(l.nodes, enforces)
 }
 
 // perBatch builds one signal from each batch of nodes.

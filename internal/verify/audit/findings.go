@@ -58,27 +58,11 @@ func newPromises() map[Key]*Promise {
 	return promises
 }
 
-// mayMisjudge reports whether what the record lacks can make a promise seem broken though it held.
-func (a *auditor) mayMisjudge(key Key) bool {
-	switch key {
-	case Reuse: // lines that are missing make a node seem to be at its floor
-		return a.Run.ChangedByHand || len(a.Missing) > 0
-	case CapChange: // a named limit may be why a request was refused
-		return a.Run.ChangedByHand
-	case FloorOnCutoff:
-		return false
-	default:
-		return a.Run.Rearranged
-	}
-}
-
 func (a *auditor) report(analysis *Analysis) *Report {
-	for key, p := range a.promises {
+	for _, p := range a.promises {
 		p.Violations, p.WithinClockError = earliest(p.Violations), earliest(p.WithinClockError)
-		p.Unjudged = !p.OK && a.mayMisjudge(key)
 	}
 	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Unexpected: a.unexpected(), Analysis: analysis, Circuits: a.margins}
-	r.changedByHand = a.Run.ChangedByHand
 	r.OK = r.Err() == nil
 	return r
 }

@@ -3,46 +3,15 @@ package audit
 import (
 	"slices"
 
-	"wattlease/internal/base/power"
-	"wattlease/internal/verify/record"
-	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
 // restartTime is how long a root that kept its disk may take to work again.
 const restartTime = second
 
-// unhealthyFor returns the times that are unhealthy for one job, or for the machine's sums, though
-// the cluster is sound: those of faults on its nodes and, for a job, of their moves.
-func (a *auditor) unhealthyFor(job int) (all []interval) {
-	nodes := a.theCap().nodes
-	if job != reuse.Machine {
-		nodes = a.Scenario.Jobs[job].Nodes
-		isOwn := func(node int) bool { _, own := slices.BinarySearch(nodes, node); return own }
-		for _, c := range a.saved {
-			if c.do == scenario.Move && slices.ContainsFunc(c.nodes, isOwn) {
-				all = append(all, interval{c.sent, c.done})
-			}
-		}
-	}
-	for _, f := range a.faults {
-		if slices.ContainsFunc(nodes, func(node int) bool { return f.hit.nodes[node] }) {
-			all = append(all, f.interval)
-		}
-	}
-	return all
-}
-
-// unhealthy returns the times that are unhealthy for every job and for the machine's sums.
-// They may overlap, and come in any order.
+// unhealthy returns the times that no healthy window may touch.
 func (a *auditor) unhealthy() []interval {
 	var all []interval
-	for _, p := range a.rampPeriods() { // watts that a ramp holds back are not freed
-		all = append(all, p.interval)
-	}
-	for _, e := range a.ledgerSignal(0, func(line *record.Ledger) power.Watts { return line.SetAside }).over(0, a.judged()) {
-		all = append(all, e.interval)
-	}
 	var times []int64
 	for _, f := range a.faults {
 		times = append(times, f.from, f.to, f.to+restartTime)

@@ -18,10 +18,10 @@ const (
 
 // Print writes the report for a terminal.
 func (r *Report) Print(w io.Writer) {
-	for _, key := range r.Judged() {
+	for _, key := range Keys {
 		p := r.Promises[key]
-		verdict := cmp.Or(r.NotJudged(key), "held")
-		if !p.OK && !p.Unjudged {
+		verdict := "held"
+		if !p.OK {
 			verdict = fmt.Sprintf("BROKEN (%d)", p.Count)
 		}
 		fmt.Fprintf(w, "%-16s %s\n", key, verdict)
@@ -36,9 +36,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	s := r.Scores
 	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
-		"limit_ms         %v\nfloor_drops      %d\nfloor_writes     %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
-		s.MisplacedPct, s.StrandedPct, s.ReuseMS, s.StartMS, s.LowerMS, s.LimitMS, s.FloorDrops, s.FloorWrites, s.SpreadW, s.ChangesPerS)
-	fmt.Fprintf(w, "withheld_pct     %.2f\nowed_pct         %.2f\nowed_job_pct     %.2f\n", s.WithheldPct, s.OwedPct, s.OwedJobPct)
+		"limit_ms         %v\nfloor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
+		s.MisplacedPct, s.StrandedPct, s.ReuseMS, s.StartMS, s.LowerMS, s.LimitMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
 }
 
 func printSome(w io.Writer, prefix string, list []Violation) {

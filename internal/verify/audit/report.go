@@ -3,7 +3,6 @@ package audit
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -17,10 +16,9 @@ const (
 	CapChange     Key = "cap_change"
 	OneEnclave    Key = "one_enclave"
 	Reuse         Key = "reuse"
-	Ramp          Key = "ramp"
 )
 
-// Keys lists the promises of every run, in the order that they are shown.
+// Keys lists the promises in the order that they are shown.
 var Keys = []Key{Cap, FloorOnCutoff, CapChange, OneEnclave, Reuse}
 
 // maxListed is how many of a promise's violations a report lists: the earliest.
@@ -35,31 +33,6 @@ type Report struct {
 	Unexpected []Unexpected     `json:"unexpected,omitempty"`
 	Analysis   *Analysis        `json:"-"`
 	Circuits   []CircuitMargin  `json:"-"`
-
-	changedByHand bool
-}
-
-// errChangedByHand says that the record is complete, but its scenario no longer describes the cluster.
-var errChangedByHand = errors.New("jobs, nodes, enclaves, circuits, named limits or loads were changed by hand, " +
-	"and the audit knows only those of the scenario, so this run cannot be judged")
-
-// Judged returns Keys, and Ramp if the run had one.
-func (r *Report) Judged() []Key {
-	if r.Promises[Ramp] == nil {
-		return Keys
-	}
-	return append(slices.Clone(Keys), Ramp)
-}
-
-// NotJudged returns the verdict on a promise that is neither held nor broken, and otherwise nothing.
-func (r *Report) NotJudged(key Key) string {
-	switch p := r.Promises[key]; {
-	case p.Unjudged:
-		return "not judged"
-	case p.OK && key == Reuse && r.Promises[Ramp] != nil:
-		return "not judged under a ramp, and not broken at any other time"
-	}
-	return ""
 }
 
 // Promise is the verdict on one promise.
@@ -67,8 +40,6 @@ type Promise struct {
 	OK         bool        `json:"ok"`
 	Violations []Violation `json:"violations"`
 	Count      int         `json:"count"` // of violations, listed or not
-	// Unjudged says that the violations may come from what the record lacks. The promise is then not called broken.
-	Unjudged bool `json:"unjudged,omitempty"`
 	// WithinClockError lists what looks like a violation, but may be no more
 	// than the difference between two machines' clocks. It passes.
 	WithinClockError []Violation `json:"within_clock_error,omitempty"`
@@ -110,14 +81,11 @@ func (e *UnexpectedError) Error() string {
 func (*UnexpectedError) ExitCode() int { return 1 }
 
 // Err returns nil if the run passed, a *BrokenError if it broke a promise, an *UnexpectedError
-// if only a request ended wrongly, and another error if it cannot be judged.
+// if only a request ended wrongly, and another error if its record is incomplete.
 func (r *Report) Err() error {
 	var broken []string
-	failed := len(r.Unexpected) > 0
-	for _, key := range r.Judged() {
-		p := r.Promises[key]
-		failed = failed || !p.OK
-		if !p.OK && !p.Unjudged {
+	for _, key := range Keys {
+		if !r.Promises[key].OK {
 			broken = append(broken, string(key))
 		}
 	}
@@ -126,8 +94,6 @@ func (r *Report) Err() error {
 		return &BrokenError{broken}
 	case len(r.Incomplete) > 0:
 		return errors.New("the record is cut off, so the run cannot be judged: " + r.Incomplete[0])
-	case failed && r.changedByHand:
-		return errChangedByHand
 	case len(r.Unexpected) > 0:
 		return &UnexpectedError{r.Unexpected[0]}
 	}

@@ -1,34 +1,143 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
-	"wattlease/internal/verify/reuse"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/verify/scenario"
 )
 
-// checkReuse checks that a healthy cluster leaves nobody waiting for watts. It takes the scores
-// too, as they come from the same samples.
-func (w *sampler) checkReuse() *Analysis {
-	judge := w.rule.NewJudge(len(w.Scenario.Jobs), w.healthy())
-	analysis := w.analyze(judge)
-	for _, b := range judge.Breaches {
-		where := "the machine"
-		if b.Job != reuse.Machine {
-			where = "job " + w.Scenario.Jobs[b.Job].ID
-		}
-		w.violatedDuring(Reuse, excess{interval: interval{w.instant(b.From), w.instant(b.To)}, certain: true}, where, "%s", b.What)
+// The most that nodes may be owed for 10 s on end.
+const (
+	owedShare     = 0.005 // of the cap
+	slowOwedShare = 0.04  // of the cap, if some device is slow
+	jobOwedShare  = 0.08  // of the ranges of a job's nodes, if none of their devices is slow
+)
+
+// SlowSettle is the settle time from which a device is slow.
+const SlowSettle = 500 * time.Millisecond
+
+// AllowedOwed returns the share of the cap that may stay owed, given the machine's longest settle.
+func AllowedOwed(settle time.Duration) float64 {
+	if settle >= SlowSettle {
+		return slowOwedShare
 	}
-	analysis.Scores.OwedPct, analysis.Scores.OwedJobPct = 100*judge.MostOwed, 100*judge.MostOwedToJob
-	return analysis
+	return owedShare
 }
 
-// healthy tells the judge of reuse which times count.
-func (a *auditor) healthy() reuse.Healthy {
-	forAll, own := a.unhealthy(), make([][]interval, 1+len(a.Scenario.Jobs))
-	parallel(len(own), func(i int) { own[i] = a.unhealthyFor(i - 1) })
-	return func(job int, from, to time.Duration) bool {
-		touches := func(i interval) bool { return !i.within(interval{a.instant(from), a.instant(to)}).empty() }
-		return !slices.ContainsFunc(forAll, touches) && !slices.ContainsFunc(own[1+job], touches)
+// The most that may go unused for 10 s on end, where devices are ideal and demand is calm.
+const (
+	shortfallShare = 0.005 // of the cap
+	jobShortfall   = 150   // watts a node
+
+	calmNoise = 0.1
+)
+
+// condition is something that must not last, sampled over some of the run.
+type condition struct {
+	job    *scenario.Job // nil for the whole machine
+	what   string
+	period time.Duration
+	first  int // the number of the first sample
+	bad    []bool
+}
+
+func marks[T any](samples []T, isBad func(T) bool) []bool {
+	bad := make([]bool, len(samples))
+	for i, s := range samples {
+		bad[i] = isBad(s)
 	}
+	return bad
+}
+
+// checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
+func (w *sampler) checkOwed() {
+	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
+	w.checkDoesNotLast(condition{
+		what:   fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
+		period: owedPeriod, bad: marks(owed.share, func(share float64) bool { return share > allowed }),
+	})
+	for i := range w.Scenario.Jobs {
+		job := &w.Scenario.Jobs[i]
+		ranges, slow := 0.0, false
+		for _, node := range job.Nodes {
+			ranges += float64(w.sheets[node-1].Span())
+			slow = slow || w.sheets[node-1].Settle >= SlowSettle
+		}
+		if slow {
+			continue
+		}
+		w.checkDoesNotLast(condition{
+			job: job, what: fmt.Sprintf("stays owed more than %.0f%% of its nodes' ranges", 100*jobOwedShare),
+			period: owedPeriod, first: owed.jobs[i].first,
+			bad: marks(owed.jobs[i].watts, func(watts float32) bool { return float64(watts) > jobOwedShare*ranges }),
+		})
+	}
+}
+
+// checkShortfall asks for more than checkOwed does, where nothing stands in a controller's way.
+func (a *auditor) checkShortfall(scored *Analysis) {
+	hasRealDevice := slices.ContainsFunc(a.sheets, func(s datasheet.Sheet) bool { return s.Device != datasheet.Ideal })
+	isNoisy := slices.ContainsFunc(a.Scenario.Jobs, func(j scenario.Job) bool { return j.Noise > calmNoise })
+	if hasRealDevice || isNoisy {
+		return
+	}
+	a.checkDoesNotLast(condition{
+		what: fmt.Sprintf("the shortfall stays above %.1f%% of the cap", 100*shortfallShare), period: SamplePeriod,
+		bad: marks(scored.Series, func(s Sample) bool { return float64(s.Shortfall()) > shortfallShare*float64(s.Cap) }),
+	})
+	for i, samples := range scored.jobs {
+		a.checkDoesNotLast(condition{
+			job: &a.Scenario.Jobs[i], what: fmt.Sprintf("stays more than %d W a node under its ideal", jobShortfall),
+			period: SamplePeriod, first: samples.first, bad: samples.short,
+		})
+	}
+}
+
+// checkDoesNotLast reports each time that a condition lasts through a healthy 10 s.
+func (a *auditor) checkDoesNotLast(c condition) {
+	if len(a.longRuns(c)) == 0 {
+		return
+	}
+	where, hits := "the machine", anyOf
+	if c.job != nil {
+		where = "job " + c.job.ID
+		hits = func(nodes []bool) bool { return slices.ContainsFunc(c.job.Nodes, func(n int) bool { return nodes[n] }) }
+	}
+	excuses := slices.Clone(a.unhealthyTimes())
+	for _, f := range a.faults {
+		if hits(f.hit.nodes) {
+			excuses = append(excuses, f.interval)
+		}
+	}
+	sampled := interval{a.sampleTime(c.first, c.period), a.sampleTime(c.first+len(c.bad), c.period)}
+	for _, excuse := range excuses {
+		if e := excuse.within(sampled); !e.empty() {
+			first, end := int((e.from-a.zero)/c.period.Microseconds()), a.samplesBefore(e.to, c.period)
+			clear(c.bad[first-c.first : end-c.first])
+		}
+	}
+	for _, during := range a.longRuns(c) {
+		a.violatedDuring(Reuse, excess{interval: during, certain: true}, where, "%s", c.what)
+	}
+}
+
+// longRuns finds the runs of bad samples that outlast the promise.
+func (a *auditor) longRuns(c condition) []interval {
+	var runs []interval
+	start := 0
+	for i := 0; i <= len(c.bad); i++ {
+		if i < len(c.bad) && c.bad[i] {
+			continue
+		}
+		// Watts that arrive on the last instant are in time; at the end none did.
+		run := interval{a.sampleTime(c.first+start, c.period), min(a.sampleTime(c.first+i, c.period), a.end)}
+		if length := run.to - run.from; length > reuseWithin || length == reuseWithin && run.to == a.end {
+			runs = append(runs, run)
+		}
+		start = i + 1
+	}
+	return runs
 }

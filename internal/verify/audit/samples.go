@@ -5,34 +5,25 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/verify/reuse"
 )
 
 // totals adds up a group of nodes at one instant.
 type totals struct {
 	draw, ideal, misplaced float64
-	demand, throttled      float64 // the second counts nodes
 	drawAbove, idealAbove  float64 // the floor
 	highest, lowest        int32   // settings; lowest is among the throttled
 }
 
-// sampleSecond fills in one second's samples, and returns the jobs' sums over it. It fills in
-// the second's ticks too, unless they are nil.
-func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) map[int]*JobScore {
+// sampleSecond fills in one second's samples, and returns the jobs' sums over it.
+func (w *sampler) sampleSecond(number int, out *Analysis) map[int]*JobScore {
 	r, scores := w.replay(), map[int]*JobScore{}
 	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
 	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
-		if at := w.sampleTime(k); ticks == nil {
-			r.advance(at)
-		} else {
-			r.read(at)
-			r.gauge.Sample(r.asSaved, &ticks[k%samplesPerSecond/reuse.SamplesPerTick])
-		}
+		r.advance(w.sampleTime(k, SamplePeriod))
 		settings, bounds := r.addUp(groups)
 		var all totals
 		for g := range groups {
 			t := &groups[g]
-			all.demand += t.demand
 			all.draw += t.draw
 			all.ideal += t.ideal
 			all.misplaced += t.misplaced
@@ -41,11 +32,11 @@ func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) ma
 					scores[job] = new(JobScore)
 				}
 				scores[job].add(t)
-				out.jobs[job].note(k, t)
+				out.jobs[job].note(k, t, len(w.Scenario.Jobs[job].Nodes))
 			}
 		}
 		out.Series[k] = Sample{
-			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds, Demand: power.Watts(all.demand),
+			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds,
 			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
 		}
 	}
@@ -59,19 +50,15 @@ func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
 	}
 	for i := range r.nodes {
 		n := &r.nodes[i]
-		t, draw, ideal, floor := &groups[n.Job+1], n.Draw(), n.Ideal, float64(n.Floor)
+		t, draw, ideal, floor := &groups[n.job+1], n.draw(), n.Ideal, float64(n.Floor)
 		settings += power.Watts(n.setting)
-		bounds += power.Watts(n.Bound)
-		t.demand += float64(n.Demand)
+		bounds += power.Watts(n.bound)
 		t.draw += draw
 		t.ideal += ideal
 		t.misplaced += positive(ideal - draw)
 		t.drawAbove += positive(draw - floor)
 		t.idealAbove += positive(ideal - floor)
 		t.highest = max(t.highest, n.setting)
-		if n.Demand-n.Bound > n.Span/50 {
-			t.throttled++
-		}
 		if n.Demand > n.setting {
 			t.lowest = min(t.lowest, n.setting)
 		}
@@ -86,7 +73,6 @@ func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }
 func (s *JobScore) add(t *totals) {
 	period := SamplePeriod.Seconds()
 	sample := JobScore{DrawJ: t.draw * period, IdealJ: t.ideal * period, MisplacedJ: t.misplaced * period}
-	sample.WithheldJ, sample.ThrottledNodeS = (t.demand-t.draw)*period, t.throttled*period
 	if t.lowest <= t.highest {
 		sample.Throttled, sample.SpreadW = SamplePeriod, float64(t.highest-t.lowest)
 	}
@@ -97,17 +83,16 @@ func (s *JobScore) merge(part *JobScore) {
 	s.DrawJ += part.DrawJ
 	s.IdealJ += part.IdealJ
 	s.MisplacedJ += part.MisplacedJ
-	s.WithheldJ += part.WithheldJ
-	s.ThrottledNodeS += part.ThrottledNodeS
 	s.Throttled += part.Throttled
 	s.SpreadW += part.SpreadW
 }
 
-func (j *jobSamples) holds(k int) bool { return j.first <= k && k < j.first+len(j.started) }
+func (j *jobSamples) holds(k int) bool { return j.first <= k && k < j.first+len(j.short) }
 
-func (j *jobSamples) note(k int, t *totals) {
+func (j *jobSamples) note(k int, t *totals, nodes int) {
 	if k == j.first {
 		j.lifted = t.idealAbove > 0
 	}
 	j.started[k-j.first] = t.drawAbove >= startedShare*t.idealAbove
+	j.short[k-j.first] = t.ideal-t.draw > jobShortfall*float64(nodes)
 }

@@ -5,11 +5,10 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
-	"wattlease/internal/verify/reuse"
 )
 
 // SamplePeriod is the time between two samples of the scores.
-const SamplePeriod = reuse.SamplePeriod
+const SamplePeriod = 10 * time.Millisecond
 
 const samplesPerSecond = int(time.Second / SamplePeriod)
 
@@ -20,15 +19,11 @@ const startedShare = 0.95
 type Scores struct {
 	MisplacedPct float64 `json:"misplaced_pct"`
 	StrandedPct  float64 `json:"stranded_pct"`
-	WithheldPct  float64 `json:"withheld_pct"`
-	OwedPct      float64 `json:"owed_pct"`
-	OwedJobPct   float64 `json:"owed_job_pct"`
 	ReuseMS      Waits   `json:"reuse_ms"`
 	StartMS      Waits   `json:"start_ms"`
 	LowerMS      Waits   `json:"lower_ms"`
 	LimitMS      Waits   `json:"limit_ms"` // as LowerMS, for circuits
 	FloorDrops   int     `json:"floor_drops"`
-	FloorWrites  int     `json:"floor_writes"`
 	SpreadW      float64 `json:"spread_w"`      // the jobs' SpreadW, weighted by their nodes and their time throttled
 	ChangesPerS  float64 `json:"changes_per_s"` // of settings; a renewal is none
 }
@@ -46,7 +41,7 @@ type Analysis struct {
 type Sample struct {
 	At                         time.Duration
 	Cap, Settings, Draw, Ideal power.Watts // Cap is the last one saved
-	Bounds, Misplaced, Demand  power.Watts
+	Bounds, Misplaced          power.Watts
 }
 
 // Shortfall is how far the machine's draw is under its ideal.
@@ -56,56 +51,47 @@ func (s Sample) Shortfall() power.Watts { return max(s.Ideal-s.Draw, 0) }
 type JobScore struct {
 	ID                        string
 	DrawJ, IdealJ, MisplacedJ float64
-	WithheldJ                 float64       // its demand less its draw
-	ThrottledNodeS            float64       // seconds times nodes, in which they lacked over 2% of their range
 	Throttled                 time.Duration // for how long any of its nodes was
 	// SpreadW is how far its lowest throttled node was set under its highest
 	// node, on average while throttled. The slowest node sets a job's pace.
 	SpreadW float64
 }
 
-// jobSamples is what the waits need of a job's samples.
+// jobSamples is what the waits and the reuse promise need of a job's samples.
 type jobSamples struct {
 	first   int    // the number of the first
 	lifted  bool   // its ideal started above its floor
 	started []bool // it drew most of its ideal above the floor
+	short   []bool // it was too far under its ideal
 }
 
-func (a *auditor) sampleTime(i int) int64 {
-	return a.zero + int64(i)*SamplePeriod.Microseconds()
+func (a *auditor) sampleTime(i int, period time.Duration) int64 {
+	return a.zero + int64(i)*period.Microseconds()
 }
 
 // samplesBefore counts the samples taken before a time.
-func (a *auditor) samplesBefore(at int64) int {
-	return int((min(at, a.end) - a.zero + SamplePeriod.Microseconds() - 1) / SamplePeriod.Microseconds())
+func (a *auditor) samplesBefore(at int64, period time.Duration) int {
+	return int((min(at, a.end) - a.zero + period.Microseconds() - 1) / period.Microseconds())
 }
 
-// analyze samples the run, and takes the scores. If there is a judge of reuse, it gets the samples too.
-func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
+// analyze samples the run, and takes the scores.
+func (w *sampler) analyze() *Analysis {
 	jobs := w.Scenario.Jobs
-	out := &Analysis{Series: make([]Sample, w.samplesBefore(w.end)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
+	out := &Analysis{Series: make([]Sample, w.samplesBefore(w.end, SamplePeriod)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
 	for i, job := range jobs {
-		first := w.samplesBefore(w.instant(job.Start))
-		count := w.samplesBefore(w.instant(job.End)) - first
-		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count)}
+		first := w.samplesBefore(w.instant(job.Start), SamplePeriod)
+		count := w.samplesBefore(w.instant(job.End), SamplePeriod) - first
+		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count), short: make([]bool, count)}
 	}
 	// Each second is replayed on its own, and they are added up in order so that
 	// the scores do not depend on the number of cores.
-	parallelThenInOrder((len(out.Series)+samplesPerSecond-1)/samplesPerSecond, func(second int) func() {
-		var ticks []reuse.Tick
-		if judge != nil {
-			ticks = make([]reuse.Tick, time.Second/reuse.TickPeriod)
+	seconds := make([]map[int]*JobScore, (len(out.Series)+samplesPerSecond-1)/samplesPerSecond)
+	parallel(len(seconds), func(s int) { seconds[s] = w.sampleSecond(s, out) })
+	for _, second := range seconds {
+		for i, part := range second {
+			out.Jobs[i].merge(part)
 		}
-		scores := w.sampleSecond(second, out, ticks)
-		return func() {
-			for i, part := range scores {
-				out.Jobs[i].merge(part)
-			}
-			for i := range ticks {
-				judge.Add(&ticks[i])
-			}
-		}
-	})
+	}
 	var spread, throttled float64 // both summed over nodes and samples
 	for i := range out.Jobs {
 		job, nodes := &out.Jobs[i], float64(len(jobs[i].Nodes))
@@ -114,22 +100,18 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 		throttled += nodes * samples
 		job.SpreadW /= max(samples, 1) // from a sum to a mean
 	}
-	var ideal, misplaced, stranded, demand, withheld float64
+	var ideal, misplaced, stranded float64
 	for _, s := range out.Series {
-		demand += float64(s.Demand)
-		withheld += float64(s.Demand - s.Draw)
 		ideal += float64(s.Ideal)
 		misplaced += float64(s.Misplaced)
 		stranded += float64(s.Shortfall())
 	}
 	out.Scores = Scores{
 		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
-		WithheldPct: 100 * withheld / max(demand, 1),
-		ReuseMS:     w.reuseWaits(), StartMS: w.startWaits(out), SpreadW: spread / max(throttled, 1),
+		ReuseMS: w.reuseWaits(), StartMS: w.startWaits(out), SpreadW: spread / max(throttled, 1),
 		LowerMS: w.lowerWaits(w.limits[:1]), LimitMS: w.lowerWaits(w.limits[1:]),
 	}
 	out.Scores.FloorDrops, out.Scores.ChangesPerS = w.countRows()
-	out.Scores.FloorWrites = w.countFloorWrites()
 	return out
 }
 

@@ -60,8 +60,6 @@ jobs:
 	s := got.Scores
 	near("stranded_pct", s.StrandedPct, 100*strandedJ/idealJ)
 	near("misplaced_pct", s.MisplacedPct, 100*(strandedJ+80*1000*0.2)/idealJ)
-	const demandJ = 80 * (3100*30 + 3100*5 + 1200*15 + 2200*10)
-	near("withheld_pct", s.WithheldPct, 100*(demandJ-(idealJ-strandedJ+80*200*0.03))/demandJ) // the lowering took 30 ms
 	near("urgent's ideal", got.Jobs[2].IdealJ, 80*2200*10)
 	near("urgent's draw", got.Jobs[2].DrawJ, 80*(2200*10-1000*0.2))
 	near("steady's spread", got.Jobs[0].SpreadW, 400*0.5/30)

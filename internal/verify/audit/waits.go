@@ -49,7 +49,7 @@ func (a *auditor) startWaits(scored *Analysis) Waits {
 		if samples := scored.jobs[i]; job.Start > 0 && samples.lifted {
 			until := min(a.instant(job.End), a.end)
 			if k := slices.Index(samples.started, true); k >= 0 {
-				until = a.sampleTime(samples.first + k)
+				until = a.sampleTime(samples.first+k, SamplePeriod)
 			}
 			waits = append(waits, until-a.instant(job.Start))
 		}
@@ -122,7 +122,7 @@ func (w *sampler) reuseWait(at int64, freed []int) int64 {
 	before := make([]struct{ ideal, gap float64 }, len(r.nodes))
 	for i := range r.nodes {
 		before[i].ideal = r.nodes[i].Ideal
-		before[i].gap = positive(before[i].ideal - r.nodes[i].Draw())
+		before[i].gap = positive(before[i].ideal - r.nodes[i].draw())
 	}
 	r.advance(at)
 	var lifted []*nodeNow
@@ -141,7 +141,7 @@ func (w *sampler) reuseWait(at int64, freed []int) int64 {
 		r.advance(now)
 		gap := 0.0
 		for _, n := range lifted {
-			gap += positive(n.Ideal - n.Draw())
+			gap += positive(n.Ideal - n.draw())
 		}
 		if gap <= usualGap+reusedShare*lift {
 			return now - at

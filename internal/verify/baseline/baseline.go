@@ -34,14 +34,14 @@ var Controllers = []Controller{
 
 // Tuning is how a poller guesses a node's want from its sensor.
 type Tuning struct {
-	Cushion float64 // of its range, above the draw of a node that is not throttled
-	Raise   float64 // of its range, above the setting of one that is
-	Memory  int     // it heeds the highest reading of this many polls' time; 0 for the newest alone
+	Margin float64 // of its range, above the draw of a node that is not throttled
+	Raise  float64 // of its range, above the setting of one that is
+	Memory int     // it heeds the highest reading of this many polls' time; 0 for the newest alone
 }
 
 // The values that Best tries.
 var (
-	cushions = []float64{0, 0.01, 0.025, 0.08, 0.2}
+	margins  = []float64{0, 0.01, 0.025, 0.08, 0.2}
 	raises   = []float64{0.1, 0.3, 1}
 	memories = []int{0, 1, 2, 4, 8}
 )
@@ -67,17 +67,17 @@ func (c Controller) Best(s *scenario.Scenario) (best Result, err error) {
 		}
 		tried[tuning] = true
 	}
-	try(Tuning{Cushion: 0.025, Raise: 0.3})
+	try(Tuning{Margin: 0.025, Raise: 0.3})
 	for before := 0; c.Poll > 0 && len(tried) > before; {
 		before = len(tried)
 		for _, memory := range memories {
-			try(Tuning{best.Cushion, best.Raise, memory})
+			try(Tuning{best.Margin, best.Raise, memory})
 		}
-		for _, cushion := range cushions {
-			try(Tuning{cushion, best.Raise, best.Memory})
+		for _, margin := range margins {
+			try(Tuning{margin, best.Raise, best.Memory})
 		}
 		for _, raise := range raises {
-			try(Tuning{best.Cushion, raise, best.Memory})
+			try(Tuning{best.Margin, raise, best.Memory})
 		}
 	}
 	return best, err

@@ -110,7 +110,7 @@ func TestNoNodeIsRaisedIntoWattsThatHaveNotSettled(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, c := range Controllers[1:] {
-		played, raises := c.Play(s, Tuning{Cushion: 0.025, Raise: 1}), 0
+		played, raises := c.Play(s, Tuning{Margin: 0.025, Raise: 1}), 0
 		for _, rows := range played.Settings.Rows {
 			for i := 1; i < len(rows); i++ {
 				if rows[i].Cap <= rows[i-1].Cap {

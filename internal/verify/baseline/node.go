@@ -87,7 +87,7 @@ func (n *node) sense(now clock.Time, t Tuning) {
 	sheet, opened := &n.sheet, now.Add(-n.sheet.Window)
 	reading, limit := n.device.Sample(now), min(n.device.Bound(opened), n.device.Bound(now))
 	doubt, span := float64(reading.Draw)*(sheet.Error+sheet.Bias), float64(sheet.Span())
-	guess := reading.Draw + power.Watts(doubt+t.Cushion*span)
+	guess := reading.Draw + power.Watts(doubt+t.Margin*span)
 	switch {
 	case opened < 0: // it shows the idle machine from before the jobs
 		guess = n.asked

@@ -63,19 +63,6 @@ func (g *generator) wiredDay(rowSize int) {
 	sortEvents(g.Events)
 }
 
-// peakDay has rough jobs in rows and racks. The leader and a manager die just as the big job
-// ends, and later the cap is lowered and raised again.
-func (g *generator) peakDay() {
-	const s, rowSize, rackSize = time.Second, 800, 40
-	g.roughDay()
-	g.wire(rowSize, rackSize)
-	g.addFault(g.Jobs[0].End, scenario.Kill, 6*s, leader)
-	g.addFault(g.Jobs[0].End, scenario.Kill, 5*s, managerOf("e007"))
-	g.Events = append(g.Events,
-		scenario.Event{At: 25 * s, Do: scenario.SetCap, Cap: g.each(2150), Expect: scenario.OK},
-		scenario.Event{At: 36 * s, Do: scenario.SetCap, Cap: g.Machine.Cap, Expect: scenario.OK})
-}
-
 // drawCircuits divides some nodes among circuits, and most of those again. Some nodes are left
 // out, and some circuits take every few nodes, so that they cut across many enclaves.
 func (g *generator) drawCircuits(nodes []int, depth int) {

@@ -89,20 +89,12 @@ func TestTheDemoFitsAnyMachineAndLength(t *testing.T) {
 }
 
 func TestTheWiredDaysHaveTheirRowsAndRacks(t *testing.T) {
-	for name, last := range map[string][2]string{"wired-day": {"row010", "rack150"}, "huge-wired-day": {"row100", "rack1600"}, "halcyon-peak": {"row012", "rack240"}} {
+	for name, last := range map[string][2]string{"wired-day": {"row010", "rack150"}, "huge-wired-day": {"row100", "rack1600"}} {
 		s, _ := drawDay(t, name, 1, "")
 		numbers := s.Machine.CircuitNumbers()
 		if rows := numbers[last[0]]; numbers["rack001"] != rows+1 || numbers[last[1]] != len(numbers) {
 			t.Errorf("%s has %d circuits, and should end with %v", name, len(numbers), last)
 		}
-	}
-}
-
-func TestAPeakDayKillsAsItsBigJobEnds(t *testing.T) {
-	s, _ := drawDay(t, "halcyon-peak", 1, "")
-	big := s.Jobs[0]
-	if len(big.Nodes) != 4000 || s.Events[0].At != big.End || s.Events[1].At != big.End || s.Events[2].Cap != 20_640_000 {
-		t.Errorf("a job of %d nodes ends at %v, and the events are %+v", len(big.Nodes), big.End, s.Events)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package generate draws scenarios from a seed: the named days, the shapes of demand, or a workload with
+// Package generate draws scenarios from a seed: the named days, or a workload with
 // operators' requests and a schedule of faults. Every schedule stays within what the
 // promises assume, and expects an outcome only where no other is possible.
 package generate

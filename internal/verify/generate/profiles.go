@@ -10,8 +10,8 @@ import (
 const ms = time.Millisecond
 
 // typicalDay is the jobs of the named days.
-func (g *generator) typicalDay() profiles {
-	return profiles{
+func (g *generator) typicalDay() shapes {
+	return shapes{
 		climate: func(j *scenario.Job) {
 			twoPhases(j, 3000, g.ticks(7000*ms, 8000*ms), 1500, 0)
 			j.Period, j.Spread, j.Noise = 9130*ms, 0.03, 0.02

@@ -21,16 +21,16 @@ const (
 	lastStart   = 2 * time.Second // before a pool closes
 )
 
-// profile gives a job its power and its traits. The job has its nodes and its times.
-type profile func(*scenario.Job)
+// shape gives a job its power and its traits. The job has its nodes and its times.
+type shape func(*scenario.Job)
 
-// profiles are those of a day's jobs.
-type profiles struct{ climate, training, others profile }
+// shapes are those of a day's jobs.
+type shapes struct{ climate, training, others shape }
 
 // fill draws a day on each partition. A job on five twelfths of the nodes, climate, ends a
 // third of the way in. Backfill takes its nodes for a while, and then training starts on them.
 // All along, small jobs come and go on the other nodes.
-func (g *generator) fill(s profiles) {
+func (g *generator) fill(s shapes) {
 	for _, p := range g.partitions() {
 		count, length := len(p.Nodes), g.Duration
 		big, rest := g.divide(p.Nodes)
@@ -49,13 +49,13 @@ func (g *generator) fill(s profiles) {
 	}
 }
 
-// addJob gives a job its profile, and fits it to its partition.
-func (g *generator) addJob(p scenario.Type, job scenario.Job, profile profile) {
+// addJob shapes a job, and fits it to its partition.
+func (g *generator) addJob(p scenario.Type, job scenario.Job, shape shape) {
 	job.Nodes = slices.Sorted(slices.Values(job.Nodes))
 	if p.Name != "" {
 		job.ID = p.Name + "-" + job.ID
 	}
-	profile(&job)
+	shape(&job)
 	for i := range job.Power {
 		job.Power[i].Power = scale(job.Power[i].Power, p.Range)
 	}

@@ -13,7 +13,7 @@ type Workload string
 // The workloads. All but Mixed attack one habit of a policy that was tuned on
 // busy, regular and announced jobs.
 const (
-	Mixed       Workload = "mixed"       // jobs of every profile and priority
+	Mixed       Workload = "mixed"       // jobs of every shape and priority
 	Hover       Workload = "hover"       // total demand wanders around the cap
 	Swing       Workload = "swing"       // swinging high-priority jobs against steady low ones
 	Tight       Workload = "tight"       // the cap is barely above the floors
@@ -21,7 +21,7 @@ const (
 	Aperiodic   Workload = "aperiodic"   // phases of any length and height, never repeated
 )
 
-// workloads give one job of each family its profile.
+// workloads shape one job of each family.
 var workloads = map[Workload]func(*generator, *scenario.Job){
 	Mixed: (*generator).anyJob,
 	Tight: (*generator).anyJob,
@@ -49,11 +49,11 @@ func (g *generator) workload(family Workload) {
 	if family == Tight {
 		g.Machine.Cap = g.each(usual.Min + g.watts(20, 120))
 	}
-	profile := func(j *scenario.Job) {
+	shape := func(j *scenario.Job) {
 		j.Spread, j.Noise, j.Skew = pick(g, 0, 0.01, 0.03, 0.06), pick(g, 0, 0.01, 0.02, 0.05), g.skew()
 		workloads[family](g, j)
 	}
-	g.fill(profiles{profile, profile, profile})
+	g.fill(shapes{shape, shape, shape})
 }
 
 func (g *generator) priority() power.Priority {

@@ -1,8 +1,6 @@
 package lab
 
 import (
-	"wattlease/internal/verify/player"
-
 	"encoding/json"
 	"fmt"
 	"os"
@@ -32,9 +30,6 @@ const (
 
 	// mostProcesses is well under Go's limit on threads, of which each takes one in the lab.
 	mostProcesses = 5000
-
-	// With more than crowd nodes for each core, the swing of a large job takes all the cores for a while.
-	crowd = 2000
 
 	// spareFiles is what a process opens besides its sockets or its children.
 	spareFiles = 256
@@ -70,8 +65,25 @@ func (r *run) localProcesses() []layout.Endpoint {
 	}).All())
 }
 
+func clusterConfig(dir string, s *scenario.Scenario, l layout.Layout) cluster.Config {
+	m := &s.Machine
+	config := cluster.Config{
+		Dir: dir, Nodes: m.AllNodes(),
+		Cap: m.Cap, Feed: s.Feed(), Min: m.Min, Max: m.Max, Device: m.Device, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs,
+	}
+	for i, t := range m.Types {
+		// A scenario's types may have any name or none, and a cluster's may not.
+		config.Types = append(config.Types, cluster.Type{Name: fmt.Sprint("type", i+1), Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
+	}
+	for _, c := range m.Circuits {
+		config.Circuits = append(config.Circuits, cluster.Circuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
+	}
+	config.Roots = l.RootAddrs()
+	return config
+}
+
 func createCluster(dir string, s *scenario.Scenario, l layout.Layout) (*cluster.Config, error) {
-	created, _, err := cluster.Create(player.Cluster(dir, s, l.RootAddrs()))
+	created, _, err := cluster.Create(clusterConfig(dir, s, l))
 	return created, err
 }
 
@@ -123,20 +135,20 @@ func (r *run) prepare() (err error) {
 func (r *run) newProcess(first layout.Endpoint, secret seal.Key, drifting layout.Set) (*process.Process, error) {
 	m := &r.Scenario.Machine
 	role, n := r.layout.Role(first)
-	plan := child.Plan{Layout: r.layout, First: first, Board: r.scratch, Crowded: m.Nodes > crowd*runtime.NumCPU()*len(r.layout.Machines)}
+	plan := child.Plan{Layout: r.layout, First: first, Board: r.scratch}
 	// An agent or a manager is one loop, and idle threads of Go's runtime would only add wake-ups.
 	spec := process.Spec{Name: fmt.Sprintf("%s-%d", role, n), Env: []string{"GOMAXPROCS=1"}}
 	switch role {
 	case layout.Root:
 		spec.Env = nil
 		plan.Cluster, plan.Disk, plan.Visitors = r.cluster.Dir, r.disk(n), r.visitorsFile(n)
-		plan.Unrecorded, plan.Rearranged = r.unrecordedFile(), r.rearrangedFile()
+		plan.Unrecorded = r.unrecordedFile()
 		plan.Record = filepath.Join(r.record, record.LedgerDir, spec.Name+".jsonl")
 	case layout.Manager:
 		plan.Keys = []seal.Key{secret}
 	case layout.Node:
 		spec.Name = m.NodeName(n)
-		last := min(n+m.NodesPerProcess-1, m.Nodes)
+		_, last := m.NodesOf(m.ProcessOf(n))
 		plan.Share, plan.Devices = r.Scenario.Share(n, last), r.devices()
 		plan.Record = filepath.Join(r.record, record.SettingsDir, spec.Name+".csv")
 		for node := n; node <= last; node++ {

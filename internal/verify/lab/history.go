@@ -1,12 +1,15 @@
 package lab
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"math"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"wattlease/internal/verify/lab/swap"
 	"wattlease/internal/verify/record"
 )
 
@@ -46,6 +49,17 @@ func (h *history) close(plannedUS int64) (endUS int64) {
 
 func (h *history) save(dir string) error {
 	return errors.Join(
-		record.WriteLog(filepath.Join(dir, record.RequestsFile), h.requests),
-		record.WriteLog(filepath.Join(dir, record.FaultsFile), h.faults))
+		replaceLines(filepath.Join(dir, record.RequestsFile), h.requests),
+		replaceLines(filepath.Join(dir, record.FaultsFile), h.faults))
+}
+
+// replaceLines swaps in a new file of JSON lines.
+func replaceLines[T any](path string, lines []T) error {
+	var data bytes.Buffer
+	for _, line := range lines {
+		if err := json.NewEncoder(&data).Encode(line); err != nil {
+			return err
+		}
+	}
+	return swap.File(path, data.Bytes())
 }

@@ -16,7 +16,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/config/cluster"
-	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
@@ -61,12 +60,9 @@ type run struct {
 	cluster *cluster.Config
 	access  client.Config
 	client  *client.Client
-
-	visitsDone sync.Map // from a visitor's revision to when it was seen enforced
-
-	board *fault.Board
-	zero  clock.Time
-	began clock.Time // when a lab that rejoins started its processes; else 0
+	board   *fault.Board
+	zero    clock.Time
+	began   clock.Time // when a lab that rejoins started its processes; else 0
 
 	processes map[layout.Endpoint]*process.Process // by their first endpoint
 	targets   *player.Targets                      // it knows no more of the cluster than any client
@@ -164,7 +160,7 @@ func (r *run) alone(ctx context.Context) error {
 // that will keep them.
 func (r *run) assemble(ctx context.Context) error {
 	m, began := &r.Scenario.Machine, time.Now()
-	r.printf("starting %d roots, %d managers, and %d nodes in %d processes", m.Roots, m.Managers, m.Nodes, r.layout.Agents())
+	r.printf("starting %d roots, %d managers, and %d nodes in %d processes", m.Roots, m.Managers, m.Nodes, m.Processes())
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	if err := r.start(layout.Root, layout.Manager); err != nil {
@@ -180,11 +176,7 @@ func (r *run) assemble(ctx context.Context) error {
 		return err
 	}
 	r.printf("every node joined in %.1f s", time.Since(began).Seconds())
-	if len(m.Shadow) == 0 || !r.sendsRequests() {
-		return nil
-	}
-	_, err := r.client.Change(ctx, api.ShadowNodes{Nodes: m.Hostlist(m.Shadow)}) // a node that enforces may have been heard first
-	return err
+	return nil
 }
 
 // cues prepares all that this machine does in the scenario. That takes a while on a
@@ -201,7 +193,6 @@ func (r *run) play(ctx context.Context, cues []cue, length time.Duration) error 
 	playing, cancel := context.WithCancel(ctx)
 	r.meter = r.newMeter()
 	r.tasks.Go(func() { r.watch(playing) })
-	r.tasks.Go(func() { r.followVisitors(playing) })
 	r.perform(playing, append(cues, r.meter.cues()...))
 	if sleepUntil(playing, r.zero.Add(length)) {
 		r.open.Wait()
@@ -220,12 +211,17 @@ func (r *run) finish() error {
 		return err
 	}
 	run := record.Run{ZeroUS: r.zero.Microseconds(), EndUS: r.zero.Add(r.Scenario.Duration).Microseconds()}
-	run.ChangedByHand, run.Rearranged = isMarked(r.unrecordedFile()), isMarked(r.rearrangedFile())
 	run.EndUS = r.history.close(run.EndUS)
 	if err := r.history.save(r.record); err != nil {
 		return err
 	}
-	return record.WriteRun(r.record, run)
+	if err := record.WriteRun(r.record, run); err != nil {
+		return err
+	}
+	if r.changedByHand() {
+		return ErrChangedByHand
+	}
+	return nil
 }
 
 // sendsRequests reports whether this machine plays the operators and the scheduler.

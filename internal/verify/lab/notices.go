@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"time"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
@@ -20,7 +19,7 @@ var verbs = map[player.NoticeKind]string{player.Running: "starts", player.Starte
 // notice is a notice on its way.
 type notice struct {
 	*player.Notice
-	request api.Request
+	send    func(context.Context) (api.Saved, error)
 	after   *notice
 	through chan struct{} // closed once it is saved or given up
 }
@@ -29,7 +28,7 @@ type notice struct {
 func (r *run) noticeCues(ctx context.Context) (cues []cue) {
 	built := map[*player.Notice]*notice{}
 	for _, planned := range player.Notices(r.Scenario, r.missed(0)) {
-		n := &notice{planned, r.requestFor(ctx, planned), built[planned.After], make(chan struct{})}
+		n := &notice{planned, r.sender(ctx, planned), built[planned.After], make(chan struct{})}
 		built[planned] = n
 		cues = append(cues, cue{at: n.Due, do: func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, r.zero.Add(n.Until).Sub(fault.True.Now()))
@@ -40,20 +39,23 @@ func (r *run) noticeCues(ctx context.Context) (cues []cue) {
 	return cues
 }
 
-func (r *run) requestFor(ctx context.Context, n *player.Notice) api.Request {
+func (r *run) sender(ctx context.Context, n *player.Notice) func(context.Context) (api.Saved, error) {
 	if n.Kind == player.Ended {
-		return api.EndJob{Change: newChange(), ID: n.Jobs[0].ID}
+		request := api.EndJob{Change: newChange(), ID: n.Jobs[0].ID}
+		return func(ctx context.Context) (api.Saved, error) { return r.client.EndJob(ctx, request) }
 	}
 	var jobs []api.JobNotice
 	for _, job := range n.Jobs {
 		jobs = append(jobs, api.JobNotice{ID: job.ID, Nodes: r.Scenario.Machine.Hostlist(job.Nodes), Priority: job.Priority.String()})
 	}
 	if n.Kind == player.Started {
-		return api.StartJob{Change: newChange(), JobNotice: jobs[0]}
+		request := api.StartJob{Change: newChange(), JobNotice: jobs[0]}
+		return func(ctx context.Context) (api.Saved, error) { return r.client.StartJob(ctx, request) }
 	}
 	known, err := r.client.Jobs(ctx)
 	r.check(err)
-	return api.ReconcileJobs{Change: newChange(), Jobs: jobs, AsOf: known.Revision}
+	request := api.ReconcileJobs{Change: newChange(), Jobs: jobs, AsOf: known.Revision}
+	return func(ctx context.Context) (api.Saved, error) { return r.client.ReconcileJobs(ctx, request) }
 }
 
 // newChange has an id of its own, which outlasts the client's retries.
@@ -63,7 +65,6 @@ func newChange() api.Change { return api.Change{RequestID: rand.Text()} }
 // outage, as a scheduler that reconciles its jobs would.
 func (r *run) announce(ctx context.Context, n *notice) {
 	defer close(n.through)
-	ctx = client.Since(ctx, time.Now().Add(r.zero.Add(n.Due).Sub(fault.True.Now())))
 	if n.after != nil {
 		select {
 		case <-n.after.through:
@@ -71,7 +72,7 @@ func (r *run) announce(ctx context.Context, n *notice) {
 		}
 	}
 	for ctx.Err() == nil {
-		switch _, err := r.client.Change(ctx, n.request); client.OutcomeOf(err) {
+		switch _, err := n.send(ctx); client.OutcomeOf(err) {
 		case client.OK:
 			for _, job := range n.Jobs {
 				r.meter.noticeSaved(n.Kind, fault.True.Now().Sub(r.zero.Add(n.Due)))

@@ -14,8 +14,8 @@ import (
 	"wattlease/internal/verify/record"
 )
 
-// firstQueries is from how many answers a machine works out its time zero.
-const firstQueries = 5
+// firstProbes is from how many answers a machine works out its time zero.
+const firstProbes = 5
 
 // pulse records that a lab is running, and how its clock stands to the reference's.
 type pulse struct {
@@ -48,10 +48,10 @@ func (r *run) startPulse(ctx context.Context, info *part.Info) (*pulse, error) {
 	p.cancel = cancel
 	reference := r.layout.LabAddr(len(r.layout.Machines) - 1)
 	p.work.Go(func() {
-		for ; beating.Err() == nil; clock.Sleep(beating, part.Beat) {
+		for ; beating.Err() == nil; sleep(beating, part.Beat) {
 			p.beat()
 			if !r.sendsRequests() {
-				p.link.Query(reference)
+				p.link.Probe(reference)
 			}
 		}
 	})
@@ -76,9 +76,9 @@ func (p *pulse) learnZero(ctx context.Context) (clock.Time, error) {
 	p.work.Go(func() {
 		p.run.check(p.link.Collect(func(s skew.Sample, zero clock.Time) {
 			p.run.check(p.log.Append(part.Pulse{At: s.Received, Sample: &s}))
-			if len(first) < firstQueries {
+			if len(first) < firstProbes {
 				first = append(first, s)
-				if len(first) == firstQueries {
+				if len(first) == firstProbes {
 					learned <- skew.Best(first).Local(zero)
 				}
 			}

@@ -10,7 +10,6 @@ import (
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
-	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/child"
 	"wattlease/internal/verify/player"
 	"wattlease/internal/verify/record"
@@ -18,13 +17,10 @@ import (
 )
 
 // doneGrace is how long a saved request can keep the run going to see it enforced.
-// It may never be, on a node that stays cut off. A cap or a limit gets all the time that its promise does.
-func (r *run) doneGrace(do scenario.Action) time.Duration {
-	slowest, grace := r.Scenario.Machine.Slowest(), time.Second
-	if player.Replaceable(do) {
-		grace = audit.LowerWithin
-	}
-	return grace + slowest.Write + slowest.Settle
+// It may never be, on a node that stays cut off.
+func (r *run) doneGrace() time.Duration {
+	slowest := r.Scenario.Machine.Slowest()
+	return time.Second + slowest.Write + slowest.Settle
 }
 
 func (r *run) requestCues() (cues []cue) {
@@ -53,7 +49,7 @@ func (r *run) request(ctx context.Context, line *record.Request) {
 		r.tell("%s: %s (%s)", what, line.Outcome, text.Printable(line.Error))
 		return
 	}
-	defer time.AfterFunc(r.doneGrace(line.Do), letRunEnd).Stop()
+	defer time.AfterFunc(r.doneGrace(), letRunEnd).Stop()
 	outcome, done := r.awaitDone(ctx, line.Do, saved.Revision)
 	savedMS := (answered - line.SentUS) / 1000
 	if !done {
@@ -76,8 +72,6 @@ func (r *run) awaitDone(ctx context.Context, do scenario.Action, revision uint64
 			return "not seen enforced", false
 		case progress.Enforced:
 			return outcome, true
-		case progress.Advisory:
-			return "advisory", true
 		case !player.Replaceable(do):
 			return "replaced", false
 		}
@@ -108,13 +102,13 @@ func (r *run) send(ctx context.Context, line *record.Request) (api.Saved, error)
 	own := api.Change{Reason: child.OwnReason}
 	switch line.Do {
 	case scenario.SetCap:
-		return r.client.Change(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
+		return r.client.SetCap(ctx, api.SetCap{Change: own, CapW: int64(*line.Cap)})
 	case scenario.SetLimit:
-		return r.client.Change(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
+		return r.client.SetLimit(ctx, api.SetLimit{Change: own, Name: *line.Circuit, LimitW: int64(*line.Limit)})
 	case scenario.SetFloor:
-		return r.client.Change(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
+		return r.client.SetFloor(ctx, api.SetFloor{Change: own, Nodes: *line.Nodes, FloorW: int64(*line.Floor)})
 	default:
-		return r.client.Change(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
+		return r.client.Move(ctx, api.Move{Change: own, Nodes: *line.Nodes, To: *line.To})
 	}
 }
 

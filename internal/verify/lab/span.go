@@ -1,10 +1,6 @@
 package lab
 
 import (
-	"wattlease/internal/verify/record"
-
-	"wattlease/internal/base/clock"
-
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -141,7 +137,7 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	if r.cluster, err = cluster.Load(span.Cluster); err != nil {
 		return info, err
 	}
-	want := player.Cluster(r.cluster.Dir, r.Scenario, r.layout.RootAddrs())
+	want := clusterConfig(r.cluster.Dir, r.Scenario, r.layout)
 	want.AdminHash = r.cluster.AdminHash
 	if err := want.Complete(); err != nil {
 		return info, err
@@ -205,14 +201,14 @@ func (r *run) join(ctx context.Context, info *part.Info, pulse *pulse) error {
 	}
 	// The devices of an earlier life are lost, so their leases must run out first.
 	hasAgents := r.layout.Slots(r.machine) > 1+r.layout.Roots+r.layout.Managers
-	if late && hasAgents && !clock.Sleep(ctx, audit.FloorWithin) {
+	if late && hasAgents && !sleep(ctx, audit.FloorWithin) {
 		return ctx.Err()
 	}
 	info.Began = fault.True.Now()
 	if late {
 		r.began = info.Began
 	}
-	if err := errors.Join(r.setZero(r.zero), record.WriteLog(filepath.Join(r.record, part.InfoFile), []*part.Info{info})); err != nil {
+	if err := errors.Join(r.setZero(r.zero), replaceLines(filepath.Join(r.record, part.InfoFile), []*part.Info{info})); err != nil {
 		return err
 	}
 	pulse.link.Recording.Store(true)
@@ -238,7 +234,7 @@ func (r *run) shareLength() time.Duration {
 	}
 	for _, e := range r.Scenario.Events {
 		if e.Do.IsRequest() {
-			length = max(length, e.At+client.DefaultTimeout+r.doneGrace(e.Do))
+			length = max(length, e.At+client.DefaultTimeout+r.doneGrace())
 		}
 	}
 	return length + time.Second

@@ -1,8 +1,6 @@
 package lab
 
 import (
-	"wattlease/internal/base/clock"
-
 	"context"
 	"slices"
 	"time"
@@ -35,7 +33,7 @@ func (r *run) lookUntil(at time.Duration, look func(context.Context)) cue {
 		ctx, cancel := context.WithTimeout(ctx, r.zero.Add(at).Sub(fault.True.Now()))
 		defer cancel()
 		look(ctx)
-		for clock.Sleep(ctx, quickPoll) {
+		for sleep(ctx, quickPoll) {
 			look(ctx)
 		}
 	}}

@@ -52,10 +52,21 @@ func sleepUntil(ctx context.Context, t clock.Time) bool {
 		case left <= near:
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil) // woken early, it sleeps again
 		default:
-			clock.Sleep(ctx, left-near-left/8)
+			select {
+			case <-time.After(left - near - left/8):
+			case <-ctx.Done():
+			}
 		}
 	}
 	return false
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 func nowMicros() int64 { return fault.True.Now().Microseconds() }

@@ -1,9 +1,8 @@
 package lab
 
 import (
-	"wattlease/internal/verify/record"
-
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/lab/layout"
@@ -27,8 +25,6 @@ type usage struct {
 	Roles   map[string]*cost `json:"roles"`
 	Notices map[string]int64 `json:"notice_us,omitempty"`        // from a job's start or end until that is saved
 	Singles map[string]int64 `json:"single_notice_us,omitempty"` // the same, without the jobs of the first list
-
-	Waits map[string]*waits `json:"loop_waits"` // by role
 
 	NodeDatagrams float64 `json:"node_datagrams_per_s"` // to and from agents, for each of their nodes
 
@@ -65,7 +61,6 @@ type meter struct {
 	leading          process.Usage                     // of each root while it led
 	datagrams, peers uint64                            // at the last sample
 	notices, singles []time.Duration
-	waited           map[*datagram.Waits]datagram.WaitCounts // at the last sample
 }
 
 // newMeter takes the first readings. They would delay the first notices, so they
@@ -73,9 +68,6 @@ type meter struct {
 func (r *run) newMeter() *meter {
 	m := &meter{run: r, since: fault.True.Now(), own: process.Measure(os.Getpid()).CPU,
 		before: map[layout.Endpoint]time.Duration{}, roots: map[layout.Endpoint]time.Duration{}}
-	m.waited = map[*datagram.Waits]datagram.WaitCounts{}
-	m.sampleWaits(newWaits(), 0) // those of the start are not counted
-	m.usage.Waits = newWaits()
 	for e, p := range r.processes {
 		m.before[e] = p.Usage().CPU
 		m.roots[e] = m.before[e]
@@ -110,7 +102,6 @@ func (m *meter) sample(whole bool) {
 	}
 	m.datagrams, m.peers = datagrams, peers
 	leader := m.layout.Endpoint(layout.Root, m.targets.Leader())
-	m.sampleWaits(m.usage.Waits, leader)
 	for e := range layout.Endpoint(m.layout.Roots) {
 		if p := m.processes[e]; p != nil {
 			now := p.Usage()
@@ -161,10 +152,13 @@ func (m *meter) report() error {
 	roles["lab"].add(own.CPU-m.own, over, own.PeakRSS)
 	m.printf("cores used: roots %.2f (the leader %.2f), managers %.2f, nodes %.2f",
 		roles["root"].Cores, roles["root_leader"].Cores, roles["manager"].Cores, roles["node"].Cores)
-	m.printf("waits for the loop: the leader %v; all roots %v; managers %v", m.usage.Waits["root_leader"], m.usage.Waits["root"], m.usage.Waits["manager"])
 	m.usage.NodeDatagrams = float64(m.board.AgentDatagrams()-m.agentDatagrams) / over.Seconds() / float64(max(nodes, 1))
 	m.printf("datagrams to and from a node each second: %.1f", m.usage.NodeDatagrams)
 	m.usage.Seconds, m.usage.Roles = over.Seconds(), roles
 	m.usage.Notices, m.usage.Singles = percentiles(m.notices), percentiles(m.singles)
-	return record.WriteLog(filepath.Join(m.record, usageFile), []usage{m.usage})
+	data, err := json.Marshal(m.usage)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(m.record, usageFile), append(data, '\n'), 0o600)
 }

@@ -1,8 +1,6 @@
 package lab
 
 import (
-	"wattlease/internal/base/clock"
-
 	"context"
 	"fmt"
 	"slices"
@@ -38,7 +36,7 @@ func (r *run) lookUpManagers(ctx context.Context) {
 // awaitJoined returns once every root and manager is up and so many nodes answer.
 func (r *run) awaitJoined(ctx context.Context, nodes int) error {
 	lacking, shown := "no root answered", time.Now()
-	for ; ctx.Err() == nil; clock.Sleep(ctx, quickPoll) {
+	for ; ctx.Err() == nil; sleep(ctx, quickPoll) {
 		status, err := r.status(ctx)
 		if err != nil {
 			continue

@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,18 +8,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
-	"wattlease/internal/verify/lab/fault"
 	"wattlease/internal/verify/record"
 )
 
+// ErrChangedByHand says that the record is complete, but its scenario no longer
+// describes the cluster. A promise may then seem broken though it held.
+var ErrChangedByHand = errors.New("jobs, nodes, enclaves or circuits were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
+
 func (r *run) unrecordedFile() string { return filepath.Join(r.scratch, "unrecorded") }
 
-func (r *run) rearrangedFile() string { return filepath.Join(r.scratch, "rearranged") }
-
-func isMarked(file string) bool {
-	_, err := os.Stat(file)
+func (r *run) changedByHand() bool {
+	_, err := os.Stat(r.unrecordedFile())
 	return err == nil
 }
 
@@ -28,13 +27,17 @@ func (r *run) visitorsFile(root int) string {
 	return filepath.Join(r.scratch, fmt.Sprintf("visitors-%d.jsonl", root))
 }
 
-// readVisitors returns the changes that people have made while they looked on, by revision.
-func (r *run) readVisitors() (map[uint64]*record.Request, error) {
+// addVisitors puts into the history the changes that people made while they looked
+// on. The auditor would take them for changes that nobody asked for.
+func (r *run) addVisitors() error {
+	if err := record.Trim(r.scratch); err != nil {
+		return err
+	}
 	first := map[uint64]*record.Request{}
 	for root := 1; root <= r.layout.Roots; root++ {
 		seen, err := record.ReadLog[*record.Request](r.visitorsFile(root))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return err
 		}
 		for _, line := range seen {
 			if other := first[*line.Revision]; other == nil || line.SentUS < other.SentUS {
@@ -42,43 +45,10 @@ func (r *run) readVisitors() (map[uint64]*record.Request, error) {
 			}
 		}
 	}
-	return first, nil
-}
-
-// followVisitors notes when each of their changes is enforced, until ctx ends.
-func (r *run) followVisitors(ctx context.Context) {
-	followed := map[uint64]bool{}
-	for sleepUntil(ctx, fault.True.Now().Add(100*time.Millisecond)) {
-		lines, _ := r.readVisitors() // a line that is half written is read the next time
-		for revision, line := range lines {
-			if followed[revision] {
-				continue
-			}
-			followed[revision] = true
-			r.tasks.Go(func() {
-				if _, done := r.awaitDone(ctx, line.Do, revision); done {
-					r.visitsDone.Store(revision, nowMicros())
-				}
-			})
-		}
-	}
-}
-
-// addVisitors puts their changes into the history. The auditor would take them for changes that nobody asked for.
-func (r *run) addVisitors() error {
-	if err := record.Trim(r.scratch); err != nil {
-		return err
-	}
-	lines, err := r.readVisitors()
-	endUS := r.zero.Add(r.Scenario.Duration).Microseconds()
-	for _, revision := range slices.Sorted(maps.Keys(lines)) {
-		line := lines[revision]
-		if doneUS, done := r.visitsDone.Load(revision); done && doneUS.(int64) <= endUS {
-			line.DoneUS = new(doneUS.(int64))
-		}
-		if line.SentUS <= endUS {
+	for _, revision := range slices.Sorted(maps.Keys(first)) {
+		if line := first[revision]; line.SentUS <= r.zero.Add(r.Scenario.Duration).Microseconds() {
 			r.history.requests = append(r.history.requests, line)
 		}
 	}
-	return err
+	return nil
 }

@@ -40,10 +40,6 @@ type Run struct {
 	ZeroUS       int64 `json:"zero_us"`
 	EndUS        int64 `json:"end_us"`
 	ClockErrorUS int64 `json:"clock_error_us"` // the most that two machines' times may be apart
-	// ChangedByHand says that somebody made a change that the record has no line for.
-	ChangedByHand bool `json:"changed_by_hand,omitempty"`
-	// Rearranged says that such a change was of nodes, enclaves or circuits, or put the cap on a ramp.
-	Rearranged bool `json:"rearranged,omitempty"`
 	// Lines counts the lines of each file, so that a copy that was cut off
 	// between two lines is noticed. WriteRun fills it in.
 	Lines map[string]int `json:"lines,omitempty"`
@@ -67,8 +63,6 @@ type Ledger struct {
 	Floors   power.Watts            `json:"floors_w"`
 	Held     map[string]power.Watts `json:"held_w"`
 	Limits   map[string]power.Watts `json:"limits_w,omitempty"` // of the circuits whose limits the change set
-	Ramp     int64                  `json:"ramp_w_per_min,omitempty"`
-	SetAside power.Watts            `json:"set_aside_w,omitempty"` // for devices that draw above their bounds
 }
 
 // Request is what a client sent and got. What does not apply, or was not

@@ -47,7 +47,11 @@ func WriteRun(dir string, run Run) error {
 			}
 		}
 	}
-	return WriteLog(filepath.Join(dir, RunFile), []Run{run})
+	data, err := json.Marshal(run)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, RunFile), append(data, '\n'), 0o600)
 }
 
 func countLines(path string, buffer []byte) (int, error) {
@@ -79,7 +83,7 @@ func AppendSetting(b []byte, s Setting) []byte {
 }
 
 func appendText(b []byte, s string) []byte {
-	if strings.IndexByte(s, ',') >= 0 || strings.IndexByte(s, '"') >= 0 {
+	if strings.ContainsAny(s, `,"`) {
 		s = `"` + strings.ReplaceAll(s, `"`, `""`) + `"`
 	}
 	return append(b, s...)
@@ -133,18 +137,3 @@ func (l *Log[T]) AppendEncoded(line []byte) error {
 
 // Close closes the file.
 func (l *Log[T]) Close() error { return l.file.Close() }
-
-// WriteLog replaces a file of JSON lines in one step, so that it is whole for other processes, and when its writer is
-// killed. Unlike the usual libraries it does not sync, which would make the lab's faults and requests late.
-func WriteLog[T any](path string, lines []T) error {
-	var data bytes.Buffer
-	for _, line := range lines {
-		if err := json.NewEncoder(&data).Encode(line); err != nil {
-			return err
-		}
-	}
-	if err := os.WriteFile(path+".new", data.Bytes(), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}

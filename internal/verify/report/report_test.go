@@ -77,14 +77,6 @@ func TestReportShowsABrokenRunInABrowser(t *testing.T) {
 	tab.See("#jobs tbody tr", "modest")
 }
 
-func TestReportDoesNotJudgeReuseByAFileThatIsCutOff(t *testing.T) {
-	r := halfServed(t)
-	r.Missing = []string{"settings/1.csv has 9 of its 99 lines"}
-	tab := open(t, r)
-	tab.See("#verdict", "cannot be judged")
-	tab.See("#promises", "not judged")
-}
-
 func TestReportShowsBoundsThatHaveNotSettled(t *testing.T) {
 	r := halfServed(t)
 	r.Scenario.Machine.Device.Settle = 2 * time.Second
@@ -132,10 +124,4 @@ func TestReportMarksARequestThatDidNotEndAsExpected(t *testing.T) {
 	tab.See(".unexpected", "Event 3 did not end as expected")
 	tab.See("#events .bad", "the scenario expects: ok")
 	tab.Await(`document.querySelectorAll("#events .bad").length === 1`)
-}
-
-func TestReportDoesNotSayThatReuseHeldUnderARamp(t *testing.T) {
-	r := halfServed(t)
-	r.Ledger[0].Ramp = 1_000_000_000
-	open(t, r).See("#promises", "not judged under a ramp")
 }

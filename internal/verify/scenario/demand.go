@@ -20,7 +20,7 @@ const (
 // and only its own part of the types and jobs. It is small, and survives JSON and gob.
 func (s *Scenario) Share(first, last int) *Scenario {
 	share := &Scenario{Name: s.Name, Duration: s.Duration, Machine: s.Machine}
-	share.Machine.Types, share.Machine.Circuits, share.Machine.Shadow = nil, nil, within(s.Machine.Shadow, first, last)
+	share.Machine.Types, share.Machine.Circuits = nil, nil
 	for _, t := range s.Machine.Types {
 		t.Nodes = within(t.Nodes, first, last)
 		if len(t.Nodes) > 0 {
@@ -40,33 +40,12 @@ func within(nodes []int, first, last int) []int {
 	return nodes[sort.SearchInts(nodes, first):sort.SearchInts(nodes, last+1)]
 }
 
-// MeanAboveFloors returns the watts that the jobs of a machine with no types would draw above their floors, on average and without noise.
-func (s *Scenario) MeanAboveFloors() (watts float64) {
-	for _, job := range s.Jobs {
-		length := job.End - job.Start
-		cycle, rise := cmp.Or(job.Period, length), 0.0
-		until := cycle
-		for _, step := range slices.Backward(job.Power) {
-			rise += float64(max(step.Power-s.Machine.Min, 0)) * max(until-step.At, 0).Seconds() / cycle.Seconds()
-			until = min(until, step.At)
-		}
-		watts += rise * float64(len(job.Nodes)) * length.Seconds() / s.Duration.Seconds()
-	}
-	return watts
-}
-
 // Trace is one node's demand over a run. It is safe for concurrent use.
 type Trace struct {
 	node      int
 	idle, max power.Watts
-	jobs      []Job   // the scenario's
-	mine      []stint // in order of start
-}
-
-// stint is one of a node's jobs. Its end is here too, so that a search reads no other memory.
-type stint struct {
-	job int // index into jobs
-	end time.Duration
+	jobs      []Job // the scenario's
+	mine      []int // indexes into jobs, in order of start
 }
 
 // Traces returns the traces of nodes first to last.
@@ -74,14 +53,14 @@ func (s *Scenario) Traces(first, last int) []Trace {
 	traces := make([]Trace, last-first+1)
 	for j := range s.Jobs {
 		for _, node := range within(s.Jobs[j].Nodes, first, last) {
-			traces[node-first].mine = append(traces[node-first].mine, stint{j, s.Jobs[j].End})
+			traces[node-first].mine = append(traces[node-first].mine, j)
 		}
 	}
 	for i := range traces {
 		t := &traces[i]
 		kind := s.Machine.typeOf(first + i)
 		t.node, t.idle, t.max, t.jobs = first+i, kind.Idle, kind.Max, s.Jobs
-		slices.SortFunc(t.mine, func(a, b stint) int { return cmp.Compare(s.Jobs[a.job].Start, s.Jobs[b.job].Start) })
+		slices.SortFunc(t.mine, func(a, b int) int { return cmp.Compare(s.Jobs[a].Start, s.Jobs[b].Start) })
 	}
 	return traces
 }
@@ -106,11 +85,11 @@ func (t *Trace) DemandAt(zero, at clock.Time) (power.Watts, clock.Time) {
 
 // Span returns the stretch that holds a time.
 func (t *Trace) Span(at time.Duration) Span {
-	next := sort.Search(len(t.mine), func(i int) bool { return t.mine[i].end > at })
+	next := sort.Search(len(t.mine), func(i int) bool { return t.jobs[t.mine[i]].End > at })
 	if next == len(t.mine) {
 		return Span{t.idle, -1, forever}
 	}
-	job := &t.jobs[t.mine[next].job]
+	job := &t.jobs[t.mine[next]]
 	if at < job.Start {
 		return Span{t.idle, -1, job.Start}
 	}
@@ -123,7 +102,7 @@ func (t *Trace) Span(at time.Duration) Span {
 		until = min(until, at+noiseSlot-(at+phase)%noiseSlot)
 	}
 	demand := power.Watts(math.Round(float64(step) * factor))
-	return Span{min(max(demand, t.idle), t.max), t.mine[next].job, until}
+	return Span{min(max(demand, t.idle), t.max), t.mine[next], until}
 }
 
 // lateness is how long after its job a node takes each step, in the record's whole microseconds.

@@ -48,7 +48,6 @@ func (m *Machine) fields() []field {
 		{"nodes_per_process", &m.NodesPerProcess, defaulted},
 		{"feed", &m.Feed, optional},
 		{"device", (*datasheet.Spec)(&m.Device), defaulted},
-		{"shadow", &m.Shadow, optional},
 		{"types", &m.Types, optional},       // after the fields that are a type's defaults
 		{"circuits", &m.Circuits, optional}, // after the types, whose floors they must fit
 	}

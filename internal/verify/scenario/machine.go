@@ -27,7 +27,6 @@ type Machine struct {
 	Device          datasheet.Device // of such a node
 	Types           []Type
 	Circuits        []Circuit
-	Shadow          []int // the nodes whose devices are in shadow, ascending
 	EnclaveSize     int
 	FollowJobs      bool
 	Roots, Managers int
@@ -40,12 +39,6 @@ func NewMachine(nodes int, limit power.Watts) Machine {
 		Nodes: nodes, Cap: limit, Min: 1200, Max: 3100, Idle: 1200, Device: datasheet.Ideal,
 		EnclaveSize: 256, Roots: 3, Managers: 2, NodesPerProcess: 1,
 	}
-}
-
-// InShadow reports whether a node's device is.
-func (m *Machine) InShadow(node int) bool {
-	_, listed := slices.BinarySearch(m.Shadow, node)
-	return listed
 }
 
 // digits is the width that node numbers are padded to.
@@ -122,4 +115,15 @@ func (m *Machine) Enclaves() int {
 // EnclaveOf names a node's enclave at time zero.
 func (m *Machine) EnclaveOf(node int) string {
 	return fmt.Sprintf("e%03d", min((node-1)/m.EnclaveSize+1, m.Enclaves()))
+}
+
+// Processes counts the agent processes.
+func (m *Machine) Processes() int { return m.ProcessOf(m.Nodes) }
+
+// ProcessOf gives the agent process that runs a node, counting from 1.
+func (m *Machine) ProcessOf(node int) int { return (node-1)/m.NodesPerProcess + 1 }
+
+// NodesOf gives the first and the last node of an agent process.
+func (m *Machine) NodesOf(process int) (first, last int) {
+	return (process-1)*m.NodesPerProcess + 1, min(process*m.NodesPerProcess, m.Nodes)
 }

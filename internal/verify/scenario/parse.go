@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,11 +18,30 @@ import (
 	"wattlease/internal/base/text"
 )
 
+// Error is a mistake in a scenario.
+type Error struct {
+	Line  int
+	Cause string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Cause) }
+
 // Load parses the file at path.
-func Load(path string) (*Scenario, error) { return text.ReadFile(path, read) }
+func Load(path string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	s, err := read(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
 
 // Parse reads and checks a scenario in YAML or JSON, and fills in its defaults.
-// A mistake in it comes back as a *text.LineError.
+// A mistake in it comes back as an *Error.
 func Parse(data []byte) (*Scenario, error) { return read(bytes.NewReader(data)) }
 
 func read(r io.Reader) (*Scenario, error) {
@@ -32,18 +52,15 @@ func read(r io.Reader) (*Scenario, error) {
 	if err := checkText(data); err != nil {
 		return nil, err
 	}
-	document, err := text.YAML(joinSurrogates(data))
+	document, err := onlyDocument(joinSurrogates(data))
 	if err != nil {
 		return nil, err
-	}
-	if document == nil {
-		return nil, text.AtLine(1, "the scenario is empty: it needs at least a duration and a machine")
 	}
 	if err := checkAliases(document); err != nil {
 		return nil, err
 	}
 	p := parser{typeOf: map[int]int{}, hasCircuit: map[string]bool{}}
-	p.scenario(document)
+	p.scenario(document.Content[0])
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -67,6 +84,29 @@ func joinSurrogates(data []byte) []byte {
 	})
 }
 
+func onlyDocument(data []byte) (*yaml.Node, error) {
+	loader, err := yaml.NewLoader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	var first, second yaml.Node
+	err = loader.Load(&first)
+	if errors.Is(err, io.EOF) {
+		return nil, &Error{1, "the scenario is empty: it needs at least a duration and a machine"}
+	}
+	if err == nil {
+		err = loader.Load(&second)
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return &first, nil
+	case err == nil:
+		return nil, &Error{second.Line, "a second document starts here: keep one scenario to a file"}
+	}
+	line, cause := text.ExplainYAML(err, data)
+	return nil, &Error{line, cause}
+}
+
 // parser keeps its first mistake, and does no more work after it.
 type parser struct {
 	s          Scenario
@@ -78,7 +118,7 @@ type parser struct {
 
 func (p *parser) fail(line int, format string, args ...any) {
 	if p.err == nil {
-		p.err = text.AtLine(line, format, args...)
+		p.err = &Error{line, text.Printable(fmt.Sprintf(format, args...))}
 	}
 }
 

@@ -1,8 +1,6 @@
 package scenario
 
 import (
-	"wattlease/internal/base/text"
-
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -172,7 +170,7 @@ func TestMistakes(t *testing.T) {
 		{`"root:all"`, "n0001", 34, "stopped"},
 	} {
 		_, err := Parse([]byte(strings.Replace(everything, c.old, c.new, 1)))
-		if bad, ok := errors.AsType[*text.LineError](err); !ok || bad.Line != c.line || !strings.Contains(bad.Cause, c.cause) {
+		if bad, ok := errors.AsType[*Error](err); !ok || bad.Line != c.line || !strings.Contains(bad.Cause, c.cause) {
 			t.Errorf("%q: got %v, want line %d and %q", c.new, err, c.line, c.cause)
 		}
 	}

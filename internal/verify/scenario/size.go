@@ -1,8 +1,6 @@
 package scenario
 
 import (
-	"wattlease/internal/base/text"
-
 	"bytes"
 	"fmt"
 
@@ -56,11 +54,11 @@ func (e *expansion) walk(node *yaml.Node, aliasLine int) error {
 	e.bytes, e.values = e.bytes-len(node.Value), e.values-1
 	switch line := max(aliasLine, node.Line); {
 	case e.inside[node]:
-		return text.AtLine(line, "%.40q contains an alias of itself", node.Anchor)
+		return &Error{line, fmt.Sprintf("%.40q contains an alias of itself", node.Anchor)}
 	case e.bytes < 0 || e.values < 0:
-		return text.AtLine(line, "with its aliases written out, the scenario passes %d MiB or %d entries: shorten it", maxBytes>>20, maxEntries)
+		return &Error{line, fmt.Sprintf("with its aliases written out, the scenario passes %d MiB or %d entries: shorten it", maxBytes>>20, maxEntries)}
 	case node.Kind == yaml.MappingNode && len(node.Content) > 2*maxKeys:
-		return text.AtLine(node.Line, "this mapping has %d keys, far more than any in a scenario: start each item of a list with -", len(node.Content)/2)
+		return &Error{node.Line, fmt.Sprintf("this mapping has %d keys, far more than any in a scenario: start each item of a list with -", len(node.Content)/2)}
 	}
 	if node.Anchor != "" {
 		e.inside[node] = true

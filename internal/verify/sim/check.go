@@ -8,7 +8,6 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
-	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -16,7 +15,7 @@ import (
 const (
 	cutoffLimit   = audit.FloorWithin
 	loweringLimit = audit.LowerWithin
-	reuseLimit    = reuse.Within
+	reuseLimit    = audit.ReuseWithin
 	maxDrift      = scenario.MaxDrift
 )
 
@@ -33,7 +32,7 @@ type checker struct {
 	around  map[string][]*watchedLimit // the circuits of each node's name
 	nodes   []watchedNode
 	changed bool          // since the last check
-	settle  time.Duration // the longest of any device, and of any watchdog before it
+	settle  time.Duration // the longest of any device
 
 	missingMachine func(faulty *node) string // names a machine that the roots must yet find; nil if none was changed
 
@@ -42,24 +41,15 @@ type checker struct {
 	lost            []uint64    // revisions of changes that restores have lost
 
 	schedule watchedSchedule
-	stays    []trueStay
-
-	shape *scenario.Scenario // whose demand some nodes follow; nil if all demand is steady
-
-	suspects map[string]bool // the names that have had a device which disobeyed
 
 	reserved map[string]power.Watts // floors, by name, after the last entry
 }
 
 func newChecker(w *world) *checker {
-	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), suspects: map[string]bool{}, settle: w.slowest().Settle}
-	if len(w.real) > 0 {
-		c.settle += watchdogLimit
-	}
+	c := &checker{world: w, nodes: make([]watchedNode, len(w.nodes)), settle: w.slowest().Settle}
 	c.around, c.schedule.loads = map[string][]*watchedLimit{}, map[string][]reading{}
 	c.limits, c.reserved = []*watchedLimit{{above: map[string]power.Watts{}}}, map[string]power.Watts{}
 	for i, n := range w.nodes {
-		n.meter = &trueMeter{marks: make([]trueMark, 1)}
 		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.processes))}
 	}
 	w.observers, w.afterStep = append(w.observers, c), c.check
@@ -90,9 +80,6 @@ func (c *checker) committed(command state.Command, result state.Result) {
 			c.excuseFound(l, command.Update)
 		}
 	}
-	c.followShadow(command, request, before != s)
-	c.followJobs()
-	c.checkBlame(command.Update)
 	c.checkCircuitsKept()
 	c.checkLost()
 	if s.Cap > c.feed {
@@ -125,9 +112,6 @@ func (c *checker) check() {
 		set := n.potential()
 		most := n.withSettling(set)
 		reserved, own := n.reserve(c.state)
-		if n.real != nil {
-			n.real.addParts(&set, &most, reserved)
-		}
 		c.checkEnclave(n, most, own)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)

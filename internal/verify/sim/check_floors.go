@@ -33,7 +33,7 @@ func (n *node) reserve(s *state.State) (power.Watts, *state.Node) {
 
 // checkReserve holds a machine to that rule, from when its floor is first seen to be reserved.
 func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Watts, own *state.Node) {
-	drawn := max(most.floor, most.boot)
+	drawn := most.floor
 	if c.now < n.outdated { // no lease from before a restore is in the ledger
 		drawn = max(drawn, most.setting)
 	}
@@ -87,13 +87,6 @@ func (c *checker) saved(r *state.Request) {
 		case r.Kind == state.NodesOff:
 			n.counted = n.counted && r.Spare && own != nil
 		case own == nil || !n.counted || *own.Hardware != n.Describe(): // the roots have yet to hear of this machine
-			switch r.Kind { // it has still replaced what was asked before
-			case state.SetFloor:
-				n.floorRevision = 0
-			case state.SetHardware:
-				n.floorRevision, n.highestRevision = 0, 0
-			default:
-			}
 		case r.Kind == state.SetFloor:
 			n.floor, n.floorRevision = r.Watts, c.state.Revision
 		case r.Kind == state.SetHardware:
@@ -113,7 +106,7 @@ func (c *checker) checkEnforced(n *watchedNode, most potential, own *state.Node)
 	if isDone(n.floorRevision) && (most.floor != floor || most.lowestFloor != floor) {
 		c.fail("cap_change", "the floor of %d W on %s is done, but the node may have %d to %d W", floor, n, most.lowestFloor, most.floor)
 	}
-	if n.highest != 0 && isDone(n.highestRevision) && most.setting > max(n.highest, n.sheet.Min, n.bootFloor(own)) {
+	if n.highest != 0 && isDone(n.highestRevision) && most.setting > max(n.highest, n.sheet.Min) {
 		c.fail("cap_change", "a highest setting of %d W on %s is done, but the node may have %d W", n.highest, n, most.setting)
 	}
 }
@@ -143,7 +136,7 @@ func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 		c.fail("cap", "under %s, the ledger shows floors of %d W, but they sum to %d W", l, shown, reserved)
 	}
 	tightened := asked && (l.setAnew(s.Revision) || needed > l.needed)
-	floorsKnown := !s.Unconfirmed.Machines && !s.CapUnnamed()
+	floorsKnown := !s.Recovering && !s.CapUnnamed()
 	if tightened && floorsKnown && needed > l.limit {
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit %s, %d W", needed, l, l.limit)
 	}

@@ -35,8 +35,6 @@ type watchedNode struct {
 	outdated        clock.Time  // until then its grants may come from before a restore
 	counted         bool        // the roots have reserved its floor, and must go on doing so
 	announced       power.Watts // the highest floor that it has told the roots since the last restore
-
-	toldShadow clock.Time // when the roots last heard that it is in shadow; 0 if that no longer counts
 }
 
 type sentGrant struct {
@@ -54,8 +52,7 @@ func grantOf(m *wire.Grant) sentGrant {
 type potential struct {
 	setting, headroom  power.Watts
 	floor, lowestFloor power.Watts
-	boot               power.Watts // what it draws if it reboots
-	enclave, rival     string      // that grant it headroom
+	enclave, rival     string // that grant it headroom
 }
 
 func (c *checker) watched(p *process) *watchedNode { return &c.nodes[p.program.(*node).number] }
@@ -64,7 +61,7 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Report:
 		n := c.watched(from)
-		n.reportedRun, n.reportedFence, n.reportedSeq = m.Run, m.Fence, max(m.Acked, n.before(m))
+		n.reportedRun, n.reportedFence, n.reportedSeq = m.Run, m.Fence, m.Acked
 	case *wire.Grant:
 		if to == nil {
 			return
@@ -77,16 +74,6 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		c.checkNoRaise(n, m)
 		n.grants, c.changed = append(n.grants, grantOf(m)), true
 	}
-}
-
-// before returns a grant that comes before any whose setting the report may show, or 0. An agent that obeys a grant refuses
-// the earlier ones, though it acknowledges none until they have settled. A successor relies on that too.
-func (n *watchedNode) before(r *wire.Report) uint64 {
-	i := slices.IndexFunc(n.grants, func(g sentGrant) bool { return g.run == r.Run && g.fence == r.Fence && g.Cap-g.Floor == r.Landed })
-	if i < 0 || !r.Obeying || n.newest.run != r.Run || n.newest.fence != r.Fence {
-		return 0
-	}
-	return min(n.grants[i].seq, n.newest.seq) - 1
 }
 
 func (c *checker) received(from, to *process, message wire.Message) {
@@ -148,18 +135,12 @@ func (p *potential) add(s *device.Setting, now clock.Time) {
 	setting := s.At(now)
 	p.setting, p.headroom = max(p.setting, setting), max(p.headroom, setting-s.Floor)
 	p.floor, p.lowestFloor = max(p.floor, s.Floor), min(p.lowestFloor, s.Floor)
-	if setting != s.Floor {
-		p.draws(s.Enclave)
-	}
-}
-
-// draws notes an enclave that grants the node headroom.
-func (p *potential) draws(enclave string) {
 	switch {
+	case setting == s.Floor:
 	case p.enclave == "":
-		p.enclave = enclave
-	case p.enclave != enclave:
-		p.rival = enclave
+		p.enclave = s.Enclave
+	case p.enclave != s.Enclave:
+		p.rival = s.Enclave
 	}
 }
 

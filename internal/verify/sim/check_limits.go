@@ -18,7 +18,6 @@ type watchedLimit struct {
 	limit          power.Watts  // as last saved
 	saved          []savedLimit // that no later one has replaced, oldest first
 	floors, needed power.Watts  // after the last entry
-	watchedStage
 
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts
@@ -49,13 +48,13 @@ func (l *watchedLimit) has(name string) bool {
 }
 
 // ledger is what the roots' state says of a limit.
-type ledger struct{ limit, lowest, floors, aside, held power.Watts }
+type ledger struct{ limit, lowest, floors, held power.Watts }
 
 func (l *watchedLimit) ledger(s *state.State) ledger {
 	if c := s.Circuit(l.circuit); c != nil {
-		return ledger{c.Limit, s.LowestLimit(c), c.Floors(), c.SetAside(), c.Held()}
+		return ledger{c.Limit, s.LowestLimit(c), c.Floors(), c.Held()}
 	}
-	return ledger{s.Cap, s.LowestCap(), s.Floors(), s.SetAside(), s.Held()}
+	return ledger{s.Cap, s.LowestCap(), s.Floors(), s.Held()}
 }
 
 // heldBy returns what the ledger holds under the limit for an enclave's nodes.
@@ -122,10 +121,6 @@ func (c *checker) follow(l *watchedLimit) {
 	if b.limit != l.limit {
 		c.fail("cap_change", "%s is %d W, but the last one saved was %d W", l, b.limit, l.limit)
 	}
-	if l.advisory {
-		c.checkNotEnforced(l)
-		return
-	}
 	committed := b.floors + b.held
 	for i, saved := range slices.Backward(l.saved) {
 		enforced := saved.revision != 0 && l.calledEnforced(s, saved.revision)
@@ -133,7 +128,7 @@ func (c *checker) follow(l *watchedLimit) {
 			c.fail("cap_change", "%s, %d W, is called enforced while the ledger holds %d W", l, saved.limit, committed)
 		}
 		// The roots say nothing of a limit that no request saved, so that one counts once the ledger fits it.
-		fitsUnasked := saved.revision == 0 && committed <= saved.limit && !s.Unconfirmed.Machines
+		fitsUnasked := saved.revision == 0 && committed <= saved.limit && !s.Recovering
 		if enforced || fitsUnasked && !anyPending(s, l.saved[:i]) {
 			l.saved = l.saved[i:]
 			l.saved[0] = savedLimit{limit: saved.limit}
@@ -198,7 +193,6 @@ func (c *checker) excess(l *watchedLimit) string {
 	}
 	b, forSettings, forBounds := l.ledger(s), l.inForce(c.now, loweringLimit), l.inForce(c.now, loweringLimit+c.settle)
 	switch {
-	case l.advisory:
 	case l.settings > forSettings:
 		return fmt.Sprintf("the settings may sum to %d W with %d W in force", l.settings, forSettings)
 	case l.bounds > forBounds:

@@ -49,7 +49,7 @@ func (c *checker) checkNoRaise(n *watchedNode, g *wire.Grant) {
 		return
 	}
 	unconfirmed := c.circuitsInDoubt || c.schedule.inDoubt
-	waits := s.Unconfirmed.Machines || s.CapUnnamed() || unconfirmed
+	waits := s.Recovering || s.CapUnnamed() || unconfirmed
 	if waits && (g.Headroom > 0 || g.Floor > n.announced) {
 		c.fail("cap", "before a recovery was over, %s was granted %d W above a floor of %d W; it had a floor of %d W", n, g.Headroom, g.Floor, n.announced)
 	}

@@ -50,8 +50,6 @@ func (c *checker) followSchedule(r *state.Request) {
 		if r.Times.Daily == nil {
 			w.limits = append(w.limits, l)
 		}
-	case state.SetCap: // the next entry may raise it again before any check
-		c.dropEndedLimits()
 	case state.RemoveLimit:
 		w.limits = slices.DeleteFunc(w.limits, func(l timedLimit) bool { return l.name == r.Name })
 	case state.SetLoad:
@@ -90,9 +88,6 @@ func (c *checker) restoreSchedule() {
 // ceiling returns the one in force, if each change has some grace in which to take effect.
 func (c *checker) ceiling(grace time.Duration) power.Watts {
 	ceiling, now := c.theCap().inForce(c.now, grace), c.wallTime()
-	if c.now < c.theCap().begun.Add(grace) && c.theCap().begun != 0 {
-		return ceiling
-	}
 	for _, l := range c.schedule.limits {
 		if c.now >= l.saved.Add(grace) {
 			ceiling = min(ceiling, l.at(now))
@@ -112,22 +107,13 @@ func (c *checker) ceiling(grace time.Duration) power.Watts {
 	return ceiling
 }
 
-// dropEndedLimits ends a limit's ramp where it meets the cap.
-func (c *checker) dropEndedLimits() {
-	now, limit := c.wallTime(), c.theCap().limit
-	c.schedule.limits = slices.DeleteFunc(c.schedule.limits, func(l timedLimit) bool { return now.After(l.until) && l.at(now) >= limit })
-}
-
-// checkCeiling lets floors pass the ceiling, as a load may leave no room for them.
+// checkCeiling lets floors pass the ceiling, as a load may leave no room for them. A ramp ends where it meets the cap.
 func (c *checker) checkCeiling() {
 	if len(c.schedule.limits)+len(c.schedule.loads) == 0 || c.now < c.nodes[0].outdated {
 		return
 	}
-	c.dropEndedLimits() // under an advisory cap too, or a later raise of that would bring the ramp back
-	sums := c.theCap()
-	if sums.advisory {
-		return
-	}
+	sums, now := c.theCap(), c.wallTime()
+	c.schedule.limits = slices.DeleteFunc(c.schedule.limits, func(l timedLimit) bool { return now.After(l.until) && l.at(now) >= sums.limit })
 	allowed := func(grace time.Duration) power.Watts { return max(c.ceiling(grace), sums.floors) + c.schedule.excused }
 	if ceiling := allowed(loweringLimit); sums.settings > ceiling {
 		c.fail("cap", "the settings may sum to %d W under a ceiling of %d W: %s", sums.settings, ceiling, c.potentials())

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -153,8 +152,8 @@ func TestAFloorWaitsForRoomInItsCircuit(t *testing.T) {
 	s.finish()
 }
 
-// e001 has so many parts that an offer that changes them all takes two datagrams. The second, with the part that is
-// lowered furthest, is lost.
+// e001 has so many parts that its offers take two datagrams. The second, with the part that is
+// lowered, is lost.
 func TestAnOfferCountsOnlyWithAllItsPages(t *testing.T) {
 	const size = 24
 	s := newScriptIn(t, tinyLayout("n", 3, 1, 1, size, size*highest))
@@ -172,14 +171,7 @@ func TestAnOfferCountsOnlyWithAllItsPages(t *testing.T) {
 		}
 		return ok && offer.First > 0
 	})
-	lowering := state.Request{Kind: state.ImportCircuits, Circuits: slices.Clone(wiring.Circuits)}
-	for i := range lowering.Circuits {
-		c := &lowering.Circuits[i]
-		if c.Limit--; c.Name == parts[len(parts)-1].Circuit.Name {
-			c.Limit = lowest
-		}
-	}
-	s.save(lowering)
+	s.save(state.Request{Kind: state.SetLimit, Name: parts[len(parts)-1].Circuit.Name, Watts: lowest})
 	s.finish()
 	if lost == 0 {
 		t.Error("no offer had a second page")
@@ -193,7 +185,7 @@ func TestARestoreLeasesNothingUntilItsCircuitsAreConfirmed(t *testing.T) {
 	s.enforce(s.rackLimit(500))
 	s.restore(backup, 4*lowest+ample)
 	s.wait(findingLimit)
-	if s.log.state.Unconfirmed.Machines || s.node(2).limit() != lowest {
+	if s.log.state.Recovering || s.node(2).limit() != lowest {
 		t.Fatalf("the recovery is not over, or n2 has %v", s.node(2).limit())
 	}
 	s.finish()

@@ -28,9 +28,6 @@ type request struct {
 
 func (w *world) ask(r state.Request) *request {
 	r.ID, r.At = fmt.Sprint("r", len(w.requests)+1), w.wallTime().UnixMilli()
-	for _, n := range w.nodes {
-		n.mark()
-	}
 	q := &request{Request: r}
 	w.requests = append(w.requests, q)
 	if w.trace != nil {

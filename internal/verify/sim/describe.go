@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
 
@@ -67,9 +66,6 @@ func describeEntry(s *state.State, c state.Command, result state.Result) string 
 		for _, h := range c.Update.Handovers {
 			fmt.Fprintf(&b, " %s goes to another machine;", h.Node)
 		}
-		for _, o := range c.Update.Overdraws {
-			fmt.Fprintf(&b, " %s overdraws at %d W;", o.Node, o.Draw)
-		}
 		if c.Update.Quiet != 0 {
 			b.WriteString(" no more machines are found;")
 		}
@@ -88,8 +84,4 @@ func describeEntry(s *state.State, c state.Command, result state.Result) string 
 		}
 	}
 	return b.String()
-}
-
-func describeBill(fault string, r joblog.Record, b bill) string {
-	return fmt.Sprintf("the record of %s %s: %d J in %d of %d node-ms, and the truth is %+v", r.ID, fault, r.Sums.Joules, r.Measured, r.Sums.Had, b)
 }

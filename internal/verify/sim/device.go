@@ -8,7 +8,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/node/device"
-	"wattlease/internal/node/guard"
 	"wattlease/internal/node/hardware/model"
 )
 
@@ -36,11 +35,7 @@ func (n *node) Sense() device.Reading { return n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
-	h := datasheet.Hardware{ID: n.id, Sheet: n.sheet, Guard: datasheet.Guard{Shadow: n.shadow}}
-	if n.real != nil {
-		h.Watchdog = guard.Linger
-	}
-	return h
+	return datasheet.Hardware{ID: n.id, Sheet: n.sheet}
 }
 
 // Read implements device.Device.

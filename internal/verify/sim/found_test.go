@@ -60,7 +60,7 @@ func TestARestoreTakesAMovedNodeThroughItsFloor(t *testing.T) {
 	s.finish()
 }
 
-func TestANodeIsNotLeftJustShortOfATrial(t *testing.T) {
+func TestANodeIsNotLeftJustShortOfAProbe(t *testing.T) {
 	s := newScript(t, 3, 3000)
 	for headroom := power.Watts(3000); headroom < 3100; headroom += 10 {
 		s.enforce(capOf(headroom))
@@ -203,7 +203,7 @@ func TestARecoveryFindsAMachineOnlyOnce(t *testing.T) {
 	s.powerUp(n)
 	s.until("it is heard", func() bool { return len(s.log.state.StraysOf("n1")) > 0 })
 	s.wait(13 * time.Second)
-	if saved := s.log.state; saved.Unconfirmed.Machines || saved.Node("n1").Hardware.ID != n.id {
-		t.Fatalf("recovering: %v; the lease is for %v", saved.Unconfirmed.Machines, saved.Node("n1").Addr)
+	if saved := s.log.state; saved.Recovering || saved.Node("n1").Hardware.ID != n.id {
+		t.Fatalf("recovering: %v; the lease is for %v", saved.Recovering, saved.Node("n1").Addr)
 	}
 }

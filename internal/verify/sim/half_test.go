@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
-	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
 )
 
@@ -22,25 +21,27 @@ func TestAHalfFailureCostsNoLeaseAndNoService(t *testing.T) {
 	}
 }
 
-// The followers pass on what the leader does not hear, so no election is needed.
-func TestALeaderThatHearsNoAgentServesAMachineThatIsAdded(t *testing.T) {
-	s := newScript(t, 3, 4000)
-	leader := s.leader()
-	s.lose(s.between(processesOf(s.world.nodes), []*process{leader.self()}, true))
-	s.save(capOf(4000 + lowest))
-	s.save(state.Request{Kind: state.AddNodes, Nodes: "n5"})
-	s.powerUp(s.node(5))
-	s.until("n5 has its share", func() bool { return s.node(5).limit() > lowest+700 })
-	if s.leader() != leader {
-		t.Error("there was an election")
+// Only the leader records a new address. So that node waits at its floor, and no other suffers.
+func TestANewPortCostsOnlyItsOwnNodeWhileTheLeaderHearsNoAgent(t *testing.T) {
+	s := newScript(t, 5, 4000)
+	moved := s.node(1)
+	repair := s.lose(s.between(processesOf(s.world.nodes), []*process{s.leader().self()}, true))
+	moved.changePort()
+	s.restart(moved.self())
+	othersLapsed := func() bool { return slices.ContainsFunc(s.world.nodes[1:], (*node).lapsed) }
+	if s.await(15*time.Second, othersLapsed) {
+		t.Fatalf("another node's lease ran out: %s", s.potentials())
 	}
+	s.demandEndOf(func() string { return s.service(moved) })
+	repair()
+	s.settle()
 }
 
 // viewOf returns what the leader would tell operators of a manager.
-func (s *script) viewOf(m *process) placement.ManagerView {
+func (s *script) viewOf(m *process) root.ManagerView {
 	views := s.leader().root.View(s.leader().now()).Managers
 	id := m.program.(*managerProcess).id
-	return views[slices.IndexFunc(views, func(v placement.ManagerView) bool { return v.Manager == id })]
+	return views[slices.IndexFunc(views, func(v root.ManagerView) bool { return v.Manager == id })]
 }
 
 func (s *script) fences() (sum uint64) {

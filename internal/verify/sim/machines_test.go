@@ -164,7 +164,7 @@ func (s *transcript) show() {
 	if saved.Excess() > 0 && !saved.CapUnnamed() {
 		line += fmt.Sprintf(", %d over", saved.Excess())
 	}
-	if saved.Unconfirmed.Machines {
+	if saved.Recovering {
 		line += ", recovering"
 	}
 	s.say("%s", line)

@@ -35,12 +35,6 @@ type node struct {
 	extended   uint64         // the newest of those that reached the device
 	late       []model.Write  // that a flaw keeps from the device for now, oldest first
 	flaws      flaws
-	held       power.Watts // the limit that it obeys in place of its settings, or 0
-	shadow     bool        // it obeys none
-	capped     clock.Time  // when it has settled since it last left shadow
-
-	real  *realNode  // nil if its device is the model alone
-	meter *trueMeter // nil unless a checker watches
 }
 
 // install gives the node its hardware, at that floor.
@@ -53,57 +47,8 @@ func (n *node) install(sheet datasheet.Sheet, floor power.Watts) {
 		config.Delay = func() time.Duration { return pick(n.w, 0, sheet.Write, n.w.span(0, sheet.Write)) }
 	}
 	n.sheet, n.setting, n.late = sheet, device.Setting{Cap: floor, Floor: floor}, nil
-	n.device, n.held = model.New(config, model.Write{Setting: n.setting, Serial: n.serial}), 0
-	n.obey()
+	n.device = model.New(config, model.Write{Setting: n.setting, Serial: n.serial})
 }
-
-// holdAt makes the device obey a limit from outside, or its settings again if that is 0.
-func (n *node) holdAt(limit power.Watts) {
-	n.w.note("%s is held at %d W from outside", n, limit)
-	n.markHold(limit)
-	n.held = limit
-	n.obey()
-	if n.real != nil {
-		n.real.holdParts()
-	}
-}
-
-// setShadow puts the device in shadow, or takes it out, while its agent is down.
-func (n *node) setShadow(shadow bool) {
-	if n.shadow && !shadow {
-		n.capped = n.w.now.Add(n.sheet.Settle)
-		n.w.after(n.sheet.Settle, func() {
-			n.markHold(n.limit())
-			n.obey()
-		})
-	}
-	n.markHold(n.sheet.Max)
-	n.shadow = shadow
-	n.obey()
-}
-
-// uncapped reports whether the node may draw its highest setting because it is in shadow, or has just been.
-func (n *node) uncapped() bool { return n.shadow || n.w.now < n.capped }
-
-// obey tells the model what limits the node in place of its settings.
-func (n *node) obey() {
-	if n.uncapped() && n.held == 0 {
-		n.device.Hold(n.w.now, n.sheet.Max)
-	} else {
-		n.device.Hold(n.w.now, n.held)
-	}
-}
-
-// setDemand replaces the node's demand from now on.
-func (n *node) setDemand(demand model.Demand) {
-	n.device.SetDemand(n.w.now, demand)
-	if n.real != nil {
-		n.real.divideDemand(demand)
-	}
-}
-
-// mayStart reports whether an agent can open the device.
-func (n *node) mayStart() bool { return n.real == nil || n.real.admits() }
 
 // limit is the node's setting now.
 func (n *node) limit() power.Watts { return n.device.Setting(n.w.now) }
@@ -128,15 +73,8 @@ func (n *node) boot() {
 		}
 	}
 	n.device.Abandon()
-	if n.meter != nil {
-		n.meter.booted = n.w.now
-	}
 	n.run = n.w.rng.Uint64()
-	var dev device.Device = n
-	if n.real != nil {
-		dev = n.real
-	}
-	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Roots: n.w.rootAddrs}, dev, &n.process)
+	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Roots: n.w.rootAddrs}, n, &n.process)
 }
 
 func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) {

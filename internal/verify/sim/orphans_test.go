@@ -57,32 +57,3 @@ func TestLeasesThatASuccessorMayNotRenewDoNotMoveItsEnclave(t *testing.T) {
 		t.Fatal("the enclave was moved again")
 	}
 }
-
-func TestANodeThatTakesNoGrantsLeavesItsShareToTheOthers(t *testing.T) {
-	for name, begin := range map[string]func(*script, *node) (end func()){
-		"its grants are lost": func(s *script, n *node) func() {
-			return s.lose(func(_, to *process, m wire.Message) bool {
-				_, grants := m.(*wire.Grant)
-				return grants && to == n.self()
-			})
-		},
-		"its device ignores them": func(_ *script, n *node) func() {
-			n.flaws.ignore = 1
-			return func() { n.flaws = flaws{} }
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(t, 3, 4000)
-			end := begin(s, s.node(1))
-			othersHaveIt := func() bool { return s.node(2).limit()+s.node(3).limit()+s.node(4).limit() > 3*lowest+3900 }
-			s.until("the others have the watts of n1", othersHaveIt)
-			for range 40 {
-				if s.wait(500 * time.Millisecond); !othersHaveIt() {
-					t.Fatal("a share is kept for n1 again")
-				}
-			}
-			end()
-			s.until("n1 has its share back", func() bool { return s.node(1).limit() > lowest+900 })
-		})
-	}
-}

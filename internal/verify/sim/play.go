@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"wattlease/internal/root/rootd"
-
 	"errors"
 	"io"
 	"slices"
@@ -12,7 +10,6 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
-	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/player"
@@ -43,14 +40,6 @@ func Play(s *scenario.Scenario, seed uint64, trace io.Writer) (*record.Record, C
 	return newPlayback(s, seed, trace).play()
 }
 
-// Rehearse is Play with another forecaster. It is given a function that returns the time on the record's clock.
-func Rehearse(s *scenario.Scenario, seed uint64, forecaster func(now func() clock.Time) estimate.Forecaster) (*record.Record, error) {
-	p := newPlayback(s, seed, nil)
-	p.forecaster = forecaster(func() clock.Time { return p.now })
-	r, _, err := p.play()
-	return r, err
-}
-
 func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	m := &s.Machine
 	l := layout{roots: m.Roots, managers: m.Managers, nodesPerProcess: m.NodesPerProcess}
@@ -58,9 +47,17 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 		l.nodes = append(l.nodes, m.NodeName(node+1))
 		l.sheets = append(l.sheets, m.Sheet(node+1))
 	}
-	file := player.Cluster("", s, nil)
-	l.genesis = *rootd.Genesis(&file)
-	l.genesis.Epoch = 1 // in place of the time of day
+	l.genesis = state.Genesis{
+		Epoch: 1, Cap: m.Cap, Nodes: m.AllNodes(),
+		Limits: state.Limits{Min: m.Min, Max: m.Max, EnclaveSize: m.EnclaveSize, FollowJobs: m.FollowJobs},
+		Feed:   s.Feed(), Device: m.Device,
+	}
+	for _, t := range m.Types {
+		l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: m.Hostlist(t.Nodes), Sheet: t.Sheet})
+	}
+	for _, c := range m.Circuits {
+		l.genesis.Circuits = append(l.genesis.Circuits, state.ListedCircuit{Name: c.Name, Nodes: m.Hostlist(c.Nodes), Limit: c.Limit})
+	}
 	p := &playback{world: newWorld(seed, func(*world) layout { return l }), scenario: s, targets: player.NewTargets(m), record: record.New(s), names: map[string]*int{}}
 	for _, server := range append(processesOf(p.roots), processesOf(p.managers)...) {
 		server.costed = true
@@ -68,7 +65,6 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	p.observers, p.trace = []observer{p}, trace
 	for i, trace := range s.Traces(1, m.Nodes) {
 		p.nodes[i].device.SetDemand(0, model.Steady(trace.Demand(-1))) // idle
-		p.nodes[i].setShadow(m.InShadow(i + 1))
 	}
 	return p
 }
@@ -78,10 +74,6 @@ func (p *playback) play() (*record.Record, Counts, error) {
 	p.startAll()
 	if !p.await(joinLimit, p.serving) && p.failure == nil {
 		return nil, nil, errors.New("the nodes did not all join")
-	}
-	if m := &p.scenario.Machine; len(m.Shadow) > 0 { // a node that enforces may have been heard first
-		q := p.ask(state.Request{Kind: state.ShadowNodes, Nodes: m.Hostlist(m.Shadow)})
-		p.await(joinLimit, func() bool { return q.answered })
 	}
 	p.begin()
 	p.run(p.scenario.Duration)
@@ -163,12 +155,9 @@ func (p *playback) committed(c state.Command, _ state.Result) {
 	} else {
 		*p.counter("log entry of the leader's")++
 	}
-	if c.Update != nil {
-		*p.counter("line of a circuit's in the log") += len(c.Update.PartLeases)
-	}
 	s := p.log.state
 	line := record.Ledger{TimeUS: p.now.Microseconds(), Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
-	line.Limits, line.Ramp, line.SetAside = player.LimitsSet(s), int64(s.Schedule.Ramp), s.SetAside()
+	line.Limits = player.LimitsSet(s)
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}

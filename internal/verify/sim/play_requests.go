@@ -80,13 +80,13 @@ func (p *playback) request(e *scenario.Event) {
 	})
 }
 
-// isDone reports whether a change is enforced or advisory or, for a cap or a limit, the one that replaced it.
+// isDone reports whether a change is enforced or, for a cap or a limit, the one that replaced it.
 func (p *playback) isDone(do scenario.Action, revision uint64) bool {
 	outcome := p.log.state.Outcome(revision)
 	for player.Replaceable(do) && outcome.ReplacedBy != 0 && !outcome.Lost {
 		outcome = p.log.state.Outcome(outcome.ReplacedBy)
 	}
-	return outcome.Enforced || outcome.Advisory
+	return outcome.Enforced
 }
 
 func answerTo(q *request) player.Answer {

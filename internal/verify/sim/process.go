@@ -57,7 +57,6 @@ type process struct {
 	spent     time.Duration // in this turn, which delays what it sends
 
 	interruption *interruption
-	policyFaults
 }
 
 func (p *process) String() string { return p.name }
@@ -77,7 +76,7 @@ func (p *process) now() clock.Time { return p.clock.Reading(p.w.now) }
 func (p *process) running() bool { return p.up && p.pauses == 0 }
 
 func (p *process) start() {
-	if n, isNode := p.program.(*node); p.up || p.unpowered || isNode && !n.mayStart() {
+	if p.up || p.unpowered {
 		return
 	}
 	p.w.note("%s starts", p)
@@ -196,9 +195,7 @@ func (p *process) turn() {
 	p.spent = 0
 	p.spend(time.Duration(batch) * messageCost)
 	for i := range batch {
-		if p.w.open(p.inbox[i], p, now); !p.up { // its write sprang an ambush on its guard
-			return
-		}
+		p.w.open(p.inbox[i], p, now)
 	}
 	p.inbox = p.inbox[:copy(p.inbox, p.inbox[batch:])]
 	p.due = p.program.step(p.now())

@@ -196,8 +196,8 @@ func TestARestoreWaitsForTheLimitsToBeConfirmed(t *testing.T) {
 // demandRamp fails if the draw rises faster than 100 W a second, and then unless it reaches a headroom.
 func (s *script) demandRamp(headroom power.Watts) {
 	s.t.Helper()
-	const perSecond, cushions = 100 * (1 + maxDrift), 150
-	inHand := cushions + perSecond*(time.Second+s.slowest().Write+s.slowest().Settle).Seconds()
+	const perSecond, margins = 100 * (1 + maxDrift), 150
+	inHand := margins + perSecond*(time.Second+s.slowest().Write+s.slowest().Settle).Seconds()
 	// Watts that move between nodes are cut before they are raised, so a dip that brief is no fall.
 	handover := 1 + int((200*time.Millisecond+2*(s.slowest().Write+s.slowest().Settle))/(10*time.Millisecond))
 	allowed, last := 1e9, s.seconds()

@@ -45,7 +45,6 @@ func newScriptIn(t *testing.T, l layout) *script {
 			t.Log("\n" + trace.String())
 		}
 	})
-	s.powerRealNodes()
 	for _, p := range s.processes {
 		p.setDrift(worstDrift(p))
 	}
@@ -85,7 +84,7 @@ func (s *script) until(what string, done func() bool) {
 // settle waits until everything is in order.
 func (s *script) settle() {
 	s.t.Helper()
-	s.demandOrder()
+	s.demandRecovery()
 	s.verdict()
 }
 
@@ -95,8 +94,7 @@ func (s *script) finish() {
 	s.wait(7 * time.Second)
 	s.heal()
 	s.demandMachinesFound(nil)
-	s.demandRecovery()
-	s.verdict()
+	s.settle()
 }
 
 // save waits for a request's answer, and returns its revision.

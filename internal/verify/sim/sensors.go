@@ -30,14 +30,11 @@ func (s *sensors) happen() {
 	w := first.w
 	next := w.now.Add(first.sheet.Sample)
 	for _, n := range *s {
-		n.noteReading()
 		switch {
 		case n.flaws.stuck:
 		case n.flaws.absurd != nil:
 			n.reading = *n.flaws.absurd
 			n.reading.At = n.now()
-		case n.real != nil:
-			n.reading = n.real.sample()
 		default:
 			n.reading = n.device.Sample(w.now)
 		}

@@ -21,7 +21,7 @@ type managerProcess struct {
 
 func (m *managerProcess) boot() {
 	session := wire.Session{Manager: m.id, Run: m.w.rng.Uint64()}
-	m.manager = manager.New(manager.Config{Session: session, Roots: m.w.rootAddrs, Stopwatch: m.stopwatch, Forecaster: m.w.forecaster, Distort: m.distort}, &m.process)
+	m.manager = manager.New(manager.Config{Session: session, Roots: m.w.rootAddrs}, &m.process)
 }
 
 func (m *managerProcess) receive(now clock.Time, from netip.AddrPort, message wire.Message) {
@@ -36,7 +36,6 @@ type rootProcess struct {
 	id      int
 	root    *root.Root
 	replica *consensus.Replica
-	books
 
 	disk     consensus.Stored
 	oldDisk  consensus.Stored // an earlier copy
@@ -51,15 +50,13 @@ type rootProcess struct {
 func (r *rootProcess) boot() {
 	w := r.w
 	config := consensus.Config{
-		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter, Format: state.Format,
+		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
 		Acceptance: w.acceptance(), LossEntry: w.lossEntry, Wall: func() time.Time { return w.wallTime().Add(r.clockError) },
 		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		r.root = root.New(r.withBooks(root.Config{
-			Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, SharedFormat: r.replica.SharedFormat, Divide: r.divide,
-		}), r.replica, &r.process)
+		r.root = root.New(root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time}, r.replica, &r.process)
 		err = r.replica.Start(watchedMachine{r.root, r})
 	}
 	if err != nil {

@@ -39,21 +39,6 @@ func TestSeedsReplayExactly(t *testing.T) {
 	}
 }
 
-// The jobs of time zero start at one revision, and a new leader must not gather them in the order of a map.
-func TestRegroupingReplaysExactly(t *testing.T) {
-	t.Parallel()
-	text := "duration: 2s\nmachine: {nodes: 256, cap: 600kW, enclave_size: 128, follow_jobs: true}\nevents: [{at: 100ms, do: kill, target: root:leader}]\njobs:\n"
-	for i := range 16 {
-		text += fmt.Sprintf("- {id: j%d, power: 3kW, nodes: 'n[%04d,%04d]'}\n", i, 1+i, 129+i)
-	}
-	var first, second strings.Builder
-	_, _, _ = Play(parse(t, text), 1, &first)
-	_, _, _ = Play(parse(t, text), 1, &second)
-	if first.String() != second.String() || !strings.Contains(first.String(), "regroup") {
-		t.Error("it gave two different traces, or one with no regrouping")
-	}
-}
-
 func parse(t *testing.T, text string) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Parse([]byte(text))
@@ -130,8 +115,8 @@ func TestABigJobsWattsAreReusedWithoutFloodingTheRoot(t *testing.T) {
 	}
 }
 
-// Each idle node's cushion is 32 W. Kept for good, they would be 0.9% of the cap.
-func TestTheCushionsOfIdleNodesDoNotStayUnused(t *testing.T) {
+// Each idle node's margin is 32 W. Kept for good, they would be 0.9% of the cap.
+func TestTheMarginsOfIdleNodesDoNotStayUnused(t *testing.T) {
 	t.Parallel()
 	s := parse(t, `
 duration: 30s
@@ -141,9 +126,9 @@ jobs: [{id: a, nodes: "n[0001-0032]", power: 3kW}]
 	play(t, s)
 }
 
-// Nodes that are held at their level try a cushion now and then. That must not keep 0.5% of the
+// Nodes that are held at their level try a margin now and then. That must not keep 0.5% of the
 // cap from the nodes that are throttled.
-func TestTheTrialsOfSteadyNodesDoNotStarveTheRest(t *testing.T) {
+func TestTheProbesOfSteadyNodesDoNotStarveTheRest(t *testing.T) {
 	t.Parallel()
 	s := parse(t, `
 duration: 30s

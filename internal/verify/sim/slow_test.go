@@ -9,7 +9,6 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 // slowToObey has the longest write and settle, and a sensor that plays no part.
@@ -89,43 +88,12 @@ func TestCutsThatWereHeldUpCostASlowNodeNoLease(t *testing.T) {
 		s.node(1).self().setDrift(maxDrift)
 		s.wait(3*time.Second + phase)
 		deliver := s.hold(traffic(nil, s.node(1).self(), wire.KindGrant))
-		s.after(2*time.Second, deliver)
+		s.after(2*time.Second-slowToObey.Write, deliver)
 		s.save(capOf(3000))
 		s.keepLeases(300 * time.Millisecond)
 		s.save(capOf(2000))
 		s.keepLeases(6 * time.Second)
 	})
-}
-
-// The first floor would land with little of its lease left, and under the second it could not be extended.
-func TestFloorsThatWereHeldUpCostASlowNodeNoLease(t *testing.T) {
-	atEachPhase(t, func(t *testing.T, phase time.Duration) {
-		s := newScriptOn(t, slowToObey, 3, 7600)
-		s.save(capOf(9000))
-		s.wait(3*time.Second + phase)
-		s.after(2*time.Second, s.hold(s.between([]*process{s.node(1).self()}, nil, false)))
-		s.save(floorOf("n1", 1500))
-		s.keepLeases(time.Second)
-		s.save(floorOf("n1", 1400))
-		s.keepLeases(6 * time.Second)
-	})
-}
-
-// The first grant after the cut needs a write, for which the lease in the device has no time left.
-func TestACutOfTwoSecondsCostsASlowNodeNoLease(t *testing.T) {
-	for name, change := range map[string]state.Request{"a lower cap": capOf(3000), "a higher floor": floorOf("n1", 1500), "a move": moveOf("n1", "e002")} {
-		t.Run(name, func(t *testing.T) {
-			atEachPhase(t, func(t *testing.T, phase time.Duration) {
-				s := newScriptOn(t, slowToObey, 3, 4000)
-				s.node(1).self().setDrift(maxDrift)
-				s.wait(3*time.Second + phase)
-				s.after(2*time.Second, s.isolate(s.node(1).self()))
-				s.save(change)
-				s.keepLeases(7 * time.Second)
-				s.settle()
-			})
-		})
-	}
 }
 
 func TestARestartOfItsAgentCostsASlowNodeNoLease(t *testing.T) {

@@ -22,7 +22,6 @@ type Trace struct {
 type storm struct {
 	*checker
 	wired      bool // it has circuits, or its operators add some
-	busy       bool // its nodes run one job after another
 	healed     bool
 	lifts      []func() // end the faults that are on
 	backup     []byte
@@ -39,8 +38,8 @@ const FirstOddSeed = 1_000_000_000_000
 // Run plays one seed: a tiny cluster goes through a storm of faults and requests,
 // is healed, and must then use its whole cap again. It returns nil if all held.
 func Run(seed uint64, trace Trace) (failure *Failure) {
-	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed, Real(seed)) }
-	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed), busy: drawsJobs(seed)}
+	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed) }
+	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {
 		if r := recover(); r != nil {
@@ -56,52 +55,42 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	for _, c := range s.genesis.Circuits {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
-	s.powerRealNodes()
-	if drawsShape(seed) {
-		s.drawShape()
-	}
 	s.drawConditions()
-	if Shadowed(seed) {
-		s.beginInShadow()
-	}
 	s.startAll()
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
-	s.runStory(seed)
-	s.heal()
-	s.demandMachinesFound(nil)
-	s.demandRecovery()
-	if seed >= FirstOddSeed {
-		s.varyDemands()
-	}
-	s.demandBills()
-	return nil
-}
-
-// runStory plays the kind of seed that this one is.
-func (s *storm) runStory(seed uint64) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
-	case Shadowed(seed):
-		s.runShadow()
 	case half == halfAlone && len(s.managers) > 1:
 		s.runHalfFailure()
 	case half == halfInStorm && len(s.managers) > 1:
 		s.runStormWithHalfFailure()
-	case drawsOverdraw(seed):
-		s.runOverdraw()
 	case kind == 0 && len(s.managers) > 1:
 		s.runSingleFailure()
 	case kind <= 2:
 		s.runStormWithFaultyNode()
 	case kind == 3 && len(s.managers) > 1:
 		s.runKnownRace()
-	case kind == 4 && len(s.managers) > 1 && !s.genesis.FollowJobs && s.chance(0.5): // a move goes by way of the floor
-		s.runTakeoverWithLateAgents()
 	case drawsSchedule(seed):
 		s.runStormWithSchedule()
 	default:
 		s.runStorm()
+	}
+	s.heal()
+	s.demandMachinesFound(nil)
+	s.demandRecovery()
+	if seed >= FirstOddSeed {
+		s.varyDemands()
+	}
+	return nil
+}
+
+// varyDemands changes demands on a healed cluster, at times that find its nodes at any stage of their probes.
+func (s *storm) varyDemands() {
+	for range 3 {
+		s.run(s.span(0, 2*reuseLimit))
+		s.drawDemands()
+		s.demandRecovery()
 	}
 }
 
@@ -128,9 +117,6 @@ func (s *storm) drawConditions() {
 	if s.wired {
 		s.mixInCircuits()
 	}
-	if s.real != nil {
-		s.mixInRealFaults()
-	}
 }
 
 // worstDrift makes leases last long, and their grantors reclaim them early.
@@ -141,13 +127,16 @@ func worstDrift(p *process) float64 {
 	return maxDrift
 }
 
+func (s *storm) drawDemands() {
+	for _, n := range s.world.nodes {
+		s.setDemand(n, pick(s.world, lowest, highest, highest, s.watts(lowest, highest)))
+	}
+}
+
 // runStorm aims chains of faults at one node, and scatters other faults and acts anywhere.
 func (s *storm) runStorm() {
 	s.run(s.span(0, 400*time.Millisecond))
 	length := pick(s.world, 2*time.Second, 6*time.Second, 7*time.Second, 11*time.Second)
-	if s.busy {
-		s.runJobs(s.now.Add(length))
-	}
 	if s.chance(0.3) {
 		s.degradeAll(length)
 	}

@@ -112,7 +112,7 @@ func (s *storm) addOrRemove(n *node) {
 		if s.log.state.Node(n.name) == nil {
 			r.Kind = state.AddNodes
 			if s.chance(0.8) {
-				r.Min, r.Max, r.Boot, r.Device = n.sheet.Min, n.sheet.Max, n.drawAtBoot(), &n.sheet.Device
+				r.Min, r.Max, r.Device = n.sheet.Min, n.sheet.Max, &n.sheet.Device
 			}
 		} else if n == s.spare() {
 			s.powerUp(n)

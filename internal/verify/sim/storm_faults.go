@@ -19,8 +19,7 @@ var faults = []fault{
 	(*storm).deposeManager, (*storm).deposeManager, (*storm).deposeLeader, (*storm).restartAgent,
 	(*storm).spoilDevice, (*storm).spoilSensor, (*storm).stallDisk, (*storm).loseDisk, (*storm).blackout,
 	(*storm).backUpOrRestore, (*storm).loseMostDisks, (*storm).loseCuts, (*storm).echo, (*storm).misleadManagers,
-	(*storm).replaceMachine, (*storm).maintain, (*storm).misinform, (*storm).plugIn, (*storm).holdDevice,
-	(*storm).starvePolicy, (*storm).derangePolicy,
+	(*storm).replaceMachine, (*storm).maintain, (*storm).misinform, (*storm).plugIn,
 }
 
 // duration draws the length of a fault. It ends just before or just after a manager is suspected,
@@ -184,7 +183,6 @@ func (s *storm) deposeLeader(n *node) {
 }
 
 func (s *storm) spoilDevice(n *node) {
-	s.suspects[n.name] = true
 	often := func() float64 { return pick(s.world, 0, 0, 0.3, 1) }
 	n.flaws.fail = often()
 	n.flaws.ignore = often() * often()

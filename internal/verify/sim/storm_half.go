@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -68,15 +67,6 @@ var halfFailures = []halfFailure{
 		s.sever([]*process{leader.self()}, processesOf(s.managers))
 		return func() bool { return s.leader() != leader }
 	}},
-	{"the leader is cut from the nodes, and an agent moves to a new port", func(s *storm, n *node) func() bool {
-		s.spoil(forGood, &rule{match: s.between(processesOf(s.world.nodes), []*process{s.leader().self()}, true), loss: 1}, "the leader hears no node")
-		restart := n.down()
-		n.changePort()
-		restart()
-		// The leader need not give way, so long as the node is served: a write of the new agent lands.
-		served := n.clock.Reading(s.now).Add(lease.NodeTerm)
-		return func() bool { return n.setting.Until >= served }
-	}},
 	{"the leader is cut from one manager", func(s *storm, n *node) func() bool {
 		s.sever([]*process{s.leader().self()}, []*process{s.managerFor(n)})
 		return nil
@@ -133,7 +123,7 @@ func drawHalfKind(seed uint64) halfKind {
 
 // runHalfFailure has one half failure strike a cluster that is in order.
 func (s *storm) runHalfFailure() {
-	s.demandOrder()
+	s.demandRecovery()
 	s.run(s.span(time.Second, 3*time.Second))
 	s.outlast(pick(s.world, halfFailures...), s.anyNode())
 }
@@ -156,7 +146,7 @@ func (s *storm) outlast(half halfFailure, n *node) {
 		}
 		return false
 	})
-	s.demandService(nil)
+	s.demandEndOf(func() string { return s.service(nil) })
 }
 
 // runStormWithHalfFailure runs a storm in which a half failure begins. Only safety is judged until it ends.

@@ -24,7 +24,7 @@ var (
 )
 
 // drawHardware gives a layout its devices and types, and a cap that they must share.
-func (w *world) drawHardware(l *layout, odd, withReal bool) {
+func (w *world) drawHardware(l *layout, odd bool) {
 	usual := datasheet.Sheet{Range: usualRange, Device: w.drawDevice(odd)}
 	types := []datasheet.Sheet{usual}
 	for range pick(w, 0, 0, 0, 1, 2) {
@@ -34,21 +34,15 @@ func (w *world) drawHardware(l *layout, odd, withReal bool) {
 	if w.chance(0.1) { // the roots then learn of slow devices from the agents alone
 		l.genesis.Device = datasheet.Ideal
 	}
-	var realShare float64
-	if withReal {
-		realShare, l.real = pick(w, 0.5, 1), map[int]realLayout{}
-	}
 	var all datasheet.Range
-	for i, name := range l.nodes[:len(l.nodes)-1] {
-		sheet, registered := w.drawNode(l, i, pick(w, types...), realShare)
-		if registered != usual {
-			l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: name, Sheet: registered})
+	for _, name := range l.nodes[:len(l.nodes)-1] {
+		sheet := pick(w, types...)
+		if sheet != usual {
+			l.genesis.Types = append(l.genesis.Types, state.NodeType{Nodes: name, Sheet: sheet})
 		}
-		l.sheets = append(l.sheets, sheet)
-		all.Min, all.Max = all.Min+l.lowestFloor(i), all.Max+sheet.Max
+		l.sheets, all.Min, all.Max = append(l.sheets, sheet), all.Min+sheet.Min, all.Max+sheet.Max
 	}
-	spare, _ := w.drawNode(l, len(l.sheets), usual, realShare)
-	l.sheets = append(l.sheets, spare)
+	l.sheets = append(l.sheets, usual)
 	l.genesis.Cap = rescale(w.watts(lowest+300, highest-400), all)
 }
 
@@ -86,13 +80,13 @@ func tinyLayout(prefix string, roots, managers, enclaves, size int, limit power.
 	return l
 }
 
-func drawLayout(w *world, wired, odd, withReal bool) layout {
+func drawLayout(w *world, wired, odd bool) layout {
 	prefix, enclaves, size := "n", pick(w, 2, 2, 2, 3, 4), pick(w, 2, 2, 3)
 	if w.chance(0.02) { // a roster then takes more than one datagram
 		prefix, enclaves, size = strings.Repeat("n", wire.MaxName-2), 2, 14
 	}
 	l := tinyLayout(prefix, pick(w, 3, 3, 3, 3, 5), pick(w, 1, 2, 2, 2, 3, 3), enclaves, size, 0)
-	w.drawHardware(&l, odd, withReal)
+	w.drawHardware(&l, odd)
 	l.snapshotAfter = pick(w, 0, 2000, 10_000)
 	if w.chance(0.15) {
 		// The root merges enclaves this small whenever operators make them.
@@ -158,9 +152,9 @@ func (w *world) drawCircuit(l *layout, name string, nodes []int) state.ListedCir
 	var names []string
 	var least, most power.Watts
 	for _, node := range nodes {
-		names, least, most = append(names, l.nodes[node]), least+l.lowestFloor(node), most+l.sheet(node).Max
+		names, least, most = append(names, l.nodes[node]), least+l.sheet(node).Min, most+l.sheet(node).Max
 	}
 	roomy, between := w.watts((least+most)/2, most), w.watts(least, most)
-	limit := pick(w, roomy, roomy, roomy, roomy, between, between, least, max(most-1, least), most, 2*most)
+	limit := pick(w, roomy, roomy, roomy, roomy, between, between, least, most-1, most, 2*most)
 	return state.ListedCircuit{Name: name, Nodes: hostlist.Compress(names), Limit: limit}
 }

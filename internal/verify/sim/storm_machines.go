@@ -12,7 +12,7 @@ import (
 // These faults are what people do to machines: power them down and up, replace them, name
 // them wrongly, and tell the roots too late or not at all.
 
-// powerDown leaves the machine drawing nothing. A simulated device keeps its floor.
+// powerDown leaves the machine drawing nothing. Its device keeps its floor.
 func (s *storm) powerDown(n *node) {
 	if n.unpowered {
 		return
@@ -33,22 +33,15 @@ func (s *storm) powerUp(n *node) {
 	}
 	s.note("%s is powered up at %v, with a floor of %d W and a range of %v", n, n.addr, n.setting.Floor, n.sheet.Range)
 	n.unpowered = false
-	if n.real != nil {
-		n.real.startGuardAfter(s.duration())
-	} else if n.downs == 0 {
+	if n.downs == 0 {
 		n.start()
 	}
 }
 
 func (s *storm) reinstall(n *node, sheet datasheet.Sheet, floor power.Watts) {
 	demand := n.demand()
-	if n.real == nil {
-		n.install(sheet, floor)
-	} else {
-		n.install(sheet, sheet.Min)
-		n.real.reset()
-	}
-	n.setDemand(model.Steady(min(max(demand, sheet.Min), sheet.Max)))
+	n.install(sheet, floor)
+	n.device.SetDemand(s.now, model.Steady(min(max(demand, sheet.Min), sheet.Max)))
 	s.replaced(n)
 }
 

@@ -14,7 +14,7 @@ var knownRaces = []func(s *storm, members []*node){(*storm).raceLowering, (*stor
 
 // runKnownRace lets the nodes of one enclave take all the headroom, and then plays a known race on them.
 func (s *storm) runKnownRace() {
-	s.demandOrder()
+	s.demandRecovery()
 	n := s.anyNode()
 	home := s.log.state.Node(n.name).Enclave
 	var members []*node
@@ -25,10 +25,6 @@ func (s *storm) runKnownRace() {
 		} else {
 			s.setDemand(other, lowest)
 		}
-	}
-	if len(members) < 2 { // a regrouping is half done
-		s.runStorm()
-		return
 	}
 	s.run(s.span(300*time.Millisecond, 700*time.Millisecond))
 	s.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })

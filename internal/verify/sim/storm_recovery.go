@@ -17,24 +17,12 @@ func (s *storm) backUpOrRestore(n *node) {
 		s.note("a backup is taken at revision %d", s.log.state.Revision)
 		s.backup = s.log.state.Snapshot()
 		s.soon(s.duration(), func() { s.backUpOrRestore(n) })
-	case len(s.backup)%2 == 0:
-		s.plant(s.backup, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
 	default:
 		s.restore(s.backup, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
 	}
 }
 
-// plant restores a backup as the command does: some of the roots get it as their disk, and the loss of the rest is accepted.
-func (s *storm) plant(backup []byte, limit power.Watts) {
-	given, disk := s.roots[s.rng.IntN(len(s.roots)):], consensus.Planted(s.rng.Uint64()|1, backup)
-	s.genesis.Epoch++
-	s.acceptLoss(given[0], limit)
-	for _, r := range given {
-		r.disk = disk
-	}
-}
-
-// restore restarts the roots on empty disks, with a backup in their first entry, as the logs of older versions have it.
+// restore restarts the roots from a backup, on empty disks.
 // Every change since the backup is lost. The operator names a cap, or 0 for none.
 func (s *storm) restore(backup []byte, limit power.Watts) {
 	s.note("the backup is restored with a cap of %d W", limit)

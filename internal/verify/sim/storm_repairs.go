@@ -17,7 +17,6 @@ const findingLimit = 35 * time.Second
 // starts the operator's repairs. It lets time pass only for one of the waits of findingLimit.
 // In any other case the machines must be found within the limit on reuse.
 func (s *storm) demandMachinesFound(faulty *node) {
-	s.demandGuardsReady()
 	waits := s.recovered || s.rearranged && slices.ContainsFunc(s.world.nodes, s.awaitsLease)
 	if waits && !s.await(findingLimit, func() bool { return s.missing(faulty) == "" }) {
 		s.fail("cap", "after a healthy %v, %s: %s", findingLimit, s.missing(faulty), s.potentials())
@@ -39,7 +38,7 @@ func (s *storm) awaitsLease(n *node) bool {
 
 // missing names a running machine that the roots have not reserved for or do not serve, if there is one.
 func (s *storm) missing(faulty *node) string {
-	if !s.log.state.Created() || s.log.state.Unconfirmed.Machines {
+	if !s.log.state.Created() || s.log.state.Recovering {
 		return "the recovery is not over"
 	}
 	served := map[string]bool{}
@@ -82,7 +81,7 @@ func (s *storm) keepRepairing() {
 		s.repairSchedule()
 		calledOn := saved.Node(name) != nil && !saved.Node(name).Down
 		running := !s.spare().unpowered && s.spare().name == name
-		switch lowest := saved.LowestCap() + uncapped(saved.Standing, saved.Uncapped()); {
+		switch lowest := saved.LowestCap(); {
 		case calledOn && !running:
 			s.ask(state.Request{Kind: state.NodesOff, Nodes: name})
 		case lowest > saved.Feed:
@@ -94,24 +93,16 @@ func (s *storm) keepRepairing() {
 	look()
 }
 
-// uncapped returns what a limit must leave for machines in shadow, which may draw some watts above their floors.
-func uncapped(st state.Standing, watts power.Watts) power.Watts {
-	if st.Advisory() {
-		return 0
-	}
-	return watts
-}
-
 // repairCircuits keeps each limit above the floors that have been found, and vouches for the
 // circuits after a recovery.
 func (s *storm) repairCircuits() {
 	saved := s.log.state
 	for _, c := range saved.Circuits {
-		if lowest := saved.LowestLimit(c) + uncapped(c.Standing, c.Uncapped()); lowest > c.Limit {
+		if lowest := saved.LowestLimit(c); lowest > c.Limit {
 			s.ask(state.Request{Kind: state.SetLimit, Name: c.Name, Watts: lowest + s.watts(0, 3000)})
 		}
 	}
-	if saved.Unconfirmed.Circuits {
+	if saved.CircuitsInDoubt {
 		s.ask(state.Request{Kind: state.ConfirmCircuits})
 	}
 }
@@ -128,7 +119,7 @@ func (s *storm) repairSchedule() {
 	if sc.Ramp != 0 {
 		s.ask(state.Request{Kind: state.SetRamp})
 	}
-	if s.log.state.Unconfirmed.Limits {
+	if sc.InDoubt {
 		s.ask(state.Request{Kind: state.ConfirmLimits})
 	}
 }

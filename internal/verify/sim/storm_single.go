@@ -15,20 +15,20 @@ var singleFailures = []struct {
 	{"a manager is cut off", func(s *storm, n *node) { s.cut(s.duration(), []*process{s.managerFor(n)}, nil) }},
 	{"a manager is cut from the roots", func(s *storm, n *node) { s.cut(s.duration(), []*process{s.managerFor(n)}, processesOf(s.roots)) }},
 	{"a manager's clock stops", func(s *storm, n *node) { s.stopClockOf(s.managerFor(n), s.duration()) }},
-	{"a policy gets no time", (*storm).starvePolicy},
 	{"the leader dies", func(s *storm, _ *node) { s.takeDown(s.leader().self(), s.duration()) }},
 	{"the leader is paused", func(s *storm, _ *node) { s.lasting(s.duration(), s.leader().pause()) }},
 	{"a manager and the leader die", func(s *storm, n *node) {
 		s.takeDown(s.managerFor(n), s.duration())
 		s.takeDown(s.leader().self(), s.duration())
 	}},
-	{"a node is cut off for 2 s", func(s *storm, n *node) { s.cut(2*time.Second, []*process{n.self()}, nil) }},
+	// If its first grant afterwards is a cut, its lease is renewed only when that has landed.
+	{"a node is cut off for 2 s less its write time", func(s *storm, n *node) { s.cut(2*time.Second-n.sheet.Write, []*process{n.self()}, nil) }},
 	{"an agent restarts", (*storm).restartAgent},
 }
 
 // runSingleFailure has one failure strike a busy cluster, and lets no lease run out.
 func (s *storm) runSingleFailure() {
-	s.demandOrder()
+	s.demandRecovery()
 	s.run(s.span(0, 2*time.Second))
 	n, single := s.anyNode(), pick(s.world, singleFailures...)
 	for range s.rng.IntN(4) {
@@ -53,7 +53,7 @@ func (s *storm) runStormWithFaultyNode() {
 		repairs = append(repairs, pick(s.world, p.down, p.pause)())
 	}
 	s.demandMachinesFound(n)
-	s.demandService(n)
+	s.demandEndOf(func() string { return s.service(n) })
 	s.lifts = repairs
 }
 

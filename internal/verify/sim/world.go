@@ -7,24 +7,6 @@
 //
 // The files storm*.go draw a seed's cluster, faults and requests, check*.go judge it,
 // and play*.go carry out a scenario. The others are the world that all of them run in.
-//
-// Six seeds in ten are rounds of faults, each begun by a dangerous message such as a cut or a claim, and must end in full service.
-// Two in ten leave one node faulty, and all others must get their shares meanwhile. The rest play one story: a known race, a single
-// failure, a takeover with late agents, held devices, nodes in shadow or a half failure. Two seeds in five have circuits, one in four
-// a shape of demand, and one in five real nodes behind the production guard. Each storm_*.go draws one family of faults or requests.
-//
-// A seed fails under the key of a promise, or under one of these:
-//
-//	extension     an agent extends a setting that is above its newest grant
-//	overdraw      a sound device is called overdrawn, or a held one is counted too late or too briefly
-//	guard         a watchdog fires with no fault, or a healed node's guard does not come back
-//	shadow        an enforced limit becomes advisory, or an advisory one cuts a node that enforces
-//	floor_drops   a lease runs out after a single failure
-//	floor_writes  a takeover with late agents writes the floor over a live lease
-//	service       3 s into a half failure, work that another could do has not left the sick part
-//	bills         a job's record is too long, too far from the true draw, or has a gap where no reading was lost
-//
-// The key reuse also covers a request, a move or a root that still waits 10 s and a device's delays after the faults have ended.
 package sim
 
 import (
@@ -39,7 +21,6 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
-	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -54,13 +35,6 @@ type layout struct {
 	sheets          []datasheet.Sheet // by node; nil for ideal devices with the range in genesis
 	variedWrites    bool              // a write lands anywhere within its sheet's time, not at the end of it
 	snapshotAfter   int
-
-	real map[int]realLayout // by node; nil if all devices are simulated
-}
-
-// lowestFloor returns the one that a node has once the roots have heard it.
-func (l *layout) lowestFloor(node int) power.Watts {
-	return max(l.sheet(node).Min, l.real[node].bootDraw)
 }
 
 func (l *layout) sheet(node int) datasheet.Sheet {
@@ -95,14 +69,13 @@ type world struct {
 	nodes     []*node
 	rootAddrs []netip.AddrPort
 
-	log        committedLog
-	requests   []*request
-	observers  []observer
-	afterStep  func()
-	forecaster estimate.Forecaster // nil for the trained one
-	failure    *Failure
-	trace      io.Writer // nil for none
-	verbose    bool      // the trace has every message
+	log       committedLog
+	requests  []*request
+	observers []observer
+	afterStep func()
+	failure   *Failure
+	trace     io.Writer // nil for none
+	verbose   bool      // the trace has every message
 }
 
 // Failure is the first thing that went wrong in a run.
@@ -187,11 +160,9 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-// poll is the time between two looks of a wait.
-const poll = 10 * time.Millisecond
-
 // await runs until done says so, and reports whether it did within limit.
 func (w *world) await(limit time.Duration, done func() bool) bool {
+	const poll = 10 * time.Millisecond
 	for end := w.now.Add(limit); !done(); w.run(poll) {
 		if w.now >= end || w.failure != nil {
 			return false
@@ -237,9 +208,7 @@ func (w *world) serving() bool {
 func (w *world) setDemand(n *node, demand power.Watts) {
 	demand = rescale(demand, n.sheet.Range)
 	w.note("%s demands %d W", n, demand)
-	n.mark()
-	n.setDemand(model.Steady(demand))
-	n.mark()
+	n.device.SetDemand(w.now, model.Steady(demand))
 }
 
 // slowest returns the longest of each time over all the devices.

@@ -20,15 +20,14 @@ const boundsWithin = audit.LowerWithin + datasheet.MaxSettle
 type limit struct {
 	saved, enforced power.Watts
 	since           time.Time // when it was first heard
-	advisory        bool      // nothing is promised of it
 }
 
-func (l *limit) hear(savedW, enforcedW int64, advisory bool, now time.Time) {
+func (l *limit) hear(savedW, enforcedW int64, now time.Time) {
 	// A higher enforced limit means a raise and a lowering that were not seen.
-	if power.Watts(savedW) != l.saved || power.Watts(enforcedW) > l.enforced || l.advisory {
+	if power.Watts(savedW) != l.saved || power.Watts(enforcedW) > l.enforced {
 		l.since = now
 	}
-	l.saved, l.enforced, l.advisory = power.Watts(savedW), power.Watts(enforcedW), advisory
+	l.saved, l.enforced = power.Watts(savedW), power.Watts(enforcedW)
 }
 
 // inForce returns the limit for a sum that has some time to follow a lowering.
@@ -43,7 +42,6 @@ func (l *limit) inForce(at time.Time, within time.Duration) power.Watts {
 func (l *Look) judge(heard *limit, name string, least sums) {
 	settings, bounds := heard.inForce(l.Time, audit.LowerWithin), heard.inForce(l.Time, boundsWithin)
 	switch {
-	case heard.advisory:
 	case least.settings > settings:
 		l.broke(audit.Cap, "the settings sum to at least %v, over %s in force of %v", least.settings, name, settings)
 	case least.bounds > bounds:
@@ -82,7 +80,7 @@ func (w *Watcher) hearCircuits(ctx context.Context, now version) error {
 				return fmt.Errorf("circuit %s: %w", listed.Name, err)
 			}
 		}
-		c.hear(listed.LimitW, listed.EnforcedW, listed.Advisory != nil, w.Now())
+		c.hear(listed.LimitW, listed.EnforcedW, w.Now())
 		circuits[i] = c
 	}
 	w.circuits, w.wiredAt = circuits, &now

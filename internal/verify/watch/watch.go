@@ -92,7 +92,7 @@ type version struct {
 func (w *Watcher) hearCap(ctx context.Context) (version, error) {
 	heard, err := w.Cap(ctx)
 	if err == nil {
-		w.cap.hear(heard.CapW, heard.EnforcedW, heard.Advisory != nil, w.Now())
+		w.cap.hear(heard.CapW, heard.EnforcedW, w.Now())
 	}
 	return version{heard.Revision, heard.LowestW}, err
 }

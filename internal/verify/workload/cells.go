@@ -88,12 +88,8 @@ var dateLayouts = func() (layouts []string) {
 	return append(layouts, time.ANSIC, "Mon Jan _2 15:04:05 UTC 2006")
 }()
 
-// dateReader reads one file's dates. It remembers the last layout that fitted, as they mostly share one.
-type dateReader struct {
-	layout string
-	// These are examples of the dates so far that name their zone, and of those that do not.
-	zoned, bare string
-}
+// dateReader remembers the last layout that fitted, as a file's dates mostly share one.
+type dateReader struct{ layout string }
 
 // parse reads a date with an optional time and zone. Without a zone of its own it is in the one given.
 func (r *dateReader) parse(s string, zone *time.Location) (time.Time, error) {
@@ -105,27 +101,14 @@ func (r *dateReader) parse(s string, zone *time.Location) (time.Time, error) {
 	}
 	for _, layout := range dateLayouts {
 		if t, err := time.ParseInLocation(layout, s, zone); err == nil {
-			return t, r.use(layout, s)
+			r.layout = layout
+			return t, nil
 		}
 	}
 	if dayOrMonthFirst.MatchString(s) {
 		return time.Time{}, fmt.Errorf("%.40q does not tell day from month; save dates like 2024-03-01T14:45:53", s)
 	}
 	return time.Time{}, fmt.Errorf("%.40q is not a date like 2024-03-01T14:45:53, with UTC or an offset such as +01:00 if it has a zone", s)
-}
-
-// use refuses to mix dates that name a zone with some that do not, which could be hours out of step.
-func (r *dateReader) use(layout, date string) error {
-	r.layout = layout
-	if strings.ContainsAny(layout, "ZUG") { // Z07, UTC or GMT
-		r.zoned = date
-	} else {
-		r.bare = date
-	}
-	if r.zoned != "" && r.bare != "" {
-		return fmt.Errorf("%.40q names its zone and %.40q does not; write both in the same way", r.zoned, r.bare)
-	}
-	return nil
 }
 
 var dayOrMonthFirst = regexp.MustCompile(`^\d\d?[-/.]\d\d?[-/.]\d`)

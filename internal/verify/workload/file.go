@@ -39,10 +39,19 @@ func (n *notes) note(format string, args ...any) { *n = append(*n, fmt.Sprintf(f
 
 // Load reads an SWF log, a table of jobs such as sacct's, or a power CSV, and tells them apart by content.
 func Load(path string, hints Hints) (File, error) {
-	if info, err := os.Stat(path); err == nil && info.Size() > maxFileMiB<<20 {
+	opened, err := os.Open(path)
+	if err != nil {
+		return File{}, err
+	}
+	defer opened.Close()
+	if info, err := opened.Stat(); err == nil && info.Size() > maxFileMiB<<20 {
 		return File{}, fmt.Errorf("%s: %w", path, errTooLarge)
 	}
-	return text.ReadFile(path, func(r io.Reader) (File, error) { return Read(r, hints) })
+	file, err := Read(opened, hints)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return file, err
 }
 
 var errTooLarge = fmt.Errorf("larger than %d MiB; export a shorter period", maxFileMiB)
@@ -69,10 +78,7 @@ func Read(r io.Reader, hints Hints) (file File, err error) {
 		file.Log, err = readSWF(lines, hints, n)
 		return file, err
 	}
-	t, err := table.Open(bytes.NewReader(data), func(h table.Header) bool { return isHeader(h, hints) && hasAskedColumns(h, hints) })
-	if errors.Is(err, table.ErrNoHeader) { // The refusal then lists the columns that there are.
-		t, err = table.Open(bytes.NewReader(data), func(h table.Header) bool { return isHeader(h, hints) })
-	}
+	t, err := table.Open(bytes.NewReader(data), func(h table.Header) bool { return isHeader(h, hints) })
 	switch {
 	case errors.Is(err, table.ErrNoHeader) && jsonObject.MatchString(strings.Join(top, "")):
 		err = errors.New("JSON and JSON lines are not read; turn it into a CSV with a header, such as time_ms,node,watts")
@@ -81,31 +87,12 @@ func Read(r io.Reader, hints Hints) (file File, err error) {
 			"`sacct --parsable2` output with its header (JobID, Start, End, NNodes), " +
 			"or a CSV with a header that names a time and a power column (time_s, watts). Unpack a compressed file first")
 	case err != nil:
-	case holdsPower(t.Header, hints):
+	case isPowerTable(t.Header, hints) && findJobColumns(t.Header).missing(hints) != "":
 		file.Shape, err = readPower(t, hints, n)
 	default:
 		file.Log, err = readJobs(t, hints, n)
 	}
 	return file, err
-}
-
-func holdsPower(h table.Header, hints Hints) bool {
-	return isPowerTable(h, hints) && findJobColumns(h).missing(hints) != ""
-}
-
-// hasAskedColumns picks one of a file's several tables of power.
-func hasAskedColumns(h table.Header, hints Hints) bool {
-	has := func(name string) bool { return name == "" || h.Column(table.Key(name)) >= 0 }
-	return !holdsPower(h, hints) || has(hints.PowerColumn) && has(hints.NodeColumn)
-}
-
-// noteOtherTable takes the error of reading one table, and notes any other table.
-func noteOtherTable(err error, n *notes) error {
-	if errors.Is(err, table.ErrAnotherTable) {
-		n.note("%v, and is left out", err)
-		return nil
-	}
-	return err
 }
 
 var jsonObject = regexp.MustCompile(`{\s*"[^"]*"\s*:`)

@@ -52,7 +52,6 @@ func rows(header string, formats ...string) string {
 
 func TestFilesOfRealTools(t *testing.T) {
 	const day, half = "2025-02-03T", "1550 to 3100 W"
-	const commas, bars = "," + day + "00:00," + day + "06:00,64", "|" + day + "00:00|" + day + "06:00|64"
 	for _, c := range []struct {
 		content string
 		hints   Hints
@@ -88,12 +87,6 @@ func TestFilesOfRealTools(t *testing.T) {
 		{content: rows("time_s;watts", "%s;%w", "%s.5;60.125", "%s.7;60.5"), want: []string{"930 to 3100 W"}},
 		{content: "```csv\n" + rows("time_s,watts", "%s,%w") + "\n```", want: []string{half}},
 		{content: rows("time_s,node,watts", "%s,n1,%w") + "\n3,nl,150", want: []string{half, "only one reading is left out; the first is on line 12"}},
-		{content: "two-tables.txt", hints: Hints{PowerColumn: "Load.kW"}, want: []string{half}},
-		{content: "two-tables.txt", hints: Hints{PowerColumn: "Lod.kW"}, want: []string{"--power-column"}},
-		{content: rows("time_s,watts", "%s,%w") + "\n\nAlarms\ntime,event,level\n1,2,3", want: []string{half, "line 13: another table"}},
-		{content: rows("time_s,volts", "%s,230") + "\n\n" + rows("time_s,watts", "%s,%w"), want: []string{half, "line 1: another table"}},
-		{content: "Interval,5\n" + rows("time_s,watts", "%s,%w"), want: []string{half}},
-		{content: "0,200\n1,200\ntime_s,watts\n2,100\n3,100", want: []string{half}},
 		{content: "json-lines.txt", want: []string{"JSON lines are not read"}},
 
 		{content: "cores-as-nodes.swf", want: []string{"8192 nodes", "--cores-per-node"}},
@@ -139,23 +132,6 @@ func TestFilesOfRealTools(t *testing.T) {
 		{content: "Id,StartTime,runtime_s,cores\n7.pbs,1738540800,3600,4096", hints: Hints{CoresPerNode: 64}, want: []string{"1 jobs, 64 nodes, 64 node-hours"}},
 		{content: "job_id,start,end,nodes\n1.0," + day + "00:00," + day + "01:00,64.0", want: []string{"1 jobs, 64 nodes"}},
 		{content: "JobID|Start|End|NNodes\n1.0|" + day + "00:00|" + day + "01:00|64.0", want: []string{"1 jobs, 64 nodes"}},
-		{content: "array-shares-id.csv", want: []string{"9 jobs, 128 nodes"}},
-		{content: "job_id,start,end,nodes" + strings.Repeat("\n7"+commas, 3), want: []string{"3 jobs, 192 nodes"}},
-		{content: strings.Repeat("job_id,start,end,nodes\n6"+commas+strings.Repeat("\n7"+commas, 2)+"\n", 2), want: []string{"3 jobs, 192 nodes"}},
-		{content: "job_id,start,end,nodes,task_id\n7" + commas + ",0\n8" + commas + ",\n7" + commas + ",1\n7" + commas + ",1", want: []string{"3 jobs"}},
-		{content: "job_id,start,end,nodes\n7" + commas + "\n7," + day + "00:00,,64", want: []string{"2 jobs, 128 nodes"}},
-		{content: "JobID|Start|End|NNodes|NodeList\n7" + bars + "|a[1-64]\n7" + bars + "|b[1-64]", want: []string{"2 jobs, 128 nodes"}},
-		{content: "1" + bars + "\n2" + bars + "\nJobID|Start|End|NNodes\n", want: []string{"2 jobs, 128 nodes"}},
-		{content: "newline-in-text.psv", want: []string{"2 jobs, 96 nodes"}},
-		{content: "JobID|Start|End|NNodes|SubmitLine\n1" + bars + "|a | b\n\n# c\nd | e\nf\n2" + bars + "|g\nh", want: []string{"2 jobs, 128 nodes"}},
-		{content: "JobID|JobName|Start|End|NNodes\n1|a\n9\nb" + bars + "\n2|c" + bars, want: []string{"2 jobs, 128 nodes"}},
-		{content: "JobID|Start|End|NNodes|SubmitLine\n1" + bars + "|a\n2|" + day, want: []string{"line 3: the row has 2 fields"}},
-		{content: "JobID|JobName|Start|End|NNodes\n1|a\n2|c" + bars, want: []string{"line 2: the row has 2 fields"}},
-		{content: "JobID|Start|End|NNodes\n1|" + day + "00:00-04:00|" + day + "06:00|64", want: []string{"line 2: End", "names its zone"}},
-		{content: "JobID|Start|End|NNodes\n1" + bars, options: Options{From: day + "00:00-04:00"}, want: []string{"--from has an offset"}},
-		{content: "JobID|SubmitLine|Start|End|NNodes|\n1|a\nb | c\nd" + bars + "|\n2|e" + bars + "|", want: []string{"2 jobs, 128 nodes"}},
-		{content: "JobID|Start|End|NNodes\n1" + bars + "\n\nJobID|User|Start|End|NNodes\n1|kim" + bars + "\n2|lee" + bars, want: []string{"2 jobs, 128 nodes", "1 row repeats"}},
-		{content: "JobID|Start|End|NNodes|User\n1" + bars + "|kim\nJobID|User|Start|End|NNodes\n2|lee" + bars, want: []string{"line 3: it seems to be another table's header"}},
 		{content: "bar-in-text.psv", want: []string{"2 jobs, 96 nodes"}},
 		{
 			content: "JobID|JobName|Partition|Constraints|Start|End|NNodes|Comment|\n1|a|big||" + day + "00:00|" + day + "06:00|64||\n" +

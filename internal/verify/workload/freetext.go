@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -12,32 +11,11 @@ import (
 var freeText = strings.Fields(`jobname job_name name constraints features licenses comment admincomment systemcomment
 	extra submitline workdir stdin stdout stderr wckey container`)
 
-// jobID matches a whole id of Slurm's, such as 7, 7_1, 7+1 or 7.batch.
-var jobID = regexp.MustCompile(`^\d+([_+][-\d\[\],%]+)?(\.\w+)?$`)
-
-// continues reports whether a short line is the rest of a cell of free text that has a line break, as SubmitLine may.
-// One that has an id is a row that was cut off, if the row before it is whole.
-func (r *jobReader) continues(width int, next []string) bool {
-	isText := func(key string) bool { return slices.Contains(freeText, key) }
-	switch columns := len(r.Keys); {
-	case width < columns:
-		return slices.ContainsFunc(r.Keys[:width], isText)
-	case r.id < 0 || jobID.MatchString(next[min(r.id, len(next)-1)]):
-		return false
-	case len(next) == 1:
-		return isText(r.Keys[columns-1]) || width > columns
-	}
-	return slices.ContainsFunc(r.Keys, isText)
-}
-
 // mend gives a row's surplus cells to its columns of free text. Between two of those, the other
 // columns have all moved by one distance, which is the one at which their cells make sense.
 // It returns the row as it is if there is no such distance.
-func (r *jobReader) mend(cells []string) ([]string, error) {
+func (r *jobReader) mend(cells []string) []string {
 	width := len(r.Keys)
-	if len(cells) < width {
-		return cells, nil
-	}
 	mended, shift := make([]string, width), 0
 	for from := 0; from < width; {
 		to := from
@@ -53,12 +31,12 @@ func (r *jobReader) mend(cells []string) ([]string, error) {
 		}
 		shift = r.findShift(cells, from, to, least, most)
 		if shift < 0 {
-			return cells, nil
+			return cells
 		}
 		copy(mended[from:to], cells[from+shift:])
 		from = to + 1
 	}
-	return mended, nil
+	return mended
 }
 
 // findShift returns how far the columns from one up to another have moved, or -1 if that cannot be told.

@@ -44,7 +44,7 @@ func Import(file File, o Options) (s *scenario.Scenario, _ []string, err error) 
 	floors := m.Min * power.Watts(m.Nodes)
 	m.Cap = o.Cap
 	if m.Cap == 0 {
-		m.Cap = floors + power.Watts(capShare*im.scenario.MeanAboveFloors())
+		m.Cap = floors + power.Watts(capShare*meanAboveFloors(&im.scenario))
 		m.Cap = (m.Cap/power.Kilowatt + 1) * power.Kilowatt
 		im.note("the cap, %v, covers %.0f%% of the mean demand above the floors (--cap sets another)", m.Cap, 100*capShare)
 	} else if m.Cap < floors {
@@ -142,12 +142,9 @@ func (im *importer) windowStart(log *Log) (float64, error) {
 	}
 	from, err := new(dateReader).parse(im.From, log.zone)
 	if err != nil {
-		return 0, fmt.Errorf("--from takes a time since the first job, such as 36h, or a date: %w", err)
+		err = fmt.Errorf("--from takes a time since the first job, such as 36h, or a date: %w", err)
 	}
-	if _, offset := from.Zone(); offset != 0 && log.bareDates {
-		return 0, errors.New("--from has an offset and the log's dates have none; write it as they are")
-	}
-	return unixSeconds(from), nil
+	return unixSeconds(from), err
 }
 
 // requests brings jobs to the scenario's pace and size.
@@ -158,7 +155,7 @@ func (im *importer) requests(jobs []logJob, scale float64) (requests []request, 
 		r.ID, r.Priority = cmp.Or(job.id, "job"), im.Priorities[job.partition]
 		r.Start, r.End = seconds(job.start/im.SpeedUp).Round(grid), seconds(job.end/im.SpeedUp).Round(grid)
 		uses[r.ID]++
-		if uses[r.ID] > 1 { // it was requeued, goes on after a suspension, or shares its array's id
+		if uses[r.ID] > 1 { // it was requeued, or goes on after a suspension
 			r.ID = fmt.Sprintf("%s-%d", r.ID, uses[r.ID])
 		}
 		if r.Start < r.End {
@@ -223,4 +220,19 @@ func (im *importer) powerJobs(shape *Shape, speedUp float64, from time.Duration)
 		}
 	}
 	return nil
+}
+
+// meanAboveFloors is the machine's demand above its floors, averaged over the run.
+func meanAboveFloors(s *scenario.Scenario) (watts float64) {
+	for _, job := range s.Jobs {
+		length := job.End - job.Start
+		cycle := cmp.Or(job.Period, length)
+		until, energy := cycle, 0.0
+		for _, step := range slices.Backward(job.Power) {
+			energy += float64(max(0, step.Power-s.Machine.Min)) * (until - step.At).Seconds()
+			until = step.At
+		}
+		watts += energy / cycle.Seconds() * float64(len(job.Nodes)) * length.Seconds() / s.Duration.Seconds()
+	}
+	return watts
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +16,7 @@ const sacctCommand = "sacct --allusers --duplicates --parsable2 --format JobID,P
 
 // jobColumns are the places of the columns that are read in sacct's output or a site's own table. An absent one is -1.
 type jobColumns struct {
-	id, task, partition            int
+	id, partition                  int
 	start, end, elapsed, suspended int
 	nodes, cores, nodelist         int
 }
@@ -31,7 +30,6 @@ func findJobColumns(h table.Header) jobColumns {
 	find := func(keys string) int { return joined.Column(strings.Fields(keys)...) }
 	return jobColumns{
 		id:        find("jobid jobidraw idjob jobnumber job id"),
-		task:      find("arraytaskid idarraytask taskid tasknumber arrayindex arrayidx"),
 		partition: find("partition queue queuename"),
 		start:     find("start starttime timestart starttimestamp startdate started startedat begin begintime"),
 		end:       find("end endtime timeend endtimestamp enddate ended endedat finish finishtime finished"),
@@ -72,17 +70,16 @@ type jobReader struct {
 }
 
 func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
-	if missing := findJobColumns(t.Header).missing(hints); missing != "" {
+	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1, partitions: map[string]bool{}}
+	if missing := r.missing(hints); missing != "" {
 		return nil, fmt.Errorf("a column is missing: %s. From Slurm, export with: %s", missing, sacctCommand)
 	}
-	r := &jobReader{Table: t, log: Log{mayShareIDs: true}, partitions: map[string]bool{}}
-	t.Mend, t.Continues = r.mend, r.continues
-	t.IsRow = func(cells []string) bool {
-		return table.HasDigit(cells[r.start]) && table.StartsWithDigit(cells[r.nodes])
+	if r.nodes < 0 {
+		r.nodes, r.coresPerNode = r.cores, float64(hints.CoresPerNode)
 	}
-	// Exports that were joined need not have the same columns.
-	err := t.Each(func(h table.Header) bool { return findJobColumns(h).missing(hints) == "" }, func() error { return r.readTable(hints, n) })
-	if err = noteOtherTable(err, n); err != nil {
+	n.note("read the columns %s", columnNames(t.Header, r.id, r.partition, r.start, r.end, r.elapsed, r.suspended, r.nodes, r.nodelist))
+	t.Mend = r.mend
+	if err := t.Rows(r.row); err != nil {
 		return nil, err
 	}
 	if r.nodelist < 0 {
@@ -94,19 +91,7 @@ func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
 	if r.backwards > 0 {
 		n.note("jobs that end before they start, and are left out: %d", r.backwards)
 	}
-	r.log.bareDates = r.dates.bare != ""
 	return &r.log, r.log.finish(n)
-}
-
-func (r *jobReader) readTable(hints Hints, n *notes) error {
-	r.jobColumns, r.coresPerNode = findJobColumns(r.Header), 1
-	if r.nodes < 0 {
-		r.nodes, r.coresPerNode = r.cores, float64(hints.CoresPerNode)
-	}
-	r.log.mayShareIDs = r.log.mayShareIDs && r.task < 0
-	r.log.sacctHeaders = slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
-	n.note("read the columns %s", columnNames(r.Header, r.id, r.task, r.partition, r.start, r.end, r.elapsed, r.suspended, r.nodes, r.nodelist))
-	return r.Rows(r.row)
 }
 
 func columnNames(h table.Header, columns ...int) string {
@@ -126,21 +111,12 @@ func cellAt(cells []string, column int) string {
 	return cells[column]
 }
 
-// partID matches the id of a task or a step. A table that has one gives each job an id of its own.
-var partID = regexp.MustCompile(`^\d+(_\d|\[\d|\.batch$|\.extern$)`)
-
 func (r *jobReader) row(cells []string) (err error) {
 	job := logJob{id: cmp.Or(cellAt(cells, r.id), strconv.Itoa(r.Line)), partition: cellAt(cells, r.partition), nodelist: cellAt(cells, r.nodelist)}
-	if r.log.mayShareIDs && strings.ContainsAny(job.id, "._[") && partID.MatchString(job.id) {
-		r.log.mayShareIDs = false
-	}
 	if r.isStep(job.id) {
 		return nil
 	}
-	job.export, r.lastID, r.partitions[job.partition] = int32(r.Repeats), job.id, true
-	if task := cellAt(cells, r.task); table.StartsWithDigit(task) && !strings.Contains(job.id, "_") {
-		job.id += "_" + task
-	}
+	r.lastID, r.partitions[job.partition] = job.id, true
 	if table.IsAbsent(cells[r.start]) {
 		r.log.add(job)
 		return nil
@@ -179,7 +155,8 @@ func (r *jobReader) isStep(id string) bool {
 	if job == r.lastID || step == "batch" || step == "extern" {
 		return true
 	}
-	return r.log.sacctHeaders && step != "0"
+	isSacct := slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
+	return isSacct && step != "0"
 }
 
 // elapsedOf takes bare numbers only from a column that is named as seconds, since a spreadsheet may have turned Elapsed into days.
@@ -208,7 +185,7 @@ func (r *jobReader) resize(job *logJob, elapsed, suspended float64) {
 		job.end = job.start
 	case idle < -roundingSeconds || clocksWentForward:
 		r.resized++
-		job.end, job.astray = job.start+length, true // its dates may now overlap those of its nodes' next job
+		job.end, job.nodelist = job.start+length, "" // its dates may now overlap those of its nodes' next job
 	case idle > roundingSeconds:
 		job.suspend(idle)
 	}

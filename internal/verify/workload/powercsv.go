@@ -106,10 +106,7 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 			return nil, fmt.Errorf("there is no column %.40q; check --node-column. The columns are %.40q", hints.NodeColumn, t.Names)
 		}
 	}
-	t.IsRow = func(cells []string) bool {
-		return table.HasDigit(cells[r.when]) && table.StartsWithDigit(cells[r.watts])
-	}
-	if err := noteOtherTable(t.Rows(r.row), n); err != nil {
+	if err := t.Rows(r.row); err != nil {
 		return nil, err
 	}
 	if r.inSeconds && r.bare {

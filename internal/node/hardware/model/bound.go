@@ -61,23 +61,18 @@ func (d *Device) BoundLasts(now clock.Time) time.Duration {
 	return d.config.Settle
 }
 
-// Hold makes the node obey a limit from outside in place of its settings from some time on, or obey
-// them again if that is 0. Writes still land and are read back, so only the sensor shows it.
-func (d *Device) Hold(from clock.Time, limit power.Watts) {
-	d.earlierHold, d.hold, d.holdFrom = d.hold, limit, from
-}
+// Hold makes the node obey a limit from outside in place of its settings, or obey them
+// again if that is 0. Writes still land and are read back, so only the sensor shows it.
+func (d *Device) Hold(limit power.Watts) { d.hold = limit }
 
 // bound returns the bound at a recent time, and when it may next change.
 func (d *Device) bound(at clock.Time) (bound power.Watts, until clock.Time) {
-	hold, until := d.hold, clock.Never
-	if at < d.holdFrom {
-		hold, until = d.earlierHold, d.holdFrom
+	if d.hold > 0 {
+		return d.hold, clock.Never
 	}
-	if hold > 0 {
-		return hold, until
-	}
+	until = clock.Never
 	if at < d.expires {
-		until = min(until, d.expires)
+		until = d.expires
 	} else {
 		bound = d.landed.Floor
 	}

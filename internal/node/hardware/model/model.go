@@ -12,7 +12,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/warm"
 	"wattlease/internal/node/device"
 )
 
@@ -58,10 +57,9 @@ type Device struct {
 	queued int
 	due    clock.Time // when queue[0] lands
 
-	hold, earlierHold power.Watts // from holdFrom on, and before
-	holdFrom          clock.Time
-	bias              float64
-	demand            demandSpan // the last that was looked up
+	hold   power.Watts
+	bias   float64
+	demand demandSpan // the last that was looked up
 }
 
 // New returns a device that has held a setting for longer than it remembers.
@@ -71,9 +69,6 @@ func New(config Config, inForce Write) Device {
 	d.bias = config.Bias * uniform(config.Seed, longAgo)
 	return d
 }
-
-// Warm loads the recent settings, which lie apart from the Device itself, as warm.Ends does.
-func (d *Device) Warm() byte { return warm.Ends(d.steps) }
 
 // Landed returns the last write that landed, as last extended.
 func (d *Device) Landed() Write { return d.landed }

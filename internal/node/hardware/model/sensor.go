@@ -61,20 +61,15 @@ func (d *Device) meanDraw(end clock.Time) (mean float64, throttled bool) {
 		demand, bound := d.Demand(end), d.Bound(end)
 		return float64(min(demand, bound)), demand > bound
 	}
-	energy, throttled := d.Energy(end.Add(-d.config.Window), end)
-	return float64(energy) / float64(d.config.Window), throttled
-}
-
-// Energy returns the nanojoules that were truly drawn in a time that the next sample could look back on.
-func (d *Device) Energy(from, end clock.Time) (energy int64, throttled bool) {
-	for at := from; at < end; {
+	var energy int64 // in nanojoules
+	for at := end.Add(-d.config.Window); at < end; {
 		demand := d.Demand(at)
 		bound, until := d.bound(at)
 		until = min(until, d.demand.until, end)
 		energy += int64(min(demand, bound)) * int64(until-at)
 		throttled, at = throttled || demand > bound, until
 	}
-	return energy, throttled
+	return float64(energy) / float64(d.config.Window), throttled
 }
 
 // uniform maps a seed and an instant to [-1, 1).

@@ -3,7 +3,7 @@ import { count, counted, exactWatts, unitOf, watts } from "../plot/format.js";
 import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
-import { follow, notify } from "./progress.js";
+import { follow } from "./progress.js";
 
 const EFFECT_ROWS = 8;
 const CIRCUIT_ROWS = 3;
@@ -122,7 +122,7 @@ export class ChangeDialog {
       await work();
     } catch (error) {
       if (this.#dialog.open) setText(byId("change-problem"), messageOf(error));
-      else notify(messageOf(error));
+      else setText(byId("progress"), messageOf(error), "notice");
     }
     lock(false);
     this.#nextFocus().focus();

@@ -7,26 +7,14 @@ const KEEP_MS = 10 * 60 * 1000;
 /** Samples further apart than this are not joined by a line. */
 const GAP_MS = 2000;
 
-/**
- * What each line shows of a sample, or null for nothing. While nodes are silent, the draw lies between two lines.
- * After a recovery, no cap may have been named. The ceiling is first, since the others often lie on it.
- * @type {Record<string, (s: import("./types").Sample) => number | null>}
- */
-const SHOWN = {
-  ceiling: (s) => (s.cap_w ? s.ceiling_w : null),
-  draw: (s) => (s.unmeasured_w === s.draw_w ? null : s.draw_w - s.unmeasured_w),
-  drawAtMost: (s) => (s.unmeasured_w ? s.draw_w : null),
-  settings: (s) => s.setting_w,
-  enforced: (s) => (s.advisory ? null : s.enforced_w),
-  cap: (s) => s.cap_w || null,
-};
-const COLUMNS = Object.values(SHOWN);
+/** @type {("cap_w" | "enforced_w" | "setting_w" | "draw_w")[]} */
+const COLUMNS = ["draw_w", "setting_w", "enforced_w", "cap_w"];
 
 export class Chart {
   /** @type {import("./types").Sample[]} */
   #samples = [];
   #span = element("span", HTMLSelectElement);
-  #plot = powerPlot(byId("plot"), { lines: Object.keys(SHOWN), height: 210, live: true });
+  #plot = powerPlot(byId("plot"), { lines: ["draw", "settings", "enforced", "cap"], height: 210, live: true });
 
   constructor() {
     this.#span.onchange = () => this.#draw();
@@ -63,7 +51,9 @@ export class Chart {
       }
       last = sample.unix_ms;
       times.push(last / 1000);
-      COLUMNS.forEach((column, i) => lines[i].push(column(sample)));
+      // No sensor may have been read, and after a recovery no cap may have been named.
+      const known = { ...sample, draw_w: sample.unmeasured_w === sample.draw_w ? null : sample.draw_w, cap_w: sample.cap_w || null };
+      COLUMNS.forEach((column, i) => lines[i].push(known[column]));
     }
     this.#plot.setData([times, ...lines]);
   }

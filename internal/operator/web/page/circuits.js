@@ -12,11 +12,10 @@ const ROWS = 200;
 const FIRST_ROWS = 40;
 
 /** @param {Circuit} c */
-const isOver = (c) => !c.advisory && (c.enforced_w > c.limit_w || c.unsensed === true);
+const isOver = (c) => c.enforced_w > c.limit_w;
 
 /** @param {Circuit} c @param {Inside} [inside] Of a circuit that is folded. @returns {import("./dom.js").Cell} */
 export function circuitState(c, inside) {
-  if (c.advisory) return { text: c.advisory.text, className: "binds" };
   if (c.floors_w > c.limit_w) return { text: "floors pass the limit", className: "bad" };
   if (isOver(c)) return { text: "not yet enforced", className: "bad" };
   if (inside?.over) return { text: `${count(inside.over)} inside not enforced`, className: "bad" };

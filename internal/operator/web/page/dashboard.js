@@ -1,16 +1,15 @@
 // What the page loads and how often, and which part shows it.
-import { when } from "../plot/format.js";
+import { timeOfDay } from "../plot/format.js";
 import { ChangeDialog } from "./change.js";
 import { Chart } from "./chart.js";
 import { CircuitTree } from "./circuits.js";
 import { Detail } from "./detail.js";
 import { byId, setText } from "./dom.js";
-import { loadEnded } from "./ended.js";
 import { Feed } from "./feed.js";
 import { loadHistory } from "./history.js";
 import { showJobs } from "./jobs.js";
 import { NodeMap } from "./map.js";
-import { loadUsage, RECORDS_MS } from "./past.js";
+import { loadUsage } from "./past.js";
 import { showStatus, showThrottled } from "./status.js";
 
 /** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. So are the circuits. */
@@ -24,7 +23,6 @@ const CIRCUITS_A_SECOND = 2000;
  */
 export function startDashboard(client, mayChange, onError) {
   byId("dashboard").hidden = false;
-  setText(byId("zone"), `times in ${Intl.DateTimeFormat().resolvedOptions().timeZone}`);
   /** @type {import("./types").Status | undefined} */
   let status;
   /** @type {import("./types").Job[]} */
@@ -43,13 +41,13 @@ export function startDashboard(client, mayChange, onError) {
   /** The lists are under the map, which may be out of sight. @type {typeof select} */
   const selectBelow = (name, kind) => {
     select(name, kind);
-    byId("detail").scrollIntoView({ block: "nearest" });
+    byId("map-title").scrollIntoView({ block: "nearest" });
   };
   const listJobs = () => showJobs(jobs, (id) => selectBelow(id, "job"));
   byId("all-jobs").onchange = listJobs;
 
   const statusFeed = new Feed("status", 1000, async () => {
-    const first = !status || statusFeed.stale;
+    const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
     dialog?.offerCap(status);
@@ -77,12 +75,9 @@ export function startDashboard(client, mayChange, onError) {
     return answer.time;
   }, onError);
   const historyFeed = new Feed("history", 2000, () => loadHistory(client, status?.pending ?? []), onError);
-  byId("history-section").oninput = () => historyFeed.refresh();
+  byId("history-who").oninput = byId("history-hours").onchange = () => historyFeed.refresh();
   const usageFeed = new Feed("usage", 30000, () => loadUsage(client), onError);
-  byId("usage-section").oninput = () => usageFeed.refresh();
-  const endedFeed = new Feed("ended jobs", 10000, () => loadEnded(client, (id) => selectBelow(id, "job")), onError);
-  byId("ended-section").oninput = () => endedFeed.refresh();
-  usageFeed.slowMs = endedFeed.slowMs = RECORDS_MS;
+  byId("usage-by").onchange = byId("usage-days").onchange = () => usageFeed.refresh();
   const feeds = [
     statusFeed,
     mapFeed,
@@ -94,7 +89,6 @@ export function startDashboard(client, mayChange, onError) {
       listJobs();
     }, onError),
     historyFeed,
-    endedFeed,
     usageFeed,
   ];
   statusFeed.refresh();
@@ -112,10 +106,9 @@ function showFreshness(statusFeed, feeds) {
     setText(byId("freshness"), "Live", "good");
     return setText(byId("stale"), "");
   }
-  // Some parts are loaded seldom, so their data is older than an outage.
-  const since = statusFeed.stale ? statusFeed.freshAt : Math.min(...stale.map((feed) => feed.freshAt));
+  const since = Math.min(...stale.map((feed) => feed.freshAt));
   const what = statusFeed.stale ? "This page has" : `These parts (${stale.map((feed) => feed.name).join(", ")}) have`;
   const why = stale.find((feed) => feed.problem)?.problem ?? "";
   setText(byId("freshness"), `Stale for ${Math.round((Date.now() - since) / 1000)} s`, "bad");
-  setText(byId("stale"), `${what} had no new data since ${when(since)}. ${why} Still trying.`);
+  setText(byId("stale"), `${what} had no new data since ${timeOfDay(new Date(since))}. ${why} Still trying.`);
 }

@@ -140,7 +140,7 @@ export class Detail {
       State: { text: node.state, className: ["ok", "throttled", "off"].includes(node.state) ? "" : "bad" },
       Draw: wattsOrUnknown(node.draw_w),
       Setting: watts(node.setting_w),
-      Want: wattsOrUnknown(node.want_w) + (node.state === "throttled" ? " (a guess)" : ""),
+      Want: wattsOrUnknown(node.want_w),
       Floor: watts(node.floor_w),
       ...(node.device && { Hardware: userText(hardware(node)) }),
       ...(node.reported && { "Its agent says": { text: hardware(node.reported), className: "bad text" } }),

@@ -4,16 +4,11 @@ import { messageOf } from "./api.js";
 /** How late an answer may be before its data is called stale. An election takes less. */
 const GRACE_MS = 2500;
 
-/** How soon a load that has failed is tried again, however seldom it is repeated otherwise. */
-const RETRY_MS = 1000;
-
 /** Repeats one load. It never has two under way, and makes none while the page is hidden. */
 export class Feed {
   /** When its data last moved on. The wall clock is used because it runs while a laptop sleeps. */
   freshAt = Date.now();
   problem = "";
-  /** How much longer a load may take when nothing is wrong. */
-  slowMs = 0;
   #load;
   #onError;
   #version = "";
@@ -37,7 +32,7 @@ export class Feed {
   }
 
   get stale() {
-    return Math.abs(Date.now() - this.freshAt) > this.everyMs + GRACE_MS + (this.#busy && !this.problem ? this.slowMs : 0);
+    return Math.abs(Date.now() - this.freshAt) > this.everyMs + GRACE_MS;
   }
 
   /** Loads now, or as soon as the load under way has ended. */
@@ -57,7 +52,7 @@ export class Feed {
       this.#onError(error);
     }
     this.#busy = false;
-    const rest = this.problem ? RETRY_MS : Math.max(this.everyMs - (performance.now() - started), this.everyMs / 4);
+    const rest = Math.max(this.everyMs - (performance.now() - started), this.everyMs / 4);
     this.#timer = setTimeout(() => this.refresh(), this.#again ? 0 : rest);
   }
 }

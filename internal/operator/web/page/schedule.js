@@ -1,5 +1,5 @@
 // Named limits, other loads and the ramp: all that holds the machine under less than its cap.
-import { exactWatts, localTimes, watts, when } from "../plot/format.js";
+import { exactWatts, timeOfDay, watts } from "../plot/format.js";
 import { byId, number, setRows, setText, userText } from "./dom.js";
 
 /** The API's name for a cap that is on its way to another value. */
@@ -22,7 +22,7 @@ const STATES = { coming: "coming", approaching: "ramping down", in_effect: "in e
 /** A limit on its ramp shows what it allows now. @param {import("./types").NamedLimit} l @returns {import("./dom.js").Row} */
 function limitRow(l) {
   const ends = { approaching: `to ${exactWatts(l.limit_w)}`, leaving: `from ${exactWatts(l.limit_w)}` }[l.state];
-  const times = l.state === "leaving" && !l.daily ? "" : localTimes(l.when);
+  const times = l.state === "leaving" && !l.daily ? "" : l.when;
   const details = [ends, times, l.ramp_w_per_min && `ramp ${rate(l.ramp_w_per_min)}`, `by ${l.actor}`, l.reason && `“${l.reason}”`];
   return {
     key: `limit ${l.name}`,
@@ -38,14 +38,13 @@ function limitRow(l) {
 /** @param {import("./types").Load} l @returns {import("./dom.js").Row} */
 function loadRow(l) {
   const fallback = l.ttl_s ? `; ${exactWatts(Math.max(l.fallback_w ?? 0, l.reading_w))} after ${l.ttl_s} s of silence` : "";
-  const trouble = l.doubted_w === undefined ? l.silent && "meter silent" : `reading of ${watts(l.doubted_w)} doubted`;
   return {
     key: `load ${l.name}`,
     cells: [
       userText(`load ${l.name}`),
       number(`−${watts(l.load_w)}`),
-      trouble ? { text: trouble, className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
-      userText(`read ${watts(l.reading_w)} at ${when(l.read)}${fallback}`),
+      l.silent ? { text: "meter silent", className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
+      userText(`read ${watts(l.reading_w)} at ${timeOfDay(new Date(l.read))}${fallback}`),
     ],
   };
 }
@@ -57,7 +56,7 @@ export function showSchedule(s) {
   const rows = [...limitRows(true), ...s.loads.map(loadRow)];
   if (s.ramp_w_per_min) {
     const state = s.ramping ? { text: "holds nodes back", className: "binds" } : { text: "not binding", className: "muted" };
-    rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText("bounds how fast the sum of the settings may rise")] });
+    rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText("bounds how fast the draw may rise")] });
   }
   rows.push(...limitRows(false));
   byId("schedule-section").hidden = !rows.length;

@@ -1,5 +1,5 @@
 // The figures at the top, and the cluster's health.
-import { count, counted, exactWatts, localTimes, watts } from "../plot/format.js";
+import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, shorten, userText } from "./dom.js";
 import { ceilingSource, showSchedule } from "./schedule.js";
 
@@ -24,9 +24,7 @@ export function showStatus(s) {
   setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
   figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
   if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
-  else if (s.advisory) figure("enforced", "no", s.advisory.text, "binds");
   else if (s.enforced_w > s.ceiling_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}`, "bad");
-  else if (s.unsensed) figure("enforced", "not yet", "the sensors have yet to show it", "bad");
   else if (s.recovering) figure("enforced", exactWatts(s.enforced_w), "on the nodes that are known so far", "bad");
   else figure("enforced", exactWatts(s.enforced_w), s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node", "good");
   showSchedule(s);
@@ -37,16 +35,15 @@ export function showStatus(s) {
   const silent = s.nodes - s.answering;
   figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");
 
-  const causes = s.warnings.filter((warning) => !warning.cause);
   const troubles = [
-    ...causes.map((warning) => localTimes(warning.text)),
-    ...s.pending.map((change) => `Saved, not yet enforced: ${localTimes(change.summary)}. ${waitingFor(change.waiting_for)}`),
+    ...s.warnings.map((warning) => warning.text),
+    ...s.pending.map((change) => `Saved, not yet enforced: ${change.summary}. ${waitingFor(change.waiting_for)}`),
   ];
   setText(byId("trouble-count"), troubles.length ? counted(troubles.length, "warning") : "", troubles.length ? "bad" : "");
   setItems(byId("warnings"), troubles.length
     ? troubles.map((text) => ({ text, className: "bad" }))
-    : [{ text: s.advisory || s.advisory_circuits ? "No warnings. Some limits are only advisory." : "No warnings, and every saved change is enforced.", className: "good" }]);
-  showAlarm(causes);
+    : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);
+  showAlarm(s.warnings);
   setRows(byId("roots"), s.roots.map((root) => ({
     key: root.id,
     cells: [`Root ${root.id}`, userText(root.address), rootState(root)],
@@ -71,7 +68,7 @@ function describeVersions(s) {
 function showAlarm(warnings) {
   byId("alarm").hidden = !warnings.length;
   const others = warnings.length > 1 ? ` 1 of ${warnings.length}` : "";
-  if (warnings.length) setText(byId("alarm"), `▲ Warning${others}: ${shorten(localTimes(warnings[0].text), 200)}`);
+  if (warnings.length) setText(byId("alarm"), `▲ Warning${others}: ${shorten(warnings[0].text, 200)}`);
 }
 
 /**

@@ -3,20 +3,20 @@
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string; version?: string; disk_stalled?: boolean }
-export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; replaced_by?: number; advisory?: boolean }
+export interface Entry { revision: number; time: string; actor: string; summary: string; reason?: string; was?: string; event?: boolean; action: string; refusal?: string; replaced_by?: number }
 export interface Pending extends Entry { waiting_for: string }
 export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
 }
-export interface Load { name: string; load_w: number; reading_w: number; doubted_w?: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
+export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
 export interface Status extends Usage {
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
-  time: string; cap_w: number; enforced_w: number; unsensed?: boolean; feed_w: number; lowest_w: number; floors_w: number;
-  advisory?: { text: string }; advisory_circuits?: number; recovering?: boolean; former_w?: number; off: number;
+  time: string; cap_w: number; enforced_w: number; feed_w: number; lowest_w: number; floors_w: number;
+  recovering?: boolean; former_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
-  agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: { text: string; cause?: string }[];
+  agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: { text: string }[];
 }
-export interface Sample { unix_ms: number; cap_w: number; ceiling_w: number; enforced_w: number; advisory?: boolean; setting_w: number; draw_w: number; unmeasured_w: number }
+export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Enclave extends Usage { name: string; members: string; manager: number; floors_w: number; offer_w: number; held_w: number }
 export interface EnclaveReadings { name: string; members: string; states: string; setting_w: number[]; draw_w: (number | null)[] }
 export interface Readings { time: string; min_w: number; max_w: number; enclaves: EnclaveReadings[] }
@@ -27,7 +27,7 @@ export interface Node extends Hardware {
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Circuit extends Usage {
-  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; advisory?: { text: string }; unsensed?: boolean; floors_w: number; held_w: number; margin_w: number; binds: boolean;
+  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
 }
 export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
 export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
@@ -35,15 +35,13 @@ export interface CircuitEffect { name: string; limit_w: number; before_w: number
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
 export interface Preview { summary: string; draw_before_w: number; draw_after_w: number; silent: number; effects: Effect[]; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
-export interface Progress { enforced: boolean; advisory?: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
+export interface Progress { enforced: boolean; forgotten?: boolean; lost?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
   id: string; name?: string; priority: string; user?: string; account?: string; qos?: string; partition?: string; nodes: number; members: string;
-  started: string; ended?: string; end_guessed?: boolean; runs?: number; total?: { energy_j: number | null; gap_s: number }; measured_s: number; gap_s: number;
+  started: string; ended?: string; end_guessed?: boolean; earlier?: object[]; measured_s: number; gap_s: number;
   energy_j: number | null; mean_draw_w: number | null; peak_draw_w: number | null; withheld_j: number | null; throttled_by: { seconds: number; text: string }[];
-  would_withhold_j?: number; withheld_range?: { least_j: number; most_j: number };
 }
 export interface UsageRow {
-  name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; would_withhold_j?: number; node_s: number; throttled_node_s: number; gap_node_s: number;
+  name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; gap_node_s: number;
 }
-export interface UsageReport { since: string; lost?: { text: string }[]; rows: UsageRow[]; idle: UsageRow; total?: UsageRow }
-export interface EndedJobs { jobs: (JobReport & { ended: string; throttled_s: number })[]; next?: string; oldest?: string; lost?: { text: string }[] }
+export interface UsageReport { since: string; copying?: boolean; rows: UsageRow[] }

@@ -36,17 +36,9 @@ export function timeOfDay(date) {
   return date.toLocaleTimeString("en-GB");
 }
 
-/** With its date, unless that is today. @param {string | number} time */
+/** With its date, unless that is today. @param {string} time */
 export function when(time) {
   const date = new Date(time);
   const today = date.toDateString() === new Date().toDateString();
   return today ? timeOfDay(date) : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${timeOfDay(date)}`;
-}
-
-/** A time as the roots write it in a sentence: Tue 2027-01-05 14:00, and then UTC, +01:00 or CET (+01:00). */
-const WRITTEN_TIME = /\b\w{3} (\d{4}-\d\d-\d\d) (\d\d:\d\d(?::\d\d)?) (?:UTC|([+-]\d\d:\d\d)|\w+ \(([+-]\d\d:\d\d)\))/g;
-
-/** Puts a root's sentence into the browser's zone, which all other times are in. @param {string} text */
-export function localTimes(text) {
-  return text.replace(WRITTEN_TIME, (_, day, time, offset, named) => when(`${day}T${time}${offset ?? named ?? "Z"}`));
 }

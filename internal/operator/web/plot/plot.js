@@ -14,12 +14,10 @@ const DASHES = { dotted: [2, 2], dashed: [7, 3] };
 /** Lines differ in dash and width too, so that colour is never the only cue. @type {Record<string, Line>} */
 const LINES = {
   cap: { label: "Cap", colour: "--ink", width: 2, steps: true },
-  ceiling: { label: "Ceiling", colour: "--purple", width: 3, steps: true },
   enforced: { label: "Enforced", colour: "--red", width: 2, style: "dotted", steps: true },
   settings: { label: "Settings", colour: "--orange", width: 1.5, style: "dashed" },
   bounds: { label: "Bounds", colour: "--green", width: 1 },
   draw: { label: "Draw", colour: "--blue", width: 1.5, area: true },
-  drawAtMost: { label: "Draw at most", colour: "--blue", width: 1, style: "dotted" },
   ideal: { label: "Ideal", colour: "--purple", width: 1.5, style: "dotted" },
   misplaced: { label: "Misplaced", colour: "--red", width: 1.25, area: true },
   stranded: { label: "Stranded", colour: "--ink", width: 1, style: "dotted" },

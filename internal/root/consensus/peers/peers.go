@@ -26,6 +26,9 @@ const (
 	// the version of the messages.
 	protocol = "wattlease-root/2"
 
+	// earlierProtocol is answered only to learn which roots still speak it.
+	earlierProtocol = "wattlease-root/1"
+
 	// A connection begins with a line that gives the caller's id and address. Then
 	// come frames: a message's length in four bytes, and the message.
 	prefaceFormat = "%d %s\n"
@@ -123,6 +126,7 @@ func (l *Links) Close() {
 // Receiver is told what other roots send, on one goroutine for each connection.
 type Receiver interface {
 	Receive(m consensus.Message)
+	CalledByOtherVersion(id int) // for each message that cannot be read for that reason
 	HungUp(id int)
 }
 
@@ -132,12 +136,12 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,
-		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		NextProtos: []string{protocol, earlierProtocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
 	}
 	server.TLSConfig = &tls.Config{
 		Certificates: certificates, MinVersion: tls.VersionTLS12,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
-			if slices.Contains(hello.SupportedProtos, protocol) {
+			if slices.Contains(hello.SupportedProtos, protocol) || slices.Contains(hello.SupportedProtos, earlierProtocol) {
 				config = mutual
 			}
 			return config, nil
@@ -153,12 +157,12 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 		err := l.receive(conn, receiver)
 		l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 	}
-	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocol: serveRoot}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocol: serveRoot, earlierProtocol: serveRoot}
 	return server.ServeTLS(limit.Connections(server, streamListener{listener}, passes), "", "")
 }
 
 func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
-	from := bufio.NewReader(conn)
+	from, readable := bufio.NewReader(conn), conn.ConnectionState().NegotiatedProtocol == protocol
 	var id int
 	var claimed string
 	if _, err := fmt.Fscanf(from, prefaceFormat, &id, &claimed); err != nil {
@@ -180,6 +184,10 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		frame = slices.Grow(reuse(frame), size)[:size]
 		if _, err := io.ReadFull(from, frame); err != nil {
 			return err
+		}
+		if !readable {
+			receiver.CalledByOtherVersion(id)
+			continue
 		}
 		var m consensus.Message
 		if err := m.UnmarshalBinary(frame); err != nil {

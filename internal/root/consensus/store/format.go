@@ -13,15 +13,9 @@ import (
 	"wattlease/internal/root/consensus"
 )
 
-// A format is a version of the layout in this file, and of the entries and snapshots in it.
-// Every later version must keep the "format" record as it is. Numbers are 8 bytes, big-endian, and every
-// value ends with a CRC-32C of its key and itself. A log entry is empty, 01 and a command, or 02 and a lineage.
-const (
-	// Format is the newest that this code reads.
-	Format = 3
-	// plainFormat is what a file has until Require asks for more, so that an upgrade can be undone until then.
-	plainFormat = 2
-)
+// Format is the version of the layout in this file, and of the entries and
+// snapshots in it. Every later version must keep the "format" record as it is.
+const Format = 2
 
 var (
 	metaBucket = []byte("meta")
@@ -99,7 +93,7 @@ func initialize(tx *bbolt.Tx) error {
 			return err
 		}
 	}
-	return nil
+	return put(tx.Bucket(metaBucket), formatKey, number(Format))
 }
 
 // after returns the head once w is stored.
@@ -153,8 +147,8 @@ func writeSnapshot(tx *bbolt.Tx, data []byte) error {
 	return err
 }
 
-func read(tx *bbolt.Tx, format uint64) (stored consensus.Stored, err error) {
-	h, err := readHead(tx.Bucket(metaBucket), format)
+func read(tx *bbolt.Tx) (stored consensus.Stored, err error) {
+	h, err := readHead(tx.Bucket(metaBucket))
 	if err != nil {
 		return stored, err
 	}
@@ -177,20 +171,16 @@ func read(tx *bbolt.Tx, format uint64) (stored consensus.Stored, err error) {
 	return stored, nil
 }
 
-func readFormat(tx *bbolt.Tx) (format uint64, err error) {
-	value, err := get(tx.Bucket(metaBucket), formatKey)
+func readHead(meta *bbolt.Bucket) (h head, err error) {
+	value, err := get(meta, formatKey)
 	if err != nil {
-		return 0, err
+		return h, err
 	}
-	if format = order.Uint64(value); format > Format {
-		return 0, fmt.Errorf("it has format %d, and this program reads up to format %d: run a newer wattlease", format, Format)
+	format := order.Uint64(value)
+	if format > Format {
+		return h, fmt.Errorf("it has format %d, and this program reads up to format %d: run a newer wattlease", format, Format)
 	}
-	return format, nil
-}
-
-func readHead(meta *bbolt.Bucket, format uint64) (h head, err error) {
-	value, err := get(meta, headKey)
-	if err != nil {
+	if value, err = get(meta, headKey); err != nil {
 		return h, err
 	}
 	if format == 1 {

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"syscall"
-	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -36,10 +35,9 @@ type Store struct {
 	// Damage is why the file was set aside and the store began empty, if it did.
 	Damage error
 
-	dir    *os.File // locked
-	db     *bbolt.DB
-	head   head
-	format uint64
+	dir  *os.File // locked
+	db   *bbolt.DB
+	head head
 }
 
 // Open locks a data directory, which it creates if need be, and returns what it
@@ -60,10 +58,13 @@ func (s *Store) open(dir string) (stored consensus.Stored, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return stored, err
 	}
-	if err := s.lock(dir); err != nil {
+	if s.dir, err = os.Open(dir); err != nil {
 		return stored, err
 	}
-	stored, err = s.load(s.path(FileName))
+	if err := syscall.Flock(int(s.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return stored, fmt.Errorf("another root is using it, and each needs its own: %w", err)
+	}
+	stored, err = load(s.path(FileName))
 	if errors.Is(err, errDamaged) {
 		s.Damage, stored = err, consensus.Stored{}
 		err = os.Rename(s.path(FileName), s.path(DamagedName))
@@ -74,33 +75,9 @@ func (s *Store) open(dir string) (stored consensus.Stored, err error) {
 	return stored, s.rewrite(stored)
 }
 
-func (s *Store) lock(dir string) (err error) {
-	if s.dir, err = os.Open(dir); err != nil {
-		return err
-	}
-	if err := syscall.Flock(int(s.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("another root is using it, and each needs its own: %w", err)
-	}
-	return nil
-}
-
-// SetAside renames the file in a data directory that no root is using, and returns its new path, or "" if there is no file.
-func SetAside(dir string) (moved string, err error) {
-	s, file := new(Store), filepath.Join(dir, FileName)
-	defer s.Close()
-	if _, err := os.Lstat(file); errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	}
-	if err := s.lock(dir); err != nil {
-		return "", fmt.Errorf("data directory %s: %w", dir, err)
-	}
-	moved = file + ".replaced-" + time.Now().UTC().Format("20060102T150405.000")
-	return moved, os.Rename(file, moved)
-}
-
 func (s *Store) path(name string) string { return filepath.Join(s.dir.Name(), name) }
 
-func (s *Store) load(path string) (stored consensus.Stored, err error) {
+func load(path string) (stored consensus.Stored, err error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return stored, nil
@@ -126,9 +103,7 @@ func (s *Store) load(path string) (stored consensus.Stored, err error) {
 	}
 	defer db.Close()
 	err = db.View(func(tx *bbolt.Tx) error {
-		if s.format, err = readFormat(tx); err == nil {
-			stored, err = read(tx, s.format)
-		}
+		stored, err = read(tx)
 		return err
 	})
 	return stored, err
@@ -162,14 +137,9 @@ func (s *Store) WasDamaged() bool {
 	return err == nil
 }
 
-// Require makes programs that do not know a format refuse the file, from the next Write on.
-func (s *Store) Require(format int) { s.format = max(s.format, uint64(format)) }
-
 // Write stores w and syncs it. After an error it may be given the same w again.
 func (s *Store) Write(w consensus.Write) error {
-	err := s.db.Update(func(tx *bbolt.Tx) error {
-		return errors.Join(put(tx.Bucket(metaBucket), formatKey, number(max(s.format, plainFormat))), write(tx, s.head, w))
-	})
+	err := s.db.Update(func(tx *bbolt.Tx) error { return write(tx, s.head, w) })
 	if err == nil {
 		s.head = s.head.after(w)
 	} else if failure, ok := errors.AsType[*fs.PathError](err); ok {

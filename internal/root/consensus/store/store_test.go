@@ -129,7 +129,7 @@ func TestDamageIsFound(t *testing.T) {
 			file[r.IntN(used)] ^= 1 << r.IntN(8)
 		}
 		check(t, os.WriteFile(path, file, 0o600))
-		got, err := new(Store).load(path)
+		got, err := load(path)
 		if errors.Is(err, errDamaged) {
 			found++
 		} else if err != nil || !slices.ContainsFunc(past, func(old consensus.Stored) bool { return equal(old, got) }) {
@@ -256,18 +256,4 @@ func BenchmarkSnapshot(b *testing.B) {
 		cycle(b, s, size)
 	}
 	b.ReportMetric(float64(pagesUsed(b, s)>>20), "MiB")
-}
-
-func TestAFileKeepsTheOlderFormatUntilANewerIsRequired(t *testing.T) {
-	dir := t.TempDir()
-	for _, step := range []struct{ required, found int }{{2, 0}, {3, 2}, {2, 3}, {2, 3}} {
-		s, _, err := Open(dir)
-		check(t, err)
-		if s.format != uint64(step.found) {
-			t.Errorf("the file has format %d, want %d", s.format, step.found)
-		}
-		s.Require(step.required)
-		check(t, s.Write(consensus.Write{From: 1}))
-		check(t, s.Close())
-	}
 }

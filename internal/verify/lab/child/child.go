@@ -26,13 +26,11 @@ type Plan struct {
 	Board   string          // directory
 	Record  string          // its file of ledger lines or settings
 	Profile string          // file for a CPU profile; empty for none
-	Crowded bool            // the machine has too few cores for all its nodes at once
 
 	Cluster    string // a root's, as are the fields below
 	Disk       string
 	Visitors   string // file for the changes that others than the lab asked for
 	Unrecorded string // file that is made if they ask for one that Visitors cannot hold
-	Rearranged string // file that is made too, if that one changes the machine itself
 
 	Keys     []seal.Key         // a manager's secret, or one key for each node
 	Share    *scenario.Scenario // an agent's, as are the fields below
@@ -67,11 +65,6 @@ func Run(ctx context.Context, path string) error {
 func (c *child) run(ctx context.Context) error {
 	var role layout.Role
 	role, c.n = c.Layout.Role(c.First)
-	if c.Crowded && role != layout.Root {
-		if err := yieldCores(); err != nil {
-			c.log.Warn("this process keeps its priority, so it may hold up the roots", "cause", err)
-		}
-	}
 	switch role {
 	case layout.Root:
 		return c.root(ctx)
@@ -85,6 +78,6 @@ func (c *child) run(ctx context.Context) error {
 func (c *child) manager(ctx context.Context) error {
 	return managerd.Run(ctx, managerd.Config{
 		ID: uint32(c.n), Addr: c.Layout.Addr(c.First), Secret: c.Keys[0], Roots: c.Layout.RootAddrs(), Log: c.log,
-		Clock: c.board.Clock(c.First), Filter: c.board.Filter(c.Layout, c.First), Waits: c.board.Waits(c.First),
+		Clock: c.board.Clock(c.First), Filter: c.board.Filter(c.Layout, c.First),
 	})
 }

@@ -53,12 +53,6 @@ func (l *ledgerEncoder) line(s *state.State, us int64) []byte {
 		encoded, _ := json.Marshal(limits) // every such map has an encoding
 		b = append(append(b, `,"limits_w":`...), encoded...)
 	}
-	if s.Schedule.Ramp != 0 {
-		b = fmt.Appendf(b, `,"ramp_w_per_min":%d`, s.Schedule.Ramp)
-	}
-	if aside := s.SetAside(); aside != 0 {
-		b = fmt.Appendf(b, `,"set_aside_w":%d`, aside)
-	}
 	b = append(b, "}\n"...)
 	l.buffer = b
 	return b

@@ -21,7 +21,7 @@ func stateWith(enclaves int) *state.State {
 
 // plainLine is what encoding/json makes of the same state.
 func plainLine(s *state.State, us int64) []byte {
-	line := record.Ledger{TimeUS: us, Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}, Ramp: int64(s.Schedule.Ramp)}
+	line := record.Ledger{TimeUS: us, Revision: s.Revision, Cap: s.Cap, Floors: s.Floors(), Held: map[string]power.Watts{}}
 	for _, e := range s.Enclaves {
 		line.Held[e.Name] = e.Held
 	}
@@ -37,7 +37,6 @@ func TestLedgerLinesMatchPlainJSON(t *testing.T) {
 	renamed := stateWith(3)
 	renamed.Enclaves[0].Name = "a\"\x1b<é"
 	wired := stateWith(2)
-	wired.Schedule.Ramp = 6000
 	wired.Wiring, wired.Circuits = wired.Revision, []*state.Circuit{
 		{ListedCircuit: state.ListedCircuit{Name: "set before", Limit: 8000}, LimitSet: 1},
 		{ListedCircuit: state.ListedCircuit{Name: "set now", Limit: 9000}, LimitSet: wired.Revision},

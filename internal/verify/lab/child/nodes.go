@@ -24,7 +24,7 @@ func (c *child) nodes(ctx context.Context) error {
 	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
 	for i, trace := range c.Share.Traces(c.n, c.n+len(c.Keys)-1) {
 		e := c.First + layout.Endpoint(i)
-		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Shadow: m.InShadow(c.n + i), Demand: c.demand(&trace)}
+		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace)}
 		if c.Drifting[i] {
 			node.Dial = c.board.Clock(e)
 		}

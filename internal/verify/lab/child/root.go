@@ -38,7 +38,6 @@ func (c *child) root(ctx context.Context) error {
 		Disposable: true,
 		Clock:      c.board.Clock(c.First),
 		Filter:     c.board.Filter(c.Layout, c.First),
-		Waits:      c.board.Waits(c.First),
 		PeerFilter: func(peer int, outbound bool) datagram.Verdict {
 			traffic.Peer.Add(1)
 			return c.board.Judge(c.First, c.Layout.Endpoint(layout.Root, peer), outbound)
@@ -48,10 +47,6 @@ func (c *child) root(ctx context.Context) error {
 			err := ledger.AppendEncoded(encoder.line(s, us))
 			if request, ok := visitorsChange(s, us); ok {
 				err = errors.Join(err, visitors.Append(request))
-			}
-			if len(s.Schedule.Limits)+len(s.Schedule.Loads) > 0 { // no record has those
-				_, capOnRamp := s.Schedule.Limit(state.CapRamp)
-				c.markUnrecorded(capOnRamp)
 			}
 			if err != nil { // nothing may be sent that the record lacks
 				panic("record the ledger: " + err.Error())

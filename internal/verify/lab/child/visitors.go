@@ -18,30 +18,21 @@ import (
 // OwnAgent is the User-Agent of the lab's own client.
 const OwnAgent = "wattlease-lab"
 
-// rearrangingPaths begin the changes of the machine itself. A record has no line for those.
-var rearrangingPaths = []string{"/v1/nodes/", "/v1/enclaves/", "/v1/circuits/add", "/v1/circuits/remove", "/v1/circuits/import"}
+// unrecordedPaths begin the changes that a record has no line for.
+var unrecordedPaths = []string{"/v1/jobs/", "/v1/nodes/", "/v1/enclaves/", "/v1/circuits/add", "/v1/circuits/remove", "/v1/circuits/import"}
 
-// handler is the API. It leaves a mark when a visitor asks for a change that a record has no line for.
+// handler is the API. It leaves a mark when a visitor asks for one of unrecordedPaths.
 func (c *child) handler(root *rootd.Server) http.Handler {
 	api := apiserver.Handler(root)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		under := func(path string) bool { return strings.HasPrefix(r.URL.Path, path) }
-		rearranges := slices.ContainsFunc(rearrangingPaths, under)
-		if r.Method == http.MethodPost && r.UserAgent() != OwnAgent && (rearranges || under("/v1/jobs/")) {
-			c.markUnrecorded(rearranges)
+		if r.Method == http.MethodPost && r.UserAgent() != OwnAgent && slices.ContainsFunc(unrecordedPaths, under) {
+			if err := os.WriteFile(c.Unrecorded, nil, 0o600); err != nil {
+				c.log.Warn("a visitor's change was not marked", "error", err)
+			}
 		}
 		api.ServeHTTP(w, r)
 	})
-}
-
-func (c *child) markUnrecorded(rearranges bool) {
-	err := os.WriteFile(c.Unrecorded, nil, 0o600)
-	if rearranges && err == nil {
-		err = os.WriteFile(c.Rearranged, nil, 0o600)
-	}
-	if err != nil {
-		c.log.Warn("a visitor's change was not marked", "error", err)
-	}
 }
 
 // visitorsChange returns the cap, limit or floor that was just saved, unless the lab asked

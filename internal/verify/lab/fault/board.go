@@ -14,9 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/datagram"
-	"wattlease/internal/verify/lab/layout"
-	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/lab/swap"
 )
 
 const (
@@ -31,8 +29,7 @@ type page struct {
 	zero       atomic.Int64
 	_          [48]byte // keeps the counters off the cache line that everyone reads
 	roots      [mostRoots]Traffic
-	agents     [1024]Traffic                   // many, so that few processes share a cache line
-	waits      [mostRoots + 256]datagram.Waits // by endpoint; any further managers share the last
+	agents     [1024]Traffic // many, so that few processes share a cache line
 }
 
 // Traffic counts a process's messages, over all its restarts.
@@ -98,11 +95,6 @@ func (b *Board) Zero() clock.Time {
 // Traffic returns the counters of root n, counted from 1.
 func (b *Board) Traffic(n int) *Traffic { return &b.page.roots[n-1] }
 
-// Waits returns where a root or a manager counts its loop's waits.
-func (b *Board) Waits(e layout.Endpoint) *datagram.Waits {
-	return &b.page.waits[min(int(e), len(b.page.waits)-1)]
-}
-
 // AgentDatagrams returns how many datagrams this machine's agents have sent and received.
 func (b *Board) AgentDatagrams() (sum uint64) {
 	for i := range b.page.agents {
@@ -119,7 +111,11 @@ func (b *Board) Change(edit func(*Rules)) error {
 	next := *b.current.Load()
 	next.generation++
 	edit(&next.Rules)
-	if err := record.WriteLog(filepath.Join(b.dir, rulesFile), []Rules{next.Rules}); err != nil {
+	data, err := json.Marshal(next.Rules)
+	if err != nil {
+		return err
+	}
+	if err := swap.File(filepath.Join(b.dir, rulesFile), data); err != nil {
 		return err
 	}
 	b.current.Store(&next)

@@ -94,12 +94,10 @@ func (l Layout) rootsOnly() int {
 	return 0
 }
 
-// Agents counts the nodes' processes.
-func (l Layout) Agents() int { return (l.Nodes + l.NodesPerProcess - 1) / l.NodesPerProcess }
-
-// agentsBefore counts those on the machines before m.
+// agentsBefore counts the nodes' processes on the machines before m.
 func (l Layout) agentsBefore(m int) int {
-	return l.Agents() * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
+	processes := (l.Nodes + l.NodesPerProcess - 1) / l.NodesPerProcess
+	return processes * max(0, m-l.rootsOnly()) / (len(l.Machines) - l.rootsOnly())
 }
 
 // Slots returns the length of machine m's row.
@@ -107,7 +105,7 @@ func (l Layout) Slots(m int) int {
 	return 1 + l.Roots + l.Managers + l.agentsBefore(m+1) - l.agentsBefore(m)
 }
 
-// LabAddr returns where machine m's lab answers clock queries.
+// LabAddr returns where machine m's lab answers clock probes.
 func (l Layout) LabAddr(m int) netip.AddrPort { return l.slotAddr(m, 0) }
 
 // Addr returns where e listens. The nodes of a process share an address.

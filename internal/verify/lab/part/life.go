@@ -89,7 +89,7 @@ func (l *life) copyLedger(out, name string) error {
 	for i := range lines {
 		lines[i].TimeUS = l.shift(lines[i].TimeUS)
 	}
-	return errors.Join(err, record.WriteLog(l.target(out, name), lines))
+	return errors.Join(err, appendLines(l.target(out, name), lines))
 }
 
 // faults returns those that the lab made. They ended with it at the latest.
@@ -101,4 +101,15 @@ func (l *life) faults() ([]record.Fault, error) {
 		f.FromUS, f.ToUS = l.shift(max(f.FromUS, began)), l.shift(min(f.ToUS, last))
 	}
 	return faults, err
+}
+
+func appendLines[T any](path string, lines []T) error {
+	log, err := record.OpenLog[T](path)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(lines) && err == nil; i++ {
+		err = log.Append(lines[i])
+	}
+	return errors.Join(err, log.Close())
 }

@@ -126,7 +126,6 @@ func (m *merger) write() error {
 	if err := record.Create(m.out, m.scenario); err != nil {
 		return err
 	}
-	var requests []record.Request
 	var files errgroup.Group
 	files.SetLimit(runtime.GOMAXPROCS(0))
 	for _, l := range m.lives {
@@ -136,13 +135,10 @@ func (m *merger) write() error {
 		for _, name := range record.Glob(l.dir, record.LedgerDir+"/*.jsonl") {
 			files.Go(func() error { return l.copyLedger(m.out, name) })
 		}
-		own, unread := record.ReadLog[record.Request](filepath.Join(l.dir, record.RequestsFile)) // only the reference has any
-		requests, err = append(requests, own...), errors.Join(err, unread)
+		requests, unread := record.ReadLog[record.Request](filepath.Join(l.dir, record.RequestsFile)) // only the reference has any
+		err = errors.Join(err, unread, appendLines(filepath.Join(m.out, record.RequestsFile), requests))
 	}
-	err = errors.Join(err, files.Wait(),
-		record.WriteLog(filepath.Join(m.out, record.RequestsFile), requests),
-		record.WriteLog(filepath.Join(m.out, record.FaultsFile), faults))
-	if err != nil {
+	if err := errors.Join(err, files.Wait(), appendLines(filepath.Join(m.out, record.FaultsFile), faults)); err != nil {
 		return err
 	}
 	return record.WriteRun(m.out, m.run)

@@ -118,7 +118,6 @@ func TestMergeRefusesWhatItCannotTrust(t *testing.T) {
 		"places, 1 to 2":      outside("- {do: pause, machines: [3], begin: 1s}"),
 		"touch the run":       outside("- {do: pause, machines: [1], begin: 12.5, end: 13}"),
 		"field for not found": outside("- {do: pause, machines: [1], begin: 1s, for: 2s}"),
-		"a second document":   outside("- {do: pause, machines: [1], begin: 1s}\n---\n- {do: pause, machines: [2], begin: 1s}"),
 	} {
 		f := rebooted(t)
 		spoil(f)
@@ -126,9 +125,4 @@ func TestMergeRefusesWhatItCannotTrust(t *testing.T) {
 			t.Errorf("want an error with %q, got %v", says, err)
 		}
 	}
-}
-
-func appendLines[T any](path string, lines []T) error {
-	earlier, _ := record.ReadLog[T](path) // there may be none
-	return record.WriteLog(path, append(earlier, lines...))
 }

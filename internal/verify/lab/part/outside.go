@@ -1,8 +1,10 @@
 package part
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -51,11 +53,9 @@ func (m *merger) outside() ([]record.Fault, error) {
 		return nil, err
 	}
 	var items []outsideFault
-	document, err := text.YAML(data)
-	if document != nil {
-		err = document.Load(&items, yaml.WithKnownFields())
-	}
-	if err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&items); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	faults := make([]record.Fault, len(items))

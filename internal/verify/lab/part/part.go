@@ -22,7 +22,7 @@ const (
 	PulseFile = "pulse.jsonl"
 )
 
-// Beat is how often a lab shows that it lives, and queries the reference's clock.
+// Beat is how often a lab shows that it lives, and probes the reference's clock.
 const Beat = 100 * time.Millisecond
 
 // Info says whose part this is. It is written just before the processes start.
@@ -41,7 +41,7 @@ type Info struct {
 type Pulse struct {
 	At     clock.Time   `json:"at"`               // the lab was running
 	Sample *skew.Sample `json:"sample,omitempty"` // the reference answered it
-	Heard  uint64       `json:"heard,omitempty"`  // it is the reference, and this life queried it
+	Heard  uint64       `json:"heard,omitempty"`  // it is the reference, and this life probed it
 }
 
 // Find returns the parts in or under dir, by their directories.

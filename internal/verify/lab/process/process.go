@@ -49,7 +49,12 @@ func New(spec Spec, died func(error)) *Process {
 }
 
 // Kill returns once the process is dead. It stays so until the matching Revive.
-func (p *Process) Kill() { p.Quit(0) }
+func (p *Process) Kill() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kills++
+	p.end(0)
+}
 
 // Quit is Kill for a process that has output to finish: it gets SIGTERM first,
 // and up to grace to act on it.
@@ -57,23 +62,7 @@ func (p *Process) Quit(grace time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.kills++
-	r := p.run
-	if r == nil {
-		return
-	}
-	p.past = p.usage()
-	close(r.asked)
-	if grace > 0 {
-		r.signal(syscall.SIGTERM)
-		r.signal(syscall.SIGCONT)
-		select {
-		case <-r.ended:
-		case <-time.After(grace):
-		}
-	}
-	r.signal(syscall.SIGKILL)
-	<-r.ended
-	p.run = nil
+	p.end(grace)
 }
 
 // Revive lifts one kill.
@@ -136,6 +125,26 @@ func (p *Process) watch(r *run) {
 		p.died(fmt.Errorf("%s ended unasked (%v). The end of %s:\n%s",
 			p.spec.Name, r.cmd.ProcessState, p.spec.Log, tail(p.spec.Log)))
 	}
+}
+
+func (p *Process) end(grace time.Duration) {
+	r := p.run
+	if r == nil {
+		return
+	}
+	p.past = p.usage()
+	close(r.asked)
+	if grace > 0 {
+		r.signal(syscall.SIGTERM)
+		r.signal(syscall.SIGCONT)
+		select {
+		case <-r.ended:
+		case <-time.After(grace):
+		}
+	}
+	r.signal(syscall.SIGKILL)
+	<-r.ended
+	p.run = nil
 }
 
 // signal can fail only for a process that has ended, which watch reports.

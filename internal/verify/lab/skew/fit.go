@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// window is the stretch from which the fastest query is taken.
+	// window is the stretch from which the fastest probe is taken.
 	window = 3 * time.Second
 
 	// Quartz clocks differ in rate by up to rateError, and that difference changes
@@ -27,7 +27,7 @@ func Best(samples []Sample) Sample {
 	return slices.MinFunc(samples, func(a, b Sample) int { return cmp.Compare(a.doubt(), b.doubt()) })
 }
 
-// Fit joins the fastest queries with straight lines, and bounds the map's error
+// Fit joins the fastest probes with straight lines, and bounds the map's error
 // for readings from first to last. There must be a sample.
 func Fit(samples []Sample, first, last clock.Time) (m Map, bound time.Duration) {
 	samples = slices.SortedFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.middle(), b.middle()) })
@@ -37,7 +37,7 @@ func Fit(samples []Sample, first, last clock.Time) (m Map, bound time.Duration) 
 		best := Best(rest[:n])
 		m, doubts, rest = append(m, best), append(doubts, best.doubt()), rest[n:]
 	}
-	// A window in which all queries were slow is better bridged than believed.
+	// A window in which all probes were slow is better bridged than believed.
 	slices.Sort(doubts)
 	m = slices.DeleteFunc(m, func(s Sample) bool { return s.doubt() > 2*doubts[(len(doubts)-1)/2] })
 
@@ -50,7 +50,7 @@ func Fit(samples []Sample, first, last clock.Time) (m Map, bound time.Duration) 
 	}
 	bound += doubt
 
-	// Every query is a check on those assumptions, which a clock that jumps fails.
+	// Every probe is a check on those assumptions, which a clock that jumps fails.
 	for _, s := range samples {
 		if miss := m.Reference(s.middle()).Sub(s.Reference).Abs(); miss-s.doubt() > bound {
 			bound = miss + s.doubt()

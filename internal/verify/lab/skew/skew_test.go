@@ -13,8 +13,8 @@ import (
 
 const second = clock.Time(time.Second)
 
-// queries samples a reference for 90 s over a lopsided, jittery path with a 20 s partition.
-func queries(random *rand.Rand, reference func(clock.Time) clock.Time) (samples []Sample) {
+// probes samples a reference for 90 s over a lopsided, jittery path with a 20 s partition.
+func probes(random *rand.Rand, reference func(clock.Time) clock.Time) (samples []Sample) {
 	for t := clock.Time(0); t < 90*second; t += second / 10 {
 		if t < 30*second || t > 50*second {
 			there := t + 700_000 + clock.Time(random.ExpFloat64()*3e6)
@@ -29,7 +29,7 @@ func TestFitIsWithinItsBound(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		rate := (random.Float64() - 0.5) * 200e-6
 		reference := func(t clock.Time) clock.Time { return t + 3600*second + clock.Time(rate*float64(t)) }
-		m, bound := Fit(queries(random, reference), 0, 90*second)
+		m, bound := Fit(probes(random, reference), 0, 90*second)
 		if bound > 4*time.Millisecond {
 			t.Fatalf("seed %d: a bound of %v is of little use", seed, bound)
 		}
@@ -42,7 +42,7 @@ func TestFitIsWithinItsBound(t *testing.T) {
 }
 
 func TestAJumpWidensTheBound(t *testing.T) {
-	samples := queries(rand.New(rand.NewPCG(1, 0)), func(t clock.Time) clock.Time { return t + t/(61*second)*second })
+	samples := probes(rand.New(rand.NewPCG(1, 0)), func(t clock.Time) clock.Time { return t + t/(61*second)*second })
 	if _, bound := Fit(samples, 0, 90*second); bound < 400*time.Millisecond {
 		t.Errorf("a jump of 1 s left a bound of %v", bound)
 	}
@@ -65,14 +65,14 @@ func TestOnlyTheSameRunIsAnswered(t *testing.T) {
 	go reference.Serve(42, func(life uint64, _ clock.Time) { heard <- life })
 
 	stranger, _ := link(t, "guess", 1, 1)
-	stranger.Query(addr)
+	stranger.Probe(addr)
 	other, _ := link(t, "secret", 2, 2)
-	other.Query(addr)
+	other.Probe(addr)
 	if err := other.Collect(func(Sample, clock.Time) {}); !errors.Is(err, ErrOtherRun) {
 		t.Errorf("another run got %v", err)
 	}
 	friend, _ := link(t, "secret", 1, 3)
-	friend.Query(addr)
+	friend.Probe(addr)
 	err := friend.Collect(func(s Sample, zero clock.Time) {
 		if zero != 42 || s.Sent > s.Reference || s.Reference > s.Received {
 			t.Errorf("got %+v and time zero %d", s, zero)

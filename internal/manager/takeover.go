@@ -1,0 +1,130 @@
+package manager
+
+import (
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
+)
+
+// takeover accounts for the watts that a predecessor left with the nodes under one limit.
+type takeover struct {
+	// reserve holds what no node has claimed yet.
+	reserve  *ledger.Account
+	complete uint64 // the first renewal sent with none unclaimed
+	over     bool   // no node has anything from a predecessor that it has not claimed
+	// fitted is set once all that nodes may be set to has been within highest. Before
+	// that, renewing one node could prolong watts that another still holds. It does not wait
+	// for cuts to settle, as on a slow device every lease would run out first.
+	fitted bool
+	// highest is the highest offer of this tenure. It obeys every lowering from before the
+	// takeover, and no grant of a predecessor outlasts the 5 s of a later one. The newest
+	// offer would not do: one that keeps falling stays ahead of a slow device's cuts.
+	highest power.Watts
+}
+
+// predecessorsEnd returns the time by which every grant of a predecessor has run out.
+func (e *enclave) predecessorsEnd() clock.Time { return e.began.Add(lease.Stretch(lease.RootTerm)) }
+
+// shrink records that at most w is left unclaimed.
+func (t *takeover) shrink(w power.Watts) { t.reserve.Ack(0, max(w, 0)) }
+
+// allFitted reports whether the takeovers of all these limits have fitted.
+func allFitted(limits []*limit) bool {
+	return !slices.ContainsFunc(limits, func(l *limit) bool { return !l.takeover.fitted })
+}
+
+func (e *enclave) advanceTakeovers(now clock.Time) {
+	for _, l := range e.limits {
+		t := &l.takeover
+		t.shrink(e.whole().takeover.reserve.Held()) // a part's nodes are among the enclave's
+		if !t.fitted && !l.ledger.Fits() {
+			e.dropEndedClaims(now, l.members)
+		}
+		t.fitted = t.fitted || l.ledger.Held()-settling(l.members) <= t.highest
+		if t.over || t.complete != 0 {
+			continue
+		}
+		if e.wired() && !slices.ContainsFunc(l.members, (*member).unclaimed) {
+			t.complete, e.urgent = e.manager.renewals+1, true
+		}
+	}
+}
+
+// unclaimed reports whether the node may have watts from a predecessor that it has not told of.
+func (n *member) unclaimed() bool { return n.inherited && n.run == 0 }
+
+func (n *member) claim(now clock.Time, r *wire.Report) {
+	// Its range may have been narrowed since its last grant, so that alone is no limit.
+	holding := min(r.Holding, max(n.Range.Span(), n.enclave.whole().takeover.reserve.Held()))
+	// Only the setting in the device may be renewed, not a higher one that is settling. That
+	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
+	n.sent.headroom = min(r.Landed, holding)
+	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
+	for _, l := range n.limits {
+		if n.inherited {
+			l.takeover.shrink(l.takeover.reserve.Held() - holding)
+		}
+		if l.takeover.fitted && !l.ledger.Fits() {
+			n.account.Lower(0) // renewing it would be a raise, under a limit that may only lower
+		}
+	}
+	n.claimed, n.claimedAt, n.setting = r.Until, r.Clock, holding
+}
+
+// followClaim takes in the writes that have landed since the claim.
+func (n *member) followClaim(r *wire.Report) {
+	if r.Obeying && r.Landed < n.setting {
+		n.setting = r.Landed
+		n.wake()
+	}
+	// A predecessor's last write may bring a later deadline. A grant that is no higher
+	// prolongs nothing by taking it, and without it a cut might not be sent at all.
+	if n.account.Offer() <= r.Landed {
+		n.claimed = max(n.claimed, r.Until)
+	}
+}
+
+// dropEndedClaims makes a node whose lease has run out wait for room, like any raise. The root
+// may have freed those watts since. Renewed while a neighbour's cut settles, they would be drawn twice.
+func (e *enclave) dropEndedClaims(now clock.Time, members []*member) {
+	// A claim may have been long on its way, but it was not made before the takeover began.
+	sinceClaim := lease.Stretch(now.Sub(e.began))
+	for _, n := range members {
+		if n.run != 0 && n.claimedAt.Add(sinceClaim) >= n.claimed {
+			n.account.Lower(0)
+		}
+	}
+}
+
+// settling returns the watts that are held only because cuts which have landed have not settled.
+func settling(members []*member) (watts power.Watts) {
+	for _, n := range members {
+		watts += max(n.account.Held()-max(n.setting, n.account.Offer()), 0)
+	}
+	return watts
+}
+
+// confirmTakeovers ends a takeover only on the root's word that this manager was still
+// in charge afterwards: a restarted agent answers a deposed manager's call too.
+func (e *enclave) confirmTakeovers() {
+	if e.whole().takeover.over {
+		return
+	}
+	settle := e.slowestSettle()
+	if e.roster.version == 0 {
+		settle = datasheet.MaxSettle
+	}
+	for _, l := range e.limits {
+		t := &l.takeover
+		allClaimed := t.complete != 0 && e.confirmed.Number >= t.complete
+		if allClaimed || e.confirmed.Sent > e.predecessorsEnd().Add(lease.Aftermath(settle)) {
+			t.over = true
+			t.shrink(0)
+		}
+	}
+}

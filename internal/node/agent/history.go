@@ -1,0 +1,40 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+// history is the recent changes of some watts, oldest first. The first stands for all the time before it too.
+type history []change
+
+type change struct {
+	at    clock.Time
+	watts power.Watts
+}
+
+// note adds the present watts, and forgets what ended longer ago than keep.
+func (h *history) note(now clock.Time, watts power.Watts, keep time.Duration) {
+	if watts != (*h)[len(*h)-1].watts {
+		*h = append(*h, change{now, watts})
+	}
+	for len(*h) > 1 && (*h)[1].at < now.Add(-keep) {
+		*h = slices.Delete(*h, 0, 1)
+	}
+}
+
+// between returns the lowest and the highest watts between two times.
+func (h history) between(from, to clock.Time) (lowest, highest power.Watts) {
+	for i, c := range h {
+		switch {
+		case i == 0 || c.at < from:
+			lowest, highest = c.watts, c.watts
+		case c.at < to:
+			lowest, highest = min(lowest, c.watts), max(highest, c.watts)
+		}
+	}
+	return lowest, highest
+}

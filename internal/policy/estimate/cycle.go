@@ -1,0 +1,72 @@
+package estimate
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/wire"
+)
+
+// cycle times the probes of all like devices in a machine by one clock, the root leader's. Probes at times
+// of their own would keep some watts unused at every moment. Made together, they leave the cap whole in between.
+type cycle struct {
+	period   time.Duration // probes start as it does
+	rest     time.Duration // its last part, in which no node has a margin
+	firstTry time.Duration // for which a probe tries less than a whole margin; 0 if there is no time for that
+	deadline time.Duration // the longest that a node may go with no free reading and no probe
+	none     bool          // the device is so slow that a probe would last from one cycle to the next
+
+	ahead  time.Duration // the leader's clock, less the device's
+	scarce bool          // as in wire.Grant
+	number time.Duration // of the cycle that the last reading was in
+}
+
+func newCycle(t datasheet.Timing) cycle {
+	// After the deadline a probe must show the rise, a second try must measure it, and the excess must be given
+	// back. The promise of reuse allows for one of each of the device's delays. A reading comes up to a sample late.
+	deadline := riseServed - 3*handOver(t) - t.Window - 2*t.Sample + t.Write + t.Settle
+	untilFree := handOver(t) + t.Window // from a probe's start, at the soonest
+	spare := deadline + untilFree - (roundTrip(t)+handOver(t))*6/5
+	c := cycle{none: spare < 0 && t.Settle >= slowSettle}
+	if spare >= 3*roundTrip(t) {
+		c.firstTry = roundTrip(t)
+	}
+	c.deadline = max(deadline-c.firstTry, shortestProbeGap)
+	// The period is a little short, so that a probe of one cycle does not reach its deadline before the next.
+	c.period = (c.deadline + untilFree) * 19 / 20
+	if rest := handOver(t) + t.Sample + 6*wire.RootTick; rest < c.period/2 && !c.none {
+		c.rest = rest
+	}
+	return c
+}
+
+// begins reports whether a new cycle has begun since it was last called.
+func (c *cycle) begins(now clock.Time) bool {
+	before := c.number
+	c.number = (now.Sub(0) + c.ahead) / c.period
+	return c.number != before && !c.none
+}
+
+func (c *cycle) resting(now clock.Time) bool {
+	return (now.Sub(0)+c.ahead)%c.period >= c.period-c.rest
+}
+
+// yields reports whether the node should now ask for no more than it is sure to use. Even a steady node leaves
+// a few watts unused. Where they are scarce, those of thousands could otherwise keep a small job at its floor for good.
+func (g *Gauge) yields(r reading) bool {
+	p := &g.phases
+	if !g.cycle.scarce || !g.cycle.resting(r.at) {
+		return false
+	}
+	steady := p.level.measured && !p.dipping && !p.remembered
+	// A probe goes on. With slow writes it would otherwise be cut short in every cycle, and never show a rise.
+	return steady && !p.level.probe.on && r.setting >= p.level.mean-p.step()
+}
+
+func (g *Gauge) surelyUsed(r reading, tracking bool) float64 {
+	if tracking {
+		return min(r.watts, r.setting)
+	}
+	return g.lowestDemand()*(1-min(g.sheet.Error/3, mostYielded)) - 1
+}

@@ -1,0 +1,72 @@
+package estimate
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// clearOfNoise returns the lowest setting under which every reading is free, unless the level has risen.
+func (g *Gauge) clearOfNoise() float64 {
+	l := g.phases.level
+	doubt := g.sheet.Error * l.mean / math.Sqrt(float64(1+l.age/g.sheet.Sample)) // of the level itself
+	return halfFree(l.mean, g.sheet.Sensor) + doubt + g.phases.amplitude()
+}
+
+// wander returns how far a dip's level may move before that is taken for its end. The
+// deeper the dip and the slower the device, the more such a mistake costs.
+func (g *Gauge) wander() float64 {
+	if !g.phases.dipping || !g.marginsMayLast() || g.phases.level.watched > longestWander {
+		return 0
+	}
+	return wanderPerSecond * g.phases.depth() * roundTrip(g.sheet.Timing).Seconds()
+}
+
+// margin returns what to ask for above the level. It is more than clears the noise, since a
+// share may fall a little short of a want.
+func (g *Gauge) margin() float64 {
+	return g.clearOfNoise() - g.phases.level.mean + spareMargin*g.phases.amplitude() + g.wander()
+}
+
+// marginsMayLast reports whether the promise of reuse leaves room for wide and lasting margins. It allows
+// more on a slow device, but not the margins that a poor sensor needs.
+func (g *Gauge) marginsMayLast() bool {
+	return g.sheet.Settle >= slowSettle && g.sheet.Error < usualNoise/2
+}
+
+// needsMargin reports whether the node should have a margin now, and not only try one in a probe.
+func (g *Gauge) needsMargin(r reading, tracking bool) bool {
+	if tracking {
+		return r.pinned || g.worthWatching(r.at, g.sheet.Sample)
+	}
+	longest := longestWatch
+	if !g.phases.dipping {
+		longest /= 2
+	}
+	if g.marginsMayLast() {
+		longest *= 2
+	}
+	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)
+	watched := g.phases.level.watched
+	pauses := g.cycle.resting(r.at) && watched > usualDip // a short dip's end is too likely to be missed
+	mayWatch := watched < longest && !pauses
+	return g.phases.remembered || mayWatch && g.worthWatching(r.at, hidden)
+}
+
+// worthWatching reports whether a margin would pay, if without one a rise would be seen
+// that much later.
+func (g *Gauge) worthWatching(now clock.Time, delay time.Duration) bool {
+	p := &g.phases
+	pays := func(riseTo float64, wait time.Duration) bool {
+		return (riseTo-p.level.mean)*delay.Seconds() > g.margin()*wait.Seconds()
+	}
+	age := now.Sub(p.fell)
+	mayEnd := p.dipping && age >= p.dips.mean*2/3-p.dips.scatter-3*g.sheet.Sample
+	if mayEnd && pays(p.high.mean, max(cmp.Or(p.dips.mean, usualDip), age)) {
+		return true
+	}
+	idle := p.level.mean < float64(g.sheet.Min)+idlePart*float64(g.sheet.Span())
+	return (p.dipping || idle) && pays(float64(g.sheet.Max), usualPhase)
+}

@@ -1,0 +1,51 @@
+package root
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+)
+
+// voteLasts is how long a manager's vote counts. It outlasts a few lost heartbeats; longer would keep a leader that has been cut off.
+const voteLasts = 200 * time.Millisecond
+
+// favour counts the managers that have found no root clearly quicker to reach than this one.
+// The replicas compare their counts, and a leader hands over to a follower that has far more.
+type favour struct {
+	votes   map[uint32]vote // by manager, so that a dead run's late heartbeats do not count it twice
+	total   int
+	counted clock.Time
+}
+
+// vote is what a manager said in its newest heartbeat.
+type vote struct {
+	run, beat uint64
+	favoured  bool
+	at        clock.Time
+}
+
+func (f *favour) hear(now clock.Time, h *wire.Hello) {
+	if f.votes == nil {
+		f.votes = map[uint32]vote{}
+	}
+	if last := f.votes[h.Manager]; last.run != h.Run || last.beat < h.Number {
+		f.votes[h.Manager] = vote{h.Run, h.Number, h.Favoured, now}
+	}
+}
+
+func (f *favour) count(now clock.Time) int {
+	if now.Sub(f.counted) < reviewGap {
+		return f.total
+	}
+	f.counted, f.total = now, 0
+	for id, v := range f.votes {
+		switch age := now.Sub(v.at); {
+		case age > unlistedAfter:
+			delete(f.votes, id)
+		case age <= voteLasts && v.favoured:
+			f.total++
+		}
+	}
+	return f.total
+}

@@ -1,0 +1,97 @@
+package root
+
+import (
+	"cmp"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root/state"
+)
+
+// Each of these is as short as the agent's timings allow, since a `node off` waits for it.
+const (
+	// heardFor is how long an announcement shows that a machine runs. An agent with no grants sends one every 4 s.
+	heardFor = 5 * time.Second
+	// firstAnnouncement covers the 6 s that an agent takes from its last grant to the first of those.
+	firstAnnouncement = 7 * time.Second
+	// afterRecovery allows for the old epoch's grants too, and for two more announcements:
+	// a backup may lack the address at which a machine could be probed.
+	afterRecovery = 20 * time.Second
+)
+
+// hearing records which agents have announced themselves to this root. Followers listen too,
+// so that an election does not begin the wait for a `node off` anew.
+type hearing struct {
+	listeningClock // advanced by each of the root's steps
+
+	// Who was heard, in two generations so that old names are dropped in one step.
+	current, previous map[speaker]sighting
+	rotated           clock.Time
+
+	released    map[string]clock.Time // when running nodes left their enclaves, and so had their last grants
+	lastRelease clock.Time
+}
+
+// speaker is a node's own machine, or all the strays under its name together.
+type speaker struct {
+	node  string
+	stray bool
+}
+
+type sighting struct {
+	at clock.Time
+	id uint64
+}
+
+func (h *hearing) step(now clock.Time) {
+	h.advanced = cmp.Or(h.advanced, now)
+	h.advance(now)
+	if h.since(h.lastRelease) >= firstAnnouncement {
+		h.released = nil
+	}
+}
+
+func (h *hearing) note(who speaker, id uint64) {
+	if h.current == nil || h.since(h.rotated) > heardFor {
+		h.previous, h.current, h.rotated = h.current, map[speaker]sighting{}, h.time
+	}
+	h.current[who] = sighting{h.time, id}
+}
+
+// recently returns the ID of the machine that was last heard, if that was within heardFor.
+func (h *hearing) recently(who speaker) (id uint64, heard bool) {
+	last, heard := h.current[who]
+	if !heard {
+		last, heard = h.previous[who]
+	}
+	return last.id, heard && h.since(last.at) < heardFor
+}
+
+// noteReleases takes the steps of an entry. Only that of a release has Answering set.
+func (h *hearing) noteReleases(steps []state.Progress) {
+	for _, p := range steps {
+		if !p.Step.Answering {
+			continue
+		}
+		if h.released == nil {
+			h.released = map[string]clock.Time{}
+		}
+		h.released[p.Step.Node], h.lastRelease = h.time, h.time
+	}
+}
+
+// justReleased reports whether a node's agent ran as it left its enclave, and may not have
+// announced itself yet. Neither a manager nor the leader hears it in between.
+func (h *hearing) justReleased(node string) bool {
+	at, released := h.released[node]
+	return released && h.since(at) < firstAnnouncement
+}
+
+// longEnough reports whether each running agent with no manager has announced itself to this root. After a
+// recovery, one that the old epoch's manager still serves is heard by nobody, and its floor would be freed.
+func (h *hearing) longEnough(recovering bool) bool {
+	if recovering {
+		return h.since(0) >= afterRecovery
+	}
+	return h.since(0) >= firstAnnouncement
+}

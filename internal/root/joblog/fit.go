@@ -1,0 +1,170 @@
+package joblog
+
+import (
+	"math"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// A tally runs from when its node heard of the job's start to when it heard of the end, on the node's own
+// clock. This file moves it onto the root's clock, and then onto the time between the job's two notices.
+
+const (
+	// maxDrift is a little more than a node's clock may gain or lose.
+	maxDrift = 0.055
+	// jitter is by how much the ways of two tallies to a root differ when nothing is wrong.
+	jitter = 20
+	// together is how far apart two notices, or two roots' clocks, may be and still mean the same instant.
+	together = 200
+	// firstHeard is the age by which a root usually first hears a tally. Over so short a time, a wrong pace costs little.
+	firstHeard = 2000
+
+	never = math.MaxInt64
+)
+
+// heardTally is the newest word of one tally.
+type heardTally struct {
+	_     struct{} `cbor:",toarray"`
+	Tally wire.Tally
+	At    int64
+
+	Opening, Closing sighting // those nearest to each end that were not held up
+	Free             int64    // from when no other tally counts the node's energy; never, if one may until this opened
+}
+
+// sighting ties a node's clock to the root's: at a time, its tally had an age.
+type sighting struct {
+	_       struct{} `cbor:",toarray"`
+	At, Age int64
+}
+
+// heldUp reports whether it took longer on its way than another did, by more than any drift explains.
+func (s sighting) heldUp(other sighting) bool {
+	later := (s.At - s.Age) - (other.At - other.Age)
+	return float64(later) > maxDrift*math.Abs(float64(s.Age-other.Age))+jitter
+}
+
+func (h *heardTally) span() int64 { return int64(h.Tally.Millis + h.Tally.Missed) }
+
+// sight is called once h has the newest tally.
+func (h *heardTally) sight(s sighting) {
+	if h.Opening.At == 0 {
+		h.Opening, h.Closing = s, s
+	}
+	if h.Opening.heldUp(s) {
+		h.Opening = s
+	}
+	nearer := h.Closing.Age < h.span() && !s.heldUp(h.Closing)
+	if nearer || h.Closing.heldUp(s) {
+		h.Closing = s
+	}
+}
+
+// period returns when the tally opened and how far it goes, on the root's clock.
+func (h *heardTally) period() (from, until int64) {
+	first, last, span := h.Opening, h.Closing, float64(h.span())
+	pace := 1.0 // the root's milliseconds in one of the node's
+	passed, aged := float64(last.At-first.At), float64(last.Age-first.Age)
+	if aged > 0 && math.Abs(passed-aged) > jitter {
+		pace = withinDrift(passed, aged) / aged
+	}
+	opened := float64(first.At) - pace*float64(first.Age)
+	closed := float64(last.At) - pace*(float64(last.Age)-span)
+	return int64(opened), int64(opened) + int64(withinDrift(closed-opened, span))
+}
+
+// unsure returns by how much period may date the opening too late. A delay of the first sighting looks like a
+// fast clock, and the error grows when that pace is carried back for longer than it was measured.
+func (h *heardTally) unsure(from int64) int64 {
+	first := h.Opening
+	if first.Age <= max(h.Closing.Age-first.Age, firstHeard) {
+		return 0
+	}
+	return max(from-(first.At-first.Age), 0)
+}
+
+// withinDrift returns the length nearest to one that a node's clock could have counted as another.
+func withinDrift(length, counted float64) float64 {
+	return min(max(length, counted*(1-maxDrift)), counted*(1+maxDrift))
+}
+
+// energy is what one node drew in some time.
+type energy struct {
+	millis int64
+	joules float64
+}
+
+func (e *energy) add(other energy) { e.millis, e.joules = e.millis+other.millis, e.joules+other.joules }
+
+func (e *energy) remove(other energy) {
+	e.millis, e.joules = max(e.millis-other.millis, 0), max(e.joules-other.joules, 0)
+}
+
+// atMean returns what the same mean draw comes to in another time.
+func (e energy) atMean(millis int64) energy {
+	if e.millis == 0 {
+		return energy{}
+	}
+	return energy{millis, e.joules * float64(millis) / float64(e.millis)}
+}
+
+// last returns the energy of the last milliseconds of a node's recent draw, as far as that goes back.
+func last(recent *wire.Recent, millis int64, pace float64) (e energy) {
+	for _, s := range recent {
+		part := min(int64(math.Round(pace*float64(s.Millis))), max(millis-e.millis, 0))
+		e.add(energy{part, float64(part) * float64(s.Watts) / 1000})
+	}
+	return e
+}
+
+// fit returns what a tally has measured between the job's two notices.
+func (r *run) fit(h *heardTally) energy {
+	t := &h.Tally
+	from, until := h.period()
+	// This much is left as a gap, since the node's draw in it may be another job's.
+	unsure := h.unsure(from)
+	shift := max(-r.clockError(), r.Started-from) // no node hears of a start before its notice
+	from, until = from+shift, until+shift
+	pace := float64(until-from) / float64(max(h.span(), 1))
+	missed := int64(pace * float64(t.Missed))
+	e := energy{until - from - missed, pace * float64(t.Joules)}
+
+	edges := t.Edges
+	if edges == nil {
+		edges = new(wire.Edges)
+	}
+	past := until - r.Ended
+	switch {
+	case r.Ended == 0, r.EndGuessed, past > linger: // for the last, a leader's clock was wrong
+	case past > 0:
+		known := last(&edges.Closing, past, pace)
+		e.remove(known)
+		e.remove(e.atMean(max(past-known.millis-missed, 0)))
+	case past > -together:
+		e.add(e.atMean(-past))
+	}
+	if h.Free != never {
+		e.add(last(&edges.Opening, from-unsure-h.Free, pace))
+	}
+	return e
+}
+
+// clockError returns how far this root's clock is ahead of the one that dated the job's start, if no delay of the notice explains that.
+func (r *run) clockError() int64 {
+	ahead := r.Opened - r.Started
+	if ahead >= 0 && ahead <= linger {
+		return 0
+	}
+	return ahead
+}
+
+// freeFrom returns a heardTally's Free, given the run that its node counted for before.
+func (r *run) freeFrom(previous *run) int64 {
+	switch {
+	case previous.Ended == 0, previous == r:
+		return never
+	case previous.Ended <= r.Started+together:
+		return r.Started
+	}
+	return previous.Ended
+}

@@ -1,0 +1,9 @@
+package rootd
+
+import "wattlease/internal/config/cluster"
+
+// CheckFile returns why the roots would refuse to create a cluster from a file, or nil.
+func CheckFile(file *cluster.Config) error {
+	g := Config{Cluster: file}.genesis()
+	return g.Check()
+}

@@ -1,0 +1,200 @@
+package root
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+const (
+	// sampleSize is how many unserved nodes a survey pings, and how many others. More would
+	// weigh the managers more exactly, and send more just when the cluster is in trouble.
+	sampleSize = 6
+	// A manager misses a node only if another has had proofAnswers from it meanwhile. With fewer,
+	// a node that loses most of its datagrams, or is back from a cut, would often move its enclave.
+	proofAnswers = 10
+	// A survey ends when the enclave's manager has had lastTries, beyond its lag, since the last answer
+	// that counted. A longer wait is fairer to a lossy link, and delays every move.
+	lastTries = 100 * time.Millisecond
+)
+
+// survey has an enclave's manager and a few rivals ping the same nodes, until all reach
+// them, a difference is proved, or the answers stop.
+type survey struct {
+	number   uint64
+	sample   []sampled  // at most 64, so that a set of them is one uint64
+	entrants []*entrant // the enclave's own manager first
+	asked    clock.Time
+	answered clock.Time // when the last answer that counted came, on the managers' clock
+}
+
+type sampled struct {
+	wire.Target
+	weight int // how many nodes it stands for
+}
+
+// entrant is a manager that takes part in a survey.
+type entrant struct {
+	*manager
+	answers         [64]uint8 // from each node of the sample, up to proofAnswers
+	reached, proved uint64    // a bit for each that has answered once, and proofAnswers times
+}
+
+// unreached are some nodes that one manager missed and another reached.
+type unreached struct {
+	enclave string
+	nodes   []sampled
+	checked clock.Time
+}
+
+func (u *unreached) names() (names []string) {
+	if u == nil {
+		return nil
+	}
+	for _, n := range u.nodes {
+		names = append(names, n.Node)
+	}
+	return names
+}
+
+func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
+	if len(rivals) == 0 {
+		return
+	}
+	l := e.leader
+	l.surveys++
+	s := &survey{number: l.surveys, answered: l.managers.time}
+	unserved := e.unserved()
+	s.addSample(e.unservedNodes(), unserved)
+	for _, m := range slices.Insert(slices.Clone(rivals), 0, from) {
+		s.entrants = append(s.entrants, &entrant{manager: m})
+		if m.unreached == nil || m.unreached.enclave != e.Name {
+			continue
+		}
+		for _, missed := range m.unreached.nodes {
+			s.add(l.state.Node(missed.Node), missed.weight)
+		}
+	}
+	s.addSample(e.Members, len(e.Members)-unserved)
+	for i, n := range s.sample {
+		s.sample[i].Serial = l.state.KeySerial(n.Node)
+	}
+	e.tenure.survey = s
+}
+
+// addSample adds some of the nodes, evenly spaced and not the same each time, to stand for that many.
+func (s *survey) addSample(nodes []*state.Node, standFor int) {
+	count := min(len(nodes), sampleSize)
+	for i := range count {
+		s.add(nodes[(i*len(nodes)/count+int(s.number))%len(nodes)], max(standFor/count, 1))
+	}
+}
+
+func (s *survey) add(n *state.Node, weight int) {
+	if n != nil && n.Addr.IsValid() && s.place(n.Name) < 0 {
+		s.sample = append(s.sample, sampled{wire.Target{Node: n.Name, Addr: n.Addr}, weight})
+	}
+}
+
+// place returns a node's place in the sample, or -1.
+func (s *survey) place(node string) int {
+	return slices.IndexFunc(s.sample, func(n sampled) bool { return n.Node == node })
+}
+
+// undecided returns the nodes that some entrant has yet to reach.
+func (s *survey) undecided() (bits uint64) {
+	for _, m := range s.entrants {
+		bits |= ^m.reached
+	}
+	return bits & (1<<len(s.sample) - 1)
+}
+
+func (s *survey) nodes(bits uint64) (nodes []sampled) {
+	for i, n := range s.sample {
+		if bits&(1<<i) != 0 {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// weigh returns how many of the enclave's nodes some of the sample stand for.
+func (s *survey) weigh(bits uint64) (total int) {
+	for _, n := range s.nodes(bits) {
+		total += n.weight
+	}
+	return total
+}
+
+func (s *survey) entrant(session wire.Session) *entrant {
+	if i := slices.IndexFunc(s.entrants, func(m *entrant) bool { return m.Session == session }); i >= 0 {
+		return s.entrants[i]
+	}
+	return nil
+}
+
+// ask has each entrant ping the undecided nodes, unless it has proved that it reaches them.
+// It spreads the pings that a proof needs over one round trip.
+func (s *survey) ask(now clock.Time, out wire.Outbox) {
+	if now.Sub(s.asked) < s.entrants[0].lag/proofAnswers {
+		return
+	}
+	s.asked = now
+	for _, m := range s.entrants {
+		var targets []wire.Target
+		for _, n := range s.nodes(s.undecided() &^ m.proved) {
+			targets = append(targets, n.Target)
+		}
+		for _, page := range wire.Pages(targets) {
+			if len(page) > 0 {
+				out.Send(m.addr, &wire.Survey{Session: m.Session, Number: s.number, Targets: page})
+			}
+		}
+	}
+}
+
+func (l *leader) receiveReached(r *wire.Reached) {
+	i := slices.IndexFunc(l.enclaves, func(e *enclave) bool { return e.tenure.survey != nil && e.tenure.survey.number == r.Survey })
+	if i < 0 || r.Serial != l.state.KeySerial(r.Node) {
+		return
+	}
+	s := l.enclaves[i].tenure.survey
+	m, place := s.entrant(r.Session), s.place(r.Node)
+	if m == nil || place < 0 || m.answers[place] == proofAnswers {
+		return
+	}
+	m.answers[place]++
+	m.reached |= 1 << place
+	if m.answers[place] == proofAnswers {
+		m.proved |= 1 << place
+	}
+	s.answered = l.managers.time
+}
+
+// over reports whether all reach the whole sample, or the answers have stopped.
+func (s *survey) over() bool {
+	own := s.entrants[0]
+	// The way through a node is twice as long as the way to the manager.
+	return s.undecided() == 0 || own.heard.Sub(s.answered) > lastTries+2*own.lag
+}
+
+// noteUnreached records, for each entrant, the nodes that only others reached.
+func (s *survey) noteUnreached(enclave string) {
+	var reached, proved uint64
+	for _, m := range s.entrants {
+		reached, proved = reached|m.reached, proved|m.proved
+	}
+	for _, m := range s.entrants {
+		missed := s.nodes(proved &^ m.reached)
+		retried := m.unreached != nil && m.unreached.enclave == enclave
+		switch {
+		case len(missed) > 0 && !m.slow: // a slow manager may only have been late
+			m.unreached = &unreached{enclave, missed[:min(len(missed), sampleSize)], s.answered}
+		case retried && m.reached == reached:
+			m.unreached = nil
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+)
+
+// A node is owed what its ideal has been above its bound for longer than any controller needs
+// to notice and to act: reactionTime, and its device's four delays.
+const (
+	reactionTime = time.Second
+	owedPeriod   = 100 * time.Millisecond
+)
+
+// owedPerPart is how many samples one goroutine takes. It first replays up to 55 earlier ones.
+const owedPerPart = 200
+
+// owedSamples is what nodes were owed, in watts, every owedPeriod from time zero.
+type owedSamples struct {
+	share []float64 // the sum, as a share of the cap
+	jobs  []owedToJob
+}
+
+type owedToJob struct {
+	first int // the number of its first sample
+	watts []float32
+}
+
+// lookBack counts the earlier samples in which a node's lowest ideal is sought.
+func lookBack(d datasheet.Device) int {
+	return int((reactionTime + DeviceLag(d.Timing)) / owedPeriod)
+}
+
+// DeviceLag is how long a change of demand may take to be seen, and a cut to take effect.
+func DeviceLag(t datasheet.Timing) time.Duration { return t.Write + t.Settle + t.Sample + t.Window }
+
+func (w *sampler) sampleOwed() *owedSamples {
+	out := &owedSamples{share: make([]float64, w.samplesBefore(w.end, owedPeriod))}
+	for _, job := range w.Scenario.Jobs {
+		first := w.samplesBefore(w.instant(job.Start), owedPeriod)
+		out.jobs = append(out.jobs, owedToJob{first, make([]float32, w.samplesBefore(w.instant(job.End), owedPeriod)-first)})
+	}
+	backs := make([]int, len(w.sheets))
+	for i, sheet := range w.sheets {
+		backs[i] = lookBack(sheet.Device)
+	}
+	parallel((len(out.share)+owedPerPart-1)/owedPerPart, func(part int) {
+		w.sampleOwedPart(part*owedPerPart, min((part+1)*owedPerPart, len(out.share)), backs, out)
+	})
+	return out
+}
+
+// sampleOwedPart fills in the samples from first up to end. backs is each node's lookBack.
+func (w *sampler) sampleOwedPart(first, end int, backs []int, out *owedSamples) {
+	r, longest := w.replay(), slices.Max(backs)
+	ideals := make([][]float32, longest+1) // of this sample, then of each earlier one
+	for i := range ideals {
+		ideals[i] = make([]float32, len(r.nodes))
+	}
+	for k := first - longest; k < end; k++ {
+		r.advance(w.sampleTime(k, owedPeriod))
+		oldest := ideals[longest]
+		copy(ideals[1:], ideals)
+		ideals[0] = oldest
+		for i := range r.nodes {
+			ideals[0][i] = float32(r.nodes[i].Ideal)
+		}
+		if k < first {
+			continue
+		}
+		sum := 0.0
+		for i := range r.nodes {
+			n := &r.nodes[i]
+			lowest, bound := ideals[0][i], float32(n.bound)
+			for back := 1; back <= backs[i] && lowest > bound; back++ {
+				lowest = min(lowest, ideals[back][i])
+			}
+			if lowest <= bound {
+				continue
+			}
+			sum += float64(lowest - bound)
+			if n.job >= 0 {
+				job := &out.jobs[n.job]
+				job.watts[k-job.first] += lowest - bound
+			}
+		}
+		out.share[k] = sum / float64(r.cap())
+	}
+}
