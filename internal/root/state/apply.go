@@ -10,6 +10,7 @@ type Command struct {
 	Update  *Update  `cbor:",omitempty"`
 
 	format1 bool // it was read from a log entry of that format
+	legacy  bool // it was read from a log entry of format 1 or 2
 }
 
 // Encode returns the command as it is stored in the log.
@@ -24,7 +25,10 @@ func DecodeCommand(data []byte) (Command, error) {
 	if err := decoder.Unmarshal(data, &c); err != nil {
 		return c, fmt.Errorf("log entry: %w", err)
 	}
-	c.format1 = c.Format == 0
+	if c.Format > Format {
+		return c, fmt.Errorf("the log entry has format %d, and this version reads formats 1 to %d", c.Format, Format)
+	}
+	c.format1, c.legacy = c.Format == 0, c.Format < 3
 	if c.Request != nil {
 		c.Request.format1 = c.format1
 	}
@@ -35,7 +39,13 @@ func DecodeCommand(data []byte) (Command, error) {
 }
 
 // Apply carries out the log entry at index. The result is a Request's.
+//
+// Roots replay their logs, so an entry must always do what it did when it was written: a stricter
+// rule would otherwise undo a saved change. Each entry is therefore applied by the rules of its own
+// format. A change of the rules needs a new Format, and a branch that keeps the old ones for older entries.
 func (s *State) Apply(index uint64, c Command) Result {
+	s.legacy = c.legacy
+	defer func() { s.legacy = false }()
 	if c.Genesis != nil {
 		s.begin(index, c.Genesis)
 	}

@@ -14,8 +14,8 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// Format is the version of snapshots and log entries that this code writes. It also reads format 1.
-const Format = 2
+// Format is the version of snapshots and log entries that this code writes. It also reads formats 1 and 2.
+const Format = 3
 
 // image is a State as it is stored.
 type image struct {

@@ -15,7 +15,7 @@ import (
 
 // Format is the version of the layout in this file, and of the entries and
 // snapshots in it. Every later version must keep the "format" record as it is.
-const Format = 2
+const Format = 3
 
 var (
 	metaBucket = []byte("meta")
