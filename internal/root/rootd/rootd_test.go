@@ -147,8 +147,14 @@ func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
 	r.await("the roots to say so", func() bool { return strings.Contains(r.log.String(), "stopped half-way") })
 }
 
-// The first release speaks wattlease-root/1.
+// Each release applies the log by other rules, so roots of two releases must not replicate.
 func TestRootOfAnotherVersionIsNamed(t *testing.T) {
+	for _, protocol := range []string{"wattlease-root/1", "wattlease-root/2"} {
+		t.Run(protocol, func(t *testing.T) { callAsAnotherVersion(t, protocol) })
+	}
+}
+
+func callAsAnotherVersion(t *testing.T, protocol string) {
 	r := newRoots(t, 3, nil)
 	r.start(1)
 	file := r.configs[1].Cluster
@@ -157,7 +163,7 @@ func TestRootOfAnotherVersionIsNamed(t *testing.T) {
 	certificate, err := file.RootCertificate()
 	check(t, err)
 	conn, err := tls.Dial("tcp", file.Roots[0], &tls.Config{
-		RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/1"}, Certificates: []tls.Certificate{certificate},
+		RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{protocol}, Certificates: []tls.Certificate{certificate},
 	})
 	check(t, err)
 	defer conn.Close()

@@ -22,12 +22,9 @@ import (
 )
 
 const (
-	// protocol is the ALPN name that tells a root from an API client. Its number is
-	// the version of the messages.
-	protocol = "wattlease-root/2"
-
-	// earlierProtocol is answered only to learn which roots still speak it.
-	earlierProtocol = "wattlease-root/1"
+	// protocol is the ALPN name that tells a root from an API client. Its number is the version of the
+	// messages, and of the rules by which the log's entries are applied: roots with other rules would diverge.
+	protocol = "wattlease-root/3"
 
 	// A connection begins with a line that gives the caller's id and address. Then
 	// come frames: a message's length in four bytes, and the message.
@@ -38,6 +35,9 @@ const (
 
 	bypassFor = 30 * time.Second
 )
+
+// answered are the protocols in which a root takes calls. It answers the earlier ones only to learn which roots still speak them.
+var answered = []string{protocol, "wattlease-root/2", "wattlease-root/1"}
 
 // Config describes one root's links.
 type Config struct {
@@ -136,12 +136,12 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,
-		NextProtos: []string{protocol, earlierProtocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		NextProtos: answered, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
 	}
 	server.TLSConfig = &tls.Config{
 		Certificates: certificates, MinVersion: tls.VersionTLS12,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
-			if slices.Contains(hello.SupportedProtos, protocol) || slices.Contains(hello.SupportedProtos, earlierProtocol) {
+			if slices.ContainsFunc(answered, func(name string) bool { return slices.Contains(hello.SupportedProtos, name) }) {
 				config = mutual
 			}
 			return config, nil
@@ -157,7 +157,10 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 		err := l.receive(conn, receiver)
 		l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 	}
-	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocol: serveRoot, earlierProtocol: serveRoot}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
+	for _, name := range answered {
+		server.TLSNextProto[name] = serveRoot
+	}
 	return server.ServeTLS(limit.Connections(server, streamListener{listener}, passes), "", "")
 }
 
