@@ -321,7 +321,7 @@ func TestPortServesAPIAndOnlyRootsAsPeers(t *testing.T) {
 	check(t, err)
 	for _, certificate := range []tls.Certificate{{}, foreign} {
 		conn, err := tls.Dial("tcp", file.Roots[0], &tls.Config{
-			RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/2"},
+			RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{"wattlease-root/3"},
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil },
 		})
 		check(t, err)
