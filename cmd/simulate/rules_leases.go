@@ -20,7 +20,9 @@ var leaseRules = []rule{
 	{"a setting above the newest grant is not extended", "node/agent/writes.go", "w.landed.Cap <= w.granted.Cap &&", ""},
 	{"a write past its deadline is remembered for its floor", "node/agent/writes.go", "o.serial < newest.serial && o.Floor <= newest.Floor", "newest.serial > 0"},
 	{"a successor gives a later deadline only to a setting that is no higher", "manager/takeover.go", "n.account.Offer() <= r.Landed", "true"},
-	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure &&", ""},
+	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure() &&", ""},
+	{"an agent waits for a registered settle that is longer than its device's own", "node/agent/agent.go", "a.hardware.Slower(registered)", "a.hardware.Timing"},
+	{"a restarted agent learns the registered settle before it claims", "manager/member.go", "Fence: n.fence, Timing: n.Timing}", "Fence: n.fence}"},
 	{"a restarted agent's claim waits until its device has settled", "manager/member.go", "n.run == 0 && r.Unsure", "false"},
 	{"a takeover fits only by cuts that have landed", "manager/takeover.go", "r.Obeying &&", ""},
 

@@ -287,7 +287,7 @@ func (n *member) grant(now, until clock.Time) {
 		Node: n.Node, Serial: n.Serial, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Ramped: e.ramped(), Cause: n.cause(),
-		RootTicks: e.manager.rootTicks(now), Scarce: e.scarce,
+		RootTicks: e.manager.rootTicks(now), Scarce: e.scarce, Timing: n.Timing,
 	}
 	e.manager.out.Send(n.Addr, g)
 }
@@ -295,7 +295,7 @@ func (n *member) grant(now, until clock.Time) {
 func (n *member) call(now clock.Time) {
 	if n.Addr.IsValid() && (n.callGap == 0 || now.Sub(n.called) >= n.callGap+n.enclave.pace()) {
 		n.called, n.callGap = now, min(max(n.callGap*9/8, minCallGap), maxCallGap)
-		call := &wire.Call{Node: n.Node, Serial: n.Serial, Fence: n.fence}
+		call := &wire.Call{Node: n.Node, Serial: n.Serial, Fence: n.fence, Timing: n.Timing}
 		n.enclave.manager.out.Send(n.Addr, call)
 		if n.listed != n.Addr && n.listed.IsValid() { // the last report may have been a dead run's, come late
 			n.enclave.manager.out.Send(n.listed, call)

@@ -88,6 +88,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 		a.out.Send(from, a.announcement(false))
 	case *wire.Call:
 		if !m.Fence.Less(a.fence) {
+			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
 			a.answerCall(from, m.Fence)
 		}
 	case *wire.Ping:
@@ -99,6 +100,13 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.take(m)
 		}
 	}
+}
+
+// setTiming has the agent wait for the slower of its device's own timings and the registered ones. An
+// operator may know that a device takes longer than it says, and it is the agent that frees a cut's watts.
+func (a *Agent) setTiming(registered datasheet.Timing) {
+	timing := a.hardware.Slower(registered)
+	a.writes.timing, a.meter.sheet.Timing = timing, timing
 }
 
 // answerCall adopts the fence before it reports, so the report covers all that
@@ -114,6 +122,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 }
 
 func (a *Agent) take(g *wire.Grant) {
+	a.setTiming(g.Timing)
 	now := a.look()
 	if g.Until <= now {
 		return

@@ -71,7 +71,7 @@ func benchOf(d datasheet.Device) *bench {
 		hardware: datasheet.Hardware{ID: 1, Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: d}},
 	}
 	b.restart()
-	b.now = b.Agent.writes.sure
+	b.now = b.Agent.writes.sure()
 	b.call(5)
 	return b
 }

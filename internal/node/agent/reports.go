@@ -70,7 +70,7 @@ func (a *Agent) newsGap() time.Duration {
 // mayGiveBack reports whether the node has exactly what it wanted, now wants less, and may lower its own setting. The report
 // of its new want then frees the watts, with no cut to acknowledge. That takes a device which obeys at once.
 func (a *Agent) mayGiveBack(now clock.Time) bool {
-	w, instant := &a.writes, a.hardware.Write+a.hardware.Settle == 0
+	w, instant := &a.writes, a.writes.timing.Write+a.writes.timing.Settle == 0
 	if !instant || a.unanswered > 0 { // a node that gets no answers could not get the watts back
 		return false
 	}
@@ -113,7 +113,7 @@ func (a *Agent) fellUnderRamp(now clock.Time) bool {
 
 // lastTriesBegin returns when the lease in the device is about to end.
 func (a *Agent) lastTriesBegin() clock.Time {
-	return a.writes.landed.Until.Add(-lastTries - a.hardware.Write)
+	return a.writes.landed.Until.Add(-lastTries - a.writes.timing.Write)
 }
 
 // nextRenewal returns when the next report that asks for a grant is due.
@@ -125,7 +125,7 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 	if now < a.lossy && a.hasNews(a.grant.Want) {
 		return a.reported.Add(gap)
 	}
-	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal-min(a.hardware.Write, maxHeadStart)))
+	return max(a.reported.Add(gap), a.grant.Anchor.Add(lease.NodeRenewal-min(a.writes.timing.Write, maxHeadStart)))
 }
 
 func (a *Agent) send(now clock.Time, renew bool) {
@@ -134,7 +134,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
-		Obeying: w.obeying(now), Unsure: now < w.sure, Within: a.meter.within, Fell: a.fellUnderRamp(now),
+		Obeying: w.obeying(now), Unsure: now < w.sure(), Within: a.meter.within, Fell: a.fellUnderRamp(now),
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
 		a.report.Tallies = a.tallies.report(now)

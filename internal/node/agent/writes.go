@@ -24,9 +24,7 @@ const (
 type writes struct {
 	device device.Device
 	timing datasheet.Timing
-	// sure is when all that an earlier agent replaced has settled. Until then this one cannot
-	// say what the node holds, so it acknowledges nothing. It does ask for renewals.
-	sure clock.Time
+	began  clock.Time
 
 	landed device.Setting // as last read back
 	serial uint64         // of landed
@@ -53,10 +51,14 @@ type write struct {
 func newWrites(dev device.Device) writes {
 	w := writes{device: dev, timing: dev.Describe().Timing, behind: clock.Never}
 	w.landed, w.serial = dev.Read()
-	w.sure = dev.Now().Add(lease.Settling(w.timing.Settle))
+	w.began = dev.Now()
 	w.recent = []write{{Setting: w.landed, serial: w.serial, replaced: clock.Never}}
 	return w
 }
+
+// sure returns when all that an earlier agent replaced has settled. Until then this one cannot
+// say what the node holds, so it acknowledges nothing. It does ask for renewals.
+func (w *writes) sure() clock.Time { return w.began.Add(lease.Settling(w.timing.Settle)) }
 
 // take starts to put a grant into the device. Its anchor is the reading that it answers.
 func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
@@ -135,7 +137,7 @@ func (w *writes) readBack() (now clock.Time) {
 	})
 	// A grant is acknowledged only when it or a later one has landed, and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
-	if now >= w.sure && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
+	if now >= w.sure() && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
 		w.acked = w.recent[0].receipt
 	}
 	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
@@ -193,8 +195,8 @@ func (w *writes) highestFloor() power.Watts {
 
 // nextSettled returns when the oldest replaced setting will have settled.
 func (w *writes) nextSettled(now clock.Time) clock.Time {
-	if now < w.sure {
-		return w.sure
+	if now < w.sure() {
+		return w.sure()
 	}
 	if len(w.recent) == 0 || w.recent[0].replaced == clock.Never {
 		return clock.Never

@@ -47,6 +47,7 @@ func (m *Probe) fields(c *codec) { c.node(&m.Node, &m.Serial) }
 func (m *Call) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	c.fence(&m.Fence)
+	c.timing(&m.Timing)
 }
 
 func (m *Report) fields(c *codec) {
@@ -88,6 +89,7 @@ func (m *Grant) fields(c *codec) {
 	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
+	c.timing(&m.Timing)
 }
 
 func (s *Session) fields(c *codec) {

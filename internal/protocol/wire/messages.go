@@ -40,6 +40,7 @@ type Call struct {
 	Node   string
 	Serial uint64
 	Fence  lease.Fence
+	Timing datasheet.Timing // as in Grant
 }
 
 // Report is a node's state, sent to its manager.
@@ -102,6 +103,8 @@ type Grant struct {
 	Cause        Cause         // of any want that it does not meet
 	Scarce       bool          // a few throttled nodes pay for all that the others leave unused
 	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
+
+	Timing datasheet.Timing // the Member's, which counts where it is slower than the device's own
 }
 
 // RootTick is the unit of Grant.RootTicks.

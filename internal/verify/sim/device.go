@@ -35,7 +35,11 @@ func (n *node) Sense() device.Reading { return n.reading }
 
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
-	return datasheet.Hardware{ID: n.id, Sheet: n.sheet}
+	described := datasheet.Hardware{ID: n.id, Sheet: n.sheet}
+	if n.hidesSettle {
+		described.Settle = 0
+	}
+	return described
 }
 
 // Read implements device.Device.

@@ -35,6 +35,8 @@ type node struct {
 	extended   uint64         // the newest of those that reached the device
 	late       []model.Write  // that a flaw keeps from the device for now, oldest first
 	flaws      flaws
+
+	hidesSettle bool // its device describes itself as obeying at once, whatever its sheet says
 }
 
 // install gives the node its hardware, at that floor.
