@@ -57,6 +57,7 @@ func (e *enclave) accept(o wire.PartOffer) {
 	l := e.limit(o.Part)
 	l.offered, l.promised, l.counted = e.offers, max(o.Share, o.Headroom), o.Held
 	l.ledger.SetLimit(o.Headroom)
+	l.ledger.BarRaises(o.OverLimit)
 	l.takeover.highest = max(l.takeover.highest, o.Headroom)
 	l.pool.SetRoot(o.Shared, o.Level)
 }
@@ -82,6 +83,7 @@ func (e *enclave) rewire() {
 		if l.offered == 0 { // until the root has said more, its nodes keep what they have
 			l.promised = l.ledger.Held()
 			l.ledger.SetLimit(l.promised)
+			l.ledger.BarRaises(true)
 		}
 	}
 	e.dropEndedLimits()

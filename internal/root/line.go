@@ -117,6 +117,9 @@ func (n *line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 // next returns what an offer would say now, but for what is held and the level, which are no news.
 func (n *line) next() wire.PartOffer {
 	o := wire.PartOffer{Part: n.part, Headroom: min(n.account.Offer(), n.sendable()), Share: n.share, Held: n.sent.Held, Shared: n.shared, Level: n.sent.Level}
+	// A new circuit's offers are a guess, and may be above what their parts hold. One part
+	// would then rise while another had yet to fall, and pass a limit that the circuit was under.
+	o.OverLimit = n.part != wire.Whole && !n.budget.ledger.Fits()
 	if n.account.Offer() >= n.share {
 		o.Share = max(o.Headroom, min(n.sent.Share, n.share)) // the log is quick, so that wait is no news
 	}

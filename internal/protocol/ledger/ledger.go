@@ -27,6 +27,7 @@ type Ledger struct {
 	offered  power.Watts
 	held     power.Watts
 	accounts []*Account
+	barred   bool
 }
 
 // Account is one child's entry in one or more ledgers.
@@ -51,6 +52,9 @@ func (l *Ledger) Limit() power.Watts { return l.limit }
 
 // SetLimit records the parent's own newest offer. Call Fit before the next Send.
 func (l *Ledger) SetLimit(limit power.Watts) { l.limit = limit }
+
+// BarRaises says whether offers may only fall, however much room the limit leaves.
+func (l *Ledger) BarRaises(barred bool) { l.barred = barred }
 
 // Offered returns the sum of all offers.
 func (l *Ledger) Offered() power.Watts { return l.offered }
@@ -154,6 +158,9 @@ func (a *Account) Raise(w power.Watts) {
 // the first would get a fresh lease on watts that both then have past the 5 s of a lowering.
 func (a *Account) reach(w power.Watts) power.Watts {
 	for _, l := range a.ledgers {
+		if l.barred {
+			return a.offer
+		}
 		if !l.Fits() {
 			return a.offer
 		}

@@ -191,7 +191,7 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Headroom)
 	c.watts(&p.Share)
 	c.watts(&p.Held)
-	c.flags(&p.Shared)
+	c.flags(&p.Shared, &p.OverLimit)
 	c.level(&p.Level)
 }
 

@@ -266,6 +266,9 @@ type PartOffer struct {
 	Headroom, Share, Held power.Watts
 	Shared                bool        // the root divides the circuit by what its parts want
 	Level                 water.Level // of a shared circuit
+	// OverLimit says that the circuit's parts together may hold more than it has room for. No node
+	// in it may rise until they fit, even if this part is under its own offer.
+	OverLimit bool
 }
 
 // Revoke tells a manager that its tenure has ended.

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/root/state"
+)
+
+// A rack of n2 and n3 gains n1. Its new limit just fits what the three have, most of which is in e001.
+// By their ranges e001 must give watts to e002, and its cuts are lost.
+func TestACircuitThatGetsOtherNodesStaysUnderALimitThatItFits(t *testing.T) {
+	s := wiredScript(t, rack("n[2-3]", 2, 1000), 1900, 1900, 1900, 0)
+	s.wait(3 * time.Second)
+	settings := func() (sum int64) {
+		for _, n := range s.world.nodes[:3] {
+			sum += int64(n.limit())
+		}
+		return sum
+	}
+	wider := state.ListedCircuit{Name: "rack", Nodes: "n[1-3]", Limit: 3*lowest + 2900}
+	if settings() > int64(wider.Limit) {
+		t.Fatalf("the nodes have %d W before the import", settings())
+	}
+	s.lose(cutsTo(s.node(1)))
+	s.save(state.Request{Kind: state.ImportCircuits, Circuits: []state.ListedCircuit{wider}})
+	if s.await(5*time.Second, func() bool { return settings() > int64(wider.Limit) }) {
+		t.Errorf("the nodes have %d W under a limit of %v", settings(), wider.Limit)
+	}
+	s.finish()
+}
