@@ -34,7 +34,7 @@ type writes struct {
 	// granted is the newest grant under the agent's fence. Its Until is 0 if there is none.
 	granted device.Setting
 	acked   receipt
-	behind  clock.Time // since when the device has not had the newest grant; Never if it has
+	behind  clock.Time // since when the device has owed the oldest grant that it lacks; Never if it has the newest
 }
 
 // receipt names a grant. Its seq is 0 for none.
@@ -140,12 +140,22 @@ func (w *writes) readBack() (now clock.Time) {
 	if now >= w.sure() && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
 		w.acked = w.recent[0].receipt
 	}
+	w.noteLag(now)
+	return now
+}
+
+// noteLag keeps track of how late the device is. Under a stream of new grants a sound device
+// never has the newest, so each write that lands leaves it owing only those that were asked later.
+func (w *writes) noteLag(now clock.Time) {
 	if w.granted.Until <= now || sameWatts(w.landed, w.granted) {
 		w.behind = clock.Never
-	} else {
-		w.behind = min(w.behind, now)
+		return
 	}
-	return now
+	w.behind = min(w.behind, now)
+	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial && sameWatts(o.Setting, w.landed) })
+	if i >= 0 && i+1 < len(w.recent) && w.behind <= w.recent[i].asked {
+		w.behind = w.recent[i+1].asked
+	}
 }
 
 // extend gives the setting in force the newest grant's deadline, and reports whether
@@ -204,7 +214,7 @@ func (w *writes) nextSettled(now clock.Time) clock.Time {
 	return w.recent[0].replaced.Add(lease.Settling(w.timing.Settle))
 }
 
-// failing reports whether the device has long been without the newest grant.
+// failing reports whether the device has long owed a grant.
 func (w *writes) failing(now clock.Time) bool {
 	return w.behind < now.Add(-lease.Landing(w.timing)-stalled)
 }

@@ -172,3 +172,20 @@ func TestARaiseThatWasHeldUpDoesNotOccupyASlowDevice(t *testing.T) {
 		t.Fatalf("writes: %+v", b.writes[1:])
 	}
 }
+
+func TestADeviceThatIsAlwaysOneGrantBehindIsNotDeparting(t *testing.T) {
+	for lag, departs := range map[uint64]bool{1: false, 6: true} {
+		b := benchOf(settling)
+		b.reading.Draw, b.slow = 1200, true
+		named := false
+		for seq := uint64(1); seq < 20; seq++ {
+			b.grant(7, 5, seq, 1900-50*power.Watts(seq))
+			b.landed = seq - min(lag, seq)
+			b.wait(settling.Write)
+			named = named || b.last().Departing
+		}
+		if named != departs {
+			t.Errorf("each write lands after %v, and departing is %v", time.Duration(lag)*settling.Write, named)
+		}
+	}
+}
