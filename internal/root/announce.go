@@ -37,7 +37,8 @@ type source struct {
 
 func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
-	if r.state.HasEndedKey(&a) { // or its thief could keep `node off` from freeing the floors that it had claimed
+	if r.state.HasEndedKey(&a) {
+		r.overhear(outsider{a.Node, true})
 		return
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine

@@ -30,6 +30,8 @@ type hearing struct {
 
 	released    map[string]clock.Time // when running nodes left their enclaves, and so had their last grants
 	lastRelease clock.Time
+
+	overheard overhearing
 }
 
 // speaker is a node's own machine, or all the strays under its name together.
@@ -65,6 +67,13 @@ func (h *hearing) recently(who speaker) (id uint64, heard bool) {
 		last, heard = h.previous[who]
 	}
 	return last.id, heard && h.since(last.at) < heardFor
+}
+
+// noteRequest takes a request that has been applied.
+func (h *hearing) noteRequest(r *state.Request, result state.Result) {
+	if (r.Kind == state.RevokeKeys || r.Kind == state.RotateKey) && result.Refusal == nil {
+		h.overheard.keyEnded = h.time
+	}
 }
 
 // noteReleases takes the steps of an entry. Only that of a release has Answering set.

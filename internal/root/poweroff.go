@@ -12,7 +12,7 @@ import (
 )
 
 // `node off` frees floors, so the leader first makes sure that no agent runs on those machines. It has
-// three sources: managers' readings, for agents that have grants; announcements (hearing.go), for those that
+// three sources: managers' readings, for agents that have grants; announcements (hearing.go and overheard.go), for those that
 // have none; and probes (probes.go), in case those were lost. The request then enters the log with the names
 // that were heard, and the state refuses it if there are any.
 
@@ -129,6 +129,9 @@ func (l *leader) believesSilence(now clock.Time, c *offCheck) bool {
 	if !c.probing.allProbed() {
 		return false
 	}
+	if !c.request.Spare && slices.ContainsFunc(c.names, l.mayYetBeOverheard) {
+		return false
+	}
 	if !l.hearing.longEnough(l.state.Recovering) && slices.ContainsFunc(c.names, l.state.HasFloor) {
 		return false
 	}
@@ -167,7 +170,7 @@ func (l *leader) heardOf(c *offCheck) string {
 		_, announced := l.hearing.recently(speaker{name, false})
 		_, strayAnnounced := l.hearing.recently(speaker{name, true})
 		own, stray := announced || answering[name], strayAnnounced || l.hearing.justReleased(name)
-		if stray || own && !c.request.Spare {
+		if stray || own && !c.request.Spare || l.hearing.overheardUnder(name, c.request.Spare) {
 			heard = append(heard, name)
 		}
 	}

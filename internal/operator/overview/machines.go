@@ -75,7 +75,7 @@ var strayAdvice = []struct{ code, format string }{
 
 func strayCode(stray state.Stray) string {
 	switch {
-	case stray.Assumed && !stray.Heard:
+	case stray.Assumed && !stray.Heard && !stray.Overheard:
 		return "floors_assumed"
 	case stray.Cause == state.StrayTwin:
 		return "node_twins"

@@ -83,6 +83,9 @@ type Config struct {
 	// WatchNeighbours is for processes with many peers; see Loop.NeighbourLimit.
 	WatchNeighbours bool
 
+	// OtherVersion, if set, is told of each node's authentic message of another version.
+	OtherVersion func(node string, serial uint64)
+
 	// Commit, if set, is called after each turn and before any datagram leaves.
 	// An error ends the loop with nothing more sent.
 	Commit func() error

@@ -83,6 +83,9 @@ func (l *Loop) refuse(peer netip.AddrPort, cause error) {
 	if other, ok := errors.AsType[seal.VersionError](cause); ok {
 		l.counters.noteMismatch(Mismatch{other, peer, time.Now()})
 		l.drop("other version", peer, cause)
+		if other.Node != "" && l.config.OtherVersion != nil {
+			l.config.OtherVersion(other.Node, other.Serial)
+		}
 		return
 	}
 	l.drop(cause.Error(), peer, cause)

@@ -34,7 +34,7 @@ func TestAPeerOfAnotherVersionIsListedAndAStrangerIsNot(t *testing.T) {
 	if len(s.Mismatches) != 1 || s.Dropped["other version"] != 2 || s.Dropped["unknown version"] != 1 || s.Received != 1 {
 		t.Fatalf("%+v", s)
 	}
-	if m := s.Mismatches[0]; m.Peer != old.addr() || m.VersionError != (seal.VersionError{Sender: "node a", Version: 1}) {
+	if m := s.Mismatches[0]; m.Peer != old.addr() || m.VersionError != (seal.VersionError{Sender: "node a", Version: 1, Node: "a"}) {
 		t.Errorf("%+v", m)
 	}
 	upgraded := newPeer(t, loopback) // the same node, on another port

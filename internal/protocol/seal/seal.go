@@ -52,6 +52,17 @@ var (
 type VersionError struct {
 	Sender  string // such as "node n0001", "manager 3" or "a root"
 	Version uint8
+
+	Node   string // the sender, if it is a node
+	Serial uint64 // of that node's key
+}
+
+func versionError(route wire.Route, version uint8) VersionError {
+	e := VersionError{Sender: Sender(route), Version: version}
+	if route.From == wire.RoleNode {
+		e.Node, e.Serial = route.Node, route.Serial
+	}
+	return e
 }
 
 func (e VersionError) Error() string {
@@ -181,7 +192,7 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	route, c, err := s.verify(sealed)
 	switch {
 	case sealed[0] != version && err == nil:
-		return nil, VersionError{Sender(route), sealed[0]}
+		return nil, versionError(route, sealed[0])
 	case sealed[0] != version:
 		// Its sender is not named, or any stray datagram could make operators look for
 		// a machine that was never upgraded.

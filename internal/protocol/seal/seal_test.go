@@ -97,13 +97,13 @@ func TestDamagedDatagramsAreRefusedAndLeaveNoTrace(t *testing.T) {
 
 func TestAnotherVersionIsNamedOnlyIfAuthentic(t *testing.T) {
 	// Both were sealed by the last release with datagram version 1.
-	for sender, released := range map[string]string{
-		"node n0001": "01184b4affb0aba873000000000000000101056e30303031005ff961f3e884733ad96beb1d6b06bb58",
-		"manager 3":  "01302ad17b7b7a9907000000000000000105030700000072a2ade17f1931eab7336d8f52ad8a43",
+	for want, released := range map[VersionError]string{
+		{Sender: "node n0001", Version: 1, Node: "n0001"}: "01184b4affb0aba873000000000000000101056e30303031005ff961f3e884733ad96beb1d6b06bb58",
+		{Sender: "manager 3", Version: 1}:                 "01302ad17b7b7a9907000000000000000105030700000072a2ade17f1931eab7336d8f52ad8a43",
 	} {
 		data, _ := hex.DecodeString(released)
 		data, _ = Split(data)
-		expect(t, ForRoot(secret), data, VersionError{sender, 1})
+		expect(t, ForRoot(secret), data, want)
 		expect(t, ForRoot(Key{2}), data, ErrVersion)
 	}
 	unknown := sealed(t, node("a"), &wire.Report{Node: "a"})

@@ -68,6 +68,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
 		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true, LongestRead: longestRead,
+		OtherVersion: func(node string, serial uint64) { s.root.HeardOtherVersion(node, serial) },
 	})
 	if err != nil {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)

@@ -21,6 +21,9 @@ type NodeKey struct {
 // KeySerial returns the serial of a node's valid key. That of the key from `init` is 0.
 func (s *State) KeySerial(name string) uint64 { return s.keys[name].Serial }
 
+// KeyIsUnused reports whether a node's key has ended, and no agent has been heard under a newer one.
+func (s *State) KeyIsUnused(name string) bool { return s.unusedKeys[name] }
+
 // UnusedKeys returns, in no fixed order, the records of the nodes that have not been heard under their valid key.
 func (s *State) UnusedKeys() []NodeKey {
 	var unused []NodeKey

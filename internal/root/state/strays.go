@@ -23,6 +23,8 @@ type Stray struct {
 	Heard    bool   `cbor:",omitempty"` // it has announced itself as a stray
 	Assumed  bool   `cbor:",omitempty"` // Floor is the most that it can have, until it is heard after a recovery
 	FoundIn  uint64 `cbor:",omitempty"` // the epoch of the last recovery that heard it
+
+	Overheard bool `cbor:",omitempty"` // it runs, but all that it sends is of another version or under an ended key
 }
 
 // StrayCause says why a machine gets no lease.

@@ -14,6 +14,7 @@ type Update struct {
 	Assignments []Assignment    `cbor:",omitempty"`
 	Progress    []Progress      `cbor:",omitempty"`
 	Heard       []Announcements `cbor:",omitempty"`
+	Overheard   []string        `cbor:",omitempty"` // names under which agents run that cannot be read or believed
 	Handovers   []Handover      `cbor:",omitempty"`
 	Overdraws   []Overdraw      `cbor:",omitempty"`
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
@@ -42,7 +43,7 @@ type Progress struct {
 
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
-	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
+	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
 	return items == 0 && u.Feed == 0 && u.Quiet == 0
 }
 
@@ -54,6 +55,7 @@ func (s *State) update(u *Update) {
 	for _, a := range u.Announcements() { // before any floor that this entry frees
 		s.hear(&a)
 	}
+	s.reserveForOverheard(u.Overheard)
 	s.progress(u.Progress)
 	for _, a := range u.Assignments {
 		if e := s.Enclave(a.Enclave); e != nil {

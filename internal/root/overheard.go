@@ -1,0 +1,81 @@
+package root
+
+import (
+	"maps"
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+// An agent of another version, or one whose key has ended, gets no lease and answers no probe. Nothing
+// that it says is believed. But its datagrams are authentic, so they show that its machine runs and draws a floor.
+
+const (
+	// overheardFor is how long such a datagram shows that. It covers three announcements, since
+	// no probe can make up for lost ones.
+	overheardFor = 13 * time.Second
+	// firstOverheard covers the wait for an agent's first announcement, and two more.
+	firstOverheard = firstAnnouncement + 8*time.Second
+)
+
+// overhearing records those agents. Its times are on the hearing's listeningClock.
+type overhearing struct {
+	last     map[outsider]clock.Time
+	pruned   clock.Time
+	keyEnded clock.Time // when a key was last revoked or replaced
+}
+
+type outsider struct {
+	node     string
+	endedKey bool
+}
+
+func (o *overhearing) note(now clock.Time, who outsider) {
+	if o.last == nil {
+		o.last = map[outsider]clock.Time{}
+	}
+	if now.Sub(o.pruned) > overheardFor {
+		maps.DeleteFunc(o.last, func(_ outsider, at clock.Time) bool { return now.Sub(at) >= overheardFor })
+		o.pruned = now
+	}
+	o.last[who] = now
+}
+
+func (o *overhearing) recently(now clock.Time, who outsider) bool {
+	at, heard := o.last[who]
+	return heard && now.Sub(at) < overheardFor
+}
+
+// HeardOtherVersion takes in that a node has sent an authentic datagram which this version cannot read.
+func (r *Root) HeardOtherVersion(node string, serial uint64) {
+	r.overhear(outsider{node, serial < r.state.KeySerial(node)})
+}
+
+// overhear has a floor reserved for the machine, if there is none under its name. An ended key can do
+// that only for a registered node, so that an admin can always be rid of its thief by removing the node.
+func (r *Root) overhear(who outsider) {
+	r.hearing.overheard.note(r.hearing.time, who)
+	mayReserve := !who.endedKey || r.state.OffNode(who.node) != nil
+	if r.leader == nil || r.state.HasFloor(who.node) || !mayReserve {
+		return
+	}
+	if u := &r.leader.next.update; len(u.Overheard) < maxAnnouncements { // whoever is left out sends again
+		u.Overheard, r.leader.news = append(u.Overheard, who.node), true
+	}
+}
+
+// overheardUnder reports whether such an agent runs under a name. An ended key does not count against
+// `node off --spare`, or its thief could keep all the floors that it had claimed for second machines.
+func (h *hearing) overheardUnder(node string, spare bool) bool {
+	return h.overheard.recently(h.time, outsider{node, false}) || !spare && h.overheard.recently(h.time, outsider{node, true})
+}
+
+// mayYetBeOverheard reports whether the node may have such an agent, which has not had time to be heard.
+func (l *leader) mayYetBeOverheard(name string) bool {
+	if l.state.KeyIsUnused(name) {
+		return l.hearing.since(l.hearing.overheard.keyEnded) < firstOverheard
+	}
+	n := l.state.Node(name)
+	lastHeardByOldVersion := n != nil && n.Addr.IsValid() && n.Hardware == nil
+	return lastHeardByOldVersion && l.hearing.since(0) < firstOverheard
+}

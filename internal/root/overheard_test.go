@@ -1,0 +1,90 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/state"
+)
+
+func (d *desk) save(r state.Request) {
+	d.Submit(r, func(state.Result, error) {})
+	d.commit()
+}
+
+// offOnceDecided asks again for as long as the leader is listening, as the CLI does.
+func (d *desk) offOnceDecided(node string, pass func(time.Duration)) string {
+	for {
+		if got := d.off(node, pass); got != "listening" {
+			return got
+		}
+	}
+}
+
+// The agent says nothing for 6 s after its last grant, answers no probe, and has its first announcement lost.
+func TestANodeWhoseKeyHasEndedIsNotOffWhileItsAgentSends(t *testing.T) {
+	for _, kind := range []state.Kind{state.RevokeKeys, state.RotateKey} {
+		for runs, want := range map[bool]string{true: "refused", false: "saved"} {
+			d := newDesk(datasheet.Ideal)
+			d.manageSilent(2 * firstOverheard)
+			d.save(state.Request{Kind: kind, Nodes: "n1"})
+			announces := d.now.Add(10 * time.Second)
+			got := d.offOnceDecided("n1", func(length time.Duration) {
+				if d.manageSilent(length); runs && d.now >= announces {
+					d.announce("n1")
+				}
+			})
+			if got != want {
+				t.Errorf("after %s, with runs %v: %s", kind, runs, got)
+			}
+		}
+	}
+}
+
+func TestANodeIsNotOffWhileAnAgentOfAnotherVersionSends(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.manageSilent(2 * firstOverheard)
+	d.HeardOtherVersion("n1", 0)
+	d.manageSilent(9 * time.Second) // two announcements are lost
+	if got := d.offOnceDecided("n1", d.manageSilent); got != "refused" {
+		t.Fatalf("while it runs: %s", got)
+	}
+	d.manageSilent(overheardFor)
+	if got := d.offOnceDecided("n1", d.manageSilent); got != "saved" {
+		t.Fatalf("once it is silent: %s", got)
+	}
+}
+
+func TestAnUnknownAgentOfAnotherVersionHasOneFloorReserved(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	before := d.state.Floors()
+	for range 2 {
+		d.HeardOtherVersion("n9", 0)
+		d.HeardOtherVersion("n9", 0)
+		d.wait(time.Second)
+	}
+	if more := d.state.Floors() - before; more != 3100 {
+		t.Fatalf("%v more is reserved", more)
+	}
+	d.announce("n9")
+	if d.wait(time.Second); d.state.Floors()-before != 1200 {
+		t.Fatalf("once it is upgraded, %v more is reserved", d.state.Floors()-before)
+	}
+}
+
+func TestAnEndedKeyKeepsNoFloorOfAMachineThatIsNoNode(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announce("n9")
+	d.wait(time.Second)
+	d.save(state.Request{Kind: state.RevokeKeys, Nodes: "n9"})
+	d.wait(firstOverheard)
+	d.Submit(state.Request{Kind: state.NodesOff, Nodes: "n9", Spare: true}, func(state.Result, error) {})
+	for range 2 * offTimeout / sweep {
+		d.announce("n9")
+		d.wait(sweep)
+	}
+	if d.state.HasFloor("n9") {
+		t.Fatal("its thief still holds a floor")
+	}
+}
