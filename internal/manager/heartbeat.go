@@ -69,6 +69,10 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 	if int(w.Root) < len(m.links) {
 		m.links[w.Root].answer(now, w.Number, m.pacer.turn)
 	}
+	if !w.Follower && w.Leader.Epoch < m.welcome.Leader.Epoch && now.Sub(m.welcomed) > lease.RootTerm {
+		m.startAgain()
+		return
+	}
 	if w.Follower || w.Leader.Less(m.welcome.Leader) {
 		return
 	}
@@ -81,6 +85,14 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 		return
 	}
 	m.root, m.welcome, m.welcomed = from, *w, now
+}
+
+// startAgain begins a new run, as a restart would. It is for a recovery whose epoch is lower than that of
+// the cluster which it replaces, as when the roots' clocks were ahead then. This run's fences would shut it out.
+func (m *Manager) startAgain() {
+	config := m.config
+	config.Session.Run++
+	*m = *New(config, m.out)
 }
 
 // rootTicks returns about what the leader's clock reads.

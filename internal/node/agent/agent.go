@@ -31,6 +31,7 @@ type Agent struct {
 
 	manager netip.AddrPort
 	fence   lease.Fence
+	called  clock.Time // when a call was last answered
 	grant   wire.Grant // the newest; its Seq is 0 if it came under an earlier fence
 	pace    time.Duration
 	ackOwed bool
@@ -87,7 +88,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	case *wire.Probe:
 		a.out.Send(from, a.announcement(false))
 	case *wire.Call:
-		if !m.Fence.Less(a.fence) {
+		if !m.Fence.Less(a.fence) || a.epochIsOver(m.Fence) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
 			a.answerCall(from, m.Fence)
 		}
@@ -100,6 +101,13 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.take(m)
 		}
 	}
+}
+
+// epochIsOver reports whether a call of a lower epoch is to be answered. Epochs come from the roots' wall
+// clocks, so a recovery can have a lower one than the cluster that it replaces. Forgetting the fence is safe
+// after usualSilence, since every lease that it kept out has then run out.
+func (a *Agent) epochIsOver(caller lease.Fence) bool {
+	return caller.Epoch < a.fence.Epoch && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
 }
 
 // setTiming has the agent wait for the slower of its device's own timings and the registered ones. An
@@ -117,7 +125,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 		a.fence, a.grant.Seq, a.ackOwed, a.unanswered = fence, 0, false, 0
 		a.writes.disown()
 	}
-	a.manager = from
+	a.manager, a.called = from, now
 	a.send(now, true)
 }
 
