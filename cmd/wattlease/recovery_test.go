@@ -52,7 +52,7 @@ func (s *site) startRestore(i int, file string, flags ...string) *program {
 	return s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
 }
 
-func TestTwoRootsGoOnAfterOneIsRestartedWithTheThirdDead(t *testing.T) {
+func TestRootsThatRestartWithTheThirdDeadGoOnAtTheOperatorsWord(t *testing.T) {
 	s := startRunningSite(t)
 	s.leader()
 	s.killRoots(2)
@@ -63,6 +63,9 @@ func TestTwoRootsGoOnAfterOneIsRestartedWithTheThirdDead(t *testing.T) {
 		for _, i := range restarted {
 			s.roots[i] = s.startRoot(i)
 		}
+		s.roots[0].await(`waiting for roots \[3\], since .* --without`)
+		s.killRoots(0)
+		s.roots[0] = s.startRoot(0, "--without", "3")
 		s.run(0, words("cap"), "150kW")
 	}
 	s.run(0, words("cap", "set", "140kW"))
@@ -153,7 +156,7 @@ func TestAcceptingTheLossOfAFloorRaiseStartsANewEpoch(t *testing.T) {
 	s.awaitTaken(150*power.Kilowatt, s.mostDevices, s.fewDevices)
 }
 
-// The files are put back in place, so the mark still vouches for the data.
+// The files are put back in place, so the mark still matches the data.
 func TestARootsMachineThatIsRolledBackRaisesNothing(t *testing.T) {
 	s := startRunningSite(t)
 	s.leader()
@@ -162,7 +165,7 @@ func TestARootsMachineThatIsRolledBackRaisesNothing(t *testing.T) {
 	for _, file := range []string{filepath.Join(s.disk(1), "root.db"), filepath.Join(s.dir, "roots", "mark-2")} {
 		image[file] = must(os.ReadFile(file))
 	}
-	s.roots[1] = s.startRoot(1)
+	s.roots[1] = s.startRoot(1, "--without", "3")
 	s.run(0, words("cap", "set", "150kW"))
 	s.guard(150*power.Kilowatt, s.mostDevices, s.fewDevices)
 	s.run(0, words("cap", "set", "140kW")) // by the end of which the manager has heard of the first

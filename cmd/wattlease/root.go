@@ -85,7 +85,7 @@ type rootCommand struct {
 	rootFlags
 	Create     bool        `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
 	Exit       bool        `help:"With --create: exit once every root has the cluster, instead of serving it."`
-	Without    []int       `help:"If the roots wait because no mark vouches for their disks, go on without these roots. Give it to one root, for one start." placeholder:"N"`
+	Without    []int       `help:"If restarted roots wait for these roots, go on without them. It is your word that no running root's machine was rolled back. Give it to one root, for one start." placeholder:"N"`
 	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start."`
 	Cap        power.Watts `help:"The cap to go on under after --accept-loss, and the new feed. Without it, every node stays at its floor until 'cap set'." placeholder:"POWER"`
 }

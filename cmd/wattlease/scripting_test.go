@@ -25,7 +25,8 @@ func TestCreatingAndRestoringCanExit(t *testing.T) {
 	if out := s.startRoot(0, "--create", "--exit").finish(2); !strings.Contains(out, "created before") {
 		t.Errorf("a second creation said: %s", out)
 	}
-	s.startRoot(1) // any majority will do
+	s.startRoot(0)
+	s.startRoot(1)
 	s.startRoot(2)
 	s.run(0, []string{"floor", "set", "n01", "1.3kW", "--no-wait"})
 	file := filepath.Join(t.TempDir(), "backup")
@@ -40,6 +41,7 @@ func TestCreatingAndRestoringCanExit(t *testing.T) {
 	finishAll(restores)
 	fresh.startRoot(0)
 	fresh.startRoot(1)
+	fresh.startRoot(2)
 	fresh.run(0, []string{"floor", "list"}, `1\.3 ?kW.*n01`)
 	if got := fresh.status().CapW; got != 150_000 {
 		t.Errorf("the restored cap is %d W", got)

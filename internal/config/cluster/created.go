@@ -38,7 +38,7 @@ func (c *Config) NoteCreated() error {
 	return renameio.WriteFile(path, []byte(createdNote), ownerOnly, renameio.WithTempDir(filepath.Dir(path)))
 }
 
-// MarkFile returns the path of the file that vouches for a root's data directory. Like
+// MarkFile returns the path of the file that exposes an old copy of a root's data directory. Like
 // the note, it lies where a copy of that directory does not reach.
 func (c *Config) MarkFile(id int) string {
 	return filepath.Join(c.Dir, rootsDir, fmt.Sprint("mark-", id))

@@ -2,11 +2,10 @@ package consensus
 
 // Commit names an entry that was committed. The zero value names none.
 //
-// A mark is rolled back with its machine, so an image of a whole machine passes for intact.
-// A and B commit a change while C is down, A dies, and B returns as an image from before:
-// B and C would elect each other, and nothing on their disks says otherwise. But others may
-// remember. Replicas tell each other the latest Commit that they know, and the Machine's
-// clients do the same: see Log.Remind. A log that ends before it is never elected.
+// The disks alone cannot show that most machines were rolled back together, or that an operator
+// who gave Config.Without was wrong. But others may remember. Replicas tell each other the latest
+// Commit that they know, and the Machine's clients do the same: see Log.Remind. A log that ends
+// before it is never elected.
 //
 // That stops no sound election, since raft's winner has every committed entry.
 type Commit struct {

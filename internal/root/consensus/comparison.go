@@ -70,8 +70,6 @@ func (r *Replica) compareLogs() {
 		r.acceptLoss(c, awaited)
 	case r.enough(c) && !mayHaveForgotten:
 		r.startFrom(c)
-		// The whole disks are a majority, so they can elect a leader without the lost ones.
-		r.earlyVoter = r.earlyVoter || r.soundness != Lost
 	}
 }
 

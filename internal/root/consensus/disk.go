@@ -26,6 +26,7 @@ type Snapshot struct {
 
 // Label is what every write replaces.
 type Label struct {
+	Seat          Seat
 	Lineage, Term uint64
 	Soundness     Soundness // at the time of writing
 	Stamps        Stamps

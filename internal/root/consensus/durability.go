@@ -140,7 +140,7 @@ func (r *Replica) save() {
 
 // labelIsStale also demands one write before a run's first promise. The mark may be
 // a write behind the disk. If the run acknowledged that write's entries as they are,
-// the mark would still vouch for a copy without them.
+// the mark would still match a copy without them.
 func (r *Replica) labelIsStale() bool {
 	firstWriteDue := r.node != nil && !r.saved.stamped
 	changed := r.saved.lineage != r.lineage || r.saved.term != r.term || r.saved.soundness != r.soundness
@@ -149,7 +149,7 @@ func (r *Replica) labelIsStale() bool {
 
 func (r *Replica) startWrite(last uint64) {
 	stamps := Stamps{Latest: r.config.Rand.Uint64() | 1, Previous: r.write.Stamps.Latest}
-	r.write, r.writeLast = Write{Label: Label{r.lineage, r.term, r.soundness, stamps}, From: r.unsavedFrom}, r.last()
+	r.write, r.writeLast = Write{Label: Label{r.config.seat(), r.lineage, r.term, r.soundness, stamps}, From: r.unsavedFrom}, r.last()
 	if r.unsavedSnapshot {
 		r.write.Snapshot = new(r.snapshot)
 	}

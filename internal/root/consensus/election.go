@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,9 +25,6 @@ const (
 	stalledTicks  = 50 // a disk that takes this long over a write has stalled
 
 	patientFactor = 50 // see Config.Patient
-
-	// admissionTicks is how long a run with a vouched disk waits for the others to admit it.
-	admissionTicks = 15
 
 	// Election back-off: one step up for each new term, one down every 2 s.
 	maxBackoff        = 4
@@ -89,7 +87,7 @@ func (r *Replica) forgives(p *peer) bool {
 
 func (r *Replica) tickFollower() {
 	r.silence++
-	if r.saved.term < r.term {
+	if r.awaitsOwnDisk() {
 		return // an election is waiting for this disk, so another would not help
 	}
 	r.waited++
@@ -117,7 +115,24 @@ func (r *Replica) standAside(rival int, log Position) {
 	}
 }
 
-func (r *Replica) mayLead() bool { return r.voter && !r.stalled() && !r.lacksCommit(r.last()) }
+func (r *Replica) mayLead() bool {
+	return r.voter && (!r.stalled() || r.isLastResort()) && !r.lacksCommit(r.last())
+}
+
+// awaitsOwnDisk reports whether a campaign must wait until its term is saved.
+func (r *Replica) awaitsOwnDisk() bool { return r.saved.term < r.term && !r.isLastResort() }
+
+// isLastResort reports whether this replica must lead although its disk has stalled, because
+// restarted replicas wait for entries that only it has. It hands over once they have them.
+//
+// Its own vote is never saved, so it wins only if a majority of the others have saved its term.
+// Its next run learns the term from them, and cannot win it again.
+func (r *Replica) isLastResort() bool {
+	couldLead := func(p *peer) bool {
+		return p.quiet < missingTicks && !p.report.Stalled && !p.report.Last.before(r.saved.last)
+	}
+	return r.stalled() && r.saved.soundness == Whole && r.silence >= missingTicks && !slices.ContainsFunc(r.peers, couldLead)
+}
 
 // accepts decides whether raft sees a message, and notes what the message shows.
 func (r *Replica) accepts(p *peer, m *raftpb.Message) bool {

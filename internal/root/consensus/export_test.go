@@ -2,6 +2,9 @@ package consensus
 
 import "go.etcd.io/raft/v3/raftpb"
 
+// Run names the sender's run.
+func (m Message) Run() uint64 { return m.run }
+
 // LeadersTerm returns the term of a message that only a leader sends.
 func (m Message) LeadersTerm() (term uint64, ok bool) {
 	kind := m.raft.GetType()

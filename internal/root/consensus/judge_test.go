@@ -12,7 +12,7 @@ type judge struct {
 	states       map[uint64]uint64 // by index, a hash of all that was applied up to it
 	leaderships  map[uint64]uint64 // by leadership, how many of its proposals have been applied
 	leadershipAt map[uint64]uint64 // by index, the leadership that proposed it
-	leaders      map[uint64]int    // by term
+	leaders      map[uint64]uint64 // by term, the run that leads
 	newest       uint64            // index
 	proposed     uint64            // proposals are numbered from 1
 	committed    uint64            // the highest number applied
@@ -24,7 +24,7 @@ type judge struct {
 }
 
 func newJudge() judge {
-	return judge{states: map[uint64]uint64{}, leaderships: map[uint64]uint64{}, leadershipAt: map[uint64]uint64{}, leaders: map[uint64]int{}}
+	return judge{states: map[uint64]uint64{}, leaderships: map[uint64]uint64{}, leadershipAt: map[uint64]uint64{}, leaders: map[uint64]uint64{}}
 }
 
 func (w *world) checkLeader(m consensus.Message) {
@@ -32,13 +32,13 @@ func (w *world) checkLeader(m consensus.Message) {
 	if !leads {
 		return
 	}
-	if w.hosts[m.From-1].stored.Term < term {
-		w.failf("replica %d leads in term %d, which a restart would let it win again", m.From, term)
+	if h := w.hosts[m.From-1]; h.stored.Term < term && !h.run.Status().Stalled {
+		w.failf("replica %d leads in term %d, which its working disk does not hold", m.From, term)
 	}
-	if other, known := w.leaders[term]; known && other != m.From {
-		w.failf("replicas %d and %d both lead in term %d", other, m.From, term)
+	if other, known := w.leaders[term]; known && other != m.Run() {
+		w.failf("replica %d leads in term %d, as another run did", m.From, term)
 	}
-	w.leaders[term] = m.From
+	w.leaders[term] = m.Run()
 }
 
 const lossTerms = 42

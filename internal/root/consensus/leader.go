@@ -147,7 +147,8 @@ func (r *Replica) tickLeader(late time.Duration) {
 	}
 	// A stalled disk is a reason to go only while the others commit without it.
 	// When all have stalled, staying keeps read barriers, and so leases, going.
-	if answering <= r.config.Replicas/2 || r.stalled() && r.applied.Index > r.lastTick {
+	committing := r.applied.Term == r.leadTerm && r.applied.Index > r.lastTick
+	if answering <= r.config.Replicas/2 || r.stalled() && committing {
 		r.Resign()
 		return
 	}

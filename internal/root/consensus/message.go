@@ -16,6 +16,7 @@ import (
 type Message struct {
 	From, To int
 
+	replicas   int // how many the sender counts in the cluster
 	run, toRun uint64
 	lineage    uint64
 	clock      clock.Time // the sender's
@@ -81,6 +82,7 @@ func (s replicaSet) size() int       { return bits.OnesCount8(uint8(s)) }
 // header is the fixed start of an encoded Message.
 type header struct {
 	From, To   uint8
+	Replicas   uint8
 	Hello      bool
 	Run, ToRun uint64
 	Lineage    uint64
@@ -106,7 +108,7 @@ func (m Message) Appends() bool {
 // AppendBinary appends the message's encoding to b.
 func (m Message) AppendBinary(b []byte) ([]byte, error) {
 	b, err := binary.Append(b, binary.BigEndian,
-		header{uint8(m.From), uint8(m.To), m.hello != nil, m.run, m.toRun, m.lineage, m.clock})
+		header{uint8(m.From), uint8(m.To), uint8(m.replicas), m.hello != nil, m.run, m.toRun, m.lineage, m.clock})
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +125,7 @@ func (m *Message) UnmarshalBinary(b []byte) error {
 	if err != nil {
 		return fmt.Errorf("message header: %w", err)
 	}
-	*m = Message{From: int(h.From), To: int(h.To), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
+	*m = Message{From: int(h.From), To: int(h.To), replicas: int(h.Replicas), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
 	if h.Hello {
 		m.hello = new(hello)
 		_, err = binary.Decode(b[n:], binary.BigEndian, m.hello)

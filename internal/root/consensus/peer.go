@@ -15,7 +15,9 @@ type peer struct {
 	run     uint64 // of its latest hello; zero before the first
 	report  hello  // that hello
 	lineage uint64 // which came with it
-	foreign bool   // its disk is another cluster's
+
+	replicas int  // how many it counts in the cluster; zero before its first message
+	foreign  bool // its disk is another cluster's, or it counts another number of replicas
 
 	otherVersionUntil int  // the tick until which it is shown as OtherVersion
 	invited           bool // its run may join this run's succession
@@ -83,7 +85,7 @@ func (r *Replica) peer(id int) *peer {
 
 // address returns an empty message for the peer's present run.
 func (r *Replica) address(p *peer) Message {
-	return Message{From: r.config.ID, To: p.id, run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
+	return Message{From: r.config.ID, To: p.id, replicas: r.config.Replicas, run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
 }
 
 func (r *Replica) sendRaft(m *raftpb.Message) {

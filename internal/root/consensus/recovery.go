@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"math"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // recovery is how a run makes good the promises of earlier runs, which its disk
 // may have forgotten: the terms they left behind, and the entries they
@@ -13,15 +9,17 @@ import (
 // A run stays out of raft until it is admitted, with a term and a bar: a log
 // position no earlier than any committed entry that its predecessors acknowledged.
 // It then follows a leader, and becomes an ordinary voter once its log reaches the
-// bar. There are three ways in.
+// bar. There are two ways in.
 //
 //   - A leader that hears of the run appends an entry, and admits the run at that
 //     entry once it is committed. The run took no part, so a majority of the others
 //     hold an entry that is younger than the run. Any campaign that a predecessor
 //     voted for lacks that entry, and so can no longer win.
 //   - The run compares its log with those of all the others: see comparison.go.
-//   - The run's mark vouches for its disk, which has then forgotten nothing: see
-//     soundness.go.
+//
+// A run never admits itself. If A and B commit a change while C is down, and B's machine is
+// then rolled back, B and C look exactly as they would if the change had never been made.
+// Only A can tell them apart, so they wait for it, or for an operator's word: Config.Without.
 type recovery struct {
 	bar       Position
 	soundness Soundness // of the disk, once it holds all that is in memory
@@ -37,10 +35,6 @@ type recovery struct {
 	helloDue     bool // there is news for the peers
 }
 
-// unknownBar is the bar of a run that has admitted itself. It votes, but does not
-// know how much it has missed until a leader or a comparison tells it.
-var unknownBar = Position{math.MaxUint64, math.MaxUint64}
-
 // advanceRecovery takes whichever steps of a recovery have become possible.
 func (r *Replica) advanceRecovery() {
 	// It may have been elected before the reminder came. A follower that it handed over to would lack the commit too.
@@ -51,28 +45,8 @@ func (r *Replica) advanceRecovery() {
 		r.compareLogs()
 	}
 	if r.node != nil && !r.last().before(r.bar) {
-		r.voter, r.soundness = true, Vouched
+		r.voter, r.soundness = true, Whole
 	}
-	if !r.voter && r.mustRelyOnDisk() {
-		r.voter = true
-		if r.node == nil {
-			r.admit(r.term, unknownBar)
-		}
-	}
-}
-
-// mustRelyOnDisk reports whether a run with a vouched disk has waited long enough
-// for the others. It tries them first because a mark can be rolled back together
-// with its disk, in an image of the whole machine, and they are not deceived by that.
-//
-// Until the cluster has a lineage, only a comparison shows that all mean to create
-// the same one.
-func (r *Replica) mustRelyOnDisk() bool {
-	waited := r.ticks >= admissionTicks
-	if r.node != nil {
-		waited = r.silence >= missingTicks // for a leader to catch up from
-	}
-	return waited && r.soundness == Vouched && r.lineage != 0
 }
 
 // mayVoteFor keeps a run that may have forgotten an entry from helping a log without
@@ -101,8 +75,6 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	case admitted && r.node == nil:
 		r.dropAcceptances()
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
-	case admitted && r.bar == unknownBar:
-		r.lowerBar(m.hello.Admit)
 	case r.node != nil:
 		r.proposeAdmission(p)
 	}
@@ -112,7 +84,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 // can switch back to a dead one; the live one's next hello puts that right.
 func (r *Replica) switchRun(p *peer, m Message) {
 	r.drain() // what raft has said so far was meant for the other run
-	*p = peer{id: p.id, run: m.run, clock: m.clock, heardAt: r.now, unanswered: p.unanswered}
+	*p = peer{id: p.id, replicas: p.replicas, run: m.run, clock: m.clock, heardAt: r.now, unanswered: p.unanswered}
 	r.helloDue = true
 	if r.leadTerm == 0 {
 		return
@@ -139,6 +111,8 @@ func (r *Replica) proposeAdmission(p *peer) {
 
 func (r *Replica) admit(term uint64, bar Position) {
 	r.term, r.bar = max(r.term, term), bar
+	// The whole disks are a majority, so they can elect a leader without the lost ones.
+	r.earlyVoter = r.earlyVoter || r.soundness == Whole
 	r.startRaft()
 	r.resetElection()
 	r.silence = recentTicks // it has no leader, so it may help a candidate at once

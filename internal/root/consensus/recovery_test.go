@@ -304,7 +304,7 @@ func TestEmptyReplicaDoesNotVoteBeforeItHasCaughtUp(t *testing.T) {
 
 // Without marks, replicas that lag must vote for there to be a leader. B has forgotten a
 // change that only A has now, and must not vote for C.
-func TestUnvouchedReplicaElectsNoShortLog(t *testing.T) {
+func TestOldCopyWithNoMarkElectsNoShortLog(t *testing.T) {
 	w := newCluster(t, 1, 3)
 	w.dropMarks()
 	a, others := w.roles()

@@ -9,6 +9,7 @@
 // copy, so every start is a recovery. Beside replica.go, leader.go and peer.go, which drive raft:
 //
 //   - recovery.go, comparison.go, soundness.go and commits.go decide when a disk may take part;
+//   - seat.go keeps replicas that disagree about their number apart;
 //   - loss.go goes on after most disks are lost;
 //   - durability.go and deferral.go write the disk;
 //   - election.go and handover.go decide who leads;
@@ -60,8 +61,8 @@ type Config struct {
 	// there is no mark.
 	Mark uint64
 
-	// Without lists replicas that unvouched disks need not wait for. It is enough to
-	// give it to one replica.
+	// Without lists replicas that whole disks need not wait for. It is an operator's word
+	// that none of those disks was rolled back. It is enough to give it to one replica.
 	Without []int
 
 	// Acceptance lets the cluster go on although most disks are lost. It is enough to
@@ -119,6 +120,9 @@ type Replica struct {
 // New returns a replica that begins with what its disk held. Call Start next.
 func New(config Config, stored Stored, network Network, disk Disk) (*Replica, error) {
 	if err := config.check(); err != nil {
+		return nil, err
+	}
+	if err := stored.Seat.admits(config.seat()); err != nil {
 		return nil, err
 	}
 	r := &Replica{config: config, run: config.Rand.Uint64() | 1, network: network}
@@ -199,11 +203,11 @@ func (r *Replica) Receive(m Message) {
 	if p == nil || m.To != r.config.ID || r.err != nil {
 		return
 	}
-	if m.hello != nil {
+	p.otherVersionUntil, p.replicas = 0, m.replicas
+	if m.hello != nil && !r.countsOtherwise(p) {
 		r.joinSuccession(m)
 	}
-	p.otherVersionUntil = 0
-	p.foreign = m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
+	p.foreign = r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
 	if p.foreign {
 		p.quiet = 0
 		return
@@ -222,9 +226,8 @@ func (r *Replica) Receive(m Message) {
 	if r.lineage == 0 {
 		r.lineage = m.lineage
 	}
-	if m.raft.GetType() == raftpb.MsgVoteResp && r.saved.term < r.term {
-		// The others alone could elect a candidate whose term is not saved yet. After a
-		// restart it could win that term again, and put other entries at the same places.
+	if m.raft.GetType() == raftpb.MsgVoteResp && r.awaitsOwnDisk() {
+		// The others alone could elect a candidate whose disk does not hold its term, or even its log, yet.
 		r.promise(Message{To: r.config.ID, raft: m.raft})
 		return
 	}

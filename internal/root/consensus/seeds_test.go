@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ type storm struct {
 	*world
 	over     bool
 	cut      [consensus.MaxReplicas + 1][consensus.MaxReplicas + 1]bool
-	copies   map[*host][]consensus.Stored
+	copies   map[*host][]image
 	lost     map[*host]bool
 	loss     float64
 	late     float64 // the share of messages that take seconds
@@ -34,6 +35,14 @@ type storm struct {
 	marks      marks
 	keepsDisks bool // no reboot loses a disk, or gives one up
 	passHellos bool // whatever else is cut
+	rollsBack  bool // an old disk comes with its old mark
+	editsFiles bool // a reboot may change how many replicas a host is told of
+}
+
+// image is a host's machine as it once was.
+type image struct {
+	stored consensus.Stored
+	mark   uint64
 }
 
 // marks says which hosts have one.
@@ -46,7 +55,7 @@ const (
 )
 
 func newStorm(t *testing.T, seed uint64) *storm {
-	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]consensus.Stored{}, lost: map[*host]bool{}}
+	s := &storm{world: newWorld(t, seed, 3+2*int(seed%2)), copies: map[*host][]image{}, lost: map[*host]bool{}}
 	s.loss, s.late, s.betrayal = s.oneOf(0, 0.01, 0.1), s.oneOf(0, 0.02, 0.2), s.oneOf(0, 0.1, 0.5)
 	s.batching, s.replay, s.pace = s.oneOf(0, 0.3, 0.7), s.oneOf(0, 0.02, 0.3), s.oneOf(0.03, 0.1, 0.2)
 	s.marks = []marks{allMarks, allMarks, noMarks, fickleMarks}[s.rand.IntN(4)]
@@ -95,7 +104,11 @@ func (s *storm) reboot(h *host, down time.Duration) {
 	mayLose := s.lost[h] || len(s.lost) < len(s.hosts)/2
 	if mayLose && !s.keepsDisks && s.chance(0.6) {
 		copies := s.copies[h]
-		h.stored, s.lost[h] = copies[max(0, len(copies)-1<<s.rand.IntN(8))], true
+		old := copies[max(0, len(copies)-1<<s.rand.IntN(8))]
+		h.stored, s.lost[h] = old.stored, true
+		if s.rollsBack {
+			h.mark = old.mark
+		}
 	}
 	if s.marks == fickleMarks && s.chance(0.3) {
 		h.mark = 0
@@ -103,15 +116,29 @@ func (s *storm) reboot(h *host, down time.Duration) {
 	// An operator may give up a root that is only paused or cut off. With no mark to expose
 	// an old copy, that is the operator's word that there is none.
 	h.config.Without = nil
-	mayGiveUp := s.marks == allMarks && !s.keepsDisks
+	mayGiveUp := s.marks == allMarks && !s.keepsDisks && !s.rollsBack
 	if other := 1 + s.rand.IntN(len(s.hosts)); other != h.config.ID && s.chance(0.3) && mayGiveUp {
 		h.config.Without = []int{other}
+	}
+	if s.editsFiles {
+		s.editFile(h)
 	}
 	s.after(down, func() {
 		if !s.over && h.run == nil {
 			h.start()
 		}
 	})
+}
+
+// editFile may tell a host of five replicas where there are three, or the reverse. If the host
+// refuses to start so, the operator corrects the file.
+func (s *storm) editFile(h *host) {
+	edited := h.config
+	edited.Replicas = 8 - len(s.hosts)
+	h.config.Replicas = len(s.hosts)
+	if _, err := consensus.New(edited, h.stored, nil, nil); err == nil && s.newest > 0 && s.chance(0.5) {
+		h.config = edited
+	}
 }
 
 func (s *storm) partition() {
@@ -162,7 +189,7 @@ func (s *storm) strike() {
 // keepBooks copies the disks, and notes those that are good again.
 func (s *storm) keepBooks() {
 	for _, h := range s.hosts {
-		s.copies[h] = append(s.copies[h], h.stored)
+		s.copies[h] = append(s.copies[h], image{h.stored, h.mark})
 		if h.run != nil && h.phase() == consensus.Trusted {
 			delete(s.lost, h)
 		}
@@ -180,21 +207,38 @@ func (s *storm) rage(turns int) {
 	}
 }
 
-func (s *storm) calm() { s.over, s.idle, s.world.route = true, false, healthy }
+func (s *storm) calm() {
+	s.over, s.idle, s.world.route = true, false, healthy
+	for _, h := range s.hosts {
+		if h.config.Replicas != len(s.hosts) {
+			h.crash()
+			h.config.Replicas = len(s.hosts)
+		}
+	}
+}
 
 // working counts the hosts that are up and that should make a majority by themselves.
 func (s *storm) working() (count int) {
 	for _, h := range s.hosts {
-		intact := s.marks == allMarks && !s.lost[h] && h.stored.Lineage != 0
-		if h.run != nil && (intact || h.phase() == consensus.Trusted) {
+		if h.run != nil && h.phase() == consensus.Trusted {
 			count++
 		}
 	}
 	return count
 }
 
-func runSeed(t *testing.T, seed uint64) *world {
-	s := newStorm(t, seed)
+// allIntact reports whether every host is trusted, or has the disk that it last wrote.
+func (s *storm) allIntact() bool {
+	return !slices.ContainsFunc(s.hosts, func(h *host) bool {
+		intact := s.marks == allMarks && !s.lost[h] && h.stored.Lineage != 0
+		return !intact && h.phase() != consensus.Trusted
+	})
+}
+
+func runSeed(t *testing.T, seed uint64) *world { return newStorm(t, seed).blow() }
+
+// blow runs the storm, and then demands that the cluster recovers.
+func (s *storm) blow() *world {
 	if s.marks == noMarks {
 		s.dropMarks()
 	}
@@ -206,7 +250,7 @@ func runSeed(t *testing.T, seed uint64) *world {
 		s.progress(6 * time.Second) // without those that are down
 	}
 	s.startAll()
-	if sick := s.hosts[s.rand.IntN(len(s.hosts))]; s.working() == len(s.hosts) {
+	if sick := s.hosts[s.rand.IntN(len(s.hosts))]; s.allIntact() {
 		sick.stalledUntil = s.now.Add(10 * time.Second)
 		s.progress(8 * time.Second)
 		s.run(sick.stalledUntil.Sub(s.now))
@@ -215,14 +259,24 @@ func runSeed(t *testing.T, seed uint64) *world {
 	return s.world
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, runSeed) }
+
+func TestSeedsWithMachinesRolledBackAndFilesThatDiffer(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *world {
+		s := newStorm(t, seed)
+		s.marks, s.rollsBack, s.editsFiles = allMarks, seed%3 != 0, seed%3 != 1
+		return s.blow()
+	})
+}
+
+func runSeeds(t *testing.T, run func(*testing.T, uint64) *world) {
 	const shares = 8
 	for share := range uint64(shares) {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
 			t.Parallel()
 			var worlds, changes, reads, leaderships, snapshots int
 			for seed := *firstSeed + share; seed < *firstSeed+*seeds; seed += shares {
-				w := runSeed(t, seed)
+				w := run(t, seed)
 				worlds++
 				changes, reads, leaderships, snapshots = changes+len(w.states), reads+w.confirmed, leaderships+len(w.leaderships), snapshots+w.restored
 			}

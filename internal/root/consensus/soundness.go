@@ -1,25 +1,23 @@
 package consensus
 
-// Soundness says how far a disk can be relied on to hold what its root has
-// promised: the terms that it left behind, and the entries that it acknowledged.
+// Soundness says whether a disk is known to lack something that its root has promised: the
+// terms that it left behind, and the entries that it acknowledged.
 type Soundness uint8
 
 // The degrees of soundness, from the least.
 const (
-	Lost      Soundness = iota // empty, an old copy, or part of the way through catching up
-	Unvouched                  // it was whole when it was written, but no mark shows that it is the newest copy
-	Vouched                    // it holds everything
+	Lost Soundness = iota // empty, an old copy, or part of the way through catching up
+
+	// Whole means that the disk was complete when it was written, and that no mark shows a later
+	// write. It may still be old, since an image of a whole machine brings back the mark too.
+	Whole
 )
 
 func (s Soundness) String() string {
-	switch s {
-	case Lost:
+	if s == Lost {
 		return "lost"
-	case Unvouched:
-		return "unvouched"
-	default:
-		return "vouched"
 	}
+	return "whole"
 }
 
 // Stamps tie a disk to its mark: one number that is kept outside the disk, so that
@@ -39,9 +37,7 @@ type Stamps struct {
 // soundness judges a disk by its mark, which is zero if there is none.
 func (s Stored) soundness(mark uint64) Soundness {
 	switch mark {
-	case 0:
-		return min(s.Soundness, Unvouched)
-	case s.Stamps.Latest, s.Stamps.Previous:
+	case 0, s.Stamps.Latest, s.Stamps.Previous:
 		return s.Soundness
 	default:
 		return Lost

@@ -9,7 +9,7 @@ type Phase uint8
 const (
 	Missing      Phase = iota // not heard from for a second, or its clock has stopped
 	OtherVersion              // it runs a version whose messages this one cannot read
-	Foreign                   // its disk belongs to another cluster, so it is ignored
+	Foreign                   // its disk belongs to another cluster, or it counts another number of replicas, so it is ignored
 	Recovering                // not yet admitted: it takes no part
 	CatchingUp                // admitted, but its state may be old
 	Trusted                   // it has applied all that was committed before it started, and its disk is whole
@@ -107,7 +107,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) phase() Phase {
 	switch {
-	case r.trusted && r.lineage != 0 && r.saved.soundness == Vouched:
+	case r.trusted && r.lineage != 0 && r.saved.soundness == Whole:
 		return Trusted
 	case r.node != nil:
 		return CatchingUp

@@ -20,9 +20,10 @@ func (r *Replica) waiting(members []Member) string {
 		return ids(func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
 	}
 	otherVersion, foreign, missing := inPhase(OtherVersion), inPhase(Foreign), inPhase(Missing)
+	miscounting := ids(func(m Member) bool { return m.Phase == Foreign && r.countsOtherwise(r.peer(m.ID)) })
 	stalled := ids(func(m Member) bool { return m.Stalled })
-	lost, unvouched, vouched := withDisk(Lost), withDisk(Unvouched), withDisk(Vouched)
-	mostAreWhole := len(unvouched)+len(vouched) > len(members)/2
+	lost, mostAreWhole := withDisk(Lost), len(withDisk(Whole)) > len(members)/2
+	restarted := ids(func(m Member) bool { return m.Phase == Recovering || m.Phase == CatchingUp })
 	all := r.compare(r.peers)
 	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))
 	rolledBack := mostAreWhole && live.last.before(live.committed)
@@ -30,6 +31,9 @@ func (r *Replica) waiting(members []Member) string {
 	switch {
 	case len(otherVersion) > 0:
 		return fmt.Sprintf("roots %v run another version of wattlease than root %d: upgrade and restart every root", otherVersion, r.config.ID)
+	case len(miscounting) > 0:
+		return fmt.Sprintf("root %d's cluster file lists %d roots, and those of roots %v list another number: correct the file that was changed, and restart its root",
+			r.config.ID, r.config.Replicas, miscounting)
 	case len(foreign) > 0:
 		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
 	case len(stalled) > 0:
@@ -40,9 +44,9 @@ func (r *Replica) waiting(members []Member) string {
 	case rolledBack:
 		return fmt.Sprintf("entry %d was saved and is on no disk, so a root's machine was rolled back: "+
 			"restore a backup, or restart one root with --accept-loss", live.committed.Index)
-	case len(missing) > 0 && mostAreWhole && len(unvouched) > 0:
-		return fmt.Sprintf("waiting for roots %v, since no mark vouches for the disks of roots %v: "+
-			"start them or, if those disks are not old copies, restart another root with --without", missing, unvouched)
+	case len(missing) > 0 && mostAreWhole && len(restarted) > 0:
+		return fmt.Sprintf("waiting for roots %v, since roots %v have restarted and cannot tell whether they lack a saved change: "+
+			"start the missing ones or, if no root's machine was rolled back, restart another root with --without", missing, restarted)
 	case len(missing) > 0 && !mostAreWhole:
 		return fmt.Sprintf("waiting for roots %v: start them, with empty disks if theirs are lost", missing)
 	case all.create || r.enough(all):

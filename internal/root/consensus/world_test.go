@@ -184,6 +184,9 @@ func (w *world) Send(m consensus.Message) {
 }
 
 func (w *world) deliver(m consensus.Message) {
+	if m.To > len(w.hosts) { // the sender counts too many
+		return
+	}
 	if r := w.hosts[m.To-1].run; r != nil {
 		r.input(func() { r.Receive(m) })
 	}

@@ -32,7 +32,7 @@ func (d disk) Write(w consensus.Write) {
 	})
 }
 
-// write sets the mark last, so that it never vouches for more than the store holds.
+// write sets the mark last, so that it is never ahead of the store.
 func (d disk) write(w consensus.Write) error {
 	if err := d.store.Write(w); err != nil || d.mark == nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/store"
 	"wattlease/internal/root/state"
 )
@@ -76,6 +77,11 @@ func makeFixture(t *testing.T) {
 	r.start(leader) // which copies the file without its free pages
 	r.expectCap(234_567)
 	r.stop(1, 2, 3)
+	disk, stored, err := store.Open(r.configs[leader].DataDir)
+	check(t, err)
+	stored.Seat = consensus.Seat{} // so that two roots can start from the one file
+	next := stored.Snapshot.Index + uint64(len(stored.Entries)) + 1
+	check(t, errors.Join(disk.Write(consensus.Write{Label: stored.Label, From: next}), disk.Close()))
 	data, err := os.ReadFile(r.file(leader))
 	check(t, err)
 	file, err := os.OpenFile(fixturePath(store.Format), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)

@@ -106,7 +106,7 @@ func (s *Server) load() (err error) {
 		return err
 	}
 	if len(c.Without) > 0 {
-		c.Log.Warn("disks that no mark vouches for will not wait for these roots; leave out --without next time", "roots", c.Without)
+		c.Log.Warn("the others will go on without these roots, on your word that no machine was rolled back; leave out --without next time", "roots", c.Without)
 	}
 	if c.AcceptLoss {
 		c.Log.Warn("if most disks are lost, the cluster will go on without their changes; leave out --accept-loss next time")
@@ -153,7 +153,7 @@ func (s *Server) openMark() (stamp uint64, err error) {
 		s.mark, stamp, err = store.OpenMark(path)
 	}
 	if errors.Is(err, store.ErrNoMark) && c.Mark == "" {
-		c.Log.Warn("after a restart this root will need a leader or every other root; name a writable file outside the data directory with --mark", "cause", err)
+		c.Log.Warn("an old copy of the data directory would pass for a whole one; name a writable file outside the data directory with --mark", "cause", err)
 		return 0, nil
 	}
 	return stamp, err

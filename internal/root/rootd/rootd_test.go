@@ -60,11 +60,6 @@ func TestPowerCut(t *testing.T) {
 	r.stop(1, 2, 3, 4, 5)
 	check(t, os.RemoveAll(r.configs[1].DataDir))
 	r.start(1, 2, 3, 5)
-	r.expectCap(200_000)
-
-	r.stop(1, 2, 3, 5)
-	r.dropMarks()
-	r.start(1, 2, 3, 5)
 	r.await("root 4 to be named", func() bool {
 		return strings.Contains(r.servers[2].Replicas().Waiting, "waiting for roots [4]")
 	})
@@ -99,16 +94,18 @@ func TestOldCopyMakesNoMajority(t *testing.T) {
 				data, err := os.ReadFile(path)
 				check(t, errors.Join(err, os.WriteFile(filepath.Join(copies, fmt.Sprint(i)), data, 0o600)))
 			}
-			r.start(2)
+			r.start(2, 3)
+			r.expectCap(250_000)
+			r.stop(3)
 			r.setCap(200_000)
 			r.stop(1, 2)
 			for i, path := range paths {
 				check(t, os.Rename(filepath.Join(copies, fmt.Sprint(i)), path))
 			}
 			r.start(2, 3)
-			r.await("root 3 to give up on an election", func() bool {
+			r.await("root 3 to hear root 2, and to miss root 1", func() bool {
 				status := r.servers[3].Replicas()
-				return status.Phase() == consensus.CatchingUp && strings.Contains(status.Waiting, "waiting for roots [1]")
+				return status.Replicas[1].Last > 0 && strings.Contains(status.Waiting, "waiting for roots [1]")
 			})
 			if phase := r.servers[2].Replicas().Phase(); phase != consensus.Recovering {
 				t.Errorf("the old copy is %v", phase)
@@ -140,7 +137,7 @@ func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
 	for _, c := range r.configs {
 		disk, _, err := store.Open(c.DataDir)
 		check(t, err)
-		label := consensus.Label{Lineage: 7, Term: 1, Soundness: consensus.Vouched}
+		label := consensus.Label{Lineage: 7, Term: 1, Soundness: consensus.Whole}
 		check(t, errors.Join(disk.Write(consensus.Write{Label: label, From: 1}), disk.Close()))
 	}
 	r.start(1, 2, 3)
@@ -335,11 +332,13 @@ func TestPortServesAPIAndOnlyRootsAsPeers(t *testing.T) {
 
 func TestStartSaysWhatIsWrong(t *testing.T) {
 	r := startRoots(t, 3, nil)
-	r.stop(2)
+	r.expectCap(r.configs[1].Cluster.Cap)
+	r.stop(2, 3)
 	for want, spoil := range map[string]func(*rootd.Config){
 		"lists roots 1 to 3": func(c *rootd.Config) { c.ID = 4 },
 		"is its port free":   func(c *rootd.Config) { c.ID = 1 },
 		"another root":       func(c *rootd.Config) { c.DataDir = r.configs[1].DataDir },
+		"belongs to root 3":  func(c *rootd.Config) { c.DataDir = r.configs[3].DataDir },
 		"not a directory":    func(c *rootd.Config) { c.DataDir = r.file(1) },
 		"inside the data":    func(c *rootd.Config) { c.Mark = filepath.Join(c.DataDir, "mark") },
 		"mark writable":      func(c *rootd.Config) { c.Mark = t.TempDir() },

@@ -50,7 +50,7 @@ type Config struct {
 	Cluster *cluster.Config
 	ID      int // from 1
 	DataDir string
-	Mark    string // the file that vouches for DataDir; empty for the one in the cluster directory
+	Mark    string // the file that exposes an old copy of DataDir; empty for the one in the cluster directory
 
 	// Create makes a new cluster if every root is empty and has it set. Its first
 	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
@@ -63,7 +63,7 @@ type Config struct {
 	// every run. Its creation is not noted there.
 	Disposable bool
 
-	// Without lists roots that unvouched disks need not wait for.
+	// Without lists roots that need not be waited for; see consensus.Config.
 	Without []int
 
 	// AcceptLoss lets the cluster go on although most roots' disks are lost.

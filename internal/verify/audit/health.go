@@ -21,9 +21,9 @@ func (a *auditor) unhealthy() []interval {
 	}
 	slices.Sort(times)
 	times = append(slices.Compact(times), never)
-	lostDisk := make([]bool, a.machine.Roots+1)
+	restarted := make([]bool, a.machine.Roots+1)
 	for i, at := range times[:len(times)-1] {
-		rootsWork := a.rootsWork(at, lostDisk)
+		rootsWork := a.rootsWork(at, restarted)
 		if !rootsWork || !a.aManagerWorks(at) {
 			all = append(all, interval{at, times[i+1]})
 		}
@@ -46,10 +46,10 @@ func (a *auditor) aManagerWorks(at int64) bool {
 	return slices.Contains(out[1:], false)
 }
 
-// rootsWork reports whether a majority of roots work at a time. It keeps lostDisk: the roots
-// that were killed with their disks, and have not since been up with enough others.
-func (a *auditor) rootsWork(at int64, lostDisk []bool) bool {
-	out, starting := make([]bool, len(lostDisk)), make([]bool, len(lostDisk))
+// rootsWork reports whether a majority of roots work at a time. It keeps restarted: the roots
+// that were killed, and have not since been up with enough others.
+func (a *auditor) rootsWork(at int64, restarted []bool) bool {
+	out, starting := make([]bool, len(restarted)), make([]bool, len(restarted))
 	for i := range a.faults {
 		f := &a.faults[i]
 		killed := f.do == scenario.Kill && interval{f.from, f.to + restartTime}.holds(at)
@@ -59,21 +59,21 @@ func (a *auditor) rootsWork(at int64, lostDisk []bool) bool {
 			}
 			out[n] = out[n] || f.disables(at)
 			starting[n] = starting[n] || killed && !f.losesDisk[n]
-			lostDisk[n] = lostDisk[n] || f.losesDisk[n] && f.holds(at)
+			restarted[n] = restarted[n] || f.do == scenario.Kill && f.holds(at)
 		}
 	}
 	hasMajority := func() bool {
 		working := 0
 		for n := 1; n <= a.machine.Roots; n++ {
-			if !out[n] && !starting[n] && !lostDisk[n] {
+			if !out[n] && !starting[n] && !restarted[n] {
 				working++
 			}
 		}
 		return working > a.machine.Roots/2
 	}
-	if hasMajority() || !anyOf(out) { // then every root that is up can repair its disk
-		for n := range lostDisk {
-			lostDisk[n] = lostDisk[n] && out[n]
+	if hasMajority() || !anyOf(out) { // then every root that is up can learn what it lacks
+		for n := range restarted {
+			restarted[n] = restarted[n] && out[n]
 		}
 	}
 	return hasMajority()

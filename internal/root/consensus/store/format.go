@@ -32,8 +32,15 @@ const chunkSize = 64<<10 - 64
 
 // head says what the other buckets must hold, so that a lost record is noticed.
 type head struct {
-	consensus.Label
+	Lineage, Term uint64
+	Soundness     consensus.Soundness
+	Stamps        consensus.Stamps
 	extent
+	Seat consensus.Seat // a head of format 2 ends before this
+}
+
+func (h head) label() consensus.Label {
+	return consensus.Label{Seat: h.Seat, Lineage: h.Lineage, Term: h.Term, Soundness: h.Soundness, Stamps: h.Stamps}
 }
 
 type extent struct {
@@ -51,9 +58,9 @@ type headOfFormat1 struct {
 // upgrade takes a disk with a log for a whole one. A disk with only a term is one that
 // was lost, and admitted again just before it stopped.
 func (old headOfFormat1) upgrade() head {
-	h := head{consensus.Label{Lineage: old.Lineage, Term: old.Term}, old.extent}
+	h := head{Lineage: old.Lineage, Term: old.Term, extent: old.extent}
 	if old.Last > 0 {
-		h.Soundness = consensus.Unvouched
+		h.Soundness = consensus.Whole
 	}
 	return h
 }
@@ -98,7 +105,8 @@ func initialize(tx *bbolt.Tx) error {
 
 // after returns the head once w is stored.
 func (h head) after(w consensus.Write) head {
-	h.Label, h.Last = w.Label, w.From+uint64(len(w.Entries))-1
+	h = head{w.Lineage, w.Term, w.Soundness, w.Stamps, h.extent, w.Seat}
+	h.Last = w.From + uint64(len(w.Entries)) - 1
 	if w.Snapshot != nil {
 		h.Snapshot, h.SnapshotSize = w.Snapshot.Position, uint64(len(w.Snapshot.Data))
 	}
@@ -152,7 +160,7 @@ func read(tx *bbolt.Tx) (stored consensus.Stored, err error) {
 	if err != nil {
 		return stored, err
 	}
-	stored = consensus.Stored{Label: h.Label, Snapshot: consensus.Snapshot{Position: h.Snapshot}}
+	stored = consensus.Stored{Label: h.label(), Snapshot: consensus.Snapshot{Position: h.Snapshot}}
 	for chunks := tx.Bucket(snapshotBucket); uint64(len(stored.Snapshot.Data)) < h.SnapshotSize; {
 		chunk, err := get(chunks, number(uint64(len(stored.Snapshot.Data))))
 		if err != nil {
@@ -188,6 +196,9 @@ func readHead(meta *bbolt.Bucket) (h head, err error) {
 		_, err = binary.Decode(value, order, &old)
 		return old.upgrade(), err
 	}
-	_, err = binary.Decode(value, order, &h)
+	padded := make([]byte, binary.Size(h)) // so the fields that an older head lacks are zero
+	copy(padded, value)
+	_, err = binary.Decode(padded, order, &h)
+	h.Soundness = min(h.Soundness, consensus.Whole) // format 2 had two kinds of whole disk
 	return h, err
 }

@@ -45,7 +45,7 @@ func OpenMark(path string) (m *Mark, stamp uint64, err error) {
 		if _, absent := os.Lstat(path); errors.Is(absent, fs.ErrNotExist) {
 			return nil, 0, fmt.Errorf("%w: %w", ErrNoMark, err)
 		}
-		// A mark that is left behind would later vouch for an old copy of the disk.
+		// A mark that is left behind would later match an old copy of the disk.
 		return nil, 0, fmt.Errorf("%w; make this root's mark writable, or delete it", err)
 	}
 	m = &Mark{file: file}

@@ -39,7 +39,7 @@ func noise(size int, seed uint64) []byte {
 }
 
 func appending(from uint64, count, size int) consensus.Write {
-	label := consensus.Label{Lineage: 7, Term: from, Soundness: consensus.Vouched, Stamps: consensus.Stamps{Latest: from + 1, Previous: from}}
+	label := consensus.Label{Seat: consensus.Seat{ID: 2, Replicas: 5}, Lineage: 7, Term: from, Soundness: consensus.Whole, Stamps: consensus.Stamps{Latest: from + 1, Previous: from}}
 	w := consensus.Write{Label: label, From: from}
 	for index := from; index < from+uint64(count); index++ {
 		w.Entries = append(w.Entries, &raftpb.Entry{Index: new(index), Term: new(from), Data: noise(size, index)})
@@ -166,7 +166,7 @@ func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 }
 
 func TestDiskOfFormat1IsWholeOnlyIfItHasALog(t *testing.T) {
-	for entries, want := range []consensus.Soundness{consensus.Lost, consensus.Unvouched} {
+	for entries, want := range []consensus.Soundness{consensus.Lost, consensus.Whole} {
 		dir := t.TempDir()
 		s, _ := open(t, dir)
 		check(t, s.Write(appending(1, entries, 10)))
