@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"wattlease/internal/root/boltfile"
 	"wattlease/internal/root/consensus"
 )
 
@@ -66,7 +66,7 @@ func (old headOfFormat1) upgrade() head {
 }
 
 var (
-	errDamaged = errors.New("damaged")
+	errDamaged = boltfile.ErrDamaged
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	order      = binary.BigEndian
 )

@@ -8,11 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"syscall"
 
 	"go.etcd.io/bbolt"
 
+	"wattlease/internal/root/boltfile"
 	"wattlease/internal/root/consensus"
 )
 
@@ -78,15 +78,17 @@ func (s *Store) open(dir string) (stored consensus.Stored, err error) {
 func (s *Store) path(name string) string { return filepath.Join(s.dir.Name(), name) }
 
 func load(path string) (stored consensus.Stored, err error) {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err := boltfile.Check(path); errors.Is(err, fs.ErrNotExist) {
 		return stored, nil
 	} else if err != nil {
 		return stored, err
 	}
+	file, err := os.Open(path)
+	if err != nil {
+		return stored, err
+	}
 	defer file.Close()
-	// Bbolt follows a damaged page's offsets without checking them.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	// A bucket whose name is damaged is nil.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", errDamaged, cause)

@@ -94,17 +94,14 @@ func TestAgreesWithStored(t *testing.T) {
 	}
 }
 
-// A damaged file may read as it was at an earlier time, or as empty, since a
-// replica recovers from both. It may not crash or give anything else.
+// A damaged file is called so, or else reads as it was last written.
 func TestDamageIsFound(t *testing.T) {
 	dir, r := t.TempDir(), rand.New(rand.NewPCG(2, 2))
 	s, stored := open(t, dir)
-	past := []consensus.Stored{stored}
 	for range 12 {
 		w := randomWrite(r, stored)
 		check(t, s.Write(w))
 		stored = stored.After(w)
-		past = append(past, stored)
 	}
 	var used int
 	check(t, s.db.View(func(tx *bbolt.Tx) error { used = int(tx.Size()); return nil }))
@@ -132,8 +129,8 @@ func TestDamageIsFound(t *testing.T) {
 		got, err := load(path)
 		if errors.Is(err, errDamaged) {
 			found++
-		} else if err != nil || !slices.ContainsFunc(past, func(old consensus.Stored) bool { return equal(old, got) }) {
-			t.Fatalf("damage %d gave data that were never stored, or %v", i, err)
+		} else if err != nil || !equal(stored, got) {
+			t.Fatalf("damage %d gave other data than were last stored, or %v", i, err)
 		}
 	}
 	if found < 300 {
