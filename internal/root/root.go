@@ -198,9 +198,13 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 		done(state.Result{}, err)
 		return
 	}
-	if request.Kind == state.NodesOff && request.Denied == "" && !r.state.Answered(request.ID) {
+	isNew := request.Denied == "" && !r.state.Answered(request.ID)
+	switch {
+	case isNew && request.Kind == state.NodesOff:
 		r.leader.submitOff(request, done)
 		return
+	case isNew && (request.Kind == state.NodesOn || request.Kind == state.AddNodes):
+		r.leader.overtakeOff(request.Nodes)
 	}
 	r.leadership.propose(state.Command{Request: &request}, done)
 }

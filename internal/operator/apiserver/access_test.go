@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ var calls = []struct{ path, body, roles string }{
 	{"/metrics", "", "voa"},
 	{"/v1/jobs", "", "vsoa"},
 	{"/v1/whoami", "", "vspmoa"},
-	{"/v1/revisions/1", "", "vspmoa"},
+	{"/v1/revisions/{revision}", "", "vspmoa"},
 	{"/openapi.json", "", "vspmoa"},
 	{"/v1/tokens", "", "a"},
 	{"/v1/backup", "", "a"},
@@ -70,11 +71,11 @@ var calls = []struct{ path, body, roles string }{
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
 	r := start(t)
-	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
+	saved := must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
 	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
 		token := r.Token("a-"+role, role)
 		for _, c := range calls {
-			status, answer := r.call(1+i%3, token, c.path, c.body)
+			status, answer := r.call(1+i%3, token, strings.Replace(c.path, "{revision}", strconv.FormatUint(saved.Revision, 10), 1), c.body)
 			wanted := []int{http.StatusForbidden}
 			if strings.Contains(c.roles, role[:1]) {
 				wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
@@ -95,7 +96,7 @@ func TestTheTableOfCallsIsWhole(t *testing.T) {
 	r := start(t)
 	schema := parse[struct{ Paths map[string]map[string]any }](r.want(1, r.AdminToken, "/openapi.json", "", http.StatusOK, "cap_w"))
 	for _, c := range calls {
-		path, _, _ := strings.Cut(strings.Replace(c.path, "/revisions/1", "/revisions/{revision}", 1), "?")
+		path, _, _ := strings.Cut(c.path, "?")
 		delete(schema.Paths[path], map[bool]string{true: "get", false: "post"}[c.body == ""])
 	}
 	for path, methods := range schema.Paths {

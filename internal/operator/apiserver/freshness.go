@@ -12,7 +12,7 @@ import (
 func (s *server) summary(ctx context.Context) (*summary, error) {
 	seen := callerOf(ctx).seen
 	return s.summaries.get(ctx, func(c *summary) bool {
-		hasNotices := c.Noticed >= seen.Noticed && c.Metered >= seen.Metered
+		hasNotices := c.Noticed >= seen.Noticed
 		return time.Since(c.Time) < summaryLife && c.Covers(seen) && hasNotices
 	})
 }

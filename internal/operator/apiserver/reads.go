@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -173,11 +172,8 @@ func (s *server) progress(ctx context.Context, in *struct {
 	Revision uint64 `path:"revision"`
 	Wait
 }) (*answer[api.Progress], error) {
-	seen, err := s.withDepartures(ctx, callerOf(ctx).seen)
-	if err != nil {
-		return nil, err
-	}
-	if entry, _ := seen.Entry(in.Revision); in.Revision > seen.Revision || entry.Refusal != "" {
+	seen := callerOf(ctx).seen
+	if !seen.Saved(in.Revision) {
 		return nil, problemf(api.CodeNotFound, "no change was saved at revision %d", in.Revision)
 	}
 	waiting, cancel := in.bound(ctx)
@@ -191,10 +187,7 @@ func (s *server) progress(ctx context.Context, in *struct {
 		if err != nil {
 			return nil, err
 		}
-		seen, err = s.withDepartures(ctx, applied)
-		if err != nil {
-			return nil, err
-		}
+		seen = applied
 	}
 	return encode(seen.Progress(in.Revision)), nil
 }
@@ -210,10 +203,11 @@ func (s *server) waitingFor(ctx context.Context, revision uint64) (*answer[api.P
 		if err != nil {
 			return err
 		}
-		stamp, err = s.withDepartures(ctx, stamp)
 		progress = stamp.Progress(revision)
-		progress.WaitingFor = cmp.Or(progress.WaitingFor, hostlist.Compress(nodes))
-		return err
+		if !progress.Done() {
+			progress.WaitingFor = hostlist.Compress(nodes)
+		}
+		return nil
 	})
 	return encode(progress), err
 }

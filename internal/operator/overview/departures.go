@@ -1,8 +1,6 @@
 package overview
 
 import (
-	"slices"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
@@ -18,30 +16,22 @@ func withOverdraws(s *state.State) map[string]bool {
 	return enclaves
 }
 
-// suspect is a circuit in which some node was last seen above its grant.
-type suspect struct {
-	circuit  *state.Circuit
-	limitSet uint64
-	room     power.Watts // what the ledger leaves of its limit
-}
-
-func suspects(s *state.State) (found []suspect) {
-	seen := map[*state.Circuit]bool{}
+// overdrawnUnder returns the nodes that were last seen above their grants in the circuits of those limits, or anywhere if there are none.
+func overdrawnUnder(s *state.State, limits []state.AwaitedLimit) (nodes []string) {
+	awaited := map[*state.Circuit]bool{}
+	for _, l := range limits {
+		awaited[s.Circuit(l.Circuit)] = true
+	}
 	for n := range s.Overdrawn() {
+		under := len(limits) == 0
 		for c := range n.Circuit.Outward() {
-			if seen[c] {
-				break
-			}
-			seen[c] = true
-			found = append(found, suspect{c, c.LimitSet, c.Limit - c.Floors() - c.Held()})
+			under = under || awaited[c]
+		}
+		if under {
+			nodes = append(nodes, n.Name)
 		}
 	}
-	return found
-}
-
-// limitIsPassed reports whether a revision set a circuit's present limit, and devices that depart from their grants draw more.
-func (s Stamp) limitIsPassed(revision uint64) bool {
-	return slices.ContainsFunc(s.suspects, func(c suspect) bool { return c.limitSet == revision && s.circuitExcess[c.circuit] > c.room })
+	return nodes
 }
 
 // addDepartures names an enclave's departing nodes. A manager's totals have only those whose
@@ -66,12 +56,6 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 		}
 		above := max(draw-reading.Setting, 0)
 		excess += above
-		for c := range n.Circuit.Outward() {
-			if s.circuitExcess == nil {
-				s.circuitExcess = map[*state.Circuit]power.Watts{}
-			}
-			s.circuitExcess[c] += above
-		}
 		if read && !reading.Answering {
 			totals.Unmeasured += above
 		}

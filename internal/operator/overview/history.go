@@ -10,16 +10,10 @@ import (
 	"wattlease/internal/root/state"
 )
 
-func position(changes []*state.Change, revision uint64) (int, bool) {
-	return slices.BinarySearchFunc(changes, revision, func(c *state.Change, revision uint64) int {
-		return cmp.Compare(c.Result.Revision, revision)
-	})
-}
-
 // Entry returns the operator's request at a revision.
 func (s Stamp) Entry(revision uint64) (api.Entry, bool) {
 	for _, changes := range [][]*state.Change{s.history, s.denials} {
-		if i, found := position(changes, revision); found {
+		if i, found := state.FindChange(changes, revision); found {
 			return entry(changes[i]), true
 		}
 	}
@@ -28,7 +22,7 @@ func (s Stamp) Entry(revision uint64) (api.Entry, bool) {
 
 // LastChange returns the newest change between two revisions that a request with if_revision is refused for. A before of 0 is no bound.
 func (s Stamp) LastChange(after, before uint64) (api.Entry, bool) {
-	end, _ := position(s.history, cmp.Or(before, s.Revision+1))
+	end, _ := state.FindChange(s.history, cmp.Or(before, s.Revision+1))
 	for _, c := range slices.Backward(s.history[:end]) {
 		if c.Result.Revision <= after {
 			break
@@ -44,7 +38,7 @@ func (s Stamp) LastChange(after, before uint64) (api.Entry, bool) {
 func (s Stamp) History(q api.HistoryQuery) []api.Entry {
 	entries := []api.Entry{}
 	for _, changes := range [][]*state.Change{s.history, s.denials, s.events} {
-		end, _ := position(changes, cmp.Or(q.Before, s.Revision+1))
+		end, _ := state.FindChange(changes, cmp.Or(q.Before, s.Revision+1))
 		full := len(entries) + q.Limit
 		for i := end - 1; i >= 0 && len(entries) < full; i-- {
 			if matches(q, &changes[i].Request) {

@@ -1,10 +1,8 @@
 package overview
 
 import (
-	"slices"
 	"time"
 
-	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/state"
@@ -24,29 +22,26 @@ type Stamp struct {
 	Overdrawn bool // some node was last seen above its grant
 
 	capUnnamed       bool
-	departing        []string                       // the nodes that readings or the state name
-	circuitExcess    map[*state.Circuit]power.Watts // the part of Excess in each
-	suspects         []suspect
+	departing        []string // the nodes that readings or the state name
 	history, denials []*state.Change
 	events           []*state.Change
-	awaited          []state.Pending // whose Nodes must not be read
-	gaps             []state.Gap
+	outcomes         *state.Outcomes
 }
 
-// CaptureStamp costs a step for each enclave, each pending change and each node that was seen above its grant.
+// CaptureStamp costs a step for each enclave and each pending change.
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), JobsPerNode: s.JobsPerNode(),
 		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
-		history: s.History, denials: s.Denials, events: s.Events, awaited: slices.Clone(s.Pending), gaps: s.Gaps, suspects: suspects(s),
+		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(),
 	}
 }
 
-// Covers reports whether s shows every operator's change that other does, and
-// every change that other shows as enforced.
+// Covers reports whether s shows every operator's change and meter's reading that other does, and
+// every one that other shows as enforced.
 func (s Stamp) Covers(other Stamp) bool {
-	return s.Revision >= other.Revision || s.lastRequest() == other.lastRequest() && len(s.awaited) == len(other.awaited)
+	return s.Revision >= other.Revision || s.lastRequest() == other.lastRequest() && s.Metered == other.Metered && s.outcomes.Waiting() == other.outcomes.Waiting()
 }
 
 // lastRequest differs from Changed in that it counts jobs that were announced by hand.
@@ -59,35 +54,20 @@ func (s Stamp) lastRequest() uint64 {
 
 // WithDepartures adds what a recent summary knows of devices that do not follow their grants.
 func (s Stamp) WithDepartures(recent *Summary) Stamp {
-	s.Excess, s.circuitExcess, s.departing = recent.Excess, recent.circuitExcess, recent.departing
+	s.Excess = recent.Excess
 	return s
 }
 
 // Progress says what has become of the change saved at a revision. It leaves out what
 // the ledger waits for.
 func (s Stamp) Progress(revision uint64) api.Progress {
-	known := state.State{Machine: s.Machine, History: s.history, Pending: s.awaited, Gaps: s.gaps}
-	outcome := known.Outcome(revision)
-	if outcome.Enforced && (s.capIsPassed(revision) || s.limitIsPassed(revision)) {
-		return api.Progress{Revision: revision, WaitingFor: hostlist.Compress(s.departing)}
-	}
+	outcome := s.outcomes.Of(revision)
 	return api.Progress{Revision: revision, Enforced: outcome.Enforced, ReplacedBy: outcome.ReplacedBy, Lost: outcome.Lost, Forgotten: outcome.Forgotten}
 }
 
-// capIsPassed reports whether a revision set a part of the present ceiling, and devices that depart from their grants draw more.
-func (s Stamp) capIsPassed(revision uint64) bool {
-	if s.Excess == 0 || s.Floors+s.Held+s.Excess <= s.Ceiling() {
-		return false
-	}
-	if slices.ContainsFunc(s.Schedule.Loads, func(l state.Load) bool { return l.Revision == revision }) {
-		return true
-	}
-	i, found := position(s.history, revision)
-	if !found {
-		return false
-	}
-	request := &s.history[i].Request
-	return request.Kind == state.SetCap && request.Watts == s.Cap || request.Kind == state.AddLimit && request.Name == s.BindingLimit()
+// Saved reports whether a change may have been saved at a revision.
+func (s Stamp) Saved(revision uint64) bool {
+	return revision <= s.Revision && !s.outcomes.Of(revision).Unsaved
 }
 
 // DescribeCap takes the enforced cap from the ledger, which bounds every setting

@@ -135,11 +135,11 @@ func viewOf(e *state.Enclave, position int, all root.View) root.EnclaveView {
 // For a cap or a limit the root knows only the enclaves or parts, so those are all of their nodes.
 func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	i := slices.IndexFunc(s.Pending, func(p state.Pending) bool { return p.Revision == revision })
-	if i < 0 {
-		return nil
+	if i < 0 { // it may be a reading
+		return overdrawnUnder(s, nil)
 	}
-	if s.Pending[i].Limits != nil {
-		return waitingForLimits(s, s.WaitingLimits(s.Pending[i]))
+	if limits := s.WaitingLimits(s.Pending[i]); len(limits) > 0 {
+		return append(waitingForLimits(s, limits), overdrawnUnder(s, limits)...)
 	}
 	if kind := s.Pending[i].Kind; kind != state.SetCap && kind != state.AddLimit {
 		return s.Waiting(s.Pending[i])
@@ -151,7 +151,7 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 			}
 		}
 	}
-	return nodes
+	return append(nodes, overdrawnUnder(s, nil)...)
 }
 
 // Reported says whether every enclave's manager has been heard lately.

@@ -33,7 +33,7 @@ func DecodeCommand(data []byte) (Command, error) {
 		c.Request.format1 = c.format1
 	}
 	if c.Genesis != nil {
-		c.Genesis.format1 = c.format1
+		c.Genesis.format1, c.Genesis.legacy = c.format1, c.legacy
 	}
 	return c, nil
 }

@@ -1,10 +1,7 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/ledger"
@@ -17,13 +14,21 @@ type floorSums struct {
 	reserved power.Watts // the highest that their devices may have
 	needed   power.Watts // what a limit must leave for them: reserved, or asked for if that is more
 	asked    power.Watts // what operators have asked for; strays have none
+	found    power.Watts // what strays are known to have, which leaves out a recovery's guesses
+
+	overdrawn int // how many of the machines were last seen to draw more than they were granted
 }
+
+// lasting returns what the floors will need once every device has answered.
+func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
-	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked}
+	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.overdrawn + more.overdrawn}
 }
 
-func (f floorSums) negated() floorSums { return floorSums{-f.reserved, -f.needed, -f.asked} }
+func (f floorSums) negated() floorSums {
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.overdrawn}
+}
 
 // budget is a limit, the floors under it, and the most that is held above those.
 type budget struct {
@@ -66,16 +71,22 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 // reserved or asked for. Checked against the reserved ones alone, a cap could be saved while a raised floor
 // still waited for room, and the two would never fit. Just after a restore the reserves are guesses, and are left out.
 func (s *State) lowestLimit(floors floorSums) power.Watts {
-	if s.Recovering {
+	switch {
+	case s.Recovering && s.legacy:
 		return floors.asked
+	case s.Recovering:
+		return floors.lasting()
 	}
 	return floors.needed
 }
 
 // holds reports whether a limit is in force. None is during a recovery, and then a cap of 0, which nobody has named, is.
 func (s *State) holds(limit power.Watts, b budget) bool {
-	return !s.Recovering && (limit == 0 || b.committed() <= limit)
+	return !s.Recovering && (limit == 0 || b.committed() <= limit && s.obeyed(b))
 }
+
+// obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.
+func (s *State) obeyed(b budget) bool { return b.overdrawn == 0 || s.legacy }
 
 // Line is a line of a ledger: an enclave's under the cap, or a part's under a circuit's limit.
 type Line struct {
@@ -98,52 +109,6 @@ func fitOffers[L leased](lines []L, headroom power.Watts) {
 			*line.offer() = ledger.Scale(*line.offer(), headroom, offered)
 		}
 	}
-}
-
-// growth is how much more the floors would need after a request.
-type growth struct {
-	total    power.Watts
-	circuits map[*Circuit]power.Watts // by the nodes' innermost
-}
-
-func (g *growth) add(innermost *Circuit, more power.Watts) {
-	g.total += more
-	if innermost == nil {
-		return
-	}
-	if g.circuits == nil {
-		g.circuits = map[*Circuit]power.Watts{}
-	}
-	g.circuits[innermost] += more
-}
-
-// checkGrowth refuses a request that makes the floors need more than a circuit's limit, or than any ceiling that is to come.
-func (s *State) checkGrowth(g growth) *Refusal {
-	name, limit, loads := s.Tightest()
-	if !s.allows(budget{limit: limit - loads, floorSums: s.floors}, g.total) {
-		return underFloors(name, limit, s.floors.needed+g.total, loads)
-	}
-	all := map[*Circuit]power.Watts{}
-	for innermost, more := range g.circuits {
-		for c := range innermost.Outward() {
-			all[c] += more
-		}
-	}
-	maps.DeleteFunc(all, func(c *Circuit, more power.Watts) bool { return s.allows(c.budget(), more) })
-	if len(all) == 0 {
-		return nil
-	}
-	c := slices.MinFunc(slices.Collect(maps.Keys(all)), func(a, b *Circuit) int { return cmp.Or(a.Size-b.Size, byName(a, b)) })
-	return circuitUnderFloors(c.Name, c.Limit, c.floors.needed+all[c])
-}
-
-// allows reports whether the floors may need that much more. A request that needs no more always passes: it
-// may be the operator's way out of an excess. So does any while the reserves are a recovery's guesses or no cap
-// is named. That is safe, since a floor is only published once it fits.
-func (s *State) allows(b budget, more power.Watts) bool {
-	fits := b.needed+more <= b.limit
-	harmless := more <= 0 || s.Recovering || s.CapUnnamed()
-	return fits || harmless && !s.format1
 }
 
 // underFloors refuses a named limit, or the cap if name is empty.

@@ -136,14 +136,15 @@ func TestAFloorIsPublishedOnlyOnceEachOfItsCircuitsHasRoom(t *testing.T) {
 
 func TestFloorsThatAreFoundAboveALimitLeaveNoRoom(t *testing.T) {
 	a, rack := newWired(t)
-	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2000}, "")
+	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2150}, "")
 	hardware := datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}
 	a.tell(Update{Heard: Group([]Announcement{{Node: "n119", Addr: address(1), Hardware: hardware, Floor: 300}})})
+	a.ask(Request{Kind: SetFloor, Nodes: "n119", Watts: 251}, UnderFloors)
 	a.ask(Request{Kind: SetFloor, Nodes: "n119", Watts: 250}, "")
-	if n := a.Node("n119"); rack.Excess() != 200 || a.CircuitHeadroom(rack) != 0 || n.Published != 100 {
+	if n := a.Node("n119"); rack.Excess() != 50 || a.CircuitHeadroom(rack) != 0 || n.Published != 100 {
 		t.Fatalf("excess %v, headroom %v, published %v", rack.Excess(), a.CircuitHeadroom(rack), n.Published)
 	}
-	a.ask(importOf("rack n[119-138] 2000", "row n[101-140] 7000"), "") // it leaves that limit as it is
+	a.ask(importOf("rack n[119-138] 2150", "row n[101-140] 7000"), "") // it leaves that limit as it is
 }
 
 func TestWhatTheFloorsWouldNotFitIsRefusedAndNamesTheCircuit(t *testing.T) {

@@ -11,7 +11,7 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		return 0
 	}
 	if slices.Contains(waitingKinds, r.Kind) {
-		nodes = s.pendingNames() / glancesPerVisit
+		nodes = (s.pendingNames() + s.namedByPending()) / glancesPerVisit
 	}
 	switch r.Kind {
 	case StartJob, EndJob, SetJobPriority:

@@ -28,7 +28,7 @@ func (s *State) planCreate(nodes []*Node, name string) (func(), *Refusal) {
 	if s.Enclave(name) != nil {
 		return nil, refuse(Conflict, "enclave %s exists; choose another name, or move nodes to it", name)
 	}
-	return s.planMove(MoveNodes, nodes, name)
+	return s.planMove(nodes, name)
 }
 
 func (s *State) planSplit(name, to string) (func(), *Refusal) {
@@ -51,7 +51,7 @@ func (s *State) planMerge(names []string, to string) (func(), *Refusal) {
 			return nil, refuse(EnclaveSize, "enclave %s would have %d nodes or more; an enclave has at most %d", to, len(all), s.MaxEnclave)
 		}
 	}
-	return s.planMove(MoveNodes, all, to)
+	return s.planMove(all, to)
 }
 
 // planEnd fills the smallest enclaves first, so that neighbours stay together.
@@ -72,5 +72,5 @@ func (s *State) planEnd(name string) (func(), *Refusal) {
 	if len(moves) < len(nodes) {
 		return nil, refuse(EnclaveSize, "the other enclaves have room for %d of the %d nodes of %s", len(moves), len(nodes), name)
 	}
-	return s.planMoves(MoveNodes, nodes, moves)
+	return s.planMoves(nodes, moves)
 }

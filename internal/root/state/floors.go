@@ -24,11 +24,37 @@ func (n *Node) reserveGoal() power.Watts { return max(n.TargetFloor(), n.Dormant
 func (s *State) reserve(n *Node, reserved power.Watts) {
 	s.unreserve(n)
 	n.Reserved = reserved
-	n.counted = floorSums{reserved: reserved, needed: max(reserved, n.Floor, n.reserveGoal()), asked: n.TargetFloor()}
+	n.counted = n.sums()
 	s.countFloors(n.Circuit, n.counted)
-	if reserved < n.reserveGoal() {
+	if reserved < n.reserveGoal() || n.Entering {
 		s.raising[n.Name] = n
 	}
+}
+
+// sums returns a member's share of the totals.
+func (n *Node) sums() floorSums {
+	sums := floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.Floor, n.reserveGoal()), asked: n.TargetFloor()}
+	if n.Overdraw != 0 {
+		sums.overdrawn = 1
+	}
+	return sums
+}
+
+// recountOverdraw follows a change of a member's Overdraw. No headroom changes, so it touches no circuit.
+func (s *State) recountOverdraw(n *Node) {
+	more := n.sums().overdrawn - n.counted.overdrawn
+	n.counted.overdrawn += more
+	s.floors.overdrawn += more
+	for c := range n.Circuit.Outward() {
+		c.floors.overdrawn += more
+	}
+}
+
+// countAmended counts a member that is about to get the floor and sheet of amended, which is a copy of it.
+func (g *growth) countAmended(n, amended *Node) {
+	more := amended.sums()
+	more.add(n.counted.negated())
+	g.add(n.Circuit, rise{more: more})
 }
 
 // unreserve takes a node out of the totals. Its floors stay as they are.
@@ -44,18 +70,22 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 		if r := n.Range(); floor < r.Min || floor > r.Max {
 			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
 		}
+		if n.beingRemoved() && !s.legacy {
+			return nil, refuseRemoved(n)
+		}
 		if n.member() {
-			growth.add(n.Circuit, max(n.Reserved, n.Dormant, floor)-n.counted.needed)
+			amended := *n
+			amended.Floor = floor
+			growth.countAmended(n, &amended)
 		}
 	}
-	return func() {
-		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
+	return s.pursue(Pending{Kind: SetFloor}, namesOf(nodes), func() {
+		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
 		for _, n := range nodes {
-			n.Floor = floor
+			n.Floor, n.HiddenFloor = floor, 0
 			s.floorAsked(n)
 		}
-		s.await(SetFloor, nodes)
-	}, s.checkGrowth(growth)
+	}), s.checkGrowth(growth)
 }
 
 // floorAsked follows an operator's change of a node's floor or range.
@@ -90,6 +120,13 @@ func (s *State) roomIsKnown(n *Node) bool {
 	return !s.frozen() && s.floors.needed <= s.Ceiling() && allCircuits(n.Circuit, fits)
 }
 
+// mayBePowered reports whether the floor that a node draws as soon as it has power is reserved, and has room.
+// A reserve alone shows nothing: that of a stray, or a recovery's guess, is made whether or not it fits.
+func (s *State) mayBePowered(n *Node) bool {
+	hasRoom := !n.Entering && s.roomIsKnown(n)
+	return n.Reserved >= n.reserveGoal() && (hasRoom || s.legacy)
+}
+
 // reserveFloors finishes raises once their headroom has been reclaimed, under the cap and in each
 // of the node's circuits. Any sooner, a floor would rise in a rack whose other nodes still have those watts.
 func (s *State) reserveFloors() {
@@ -98,6 +135,11 @@ func (s *State) reserveFloors() {
 			continue
 		}
 		goal := n.reserveGoal()
+		n.Entering = false
+		if n.Reserved >= goal { // it took over a stray's reserve, and only waited for that to have room
+			delete(s.raising, n.Name)
+			continue
+		}
 		n.Dormant = 0
 		s.reserve(n, goal)
 		s.publishFloor(n, n.TargetFloor())

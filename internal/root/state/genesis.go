@@ -35,6 +35,7 @@ type Genesis struct {
 	Circuits []ListedCircuit `cbor:",omitempty"`
 
 	format1 bool // it was read from a log entry of that format
+	legacy  bool // it was read from a log entry of format 1 or 2
 }
 
 // NodeType gives some of a new cluster's nodes their own hardware.
@@ -68,7 +69,7 @@ func (g *Genesis) Check() error {
 }
 
 // begin leaves the state uncreated if g fails its Check. A recovery in place always
-// happens, but without its cap if that is above the feed.
+// happens, but without its cap if that is above the feed or under the floors.
 func (s *State) begin(index uint64, g *Genesis) {
 	if s.Created() {
 		if g.Recover && s.recover(g, index) != nil {
@@ -86,6 +87,7 @@ func (g *Genesis) build(index uint64) (*State, error) {
 		return g.restore(index)
 	}
 	s := New()
+	s.legacy = g.legacy
 	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)

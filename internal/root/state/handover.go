@@ -28,7 +28,7 @@ func (s *State) handOver(n *Node, successor Stray) {
 // finishHandover gives a node that has been released to its successor. The former machine becomes
 // a stray, unless the two are one machine before and after a reboot.
 func (s *State) finishHandover(n *Node) {
-	former, next := n.asStray(), *n.Successor
+	former, next, published := n.asStray(), *n.Successor, n.Published
 	n.Successor = nil
 	// A successor that is no stray was heard at the node's own address. Ports are not compared: a late
 	// announcement may have put an older one back since, and the one machine's floor would be reserved twice.
@@ -51,6 +51,10 @@ func (s *State) finishHandover(n *Node) {
 	// from before a reboot, so the other's floor is kept until whichever it is has answered.
 	s.reserve(n, max(n.Reserved, former.Floor))
 	n.Guessed = n.Guessed || former.Assumed
+	// The node's floor has stayed reserved through the reboot, so its first grants can carry it.
+	if !n.Unheard() && !s.legacy {
+		n.Published = max(n.Published, min(published, former.Floor, n.TargetFloor()))
+	}
 }
 
 // cancelHandover keeps the node's lease from going to a stray that is said to be off.

@@ -105,19 +105,37 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		if refusal := n.refuseRange(amended[n.Sheet].Range); refusal != nil && (r.Min != 0 || r.Max != 0) {
 			return nil, refusal
 		}
+		if refusal := n.refuseSheet(amended[n.Sheet]); refusal != nil && !s.legacy {
+			return nil, refusal
+		}
 		if n.member() {
-			after := Node{Sheet: amended[n.Sheet], Hardware: n.Hardware, Floor: n.floorUnder(amended[n.Sheet]), Dormant: n.Dormant}
-			growth.add(n.Circuit, max(n.Reserved, after.Floor, after.reserveGoal())-n.counted.needed)
+			after := *n
+			after.Floor, after.Sheet = n.floorUnder(amended[n.Sheet]), amended[n.Sheet]
+			growth.countAmended(n, &after)
 		}
 	}
-	return func() {
-		s.replacePending(SetHardware, nodes, func(n *Node) bool { return n.Sheet.Range != amended[n.Sheet].Range })
-		s.replacePending(SetFloor, nodes, func(n *Node) bool { return n.Floor != n.floorUnder(amended[n.Sheet]) })
+	awaited := Pending{Kind: SetHardware}
+	if !s.legacy {
+		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.Device == nil)
+	}
+	return s.pursue(awaited, namesOf(nodes), func() {
+		s.replaceAsFormat2(SetHardware, nodes, func(n *Node) bool { return n.Sheet.Range != amended[n.Sheet].Range })
+		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != n.floorUnder(amended[n.Sheet]) })
 		for _, n := range nodes {
 			s.setSheet(n, amended[n.Sheet])
 		}
-		s.await(SetHardware, nodes)
-	}, s.checkGrowth(growth)
+	}), s.checkGrowth(growth)
+}
+
+// refuseSheet refuses a sheet that would push the node below its floor, or that the node would never take.
+func (n *Node) refuseSheet(sheet *datasheet.Sheet) *Refusal {
+	if n.beingRemoved() {
+		return refuseRemoved(n)
+	}
+	if floor := n.ownFloor(); sheet.Max < floor {
+		return refuse(UnderFloors, "a highest setting of %v is under the floor of %v on %s; lower that first with `wattlease floor set`", sheet.Max, floor, n.Name)
+	}
+	return nil
 }
 
 // refuseRange refuses a range that shares no setting with the node's device, since it could never be enforced.
@@ -138,22 +156,31 @@ func (n *Node) Amended(r *Request) *Node {
 	return &amended
 }
 
-// floorUnder returns the node's floor once it has another sheet. A floor at the lowest
-// setting follows it, and any other stays as near as it can.
-func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
+// ownFloor returns the floor that an operator has given the node, or 0 if its floor just follows its lowest setting.
+func (n *Node) ownFloor() power.Watts {
 	if n.Floor == n.Sheet.Min {
-		return sheet.Min
+		return n.HiddenFloor
 	}
-	return clamp(n.Floor, sheet.Range)
+	return n.Floor
+}
+
+// floorUnder returns the node's floor once it has another sheet.
+func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
+	return clamp(n.ownFloor(), sheet.Range)
 }
 
 func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
-	highest := n.Range().Max
-	n.Floor, n.Sheet = n.floorUnder(sheet), sheet
+	highest, timing, own := n.Range().Max, n.Timing(), n.ownFloor()
+	n.Floor, n.Sheet, n.HiddenFloor = n.floorUnder(sheet), sheet, 0
+	if own <= sheet.Min && !s.legacy {
+		n.HiddenFloor = own
+	}
 	if !n.member() {
 		return
 	}
-	if n.Range().Max < highest { // the change is not enforced while an older grant may be above it
+	// The change is not enforced while an older grant may be above the range, or carry a quicker timing.
+	slower := timing.Slower(n.Timing()) != timing && !s.legacy
+	if n.Range().Max < highest || slower {
 		s.awaitConfirmation(n)
 	}
 	s.floorAsked(n)

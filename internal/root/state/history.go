@@ -35,10 +35,14 @@ type Change struct {
 
 	ReplacedBy uint64 `cbor:",omitempty"` // as in Outcome
 	Doubted    bool   `cbor:",omitempty"` // it is from format 1, and may have been replaced
+	NewTerms   bool   `cbor:",omitempty"` // it changed a load's TTL or fallback
 }
 
-func (s *State) findChange(revision uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.History, revision, func(c *Change, revision uint64) int {
+func (s *State) findChange(revision uint64) (int, bool) { return FindChange(s.History, revision) }
+
+// FindChange returns the place that a revision has, or would have, among changes that are in order.
+func FindChange(changes []*Change, revision uint64) (int, bool) {
+	return slices.BinarySearchFunc(changes, revision, func(c *Change, revision uint64) int {
 		return cmp.Compare(c.Result.Revision, revision)
 	})
 }
@@ -114,8 +118,8 @@ func (r Result) textSize() int {
 }
 
 func record(r *Request, result Result) *Change {
-	c := &Change{Request: *r, Result: result, Was: r.was}
-	c.Request.was = ""
+	c := &Change{Request: *r, Result: result, Was: r.was, NewTerms: r.newTerms}
+	c.Request.was, c.Request.newTerms = "", false
 	c.Request.Jobs, c.Request.Cells, c.Request.Circuits = nil, nil, nil
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})

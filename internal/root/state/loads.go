@@ -113,10 +113,14 @@ func (s *State) IsReading(r *Request) bool {
 	if r.Kind != SetLoad || r.Reason != "" || r.Denied != "" {
 		return false
 	}
-	before, exists := s.Schedule.Load(r.Name)
+	_, exists := s.Schedule.Load(r.Name)
+	return exists && !s.changesTerms(r) || s.Check(r) != nil // a meter that is set up wrongly is as quick
+}
+
+func (s *State) changesTerms(r *Request) bool {
+	before, _ := s.Schedule.Load(r.Name)
 	after := s.loadAfter(r)
-	sameTerms := before.TTL == after.TTL && before.Fallback == after.Fallback
-	return exists && sameTerms || s.Check(r) != nil // a meter that is set up wrongly is as quick
+	return before.TTL != after.TTL || before.Fallback != after.Fallback
 }
 
 // rememberReading keeps a late retry from putting an old reading in the place of a newer one.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -30,33 +29,36 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 		case len(name) > wire.MaxName:
 			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
 		}
-		growth.add(s.vacant[name], s.growthFrom(name, cmp.Or(r.sheets[name], usual).Min))
+		sheet := cmp.Or(r.sheets[name], usual)
+		s.countEntry(&growth, &Node{Name: name, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[name]})
 	}
 	moves := s.place(names, r.To)
-	return func() {
-		nodes := make([]*Node, len(moves))
-		for i, m := range moves {
+	return s.pursue(Pending{Kind: AddNodes}, names, func() {
+		for _, m := range moves {
 			sheet := cmp.Or(r.sheets[m.Node], usual)
-			nodes[i] = &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
+			n := &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
 			delete(s.vacant, m.Node)
-			s.enter(nodes[i], m.To)
+			s.enter(n, m.To)
 		}
-		s.await(AddNodes, nodes)
-	}, cmp.Or(s.checkGrowth(growth), s.checkSizes(moves))
+	}), cmp.Or(s.checkGrowth(growth), s.checkSizes(moves))
 }
 
-// growthFrom returns how much more the floors need once a node with that floor enters.
-func (s *State) growthFrom(name string, floor power.Watts) power.Watts {
-	if i := s.adoptable(name); i >= 0 {
-		return max(floor-s.strays[name][i].Floor, 0)
+// countEntry counts a node that is about to enter an enclave. If a stray is to become its machine, that one's floor is counted already.
+func (s *State) countEntry(g *growth, n *Node) {
+	var stray Stray
+	if i := s.adoptable(n.Name); i >= 0 {
+		stray = s.strays[n.Name][i]
 	}
-	return floor
+	g.add(n.Circuit, rise{
+		more:      floorSums{needed: max(n.reserveGoal()-stray.Floor, 0), asked: n.TargetFloor(), found: -stray.knownFloor()},
+		asksFloor: true,
+	})
 }
 
 // enter makes a node a member of an enclave. Its floor is reserved once there is room.
 func (s *State) enter(n *Node, enclave string) {
 	s.addMember(n)
-	n.Published = n.Sheet.Min
+	n.Published, n.Entering = n.Sheet.Min, !s.legacy
 	s.setTarget(n, enclave)
 	s.join(n)
 	if i := s.adoptable(n.Name); i >= 0 { // its device may still have the floor that it had
@@ -68,8 +70,8 @@ func (s *State) enter(n *Node, enclave string) {
 // planRemove forgets nodes. The floor of one that is not off stays reserved.
 func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.member() })
-	leave, refusal := s.planMove(RemoveNodes, members, "")
-	return func() {
+	moves := movesTo("", members)
+	return s.pursue(Pending{Kind: RemoveNodes}, namesOf(nodes), func() {
 		for _, n := range nodes {
 			n.Home = ""
 			if !n.member() {
@@ -77,8 +79,8 @@ func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
 				s.vacate(n)
 			}
 		}
-		leave()
-	}, refusal
+		s.redirect(moves)
+	}), s.checkSizes(moves)
 }
 
 // place chooses enclaves for new nodes unless to names one: new enclaves if

@@ -60,9 +60,8 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 	return nil
 }
 
-// planMove also plans a removal, which is a move to no enclave.
-func (s *State) planMove(kind Kind, nodes []*Node, to string) (func(), *Refusal) {
-	return s.planMoves(kind, nodes, movesTo(to, nodes))
+func (s *State) planMove(nodes []*Node, to string) (func(), *Refusal) {
+	return s.planMoves(nodes, movesTo(to, nodes))
 }
 
 func movesTo(enclave string, nodes []*Node) []Move {
@@ -74,36 +73,41 @@ func movesTo(enclave string, nodes []*Node) []Move {
 }
 
 // planMoves takes a move for each of the nodes, in the same order.
-func (s *State) planMoves(kind Kind, nodes []*Node, moves []Move) (func(), *Refusal) {
-	var redirected []*Node
-	for i, n := range nodes {
-		if moves[i].To != "" && (n.Home != "" || n.Down) {
+func (s *State) planMoves(nodes []*Node, moves []Move) (func(), *Refusal) {
+	for _, n := range nodes {
+		if n.Home != "" || n.Down {
 			return nil, refuse(Conflict, "node %s is off; `wattlease node on` brings it back", n.Name)
 		}
-		if n.Target != moves[i].To {
+	}
+	return s.pursue(Pending{Kind: MoveNodes}, namesOf(nodes), func() { s.redirect(moves) }), s.checkSizes(moves)
+}
+
+// redirect makes an operator's moves. A removal is a move to no enclave.
+func (s *State) redirect(moves []Move) {
+	var redirected []*Node
+	for _, m := range moves {
+		if n := s.nodes[m.Node]; n.Target != m.To {
 			redirected = append(redirected, n)
 		}
 	}
-	return func() {
-		s.replacePending(MoveNodes, redirected, func(*Node) bool { return true })
-		s.replacePending(RemoveNodes, redirected, func(*Node) bool { return true })
-		s.move(moves)
-		s.await(kind, nodes)
-	}, s.checkSizes(moves)
+	s.replaceAsFormat2(MoveNodes, redirected, func(*Node) bool { return true })
+	s.replaceAsFormat2(RemoveNodes, redirected, func(*Node) bool { return true })
+	s.move(moves)
 }
 
 // regroup makes all of the leader's moves, or none if an operator's move or removal has come first.
 func (s *State) regroup(moves []Move) {
-	seen := make(map[string]bool, len(moves))
+	moved := make(map[string]Goals, len(moves))
 	for _, m := range moves {
 		n := s.nodes[m.Node]
 		staying := n != nil && n.Leaving == 0
-		if !staying || seen[m.Node] || m.To == "" {
+		if !staying || moved[m.Node] != 0 || m.To == "" {
 			return
 		}
-		seen[m.Node] = true
+		moved[m.Node] = enclaveGoal
 	}
-	if s.checkSizes(moves) == nil {
+	undoesMove := !s.legacy && slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.hasGoalIn(moved) })
+	if !undoesMove && s.checkSizes(moves) == nil {
 		s.move(moves)
 	}
 }

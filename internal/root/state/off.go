@@ -33,28 +33,38 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 			return nil, refuse(NotFound, "no second machine is known under the name %s", name)
 		case s.registered(name) == nil && !hasStrays:
 			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
-		case s.nodes[name] != nil && !r.Spare:
+		case s.nodes[name] != nil:
 			members = append(members, s.nodes[name])
 		}
+	}
+	if r.Overtaken != "" {
+		return nil, refuse(Conflict, "%s were switched on or added while this request waited; say it again if they are to stay off", r.Overtaken)
 	}
 	if r.Heard != "" {
 		return nil, refuse(StillHeard, "agents were heard in the last few seconds on %s; power those down first, or try again shortly", r.Heard)
 	}
-	return func() {
-		for _, name := range names {
-			if n := s.nodes[name]; n != nil {
-				s.cancelHandover(n)
-			}
-			s.dropStrays(name)
-		}
-		s.replacePending(MoveNodes, members, func(n *Node) bool { return n.Target != "" })
-		s.replacePending(NodesOn, members, func(*Node) bool { return true })
+	if r.Spare { // the nodes themselves stay as they are
+		return func() { s.forgetStrays(names) }, nil
+	}
+	return s.pursue(Pending{Kind: NodesOff}, names, func() {
+		s.forgetStrays(names)
+		s.replaceAsFormat2(MoveNodes, members, func(n *Node) bool { return n.Target != "" })
+		s.replaceAsFormat2(NodesOn, members, func(*Node) bool { return true })
 		for _, n := range members {
 			n.Down, n.Home = true, cmp.Or(n.Target, n.Home)
 		}
 		s.move(movesTo("", members))
-		s.await(NodesOff, members)
-	}, nil
+	}), nil
+}
+
+// forgetStrays frees the floors of the machines under those names that get no lease.
+func (s *State) forgetStrays(names []string) {
+	for _, name := range names {
+		if n := s.nodes[name]; n != nil {
+			s.cancelHandover(n)
+		}
+		s.dropStrays(name)
+	}
 }
 
 // depart takes a released node out of the cluster.
@@ -70,7 +80,7 @@ func (s *State) depart(n *Node) {
 	delete(s.overdrawn, n.Name)
 	if n.Home != "" {
 		// Its device may keep its floor while it is off, and draw it as soon as it is powered: see Node.Dormant.
-		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant), Circuit: n.Circuit}
+		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, HiddenFloor: n.HiddenFloor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant), Circuit: n.Circuit}
 	} else {
 		s.vacate(n)
 	}
@@ -80,23 +90,26 @@ func (s *State) depart(n *Node) {
 }
 
 // planOn reserves the floors of nodes that are off, before they are powered. Those that
-// are on already are left as they are.
+// are on already are left as they are, but are awaited too: their floors may still be waiting for room.
 func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 	var returning []*Node
 	var growth growth
 	for _, n := range nodes {
 		switch {
-		case n.Home == "" && n.Target == "":
-			return nil, refuse(Conflict, "node %s is being removed; add it again once it has left", n.Name)
+		case n.beingRemoved():
+			return nil, refuseRemoved(n)
 		case n.Home == "":
 			continue
 		case !n.member():
-			growth.add(n.Circuit, s.growthFrom(n.Name, n.reserveGoal()))
+			s.countEntry(&growth, n)
 		}
 		returning = append(returning, n)
 	}
-	return func() {
-		s.replacePending(NodesOff, returning, func(*Node) bool { return true })
+	if s.legacy {
+		nodes = returning
+	}
+	return s.pursue(Pending{Kind: NodesOn}, namesOf(nodes), func() {
+		s.replaceAsFormat2(NodesOff, returning, func(*Node) bool { return true })
 		for i, m := range s.placeAtHome(returning) {
 			n := returning[i]
 			n.Home, n.Down = "", false
@@ -107,8 +120,7 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 			delete(s.off, n.Name)
 			s.enter(n, m.To)
 		}
-		s.await(NodesOn, returning)
-	}, s.checkGrowth(growth)
+	}), s.checkGrowth(growth)
 }
 
 // placeAtHome sends each node back to its enclave, or to a new one if that has filled up.

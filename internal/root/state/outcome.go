@@ -1,6 +1,9 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Outcome says what has become of a revision. If no field is set, it is still under way.
 type Outcome struct {
@@ -8,7 +11,27 @@ type Outcome struct {
 	ReplacedBy uint64 // the revision that undid it, on some nodes at least, before then
 	Lost       bool   // if it was ever saved, the recovery in ReplacedBy lost it
 	Forgotten  bool   // it was either enforced or replaced, and the history does not say which
+	Unsaved    bool   // no change was saved there: the request was refused, or the entry was no request
 }
+
+// Outcomes is what the outcomes of revisions are read from. A reader may keep it while the state goes on.
+type Outcomes struct {
+	known State
+}
+
+// Outcomes costs a step for each pending change.
+func (s *State) Outcomes() *Outcomes {
+	return &Outcomes{State{
+		Machine: s.Machine, History: s.History, Denials: s.Denials, Gaps: s.Gaps,
+		Pending: slices.Clone(s.Pending), notices: s.notices, readings: s.readings,
+	}}
+}
+
+// Of is like State.Outcome.
+func (o *Outcomes) Of(revision uint64) Outcome { return o.known.Outcome(revision) }
+
+// Waiting returns how many changes and readings are still under way.
+func (o *Outcomes) Waiting() int { return len(o.known.Pending) + len(o.known.Schedule.Outcomes.Unmet) }
 
 // Outcome returns what has become of the change that was saved at revision.
 func (s *State) Outcome(revision uint64) Outcome {
@@ -25,15 +48,49 @@ func (s *State) Outcome(revision uint64) Outcome {
 	if waits || revision > s.Revision {
 		return Outcome{}
 	}
+	result, recorded := s.resultAt(revision)
+	if result.Refusal != nil {
+		return Outcome{Unsaved: true}
+	}
 	if outcome, known := s.Schedule.Outcomes.of(revision, found); known {
 		return outcome
 	}
-	// Only its entry says that a change was replaced or refused. Without that, a lowering
+	// Only its record says that a change was replaced or refused. Without that, a lowering
 	// that never took effect would look enforced.
-	if revision <= s.Dropped || found && s.History[i].Doubted {
+	switch {
+	case found && s.History[i].Doubted, !recorded && revision <= s.forgottenUntil():
 		return Outcome{Forgotten: true}
+	case !recorded:
+		return Outcome{Unsaved: true}
 	}
 	return Outcome{Enforced: true}
+}
+
+// resultAt looks for a request's result wherever those are kept.
+func (s *State) resultAt(revision uint64) (_ Result, recorded bool) {
+	for _, changes := range [][]*Change{s.History, s.Denials} {
+		if i, found := FindChange(changes, revision); found {
+			return changes[i].Result, true
+		}
+	}
+	for _, notices := range [][]notice{s.notices, s.readings} {
+		if i, found := slices.BinarySearchFunc(notices, revision, func(n notice, revision uint64) int { return cmp.Compare(n.Result.Revision, revision) }); found {
+			return notices[i].Result, true
+		}
+	}
+	return Result{}, false
+}
+
+// forgottenUntil returns the last revision at which a change may have been saved whose record is no longer kept.
+func (s *State) forgottenUntil() uint64 {
+	until := s.Dropped
+	if len(s.notices) >= maxNotices {
+		until = max(until, s.notices[0].Result.Revision)
+	}
+	if len(s.readings) >= maxReadings {
+		until = max(until, s.readings[0].Result.Revision)
+	}
+	return until
 }
 
 // Enforced is short for Outcome(revision).Enforced.

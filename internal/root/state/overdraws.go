@@ -32,6 +32,7 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 
 func (s *State) setOverdraw(n *Node, draw power.Watts) {
 	n.Overdraw = draw
+	s.recountOverdraw(n)
 	if draw == 0 {
 		delete(s.overdrawn, n.Name)
 	} else {

@@ -13,6 +13,10 @@ const (
 
 	// MaxPending is how many changes may wait before a change of nodes is refused.
 	MaxPending = 1000
+
+	// namedPerAwaited is how many named nodes count as much as one awaited node. Only
+	// a change of nodes looks at those that are named, while any entry may look at the others.
+	namedPerAwaited = 16
 )
 
 // Pending is a change that is saved but not yet enforced.
@@ -23,6 +27,14 @@ type Pending struct {
 	Cap      power.Watts    `cbor:",omitempty"` // that it set
 	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
+
+	// See goals.go.
+	Named      string `cbor:",omitempty"` // a hostlist of all the nodes that it gave a goal
+	NamedCount int    `cbor:",omitempty"`
+	Spared     Goals  `cbor:",omitempty"` // those of its kind that it left as they were
+
+	Job      string         `cbor:",omitempty"` // whose Priority it set
+	Priority power.Priority `cbor:",omitempty"`
 }
 
 // Waiting returns the nodes that p still waits for. A cap waits instead for the
@@ -42,7 +54,8 @@ var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNode
 
 // checkPending refuses a change that might wait while too many do, as each entry looks at them all.
 func (s *State) checkPending(kind Kind) *Refusal {
-	if s.format1 || !slices.Contains(waitingKinds, kind) {
+	mayWait := slices.Contains(waitingKinds, kind) || kind == SetJobPriority && !s.legacy
+	if s.format1 || !mayWait {
 		return nil
 	}
 	allowance := 1
@@ -56,6 +69,7 @@ func (s *State) checkPending(kind Kind) *Refusal {
 			awaited += len(s.Waiting(p)) + len(s.WaitingLimits(p))
 		}
 	}
+	awaited = max(awaited, s.namedByPending()/namedPerAwaited)
 	if len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
 		return nil
 	}
@@ -74,7 +88,15 @@ func (s *State) pendingNames() (names int) {
 	return names
 }
 
-// maxPendingNames bounds that, and with it the time that an entry may take to look at them all.
+// namedByPending also counts the nodes that are done.
+func (s *State) namedByPending() (names int) {
+	for _, p := range s.Pending {
+		names += p.NamedCount
+	}
+	return names
+}
+
+// maxPendingNames bounds the awaited names, and with them the time that an entry may take to look at them all.
 func (s *State) maxPendingNames() int { return 4*len(s.nodes) + 10_000 }
 
 // dropDoneNames drops the nodes that are done.
@@ -85,55 +107,40 @@ func (s *State) dropDoneNames() {
 }
 
 // await makes this entry's change pending until those nodes have obeyed it.
-func (s *State) await(kind Kind, nodes []*Node) {
+func (s *State) await(kind Kind, nodes []*Node) { s.awaitNames(Pending{Kind: kind}, namesOf(nodes)) }
+
+func (s *State) awaitNames(p Pending, names []string) {
 	if s.pendingNames() >= s.maxPendingNames() {
 		s.dropDoneNames()
 	}
-	p := Pending{Revision: s.Revision, Kind: kind}
-	for _, n := range nodes {
-		if s.waitsFor(p, n.Name) {
-			p.Nodes = append(p.Nodes, n.Name)
-		}
-	}
+	p.Revision, p.Nodes = s.Revision, names
+	p.Nodes = s.Waiting(p)
 	s.Pending = append(s.Pending, p)
 }
 
+// waitsFor reports whether a node has yet to show that it obeys p. One that is off has nothing to show,
+// and a request that took it off or removed it has replaced the changes that needed it on.
 func (s *State) waitsFor(p Pending, name string) bool {
 	n := s.nodes[name]
-	return n != nil && n.keepsWaiting(p.Kind, p.Revision)
-}
-
-func (n *Node) keepsWaiting(kind Kind, revision uint64) bool {
-	switch kind {
+	if n == nil {
+		return false
+	}
+	switch p.Kind {
 	case AddNodes, NodesOn: // they are powered only afterwards, so no device can answer
-		return n.Reserved < n.reserveGoal()
-	case SetFloor, SetHardware:
-		return n.FloorSince != 0 && n.FloorSince <= revision
+		return !s.mayBePowered(n)
+	case SetFloor, SetHardware, SetJobPriority:
+		disobeys := n.Overdraw != 0 && !s.legacy
+		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision
+	default:
+		return n.MoveSince != 0 && n.MoveSince <= p.Revision
 	}
-	return n.MoveSince != 0 && n.MoveSince <= revision
-}
-
-// replacePending is called before a request changes some nodes. An earlier change of that
-// kind is replaced if it still waits for a node on which this request undoes it.
-func (s *State) replacePending(kind Kind, nodes []*Node, undoes func(*Node) bool) {
-	undone := map[string]bool{}
-	for _, n := range nodes {
-		if n.member() && n.keepsWaiting(kind, s.Revision) && undoes(n) {
-			undone[n.Name] = true
-		}
-	}
-	if len(undone) == 0 {
-		return
-	}
-	s.markReplaced(func(p Pending) bool {
-		return p.Kind == kind && slices.ContainsFunc(p.Nodes, func(name string) bool { return undone[name] && s.waitsFor(p, name) })
-	})
 }
 
 // prunePending looks at each change only as far as its first waiting node, so
 // that an entry's cost does not grow with the changes' sizes. Now and then it looks
 // at all, or one dead node would keep a long list for good.
 func (s *State) prunePending() {
+	s.markReplaced(s.priorityIsUndone)
 	if s.Revision%fullPruneEvery == 0 {
 		s.dropDoneNames()
 	}
@@ -151,7 +158,7 @@ func (s *State) prunePending() {
 	}
 	clear(s.Pending[len(kept):])
 	s.Pending = kept
-	if machine.committed() <= machine.limit {
+	if machine.committed() <= machine.limit && s.obeyed(machine) {
 		s.Schedule.Outcomes.Unmet = nil
 	}
 }

@@ -42,14 +42,25 @@ func (o *ReadingOutcomes) of(revision uint64, inHistory bool) (_ Outcome, known 
 	return Outcome{Forgotten: true}, !inHistory && o.Dropped != 0 && revision <= o.Dropped
 }
 
-// awaitReading replaces the higher readings of that load. They would look enforced as soon as the lower one was.
+// awaitReading replaces the earlier requests for that load which l undoes. They would look enforced as soon as this one was.
 func (s *State) awaitReading(l Load) {
 	o := &s.Schedule.Outcomes
 	s.replaceReadings(func(r UnmetReading) bool {
 		crowdedOut := len(o.Unmet) >= maxOutcomes && r == o.Unmet[0]
-		return r.Load == l.Name && r.Watts > l.Watts || crowdedOut
+		return r.Load == l.Name && s.undoesReading(l, r) || crowdedOut
 	})
 	o.Unmet = append(o.Unmet, UnmetReading{Revision: s.Revision, Load: l.Name, Watts: l.Watts})
+}
+
+// undoesReading judges a change of a load's terms by those. Its reading is only the one
+// that had to come with them, and the meter's next would otherwise undo it within a second.
+func (s *State) undoesReading(l Load, r UnmetReading) bool {
+	i, inHistory := s.findChange(r.Revision)
+	if !inHistory || !s.History[i].NewTerms {
+		return r.Watts > l.Watts
+	}
+	terms := s.History[i].Request.Terms
+	return terms.TTL != nil && *terms.TTL != l.TTL || terms.Fallback != nil && *terms.Fallback != l.Fallback
 }
 
 func (s *State) replaceReadings(undone func(UnmetReading) bool) {

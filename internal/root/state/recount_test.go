@@ -47,10 +47,10 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 	members := map[string]int{}
 	for _, name := range names {
 		for _, stray := range s.StraysOf(name) {
-			floors.add(floorSums{reserved: stray.Floor, needed: stray.Floor})
+			floors.add(floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()})
 		}
 		if n := s.Node(name); n != nil {
-			floors.add(floorSums{n.Reserved, max(n.Reserved, n.Floor, n.TargetFloor(), n.Dormant), n.TargetFloor()})
+			floors.add(floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.Floor, n.TargetFloor(), n.Dormant), asked: n.TargetFloor()})
 			members[n.Enclave]++
 		}
 	}

@@ -33,6 +33,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	if !s.Created() {
 		return nil, errors.New("the backup holds no cluster")
 	}
+	s.legacy = g.legacy
 	if g.format1 {
 		s.restoreAsFormat1(g.Epoch, index)
 		return s, nil
@@ -54,6 +55,9 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	feed := cmp.Or(s.Feed, max(s.Cap, g.Feed))
 	if g.Cap > feed {
 		return errors.New(aboveFeed(g.Cap, feed).Message)
+	}
+	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads && !s.legacy {
+		return errors.New(underFloors("", g.Cap, floors, loads).Message)
 	}
 	s.Feed, s.FeedInDoubt = feed, true
 	s.beginEpoch(g.Epoch, index)
@@ -109,12 +113,12 @@ func (s *State) distrustStrays() {
 			s.addStray(Stray{Node: name})
 		}
 	}
-	for _, strays := range s.strays {
-		for i := range strays {
-			stray := &strays[i]
-			growth := max(s.highestSetting(*stray)-stray.Floor, 0)
-			stray.Floor, stray.Assumed, stray.Heard = stray.Floor+growth, true, false
-			s.countFloors(s.CircuitOf(stray.Node), Stray{Floor: growth}.sums())
+	for name, strays := range s.strays {
+		for i, stray := range strays {
+			s.countFloors(s.CircuitOf(name), stray.sums().negated())
+			stray.Heard = false
+			strays[i] = s.assumeHighest(stray)
+			s.countFloors(s.CircuitOf(name), strays[i].sums())
 		}
 	}
 }

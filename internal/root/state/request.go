@@ -94,8 +94,12 @@ type Request struct {
 	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
 	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
 
+	Overtaken string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
+
 	format1 bool   // it was read from a log entry of format 1
 	was     string // for its Change; set while it is applied
+
+	newTerms bool // for its Change too
 
 	sheets map[string]*datasheet.Sheet // by node, from a Genesis
 }
@@ -160,6 +164,7 @@ func (s *State) request(r *Request) Result {
 	}
 	change, refusal := s.plan(r)
 	if refusal == nil {
+		r.newTerms = r.Kind == SetLoad && s.changesTerms(r) && !s.legacy
 		r.was = s.former(r)
 		change()
 	}
@@ -210,7 +215,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	case ReconcileJobs:
 		return s.planReconcile(r)
 	case SetJobPriority:
-		return s.planJobPriority(r.Name, r.Priority)
+		return s.planAwaitedPriority(r)
 	case EndJob:
 		return func() { s.endJob(r.Name) }, nil
 	case AddToken:
@@ -253,7 +258,7 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	case SetHardware:
 		return s.planHardware(nodes, r)
 	case MoveNodes:
-		return s.planMove(MoveNodes, nodes, r.To)
+		return s.planMove(nodes, r.To)
 	case RemoveNodes:
 		return s.planRemove(nodes)
 	case NodesOn:

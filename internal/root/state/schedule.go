@@ -62,10 +62,21 @@ func (s *State) updateCeiling() {
 		sc.Limits = slices.DeleteFunc(slices.Clone(sc.Limits), over)
 	}
 	sc.sum()
+	s.followRisingRamps()
 	s.markReplaced(func(p Pending) bool {
 		l, found := sc.Limit(p.Limit)
 		return p.Kind == AddLimit && (!found || l.Lowest(sc.Window) > p.Cap)
 	})
+}
+
+// followRisingRamps is for a limit that was added while its ramp was rising, as a daily one may be after its
+// hours. All that it asks for until its next start is that ramp, so the ramp's own rise does not replace it.
+func (s *State) followRisingRamps() {
+	for i, p := range s.Pending {
+		if l, found := s.Schedule.Limit(p.Limit); found && p.Kind == AddLimit && p.Cap > l.Watts && !s.legacy {
+			s.Pending[i].Cap = max(p.Cap, l.Lowest(s.Schedule.Window))
+		}
+	}
 }
 
 // sum works out Lowest, Binding and Loaded.

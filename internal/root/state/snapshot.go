@@ -44,7 +44,7 @@ type image struct {
 const storedNodeSize = 320
 
 type storedNode struct {
-	Node
+	*Node
 	SheetAt    int    `cbor:",omitempty"` // its place in image.Sheets
 	ReportedAt int    `cbor:",omitempty"` // that of its Hardware's
 	ID         uint64 `cbor:",omitempty"` // of its Hardware; 0 if it has none
@@ -76,7 +76,7 @@ func (s *State) Snapshot() []byte {
 	for _, e := range s.Enclaves {
 		img.Enclaves = append(img.Enclaves, *e)
 		for _, n := range e.Members {
-			stored := storedNode{Node: *n}
+			stored := storedNode{Node: n}
 			if n.Job != nil {
 				stored.JobName = n.Job.Name
 			}
@@ -84,7 +84,7 @@ func (s *State) Snapshot() []byte {
 		}
 	}
 	for _, n := range s.off {
-		img.Off = append(img.Off, storedNode{Node: *n})
+		img.Off = append(img.Off, storedNode{Node: n})
 	}
 	for _, j := range s.jobs {
 		img.Jobs = append(img.Jobs, *j)
@@ -142,7 +142,7 @@ func (img *image) storeSheets() {
 
 // node undoes storeSheets for one node.
 func (img *image) node(stored *storedNode) (*Node, error) {
-	n := stored.Node
+	n := *stored.Node
 	if min(stored.SheetAt, stored.ReportedAt) < 0 || max(stored.SheetAt, stored.ReportedAt) >= len(img.Sheets) {
 		return nil, fmt.Errorf("the snapshot lacks a data sheet of node %q", n.Name)
 	}
@@ -164,6 +164,9 @@ func Restore(data []byte) (*State, error) {
 	}
 	if slices.Contains(slices.Concat(img.History, img.Denials, img.Events), nil) {
 		return nil, errors.New("the snapshot's history has an empty entry")
+	}
+	if slices.ContainsFunc(slices.Concat(img.Nodes, img.Off), func(n storedNode) bool { return n.Node == nil }) {
+		return nil, errors.New("the snapshot has an empty node")
 	}
 	s := New()
 	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps

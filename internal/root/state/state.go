@@ -153,6 +153,8 @@ type Node struct {
 	Floor        power.Watts // as last asked
 	Published    power.Watts // what grants carry
 	Reserved     power.Watts // the highest floor that its device may have
+	HiddenFloor  power.Watts `cbor:",omitempty"` // an operator's floor, while the registered minimum is at or above it
+	Entering     bool        `cbor:",omitempty"` // it was added or switched on, and its floor has yet to have room
 	FloorVersion uint64      // revision that set Published
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again

@@ -25,6 +25,8 @@ type Stray struct {
 	FoundIn  uint64 `cbor:",omitempty"` // the epoch of the last recovery that heard it
 
 	Overheard bool `cbor:",omitempty"` // it runs, but all that it sends is of another version or under an ended key
+
+	Known power.Watts `cbor:",omitempty"` // while Floor is Assumed: the last that it was known to have, if any
 }
 
 // StrayCause says why a machine gets no lease.
@@ -125,7 +127,7 @@ func (s *State) hearStray(a *Announcement) {
 	if s.Recovering {
 		// A manager of the old epoch may raise its floor just after this announcement, and it
 		// may then be cut off. So its word counts only once the recovery is over.
-		heard.Floor, heard.Assumed = max(heard.Floor, s.highestSetting(heard)), true
+		heard = s.assumeHighest(heard)
 	}
 	s.addStray(heard)
 }
@@ -139,7 +141,25 @@ func (stray Stray) floorWith(announced power.Watts) power.Watts {
 	return max(stray.Floor, announced)
 }
 
-func (stray Stray) sums() floorSums { return floorSums{reserved: stray.Floor, needed: stray.Floor} }
+// assumeHighest returns the stray as a recovery counts it, which is at its highest setting.
+func (s *State) assumeHighest(stray Stray) Stray {
+	if !s.legacy {
+		stray.Known = stray.knownFloor()
+	}
+	stray.Floor, stray.Assumed = max(stray.Floor, s.highestSetting(stray)), true
+	return stray
+}
+
+func (stray Stray) knownFloor() power.Watts {
+	if stray.Assumed {
+		return stray.Known
+	}
+	return stray.Floor
+}
+
+func (stray Stray) sums() floorSums {
+	return floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()}
+}
 
 func (s *State) addStray(stray Stray) {
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
@@ -205,4 +225,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 		s.awaitConfirmation(n)
 	}
 	s.noteMismatch(n)
+	if !s.legacy { // its device may settle more slowly than any that the enclave has had
+		s.touch(n)
+	}
 }

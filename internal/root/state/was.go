@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
@@ -30,6 +31,9 @@ func (s *State) former(r *Request) string {
 		return wattsIfAny(limit.Watts)
 	case SetLoad, RemoveLoad:
 		load, _ := s.Schedule.Load(r.Name)
+		if r.newTerms && load.TTL != 0 {
+			return fmt.Sprintf("%v, falling back to %v after %v", load.Watts, load.WhenSilent(), time.Duration(load.TTL)*time.Second)
+		}
 		return wattsIfAny(load.Watts)
 	case SetLimit, RemoveCircuit:
 		if c := s.Circuit(r.Name); c != nil {

@@ -25,7 +25,7 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	lastKept := s.Gaps[len(s.Gaps)-1].After
 	c.lost = slices.DeleteFunc(c.lost, func(revision uint64) bool { return revision <= lastKept })
 	named := g.Cap
-	if named > s.Feed { // a raise of the feed was lost too, so the cap counts as not named
+	if named > s.Feed || named < s.LowestCap() { // a cap that `cap set` would refuse counts as not named
 		named = 0
 	}
 	c.feed, c.theCap().saved = s.Feed, []savedLimit{noLimit}

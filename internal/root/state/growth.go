@@ -1,0 +1,82 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/power"
+)
+
+// rise is what a request would do to the floors under one limit.
+type rise struct {
+	more      floorSums
+	asksFloor bool // it asks for the floor of a node that has none
+}
+
+func (r rise) with(other rise) rise {
+	r.more.add(other.more)
+	return rise{r.more, r.asksFloor || other.asksFloor}
+}
+
+// growth is what a request would do to the floors under all limits.
+type growth struct {
+	total    rise
+	circuits map[*Circuit]rise // by the nodes' innermost
+}
+
+func (g *growth) add(innermost *Circuit, r rise) {
+	g.total = g.total.with(r)
+	if innermost == nil {
+		return
+	}
+	if g.circuits == nil {
+		g.circuits = map[*Circuit]rise{}
+	}
+	g.circuits[innermost] = g.circuits[innermost].with(r)
+}
+
+// checkGrowth refuses a request that makes the floors need more than a circuit's limit, or than any ceiling that is to come.
+func (s *State) checkGrowth(g growth) *Refusal {
+	name, limit, loads := s.Tightest()
+	if s.CapUnnamed() && !s.legacy { // no cap that is named later can be above the feed
+		highest := s.Machine
+		highest.Cap = s.Feed
+		name, limit, loads = highest.Tightest()
+	}
+	if need := s.unmetNeed(budget{limit: limit - loads, floorSums: s.floors}, g.total); need != 0 {
+		return underFloors(name, limit, need, loads)
+	}
+	all := map[*Circuit]rise{}
+	for innermost, r := range g.circuits {
+		for c := range innermost.Outward() {
+			all[c] = all[c].with(r)
+		}
+	}
+	maps.DeleteFunc(all, func(c *Circuit, r rise) bool { return s.unmetNeed(c.budget(), r) == 0 })
+	if len(all) == 0 {
+		return nil
+	}
+	c := slices.MinFunc(slices.Collect(maps.Keys(all)), func(a, b *Circuit) int { return cmp.Or(a.Size-b.Size, byName(a, b)) })
+	return circuitUnderFloors(c.Name, c.Limit, s.unmetNeed(c.budget(), all[c]))
+}
+
+// unmetNeed returns the lowest limit that would allow a rise, or 0 if b's does. A request
+// that asks for no more always passes: it may be the operator's way out of an excess.
+//
+// Two sums must fit. One is of the reserves, unless those are a recovery's guesses. The other is of the floors that will
+// last. A stray's reserve or a guess is made whether or not it has room, so a floor that stays within one may still not fit.
+func (s *State) unmetNeed(b budget, r rise) power.Watts {
+	after := b.floorSums
+	after.add(r.more)
+	guessed := s.Recovering || s.CapUnnamed()
+	reservesMustFit := r.more.needed > 0 && !guessed || s.format1
+	lastingMustFit := (r.more.asked > 0 || r.asksFloor) && !s.legacy
+	switch {
+	case reservesMustFit && after.needed > b.limit:
+		return after.needed
+	case lastingMustFit && after.lasting() > b.limit:
+		return after.lasting()
+	}
+	return 0
+}

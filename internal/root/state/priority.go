@@ -1,0 +1,30 @@
+package state
+
+import "slices"
+
+// planAwaitedPriority makes a job's new priority pending until each of its nodes has acknowledged a grant
+// from a manager that knows of it. Managers report such an acknowledgement as they do that of a floor.
+func (s *State) planAwaitedPriority(r *Request) (func(), *Refusal) {
+	change, refusal := s.planJobPriority(r.Name, r.Priority)
+	if s.legacy {
+		return change, refusal
+	}
+	return func() {
+		change()
+		nodes := slices.Collect(s.jobs[r.Name].Nodes())
+		for _, n := range nodes {
+			s.awaitConfirmation(n)
+			s.floorAsked(n)
+		}
+		s.awaitNames(Pending{Kind: SetJobPriority, Job: r.Name, Priority: r.Priority}, namesOf(nodes))
+	}, refusal
+}
+
+// priorityIsUndone reports whether p set the priority of a job that has since ended or got another.
+func (s *State) priorityIsUndone(p Pending) bool {
+	if p.Kind != SetJobPriority {
+		return false
+	}
+	j := s.jobs[p.Job]
+	return j == nil || j.Priority != p.Priority
+}
