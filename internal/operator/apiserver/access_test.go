@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/poll"
 )
 
 // calls lists every call that needs a token, with the first letters of the roles
@@ -153,4 +154,27 @@ func TestRateLimit(t *testing.T) {
 		}
 	}
 	t.Error("no call was limited")
+}
+
+func TestARefusalQuotesTheHistoryOnlyToThoseWhoMayReadIt(t *testing.T) {
+	r := start(t)
+	calls := map[string][2]string{
+		api.RoleMeter:     {"/v1/loads/set", `{"name":"x","load_w":0,"dry_run":true,"if_revision":1}`},
+		api.RoleScheduler: {"/v1/jobs/end", `{"id":"x","dry_run":true,"if_revision":1}`},
+		api.RolePower:     {"/v1/nodes/on", `{"nodes":"n001","dry_run":true,"if_revision":1}`},
+		api.RoleOperator:  {"/v1/nodes/on", `{"nodes":"n001","dry_run":true,"if_revision":1}`},
+	}
+	must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000, Change: api.Change{Reason: "contract 77"}}))
+	for role, call := range calls {
+		token := r.Token("a-"+role, role)
+		var status int
+		var answer string
+		poll.Until(func() bool { // a load is not taken until the roots have compared their clocks
+			status, answer = r.call(1, token, call[0], call[1])
+			return status != http.StatusTooManyRequests
+		})
+		if quoted := strings.Contains(answer, "contract 77"); status != http.StatusConflict || quoted != (role == api.RoleOperator) {
+			t.Errorf("%s got %d %s", role, status, answer)
+		}
+	}
 }

@@ -88,6 +88,11 @@ func (s *server) admitted(next http.Handler) http.Handler {
 			writeProblem(w, problemf(api.CodeRateLimited, "too many calls are in progress; wait, and try again"))
 			return
 		}
+		if budget == s.admission.anonymous && isUrgent(r.URL.Path) && r.Header.Get("Authorization") != "" {
+			// The token may be newer than this root's copy of the accounts, and a lowering must not wait for that.
+			_, _ = s.applied.fresh(r.Context()) // a stuck loop leaves the last copy
+			name, budget = s.classify(r)
+		}
 		if budget != s.admission.urgent {
 			s.admission.precedence.Yield(r.Context())
 		}

@@ -17,10 +17,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/allocated"
@@ -352,21 +354,13 @@ func TestOnlyALoweringGoesOnWhileAnotherIsUnderWay(t *testing.T) {
 		config.Handler = apiserver.PausedHandler
 		r.StartRoot(id)
 	}
-	// A root that has just started may not know the token yet, and then holds that call for all of this endless pause.
-	capW := int64(500_000)
-	answered := poll.Until(func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		capW--
-		saved, err := r.Admin.SetCap(ctx, api.SetCap{CapW: capW})
-		if err == nil {
-			_, err = r.Admin.Progress(ctx, saved.Revision, 0)
-		}
-		return err == nil
-	})
-	if !answered {
-		t.Fatal("no lowering was answered")
+	for id := range r.Roots { // one that has not applied its log knows no token, and never leads a real pause
+		poll.Until(func() (created bool) {
+			return r.Server(id).Do(t.Context(), func(_ clock.Time, own *root.Root) { created = own.State().Created() }) == nil && created
+		})
 	}
+	saved := must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000}))
+	must(r.Admin.Progress(t.Context(), saved.Revision, 0))
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	if _, err := r.Admin.EndJob(ctx, api.EndJob{ID: "j"}); client.OutcomeOf(err) != client.Unknown {

@@ -52,10 +52,11 @@ func validationProblem(status int, message string, causes ...error) huma.StatusE
 	return problemf(api.CodeInvalid, "%s", message)
 }
 
-// refused words a refusal that was saved at a revision, or that of a dry run. If another change came first, it says whose and what that was.
+// refused words a refusal that was saved at a revision, or that of a dry run. If another change came first, it tells a caller who
+// may read the history whose and what that was.
 func (s *server) refused(ctx context.Context, r *state.Request, refusal *state.Refusal, revision uint64) *api.Problem {
 	problem := refusalProblem(refusal, revision)
-	if refusal.Code != state.Conflict || r.IfRevision == 0 {
+	if refusal.Code != state.Conflict || r.IfRevision == 0 || !readers.allow(callerOf(ctx).Role) {
 		return problem
 	}
 	now, err := s.applied.fresh(ctx)
@@ -74,6 +75,8 @@ func refusalProblem(refusal *state.Refusal, revision uint64) *api.Problem {
 	switch refusal.Code {
 	case state.Invalid:
 		code = api.CodeInvalid
+	case state.Denied: // a wrong role never gets this far, so the token has been revoked
+		code = api.CodeUnauthorized
 	case state.NotFound:
 		code = api.CodeNotFound
 	}

@@ -16,6 +16,9 @@ const limitsNothing = "a cap of %v limits nothing: all nodes together take at mo
 // Caution says why a valid request may not do what was meant, or returns "". It
 // runs on the loop.
 func Caution(s *state.State, r *state.Request) string {
+	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
+		return ""
+	}
 	note := cmp.Or(cautionOfMachine(s, r), cautionOfSchedule(s, r))
 	command := awaitedConfirmation(s, r.Kind)
 	if command == "" {

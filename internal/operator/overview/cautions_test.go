@@ -1,0 +1,25 @@
+package overview
+
+import (
+	"testing"
+
+	"wattlease/internal/root/state"
+)
+
+// A denied request has passed no limit on its size, and Caution runs on the loop that renews leases.
+func TestADeniedRequestIsNotLookedInto(t *testing.T) {
+	s := state.New()
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: 1, Limits: state.Limits{Min: 100, Max: 300}, Cap: 20_000, Nodes: "n[01-64]"}})
+	for _, r := range []state.Request{
+		{Kind: state.RemoveNodes, Nodes: "n[01-64]"},
+		{Kind: state.AddCircuit, Name: "rack", Nodes: "n[01-64]", Watts: 1e6},
+	} {
+		if Caution(s, &r) == "" {
+			t.Errorf("%s: its nodes were not looked at even though it is allowed", r.Kind)
+		}
+		r.Denied = "the token has the role viewer"
+		if note := Caution(s, &r); note != "" {
+			t.Errorf("%s: its nodes were looked at: %s", r.Kind, note)
+		}
+	}
+}
