@@ -81,10 +81,11 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	tab.See("#progress", "The cap of 128 kW was saved")
 	tab.See("#progress", "was enforced on every node")
 	tab.See("#enforced", "128 kW")
-	const newestRequest = `#history tr:not([data-key*="fell"])`
-	tab.See(newestRequest, "night-shift")
-	tab.See(newestRequest, "(was 150kW): “heat”")
-	tab.See("#history tr", "64 of 64 nodes fell to their floors, as no manager answered for e001")
+	// A busy machine adds elections and returns to the history at any time.
+	const newestRequest = `[...document.querySelectorAll("#history tr")].find(row => row.cells[1].innerText !== "` + api.TheCluster + `")`
+	tab.Await(newestRequest + `.cells[1].innerText === "night-shift"`)
+	tab.Await(newestRequest + `.innerText.includes("(was 150kW): “heat”")`)
+	tab.See(`#history tr[data-key*="fell"]`, "64 of 64 nodes fell to their floors, as no manager answered for e001")
 	tab.See("#answering-note", "64 silent")
 }
 
