@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"wattlease/internal/base/limit"
@@ -12,7 +11,6 @@ import (
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/cli"
-	"wattlease/internal/root/consensus/store"
 	"wattlease/internal/root/rootd"
 )
 
@@ -127,5 +125,5 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 	if c.ID == 0 {
 		return errNoID
 	}
-	return c.Replace(ctx, c.ID, filepath.Join(c.dataDir(), store.FileName))
+	return c.Replace(ctx, c.ID, c.dataDir())
 }

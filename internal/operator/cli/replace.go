@@ -11,6 +11,8 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/root/consensus/store"
+	"wattlease/internal/root/joblog"
 )
 
 // RootReplace is the command that readies a machine to take a lost root's place.
@@ -27,27 +29,28 @@ A new machine first needs cluster.yaml, ca.pem and roots/ from another root. If 
 }
 
 type replacement struct {
-	Root    int    `json:"root"`
-	MovedTo string `json:"moved_to,omitempty"`
+	Root           int    `json:"root"`
+	MovedTo        string `json:"moved_to,omitempty"`
+	RecordsMovedTo string `json:"records_moved_to,omitempty"`
 }
 
-// Replace sets root id's data file aside, if the other roots can do without it.
-func (cmd *RootReplace) Replace(ctx context.Context, id int, file string) error {
+// Replace sets root id's data aside, if the other roots can do without it.
+func (cmd *RootReplace) Replace(ctx context.Context, id int, dir string) error {
 	cmd.Anonymous = true
 	return cmd.run(func(c *client.Client) error {
-		if err := canReplace(c.Roots(ctx, cmd.Timeout), id); err != nil {
+		if err := canReplace(c.ProbeRoots(ctx, cmd.Timeout), id); err != nil {
 			return err
 		}
-		done := replacement{Root: id}
-		if _, err := os.Lstat(file); !errors.Is(err, fs.ErrNotExist) && !cmd.DryRun {
-			done.MovedTo = file + ".replaced-" + time.Now().UTC().Format("20060102T150405")
-			if err := os.Rename(file, done.MovedTo); err != nil {
-				return fmt.Errorf("%w; mount a working disk at %s, or name another directory with --data", err, filepath.Dir(file))
-			}
+		done, err := setDataAside(dir, id, cmd.DryRun)
+		if err != nil {
+			return err
 		}
 		return show(&cmd.common, done, func(p printer, done replacement) {
 			if done.MovedTo != "" {
 				p.linef("the old data is kept as %s", done.MovedTo)
+			}
+			if done.RecordsMovedTo != "" {
+				p.linef("the old records of jobs are kept as %s", done.RecordsMovedTo)
 			}
 			if cmd.DryRun {
 				p.linef("root %d can be replaced; nothing was changed", id)
@@ -58,24 +61,78 @@ func (cmd *RootReplace) Replace(ctx context.Context, id int, file string) error 
 	})
 }
 
-// canReplace wants enough other roots running that one of them has each saved
-// change, even one that the lost root helped to save.
-func canReplace(roots []api.Root, id int) error {
-	if id < 1 || id > len(roots) {
-		return fmt.Errorf("there is no root %d: the cluster has roots 1 to %d", id, len(roots))
+func cannotReplace(format string, args ...any) error {
+	return &exitError{exitRefused, fmt.Sprintf(format, args...)}
+}
+
+// canReplace wants a majority that works without the root. One of those has each saved change, even
+// one that the lost root helped to save. It goes by what the roots say, since this machine's file may differ.
+func canReplace(probes []client.Probe, id int) error {
+	if id < 1 || id > len(probes) {
+		return fmt.Errorf("there is no root %d: the cluster has roots 1 to %d", id, len(probes))
 	}
-	if roots[id-1].State != api.RootMissing || roots[id-1].Note == client.Untrusted {
-		return &exitError{exitRefused, fmt.Sprintf("root %d is running; stop it first", id)}
+	if root := probes[id-1].Root; root.State != api.RootMissing || root.Note == client.Untrusted {
+		return cannotReplace("root %d is running; stop it first", id)
 	}
-	running := 0
-	for _, root := range roots {
-		if root.State != api.RootMissing {
-			running++
+	ready := map[int]bool{}
+	for _, probe := range probes {
+		switch health := probe.Health; {
+		case len(health.Roots) == 0:
+		case len(health.Roots) != len(probes):
+			return cannotReplace("root %d counts %d roots, but this machine's cluster file lists %d; correct the file", health.Root, len(health.Roots), len(probes))
+		case health.Roots[id-1].State != api.RootMissing:
+			return cannotReplace("root %d is running, since root %d hears it; stop it first", id, health.Root)
+		case health.Ready:
+			ready[health.Root] = true
 		}
 	}
-	if running <= len(roots)/2 {
-		return &exitError{exitRefused, fmt.Sprintf("only %d of %d roots are running, so this one's data may be the last copy of a change; "+
-			"start the others first, or see `wattlease restore --help` if their disks are lost too", running, len(roots))}
+	if len(ready) <= len(probes)/2 {
+		return cannotReplace("only %d of %d roots have caught up and have a leader, so this one's data may be the last copy of a change; "+
+			"start it and the others as they are, and see what `wattlease root list` says. A root whose disk is empty needs no replacing: just start it", len(ready), len(probes))
 	}
 	return nil
+}
+
+// setDataAside renames what a data directory holds. Only the directory's lock shows that
+// no root uses it, as one that is paused or cut off answers nobody.
+func setDataAside(dir string, id int, dryRun bool) (replacement, error) {
+	done := replacement{Root: id}
+	lock, err := store.Lock(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return done, nil
+	case errors.Is(err, store.ErrInUse):
+		return done, cannotReplace("a root is running on %s; stop it first, or check --data", dir)
+	case err != nil:
+		return done, unusableDirectory(dir, err)
+	}
+	defer lock.Close()
+	if owner := store.Owner(dir); owner != 0 && owner != id {
+		return done, cannotReplace("%s holds the data of root %d, not of root %d; check --id and --data", dir, owner, id)
+	}
+	if dryRun {
+		return done, nil
+	}
+	// The records go first. If they were another cluster's and stayed, the other roots would copy them.
+	suffix := ".replaced-" + time.Now().UTC().Format("20060102T150405")
+	if done.RecordsMovedTo, err = renameIfThere(filepath.Join(dir, joblog.FileName), suffix); err == nil {
+		done.MovedTo, err = renameIfThere(filepath.Join(dir, store.FileName), suffix)
+	}
+	if err != nil {
+		return done, unusableDirectory(dir, err)
+	}
+	return done, nil
+}
+
+func unusableDirectory(dir string, cause error) error {
+	return fmt.Errorf("%w; mount a working disk at %s, or name another directory with --data", cause, dir)
+}
+
+// renameIfThere returns the file's new name, or nothing if there is no such file.
+func renameIfThere(file, suffix string) (string, error) {
+	err := os.Rename(file, file+suffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return file + suffix, err
 }

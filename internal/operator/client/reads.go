@@ -157,27 +157,43 @@ func (c *Client) AllCreated(ctx context.Context) bool {
 	return true
 }
 
+// Probe is what one address of the cluster file said when it was asked for its health.
+type Probe struct {
+	Root   api.Root   // as it describes itself, or else missing
+	Health api.Health // the zero value if it did not answer
+}
+
 // Roots asks each root what it is. It needs no quorum and no token. A root is
 // missing if it has not answered after wait, or after a second if that is zero.
-func (c *Client) Roots(ctx context.Context, wait time.Duration) []api.Root {
+func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Root) {
+	for _, probe := range c.ProbeRoots(ctx, wait) {
+		roots = append(roots, probe.Root)
+	}
+	return roots
+}
+
+// ProbeRoots is Roots with each root's view of the others.
+func (c *Client) ProbeRoots(ctx context.Context, wait time.Duration) []Probe {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, probeWait))
 	defer cancel()
-	roots := make([]api.Root, len(c.config.Roots))
+	probes := make([]Probe, len(c.config.Roots))
 	var asked sync.WaitGroup
 	for i, address := range c.config.Roots {
-		roots[i] = api.Root{ID: i + 1, Address: address, State: api.RootMissing}
 		asked.Go(func() {
 			health, err := c.health(ctx, i, 0)
+			self := api.Root{ID: i + 1, State: api.RootMissing}
 			if err != nil {
-				roots[i].Note = describeSilence(err)
+				self.Note = describeSilence(err)
 			}
 			for _, root := range health.Roots {
 				if root.ID == health.Root {
-					roots[i], roots[i].Address = root, address
+					self = root
 				}
 			}
+			self.Address = address
+			probes[i] = Probe{self, health}
 		})
 	}
 	asked.Wait()
-	return roots
+	return probes
 }

@@ -209,7 +209,7 @@ func (r *Replica) Receive(m Message) {
 	}
 	p.foreign = r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
 	if p.foreign {
-		p.quiet = 0
+		p.quiet, p.absent = 0, false
 		return
 	}
 	if m.raft == nil {

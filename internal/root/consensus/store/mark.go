@@ -37,8 +37,8 @@ type markRecord struct {
 	Checksum uint32
 }
 
-// OpenMark opens or creates a mark, and returns its stamp. That is zero if the file is
-// new, damaged or a copy.
+// OpenMark opens or creates a mark, locks it, and returns its stamp. That is zero if the
+// file is new, damaged or a copy.
 func OpenMark(path string) (m *Mark, stamp uint64, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -49,10 +49,24 @@ func OpenMark(path string) (m *Mark, stamp uint64, err error) {
 		return nil, 0, fmt.Errorf("%w; make this root's mark writable, or delete it", err)
 	}
 	m = &Mark{file: file}
-	if stamp, err = m.read(); err != nil {
+	if stamp, err = m.claim(); err != nil {
 		return nil, 0, errors.Join(fmt.Errorf("mark %s: %w", path, err), file.Close())
 	}
 	return m, stamp, nil
+}
+
+// claim also writes the stamp back. A new file gets its room only then, and a full disk has none to give.
+func (m *Mark) claim() (stamp uint64, err error) {
+	if err := lockFile(m.file); err != nil {
+		return 0, err
+	}
+	if stamp, err = m.read(); err != nil {
+		return 0, err
+	}
+	if err = m.Set(stamp); err != nil && stamp == 0 { // with no stamp it says nothing, and can be left
+		err = fmt.Errorf("%w: %w", ErrNoMark, err)
+	}
+	return stamp, err
 }
 
 func (m *Mark) read() (stamp uint64, err error) {

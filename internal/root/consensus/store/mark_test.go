@@ -66,3 +66,29 @@ func BenchmarkMark(b *testing.B) {
 		check(b, m.Set(stamp))
 	}
 }
+
+func TestMarkIsLocked(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "mark")
+	m, _, err := OpenMark(path)
+	check(t, err)
+	defer m.Close()
+	if _, _, err := OpenMark(path); !errors.Is(err, ErrInUse) {
+		t.Errorf("a second root got %v", err)
+	}
+}
+
+func TestNewMarkThatCannotBeWrittenIsNoMark(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "mark")
+	for _, stamp := range []uint64{0, 7} {
+		check(t, os.WriteFile(path, nil, 0o600))
+		if stamp != 0 {
+			reopen(t, path, stamp)
+		}
+		unwritable, err := os.Open(path)
+		check(t, err)
+		if _, err := (&Mark{file: unwritable}).claim(); err == nil || errors.Is(err, ErrNoMark) != (stamp == 0) {
+			t.Errorf("with the stamp %d: %v", stamp, err)
+		}
+		check(t, unwritable.Close())
+	}
+}

@@ -208,6 +208,64 @@ func TestWriteToFullDiskFailsAndCanBeRepeated(t *testing.T) {
 	}
 }
 
+// Bbolt returns a failed sync as a bare error, as it does this one.
+func TestFileIsNotWrittenAgainAfterAFailureThatWasNoRefusal(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	defer s.Close()
+	old, err := os.Open(filepath.Join(dir, FileName))
+	check(t, err)
+	defer old.Close()
+	w := appending(1, 100, 10_000)
+	s.db.MaxSize = 1 << 16
+	if s.Write(w) == nil {
+		t.Fatal("the write succeeded")
+	}
+	s.db.MaxSize = 0
+	check(t, s.Write(w))
+	if info, err := old.Stat(); err != nil || isAt(old.Name(), info) {
+		t.Errorf("the same file was written again, or %v", err)
+	}
+}
+
+func TestWriteThatSucceedsIsInTheDirectory(t *testing.T) {
+	for _, deleted := range []string{"", FileName} {
+		dir := filepath.Join(t.TempDir(), "data")
+		s, want := open(t, dir)
+		first, second := appending(1, 3, 10), appending(4, 3, 10)
+		check(t, s.Write(first))
+		check(t, os.RemoveAll(filepath.Join(dir, deleted)))
+		if s.Write(second) != nil {
+			check(t, s.Write(second))
+		}
+		if _, err := Lock(dir); !errors.Is(err, ErrInUse) {
+			t.Errorf("the directory is not locked: %v", err)
+		}
+		check(t, s.Close())
+		s, got := open(t, dir)
+		if !equal(got, want.After(first).After(second)) {
+			t.Errorf("after %q was deleted, the directory has %d entries", deleted, len(got.Entries))
+		}
+		check(t, s.Close())
+	}
+}
+
+func TestFileThatWasPutInPlaceOfTheOpenOneIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	defer s.Close()
+	path := filepath.Join(dir, FileName)
+	check(t, errors.Join(os.Remove(path), os.WriteFile(path, []byte("a copy"), 0o600)))
+	for range 2 {
+		if s.Write(appending(1, 1, 10)) == nil {
+			t.Error("a write that no restart would find succeeded")
+		}
+	}
+	if kept, err := os.ReadFile(path); string(kept) != "a copy" {
+		t.Errorf("the other file was overwritten, or %v", err)
+	}
+}
+
 // cycle writes some entries, then a snapshot that covers them.
 func cycle(t testing.TB, s *Store, snapshotSize int) {
 	for range 5 {
