@@ -81,7 +81,7 @@ groups:
           summary: "{{ $value }} nodes do not answer, and stay at their floors."
           action: Run "wattlease node list --state silent".
       - alert: WattleaseNodesNeedAttention
-        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|hardware_refused|floor_found|floors_assumed|node_twins|node_heard_.*|version_mismatch|neighbour_table_small|manager_misses_nodes|manager_slow|root_slow|roots_distant|scheduler_quiet"} > 0
+        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|hardware_refused|floor_found|floors_assumed|node_twins|node_heard_.*|version_mismatch|neighbour_table_small|manager_misses_nodes|manager_slow|root_slow|roots_distant|records_unwritten|scheduler_quiet"} > 0
         for: 2m
         labels: {severity: ticket}
         annotations:

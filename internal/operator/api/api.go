@@ -93,6 +93,8 @@ type Root struct {
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`
+
+	RecordsProblem string `json:"records_problem,omitempty" doc:"Why it cannot write its records of jobs"`
 }
 
 // Account is a token without its secret.

@@ -57,7 +57,13 @@ type UsageReport struct {
 	Oldest string     `json:"oldest,omitempty" format:"date" doc:"The first day that has any record"`
 	Rows   []UsageRow `json:"rows" doc:"The most energy first"`
 
-	Copying bool `json:"copying,omitempty" doc:"The leader has just started, and may lack records that other roots have"`
+	Lost []Period `json:"lost,omitempty" doc:"Jobs that ended in these periods may be missing, since no root has their records, as after a restore"`
+}
+
+// Period is a span of time.
+type Period struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
 }
 
 // UsageRow sums one name's jobs.

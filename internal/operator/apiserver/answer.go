@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,8 +19,8 @@ const (
 	// compressFrom is the size from which an answer is worth compressing.
 	compressFrom = 16 << 10
 
-	// answerWait is how long a caller has to take an answer that is large.
-	answerWait = time.Minute
+	// A caller has answerWait to take an answer that is large, or each streamPiece of a stream.
+	answerWait, streamPiece = time.Minute, 64 << 10
 )
 
 // answer is an encoded T that any number of callers can be sent.
@@ -61,15 +62,33 @@ func (a *answer[T]) response() *huma.StreamResponse {
 			body = a.compressed()
 		}
 		_, w := humago.Unwrap(ctx)
-		if a.stream != nil || len(body) >= compressFrom {
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait)) // both protocols have deadlines
+		if len(body) >= compressFrom {
+			allowAnswerWait(w)
 		}
 		ctx.SetHeader("Content-Type", a.contentType)
 		ctx.SetStatus(http.StatusOK)
-		if a.stream != nil {
-			_ = a.stream(w) // the caller has gone
-		} else {
-			_, _ = w.Write(body) // likewise
+		if a.stream == nil {
+			_, _ = w.Write(body) // the caller has gone
+		} else if err := a.stream(patientWriter{w}); err != nil {
+			panic(http.ErrAbortHandler) // or the part that was sent would end like a whole answer
 		}
 	}}
+}
+
+func allowAnswerWait(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait)) // both protocols have deadlines
+}
+
+// patientWriter gives up on a caller that has stopped reading, but not on a slow one.
+type patientWriter struct{ to http.ResponseWriter }
+
+func (w patientWriter) Write(data []byte) (written int, _ error) {
+	for piece := range slices.Chunk(data, streamPiece) {
+		allowAnswerWait(w.to)
+		n, err := w.to.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }

@@ -12,14 +12,16 @@ import (
 	"wattlease/internal/root/joblog"
 )
 
-const noRecordsAdvice = "`wattlease backup --no-records` saves all else"
+// withoutRecords explains why a backup cannot have the records of jobs.
+func withoutRecords(err error) *api.Problem {
+	problem := unreadable(err)
+	problem.Message += "; `wattlease backup --no-records` saves all else"
+	return problem
+}
 
 func (s *server) backup(ctx context.Context, in *struct {
 	Records bool `query:"records" default:"true" doc:"Include the records of ended jobs, and the daily totals"`
 }) (*answer[none], error) {
-	if in.Records && s.copying() {
-		return nil, problemf(api.CodeUnknown, "the leading root is still copying the others' records of jobs, so try again in a minute; %s", noRecordsAdvice)
-	}
 	file := &answer[none]{contentType: "application/gzip"}
 	err := s.inTurn(ctx, func() error {
 		var snapshot func() []byte
@@ -39,9 +41,11 @@ func (s *server) backup(ctx context.Context, in *struct {
 }
 
 // followWithRecords returns what writes a whole file. It takes a turn for each batch, so that neither a full archive nor a slow
-// caller holds up others. The first is read now, while a failure can still be explained; a later one leaves the file cut off.
+// caller holds up others. The first is read now, while a failure can still be explained; a later one aborts the answer.
 func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.Writer) error, error) {
-	s.root.Jobs().Flush(ctx)
+	if err := s.root.Jobs().Gather(ctx); err != nil {
+		return nil, withoutRecords(err)
+	}
 	var cursor joblog.Cursor
 	var packed []byte
 	var more bool
@@ -51,7 +55,7 @@ func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.W
 		return err
 	}
 	if err := s.inTurn(ctx, packNext); err != nil {
-		return nil, problemf(api.CodeUnknown, "%s; %s", unreadable(err).Message, noRecordsAdvice)
+		return nil, withoutRecords(err)
 	}
 	return func(w io.Writer) error {
 		_, err := w.Write(append(start, packed...))

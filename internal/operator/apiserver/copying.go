@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -21,9 +22,9 @@ const (
 	samplesPath = "/roots/samples"
 	keyHeader   = "Wattlease-Root-Key"
 
-	recordsGap, samplesGap = 3 * time.Second, time.Second
-	copyWait               = 10 * time.Second
-	maxCopied              = 16 << 20
+	samplesGap = time.Second
+	copyWait   = 10 * time.Second
+	maxCopied  = 16 << 20
 )
 
 func (s *server) isFromRoot(r *http.Request) bool {
@@ -51,7 +52,7 @@ func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, 
 
 func (s *server) serveRoots(mux *http.ServeMux) {
 	mux.Handle("GET "+recordsPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
-		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")})
+		return s.root.Jobs().Feed(joblog.Cursor{Archive: number("archive"), Place: number("place")}), nil
 	}))
 	mux.Handle("GET "+samplesPath, s.forRoots(func(number func(string) uint64) ([]byte, error) {
 		return json.Marshal(s.series.after(int64(number("since_ms"))))
@@ -87,18 +88,24 @@ func (s *server) pause(d time.Duration) bool {
 	}
 }
 
-// copyRecords follows another root's archive until this one stops.
-func (s *server) copyRecords(id int) {
-	fetch := func(after joblog.Cursor) ([]byte, error) {
-		return s.fetchFromRoot(id, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
+// copyRecords has this root follow the others' archives until it stops.
+func (s *server) copyRecords() {
+	others := map[int]joblog.Fetch{}
+	for i := range s.root.Cluster().Roots {
+		others[i+1] = func(after joblog.Cursor) ([]byte, error) {
+			return s.fetchFromRoot(i+1, fmt.Sprintf("%s?archive=%d&place=%d", recordsPath, after.Archive, after.Place))
+		}
 	}
-	for gap := time.Duration(0); s.pause(gap); {
-		_ = s.root.Jobs().Copy(id, fetch) // that root may be down
-		gap = min(2*gap+100*time.Millisecond, recordsGap)
-	}
+	delete(others, s.root.Replicas().ID)
+	s.root.Jobs().Copy(s.root.Context(), others)
 }
 
-func (s *server) copying() bool { return s.root.Jobs().Copying(len(s.root.Cluster().Roots)) }
+// addRecordsProblems notes the roots that cannot write their records of jobs.
+func (s *server) addRecordsProblems(roots []api.Root, self int) {
+	for id, problem := range s.root.Jobs().Problems() {
+		roots[cmp.Or(id, self)-1].RecordsProblem = problem
+	}
+}
 
 // copySamples keeps the leader's, so that a page has the same plot after an election. It runs until the root stops.
 func (s *server) copySamples() {

@@ -63,6 +63,7 @@ func (s *server) surroundings() overview.Surroundings {
 	status := s.root.Replicas()
 	roots := s.roots(status)
 	s.addVersions(roots)
+	s.addRecordsProblems(roots, status.ID)
 	return overview.Surroundings{Roots: roots, CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
 }
 

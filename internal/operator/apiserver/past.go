@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"wattlease/internal/operator/api"
@@ -23,14 +24,16 @@ func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) 
 		return api.JobReport{}, unreadable(err)
 	case len(runs) > 0:
 		return overview.DescribeJob(runs), nil
-	case s.copying():
-		return api.JobReport{}, problemf(api.CodeNotFound, "no job %q is running, and this root is still copying the others' records of ended jobs; try again in a minute", id)
 	}
 	return api.JobReport{}, problemf(api.CodeNotFound, "no job %q is running, or has ended in the last %d days; see `wattlease job list`", id, joblog.JobDays)
 }
 
 func unreadable(err error) *api.Problem {
-	return problemf(api.CodeUnknown, "the leading root cannot read its records of jobs: %v", err)
+	code := api.CodeUnknown // which clients try again
+	if errors.Is(err, joblog.ErrAllDamaged) {
+		code = api.CodeRefused
+	}
+	return problemf(code, "the leading root cannot answer from its records of jobs: %v", err)
 }
 
 func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.UsageReport], _ error) {
@@ -45,16 +48,15 @@ func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.U
 		return nil, problemf(api.CodeInvalid, "the first day, %s, is after the last, %s; days are in UTC", q.Since.Format(time.DateOnly), q.Until.Format(time.DateOnly))
 	}
 	by := map[string]joblog.Grouping{"account": joblog.ByAccount, "user": joblog.ByUser, "partition": joblog.ByPartition}[q.By]
-	s.root.Jobs().Flush(ctx)
+	if err := s.root.Jobs().Gather(ctx); err != nil {
+		return nil, unreadable(err)
+	}
 	err := s.inTurn(ctx, func() error {
-		copying := s.copying()
 		usage, err := s.root.Jobs().Usage(by, joblog.DayOf(q.Since), joblog.DayOf(q.Until))
 		if err != nil {
 			return unreadable(err)
 		}
-		report := overview.DescribeUsage(q, usage)
-		report.Copying = copying
-		a = encode(report).ready()
+		a = encode(overview.DescribeUsage(q, usage)).ready()
 		return nil
 	})
 	return a, err

@@ -34,7 +34,7 @@ func (r rig) awaitJob(id, what string, wanted func(api.JobReport) bool) (job api
 func (r rig) stored(root int, id string) {
 	r.t.Helper()
 	if !poll.Until(func() bool {
-		runs, _ := r.Server(root).Jobs().Job(r.t.Context(), id)
+		runs, _ := r.Server(root).Jobs().Runs(id)
 		return len(runs) == 1 && runs[0].Ended != 0 && runs[0].Measured > 0
 	}) {
 		r.t.Fatalf("root %d has no record of job %s", root, id)

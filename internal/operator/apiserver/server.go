@@ -83,11 +83,7 @@ func start(root *rootd.Server) *server {
 	go s.followAccounts()
 	go s.followVersions(ca)
 	go s.copySamples()
-	for i := range root.Cluster().Roots {
-		if id := i + 1; id != root.Replicas().ID {
-			go s.copyRecords(id)
-		}
-	}
+	s.copyRecords()
 	return s
 }
 

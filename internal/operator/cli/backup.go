@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -51,6 +54,10 @@ func printContents(p printer, c contents) {
 
 func (cmd *backupCmd) Run(ctx context.Context) error {
 	return cmd.run(func(c *client.Client) error {
+		target, err := regularFileAt(cmd.File)
+		if err != nil {
+			return err
+		}
 		file, err := c.Backup(ctx, !cmd.NoRecords)
 		if err != nil {
 			return err
@@ -59,10 +66,37 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(cmd.File, file, 0o600); err != nil {
+		if err := replaceFile(target, file); err != nil {
 			// The outer error names a temporary file.
 			return fmt.Errorf("%s cannot be written: %w; name a file in a directory that you can write to", cmd.File, cmp.Or(errors.Unwrap(err), err))
 		}
 		return show(&cmd.common, contentsOf(cmd.File, b), printContents)
 	})
+}
+
+// regularFileAt follows links, since a rename would replace the link and leave the old backup where it leads.
+func regularFileAt(name string) (string, error) {
+	if _, err := os.Lstat(name); errors.Is(err, fs.ErrNotExist) {
+		return name, nil
+	}
+	info, err := os.Stat(name)
+	if err != nil {
+		return "", fmt.Errorf("%s leads to no file: %w", name, errors.Unwrap(err))
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file; name one, since a backup is checked before it replaces the last", name)
+	}
+	return filepath.EvalSymlinks(name)
+}
+
+// replaceFile returns once the new file would outlast a power cut.
+func replaceFile(path string, data []byte) error {
+	if err := renameio.WriteFile(path, data, 0o600); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -129,8 +129,8 @@ func (cmd *usageCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if report.Copying {
-			notef("note: the leading root has just started, and may lack some jobs; try again in a minute")
+		for _, p := range report.Lost {
+			notef("note: jobs that ended from %s to %s may be missing, since no root has records of that time", stamp(p.From), stamp(p.Until))
 		}
 		if cmd.CSV {
 			_, err := os.Stdout.WriteString(usageCSV(report))

@@ -85,6 +85,9 @@ func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
 	if usage.Oldest != 0 {
 		report.Oldest = usage.Oldest.Time().Format(time.DateOnly)
 	}
+	for _, p := range usage.Lost {
+		report.Lost = append(report.Lost, api.Period{From: time.UnixMilli(p.From).UTC(), Until: time.UnixMilli(p.Until).UTC()})
+	}
 	for name, sums := range usage.Names {
 		if sums.Jobs > 0 {
 			report.Rows = append(report.Rows, usageRow(name, sums))

@@ -93,6 +93,9 @@ func warnOfRoots(w *warnings, around Surroundings) {
 		if r.DiskStalled {
 			w.add("root_disk_stalled", "the disk of root %d at %s is full or has stalled: make room in its data directory, and it goes on by itself", r.ID, r.Address)
 		}
+		if r.RecordsProblem != "" {
+			w.add("records_unwritten", "root %d at %s cannot write its records of jobs: %s", r.ID, r.Address, r.RecordsProblem)
+		}
 	}
 }
 

@@ -31,12 +31,15 @@ type Backup struct {
 
 // PackState returns the start of a file, or all of one that has no records.
 func PackState(snapshot []byte, taken time.Time, withRecords bool) []byte {
-	header := gzip.Header{ModTime: taken}
+	header := gzip.Header{ModTime: taken, Name: nameFor(taken)}
 	if withRecords {
 		header.Comment = recordsFollow
 	}
 	return pack(header, snapshot)
 }
+
+// nameFor repeats the time in the header, which no checksum covers. Older files have no name there.
+func nameFor(taken time.Time) string { return fmt.Sprint("wattlease-", taken.Unix()) }
 
 // PackRecords returns what comes next in a file, for one batch of joblog.Keeper.Export.
 func PackRecords(batch []byte) []byte { return pack(gzip.Header{}, batch) }
@@ -60,9 +63,15 @@ func Unpack(file []byte) (Backup, error) {
 	zip.Multistream(false)
 	b := Backup{Taken: zip.ModTime}
 	snapshot, err := io.ReadAll(io.LimitReader(zip, maxBytes))
-	if err == nil && zip.Comment == recordsFollow {
+	switch {
+	case err != nil:
+	case zip.Name != "" && zip.Name != nameFor(b.Taken):
+		err = gzip.ErrHeader
+	case zip.Comment == recordsFollow:
 		b.records = unread.Bytes()
 		b.Jobs, err = b.countJobs()
+	case zip.Comment != "" || unread.Len() > 0:
+		err = gzip.ErrHeader
 	}
 	if err != nil {
 		return Backup{}, fmt.Errorf("the backup is damaged or cut off, so use another copy: %w", err)

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"log/slog"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,19 +11,60 @@ import (
 	"wattlease/internal/root/state"
 )
 
-func TestAFileThatIsCutOffAnywhereIsRefused(t *testing.T) {
+func packed(t *testing.T) []byte {
 	s := state.New()
 	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
-	jobs := joblog.Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	jobs := joblog.Open(t.TempDir(), slog.New(slog.DiscardHandler), true)
 	defer jobs.Close()
 	batch, _, err := jobs.Export(new(joblog.Cursor))
 	if err != nil {
 		t.Fatal(err)
 	}
-	file := append(PackState(s.Snapshot(), time.Now(), true), PackRecords(batch)...)
+	return append(PackState(s.Snapshot(), time.Now(), true), PackRecords(batch)...)
+}
+
+func TestAFileThatIsCutOffAnywhereIsRefused(t *testing.T) {
+	file := packed(t)
 	for length := range len(file) + 1 {
 		if _, err := Unpack(file[:length]); (err == nil) != (length == len(file)) {
 			t.Errorf("the first %d of %d bytes get the error %v", length, len(file), err)
 		}
+	}
+}
+
+func TestNoFlippedBitChangesWhatAFileHolds(t *testing.T) {
+	file := packed(t)
+	want, _ := Unpack(file)
+	for bit := range 8 * len(file) {
+		flipped := slices.Clone(file)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if got, err := Unpack(flipped); err == nil && (got.Records() == nil || !got.Taken.Equal(want.Taken)) {
+			t.Errorf("with bit %d flipped, it was taken at %v and has the records %v", bit, got.Taken, got.Records())
+		}
+	}
+}
+
+// Commit 541ef50 wrote the file, after a job on each of 38 days. The first three have only their totals.
+func TestABackupOfFormat2HasAllItsRecords(t *testing.T) {
+	file, err := os.ReadFile("testdata/format2.backup")
+	if err != nil {
+		t.Fatal(err)
+	}
+	b, err := Unpack(file)
+	if err != nil || b.Jobs != 35 {
+		t.Fatalf("%d jobs, and the error %v", b.Jobs, err)
+	}
+	jobs := joblog.Open(t.TempDir(), slog.New(slog.DiscardHandler), true)
+	defer jobs.Close()
+	if err := jobs.Import(b.Records()); err != nil {
+		t.Fatal(err)
+	}
+	usage, err := jobs.Usage(joblog.ByAccount, 0, joblog.DayOf(b.Taken))
+	if want := (joblog.Sums{Jobs: 38, Joules: 1_101_538, Withheld: 248_347, Had: 470_200, Throttled: 327_456}); usage.Names["physics"] != want {
+		t.Errorf("%+v, and the error %v", usage, err)
+	}
+	file[29] ^= 1 // in the comment
+	if _, err := Unpack(file); err == nil {
+		t.Error("a damaged comment passes")
 	}
 }

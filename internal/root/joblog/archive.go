@@ -5,11 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+	"os"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/bbolt"
 )
 
@@ -22,31 +21,24 @@ const (
 	// maxBytes bounds the records. Past it the oldest days go early, and a day that has it all takes no more.
 	maxBytes = 256 << 20
 
-	format = 1
+	// format is that of the file. Format 1 had no checksums; see upgrade.
+	format = 2
 )
 
-// The buckets. Numbers in keys are big-endian.
 var (
-	jobsBucket   = []byte("jobs")   // jobKey to storedRecord
-	endedBucket  = []byte("ended")  // the day, then jobKey, to nothing
-	totalsBucket = []byte("totals") // totalsKey to storedTotals
-	feedBucket   = []byte("feed")   // a sequence number to 'j' and a jobKey, or 't' and a totalsKey
-	bookBucket   = []byte("book")   // a sequence number to one of Book.pieces
-	metaBucket   = []byte("meta")
-
-	headKey = []byte("head")
+	bookBucket = []byte("book")
+	headKey    = []byte("head")
 )
-
-// errDamaged means that a file holds what no archive wrote.
-var errDamaged = errors.New("the file is damaged")
 
 type head struct {
 	Format int
 	ID     uint64 // random, so that others can tell a new file from the one that they were copying
 	Sealed Day    // the days up to this one have only their totals
 	Bytes  int    // of the records
+	Place  uint64 // the last that the feed has given out
 
 	Cursors map[int]Cursor // how far each other root's feed has been copied
+	Lacks   lack
 }
 
 type storedRecord struct {
@@ -58,45 +50,112 @@ type storedRecord struct {
 // archive holds the records of ended jobs, and their totals by day, in one bbolt file.
 type archive struct {
 	db       *bbolt.DB
+	file     *os.File // the one that db has open
+	plain    bool     // it has format 1
 	maxBytes int
 }
 
-// Names are stored as given, so the decoder takes any bytes as text.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-
-func encode(v any) []byte {
-	data, _ := cbor.Marshal(v) // this package's types always encode
-	return data
+// contents is an archive as one transaction sees it. Numbers in keys are big-endian.
+type contents struct {
+	head
+	jobs   table // jobKey to storedRecord
+	ended  table // the day, then jobKey, to nothing
+	totals table // totalsKey to storedTotals
+	feed   table // a place to 'j' and a jobKey, or 't' and a totalsKey
+	book   table // a sequence number to one of Book.pieces
+	meta   table // headKey to the head
 }
 
-// decode leaves v as it is if there are no data.
-func decode(data []byte, v any) error {
-	if data == nil {
-		return nil
+func (c *contents) tables() map[string]*table {
+	return map[string]*table{"jobs": &c.jobs, "ended": &c.ended, "totals": &c.totals, "feed": &c.feed, "book": &c.book, "meta": &c.meta}
+}
+
+func (c *contents) open(tx *bbolt.Tx, plain bool) error {
+	for name, t := range c.tables() {
+		*t = table{tx.Bucket([]byte(name)), plain}
+		if t.bucket == nil && (!plain || t != &c.book) { // in format 1, the first save made the book's
+			return damaged("the bucket %q is missing", name)
+		}
 	}
-	if err := decoder.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("%w: %w", errDamaged, err)
+	size, err := c.meta.get(headKey, &c.head)
+	switch {
+	case err != nil:
+		return err
+	case size == 0 || plain && c.Format != 1:
+		return damaged("the head is missing")
+	case c.Format > format:
+		return fmt.Errorf("the file has format %d, and this version reads formats 1 to %d", c.Format, format)
 	}
 	return nil
 }
 
-func openArchive(path string) (*archive, error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+func openBolt(path string) (*archive, error) {
+	a := &archive{maxBytes: maxBytes}
+	open := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		a.file, err = os.OpenFile(name, flag, mode)
+		return a.file, err
+	}
+	var err error
+	a.db, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, OpenFile: open})
+	return a, err
+}
+
+// createArchive gives the file its name only once fill has succeeded, so that a file with that name has all its parts.
+func createArchive(path string, lacks lack, fill func(*archive) error) error {
+	draft := path + ".new"
+	defer os.Remove(draft)
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	a, err := openBolt(draft)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	a := &archive{db, maxBytes}
-	if err := a.update(func(*change) error { return nil }); err != nil {
-		return nil, errors.Join(err, db.Close())
+	defer a.db.Close()
+	a.db.NoSync = true
+	err = a.db.Update(func(tx *bbolt.Tx) (err error) {
+		var c contents
+		for name, t := range c.tables() {
+			if t.bucket, err = tx.CreateBucket([]byte(name)); err != nil {
+				return err
+			}
+		}
+		return c.meta.put(headKey, encode(head{Format: format, ID: rand.Uint64(), Cursors: map[int]Cursor{}, Lacks: lacks}))
+	})
+	if err != nil {
+		return err
 	}
-	return a, nil
+	if err := errors.Join(fill(a), a.db.Sync()); err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
+}
+
+func (a *archive) view(look func(*contents) error) error {
+	return a.db.View(func(tx *bbolt.Tx) error {
+		var c contents
+		if err := c.open(tx, a.plain); err != nil {
+			return err
+		}
+		return look(&c)
+	})
+}
+
+func (c *contents) verify() error {
+	for _, t := range c.tables() {
+		if t.bucket == nil {
+			continue
+		}
+		if err := t.verify(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // change is one transaction that writes.
 type change struct {
-	head
-	jobs, ended, totals, feed, meta *bbolt.Bucket
-
+	contents
 	maxBytes int
 	edited   map[totalsKey]*storedTotals // are written at the end
 	refused  int                         // records that there was no room for
@@ -105,39 +164,18 @@ type change struct {
 func (a *archive) update(edit func(*change) error) error {
 	return a.db.Update(func(tx *bbolt.Tx) error {
 		c := &change{maxBytes: a.maxBytes, edited: map[totalsKey]*storedTotals{}}
-		if err := c.begin(tx); err != nil {
+		if err := c.open(tx, false); err != nil {
 			return err
 		}
+		c.feed.bucket.FillPercent = 1 // it only grows at its end
 		if err := edit(c); err != nil {
 			return err
 		}
 		if err := errors.Join(c.writeTotals(), c.prune(), c.writeTotals()); err != nil {
 			return err
 		}
-		return c.meta.Put(headKey, encode(c.head))
+		return c.meta.put(headKey, encode(c.head))
 	})
-}
-
-func (c *change) begin(tx *bbolt.Tx) error {
-	var errs []error
-	open := func(name []byte) *bbolt.Bucket {
-		bucket, err := tx.CreateBucketIfNotExists(name)
-		errs = append(errs, err)
-		return bucket
-	}
-	c.jobs, c.ended, c.totals, c.feed, c.meta = open(jobsBucket), open(endedBucket), open(totalsBucket), open(feedBucket), open(metaBucket)
-	if err := errors.Join(errs...); err != nil {
-		return err
-	}
-	c.feed.FillPercent = 1 // it only grows at its end
-	c.head = head{Format: format, ID: rand.Uint64(), Cursors: map[int]Cursor{}}
-	if err := decode(c.meta.Get(headKey), &c.head); err != nil {
-		return err
-	}
-	if c.Format != format {
-		return fmt.Errorf("the file has format %d, and this version reads format %d", c.Format, format)
-	}
-	return nil
 }
 
 func idPrefix(id string) []byte { return append(binary.AppendUvarint(nil, uint64(len(id))), id...) }
@@ -154,7 +192,8 @@ func placeKey(place uint64) []byte { return binary.BigEndian.AppendUint64(nil, p
 func (c *change) put(r Record) error {
 	key := jobKey(r.Key)
 	var old *storedRecord
-	if err := decode(c.jobs.Get(key), &old); err != nil {
+	oldSize, err := c.jobs.get(key, &old)
+	if err != nil {
 		return err
 	}
 	if r.day() <= c.Sealed || old != nil && !r.better(&old.Record) {
@@ -165,26 +204,25 @@ func (c *change) put(r Record) error {
 		return nil
 	}
 	if old != nil {
-		if err := errors.Join(c.count(&old.Record, -1), c.remove(old)); err != nil {
+		if err := errors.Join(c.count(&old.Record, -1), c.remove(old, oldSize)); err != nil {
 			return err
 		}
 	}
 	place, err := c.publish('j', key)
 	value := encode(storedRecord{Place: place, Record: r})
 	c.Bytes += len(value)
-	return errors.Join(err, c.jobs.Put(key, value), c.ended.Put(endedKey(&r), []byte{}), c.count(&r, 1))
+	return errors.Join(err, c.jobs.put(key, value), c.ended.put(endedKey(&r), nil), c.count(&r, 1))
 }
 
 // remove leaves the totals as they are.
-func (c *change) remove(stored *storedRecord) error {
-	key := jobKey(stored.Record.Key)
-	c.Bytes -= len(c.jobs.Get(key))
-	return errors.Join(c.jobs.Delete(key), c.ended.Delete(endedKey(&stored.Record)), c.feed.Delete(placeKey(stored.Place)))
+func (c *change) remove(stored *storedRecord, size int) error {
+	c.Bytes -= size
+	return errors.Join(c.jobs.delete(jobKey(stored.Record.Key)), c.ended.delete(endedKey(&stored.Record)), c.feed.delete(placeKey(stored.Place)))
 }
 
 // oldestDay returns that of the records, or 0.
 func (c *change) oldestDay() Day {
-	key, _ := c.ended.Cursor().First()
+	key, _ := c.ended.bucket.Cursor().First()
 	if key == nil {
 		return 0
 	}
@@ -224,13 +262,14 @@ func (c *change) seal(last Day) error {
 	c.Sealed = last
 	// Seeking from the start each time would pass all the pages that have been emptied.
 	var keys [][]byte
-	cursor := c.ended.Cursor()
+	cursor := c.ended.bucket.Cursor()
 	for key, _ := cursor.First(); key != nil && Day(binary.BigEndian.Uint32(key)) <= last; key, _ = cursor.Next() {
 		keys = append(keys, bytes.Clone(key[4:]))
 	}
 	for _, key := range keys {
 		var stored storedRecord
-		if err := errors.Join(decode(c.jobs.Get(key), &stored), c.remove(&stored)); err != nil {
+		size, err := c.jobs.get(key, &stored)
+		if err := errors.Join(err, c.remove(&stored, size)); err != nil {
 			return err
 		}
 	}
@@ -239,12 +278,12 @@ func (c *change) seal(last Day) error {
 
 // records returns a job's last runs, the newest first.
 func (a *archive) records(id string, most int) (records []Record, _ error) {
-	err := a.db.View(func(tx *bbolt.Tx) error {
-		cursor, prefix := tx.Bucket(jobsBucket).Cursor(), idPrefix(id)
+	err := a.view(func(c *contents) error {
+		cursor, prefix := c.jobs.bucket.Cursor(), idPrefix(id)
 		cursor.Seek(jobKey(Key{id, -1})) // past them all
 		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < most; key, value = cursor.Prev() {
 			var stored storedRecord
-			if err := decode(value, &stored); err != nil {
+			if _, err := c.jobs.read(key, value, &stored); err != nil {
 				return err
 			}
 			records = append(records, stored.Record)
@@ -255,8 +294,9 @@ func (a *archive) records(id string, most int) (records []Record, _ error) {
 }
 
 // save takes nil for no book, and returns how many records there was no room for.
-func (a *archive) save(records []Record, book [][]byte) (refused int, _ error) {
+func (a *archive) save(records []Record, book [][]byte, missed ...Period) (refused int, _ error) {
 	err := a.update(func(c *change) error {
+		c.Lacks.add(missed...)
 		for _, r := range records {
 			if err := c.put(r); err != nil {
 				return err
@@ -266,20 +306,22 @@ func (a *archive) save(records []Record, book [][]byte) (refused int, _ error) {
 		if book == nil {
 			return nil
 		}
-		return putBook(c.meta.Tx(), book)
+		return c.putBook(book)
 	})
 	return refused, err
 }
 
-func putBook(tx *bbolt.Tx, pieces [][]byte) error {
-	_ = tx.DeleteBucket(bookBucket) // there may be none
-	bucket, err := tx.CreateBucket(bookBucket)
-	if err != nil {
+func (c *change) putBook(pieces [][]byte) (err error) {
+	tx := c.book.bucket.Tx()
+	if err := tx.DeleteBucket(bookBucket); err != nil {
 		return err
 	}
-	bucket.FillPercent = 1
+	if c.book.bucket, err = tx.CreateBucket(bookBucket); err != nil {
+		return err
+	}
+	c.book.bucket.FillPercent = 1
 	for i, piece := range pieces {
-		if err := bucket.Put(placeKey(uint64(i)), piece); err != nil {
+		if err := c.book.put(placeKey(uint64(i)), piece); err != nil {
 			return err
 		}
 	}
@@ -289,18 +331,18 @@ func putBook(tx *bbolt.Tx, pieces [][]byte) error {
 // book returns the one that was last saved, or an empty one.
 func (a *archive) book() (*Book, error) {
 	book := new(Book)
-	err := a.db.View(func(tx *bbolt.Tx) error {
-		bucket := tx.Bucket(bookBucket)
-		if bucket == nil {
+	err := a.view(func(c *contents) error {
+		if c.book.bucket == nil {
 			return nil
 		}
-		return bucket.ForEach(func(place, piece []byte) error {
-			if bytes.Equal(place, placeKey(0)) {
-				return decode(piece, book)
+		return c.book.bucket.ForEach(func(place, piece []byte) error {
+			var into any = book
+			if !bytes.Equal(place, placeKey(0)) {
+				r := new(run)
+				book.Runs, into = append(book.Runs, r), r
 			}
-			r := new(run)
-			book.Runs = append(book.Runs, r)
-			return decode(piece, r)
+			_, err := c.book.read(place, piece, into)
+			return err
 		})
 	})
 	return book.index(), err

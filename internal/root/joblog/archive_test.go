@@ -19,10 +19,14 @@ func must[T any](v T, err error) T {
 }
 
 func newKeeper(tb testing.TB) (*Keeper, *archive) {
-	k := Open(tb.TempDir(), slog.New(slog.DiscardHandler))
+	k := Open(tb.TempDir(), slog.New(slog.DiscardHandler), true)
 	k.file.archive.db.NoSync = true
 	tb.Cleanup(func() { k.Close() })
 	return k, k.file.archive
+}
+
+func feedOf(k *Keeper) Fetch {
+	return func(after Cursor) ([]byte, error) { return k.Feed(after), nil }
 }
 
 func ended(id string, day Day, user string, joules int64) Record {
@@ -40,7 +44,7 @@ func TestRootsThatCopyEachOtherCountEachJobOnceAtItsBest(t *testing.T) {
 			defer roots[i].Close()
 		}
 		best, root := map[string]Record{}, rapid.IntRange(0, 2)
-		copyFrom := func(to, from int) { must(0, roots[to].Copy(from, roots[from].Feed)) }
+		copyFrom := func(to, from int) { must(roots[to].copyAll(from, feedOf(roots[from]))) }
 		r.Repeat(map[string]func(*rapid.T){
 			"end": func(r *rapid.T) {
 				id := rapid.SampledFrom([]string{"1", "11", "1\x00", "2"}).Draw(r, "id")
@@ -63,7 +67,7 @@ func TestRootsThatCopyEachOtherCountEachJobOnceAtItsBest(t *testing.T) {
 				r.Fatalf("root %d has %+v, want %+v", to, got, want)
 			}
 			for id, record := range best {
-				if got := must(k.Job(t.Context(), id)); !reflect.DeepEqual(got, []Record{record}) {
+				if got := must(k.Runs(id)); !reflect.DeepEqual(got, []Record{record}) {
 					r.Fatalf("root %d has %+v, want %+v", to, got, record)
 				}
 			}
@@ -79,11 +83,7 @@ func TestJobsAreKeptForAMonthAndTotalsForThirteen(t *testing.T) {
 	}
 	must(a.save([]Record{ended("100", 100, "ana", 5)}, nil)) // a late copy of a job that its day's totals have
 	fresh, _ := newKeeper(t)
-	before := fresh.Copying(3)
-	must(0, fresh.Copy(1, old.Feed))
-	if !before || fresh.Copying(3) || !fresh.Copying(5) {
-		t.Error("a root should be copying until it has read a majority's records")
-	}
+	must(fresh.copyAll(1, feedOf(old)))
 	for _, k := range []*Keeper{old, fresh} {
 		if got := must(k.Usage(ByUser, 0, days)); got.Names["ana"] != (Sums{Jobs: totalDays, Joules: totalDays}) || got.Oldest != 21 {
 			t.Errorf("%+v", got)
@@ -91,7 +91,7 @@ func TestJobsAreKeptForAMonthAndTotalsForThirteen(t *testing.T) {
 		if got := must(k.Usage(ByAccount, 30, 39)).Names[""].Jobs; got != 10 {
 			t.Errorf("ten days had %d jobs", got)
 		}
-		kept, gone := must(k.Job(t.Context(), fmt.Sprint(days-JobDays+1))), must(k.Job(t.Context(), fmt.Sprint(days-JobDays)))
+		kept, gone := must(k.Runs(fmt.Sprint(days-JobDays+1))), must(k.Runs(fmt.Sprint(days-JobDays)))
 		if len(kept) != 1 || len(gone) != 0 {
 			t.Errorf("the oldest day has %v, and the one before it %v", kept, gone)
 		}
@@ -116,7 +116,7 @@ func TestAFloodOfJobsOrNamesTakesBoundedRoom(t *testing.T) {
 		t.Errorf("%d names, and %d jobs of others", len(got.Names), got.Others.Jobs)
 	}
 	flood(2, 3000)
-	if len(must(k.Job(t.Context(), "1-0"))) != 0 || must(k.Usage(ByAccount, 1, 2)).Names[""].Jobs != maxNames+3100 {
+	if len(must(k.Runs("1-0"))) != 0 || must(k.Usage(ByAccount, 1, 2)).Names[""].Jobs != maxNames+3100 {
 		t.Error("the older day should have only its totals left")
 	}
 	if flood(2, 10_000) == 0 {

@@ -33,13 +33,15 @@ const (
 // the time as Unix milliseconds. Its exported fields are what a restart keeps.
 type Book struct {
 	Fence lease.Fence // of the last entry that it has seen
-	Seen  int64       // when the state last showed the jobs that it has as running
+	Seen  int64       // the latest date of those entries
+	Exact bool        // Fence counts all entries. In a book of format 1 it counts only those that changed a job
 	Runs  []*run      `cbor:"-"`
 
 	byKey    map[Key]*run
 	byTag    map[uint32]*run
 	ceilings ceilings
 	crowded  bool // the running jobs have passed maxSpare
+	missed   lack // the times whose jobs it has skipped, until the archive has noted them
 
 	circuitJoules map[string]uint64
 }
@@ -73,7 +75,14 @@ func (b *Book) pieces() [][]byte {
 
 // Apply takes in what a Follower has found.
 func (b *Book) Apply(now int64, c Changes) {
+	b.ceilings.note(now, c.ceiling)
+	if c.replayed {
+		return
+	}
 	at := cmp.Or(c.at, now)
+	if c.skipped && b.Exact {
+		b.missed.add(Period{b.Seen, now})
+	}
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))
 	for _, j := range c.jobs {
@@ -85,11 +94,10 @@ func (b *Book) Apply(now int64, c Changes) {
 	for r, size := range sizes {
 		r.resize(now, at, size)
 	}
-	if c.all {
+	if c.skipped {
 		b.endMissing(now, sizes)
 	}
-	b.Fence, b.Seen = c.fence, now
-	b.ceilings.note(now, c.ceiling)
+	b.Fence, b.Seen, b.Exact = c.fence, max(b.Seen, c.at), true
 }
 
 // runOf returns nil for the end of a job that the book does not have.

@@ -1,7 +1,7 @@
 package joblog
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,35 +11,42 @@ import (
 
 // A backup holds an archive as the batches of its feed, one after another.
 
-// Flush waits a moment for the last tallies of the jobs that have ended, and puts those in the archive.
-func (k *Keeper) Flush(ctx context.Context) {
-	k.AwaitTallies(ctx, "")
-	k.write(false)
-}
-
-// Export returns the batch that follows a cursor, and moves that on. The zero cursor is the start.
+// Export returns the batch that follows a cursor, and moves that on. The zero cursor is the start. Call Gather first.
 func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
-	var b batch
-	err := k.file.use(func(a *archive) (err error) {
-		b, err = a.read(*cursor)
-		return err
-	})
+	b, err := k.read(*cursor)
+	if err == nil && cursor.Archive != 0 && b.Next.Archive != cursor.Archive {
+		err = errors.New("the file was found damaged, and has been replaced")
+	}
+	if err := cmp.Or(err, b.Lacks.check()); err != nil {
+		return nil, false, err
+	}
 	*cursor = b.Next
-	return encode(b), b.More, err
+	return encode(b), b.More, nil
 }
 
 // Import adds all the batches that Export gave to the archive. Of two records of one run, the better stays.
 func (k *Keeper) Import(batches io.Reader) error {
 	stream := decoder.NewDecoder(batches)
+	var taken, newest int64
 	for more := true; more; {
 		var b batch
 		if err := stream.Decode(&b); err != nil {
 			return err
 		}
-		if err := k.file.use(func(a *archive) error { return a.update(b.putInto) }); err != nil {
+		taken, more = cmp.Or(taken, b.At), b.More
+		for _, r := range b.Records {
+			newest = max(newest, r.Ended)
+		}
+		put := func(c *change) error {
+			if !more {
+				b.Lacks.add(Period{cmp.Or(taken, newest), never}) // a backup of format 1 has no date here
+				c.Lacks.fill(b.Lacks)
+			}
+			return b.putInto(c)
+		}
+		if err := k.file.use(func(a *archive) error { return a.update(put) }); err != nil {
 			return fmt.Errorf("%s: %w", k.file.path, err)
 		}
-		more = b.More
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 			t.Errorf("the usage is %+v, and was %+v", got, want)
 		}
 	}
-	if runs := must(restored.Job(t.Context(), fmt.Sprint(days, "-7"))); len(runs) != 1 {
+	if runs := must(restored.Runs(fmt.Sprint(days, "-7"))); len(runs) != 1 {
 		t.Errorf("a job has the runs %+v", runs)
 	}
 }

@@ -2,10 +2,8 @@ package joblog
 
 import (
 	"encoding/binary"
-	"fmt"
-	"time"
 
-	"go.etcd.io/bbolt"
+	"wattlease/internal/protocol/lease"
 )
 
 // An archive's feed lists its records and sealed totals in the order in which they last changed.
@@ -24,6 +22,13 @@ type batch struct {
 	More    bool
 	Records []Record
 	Totals  []sealedTotals
+
+	// These say how the archive and its root stood. Format 1 had none of them.
+	Lacks   lack        `cbor:",omitzero"`
+	At      int64       `cbor:",omitempty"` // when the batch was read
+	Fence   lease.Fence `cbor:",omitzero"`  // Lacks is true as of this entry of the log
+	Damaged bool        `cbor:",omitempty"` // a file that was set aside is still there
+	Problem string      `cbor:",omitempty"` // why the root cannot write its records
 }
 
 type sealedTotals struct {
@@ -33,72 +38,64 @@ type sealedTotals struct {
 
 // publish puts something at the end of the feed.
 func (c *change) publish(kind byte, key []byte) (place uint64, err error) {
-	place, err = c.feed.NextSequence()
-	if err != nil {
-		return 0, err
-	}
-	return place, c.feed.Put(placeKey(place), append([]byte{kind}, key...))
+	c.Place++
+	return c.Place, c.feed.put(placeKey(c.Place), append([]byte{kind}, key...))
 }
 
-func readHead(tx *bbolt.Tx) (h head, _ error) {
-	err := decode(tx.Bucket(metaBucket).Get(headKey), &h)
-	return h, err
-}
-
-// cursor returns how far another root's feed has been copied.
-func (a *archive) cursor(root int) (cursor Cursor, _ error) {
-	err := a.db.View(func(tx *bbolt.Tx) error {
-		h, err := readHead(tx)
-		cursor = h.Cursors[root]
-		return err
+func (a *archive) head() (h head, _ error) {
+	err := a.view(func(c *contents) error {
+		h = c.head
+		return nil
 	})
-	return cursor, err
+	return h, err
 }
 
 // read returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
 func (a *archive) read(after Cursor) (b batch, _ error) {
-	err := a.db.View(func(tx *bbolt.Tx) error {
-		h, err := readHead(tx)
-		feed := tx.Bucket(feedBucket)
-		b.Next = after
-		if after.Archive != h.ID || after.Place > feed.Sequence() {
-			b.Next = Cursor{Archive: h.ID}
+	err := a.view(func(c *contents) error {
+		b.Next, b.Lacks = after, c.Lacks
+		if after.Archive != c.ID || after.Place > c.Place && !a.plain {
+			b.Next = Cursor{Archive: c.ID}
 		}
-		cursor, size := feed.Cursor(), 0
-		for place, item := cursor.Seek(placeKey(b.Next.Place + 1)); place != nil && err == nil; place, item = cursor.Next() {
+		cursor, size := c.feed.bucket.Cursor(), 0
+		for place, value := cursor.Seek(placeKey(b.Next.Place + 1)); place != nil; place, value = cursor.Next() {
 			if size >= batchBytes {
 				b.More = true
 				break
 			}
-			var added int
-			added, err = b.add(tx, item[0], item[1:])
-			b.Next.Place, size = binary.BigEndian.Uint64(place), size+added
+			item, _, err := c.feed.unwrap(place, value)
+			if err != nil {
+				return err
+			}
+			b.Next.Place = binary.BigEndian.Uint64(place)
+			added, err := b.add(c, item)
+			if err != nil {
+				return err
+			}
+			size += added
 		}
-		return err
+		return nil
 	})
 	return b, err
 }
 
-func (b *batch) add(tx *bbolt.Tx, kind byte, key []byte) (size int, _ error) {
-	if kind == 'j' {
+// add takes the item at the place b.Next. What it names must name that place in turn, which is all that guards a file of format 1.
+func (b *batch) add(c *contents, item []byte) (size int, err error) {
+	var place uint64
+	switch kind, key := item[0], item[1:]; kind {
+	case 'j':
 		var stored storedRecord
-		value := tx.Bucket(jobsBucket).Get(key)
-		err := decode(value, &stored)
-		b.Records = append(b.Records, stored.Record)
-		return len(value), err
+		size, err = c.jobs.get(key, &stored)
+		b.Records, place = append(b.Records, stored.Record), stored.Place
+	case 't':
+		var stored storedTotals
+		size, err = c.totals.get(key, &stored)
+		b.Totals, place = append(b.Totals, sealedTotals{parseTotalsKey(key), stored.Totals}), stored.Place
 	}
-	var stored storedTotals
-	value := tx.Bucket(totalsBucket).Get(key)
-	err := decode(value, &stored)
-	b.Totals = append(b.Totals, sealedTotals{parseTotalsKey(key), stored.Totals})
-	return len(value), err
-}
-
-func (a *archive) copy(root int, b batch) error {
-	return a.update(func(c *change) error {
-		c.Cursors[root] = b.Next
-		return b.putInto(c)
-	})
+	if err == nil && place != b.Next.Place {
+		err = damaged("place %d of the feed names nothing", b.Next.Place)
+	}
+	return size, err
 }
 
 func (b *batch) putInto(c *change) error {
@@ -113,58 +110,4 @@ func (b *batch) putInto(c *change) error {
 		}
 	}
 	return nil
-}
-
-// Feed returns what another root lacks, for its Copy.
-func (k *Keeper) Feed(after Cursor) ([]byte, error) {
-	data, _, err := k.Export(&after)
-	return data, err
-}
-
-// Copy takes in all that is new in another root's archive. fetch gets the result of that one's Feed.
-func (k *Keeper) Copy(root int, fetch func(Cursor) ([]byte, error)) error {
-	for {
-		began := time.Now()
-		var after Cursor
-		err := k.file.use(func(a *archive) (err error) {
-			after, err = a.cursor(root)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		data, err := fetch(after)
-		if err != nil {
-			k.copied.CompareAndDelete(root, false) // it may never be back
-			return err
-		}
-		var b batch
-		if err := decoder.Unmarshal(data, &b); err != nil {
-			return fmt.Errorf("root %d's records: %w", root, err)
-		}
-		if b.Next != after {
-			err = k.file.use(func(a *archive) error { return a.copy(root, b) })
-		}
-		if err != nil {
-			return err
-		}
-		k.copied.Store(root, !b.More)
-		if !b.More {
-			return nil
-		}
-		time.Sleep(min(time.Since(began), time.Second)) // which leaves the disk and a core to the log
-	}
-}
-
-// Copying reports whether this root may lack records that others have: it is in the middle of
-// one's feed, or has yet to read enough to make a majority with its own.
-func (k *Keeper) Copying(roots int) bool {
-	read := 0
-	for _, reachedEnd := range k.copied.Range {
-		if !reachedEnd.(bool) {
-			return true
-		}
-		read++
-	}
-	return read < roots/2
 }

@@ -3,45 +3,90 @@ package joblog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"runtime/debug"
-	"slices"
 	"sync"
+	"syscall"
 
-	berrors "go.etcd.io/bbolt/errors"
+	"wattlease/internal/root/boltfile"
 )
 
-// FileName is the archive's, in a root's data directory.
-const FileName = "jobs.db"
+const (
+	// FileName is the archive's, in a root's data directory.
+	FileName = "jobs.db"
+
+	damagedSuffix = ".damaged"
+)
 
 var errClosed = errors.New("the root has stopped")
 
-// file opens an archive when it is needed, so that nothing wrong with it stops a root.
-// A damaged one is set aside, and the next is filled from the other roots.
+// file opens an archive when it is needed, so that nothing wrong with it stops a root. A damaged one is set
+// aside, and the next is filled from the other roots. Only a check of the whole file can find it damaged.
 type file struct {
 	path string
 	log  *slog.Logger
+	now  func() int64
 
-	mu      sync.Mutex
+	mu      sync.Mutex // is held throughout a use, since a panic in bbolt can leave its own locks held
 	archive *archive
 	closed  bool
 }
 
-func (f *file) use(do func(*archive) error) error {
-	var a *archive
-	err := guard(func() (err error) {
-		a, err = f.open()
-		if err != nil {
-			return err
-		}
-		return do(a)
+// start returns the book that was saved, or an empty one. It leaves an upgrade, which may take long, to the first use.
+func (f *file) start(creating bool) (book *Book) {
+	if _, err := os.Stat(f.path); creating && errors.Is(err, fs.ErrNotExist) {
+		_ = createArchive(f.path, lack{}, leaveEmpty) // the next use tries again, and reports
+	}
+	err := f.attempt(func(a *archive) (err error) {
+		book, err = a.book()
+		return err
 	})
-	damage := []error{errDamaged, berrors.ErrInvalid, berrors.ErrChecksum, berrors.ErrVersionMismatch}
-	if slices.ContainsFunc(damage, func(kind error) bool { return errors.Is(err, kind) }) {
-		f.setAside(a, err)
+	if err != nil {
+		return NewBook()
+	}
+	return book
+}
+
+func leaveEmpty(*archive) error { return nil }
+
+func (f *file) use(do func(*archive) error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.attempt(func(a *archive) error {
+		if a.plain {
+			if err := f.upgrade(); err != nil {
+				return err
+			}
+		}
+		return do(f.archive)
+	})
+}
+
+func (f *file) attempt(do func(*archive) error) error {
+	if err := f.open(); err != nil {
+		return err
+	}
+	err := guard(func() error { return do(f.archive) })
+	if errors.Is(err, boltfile.ErrDamaged) {
+		f.abandon()
+		_ = f.open() // which checks it; the next use reports an error
 	}
 	return err
+}
+
+// check looks for damage in the whole file.
+func (f *file) check() error {
+	return f.use(func(a *archive) error {
+		err := boltfile.Check(f.path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return damaged("it has been removed")
+		} else if err != nil {
+			return err
+		}
+		return a.view((*contents).verify)
+	})
 }
 
 // guard is needed since bbolt panics on a damaged page, and faults on a file that was cut short.
@@ -49,37 +94,75 @@ func guard(do func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
+			err = fmt.Errorf("%w: %v", boltfile.ErrDamaged, cause)
 		}
 	}()
 	return do()
 }
 
-func (f *file) open() (_ *archive, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+func (f *file) open() error {
 	if f.closed {
-		return nil, errClosed
+		return errClosed
 	}
-	if f.archive == nil {
-		f.archive, err = openArchive(f.path)
+	if f.archive != nil {
+		return nil
 	}
-	return f.archive, err
+	err := f.openChecked()
+	if errors.Is(err, boltfile.ErrDamaged) {
+		err = f.setAside(err)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var past lack
+	past.add(Period{0, f.now()})
+	if err := createArchive(f.path, past, leaveEmpty); err != nil {
+		return err
+	}
+	return f.openChecked()
 }
 
-// setAside takes nil for an archive that did not open.
-func (f *file) setAside(damaged *archive, cause error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.archive != damaged || f.closed {
-		return
+func (f *file) openChecked() error {
+	if err := boltfile.Check(f.path); err != nil {
+		return err
+	}
+	err := guard(func() error {
+		a, err := openBolt(f.path)
+		if err != nil {
+			return err
+		}
+		f.archive, a.plain = a, a.hasFormat1()
+		return a.view((*contents).verify)
+	})
+	if err != nil {
+		f.abandon()
+	}
+	return err
+}
+
+// abandon lets go of the archive, even if a panic has left bbolt's locks held.
+func (f *file) abandon() {
+	if a := f.archive; a != nil {
+		_ = syscall.Flock(int(a.file.Fd()), syscall.LOCK_UN) // or the next open times out, and says so
+		go a.db.Close()
 	}
 	f.archive = nil
-	if damaged != nil {
-		go damaged.db.Close() // it may wait for ever on a lock that a panic left held
+}
+
+// setAside returns fs.ErrNotExist once the file is out of the way.
+func (f *file) setAside(cause error) error {
+	f.abandon()
+	if err := os.Rename(f.path, f.path+damagedSuffix); err != nil {
+		return err
 	}
-	err := os.Rename(f.path, f.path+".damaged")
-	f.log.Error("the jobs' records are damaged, so this root copies the others'", "kept_as", FileName+".damaged", "cause", errors.Join(cause, err))
+	f.log.Error("the jobs' records are damaged, so this root copies the others'", "kept_as", FileName+damagedSuffix, "cause", cause)
+	return fs.ErrNotExist
+}
+
+// wasDamaged reports whether a file that was set aside is still there.
+func (f *file) wasDamaged() bool {
+	_, err := os.Stat(f.path + damagedSuffix)
+	return err == nil
 }
 
 func (f *file) close() error {

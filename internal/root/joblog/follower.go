@@ -21,8 +21,10 @@ type Changes struct {
 	fence   lease.Fence
 	at      int64 // 0 if the entry does not say
 	jobs    []changedJob
-	all     bool // jobs has all that run, as entries may have been skipped
+	skipped bool // entries before it were not followed, so jobs has all that run
 	ceiling ceiling
+
+	replayed bool // the book has seen the entry, and needs only the ceiling, which it does not save
 }
 
 type changedJob struct {
@@ -40,20 +42,20 @@ type ceiling struct {
 // Follow must be called after each change to the state. It costs a step for each job that has changed.
 func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}}
-	if !f.Since.Less(c.fence) {
-		return c, false
-	}
 	changes := s.JobChanges()
-	c.all = s != f.state || c.fence.Epoch != f.last.fence.Epoch
-	if c.all {
+	c.at, c.skipped = changes.At, s != f.state || c.fence.Epoch != f.last.fence.Epoch
+	before := f.last.ceiling
+	f.state, f.last = s, c
+	if !f.Since.Less(c.fence) {
+		return Changes{ceiling: c.ceiling, replayed: true}, c.ceiling != before
+	}
+	if c.skipped {
 		changes.Jobs = append(slices.Collect(s.Jobs()), changes.Jobs...)
 	}
 	for _, j := range changes.Jobs {
 		c.jobs = append(c.jobs, changedJob{j, j.Size(), j.Hostlist()})
 	}
-	c.at, changed = changes.At, c.all || len(c.jobs) > 0 || c.ceiling != f.last.ceiling
-	f.state, f.last = s, Changes{fence: c.fence, ceiling: c.ceiling}
-	return c, changed
+	return c, c.skipped || len(c.jobs) > 0 || c.ceiling != before
 }
 
 // Forget makes the next Changes list all jobs, after one was dropped.

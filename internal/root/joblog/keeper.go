@@ -3,12 +3,12 @@ package joblog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -19,6 +19,9 @@ import (
 const (
 	// The book reads what the loop has left for it this often. Ended jobs are written that often, and the book itself more seldom still.
 	readGap, writeGap, bookGap = 100 * time.Millisecond, 3 * time.Second, 30 * time.Second
+
+	// The whole file is checked this often, so that damage is found while the other roots' copies are whole.
+	checkGap = time.Hour
 
 	// These bound what waits for the book, and for a disk that has stalled.
 	maxWaiting, maxUnwritten = 1 << 15, 100_000
@@ -39,22 +42,19 @@ type Keeper struct {
 	book      *Book
 	unwritten []Record // until they are in the archive
 
-	copied sync.Map // by root: whether the last read of its feed reached the end
+	writing  sync.Mutex
+	refusing bool                  // the archive had no room for some of the last records
+	problem  atomic.Pointer[error] // why the last write failed, or nil
 
-	writing sync.Mutex
-	problem string // the last that was logged
+	others others
 }
 
 // Open returns the keeper of a data directory. If the archive cannot be read, its running jobs start empty.
-func Open(dir string, log *slog.Logger) *Keeper {
-	k := &Keeper{Now: time.Now, inbox: make(chan func(*Book), maxWaiting), file: file{path: filepath.Join(dir, FileName), log: log}}
-	err := k.file.use(func(a *archive) (err error) {
-		k.book, err = a.book()
-		return err
-	})
-	if err != nil {
-		k.book = NewBook()
-	}
+// creating says that the cluster is only now being created, so that a new archive lacks nothing.
+func Open(dir string, log *slog.Logger, creating bool) *Keeper {
+	k := &Keeper{Now: time.Now, inbox: make(chan func(*Book), maxWaiting)}
+	k.file = file{path: filepath.Join(dir, FileName), log: log, now: func() int64 { return k.Now().UnixMilli() }}
+	k.book = k.file.start(creating)
 	k.follower.Since = k.book.Fence
 	return k
 }
@@ -62,7 +62,10 @@ func Open(dir string, log *slog.Logger) *Keeper {
 // Applied must be called on the loop after each change to the state.
 func (k *Keeper) Applied(s *state.State) {
 	changes, changed := k.follower.Follow(s)
-	if changed && !k.post(func(b *Book, now int64) { b.Apply(now, changes) }) {
+	if !changed && (changes.replayed || len(k.inbox) >= maxWaiting/2) { // it would only tell the book how far the log has come
+		return
+	}
+	if !k.post(func(b *Book, now int64) { b.Apply(now, changes) }) {
 		k.follower.Forget()
 	}
 }
@@ -108,79 +111,96 @@ func (k *Keeper) withBook(f func(b *Book, now int64)) {
 // Run returns once ctx has ended. Call Close afterwards.
 func (k *Keeper) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	every := func(gap time.Duration, f func()) {
-		work.Go(func() {
-			for ctx.Err() == nil {
-				select {
-				case <-time.After(gap - rand.N(gap/4)): // or roots that started together would all hold up their logs' disks at once
-					f()
-				case <-ctx.Done():
-				}
-			}
-		})
-	}
+	every := func(gap time.Duration, f func()) { work.Go(func() { repeat(ctx, gap, f) }) }
 	every(readGap, func() { k.withBook(func(*Book, int64) {}) })
 	every(writeGap, func() { k.withBook(k.collect) }) // apart from the writes, which may stall
-	every(writeGap, func() { k.write(false) })
-	every(bookGap, func() { k.write(true) })
+	every(writeGap, func() { _ = k.write(false) })    // it logs its errors
+	every(bookGap, func() { _ = k.write(true) })
+	every(checkGap, func() { _ = k.file.check() }) // it logs what it finds
 	work.Wait()
+}
+
+func repeat(ctx context.Context, gap time.Duration, f func()) {
+	for ctx.Err() == nil {
+		select {
+		case <-time.After(gap - rand.N(gap/4)): // or roots that started together would all hold up their logs' disks at once
+			f()
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Close saves the book.
 func (k *Keeper) Close() error {
-	k.write(true)
+	_ = k.write(true) // it logs its error
 	return k.file.close()
 }
 
 func (k *Keeper) collect(b *Book, now int64) {
 	ended := b.Ended(now)
-	k.unwritten = append(k.unwritten, ended[:min(len(ended), maxUnwritten-len(k.unwritten))]...)
+	room := min(len(ended), maxUnwritten-len(k.unwritten))
+	k.unwritten = append(k.unwritten, ended[:room]...)
+	for _, r := range ended[room:] {
+		b.missed.add(Period{r.Ended, max(now, r.Ended+1)})
+	}
 }
 
 // write saves the jobs that have ended, and perhaps the book.
-func (k *Keeper) write(withBook bool) {
+func (k *Keeper) write(withBook bool) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	var records []Record
 	var book [][]byte
+	var missed []Period
 	k.withBook(func(b *Book, now int64) {
 		k.collect(b, now)
-		records = k.unwritten
-		if withBook {
+		records, missed, b.missed = k.unwritten, b.missed.Periods, lack{}
+		if withBook || missed != nil { // or a restart would miss the same entries again
 			book = b.pieces()
 		}
 	})
 	if len(records) == 0 && book == nil {
-		return
+		return nil
 	}
 	refused := 0
 	err := k.file.use(func(a *archive) (err error) {
-		refused, err = a.save(records, book)
+		refused, err = a.save(records, book, missed...)
 		return err
 	})
-	if err == nil {
-		k.withBook(func(*Book, int64) { k.unwritten = slices.Clone(k.unwritten[len(records):]) })
+	k.withBook(func(b *Book, _ int64) {
+		if err == nil {
+			k.unwritten = slices.Clone(k.unwritten[len(records):])
+		} else {
+			b.missed.add(missed...)
+		}
+	})
+	if refused > 0 && !k.refusing {
+		k.file.log.Error("jobs' records cannot be written", "file", k.file.path, "cause", "one day's jobs have taken all the room")
 	}
-	if refused > 0 {
-		err = errors.New("one day's jobs have taken all the room")
-	}
+	k.refusing = refused > 0 || k.refusing && len(records) == 0
 	k.report(err)
+	return err
 }
 
 // report logs each trouble once.
 func (k *Keeper) report(err error) {
-	problem := ""
-	if err != nil {
-		problem = err.Error()
-	}
-	if problem != "" && problem != k.problem {
+	before := k.ownProblem()
+	k.problem.Store(&err)
+	if k.ownProblem() != before && err != nil {
 		k.file.log.Error("jobs' records cannot be written", "file", k.file.path, "cause", err)
 	}
-	k.problem = problem
 }
 
-// AwaitTallies waits a moment for the last tallies of a job that has just ended, or with no id of any.
-func (k *Keeper) AwaitTallies(ctx context.Context, id string) {
+// ownProblem returns "" if the last write succeeded.
+func (k *Keeper) ownProblem() string {
+	if err := k.problem.Load(); err != nil && *err != nil {
+		return (*err).Error()
+	}
+	return ""
+}
+
+// awaitTallies waits a moment for the last tallies of a job that has just ended, or with no id of any.
+func (k *Keeper) awaitTallies(ctx context.Context, id string) {
 	asked := k.Now().UnixMilli()
 	for awaits := true; ctx.Err() == nil; time.Sleep(readGap / 4) {
 		k.withBook(func(b *Book, now int64) { awaits = b.awaitsTallies(now, asked, id) })
@@ -190,9 +210,20 @@ func (k *Keeper) AwaitTallies(ctx context.Context, id string) {
 	}
 }
 
-// Job returns a job's last runs, the newest first.
+// Job returns a job's last runs, the newest first. Only a running job is answered for while other roots' records are out of reach.
 func (k *Keeper) Job(ctx context.Context, id string) ([]Record, error) {
-	k.AwaitTallies(ctx, id)
+	if runs, _ := k.Runs(id); len(runs) > 0 && runs[0].Ended == 0 {
+		return runs, nil
+	}
+	k.awaitTallies(ctx, id)
+	if err := k.gather(ctx); err != nil {
+		return nil, err
+	}
+	return k.Runs(id)
+}
+
+// Runs is Job for this root's own records alone. With an error, they are only those in memory.
+func (k *Keeper) Runs(id string) ([]Record, error) {
 	var records []Record
 	k.withBook(func(b *Book, now int64) {
 		records = b.Records(now, id)
@@ -210,7 +241,7 @@ func (k *Keeper) Job(ctx context.Context, id string) ([]Record, error) {
 	if len(records) == 0 {
 		return nil, err
 	}
-	return bestOfEach(records), nil
+	return bestOfEach(records), err
 }
 
 // bestOfEach keeps one record for each run: the one that is running, or else the best.
@@ -228,7 +259,7 @@ func bestOfEach(records []Record) []Record {
 	return best[:min(len(best), MaxRuns)]
 }
 
-// Usage sums the jobs that ended from one day to another. Those that have only just ended need a Flush.
+// Usage sums the jobs that ended from one day to another. Call Gather first.
 func (k *Keeper) Usage(by Grouping, first, last Day) (usage Usage, _ error) {
 	err := k.file.use(func(a *archive) (err error) {
 		usage, err = a.usage(by, first, last)

@@ -91,7 +91,7 @@ func fill(a *archive, last Day) {
 // fillDisks gives each root a full archive that ends yesterday, in which it has read all of the others'.
 func fillDisks(b *testing.B, disks string, roots int) {
 	first := b.TempDir()
-	k := Open(first, slog.New(slog.DiscardHandler))
+	k := Open(first, slog.New(slog.DiscardHandler), true)
 	k.file.archive.db.NoSync = true
 	fill(k.file.archive, DayOf(time.Now())-1)
 	must(0, k.Close())
@@ -99,11 +99,11 @@ func fillDisks(b *testing.B, disks string, roots int) {
 	for root := 1; root <= roots; root++ {
 		dir := filepath.Join(disks, fmt.Sprint("root-", root))
 		must(0, os.CopyFS(dir, os.DirFS(first)))
-		a := must(openArchive(filepath.Join(dir, FileName)))
+		a := must(openBolt(filepath.Join(dir, FileName)))
 		must(0, a.update(func(c *change) error {
 			c.ID = uint64(root)
 			for other := 1; other <= roots; other++ {
-				c.Cursors[other] = Cursor{Archive: uint64(other), Place: c.feed.Sequence()}
+				c.Cursors[other] = Cursor{Archive: uint64(other), Place: c.Place}
 			}
 			return nil
 		}))

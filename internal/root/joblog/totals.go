@@ -1,10 +1,9 @@
 package joblog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-
-	"go.etcd.io/bbolt"
 )
 
 // Grouping says by which of their owners' names jobs are summed.
@@ -26,6 +25,8 @@ const maxNames = 3000
 type Totals struct {
 	Names  map[string]Sums
 	Others Sums // of the names that there was no room for
+
+	Guessed int64 `cbor:",omitempty"` // how many of the jobs have a guessed end, and so may belong to another day
 }
 
 func (t *Totals) add(name string, sums Sums, sign int64, room int) {
@@ -46,10 +47,15 @@ func (t *Totals) sum() Sums {
 	return sum
 }
 
-// better reports whether t should replace another root's totals of the same day.
+// better reports whether t should replace another root's totals of the same day. All roots agree on that.
 func (t *Totals) better(other *Totals) bool {
 	a, b := t.sum(), other.sum()
-	return a.Jobs > b.Jobs || a.Jobs == b.Jobs && a.Gap < b.Gap
+	return cmp.Or(
+		cmp.Compare(a.Jobs-t.Guessed, b.Jobs-other.Guessed),
+		cmp.Compare(min(a.Jobs, 1), min(b.Jobs, 1)), // guesses are better than nothing
+		cmp.Compare(other.Guessed, t.Guessed),
+		cmp.Compare(a.Had-a.Gap, b.Had-b.Gap),
+	) > 0
 }
 
 type totalsKey struct {
@@ -62,7 +68,7 @@ func (k totalsKey) bytes() []byte {
 }
 
 func parseTotalsKey(key []byte) totalsKey {
-	if key == nil {
+	if len(key) != len(totalsKey{}.bytes()) {
 		return totalsKey{}
 	}
 	return totalsKey{Grouping(key[0]), Day(binary.BigEndian.Uint32(key[1:]))}
@@ -79,12 +85,13 @@ func (c *change) editTotals(key totalsKey) (*storedTotals, error) {
 	}
 	stored := &storedTotals{Totals: Totals{Names: map[string]Sums{}}}
 	c.edited[key] = stored
-	return stored, decode(c.totals.Get(key.bytes()), stored)
+	_, err := c.totals.get(key.bytes(), stored)
+	return stored, err
 }
 
 func (c *change) writeTotals() error {
 	for key, stored := range c.edited {
-		if err := c.totals.Put(key.bytes(), encode(stored)); err != nil {
+		if err := c.totals.put(key.bytes(), encode(stored)); err != nil {
 			return err
 		}
 	}
@@ -100,13 +107,16 @@ func (c *change) count(r *Record, sign int64) error {
 			return err
 		}
 		stored.add(name, r.Sums, sign, maxNames)
+		if r.EndGuessed {
+			stored.Guessed += sign
+		}
 	}
 	return nil
 }
 
 // days returns those that have totals written, in order.
 func (c *change) days() (days []Day) {
-	cursor := c.totals.Cursor()
+	cursor := c.totals.bucket.Cursor()
 	for key, _ := cursor.Seek(totalsKey{By: ByAccount}.bytes()); parseTotalsKey(key).By == ByAccount; key, _ = cursor.Next() {
 		days = append(days, parseTotalsKey(key).Day)
 	}
@@ -131,7 +141,7 @@ func (c *change) republish(key totalsKey, stored *storedTotals) error {
 	old := placeKey(stored.Place)
 	place, err := c.publish('t', key.bytes())
 	stored.Place = place
-	return errors.Join(err, c.feed.Delete(old))
+	return errors.Join(err, c.feed.delete(old))
 }
 
 // putTotals takes in a day that another root has sealed.
@@ -153,7 +163,7 @@ func (c *change) dropTotals(days []Day) error {
 			key := totalsKey{by, day}
 			stored, err := c.editTotals(key)
 			delete(c.edited, key)
-			if err := errors.Join(err, c.feed.Delete(placeKey(stored.Place)), c.totals.Delete(key.bytes())); err != nil {
+			if err := errors.Join(err, c.feed.delete(placeKey(stored.Place)), c.totals.delete(key.bytes())); err != nil {
 				return err
 			}
 		}
@@ -167,13 +177,18 @@ const maxRows = 20_000
 // Usage is the totals of a span of days.
 type Usage struct {
 	Totals
-	Oldest Day // that the archive has; 0 if it has none
+	Oldest Day      // that the archive has; 0 if it has none
+	Lost   []Period // those that overlap the days
 }
 
 func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
 	usage := Usage{Totals: Totals{Names: map[string]Sums{}}}
-	err := a.db.View(func(tx *bbolt.Tx) error {
-		cursor := tx.Bucket(totalsBucket).Cursor()
+	err := a.view(func(c *contents) error {
+		if err := errors.Join(c.totals.verify(), c.Lacks.check()); err != nil {
+			return err
+		}
+		usage.Lost = overlap(c.Lacks.Periods, []Period{{first.Time().UnixMilli(), (last + 1).Time().UnixMilli()}})
+		cursor := c.totals.bucket.Cursor()
 		oldest, _ := cursor.First()
 		usage.Oldest = parseTotalsKey(oldest).Day
 		day := storedTotals{Totals: Totals{Names: map[string]Sums{}}}
@@ -182,7 +197,7 @@ func (a *archive) usage(by Grouping, first, last Day) (Usage, error) {
 				break
 			}
 			clear(day.Names)
-			if err := decode(value, &day); err != nil {
+			if _, err := c.totals.read(key, value, &day); err != nil {
 				return err
 			}
 			usage.Others.add(day.Others, 1)

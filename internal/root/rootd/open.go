@@ -123,7 +123,7 @@ func (s *Server) load() (err error) {
 	if err != nil {
 		return err
 	}
-	s.jobs = joblog.Open(c.DataDir, c.Log)
+	s.jobs = joblog.Open(c.DataDir, c.Log, create != 0 && c.Backup == nil)
 	s.jobs.Now = s.Now
 	if c.Records != nil { // before the cluster exists, since only until then can a restore be done again
 		c.Log.Info("restoring the records of jobs")

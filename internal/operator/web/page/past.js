@@ -55,7 +55,7 @@ export async function loadUsage(client) {
   /** @type {import("./types").UsageReport} */
   const report = await client.call(`/v1/usage?${new URLSearchParams({ by, ...(days > 0 && { since }) })}`);
   const cut = report.rows.length > USAGE_ROWS ? `; the first ${USAGE_ROWS} of ${count(report.rows.length)}` : "";
-  setText(byId("usage-note"), `jobs that ended since ${report.since}, UTC${cut}${report.copying ? "; some may be missing for a minute" : ""}`);
+  setText(byId("usage-note"), `jobs that ended since ${report.since}, UTC${cut}${report.lost ? "; some may be missing, as records were lost" : ""}`);
   setRows(byId("usage"), report.rows.slice(0, USAGE_ROWS).map((row) => ({
     key: row.others ? "others" : `name ${row.name}`,
     cells: [

@@ -1,0 +1,71 @@
+package joblog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// maxPeriods is how many an archive keeps apart. Past it the two oldest are joined.
+const maxPeriods = 32
+
+var errCopying = errors.New("it is still copying the other roots' records; start any root that is down, and try again in a minute")
+
+// Period is a span of time, in Unix milliseconds. A From of 0 is all the past.
+type Period struct {
+	From, Until int64
+}
+
+// lack says which jobs an archive may be missing: those that ended while its root skipped entries of the
+// log, or before its file was made. Copying another archive to its end leaves what both are missing.
+type lack struct {
+	Periods []Period // in order, and apart
+	Sought  bool     // another root may yet have those jobs, so nothing is answered from this archive
+}
+
+func (l *lack) add(periods ...Period) {
+	for _, p := range periods {
+		if p.From < p.Until {
+			l.Periods, l.Sought = append(l.Periods, p), true
+		}
+	}
+	slices.SortFunc(l.Periods, func(a, b Period) int { return cmp.Compare(a.From, b.From) })
+	var joined []Period
+	for i, p := range l.Periods {
+		if last := len(joined) - 1; last >= 0 && (p.From <= joined[last].Until || i <= len(l.Periods)-maxPeriods) {
+			joined[last].Until = max(joined[last].Until, p.Until)
+		} else {
+			joined = append(joined, p)
+		}
+	}
+	l.Periods = joined
+}
+
+// fill follows a copy of all of another archive. What that one has stopped seeking is lost.
+func (l *lack) fill(other lack) {
+	l.Periods = overlap(l.Periods, other.Periods)
+	l.Sought = l.Sought && other.Sought && len(l.Periods) > 0
+}
+
+func (l *lack) check() error {
+	if l.Sought {
+		return errCopying
+	}
+	return nil
+}
+
+// overlap returns the times that are in both lists.
+func overlap(some, others []Period) (both []Period) {
+	for _, a := range some {
+		for _, b := range others {
+			if p := (Period{max(a.From, b.From), min(a.Until, b.Until)}); p.From < p.Until {
+				both = append(both, p)
+			}
+		}
+	}
+	return both
+}
+
+func (l *lack) equal(other lack) bool {
+	return l.Sought == other.Sought && slices.Equal(l.Periods, other.Periods)
+}
