@@ -20,7 +20,7 @@ func DescribeJob(runs []joblog.Record) api.JobReport {
 }
 
 func describeRun(r *joblog.Record) api.JobRun {
-	perNode := func(nodeMillis int64) float64 { return seconds(nodeMillis / int64(max(r.Nodes, 1))) }
+	perNode := func(nodeMillis int64) float64 { return seconds(int64(float64(nodeMillis) / r.MeanNodes())) }
 	run := api.JobRun{
 		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: describeOwner(r.Owner), Nodes: r.Nodes, Members: r.Members,
 		Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed,

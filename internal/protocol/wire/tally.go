@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"time"
 
 	"wattlease/internal/base/power"
 )
@@ -39,6 +40,7 @@ type Tally struct {
 	Job      uint32 // as in Grant
 	Previous uint32 // the job that the node had before
 	ID       uint32 // tells it from the job's other tallies
+	Run      uint32 // tells its agent from another that has chosen the same ID; 0 from an older agent or manager
 
 	// Times are milliseconds on the node's clock.
 	Age       uint64 // since it opened. A manager adds the time for which it has kept it
@@ -50,6 +52,9 @@ type Tally struct {
 
 	Edges *Edges // nil until it is closed
 }
+
+// TallyLife is how long an agent repeats a closed tally that no root has acknowledged.
+const TallyLife = 5 * time.Minute
 
 // Closed reports whether the node has left the job.
 func (t *Tally) Closed() bool { return t.Edges != nil }
@@ -142,6 +147,7 @@ func (t *Tally) fields(c *codec) {
 		t.Edges.Opening.fields(c)
 		t.Edges.Closing.fields(c)
 	}
+	number(c, &t.Run)
 }
 
 func (r *Recent) fields(c *codec) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -11,8 +12,9 @@ import (
 
 // Times are in milliseconds.
 const (
-	// linger is how long an ended job still takes tallies. Agents repeat them for 10 s.
-	linger = 30_000
+	// An ended job still takes tallies for this long, or for that long while some are missing. Agents repeat
+	// each for 10 s, and for longer if no root has it.
+	linger, longLinger = 30_000, int64(wire.TallyLife / time.Millisecond)
 	// lastTallies is how long those of a job's end take to come, when nothing fails.
 	lastTallies = 1000
 	// tallyAge is the most by which a running node's tally is behind.
@@ -35,7 +37,11 @@ type Book struct {
 	Fence lease.Fence // of the last entry that it has seen
 	Seen  int64       // the latest date of those entries
 	Exact bool        // Fence counts all entries. In a book of format 1 it counts only those that changed a job
-	Runs  []*run      `cbor:"-"`
+
+	// Known is the time from which the book has every job that has ended. Before it, a node may have counted for one that it lacks.
+	Known int64
+
+	Runs []*run `cbor:"-"`
 
 	byKey    map[Key]*run
 	byTag    map[uint32]*run
@@ -64,12 +70,15 @@ func (b *Book) index() *Book {
 // pieces encodes the book, and then each run that the archive lacks. Copying it all as one
 // piece would stop the whole process, and so its heartbeats, if the collector began meanwhile.
 func (b *Book) pieces() [][]byte {
-	pieces := [][]byte{encode(b)}
+	pieces, saved := [][]byte{nil}, *b
 	for _, r := range b.Runs {
-		if !r.archived {
+		if r.archived {
+			saved.Known = max(saved.Known, r.Ended)
+		} else {
 			pieces = append(pieces, encode(r))
 		}
 	}
+	pieces[0] = encode(saved)
 	return pieces
 }
 
@@ -80,28 +89,33 @@ func (b *Book) Apply(now int64, c Changes) {
 		return
 	}
 	at := cmp.Or(c.at, now)
-	if c.skipped && b.Exact {
-		b.missed.add(Period{b.Seen, now})
-	}
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))
 	for _, j := range c.jobs {
-		r := b.runOf(now, j)
+		r := b.runOf(now, at, j)
 		if r != nil {
 			sizes[r] = max(sizes[r], j.size)
 		}
 	}
 	for r, size := range sizes {
+		if size == 0 && r.Revived != nil && r.Ended == 0 {
+			r.guessEnd(now, r.Revived.Known, r.Revived.At)
+		}
 		r.resize(now, at, size)
 	}
 	if c.skipped {
-		b.endMissing(now, sizes)
+		b.noteSkip(now, sizes)
+	}
+	if c.listed {
+		for _, r := range b.Runs {
+			r.Revived = nil
+		}
 	}
 	b.Fence, b.Seen, b.Exact = c.fence, max(b.Seen, c.at), true
 }
 
 // runOf returns nil for the end of a job that the book does not have.
-func (b *Book) runOf(now int64, j changedJob) *run {
+func (b *Book) runOf(now, at int64, j changedJob) *run {
 	key := Key{j.Name, j.At}
 	r := b.byKey[key]
 	if j.size == 0 {
@@ -114,7 +128,19 @@ func (b *Book) runOf(now int64, j changedJob) *run {
 	r.Title, r.Owner, r.Priority = j.Title, j.Owner, j.Priority
 	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
 		r.Tags, b.byTag[tag] = append(r.Tags, tag), r
-		r.Members = shorten(j.hostlist())
+	}
+	if j.Started != r.Listed || j.size > r.Size {
+		members := shorten(j.hostlist())
+		if r.Nodes > 0 && (members != r.Members || j.size > r.Size) {
+			r.Grown = at
+		}
+		if j.size >= r.Nodes {
+			r.Members = members
+		}
+		r.Listed, r.Revived = j.Started, nil
+	}
+	if j.revived != nil {
+		r.Revived = &revival{At: min(j.revived.At, now), Known: min(max(j.revived.Known, b.Seen), j.revived.At)}
 	}
 	return r
 }
@@ -126,13 +152,18 @@ func shorten(list string) string {
 	return list
 }
 
-func (b *Book) endMissing(now int64, listed map[*run]int) {
+// noteSkip follows entries that this root never saw. It takes the jobs that run after them.
+func (b *Book) noteSkip(now int64, listed map[*run]int) {
+	if b.Exact {
+		b.missed.add(Period{b.Seen, now})
+	}
 	for _, r := range b.Runs {
 		if _, found := listed[r]; !found && r.Ended == 0 {
-			r.resize(now, b.Seen, 0)
-			r.EndGuessed = true
+			r.guessEnd(now, b.Seen, now)
 		}
+		r.Unseen += int64(r.Size) * max(now-max(b.Seen, r.Started), 0)
 	}
+	b.Known = now
 }
 
 // Hear takes in a wire.Tallies or a wire.Draws.
@@ -141,8 +172,8 @@ func (b *Book) Hear(now int64, m wire.Message) {
 	case *wire.Tallies:
 		limit := b.ceilings.tightestLimit(now)
 		for _, t := range m.List {
-			if r := b.byTag[t.Job]; r != nil && b.hasRoom(r, t) {
-				r.hearTally(now, t, b.byTag[t.Previous], limit)
+			if r := b.byTag[t.Job]; r != nil && b.hasRoom(r, &t) {
+				r.hearTally(now, t, b.freeFrom(r, &t), limit)
 			}
 		}
 	case *wire.Draws:
@@ -154,16 +185,28 @@ func (b *Book) Hear(now int64, m wire.Message) {
 	}
 }
 
-func (b *Book) hasRoom(r *run, t wire.Tally) bool {
-	most := talliesPerNode * r.Nodes
-	if b.crowded {
-		most = r.Nodes
-	}
-	if len(r.Tallies) < most {
+func (b *Book) hasRoom(r *run, t *wire.Tally) bool {
+	if !b.crowded || len(r.Tallies) < r.Nodes {
 		return true
 	}
-	_, known := r.Tallies[t.ID]
+	_, known := r.Tallies[r.slotOf(t)]
 	return known
+}
+
+// freeFrom returns the time from which a tally's node was the job's, and counted for no other, or never if that is unknown.
+func (b *Book) freeFrom(r *run, t *wire.Tally) int64 {
+	previous, since := b.byTag[t.Previous], max(r.Started, r.Grown)
+	switch {
+	case t.Job != r.Tags[0]: // the job's nodes have changed, and this one may be new to it
+		return never
+	case previous == nil || previous.EndGuessed:
+		return max(since, b.Known)
+	case previous.Ended == 0 || previous == r:
+		return never
+	case previous.Ended <= since+together:
+		return since
+	}
+	return previous.Ended
 }
 
 // Ended returns the records of ended jobs that have changed since the last call, and forgets the jobs that have lingered.
@@ -171,13 +214,17 @@ func (b *Book) Ended(now int64) (records []Record) {
 	lingering, spare := b.countTallies()
 	b.crowded = spare > maxSpare
 	b.Runs = slices.DeleteFunc(b.Runs, func(r *run) bool {
+		if r.Ended == 0 && len(r.Tallies) > r.Nodes {
+			r.settle(now)
+		}
 		if r.Ended == 0 || lingering <= maxLingering && r.awaitsTallies(now) {
 			return false
 		}
 		if !r.archived {
 			records, r.archived = append(records, r.record(now)), true
 		}
-		over := now-r.Closed > linger || r.Closed > now // a clock that was set back would keep it
+		since := now - r.Closed
+		over := since > longLinger || since > linger && r.complete() || since < 0 // a clock that was set back would keep it
 		if !over && lingering <= maxLingering {
 			return false
 		}
@@ -201,6 +248,7 @@ func (b *Book) countTallies() (lingering, spare int) {
 }
 
 func (b *Book) forget(r *run) {
+	b.Known = max(b.Known, min(r.Ended, r.Closed))
 	delete(b.byKey, r.Key)
 	for _, tag := range r.Tags {
 		if b.byTag[tag] == r {

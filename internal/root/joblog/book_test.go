@@ -248,10 +248,11 @@ func TestAFloodOfJobsLingersLessAndLosesNoRecord(t *testing.T) {
 }
 
 func TestRunningJobsTakeOnlySoManySpareTallies(t *testing.T) {
+	const talliesPerNode = 64
 	d := newDesk()
 	for i := range 2 * maxSpare / (64 * talliesPerNode) {
 		name := fmt.Sprint("job", i)
-		d.Apply(d.now, Changes{jobs: []changedJob{{&state.Job{Name: name, Started: uint64(i + 1)}, 64, func() string { return "n[1-64]" }}}})
+		d.Apply(d.now, Changes{jobs: []changedJob{{Job: &state.Job{Name: name, Started: uint64(i + 1)}, size: 64, hostlist: func() string { return "n[1-64]" }}}})
 		for id := range uint32(64 * talliesPerNode) {
 			d.tell(wire.Tally{Job: d.Runs[i+1].Tags[0], ID: id, Millis: 1})
 		}

@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"cmp"
 	"math"
 
 	"wattlease/internal/protocol/wire"
@@ -18,6 +19,9 @@ const (
 	together = 200
 	// firstHeard is the age by which a root usually first hears a tally. Over so short a time, a wrong pace costs little.
 	firstHeard = 2000
+
+	// maxLate is how long after a job's end a tally may run. A node's recent draw goes back no further, so the rest could not be taken off.
+	maxLate = 55_000
 
 	never = math.MaxInt64
 )
@@ -117,54 +121,84 @@ func last(recent *wire.Recent, millis int64, pace float64) (e energy) {
 	return e
 }
 
-// fit returns what a tally has measured between the job's two notices.
-func (r *run) fit(h *heardTally) energy {
+// counts is what some tallies have measured of a job. Times are node-milliseconds.
+type counts struct {
+	Millis, Missed int64
+	Joules         float64
+	Withheld       int64
+	Throttled      [wire.Causes]int64
+	Moved          int64 // how far their ends were from the job's, and so rest on the nodes' recent draw
+}
+
+func (c *counts) add(other counts) {
+	c.Millis, c.Missed, c.Moved = c.Millis+other.Millis, c.Missed+other.Missed, c.Moved+other.Moved
+	c.Joules, c.Withheld = c.Joules+other.Joules, c.Withheld+other.Withheld
+	for cause, span := range other.Throttled {
+		c.Throttled[cause] += span
+	}
+}
+
+// scale changes all but the time measured.
+func (c *counts) scale(by float64) {
+	c.Joules, c.Withheld = by*c.Joules, int64(by*float64(c.Withheld))
+	for cause, span := range c.Throttled {
+		c.Throttled[cause] = int64(by * float64(span))
+	}
+}
+
+// throttledWithin returns a tally's time throttled and its energy withheld, without some time at its end. A node
+// that hears of an end late has mostly lost its lease meanwhile, so that cause goes first, and the others in proportion.
+func throttledWithin(t *wire.Tally, pace float64, cut int64) (c counts) {
+	var all, kept int64
+	for cause, span := range t.Throttled {
+		c.Throttled[cause] = int64(pace * float64(span))
+		all += c.Throttled[cause]
+	}
+	unleased := min(cut, c.Throttled[wire.NoLease])
+	c.Throttled[wire.NoLease] -= unleased
+	rest := pace*float64(t.Millis) - float64(unleased)
+	c.scale(max(1-float64(cut-unleased)/max(rest, 1), 0))
+	for _, span := range c.Throttled {
+		kept += span
+	}
+	c.Withheld = int64(pace * float64(t.Withheld) * float64(kept) / float64(max(all, 1)))
+	return c
+}
+
+// fit returns what a tally has measured between the job's two notices, and nothing from outside them.
+func (r *run) fit(h *heardTally) counts {
 	t := &h.Tally
 	from, until := h.period()
 	// This much is left as a gap, since the node's draw in it may be another job's.
 	unsure := h.unsure(from)
-	shift := max(-r.clockError(), r.Started-from) // no node hears of a start before its notice
+	// No node hears of a start before its notice, and no root does: if one seems to, this root's clock is behind.
+	shift := max(r.Started-min(from, r.Opened), 0)
 	from, until = from+shift, until+shift
 	pace := float64(until-from) / float64(max(h.span(), 1))
 	missed := int64(pace * float64(t.Missed))
-	e := energy{until - from - missed, pace * float64(t.Joules)}
+	whole := energy{until - from - missed, pace * float64(t.Joules)}
 
-	edges := t.Edges
-	if edges == nil {
-		edges = new(wire.Edges)
-	}
-	past := until - r.Ended
+	edges := cmp.Or(t.Edges, new(wire.Edges))
+	end := cmp.Or(r.Ended, until)
+	e, past := whole, until-end
 	switch {
-	case r.Ended == 0, r.EndGuessed, past > linger: // for the last, a leader's clock was wrong
+	case from >= end:
+		e = energy{}
 	case past > 0:
 		known := last(&edges.Closing, past, pace)
 		e.remove(known)
 		e.remove(e.atMean(max(past-known.millis-missed, 0)))
+		e = e.atMean(min(e.millis, end-from))
 	case past > -together:
 		e.add(e.atMean(-past))
 	}
+	c := throttledWithin(t, pace, max(whole.millis-e.millis, 0))
+	var before energy
 	if h.Free != never {
-		e.add(last(&edges.Opening, from-unsure-h.Free, pace))
+		before = last(&edges.Opening, from-unsure-h.Free, pace)
+		before.remove(last(&edges.Opening, from-end, pace))
 	}
-	return e
-}
-
-// clockError returns how far this root's clock is ahead of the one that dated the job's start, if no delay of the notice explains that.
-func (r *run) clockError() int64 {
-	ahead := r.Opened - r.Started
-	if ahead >= 0 && ahead <= linger {
-		return 0
-	}
-	return ahead
-}
-
-// freeFrom returns a heardTally's Free, given the run that its node counted for before.
-func (r *run) freeFrom(previous *run) int64 {
-	switch {
-	case previous.Ended == 0, previous == r:
-		return never
-	case previous.Ended <= r.Started+together:
-		return r.Started
-	}
-	return previous.Ended
+	e.add(before)
+	c.Millis, c.Joules, c.Missed, c.Moved = e.millis, e.joules, missed, before.millis+max(past, 0)
+	return c
 }

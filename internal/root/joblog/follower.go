@@ -22,6 +22,7 @@ type Changes struct {
 	at      int64 // 0 if the entry does not say
 	jobs    []changedJob
 	skipped bool // entries before it were not followed, so jobs has all that run
+	listed  bool // the entry is a scheduler's list, so each job that it leaves does run
 	ceiling ceiling
 
 	replayed bool // the book has seen the entry, and needs only the ceiling, which it does not save
@@ -31,6 +32,7 @@ type changedJob struct {
 	*state.Job // only the fields that never change are read
 	size       int
 	hostlist   func() string
+	revived    *revival // if a recovery that was not followed may have lost its end
 }
 
 // ceiling is what the whole machine is held under.
@@ -43,7 +45,7 @@ type ceiling struct {
 func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}}
 	changes := s.JobChanges()
-	c.at, c.skipped = changes.At, s != f.state || c.fence.Epoch != f.last.fence.Epoch
+	c.at, c.listed, c.skipped = changes.At, changes.Listed, s != f.state || c.fence.Epoch != f.last.fence.Epoch
 	before := f.last.ceiling
 	f.state, f.last = s, c
 	if !f.Since.Less(c.fence) {
@@ -53,9 +55,21 @@ func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 		changes.Jobs = append(slices.Collect(s.Jobs()), changes.Jobs...)
 	}
 	for _, j := range changes.Jobs {
-		c.jobs = append(c.jobs, changedJob{j, j.Size(), j.Hostlist()})
+		changed := changedJob{Job: j, size: j.Size(), hostlist: j.Hostlist()}
+		if c.skipped {
+			changed.revived = revivalOf(s, j)
+		}
+		c.jobs = append(c.jobs, changed)
 	}
-	return c, c.skipped || len(c.jobs) > 0 || c.ceiling != before
+	return c, c.skipped || c.listed || len(c.jobs) > 0 || c.ceiling != before
+}
+
+// revivalOf returns nil if the job has started since the last recovery.
+func revivalOf(s *state.State, j *state.Job) *revival {
+	if len(s.Gaps) == 0 || j.Started > s.Gaps[len(s.Gaps)-1].After {
+		return nil
+	}
+	return &revival{At: int64(s.Epoch) * 1000, Known: max(j.At, s.Reconciled.At)}
 }
 
 // Forget makes the next Changes list all jobs, after one was dropped.

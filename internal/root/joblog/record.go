@@ -36,8 +36,11 @@ type Record struct {
 	Holds    []Hold      `cbor:"12,keyasint,omitempty"` // the longest first
 	Sums     Sums        `cbor:"13,keyasint"`
 
-	// Doubt is how far from their dates this root's clock saw the job's notices, in coarse steps. A wrong clock misplaces the tallies.
+	// Doubt is for how long this root did not follow the job as it happened, in steps of 200 ms: it was down, paused
+	// or cut off, or its clock was wrong. Such a root may misplace tallies, miss a change of size, or blame the wrong limit.
 	Doubt int64 `cbor:"14,keyasint,omitempty"`
+
+	Lasted int64 `cbor:"15,keyasint,omitempty"` // milliseconds that Sums.Had covers; 0 in format 1
 }
 
 // Hold is how long one thing throttled a job.
@@ -68,12 +71,20 @@ func (s *Sums) add(other Sums, sign int64) {
 	s.Throttled += sign * other.Throttled
 }
 
+// MeanNodes returns how many nodes the job had on average.
+func (r *Record) MeanNodes() float64 {
+	if r.Lasted <= 0 || r.Sums.Had <= 0 {
+		return float64(max(r.Nodes, 1))
+	}
+	return float64(r.Sums.Had) / float64(r.Lasted)
+}
+
 // Mean returns the job's mean draw while it was measured, or 0.
 func (r *Record) Mean() power.Watts {
 	if r.Measured == 0 {
 		return 0
 	}
-	return power.Watts(float64(r.Sums.Joules) * 1000 * float64(r.Nodes) / float64(r.Measured))
+	return power.Watts(float64(r.Sums.Joules) * 1000 * r.MeanNodes() / float64(r.Measured))
 }
 
 // better reports whether r should replace another record of the same run. All roots agree on that.
@@ -82,9 +93,15 @@ func (r *Record) better(other *Record) bool {
 		return other.EndGuessed
 	}
 	return cmp.Or(
-		cmp.Compare(other.Sums.Gap, r.Sums.Gap), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Measured, other.Measured), cmp.Compare(r.Peak, other.Peak),
+		cmp.Compare(r.worth(), other.worth()), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Peak, other.Peak),
 		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended),
 	) > 0
+}
+
+// worth is the time measured, less up to 2% for doubt. So a root that missed part of a job wins only with tallies
+// that the others lack. The gap cannot decide, since a root that never learned of some nodes sees none.
+func (r *Record) worth() int64 {
+	return r.Measured - min(r.Doubt*together*int64(r.Nodes), r.Measured)/50
 }
 
 // Day counts days in UTC from 1970.

@@ -6,28 +6,37 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-const (
-	// lateNews is how late a running job's node may have heard of its start, as during a takeover, before a gap is shown.
-	lateNews = 2000
-
-	// A job has a tally for each node, and more for restarts and shared nodes. It takes this many for each.
-	talliesPerNode = 64
-)
+// lateNews is how late a running job's node may have heard of its start, as during a takeover, before a gap is shown.
+const lateNews = 2000
 
 // run is a job in a Book. Its Record has nothing that follows from the tallies.
 type run struct {
 	Record
-	Tags           []uint32
+	Tags           []uint32 // more than one only if entries of format 1 or 2 have changed the job
 	Size           int
-	Resized        int64 // Sums.Had is counted up to then
-	Opened, Closed int64 // when this root learned of its start, and of its end
+	Resized        int64  // Sums.Had is counted up to then
+	Opened, Closed int64  // when this root learned of its start, and of its end
+	Listed         uint64 `cbor:",omitempty"` // the revision that last named its nodes
+	Grown          int64  `cbor:",omitempty"` // when it last got new nodes
 
-	Tallies  map[uint32]heardTally
-	Limits   map[string]int64 // the part of its time under wire.ByCap that each named limit caused
-	Circuits map[string]int64 // how many of its nodes each has throttled, summed over the managers' looks
+	Tallies  map[uint64]heardTally // see slotOf
+	Settled  counts                `cbor:",omitzero"` // of the tallies that have left that map
+	Limits   map[string]int64      // the part of its time under wire.ByCap that each named limit caused
+	Circuits map[string]int64      // how many of its nodes each has throttled, summed over the managers' looks
+
+	// Unseen is the node-milliseconds that this root learned of only afterwards, or never. It goes into Record.Doubt.
+	Unseen int64 `cbor:",omitempty"`
+
+	// Revived is set while the job may have ended in the changes that a recovery lost.
+	Revived *revival `cbor:",omitempty"`
 
 	draws    []heardDraw // one for each manager
 	archived bool
+}
+
+// revival dates a recovery, and the last time before it at which a job was known to run.
+type revival struct {
+	At, Known int64
 }
 
 // resize ends the job if size is 0.
@@ -48,71 +57,110 @@ func (r *run) resize(now, at int64, size int) {
 	}
 }
 
-// hearTally takes the run that the tally's node had before, if the book has that.
-func (r *run) hearTally(now int64, t wire.Tally, previous *run, limit string) {
-	heard, known := r.Tallies[t.ID]
+// guessEnd ends a job whose end no entry dates. It ran until some time, and for as long as its nodes counted for it before another.
+func (r *run) guessEnd(now, known, before int64) {
+	for _, h := range r.Tallies {
+		if from, until := h.period(); from < before {
+			known = max(known, min(until, before))
+		}
+	}
+	r.resize(now, known, 0)
+	r.EndGuessed = true
+}
+
+// slotOf returns a tally's key in Tallies. Two agents may choose the same ID, and then their runs tell them apart.
+// A run of 0 matches any, since an older manager drops that field, and the tally must not count again through a newer one.
+func (r *run) slotOf(t *wire.Tally) uint64 {
+	shared, apart := uint64(t.ID), uint64(t.Run)<<32|uint64(t.ID)
+	_, isApart := r.Tallies[apart]
+	if first := r.Tallies[shared].Tally.Run; isApart || first != 0 && first != t.Run {
+		return apart
+	}
+	return shared
+}
+
+// hearTally takes the time from which no other job's tally counts the node's energy, as far as the book knows.
+func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
+	slot := r.slotOf(&t)
+	heard, known := r.Tallies[slot]
 	old := heard
+	from := now - int64(t.Age)
+	until := from + int64(t.Millis+t.Missed)
+	if r.Ended != 0 && until-r.Ended > maxLate+int64(maxDrift*float64(t.Age)) {
+		return
+	}
+	if r.Revived != nil && until > r.Revived.At+together && (from < r.Revived.At || t.Previous == 0) {
+		r.Revived = nil // no notice that was lost has taken this node from the job
+	}
 	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
+		t.Run = max(t.Run, old.Tally.Run)
 		heard.Tally, heard.At = t, now
 		r.blame(limit, int64(t.Throttled[wire.ByCap]-old.Tally.Throttled[wire.ByCap]))
+		if news := heard.span() - old.span(); news > tallyAge {
+			r.Unseen += news
+		}
 	}
 	heard.sight(sighting{At: now, Age: int64(t.Age)})
-	switch {
-	case t.Job != r.Tags[0]: // the job's nodes have changed, and this one may be new to it
-		heard.Free = never
-	case previous != nil:
-		heard.Free = r.freeFrom(previous)
-	case !known:
-		heard.Free = r.Started
+	if !known || heard.Free == never {
+		heard.Free = free
 	}
 	if r.Tallies == nil {
-		r.Tallies = map[uint32]heardTally{}
+		r.Tallies = map[uint64]heardTally{}
 	}
-	r.Tallies[t.ID], r.archived = heard, r.archived && heard == old
+	r.Tallies[slot], r.archived = heard, r.archived && heard == old
+}
+
+// settle sums the closed tallies that no agent still repeats, since a node that is shared opens a new one after each guest.
+func (r *run) settle(now int64) {
+	for slot, h := range r.Tallies {
+		if h.Tally.Closed() && now-h.At > 2*longLinger {
+			r.Settled.add(r.fit(&h))
+			delete(r.Tallies, slot)
+		}
+	}
+}
+
+// complete reports whether the job's nodes have all sent a last tally.
+func (r *run) complete() bool {
+	for _, h := range r.Tallies {
+		if !h.Tally.Closed() {
+			return false
+		}
+	}
+	return len(r.Tallies) >= r.Nodes
 }
 
 func (r *run) awaitsTallies(now int64) bool {
-	if since := now - r.Closed; since < 0 || since >= lastTallies {
-		return false
-	}
-	closed := 0
-	for _, h := range r.Tallies {
-		if h.Tally.Closed() {
-			closed++
-		}
-	}
-	return closed < r.Nodes
+	since := now - r.Closed
+	return since >= 0 && since < lastTallies && !r.complete()
 }
 
 func (r *run) record(now int64) Record {
-	record := r.Record
+	record, sum := r.Record, r.Settled
 	sums := &record.Sums
 	sums.Jobs, sums.Had = 1, sums.Had+int64(r.Size)*max(now-r.Resized, 0)
-	var throttled [wire.Causes]int64
-	var measured energy
-	var missed int64 // by agents that ran
+	record.Lasted = max(now, r.Resized) - r.Started
+	if r.Ended != 0 {
+		record.Lasted = r.Ended - r.Started
+	}
 	var coming int64 // has been counted, and not yet sent
 	for _, h := range r.Tallies {
-		fitted := r.fit(&h)
-		measured.add(fitted)
-		sums.Withheld += int64(h.Tally.Withheld)
-		left := fitted.millis // a node that heard late of the end has counted more
-		for cause, span := range h.Tally.Throttled {
-			part := min(int64(span), left)
-			throttled[cause], left = throttled[cause]+part, left-part
-		}
-		missed += int64(h.Tally.Missed)
+		sum.add(r.fit(&h))
 		if !h.Tally.Closed() && now-h.At <= tallyAge {
 			coming += now - h.At
 		}
 	}
-	record.Measured, sums.Joules = measured.millis, int64(math.Round(measured.joules))
-	sums.Gap = max(sums.Had-record.Measured, 0)
-	if r.Ended == 0 { // the time before a node heard of the start is told only with the end
-		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, min(missed, sums.Gap))
+	if sum.Millis > sums.Had { // as when a node hears late that the job has given it up
+		sum.scale(float64(sums.Had) / float64(sum.Millis))
+		sum.Millis = sums.Had
 	}
-	record.Doubt = r.doubt()
-	record.Holds = r.holds(throttled)
+	record.Measured, sums.Joules, sums.Withheld = sum.Millis, int64(math.Round(sum.Joules)), sum.Withheld
+	sums.Gap = sums.Had - record.Measured
+	if r.Ended == 0 { // the time before a node heard of the start is told only with the end
+		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, min(sum.Missed, sums.Gap))
+	}
+	record.Doubt = r.doubt(sum.Moved)
+	record.Holds = r.holds(sum.Throttled)
 	for _, h := range record.Holds {
 		sums.Throttled += h.NodeMillis
 	}
@@ -121,7 +169,9 @@ func (r *run) record(now int64) Record {
 }
 
 // doubt returns a Record's Doubt.
-func (r *run) doubt() int64 {
+func (r *run) doubt(moved int64) int64 {
 	start, end := r.Opened-r.Started, r.Closed-r.Ended
-	return (max(start, -start) + max(end, -end)) / together
+	return (abs(start) + abs(end) + (r.Unseen+moved)/int64(max(r.Nodes, 1))) / together
 }
+
+func abs(n int64) int64 { return max(n, -n) }

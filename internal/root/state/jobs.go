@@ -81,8 +81,9 @@ func (j *Job) Hostlist() func() string {
 
 // JobChanges are the jobs that one entry started, replaced, resized or ended.
 type JobChanges struct {
-	Jobs []*Job
-	At   int64 // as in its Request, or 0
+	Jobs   []*Job
+	At     int64 // as in its Request, or 0
+	Listed bool  // the entry is a scheduler's list
 }
 
 // JobChanges returns those of the last entry that was applied.

@@ -79,6 +79,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		if s.isScheduler(r.Actor) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
+		s.jobChanges.Listed = true
 		s.endAll(func(j *Job) bool { return !kept[j] && !newer(j) })
 		for _, j := range amended {
 			s.amendJob(s.jobs[j.Name], j)
