@@ -10,7 +10,7 @@ for n in 1 2 3; do mv "$D/data-$n" "$D/data-$n.lost"; done
 for n in {1..5}; do bg "restore$n" timeout 60 "$WL" restore "$D/backup" --id "$n" --data "$D/data-$n" --cap 150kW --exit; done
 for n in {1..5}; do v=PID_restore$n; wait "${!v}" || { cat "$D/restore$n.log"; exit 1; }; done
 for n in {1..5}; do root "$n"; done
-stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; stop agent; agent "$NODES"
+confirm; stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; stop agent; agent "$NODES"
 for _ in $(seq 40); do (($(sum) > 140000)) && break; sleep 1; done
 try root list; try status; [ "$(wl root list | grep -cE 'leader|follower')" = 5 ] || exit 1
 stop root1; stop root2; wl cap set 140kW || exit 1

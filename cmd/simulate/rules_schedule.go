@@ -14,7 +14,7 @@ var scheduleRules = []rule{
 	{"a silent meter frees no watts", "root/state/loads.go", "return max(l.Watts, l.Fallback)", "return l.Fallback"},
 	{"a reading's retry is applied once", "root/state/loads.go", "notice{ID: r.ID, ", "notice{"},
 	{"a reading that a lower one overtakes is replaced", "root/state/readings.go", "r.Watts > l.Watts", "false"},
-	{"a recovery puts the limits in doubt", "root/state/recovery.go", "s.Schedule.InDoubt = s.Schedule.Used()", ""},
+	{"a recovery puts the limits in doubt", "root/state/doubts.go", "= true, true, true", "= true, false, true"},
 	{"a lowering does not end a rising ramp", "root/state/namedlimits.go", "next >= s.Cap", "true"},
 	{"a ramp follows the draw down", "root/ramp.go", "float64(used)+inHand", "float64(used+power.Max)+inHand"},
 	{"a ramp starts again for an enclave that fell to its floors", "root/ramp.go", "now.Sub(e.renewed) > lease.MayFall", "now.Sub(e.renewed) > 1000*lease.MayFall"},

@@ -40,7 +40,12 @@ var stateRules = []rule{
 	{"a node that is off stays in its circuits", "root/state/off.go", ", Circuit: n.Circuit}", "}"},
 	{"circuits that partly overlap are refused", "root/state/rewiring.go", "return w.nest()", "_ = w.nest()\nreturn nil"},
 	{"a circuit names only nodes that are known", "root/state/rewiring.go", "len(unknown) > 0", "false"},
-	{"a recovery trusts no circuit", "root/state/recovery.go", "len(s.Circuits) > 0", "false"},
+	{"a recovery trusts no circuit", "root/state/doubts.go", "= true, true, true", "= false, true, true"},
+	{"a recovery trusts no key", "root/state/doubts.go", "= true, true, true", "= true, true, false"},
+	{"a recovery trusts no token", "root/state/doubts.go", "s.setAccountsInDoubt(true)", ""},
+	{"a recovery calls only agents that have announced themselves", "root/roster.go", "!e.leader.state.MayCall(n.FoundIn)", "false"},
+	{"a recovery trusts no unsaved revision", "root/state/recovery.go", "g.Recover && s.Saved != 0", "false"},
+	{"a revocation ends the keys of earlier clusters", "root/state/keys.go", " || a.Serial > key.Serial && key.Latest", ""},
 
 	{"a cap must fit the feed", "root/state/cap.go", "limit > s.Feed", "false"},
 	{"an old entry keeps the outcome that it had", "root/state/apply.go", "s.Base+index, c.format1", "s.Base+index, false"},
@@ -111,5 +116,5 @@ var stateRules = []rule{
 	{"a recovery listens in full after each stray", "root/announce.go", "l.recovery.noteStray()", ""},
 	{"a recovery listens anew after each machine that it finds", "root/recovery.go", "w.lastFound, w.sinceFound, w.counted = s.LastFound, 0, now", "w.lastFound = s.LastFound"},
 	{"a recovery does not end in the entry that finds a machine", "root/state/update.go", " && u.Quiet == s.LastFound", ""},
-	{"a lost revision is never used again", "root/state/recovery.go", "(epoch-s.Epoch)*revisionsPerSecond", "0"},
+	{"a lost revision is never used again", "root/state/recovery.go", "= epoch*revisionsPerSecond,", "= s.Revision,"},
 }

@@ -53,7 +53,7 @@ func TestWriteFormat2(t *testing.T) {
 	tell("floor set n[001-004] 1.5kW --reason cooling", "circuit add rack n[001-032] 80kW")
 	r.restore(r.backUp(), "--cap", "400kW") // so the log begins with a snapshot
 	s.awaitStatus("the recovery is over", func(status api.Status) bool { return status.Answering == 192 && !status.Recovering })
-	tell("circuit confirm", "feed set 500kW", "circuit set rack 70kW", "enclave merge e001 e002", "node set n[161-176] --max 3kW")
+	tell("token confirm", "limit confirm", "circuit confirm", "feed set 500kW", "circuit set rack 70kW", "enclave merge e001 e002", "node set n[161-176] --max 3kW")
 
 	ana, meter := token("ana", "operator", "--expires", "2090-01-01T00:00Z"), token("meter", "meter")
 	tell("cap set 380kW --reason heat "+ana, "load set pumps 5kW --ttl 1s --fallback 8kW "+meter, "load set pumps 6kW "+meter)
@@ -142,6 +142,7 @@ func TestABackupOfFormat2OpensWhole(t *testing.T) {
 	for i := range s.addrs {
 		s.startRestore(i, format2+"backup", "--cap", "380kW", afterTheFixture)
 	}
+	s.confirm("token")
 	s.expectFormat2()
 }
 

@@ -57,6 +57,7 @@ func TestARevokedKeyStaysRevokedAfterARestore(t *testing.T) {
 	s.run(0, words("node", "revoke-key", fewNodes))
 	s.guard(siteCap, s.mostDevices, s.fewDevices)
 	s.restore(s.backUp(), "--cap", siteCap.String())
+	s.confirm()
 	s.awaitStatus("the recovery is over", func(status api.Status) bool { return status.Answering == 80 && !status.Recovering && status.HeldW > 0 })
 	s.awaitWarning("key_revoked", fewNodes)
 	if sum := sumOfSettings(s.fewDevices); sum != 16*1200 {

@@ -10,6 +10,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/poll"
 )
 
 func (s *runningSite) killRoots(indexes ...int) {
@@ -48,6 +49,16 @@ func (s *runningSite) restore(file string, flags ...string) {
 	}
 }
 
+// confirm says `wattlease NOUN confirm` for each noun, or for all that a recovery waits for.
+func (s *site) confirm(nouns ...string) {
+	if nouns == nil {
+		nouns = words("token", "circuit", "limit")
+	}
+	for _, noun := range nouns {
+		s.run(0, words(noun, "confirm", "--timeout", poll.Patience.String()))
+	}
+}
+
 func (s *site) startRestore(i int, file string, flags ...string) *program {
 	return s.start(append(words("restore", file, "--id", fmt.Sprint(i+1), "--data", s.disk(i)), flags...)...)
 }
@@ -80,6 +91,7 @@ func TestRestoringABackupFromBeforeALoweringRaisesNothing(t *testing.T) {
 	s.guard(lowered, s.mostDevices, s.fewDevices)
 
 	s.restore(file)
+	s.confirm()
 	s.awaitStatus("the recovery waits only for a cap", func(status api.Status) bool {
 		warns := func(code string) bool {
 			return slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == code })
@@ -102,6 +114,7 @@ func TestRestoringABackupFromBeforeACircuitsLoweringRaisesNothing(t *testing.T) 
 	s.guard(lowered, s.fewDevices)
 
 	s.restore(file, "--cap", "200kW")
+	s.confirm("token", "limit")
 	s.awaitStatus("the recovery waits only for the circuits", func(status api.Status) bool {
 		inDoubt := slices.ContainsFunc(status.Warnings, func(w api.Warning) bool { return w.Code == "circuits_in_doubt" })
 		return status.Answering == 96 && inDoubt && !status.Recovering
@@ -125,6 +138,7 @@ func TestRestoringABackupFromBeforeAnAdditionCountsTheNewNodes(t *testing.T) {
 	s.guard(siteCap, s.mostDevices, s.fewDevices, devices)
 
 	s.restore(file, "--cap", siteCap.String())
+	s.confirm()
 	eventually(t, "the new nodes' leases have ended", func() bool { return sumOfSettings(devices) == 32*1200 })
 	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices, devices)
 
@@ -144,6 +158,7 @@ func TestAcceptingTheLossOfAFloorRaiseStartsANewEpoch(t *testing.T) {
 
 	s.loseRoots(0, 1)
 	s.roots = []*program{s.startRoot(0, "--accept-loss", "--cap", siteCap.String()), s.startRoot(1), s.startRoot(2)}
+	s.confirm()
 	eventually(t, "the others' leases have ended", func() bool { return sumOfSettings(s.mostDevices) == 80*1200 })
 	s.awaitTaken(siteCap, s.mostDevices, s.fewDevices)
 	if lost := s.progress(raise.Revision); lost.Enforced {

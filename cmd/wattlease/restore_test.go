@@ -67,6 +67,13 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 	for id := range c.Roots {
 		wattlease("restore", file, "--cap", limit.String(), "--id", fmt.Sprint(id), "--data", t.TempDir())
 	}
+	wattlease("token", "list", "--timeout", "1m").finish(0)
+	if _, err := viewer.Status(ctx); err == nil || !strings.Contains(err.Error(), "token confirm") {
+		t.Errorf("before the tokens are confirmed, one of the backup's gets %v", err)
+	}
+	for _, noun := range []string{"token", "circuit", "limit"} {
+		wattlease(noun, "confirm", "--timeout", "1m").finish(0)
+	}
 	underCapUntil := func(what string, done func() bool) {
 		eventually(t, what, func() bool {
 			if sum := sumOfSettings(c.Devices); sum > limit {
@@ -80,7 +87,7 @@ func TestRestoreUnderOldLeases(t *testing.T) {
 	underCapUntil("the first job has the watts", func() bool { return fed("n001") })
 	c.Await("every floor to be confirmed", func(s api.Status) bool { return len(s.Pending) == 0 })
 	got := readSaved(t, c.Admin)
-	got.history = slices.DeleteFunc(got.history, func(e api.Entry) bool { return e.Action == "restore" })
+	got.history = slices.DeleteFunc(got.history, func(e api.Entry) bool { return e.Action == "restore" || strings.HasPrefix(e.Action, "confirm_") })
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("restored\n%+v, want\n%+v", got, want)
 	}

@@ -38,11 +38,11 @@ func (f rootFlags) serve(ctx context.Context, clusterDir string, config rootd.Co
 		return errNoID
 	}
 	config.ID, config.DataDir, config.Handler = f.ID, f.dataDir(), apiserver.Handler
-	config.Mark, config.Log = f.Mark, newLog()
+	config.Mark, config.Log, config.MustCreate = f.Mark, newLog(), exit
 	if config.Cluster, err = cluster.Load(clusterDir); err != nil {
 		return err
 	}
-	if exit && config.Backup == nil && config.Cluster.Created() {
+	if exit && config.Backup == nil && !config.AcceptLoss && config.Cluster.Created() {
 		return fmt.Errorf("%s says that the cluster was created before, so nothing was done; start the root without --create", config.Cluster.CreatedFile())
 	}
 	server, err := rootd.Start(config)
@@ -84,7 +84,7 @@ type rootCommand struct {
 	Create     bool        `help:"Make a new cluster from the cluster file. It does nothing unless every root is empty and has it."`
 	Exit       bool        `help:"With --create: exit once every root has the cluster, instead of serving it."`
 	Without    []int       `help:"If restarted roots wait for these roots, go on without them. It is your word that no running root's machine was rolled back. Give it to one root, for one start." placeholder:"N"`
-	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start."`
+	AcceptLoss bool        `help:"After most roots' disks are lost, go on from the longest log, which may lack saved changes, as if it were a backup. Give it to one root, for one start. If no disk is left, give it with --create to every root."`
 	Cap        power.Watts `help:"The cap to go on under after --accept-loss, and the new feed. Without it, every node stays at its floor until 'cap set'." placeholder:"POWER"`
 }
 
@@ -109,11 +109,11 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	backup, err := c.Open(c.Cluster)
+	backup, err := c.Open()
 	if err != nil || c.DryRun {
 		return cli.Report(err, c.JSON)
 	}
-	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: backup.State.Snapshot(), Records: backup.Records(), Cap: c.Cap}, c.Exit)
+	return c.serve(ctx, c.Cluster, rootd.Config{Create: true, Backup: backup.State.Snapshot(), Records: backup.Records(), Cap: c.Cap, NewTokens: c.NewTokens}, c.Exit)
 }
 
 type replaceCommand struct {

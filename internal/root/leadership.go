@@ -48,6 +48,7 @@ func (ls *leadership) create() {
 
 func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.proposals = append(ls.proposals, done)
+	c.Saved = ls.root.state.Revision
 	ls.root.log.Propose(c.Encode())
 }
 

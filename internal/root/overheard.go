@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/root/state"
 )
 
 // An agent of another version, or one whose key has ended, gets no lease and answers no probe. Nothing
@@ -48,7 +49,7 @@ func (o *overhearing) recently(now clock.Time, who outsider) bool {
 
 // HeardOtherVersion takes in that a node has sent an authentic datagram which this version cannot read.
 func (r *Root) HeardOtherVersion(node string, serial uint64) {
-	r.overhear(outsider{node, serial < r.state.KeySerial(node)})
+	r.overhear(outsider{node, r.state.HasEndedKey(&state.Announcement{Node: node, Serial: serial})})
 }
 
 // overhear has a floor reserved for the machine, if there is none under its name. An ended key can do

@@ -61,17 +61,17 @@ func (ps *probes) of(s *state.State, r *state.Request, names []string) *probing 
 
 func newProbing(s *state.State, names []string, spare bool) *probing {
 	p := &probing{}
-	add := func(name string, addr netip.AddrPort) {
-		if addr.IsValid() {
+	add := func(name string, addr netip.AddrPort, foundIn uint64) {
+		if addr.IsValid() && s.MayCall(foundIn) {
 			p.machines = append(p.machines, wire.Target{Node: name, Addr: addr, Serial: s.KeySerial(name)})
 		}
 	}
 	for _, name := range names {
 		for _, stray := range s.StraysOf(name) {
-			add(name, stray.Addr)
+			add(name, stray.Addr, stray.FoundIn)
 		}
 		if n := s.Node(name); n != nil && !spare {
-			add(name, n.Addr)
+			add(name, n.Addr, n.FoundIn)
 		}
 	}
 	return p

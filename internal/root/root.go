@@ -55,6 +55,9 @@ type Config struct {
 	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it.
 	Tallied func(wire.Message)
 
+	// Admin is the hash of the one token that works straight after a recovery.
+	Admin [32]byte
+
 	// Time is what the roots' wall clocks say. Without it, no limit or load can be set.
 	Time func() (consensus.Time, bool)
 }
@@ -82,6 +85,9 @@ func New(config Config, log consensus.Log, out wire.Outbox) *Root {
 
 // State returns the applied state, which may be stale unless a Read has just succeeded.
 func (r *Root) State() *state.State { return r.state }
+
+// Accounts returns the accounts that tokens are checked against.
+func (r *Root) Accounts() []state.Account { return r.state.AccountsTrusting(r.config.Admin) }
 
 // Leading reports whether the replica believes that it leads a created cluster.
 func (r *Root) Leading() bool { return r.leader != nil }

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -110,6 +111,9 @@ func (e *enclave) sendMembers() {
 			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
 			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
+		}
+		if !e.leader.state.MayCall(n.FoundIn) {
+			m.Addr = netip.AddrPort{}
 		}
 		m.Job, m.Priority = describeJob(n.Job)
 		depth := n.Circuit.Depth()

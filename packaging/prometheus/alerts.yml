@@ -40,12 +40,12 @@ groups:
           summary: Some circuits may be over their limits ({{ $labels.code }}).
           action: Run "wattlease status", which names them.
       - alert: WattleaseHeldAtFloors
-        expr: wattlease_warnings{code=~"cap_unnamed|circuits_in_doubt|hold_off"} > 0
+        expr: wattlease_warnings{code=~"cap_unnamed|circuits_in_doubt|tokens_in_doubt|hold_off"} > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: The roots were recovered, and every node is held at its floor.
-          action: Run "wattlease status". It may be waiting for "wattlease cap set" or "wattlease circuit confirm".
+          action: Run "wattlease status". It may be waiting for "wattlease cap set" or for a confirmation.
       - alert: WattleaseCannotSave
         expr: wattlease_warnings{code="cannot_save"} > 0
         for: 15s

@@ -1,10 +1,7 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
@@ -18,10 +15,7 @@ const createdNote = "The roots have created this cluster. While this file is her
 func (c *Config) CreatedFile() string { return filepath.Join(c.Dir, rootsDir, "created") }
 
 // Created reports whether that note may be there.
-func (c *Config) Created() bool {
-	_, err := os.Lstat(c.CreatedFile())
-	return !errors.Is(err, fs.ErrNotExist)
-}
+func (c *Config) Created() bool { return mayExist(c.CreatedFile()) }
 
 // CanNoteCreated returns why the note cannot be written, or nil.
 func (c *Config) CanNoteCreated() error {
@@ -33,9 +27,10 @@ func (c *Config) CanNoteCreated() error {
 }
 
 // NoteCreated writes the note.
-func (c *Config) NoteCreated() error {
-	path := c.CreatedFile()
-	return renameio.WriteFile(path, []byte(createdNote), ownerOnly, renameio.WithTempDir(filepath.Dir(path)))
+func (c *Config) NoteCreated() error { return writeNote(c.CreatedFile(), createdNote) }
+
+func writeNote(path, text string) error {
+	return renameio.WriteFile(path, []byte(text), ownerOnly, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // MarkFile returns the path of the file that exposes an old copy of a root's data directory. Like

@@ -103,6 +103,7 @@ type Account struct {
 	Role    string    `json:"role" enum:"viewer,scheduler,power,meter,operator,admin"`
 	Created time.Time `json:"created,omitzero" required:"false"`
 	Expires time.Time `json:"expires,omitzero" required:"false" doc:"Absent if it never does"`
+	InDoubt bool      `json:"in_doubt,omitempty" doc:"It does not work until an admin confirms the tokens after a recovery"`
 }
 
 // Shorten cuts a list that is longer than width bytes, and marks the cut.

@@ -220,6 +220,11 @@ type CreateToken struct {
 	Expires time.Time `json:"expires,omitzero" required:"false" doc:"When it stops working; never by default"`
 }
 
+// ConfirmTokens says that no token or node's key is left after a recovery that had been revoked.
+type ConfirmTokens struct {
+	Change
+}
+
 // RevokeToken ends an account.
 type RevokeToken struct {
 	Change

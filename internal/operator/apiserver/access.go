@@ -124,7 +124,7 @@ func (c *caller) describe() api.Account { return overview.DescribeAccount(c.Acco
 
 // recheck runs on the loop. It refuses a caller whose token has been revoked, or has expired, while its change waited.
 func (c *caller) recheck(r *root.Root) error {
-	account, err := validAccount(r.State().Accounts, c.Hash, tokenTime(r))
+	account, err := validAccount(r.Accounts(), c.Hash, tokenTime(r))
 	if err == nil && account != c.Account { // the same token under another name or role
 		return problemf(api.CodeUnauthorized, "the token was revoked and made anew during this call; try again")
 	}
@@ -149,6 +149,9 @@ func validAccount(accounts []state.Account, hash [sha256.Size]byte, now time.Tim
 	switch {
 	case !known:
 		return account, badToken("is unknown or revoked")
+	case account.InDoubt:
+		return account, problemf(api.CodeUnauthorized, "the roots were recovered and may have lost this token's revocation, so it does not work until "+
+			"`wattlease token confirm`. Only the admin token that admin_token_sha256 names in the roots' cluster file can say that, if it was never revoked")
 	case account.Expired(now):
 		return account, badToken("expired at " + time.UnixMilli(account.Expires).UTC().Format(time.RFC3339))
 	}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -114,7 +115,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	}
 	saved := api.Saved{Revision: result.Revision, Note: note}
 	if request.Kind == state.RotateKey {
-		saved.Key = s.root.NodeKey(request.Nodes, result.Revision).Text()
+		saved.Key = s.root.NodeKey(request.Nodes, cmp.Or(result.Serial, result.Revision)).Text()
 	}
 	return saved, nil
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/config/cluster"
 	"wattlease/internal/root/backup"
 	"wattlease/internal/root/state"
 )
@@ -21,13 +20,13 @@ type Restore struct {
 
 // Help is kong's longer description.
 func (*Restore) Help() string {
-	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for about 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for at least 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
-Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor are its circuits: if it has any, nodes stay at their floors until "wattlease circuit confirm". If the first were added after it, import them before you name a cap.`
+Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor is the rest: nodes stay at their floors until you have said "wattlease token confirm", "wattlease circuit confirm" and "wattlease limit confirm". Until the first of those, only admin.token works.`
 }
 
 // Open says what the backup holds, and returns it as it is to be restored.
-func (cmd *Restore) Open(clusterDir string) (*backup.Backup, error) {
+func (cmd *Restore) Open() (*backup.Backup, error) {
 	file, err := os.ReadFile(cmd.File)
 	if err != nil {
 		return nil, err
@@ -42,11 +41,6 @@ func (cmd *Restore) Open(clusterDir string) (*backup.Backup, error) {
 	if !cmd.JSON {
 		cmd.noteWhatFollows(b.State)
 	}
-	if cmd.NewTokens {
-		if err := replaceTokens(b, clusterDir); err != nil {
-			return nil, err
-		}
-	}
 	return &b, show(&common{JSON: cmd.JSON}, contentsOf(cmd.File, b), printContents)
 }
 
@@ -54,32 +48,10 @@ func (cmd *Restore) noteWhatFollows(s *state.State) {
 	if cmd.Cap != 0 {
 		notef("the feed will be %s too, since a lowering of it may have been lost; `wattlease feed set` changes it", exact(int64(cmd.Cap)))
 	}
-	if len(s.Circuits) > 0 {
-		notef("nodes will stay at their floors until you have checked the circuits and said `wattlease circuit confirm`, since a change of them may have been lost")
+	if goal := s.CapGoal(); goal < s.Cap {
+		notef("the backup's cap was on its way down to %s", exact(int64(goal)))
 	}
-	if s.Schedule.Used() {
-		notef("nodes will stay at their floors until you have checked the limits and loads and said `wattlease limit confirm`, since a change of them may have been lost")
-	}
-}
-
-// replaceTokens leaves a backup with only the cluster directory's admin token, and says so in its history.
-func replaceTokens(b backup.Backup, clusterDir string) error {
-	config, err := cluster.Load(clusterDir)
-	if err != nil {
-		return err
-	}
-	b.State.Accounts = nil
-	request := state.Request{
-		Kind: state.AddToken, Account: &state.Account{Name: "admin", Role: state.AdminRole, Hash: config.AdminHash},
-		Actor: "(restore)", Reason: "every earlier token was dropped",
-		At: b.Taken.UnixMilli(), // not the present, since every root must arrive at the same bytes
-	}
-	nextIndex := b.State.Revision - b.State.Base + 1
-	result := b.State.Apply(nextIndex, state.Command{Request: &request})
-	if result.Refusal != nil {
-		return &exitError{exitRefused, result.Refusal.Message}
-	}
-	return nil
+	notef("nodes will stay at their floors until `wattlease token confirm`, `wattlease circuit confirm` and `wattlease limit confirm`, since changes of those may have been lost")
 }
 
 // checkNamedCap refuses what `cap set` would. A backup of format 1 has no feed, so the roots check that.

@@ -14,10 +14,11 @@ import (
 )
 
 type tokenCmd struct {
-	List   tokenListCmd   `cmd:"" default:"withargs" help:"Show the tokens' names and roles."`
-	Create tokenCreateCmd `cmd:"" help:"Make a token and print it, this once."`
-	Revoke tokenRevokeCmd `cmd:"" help:"End a token at once, on every root."`
-	Whoami whoamiCmd      `cmd:"" help:"Show the name and role of your own token."`
+	List    tokenListCmd    `cmd:"" default:"withargs" help:"Show the tokens' names and roles."`
+	Create  tokenCreateCmd  `cmd:"" help:"Make a token and print it, this once."`
+	Revoke  tokenRevokeCmd  `cmd:"" help:"End a token at once, on every root."`
+	Confirm tokenConfirmCmd `cmd:"" help:"After a recovery, say that you have revoked again every token and node's key that had been revoked."`
+	Whoami  whoamiCmd       `cmd:"" help:"Show the name and role of your own token."`
 }
 
 type tokenListCmd struct{ common }
@@ -35,6 +36,9 @@ func (cmd *whoamiCmd) Run(ctx context.Context) error {
 func printAccounts(p printer, accounts []api.Account) {
 	p.row("NAME", "ROLE", "CREATED", "EXPIRES")
 	for _, a := range accounts {
+		if a.InDoubt {
+			a.Role += " (unconfirmed)"
+		}
 		p.row(a.Name, a.Role, stamp(a.Created), stamp(a.Expires))
 	}
 }
@@ -86,4 +90,10 @@ type tokenRevokeCmd struct {
 
 func (cmd *tokenRevokeCmd) Run(ctx context.Context) error {
 	return apply(ctx, &cmd.changing, (*client.Client).RevokeToken, api.RevokeToken{Change: cmd.change(), Name: cmd.Name})
+}
+
+type tokenConfirmCmd struct{ changing }
+
+func (cmd *tokenConfirmCmd) Run(ctx context.Context) error {
+	return apply(ctx, &cmd.changing, (*client.Client).ConfirmTokens, api.ConfirmTokens{Change: cmd.change()})
 }

@@ -184,6 +184,11 @@ func (c *Client) CreateToken(ctx context.Context, r api.CreateToken) (api.Saved,
 	return c.change(ctx, "/v1/tokens/create", &r)
 }
 
+// ConfirmTokens lets the tokens and nodes' keys that a recovery has kept work again.
+func (c *Client) ConfirmTokens(ctx context.Context, r api.ConfirmTokens) (api.Saved, error) {
+	return c.change(ctx, "/v1/tokens/confirm", &r)
+}
+
 // RevokeToken ends an account.
 func (c *Client) RevokeToken(ctx context.Context, r api.RevokeToken) (api.Saved, error) {
 	return c.change(ctx, "/v1/tokens/revoke", &r)

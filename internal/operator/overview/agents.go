@@ -38,9 +38,13 @@ func (a agents) describeVersions() []api.Agents {
 	return described[:min(len(described), maxVersions)]
 }
 
-func (a agents) warnOfKeys(w *warnings) {
+func (s *Summary) warnOfKeys(w *warnings) {
+	if s.KeysInDoubt {
+		w.add("tokens_in_doubt", "the roots were recovered and may have lost a revocation, so all nodes stay at their floors and other tokens do not work: "+
+			"revoke again each token and node's key that had been revoked, and then say `wattlease token confirm`")
+	}
 	names := map[string][]string{}
-	for node, key := range a.keys {
+	for node, key := range s.keys {
 		names[key] = append(names[key], node)
 	}
 	w.about(names[api.KeyRevoked], "key_revoked", "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")

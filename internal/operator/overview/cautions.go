@@ -34,6 +34,8 @@ func awaitedConfirmation(s *state.State, kind state.Kind) string {
 		return "circuit confirm"
 	case s.Schedule.InDoubt && slices.Contains([]state.Kind{state.SetCap, state.AddLimit}, kind):
 		return "limit confirm"
+	case s.KeysInDoubt && kind == state.SetCap:
+		return "token confirm"
 	}
 	return ""
 }
@@ -42,6 +44,8 @@ func cautionOfMachine(s *state.State, r *state.Request) string {
 	switch {
 	case r.Kind == state.ConfirmCircuits && !s.CircuitsInDoubt:
 		return "no recovery has put the circuits in doubt"
+	case r.Kind == state.ConfirmTokens && !s.KeysInDoubt:
+		return "no recovery has put the tokens in doubt"
 	case r.Kind == state.SetCap && s.FeedInDoubt:
 		return "the first cap after a recovery is also the feed; if the building delivers more, an admin can say so with `wattlease feed set`"
 	case r.Kind == state.SetCap && r.Watts > s.Cap: // a lowering must not wait for the sum

@@ -73,7 +73,7 @@ func entry(c *state.Change) api.Entry {
 
 // DescribeAccount leaves out the hash.
 func DescribeAccount(a state.Account) api.Account {
-	return api.Account{Name: a.Name, Role: a.Role, Created: fromMillis(a.At), Expires: fromMillis(a.Expires)}
+	return api.Account{Name: a.Name, Role: a.Role, Created: fromMillis(a.At), Expires: fromMillis(a.Expires), InDoubt: a.InDoubt}
 }
 
 func fromMillis(ms int64) time.Time {

@@ -36,6 +36,8 @@ func Describe(r *state.Request) string {
 		return "replace the list of jobs"
 	case state.AddToken:
 		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
+	case state.ConfirmTokens:
+		return "confirm the tokens and keys after a recovery"
 	case state.RevokeToken:
 		return "revoke the token " + r.Name
 	}

@@ -98,7 +98,7 @@ func (d *Detail) limitCode(m *member) string {
 		return "hardware"
 	case !m.Throttled:
 		return "none"
-	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt || d.Schedule.InDoubt:
+	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt || d.Schedule.InDoubt || d.KeysInDoubt:
 		return "hold_off"
 	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"

@@ -30,6 +30,8 @@ type recovery struct {
 	// It is for the times when there can be no leader to catch up from otherwise.
 	earlyVoter bool
 
+	founders replicaSet // see Founded
+
 	inSuccession bool // it has begun or joined a succession
 	trusted      bool // it has applied the log as far as the bar
 	helloDue     bool // there is news for the peers
@@ -69,6 +71,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	p.heard(r.now, m.clock)
 	r.hearWall(p, m)
 	p.report, p.lineage = *m.hello, m.lineage
+	r.noteFounder(p)
 	r.Remind(m.hello.Committed)
 	admitted := m.toRun == r.run && m.hello.Admit.Index > 0
 	switch {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,7 +15,10 @@ import (
 
 // genesis returns the first state of a cluster that is created now.
 func (c Config) genesis() state.Genesis {
-	g := state.Genesis{Epoch: newEpoch(), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed}
+	g := state.Genesis{Epoch: newEpoch(), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed, NewTokens: c.NewTokens}
+	if c.Backup == nil || c.NewTokens {
+		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: c.Cluster.AdminHash}}
+	}
 	if file := c.Cluster; c.Backup == nil {
 		g.Limits = state.Limits{Min: file.Min, Max: file.Max, EnclaveSize: file.EnclaveSize, FollowJobs: file.FollowJobs}
 		g.Cap, g.Nodes, g.Device = file.Cap, file.Nodes, file.Device
@@ -24,7 +28,11 @@ func (c Config) genesis() state.Genesis {
 		for _, c := range file.Circuits {
 			g.Circuits = append(g.Circuits, state.ListedCircuit{Name: c.Name, Nodes: c.Nodes, Limit: c.Limit})
 		}
-		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: file.AdminHash}}
+		if c.AcceptLoss {
+			g.Again, g.NamedCap = true, c.Cap
+		} else if c.servedBefore {
+			g.Again, g.NamedCap = true, file.Cap
+		}
 	}
 	return g
 }
@@ -52,26 +60,34 @@ func (c Config) lossEntry(namedCap uint64) []byte {
 
 // creation returns the replica's Config.Create. It is a digest of the first
 // state, because whichever root leads first supplies that.
-func (s *Server) creation(stored consensus.Stored) (uint64, error) {
+func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) {
 	switch {
 	case !s.config.Create:
 		return 0, nil
-	case stored.Lineage != 0 && s.config.Backup != nil:
-		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup, move that directory away on every root; to go on, run `wattlease root`", s.config.DataDir)
+	case stored.Lineage != 0 && s.config.mustCreate():
+		return 0, fmt.Errorf("%s already holds a cluster: to restore a backup or create another, move that directory away on every root; to go on, run `wattlease root`", s.config.DataDir)
 	case stored.Lineage != 0:
 		s.mayCreate = s.config.Disposable || !s.config.Cluster.Created()
 		return 0, nil
-	case s.config.Backup == nil && !s.config.Disposable && s.config.Cluster.Created():
+	case s.config.Backup == nil && !s.config.Disposable && !s.config.AcceptLoss && s.config.Cluster.Created():
 		s.config.Log.Warn("not creating a cluster, since one was created before and its cap may have been lowered; "+
-			"if every disk is lost, restore a backup, or delete this file on every root to start again from the cluster file",
+			"if every disk is lost, restore a backup, or start again from the cluster file with --create --accept-loss on every root",
 			"file", s.config.Cluster.CreatedFile())
 		return 0, nil
 	case s.store.WasDamaged():
 		s.config.Log.Warn("not creating a cluster, since the data directory holds a damaged file; move it away to allow that")
 		return 0, nil
 	}
+	// A mark that has outlived its data directory shows an earlier cluster, even if the note of that was deleted.
+	s.config.servedBefore = mark != 0 && stored.Stamps.Latest == 0 && !s.config.Disposable
 	g := s.config.genesis()
-	err := g.Check()
+	if g.Again {
+		s.config.Log.Warn("a cluster was here before, so a new one begins as after a restore; if the roots wait, give --accept-loss and the same --cap to all")
+	}
+	first, err := g.First()
+	if err == nil {
+		err = s.config.checkAdmin(first)
+	}
 	if err == nil && s.config.notesCreation() {
 		err = s.config.Cluster.CanNoteCreated()
 	}
@@ -82,6 +98,21 @@ func (s *Server) creation(stored consensus.Stored) (uint64, error) {
 	digest := sha256.New()
 	err = json.NewEncoder(digest).Encode(g)
 	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, err
+}
+
+func (c Config) mustCreate() bool { return c.Backup != nil || c.MustCreate }
+
+// errJoined ends a restore or a creation that has found a cluster in place. Its cap and tokens are not those asked for.
+var errJoined = errors.New("nothing was restored or created, since other roots hold a cluster already. To replace that, stop every root, " +
+	"move every data directory away, this one too, and do this on all; to go on with it, run `wattlease root`")
+
+// firstApplied is called once this root holds a cluster.
+func (s *Server) firstApplied() {
+	if s.config.mustCreate() && !s.replica.Founded() {
+		s.stop(errJoined)
+		return
+	}
+	close(s.created)
 }
 
 func (c Config) notesCreation() bool { return c.Create && !c.Disposable && !c.Cluster.Created() }

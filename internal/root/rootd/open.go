@@ -111,7 +111,7 @@ func (s *Server) load() (err error) {
 	if c.AcceptLoss {
 		c.Log.Warn("if most disks are lost, the cluster will go on without their changes; leave out --accept-loss next time")
 	}
-	create, err := s.creation(stored)
+	create, err := s.creation(stored, mark)
 	if err != nil {
 		return err
 	}
@@ -131,15 +131,16 @@ func (s *Server) load() (err error) {
 			return fmt.Errorf("the records of jobs cannot be restored: %w", err)
 		}
 	}
-	noteCreated := sync.OnceFunc(func() { close(s.created) })
+	firstApplied := sync.OnceFunc(s.firstApplied)
 	applied := func(current *state.State) {
-		noteCreated()
+		firstApplied()
+		s.watchAdmin(current)
 		s.jobs.Applied(current)
 		if c.Applied != nil {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Time: s.replica.Time}, s.replica, s.loop)
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Time: s.replica.Time, Admin: c.trustedAdmin()}, s.replica, s.loop)
 	return s.replica.Start(machine{s.root, &s.pulse})
 }
 

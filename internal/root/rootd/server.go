@@ -56,6 +56,10 @@ type Config struct {
 	// state is Backup, a snapshot, or without one the cluster file's, which serves once.
 	Create bool
 	Backup []byte
+	// MustCreate stops the root if it finds a cluster in place. Backup implies it.
+	MustCreate bool
+	// NewTokens drops the backup's tokens for the cluster file's.
+	NewTokens bool
 	// Records, if set, are a backup's records of jobs. They are added to any that DataDir has.
 	Records io.Reader
 
@@ -66,7 +70,7 @@ type Config struct {
 	// Without lists roots that need not be waited for; see consensus.Config.
 	Without []int
 
-	// AcceptLoss lets the cluster go on although most roots' disks are lost.
+	// AcceptLoss lets the cluster go on although most roots' disks are lost. With Create, all may be.
 	AcceptLoss bool
 
 	// Cap is the one that an operator has named for after Backup or AcceptLoss. With
@@ -84,6 +88,8 @@ type Config struct {
 	Clock      clock.Clock // nil for clock.Steady
 	Filter     datagram.Filter
 	PeerFilter func(peer int, outbound bool) datagram.Verdict
+
+	servedBefore bool // this machine shows signs of an earlier cluster
 }
 
 // Server is a running root. It is safe for concurrent use.
@@ -110,6 +116,7 @@ type Server struct {
 	replica   *consensus.Replica
 	root      *root.Root
 	mayCreate bool
+	hasAdmin  bool // the state had the cluster file's admin token after the last entry
 
 	created chan struct{} // closed once this root has applied the cluster's first entry
 

@@ -23,6 +23,7 @@ type Account struct {
 	At   int64    `cbor:",omitempty"` // when it was made, in Unix milliseconds
 
 	Expires int64 `cbor:",omitempty"` // in Unix milliseconds; 0 for never
+	InDoubt bool  `cbor:",omitempty"` // a recovery may have lost its revocation, so it does not work until an admin confirms it
 }
 
 // Expired reports whether the token no longer works at a time. It stays listed until it is revoked.

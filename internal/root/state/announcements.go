@@ -125,7 +125,7 @@ func (s *State) isNewsOfMachine(a *Announcement) bool {
 		return s.isNewsOfStray(a)
 	}
 	n := s.nodes[a.Node]
-	if n.Down || a.leastDraw() > n.Reserved {
+	if n.Down || !s.MayCall(n.FoundIn) || a.leastDraw() > n.Reserved {
 		return true
 	}
 	if speaker == NewMachine {
@@ -150,7 +150,7 @@ func (s *State) hear(a *Announcement) {
 	}
 	n := s.nodes[a.Node]
 	n.Down = false // whatever an operator has said, it runs
-	if n.Unheard() {
+	if n.Unheard() || !s.MayCall(n.FoundIn) {
 		n.FoundIn = s.noteFound(n.FoundIn)
 	}
 	if speaker == OwnMachine {

@@ -9,6 +9,8 @@ type Command struct {
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
 
+	Saved uint64 `cbor:",omitempty"` // the last revision that its leader knew to be saved
+
 	format1 bool // it was read from a log entry of that format
 	legacy  bool // it was read from a log entry of format 1 or 2
 }
@@ -53,7 +55,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 		return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
 	}
 	s.Revision, s.format1 = s.Base+index, c.format1
-	s.jobChanges = JobChanges{}
+	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{}
 	var result Result
 	switch {
 	case c.Request != nil:

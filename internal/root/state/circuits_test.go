@@ -277,6 +277,8 @@ func TestARecoveryLeasesNothingUntilTheCircuitsAreConfirmed(t *testing.T) {
 	before, _ := newWired(t)
 	a := asked{New(), t}
 	a.Apply(1, Command{Genesis: &Genesis{Epoch: 5, Backup: before.Snapshot(), Cap: power.Megawatt}})
+	a.ask(Request{Kind: ConfirmTokens}, "")
+	a.ask(Request{Kind: ConfirmLimits}, "")
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 1999}, UnderFloors)
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2500}, "") // under the guesses of 6 kW, but not under its floors
 	a.tell(Update{Heard: Group([]Announcement{{Node: "n001", Addr: address(1), Hardware: datasheet.Hardware{ID: 1, Sheet: *a.defaultSheet()}, Floor: 100}})})

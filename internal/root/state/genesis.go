@@ -23,6 +23,14 @@ type Genesis struct {
 	Backup  []byte `cbor:",omitempty"`
 	Recover bool   `cbor:",omitempty"`
 
+	// NewTokens has Accounts take the place of the backup's.
+	NewTokens bool `cbor:",omitempty"`
+
+	// Again says that an earlier cluster had these keys and nodes. The new one begins with
+	// a recovery that has lost everything, under NamedCap, which may be 0.
+	Again    bool        `cbor:",omitempty"`
+	NamedCap power.Watts `cbor:",omitempty"`
+
 	Limits
 	Cap      power.Watts
 	Nodes    string // a hostlist; enclaves are cut from it in order
@@ -64,16 +72,19 @@ func (g *Genesis) sheets() (map[string]*datasheet.Sheet, error) {
 
 // Check returns why a cluster cannot be created from g, or nil.
 func (g *Genesis) Check() error {
-	_, err := g.build(1)
+	_, err := g.First()
 	return err
 }
+
+// First returns the state that a cluster would begin with.
+func (g *Genesis) First() (*State, error) { return g.build(1) }
 
 // begin leaves the state uncreated if g fails its Check. A recovery in place always
 // happens, but without its cap if that is above the feed or under the floors.
 func (s *State) begin(index uint64, g *Genesis) {
 	if s.Created() {
 		if g.Recover && s.recover(g, index) != nil {
-			_ = s.recover(&Genesis{Epoch: g.Epoch, Feed: g.Feed}, index) // with no cap it cannot fail
+			_ = s.recover(&Genesis{Epoch: g.Epoch, Recover: true, Feed: g.Feed}, index) // with no cap it cannot fail
 		}
 		return
 	}
@@ -120,6 +131,9 @@ func (g *Genesis) build(index uint64) (*State, error) {
 		if s.nodes[name] == nil {
 			return nil, fmt.Errorf("node %s has a type, but is not one of the cluster's nodes", name)
 		}
+	}
+	if g.Again {
+		return s, s.recover(&Genesis{Epoch: g.Epoch, Cap: g.NamedCap, Again: true}, index)
 	}
 	return s, nil
 }

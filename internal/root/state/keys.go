@@ -11,9 +11,13 @@ import (
 type NodeKey struct {
 	Node string
 
-	// Serial is the lowest that is valid. It is the revision that ended the keys before it. A count
-	// would not do: a restore can set it back, and the next rotation would issue a stolen key again.
+	// Serial is the lowest that is valid. It is the revision that ended the keys before it, or else one more than
+	// theirs. A count alone would not do: a restore can set it back, and the next rotation would issue a stolen key again.
 	Serial uint64
+
+	// Latest says that this cluster has ended the keys since its creation or its last recovery.
+	// A higher serial is then one of an earlier cluster's, and has ended too.
+	Latest bool `cbor:",omitempty"`
 
 	Revoked bool `cbor:",omitempty"` // no key with that serial was handed out
 }
@@ -48,11 +52,23 @@ func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
 	}
 	return func() {
 		for _, name := range names {
-			s.setKey(NodeKey{Node: name, Serial: s.Revision, Revoked: kind == RevokeKeys})
+			key := NodeKey{Node: name, Serial: s.Revision, Revoked: kind == RevokeKeys}
+			if !s.legacy {
+				key.Serial, key.Latest = max(key.Serial, s.KeySerial(name)+1), true
+			}
+			s.setKey(key)
 			s.unusedKeys[name] = true
 		}
 		s.await(kind, members)
 	}, nil
+}
+
+// rotatedSerial returns the Serial of a request's result.
+func (s *State) rotatedSerial(r *Request, result Result) uint64 {
+	if r.Kind != RotateKey || result.Refusal != nil || s.KeySerial(r.Nodes) == result.Revision {
+		return 0
+	}
+	return s.KeySerial(r.Nodes)
 }
 
 // setKey takes the node out of its enclave and back in, as a handover does. Its manager reports it
@@ -67,7 +83,10 @@ func (s *State) setKey(key NodeKey) {
 }
 
 // HasEndedKey reports whether an announcement was signed with a key that has been revoked or replaced.
-func (s *State) HasEndedKey(a *Announcement) bool { return a.Serial < s.KeySerial(a.Node) }
+func (s *State) HasEndedKey(a *Announcement) bool {
+	key := s.keys[a.Node]
+	return a.Serial < key.Serial || a.Serial > key.Serial && key.Latest
+}
 
 // isNewsOfKey is for an announcement whose key has not ended.
 func (s *State) isNewsOfKey(a *Announcement) bool {

@@ -210,7 +210,7 @@ func TestARecoveryPublishesNoFloorThatADeviceLacks(t *testing.T) {
 }
 
 func TestARecoveryDoesNotEndOnAStaleCount(t *testing.T) {
-	a := newAsked(t).recovered(power.Megawatt)
+	a := newAsked(t).recovered(power.Megawatt).confirmed()
 	a.hear(machine("n001", 1, 1, 100))
 	found := a.LastFound
 	a.tell(Update{Heard: Group([]Announcement{machine("unknown", 2, 2, 100)}), Quiet: found})

@@ -45,8 +45,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 // the cap or the feed, changed floors or circuits, or brought in nodes, so none of these is trusted:
 //
 //   - The cap is the one that an operator names. Without one, no floor rises and nothing is leased.
-//   - If there are circuits, the same holds until an operator has confirmed them.
-//   - So it does if limits, loads or ramps have ever been used, even if there is none now.
+//   - The same holds until the circuits, the limits, and the tokens and keys have each been confirmed.
 //   - That cap is the feed too, unless an admin sets one first.
 //   - Each machine that it knows counts at its highest setting, which covers any lease or floor
 //     from before, until it has taken a floor under the new epoch.
@@ -60,13 +59,16 @@ func (s *State) recover(g *Genesis, index uint64) error {
 		return errors.New(underFloors("", g.Cap, floors, loads).Message)
 	}
 	s.Feed, s.FeedInDoubt = feed, true
-	s.beginEpoch(g.Epoch, index)
+	s.beginEpoch(g.Epoch, index, s.lastKnownSaved(g))
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
-	s.CircuitsInDoubt = s.CircuitsInDoubt || len(s.Circuits) > 0
-	s.Schedule.InDoubt = s.Schedule.Used()
+	s.doubtWhatWasKept()
+	s.dropFallingRamp(g.Cap)
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
+	if g.NewTokens {
+		s.Accounts, request.Reason = g.Accounts, "every earlier token was dropped"
+	}
 	s.remember(&request, Result{Revision: s.Revision})
 	for name := range s.keys { // the roots may have a new secret
 		s.unusedKeys[name] = true
@@ -90,19 +92,62 @@ func (s *State) recover(g *Genesis, index uint64) error {
 // noteFound takes and returns the FoundIn of a machine that is heard. Only its first announcement in a
 // recovery begins the wait anew: a machine announces itself again whenever it gains or loses a node's lease.
 func (s *State) noteFound(foundIn uint64) uint64 {
-	if !s.Recovering || foundIn == s.Epoch {
-		return foundIn
+	if s.Recovering && foundIn != s.Epoch {
+		s.LastFound = s.Revision
 	}
-	s.LastFound = s.Revision
-	return s.Epoch
+	if s.Recovering || !s.MayCall(foundIn) {
+		return s.Epoch
+	}
+	return foundIn
+}
+
+// MayCall takes a machine's FoundIn, and reports whether it has announced itself to this cluster. An address
+// from before a recovery is not used until then, or a restore that is only rehearsed would take over every node.
+func (s *State) MayCall(foundIn uint64) bool { return s.RecoveredIn == 0 || foundIn == s.RecoveredIn }
+
+// CapGoal returns the cap, or the lower one that it is ramping down to.
+func (m *Machine) CapGoal() power.Watts {
+	if ramp, found := m.Schedule.Limit(CapRamp); found && ramp.fallsToCap() {
+		return ramp.Watts
+	}
+	return m.Cap
+}
+
+// dropFallingRamp comes before the recovery's cap ends a lowering that was still on its ramp. The
+// operator must be told of the cap that the machine was going to, and not of the one that it was leaving.
+func (s *State) dropFallingRamp(named power.Watts) {
+	if goal := s.CapGoal(); goal < s.Cap && !s.legacy {
+		s.FormerCap = goal
+		s.markReplaced(func(p Pending) bool { return p.Limit == CapRamp && (named == 0 || named > p.Cap) })
+	}
+}
+
+// lastKnownSaved returns the last revision that is sure to mean here what it meant before the recovery. A backup
+// holds only saved entries. But a log may end in some that were never saved, whose revisions a later leader used again.
+func (s *State) lastKnownSaved(g *Genesis) uint64 {
+	switch {
+	case g.Again:
+		return 0
+	case g.Recover && s.Saved != 0:
+		return s.Saved
+	}
+	return s.Revision
 }
 
 // beginEpoch outranks every fence from before, and skips every revision that the old epoch
 // can have reached. A client that waits for a lost change is thus never told of another.
-func (s *State) beginEpoch(epoch, index uint64) {
+//
+// The first revision follows from the epoch alone. Counted from the state's last, it could be one that
+// the restore of a newer backup has used a moment before.
+func (s *State) beginEpoch(epoch, index, kept uint64) {
 	epoch = max(epoch, s.Epoch+1)
-	s.Base = s.Revision + (epoch-s.Epoch)*revisionsPerSecond
-	s.Gaps = append(slices.Clip(s.Gaps), Gap{After: s.Revision, Recovery: s.Base + index})
+	if s.legacy {
+		s.Base = s.Revision + (epoch-s.Epoch)*revisionsPerSecond
+	} else {
+		epoch = max(epoch, s.Revision/revisionsPerSecond+1)
+		s.Base, s.RecoveredIn, s.Saved = epoch*revisionsPerSecond, epoch, kept
+	}
+	s.Gaps = append(slices.Clip(s.Gaps), Gap{After: kept, Recovery: s.Base + index})
 	s.Epoch, s.Revision = epoch, s.Base+index
 }
 

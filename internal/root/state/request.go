@@ -54,6 +54,8 @@ const (
 
 	AddToken    Kind = "add_token"    // Account
 	RevokeToken Kind = "revoke_token" // Name
+
+	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery
 )
 
 // Request is a change that a client asks for. It is checked when it is applied.
@@ -108,6 +110,7 @@ type Request struct {
 type Result struct {
 	Revision uint64
 	Refusal  *Refusal `cbor:",omitempty"` // nil if the change is saved
+	Serial   uint64   `cbor:",omitempty"` // of the key that RotateKey has made, if that is not Revision
 }
 
 // Refusal says why a request changed nothing.
@@ -169,6 +172,7 @@ func (s *State) request(r *Request) Result {
 		change()
 	}
 	result := Result{Revision: s.Revision, Refusal: refusal}
+	result.Serial = s.rotatedSerial(r, result)
 	remember(r, result)
 	return result
 }
@@ -220,6 +224,8 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return func() { s.endJob(r.Name) }, nil
 	case AddToken:
 		return s.planAddToken(r.Account)
+	case ConfirmTokens:
+		return s.confirmTokens, nil
 	case RevokeToken:
 		return s.planRevokeToken(r.Name)
 	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave:

@@ -83,6 +83,10 @@ type Machine struct {
 	FeedInDoubt bool        `cbor:",omitempty"` // a lowering of it may have been lost, and no cap or feed has been named since
 
 	CircuitsInDoubt bool `cbor:",omitempty"` // a change of them may have been lost, so nothing is leased until an operator confirms them
+	KeysInDoubt     bool `cbor:",omitempty"` // a revocation may have been lost, so nothing is leased until an admin confirms tokens and keys
+
+	RecoveredIn uint64 `cbor:",omitempty"` // the epoch of the last recovery; see MayCall
+	Saved       uint64 `cbor:",omitempty"` // the highest Command.Saved
 }
 
 // Limits are fixed when a cluster is created.

@@ -38,6 +38,7 @@ type checker struct {
 
 	feed            power.Watts // as last saved
 	circuitsInDoubt bool        // no operator has confirmed them since a recovery
+	keysInDoubt     bool        // no admin has confirmed them since a recovery
 	lost            []uint64    // revisions of changes that restores have lost
 
 	schedule watchedSchedule

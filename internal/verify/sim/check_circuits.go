@@ -44,6 +44,8 @@ func (c *checker) followRequest(r *state.Request) {
 		for _, listed := range r.Circuits {
 			c.wire(listed, revision)
 		}
+	case state.ConfirmTokens:
+		c.keysInDoubt = false
 	case state.ConfirmCircuits:
 		c.circuitsInDoubt = false
 	}
@@ -93,7 +95,7 @@ func (c *checker) restoreCircuits() {
 	for _, circuit := range c.state.Circuits {
 		c.wire(circuit.ListedCircuit, 0)
 	}
-	c.circuitsInDoubt = len(c.circuits()) > 0
+	c.circuitsInDoubt = true
 }
 
 // checkCircuitsKept is called after each entry.

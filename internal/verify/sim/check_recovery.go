@@ -32,6 +32,7 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	c.save(c.theCap(), named, 0)
 	c.restoreCircuits()
 	c.restoreSchedule()
+	c.keysInDoubt = true
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		_, own := n.reserve(s)
@@ -42,13 +43,13 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 }
 
 // checkNoRaise demands that no grant of a recovered cluster raises anything, while it waits
-// for agents, for a cap, or for its circuits to be confirmed.
+// for agents, for a cap, or for a confirmation.
 func (c *checker) checkNoRaise(n *watchedNode, g *wire.Grant) {
 	s := c.state
 	if s == nil || g.Fence.Epoch != s.Epoch {
 		return
 	}
-	unconfirmed := c.circuitsInDoubt || c.schedule.inDoubt
+	unconfirmed := c.circuitsInDoubt || c.schedule.inDoubt || c.keysInDoubt
 	waits := s.Recovering || s.CapUnnamed() || unconfirmed
 	if waits && (g.Headroom > 0 || g.Floor > n.announced) {
 		c.fail("cap", "before a recovery was over, %s was granted %d W above a floor of %d W; it had a floor of %d W", n, g.Headroom, g.Floor, n.announced)

@@ -80,8 +80,7 @@ func (c *checker) keepLooking() {
 
 // restoreSchedule forgets all that a recovery may have lost. The machine must then wait for an operator.
 func (c *checker) restoreSchedule() {
-	used := func(change *state.Change) bool { return change.Request.NeedsTime() && change.Result.Refusal == nil }
-	c.schedule.limits, c.schedule.inDoubt = nil, slices.ContainsFunc(c.state.History, used)
+	c.schedule.limits, c.schedule.inDoubt = nil, true
 	clear(c.schedule.loads)
 }
 

@@ -184,6 +184,7 @@ func TestARestoreLeasesNothingUntilItsCircuitsAreConfirmed(t *testing.T) {
 	backup := s.log.state.Snapshot()
 	s.enforce(s.rackLimit(500))
 	s.restore(backup, 4*lowest+ample)
+	s.confirm(state.ConfirmTokens, state.ConfirmLimits)
 	s.wait(findingLimit)
 	if s.log.state.Recovering || s.node(2).limit() != lowest {
 		t.Fatalf("the recovery is not over, or n2 has %v", s.node(2).limit())

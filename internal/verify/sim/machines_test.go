@@ -28,7 +28,7 @@ import (
 //	rekey M                                                    restart its agent with the key of the last rotation
 //	depose M                                                   cut its manager off from the roots, until it has another
 //	heal                                                       end all pauses and cuts
-//	backup, restore [watts=W]
+//	backup, restore [watts=W]                                  a restore is confirmed at once
 //	show
 //
 // `go test -run TestMachines -rewrite` writes the transcripts anew.
@@ -90,6 +90,7 @@ func (s *transcript) do(words []string) {
 	case "restore":
 		s.restore(s.backup, s.wattsOf("watts"))
 		s.until("the roots are back", func() bool { return s.log.state.Created() })
+		s.confirm(confirmations...)
 	case "show":
 		s.show()
 	default:

@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // The roots' clocks are an hour ahead at the first restore, and right at the second.
@@ -21,4 +25,49 @@ func TestARestoreWithALowerEpochTakesOver(t *testing.T) {
 			}
 		}
 	}
+}
+
+// confirmations are what a recovery waits for.
+var confirmations = []state.Kind{state.ConfirmTokens, state.ConfirmCircuits, state.ConfirmLimits}
+
+func (s *script) confirm(kinds ...state.Kind) {
+	for _, kind := range kinds {
+		s.save(state.Request{Kind: kind})
+	}
+}
+
+// The backup has no circuit, limit or revocation, and the first of each may have been lost.
+func TestARestoreLeasesNothingWithoutEachConfirmation(t *testing.T) {
+	for i, last := range confirmations {
+		t.Run(string(last), func(t *testing.T) {
+			s := newScript(t, 3, 4000)
+			s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+			s.confirm(slices.Concat(confirmations[:i], confirmations[i+1:])...)
+			if s.wait(30 * time.Second); s.log.state.Recovering || s.node(1).limit() != lowest {
+				t.Fatalf("without %s, the recovery is not over, or n1 has %v", last, s.node(1).limit())
+			}
+			s.confirm(last)
+			s.settle()
+		})
+	}
+}
+
+// No agent lists the roots of a rehearsal. Their backup has the agents' addresses all the same.
+func TestARestoredClusterReachesOnlyAgentsThatHaveAnnouncedThemselves(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	n, epoch := s.node(1), s.log.state.Epoch
+	s.lose(traffic(n.self(), nil, wire.KindAnnounce))
+	s.lose(func(_, to *process, m wire.Message) bool {
+		call, isCall := m.(*wire.Call)
+		if to == n.self() && (isCall && call.Fence.Epoch > epoch || m.Route().Kind == wire.KindProbe) {
+			t.Errorf("n1 got %+v", m)
+		}
+		return false
+	})
+	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+	s.confirm(confirmations...)
+	s.wait(30 * time.Second)
+	s.save(floorOf("n1", lowest))
+	s.wait(5 * time.Second)
+	s.save(state.Request{Kind: state.NodesOff, Nodes: "n1"})
 }

@@ -186,6 +186,7 @@ func TestARestoreWaitsForTheLimitsToBeConfirmed(t *testing.T) {
 	backup := s.log.state.Snapshot()
 	s.enforce(limitOf("lost", 1000, 0, 1000))
 	s.restore(backup, allFloors+6000)
+	s.confirm(state.ConfirmTokens, state.ConfirmCircuits)
 	s.wait(30 * time.Second)
 	s.demandAbout(0)
 	s.save(state.Request{Kind: state.ConfirmLimits})

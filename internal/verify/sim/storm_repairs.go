@@ -79,6 +79,9 @@ func (s *storm) keepRepairing() {
 		}
 		s.repairCircuits()
 		s.repairSchedule()
+		if saved.KeysInDoubt {
+			s.ask(state.Request{Kind: state.ConfirmTokens})
+		}
 		calledOn := saved.Node(name) != nil && !saved.Node(name).Down
 		running := !s.spare().unpowered && s.spare().name == name
 		switch lowest := saved.LowestCap(); {

@@ -1,0 +1,70 @@
+package rootd_test
+
+import (
+	"strings"
+	"testing"
+
+	"wattlease/internal/root"
+	"wattlease/internal/root/rootd"
+	"wattlease/internal/root/state"
+)
+
+// backUp saves a cap of 200 kW first.
+func (r *roots) backUp() (backup []byte) {
+	r.do(r.setCap(200_000), func(r *root.Root) { backup = r.State().Snapshot() })
+	return backup
+}
+
+func TestARestoreOrACreationFailsInAClusterThatIsInPlace(t *testing.T) {
+	for name, restores := range map[string]bool{"restore": true, "creation": false} {
+		t.Run(name, func(t *testing.T) {
+			r := startRoots(t, 3, func(c *rootd.Config) { c.Disposable = true })
+			backup := r.backUp()
+			r.expectCap(200_000)
+			r.stop(1)
+			config := *r.configs[1]
+			config.DataDir, config.MustCreate = t.TempDir(), !restores
+			if restores {
+				config.Backup = backup
+			}
+			server, err := rootd.Start(config)
+			check(t, err)
+			r.await("it to hold a cluster or stop", func() bool { return server.Created() || server.Context().Err() != nil })
+			if err := server.Close(); server.Created() || err == nil || !strings.Contains(err.Error(), "nothing was restored or created") {
+				t.Fatalf("created is %v, and the error %v", server.Created(), err)
+			}
+		})
+	}
+}
+
+func TestARestoreDoesNotBringBackTheFirstAdminsToken(t *testing.T) {
+	r := startRoots(t, 3, nil)
+	backup := r.backUp()
+	r.save(state.Request{Kind: state.AddToken, Account: &state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}})
+	r.save(state.Request{Kind: state.RevokeToken, Name: "admin"})
+	r.await("the revocation to be noted", r.configs[1].Cluster.AdminRevoked)
+	r.stop(1, 2, 3)
+	config := *r.configs[1]
+	config.DataDir, config.Backup = t.TempDir(), backup
+	if _, err := rootd.Start(config); err == nil || !strings.Contains(err.Error(), "was revoked") {
+		t.Fatalf("the restore gave %v", err)
+	}
+}
+
+func TestACreationWhereAClusterWasIsARecovery(t *testing.T) {
+	r := startRoots(t, 3, nil)
+	r.setCap(200_000)
+	r.expectCap(200_000)
+	r.stop(1, 2, 3)
+	r.dropMarks()
+	for _, c := range r.configs {
+		c.DataDir, c.AcceptLoss, c.Cap = t.TempDir(), true, 180_000
+	}
+	r.start(1, 2, 3)
+	r.expectCap(180_000)
+	r.do(1, func(r *root.Root) {
+		if !r.State().Recovering {
+			t.Error("it does not wait for the agents")
+		}
+	})
+}
