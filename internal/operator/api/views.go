@@ -99,6 +99,9 @@ type Sample struct {
 	WantW     int64 `json:"want_w"`
 
 	UnmeasuredW int64 `json:"unmeasured_w" doc:"The part of draw_w that no sensor has read"`
+
+	Nodes     int `json:"nodes"`
+	Answering int `json:"answering"`
 }
 
 // Enclave describes one enclave.

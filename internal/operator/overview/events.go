@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -20,14 +21,17 @@ type Watcher struct {
 	led      time.Time               // when
 	term     uint64                  // in which this root last led
 
+	elected time.Time
+
 	counts []answering // of the last lease term
 	served int         // nodes that had leases, at the last event or the highest since
-	fallen int         // nodes that were said to have fallen, and not to be back
+	fallen bool        // many were said to have fallen, and not to be back
 }
 
 type answering struct {
 	at    time.Time
 	nodes int
+	cause string // of the others' silence
 }
 
 // Follow is called on the loop of a root that knows another to lead. It costs a step for each enclave.
@@ -38,8 +42,9 @@ func (w *Watcher) Follow(now time.Time, leader int, s *state.State) {
 	}
 }
 
-// Lead returns what has happened since the last call, on a root that leads.
-func (w *Watcher) Lead(id int, term uint64, s *Summary) (events []state.Request) {
+// Lead returns what has happened since the last call, on a root that leads. The samples are those
+// from before the summary, earlier leaders' included.
+func (w *Watcher) Lead(id int, term uint64, s *Summary, samples []api.Sample) (events []state.Request) {
 	add := func(kind state.Kind, text string) {
 		if text != "" {
 			events = append(events, state.Request{Kind: kind, Title: text, At: s.AgreedTime().UnixMilli()})
@@ -47,13 +52,37 @@ func (w *Watcher) Lead(id int, term uint64, s *Summary) (events []state.Request)
 	}
 	if term != w.term {
 		add(state.Fell, w.leaderless(s.Time))
+		if len(events) > 0 { // that says it of all nodes
+			samples = nil
+		}
 		add(state.Elected, w.election(id, term))
+		w.resume(s, samples)
 	}
 	w.leader, w.led, w.term = id, s.Time, term
 	add(state.TookOver, w.takeovers(s))
 	add(w.falls(s))
 	return events
 }
+
+// resume works out what the last leader knew, so that a fall or a return during an election is still told.
+func (w *Watcher) resume(s *Summary, samples []api.Sample) {
+	w.elected, w.served, w.fallen = s.Time, 0, false
+	var told state.Request
+	for _, e := range s.events {
+		if e.Request.Kind == state.Fell || e.Request.Kind == state.Returned {
+			told = e.Request
+		}
+	}
+	for _, sample := range samples {
+		if sample.UnixMS-s.Ahead.Milliseconds() >= told.At {
+			w.served = min(max(w.served, sample.Answering), sample.Nodes)
+			w.fallen = told.Kind == state.Fell && sample.Nodes-w.served >= many(sample.Nodes)
+		}
+	}
+}
+
+// many is as many nodes as the smallest enclave has, or half of a small cluster.
+func many(nodes int) int { return min(lease.MinEnclave, nodes/2+1) }
 
 func (w *Watcher) election(id int, term uint64) string {
 	if w.leader == 0 || w.leader == id {
@@ -92,21 +121,21 @@ func (w *Watcher) takeovers(s *Summary) string {
 	return shorten(strings.Join(parts, "; "))
 }
 
-// falls takes a node that has not answered for a whole lease to be at its floor. Many
-// are as many as the smallest enclave has, or half of a small cluster.
+// falls takes a node that has not answered for a whole lease to be at its floor.
 func (w *Watcher) falls(s *Summary) (state.Kind, string) {
 	u := s.Usage()
 	w.counts = slices.DeleteFunc(w.counts, func(a answering) bool { return s.Time.Sub(a.at) > lease.NodeTerm })
-	w.counts = append(w.counts, answering{s.Time, u.Answering})
-	served := slices.MaxFunc(w.counts, func(a, b answering) int { return a.nodes - b.nodes }).nodes
-	many := min(lease.MinEnclave, u.Nodes/2+1)
+	w.counts = append(w.counts, answering{s.Time, u.Answering, s.silence()})
+	// The cause is that of the best moment too. A manager that is late just now did not make them fall.
+	best := slices.MaxFunc(w.counts, func(a, b answering) int { return a.nodes - b.nodes })
+	served := best.nodes
 	lost, silent := w.served-served, u.Nodes-served
 	switch {
-	case min(lost, silent) >= many:
-		w.served, w.fallen = served, silent
-		return state.Fell, fmt.Sprintf("%d of %d nodes fell to their floors, as %s", min(lost, silent), u.Nodes, s.silence())
-	case w.fallen > 0 && silent < many:
-		w.served, w.fallen = served, 0
+	case min(lost, silent) >= many(u.Nodes) && s.Time.Sub(w.elected) >= lease.NodeTerm: // a new leader has yet to hear them
+		w.served, w.fallen = served, true
+		return state.Fell, fmt.Sprintf("%d of %d nodes fell to their floors, as %s", min(lost, silent), u.Nodes, best.cause)
+	case w.fallen && silent < many(u.Nodes):
+		w.served, w.fallen = served, false
 		return state.Returned, fmt.Sprintf("%d of %d nodes answer again", served, u.Nodes)
 	}
 	w.served = min(max(w.served, served), u.Nodes)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/state"
@@ -36,12 +37,69 @@ func TestAWatcherTellsEachEventOnce(t *testing.T) {
 		for range 2 * step.seconds {
 			now = now.Add(500 * time.Millisecond)
 			view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: uint32(step.answering)}}
-			for _, event := range w.Lead(3, step.term, &Summary{Time: now, enclaves: []enclave{{EnclaveView: view, manager: step.manager, nodes: step.nodes}}}) {
+			for _, event := range w.Lead(3, step.term, &Summary{Time: now, enclaves: []enclave{{EnclaveView: view, manager: step.manager, nodes: step.nodes}}}, nil) {
 				got = append(got, event.Title)
 			}
 		}
 		if !slices.Equal(got, step.want) {
 			t.Errorf("got %q, want %q", got, step.want)
 		}
+	}
+}
+
+func TestAFallOrAReturnDuringAnElectionIsToldOnce(t *testing.T) {
+	const fell, returned = "200 of 200 nodes fell to their floors, as agents did not answer in e001", "200 of 200 nodes answer again"
+	start := time.Unix(1e9, 0)
+	for name, c := range map[string]struct {
+		told          state.Kind // by the last leader, at the start
+		before, after int        // nodes that answer
+		want          []string
+	}{
+		"a fall":               {"", 200, 0, []string{fell}},
+		"a fall that was told": {state.Fell, 0, 0, nil},
+		"a return":             {state.Fell, 0, 200, []string{returned}},
+		"a second fall":        {state.Returned, 200, 0, []string{fell}},
+		"no change":            {"", 200, 200, nil},
+		"nodes yet to boot":    {"", 0, 0, nil},
+	} {
+		samples := []api.Sample{{UnixMS: start.UnixMilli(), Nodes: 200, Answering: c.before}}
+		told := Stamp{events: []*state.Change{{Request: state.Request{Kind: c.told, At: start.UnixMilli()}}}}
+		var w Watcher
+		w.Follow(start, 1, &state.State{})
+		var got []string
+		for step := range 20 {
+			view := root.EnclaveView{Name: "e001", Answering: true}
+			if step > 1 { // the manager finds the new leader
+				view.Totals.Answering = uint32(c.after)
+			}
+			summary := &Summary{Stamp: told, Time: start.Add(time.Duration(step+1) * 500 * time.Millisecond), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}
+			for _, event := range w.Lead(2, 2, summary, samples) {
+				got = append(got, event.Title)
+			}
+		}
+		if !slices.Equal(got[1:], c.want) { // the first is the election
+			t.Errorf("%s: got %q, want %q", name, got[1:], c.want)
+		}
+	}
+}
+
+func TestAManagerThatIsLateIsNotBlamedForItsAgentsFall(t *testing.T) {
+	var w Watcher
+	var got []string
+	for step := range 17 {
+		view := root.EnclaveView{Name: "e001", Answering: true, Totals: wire.Totals{Answering: 200}}
+		switch {
+		case step >= 13:
+			view = root.EnclaveView{Name: "e001"}
+		case step >= 10:
+			view.Totals.Answering = 100
+		}
+		summary := &Summary{Time: time.Unix(1e9, 0).Add(time.Duration(step) * 500 * time.Millisecond), enclaves: []enclave{{EnclaveView: view, nodes: 200}}}
+		for _, event := range w.Lead(1, 1, summary, nil) {
+			got = append(got, event.Title)
+		}
+	}
+	if want := "100 of 200 nodes fell to their floors, as agents did not answer in e001"; !slices.Equal(got[1:], []string{want}) {
+		t.Errorf("got %q, want %q", got[1:], want)
 	}
 }

@@ -223,7 +223,7 @@ func (s *Summary) Sample() api.Sample {
 	c, u := s.DescribeCap(), s.Usage()
 	return api.Sample{
 		UnixMS: s.Time.UnixMilli(), CapW: c.CapW, CeilingW: c.CeilingW, EnforcedW: c.EnforcedW,
-		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW,
+		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW, Nodes: u.Nodes, Answering: u.Answering,
 	}
 }
 

@@ -16,11 +16,14 @@ import (
 	"wattlease/internal/verify/scenario"
 )
 
-// doneGrace is how long a saved request can keep the run going to see it enforced.
-// It may never be, on a node that stays cut off.
-func (r *run) doneGrace() time.Duration {
-	slowest := r.Scenario.Machine.Slowest()
-	return time.Second + slowest.Write + slowest.Settle
+// doneGrace is how long a saved request can keep the run going to see it enforced. A floor or a move may
+// never be, on a node that stays cut off. A cap or a limit needs no node's answer, so it gets twice what is promised.
+func (r *run) doneGrace(do scenario.Action) time.Duration {
+	grace, slowest := time.Second, r.Scenario.Machine.Slowest()
+	if do == scenario.SetCap || do == scenario.SetLimit {
+		grace = 10 * time.Second
+	}
+	return grace + slowest.Write + slowest.Settle
 }
 
 func (r *run) requestCues() (cues []cue) {
@@ -49,7 +52,7 @@ func (r *run) request(ctx context.Context, line *record.Request) {
 		r.tell("%s: %s (%s)", what, line.Outcome, text.Printable(line.Error))
 		return
 	}
-	defer time.AfterFunc(r.doneGrace(), letRunEnd).Stop()
+	defer time.AfterFunc(r.doneGrace(line.Do), letRunEnd).Stop()
 	outcome, done := r.awaitDone(ctx, line.Do, saved.Revision)
 	savedMS := (answered - line.SentUS) / 1000
 	if !done {

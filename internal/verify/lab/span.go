@@ -234,7 +234,7 @@ func (r *run) shareLength() time.Duration {
 	}
 	for _, e := range r.Scenario.Events {
 		if e.Do.IsRequest() {
-			length = max(length, e.At+client.DefaultTimeout+r.doneGrace())
+			length = max(length, e.At+client.DefaultTimeout+r.doneGrace(e.Do))
 		}
 	}
 	return length + time.Second
