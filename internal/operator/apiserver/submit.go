@@ -32,7 +32,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	})
 	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
-		request := state.Request{Kind: kind, Actor: actor, Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli() - callerOf(ctx).waited}
+		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli() - callerOf(ctx).waited}
 		fill(body, &request)
 		if common.RequestID != "" {
 			request.ID = requestID(actor, kind, body)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,20 @@ type Account struct {
 
 // Expired reports whether the token no longer works at a time. It stays listed until it is revoked.
 func (a Account) Expired(now time.Time) bool { return a.Expires != 0 && now.UnixMilli() >= a.Expires }
+
+// Fingerprint tells a token from an earlier or a later one of the same name. It is never 0.
+func (a Account) Fingerprint() uint64 { return binary.BigEndian.Uint64(a.Hash[:]) | 1 }
+
+// denyIfRevoked denies a request whose token was revoked while it waited for its place in the log.
+// Only the log orders the two, so the API's own check cannot see that.
+func (s *State) denyIfRevoked(r *Request) {
+	if r.Token == 0 || r.Denied != "" {
+		return
+	}
+	if i, found := s.findAccount(r.Actor); !found || s.Accounts[i].Fingerprint() != r.Token {
+		r.Denied = "the token " + r.Actor + " was revoked before this change was saved"
+	}
+}
 
 func (s *State) findAccount(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Accounts, name, func(a Account, name string) int {

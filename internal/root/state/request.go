@@ -67,6 +67,7 @@ type Request struct {
 	At         int64  `cbor:",omitempty"` // Unix milliseconds, for people only
 	IfRevision uint64 `cbor:",omitempty"` // refuse if an operator has changed anything since
 	Denied     string `cbor:",omitempty"` // why Actor may not ask for this; the request is only recorded
+	Token      uint64 `cbor:",omitempty"` // the Fingerprint of Actor's token, if the request came with one
 
 	Watts    power.Watts    `cbor:",omitempty"`
 	Nodes    string         `cbor:",omitempty"` // a hostlist
@@ -161,6 +162,7 @@ func (s *State) request(r *Request) Result {
 	if result, seen := s.results[r.ID]; seen {
 		return result
 	}
+	s.denyIfRevoked(r)
 	remember := s.remember
 	if s.IsReading(r) {
 		remember = s.rememberReading
