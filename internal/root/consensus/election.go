@@ -30,7 +30,7 @@ const (
 	maxBackoff        = 4
 	backoffDecayTicks = 100
 
-	// A snapshot is sent again if it is not acknowledged in time.
+	// A follower is asked about a snapshot that it has not acknowledged in time.
 	snapshotWaitTicks    = 15
 	snapshotBytesPerTick = 100 << 10
 )
@@ -87,8 +87,8 @@ func (r *Replica) forgives(p *peer) bool {
 
 func (r *Replica) tickFollower() {
 	r.silence++
-	if r.awaitsOwnDisk() {
-		return // an election is waiting for this disk, so another would not help
+	if r.awaitsOwnDisk() || r.awaitsVotersDisks() {
+		return // an election is waiting for a disk, so another would not help
 	}
 	r.waited++
 	if r.waited >= r.electionTimeout*max(r.backoff, 1) && r.mayLead() {
@@ -121,6 +121,22 @@ func (r *Replica) mayLead() bool {
 
 // awaitsOwnDisk reports whether a campaign must wait until its term is saved.
 func (r *Replica) awaitsOwnDisk() bool { return r.saved.term < r.term && !r.isLastResort() }
+
+// awaitsVotersDisks reports whether no majority can vote before some peer has saved its term. A new
+// campaign would throw away the vote that is on its way, and would then wait for the same disk.
+func (r *Replica) awaitsVotersDisks() bool {
+	ready, saving := 1, 0
+	for _, p := range r.peers {
+		switch {
+		case p.quiet >= missingTicks || p.absent || p.foreign || !p.report.Votes:
+		case p.report.SavingTerm:
+			saving++
+		default:
+			ready++
+		}
+	}
+	return saving > 0 && ready <= r.config.Replicas/2
+}
 
 // isLastResort reports whether this replica must lead although its disk has stalled, because
 // restarted replicas wait for entries that only it has. It hands over once they have them.
@@ -178,7 +194,7 @@ func (r *Replica) accepts(p *peer, m *raftpb.Message) bool {
 func (r *Replica) noteRole() {
 	status := r.node.BasicStatus()
 	if term := status.GetTerm(); term != r.term {
-		r.term = term
+		r.term, r.helloDue = term, true
 		r.backoff = min(r.backoff+1, maxBackoff)
 		r.resetElection()
 	}

@@ -80,7 +80,8 @@ func (r *run) request() {
 	if w := r.host.world; r.leadership != 0 && !w.idle {
 		w.proposed++
 		r.count++
-		r.Propose(order.AppendUint64(order.AppendUint64(order.AppendUint64(nil, w.proposed), r.leadership), r.count))
+		data := order.AppendUint64(order.AppendUint64(order.AppendUint64(nil, w.proposed), r.leadership), r.count)
+		r.Propose(append(data, make([]byte, w.entryPadding)...))
 		r.Barrier(w.newest)
 	}
 }
@@ -112,8 +113,8 @@ func (r *run) Apply(index uint64, data []byte) {
 }
 
 func (r *run) Snapshot() func() []byte {
-	index, state := r.index, r.state
-	return func() []byte { return order.AppendUint64(order.AppendUint64(nil, index), state) }
+	index, state, padding := r.index, r.state, make([]byte, r.host.world.snapshotPadding)
+	return func() []byte { return append(order.AppendUint64(order.AppendUint64(nil, index), state), padding...) }
 }
 
 func (r *run) Restore(data []byte) error {

@@ -142,7 +142,8 @@ func (r *Replica) tickLeader(late time.Duration) {
 		}
 		p.snapshotTicks--
 		if p.snapshotTicks == 0 {
-			r.node.ReportSnapshot(uint64(p.id), raft.SnapshotFailure)
+			// It may still be on its way. Raft now probes behind it, and sends it again only if that is refused.
+			r.node.ReportSnapshot(uint64(p.id), raft.SnapshotFinish)
 		}
 	}
 	// A stalled disk is a reason to go only while the others commit without it.

@@ -37,6 +37,9 @@ type hello struct {
 	Stalled bool   // see Member.Stalled
 	Yielded bool   // it lately handed over to a replica that more clients favoured
 
+	Votes      bool // it may vote, at least for some logs
+	SavingTerm bool // its disk does not hold Term yet, so any vote in that term is held back
+
 	// Echo is the receiver's clock as last heard, plus the time since. It is a round trip old on arrival.
 	Echo clock.Time
 	Wall int64 // the sender's wall clock, in Unix milliseconds

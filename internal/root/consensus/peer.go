@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"wattlease/internal/base/clock"
 )
@@ -37,7 +39,7 @@ type peer struct {
 	unanswered    int    // ticks since it answered
 	mayHaveGap    bool   // it may have missed an append
 	flowing       bool   // it has answered an append since its last answer to a heartbeat
-	snapshotTicks int    // left until the snapshot sent to it counts as lost
+	snapshotTicks int    // left until it is asked whether it has the snapshot sent to it
 	admitAt       uint64 // the index whose commit admits its run
 	match         uint64 // the last index that it held, as of the last tick
 	lazy          bool   // appends to it are held back
@@ -88,6 +90,15 @@ func (r *Replica) address(p *peer) Message {
 	return Message{From: r.config.ID, To: p.id, replicas: r.config.Replicas, run: r.run, toRun: p.run, lineage: r.lineage, clock: r.now}
 }
 
+// isProbing reports whether raft is looking for where the peer's log ends. It then repeats
+// one append at every heartbeat, however long the link takes to carry it.
+func (r *Replica) isProbing(p *peer) (probing bool) {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		probing = probing || int(id) == p.id && progress.State == tracker.StateProbe
+	})
+	return probing
+}
+
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	p := r.peer(int(m.GetTo()))
 	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 {
@@ -97,6 +108,9 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 			return
 		}
 		p.mayHaveGap = false
+	}
+	if m.GetType() == raftpb.MsgApp && (Message{raft: m}).Size() > largestProbe && r.isProbing(p) {
+		m.Entries = nil // the answer is the same without them, and raft then sends them once
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		m.Snapshot.Data = r.snapshot.Data

@@ -146,6 +146,7 @@ func (r *Replica) report() hello {
 		Last: later(r.saved.last, r.applied),
 		Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
+		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term,
 	}
 	if r.mayLead() {
 		report.Favour = uint32(r.favour)

@@ -40,7 +40,8 @@ const MaxReplicas = 7
 const (
 	maxAppendBytes      = 1 << 20
 	maxInflightAppends  = 256
-	maxInflightBytes    = 32 << 20
+	maxInflightBytes    = 4 << 20 // under what a link queues, so that a narrow one drops nothing
+	largestProbe        = 4 << 10
 	maxUncommittedBytes = 128 << 20
 )
 

@@ -32,6 +32,8 @@ type world struct {
 	idle       bool    // leaders propose nothing
 	batching   float64 // the share of inputs after which Step waits for more
 	transcript uint64  // a hash of every message and its time
+
+	entryPadding, snapshotPadding int // bytes that make them large
 }
 
 type event struct {
