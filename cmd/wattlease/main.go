@@ -10,10 +10,12 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
+	"wattlease/internal/base/logqueue"
 	"wattlease/internal/operator/cli"
 )
 
@@ -37,6 +39,7 @@ func run() int {
 		err = cli.Report(advise(usage, args), slices.Contains(args, "--json"))
 	} else if err == nil {
 		err = command.Run()
+		logLines.Flush(5 * time.Second)
 	}
 	if err == nil {
 		return 0
@@ -48,8 +51,11 @@ func run() int {
 	return exitBadInput
 }
 
-// newLog returns the log of a role that keeps running.
-func newLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+// logLines is standard error for a role that keeps running, which must not stop when its log's reader does.
+var logLines = logqueue.New(os.Stderr)
+
+// newLog returns the log of such a role.
+func newLog() *slog.Logger { return slog.New(slog.NewTextHandler(logLines, nil)) }
 
 // exitError is an error that chooses the process's exit code.
 type exitError interface {

@@ -62,7 +62,7 @@ func (s *server) serveRoots(mux *http.ServeMux) {
 func (s *server) fetchFromRoot(id int, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.root.Context(), copyWait)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Cluster().Roots[id-1]+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Find(id).Endpoint+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -76,7 +76,7 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		Transport: transport,
 		ErrorLog:  slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.SetURL(&url.URL{Scheme: "https", Host: s.root.Cluster().Roots[leader-1]})
+			r.SetURL(&url.URL{Scheme: "https", Host: s.root.Find(leader).Endpoint})
 			r.Out.Header.Set(api.HeaderDirect, "1")
 			r.Out.Header.Del("Origin") // this root has answered that already
 		},

@@ -90,7 +90,7 @@ func (s *server) identify(r *http.Request) (account api.Account, _ error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), loopWait)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Cluster().Roots[status.Leader-1]+"/v1/whoami", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.root.Find(status.Leader).Endpoint+"/v1/whoami", nil)
 	if err != nil {
 		return account, err
 	}

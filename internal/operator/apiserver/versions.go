@@ -14,8 +14,6 @@ const versionsLife = 5 * time.Second
 
 // followVersions runs until the root stops.
 func (s *server) followVersions(ca *x509.CertPool) {
-	roots, _ := client.New(client.Config{Roots: s.root.Cluster().Roots, CA: ca, ServerName: cluster.ServerName}) // there are roots
-	defer roots.Close()
 	ctx := s.root.Context()
 	var asked time.Time
 	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
@@ -23,9 +21,20 @@ func (s *server) followVersions(ca *x509.CertPool) {
 			s.described.Store(nil)
 		} else if time.Since(asked) >= versionsLife {
 			asked = time.Now()
-			s.described.Store(new(roots.Roots(ctx, 0)))
+			s.described.Store(new(s.askRoots(ca)))
 		}
 	}
+}
+
+// askRoots has each root describe itself, wherever it is now.
+func (s *server) askRoots(ca *x509.CertPool) []api.Root {
+	config := client.Config{CA: ca, ServerName: cluster.ServerName}
+	for _, replica := range s.root.Replicas().Replicas {
+		config.Roots = append(config.Roots, s.root.Find(replica.ID).Endpoint)
+	}
+	roots, _ := client.New(config) // there are roots
+	defer roots.Close()
+	return roots.Roots(s.root.Context(), versionsLife)
 }
 
 // addVersions says what the other roots run, as far as that is known.

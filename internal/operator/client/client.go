@@ -7,13 +7,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"wattlease/internal/base/dial"
 	"wattlease/internal/config/cluster"
 )
 
@@ -56,7 +56,7 @@ func New(config Config) (*Client, error) {
 // pings, since TCP's own back-off outlasts a network cut by seconds.
 func NewTransport(ca *x509.CertPool) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
+		DialContext:         dial.New(time.Second).DialContext,
 		TLSClientConfig:     &tls.Config{RootCAs: ca, MinVersion: tls.VersionTLS13, Time: cluster.CertificateTime},
 		TLSHandshakeTimeout: 5 * time.Second,
 		ForceAttemptHTTP2:   true,

@@ -422,10 +422,16 @@ func TestARootThatMissedTheCreationDoesNotCountAsALostDisk(t *testing.T) {
 func TestDiskOfAnotherClusterIsIgnored(t *testing.T) {
 	other := newCluster(t, 99, 3)
 	eachSize(t, func(w *world) {
+		w.hosts[0].crash()
+		w.run(10 * ms)
+		w.hosts[1].run.HungUp(1)
 		w.hosts[0].restartWith(consensus.Stored{Label: consensus.Label{Lineage: other.hosts[0].stored.Lineage, Term: 50}})
 		w.run(2 * time.Second)
 		w.progress(100 * ms)
 		w.expectWaiting(w.hosts[0], "another cluster")
+		if phase := w.hosts[0].phase(); phase != consensus.Foreign {
+			w.failf("the foreign disk's replica calls itself %v", phase)
+		}
 		if status := w.hosts[1].run.Status(); status.Replicas[0].Phase != consensus.Foreign || status.Term >= 50 {
 			w.failf("the foreign disk was heeded: %+v", status)
 		}

@@ -95,7 +95,7 @@ func (r *Replica) Status() Status {
 		running := phase >= Recovering
 		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.phase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.shownPhase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil})
 	switch {
 	case r.node == nil || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)
@@ -103,6 +103,20 @@ func (r *Replica) Status() Status {
 		status.Leader = int(r.node.BasicStatus().Lead)
 	}
 	return status
+}
+
+// shownPhase is Foreign if a majority belongs to another cluster than this replica does.
+func (r *Replica) shownPhase() Phase {
+	foreign := 0
+	for _, p := range r.peers {
+		if p.phase(r.ticks) == Foreign {
+			foreign++
+		}
+	}
+	if foreign > r.config.Replicas/2 {
+		return Foreign
+	}
+	return r.phase()
 }
 
 func (r *Replica) phase() Phase {

@@ -20,7 +20,9 @@ func (r *Replica) waiting(members []Member) string {
 		return ids(func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
 	}
 	otherVersion, foreign, missing := inPhase(OtherVersion), inPhase(Foreign), inPhase(Missing)
-	miscounting := ids(func(m Member) bool { return m.Phase == Foreign && r.countsOtherwise(r.peer(m.ID)) })
+	miscounting := ids(func(m Member) bool {
+		return m.Phase == Foreign && m.ID != r.config.ID && r.countsOtherwise(r.peer(m.ID))
+	})
 	stalled := ids(func(m Member) bool { return m.Stalled })
 	lost, mostAreWhole := withDisk(Lost), len(withDisk(Whole)) > len(members)/2
 	restarted := ids(func(m Member) bool { return m.Phase == Recovering || m.Phase == CatchingUp })
@@ -34,6 +36,8 @@ func (r *Replica) waiting(members []Member) string {
 	case len(miscounting) > 0:
 		return fmt.Sprintf("root %d's cluster file lists %d roots, and those of roots %v list another number: correct the file that was changed, and restart its root",
 			r.config.ID, r.config.Replicas, miscounting)
+	case slices.Contains(foreign, r.config.ID):
+		return fmt.Sprintf("root %d holds another cluster's data than most roots do: stop it, and see `wattlease root replace --help`", r.config.ID)
 	case len(foreign) > 0:
 		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
 	case len(stalled) > 0:

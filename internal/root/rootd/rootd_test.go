@@ -182,6 +182,7 @@ func TestRootMovesToNewAddress(t *testing.T) {
 	r.configs[3].Cluster, r.configs[3].DataDir = &moved, t.TempDir()
 	r.start(3)
 	r.expectCap(200_000)
+	r.await("root 2 to say where root 3 is", func() bool { return r.servers[2].Find(3).Address == moved.Roots[2] })
 	r.stop(1)
 	r.setCap(200_001)
 }

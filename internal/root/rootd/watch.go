@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/consensus/peers"
 )
 
 // usualWait is how long a root may wait to be admitted before it says so.
@@ -28,6 +29,9 @@ func (s *Server) Replicas() consensus.Status {
 	defer s.watch.Unlock()
 	return s.watch.status
 }
+
+// Find says where a root is, which the cluster file does not if that root has moved since.
+func (s *Server) Find(id int) peers.Place { return s.links.Find(id) }
 
 // Changed returns a channel that is closed when Replicas next shows another
 // leader, phase or stalled disk. Get it before calling Replicas.

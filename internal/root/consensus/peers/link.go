@@ -8,26 +8,23 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
-	"strconv"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"wattlease/internal/base/dial"
 	"wattlease/internal/root/consensus"
 )
 
 const (
-	// TCP doubles its wait after each loss, so a connection that outlives a cut can
-	// stay silent for as long again. Links give up early and dial anew instead.
-	unacknowledgedFor = 500 * time.Millisecond
-	connectFor        = 250 * time.Millisecond
+	// TCP doubles its wait after each loss, so a connection that outlives a cut can stay silent for as
+	// long again. Links give up early and dial anew instead. Both limits must be well over
+	// the longest round trip that is promised to work, which is 600 ms.
+	unacknowledgedFor = time.Second
+	connectFor        = 2 * time.Second
 	redialAfter       = 25 * time.Millisecond
 
-	lookupFor    = 5 * time.Second
 	handshakeFor = 3 * time.Second
 	farewellFor  = 100 * time.Millisecond
 
@@ -35,16 +32,10 @@ const (
 	maxDirectBytes = 64 << 10
 )
 
-// address is where another root may be: where the cluster file says, or else where
-// it has said itself. So a root can move without the others being restarted.
-type address struct {
-	listed  string
-	claimed atomic.Pointer[string]
-}
-
 // link is one connection to another root, which it dials again when it breaks.
 type link struct {
 	*address
+	dialer  *dial.Dialer
 	preface string
 	tls     *tls.Config
 	log     *slog.Logger
@@ -117,10 +108,7 @@ func (l *link) take() []consensus.Message {
 
 func (l *link) run(ctx context.Context) {
 	for reported := false; l.wait(ctx); {
-		conn, stream, err := l.dial(ctx, l.listed)
-		if claimed := l.claimed.Load(); err != nil && claimed != nil && *claimed != l.listed {
-			conn, stream, err = l.dial(ctx, *claimed)
-		}
+		conn, stream, err := l.reach(ctx)
 		if err == nil {
 			reported = false
 			l.log.Debug("connected to a root")
@@ -128,7 +116,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		if !reported && ctx.Err() == nil {
 			reported = true
-			l.log.Info("cannot reach a root; still trying", "address", l.listed, "cause", err)
+			l.log.Info("cannot reach a root; still trying", "address", l.place().Address, "cause", err)
 		}
 		l.take() // stale by the time that they could go
 		time.Sleep(redialAfter)
@@ -145,8 +133,19 @@ func (l *link) wait(ctx context.Context) bool {
 	}
 }
 
+// reach connects to the root wherever it is, and notes where that is.
+func (l *link) reach(ctx context.Context) (conn *tls.Conn, stream *stream, err error) {
+	for _, addr := range l.candidates() {
+		if conn, stream, err = l.dial(ctx, addr); err == nil {
+			l.reached.Store(&Place{addr, conn.RemoteAddr().String()})
+			break
+		}
+	}
+	return conn, stream, err
+}
+
 func (l *link) dial(ctx context.Context, addr string) (*tls.Conn, *stream, error) {
-	stream, err := connect(ctx, addr)
+	stream, err := l.connect(ctx, addr)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -165,35 +164,31 @@ func (l *link) dial(ctx context.Context, addr string) (*tls.Conn, *stream, error
 	return conn, stream, nil
 }
 
-// connect looks the name up apart, as that may take longer than connectFor.
-func connect(ctx context.Context, addr string) (*stream, error) {
-	host, port, err := net.SplitHostPort(addr)
+func (l *link) connect(ctx context.Context, addr string) (*stream, error) {
+	conn, err := l.dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	number, err := strconv.ParseUint(port, 10, 16)
+	stream, err := newStream(conn.(*net.TCPConn))
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupFor)
-	defer cancel()
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	dialer := net.Dialer{Timeout: connectFor, Control: limitRetransmission}
-	for _, ip := range ips {
-		var conn *net.TCPConn
-		if conn, err = dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, netip.AddrPortFrom(ip.Unmap(), uint16(number))); err == nil {
-			return newStream(conn)
-		}
+	var failure error
+	err = stream.raw.Control(func(fd uintptr) { failure = limitRetransmission(int(fd)) })
+	if err = errors.Join(err, failure); err != nil {
+		return nil, errors.Join(err, conn.Close())
 	}
-	return nil, err
+	return stream, nil
 }
 
-func limitRetransmission(_, _ string, raw syscall.RawConn) error {
-	var failure error
-	err := raw.Control(func(fd uintptr) {
-		failure = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedFor.Milliseconds()))
-	})
-	return errors.Join(err, failure)
+// limitRetransmission leaves a distant root time for one lost packet to be sent again.
+func limitRetransmission(fd int) error {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return err
+	}
+	limit := unacknowledgedFor + 2*time.Duration(info.Rtt)*time.Microsecond
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 }
 
 // serve writes what flush leaves, until the connection or ctx ends.

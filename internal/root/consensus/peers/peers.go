@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"wattlease/internal/base/dial"
 	"wattlease/internal/base/limit"
 	"wattlease/internal/root/consensus"
 )
@@ -80,11 +81,12 @@ func New(config Config) *Links {
 		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName, Time: config.Time,
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
+	dialer := dial.New(connectFor)
 	preface := fmt.Sprintf(prefaceFormat, config.ID, config.Addrs[config.ID-1])
 	for i, addr := range config.Addrs {
 		r := &route{address: address{listed: addr}}
 		start := func() *link {
-			link := &link{address: &r.address, preface: preface, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
+			link := &link{address: &r.address, dialer: dialer, preface: preface, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
 			l.writers.Go(func() { link.run(ctx) })
 			return link
 		}
