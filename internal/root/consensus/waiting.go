@@ -1,35 +1,36 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
 
+func idsOf(members []Member, match func(Member) bool) (found []int) {
+	for _, m := range members {
+		if match(m) {
+			found = append(found, m.ID)
+		}
+	}
+	return found
+}
+
+func inPhase(members []Member, phases ...Phase) []int {
+	return idsOf(members, func(m Member) bool { return slices.Contains(phases, m.Phase) })
+}
+
 // waiting explains why there is no leader, and says what an operator can do.
 func (r *Replica) waiting(members []Member) string {
-	ids := func(match func(Member) bool) (found []int) {
-		for _, m := range members {
-			if match(m) {
-				found = append(found, m.ID)
-			}
-		}
-		return found
-	}
-	inPhase := func(phase Phase) []int { return ids(func(m Member) bool { return m.Phase == phase }) }
-	withDisk := func(disk Soundness) []int {
-		return ids(func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
-	}
-	otherVersion, foreign, missing := inPhase(OtherVersion), inPhase(Foreign), inPhase(Missing)
-	miscounting := ids(func(m Member) bool {
+	return cmp.Or(r.unableToTakePart(members), r.awaitedDisks(members))
+}
+
+// unableToTakePart names replicas that run but can do nothing, if there are any.
+func (r *Replica) unableToTakePart(members []Member) string {
+	otherVersion, foreign := inPhase(members, OtherVersion), inPhase(members, Foreign)
+	miscounting := idsOf(members, func(m Member) bool {
 		return m.Phase == Foreign && m.ID != r.config.ID && r.countsOtherwise(r.peer(m.ID))
 	})
-	stalled := ids(func(m Member) bool { return m.Stalled })
-	lost, mostAreWhole := withDisk(Lost), len(withDisk(Whole)) > len(members)/2
-	restarted := ids(func(m Member) bool { return m.Phase == Recovering || m.Phase == CatchingUp })
-	all := r.compare(r.peers)
-	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))
-	rolledBack := mostAreWhole && live.last.before(live.committed)
-
+	stalled := idsOf(members, func(m Member) bool { return m.Stalled })
 	switch {
 	case len(otherVersion) > 0:
 		return fmt.Sprintf("roots %v run another version of wattlease than root %d: upgrade and restart every root", otherVersion, r.config.ID)
@@ -42,6 +43,23 @@ func (r *Replica) waiting(members []Member) string {
 		return fmt.Sprintf("roots %v hold another cluster's data than root %d: empty the data directories that are out of date", foreign, r.config.ID)
 	case len(stalled) > 0:
 		return fmt.Sprintf("roots %v cannot write their disks, which are full or have stalled: make room on them", stalled)
+	default:
+		return ""
+	}
+}
+
+// awaitedDisks says why the disks that are up are not enough.
+func (r *Replica) awaitedDisks(members []Member) string {
+	withDisk := func(disk Soundness) []int {
+		return idsOf(members, func(m Member) bool { return m.Phase >= Recovering && m.Disk == disk })
+	}
+	missing, restarted := inPhase(members, Missing), inPhase(members, Recovering, CatchingUp)
+	lost, mostAreWhole := withDisk(Lost), len(withDisk(Whole)) > len(members)/2
+	all := r.compare(r.peers)
+	live := r.compare(slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return slices.Contains(missing, p.id) }))
+	rolledBack := mostAreWhole && live.last.before(live.committed)
+
+	switch {
 	case rolledBack && len(missing) > 0:
 		return fmt.Sprintf("waiting for roots %v, since entry %d was saved and is on none of the other disks, so one of those was rolled back: "+
 			"start them, with empty disks if theirs are lost", missing, live.committed.Index)
