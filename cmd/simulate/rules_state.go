@@ -99,7 +99,7 @@ var stateRules = []rule{
 
 	{"an overdraw stands until a sensor clears it", "root/overdraws.go", "case r.Within:", "case !r.Departing:"},
 	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},
-	{"a new agent clears no overdraw", "node/agent/meter.go", " && m.began < r.At.Add(-reach)", ""},
+	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation", "true"},
 
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},
 	{"a recovery has only the cap that is named", "root/state/recovery.go", "s.setCap(Restored, g.Cap)", "s.setCap(Restored, cmp.Or(g.Cap, s.Cap))"},

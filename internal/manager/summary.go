@@ -94,7 +94,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	}
 	if n.heardLately(now) {
 		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
-		r.Departing, r.Within = n.departing, n.within
+		r.Departing, r.Stalled, r.Within = n.departing, n.stalled, n.within
 	}
 	r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())
 	return r

@@ -94,6 +94,9 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 		l.ramp.lower(s.Fallen - t.summary.Fallen)
 		l.ramp.shed(s.Shed - t.summary.Shed)
 	}
+	if s.Totals.Departing > t.summary.Totals.Departing {
+		e.wantReadings(now) // which name those nodes, so that others can be cut for them
+	}
 	t.addr, t.summary = from, *s
 	t.summary.Uses = nil
 	t.anchors.Hear(heardRenewal{s.Renewal, now}, l.root.barriers+1, l.answered)

@@ -42,12 +42,12 @@ func (e *enclave) noteOverdraws() {
 // overdrawAfter returns a node's record after a reading. Only a sensor clears it. A node that
 // is silent, or whose agent has just restarted, is not reported as departing, yet draws as before.
 func overdrawAfter(recorded power.Watts, r wire.Reading) power.Watts {
-	changed := max(r.Draw-recorded, recorded-r.Draw) > recorded/overdrawPart
+	changed := r.Draw > r.Setting && max(r.Draw-recorded, recorded-r.Draw) > recorded/overdrawPart
 	switch {
 	case r.Within:
 		return 0
-	case r.Departing && r.Draw > r.Setting && changed:
-		return r.Draw
+	case r.Overdrawn() && (recorded == 0 || changed):
+		return max(r.Draw, r.Setting) // its job may be in a dip just now
 	}
 	return recorded
 }

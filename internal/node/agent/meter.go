@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -12,13 +11,9 @@ import (
 	"wattlease/internal/protocol/lease"
 )
 
-const (
-	// A node is overdrawn once its readings have been above its bound for overdrawnAfter, by
-	// more than the sensor's figures and overshoot explain. Real caps bound an average,
-	// and are passed by about 1% for moments.
-	overshoot      = 0.02
-	overdrawnAfter = time.Second
-)
+// overshoot is by how much a reading may pass its bound, beyond what the sensor's figures explain. Real
+// caps bound an average, and are passed by about 1% for moments.
+const overshoot = 0.02
 
 // meter reads the sensor, and sets each reading beside the settings that it was taken under.
 type meter struct {
@@ -34,8 +29,7 @@ type meter struct {
 	sampled clock.Time
 	draw    power.Watts
 	bound   power.Watts // that draw was read under
-	over    clock.Time  // since when every reading has been above the bound; Never if the last was not
-	within  bool        // the last reading was not above the bound, and all the settings behind that are known
+	conduct conduct
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -45,7 +39,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
-		began: now, over: clock.Never,
+		began: now, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -69,20 +63,22 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
 	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
-	if explained := float64(m.bound) * (1 + m.sheet.Error) * (1 + m.sheet.Bias + overshoot); float64(m.draw) > explained {
-		m.over = min(m.over, now)
-	} else {
-		m.over = clock.Never
+	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
+		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)))
 	}
-	m.within = m.over == clock.Never && m.began < r.At.Add(-reach)
 	m.gauge.Observe(sample)
+}
+
+// readsAbove reports whether the last reading is more than a node that obeys that bound could give.
+func (m *meter) readsAbove(bound power.Watts) bool {
+	return float64(m.draw) > float64(bound)*(1+m.sheet.Error)*(1+m.sheet.Bias+overshoot)
 }
 
 // present returns the last reading, unless the node kept to its bound then and a cut has settled since.
 // Summed with the readings of the nodes that got those watts, it would show a draw above the cap.
 func (m *meter) present(now clock.Time) power.Watts {
 	_, bound := m.settings.between(now.Add(1-lease.Settling(m.sheet.Settle)), now+1)
-	if m.over == clock.Never && bound < m.bound {
+	if !m.conduct.high && bound < m.bound {
 		return min(m.draw, bound)
 	}
 	return m.draw
@@ -101,5 +97,3 @@ func (m *meter) readingBegan(previous clock.Time) clock.Time {
 	}
 	return previous + (m.sampled-previous)/2
 }
-
-func (m *meter) overdrawn(now clock.Time) bool { return m.over < now.Add(-overdrawnAfter) }

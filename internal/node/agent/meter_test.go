@@ -47,12 +47,12 @@ func TestADrawIsWithinItsSettingsOnlyOnceThoseAreKnown(t *testing.T) {
 	b.call(5)
 	b.grant(7, 5, 1, 800)
 	for range 20 {
-		if b.wait(100 * time.Millisecond); b.meter.within {
+		if b.wait(100 * time.Millisecond); b.meter.conduct.within {
 			t.Fatal("3.1 kW is within a setting of 2 kW")
 		}
 	}
 	b.reading.Draw = 1200
-	if b.wait(2 * time.Second); !b.last().Within {
+	if b.wait(probation + time.Second); !b.last().Within {
 		t.Errorf("%+v", b.last())
 	}
 }

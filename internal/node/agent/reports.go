@@ -37,7 +37,7 @@ const (
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
 	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
-	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now))
+	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now) || a.overdrawIsNews())
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	switch {
 	case (renew || tell) && a.mayGiveBack(now):
@@ -102,6 +102,9 @@ func (a *Agent) hasNews(known power.Watts) bool {
 	return a.meter.gauge.News(known, a.writes.granted.Cap)
 }
 
+// overdrawIsNews reports whether the manager has yet to be told that the device ignores its grants.
+func (a *Agent) overdrawIsNews() bool { return a.meter.conduct.overdrawn() && !a.report.Departing }
+
 // fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
 func (a *Agent) fellUnderRamp(now clock.Time) bool {
 	if !a.grant.Ramped {
@@ -130,11 +133,13 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 
 func (a *Agent) send(now clock.Time, renew bool) {
 	w := &a.writes
+	stalled, overdrawn := w.failing(now), a.meter.conduct.overdrawn()
 	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
-		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Departing: w.failing(now) || a.meter.overdrawn(now), Renew: renew,
-		Obeying: w.obeying(now), Unsure: now < w.sure(), Within: a.meter.within, Fell: a.fellUnderRamp(now),
+		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Renew: renew,
+		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: a.fellUnderRamp(now),
+		Departing: stalled || overdrawn, Stalled: stalled && !overdrawn, Within: a.meter.conduct.within,
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
 		a.report.Tallies = a.tallies.report(now)

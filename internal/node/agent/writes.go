@@ -14,9 +14,9 @@ import (
 const (
 	// maxWrites bounds what is remembered for a device that takes no writes.
 	maxWrites = 256
-	// stalled is how overdue a write may be before operators are told. Less would
+	// stalledAfter is how overdue a write may be before operators are told. Less would
 	// report a device that only hiccups.
-	stalled = time.Second
+	stalledAfter = time.Second
 )
 
 // writes tracks grants on their way into the device, and the settings that the node
@@ -216,7 +216,7 @@ func (w *writes) nextSettled(now clock.Time) clock.Time {
 
 // failing reports whether the device has long owed a grant.
 func (w *writes) failing(now clock.Time) bool {
-	return w.behind < now.Add(-lease.Landing(w.timing)-stalled)
+	return w.behind < now.Add(-lease.Landing(w.timing)-stalledAfter)
 }
 
 // disown keeps an earlier manager's grants from being acknowledged to its successor,

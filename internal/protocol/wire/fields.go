@@ -67,7 +67,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Stalled)
 	list(c, &m.Tallies)
 }
 
@@ -223,5 +223,5 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Stalled)
 }

@@ -59,6 +59,7 @@ type Report struct {
 	Draw         power.Watts // the sensor's latest
 	Belief       Belief
 	Departing    bool // as in Reading
+	Stalled      bool // as in Reading
 	Within       bool // as in Reading
 	Fell         bool // under a ramp: Draw is lower than the last report's, by more than the sensor's noise
 	Renew        bool // answer with a grant
@@ -361,5 +362,9 @@ type Reading struct {
 	Throttled bool
 	Answering bool
 	Departing bool // its device does not follow its grants: it draws more, or takes no writes
-	Within    bool // its sensor shows that it draws no more than its settings allow. A new agent cannot tell yet
+	Stalled   bool // it departs only in that it takes no writes
+	Within    bool // for some seconds its sensor has shown no more than its settings allow. A new agent cannot tell yet
 }
+
+// Overdrawn reports whether the node has lately drawn more than its settings allow.
+func (r Reading) Overdrawn() bool { return r.Departing && !r.Stalled && !r.Within }

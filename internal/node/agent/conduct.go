@@ -1,0 +1,39 @@
+package agent
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+)
+
+const (
+	// briefOvershoot is how long readings may be above a node's bound, in all, before it is overdrawn. Real
+	// caps bound an average, and a jump of demand can pass one for a fifth of a second.
+	briefOvershoot = 250 * time.Millisecond
+	// probation is how long all readings must be within the bound for earlier ones to be forgiven. Less would
+	// clear a device in each dip of its job, and more keeps a mended one at its floor for longer.
+	probation = 5 * time.Second
+)
+
+// conduct is what the readings say of whether the device obeys its settings. It adds up the high ones,
+// so that a job which dips now and then cannot hide a device that ignores its grants.
+type conduct struct {
+	high     bool          // the last reading was above its bound
+	overshot time.Duration // how long readings have been so, since the last probation was served
+	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
+	within   bool          // that run has lasted for a probation
+}
+
+// judge takes in a reading that stands for some time.
+func (c *conduct) judge(at clock.Time, span time.Duration, high bool) {
+	if high {
+		*c = conduct{high: true, overshot: c.overshot + span, obedient: clock.Never}
+		return
+	}
+	c.high, c.obedient = false, min(c.obedient, at)
+	if at.Sub(c.obedient) >= probation {
+		c.within, c.overshot = true, 0
+	}
+}
+
+func (c *conduct) overdrawn() bool { return c.overshot > briefOvershoot }

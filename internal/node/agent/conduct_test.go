@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+// drawFor has the node draw that much, under a setting of 2 kW that is renewed all the while.
+func (b *bench) drawFor(d time.Duration, draw power.Watts) {
+	b.reading.Draw = draw
+	for range d / period {
+		b.grant(7, 5, b.Agent.grant.Seq+1, 800)
+		b.tick()
+	}
+}
+
+func TestAJobsDipsDoNotHideADeviceThatIgnoresItsGrants(t *testing.T) {
+	for _, peak := range []time.Duration{800 * time.Millisecond, 200 * time.Millisecond} {
+		b := newBench()
+		for second := range 20 {
+			b.drawFor(peak, 3100)
+			b.drawFor(time.Second-peak, 1300)
+			if r := b.last(); second > 0 && (!r.Departing || r.Stalled || r.Within) {
+				t.Fatalf("after %d s with peaks of %v: %+v", second+1, peak, r)
+			}
+		}
+		if b.drawFor(probation, 1300); b.last().Departing || !b.last().Within {
+			t.Errorf("once it obeys: %+v", b.last())
+		}
+	}
+}
+
+func TestARareAndBriefOvershootIsForgiven(t *testing.T) {
+	b := newBench()
+	for range 5 {
+		b.drawFor(probation+period, 2000)
+		b.drawFor(200*time.Millisecond, 2380)
+	}
+	for _, r := range b.reports {
+		if r.Departing {
+			t.Fatalf("%+v", r)
+		}
+	}
+}
+
+func TestARaiseThatLandedWhileTheAgentWasPausedIsNoOverdraw(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	b := benchOf(bmc)
+	b.drawFor(3*time.Second, 2000)
+	b.slow = true
+	b.grant(7, 5, b.Agent.grant.Seq+1, 1900)
+	b.land()
+	b.now = b.now.Add(2 * time.Second)
+	b.reading.At, b.reading.Draw = b.now.Add(-period), 3100
+	if b.call(5); b.last().Departing {
+		t.Errorf("%+v", b.last())
+	}
+}
