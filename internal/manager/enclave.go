@@ -33,6 +33,7 @@ type enclave struct {
 	passes
 	ramp       ramp
 	congestion congestion
+	lossShare  float64 // of its recent grants
 
 	summary    wire.Summary // the last one sent
 	urgent     bool         // the next one must go at once

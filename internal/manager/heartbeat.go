@@ -106,12 +106,17 @@ func (m *Manager) ping(s *wire.Survey) {
 		return
 	}
 	for _, t := range s.Targets {
-		m.out.Send(t.Addr, &wire.Ping{Node: t.Node, Serial: t.Serial, Survey: s.Number})
+		ping := &wire.Ping{Node: t.Node, Serial: t.Serial, Survey: s.Number}
+		if s.Padded {
+			ping.Pad()
+		}
+		m.out.Send(t.Addr, ping)
 	}
 }
 
 func (m *Manager) receivePong(now clock.Time, p *wire.Pong) {
 	if p.Survey != 0 {
+		p.Padding = 0
 		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *p})
 	} else if n := m.members[p.Node]; n != nil && p.Serial == n.Serial {
 		n.enclave.congestion.link.answer(now, p.Beat, m.pacer.turn)

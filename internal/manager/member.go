@@ -71,6 +71,7 @@ type member struct {
 	floorAcked uint64
 
 	sent     sentGrant
+	delivery delivery
 	asked    bool       // for a grant, and has not had it
 	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
 	heldBack clock.Time // since when a grant has waited for room; 0 if none does
@@ -117,6 +118,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
 	n.draw, n.departing, n.stalled, n.within = r.Draw, r.Departing, r.Stalled, r.Within
+	n.followDelivery(now, r)
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.
@@ -148,6 +150,7 @@ func (n *member) meet(now clock.Time, r *wire.Report) {
 		n.claim(now, r)
 	}
 	n.run, n.anchors = r.Run, lease.Anchors[clock.Time]{}
+	n.delivery = delivery{}
 	n.wake()
 	e.urgent = true
 }
@@ -191,16 +194,16 @@ func (n *member) heardLately(now clock.Time) bool {
 	return n.run != 0 && now.Sub(n.heard) < silence+n.sent.pace
 }
 
-// lost reports whether the node has been silent, or has owed an acknowledgement,
+// lost reports whether the node has been unserved, or has owed an acknowledgement,
 // for so long that it can have no use for its offer.
 func (n *member) lost(now clock.Time) bool {
 	term := lease.Stretch(lease.NodeTerm)
-	return now.Sub(n.heard) > term || n.awaited != 0 && now.Sub(n.awaited) > term+n.settling()
+	return now.Sub(n.lastServed()) > term || n.awaited != 0 && now.Sub(n.awaited) > term+n.settling()
 }
 
 // answering reports whether the node's watts can be moved now.
 func (n *member) answering(now clock.Time) bool {
-	return n.heardLately(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.sent.pace)
+	return n.served(now) && (n.awaited == 0 || now.Sub(n.awaited) < n.settling()+overdue+n.sent.pace)
 }
 
 // serve sends the node whatever is due.
@@ -279,6 +282,7 @@ func (n *member) grant(now, until clock.Time) {
 		until: until, pace: pace, resend: large && !busy,
 	}
 	n.asked, n.heldBack = false, 0
+	n.delivery.send(now, seq)
 	if owed && n.awaited == 0 {
 		n.awaited = now
 	}

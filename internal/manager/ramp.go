@@ -69,10 +69,10 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 
 // hasFallen reports whether, under a ramp, the node's last grant has run out in silence.
 func (n *member) hasFallen(now clock.Time) bool {
-	if !n.enclave.ramped() || n.sent.seq == 0 || n.heardLately(now) {
+	if !n.enclave.ramped() || n.sent.seq == 0 || n.served(now) {
 		return false
 	}
-	return n.anchors.Newest().Add(now.Sub(n.heard)) >= n.sent.until
+	return n.anchors.Newest().Add(now.Sub(n.heard)) >= n.sent.until || now.Sub(n.lastServed()) > lease.NodeTerm
 }
 
 // giveUp has the root take a fallen node's watts off the ramp. They stay held for a while yet, and

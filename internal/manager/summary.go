@@ -44,7 +44,7 @@ func (e *enclave) summarize(now clock.Time) {
 	}
 	m.renewals++
 	*last = wire.Summary{
-		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent,
+		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent, Lossy: e.lossShare > lossyShare,
 		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
@@ -81,18 +81,29 @@ func (l *limit) report() wire.Use {
 }
 
 func (e *enclave) totals(now clock.Time) (t wire.Totals) {
+	unclaimed := e.whole().takeover.reserve.Held()
 	for _, n := range e.members {
-		t.Add(n.reading(now))
+		r := n.reading(now)
+		if n.unclaimed() { // any of these nodes may have the reserve, but together they have it only once
+			above := min(r.Setting-n.Floor, unclaimed)
+			r.Setting, unclaimed = n.Floor+above, unclaimed-above
+		}
+		t.Add(r)
+		t.Floors += n.Floor
 	}
 	return t
 }
 
 func (n *member) reading(now clock.Time) wire.Reading {
 	r := wire.Reading{Setting: n.Floor + n.account.Held()}
+	if n.unclaimed() {
+		r.Setting += min(n.most(), n.enclave.whole().takeover.reserve.Held())
+	}
 	if n.run != 0 {
 		r.Want = min(n.want(), n.Range.Max)
 	}
-	if n.heardLately(now) {
+	r.OneWay = n.heardLately(now) && !n.served(now)
+	if n.served(now) {
 		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
 		r.Departing, r.Stalled, r.Within = n.departing, n.stalled, n.within
 	}

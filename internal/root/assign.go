@@ -88,6 +88,7 @@ func (l *leader) review(now clock.Time, e *enclave, from *manager) *manager {
 		return nil
 	}
 	t.survey = nil
+	s.discountLosses()
 	s.noteUnreached(e.Name)
 	return l.winner(now, e, s)
 }

@@ -161,7 +161,7 @@ func (l *leader) heardOf(c *offCheck) string {
 	for e := range l.enclavesOf(c) {
 		if readings := e.tenure.readings.whole; readings.At >= c.asked {
 			for i, r := range readings.Nodes {
-				answering[readings.Names[i]] = answering[readings.Names[i]] || r.Answering
+				answering[readings.Names[i]] = answering[readings.Names[i]] || r.Heard()
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// A survey ends when the enclave's manager has had lastTries, beyond its lag, since the last answer
 	// that counted. A longer wait is fairer to a lossy link, and delays every move.
 	lastTries = 100 * time.Millisecond
+	// A survey that measures loss pings each node lossRounds times. It takes a manager for lossy if that gets at most lossyAnswers
+	// from a node that gives another at least soundAnswers. A node's own bad link seldom makes such a difference.
+	lossRounds, soundAnswers, lossyAnswers = 30, 28, 20
 )
 
 // survey has an enclave's manager and a few rivals ping the same nodes, until all reach
@@ -29,6 +33,10 @@ type survey struct {
 	entrants []*entrant // the enclave's own manager first
 	asked    clock.Time
 	answered clock.Time // when the last answer that counted came, on the managers' clock
+
+	// measuresLoss has it go on for lossRounds, even once all have reached the whole sample. So many pings are not padded.
+	measuresLoss bool
+	rounds       int // of pings so far
 }
 
 type sampled struct {
@@ -39,7 +47,7 @@ type sampled struct {
 // entrant is a manager that takes part in a survey.
 type entrant struct {
 	*manager
-	answers         [64]uint8 // from each node of the sample, up to proofAnswers
+	answers         [64]uint8 // from each node of the sample, up to enough
 	reached, proved uint64    // a bit for each that has answered once, and proofAnswers times
 }
 
@@ -48,6 +56,7 @@ type unreached struct {
 	enclave string
 	nodes   []sampled
 	checked clock.Time
+	lossy   bool // it may have reached them now and then
 }
 
 func (u *unreached) names() (names []string) {
@@ -67,6 +76,7 @@ func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 	l := e.leader
 	l.surveys++
 	s := &survey{number: l.surveys, answered: l.managers.time}
+	s.measuresLoss = e.tenure.summary.Lossy && e.surveyBackoff.rounds%2 == 0 // the other rounds look for long datagrams being lost
 	unserved := e.unserved()
 	s.addSample(e.unservedNodes(), unserved)
 	for _, m := range slices.Insert(slices.Clone(rivals), 0, from) {
@@ -74,6 +84,7 @@ func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
 		if m.unreached == nil || m.unreached.enclave != e.Name {
 			continue
 		}
+		s.measuresLoss = s.measuresLoss || m.unreached.lossy
 		for _, missed := range m.unreached.nodes {
 			s.add(l.state.Node(missed.Node), missed.weight)
 		}
@@ -142,18 +153,37 @@ func (s *survey) ask(now clock.Time, out wire.Outbox) {
 	if now.Sub(s.asked) < s.entrants[0].lag/proofAnswers {
 		return
 	}
-	s.asked = now
+	s.asked, s.rounds = now, s.rounds+1
 	for _, m := range s.entrants {
 		var targets []wire.Target
-		for _, n := range s.nodes(s.undecided() &^ m.proved) {
+		for _, n := range s.nodes(s.toPing(m)) {
 			targets = append(targets, n.Target)
 		}
 		for _, page := range wire.Pages(targets) {
 			if len(page) > 0 {
-				out.Send(m.addr, &wire.Survey{Session: m.Session, Number: s.number, Targets: page})
+				out.Send(m.addr, &wire.Survey{Session: m.Session, Number: s.number, Targets: page, Padded: !s.measuresLoss})
 			}
 		}
 	}
+}
+
+// toPing returns the nodes that an entrant pings in this round.
+func (s *survey) toPing(m *entrant) uint64 {
+	switch {
+	case !s.measuresLoss:
+		return s.undecided() &^ m.proved
+	case s.rounds <= lossRounds:
+		return math.MaxUint64
+	}
+	return 0
+}
+
+// enough returns how many of a node's answers to one entrant count.
+func (s *survey) enough() uint8 {
+	if s.measuresLoss {
+		return lossRounds
+	}
+	return proofAnswers
 }
 
 func (l *leader) receiveReached(r *wire.Reached) {
@@ -163,7 +193,7 @@ func (l *leader) receiveReached(r *wire.Reached) {
 	}
 	s := l.enclaves[i].tenure.survey
 	m, place := s.entrant(r.Session), s.place(r.Node)
-	if m == nil || place < 0 || m.answers[place] == proofAnswers {
+	if m == nil || place < 0 || m.answers[place] == s.enough() {
 		return
 	}
 	m.answers[place]++
@@ -178,7 +208,23 @@ func (l *leader) receiveReached(r *wire.Reached) {
 func (s *survey) over() bool {
 	own := s.entrants[0]
 	// The way through a node is twice as long as the way to the manager.
-	return s.undecided() == 0 || own.heard.Sub(s.answered) > lastTries+2*own.lag
+	stopped := own.heard.Sub(s.answered) > lastTries+2*own.lag
+	return stopped || s.undecided() == 0 && !s.measuresLoss
+}
+
+// discountLosses has a node count as missed by a manager that lost much of what a rival did not.
+func (s *survey) discountLosses() {
+	for place := range s.sample {
+		soundFor := func(m *entrant) bool { return m.answers[place] >= soundAnswers }
+		if !slices.ContainsFunc(s.entrants, soundFor) {
+			continue
+		}
+		for _, m := range s.entrants {
+			if m.answers[place] <= lossyAnswers {
+				m.reached, m.proved = m.reached&^(1<<place), m.proved&^(1<<place)
+			}
+		}
+	}
 }
 
 // noteUnreached records, for each entrant, the nodes that only others reached.
@@ -192,7 +238,7 @@ func (s *survey) noteUnreached(enclave string) {
 		retried := m.unreached != nil && m.unreached.enclave == enclave
 		switch {
 		case len(missed) > 0 && !m.slow: // a slow manager may only have been late
-			m.unreached = &unreached{enclave, missed[:min(len(missed), sampleSize)], s.answered}
+			m.unreached = &unreached{enclave, missed[:min(len(missed), sampleSize)], s.answered, s.measuresLoss}
 		case retried && m.reached == reached:
 			m.unreached = nil
 		}

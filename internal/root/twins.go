@@ -63,5 +63,5 @@ func (t *twins) handovers(l *leader, now clock.Time) (handovers []state.Handover
 func (e *enclave) showsSilent(now clock.Time, node string) bool {
 	readings := e.tenure.readings.whole
 	i := slices.Index(readings.Names, node)
-	return i >= 0 && now.Sub(readings.At) < 2*inspectionGap && !readings.Nodes[i].Answering
+	return i >= 0 && now.Sub(readings.At) < 2*inspectionGap && !readings.Nodes[i].Heard()
 }

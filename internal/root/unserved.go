@@ -63,7 +63,7 @@ func (b *surveyBackoff) begun(now clock.Time, unserved int) {
 // unserved returns about how many of the enclave's nodes are not being served.
 func (e *enclave) unserved() int {
 	unserved := max(len(e.Members)-e.answering(), len(e.tenure.orphans))
-	if e.stuck() > 0 { // a cut that is not acknowledged shows sooner than silence does
+	if e.stuck() > 0 || e.tenure.summary.Lossy { // these show sooner than silence does
 		return max(unserved, 1)
 	}
 	return unserved

@@ -57,9 +57,26 @@ func (r *Root) View(now clock.Time) (v View) {
 		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version})
 	}
 	for _, e := range l.enclaves {
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, e.heardLately(now), e.tenure.summary.Totals.AtMost(e.floors() + e.Held), e.stuck()})
+		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck()})
 	}
 	return v
+}
+
+// totals returns those of the last summary, for the members that the enclave has now.
+// Nodes hold nothing as they join or leave, so the difference is in their floors.
+func (e *enclave) totals() wire.Totals {
+	t := e.tenure.summary.Totals
+	most, joined := e.floors()+e.Held, e.floors()-t.Floors
+	switch older := t.Floors == 0 && t.Setting > 0; {
+	case older: // its manager does not say whose floors it has counted
+	case joined > 0:
+		t.Setting, t.Want, t.Unmeasured = t.Setting+joined, t.Want+joined, t.Unmeasured+joined
+	case joined < 0: // those that have left count in another enclave by now
+		t.Setting, t.Want = t.Setting+joined, max(t.Want+joined, 0)
+		t.Draw = min(t.Draw, t.Setting+t.Excess)
+	}
+	return t.AtMost(most)
 }
 
 // floors returns the sum of those that its nodes are granted.

@@ -35,6 +35,7 @@ type Agent struct {
 	grant   wire.Grant // the newest; its Seq is 0 if it came under an earlier fence
 	pace    time.Duration
 	ackOwed bool
+	missed  bool // the grant before the newest
 
 	writes    writes
 	meter     meter
@@ -135,7 +136,8 @@ func (a *Agent) take(g *wire.Grant) {
 	if g.Until <= now {
 		return
 	}
-	if a.grant.Seq > 0 && g.Seq > a.grant.Seq+1 {
+	a.missed = a.grant.Seq > 0 && g.Seq > a.grant.Seq+1
+	if a.missed {
 		a.lossy = now.Add(lossMemory)
 	}
 	a.grant, a.ackOwed = *g, g.Ack

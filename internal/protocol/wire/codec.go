@@ -171,6 +171,15 @@ func (c *codec) take(n int) []byte {
 	return head
 }
 
+func (c *codec) padding(bytes *Padding) {
+	n := c.length(int(*bytes), MaxMessage)
+	if c.decoding {
+		*bytes = Padding(len(c.take(n)))
+	} else {
+		c.buf = append(c.buf, make([]byte, n)...)
+	}
+}
+
 func (c *codec) watts(w *power.Watts) {
 	number(c, w)
 	if *w < 0 || *w > maxWatts {

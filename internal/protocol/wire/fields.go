@@ -67,8 +67,9 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Stalled)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Stalled, &m.Missed)
 	list(c, &m.Tallies)
+	number(c, &m.Awaits)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -144,7 +145,7 @@ func (r *Renewal) fields(c *codec) {
 func (m *Summary) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
-	c.flags(&m.Urgent)
+	c.flags(&m.Urgent, &m.Lossy)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
 	number(c, &m.Roster)
@@ -159,6 +160,7 @@ func (m *Summary) fields(c *codec) {
 	list(c, &m.Uses)
 	c.watts(&m.Fallen)
 	c.watts(&m.Shed)
+	c.watts(&m.Totals.Floors)
 }
 
 func (u *Use) fields(c *codec) {
@@ -223,5 +225,5 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Stalled)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Stalled, &r.OneWay)
 }

@@ -66,6 +66,9 @@ type Report struct {
 	Obeying      bool // Landed is that of a grant under Fence, which has not run out
 	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
 
+	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
+	Missed bool   // the grant before that one was lost
+
 	Tallies []Tally // in one report every few seconds
 }
 
@@ -178,6 +181,7 @@ type Summary struct {
 	Tenure
 	Renewal Renewal
 	Urgent  bool        // something waits for this renewal to be confirmed
+	Lossy   bool        // many of its grants are being lost
 	Leader  lease.Fence // with Seen, names the newest Offer received
 	Seen    uint64
 	Roster  uint64 // version of the newest whole roster received
@@ -212,6 +216,7 @@ type Totals struct {
 	Departing  uint32
 	Unmeasured power.Watts // the settings of the nodes that do not answer
 	Excess     power.Watts // what departing nodes draw above their settings
+	Floors     power.Watts // of the nodes that are counted; 0 from an older manager
 }
 
 // Add counts one more node.
@@ -360,11 +365,15 @@ type Reading struct {
 	Draw      power.Watts // what its sensor says; 0 for unknown if it does not answer
 	Want      power.Watts // as last known; 0 if it never answered this manager
 	Throttled bool
-	Answering bool
+	Answering bool // it is heard, and its grants arrive
+	OneWay    bool // it is heard, and its grants do not arrive
 	Departing bool // its device does not follow its grants: it draws more, or takes no writes
 	Stalled   bool // it departs only in that it takes no writes
 	Within    bool // for some seconds its sensor has shown no more than its settings allow. A new agent cannot tell yet
 }
+
+// Heard reports whether the node's agent is known to be running.
+func (r Reading) Heard() bool { return r.Answering || r.OneWay }
 
 // Overdrawn reports whether the node has lately drawn more than its settings allow.
 func (r Reading) Overdrawn() bool { return r.Departing && !r.Stalled && !r.Within }

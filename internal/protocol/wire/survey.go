@@ -10,6 +10,7 @@ type Survey struct {
 	Session
 	Number  uint64
 	Targets []Target
+	Padded  bool // see Ping.Pad
 }
 
 // Target is a node to be pinged.
@@ -25,6 +26,18 @@ type Ping struct {
 	Serial uint64
 	Survey uint64 // or 0, if the manager is measuring its own way to the node
 	Beat   uint64 // and then the number of its heartbeat
+
+	Padding Padding // its Pong has the same
+}
+
+// Padding is a number of bytes that only make a message longer.
+type Padding int
+
+// Pad makes the ping as long as a message can be. A link that drops long datagrams
+// passes every short ping, and few of the grants and reports that share one.
+func (m *Ping) Pad() {
+	m.Padding = 0
+	m.Padding = Padding(MaxMessage - len(new(Encoder).Append(nil, m)) - 1) // the count takes one more byte
 }
 
 // Pong is a node's answer to a Ping.
@@ -52,6 +65,7 @@ func (m *Survey) fields(c *codec) {
 	m.Session.fields(c)
 	number(c, &m.Number)
 	list(c, &m.Targets)
+	c.flags(&m.Padded)
 }
 
 func (t *Target) fields(c *codec) {
@@ -64,6 +78,7 @@ func (m *Ping) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	number(c, &m.Survey)
 	number(c, &m.Beat)
+	c.padding(&m.Padding)
 }
 
 func (m *Pong) fields(c *codec) { (*Ping)(m).fields(c) }

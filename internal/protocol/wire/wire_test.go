@@ -34,6 +34,8 @@ func (f filler) fill(v reflect.Value) {
 	switch p := v.Addr().Interface().(type) {
 	case *power.Watts:
 		*p = power.Watts(f.upTo(maxWatts - 1))
+	case *Padding: // Ping.Pad takes only the room that is left
+		*p = Padding(f.upTo(1<<9 - 1))
 	case *water.Level:
 		*p = water.Level(f.upTo(1<<20-1)) / 4
 	case *[]Use: // one curve may fill a page
@@ -331,4 +333,12 @@ func FuzzDecoder(f *testing.F) {
 			t.Fatalf("%+v does not survive a round trip: %v", m, err)
 		}
 	})
+}
+
+func TestAPaddedPingIsAsLongAsAMessageCanBe(t *testing.T) {
+	for _, ping := range []*Ping{{Node: "n1", Survey: 1}, filled[Ping](filler{})} {
+		if ping.Pad(); len(encode(ping)) != MaxMessage {
+			t.Errorf("%+v takes %d bytes", ping, len(encode(ping)))
+		}
+	}
 }

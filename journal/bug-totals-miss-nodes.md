@@ -1,0 +1,15 @@
+# An "at most" draw was far under the truth
+
+**Found by** recorded histories under load, and by an earlier check, both by models.
+
+**How it showed.** Nodes that fell silent as their manager died were listed at their floors while they drew twice that (`faults/silent-after-takeover.sh`).
+For a moment after a merge or a split, the machine's draw was under its floors (`faults/move-drops-totals.sh`).
+
+**Cause.** A manager's totals had only the accounts of the members that it knew. A successor's reserve is in no node's account, and a summary may be older than the roster.
+
+**Fix.** A node that has not claimed counts at the most of the reserve that it could have, and the totals count that reserve once. A summary says whose floors it has counted, and
+the leader makes up the difference from the present members, since a node holds nothing as it joins or leaves. A manager that has no roster yet counts as not having reported.
+
+**Test.** `TestTotalsCoverNodesThatTheirManagerHasNotHeard`, in the simulator.
+
+**Cost.** A few bytes in each summary.
