@@ -11,6 +11,7 @@ var stateRules = []rule{
 	{"a reserve is no room for a floor that is asked for", "root/state/growth.go", "lastingMustFit && after", "lastingMustFit && false && after"},
 	{"a node may be powered only once its reserve has room", "root/state/floors.go", "!n.Entering && s.roomIsKnown(n)", "s.roomIsKnown(n)"},
 	{"no node may be powered while the floors pass a limit", "root/state/floors.go", "!n.Entering && s.roomIsKnown(n)", "!n.Entering"},
+	{"all of a change's nodes must obey it at once", "root/state/pending.go", `len(p.Nodes) == 0 && p.Named != ""`, "false"},
 	{"switching on awaits the nodes that are on already", "root/state/off.go", "if s.legacy {", "if true {"},
 	{"a request to switch off is not saved after a later one to switch on", "root/root.go", "r.leader.overtakeOff(request.Nodes)", ""},
 	{"a cap in a recovery must fit the strays that are known", "root/state/budget.go", "return floors.lasting()", "return floors.asked"},

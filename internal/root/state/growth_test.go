@@ -29,6 +29,13 @@ func TestAStraysReserveIsNoRoomForItsNode(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsAddedNeedsRoomForTheLowestSettingOfItsStray(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetCap, Watts: a.Floors() + 99}, "")
+	a.hear(machine("new", 1, 1, 100))
+	a.ask(Request{Kind: AddNodes, Nodes: "new", Min: 50}, UnderFloors)
+}
+
 func TestAStraysReserveIsNoRoomInItsCircuit(t *testing.T) {
 	a := newAsked(t)
 	a.switchOff("n001")
@@ -36,6 +43,19 @@ func TestAStraysReserveIsNoRoomInItsCircuit(t *testing.T) {
 	a.hear(machine("n001", 1, 1, 100))
 	a.ask(Request{Kind: NodesOn, Nodes: "n001"}, UnderFloors)
 	a.wantOutcome(a.ask(Request{Kind: NodesOn, Nodes: "n002"}, ""), underWay)
+}
+
+func TestAllTheNodesThatAreSwitchedOnMustHaveRoomAtOnce(t *testing.T) {
+	a := newAsked(t)
+	a.switchOff("n003")
+	a.ask(Request{Kind: AddCircuit, Name: "first", Nodes: "n[001-002]", Watts: 200}, "")
+	a.ask(Request{Kind: AddCircuit, Name: "second", Nodes: "n[003-004]", Watts: 200}, "")
+	on := a.ask(Request{Kind: NodesOn, Nodes: "n[001,003]"}, "")
+	a.hear(machine("n002", 1, 1, 150))
+	a.lease(a.Circuit("second"), 0, 0)
+	a.wantOutcome(on, underWay)
+	a.confirm("n002")
+	a.wantOutcome(on, enforced)
 }
 
 func TestAFoundFloorIsNoRoomForOneThatIsAskedFor(t *testing.T) {

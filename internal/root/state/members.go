@@ -49,8 +49,9 @@ func (s *State) countEntry(g *growth, n *Node) {
 	if i := s.adoptable(n.Name); i >= 0 {
 		stray = s.strays[n.Name][i]
 	}
+	entered := Node{Sheet: n.Sheet, Floor: n.Floor, Hardware: stray.Hardware} // the stray's device may not go as low as is registered
 	g.add(n.Circuit, rise{
-		more:      floorSums{needed: max(n.reserveGoal()-stray.Floor, 0), asked: n.TargetFloor(), found: -stray.knownFloor()},
+		more:      floorSums{needed: max(n.reserveGoal()-stray.Floor, 0), asked: entered.TargetFloor(), found: -stray.knownFloor()},
 		asksFloor: true,
 	})
 }

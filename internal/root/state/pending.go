@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
 
@@ -148,6 +149,10 @@ func (s *State) prunePending() {
 	for _, p := range s.Pending {
 		for len(p.Nodes) > 0 && !s.waitsFor(p, p.Nodes[0]) {
 			p.Nodes = p.Nodes[1:]
+		}
+		if len(p.Nodes) == 0 && p.Named != "" { // one that was done may since have lost its room, or stopped obeying
+			p.Nodes, _ = hostlist.Expand(p.Named) // Compress wrote it
+			p.Nodes = s.Waiting(p)
 		}
 		for len(p.Limits) > 0 && !s.awaitsLimit(p.Limits[0]) {
 			p.Limits = p.Limits[1:]

@@ -42,6 +42,8 @@ type checker struct {
 	lost            []uint64    // revisions of changes that restores have lost
 
 	schedule watchedSchedule
+	changes  []*watchedChange // of nodes, since the last recovery
+	members  []string         // after the last entry
 
 	reserved map[string]power.Watts // floors, by name, after the last entry
 }
@@ -88,8 +90,10 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	}
 	for _, l := range c.limits {
 		c.checkFloorsFit(l, request != nil)
+		c.checkLastingFloorsFit(l, request != nil)
 		c.follow(l)
 	}
+	c.checkOutcomes(request)
 	for _, n := range c.world.nodes {
 		c.reserved[n.name] = reservedUnder(s, n.name)
 	}

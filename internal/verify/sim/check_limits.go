@@ -18,6 +18,7 @@ type watchedLimit struct {
 	limit          power.Watts  // as last saved
 	saved          []savedLimit // that no later one has replaced, oldest first
 	floors, needed power.Watts  // after the last entry
+	asked          power.Watts  // the floors that operators had asked for then
 
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts

@@ -33,6 +33,7 @@ func (c *checker) restored(g *state.Genesis, before *state.State) {
 	c.restoreCircuits()
 	c.restoreSchedule()
 	c.keysInDoubt = true
+	c.changes = nil
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		_, own := n.reserve(s)

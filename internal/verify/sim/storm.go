@@ -73,6 +73,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.runKnownRace()
 	case drawsSchedule(seed):
 		s.runStormWithSchedule()
+	case drawsSwitching(seed):
+		s.runStormWithSwitching()
 	default:
 		s.runStorm()
 	}
