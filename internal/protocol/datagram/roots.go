@@ -82,7 +82,7 @@ func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
 	var known netip.AddrPort
 	var failing bool
 	for gap := firstLookupGap; ; gap = min(2*gap, lastLookupGap) {
-		addr, err := name.resolve(ctx, l.config.Lookup)
+		addr, err := name.resolve(ctx, l.config.Lookup, l.hasRouteTo)
 		switch {
 		case ctx.Err() != nil:
 			return
@@ -101,14 +101,25 @@ func (l *Loop) follow(ctx context.Context, name rootName, tried func()) {
 	}
 }
 
-// resolve prefers IPv4.
-func (n rootName) resolve(ctx context.Context, lookup Lookup) (netip.AddrPort, error) {
+// hasRouteTo reports whether the loop's socket could send to an address. It sends nothing.
+func (l *Loop) hasRouteTo(ip netip.Addr) bool {
+	const anyPort = 9
+	from := &net.UDPAddr{IP: l.config.Addr.Addr().AsSlice(), Zone: l.config.Addr.Addr().Zone()}
+	conn, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, anyPort)))
+	return err == nil && conn.Close() == nil
+}
+
+// resolve prefers an address to which there is a route, and among those IPv4.
+func (n rootName) resolve(ctx context.Context, lookup Lookup, hasRouteTo func(netip.Addr) bool) (netip.AddrPort, error) {
 	ips, err := lookup(ctx, n.host)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
 	if len(ips) == 0 {
 		return netip.AddrPort{}, errors.New("it has no address")
+	}
+	if routed := slices.DeleteFunc(slices.Clone(ips), func(ip netip.Addr) bool { return !hasRouteTo(ip.Unmap()) }); len(routed) > 0 {
+		ips = routed
 	}
 	first4 := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
 	return netip.ParseAddrPort(net.JoinHostPort(ips[max(first4, 0)].Unmap().String(), n.port))

@@ -64,3 +64,24 @@ func TestAProcessThatLeavesTheRootsAloneAsksForNoNames(t *testing.T) {
 		t.Errorf("%d lookups", n)
 	}
 }
+
+func TestANameResolvesToAnAddressThatTheSocketCanReach(t *testing.T) {
+	both := func(context.Context, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.IPv6Loopback(), loopback.Addr()}, nil
+	}
+	for _, c := range []struct {
+		hasRouteTo func(netip.Addr) bool
+		want       string
+	}{
+		{netip.Addr.Is6, "[::1]:1"},
+		{netip.Addr.IsValid, "127.0.0.1:1"},
+		{netip.Addr.IsMulticast, "127.0.0.1:1"}, // a route may come later
+	} {
+		if got, err := (rootName{port: "1"}).resolve(t.Context(), both, c.hasRouteTo); err != nil || got.String() != c.want {
+			t.Errorf("got %v and %v, want %s", got, err, c.want)
+		}
+	}
+	if l := (&Loop{config: Config{Addr: loopback}}); !l.hasRouteTo(loopback.Addr()) || l.hasRouteTo(netip.IPv6Loopback()) {
+		t.Error("a socket on IPv4's loopback address reaches that, and no IPv6 address")
+	}
+}
