@@ -20,7 +20,7 @@ const longSeconds, briefSeconds = 24, 5
 // recoveryWait decides when a recovered cluster has heard all the machines that can reach it. It counts
 // seconds one at a time, so that a pause of the leader counts as one at most and is not taken for quiet.
 type recoveryWait struct {
-	lastFound  uint64     // State.LastFound
+	lastFound  uint64     // State.QuietSince
 	sinceFound int        // seconds since that changed
 	sinceStray int        // seconds since the last stray was found, or else the first machine
 	counted    clock.Time // when the last second was
@@ -30,13 +30,14 @@ type recoveryWait struct {
 func (w *recoveryWait) noteStray() { w.sinceStray = 0 }
 
 // quiet returns the value for Update.Quiet: 0 until the wait is over. It does not begin to count until
-// some agent has been heard: roots that are cut off from all nodes have learned nothing by waiting.
+// some agent has been heard: roots that are cut off from all nodes have learned nothing by waiting. But it counts
+// if every known machine is said to be off, since none of them may be powered until the recovery is over.
 func (w *recoveryWait) quiet(now clock.Time, s *state.State) uint64 {
 	if !s.Recovering {
 		return 0
 	}
-	if w.lastFound != s.LastFound {
-		w.lastFound, w.sinceFound, w.counted = s.LastFound, 0, now
+	if found := s.QuietSince(); w.lastFound != found {
+		w.lastFound, w.sinceFound, w.counted = found, 0, now
 	}
 	if w.lastFound != 0 && now.Sub(w.counted) >= time.Second {
 		w.sinceFound, w.sinceStray, w.counted = w.sinceFound+1, w.sinceStray+1, now

@@ -2,6 +2,7 @@ package root
 
 import (
 	"errors"
+	"time"
 
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/root/consensus"
@@ -25,6 +26,13 @@ func (r *Root) Now() (now calendar.Period, known bool) {
 		return now, false
 	}
 	return calendar.Period{From: t.Earliest.Unix(), Until: t.Latest.Unix() + 1}, true
+}
+
+// TokenTime returns what tokens expire by, or zero until a majority's clocks have been heard. Where
+// those cannot say which of two times is right, it is the later, so that a wrong clock revives no token.
+func (r *Root) TokenTime() time.Time {
+	t, _ := r.clocks()
+	return t.Latest
 }
 
 // Date gives a request the time, if it needs that.

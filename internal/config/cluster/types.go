@@ -64,6 +64,23 @@ func (c *Config) Sheet(node string) datasheet.Sheet {
 	return datasheet.Sheet{Range: datasheet.Range{Min: c.Min, Max: c.Max}, Device: c.Device}
 }
 
+// TypesOf returns the types that any of these nodes have, each with only those nodes.
+func (c *Config) TypesOf(nodes []string) (types []Type) {
+	members := make([][]string, len(c.Types))
+	for _, node := range nodes {
+		if i, typed := c.typeOf[node]; typed {
+			members[i] = append(members[i], node)
+		}
+	}
+	for i, t := range c.Types {
+		if members[i] != nil {
+			t.Nodes = hostlist.Compress(members[i])
+			types = append(types, t)
+		}
+	}
+	return types
+}
+
 // checkTypes completes and validates the types, and indexes their nodes.
 func (c *Config) checkTypes() error {
 	c.typeOf = map[string]int{}

@@ -124,20 +124,11 @@ func (c *caller) describe() api.Account { return overview.DescribeAccount(c.Acco
 
 // recheck runs on the loop. It refuses a caller whose token has been revoked, or has expired, while its change waited.
 func (c *caller) recheck(r *root.Root) error {
-	account, err := validAccount(r.Accounts(), c.Hash, tokenTime(r))
+	account, err := validAccount(r.Accounts(), c.Hash, r.TokenTime())
 	if err == nil && account != c.Account { // the same token under another name or role
 		return problemf(api.CodeUnauthorized, "the token was revoked and made anew during this call; try again")
 	}
 	return err
-}
-
-// tokenTime is what tokens expire by: the time of a majority of roots, so that one wrong clock
-// neither locks operators out nor revives a token. Until a new leader has that, it is its own.
-func tokenTime(r *root.Root) time.Time {
-	if now, known := r.Now(); known {
-		return time.Unix(now.From, 0)
-	}
-	return time.Now()
 }
 
 func badToken(why string) *api.Problem {
@@ -152,6 +143,8 @@ func validAccount(accounts []state.Account, hash [sha256.Size]byte, now time.Tim
 	case account.InDoubt:
 		return account, problemf(api.CodeUnauthorized, "the roots were recovered and may have lost this token's revocation, so it does not work until "+
 			"`wattlease token confirm`. Only the admin token that admin_token_sha256 names in the roots' cluster file can say that, if it was never revoked")
+	case account.Expires != 0 && now.IsZero():
+		return account, root.ErrNoTime
 	case account.Expired(now):
 		return account, badToken("expired at " + time.UnixMilli(account.Expires).UTC().Format(time.RFC3339))
 	}

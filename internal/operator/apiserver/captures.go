@@ -99,7 +99,7 @@ func (s *server) shareCaptures() {
 
 func captureWithTime(r *root.Root) overview.Stamp {
 	stamp := overview.CaptureStamp(r.State())
-	stamp.Accounts, stamp.TokenTime = r.Accounts(), tokenTime(r)
+	stamp.Accounts, stamp.TokenTime = r.Accounts(), r.TokenTime()
 	return stamp
 }
 

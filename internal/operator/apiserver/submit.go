@@ -91,6 +91,9 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 	if err != nil {
 		return api.Saved{}, err
 	}
+	if err := s.addTypes(ctx, &request); err != nil {
+		return api.Saved{}, err
+	}
 	q, err := s.enqueue(ctx, request, named)
 	if err != nil {
 		return api.Saved{}, err

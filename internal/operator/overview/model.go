@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
@@ -78,8 +79,9 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 			after.circuits[c.Name] = d.newCircuit(c.Name, c.Nodes, c.Limit)
 		}
 	}
+	sheets, _ := r.Sheets() // the state has checked them
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		d.growOutside(after, r, d.entryOf(name))
+		d.growOutside(after, r, d.entryOf(name), sheets[name])
 		if place, found := d.places[name]; found {
 			m := &after.members[place]
 			floor := m.floor
@@ -114,13 +116,15 @@ func (m *model) replaceJob(id string, replacement *state.Job) {
 }
 
 // growOutside adds what a request reserves under one name, for machines
-// that are not members yet or never will be. m is nil if the name is new.
-func (d *Detail) growOutside(after *model, r *state.Request, m *member) {
+// that are not members yet or never will be. m is nil if the name is new, and typed if it has no type.
+func (d *Detail) growOutside(after *model, r *state.Request, m *member, typed *datasheet.Sheet) {
 	m = cmp.Or(m, &member{})
 	var growth power.Watts
 	switch reserved := floorsOf(m.strays); {
 	case r.Kind == state.NodesOff:
 		growth = -reserved
+	case typed != nil:
+		growth = max(typed.Min-reserved, 0)
 	case r.Kind == state.AddNodes:
 		growth = max(cmp.Or(r.Min, d.Min)-reserved, 0)
 	case r.Kind == state.NodesOn && m.outsider != nil:

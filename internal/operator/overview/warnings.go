@@ -65,7 +65,8 @@ func (s *Summary) warnOfCap(w *warnings) {
 			"lower some floors, power nodes down and say `wattlease node off`, or raise %s", s.Floors, passed, s.Floors+s.Schedule.Loaded-s.Gross(), s.grossNoun())
 	}
 	if s.Recovering {
-		w.add("hold_off", "the roots were recovered, so all nodes stay at their floors until no new agent has been heard for about 12 s")
+		w.add("hold_off", "the roots were recovered, so all nodes stay at their floors until no new agent has been heard for about 12 s. "+
+			"That wait begins once one agent has been heard, or every node is off")
 	}
 	if s.Cap > s.capacity.most {
 		w.add("cap_above_hardware", limitsNothing, s.Cap, s.capacity.most)

@@ -12,7 +12,7 @@ import (
 const MaxNodes = 250_000
 
 func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
-	usual, refusal := r.amend(*s.defaultSheet())
+	sheetOf, refusal := s.sheetsToAdd(names, r)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -29,13 +29,13 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 		case len(name) > wire.MaxName:
 			return nil, refuse(Invalid, "a node's name has at most %d bytes, not %q", wire.MaxName, name)
 		}
-		sheet := cmp.Or(r.sheets[name], usual)
+		sheet := sheetOf(name)
 		s.countEntry(&growth, &Node{Name: name, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[name]})
 	}
 	moves := s.place(names, r.To)
 	return s.pursue(Pending{Kind: AddNodes}, names, func() {
 		for _, m := range moves {
-			sheet := cmp.Or(r.sheets[m.Node], usual)
+			sheet := sheetOf(m.Node)
 			n := &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
 			delete(s.vacant, m.Node)
 			s.enter(n, m.To)

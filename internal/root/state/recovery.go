@@ -101,6 +101,14 @@ func (s *State) noteFound(foundIn uint64) uint64 {
 	return foundIn
 }
 
+// QuietSince returns the revision from which a recovery's wait is counted, or 0 if that cannot begin yet.
+func (s *State) QuietSince() uint64 {
+	if s.Recovering && s.LastFound == 0 && s.Floors() == 0 && !s.legacy {
+		return s.Gaps[len(s.Gaps)-1].Recovery
+	}
+	return s.LastFound
+}
+
 // MayCall takes a machine's FoundIn, and reports whether it has announced itself to this cluster. An address
 // from before a recovery is not used until then, or a restore that is only rehearsed would take over every node.
 func (s *State) MayCall(foundIn uint64) bool { return s.RecoveredIn == 0 || foundIn == s.RecoveredIn }

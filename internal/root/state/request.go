@@ -94,6 +94,7 @@ type Request struct {
 	Min    power.Watts       `cbor:",omitempty"`
 	Max    power.Watts       `cbor:",omitempty"`
 	Device *datasheet.Device `cbor:",omitempty"`
+	Types  []NodeType        `cbor:",omitempty"` // set by the leader: of the nodes to add
 	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
 	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
 

@@ -19,7 +19,7 @@ type Update struct {
 	Overdraws   []Overdraw      `cbor:",omitempty"`
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
 	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
-	Quiet       uint64          `cbor:",omitempty"` // LastFound, once it has stood for long enough to end a recovery
+	Quiet       uint64          `cbor:",omitempty"` // QuietSince, once it has stood for long enough to end a recovery
 
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
@@ -76,7 +76,7 @@ func (s *State) update(u *Update) {
 		s.Feed = max(s.Cap, u.Feed)
 	}
 	// If this entry or one before it has found another machine, more may follow, and the wait begins anew.
-	if u.Quiet != 0 && u.Quiet == s.LastFound {
+	if u.Quiet != 0 && u.Quiet == s.QuietSince() {
 		s.Recovering = false
 		s.touchAllCircuits()
 	}

@@ -71,3 +71,21 @@ func TestARestoredClusterReachesOnlyAgentsThatHaveAnnouncedThemselves(t *testing
 	s.wait(5 * time.Second)
 	s.save(state.Request{Kind: state.NodesOff, Nodes: "n1"})
 }
+
+// No node may be powered before its `node on` is enforced, and that waits for the end of the recovery.
+func TestARecoveryEndsOnceEveryNodeIsSaidToBeOff(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	for number := 1; number <= 4; number++ {
+		s.powerDown(s.node(number))
+	}
+	s.restore(s.log.state.Snapshot(), s.log.state.Cap)
+	s.confirm(confirmations...)
+	if s.wait(time.Minute); !s.log.state.Recovering {
+		t.Fatal("it ended with no word of any node")
+	}
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n[1-4]"})
+	on := s.save(state.Request{Kind: state.NodesOn, Nodes: "n1"})
+	if s.wait(15 * time.Second); !s.log.state.Enforced(on) {
+		t.Fatal("n1 may not be powered")
+	}
+}

@@ -1,0 +1,11 @@
+# Going back to 0.1.0 by the manual undid a lowering
+
+**Found by** an independent test, by a model.
+
+**How it showed.** After the backup from before an upgrade was restored with 0.1.0, nodes had 190 kW where 120 kW had been saved.
+
+**Cause.** 0.1.0 leases a backup's cap at once, and the manual did not allow for that.
+
+**Fix.** The released version cannot be changed. The manual now stops the managers until the cap, limits and revocations have been set again.
+
+**Test.** `faults/going-back-raises-cap.sh` runs those steps.
