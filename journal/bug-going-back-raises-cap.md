@@ -6,6 +6,8 @@
 
 **Cause.** 0.1.0 leases a backup's cap at once, and the manual did not allow for that.
 
-**Fix.** The released version cannot be changed. The manual now stops the managers until the cap, limits and revocations have been set again.
+**Fix.** The released version cannot be changed. Where the backup's cap is too high, the manual now has 0.1.0 create the cluster again under today's.
+
+**A fix that failed.** Setting the cap before any manager starts is refused, since 0.1.0 counts each unheard node at its highest setting.
 
 **Test.** `faults/going-back-raises-cap.sh` runs those steps.
