@@ -51,18 +51,26 @@ func (r *Replica) hearWall(p *peer, m Message) {
 	}
 }
 
-func (r *Replica) votes() []vote {
+// votes returns those of this replica and of the peers that were heard lately.
+//
+// A suspend stops the steady clock, and only the wall clock then shows how old a reading is. A step of the wall
+// clock looks the same, and the peer that is heard first after it would seem the only one that runs. So the
+// votes are not whole until each peer has been heard again, or has been silent by the steady clock too.
+func (r *Replica) votes() (votes []vote, whole bool) {
 	now := r.wall()
-	votes := append(make([]vote, 0, MaxReplicas), vote{r.config.ID, now, now})
+	votes = append(make([]vote, 0, MaxReplicas), vote{r.config.ID, now, now})
 	for _, p := range r.peers {
-		// A suspend stops the steady clock, and only the wall clock shows how old the reading then is.
-		age := max(r.now.Sub(p.wall.heard), now.Sub(p.wall.heardWall))
-		if p.wall.sent != 0 && age < readingLife {
+		steadyAge, wallAge := r.now.Sub(p.wall.heard), now.Sub(p.wall.heardWall)
+		switch {
+		case p.wall.sent == 0 || steadyAge >= readingLife:
+		case wallAge >= readingLife+ClockError:
+			return nil, false
+		default:
 			underWay := p.wall.heard.Sub(p.wall.notBefore)
-			votes = append(votes, vote{p.id, p.wall.wall, p.wall.wall.Add(underWay + age)})
+			votes = append(votes, vote{p.id, p.wall.wall, p.wall.wall.Add(underWay + max(steadyAge, wallAge))})
 		}
 	}
-	return votes
+	return votes, true
 }
 
 // Time returns false unless a majority's clocks have been heard lately.
@@ -71,7 +79,11 @@ func (r *Replica) votes() []vote {
 // right, so the bounds are the two readings. But a clock that was outvoted before the third fell
 // silent stays so while it is heard and still disagrees: it is the minority, so the other is right.
 func (r *Replica) Time() (t Time, known bool) {
-	votes, mayBeWrong := r.votes(), r.config.Replicas/2
+	votes, whole := r.votes()
+	if !whole {
+		return t, false
+	}
+	mayBeWrong := r.config.Replicas / 2
 	if len(votes) <= mayBeWrong {
 		r.outvoted = nil
 		return t, false

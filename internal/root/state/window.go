@@ -18,6 +18,8 @@ const (
 	clockError = 1
 	// commitTime is how far the log's time may lag behind the clocks before leases are held up.
 	commitTime = 1
+	// waver is by how much the bounds of clocks that count as right can differ.
+	waver = 2
 )
 
 // NeedsTime reports whether the request must carry Now.
@@ -53,7 +55,6 @@ func (s *State) Covers(now calendar.Period) bool {
 // After returns what Now would be after an entry with that time. Bounds that only waver do not take it
 // back, or limits would flicker. Those that contradict it do, as when wrong clocks have been put right.
 func (sc *Schedule) After(now calendar.Period) calendar.Period {
-	const waver = 2 // seconds by which the bounds of clocks that count as right can differ
 	if sc.Now.From <= now.Until+waver {
 		now.From = max(now.From, sc.Now.From)
 	}
@@ -71,7 +72,30 @@ func (s *State) advanceTime(now calendar.Period) {
 	sc := &s.Schedule
 	sc.Now = sc.After(now)
 	if window := s.windowAt(sc.Now); window != sc.Window {
+		if !s.legacy {
+			sc.carryRamps(window)
+		}
 		sc.Window = window
 		s.updateCeiling()
+	}
+}
+
+// carryRamps keeps the ramps that an operator began "now" where they have got to, when an end of the window
+// jumps because a wrong clock has been outvoted or put right. A fall is timed from the window's later end, and a rise
+// from its earlier one. With a clock an hour fast, a fall would otherwise go back to the top, and wait there for an hour.
+func (sc *Schedule) carryRamps(next calendar.Period) {
+	early, late := next.From-sc.Window.From, next.Until-sc.Window.Until
+	passed := min(max(early, 0), max(late, 0)+waver) // the time that both ends agree on
+	if late >= 0 && early == passed {
+		return
+	}
+	sc.Limits = slices.Clone(sc.Limits)
+	for i := range sc.Limits {
+		switch l := &sc.Limits[i]; {
+		case l.Name == CapRamp && l.fallsToCap():
+			l.From += min(late, 0)
+		case l.From == 0: // all that is left of it is its rise
+			l.Until += early - passed
+		}
 	}
 }
