@@ -10,3 +10,6 @@ func (m Message) LeadersTerm() (term uint64, ok bool) {
 	kind := m.raft.GetType()
 	return m.raft.GetTerm(), kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
 }
+
+// Stalled is Status().Stalled, without the cost of the rest.
+func (r *Replica) Stalled() bool { return r.stalled() }

@@ -32,8 +32,8 @@ func (w *world) checkLeader(m consensus.Message) {
 	if !leads {
 		return
 	}
-	if h := w.hosts[m.From-1]; h.stored.Term < term && !h.run.Status().Stalled {
-		w.failf("replica %d leads in term %d, which its working disk does not hold", m.From, term)
+	if h := w.hosts[m.From-1]; h.stored.Term < term && !h.run.behindStall {
+		w.failf("replica %d leads in term %d, which its disk does not hold though it has not stalled", m.From, term)
 	}
 	if other, known := w.leaders[term]; known && other != m.Run() {
 		w.failf("replica %d leads in term %d, as another run did", m.From, term)

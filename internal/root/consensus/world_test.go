@@ -292,6 +292,8 @@ type run struct {
 	host  *host
 	write *consensus.Write
 	timer clock.Time // on the world's clock; zero if none is set
+
+	behindStall bool // its disk has stalled, and has been writing ever since
 	machine
 }
 
@@ -309,6 +311,7 @@ func (r *run) input(deliver func()) {
 		deliver()
 		now := r.host.clock()
 		next := r.Step(now)
+		r.behindStall = r.Stalled() || r.behindStall && r.write != nil
 		if err := r.Err(); err != nil {
 			w.failf("%v", err)
 		}
