@@ -26,7 +26,7 @@ var stateRules = []rule{
 
 	{"the entry that lowers a limit lowers its parts' offers", "root/state/apply.go", "s.fitCircuitOffers()\n", "\n"},
 	{"a part's raise is checked again when it is applied", "root/state/leases.go", "r.overruns(c.held, s.CircuitHeadroom(c))", "r.overruns(c.held, power.Max)"},
-	{"a raised floor waits for room in its circuits", "root/state/floors.go", "!allCircuits(n.Circuit, budget.hasRoom)", "false"},
+	{"a raised floor waits for room in its circuits", "root/state/floors.go", "!allCircuits(n.Circuit, hasRoom)", "false"},
 	{"a reserve above a circuit's limit is no room for a floor", "root/state/floors.go", "allCircuits(n.Circuit, fits)", "allCircuits(nil, fits)"},
 	{"a floor must fit its circuits", "root/state/growth.go", "len(all) == 0", "true"},
 	{"a limit must fit its floors", "root/state/circuitlimits.go", "case limit < lowest:", "case false:"},
@@ -99,6 +99,9 @@ var stateRules = []rule{
 	{"a late announcement from before a reboot frees no floor", "root/state/handover.go", "s.reserve(n, max(n.Reserved, former.Floor))", ""},
 
 	{"an overdraw stands until a sensor clears it", "root/overdraws.go", "case r.Within:", "case !r.Departing:"},
+	{"an overdrawn node's range comes off the headroom", "root/state/budget.go", "-s.aside(floors)", ""},
+	{"no floor rises into what an overdrawn node may draw", "root/state/overdraws.go", "aside > 0 &&", "false &&"},
+	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
 	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},
 	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation", "true"},
 

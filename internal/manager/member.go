@@ -66,7 +66,7 @@ type member struct {
 	outlook
 	trough     trough
 	departing  bool
-	stalled    bool
+	excused    bool
 	within     bool
 	floorAcked uint64
 
@@ -117,7 +117,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		n.wake()
 	}
 	n.Addr, n.heard, n.callGap = from, now, 0
-	n.draw, n.departing, n.stalled, n.within = r.Draw, r.Departing, r.Stalled, r.Within
+	n.draw, n.departing, n.excused, n.within = r.Draw, r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent

@@ -105,7 +105,7 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	r.OneWay = n.heardLately(now) && !n.served(now)
 	if n.served(now) {
 		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
-		r.Departing, r.Stalled, r.Within = n.departing, n.stalled, n.within
+		r.Departing, r.Excused, r.Within = n.departing, n.excused, n.within
 	}
 	r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())
 	return r

@@ -45,6 +45,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.leader != nil {
 		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
+		r.leader.noteStraysOverdraw(m)
 	}
 }
 

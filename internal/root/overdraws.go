@@ -29,13 +29,23 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 // noteOverdraws puts what the enclave's new readings change in the next entry. Whatever
 // does not fit is noticed again in later ones.
 func (e *enclave) noteOverdraws() {
-	l, u := e.leader, &e.leader.next.update
 	for i, reading := range e.tenure.readings.whole.Nodes {
 		n := e.Members[i]
-		draw := overdrawAfter(n.Overdraw, reading)
-		if draw != n.Overdraw && len(u.Overdraws) < maxOverdraws {
-			u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: n.Name, Draw: draw}), true
-		}
+		e.leader.noteOverdraw(n.Name, n.Overdraw, reading)
+	}
+}
+
+// noteStraysOverdraw takes an announcement for a reading. A stray has no manager, and its device may ignore its floor.
+func (l *leader) noteStraysOverdraw(m *wire.Announce) {
+	if stray, found := l.state.LoneStray(m.Node); found && stray.Hardware != nil && *stray.Hardware == m.Hardware && stray.Cause != state.StrayRefused {
+		l.noteOverdraw(m.Node, stray.Overdraw, wire.Reading{Setting: m.Hardware.Max, Departing: m.Overdrawn, Within: m.Within})
+	}
+}
+
+func (l *leader) noteOverdraw(node string, recorded power.Watts, r wire.Reading) {
+	u, draw := &l.next.update, overdrawAfter(recorded, r)
+	if draw != recorded && len(u.Overdraws) < maxOverdraws {
+		u.Overdraws, l.news = append(u.Overdraws, state.Overdraw{Node: node, Draw: draw}), true
 	}
 }
 

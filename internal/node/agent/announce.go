@@ -85,5 +85,6 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(),
+		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 	}
 }

@@ -20,20 +20,25 @@ const (
 type conduct struct {
 	high     bool          // the last reading was above its bound
 	overshot time.Duration // how long readings have been so, since the last probation was served
+	credible bool          // one of those readings was one that the hardware can draw
 	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
 	within   bool          // that run has lasted for a probation
 }
 
 // judge takes in a reading that stands for some time.
-func (c *conduct) judge(at clock.Time, span time.Duration, high bool) {
+func (c *conduct) judge(at clock.Time, span time.Duration, high, possible bool) {
 	if high {
-		*c = conduct{high: true, overshot: c.overshot + span, obedient: clock.Never}
+		*c = conduct{high: true, overshot: c.overshot + span, credible: c.credible || possible, obedient: clock.Never}
 		return
 	}
 	c.high, c.obedient = false, min(c.obedient, at)
 	if at.Sub(c.obedient) >= probation {
-		c.within, c.overshot = true, 0
+		c.within, c.overshot, c.credible = true, 0, false
 	}
 }
 
-func (c *conduct) overdrawn() bool { return c.overshot > briefOvershoot }
+// departs reports whether operators should hear of the readings.
+func (c *conduct) departs() bool { return c.overshot > briefOvershoot }
+
+// overdrawn reports whether others must be cut for them. A broken sensor should starve nobody.
+func (c *conduct) overdrawn() bool { return c.departs() && c.credible }

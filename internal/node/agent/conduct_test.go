@@ -23,7 +23,7 @@ func TestAJobsDipsDoNotHideADeviceThatIgnoresItsGrants(t *testing.T) {
 		for second := range 20 {
 			b.drawFor(peak, 3100)
 			b.drawFor(time.Second-peak, 1300)
-			if r := b.last(); second > 0 && (!r.Departing || r.Stalled || r.Within) {
+			if r := b.last(); second > 0 && (!r.Departing || r.Excused || r.Within) {
 				t.Fatalf("after %d s with peaks of %v: %+v", second+1, peak, r)
 			}
 		}

@@ -64,7 +64,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
-		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)))
+		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)), m.draw <= 2*m.sheet.Max)
 	}
 	m.gauge.Observe(sample)
 }

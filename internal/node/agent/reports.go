@@ -103,7 +103,9 @@ func (a *Agent) hasNews(known power.Watts) bool {
 }
 
 // overdrawIsNews reports whether the manager has yet to be told that the device ignores its grants.
-func (a *Agent) overdrawIsNews() bool { return a.meter.conduct.overdrawn() && !a.report.Departing }
+func (a *Agent) overdrawIsNews() bool {
+	return a.meter.conduct.overdrawn() && (!a.report.Departing || a.report.Excused)
+}
 
 // fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
 func (a *Agent) fellUnderRamp(now clock.Time) bool {
@@ -133,13 +135,13 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 
 func (a *Agent) send(now clock.Time, renew bool) {
 	w := &a.writes
-	stalled, overdrawn := w.failing(now), a.meter.conduct.overdrawn()
+	departing := w.failing(now) || a.meter.conduct.departs()
 	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: a.fellUnderRamp(now),
-		Departing: stalled || overdrawn, Stalled: stalled && !overdrawn, Within: a.meter.conduct.within,
+		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 		Awaits: a.grant.Seq + 1, Missed: a.missed,
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead

@@ -10,7 +10,8 @@ type Circuit struct {
 	Members string `json:"members"`
 
 	LimitW    int64 `json:"limit_w" doc:"As last saved"`
-	EnforcedW int64 `json:"enforced_w" doc:"The most that its nodes can be set to now. The limit is enforced only while this is not above limit_w"`
+	EnforcedW int64 `json:"enforced_w" doc:"The most that its nodes can be set to now. The limit is enforced only while this is not above limit_w, and overdrawn is 0"`
+	Overdrawn int   `json:"overdrawn,omitempty" doc:"Its machines that draw more than they were granted. enforced_w counts them at their highest settings"`
 	FloorsW   int64 `json:"floors_w" doc:"Reserved for floors"`
 	HeldW     int64 `json:"held_w" doc:"The most that its nodes may have above their floors"`
 	Usage

@@ -10,7 +10,7 @@ import (
 // Cap tells the cap that was asked for apart from the one that is enforced.
 type Cap struct {
 	CapW      int64  `json:"cap_w" doc:"As last saved; 0 after a recovery that named none"`
-	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap and the limits are enforced only while this is not above ceiling_w"`
+	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap and the limits are enforced only while this is not above ceiling_w, and overdrawn is 0"`
 	FeedW     int64  `json:"feed_w" doc:"What the building delivers, and so the highest cap"`
 	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors and the other loads fit"`
 	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
@@ -19,6 +19,8 @@ type Cap struct {
 	BindingLimit string `json:"binding_limit,omitempty" doc:"The limit that is lowest, if it is under the cap"`
 	LoadsW       int64  `json:"loads_w,omitempty" doc:"What other loads take"`
 	FallingToW   int64  `json:"falling_to_w,omitempty" doc:"The lower cap that a ramp is on its way to"`
+
+	Overdrawn int `json:"overdrawn,omitempty" doc:"Machines that draw more than they were granted. enforced_w counts them at their highest settings"`
 
 	Recovering bool  `json:"recovering,omitempty" doc:"The roots are listening for machines that they may have lost, so enforced_w may leave some out"`
 	FormerW    int64 `json:"former_w,omitempty" doc:"While cap_w is 0, the last cap known before the recovery"`

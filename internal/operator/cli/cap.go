@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -58,10 +59,16 @@ func describeCeiling(c api.Cap) string {
 		return fmt.Sprintf("none named since the recovery; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
 	case c.EnforcedW > c.CeilingW:
 		return fmt.Sprintf("%s saved, but NOT in force: the nodes may take %s, which is %s over", exact(c.CeilingW), about(c.EnforcedW), about(c.EnforcedW-c.CeilingW))
+	case c.Overdrawn > 0:
+		return fmt.Sprintf("%s saved, but NOT in force: %s, and the others are cut to make room", exact(c.CeilingW), ignoring(c.Overdrawn))
 	case c.Recovering:
 		return fmt.Sprintf("%s saved, but not yet known to be in force: the roots are listening for machines that they may have lost", exact(c.CeilingW))
 	}
 	return fmt.Sprintf("%s, enforced", exact(c.CeilingW))
+}
+
+func ignoring(devices int) string {
+	return text.Count(devices, "device ignores its grants", "devices ignore their grants")
 }
 
 // capChange holds the flags of every command that changes the cap.

@@ -50,6 +50,8 @@ func stateOf(c api.Circuit) string {
 	switch {
 	case c.EnforcedW > c.LimitW:
 		return fmt.Sprintf("NOT in force: may take %s", about(c.EnforcedW))
+	case c.Overdrawn > 0:
+		return "NOT in force: " + ignoring(c.Overdrawn)
 	case c.Binds:
 		return "binds"
 	}

@@ -21,11 +21,14 @@ type circuit struct {
 	// level is the lowest water level of the circuit, those around it, and the cap. binder is the circuit that has it, or nil for the cap.
 	level  water.Level
 	binder *state.Circuit
+
+	overdraws state.Overdraws
 }
 
 func captureCircuit(r *root.Root, c *state.Circuit, machine water.Level) circuit {
 	captured := circuit{
 		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
+		overdraws: c.Overdraws(),
 	}
 	lowest := water.Top
 	for around := range c.Outward() {
@@ -53,7 +56,7 @@ func countCircuits(r *root.Root, machine water.Level) (counts circuitCounts) {
 		if r.CircuitLevel(original) < water.TierPeak && captureCircuit(r, original, machine).binds() {
 			counts.binding++
 		}
-		if original.Floors()+original.Held() > original.Limit {
+		if original.Floors()+original.Held() > original.Limit || original.Overdraws().Machines > 0 {
 			counts.unenforced++
 		}
 		if original.Excess() > 0 {
@@ -198,8 +201,8 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 	}
 	totals = totals.AtMost(membersFloors + b.held)
 	described := api.Circuit{
-		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(),
-		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+totals.Excess)), FloorsW: int64(b.floors), HeldW: int64(b.held),
+		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Overdrawn: b.overdraws.Machines,
+		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+max(totals.Excess, b.overdraws.SetAside))), FloorsW: int64(b.floors), HeldW: int64(b.held),
 		Usage: usageOf(len(b.members), totals),
 	}
 	addUsage(&described.Usage, unleased(b.floors-membersFloors))

@@ -34,6 +34,15 @@ func overdrawnUnder(s *state.State, limits []state.AwaitedLimit) (nodes []string
 	return nodes
 }
 
+// addStraysDepartures names the machines with no lease that were last seen above their floors.
+func (s *Summary) addStraysDepartures() {
+	for _, stray := range s.strays {
+		if stray.Overdraw != 0 {
+			s.departing, s.Excess = append(s.departing, stray.Node), s.Excess+max(stray.Overdraw-stray.Floor, 0)
+		}
+	}
+}
+
 // addDepartures names an enclave's departing nodes. A manager's totals have only those whose
 // agents say so now, so it also raises them to cover those that the roots have on record.
 func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals *wire.Totals) {

@@ -21,6 +21,7 @@ type Stamp struct {
 
 	Overdrawn bool // some node was last seen above its grant
 
+	overdraws        state.Overdraws
 	capUnnamed       bool
 	departing        []string // the nodes that readings or the state name
 	history, denials []*state.Change
@@ -33,7 +34,7 @@ func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), JobsPerNode: s.JobsPerNode(),
-		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), capUnnamed: s.CapUnnamed(),
+		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(),
 	}
 }
@@ -74,8 +75,8 @@ func (s Stamp) Saved(revision uint64) bool {
 // of a device that obeys, and adds what the others are seen to draw beyond that.
 func (s Stamp) DescribeCap() api.Cap {
 	c := api.Cap{
-		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.Held+s.Excess)), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
-		Revision: s.Changed, Recovering: s.Recovering,
+		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.Held+max(s.Excess, s.overdraws.SetAside))), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
+		Revision: s.Changed, Recovering: s.Recovering, Overdrawn: s.overdraws.Machines,
 		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
 	}
 	if ramp, found := s.Schedule.Limit(state.CapRamp); found && !ramp.Ended(s.Schedule.Window) {

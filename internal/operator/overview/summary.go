@@ -95,6 +95,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	}
 	summary.capacity = summary.capacity.update(s)
 	summary.circuitCounts = countCircuits(r, summary.view.Level)
+	summary.addStraysDepartures()
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
 		view := viewOf(e, i, summary.view)
@@ -203,6 +204,12 @@ func addUsage(sum *api.Usage, u api.Usage) {
 // Usage sums the enclaves, and the machines outside them that may be drawing their floors.
 func (s *Summary) Usage() api.Usage {
 	sum := unleased(floorsOf(s.strays))
+	for _, stray := range s.strays {
+		if stray.Overdraw != 0 {
+			addUsage(&sum, unleased(max(stray.Overdraw-stray.Floor, 0)))
+			sum.Departing++
+		}
+	}
 	for _, e := range s.enclaves {
 		addUsage(&sum, e.usage())
 	}

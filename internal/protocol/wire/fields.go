@@ -32,7 +32,7 @@ func (c *codec) timing(t *datasheet.Timing) {
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)
@@ -67,7 +67,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Stalled, &m.Missed)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed)
 	list(c, &m.Tallies)
 	number(c, &m.Awaits)
 }
@@ -225,5 +225,5 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Setting)
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
-	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Stalled, &r.OneWay)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay)
 }

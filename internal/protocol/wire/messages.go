@@ -27,6 +27,8 @@ type Announce struct {
 	Hardware datasheet.Hardware
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 	Version  string      // of its program, for people
+
+	Overdrawn, Within bool // as in Reading, for a machine that has no manager to tell
 }
 
 // Probe asks a node that is said to be off for an Announce.
@@ -59,7 +61,7 @@ type Report struct {
 	Draw         power.Watts // the sensor's latest
 	Belief       Belief
 	Departing    bool // as in Reading
-	Stalled      bool // as in Reading
+	Excused      bool // as in Reading
 	Within       bool // as in Reading
 	Fell         bool // under a ramp: Draw is lower than the last report's, by more than the sensor's noise
 	Renew        bool // answer with a grant
@@ -368,7 +370,7 @@ type Reading struct {
 	Answering bool // it is heard, and its grants arrive
 	OneWay    bool // it is heard, and its grants do not arrive
 	Departing bool // its device does not follow its grants: it draws more, or takes no writes
-	Stalled   bool // it departs only in that it takes no writes
+	Excused   bool // it departs, but is not known to draw more: it takes no writes, or its sensor reads the impossible
 	Within    bool // for some seconds its sensor has shown no more than its settings allow. A new agent cannot tell yet
 }
 
@@ -376,4 +378,4 @@ type Reading struct {
 func (r Reading) Heard() bool { return r.Answering || r.OneWay }
 
 // Overdrawn reports whether the node has lately drawn more than its settings allow.
-func (r Reading) Overdrawn() bool { return r.Departing && !r.Stalled && !r.Within }
+func (r Reading) Overdrawn() bool { return r.Departing && !r.Excused && !r.Within }

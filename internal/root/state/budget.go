@@ -16,18 +16,19 @@ type floorSums struct {
 	asked    power.Watts // what operators have asked for; strays have none
 	found    power.Watts // what strays are known to have, which leaves out a recovery's guesses
 
-	overdrawn int // how many of the machines were last seen to draw more than they were granted
+	overdrawn int         // how many of the machines were last seen to draw more than they were granted
+	aside     power.Watts // what those can draw beyond needed; see overdraws.go
 }
 
 // lasting returns what the floors will need once every device has answered.
 func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
-	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.overdrawn + more.overdrawn}
+	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.overdrawn + more.overdrawn, f.aside + more.aside}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.overdrawn}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.overdrawn, -f.aside}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -66,7 +67,7 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 	if s.frozen() {
 		return 0
 	}
-	return max(limit-floors.needed, 0)
+	return max(limit-floors.needed-s.aside(floors), 0)
 }
 
 // lowestLimit returns the lowest limit that a request may set: one that fits all floors,

@@ -34,20 +34,7 @@ func (s *State) reserve(n *Node, reserved power.Watts) {
 // sums returns a member's share of the totals.
 func (n *Node) sums() floorSums {
 	sums := floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.Floor, n.reserveGoal()), asked: n.TargetFloor()}
-	if n.Overdraw != 0 {
-		sums.overdrawn = 1
-	}
-	return sums
-}
-
-// recountOverdraw follows a change of a member's Overdraw. No headroom changes, so it touches no circuit.
-func (s *State) recountOverdraw(n *Node) {
-	more := n.sums().overdrawn - n.counted.overdrawn
-	n.counted.overdrawn += more
-	s.floors.overdrawn += more
-	for c := range n.Circuit.Outward() {
-		c.floors.overdrawn += more
-	}
+	return sums.withOverdraw(n.Overdraw, n.Hardware)
 }
 
 // countAmended counts a member that is about to get the floor and sheet of amended, which is a copy of it.
@@ -130,8 +117,12 @@ func (s *State) mayBePowered(n *Node) bool {
 // reserveFloors finishes raises once their headroom has been reclaimed, under the cap and in each
 // of the node's circuits. Any sooner, a floor would rise in a rack whose other nodes still have those watts.
 func (s *State) reserveFloors() {
+	if s.crowdedOut(s.capBudget()) {
+		return
+	}
+	hasRoom := func(b budget) bool { return b.hasRoom() && !s.crowdedOut(b) }
 	for _, n := range s.raising { // in any order, as each changes only its own node
-		if !allCircuits(n.Circuit, budget.hasRoom) {
+		if !allCircuits(n.Circuit, hasRoom) {
 			continue
 		}
 		goal := n.reserveGoal()

@@ -29,6 +29,9 @@ func (n *Node) Grantable() datasheet.Range {
 	if n.Hardware != nil && n.Published >= n.Hardware.Min {
 		r.Min = min(r.Min, n.Published)
 	}
+	if n.Overdraw != 0 { // the rest of its range is set aside
+		r.Max = clamp(n.Published, r)
+	}
 	return r
 }
 

@@ -4,8 +4,13 @@ import (
 	"iter"
 	"maps"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
+
+// A machine that ignores its grants may draw anything in its range, so all of that is set aside: it comes off the
+// headroom of the cap and of each of its circuits. Unlike a floor it refuses no request, since a cap must be
+// lowerable whatever devices do. The node is granted only its floor meanwhile, so no watt counts twice.
 
 // Overdraw says that a node draws more than it was granted, or, with a Draw of 0, that it no
 // longer does. It is replicated so that it outlives the agent, the manager and the leader that
@@ -22,20 +27,89 @@ func (s *State) Overdrawn() iter.Seq[*Node] { return maps.Values(s.overdrawn) }
 // AnyOverdrawn reports whether there is such a node.
 func (s *State) AnyOverdrawn() bool { return len(s.overdrawn) > 0 }
 
+// Overdraws sums up the machines under a limit that were last seen to draw more than they were granted, strays included.
+type Overdraws struct {
+	Machines int
+	SetAside power.Watts // what they can draw above their floors
+}
+
+// Overdraws returns those under the cap.
+func (s *State) Overdraws() Overdraws { return Overdraws{s.floors.overdrawn, s.floors.aside} }
+
+// Overdraws returns those in the circuit.
+func (c *Circuit) Overdraws() Overdraws { return Overdraws{c.floors.overdrawn, c.floors.aside} }
+
+// withOverdraw completes one machine's sums. It counts at its device's highest setting, since a lower registered one does not hold it.
+func (f floorSums) withOverdraw(draw power.Watts, h *datasheet.Hardware) floorSums {
+	if draw == 0 {
+		return f
+	}
+	highest := draw
+	if h != nil {
+		highest = h.Max
+	}
+	f.overdrawn, f.aside = 1, max(highest-f.needed, 0)
+	return f
+}
+
+// aside returns what a limit must leave for its overdrawn machines, beyond their floors.
+func (s *State) aside(floors floorSums) power.Watts {
+	if s.legacy {
+		return 0
+	}
+	return floors.aside
+}
+
+// crowdedOut reports whether overdrawn machines leave no room for the floors that were asked for.
+func (s *State) crowdedOut(b budget) bool {
+	aside := s.aside(b.floorSums)
+	return aside > 0 && b.needed+b.held+aside > b.limit
+}
+
 func (s *State) recordOverdraws(overdraws []Overdraw) {
 	for _, o := range overdraws {
 		if n := s.nodes[o.Node]; n != nil {
+			changed := (n.Overdraw == 0) != (o.Draw == 0)
 			s.setOverdraw(n, o.Draw)
+			if changed && !s.legacy {
+				s.touch(n)
+			}
+		} else if _, alone := s.LoneStray(o.Node); alone && !s.legacy {
+			stray := s.dropStray(o.Node, 0)
+			stray.Overdraw = o.Draw
+			s.addStray(stray)
 		}
 	}
 }
 
+// LoneStray returns the stray under a name, if no other machine has that name. An Overdraw can be of no other stray.
+func (s *State) LoneStray(name string) (_ Stray, found bool) {
+	if s.nodes[name] != nil || len(s.strays[name]) != 1 {
+		return Stray{}, false
+	}
+	return s.strays[name][0], true
+}
+
+// setOverdraw keeps the totals, and touches nothing.
 func (s *State) setOverdraw(n *Node, draw power.Watts) {
 	n.Overdraw = draw
-	s.recountOverdraw(n)
+	sums := n.sums()
+	more := floorSums{overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
+	n.counted.add(more)
+	s.floors.add(more)
+	for c := range n.Circuit.Outward() {
+		c.floors.add(more)
+	}
 	if draw == 0 {
 		delete(s.overdrawn, n.Name)
 	} else {
 		s.overdrawn[n.Name] = n
+	}
+}
+
+// inheritOverdraw follows a stray's becoming the machine of a node.
+func (s *State) inheritOverdraw(n *Node, stray Stray) {
+	if stray.Overdraw != 0 {
+		s.setOverdraw(n, stray.Overdraw)
 	}
 }

@@ -27,6 +27,8 @@ type Stray struct {
 	Overheard bool `cbor:",omitempty"` // it runs, but all that it sends is of another version or under an ended key
 
 	Known power.Watts `cbor:",omitempty"` // while Floor is Assumed: the last that it was known to have, if any
+
+	Overdraw power.Watts `cbor:",omitempty"` // as in Node
 }
 
 // StrayCause says why a machine gets no lease.
@@ -116,6 +118,7 @@ func (s *State) hearStray(a *Announcement) {
 	if i >= 0 {
 		before := s.dropStray(a.Node, i)
 		heard.Floor, heard.FoundIn = before.floorWith(heard.Floor), before.FoundIn
+		heard.Overdraw = before.Overdraw
 		if before.Cause != StrayRefused {
 			heard.Cause = before.Cause
 		}
@@ -158,10 +161,14 @@ func (stray Stray) knownFloor() power.Watts {
 }
 
 func (stray Stray) sums() floorSums {
-	return floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()}
+	sums := floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()}
+	return sums.withOverdraw(stray.Overdraw, stray.Hardware)
 }
 
 func (s *State) addStray(stray Stray) {
+	if s.legacy { // a node's overdraw ended with its lease
+		stray.Overdraw = 0
+	}
 	s.strays[stray.Node] = append(s.strays[stray.Node], stray)
 	s.countFloors(s.CircuitOf(stray.Node), stray.sums())
 }
@@ -188,7 +195,7 @@ func (s *State) dropStrays(name string) {
 func (n *Node) asStray() Stray {
 	return Stray{
 		Node: n.Name, Addr: n.Addr, Hardware: n.Hardware, Version: n.Version, Floor: n.Reserved, Cause: StrayRemoved,
-		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn,
+		Assumed: n.Unheard() && n.Guessed, FoundIn: n.FoundIn, Overdraw: n.Overdraw,
 	}
 }
 
@@ -221,6 +228,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 		n.Published = 0
 	}
 	s.reserve(n, stray.Floor)
+	s.inheritOverdraw(n, stray)
 	if stray.Floor > n.Published {
 		s.awaitConfirmation(n)
 	}

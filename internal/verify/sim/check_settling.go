@@ -29,7 +29,7 @@ func (n *watchedNode) withSettling(p potential) potential {
 		}
 	}
 	p.lowestFloor = lowestFloor // an old floor that is settling is no longer the node's floor
-	if p.setting < n.bound() {
+	if p.setting < n.bound() && !n.disobeys {
 		n.w.fail("model", "%s has a bound of %d W, which none of its settings explains", n, n.bound())
 	}
 	return p

@@ -61,6 +61,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
+	case drawsDisobedience(seed):
+		s.runDisobedience()
 	case half == halfAlone && len(s.managers) > 1:
 		s.runHalfFailure()
 	case half == halfInStorm && len(s.managers) > 1:

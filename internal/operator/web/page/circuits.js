@@ -12,7 +12,7 @@ const ROWS = 200;
 const FIRST_ROWS = 40;
 
 /** @param {Circuit} c */
-const isOver = (c) => c.enforced_w > c.limit_w;
+const isOver = (c) => c.enforced_w > c.limit_w || Boolean(c.overdrawn);
 
 /** @param {Circuit} c @param {Inside} [inside] Of a circuit that is folded. @returns {import("./dom.js").Cell} */
 export function circuitState(c, inside) {

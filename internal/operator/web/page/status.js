@@ -25,6 +25,7 @@ export function showStatus(s) {
   figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
   if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
   else if (s.enforced_w > s.ceiling_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}`, "bad");
+  else if (s.overdrawn) figure("enforced", exactWatts(s.enforced_w), "not on devices that ignore their grants", "bad");
   else if (s.recovering) figure("enforced", exactWatts(s.enforced_w), "on the nodes that are known so far", "bad");
   else figure("enforced", exactWatts(s.enforced_w), s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node", "good");
   showSchedule(s);
