@@ -191,8 +191,9 @@ func TestHeldDevicesAreRememberedThroughSilenceAndAnElection(t *testing.T) {
 
 	s.few.signal(syscall.SIGSTOP)
 	defer s.few.signal(syscall.SIGCONT)
-	s.awaitStatus("the others have the watts of the silent nodes", func(status api.Status) bool {
-		return status.Answering == 80 && status.SettingW > 175_000 && status.SettingW <= 180_000
+	s.awaitStatus("the others have what the silent nodes leave at their highest settings", func(status api.Status) bool {
+		const left = 180_000 - 16*(3100-1200)
+		return status.Answering == 80 && status.SettingW > left-5000 && status.SettingW <= left
 	})
 	s.run(0, words("status"), "NOT in force")
 	s.killRoots(s.leader())
