@@ -44,4 +44,4 @@ export interface JobReport {
 export interface UsageRow {
   name: string; others?: boolean; jobs: number; energy_j: number | null; withheld_j: number | null; node_s: number; throttled_node_s: number; gap_node_s: number;
 }
-export interface UsageReport { since: string; copying?: boolean; rows: UsageRow[] }
+export interface UsageReport { since: string; lost?: { from: string; until: string }[]; rows: UsageRow[] }
