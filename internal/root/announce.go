@@ -39,6 +39,9 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
 		r.overhear(outsider{a.Node, true})
+		if r.leader != nil {
+			r.leader.watchEndedKey(now, a.Node)
+		}
 		return
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine

@@ -65,6 +65,20 @@ func (r *Root) overhear(who outsider) {
 	}
 }
 
+// watchEndedKey has operators told of a node that is silent because its agent has gone back to an ended key,
+// as after a reinstallation. A thief's announcements say nothing of a node that answers.
+func (l *leader) watchEndedKey(now clock.Time, name string) {
+	n, u := l.state.Node(name), &l.next.update
+	if n == nil || l.state.KeyIsUnused(name) || len(u.KeysUnused) >= maxAnnouncements {
+		return
+	}
+	e := l.byName[n.Enclave]
+	e.wantReadings(now)
+	if _, announced := l.hearing.recently(speaker{name, false}); !announced && e.showsSilent(now, name) {
+		u.KeysUnused, l.news = append(u.KeysUnused, name), true
+	}
+}
+
 // overheardUnder reports whether such an agent runs under a name. An ended key does not count against
 // `node off --spare`, or its thief could keep all the floors that it had claimed for second machines.
 func (h *hearing) overheardUnder(node string, spare bool) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -86,5 +87,20 @@ func TestAnEndedKeyKeepsNoFloorOfAMachineThatIsNoNode(t *testing.T) {
 	}
 	if d.state.HasFloor("n9") {
 		t.Fatal("its thief still holds a floor")
+	}
+}
+
+func TestASilentNodeWhoseAgentHasGoneBackToAnEndedKeyIsNamed(t *testing.T) {
+	for _, answering := range []bool{true, false} {
+		d := newDesk(datasheet.Ideal)
+		d.save(state.Request{Kind: state.RotateKey, Nodes: "n1"})
+		d.Receive(d.now, agentAddr, &wire.Announce{Node: "n1", Serial: d.state.KeySerial("n1"), Hardware: datasheet.Hardware{ID: 7, Sheet: *d.state.Node("n1").Sheet}})
+		for range 10 {
+			d.manage(time.Second, wire.Reading{Setting: 1200, Answering: answering})
+			d.announce("n1")
+		}
+		if d.state.KeyIsUnused("n1") == answering {
+			t.Errorf("answering %v: the key is unused: %v", answering, d.state.KeyIsUnused("n1"))
+		}
 	}
 }

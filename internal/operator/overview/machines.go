@@ -52,7 +52,7 @@ func (s *Summary) addUnconfirmed(e *state.Enclave, totals *wire.Totals) {
 		return
 	}
 	for _, n := range e.Members {
-		if n.Unheard() {
+		if n.Unheard() && n.Guessed {
 			s.unheard = append(s.unheard, n.Name)
 		}
 		above := max(n.Reserved-n.Published, 0)
@@ -104,7 +104,7 @@ func (s *Summary) warnOfStrays(w *warnings) {
 		w.about(names[advice.code], advice.code, advice.format, floors[advice.code])
 	}
 	w.about(slices.Concat(s.unheard, names["floors_assumed"]), "floors_assumed",
-		"not heard since the recovery, so each counts at its highest setting. Start the agents, or say `wattlease node off` for any that are down")
+		"not heard since the recovery, so each counts at the highest setting of any node. Start the agents, or say `wattlease node off` for any that are down")
 }
 
 func (s *Summary) warnOfHardware(w *warnings) {

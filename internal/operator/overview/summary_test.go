@@ -39,3 +39,11 @@ func TestOldReadingsShowNoSettingsAboveWhatIsHeldNow(t *testing.T) {
 		t.Errorf("a circuit: %+v", got)
 	}
 }
+
+func TestOnlyARecoverysGuessIsWarnedOfAsAssumed(t *testing.T) {
+	var s Summary
+	s.addUnconfirmed(&state.Enclave{Members: []*state.Node{{Name: "added", Reserved: 1200}, {Name: "guessed", Reserved: 3100, Guessed: true}}}, &wire.Totals{})
+	if len(s.unheard) != 1 || s.unheard[0] != "guessed" {
+		t.Errorf("the warning names %v", s.unheard)
+	}
+}

@@ -14,7 +14,10 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	if limit < lowest {
 		return nil, underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
 	}
-	if r.Ramp != 0 && !s.CapUnnamed() { // which is none to start from
+	if r.Ramp != 0 && s.CapUnnamed() && s.frozen() && !s.legacy { // the ramp would run out meanwhile
+		return nil, refuse(Conflict, "a ramp cannot begin while a recovery holds the nodes at their floors; `wattlease status` says what that waits for")
+	}
+	if r.Ramp != 0 && (!s.CapUnnamed() || !s.legacy) {
 		return func() { s.rampCap(r) }, checkRamp(r.Ramp)
 	}
 	return func() { s.setCap(SetCap, limit) }, nil

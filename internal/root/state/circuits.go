@@ -98,6 +98,7 @@ func (s *State) circuitOf(registered *Node, name string) *Circuit {
 // vacate keeps the place of a node that is no longer registered. Its machine may still be
 // drawing from its circuits, and one that is added under its name is wired as it was.
 func (s *State) vacate(n *Node) {
+	s.rememberKey(n.Name)
 	if n.Circuit != nil {
 		s.vacant[n.Name] = n.Circuit
 	}

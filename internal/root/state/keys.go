@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// NodeKey records that the key which `init` gave a node has been revoked or replaced. It outlives
+// NodeKey records that the key which `init` gave a node has been revoked or replaced, or that its node was removed. It outlives
 // the node, or removing the name and adding it again would bring the old key back.
 type NodeKey struct {
 	Node string
@@ -43,7 +43,7 @@ func (s *State) UnusedKeys() []NodeKey {
 func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
 	var members []*Node
 	for _, name := range names {
-		if s.registered(name) == nil && !s.HasFloor(name) {
+		if _, hadKey := s.keys[name]; (!hadKey || s.legacy) && s.registered(name) == nil && !s.HasFloor(name) {
 			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
 		}
 		if n := s.nodes[name]; n != nil {
@@ -61,6 +61,14 @@ func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
 		}
 		s.await(kind, members)
 	}, nil
+}
+
+// rememberKey is called when a node is removed. Its key stays valid, so that its floor is reserved
+// if it is powered again. An admin must be able to end that key before it is used.
+func (s *State) rememberKey(name string) {
+	if _, known := s.keys[name]; !known && !s.legacy {
+		s.keys[name] = NodeKey{Node: name}
+	}
 }
 
 // rotatedSerial returns the Serial of a request's result.

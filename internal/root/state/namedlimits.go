@@ -155,6 +155,9 @@ func (l *NamedLimit) fallsToCap() bool { return l.Until == calendar.Forever }
 // rampCap goes to a new cap from wherever the last one and its ramp have got to.
 func (s *State) rampCap(r *Request) {
 	sc, present := &s.Schedule, s.Cap
+	if s.CapUnnamed() { // the nodes are at their floors
+		present = max(s.LowestCap(), 1)
+	}
 	if under, found := sc.Limit(CapRamp); found {
 		present = min(present, under.Lowest(sc.Window))
 	}

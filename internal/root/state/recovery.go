@@ -47,7 +47,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 //   - The cap is the one that an operator names. Without one, no floor rises and nothing is leased.
 //   - The same holds until the circuits, the limits, and the tokens and keys have each been confirmed.
 //   - That cap is the feed too, unless an admin sets one first.
-//   - Each machine that it knows counts at its highest setting, which covers any lease or floor
+//   - Each machine that it knows counts at the highest setting of any node, which covers any lease or floor
 //     from before, until it has taken a floor under the new epoch.
 //   - Nothing is leased until the machines that it does not know have had time to be heard.
 func (s *State) recover(g *Genesis, index uint64) error {
@@ -70,10 +70,13 @@ func (s *State) recover(g *Genesis, index uint64) error {
 		s.Accounts, request.Reason = g.Accounts, "every earlier token was dropped"
 	}
 	s.remember(&request, Result{Revision: s.Revision})
-	for name := range s.keys { // the roots may have a new secret
-		s.unusedKeys[name] = true
+	for name, key := range s.keys {
+		if key.Serial != 0 { // the roots may have a new secret
+			s.unusedKeys[name] = true
+		}
 	}
-	s.distrustStrays()
+	widest := s.widestSetting()
+	s.distrustStrays(widest)
 	for _, e := range s.Enclaves {
 		*e = Enclave{Name: e.Name, Members: e.Members, Size: e.Size, Parts: e.Parts, LastPart: e.LastPart, LongestSettle: e.LongestSettle}
 		for _, p := range e.Parts {
@@ -82,7 +85,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 		for _, n := range e.Members {
 			n.Published, n.Down = 0, false
 			n.Guessed = true
-			s.reserve(n, max(n.Reserved, s.highestSetting(n.asStray())))
+			s.reserve(n, max(n.Reserved, s.highestSetting(n.asStray()), widest))
 			s.awaitConfirmation(n)
 		}
 	}
@@ -160,7 +163,7 @@ func (s *State) beginEpoch(epoch, index, kept uint64) {
 }
 
 // distrustStrays counts the machines that were off or outside as if they had come back.
-func (s *State) distrustStrays() {
+func (s *State) distrustStrays(widest power.Watts) {
 	for name := range s.off {
 		if len(s.strays[name]) == 0 {
 			s.addStray(Stray{Node: name})
@@ -171,9 +174,23 @@ func (s *State) distrustStrays() {
 			s.countFloors(s.CircuitOf(name), stray.sums().negated())
 			stray.Heard = false
 			strays[i] = s.assumeHighest(stray)
+			strays[i].Floor = max(strays[i].Floor, widest)
 			s.countFloors(s.CircuitOf(name), strays[i].sums())
 		}
 	}
+}
+
+// widestSetting returns the highest setting that any node is registered with. A lost change may have refitted any other with such hardware.
+func (s *State) widestSetting() (widest power.Watts) {
+	if s.legacy {
+		return 0
+	}
+	for _, nodes := range []map[string]*Node{s.nodes, s.off} {
+		for _, n := range nodes {
+			widest = max(widest, n.Sheet.Max)
+		}
+	}
+	return widest
 }
 
 // highestSetting returns the most that a machine can have been set to.

@@ -136,3 +136,37 @@ func (a asked) confirmed() asked {
 	}
 	return a
 }
+
+func TestANodeThatMayHaveBeenRefittedCountsAtTheHighestSettingOfAny(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: AddNodes, Nodes: "cpu[1-2]", Min: 30, Max: 90}, "")
+	a.ask(Request{Kind: NodesOff, Nodes: "cpu2"}, "")
+	a.release("cpu2")
+	if floors := a.recovered(power.Megawatt).Floors(); floors != 514*300 {
+		t.Fatalf("the floors are %v", floors)
+	}
+}
+
+func TestTheFirstCapAfterARecoveryRampsFromTheFloors(t *testing.T) {
+	a := newAsked(t).recovered(0).confirmed()
+	raise := Request{Kind: SetCap, Watts: power.Megawatt, Ramp: 600, Now: calendar.Period{From: 100, Until: 101}}
+	a.ask(raise, Conflict)
+	a.hear(machine("n001", 1, 1, 100))
+	a.tell(Update{Quiet: a.LastFound})
+	floors := a.LowestCap()
+	if a.ask(raise, ""); a.Cap != power.Megawatt || a.Ceiling() < floors || a.Ceiling() > floors+600 {
+		t.Fatalf("the ceiling is %v over floors of %v, under a cap of %v", a.Ceiling(), floors, a.Cap)
+	}
+}
+
+func TestARemovedNodesKeyCanBeRevokedBeforeItIsUsed(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
+	a.release("n001")
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n001"}, "")
+	a = a.restored()
+	a.ask(Request{Kind: RevokeKeys, Nodes: "n001"}, "")
+	if a.hear(machine("n001", 1, 1, 100)); a.HasFloor("n001") {
+		t.Fatal("the key has claimed a floor")
+	}
+}

@@ -15,6 +15,7 @@ type Update struct {
 	Progress    []Progress      `cbor:",omitempty"`
 	Heard       []Announcements `cbor:",omitempty"`
 	Overheard   []string        `cbor:",omitempty"` // names under which agents run that cannot be read or believed
+	KeysUnused  []string        `cbor:",omitempty"` // silent nodes whose agents have gone back to an ended key
 	Handovers   []Handover      `cbor:",omitempty"`
 	Overdraws   []Overdraw      `cbor:",omitempty"`
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
@@ -43,7 +44,7 @@ type Progress struct {
 
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
-	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
+	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
 	return items == 0 && u.Feed == 0 && u.Quiet == 0
 }
 
@@ -56,6 +57,9 @@ func (s *State) update(u *Update) {
 		s.hear(&a)
 	}
 	s.reserveForOverheard(u.Overheard)
+	for _, name := range u.KeysUnused {
+		s.unusedKeys[name] = true
+	}
 	s.progress(u.Progress)
 	for _, a := range u.Assignments {
 		if e := s.Enclave(a.Enclave); e != nil {

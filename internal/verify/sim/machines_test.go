@@ -50,6 +50,7 @@ type transcript struct {
 	out    strings.Builder
 	asked  []*request // those that were saved
 	values map[string]string
+	backup []byte
 }
 
 func (s *transcript) say(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }

@@ -27,9 +27,6 @@ func TestARestoreWithALowerEpochTakesOver(t *testing.T) {
 	}
 }
 
-// confirmations are what a recovery waits for.
-var confirmations = []state.Kind{state.ConfirmTokens, state.ConfirmCircuits, state.ConfirmLimits}
-
 func (s *script) confirm(kinds ...state.Kind) {
 	for _, kind := range kinds {
 		s.save(state.Request{Kind: kind})

@@ -24,7 +24,7 @@ type storm struct {
 	wired      bool // it has circuits, or its operators add some
 	healed     bool
 	lifts      []func() // end the faults that are on
-	backup     []byte
+	backups    [][]byte
 	rearranged bool // machines were changed or the roots restored, so some may have to be found
 	recovered  bool // the roots were restored, or a loss was accepted
 	repairing  bool // the operator's repairs have begun

@@ -13,12 +13,25 @@ import (
 func (s *storm) backUpOrRestore(n *node) {
 	switch {
 	case !s.log.state.Created():
-	case s.backup == nil:
+	case len(s.backups) == 0 || s.chance(0.2):
 		s.note("a backup is taken at revision %d", s.log.state.Revision)
-		s.backup = s.log.state.Snapshot()
+		s.backups = append(s.backups, s.log.state.Snapshot())
 		s.soon(s.duration(), func() { s.backUpOrRestore(n) })
 	default:
-		s.restore(s.backup, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
+		s.restore(pick(s.world, s.backups...), pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
+		s.confirmSoon()
+	}
+}
+
+// confirmations are what a recovery waits for.
+var confirmations = []state.Kind{state.ConfirmTokens, state.ConfirmCircuits, state.ConfirmLimits}
+
+// confirmSoon has operators confirm most recoveries while the storm lasts, so that those go on to lease watts in it.
+func (s *storm) confirmSoon() {
+	for _, kind := range confirmations {
+		if s.chance(0.9) {
+			s.soon(s.duration(), func() { s.request(state.Request{Kind: kind}) })
+		}
 	}
 }
 
@@ -58,6 +71,7 @@ func (s *storm) loseMostDisks(*node) {
 		if s.genesis.Epoch == epoch && !s.log.awaitsLoss {
 			s.acceptLoss(survivor, pick(s.world, 0, s.log.state.Cap, s.watts(1, s.log.state.Cap)))
 			survivor.disk, survivor.mark, survivor.diskLost = disk, mark, false
+			s.confirmSoon()
 		}
 	})
 }
