@@ -6,5 +6,5 @@
 NODES='n[01-72]'; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-64]'; agent 'n[65-72]' 2; sleep 3
 wl node remove 'n[65-72]' >/dev/null || exit 2; stop agent2
 [ -n "${CONTROL:-}" ] || wl load set cooling 150kW --no-wait >/dev/null || exit 2
-wl node add 'n[65-72]' || exit 2; wl load set cooling 0W >/dev/null; sleep 4
+wl node add 'n[65-72]' --no-wait || exit 2; wl load set cooling 0W >/dev/null; sleep 4
 wl status | tee "$D/status" | grep -E '^(draw|floors|warning)'; wl node list n65; ! grep -q floors_assumed "$D/status"
