@@ -8,4 +8,4 @@
 
 **Fix.** It names only nodes whose reserve is a guess.
 
-**Tests.** `TestOnlyARecoverysGuessIsWarnedOfAsAssumed`, and `faults/assumed-without-recovery.sh`.
+**Test.** `TestOnlyARecoverysGuessIsWarnedOfAsAssumed`. Such an addition is now refused, but a reboot at that time took the same path.
