@@ -55,6 +55,8 @@ type Problem struct { //nolint:errname // the published schema's name for it
 	Circuit      string `json:"circuit,omitempty" doc:"With under_floors, in place of lowest_cap_w: the circuit that the floors do not fit"`
 	LowestLimitW int64  `json:"lowest_limit_w,omitempty" doc:"The lowest limit of that circuit that would fit"`
 
+	Heard string `json:"heard,omitempty" doc:"With still_heard: some of the nodes whose agents were heard"`
+
 	Revision uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
 	Roots    []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`
 }

@@ -99,12 +99,25 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return "no recovery has put the limits in doubt"
 	case r.Kind == state.AddLimit && r.Watts >= s.Cap && !s.CapUnnamed():
 		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)
+	case r.Kind == state.AddLimit && s.OffCount() > 0 && r.Watts < lowestWithAllOn(s):
+		return fmt.Sprintf("from now until the limit has ended, the nodes that are off cannot all be switched on; their floors would need a limit of %v", lowestWithAllOn(s))
 	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):
 		return fmt.Sprintf("a load of %v leaves too little for the floors of %v, so all nodes go to their floors", r.Watts, s.Floors())
 	case r.Kind == state.SetCap && hasLowerLimit(&s.Schedule, r.Watts):
 		return fmt.Sprintf("limit %s, of %v, is lower, and still holds", s.Schedule.Binding, s.Schedule.Lowest)
 	}
 	return ""
+}
+
+// lowestWithAllOn returns the lowest limit under which every node that is off could be switched on.
+func lowestWithAllOn(s *state.State) power.Watts {
+	lowest := s.LowestCap()
+	for n := range s.OffNodes() {
+		if !s.HasFloor(n.Name) {
+			lowest += max(n.Floor, n.Dormant)
+		}
+	}
+	return lowest
 }
 
 func hasLowerLimit(sc *state.Schedule, watts power.Watts) bool {

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,18 +58,16 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) err
 	var silent, answering, keyless []string
 	for _, n := range nodes {
 		switch {
-		case n.State == api.NodeOff || n.MovingTo == api.MovingOff:
+		case len(n.Unserved) == 0 && (n.State == api.NodeOff || n.MovingTo == api.MovingOff):
 		case n.Key != "":
 			keyless = append(keyless, n.Name)
-		case n.State == api.NodeSilent:
+		case n.State == api.NodeSilent || n.State == api.NodeOff: // one that is off has a floor reserved if it was heard, or after a recovery
 			silent = append(silent, n.Name)
 		default:
 			answering = append(answering, n.Name)
 		}
 	}
-	if len(silent) > 0 {
-		_, err = roots.NodesOff(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(silent)})
-	}
+	err = switchOffUnheard(ctx, roots, silent)
 	switch {
 	case err != nil:
 		return err
@@ -78,6 +77,25 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) err
 		return fmt.Errorf("%s: %w", api.Shorten(hostlist.Compress(keyless), 200), errNoValidKey)
 	}
 	return nil
+}
+
+// switchOffUnheard says `node off`, and says it again without the nodes that the roots hear. A node
+// is listed as silent when its manager does not hear it, though the leader may. It returns the last refusal.
+func switchOffUnheard(ctx context.Context, roots *client.Client, names []string) (refusal error) {
+	for len(names) > 0 {
+		_, err := roots.NodesOff(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(names)})
+		problem, ok := errors.AsType[*api.Problem](err)
+		if !ok || problem.Heard == "" {
+			return cmp.Or(err, refusal)
+		}
+		heard, _ := hostlist.Expand(problem.Heard) // the roots wrote it
+		rest := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(heard, name) })
+		if len(rest) == len(names) {
+			return err
+		}
+		names, refusal = rest, err
+	}
+	return refusal
 }
 
 const reason = "Slurm's power saving"

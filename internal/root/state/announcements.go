@@ -125,7 +125,7 @@ func (s *State) isNewsOfMachine(a *Announcement) bool {
 		return s.isNewsOfStray(a)
 	}
 	n := s.nodes[a.Node]
-	if n.Down || !s.MayCall(n.FoundIn) || a.leastDraw() > n.Reserved {
+	if n.Down || n.WasDown || !s.MayCall(n.FoundIn) || a.leastDraw() > n.Reserved {
 		return true
 	}
 	if speaker == NewMachine {
@@ -149,7 +149,7 @@ func (s *State) hear(a *Announcement) {
 		return
 	}
 	n := s.nodes[a.Node]
-	n.Down = false // whatever an operator has said, it runs
+	n.Down, n.WasDown = false, false // whatever an operator has said, it runs
 	if n.Unheard() || !s.MayCall(n.FoundIn) {
 		n.FoundIn = s.noteFound(n.FoundIn)
 	}

@@ -174,6 +174,7 @@ func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
 
 func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	highest, timing, own := n.Range().Max, n.Timing(), n.ownFloor()
+	s.dropDormantIfRefitted(n, sheet)
 	n.Floor, n.Sheet, n.HiddenFloor = n.floorUnder(sheet), sheet, 0
 	if own <= sheet.Min && !s.legacy {
 		n.HiddenFloor = own

@@ -151,7 +151,7 @@ func TestNodesThatAreOffFreezeNothingAndComeBack(t *testing.T) {
 	a.ask(Request{Kind: AddNodes, Nodes: "new[1-400]", To: "e001"}, "")
 	on := a.ask(Request{Kind: NodesOn, Nodes: "n[001-099,200]"}, "")
 	first, last := a.Node("n001"), a.Node("n099")
-	if first.Enclave != "e001" || first.Reserved != 150 || last.Enclave != "e005" || a.OffCount() != 0 || !a.Enforced(on) {
+	if first.Enclave != "e001" || first.Reserved != 150 || last.Enclave != "e002" || a.OffCount() != 0 || !a.Enforced(on) {
 		t.Fatalf("%+v\n%+v", first, last)
 	}
 }

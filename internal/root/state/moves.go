@@ -40,9 +40,9 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 		growth[from]--
 		growth[m.To]++
 	}
-	total := -growth[""]
+	total, off := -growth[""], s.offByHome()
 	for _, e := range s.Enclaves {
-		total += e.Size
+		total += e.Size + off[e.Name]
 	}
 	delete(growth, "")
 	for _, name := range slices.Sorted(maps.Keys(growth)) {
@@ -50,11 +50,13 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 		if e := s.Enclave(name); e != nil {
 			before = e.Size
 		}
-		if before != 0 && before < least && !s.format1 {
-			least = 1 // its other nodes are off, which must not freeze the rest
+		size := before + growth[name]
+		// One that is too small already may grow by less than it lacks. Format 2 let it shrink too.
+		if before != 0 && before < least && !s.format1 && (size >= before || s.legacy) {
+			least = 1
 		}
-		if size := before + growth[name]; size != 0 && (size < least || size > s.MaxEnclave) {
-			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, size, s.MinEnclave, s.MaxEnclave)
+		if size != 0 && (size+off[name] < least || size > s.MaxEnclave) {
+			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, size+off[name], s.MinEnclave, s.MaxEnclave)
 		}
 	}
 	return nil
@@ -116,14 +118,19 @@ func (s *State) regroup(moves []Move) {
 // target when its old enclave has released it. A node that joined at once during a cut
 // would take the new enclave's grants while the old one's lease was still live.
 func (s *State) move(moves []Move) {
+	went := map[string]string{}
 	for _, m := range moves {
 		n := s.nodes[m.Node]
+		if n.Target != "" && m.To != "" {
+			went[n.Target] = m.To
+		}
 		s.setTarget(n, m.To)
 		if n.Target != n.Enclave {
 			n.MoveSince = cmp.Or(n.MoveSince, s.Revision)
 			s.leave(n)
 		}
 	}
+	s.followEndedHomes(went)
 	s.endEmptyEnclaves()
 }
 
@@ -172,7 +179,10 @@ func (s *State) transfer(released []*Node) {
 		}
 		s.join(n)
 		if n.Successor != nil {
+			n.WasDown = false
 			s.finishHandover(n)
+		} else if n.WasDown {
+			s.forgetMachine(n)
 		}
 	}
 	s.endEmptyEnclaves()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"strings"
 )
 
 // OffNode returns the node with that name if it is off, and otherwise nil.
@@ -41,7 +42,11 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "%s were switched on or added while this request waited; say it again if they are to stay off", r.Overtaken)
 	}
 	if r.Heard != "" {
-		return nil, refuse(StillHeard, "agents were heard in the last few seconds on %s; power those down first, or try again shortly", r.Heard)
+		refusal := refuse(StillHeard, "agents were heard in the last few seconds on %s; power those down first, or try again shortly", r.Heard)
+		if !s.legacy {
+			refusal.Heard = strings.TrimSuffix(r.Heard, ",...")
+		}
+		return nil, refusal
 	}
 	if r.Spare { // the nodes themselves stay as they are
 		return func() { s.forgetStrays(names) }, nil
@@ -81,6 +86,9 @@ func (s *State) depart(n *Node) {
 	if n.Home != "" {
 		// Its device may keep its floor while it is off, and draw it as soon as it is powered: see Node.Dormant.
 		s.off[n.Name] = &Node{Name: n.Name, Sheet: n.Sheet, Floor: n.Floor, HiddenFloor: n.HiddenFloor, Home: n.Home, Dormant: max(stray.Floor, n.Dormant), Circuit: n.Circuit}
+		if n.Hardware != nil && n.Hardware.Min < n.Sheet.Min && !s.legacy {
+			s.off[n.Name].DormantMin = n.Hardware.Min
+		}
 	} else {
 		s.vacate(n)
 	}
@@ -112,6 +120,7 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 		s.replaceAsFormat2(NodesOff, returning, func(*Node) bool { return true })
 		for i, m := range s.placeAtHome(returning) {
 			n := returning[i]
+			n.WasDown = n.Down && !s.legacy
 			n.Home, n.Down = "", false
 			if n.member() { // it had not left yet
 				s.setTarget(n, m.To)
@@ -120,31 +129,5 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 			delete(s.off, n.Name)
 			s.enter(n, m.To)
 		}
-	}), s.checkGrowth(growth)
-}
-
-// placeAtHome sends each node back to its enclave, or to a new one if that has filled up.
-func (s *State) placeAtHome(nodes []*Node) []Move {
-	moves, sizes := make([]Move, len(nodes)), map[string]int{}
-	for _, e := range s.Enclaves {
-		sizes[e.Name] = e.Size
-	}
-	var homeless []int
-	for i, n := range nodes {
-		moves[i] = Move{Node: n.Name, To: n.Home}
-		if sizes[n.Home] < s.MaxEnclave {
-			sizes[n.Home]++
-		} else {
-			homeless = append(homeless, i)
-		}
-	}
-	spare, number := "", 0
-	for _, i := range homeless {
-		if spare == "" || sizes[spare] == s.MaxEnclave {
-			spare, number = nextEnclaveName(number, func(name string) bool { return sizes[name] > 0 || s.Enclave(name) != nil })
-		}
-		moves[i].To = spare
-		sizes[spare]++
-	}
-	return moves
+	}), s.explainDormant(s.checkGrowth(growth), returning)
 }

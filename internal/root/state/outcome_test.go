@@ -81,6 +81,26 @@ func TestAMetersNextReadingDoesNotReplaceANewFallback(t *testing.T) {
 	a.wantOutcome(higher, Outcome{ReplacedBy: lower})
 }
 
+func TestOtherMetersReadingsReplaceNoLoad(t *testing.T) {
+	a := newAsked(t)
+	read := func(load string) uint64 {
+		return a.ask(Request{Kind: SetLoad, Name: load, Watts: 1000, Now: someTime}, "")
+	}
+	read("cooling")
+	a.leaseAll()
+	pumps, first := read("pumps"), read("cooling")
+	for range 2 * maxOutcomes {
+		read("cooling")
+	}
+	a.wantOutcome(pumps, underWay)
+	a.wantOutcome(first, Outcome{Forgotten: true})
+	if unmet := len(a.Schedule.Outcomes.Unmet); unmet > maxOutcomes {
+		t.Errorf("%d readings are kept", unmet)
+	}
+	a.reclaimAll()
+	a.wantOutcome(pumps, enforced)
+}
+
 func TestALimitIsNotReplacedByTheRiseOfItsOwnRamp(t *testing.T) {
 	a := newAsked(t)
 	a.leaseAll()

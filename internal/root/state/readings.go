@@ -14,7 +14,7 @@ const maxOutcomes = 256
 type ReadingOutcomes struct {
 	Unmet    []UnmetReading    `cbor:",omitempty"` // oldest first, until the machine next fits its ceiling
 	Replaced []ReplacedReading `cbor:",omitempty"` // of those that are not in the history
-	Dropped  uint64            `cbor:",omitempty"` // the newest revision that has left Replaced
+	Dropped  uint64            `cbor:",omitempty"` // the newest revision that has been dropped from either
 }
 
 // UnmetReading is one that the machine has yet to make room for.
@@ -46,10 +46,25 @@ func (o *ReadingOutcomes) of(revision uint64, inHistory bool) (_ Outcome, known 
 func (s *State) awaitReading(l Load) {
 	o := &s.Schedule.Outcomes
 	s.replaceReadings(func(r UnmetReading) bool {
-		crowdedOut := len(o.Unmet) >= maxOutcomes && r == o.Unmet[0]
+		crowdedOut := s.legacy && len(o.Unmet) >= maxOutcomes && r == o.Unmet[0]
 		return r.Load == l.Name && s.undoesReading(l, r) || crowdedOut
 	})
+	if len(o.Unmet) >= maxOutcomes {
+		s.forgetOldestReading()
+	}
 	o.Unmet = append(o.Unmet, UnmetReading{Revision: s.Revision, Load: l.Name, Watts: l.Watts})
+}
+
+// forgetOldestReading makes room in Unmet. It spares those that are in the history, which keeps their outcomes and bounds their number.
+func (s *State) forgetOldestReading() {
+	o := &s.Schedule.Outcomes
+	i := slices.IndexFunc(o.Unmet, func(r UnmetReading) bool {
+		_, inHistory := s.findChange(r.Revision)
+		return !inHistory
+	})
+	if i >= 0 {
+		o.Dropped, o.Unmet = max(o.Dropped, o.Unmet[i].Revision), slices.Concat(o.Unmet[:i], o.Unmet[i+1:])
+	}
 }
 
 // undoesReading judges a change of a load's terms by those. Its reading is only the one

@@ -123,6 +123,8 @@ type Refusal struct {
 
 	Circuit     string      `cbor:",omitempty"` // with UnderFloors, if they do not fit this one's limit
 	LowestLimit power.Watts `cbor:",omitempty"`
+
+	Heard string `cbor:",omitempty"` // with StillHeard: a hostlist of some of those that were
 }
 
 // Code is the stable name of a cause for refusal.

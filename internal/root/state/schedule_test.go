@@ -138,7 +138,7 @@ func TestAReadingThatIsUndoneBeforeItIsMetIsReplaced(t *testing.T) {
 		}
 	}
 	for i := range 3 * maxOutcomes {
-		a.ask(readingOf("", 1000, int64(i)), "")
+		a.ask(readingOf("", 1000-power.Watts(i), int64(i)), "")
 	}
 	if outcomes := a.Schedule.Outcomes; !a.Outcome(plain).Forgotten || max(len(outcomes.Unmet), len(outcomes.Replaced)) > maxOutcomes {
 		t.Errorf("after many more readings the outcome is %+v, with %d and %d kept", a.Outcome(plain), len(outcomes.Unmet), len(outcomes.Replaced))

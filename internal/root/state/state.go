@@ -152,6 +152,7 @@ type Node struct {
 	MoveSince uint64 // oldest request that waits for it to move
 	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
 	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
+	WasDown   bool   `cbor:",omitempty"` // it was Down when it was switched on, and has since been neither heard nor released
 
 	// See floors.go.
 	Floor        power.Watts // as last asked
@@ -162,6 +163,7 @@ type Node struct {
 	FloorVersion uint64      // revision that set Published
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
+	DormantMin   power.Watts `cbor:",omitempty"` // its device's lowest setting then, if that was under the registered one
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
 	Unconfirmed  bool        // the device may not have Published yet
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone

@@ -1,0 +1,68 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAMachineThatWasSaidToBeOffIsNoTwinOfTheNext(t *testing.T) {
+	for _, heardSince := range []bool{false, true} {
+		a := newAsked(t)
+		a.hear(machine("n001", 1, 1, 100))
+		a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
+		a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+		if heardSince {
+			a.hear(machine("n001", 1, 1, 100))
+		}
+		a = a.restored()
+		a.release("n001")
+		a.wantFloors(0)
+		a.hear(machine("n001", 2, 2, 100))
+		if twin := len(a.Strays()) > 0; twin != heardSince {
+			t.Errorf("the first machine was heard since: %v; strays: %+v", heardSince, a.Strays())
+		}
+	}
+}
+
+func TestANodeThatIsRefittedNeedsNoRoomForItsOldDevicesFloor(t *testing.T) {
+	a := newAsked(t)
+	wide := machine("n002", 2, 2, 100)
+	wide.Hardware.Min = 10
+	a.hear(machine("n001", 1, 1, 100), wide)
+	a.switchOff("n001", "n002")
+	a = a.restored()
+	a.ask(Request{Kind: SetHardware, Nodes: "n[001-002]", Min: 20, Max: 90}, "")
+	a.ask(Request{Kind: SetCap, Watts: a.Floors() + 99}, "")
+	a.ask(Request{Kind: NodesOn, Nodes: "n002"}, UnderFloors) // the device that it had takes that range too
+	if message := a.History[len(a.History)-1].Result.Refusal.Message; !strings.Contains(message, "n002 count at the floors that their devices may have kept") {
+		t.Errorf("the refusal is %q", message)
+	}
+	a.wantOutcome(a.ask(Request{Kind: NodesOn, Nodes: "n001"}, ""), enforced)
+}
+
+func TestNodesThatAreOffCountTowardsTheirEnclaveAndFollowIt(t *testing.T) {
+	a := newAsked(t)
+	a.switchOff("n001")
+	a.ask(Request{Kind: MoveNodes, Nodes: "n[002-065]", To: "e002"}, "")
+	a.ask(Request{Kind: MoveNodes, Nodes: "n066", To: "e002"}, EnclaveSize)
+	a.ask(Request{Kind: MergeEnclaves, Names: []string{"e001"}, To: "e004"}, "")
+	a = a.restored()
+	a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+	if home := a.Node("n001").Enclave; home != "e004" {
+		t.Errorf("n001 is in %s", home)
+	}
+}
+
+func TestANodeWhoseNeighboursWereRemovedFoundsNoEnclave(t *testing.T) {
+	a := newAsked(t)
+	a.switchOff("n001")
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n[002-129]"}, "")
+	for i := 2; i <= 129; i++ {
+		a.release(fmt.Sprintf("n%03d", i))
+	}
+	a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+	if home := a.Node("n001").Enclave; home != "e002" {
+		t.Errorf("n001 is in %s", home)
+	}
+}
