@@ -84,6 +84,7 @@ func (s *storm) testBoot(n *node) {
 	s.powerUp(n)
 	s.soon(s.span(0, time.Second), func() {
 		s.powerDown(n)
+		s.lasting(forGood, func() { s.powerUp(n) })
 		s.switchOnAndRegret(n)
 	})
 }
