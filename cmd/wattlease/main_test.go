@@ -93,15 +93,21 @@ func (p *program) await(pattern string) []string {
 	}
 }
 
-// finish waits for the program to end with an exit code (-1 for a signal), and returns its output.
-func (p *program) finish(code int) string {
+// exitCode waits for the program to end, and returns -1 if a signal ended it.
+func (p *program) exitCode() int {
 	p.t.Helper()
 	select {
 	case <-p.ended:
 	case <-time.After(poll.Patience):
 		p.t.Fatalf("%v did not end:\n%s", p.cmd.Args[1:], p)
 	}
-	if p.cmd.ProcessState.ExitCode() != code {
+	return p.cmd.ProcessState.ExitCode()
+}
+
+// finish waits for the program to end with an exit code, and returns its output.
+func (p *program) finish(code int) string {
+	p.t.Helper()
+	if p.exitCode() != code {
 		p.t.Fatalf("%v ended with %v, not %d:\n%s", p.cmd.Args[1:], p.cmd.ProcessState, code, p)
 	}
 	return p.String()

@@ -25,7 +25,7 @@ func TestNoCapPassesTheFeed(t *testing.T) {
 	operator := filepath.Join(t.TempDir(), "token")
 	token := s.start("token", "create", "ana", "--role", "operator").await(`(?m)^(wl_\S+)\n`)[1]
 	must(0, os.WriteFile(operator, []byte(token), 0o600))
-	s.run(6, words("feed", "set", "2MW", "--token-file", operator), "admin")
+	s.expectDenial("admin", "feed", "set", "2MW", "--token-file", operator)
 	s.run(0, words("feed", "set", "250kW", "--dry-run"), "would set the feed to 250kW")
 	s.run(0, words("feed", "set", "250kW", "--reason", "new transformer"))
 	s.run(0, words("status"), `cap +200kW, enforced\nfeed +250kW`)
@@ -34,6 +34,20 @@ func TestNoCapPassesTheFeed(t *testing.T) {
 
 	s.run(0, words("cap", "set", "250kW"))
 	s.awaitTaken(250*power.Kilowatt, s.mostDevices, s.fewDevices)
+}
+
+// expectDenial runs a command that its token may not, and whose answer names a role. If a root stalls after it
+// was asked, the command rightly cannot know the outcome, and exits 4. It is then given again, as its message says.
+func (s *site) expectDenial(role string, args ...string) {
+	s.t.Helper()
+	var p *program
+	eventually(s.t, "the outcome is known", func() bool {
+		p = s.start(args...)
+		return p.exitCode() != 4
+	})
+	if out := p.finish(6); !strings.Contains(out, role) {
+		s.t.Errorf("%v does not name the role %s:\n%s", args, role, out)
+	}
 }
 
 func TestSilenceFreesNoFloor(t *testing.T) {

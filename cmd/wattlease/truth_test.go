@@ -104,12 +104,10 @@ func TestJobListShowsAnEnforcedLowering(t *testing.T) {
 }
 
 func TestALoweringThatWasReplacedIsNotCalledEnforced(t *testing.T) {
-	s := startRunningSite(t, "--device", "settle=2s")
-	c := s.client() // connected ahead, since starting a command can take longer than the lowering
+	s := startRunningSite(t)
+	c := s.client()
 	defer c.Close()
-	must(c.Cap(t.Context()))
-	s.few.signal(syscall.SIGSTOP) // the lowering must wait for their leases to run out and settle
-	defer s.few.signal(syscall.SIGCONT)
+	s.holdTheFew() // so the lowering waits however long the raise takes to come
 	lowering := s.start("cap", "set", "120kW")
 	revision := lowering.await(`saved at revision (\d+)`)[1]
 	raise := must(c.SetCap(t.Context(), api.SetCap{CapW: 200_000}))
@@ -117,7 +115,19 @@ func TestALoweringThatWasReplacedIsNotCalledEnforced(t *testing.T) {
 		t.Errorf("the lowering printed:\n%s", out)
 	}
 	s.run(0, words("history"), revision+` .* replaced +set the cap to 120kW`, `saved +set the cap to 200kW`)
+	start(t, "device", "release", "--devices", s.fewDevices).finish(0)
 	eventually(t, "the raise is enforced", func() bool { return s.progress(raise.Revision).Enforced })
+}
+
+// holdTheFew has their devices ignore all grants, and returns once the roots have saved that of each. A warning
+// does not show so much: it also names the nodes that only their manager knows of, which silence would hide again.
+func (s *runningSite) holdTheFew() {
+	start(s.t, "device", "hold", fewNodes, "3.1kW", "--devices", s.fewDevices).finish(0)
+	s.awaitWarning("devices_departing", fewNodes)
+	eventually(s.t, "a cap waits for those nodes alone", func() bool {
+		same := ask[api.Progress](s.site, "cap", "set", siteCap.String(), "--no-wait")
+		return s.progress(same.Revision).WaitingFor == fewNodes
+	})
 }
 
 func TestAChangeThatWasReplacedAfterItLeftTheHistoryIsNotCalledEnforced(t *testing.T) {
@@ -185,8 +195,7 @@ func TestDevicesHeldFromOutsideAreShownAndNamed(t *testing.T) {
 
 func TestHeldDevicesAreRememberedThroughSilenceAndAnElection(t *testing.T) {
 	s := startRunningSite(t)
-	start(t, "device", "hold", fewNodes, "3.1kW", "--devices", s.fewDevices).finish(0)
-	s.awaitWarning("devices_departing", fewNodes)
+	s.holdTheFew()
 	revision := ask[api.Progress](s.site, "cap", "set", "180kW", "--no-wait").Revision
 
 	s.few.signal(syscall.SIGSTOP)

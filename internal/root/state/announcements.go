@@ -171,7 +171,8 @@ func (s *State) describe(n *Node, a *Announcement) {
 		floor = s.dropStray(a.Node, i).floorWith(floor)
 	}
 	hardware := a.Hardware
-	n.Addr, n.Hardware, n.Key, n.Dormant = a.Addr, &hardware, hardware.Key(), 0
+	n.Addr, n.Dormant = a.Addr, 0
+	s.setHardware(n, &hardware)
 	s.setVersion(n, a.Version)
 	s.reserveFoundFloor(n, floor)
 	if n.Published < hardware.Min || n.Published > n.Reserved {

@@ -67,7 +67,11 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 	if s.frozen() {
 		return 0
 	}
-	return max(limit-floors.needed-s.aside(floors), 0)
+	kept := floors.needed
+	if kept > limit && !s.legacy { // the floors that wait cannot be reserved, so no watt is kept for them
+		kept = floors.reserved
+	}
+	return max(limit-kept-s.aside(floors), 0)
 }
 
 // lowestLimit returns the lowest limit that a request may set: one that fits all floors,

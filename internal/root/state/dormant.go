@@ -39,7 +39,8 @@ func (s *State) explainDormant(refusal *Refusal, nodes []*Node) *Refusal {
 func (s *State) forgetMachine(n *Node) {
 	s.setVersion(n, "")
 	s.setOverdraw(n, 0)
-	n.Addr, n.Hardware, n.Key, n.FoundFloor, n.WasDown = netip.AddrPort{}, nil, 0, 0, false
+	s.setHardware(n, nil)
+	n.Addr, n.FoundFloor, n.WasDown = netip.AddrPort{}, 0, false
 	s.reserve(n, n.Reserved)
 	s.noteMismatch(n)
 }

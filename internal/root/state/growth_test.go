@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -111,6 +112,38 @@ func TestARecoveryInPlaceTakesNoCapUnderTheFloors(t *testing.T) {
 	if !a.Recovering || !a.CapUnnamed() || a.Feed != power.Megawatt {
 		t.Fatalf("%+v", a.Machine)
 	}
+}
+
+func TestNoWattsAreKeptForAFloorThatTheDeviceCannotTake(t *testing.T) {
+	a := newAsked(t)
+	small := machine("n001", 1, 1, 20)
+	small.Hardware.Range = datasheet.Range{Min: 20, Max: 60}
+	a.hear(small)
+	a.confirm("n001")
+	a.wantFloors(-40)
+	if unused := a.Cap - a.Floors() - a.restored().Headroom(); unused != 0 {
+		t.Errorf("%v are neither floors nor headroom", unused)
+	}
+}
+
+func TestNoWattsAreKeptForARaiseThatNoLongerFits(t *testing.T) {
+	a := newAsked(t)
+	a.leaseAll()
+	raise := a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 300}, "")
+	load := func(left power.Watts) {
+		a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: a.Cap - a.Floors() - left, Now: someTime}, "")
+	}
+	load(199)
+	a.reclaimAll()
+	if a.leaseAll(); a.Held() != 199 {
+		t.Fatalf("%v of the 199 W above the floors are leased", a.Held())
+	}
+	load(200)
+	a.confirm("n001")
+	a.wantFloors(0)
+	a.reclaimAll()
+	a.confirm("n001")
+	a.wantOutcome(raise, enforced)
 }
 
 func TestAnOperatorsFloorOutlastsChangesOfTheRange(t *testing.T) {

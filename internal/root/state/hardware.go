@@ -63,6 +63,15 @@ func (n *Node) mismatched() bool {
 	return h.Range != n.Sheet.Range || h.Timing != n.Sheet.Timing || n.FoundFloor != 0
 }
 
+// setHardware takes what a node's agent reports, or nil. The caller must count the node's floors anew.
+func (s *State) setHardware(n *Node, h *datasheet.Hardware) {
+	n.Hardware, n.Key = h, 0
+	if h != nil {
+		n.Key = h.Key()
+	}
+	n.Clamped = n.Floor > n.TargetFloor() && !s.legacy
+}
+
 // noteMismatch follows every change that can make a node mismatched.
 func (s *State) noteMismatch(n *Node) {
 	if n.mismatched() {

@@ -50,7 +50,7 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 			floors.add(floorSums{reserved: stray.Floor, needed: stray.Floor, found: stray.knownFloor()})
 		}
 		if n := s.Node(name); n != nil {
-			floors.add(floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.Floor, n.TargetFloor(), n.Dormant), asked: n.TargetFloor()})
+			floors.add(floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.TargetFloor(), n.Dormant), asked: n.TargetFloor()})
 			members[n.Enclave]++
 		}
 	}

@@ -164,6 +164,7 @@ type Node struct {
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
 	DormantMin   power.Watts `cbor:",omitempty"` // its device's lowest setting then, if that was under the registered one
+	Clamped      bool        `cbor:",omitempty"` // its device cannot go up to Floor, so no room is kept for the rest; format 2 kept it
 	Guessed      bool        `cbor:",omitempty"` // Reserved is a recovery's guess
 	Unconfirmed  bool        // the device may not have Published yet
 	FoundFloor   power.Watts `cbor:",omitempty"` // a higher floor that its device was found with, until it is gone

@@ -211,12 +211,10 @@ func (s *State) adoptable(name string) int {
 
 // adopt makes a stray the machine of a node that holds no lease. Its reserve goes with it.
 func (s *State) adopt(n *Node, stray Stray) {
-	n.Addr, n.Hardware, n.Key, n.FoundFloor = stray.Addr, stray.Hardware, 0, 0
+	n.Addr, n.FoundFloor = stray.Addr, 0
 	n.Guessed, n.FoundIn = stray.Assumed, stray.FoundIn
 	s.setVersion(n, stray.Version)
-	if stray.Hardware != nil {
-		n.Key = stray.Hardware.Key()
-	}
+	s.setHardware(n, stray.Hardware)
 	if stray.Heard {
 		n.Dormant = 0
 	}

@@ -116,7 +116,7 @@ func (l *watchedLimit) need(s *state.State) (needed, reserved power.Watts) {
 	for _, e := range s.Enclaves {
 		for _, n := range e.Members {
 			if l.has(n.Name) {
-				needed, reserved = needed+max(n.Reserved, n.Floor, n.Range().Min, n.Dormant), reserved+n.Reserved
+				needed, reserved = needed+max(n.Reserved, min(n.Floor, n.Range().Max), n.Range().Min, n.Dormant), reserved+n.Reserved
 			}
 		}
 	}

@@ -1,0 +1,16 @@
+# Watts were kept for floors that could not be reserved
+
+**Found by** a later tester, a model.
+
+**How it showed.** With devices whose highest setting was under their registered floor, 10% of the cap was neither floor nor leased. A reading that came while a floor
+raise waited, and left 3 kW too little for it, held all nodes at their floors with 38 kW unused.
+
+**Cause.** The headroom left room for every floor that was asked for, whether or not it could ever be given.
+
+**Fix.** A device's own range bounds what is kept for it. While the floors that wait do not fit a limit, only the reserved ones come off its headroom; the watts are taken
+back once they do fit.
+
+**Tests.** `TestNoWattsAreKeptForAFloorThatTheDeviceCannotTake` and `TestNoWattsAreKeptForARaiseThatNoLongerFits`; `faults/floor-above-device-strands.sh` and
+`unfit-raise-floors-all.sh`.
+
+**Cost.** If such a device is replaced by a larger one, the rest of its floor must wait for room.
