@@ -45,13 +45,16 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	jobs, err := slurm.Reconcile(ctx, roots, priorities)
+	done, err := slurm.Reconcile(ctx, roots, priorities)
 	switch {
 	case err != nil:
 	case c.JSON:
-		fmt.Printf("{\"jobs\":%d}\n", jobs)
+		fmt.Printf("{\"jobs\":%d}\n", done.Jobs)
 	default:
-		fmt.Println("running jobs:", jobs)
+		fmt.Println("running jobs:", done.Jobs)
+	}
+	if done.Unmatched != "" {
+		fmt.Fprintf(os.Stderr, "warning: no job was saved, since none has a registered node; Slurm names such as %.60s, and `wattlease node list` must have the same names\n", done.Unmatched)
 	}
 	if err == nil {
 		for _, warning := range priorities.Check(ctx) {

@@ -62,8 +62,10 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Report:
 		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
-			m.relay.keep(now, msg.Tallies)
+			m.receiveTallies(now, from, msg)
 		}
+	case *wire.Tallied:
+		m.relay.noteTaken(now, msg.List)
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
 	case *wire.Survey:

@@ -17,31 +17,52 @@ const (
 
 	// This many may wait for each node. Agents repeat their tallies.
 	talliesPerNode = 8
+
+	// takenFor is how long the leader's word on a tally is kept at least. An agent repeats the tally within that time.
+	takenFor = 15 * time.Second
 )
 
 // relay holds what is on its way to the roots' records of jobs.
 type relay struct {
-	waiting map[tallyKey]heardTally
-	order   []tallyKey // of waiting, the first heard first
-	nodes   int        // as of the last heartbeat
+	waiting map[wire.TallyName]heardTally
+	order   []wire.TallyName // of waiting, the first heard first
+	nodes   int              // as of the last heartbeat
+
+	taken    [2]map[wire.TallyName]bool // the closed tallies that the leader has taken; the second has the older
+	takenDue clock.Time                 // when the first becomes the second
 
 	talliesDue, drawsDue clock.Time
+	untold               time.Duration // the time whose energy no leader has been told of
 }
-
-type tallyKey struct{ job, id uint32 }
 
 type heardTally struct {
 	wire.Tally
 	at clock.Time
 }
 
-// keep lets a tally take the place of an older one that still waits.
-func (r *relay) keep(now clock.Time, tallies []wire.Tally) {
+func (r *relay) noteTaken(now clock.Time, names []wire.TallyName) {
+	if r.taken[0] == nil || now >= r.takenDue {
+		r.taken, r.takenDue = [2]map[wire.TallyName]bool{{}, r.taken[0]}, now.Add(takenFor)
+	}
+	for _, name := range names {
+		r.taken[0][name] = true
+	}
+}
+
+// keep lets a tally take the place of an older one that still waits. It returns those that the leader has taken.
+// They are passed on again, for roots that missed them or have restarted, unless that would hold up others.
+func (r *relay) keep(now clock.Time, tallies []wire.Tally) (taken []wire.TallyName) {
 	if r.waiting == nil {
-		r.waiting = map[tallyKey]heardTally{}
+		r.waiting = map[wire.TallyName]heardTally{}
 	}
 	for _, t := range tallies {
-		key := tallyKey{t.Job, t.ID}
+		key := t.Name()
+		if r.taken[0][key] || r.taken[1][key] {
+			taken = append(taken, key)
+			if len(r.order) > max(r.nodes, leastNodes) {
+				continue
+			}
+		}
 		old, waits := r.waiting[key]
 		switch {
 		case waits && !old.Closed() && t.Millis >= old.Millis:
@@ -50,6 +71,7 @@ func (r *relay) keep(now clock.Time, tallies []wire.Tally) {
 			r.waiting[key], r.order = heardTally{t, now}, append(r.order, key)
 		}
 	}
+	return taken
 }
 
 // take returns the tallies that one heartbeat may carry for a manager of that many nodes.

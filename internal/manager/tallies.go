@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -11,6 +12,16 @@ import (
 
 // The roots get the jobs' draws this often.
 const drawsGap = time.Second
+
+// maxUntold is for how long the present draw may stand. With no leader for longer, nodes have fallen to their floors.
+const maxUntold = 5 * time.Second
+
+// receiveTallies keeps a report's for the roots, and tells the agent of those that the leader has already.
+func (m *Manager) receiveTallies(now clock.Time, from netip.AddrPort, report *wire.Report) {
+	if taken := m.relay.keep(now, report.Tallies); len(taken) > 0 {
+		m.out.Send(from, &wire.Receipt{Node: report.Node, Serial: report.Serial, List: taken})
+	}
+}
 
 // tellRoots is called with each heartbeat. Every root keeps its own records of jobs, so all are told.
 func (m *Manager) tellRoots(now clock.Time) {
@@ -26,7 +37,11 @@ func (m *Manager) tellRoots(now clock.Time) {
 	if now < r.drawsDue {
 		return
 	}
-	span := drawsGap + min(now.Sub(r.drawsDue), drawsGap)
+	r.untold = min(r.untold+drawsGap+min(now.Sub(r.drawsDue), drawsGap), maxUntold)
+	var span time.Duration
+	if now.Sub(m.welcomed) < heartbeat*3/2 { // or the leader may be dead, and the next one is told
+		span, r.untold = r.untold, 0
+	}
 	r.drawsDue = now.Add(drawsGap)
 	for _, e := range m.enclaves {
 		if len(e.limits) > 1 {

@@ -52,8 +52,8 @@ type Config struct {
 	// that depends on the change is sent.
 	Applied func(*state.State)
 
-	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it.
-	Tallied func(wire.Message)
+	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it. It reports whether it had room.
+	Tallied func(wire.Message) bool
 
 	// Admin is the hash of the one token that works straight after a recovery.
 	Admin [32]byte
@@ -162,9 +162,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		r.receiveAnnounce(now, from, m)
 		return
 	case *wire.Tallies, *wire.Draws, *wire.PartDraws:
-		if r.config.Tallied != nil {
-			r.config.Tallied(m)
-		}
+		r.receiveCounts(from, m)
 		return
 	}
 	hello, isHello := m.(*wire.Hello)

@@ -55,7 +55,7 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
-		writes: writes, meter: newMeter(now, dev), tallies: tallies{nextID: uint32(config.Run)},
+		writes: writes, meter: newMeter(now, dev), tallies: newTallies(config.Run),
 	}
 }
 
@@ -93,6 +93,8 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
 			a.answerCall(from, m.Fence)
 		}
+	case *wire.Receipt:
+		a.tallies.acknowledge(m.List)
 	case *wire.Ping:
 		a.out.Send(from, (*wire.Pong)(m))
 	case *wire.Grant:

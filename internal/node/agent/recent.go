@@ -17,9 +17,20 @@ type recent [wire.Stretches + 1]stretch // the last is empty between calls
 
 type stretch struct {
 	seconds, joules float64
+	uneven          float64 // see wire.Stretch
 }
 
 func (s stretch) watts() float64 { return s.joules / s.seconds }
+
+// misplaced returns the joules that joining two stretches moves from one to the other.
+func misplaced(a, b stretch) float64 {
+	return math.Abs(a.joules*b.seconds-b.joules*a.seconds) / (a.seconds + b.seconds)
+}
+
+// join adds the errors as independent ones, since most are a sensor's noise.
+func join(a, b stretch) stretch {
+	return stretch{a.seconds + b.seconds, a.joules + b.joules, math.Hypot(misplaced(a, b), math.Hypot(a.uneven, b.uneven))}
+}
 
 // add takes in a reading that stands for some time.
 func (r *recent) add(span time.Duration, draw power.Watts) {
@@ -27,12 +38,12 @@ func (r *recent) add(span time.Duration, draw power.Watts) {
 		return
 	}
 	copy(r[1:], r[:])
-	r[0] = stretch{span.Seconds(), span.Seconds() * float64(draw)}
+	r[0] = stretch{seconds: span.Seconds(), joules: span.Seconds() * float64(draw)}
 	if r[wire.Stretches].seconds == 0 {
 		return
 	}
 	i := r.mostAlike()
-	r[i] = stretch{r[i].seconds + r[i+1].seconds, r[i].joules + r[i+1].joules}
+	r[i] = join(r[i], r[i+1])
 	copy(r[i+1:], r[i+2:])
 	r[wire.Stretches] = stretch{}
 }
@@ -43,9 +54,8 @@ func (r *recent) mostAlike() (first int) {
 	for i := range wire.Stretches {
 		a, b := r[i], r[i+1]
 		age += a.seconds
-		misplaced := math.Abs(a.joules*b.seconds-b.joules*a.seconds) / (a.seconds + b.seconds)
-		if misplaced < least*age {
-			least, first = misplaced/age, i
+		if moved := misplaced(a, b); moved < least*age {
+			least, first = moved/age, i
 		}
 	}
 	return first
@@ -55,6 +65,7 @@ func (r *recent) onWire() (w wire.Recent) {
 	for i, s := range r[:wire.Stretches] {
 		if s.seconds > 0 {
 			w[i] = wire.Stretch{Millis: uint32(math.Round(1000 * min(s.seconds, longestStretch.Seconds()))), Watts: uint32(math.Round(s.watts()))}
+			w[i].Uneven = uint32(min(s.uneven, math.MaxUint16))
 		}
 	}
 	return w

@@ -15,11 +15,11 @@ const (
 	// A report carries the tallies at most this often, and as often as that while its job is young.
 	minTallyGap, maxTallyGap = time.Second, 5 * time.Second
 
-	// A closed tally is sent this many times, at least maxTallyGap apart. Any one may be lost with its manager,
-	// and all that come within seconds may be lost if the roots' power fails before they have written the job.
+	// A closed tally is sent until a root has it, or wire.TallyLife has passed, at least maxTallyGap apart. It is sent this many
+	// times even so, since all that come within seconds may be lost if the roots' power fails before they have written the job.
 	closedSends = 3
-	// maxClosed is how many fit a report.
-	maxClosed = 3
+	// This many closed tallies fit a report, and that many are kept.
+	closedPerReport, maxClosed = 3, 64
 
 	// A reading stands for the time since the one before, unless it is this much overdue. That time is then left uncounted.
 	overdueReading = time.Second
@@ -27,15 +27,19 @@ const (
 
 // tallies counts energy and time throttled for the node's job, and for those that it has just had.
 type tallies struct {
-	nextID uint32
-	open   tally
-	closed []tally // oldest first
-	due    clock.Time
-	sent   []wire.Tally // storage for a report's
+	run, nextID uint32
+	open        tally
+	closed      []tally // oldest first
+	due         clock.Time
+	sent        []wire.Tally // storage for a report's
 
 	counted clock.Time // how far the open tally goes
 	last    usage
 	recent  recent
+}
+
+func newTallies(run uint64) tallies {
+	return tallies{run: max(uint32(run>>32), 1), nextID: uint32(run)}
 }
 
 // usage is how a node stands at one reading.
@@ -46,11 +50,13 @@ type usage struct {
 }
 
 type tally struct {
-	job, previous, id uint32
-	began             clock.Time
-	edges             wire.Edges
-	sends             int
-	resend            clock.Time // once it is closed
+	name            wire.TallyName
+	previous        uint32
+	began           clock.Time
+	edges           wire.Edges
+	sends           int
+	resend, expires clock.Time // once it is closed
+	acknowledged    bool
 
 	measured, missed time.Duration
 	joules, withheld float64
@@ -84,7 +90,7 @@ func (t *tallies) add(span time.Duration, u usage) {
 
 // setJob closes the open tally if the job has changed. Its last reading stands for the time since.
 func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
-	if job == t.open.job {
+	if job == t.open.name.Job {
 		return
 	}
 	since := max(now.Sub(t.counted), 0)
@@ -94,14 +100,15 @@ func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
 		t.miss(since)
 	}
 	edge := t.recent.onWire()
-	if t.open.job != 0 {
-		t.open.edges.Closing = edge
+	if t.open.name.Job != 0 {
+		t.open.edges.Closing, t.open.expires = edge, now.Add(wire.TallyLife)
 		t.closed, t.due = append(t.closed[max(0, len(t.closed)+1-maxClosed):], t.open), now
 	} else {
 		t.due = now.Add(minTallyGap / 2)
 	}
 	t.nextID++
-	t.open, t.counted = tally{job: job, previous: cmp.Or(t.open.job, t.open.previous), id: t.nextID, began: now, edges: wire.Edges{Opening: edge}}, now
+	name := wire.TallyName{Job: job, ID: t.nextID, Run: t.run}
+	t.open, t.counted = tally{name: name, previous: cmp.Or(t.open.name.Job, t.open.previous), began: now, edges: wire.Edges{Opening: edge}}, now
 }
 
 // report returns the tallies that are due, which are valid until the next call.
@@ -110,23 +117,41 @@ func (t *tallies) report(now clock.Time) []wire.Tally {
 		return nil
 	}
 	t.sent, t.due = t.sent[:0], now.Add(maxTallyGap)
-	if t.open.job != 0 {
+	if t.open.name.Job != 0 {
 		t.due = now.Add(min(max(now.Sub(t.open.began), minTallyGap), maxTallyGap))
 		t.sent = append(t.sent, t.open.onWire(now, nil))
 	}
-	for i := range t.closed {
-		if c := &t.closed[i]; now >= c.resend {
-			t.sent = append(t.sent, c.onWire(now, new(c.edges)))
-			c.sends, c.resend = c.sends+1, now.Add(maxTallyGap)
+	crowded := len(t.closed) > closedPerReport
+	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool {
+		return now > c.expires || c.acknowledged && (c.sends >= closedSends || crowded)
+	})
+	room := closedPerReport
+	for _, repeats := range []bool{false, true} {
+		for i := range t.closed {
+			switch c := &t.closed[i]; {
+			case now < c.resend || repeats != (c.sends > 0):
+			case room == 0:
+				t.due = now
+			default:
+				t.sent = append(t.sent, c.onWire(now, new(c.edges)))
+				c.sends, c.resend, room = c.sends+1, now.Add(maxTallyGap), room-1
+			}
 		}
 	}
-	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool { return c.sends == closedSends })
 	return t.sent
+}
+
+// acknowledge takes tallies that a root has.
+func (t *tallies) acknowledge(names []wire.TallyName) {
+	for i := range t.closed {
+		c := &t.closed[i]
+		c.acknowledged = c.acknowledged || slices.Contains(names, c.name)
+	}
 }
 
 func (t *tally) onWire(now clock.Time, edges *wire.Edges) wire.Tally {
 	w := wire.Tally{
-		Job: t.job, ID: t.id, Previous: t.previous, Edges: edges,
+		Job: t.name.Job, ID: t.name.ID, Run: t.name.Run, Previous: t.previous, Edges: edges,
 		Age: uint64(now.Sub(t.began).Milliseconds()), Missed: uint64(t.missed.Milliseconds()),
 		Millis: uint64(t.measured.Milliseconds()), Joules: uint64(math.Round(t.joules)), Withheld: uint64(math.Round(t.withheld)),
 	}

@@ -36,6 +36,7 @@ func TestATallyLeavesOutAPauseAndIsSentThreeTimesOnceClosed(t *testing.T) {
 				t.Fatalf("got %+v, want %+v", got, want)
 			}
 			sends++
+			counts.acknowledge([]wire.TallyName{got.Name()})
 		}
 		want.Age += 100
 		read(1, usage{draw: 1200})
@@ -78,10 +79,31 @@ func TestAClosedTallyIsStillSentTenSecondsIntoTheNextJob(t *testing.T) {
 		for _, sent := range counts.report(now) {
 			if sent.Closed() {
 				lastSent = now
+				counts.acknowledge([]wire.TallyName{sent.Name()})
 			}
 		}
 	}
 	if since := lastSent.Sub(0); since < 10*time.Second || since > 20*time.Second {
 		t.Errorf("it was last sent after %v", since)
+	}
+}
+
+func TestAClosedTallyIsSentUntilARootHasIt(t *testing.T) {
+	const period, jobs = 100 * time.Millisecond, 40
+	counts := newTallies(1)
+	for job := range uint32(jobs + 1) {
+		counts.setJob(0, period, jobs-job)
+	}
+	taken := map[uint32]bool{}
+	for now := clock.Time(0); now < clock.Time(3*time.Minute); now = now.Add(time.Second) {
+		for _, sent := range counts.report(now) {
+			if now > clock.Time(2*time.Minute) { // all before were lost
+				taken[sent.Job] = true
+				counts.acknowledge([]wire.TallyName{sent.Name()})
+			}
+		}
+	}
+	if len(taken) != jobs || len(counts.closed) > 0 {
+		t.Errorf("%d of %d arrived, and %d are still kept", len(taken), jobs, len(counts.closed))
 	}
 }

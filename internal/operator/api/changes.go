@@ -206,8 +206,17 @@ type SetJobPriority struct {
 // ReconcileJobs replaces the list of running jobs.
 type ReconcileJobs struct {
 	Change
-	Jobs []JobNotice `json:"jobs"`
+	Jobs []JobNotice `json:"jobs" nullable:"false" doc:"Those that run, in the order of their starts"`
 	AsOf uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
+
+	Suspended []JobNotice `json:"suspended,omitempty" doc:"Jobs that resume when the jobs now on their nodes have ended"`
+	Ended     []EndedJob  `json:"ended,omitempty" maxItems:"50000" doc:"Dates the ends of jobs that the list no longer has"`
+}
+
+// EndedJob says when a job ended whose notice may have been lost.
+type EndedJob struct {
+	ID    string `json:"id" minLength:"1" maxLength:"128"`
+	AgoMS int64  `json:"ago_ms" minimum:"0" maximum:"86400000"`
 }
 
 // CreateToken makes an account.

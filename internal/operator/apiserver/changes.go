@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"encoding/hex"
+	"slices"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -82,8 +83,8 @@ func (s *server) registerChanges() {
 		r.Name = in.ID
 	})
 	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
-		r.AsOf = in.AsOf
-		for _, j := range in.Jobs {
+		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
+		for _, j := range slices.Concat(in.Jobs, in.Suspended) {
 			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)})
 		}
 	})
@@ -109,6 +110,17 @@ func fillHardware(in api.HardwareChange, r *state.Request) {
 		device, _ := datasheet.Parse(string(in.Device)) // or the body would not have decoded
 		r.Device = &device
 	}
+}
+
+func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
+	notes := state.ListNotes{Suspended: len(in.Suspended)}
+	if len(in.Ended) > 0 {
+		notes.Ended = make(map[string]int64, len(in.Ended))
+	}
+	for _, j := range in.Ended {
+		notes.Ended[j.ID] = at - j.AgoMS
+	}
+	return notes
 }
 
 func owner(in api.JobOwner) state.Owner {

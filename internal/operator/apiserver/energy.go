@@ -7,14 +7,29 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/joblog"
 )
 
-// energy sums the leader's samples of what the sensors say. It rises only while this root leads, so the roots' counters add up.
+const (
+	// energyTick is how often a root notes whether it leads. After a tick that is later than stalledTick, it may have been replaced.
+	energyTick, stalledTick = 50 * time.Millisecond, 150 * time.Millisecond
+
+	// A new leader also counts the time in which none led, up to maxVacancy. That began about usualSilence before it gave the old one up.
+	usualSilence, maxVacancy = 180 * time.Millisecond, 2 * time.Second
+)
+
+// energy sums the leader's samples of what the sensors say. Each moment counts on one root, so the roots' counters add up.
 type energy struct {
 	mu sync.Mutex
-	at time.Time
 	joules
+	watts joules        // the last sample of this term, as joules a second
+	led   time.Duration // has yet to be counted
+
+	term             uint64 // in which this root last led
+	ticked, followed time.Time
+	stall            time.Duration // counts if this root still leads a second after stalled
+	stalled          time.Time
 }
 
 type joules struct {
@@ -23,32 +38,84 @@ type joules struct {
 	byPriority           map[power.Priority]float64
 }
 
-func (e *energy) add(s *overview.Summary, classes map[power.Priority]joblog.Class) {
+func (s *server) timeEnergy() {
+	for s.pause(energyTick) {
+		s.energy.tick(time.Now(), s.root.Replicas())
+	}
+}
+
+func (e *energy) tick(now time.Time, status consensus.Status) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	span := s.Time.Sub(e.at)
-	if span > 4*samplePeriod { // another root has led meanwhile, or none
-		span = samplePeriod
+	span := now.Sub(e.ticked)
+	e.ticked = now
+	switch {
+	case !status.Leading:
+		if status.Leader != 0 && status.Leader != status.ID {
+			e.followed = now
+		}
+	case status.Term != e.term:
+		e.count()
+		e.term, e.watts, e.stall = status.Term, joules{}, 0
+		if !e.followed.IsZero() {
+			e.led += min(now.Sub(e.followed)+usualSilence, maxVacancy)
+		}
+		e.followed = time.Time{}
+	case span > stalledTick:
+		e.stall, e.stalled = e.stall+span, now
+	case now.Sub(e.stalled) > time.Second:
+		e.led, e.stall = e.led+span+e.stall, 0
+	default:
+		e.led += span
 	}
-	seconds, all := span.Seconds(), s.Usage()
-	next := joules{
-		measured: e.measured + seconds*float64(all.DrawW-all.UnmeasuredW), unmeasured: e.unmeasured + seconds*float64(all.UnmeasuredW),
-		byEnclave: map[string]float64{}, byPriority: map[power.Priority]float64{},
-	}
+}
+
+func (e *energy) add(s *overview.Summary, classes map[power.Priority]joblog.Class) {
+	all := s.Usage()
+	watts := joules{float64(all.DrawW - all.UnmeasuredW), float64(all.UnmeasuredW), map[string]float64{}, map[power.Priority]float64{}}
 	for _, enclave := range s.EnclaveTotals() {
-		next.byEnclave[enclave.Name] = e.byEnclave[enclave.Name] + seconds*float64(enclave.DrawW-enclave.UnmeasuredW)
+		watts.byEnclave[enclave.Name] = float64(enclave.DrawW - enclave.UnmeasuredW)
 	}
 	for priority, class := range classes {
-		next.byPriority[priority] = e.byPriority[priority] + seconds*float64(class.Draw)
+		watts.byPriority[priority] = float64(class.Draw)
 	}
-	e.at, e.joules = s.Time, next
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.watts = watts
+	e.count()
+}
+
+// count waits for a term's first sample.
+func (e *energy) count() {
+	if e.watts.byEnclave == nil {
+		return
+	}
+	seconds := e.led.Seconds()
+	e.led, e.joules = 0, joules{
+		e.measured + seconds*e.watts.measured, e.unmeasured + seconds*e.watts.unmeasured,
+		grown(e.byEnclave, e.watts.byEnclave, seconds), grown(e.byPriority, e.watts.byPriority, seconds),
+	}
+}
+
+// grown drops the counters that have no draw listed any more.
+func grown[K comparable](counters, watts map[K]float64, seconds float64) map[K]float64 {
+	next := make(map[K]float64, len(watts))
+	for key, draw := range watts {
+		next[key] = counters[key] + seconds*draw
+	}
+	return next
 }
 
 // read returns maps that nobody changes afterwards.
 func (e *energy) read() joules {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.count()
 	return e.joules
+}
+
+func collectCircuitEnergy(out emitter, circuit string, joules uint64) {
+	counter(out, "circuit_energy_joules_total", "What a circuit's sensors measured while this root led.", joules, "circuit", circuit)
 }
 
 func collectEnergy(out emitter, j joules) {

@@ -170,6 +170,11 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	collectEnergy(out, c.energy.read())
 	summary := c.summary
 	if summary == nil {
+		if joules := c.root.Jobs().CircuitJoules(); len(joules) <= maxCircuitSeries { // or what it counted after its last scrape as leader would be lost
+			for circuit, energy := range joules {
+				collectCircuitEnergy(out, circuit, energy)
+			}
+		}
 		return
 	}
 	for _, replica := range status.Replicas {
@@ -196,7 +201,7 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 		gauge(out, "circuit_enforced_watts", "The most that a circuit's nodes can be set to now.", circuit.EnforcedW, label...)
 		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)
 		gauge(out, "circuit_draw_unmeasured_watts", "The part of a circuit's draw that no sensor has read.", circuit.UnmeasuredW, label...)
-		counter(out, "circuit_energy_joules_total", "What a circuit's sensors measured while this root led.", joules[circuit.Name], label...)
+		collectCircuitEnergy(out, circuit.Name, joules[circuit.Name])
 		flag(out, "circuit_binds", "Whether a circuit's own limit holds nodes back.", circuit.Binds, label...)
 	}
 }

@@ -80,6 +80,7 @@ func start(root *rootd.Server) *server {
 	root.Passes = s.holderOfPass
 	s.metrics = newMetrics()
 	go s.sample()
+	go s.timeEnergy()
 	go s.followAccounts()
 	go s.followVersions(ca)
 	go s.copySamples()

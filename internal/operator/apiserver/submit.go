@@ -127,6 +127,7 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 func (s *server) deny(ctx context.Context, request state.Request, denial *api.Problem) *api.Problem {
 	s.log.Warn("a change was denied", "actor", request.Actor, "change", overview.Describe(&request))
 	request.ID, request.Denied, request.Jobs, request.Nodes = "", denial.Message, nil, api.Shorten(request.Nodes, 200)
+	request.Notes = state.ListNotes{}
 	_, _, err := s.submit(ctx, &queued{Request: request, work: changeWork, queue: s.laneOf(operators).queue})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
 		return problem

@@ -43,6 +43,17 @@ func printJob(p printer, j api.JobReport) {
 	for _, run := range j.Earlier {
 		p.row("earlier", fmt.Sprintf("%s: %s; throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
 	}
+	if len(j.Earlier) > 0 {
+		p.row("total", fmt.Sprintf("%s measured in these %d runs", energy(totalEnergy(j)), len(j.Earlier)+1))
+	}
+}
+
+func totalEnergy(j api.JobReport) *int64 {
+	var joules int64
+	for _, run := range append([]api.JobRun{j.JobRun}, j.Earlier...) {
+		joules += *cmp.Or(run.EnergyJ, new(int64))
+	}
+	return &joules
 }
 
 func printHolds(p printer, run api.JobRun) {
@@ -148,7 +159,7 @@ func rowName(row api.UsageRow) string {
 }
 
 func printUsage(p printer, report api.UsageReport) {
-	p.row(strings.ToUpper(report.By), "JOBS", "NODE-HOURS", "ENERGY", "THROTTLED", "WITHHELD", "UNMEASURED")
+	p.row(strings.ToUpper(report.By), "RUNS", "NODE-HOURS", "ENERGY", "THROTTLED", "WITHHELD", "UNMEASURED")
 	for _, row := range report.Rows {
 		p.row(rowName(row), row.Jobs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
 			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS))

@@ -17,12 +17,16 @@ const (
 // to the same notice, or each job would be started anew by its first reconciliation.
 type job struct {
 	number, array, task      string
+	part                     string // 50+1, if it is a part of a heterogeneous job
 	partition, nodes         string
 	user, account, qos, name string
 }
 
-// id is what squeue and sacct show: 11_1 for an array's task, and otherwise the number.
+// id is what squeue and sacct show: 11_1 for an array's task, 50+1 for a part of a heterogeneous job, and otherwise the number.
 func (j job) id() string {
+	if whole, offset, _ := strings.Cut(j.part, "+"); whole != "" && offset != "" {
+		return j.part
+	}
 	if j.task == "" || j.task == "N/A" {
 		return j.number
 	}

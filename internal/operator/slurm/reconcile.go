@@ -3,10 +3,13 @@ package slurm
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,36 +19,78 @@ import (
 // squeueDeadline is under the period of the timer that runs the reconciliation.
 const squeueDeadline = 20 * time.Second
 
-// squeueArgs lists the jobs that draw power. A CONFIGURING job has had its prolog
-// and a COMPLETING one its epilog; a SUSPENDED one has lent its nodes to others.
-var squeueArgs = []string{"--all", "--local", "--noheader", "--states=RUNNING,CONFIGURING"}
+// squeueArgs lists jobs in every state, since a flag such as STOPPED, which any user can set, hides a job from a
+// filter for RUNNING. They are in the order of their starts, as the roots take later lines for newer jobs.
+var squeueArgs = []string{"--all", "--local", "--noheader", "--states=all", "--sort=S,i"}
 
-// squeueFields are in the order of job's.
-var squeueFields = []string{"%A", "%F", "%K", "%P", "%N", "%u", "%a", "%q", "%j"}
+// squeueFields are in the order in which parseListing reads them.
+var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j"}
 
-// Reconcile makes the roots' list of jobs that of squeue, and returns its length.
-// If squeue fails, nothing is changed.
-func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (int, error) {
+// A job runs unless it is in one of these states or SUSPENDED, so one that Slurm may add ends nothing.
+var (
+	endedStates   = strings.Fields("COMPLETING COMPLETED CANCELLED FAILED TIMEOUT NODE_FAIL PREEMPTED BOOT_FAIL DEADLINE OUT_OF_MEMORY STAGE_OUT")
+	waitingStates = strings.Fields("PENDING REQUEUED REQUEUE_FED REQUEUE_HOLD RESV_DEL_HOLD SPECIAL_EXIT REVOKED")
+)
+
+// Reconciled describes a list that the roots have taken.
+type Reconciled struct {
+	Jobs      int    // that run
+	Unmatched string // the nodes of one of them, if the roots know no node of any
+}
+
+// Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
+func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconciled, error) {
+	if err := checkPrivacy(ctx, os.Geteuid()); err != nil {
+		return Reconciled{}, err
+	}
 	// The revision is read first, so that a hook that fires meanwhile wins over the list.
 	known, err := roots.Jobs(ctx)
 	if err != nil {
-		return 0, err
+		return Reconciled{}, err
 	}
 	// squeue prints names raw, so a user who knew the separator could forge a line for a high-priority
 	// job. It is drawn anew each time, and kept off the command line, which other users can read.
 	separator := "|" + rand.Text()
 	format := "SQUEUE_FORMAT=" + strings.Join(squeueFields, separator) + separator
-	listing, err := run(ctx, []string{format}, "squeue", squeueArgs...)
+	listing, err := run(ctx, []string{format, "SLURM_TIME_FORMAT=%s"}, "squeue", squeueArgs...)
 	if err != nil {
-		return 0, fmt.Errorf("squeue failed, so no job was changed: %w", err)
+		return Reconciled{}, fmt.Errorf("squeue failed, so no job was changed: %w", err)
 	}
-	jobs, err := parseListing(listing, separator, priorities)
+	list, err := parseListing(listing, separator, priorities, time.Now())
 	if err != nil {
-		return 0, err
+		return Reconciled{}, err
 	}
-	omitKnown(jobs, known.Jobs)
-	_, err = roots.ReconcileJobs(ctx, api.ReconcileJobs{Jobs: jobs, AsOf: known.Revision})
-	return len(jobs), err
+	list.AsOf = known.Revision
+	anyKnown := omitKnown(&list, known.Jobs)
+	done := Reconciled{Jobs: len(list.Jobs)}
+	if _, err := roots.ReconcileJobs(ctx, list); err != nil || anyKnown || done.Jobs == 0 {
+		return done, err
+	}
+	if after, err := roots.Jobs(ctx); err == nil && len(after.Jobs) == 0 {
+		done.Unmatched = list.Jobs[0].Nodes
+	}
+	return done, nil
+}
+
+var (
+	privateJobs = regexp.MustCompile(`(?m)^PrivateData\s*=.*\bjobs\b`)
+	slurmUser   = regexp.MustCompile(`(?m)^SlurmUser\s*=\s*(\S+)\((\d+)\)`)
+)
+
+// checkPrivacy fails if squeue would hide other users' jobs from this one, as it does without a word.
+func checkPrivacy(ctx context.Context, uid int) error {
+	if uid == 0 {
+		return nil
+	}
+	config, err := run(ctx, nil, "scontrol", "show", "config")
+	if err != nil {
+		return fmt.Errorf("scontrol failed, so no job was changed: %w", err)
+	}
+	user := slurmUser.FindStringSubmatch(config)
+	if !privateJobs.MatchString(config) || user != nil && user[2] == strconv.Itoa(uid) {
+		return nil
+	}
+	return errors.New("with PrivateData=jobs, squeue hides jobs from this user, so no job was changed; run this as SlurmUser or root")
 }
 
 // run returns the output of one of Slurm's commands, with more variables in its environment.
@@ -68,32 +113,45 @@ func run(ctx context.Context, variables []string, program string, args ...string
 }
 
 // parseListing reads lines in which each field, the last included, ends with the separator.
-func parseListing(listing, separator string, priorities Priorities) ([]api.JobNotice, error) {
-	jobs := []api.JobNotice{}
+func parseListing(listing, separator string, priorities Priorities, now time.Time) (api.ReconcileJobs, error) {
+	list := api.ReconcileJobs{Jobs: []api.JobNotice{}}
 	for rest := listing; rest != ""; {
 		f := strings.SplitN(rest, separator, len(squeueFields)+1)
 		if len(f) <= len(squeueFields) || strings.Trim(f[0], "0123456789") != "" {
-			return nil, fmt.Errorf("squeue printed %.80q, not the fields that it was asked for, so no job was changed", rest)
-		}
-		j := job{number: f[0], array: f[1], task: f[2], partition: f[3], nodes: f[4], user: f[5], account: f[6], qos: f[7], name: f[8]}
-		if j.nodes != "" {
-			jobs = append(jobs, j.notice(priorities))
+			return list, fmt.Errorf("squeue printed %.80q, not the fields that it was asked for, so no job was changed", rest)
 		}
 		rest = strings.TrimPrefix(f[len(squeueFields)], "\n")
+		j := job{number: f[0], array: f[1], task: f[2], part: f[3], partition: f[7], nodes: f[8], user: f[9], account: f[10], qos: f[11], name: f[12]}
+		switch state, rank, end := f[4], f[5], f[6]; {
+		case slices.Contains(endedStates, state):
+			if seconds, err := strconv.ParseInt(end, 10, 64); err == nil {
+				lastMoment := time.Unix(seconds+1, 0) // Slurm drops the fraction
+				list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: min(max(now.Sub(lastMoment), 0), 24*time.Hour).Milliseconds()})
+			}
+		case j.nodes == "" || slices.Contains(waitingStates, state):
+		case state != "SUSPENDED":
+			list.Jobs = append(list.Jobs, j.notice(priorities))
+		case rank != "0": // as it is after `scontrol suspend`, which no other job's end undoes
+			list.Suspended = append(list.Suspended, j.notice(priorities))
+		}
 	}
-	return jobs, nil
+	return list, nil
 }
 
-// omitKnown leaves out the names and owners that the roots have, so that these are not in their log every 30 s.
-func omitKnown(jobs []api.JobNotice, known []api.Job) {
+// omitKnown leaves out the names and owners that the roots have, and the ends that they do not await, so
+// that these are not in their log every 30 s. It reports whether the roots have any of the running jobs.
+func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 	byID := make(map[string]*api.Job, len(known))
 	for i := range known {
 		byID[known[i].ID] = &known[i]
 	}
-	for i, j := range jobs {
+	for i, j := range list.Jobs {
 		old := byID[j.ID]
+		anyKnown = anyKnown || old != nil
 		if old != nil && old.Name == j.Name && old.JobOwner == j.JobOwner {
-			jobs[i].Name, jobs[i].JobOwner = "", api.JobOwner{}
+			list.Jobs[i].Name, list.Jobs[i].JobOwner = "", api.JobOwner{}
 		}
 	}
+	list.Ended = slices.DeleteFunc(list.Ended, func(j api.EndedJob) bool { return byID[j.ID] == nil })
+	return anyKnown
 }

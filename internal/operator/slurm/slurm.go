@@ -25,6 +25,7 @@ type Roots interface {
 func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(string) string) (err error) {
 	j := job{
 		number: getenv("SLURM_JOB_ID"), array: getenv("SLURM_ARRAY_JOB_ID"), task: getenv("SLURM_ARRAY_TASK_ID"),
+		part:      getenv("SLURM_HET_JOB_ID") + "+" + getenv("SLURM_HET_JOB_OFFSET"),
 		partition: getenv("SLURM_JOB_PARTITION"), nodes: getenv("SLURM_JOB_NODELIST"), name: getenv("SLURM_JOB_NAME"),
 		user: getenv("SLURM_JOB_USER"), account: getenv("SLURM_JOB_ACCOUNT"), qos: getenv("SLURM_JOB_QOS"),
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
@@ -15,22 +16,53 @@ import (
 
 func TestListingTakesPrioritiesFromQOSThenPartition(t *testing.T) {
 	priorities := Priorities{classes{"urgent": power.High}, classes{"spare": power.Low, "plain": power.Normal}}
-	listing := "1#1#N/A#urgent#n[1-2]#ana#(null)#(null)#x\n9|urgent|n1\n#\n" +
-		"12#11#1#urgent#n2#bo#physics#spare##\n" +
-		"3#3#N/A#urgent#n2#bo#physics#plain#y#\n" +
-		"4#4#N/A#batch##bo#physics#plain#z#\n"
-	got, err := parseListing(listing, "#", priorities)
+	listing := "1#1#N/A#1#RUNNING#9#N/A#urgent#n[1-2]#ana#(null)#(null)#x\n9|urgent|n1\n#\n" +
+		"12#11#1#11_1#RUNNING#9#N/A#urgent#n2#bo#physics#spare##\n" +
+		"3#3#N/A#3#RUNNING#9#N/A#urgent#n2#bo#physics#plain#y#\n" +
+		"4#4#N/A#4#RUNNING#9#N/A#batch##bo#physics#plain#z#\n"
+	got, err := parseListing(listing, "#", priorities, time.Now())
 	want := []api.JobNotice{
 		{ID: "1", Name: "x\n9|urgent|n1\n", Nodes: "n[1-2]", Priority: "high", JobOwner: api.JobOwner{User: "ana", Partition: "urgent"}},
 		{ID: "11_1", Nodes: "n2", Priority: "low", JobOwner: api.JobOwner{User: "bo", Account: "physics", QOS: "spare", Partition: "urgent"}},
 		{ID: "3", Name: "y", Nodes: "n2", Priority: "normal", JobOwner: api.JobOwner{User: "bo", Account: "physics", QOS: "plain", Partition: "urgent"}},
 	}
-	if err != nil || !reflect.DeepEqual(got, want) {
+	if err != nil || !reflect.DeepEqual(got.Jobs, want) {
 		t.Errorf("got %v, %v", got, err)
 	}
 	for _, other := range []string{"CLUSTER: other\n" + listing, listing + "5#5#", "1 batch n1\n"} {
-		if _, err := parseListing(other, "#", priorities); err == nil {
+		if _, err := parseListing(other, "#", priorities, time.Now()); err == nil {
 			t.Errorf("%q was taken", other)
+		}
+	}
+}
+
+func TestOnlyAStateThatIsKnownToBeOverEndsAJob(t *testing.T) {
+	var listing strings.Builder
+	for _, line := range []string{"1#1#N/A#1#STOPPED#9#N/A", "51#51#N/A#50+1#SOMETHING_NEW#9#N/A", "3#3#N/A#3#COMPLETED#9#979",
+		"4#4#N/A#4#SUSPENDED#9#N/A", "5#5#N/A#5#SUSPENDED#0#N/A", "6#6#N/A#6#REQUEUED#9#N/A"} {
+		listing.WriteString(line + "##n1#####\n")
+	}
+	got, err := parseListing(listing.String(), "#", Priorities{}, time.Unix(1000, 0))
+	notice := func(id string) api.JobNotice { return api.JobNotice{ID: id, Nodes: "n1", Priority: "normal"} }
+	want := api.ReconcileJobs{Jobs: []api.JobNotice{notice("1"), notice("50+1")}, Suspended: []api.JobNotice{notice("4")}, Ended: []api.EndedJob{{ID: "3", AgoMS: 20_000}}}
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAUserFromWhomSlurmHidesJobsReconcilesNothing(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("PATH", dir)
+	for config, hides := range map[string]bool{
+		"PrivateData  = jobs,usage\nSlurmUser  = root(0)":     true,
+		"PrivateData  = jobs\nSlurmUser  = slurm(64030)":      false,
+		"PrivateData  = none\nSlurmUser  = root(0)\nX = jobs": false,
+	} {
+		if err := os.WriteFile(filepath.Join(dir, "scontrol"), []byte("#!/bin/sh\necho '"+config+"'\n"), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if err := checkPrivacy(t.Context(), 64030); (err != nil) != hides {
+			t.Errorf("%q: %v", config, err)
 		}
 	}
 }

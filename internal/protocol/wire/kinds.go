@@ -26,6 +26,8 @@ const (
 	KindTallies
 	KindDraws
 	KindPartDraws
+	KindTallied
+	KindReceipt
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -36,7 +38,7 @@ func blanks() []Message {
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
-		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{},
+		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindTallied: &Tallied{}, KindReceipt: &Receipt{},
 	}
 }
 

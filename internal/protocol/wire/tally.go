@@ -76,12 +76,34 @@ type Recent [Stretches]Stretch
 // Stretch is a time of about even draw.
 type Stretch struct {
 	Millis, Watts uint32
+	Uneven        uint32 // about how many joules the mean misplaces within it; 0 from an older agent or manager
 }
 
 // Tallies passes some on to a root.
 type Tallies struct {
 	Session
 	List []Tally
+}
+
+// TallyName tells a tally from all others.
+type TallyName struct {
+	Job, ID, Run uint32
+}
+
+// Name returns the tally's.
+func (t *Tally) Name() TallyName { return TallyName{t.Job, t.ID, t.Run} }
+
+// Tallied tells a manager of closed tallies that the leading root has taken.
+type Tallied struct {
+	Session
+	List []TallyName
+}
+
+// Receipt passes that on to an agent that has sent those tallies again.
+type Receipt struct {
+	Node   string
+	Serial uint64
+	List   []TallyName
 }
 
 // Draws tells a root what jobs draw at one instant, on all of a manager's nodes.
@@ -125,6 +147,30 @@ func (m *Tallies) Route() Route { return m.up(KindTallies) }
 // Route implements Message.
 func (m *Draws) Route() Route { return m.up(KindDraws) }
 
+// Route implements Message.
+func (m *Tallied) Route() Route { return m.down(KindTallied) }
+
+// Route implements Message.
+func (m *Receipt) Route() Route {
+	return Route{KindReceipt, RoleManager, RoleNode, m.Node, m.Serial, 0}
+}
+
+func (n *TallyName) fields(c *codec) {
+	number(c, &n.Job)
+	number(c, &n.ID)
+	number(c, &n.Run)
+}
+
+func (m *Tallied) fields(c *codec) {
+	m.Session.fields(c)
+	list(c, &m.List)
+}
+
+func (m *Receipt) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	list(c, &m.List)
+}
+
 func (t *Tally) fields(c *codec) {
 	number(c, &t.Job)
 	number(c, &t.ID)
@@ -148,6 +194,10 @@ func (t *Tally) fields(c *codec) {
 		t.Edges.Closing.fields(c)
 	}
 	number(c, &t.Run)
+	for i := 0; closed && i < Stretches; i++ {
+		number(c, &t.Edges.Opening[i].Uneven)
+		number(c, &t.Edges.Closing[i].Uneven)
+	}
 }
 
 func (r *Recent) fields(c *codec) {

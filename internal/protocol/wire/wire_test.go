@@ -93,7 +93,7 @@ func (f filler) messages() []Message {
 		filled[Announce](f), filled[Probe](f), filled[Call](f), filled[Report](f), filled[Grant](f), filled[Hello](f), filled[Welcome](f),
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
-		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f),
+		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f), filled[Tallied](f), filled[Receipt](f),
 	}
 }
 

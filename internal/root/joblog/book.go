@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
 // Times are in milliseconds.
@@ -46,6 +47,7 @@ type Book struct {
 	byKey    map[Key]*run
 	byTag    map[uint32]*run
 	ceilings ceilings
+	served   state.Served
 	crowded  bool // the running jobs have passed maxSpare
 	missed   lack // the times whose jobs it has skipped, until the archive has noted them
 
@@ -85,23 +87,29 @@ func (b *Book) pieces() [][]byte {
 // Apply takes in what a Follower has found.
 func (b *Book) Apply(now int64, c Changes) {
 	b.ceilings.note(now, c.ceiling)
+	b.served = c.served
 	if c.replayed {
 		return
 	}
 	at := cmp.Or(c.at, now)
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))
+	dates := map[*run]int64{}
 	for _, j := range c.jobs {
 		r := b.runOf(now, at, j)
 		if r != nil {
-			sizes[r] = max(sizes[r], j.size)
+			sizes[r], dates[r] = max(sizes[r], j.size), j.ended
 		}
 	}
 	for r, size := range sizes {
-		if size == 0 && r.Revived != nil && r.Ended == 0 {
+		switch {
+		case size > 0:
+			r.resize(now, at, size)
+		case dates[r] == 0 && r.Revived != nil && r.Ended == 0:
 			r.guessEnd(now, r.Revived.Known, r.Revived.At)
+		default:
+			r.resize(now, cmp.Or(dates[r], at), 0)
 		}
-		r.resize(now, at, size)
 	}
 	if c.skipped {
 		b.noteSkip(now, sizes)

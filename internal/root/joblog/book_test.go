@@ -107,9 +107,9 @@ func TestAJobThatChangesStaysOneRun(t *testing.T) {
 	d.tellAt(2000, closed(d.tag(), 1, 1000, 10))
 	d.ask(state.Request{Kind: state.SetJobPriority, Name: "7", Priority: power.High})
 	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n[1-3]"}}})
-	d.tellAt(4000, closed(d.tag(), 2, 1000, 10))
+	d.tellAt(4000, closed(d.tag(), 2, 1000, 10)) // it has been the job's for a second longer
 	d.end(10_000)
-	if got := d.Records(d.now, "7"); len(got) != 1 || got[0].Sums != (Sums{Jobs: 1, Joules: 20, Had: 26_000, Gap: 24_000}) || got[0].Priority != power.High {
+	if got := d.Records(d.now, "7"); len(got) != 1 || got[0].Sums != (Sums{Jobs: 1, Joules: 30, Had: 26_000, Gap: 23_000}) || got[0].Priority != power.High {
 		t.Errorf("%+v", got)
 	}
 }
@@ -232,7 +232,7 @@ func TestAFloodOfJobsLingersLessAndLosesNoRecord(t *testing.T) {
 	d, archived := newDesk(), 0
 	d.end(2000)
 	for i := range jobs {
-		d.now++
+		d.end(d.now + 1)
 		d.ask(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n[1-64]"})
 		for id := range uint32(64) {
 			d.tell(wire.Tally{Job: d.tag(), ID: id, Millis: 1})

@@ -46,7 +46,7 @@ func (b *Book) Classes(now int64) map[power.Priority]Class {
 	for _, r := range b.Runs {
 		if r.Ended == 0 {
 			c, present := classes[r.Priority], r.present(now)
-			classes[r.Priority] = Class{c.Jobs + 1, c.Nodes + r.Size, c.Throttled + int(present.Throttled), c.Draw + present.Draw}
+			classes[r.Priority] = Class{c.Jobs + 1, b.served[r.Priority], c.Throttled + int(present.Throttled), c.Draw + present.Draw}
 		}
 	}
 	return classes

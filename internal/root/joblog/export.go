@@ -7,6 +7,8 @@ import (
 	"io"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"wattlease/internal/protocol/lease"
 )
 
 // A backup holds an archive as the batches of its feed, one after another.
@@ -25,7 +27,9 @@ func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
 }
 
 // Import adds all the batches that Export gave to the archive. Of two records of one run, the better stays.
+// It comes before any call of Applied.
 func (k *Keeper) Import(batches io.Reader) error {
+	k.follower.Since = lease.Fence{} // the log begins anew, perhaps in a lower epoch than that of a file that was kept
 	stream := decoder.NewDecoder(batches)
 	var taken, newest int64
 	for more := true; more; {

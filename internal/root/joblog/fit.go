@@ -23,6 +23,9 @@ const (
 	// maxLate is how long after a job's end a tally may run. A node's recent draw goes back no further, so the rest could not be taken off.
 	maxLate = 55_000
 
+	// maxEdgeError is the part of a node's energy for a job by which each end may be wrong.
+	maxEdgeError = 0.005
+
 	never = math.MaxInt64
 )
 
@@ -121,6 +124,19 @@ func last(recent *wire.Recent, millis int64, pace float64) (e energy) {
 	return e
 }
 
+// surely returns the two places nearest to one in a node's recent draw, up to which its energy is known within some joules.
+// They differ from that place only within a stretch that was not even, and the rest of that is then left as a gap.
+func surely(recent *wire.Recent, millis int64, pace, allowed float64) (newer, older int64) {
+	for _, s := range recent {
+		newer, older = older, older+int64(math.Round(pace*float64(s.Millis)))
+		inside := float64(min(millis-newer, older-millis))
+		if inside > 0 && min(float64(s.Uneven), inside*float64(s.Watts)/1000) > allowed {
+			return newer, older
+		}
+	}
+	return millis, millis
+}
+
 // counts is what some tallies have measured of a job. Times are node-milliseconds.
 type counts struct {
 	Millis, Missed int64
@@ -166,7 +182,8 @@ func throttledWithin(t *wire.Tally, pace float64, cut int64) (c counts) {
 }
 
 // fit returns what a tally has measured between the job's two notices, and nothing from outside them.
-func (r *run) fit(h *heardTally) counts {
+func (r *run) fit(slot uint64) counts {
+	h := r.Tallies[slot]
 	t := &h.Tally
 	from, until := h.period()
 	// This much is left as a gap, since the node's draw in it may be another job's.
@@ -179,12 +196,14 @@ func (r *run) fit(h *heardTally) counts {
 	whole := energy{until - from - missed, pace * float64(t.Joules)}
 
 	edges := cmp.Or(t.Edges, new(wire.Edges))
-	end := cmp.Or(r.Ended, until)
+	end := cmp.Or(r.Left[slot], r.Ended, until)
 	e, past := whole, until-end
+	allowed := maxEdgeError * whole.atMean(min(end, until)-r.Started).joules
 	switch {
 	case from >= end:
 		e = energy{}
 	case past > 0:
+		_, past = surely(&edges.Closing, past, pace, allowed)
 		known := last(&edges.Closing, past, pace)
 		e.remove(known)
 		e.remove(e.atMean(max(past-known.millis-missed, 0)))
@@ -195,7 +214,8 @@ func (r *run) fit(h *heardTally) counts {
 	c := throttledWithin(t, pace, max(whole.millis-e.millis, 0))
 	var before energy
 	if h.Free != never {
-		before = last(&edges.Opening, from-unsure-h.Free, pace)
+		back, _ := surely(&edges.Opening, from-unsure-h.Free, pace, allowed)
+		before = last(&edges.Opening, back, pace)
 		before.remove(last(&edges.Opening, from-end, pace))
 	}
 	e.add(before)

@@ -24,14 +24,16 @@ type Changes struct {
 	skipped bool // entries before it were not followed, so jobs has all that run
 	listed  bool // the entry is a scheduler's list, so each job that it leaves does run
 	ceiling ceiling
+	served  state.Served
 
-	replayed bool // the book has seen the entry, and needs only the ceiling, which it does not save
+	replayed bool // the book has seen the entry, and needs only those two, which it does not save
 }
 
 type changedJob struct {
 	*state.Job // only the fields that never change are read
 	size       int
 	hostlist   func() string
+	ended      int64    // the date of its end, if that is earlier than the entry
 	revived    *revival // if a recovery that was not followed may have lost its end
 }
 
@@ -43,25 +45,25 @@ type ceiling struct {
 
 // Follow must be called after each change to the state. It costs a step for each job that has changed.
 func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
-	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}}
+	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}, served: s.Served()}
 	changes := s.JobChanges()
 	c.at, c.listed, c.skipped = changes.At, changes.Listed, s != f.state || c.fence.Epoch != f.last.fence.Epoch
-	before := f.last.ceiling
+	same := c.ceiling == f.last.ceiling && c.served == f.last.served
 	f.state, f.last = s, c
 	if !f.Since.Less(c.fence) {
-		return Changes{ceiling: c.ceiling, replayed: true}, c.ceiling != before
+		return Changes{ceiling: c.ceiling, served: c.served, replayed: true}, !same
 	}
 	if c.skipped {
 		changes.Jobs = append(slices.Collect(s.Jobs()), changes.Jobs...)
 	}
 	for _, j := range changes.Jobs {
-		changed := changedJob{Job: j, size: j.Size(), hostlist: j.Hostlist()}
+		changed := changedJob{Job: j, size: j.Size(), hostlist: j.Hostlist(), ended: changes.Ends[j.Name]}
 		if c.skipped {
 			changed.revived = revivalOf(s, j)
 		}
 		c.jobs = append(c.jobs, changed)
 	}
-	return c, c.skipped || c.listed || len(c.jobs) > 0 || c.ceiling != before
+	return c, c.skipped || c.listed || len(c.jobs) > 0 || !same
 }
 
 // revivalOf returns nil if the job has started since the last recovery.

@@ -55,7 +55,9 @@ func Open(dir string, log *slog.Logger, creating bool) *Keeper {
 	k := &Keeper{Now: time.Now, inbox: make(chan func(*Book), maxWaiting)}
 	k.file = file{path: filepath.Join(dir, FileName), log: log, now: func() int64 { return k.Now().UnixMilli() }}
 	k.book = k.file.start(creating)
-	k.follower.Since = k.book.Fence
+	if !creating {
+		k.follower.Since = k.book.Fence
+	}
 	return k
 }
 
@@ -70,10 +72,10 @@ func (k *Keeper) Applied(s *state.State) {
 	}
 }
 
-// Tallied takes a wire.Tallies, a wire.Draws or a wire.PartDraws, on the loop.
-func (k *Keeper) Tallied(m wire.Message) {
+// Tallied takes a wire.Tallies, a wire.Draws or a wire.PartDraws, on the loop. It reports whether there was room.
+func (k *Keeper) Tallied(m wire.Message) bool {
 	if len(k.inbox) >= maxWaiting/2 { // they are repeated, and changes are not
-		return
+		return false
 	}
 	switch original := m.(type) {
 	case *wire.Tallies:
@@ -82,10 +84,9 @@ func (k *Keeper) Tallied(m wire.Message) {
 		m = &wire.Draws{Session: original.Session, Jobs: slices.Clone(original.Jobs)}
 	case *wire.PartDraws:
 		news := k.follower.NameCircuits(original)
-		k.post(func(b *Book, _ int64) { b.HearCircuits(news) })
-		return
+		return k.post(func(b *Book, _ int64) { b.HearCircuits(news) })
 	}
-	k.post(func(b *Book, now int64) { b.Hear(now, m) })
+	return k.post(func(b *Book, now int64) { b.Hear(now, m) })
 }
 
 func (k *Keeper) post(f func(b *Book, now int64)) bool {

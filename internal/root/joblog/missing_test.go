@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -58,6 +59,9 @@ func TestARootThatNeverKnewSomeNodesLosesThoughItSeesNoGap(t *testing.T) {
 	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n2"}}})
 	late := d.joiner(t, nil)
 	for _, root := range []*desk{d, late} {
+		for _, age := range []uint64{10_000, 15_000} {
+			root.tellAt(1000+int64(age), wire.Tally{Job: tag, ID: 2, Age: age, Millis: age, Joules: age})
+		}
 		root.end(21_000)
 		root.tell(closed(tag, 2, 20_000, 1000))
 	}
@@ -199,6 +203,66 @@ func TestTwoAgentsWithOneTallyIDBothCountOnce(t *testing.T) {
 		d.tell(tally)
 	}
 	if got := d.record().Sums; got.Joules != 20_000 || len(d.Runs[0].Tallies) != 2 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestANodeThatWasCutOffAsTheJobGaveItUpCountsOnlyUntilThen(t *testing.T) {
+	d := newDesk()
+	tag := d.tag()
+	d.tellAt(5000, wire.Tally{Job: tag, ID: 2, Age: 4000, Millis: 4000, Joules: 4000})
+	d.now = 6000
+	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n1"}}})
+	for age := uint64(5000); age < 40_000; age += 5000 {
+		d.tellAt(1000+int64(age), wire.Tally{Job: tag, ID: 1, Age: age, Millis: age, Joules: 3 * age})
+	}
+	d.tell(closed(tag, 2, 35_000, 1000))
+	d.end(41_000)
+	d.tell(closed(tag, 1, 40_000, 3000))
+	if got := d.record().Sums; got.Joules != 125_000 || got.Gap != 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestALateEndInAnUnevenStretchLeavesAGap(t *testing.T) {
+	d := newDesk()
+	tally := closed(d.tag(), 1, 26_000, 2000)
+	tally.Edges.Closing = wire.Recent{{Millis: 17_000, Watts: 2000}, {Millis: 5000, Watts: 2000, Uneven: 1500}, {Millis: 9000, Watts: 2000}}
+	d.end(7000)
+	d.tellAt(27_000, tally, closed(tally.Job, 2, 26_000, 2000))
+	if got := d.record().Sums; got.Joules != 20_000 || got.Gap != 2000 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAListDatesAnEndWhoseNoticeWasLost(t *testing.T) {
+	d := newDesk()
+	tag := d.tag()
+	d.now = 31_000
+	d.ask(state.Request{Kind: state.ReconcileJobs, Notes: state.ListNotes{Ended: map[string]int64{"7": 6000}}})
+	d.tell(closed(tag, 1, 30_000, 2000), closed(tag, 2, 30_000, 2000))
+	if got := d.record(); got.Ended != 6000 || got.Sums != (Sums{Jobs: 1, Joules: 20_000, Had: 10_000}) {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestASharedNodeCountsOnceAmongItsPriority(t *testing.T) {
+	d := newDesk()
+	d.ask(state.Request{Kind: state.StartJob, Name: "8", Nodes: "n[1-3]"})
+	if got := d.Classes(d.now)[power.Normal]; got.Jobs != 2 || got.Nodes != 3 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAStartThatAFastClockDatedCostsNoEnergy(t *testing.T) {
+	d := newDesk()
+	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.StartJob, Name: "8", Nodes: "n9", At: d.now + 3_600_000}})
+	d.follow()
+	tag := wire.JobTag(d.state.Job("8").Key())
+	d.now = 11_000
+	d.ask(state.Request{Kind: state.EndJob, Name: "8"})
+	d.tell(closed(tag, 1, 10_000, 2000))
+	if got := d.Records(d.now, "8")[0].Sums; got != (Sums{Jobs: 1, Joules: 20_000, Had: 10_000}) {
 		t.Errorf("%+v", got)
 	}
 }

@@ -18,11 +18,15 @@ type run struct {
 	Opened, Closed int64  // when this root learned of its start, and of its end
 	Listed         uint64 `cbor:",omitempty"` // the revision that last named its nodes
 	Grown          int64  `cbor:",omitempty"` // when it last got new nodes
+	Shrunk         int64  `cbor:",omitempty"` // when it last lost some
 
 	Tallies  map[uint64]heardTally // see slotOf
 	Settled  counts                `cbor:",omitzero"` // of the tallies that have left that map
 	Limits   map[string]int64      // the part of its time under wire.ByCap that each named limit caused
 	Circuits map[string]int64      // how many of its nodes each has throttled, summed over the managers' looks
+
+	// Left has the tallies whose nodes were silent while the job shrank, with that date, until they show that they still count for it.
+	Left map[uint64]int64 `cbor:",omitempty"`
 
 	// Unseen is the node-milliseconds that this root learned of only afterwards, or never. It goes into Record.Doubt.
 	Unseen int64 `cbor:",omitempty"`
@@ -48,13 +52,24 @@ func (r *run) resize(now, at int64, size int) {
 		return
 	}
 	if r.Nodes > 0 {
-		at = max(at, r.Resized)
+		at = max(r.sinceStart(at), r.Resized)
 		r.Sums.Had, r.Resized = r.Sums.Had+int64(r.Size)*(at-r.Resized), at
+	}
+	if size > 0 && size < r.Size {
+		r.Shrunk = at
 	}
 	r.Size, r.Nodes, r.archived = size, max(r.Nodes, size), false
 	if size == 0 {
 		r.Ended, r.Closed = max(at, 1), now
 	}
+}
+
+// sinceStart moves a time that lies before the job's start onto the clock that dated that start, which was fast.
+func (r *run) sinceStart(at int64) int64 {
+	if ahead := r.Started - r.Opened; ahead > together && at < r.Started {
+		return at + ahead
+	}
+	return at
 }
 
 // guessEnd ends a job whose end no entry dates. It ran until some time, and for as long as its nodes counted for it before another.
@@ -97,7 +112,9 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
 		heard.Tally, heard.At = t, now
 		r.blame(limit, int64(t.Throttled[wire.ByCap]-old.Tally.Throttled[wire.ByCap]))
 		if news := heard.span() - old.span(); news > tallyAge {
-			r.Unseen += news
+			r.noteSilence(slot, until-news, until)
+		} else if !t.Closed() || news > lateNews {
+			delete(r.Left, slot)
 		}
 	}
 	heard.sight(sighting{At: now, Age: int64(t.Age)})
@@ -110,11 +127,24 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
 	r.Tallies[slot], r.archived = heard, r.archived && heard == old
 }
 
+// noteSilence follows a tally that covers a long time in which this root heard nothing of it.
+func (r *run) noteSilence(slot uint64, from, until int64) {
+	r.Unseen += until - from
+	delete(r.Left, slot)
+	if from <= r.Shrunk && r.Shrunk < until {
+		if r.Left == nil {
+			r.Left = map[uint64]int64{}
+		}
+		r.Left[slot] = r.Shrunk
+	}
+}
+
 // settle sums the closed tallies that no agent still repeats, since a node that is shared opens a new one after each guest.
 func (r *run) settle(now int64) {
 	for slot, h := range r.Tallies {
 		if h.Tally.Closed() && now-h.At > 2*longLinger {
-			r.Settled.add(r.fit(&h))
+			r.Settled.add(r.fit(slot))
+			delete(r.Left, slot)
 			delete(r.Tallies, slot)
 		}
 	}
@@ -136,16 +166,16 @@ func (r *run) awaitsTallies(now int64) bool {
 }
 
 func (r *run) record(now int64) Record {
-	record, sum := r.Record, r.Settled
+	record, sum, latest := r.Record, r.Settled, max(r.sinceStart(now), r.Resized)
 	sums := &record.Sums
-	sums.Jobs, sums.Had = 1, sums.Had+int64(r.Size)*max(now-r.Resized, 0)
-	record.Lasted = max(now, r.Resized) - r.Started
+	sums.Jobs, sums.Had = 1, sums.Had+int64(r.Size)*(latest-r.Resized)
+	record.Lasted = latest - r.Started
 	if r.Ended != 0 {
 		record.Lasted = r.Ended - r.Started
 	}
 	var coming int64 // has been counted, and not yet sent
-	for _, h := range r.Tallies {
-		sum.add(r.fit(&h))
+	for slot, h := range r.Tallies {
+		sum.add(r.fit(slot))
 		if !h.Tally.Closed() && now-h.At <= tallyAge {
 			coming += now - h.At
 		}

@@ -24,6 +24,7 @@ type agreedWall struct {
 type wallCheck struct {
 	agreed time.Time
 	at     time.Time
+	sure   bool // it goes back to a check at which a majority agreed
 }
 
 // check is called on the loop. own is what this root's wall clock says.
@@ -31,14 +32,23 @@ func (w *agreedWall) check(own time.Time, majority consensus.Time) {
 	fits := func(t time.Time) bool {
 		return majority.Earliest.Sub(t) <= wallTolerance && t.Sub(majority.Latest) <= wallTolerance
 	}
-	agreed := w.now(own)
+	agreed, last := w.now(own), w.last.Load()
+	decided := majority.Latest.Sub(majority.Earliest) <= 2*consensus.ClockError
+	stays := last != nil && last.sure && fits(agreed)
 	switch {
+	case stays && !decided: // two clocks disagree, and the third, which had decided between them, is silent
 	case fits(own):
 		agreed = own
 	case !fits(agreed): // otherwise it stays, as the bounds move with every hello
 		agreed = majority.Earliest.Add(majority.Latest.Sub(majority.Earliest) / 2)
 	}
-	w.last.Store(&wallCheck{agreed.Round(0), time.Now()})
+	w.last.Store(&wallCheck{agreed.Round(0), time.Now(), decided || stays})
+}
+
+// due is always true until a majority has agreed, or a new leader could date a request by its own clock after hearing the others'.
+func (w *agreedWall) due() bool {
+	last := w.last.Load()
+	return last == nil || !last.sure || time.Since(last.at).Abs() >= wallGap
 }
 
 // now returns own until a majority has been heard.
@@ -54,7 +64,7 @@ func (s *Server) ownWall() time.Time { return time.Now().Add(s.config.ClockError
 
 // checkWall is called on the loop.
 func (s *Server) checkWall() {
-	if last := s.wall.last.Load(); last != nil && time.Since(last.at).Abs() < wallGap {
+	if !s.wall.due() {
 		return
 	}
 	if majority, known := s.replica.Time(); known {

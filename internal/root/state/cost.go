@@ -14,8 +14,12 @@ func (s *State) Unnamed(r *Request) (nodes int) {
 		nodes = (s.pendingNames() + s.namedByPending()) / glancesPerVisit
 	}
 	switch r.Kind {
-	case StartJob, EndJob, SetJobPriority:
+	case StartJob, EndJob:
 		if j := s.jobs[r.Name]; j != nil {
+			nodes += j.has
+		}
+	case SetJobPriority:
+		for _, j := range s.jobsCalled(r.Name) {
 			nodes += j.has
 		}
 	case ReconcileJobs, SplitEnclave, MergeEnclaves, EndEnclave:
@@ -36,6 +40,9 @@ func (r *Request) TextSize() int {
 	size := len(r.Reason) + len(r.Nodes) + len(r.Name) + len(r.Title) + r.Owner.textSize()
 	for _, j := range r.Jobs {
 		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
+	}
+	for name := range r.Notes.Ended {
+		size += len(name)
 	}
 	for _, c := range r.Circuits {
 		size += len(c.Name) + len(c.Nodes)

@@ -121,6 +121,7 @@ func record(r *Request, result Result) *Change {
 	c := &Change{Request: *r, Result: result, Was: r.was, NewTerms: r.newTerms}
 	c.Request.was, c.Request.newTerms, c.Request.Token = "", false, 0
 	c.Request.Jobs, c.Request.Cells, c.Request.Circuits, c.Request.Types = nil, nil, nil, nil
+	c.Request.Notes = ListNotes{}
 	for _, line := range r.Circuits[:min(len(r.Circuits), RecordedCircuits)] {
 		c.Request.Circuits = append(c.Request.Circuits, ListedCircuit{Name: line.Name, Limit: line.Limit})
 	}

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"hash/crc32"
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -26,8 +28,9 @@ type Job struct {
 	Owner    Owner  `cbor:",omitzero"`
 	Priority power.Priority
 	Pinned   bool   `cbor:",omitempty"` // an operator chose Priority, so no notice changes it
-	Started  uint64 // revision
-	At       int64  // Unix milliseconds
+	Started  uint64 // revision of the last start or list that gave it its nodes
+	At       int64  // when its run began, in Unix milliseconds
+	Tag      uint64 `cbor:",omitempty"` // see Key
 
 	nameSum uint32
 	named   []*Node // it may have lost up to half of them since
@@ -82,8 +85,9 @@ func (j *Job) Hostlist() func() string {
 // JobChanges are the jobs that one entry started, replaced, resized or ended.
 type JobChanges struct {
 	Jobs   []*Job
-	At     int64 // as in its Request, or 0
-	Listed bool  // the entry is a scheduler's list
+	At     int64            // as in its Request, or 0
+	Ends   map[string]int64 // the dates of those ends that a list knows
+	Listed bool             // the entry is a scheduler's list
 }
 
 // JobChanges returns those of the last entry that was applied.
@@ -92,9 +96,8 @@ func (s *State) JobChanges() JobChanges { return s.jobChanges }
 // ChangedSince reports whether the job or its nodes may differ from those of a revision.
 func (j *Job) ChangedSince(revision uint64) bool { return j.changed > revision }
 
-// Key tells the job from others in a few bytes, and is not 0. The revision alone
-// would not, since a scheduler's list starts many jobs at one.
-func (j *Job) Key() uint64 { return j.Started + uint64(j.nameSum) }
+// Key tells the job's run from others in a few bytes, and is not 0. One that an entry of format 1 or 2 started has no tag.
+func (j *Job) Key() uint64 { return cmp.Or(j.Tag, j.Started+uint64(j.nameSum)) }
 
 // putJob lists a job that has no node yet.
 func (s *State) putJob(j *Job) {
@@ -134,31 +137,54 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	if len(places) == 0 {
+	if len(places) == 0 && (find.off == 0 || s.legacy) {
 		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
 	}
-	j := &Job{Name: r.Name, Title: r.Title, Owner: r.Owner, Priority: r.Priority, At: r.At, named: s.nodesAt(places)}
-	old := s.jobs[r.Name]
+	line := ListedJob{Name: r.Name, Title: r.Title, Nodes: r.Nodes, Priority: r.Priority, Owner: r.Owner}
+	j, old := s.jobOf(line, places, r.At, false), s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
-	j.keepPin(old)
-	return func() { s.startJob(j, s.Revision, r.jobsPerNode()) }, refusal
+	return func() {
+		s.forgetDeferred(j.Name)
+		if find.off > 0 {
+			s.deferJobs(deferredJob{Line: line, Size: len(places) + find.off})
+		}
+		switch {
+		case len(places) == 0:
+			s.endJob(j.Name)
+		case !s.legacy && j.continues(old, false):
+			s.amendJob(old, j)
+			j.Started = s.Revision // so that it wins over an older list
+		default:
+			s.startJob(j, s.Revision, r.jobsPerNode())
+		}
+	}, refusal
 }
 
-func (j *Job) keepPin(old *Job) {
-	if old != nil && old.Pinned {
-		j.Priority, j.Pinned = old.Priority, true
+// jobsCalled returns the job of that id, or else the parts of a heterogeneous one, which Slurm calls 50+0, 50+1 and so on.
+func (s *State) jobsCalled(name string) (parts []*Job) {
+	if j := s.jobs[name]; j != nil {
+		return []*Job{j}
 	}
+	for _, j := range s.jobs {
+		if whole, _, isPart := strings.Cut(j.Name, "+"); isPart && whole == name && !s.legacy {
+			parts = append(parts, j)
+		}
+	}
+	slices.SortFunc(parts, func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) })
+	return parts
 }
 
 func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
-	old := s.jobs[name]
-	if old == nil {
+	parts := s.jobsCalled(name)
+	if len(parts) == 0 {
 		return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
 	}
 	return func() {
-		s.amendJob(old, &Job{Name: name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At})
+		for _, old := range parts {
+			s.amendJob(old, &Job{Name: old.Name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At, Tag: old.Tag})
+		}
 	}, nil
 }
 
@@ -172,13 +198,21 @@ func (s *State) amendJob(old, j *Job) {
 	})
 }
 
-// startJob replaces any job of j's name. On each node, j counts as older than the
-// jobs that started after the revision asOf, and the oldest beyond perNode lose it.
+// startJob replaces any job of j's name. If that is the same run, j has its place on the nodes that it keeps. On other
+// nodes, j counts as older than the jobs that started after the revision asOf, and the oldest beyond perNode lose it.
 func (s *State) startJob(j *Job, asOf uint64, perNode int) {
-	s.endJob(j.Name)
+	old := s.jobs[j.Name]
+	if j.Tag == 0 {
+		j.Tag = s.nextTag()
+		s.endJob(j.Name)
+	}
 	j.Started = s.Revision
 	s.putJob(j)
 	s.editJobs(slices.Values(j.named), func(jobs []*Job) []*Job {
+		if place := slices.Index(jobs, old); place >= 0 {
+			jobs[place] = j
+			return jobs
+		}
 		place := len(jobs)
 		for place > 0 && jobs[place-1].Started > asOf {
 			place--
@@ -186,6 +220,9 @@ func (s *State) startJob(j *Job, asOf uint64, perNode int) {
 		jobs = slices.Insert(jobs, place, j)
 		return jobs[max(0, len(jobs)-perNode):]
 	})
+	if old != nil && old.has > 0 {
+		s.endJobs(old.AllNodes(), func(other *Job) bool { return other == old })
+	}
 }
 
 func (s *State) endJob(name string) {

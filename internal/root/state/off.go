@@ -129,5 +129,6 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 			delete(s.off, n.Name)
 			s.enter(n, m.To)
 		}
+		s.wakeJobs()
 	}), s.explainDormant(s.checkGrowth(growth), returning)
 }

@@ -32,6 +32,7 @@ type finder struct {
 	state *State
 	next  int   // the place after that of the last node found
 	found []int // storage for places
+	off   int   // how many nodes of the last list are off
 }
 
 // member returns the node with that name, or nil if there is none or it is off.
@@ -76,10 +77,13 @@ func lastNumber(name string) (number int) {
 // out nodes that are not registered: a scheduler may have more than are under this cap.
 func (f *finder) places(list string) ([]int, *Refusal) {
 	named, places := 0, f.found[:0]
+	f.off = 0
 	err := hostlist.Each(list, func(name []byte) {
 		named++
 		if place, found := f.place(string(name)); found {
 			places = append(places, place)
+		} else if f.state.off[string(name)] != nil {
+			f.off++
 		}
 	})
 	f.found = places

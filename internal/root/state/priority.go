@@ -11,7 +11,10 @@ func (s *State) planAwaitedPriority(r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		change()
-		nodes := slices.Collect(s.jobs[r.Name].Nodes())
+		var nodes []*Node
+		for _, j := range s.jobsCalled(r.Name) {
+			nodes = slices.AppendSeq(nodes, j.Nodes())
+		}
 		for _, n := range nodes {
 			s.awaitConfirmation(n)
 			s.floorAsked(n)
@@ -25,6 +28,5 @@ func (s *State) priorityIsUndone(p Pending) bool {
 	if p.Kind != SetJobPriority {
 		return false
 	}
-	j := s.jobs[p.Job]
-	return j == nil || j.Priority != p.Priority
+	return !slices.ContainsFunc(s.jobsCalled(p.Job), func(j *Job) bool { return j.Priority == p.Priority })
 }

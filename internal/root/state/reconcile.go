@@ -33,83 +33,112 @@ func (j *ListedJob) UnmarshalCBOR(data []byte) error {
 	return decoder.Unmarshal(data, (*plain)(j))
 }
 
+// ListNotes is what a scheduler knows of the jobs that do not run.
+type ListNotes struct {
+	Suspended int              `cbor:",omitempty"` // so many of the list's last lines are of jobs that were suspended for others
+	Ended     map[string]int64 `cbor:",omitempty"` // when some that have ended did, in Unix milliseconds
+}
+
+// listPlan is what a list would change.
+type listPlan struct {
+	kept    map[*Job]bool // running jobs that have the nodes of their lines
+	amended []*Job        // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
+	starts  []*Job        // the last line first
+	resized map[*Job]bool // running jobs whose runs go on in one of those
+
+	asleep, suspended []deferredJob
+	matched           bool // a line names a registered node
+}
+
 // planReconcile makes the running jobs those of a list, and touches no job that
 // already agrees with it. The list is older than the notices after r.AsOf, so
 // those win; of two lines that name one node, the later is the newer job.
 func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	asOf := cmp.Or(r.AsOf, s.Revision)
+	plan, refusal := s.readList(r, asOf)
+	if refusal != nil {
+		return nil, refusal
+	}
+	over := func(j *Job) bool { return !plan.kept[j] && !plan.resized[j] && j.Started <= asOf }
+	unexplained := func(j *Job) bool { return over(j) && r.Notes.Ended[j.Name] == 0 }
+	if len(r.Jobs) > 0 && !plan.matched && !s.legacy && slices.ContainsFunc(slices.Collect(s.Jobs()), unexplained) {
+		return nil, refuse(Conflict, "the list names no registered node, but such as %.60s, so it may be another cluster's, and it ends no job", r.Jobs[0].Nodes)
+	}
+	return func() {
+		if s.isScheduler(r.Actor) {
+			s.Reconciled = Reconciliation{r.Actor, r.At}
+		}
+		s.jobChanges.Listed, s.jobChanges.Ends = true, r.Notes.Ended
+		if s.endAll(over) && !s.legacy {
+			s.Runs.Relisted = s.Revision
+		}
+		for _, j := range plan.amended {
+			s.amendJob(s.jobs[j.Name], j)
+		}
+		for _, j := range plan.starts { // the last line first, so each goes behind those before it
+			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
+		}
+		s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf })
+		s.deferJobs(plan.asleep...)
+		s.suspendJobs(plan.suspended, nil)
+	}, s.checkJobCount(len(plan.kept) + len(plan.starts))
+}
+
+func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
-	settled := make(map[string]bool, len(r.Jobs)) // jobs whose line is not to be followed
-	ahead := s.countByPlace(newer)                // each node's newer jobs, and then the later lines that name it
+	ahead := s.countByPlace(newer) // each node's newer jobs, and then the later lines that name it
 	full := func(place int) bool { return int(ahead[place]) >= r.jobsPerNode() }
+	settled := s.settledSince(asOf)     // jobs whose line is not to be followed
+	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
-	kept := make(map[*Job]bool, len(s.jobs)) // running jobs that agree with their lines
-	var starts []*Job
-	var amended []*Job // kept, but with news of their owners, as Slurm's hook is not told the QOS
-	s.markEndedSince(asOf, settled)
-	for _, line := range slices.Backward(r.Jobs) {
+	plan.kept, plan.resized = make(map[*Job]bool, len(s.jobs)), map[*Job]bool{}
+	for i, line := range slices.Backward(r.Jobs) {
 		places, refusal := find.placesOfJob(line.Name, line.Nodes)
 		if refusal != nil {
-			return nil, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
+			return plan, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
 		}
-		old := s.jobs[line.Name]
-		places = slices.DeleteFunc(places, full)
-		if settled[line.Name] || newer(old) || len(places) == 0 {
+		old, deferred := s.jobs[line.Name], deferredJob{Line: line, Size: len(places) + find.off}
+		plan.matched = plan.matched || deferred.Size > 0
+		if settled[line.Name] || newer(old) || old == nil && overtaken {
+			continue
+		}
+		if i >= len(r.Jobs)-r.Notes.Suspended {
+			plan.suspended, settled[line.Name] = append(plan.suspended, deferred), true
+			continue
+		}
+		if find.off > 0 {
+			plan.asleep = append(plan.asleep, deferred)
+		}
+		if places = slices.DeleteFunc(places, full); len(places) == 0 {
 			continue
 		}
 		for _, place := range places {
 			ahead[place]++
 		}
 		settled[line.Name] = true
-		j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: r.At, named: s.nodesAt(places)}
-		if old != nil {
-			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
-		}
-		j.keepPin(old)
-		if !j.sameAs(old) {
-			starts = append(starts, j)
+		j := s.jobOf(line, places, r.At, true)
+		if !j.continues(old, s.legacy) {
+			plan.starts, plan.resized[old] = append(plan.starts, j), j.Tag != 0
 			continue
 		}
-		kept[old] = true
-		if j.Owner != old.Owner {
-			amended = append(amended, j)
+		plan.kept[old] = true
+		if j.Owner != old.Owner || j.Title != old.Title || j.Priority != old.Priority {
+			plan.amended = append(plan.amended, j)
 		}
 	}
-	return func() {
-		if s.isScheduler(r.Actor) {
-			s.Reconciled = Reconciliation{r.Actor, r.At}
-		}
-		s.jobChanges.Listed = true
-		s.endAll(func(j *Job) bool { return !kept[j] && !newer(j) })
-		for _, j := range amended {
-			s.amendJob(s.jobs[j.Name], j)
-		}
-		for _, j := range starts { // the last line first, so each goes behind those before it
-			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
-		}
-	}, s.checkJobCount(len(kept) + len(starts))
+	return plan, nil
 }
 
-// endAll ends the jobs that are over in one pass over the nodes. A pass for each
-// job would visit a shared node up to MaxJobsPerNode times.
-func (s *State) endAll(over func(*Job) bool) {
+// endAll ends the jobs that are over in one pass over the nodes, and reports whether there
+// were any. A pass for each job would visit a shared node up to MaxJobsPerNode times.
+func (s *State) endAll(over func(*Job) bool) bool {
 	if !slices.ContainsFunc(slices.Collect(s.Jobs()), over) {
-		return
+		return false
 	}
 	for _, e := range s.Enclaves {
 		s.endJobs(slices.Values(e.Members), over)
 	}
-}
-
-func (j *Job) sameAs(old *Job) bool {
-	if old == nil || old.Priority != j.Priority || old.Title != j.Title {
-		return false
-	}
-	if old.has != len(j.named) {
-		return false
-	}
-	// The first test visits no node, and is the one that a periodic list passes.
-	return slices.Equal(j.named, old.named) || !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
+	return true
 }
 
 // countByPlace counts how many of the wanted jobs each node has.
@@ -125,11 +154,19 @@ func (s *State) countByPlace(wanted func(*Job) bool) []uint8 {
 	return counts
 }
 
-func (s *State) markEndedSince(revision uint64, ended map[string]bool) {
+// settledSince returns the jobs that have been ended or deferred after a revision.
+func (s *State) settledSince(revision uint64) map[string]bool {
+	settled := map[string]bool{}
 	for _, n := range slices.Backward(s.notices) {
 		if n.Result.Revision <= revision {
 			break
 		}
-		ended[n.Ended] = true
+		settled[n.Ended] = true
 	}
+	for _, d := range s.Runs.Deferred {
+		if d.Since > revision && s.jobs[d.Line.Name] == nil {
+			settled[d.Line.Name] = true
+		}
+	}
+	return settled
 }

@@ -48,7 +48,7 @@ const (
 
 	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority
 	EndJob        Kind = "end_job"        // Name
-	ReconcileJobs Kind = "reconcile_jobs" // Jobs, AsOf
+	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Notes, AsOf
 
 	SetJobPriority Kind = "set_job_priority" // Name, Priority
 
@@ -78,6 +78,7 @@ type Request struct {
 	Owner    Owner          `cbor:",omitzero"`
 	Priority power.Priority `cbor:",omitempty"`
 	Jobs     []ListedJob    `cbor:",omitempty"`
+	Notes    ListNotes      `cbor:",omitzero"`
 	AsOf     uint64         `cbor:",omitempty"`
 	Account  *Account       `cbor:",omitempty"`
 
@@ -226,7 +227,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	case SetJobPriority:
 		return s.planAwaitedPriority(r)
 	case EndJob:
-		return func() { s.endJob(r.Name) }, nil
+		return func() { s.noteEnd(r.Name) }, nil
 	case AddToken:
 		return s.planAddToken(r.Account)
 	case ConfirmTokens:

@@ -24,6 +24,12 @@ func (r *Request) jobsPerNode() int {
 // JobsPerNode returns how many jobs a node has on average, rounded down.
 func (s *State) JobsPerNode() int { return s.jobSizes / max(len(s.nodes), 1) }
 
+// Served counts the nodes that count for a job, by its priority.
+type Served [3]int
+
+// Served returns the present counts.
+func (s *State) Served() Served { return s.served }
+
 // Sharing returns all the node's jobs if it has several, and otherwise nil. A reader may keep the list.
 func (n *Node) Sharing() []*Job { return n.sharing }
 
@@ -92,6 +98,12 @@ func (c *jobChange) apply(n *Node) {
 
 // settle resizes the jobs that the nodes have gained or lost. Of a shared node's many, that is one or two.
 func (c *jobChange) settle(s *State) {
+	if c.counted != nil {
+		s.served[c.counted.Priority] -= c.nodes
+	}
+	if c.counts != nil {
+		s.served[c.counts.Priority] += c.nodes
+	}
 	before := c.before
 	for _, j := range c.after {
 		j.changed = s.Revision

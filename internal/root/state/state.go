@@ -43,7 +43,8 @@ type State struct {
 	unusedKeys  map[string]bool // those of keys under which no agent has been heard
 	versions    map[string]int  // members, by Version
 	jobs        map[string]*Job
-	jobSizes    int      // their sum
+	jobSizes    int // their sum
+	served      Served
 	notices     []notice // the latest job notices, oldest first
 	readings    []notice // and the latest of meters
 	historyText int      // bytes
@@ -75,6 +76,8 @@ type Machine struct {
 	Schedule Schedule `cbor:",omitempty"`
 
 	Reconciled Reconciliation `cbor:",omitzero"` // the last
+
+	Runs runs `cbor:",omitzero"`
 
 	// What a recovery leaves; see State.recover.
 	Recovering  bool        // nothing is leased, as machines may be running that nobody has heard

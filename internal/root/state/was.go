@@ -42,7 +42,7 @@ func (s *State) former(r *Request) string {
 	case ImportCircuits:
 		return s.formerLimits(r.Circuits)
 	case SetJobPriority:
-		return s.jobs[r.Name].Priority.String()
+		return s.jobsCalled(r.Name)[0].Priority.String()
 	case SetFloor:
 		return formerOfNodes(s, r.Nodes, func(n *Node) power.Watts { return n.Floor })
 	case MoveNodes, CreateEnclave:

@@ -44,7 +44,7 @@ func (r *run) sender(ctx context.Context, n *player.Notice) func(context.Context
 		request := api.EndJob{Change: newChange(), ID: n.Jobs[0].ID}
 		return func(ctx context.Context) (api.Saved, error) { return r.client.EndJob(ctx, request) }
 	}
-	var jobs []api.JobNotice
+	jobs := []api.JobNotice{}
 	for _, job := range n.Jobs {
 		jobs = append(jobs, api.JobNotice{ID: job.ID, Nodes: r.Scenario.Machine.Hostlist(job.Nodes), Priority: job.Priority.String()})
 	}

@@ -81,6 +81,18 @@ events:
   - {at: 22s, do: cut, target: "n[0001-0016]", for: 2s}
 `
 
+// Most datagrams are lost while a job ends, and for 15 s more.
+const dayOfLoss = `
+machine: {nodes: 64, cap: 200kW, enclave_size: 64, managers: 1, device: DEVICE}
+duration: 60s
+jobs:
+  - {id: a, start: 1s, end: 14s, power: 2500W, nodes: "n[0001-0064]"}
+events:
+  - {at: 13s, do: degrade, target: "n[0001-0064]", loss: 0.6, for: 16s}
+`
+
+func TestAJobsEnergyIsTheAuditorsThroughLoss(t *testing.T) { checkEnergy(t, dayOfLoss) }
+
 func TestAJobsEnergyIsTheAuditorsThroughFailovers(t *testing.T) { checkEnergy(t, dayOfFailovers) }
 
 func TestAJobsEnergyIsTheAuditorsThroughPartitionsAndDrift(t *testing.T) {

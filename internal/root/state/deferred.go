@@ -1,0 +1,99 @@
+package state
+
+import "slices"
+
+// maxDeferred is how many jobs may be deferred. Together they may name each node twice. The next list finds any others.
+const maxDeferred = 1000
+
+// deferredJob gets nodes at a moment for which Slurm runs no hook: when some that were off come on, or when the job
+// that it was suspended for ends. Until the next list they would be served at the wrong priority, and billed to nobody.
+type deferredJob struct {
+	Line   ListedJob
+	Size   int    // registered nodes that the line names
+	Behind string `cbor:",omitempty"` // a job on those nodes, if this one is suspended
+	Since  uint64 // revision
+}
+
+// deferJobs adds to the deferred jobs, as far as there is room.
+func (s *State) deferJobs(more ...deferredJob) {
+	if s.legacy || len(more) == 0 {
+		return
+	}
+	deferred, room := slices.Clone(s.Runs.Deferred), 2*(len(s.nodes)+len(s.off))
+	for _, d := range deferred {
+		room -= d.Size
+	}
+	for _, d := range more {
+		if d.Size <= room && len(deferred) < maxDeferred {
+			d.Since, room = s.Revision, room-d.Size
+			deferred = append(deferred, d)
+		}
+	}
+	s.Runs.Deferred = deferred
+}
+
+// takeDeferred removes the chosen jobs, and returns them.
+func (s *State) takeDeferred(chosen func(deferredJob) bool) (taken []deferredJob) {
+	if !slices.ContainsFunc(s.Runs.Deferred, chosen) {
+		return nil
+	}
+	var kept []deferredJob
+	for _, d := range s.Runs.Deferred {
+		if chosen(d) {
+			taken = append(taken, d)
+		} else {
+			kept = append(kept, d)
+		}
+	}
+	s.Runs.Deferred = kept
+	return taken
+}
+
+func (s *State) forgetDeferred(name string) {
+	s.takeDeferred(func(d deferredJob) bool { return d.Line.Name == name })
+}
+
+// wakeJobs gives the nodes that have come on to the jobs that named them while they were off.
+func (s *State) wakeJobs() {
+	var asleep []deferredJob
+	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Behind == "" }) {
+		find := finder{state: s}
+		places, _ := find.places(d.Line.Nodes) // it was read before
+		if old := s.jobs[d.Line.Name]; old == nil || len(places) > old.has {
+			s.startDeferred(d, places)
+		}
+		if find.off > 0 {
+			asleep = append(asleep, d)
+		}
+	}
+	s.deferJobs(asleep...)
+}
+
+// suspendJobs defers those that wait behind another job. It gives the rest, with their nodes' places, to free, unless that is nil.
+func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []int)) {
+	var behind []deferredJob
+	for _, d := range suspended {
+		find := finder{state: s}
+		places, _ := find.places(d.Line.Nodes) // it was read before
+		if i := slices.IndexFunc(places, func(place int) bool { return s.ordered[place].Job != nil }); i >= 0 {
+			d.Behind, d.Size = s.ordered[places[i]].Job.Name, len(places)
+			behind = append(behind, d)
+		} else if free != nil {
+			free(d, places)
+		}
+	}
+	s.deferJobs(behind...)
+}
+
+// noteEnd follows a job's end notice. Slurm resumes the jobs that it had suspended for that one.
+func (s *State) noteEnd(name string) {
+	s.endJob(name)
+	s.forgetDeferred(name)
+	s.suspendJobs(s.takeDeferred(func(d deferredJob) bool { return d.Behind == name }), s.startDeferred)
+}
+
+func (s *State) startDeferred(d deferredJob, places []int) {
+	if len(places) > 0 && s.checkJobCount(len(s.jobs)+1) == nil {
+		s.startJob(s.jobOf(d.Line, places, s.jobChanges.At, true), s.Revision, MaxJobsPerNode)
+	}
+}

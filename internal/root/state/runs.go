@@ -1,0 +1,114 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// A run is what a job has between one start and its end. It keeps one date and one tag, whatever
+// notices and lists repeat it, rename it or resize it. Agents count energy under that tag.
+
+// runs is what the state knows of jobs beside those that run. Entries of formats 1 and 2 leave it empty.
+type runs struct {
+	// The tags after LastTag and before TagsUntil are unused. Each epoch begins
+	// elsewhere, since nodes may still count under tags that a recovery has lost.
+	LastTag, TagsUntil uint32
+	TagEpoch           uint64
+
+	Relisted uint64        `cbor:",omitempty"` // revision of the last list that ended a job
+	Deferred []deferredJob `cbor:",omitempty"` // replaced whole
+}
+
+// nextTag returns one that no running job has, and that none has had for four billion starts.
+func (s *State) nextTag() uint64 {
+	if s.legacy {
+		return 0
+	}
+	r := &s.Runs
+	if r.TagEpoch != s.Epoch {
+		r.LastTag = crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, s.Epoch)) / 2
+		r.TagsUntil, r.TagEpoch = r.LastTag+1, s.Epoch
+	}
+	for r.LastTag++; r.LastTag == r.TagsUntil; {
+		r.LastTag, r.TagsUntil = r.LastTag%math.MaxUint32+1, math.MaxUint32
+		for _, j := range s.jobs {
+			if tag := wire.JobTag(j.Key()); tag >= r.LastTag {
+				r.TagsUntil = min(r.TagsUntil, tag)
+			}
+		}
+	}
+	return uint64(r.LastTag)
+}
+
+// jobOf returns the job that a start or a list's line describes, with what it takes over from the running job of its id.
+// It takes over nothing from another owner's. It is the same run if a start repeats that job's nodes, or a list keeps one.
+func (s *State) jobOf(line ListedJob, places []int, at int64, listed bool) *Job {
+	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: at, named: s.nodesAt(places)}
+	old := s.jobs[j.Name]
+	if old == nil {
+		return j
+	}
+	if s.legacy { // a list always went on with a run, and a start never did
+		j.keepPin(old)
+		if listed {
+			j.Title, j.Owner, j.At = cmp.Or(j.Title, old.Title), cmp.Or(j.Owner, old.Owner), old.At
+		}
+		return j
+	}
+	if j.At == old.At { // records tell runs apart by their dates
+		j.At++
+	}
+	if !j.Owner.mayBe(old.Owner) {
+		return j
+	}
+	j.keepPin(old)
+	sameRun := j.hasNodesOf(old) || listed && slices.ContainsFunc(j.named, func(n *Node) bool { return n.runs(old) })
+	if sameRun {
+		j.At, j.Tag = old.At, old.Key()
+	}
+	if sameRun || listed {
+		j.Title, j.Owner = cmp.Or(j.Title, old.Title), j.Owner.or(old.Owner)
+	}
+	return j
+}
+
+// mayBe reports whether neither the user nor the account is known to differ.
+func (o Owner) mayBe(other Owner) bool {
+	a, b := o.or(other), other.or(o)
+	return a.User == b.User && a.Account == b.Account
+}
+
+// or fills in what o leaves empty.
+func (o Owner) or(other Owner) Owner {
+	return Owner{
+		User: cmp.Or(o.User, other.User), Account: cmp.Or(o.Account, other.Account),
+		QOS: cmp.Or(o.QOS, other.QOS), Partition: cmp.Or(o.Partition, other.Partition),
+	}
+}
+
+func (j *Job) keepPin(old *Job) {
+	if old.Pinned {
+		j.Priority, j.Pinned = old.Priority, true
+	}
+}
+
+// continues reports whether j can take old's place on its nodes, so that managers see no new start.
+func (j *Job) continues(old *Job, legacy bool) bool {
+	if old == nil || j.At != old.At || legacy && (old.Priority != j.Priority || old.Title != j.Title) {
+		return false
+	}
+	return j.hasNodesOf(old)
+}
+
+func (j *Job) hasNodesOf(old *Job) bool {
+	if old.has != len(j.named) {
+		return false
+	}
+	// The first test visits no node, and is the one that a periodic list passes.
+	return slices.Equal(j.named, old.named) || !slices.ContainsFunc(j.named, func(n *Node) bool { return !n.runs(old) })
+}
