@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -66,9 +67,12 @@ type Table struct {
 	// Mend, if set, gets each row with too many cells, and may return it with the right number.
 	// It is for tools that do not quote the separator in text.
 	Mend func(cells []string) []string
+	// MayEnd, if set, says whether a row with too few cells lacks only empty ones at its end.
+	MayEnd func(cells []string) bool
 
 	lines   *lines
-	padding int // empty cells at the header's end
+	above   []string // the lines above the header
+	padding int      // empty cells at the header's end
 	format
 }
 
@@ -98,6 +102,7 @@ func Open(r io.Reader, isHeader func(Header) bool, assumed ...string) (*Table, e
 		names := t.split(nil, line)
 		t.Header = newHeader(names)
 		t.padding = len(names) - len(t.Names)
+		t.above = t.lines.ahead[:at]
 		t.lines.take(at + 1)
 		t.Line = at + 1
 	case t.lines.err() != nil:
@@ -108,6 +113,18 @@ func Open(r io.Reader, isHeader func(Header) bool, assumed ...string) (*Table, e
 		t.Header, t.Assumed, t.format = newHeader(assumed), true, formatOf(t.firstRow(0))
 	}
 	return t, nil
+}
+
+// Above yields the number and the cells of each line above the header, other than comments. They are titles,
+// unless the sheet was sorted together with its header.
+func (t *Table) Above() iter.Seq2[int, []string] {
+	return func(yield func(int, []string) bool) {
+		for i, line := range t.above {
+			if !isComment(line) && !yield(i+1, t.split(nil, line)) {
+				return
+			}
+		}
+	}
 }
 
 // findHeader returns how many lines lie above the header, or -1. A title can have a header's words, as in
@@ -209,6 +226,9 @@ func (t *Table) readRow(cells []string, read func([]string) error) error {
 	cells = trimEmpty(cells, max(width, len(cells)-t.padding))
 	if len(cells) > width && t.Mend != nil {
 		cells = t.Mend(cells)
+	}
+	if len(cells) < width && t.MayEnd != nil && t.MayEnd(cells) {
+		cells = append(cells, make([]string, width-len(cells))...)
 	}
 	switch cells = trimEmpty(cells, width); {
 	case len(cells) < width:

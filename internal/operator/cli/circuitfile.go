@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 )
 
 var (
+	columns      = []string{"name", "nodes", "limit"}
 	nameColumns  = []string{"name", "circuit", "circuit_name"}
 	nodesColumns = []string{"nodes", "hostlist", "nodelist", "node_list", "members"}
 
@@ -23,11 +25,20 @@ var (
 	limitColumn = regexp.MustCompile(`^(?:power_)?limit(?:_in)?(?:_(.+))?$`)
 	headerUnits = map[string]string{"": "", "w": "W", "watts": "W", "kw": "kW", "mw": "MW"}
 
+	// amount matches a number, with or without a unit.
+	amount = regexp.MustCompile(`^\d+([.,' ]\d{3})*([.,]\d+)?[\s\pZ]*\pL{0,5}$`)
+
 	// decimalComma cannot mark thousands, which takes three digits.
 	decimalComma = regexp.MustCompile(`^(\d+),(\d{1,2}(?:\D*))$`)
 )
 
-func readCircuitFile(path string) ([]api.ListedCircuit, error) {
+// circuitFile is what a file says.
+type circuitFile struct {
+	circuits []api.ListedCircuit
+	spills   []spill
+}
+
+func readCircuitFile(path string) (circuitFile, error) {
 	if path == "-" {
 		return readCircuits(os.Stdin)
 	}
@@ -40,32 +51,77 @@ type circuitReader struct {
 	name, nodes, limit int    // columns
 	unit               string // of a limit that is a bare number, if the header names one
 
-	circuits []api.ListedCircuit
-	lines    map[string]int // by name
-	size     int            // of the hostlists, in bytes
+	circuitFile
+	lines map[string]int // by name
+	size  int            // of the hostlists, in bytes
 }
 
-func readCircuits(file io.Reader) ([]api.ListedCircuit, error) {
+func readCircuits(file io.Reader) (circuitFile, error) {
+	lacking := columns // in the line that is most like a header
 	isHeader := func(h table.Header) bool {
-		return h.Column(nameColumns...) >= 0 && h.Column(nodesColumns...) >= 0 && slices.ContainsFunc(h.Keys, limitColumn.MatchString)
+		missing := missingColumns(h)
+		if len(missing) < len(lacking) {
+			lacking = missing
+		}
+		return len(missing) == 0
 	}
-	t, err := table.Open(file, isHeader, "name", "nodes", "limit")
+	t, err := table.Open(file, isHeader, columns...)
 	if err != nil {
-		return nil, err
+		return circuitFile{}, err
 	}
 	r := circuitReader{Table: t, name: t.Column(nameColumns...), nodes: t.Column(nodesColumns...), lines: map[string]int{}}
-	if err := r.findLimit(); err != nil {
-		return nil, err
+	if err := cmp.Or(r.findLimit(), r.checkNodesColumn()); err != nil {
+		return circuitFile{}, err
 	}
-	t.Mend = joinRanges
-	err = t.Rows(r.read)
-	switch {
-	case err != nil && t.Assumed && len(r.circuits) == 0:
-		return nil, fmt.Errorf("%w; the header, if any, must name the columns name, nodes and limit", err)
-	case err == nil && len(r.circuits) == 0:
-		return nil, errors.New("no row has a circuit, such as rack001,n[0001-0064],178kW")
+	t.Mend, t.MayEnd = joinRanges, r.endsWithQuotedNodes
+	err = cmp.Or(r.checkAbove(), t.Rows(r.read))
+	switch unread := len(r.circuits) == 0; {
+	case err != nil && unread && t.Assumed && 0 < len(lacking) && len(lacking) < len(columns):
+		err = fmt.Errorf("the header has no column %s; give each circuit one row, under a header such as name,nodes,limit (kW)", strings.Join(lacking, " and no column "))
+	case err != nil && unread && t.Assumed:
+		err = fmt.Errorf("%w; the header, if any, must name the columns name, nodes and limit", err)
+	case err == nil && unread:
+		err = errors.New("no row has a circuit, such as rack001,n[0001-0064],178kW")
 	}
-	return r.circuits, err
+	return r.circuitFile, err
+}
+
+func missingColumns(h table.Header) (missing []string) {
+	for i, found := range []bool{h.Column(nameColumns...) >= 0, h.Column(nodesColumns...) >= 0, slices.ContainsFunc(h.Keys, limitColumn.MatchString)} {
+		if !found {
+			missing = append(missing, columns[i])
+		}
+	}
+	return missing
+}
+
+// checkNodesColumn refuses to choose between two columns, as the nodes in the other would be under no limit.
+func (r *circuitReader) checkNodesColumn() error {
+	for i, key := range r.Keys {
+		if i != r.nodes && slices.Contains(nodesColumns, key) {
+			return fmt.Errorf("line %d: both %.40q and %.40q could be the nodes; rename one", r.Line, r.Names[r.nodes], r.Names[i])
+		}
+	}
+	return nil
+}
+
+// checkAbove refuses to take a circuit for a title, since --prune would remove it.
+func (r *circuitReader) checkAbove() error {
+	for line, cells := range r.Above() {
+		cells = joinRanges(cells)
+		if len(cells) <= max(r.name, r.nodes) || cells[r.name] == "" || cells[r.nodes] == "" {
+			continue
+		}
+		if strings.Contains(cells[r.nodes], "[") || len(cells) > r.limit && amount.MatchString(cells[r.limit]) {
+			return fmt.Errorf("line %d looks like a circuit, but the header is on line %d, as after sorting a sheet; move the header to the top, or remove line %d", line, r.Line, line)
+		}
+	}
+	return nil
+}
+
+// endsWithQuotedNodes lets a row leave out the ignored columns after a hostlist in quotes, which show that it was not cut off.
+func (r *circuitReader) endsWithQuotedNodes(cells []string) bool {
+	return len(cells) == r.nodes+1 && r.nodes > max(r.name, r.limit) && strings.Contains(cells[r.nodes], ",")
 }
 
 // findLimit refuses to choose between two columns, or to take amperes or kVA for watts.
@@ -111,6 +167,7 @@ func (r *circuitReader) read(cells []string) error {
 	}
 	r.circuits = append(r.circuits, api.ListedCircuit{Name: name, Nodes: nodes, LimitW: int64(limit)})
 	r.lines[name] = r.Line
+	r.noteSpills(name, cells)
 	return nil
 }
 

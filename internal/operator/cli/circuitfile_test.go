@@ -13,12 +13,14 @@ func TestCircuitFilesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 	want := []api.ListedCircuit{{Name: "row1", Nodes: "n[01-08,10]", LimitW: 24_500}, {Name: "rack1", Nodes: "n[01-04]", LimitW: 9000}}
 	for _, file := range []string{
 		"name,nodes,limit\nrow1,\"n[01-08,10]\",24.5kW\nrack1,n[01-04],9000 W\n",
+		"Printed,2026-12-01,12:00\nName,Nodes,Limit (kW)\nrow1,n[01-08,10],24.5\nrack1,n[01-04],9\n",
+		"Name,Limit (kW),Nodes,Remark\nrow1,24.5,\"n[01-08,10]\"\nrack1,9,n[01-04],moved\n",
 		"row1,n[01-08,10],24.5kW\nrack1,n[01-04],9kW",
 		"\ufeffHall B\r\n\r\nLimit (kW);Note;Circuit;Hostlist\r\n24,5;east;row1;n[01-08,10]\r\n9;;rack1;n[01-04]\r\n;;;\r\n",
 		"name\tnodes\tlimit (A)\tlimit_w\nrow1\tn[01-08,10]\t63\t24500\nrack1\tn[01-04]\t32\t0.009MW\n",
 	} {
 		got, err := readCircuits(strings.NewReader(file))
-		if err != nil || !slices.Equal(got, want) {
+		if err != nil || !slices.Equal(got.circuits, want) {
 			t.Errorf("%q: got %v, %v", file, got, err)
 		}
 	}
@@ -26,7 +28,7 @@ func TestCircuitFilesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 
 func TestSpacesInACircuitsNameBecomeDashes(t *testing.T) {
 	got, err := readCircuits(strings.NewReader("Rack  7,n1,1kW"))
-	if err != nil || got[0].Name != "Rack-7" {
+	if err != nil || got.circuits[0].Name != "Rack-7" {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
@@ -47,6 +49,9 @@ func TestACircuitFileThatCouldBeMisreadIsRefused(t *testing.T) {
 		"name,nodes,limit\na,n1,1kW\nb,n2,1kW\na,n3,1kW\n": "line 4: circuit a is on line 2 too",
 		"breaker,hosts,rating\na,n1,1kW":                   "must name the columns name, nodes and limit",
 		"name,nodes,limit\n":                               "no row has a circuit",
+		"a,n1,4\nb,n2,4\nName,Nodes,Limit (kW)\n":          "line 1 looks like a circuit, but the header is on line 3",
+		"Hall B\na,n[1,3],\nName,Nodes,Limit\nz,n2,1kW":    "line 2 looks like a circuit",
+		"name,nodes,Nodes,limit\na,n1,n2,1kW":              "could be the nodes",
 		many.String():                                      "line 10001: a cluster takes at most 10000",
 	} {
 		if _, err := readCircuits(strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {

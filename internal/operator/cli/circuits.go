@@ -110,11 +110,14 @@ Other columns are ignored. A limit needs its unit, in the cell or in the header,
 }
 
 func (cmd *circuitImportCmd) Run(ctx context.Context) error {
-	circuits, err := readCircuitFile(cmd.File)
+	file, err := readCircuitFile(cmd.File)
 	if err != nil {
 		return Report(err, cmd.JSON)
 	}
 	return apply(ctx, &cmd.changing, func(c *client.Client, ctx context.Context, request api.ImportCircuits) (api.Saved, error) {
+		if err := checkSpills(ctx, c, file.spills); err != nil {
+			return api.Saved{}, err
+		}
 		if cmd.JSON {
 			return c.ImportCircuits(ctx, request)
 		}
@@ -127,7 +130,7 @@ func (cmd *circuitImportCmd) Run(ctx context.Context) error {
 			return saved, err
 		}
 		return saved, show(&cmd.common, compareCircuits(before.Circuits, request), printDifferences)
-	}, api.ImportCircuits{Change: cmd.change(), Circuits: circuits, Prune: cmd.Prune})
+	}, api.ImportCircuits{Change: cmd.change(), Circuits: file.circuits, Prune: cmd.Prune})
 }
 
 type circuitConfirmCmd struct{ changing }

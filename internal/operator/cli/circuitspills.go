@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/client"
+)
+
+// spill is an ignored cell next to a circuit's nodes. It may be a remark, or the rest of a hostlist
+// that has a comma and no quotes. Only the names of the registered nodes can tell which.
+type spill struct {
+	line                         int
+	circuit, nodes, column, text string
+}
+
+func (r *circuitReader) noteSpills(circuit string, cells []string) {
+	for _, i := range []int{r.nodes - 1, r.nodes + 1} {
+		if i < 0 || i >= len(cells) || i == r.name || i == r.limit {
+			continue
+		}
+		if count, err := hostlist.Count(cells[i]); err == nil && count > 0 {
+			r.spills = append(r.spills, spill{r.Line, circuit, cells[r.nodes], r.Names[i], cells[i]})
+		}
+	}
+}
+
+// checkSpills refuses a file that would leave nodes out of their circuits.
+func checkSpills(ctx context.Context, c *client.Client, spills []spill) error {
+	if len(spills) == 0 {
+		return nil
+	}
+	nodes, err := c.Nodes(ctx, "", "")
+	if err != nil {
+		return err
+	}
+	registered := map[string]bool{}
+	for _, n := range nodes {
+		registered[n.Name] = true
+	}
+	for _, s := range spills {
+		if s.dropsNodes(registered) {
+			return fmt.Errorf("line %d: %.40q in column %.40q names registered nodes that circuit %s would not get; put all its nodes in one cell, in quotes, or move that column away from the nodes",
+				s.line, s.text, s.column, s.circuit)
+		}
+	}
+	return nil
+}
+
+func (s spill) dropsNodes(registered map[string]bool) bool {
+	if count, _ := hostlist.Count(s.text); count > len(registered) { // it was counted when it was noted
+		return false
+	}
+	names, _ := hostlist.Expand(s.text)
+	if slices.ContainsFunc(names, func(name string) bool { return !registered[name] }) {
+		return false
+	}
+	return !sameNodes(s.nodes, s.nodes+","+s.text)
+}
