@@ -20,6 +20,9 @@ type Cap struct {
 	LoadsW       int64  `json:"loads_w,omitempty" doc:"What other loads take"`
 	FallingToW   int64  `json:"falling_to_w,omitempty" doc:"The lower cap that a ramp is on its way to"`
 
+	CapRampAtW     int64 `json:"cap_ramp_at_w,omitempty" doc:"Where the cap has got to, while it is on a ramp. cap_w is then the ramp's higher end"`
+	CapRampWPerMin int64 `json:"cap_ramp_w_per_min,omitempty" doc:"The rate of that ramp"`
+
 	Overdrawn int `json:"overdrawn,omitempty" doc:"Machines that draw more than they were granted. enforced_w counts them at their highest settings"`
 
 	Recovering bool  `json:"recovering,omitempty" doc:"The roots are listening for machines that they may have lost, so enforced_w may leave some out"`

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -79,8 +78,8 @@ type capChange struct {
 
 func (f *capChange) apply(ctx context.Context, send sender[api.SetCap]) error {
 	request := api.SetCap{Change: f.change(), RampWPerMin: int64(f.Ramp)}
-	if f.Ramp != 0 {
-		return applyLimit(ctx, &f.changing, api.CapRamp, send, request)
+	f.afterSaving = func(c *client.Client) (later bool) {
+		return f.Ramp != 0 && f.printLimit(ctx, c, api.CapRamp) != ""
 	}
 	return apply(ctx, &f.changing, send, request)
 }
@@ -97,48 +96,6 @@ func (cmd *capSetCmd) Run(ctx context.Context) error {
 			return api.Saved{}, err
 		}
 		request.CapW = watts
-		return c.SetCap(ctx, request)
-	})
-}
-
-type capLowerCmd struct{ capStep }
-
-func (cmd *capLowerCmd) Run(ctx context.Context) error { return cmd.step(ctx, "lowering", -1) }
-
-type capRaiseCmd struct{ capStep }
-
-func (cmd *capRaiseCmd) Run(ctx context.Context) error { return cmd.step(ctx, "raising", 1) }
-
-type capStep struct {
-	capChange
-	Power []string `arg:"" help:"By how much, with its unit."`
-}
-
-// step ties the change to the cap that it read, so that it cannot undo another
-// operator's change in between.
-func (cmd *capStep) step(ctx context.Context, verb string, sign int64) error {
-	return cmd.apply(ctx, func(c *client.Client, ctx context.Context, request api.SetCap) (api.Saved, error) {
-		amount, err := parsePower(cmd.Power)
-		if err != nil {
-			return api.Saved{}, err
-		}
-		current, err := c.Cap(ctx)
-		if err != nil {
-			return api.Saved{}, err
-		}
-		if current.FormerW != 0 {
-			return api.Saved{}, &exitError{exitRefused, "refused: no cap has been named since the recovery; name one with `wattlease cap set`"}
-		}
-		current.CapW = cmp.Or(current.FallingToW, current.CapW) // or a lowering could undo one that is under way
-		request.CapW = current.CapW + sign*amount
-		if request.CapW <= 0 {
-			return api.Saved{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
-				exact(current.CapW), exact(current.CapW-current.LowestW), exact(current.LowestW))}
-		}
-		request.IfRevision = cmp.Or(request.IfRevision, current.Revision)
-		if !cmd.JSON && !cmd.DryRun {
-			fmt.Printf("%s the cap from %s to %s\n", verb, exact(current.CapW), exact(request.CapW))
-		}
 		return c.SetCap(ctx, request)
 	})
 }

@@ -164,20 +164,26 @@ func wholeSeconds(flag string, d time.Duration) (int64, error) {
 	return int64(d / time.Second), nil
 }
 
-// applyLimit prints back the limit that a change has made, and waits only for one that is in effect.
+// applyLimit prints back the limit that a change has made. It waits for one that is approaching too, as that may start in a moment.
 func applyLimit[R any](ctx context.Context, f *changing, name string, send sender[R], request R) error {
 	f.afterSaving = func(c *client.Client) (later bool) {
-		list, _ := c.Limits(ctx) // the change is saved either way, and the wait reports an outage
-		i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name })
-		if i < 0 {
-			return false
-		}
-		if !f.JSON {
-			fmt.Println(describeLimit(list.Limits[i]))
-		}
-		return list.Limits[i].State != api.LimitInEffect
+		state := f.printLimit(ctx, c, name)
+		return state == api.LimitComing || state == api.LimitLeaving
 	}
 	return apply(ctx, f, send, request)
+}
+
+// printLimit returns the limit's state, or "" if it is not listed.
+func (f *changing) printLimit(ctx context.Context, c *client.Client, name string) (state string) {
+	list, _ := c.Limits(ctx) // the change is saved either way, and the wait reports an outage
+	i := slices.IndexFunc(list.Limits, func(l api.NamedLimit) bool { return l.Name == name })
+	if i < 0 {
+		return ""
+	}
+	if !f.JSON {
+		fmt.Println(describeLimit(list.Limits[i]))
+	}
+	return list.Limits[i].State
 }
 
 type limitRemoveCmd struct {

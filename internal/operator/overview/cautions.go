@@ -105,6 +105,8 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("a load of %v leaves too little for the floors of %v, so all nodes go to their floors", r.Watts, s.Floors())
 	case r.Kind == state.SetCap && hasLowerLimit(&s.Schedule, r.Watts):
 		return fmt.Sprintf("limit %s, of %v, is lower, and still holds", s.Schedule.Binding, s.Schedule.Lowest)
+	case r.Kind == state.SetCap && s.CapNow() < r.Watts && r.Watts < s.Cap:
+		return fmt.Sprintf("the cap's ramp is at %v now, so a cap of %v lets the machine take more, not less", s.CapNow(), r.Watts)
 	}
 	return ""
 }

@@ -79,8 +79,13 @@ func (s Stamp) DescribeCap() api.Cap {
 		Revision: s.Changed, Recovering: s.Recovering, Overdrawn: s.overdraws.Machines,
 		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
 	}
-	if ramp, found := s.Schedule.Limit(state.CapRamp); found && !ramp.Ended(s.Schedule.Window) {
-		c.FallingToW = int64(ramp.Watts)
+	if ramp, found := s.Schedule.Limit(state.CapRamp); found {
+		if !ramp.Ended(s.Schedule.Window) {
+			c.FallingToW = int64(ramp.Watts)
+		}
+		if c.FallingToW != 0 || s.CapNow() < s.Cap { // a rise that a lower cap has cut short is listed for another second
+			c.CapRampAtW, c.CapRampWPerMin = int64(s.CapNow()), int64(ramp.Ramp)
+		}
 	}
 	if s.capUnnamed {
 		c.FormerW = int64(s.FormerCap)

@@ -54,6 +54,16 @@ func (s *State) awaitsCap(p Pending, machine budget) bool {
 	return ramping || !s.holds(p.Cap, machine)
 }
 
+// CapNow returns where the cap has got to. While it is on a ramp, Cap is the higher of the ramp's two ends.
+func (m *Machine) CapNow() power.Watts { return m.underCapRamp(m.Cap) }
+
+func (m *Machine) underCapRamp(watts power.Watts) power.Watts {
+	if ramp, found := m.Schedule.Limit(CapRamp); found {
+		return min(watts, ramp.Lowest(m.Schedule.Window))
+	}
+	return watts
+}
+
 func (k Kind) setsCap() bool { return k == SetCap || k == Restored }
 
 func aboveFeed(limit, feed power.Watts) *Refusal {

@@ -158,9 +158,7 @@ func (s *State) rampCap(r *Request) {
 	if s.CapUnnamed() { // the nodes are at their floors
 		present = max(s.LowestCap(), 1)
 	}
-	if under, found := sc.Limit(CapRamp); found {
-		present = min(present, under.Lowest(sc.Window))
-	}
+	present = s.underCapRamp(present)
 	ramp := NamedLimit{Name: CapRamp, Watts: min(present, r.Watts), Ramp: r.Ramp, Actor: r.Actor, Reason: r.Reason}
 	if r.Watts < present {
 		ramp.From, ramp.Until = sc.Window.Until+r.Ramp.Seconds(present-r.Watts), calendar.Forever

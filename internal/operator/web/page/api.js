@@ -35,6 +35,8 @@ export class Client {
   #bases;
   #token;
   #current = 0;
+  /** The ids of the changes that may have been saved unseen. Only an answer with a revision ends that doubt. @type {Set<string>} */
+  #doubted = new Set();
 
   /** @param {string[]} bases What goes before a path to reach each root. @param {string} token */
   constructor(bases, token) {
@@ -76,11 +78,11 @@ export class Client {
    */
   async change(path, body) {
     const deadline = performance.now() + CHANGE_MS;
-    let doubt = false;
     for (;;) {
       try {
-        return await this.call(path, { body, onDoubt: () => { doubt = true; } });
+        return await this.call(path, { body, onDoubt: () => this.#doubted.add(body.request_id) });
       } catch (error) {
+        const doubt = this.#doubted.has(body.request_id);
         if (error instanceof Problem && (error.revision || !doubt)) throw error;
         if (error instanceof Problem || performance.now() > deadline) {
           const outcome = doubt ? "The change may or may not be saved; the history will show." : "Nothing was changed.";

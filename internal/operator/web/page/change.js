@@ -4,6 +4,7 @@ import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
 import { follow } from "./progress.js";
+import { capHeading, presentCap } from "./schedule.js";
 
 const EFFECT_ROWS = 8;
 const CIRCUIT_ROWS = 3;
@@ -38,6 +39,14 @@ function describeCircuits(circuits) {
   return circuits.length > CIRCUIT_ROWS ? [...lines, "More circuits would start or stop binding."] : lines;
 }
 
+/** @param {import("./types").Status} status */
+function describeCap(status) {
+  if (status.former_w) return `None has been named since the recovery; it was ${exactWatts(status.former_w)}.`;
+  const heading = capHeading(status);
+  if (!heading) return `It is ${presentCap(status)} now.`;
+  return `It is ${presentCap(status)} now, and ${heading}.${status.falling_to_w ? " A new cap ends that ramp at once." : ""}`;
+}
+
 export class ChangeDialog {
   #client;
   #onChange;
@@ -64,7 +73,7 @@ export class ChangeDialog {
 
   /** @param {import("./types").Status} status */
   offerCap(status) {
-    const now = status.former_w ? `None has been named since the recovery; it was ${exactWatts(status.former_w)}.` : `It is ${exactWatts(status.cap_w)} now.`;
+    const now = describeCap(status);
     this.#offer({
       noun: "cap", on: "", path: "/v1/cap", body: (w) => ({ cap_w: w }), nowW: status.former_w ?? status.cap_w, button: "change-cap",
       now: `${now} The floors${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,

@@ -16,6 +16,15 @@ export function ceilingSource(s) {
   return (s.binding_limit ? limitName(s.binding_limit) : "the cap") + (s.loads_w ? ` less loads of ${watts(s.loads_w)}` : "");
 }
 
+/** Where the cap is heading while it is on a ramp, in words, or else "". @param {import("./types").Status} s */
+export function capHeading(s) {
+  if (!s.cap_ramp_at_w) return "";
+  return s.falling_to_w ? `falling to ${exactWatts(s.falling_to_w)}` : `rising to ${exactWatts(s.cap_w)}`;
+}
+
+/** The cap as it stands now, which on a ramp is not the one that was saved. @param {import("./types").Status} s */
+export const presentCap = (s) => (s.cap_ramp_at_w ? watts(s.cap_ramp_at_w) : exactWatts(s.cap_w));
+
 /** The API's states of a limit, in words. @type {Record<string, string>} */
 const STATES = { coming: "coming", approaching: "ramping down", in_effect: "in effect", leaving: "ramping up" };
 

@@ -1,7 +1,7 @@
 // The figures at the top, and the cluster's health.
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, shorten, userText } from "./dom.js";
-import { ceilingSource, showSchedule } from "./schedule.js";
+import { capHeading, ceilingSource, presentCap, showSchedule } from "./schedule.js";
 
 /** @param {number} part @param {number} whole */
 const percent = (part, whole) => `${whole ? ((100 * part) / whole).toFixed(1) : 0}%`;
@@ -22,7 +22,8 @@ function figure(id, value, note, className) {
 export function showStatus(s) {
   const circuits = s.circuits ? [counted(s.circuits, "circuit")] : [];
   setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
-  figure("cap", s.former_w ? "none named" : exactWatts(s.cap_w), `feed ${exactWatts(s.feed_w)}; floors take ${watts(s.floors_w)}`);
+  const capNotes = [capHeading(s), `feed ${exactWatts(s.feed_w)}`, `floors take ${watts(s.floors_w)}`];
+  figure("cap", s.former_w ? "none named" : presentCap(s), capNotes.filter(Boolean).join("; "));
   if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
   else if (s.enforced_w > s.ceiling_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}`, "bad");
   else if (s.overdrawn) figure("enforced", exactWatts(s.enforced_w), "not on devices that ignore their grants", "bad");
