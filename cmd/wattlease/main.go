@@ -34,10 +34,13 @@ func run() int {
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser)
 	args := expandShorthand(os.Args[1:])
-	command, err := parser.Parse(args)
+	command, err := parse(parser, args)
 	if usage, ok := errors.AsType[*kong.ParseError](err); ok {
-		err = cli.Report(advise(usage, args), slices.Contains(args, "--json"))
-	} else if err == nil {
+		err = advise(usage, args)
+	}
+	if err != nil {
+		err = cli.Report(err, slices.Contains(args, "--json"))
+	} else {
 		err = command.Run()
 		logLines.Flush(5 * time.Second)
 	}

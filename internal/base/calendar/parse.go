@@ -21,16 +21,10 @@ func LocalZone() (string, error) {
 	}
 	name = cmp.Or(strings.TrimPrefix(name, ":"), "UTC")
 	location, err := Location(name)
-	if err != nil || !sameOffset(time.Now(), location) || !sameOffset(time.Now().AddDate(0, 6, 0), location) {
+	if err != nil || !SameOffset(time.Now(), location) || !SameOffset(time.Now().AddDate(0, 6, 0), location) {
 		return "", errors.New("this machine's time zone has no known name; give one, as in --zone Europe/Berlin")
 	}
 	return name, nil
-}
-
-func sameOffset(local time.Time, location *time.Location) bool {
-	_, own := local.Zone()
-	_, other := local.In(location).Zone()
-	return own == other
 }
 
 // ParseHours reads 22:00-06:00.
@@ -69,15 +63,30 @@ func ParseEnd(s string, now, start time.Time) (time.Time, error) {
 	return parse(s, now, start.In(now.Location()), true)
 }
 
+// ParseWithOffset reads a time that has its own offset from UTC, and keeps that offset.
+func ParseWithOffset(s string) (_ time.Time, ok bool) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04Z07:00", "2006-01-02 15:04:05Z07:00"} {
+		if t, err := time.Parse(layout, strings.TrimSpace(s)); err == nil {
+			return t, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// SameOffset reports whether a zone has a time's own offset at that time.
+func SameOffset(t time.Time, location *time.Location) bool {
+	_, own := t.Zone()
+	_, other := t.In(location).Zone()
+	return own == other
+}
+
 func parse(s string, now, base time.Time, afterBase bool) (time.Time, error) {
 	s = strings.TrimSpace(s)
 	if strings.EqualFold(s, "now") {
 		return now, nil
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04Z07:00", "2006-01-02 15:04:05Z07:00"} {
-		if t, err := time.Parse(layout, s); err == nil {
-			return t.In(now.Location()), nil
-		}
+	if t, ok := ParseWithOffset(s); ok {
+		return t.In(now.Location()), nil
 	}
 	date, clock := "", s
 	if i := strings.LastIndexAny(s, " T"); i >= 0 {

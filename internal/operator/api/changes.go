@@ -87,7 +87,7 @@ type AddNodes struct {
 	Change
 	Nodes string `json:"nodes"`
 	HardwareChange
-	To string `json:"to,omitempty" maxLength:"63" doc:"Their enclave; by default the root chooses"`
+	To string `json:"to,omitempty" minLength:"1" maxLength:"63" doc:"Their enclave; by default the root chooses"`
 }
 
 // RemoveNodes gives up nodes. The floor of one that is not off stays reserved.

@@ -20,7 +20,7 @@ type AddLimit struct {
 	From  time.Time `json:"from,omitzero" required:"false" doc:"When it must be in force; now by default"`
 	Until time.Time `json:"until,omitzero" required:"false" doc:"When it ends; never by default"`
 	ForS  int64     `json:"for_s,omitempty" minimum:"1" maximum:"1000000000" doc:"In place of until: seconds after from"`
-	Daily string    `json:"daily,omitempty" maxLength:"40" example:"22:00-06:00" doc:"It is in effect only in these hours of each day, in zone"`
+	Daily string    `json:"daily,omitempty" minLength:"1" maxLength:"40" example:"22:00-06:00" doc:"It is in effect only in these hours of each day, in zone"`
 	Zone  string    `json:"zone,omitempty" maxLength:"64" example:"Europe/Berlin" doc:"Needed with daily. Its times are given back in this zone, or in UTC"`
 
 	RampWPerMin int64 `json:"ramp_w_per_min,omitempty" minimum:"1" doc:"Approach it at this rate, so as to reach it by its start, and leave it as gently"`
@@ -29,6 +29,9 @@ type AddLimit struct {
 // Check returns what is wrong with the request's times, whatever the time is now.
 func (r *AddLimit) Check() error {
 	for _, t := range []time.Time{r.From, r.Until} {
+		if err := checkTime(t); err != nil {
+			return err
+		}
 		if !t.IsZero() && (t.Unix() < calendar.First || t.Unix() >= calendar.Last) {
 			return fmt.Errorf("a limit's times must be in the years 2024 to 2099, not %s", calendar.Format(t))
 		}

@@ -97,7 +97,10 @@ func (s *server) permit(ctx context.Context, a *access, account api.Account) *ap
 func beforeParsing(op *huma.Operation, check func(*http.Request) *api.Problem) {
 	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {
 		r, _ := humago.Unwrap(ctx)
-		problem := check(r)
+		problem := checkQuery(r.URL.RawQuery)
+		if problem == nil {
+			problem = check(r)
+		}
 		if problem == nil {
 			next(ctx)
 			return

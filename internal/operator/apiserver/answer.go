@@ -32,7 +32,10 @@ type answer[T any] struct {
 }
 
 func encode[T any](value T) *answer[T] {
-	plain, _ := json.Marshal(value) // package api's types always encode
+	plain, err := json.Marshal(value)
+	if err != nil { // it must not pass for an empty answer
+		return &answer[T]{stream: func(io.Writer) error { return err }}
+	}
 	a := &answer[T]{contentType: "application/json", plain: append(plain, '\n')}
 	if len(plain) >= compressFrom {
 		a.compressed = sync.OnceValue(func() []byte {

@@ -47,12 +47,16 @@ func (s *server) screenBody(r *http.Request, who *access, kind state.Kind) *api.
 	if problem != nil {
 		return problem
 	}
-	r.Body = io.NopCloser(bytes.NewReader(body))
 	objects, values := measureJSON(body)
 	if problem := s.checkValues(ctx, kind, objects, values); problem != nil {
 		return problem
 	}
-	return bill.pay(ctx, values*valueWork)
+	if problem := bill.pay(ctx, values*valueWork); problem != nil {
+		return problem
+	}
+	body, problem = strictBody(body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return problem
 }
 
 // checkValues refuses a body with more objects or values than a change of that kind can have.

@@ -77,6 +77,7 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		ErrorLog:  slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(&url.URL{Scheme: "https", Host: s.root.Find(leader).Endpoint})
+			r.Out.URL.RawQuery = r.In.URL.RawQuery // the proxy drops what is malformed, which the leader must refuse
 			r.Out.Header.Set(api.HeaderDirect, "1")
 			r.Out.Header.Del("Origin") // this root has answered that already
 		},

@@ -34,9 +34,6 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		common, actor := body.Common(), callerOf(ctx).Name
 		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli() - callerOf(ctx).waited}
 		fill(body, &request)
-		if common.RequestID != "" {
-			request.ID = requestID(actor, kind, body)
-		}
 		return request
 	}
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
@@ -63,7 +60,14 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		if checked, ok := any(body).(interface{ Check() error }); ok && checked.Check() != nil {
 			return nil, problemf(api.CodeInvalid, "%v", checked.Check())
 		}
-		saved, err := s.change(ctx, toRequest(ctx, body), body.Common().DryRun)
+		request := toRequest(ctx, body)
+		if body.Common().RequestID != "" {
+			var err error
+			if request.ID, err = requestID(request.Actor, kind, body); err != nil {
+				return nil, problemf(api.CodeInvalid, "%v", err)
+			}
+		}
+		saved, err := s.change(ctx, request, body.Common().DryRun)
 		if err != nil {
 			return nil, s.undone(err)
 		}
@@ -73,10 +77,10 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 
 // requestID covers the caller and the whole body, so that an id that is reused by
 // mistake cannot get "saved" for a change that was never made.
-func requestID(actor string, kind state.Kind, body any) string {
+func requestID(actor string, kind state.Kind, body any) (string, error) {
 	hash := sha256.New()
-	_ = json.NewEncoder(hash).Encode([]any{actor, kind, body}) // package api's types always encode
-	return base64.RawStdEncoding.EncodeToString(hash.Sum(nil)[:16])
+	err := json.NewEncoder(hash).Encode([]any{actor, kind, body})
+	return base64.RawStdEncoding.EncodeToString(hash.Sum(nil)[:16]), err
 }
 
 func (s *server) change(ctx context.Context, request state.Request, dryRun bool) (api.Saved, error) {

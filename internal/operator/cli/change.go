@@ -16,7 +16,7 @@ import (
 type changing struct {
 	common
 	DryRun     bool          `short:"n" help:"Show who would lose how much, and change nothing."`
-	Reason     string        `short:"m" help:"Why; kept in the history."`
+	Reason     string        `short:"m" blank:"" help:"Why; kept in the history."`
 	IfRevision *uint64       `placeholder:"N" help:"Refuse if an operator has changed anything since revision N, which status and --dry-run print."`
 	NoWait     bool          `help:"Return once the change is saved, before it is enforced."`
 	Wait       time.Duration `default:"30s" help:"How long to wait for the change to be enforced."`

@@ -34,6 +34,9 @@ func (f *Connection) Client() (*client.Client, error) {
 
 // Config is what Client is made from.
 func (f *Connection) Config() (client.Config, error) {
+	if f.Timeout < 0 {
+		return client.Config{}, errors.New("--timeout must be above zero")
+	}
 	config, err := cluster.Load(f.Cluster)
 	if err != nil {
 		return client.Config{}, err

@@ -45,12 +45,12 @@ type jobStartCmd struct {
 	ID       string `arg:"" help:"The job's id."`
 	Nodes    string `arg:"" help:"A hostlist."`
 	Priority string `enum:"high,normal,low" default:"normal" help:"Low jobs go short first: ${enum}."`
-	Name     string `help:"Shown beside the id."`
+	Name     string `blank:"" help:"Shown beside the id."`
 
-	User      string `help:"Whose it is."`
-	Account   string `help:"What its energy is charged to."`
-	QOS       string `name:"qos" help:"Its quality of service, as the scheduler names it."`
-	Partition string `help:"The scheduler's partition that it runs in."`
+	User      string `blank:"" help:"Whose it is."`
+	Account   string `blank:"" help:"What its energy is charged to."`
+	QOS       string `blank:"" name:"qos" help:"Its quality of service, as the scheduler names it."`
+	Partition string `blank:"" help:"The scheduler's partition that it runs in."`
 }
 
 // byHand gets a notice into the history, which leaves out those that give no reason.

@@ -145,6 +145,9 @@ func (cmd *limitAddCmd) readTimes(r *api.AddLimit) error {
 	if err != nil {
 		return err
 	}
+	if err := cmd.checkZones(location); err != nil {
+		return err
+	}
 	now := time.Now().In(location)
 	start := now
 	if cmd.From != "" && cmd.From != "now" { // which is left to the roots' clocks
@@ -155,6 +158,23 @@ func (cmd *limitAddCmd) readTimes(r *api.AddLimit) error {
 		r.Until, err = calendar.ParseEnd(cmd.Until, now, start)
 	}
 	return err
+}
+
+// checkZones refuses to guess whether a time with no offset is in this machine's zone, or in that of another flag's time.
+func (cmd *limitAddCmd) checkZones(local *time.Location) error {
+	var foreign, bare string
+	for _, text := range []string{cmd.From, cmd.Until, cmd.Daily} {
+		switch t, hasOffset := calendar.ParseWithOffset(text); {
+		case hasOffset && !calendar.SameOffset(t, local):
+			foreign = text
+		case !hasOffset && text != "" && !strings.EqualFold(text, "now"):
+			bare = text
+		}
+	}
+	if cmd.Zone != "" || foreign == "" || bare == "" {
+		return nil
+	}
+	return fmt.Errorf("%.40q could be in this machine's zone, %s, or in that of %.40q; say which with --zone, as in --zone America/New_York", bare, local, foreign)
 }
 
 func wholeSeconds(flag string, d time.Duration) (int64, error) {

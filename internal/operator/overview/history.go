@@ -80,7 +80,7 @@ func fromMillis(ms int64) time.Time {
 	if ms == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(ms).UTC()
+	return time.UnixMilli(min(ms, api.LastTime.UnixMilli())).UTC() // earlier versions saved later expiries
 }
 
 func shorten(list string) string { return api.Shorten(list, 200) }

@@ -38,7 +38,10 @@ func StartGateway(port int, roots []string, ca *x509.CertPool) (*Gateway, error)
 	for i, address := range roots {
 		mux.Handle(bases[i]+"/v1/", http.StripPrefix(bases[i], &httputil.ReverseProxy{
 			Transport: g.transport,
-			Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "https", Host: address}) },
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.SetURL(&url.URL{Scheme: "https", Host: address})
+				r.Out.URL.RawQuery = r.In.URL.RawQuery // whole, for the root to judge
+			},
 			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 				http.Error(w, err.Error(), http.StatusBadGateway) // the page shows it, and tries the next root
 			},
