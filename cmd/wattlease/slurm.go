@@ -23,7 +23,7 @@ func (c *slurmHookCommand) Run(ctx context.Context) error {
 	defer roots.Close()
 	// A mistake in the priorities is reported, but the job is still announced, as normal.
 	priorities, err := loadPriorities(c.Cluster)
-	return errors.Join(err, slurm.Hook(ctx, roots, priorities, os.Getenv))
+	return cli.ReportAfter(roots, errors.Join(err, slurm.Hook(ctx, roots, priorities, os.Getenv)), false)
 }
 
 type slurmReconcileCommand struct {
@@ -76,13 +76,13 @@ func (c *slurmSwitch) run(ctx context.Context, do func(context.Context, *client.
 		return errors.New("--wait must be above zero")
 	}
 	roots, err := c.Client()
-	if err == nil {
-		defer roots.Close()
-		ctx, cancel := context.WithTimeout(ctx, c.Wait)
-		defer cancel()
-		err = do(ctx, roots, c.Nodes)
+	if err != nil {
+		return cli.Report(err, false)
 	}
-	return cli.Report(err, false)
+	defer roots.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
+	return cli.ReportAfter(roots, do(ctx, roots, c.Nodes), false)
 }
 
 type slurmOffCommand struct{ slurmSwitch }

@@ -185,10 +185,11 @@ func unreadSize(r *http.Request) int {
 	return size + int(min(r.ContentLength, rootd.RequestWindow))
 }
 
-// followAccounts lets classify know tokens on a root that does not lead. It runs until the root stops.
+// followAccounts lets classify know tokens on a root that does not lead, and logs the changes that no call has. It runs until the root stops.
 func (s *server) followAccounts() {
 	ctx := s.root.Context()
 	for tick := time.Tick(accountsLife); ctx.Err() == nil; <-tick {
-		_, _ = s.applied.fresh(ctx) // a stuck loop leaves the last copy
+		stamp, _ := s.applied.fresh(ctx) // a stuck loop leaves the last copy
+		s.changes.follow(stamp.Requests())
 	}
 }

@@ -141,11 +141,12 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 	ctx, cancel := context.WithTimeout(ctx, commitWait)
 	defer cancel()
 	var result state.Result
+	var history []*state.Change
 	outcome := make(chan error, 1)
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
 		finish := func(applied state.Result, err error) {
 			done()
-			result = applied
+			result, history = applied, r.State().History
 			outcome <- err
 		}
 		if err := callerOf(ctx).recheck(r); err != nil {
@@ -164,6 +165,7 @@ func (s *server) submit(ctx context.Context, q *queued) (_ state.Result, note st
 	}
 	select {
 	case err := <-outcome:
+		s.changes.follow(history)
 		if !errors.Is(err, root.ErrUnknown) {
 			return result, note, err
 		}

@@ -60,6 +60,7 @@ type server struct {
 	series    series
 	watcher   overview.Watcher // belongs to sample
 	metrics   *metrics
+	changes   *changeLog
 }
 
 // Handler returns a root's API and live page, for rootd.Config.
@@ -76,6 +77,7 @@ func start(root *rootd.Server) *server {
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
 	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName
 	context.AfterFunc(root.Context(), s.capPeers.CloseIdleConnections)
+	s.changes = &changeLog{log: s.log, since: time.Now().Add(-replayedAge)}
 	s.shareCaptures()
 	root.Passes = s.holderOfPass
 	s.metrics = newMetrics()

@@ -114,11 +114,10 @@ func (s *server) change(ctx context.Context, request state.Request, dryRun bool)
 		return api.Saved{}, err
 	}
 	if result.Refusal != nil {
-		s.log.Warn("a change was refused", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "cause", result.Refusal.Message)
+		if request.Kind.IsNotice() || q.reading { // the others are logged from the history
+			s.changes.write(&request, result)
+		}
 		return api.Saved{}, s.refused(ctx, &request, result.Refusal, result.Revision)
-	}
-	if !request.Kind.IsNotice() && !q.reading {
-		s.log.Info("a change was saved", "revision", result.Revision, "actor", c.Name, "change", overview.Describe(&request), "reason", request.Reason)
 	}
 	saved := api.Saved{Revision: result.Revision, Note: note}
 	if request.Kind == state.RotateKey {

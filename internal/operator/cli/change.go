@@ -23,6 +23,8 @@ type changing struct {
 
 	// afterSaving, if set, says more of a change that has been saved, and reports whether it is one for later.
 	afterSaving func(*client.Client) (later bool)
+	// atOnce marks a change that holds as soon as it is saved.
+	atOnce bool
 }
 
 // Validate is called by kong.
@@ -64,9 +66,9 @@ func apply[R any](ctx context.Context, f *changing, send sender[R], request R) e
 		if !f.JSON {
 			fmt.Printf("saved at revision %d\n", saved.Revision)
 		}
-		progress := api.Progress{Revision: saved.Revision}
+		progress := api.Progress{Revision: saved.Revision, Enforced: f.atOnce}
 		later := f.afterSaving != nil && f.afterSaving(c)
-		if !f.NoWait && !later {
+		if !f.NoWait && !later && !f.atOnce {
 			progress, err = f.follow(ctx, c, saved.Revision)
 		}
 		return errors.Join(err, show(&f.common, progress, func(p printer, progress api.Progress) {
@@ -91,28 +93,18 @@ func (f *changing) follow(ctx context.Context, c *client.Client, revision uint64
 		if err != nil {
 			continue // an outage, which the change outlasts
 		}
+		if progress.Enforced {
+			return progress, nil
+		}
 		if progress.Done() {
-			return progress, outcomeError(progress)
+			return progress, &client.UnenforcedError{Progress: progress}
 		}
 		if progress.WaitingFor != last.WaitingFor && progress.WaitingFor != "" {
 			notef("waiting for %s", brief(progress.WaitingFor))
 		}
 		last = progress
 	}
-	return last, &exitError{exitNotEnforced, "saved, but not enforced yet. It goes on without this command; `wattlease status` shows what it waits for"}
-}
-
-// outcomeError says why a change that is done was not enforced, or returns nil if it was.
-func outcomeError(progress api.Progress) error {
-	switch {
-	case progress.Enforced:
-		return nil
-	case progress.Lost:
-		return &exitError{exitReplaced, fmt.Sprintf("lost: the roots were recovered at revision %d without it; check `wattlease status`, and make the change again", progress.ReplacedBy)}
-	case progress.ReplacedBy != 0:
-		return &exitError{exitReplaced, fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", progress.ReplacedBy)}
-	}
-	return &exitError{exitForgotten, "saved, but whether it was enforced or replaced is no longer kept; `wattlease status` shows what holds now"}
+	return last, &client.UnenforcedError{Progress: last}
 }
 
 // parsePower takes several words, since 24 MW is typed without quotes.

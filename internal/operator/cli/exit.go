@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"os"
+	"slices"
 
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
@@ -19,6 +20,7 @@ const (
 	exitDenied      = 6
 	exitReplaced    = 7 // saved, but another change replaced it before it took effect
 	exitForgotten   = 8 // saved, but its outcome is no longer kept
+	exitUnfinished  = 9 // something was saved, and then the command failed
 )
 
 // exitError chooses the process's exit code. Its message may quote users' text.
@@ -45,10 +47,32 @@ func Report(err error, asJSON bool) error {
 	return failure
 }
 
+// ReportAfter is Report for a command that has used a client. Once that has saved a
+// change, or may have, no error gets a code or words which say that nothing changed.
+func ReportAfter(c *client.Client, err error, asJSON bool) error {
+	if err == nil || !slices.Contains([]int{exitRefused, exitBadInput, exitNoAnswer, exitDenied}, classify(err).Code) {
+		return Report(err, asJSON)
+	}
+	cause := err.Error()
+	if silence, ok := errors.AsType[*client.NoAnswerError](err); ok {
+		cause = "no leading root answered (" + silence.Cause + ")"
+	}
+	switch saved, doubted := c.Changed(); {
+	case saved:
+		err = &exitError{exitUnfinished, "a change was saved, as `wattlease history` shows, but the command could not finish: " + cause}
+	case doubted:
+		err = &exitError{exitUnknown, "a change may or may not be saved, as `wattlease history` will show, and the command could not finish: " + cause}
+	}
+	return Report(err, asJSON)
+}
+
 // classify gives an error its exit code.
 func classify(err error) *exitError {
 	if coded, ok := errors.AsType[*exitError](err); ok {
 		return coded
+	}
+	if unenforced, ok := errors.AsType[*client.UnenforcedError](err); ok {
+		return &exitError{codeOf(unenforced.Progress), err.Error()}
 	}
 	if silence, ok := errors.AsType[*client.NoAnswerError](err); ok {
 		if silence.MaybeSaved {
@@ -67,4 +91,15 @@ func classify(err error) *exitError {
 		}
 	}
 	return &exitError{exitBadInput, err.Error()}
+}
+
+// codeOf is for a change that has not been enforced.
+func codeOf(progress api.Progress) int {
+	switch {
+	case progress.Lost || progress.ReplacedBy != 0:
+		return exitReplaced
+	case progress.Forgotten:
+		return exitForgotten
+	}
+	return exitNotEnforced
 }

@@ -37,11 +37,11 @@ type common struct {
 // run connects, calls do, and gives its error an exit code.
 func (f *common) run(do func(*client.Client) error) error {
 	c, err := f.Client()
-	if err == nil {
-		defer c.Close()
-		err = do(c)
+	if err != nil {
+		return Report(err, f.JSON)
 	}
-	return Report(err, f.JSON)
+	defer c.Close()
+	return ReportAfter(c, do(c), f.JSON)
 }
 
 // show prints a value as JSON or for people.

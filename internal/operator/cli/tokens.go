@@ -89,6 +89,7 @@ type tokenRevokeCmd struct {
 }
 
 func (cmd *tokenRevokeCmd) Run(ctx context.Context) error {
+	cmd.atOnce = true // and if the token is the caller's own, it could not ask
 	return apply(ctx, &cmd.changing, (*client.Client).RevokeToken, api.RevokeToken{Change: cmd.change(), Name: cmd.Name})
 }
 

@@ -26,7 +26,13 @@ func (c *Client) change(ctx context.Context, path string, body interface{ Common
 		return api.Saved{}, err
 	}
 	request := &call{method: http.MethodPost, path: path, body: data, change: !common.DryRun}
-	return decode[api.Saved](c.do(ctx, request, c.config.Timeout))
+	answer, err := c.do(ctx, request, c.config.Timeout)
+	if err == nil && request.change {
+		c.saved.Store(true)
+	} else if OutcomeOf(err) == Unknown && request.maybeSaved() {
+		c.doubted.Store(true)
+	}
+	return decode[api.Saved](answer, err)
 }
 
 // SetCap changes the cap.

@@ -36,6 +36,8 @@ type Client struct {
 	http   *http.Client
 	leader atomic.Int32 // position in config.Roots of the last root that answered as leader
 	probes singleflight.Group
+
+	saved, doubted atomic.Bool // see Changed
 }
 
 // New returns a client. It connects on the first call.
@@ -64,6 +66,9 @@ func NewTransport(ca *x509.CertPool) *http.Transport {
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
 	}
 }
+
+// Changed reports whether any change that this client sent has been saved, and whether any may have been.
+func (c *Client) Changed() (saved, doubted bool) { return c.saved.Load(), c.doubted.Load() }
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

@@ -45,6 +45,21 @@ func (e *NoAnswerError) Error() string {
 	return fmt.Sprintf("no leading root answered, and nothing was changed; try `wattlease root list` (%s)", e.Cause)
 }
 
+// UnenforcedError says that a change is saved, but had not been enforced when the wait for it ended.
+type UnenforcedError struct{ Progress api.Progress }
+
+func (e *UnenforcedError) Error() string {
+	switch p := e.Progress; {
+	case p.Lost:
+		return fmt.Sprintf("lost: the roots were recovered at revision %d without it; check `wattlease status`, and make the change again", p.ReplacedBy)
+	case p.ReplacedBy != 0:
+		return fmt.Sprintf("replaced by revision %d before it took effect; `wattlease history` shows who changed what", p.ReplacedBy)
+	case p.Forgotten:
+		return "saved, but whether it was enforced or replaced is no longer kept; `wattlease status` shows what holds now"
+	}
+	return "saved, but not enforced yet. It goes on without this command; `wattlease status` shows what it waits for"
+}
+
 // Untrusted is the note on a root that runs, but not as one of this cluster's.
 const Untrusted = "it answers, but this ca.pem did not sign its certificate: copy ca.pem from the cluster directory that it runs with"
 

@@ -87,3 +87,6 @@ func shorten(list string) string { return api.Shorten(list, 200) }
 
 // briefList writes names as a hostlist that fits a sentence.
 func briefList(names []string) string { return shorten(hostlist.Compress(names)) }
+
+// Requests returns the operators' requests that the history has, the oldest first. They must not be changed.
+func (s Stamp) Requests() []*state.Change { return s.history }

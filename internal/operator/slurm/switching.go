@@ -120,12 +120,12 @@ func SwitchOn(ctx context.Context, roots *client.Client, list string) error {
 		case progress.Enforced:
 			return nil
 		case progress.Done():
-			return fmt.Errorf("revision %d did not take effect; `wattlease history` shows who changed what", saved.Revision)
+			return fmt.Errorf("revision %d did not take effect: %w", saved.Revision, &client.UnenforcedError{Progress: progress})
 		case client.OutcomeOf(err) == client.Refused:
 			return err
 		}
 	}
-	return fmt.Errorf("revision %d is saved, but the floors are not yet free; `wattlease status` shows what it waits for", saved.Revision)
+	return fmt.Errorf("the floors are not yet free: revision %d is %w", saved.Revision, &client.UnenforcedError{})
 }
 
 // managed returns the registered nodes of a hostlist. Slurm may have others.
