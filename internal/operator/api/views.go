@@ -235,7 +235,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,key,off,unregistered,no_manager,moving,hold_off,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

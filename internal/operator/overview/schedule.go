@@ -37,7 +37,7 @@ func (s Stamp) grossNoun() string {
 	return "the cap"
 }
 
-// DescribeSchedule goes by the log's time, not by this root's clock.
+// DescribeSchedule gives the limits' states by the roots' agreed time, and their watts as the log has applied them.
 func (s *Summary) DescribeSchedule() api.Schedule {
 	sc := &s.Schedule
 	described := api.Schedule{Limits: []api.NamedLimit{}, Loads: []api.Load{}, RampWPerMin: int64(sc.Ramp), Ramping: s.view.Ramping}
@@ -54,13 +54,16 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 	return described
 }
 
-func (s Stamp) describeLimit(l state.NamedLimit) api.NamedLimit {
-	sc := &s.Schedule
+func (s *Summary) describeLimit(l state.NamedLimit) api.NamedLimit {
+	sc, at := &s.Schedule, s.Schedule.Now
+	if s.now.Until > at.Until { // the log lags, as when the disks stall
+		at = sc.After(s.now)
+	}
 	d := api.NamedLimit{
 		Name: l.Name, LimitW: int64(l.Watts), Binds: l.Name == s.BindingLimit(), Zone: cmp.Or(l.Zone, "UTC"),
 		RampWPerMin: int64(l.Ramp), Actor: l.Actor, Reason: l.Reason, When: "over",
 	}
-	next, found := l.Next(sc.Now.From)
+	next, found := l.Next(at.From)
 	if found {
 		d.From, d.When = inZone(next.From, l.Zone), describePeriod(next, l.Zone)
 	}
@@ -73,14 +76,14 @@ func (s Stamp) describeLimit(l state.NamedLimit) api.NamedLimit {
 	now := l.Lowest(sc.Window)
 	ahead := state.NamedLimit{Watts: l.Watts, Ramp: l.Ramp, Times: state.Times{From: next.From, Until: next.Until}}
 	switch {
-	case found && next.From < sc.Now.Until:
-		d.State = api.LimitInEffect
+	case found && next.From < at.Until:
+		d.State, now = api.LimitInEffect, l.Watts
 	case found && now >= s.Cap:
 		d.State, now = api.LimitComing, 0
 	case found && ahead.Lowest(sc.Window) == now:
 		d.State = api.LimitApproaching
 	default:
-		d.State = api.LimitLeaving
+		d.State, now = api.LimitLeaving, min(now, s.Feed)
 	}
 	d.NowW = int64(now)
 	return d
@@ -117,6 +120,9 @@ func (s *Summary) warnOfSchedule(w *warnings) {
 	}
 	if !sc.Active() {
 		return
+	}
+	if s.stalled {
+		w.add("leases_stopped", "a limit or a load's fallback is due, and the roots have not been able to save that, so they renew no lease and all nodes fall to their floors: check the roots' disks")
 	}
 	name, limit, loads := s.Tightest()
 	fitsNow := s.Floors <= s.Ceiling()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -18,7 +19,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// maxPending is how many of the oldest pending changes a status lists.
+// maxPending is how many of the oldest pending changes of each kind a status lists.
 const maxPending = 20
 
 // Summary describes the cluster down to its enclaves.
@@ -28,6 +29,8 @@ type Summary struct {
 	Ahead time.Duration // by how much Time is ahead of a majority of the roots' clocks
 
 	view             root.View
+	now              calendar.Period // by the roots' clocks, if they have been heard; the log's time may lag
+	stalled          bool            // no lease is renewed until the log has caught up with that
 	enclaves         []enclave
 	nodes, off, jobs int
 	settle           time.Duration // the longest of any node
@@ -93,6 +96,9 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	if earlier != nil {
 		summary.capacity = earlier.capacity
 	}
+	if clocks, known := r.Now(); known {
+		summary.now, summary.stalled = clocks, s.Schedule.Active() && !s.Covers(clocks)
+	}
 	summary.capacity = summary.capacity.update(s)
 	summary.circuitCounts = countCircuits(r, summary.view.Level)
 	summary.addStraysDepartures()
@@ -107,7 +113,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
-	for _, p := range s.Pending[:min(len(s.Pending), maxPending)] {
+	for _, p := range listedPending(s) {
 		captured := pending{Pending: p, waiting: CaptureWaiting(s, p.Revision)}
 		for _, l := range s.WaitingLimits(p) {
 			captured.circuits = append(captured.circuits, l.Circuit)
@@ -115,6 +121,19 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.pending = append(summary.pending, captured)
 	}
 	return summary
+}
+
+// listedPending bounds each kind by itself, so that a crowd of one kind hides no other's warning.
+// A cap that is still on its ramp is going as asked, and is listed with the limits.
+func listedPending(s *state.State) (listed []state.Pending) {
+	counts := map[state.Kind]int{}
+	for _, p := range s.Pending {
+		if !s.OnItsRamp(p) && counts[p.Kind] < maxPending {
+			counts[p.Kind]++
+			listed = append(listed, p)
+		}
+	}
+	return listed
 }
 
 // viewOf returns what its manager has said of the enclave at that position. With no
@@ -271,9 +290,6 @@ func (s *Summary) describeManagers() []api.Manager {
 func (s *Summary) describePending() []api.Pending {
 	described := []api.Pending{}
 	for _, p := range s.pending {
-		if p.Limit == state.CapRamp { // it is on its way as asked, and is listed with the limits
-			continue
-		}
 		entry, found := s.Entry(p.Revision)
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: api.TheCluster, Action: string(p.Kind), Summary: "finish a change that is not in the history"}

@@ -86,6 +86,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "unregistered"
 	case !m.Answering && d.keys[m.name] != "":
 		return "key"
+	case d.stalled:
+		return "stalled"
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"
 	case m.moving:
@@ -121,6 +123,7 @@ func (d *Detail) explain(l limit) string {
 		return map[string]string{
 			"none":         "not limited by power: nothing is being throttled",
 			"no_manager":   "at the floor, or about to be, because no manager answers for the enclave; see `wattlease status`",
+			"stalled":      "at the floor, or about to be, because a limit is due and the roots cannot save that; see `wattlease status`",
 			"moving":       "at the floor while moving to another enclave",
 			"silent":       "at the floor because the agent does not answer; check `wattlease node` there, and the network",
 			"key":          "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",

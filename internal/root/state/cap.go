@@ -50,8 +50,20 @@ func (s *State) awaitsCap(p Pending, machine budget) bool {
 		return false
 	}
 	machine.held += s.Schedule.Loaded
-	ramping := p.Limit == CapRamp && s.Cap > p.Cap
-	return ramping || !s.holds(p.Cap, machine)
+	return s.OnItsRamp(p) || !s.holds(p.Cap, machine)
+}
+
+// OnItsRamp reports whether p set a cap that its ramp has yet to reach.
+func (m *Machine) OnItsRamp(p Pending) bool { return p.Limit == CapRamp && m.Cap > p.Cap }
+
+// changesWaiting leaves out the caps that are on their ramps. A script may repeat one for hours, and pendingIsFull bounds those.
+func (s *State) changesWaiting() (count int) {
+	for _, p := range s.Pending {
+		if s.legacy || !s.OnItsRamp(p) {
+			count++
+		}
+	}
+	return count
 }
 
 // CapNow returns where the cap has got to. While it is on a ramp, Cap is the higher of the ramp's two ends.

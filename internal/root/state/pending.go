@@ -71,10 +71,10 @@ func (s *State) checkPending(kind Kind) *Refusal {
 		}
 	}
 	awaited = max(awaited, s.namedByPending()/namedPerAwaited)
-	if len(s.Pending) < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
+	if s.changesWaiting() < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
 		return nil
 	}
-	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", len(s.Pending))
+	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", s.changesWaiting())
 }
 
 // pendingIsFull reports whether a new cap or limit replaces even the higher ones that wait. It is
