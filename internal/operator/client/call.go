@@ -70,6 +70,7 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 					go c.pursue(ctx, r, root, false, tries)
 				}
 			}
+			go c.detour(ctx, r, tries)
 		case t := <-tries:
 			if t.final() {
 				c.leader.Store(int32(t.root))
@@ -135,7 +136,7 @@ func (c *Client) pursue(ctx context.Context, r *call, root int, leads bool, trie
 			leads, t.err = c.awaitLead(ctx, root)
 		}
 		if leads {
-			t.body, t.err = c.send(ctx, r, root)
+			t.body, t.err = c.send(ctx, r, root, direct)
 		} else if t.err == nil {
 			continue
 		}
@@ -171,15 +172,16 @@ func (c *Client) awaitLead(ctx context.Context, root int) (bool, error) {
 
 func (c *Client) health(ctx context.Context, root int, wait time.Duration) (api.Health, error) {
 	path := fmt.Sprintf("/healthz?wait_ms=%d", wait.Milliseconds())
-	return decode[api.Health](c.send(ctx, &call{method: http.MethodGet, path: path}, root))
+	return decode[api.Health](c.send(ctx, &call{method: http.MethodGet, path: path}, root, direct))
 }
 
 // send makes one try. Its error is an *api.Problem only if the root wrote one.
-func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
+func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte, error) {
 	var connections atomic.Int32 // more than one if the transport itself tried again
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		connections.Add(1)
 		r.open.Add(1)
+		c.reached[root].Store(true)
 	}})
 	address := c.config.Roots[root]
 	request, err := http.NewRequestWithContext(ctx, r.method, "https://"+address+r.path, bytes.NewReader(r.body))
@@ -188,7 +190,9 @@ func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(api.HeaderDirect, "1")
+	if how == direct {
+		request.Header.Set(api.HeaderDirect, "1")
+	}
 	if r.change {
 		request.Header.Set(api.HeaderWaited, fmt.Sprint(time.Since(r.began).Milliseconds()))
 	}
@@ -197,6 +201,9 @@ func (c *Client) send(ctx context.Context, r *call, root int) ([]byte, error) {
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
+		if ctx.Err() == nil {
+			c.reached[root].Store(false)
+		}
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()

@@ -32,10 +32,11 @@ type Config struct {
 
 // Client is safe for concurrent use, and keeps its connections open.
 type Client struct {
-	config Config
-	http   *http.Client
-	leader atomic.Int32 // position in config.Roots of the last root that answered as leader
-	probes singleflight.Group
+	config  Config
+	http    *http.Client
+	leader  atomic.Int32 // position in config.Roots of the last root that answered as leader
+	probes  singleflight.Group
+	reached []atomic.Bool // by position: it took a connection, and none has failed since
 
 	saved, doubted atomic.Bool // see Changed
 }
@@ -51,7 +52,7 @@ func New(config Config) (*Client, error) {
 	transport := NewTransport(config.CA)
 	transport.TLSClientConfig.ServerName = config.ServerName
 	transport.TLSClientConfig.NextProtos = []string{cluster.Pass(sha256.Sum256([]byte(config.Token)))} // the transport adds HTTP's
-	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
+	return &Client{config: config, http: &http.Client{Transport: transport}, reached: make([]atomic.Bool, len(config.Roots))}, nil
 }
 
 // NewTransport returns a transport to roots. It notices a dead connection by

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+// detourWait is how long the leader has to take a connection before another root is asked to pass a call on.
+const detourWait = 200 * time.Millisecond
+
+// route says what a root that does not lead is to do with a call.
+type route bool
+
+const (
+	direct    route = true // refuse it
+	forwarded route = false
+)
+
+// detour sends a call through a follower while the leader is out of this machine's reach.
+func (c *Client) detour(ctx context.Context, r *call, tries chan<- try) {
+	for {
+		select {
+		case <-time.After(detourWait):
+		case <-ctx.Done():
+			return
+		}
+		for root := range c.config.Roots {
+			if !c.reached[root].Load() || !c.leadsToLeader(ctx, root) {
+				continue
+			}
+			t := try{root: root}
+			if t.body, t.err = c.send(ctx, r, root, forwarded); ctx.Err() != nil {
+				return
+			}
+			select {
+			case tries <- t:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// leadsToLeader reports whether a root reaches a leader that this client does not. It tries that with a read,
+// because a change that is passed to a dead leader would have to be reported as perhaps saved.
+func (c *Client) leadsToLeader(ctx context.Context, root int) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	health, _ := c.health(ctx, root, 0) // without an answer it names no leader
+	leader := slices.IndexFunc(health.Roots, func(r api.Root) bool { return r.State == api.RootLeader })
+	if leader < 0 || leader < len(c.reached) && c.reached[leader].Load() {
+		return false
+	}
+	_, err := c.send(ctx, &call{method: http.MethodGet, path: "/v1/whoami"}, root, forwarded)
+	return try{err: err}.final()
+}
