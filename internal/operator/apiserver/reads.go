@@ -124,11 +124,13 @@ func (s *server) why(ctx context.Context, in *struct {
 	Kind    string `query:"kind" enum:"node,job,enclave,circuit,nodes" doc:"Which of those the subject is, where names clash"`
 }) (*answer[api.Why], error) {
 	var unknown error
-	a, err := buildAnswer(ctx, s, func(d *detail) (why api.Why, _ error) {
+	var why api.Why
+	a, err := buildAnswer(ctx, s, func(d *detail) (api.Why, error) {
 		why, unknown = d.Why(in.Subject, in.Kind)
 		return why, nil
 	})
-	if err != nil || unknown == nil {
+	byJobsName := why.Subject != in.Subject // the id of a job that has ended comes before that
+	if err != nil || unknown == nil && !byJobsName {
 		return a, err
 	}
 	if in.Kind == "" || in.Kind == "job" {
@@ -137,7 +139,10 @@ func (s *server) why(ctx context.Context, in *struct {
 			return encode(overview.WhyEnded(job)), nil
 		}
 	}
-	return nil, problemf(api.CodeNotFound, "%v", unknown)
+	if unknown != nil {
+		return nil, problemf(api.CodeNotFound, "%v", unknown)
+	}
+	return a, nil
 }
 
 func (s *server) circuits(ctx context.Context, in *struct {

@@ -39,7 +39,7 @@ type contents struct {
 
 func contentsOf(file string, b backup.Backup) contents {
 	s := b.State
-	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials), b.Jobs}
+	return contents{file, b.Taken, s.Changed, int64(s.Cap), s.NodeCount() + s.OffCount(), len(s.Enclaves), len(s.Circuits), len(s.Accounts), len(s.History) + len(s.Denials), b.Jobs}
 }
 
 func printContents(p printer, c contents) {

@@ -14,7 +14,7 @@ type Stamp struct {
 	Floors, Lowest, Held power.Watts
 	Excess               power.Watts // what devices draw above their grants; see WithDepartures
 	Noticed, Metered     uint64
-	NodeCount            int
+	NodeCount            int // the registered ones, on or off
 	JobsPerNode          int
 	Accounts             []state.Account
 	TokenTime            time.Time // what they expire by; set only where tokens are checked
@@ -33,7 +33,7 @@ type Stamp struct {
 func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
-		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount(), JobsPerNode: s.JobsPerNode(),
+		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
 		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(),
 	}

@@ -47,3 +47,10 @@ func TestOnlyARecoverysGuessIsWarnedOfAsAssumed(t *testing.T) {
 		t.Errorf("the warning names %v", s.unheard)
 	}
 }
+
+func TestNodesThatAreOffCountTowardsTheLimitsOfARequest(t *testing.T) {
+	s := stateAfter(t, state.Request{Kind: state.NodesOff, Nodes: "n[1-100]"})
+	if got := CaptureStamp(s).NodeCount; s.OffCount() != 100 || got != 100 {
+		t.Errorf("%d nodes are off, and %d count as registered", s.OffCount(), got)
+	}
+}
