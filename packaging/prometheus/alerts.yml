@@ -1,4 +1,7 @@
 # Example alert rules, for a Prometheus that scrapes every root.
+#
+# Only the leader describes the cluster. So that an election restarts no alert, the rules drop the label
+# "instance", and pages go on firing through a short gap. That needs Prometheus 2.42 or later.
 groups:
   - name: wattlease
     rules:
@@ -10,52 +13,68 @@ groups:
           summary: No root leads, so nodes are at their floors and the cap cannot be changed.
           action: Run "wattlease root list", and start the roots that are missing.
       - alert: WattleaseCapNotEnforced
-        expr: wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0
+        expr: max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0)
         for: 30s
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
       # A ramp or a meter lowers the ceiling every second, so a moment over it means nothing.
       - alert: WattleaseCeilingNotEnforced
-        expr: wattlease_cap_enforced_watts - (wattlease_ceiling_watts < wattlease_cap_watts) > 0
+        expr: max without (instance) (wattlease_cap_enforced_watts - (wattlease_ceiling_watts < wattlease_cap_watts) > 0)
         for: 2m
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than a named limit or other loads leave.
           action: Run "wattlease status", which says why and names the nodes.
-      - alert: WattleaseLimitNotEnforced
-        expr: wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0
+      # Devices that ignore their grants keep a lowering from being enforced, even once the other nodes have made room.
+      - alert: WattleaseLoweringOverdue
+        expr: max without (instance) (wattlease_warnings{code="cap_overdue"} > 0 unless on () wattlease_cap_enforced_watts > wattlease_ceiling_watts)
         for: 30s
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A lower cap or a named limit is saved, but not enforced.
+          action: Run "wattlease status", which says why and names the nodes.
+      - alert: WattleaseLimitNotEnforced
+        expr: max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0)
+        for: 30s
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: The nodes of {{ $labels.circuit }} may take {{ $value | humanize }}W more than its limit.
           action: Run "wattlease status", which says why and names the nodes.
       # This one also covers the circuits that have no series of their own.
       - alert: WattleaseCircuitsNeedAttention
-        expr: wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts
+        expr: max without (instance) (wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts)
         for: 30s
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Some circuits may be over their limits ({{ $labels.code }}).
           action: Run "wattlease status", which names them.
       - alert: WattleaseHeldAtFloors
-        expr: wattlease_warnings{code=~"cap_unnamed|circuits_in_doubt|tokens_in_doubt|hold_off"} > 0
+        expr: max without (instance) (wattlease_warnings{code=~"cap_unnamed|.*_in_doubt|hold_off"} > 0)
         for: 1m
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: The roots were recovered, and every node is held at its floor.
           action: Run "wattlease status". It may be waiting for "wattlease cap set" or for a confirmation.
       - alert: WattleaseCannotSave
-        expr: wattlease_warnings{code="cannot_save"} > 0
+        expr: max without (instance) (wattlease_warnings{code=~"cannot_save|leases_stopped"} > 0)
         for: 15s
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Most roots cannot write their disks, so the cap cannot be lowered.
           action: Make room in the data directories that "wattlease status" names.
       - alert: WattleaseEnclavesUnserved
-        expr: wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0
+        expr: max without (instance) (wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0)
         for: 30s
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Some enclaves have no manager, so their nodes are at their floors.
@@ -74,32 +93,33 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is full or has stalled.
       - alert: WattleaseNodesSilent
-        expr: wattlease_nodes - wattlease_nodes_answering > 0
+        expr: max without (instance) (wattlease_nodes - wattlease_nodes_answering > 0)
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes do not answer, and stay at their floors."
           action: Run "wattlease node list --state silent".
+      # This one takes every warning that no other rule covers.
       - alert: WattleaseNodesNeedAttention
-        expr: wattlease_warnings{code=~"devices_departing|hardware_mismatch|hardware_refused|floor_found|floors_assumed|node_twins|node_heard_.*|version_mismatch|neighbour_table_small|manager_misses_nodes|manager_slow|root_slow|roots_distant|records_unwritten|scheduler_quiet"} > 0
+        expr: max without (instance) (wattlease_warnings{code!~"cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off"} > 0)
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Some machines are not as the roots expect ({{ $labels.code }}).
-          action: Run "wattlease status", which names them.
+          summary: The roots warn of something that needs attention ({{ $labels.code }}).
+          action: Run "wattlease status", which says what to do.
       - alert: WattleaseFloorsStranded
-        expr: wattlease_warnings{code="node_removed_not_off"} > 0
+        expr: max without (instance) (wattlease_warnings{code="node_removed_not_off"} > 0)
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: Floors are still reserved for nodes that were removed.
           action: Once they are powered down, run "wattlease node off".
       - alert: WattleaseWattsStranded
-        expr: wattlease_want_watts > wattlease_cap_watts and wattlease_draw_watts < 0.95 * wattlease_cap_watts unless wattlease_circuits_binding > 0
+        expr: max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0)
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Jobs want more than the cap, yet over 5% of it is not drawn.
+          summary: Jobs want more than the ceiling, yet over 5% of it is not drawn.
           action: Look for high floors on idle nodes with "wattlease floor".
       - alert: WattleaseDatagramsDropped
         expr: rate(wattlease_datagrams_dropped_total[5m]) > 1

@@ -38,7 +38,7 @@ tests:
       - eval_time: 2m
         alertname: WattleaseCapNotEnforced
         exp_alerts:
-          - exp_labels: {severity: page, instance: a}
+          - exp_labels: {severity: page}
             exp_annotations:
               summary: The nodes may take 32kW more than the cap.
               action: Run "wattlease status", which says why and names the nodes.
@@ -75,7 +75,29 @@ tests:
       - eval_time: 3m
         alertname: WattleaseCeilingNotEnforced
         exp_alerts:
-          - exp_labels: {severity: page, instance: a}
+          - exp_labels: {severity: page}
             exp_annotations:
               summary: The nodes may take 6.8kW more than a named limit or other loads leave.
               action: Run "wattlease status", which says why and names the nodes.
+  - name: the cap is exceeded throughout an election, in which one scrape finds no leader
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 128000x7 stale}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 160000x7 stale}
+      - {series: 'wattlease_cap_watts{instance="b"}', values: _x9 128000x10}
+      - {series: 'wattlease_cap_enforced_watts{instance="b"}', values: _x9 160000x10}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="WattleaseCapNotEnforced",alertstate="firing"}[119s])
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="WattleaseCapNotEnforced",alertstate="firing",severity="page"}', value: 8}]
+  - name: a named limit binds, and the machine draws all of it
+    interval: 30s
+    input_series:
+      - {series: 'wattlease_root_leading', values: 1x40}
+      - {series: 'wattlease_cap_watts', values: 150000x40}
+      - {series: 'wattlease_ceiling_watts', values: 120000x40}
+      - {series: 'wattlease_cap_enforced_watts', values: 120000x40}
+      - {series: 'wattlease_draw_watts', values: 119900x40}
+      - {series: 'wattlease_want_watts', values: 179000x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}

@@ -7,5 +7,5 @@ func TestRepeatsOfACapsRampKeepNoChangeOfNodesOut(t *testing.T) {
 	for range MaxPending {
 		a.ask(Request{Kind: SetCap, Watts: 800_000, Ramp: 60, Now: secondsIn(0)}, "")
 	}
-	a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 1300}, "")
+	a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 150}, "")
 }
