@@ -49,8 +49,10 @@ func TestOnlyARecoverysGuessIsWarnedOfAsAssumed(t *testing.T) {
 }
 
 func TestNodesThatAreOffCountTowardsTheLimitsOfARequest(t *testing.T) {
-	s := stateAfter(t, state.Request{Kind: state.NodesOff, Nodes: "n[1-100]"})
-	if got := CaptureStamp(s).NodeCount; s.OffCount() != 100 || got != 100 {
+	s := stateAfter(t, state.Request{Kind: state.NodesOff, Nodes: "n1"})
+	released := state.Progress{Fence: s.Enclaves[0].Fence, Step: wire.Step{Node: "n1", Released: s.Node("n1").Leaving}}
+	s.Apply(3, state.Command{Update: &state.Update{Progress: []state.Progress{released}}})
+	if got := CaptureStamp(s).NodeCount; s.OffCount() != 1 || got != 100 {
 		t.Errorf("%d nodes are off, and %d count as registered", s.OffCount(), got)
 	}
 }

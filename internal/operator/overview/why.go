@@ -76,6 +76,10 @@ func servedBefore(a, b power.Priority) bool {
 // too little to make any priority worth blaming.
 func floorsTakeAll(limit, floors power.Watts) bool { return limit-floors < limit/1000 }
 
+func (s Stamp) heldByRecovery() bool {
+	return s.Recovering || s.capUnnamed || s.CircuitsInDoubt || s.Schedule.InDoubt || s.KeysInDoubt
+}
+
 func (d *Detail) limitCode(m *member) string {
 	level, binder := d.levelOf(m)
 	filling, _, spare := level.Split()
@@ -100,7 +104,7 @@ func (d *Detail) limitCode(m *member) string {
 		return "hardware"
 	case !m.Throttled:
 		return "none"
-	case d.Recovering || d.capUnnamed || d.CircuitsInDoubt || d.Schedule.InDoubt || d.KeysInDoubt:
+	case d.heldByRecovery():
 		return "hold_off"
 	case floorsTakeAll(d.Gross(), d.Lowest):
 		return "floors"
