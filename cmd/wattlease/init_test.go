@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,13 @@ import (
 )
 
 func initArgs(dir string, flags ...string) []string {
-	return append([]string{"init", dir, "--roots", "127.0.0.11,127.0.0.12,127.0.0.13", "--nodes", "n[01-64]", "--cap", "150kW"}, flags...)
+	args := append([]string{"init", dir, "--roots", "127.0.0.11,127.0.0.12,127.0.0.13"}, flags...)
+	for flag, usual := range map[string]string{"--nodes": "n[01-64]", "--cap": "150kW"} {
+		if !slices.Contains(flags, flag) {
+			args = append(args, flag, usual)
+		}
+	}
+	return args
 }
 
 func TestInitWritesFeedDeviceAndTypes(t *testing.T) {
