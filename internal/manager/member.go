@@ -70,14 +70,15 @@ type member struct {
 	within     bool
 	floorAcked uint64
 
-	sent     sentGrant
-	delivery delivery
-	asked    bool       // for a grant, and has not had it
-	awaited  clock.Time // since when an acknowledgement has been due; 0 if none is
-	heldBack clock.Time // since when a grant has waited for room; 0 if none does
-	released bool
-	step     wire.Step // its progress, which the root waits for
-	stepSent bool
+	sent      sentGrant
+	delivery  delivery
+	reprieves reprieves
+	asked     bool       // for a grant, and has not had it
+	awaited   clock.Time // since when an acknowledgement has been due; 0 if none is
+	heldBack  clock.Time // since when a grant has waited for room; 0 if none does
+	released  bool
+	step      wire.Step // its progress, which the root waits for
+	stepSent  bool
 }
 
 type sentGrant struct {
@@ -119,6 +120,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.Addr, n.heard, n.callGap = from, now, 0
 	n.draw, n.departing, n.excused, n.within = r.Draw, r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
+	n.reprieves.hear(r)
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.
@@ -263,17 +265,25 @@ func (n *member) changed() bool {
 // deadline returns how far the node's lease may run, on its device's clock.
 func (n *member) deadline() (clock.Time, bool) {
 	e := n.enclave
-	confirmed, ok := n.anchors.Confirmed(e.confirmed.Number)
-	until := min(n.anchors.Newest().Add(lease.NodeTerm), confirmed.Add(lease.RootTerm))
+	_, ok := n.anchors.Confirmed(e.confirmed.Number)
+	until := min(n.anchors.Newest().Add(lease.NodeTerm), n.latestDeadline())
+	return until, ok && e.wired() && until > n.anchors.Newest()
+}
+
+// latestDeadline returns how far the root's word lets the node's lease run, however lately the node was heard.
+func (n *member) latestDeadline() clock.Time {
+	confirmed, _ := n.anchors.Confirmed(n.enclave.confirmed.Number)
+	until := confirmed.Add(lease.RootTerm)
 	if !allFitted(n.limits) {
 		until = min(until, n.claimed)
 	}
-	return until, ok && e.wired() && until > n.anchors.Newest()
+	return until
 }
 
 func (n *member) grant(now, until clock.Time) {
 	e, seq, owed := n.enclave, n.sent.seq+1, n.owesAck()
-	headroom := n.account.Send(seq, n.most(), n.heard.Add(lease.Stretch(lease.NodeTerm)))
+	expiry := n.heard.Add(lease.Stretch(lease.NodeTerm))
+	headroom := n.account.Send(seq, n.most(), expiry)
 	pace := e.pace()
 	large := min(headroom, n.want()-n.Floor) >= n.sent.headroom+largeRaise
 	busy := pace > 0 || e.manager.backlog.behind
@@ -293,6 +303,7 @@ func (n *member) grant(now, until clock.Time) {
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Ramped: e.ramped(), Cause: n.cause(),
 		RootTicks: e.manager.rootTicks(now), Scarce: e.scarce, Timing: n.Timing,
+		Reprieve: n.reprieve(headroom, until, expiry), Moved: n.Addr != n.listed,
 	}
 	e.manager.out.Send(n.Addr, g)
 }

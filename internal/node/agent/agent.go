@@ -149,10 +149,11 @@ func (a *Agent) take(g *wire.Grant) {
 		a.pace = max(a.pace, min(4*(now.Sub(g.Anchor)-unqueuedTrip), lease.NodeRenewal))
 	}
 	a.unanswered = 0
-	a.announcer.noteGrant(now)
+	a.announcer.noteGrant(now, g.Moved)
 	a.meter.gauge.SetJob(now, g.Job)
 	a.meter.gauge.SetCycle(now, time.Duration(g.RootTicks)*wire.RootTick, g.Scarce)
 	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
+	a.writes.reprieve = g.Reprieve
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)
 }

@@ -20,6 +20,9 @@ const (
 	refreshGap = 5 * time.Minute
 	// Under a rotated key that gap starts at keyRefreshGap and doubles, since an operator is waiting to see the key in use.
 	keyRefreshGap = 4 * time.Second
+	// After a change of address it starts at movedGap, since a successor would call the old one. It doubles
+	// here too, as a machine may for good have one address towards its manager and another towards the roots.
+	movedGap = 250 * time.Millisecond
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
@@ -30,9 +33,15 @@ type announcer struct {
 	announced clock.Time
 	gap       time.Duration // 0 until the first announcement since then
 	refreshes int           // made while it had grants
+	moved     bool          // the newest grant says that the roots have an old address
 }
 
-func (s *announcer) noteGrant(now clock.Time) { s.served, s.granted, s.gap = true, now, 0 }
+func (s *announcer) noteGrant(now clock.Time, moved bool) {
+	if moved && !s.moved {
+		s.refreshes = 0
+	}
+	s.served, s.granted, s.gap, s.moved = true, now, 0, moved
+}
 
 // announce sends an announcement if one is due, and returns when the next is.
 func (a *Agent) announce(now clock.Time) clock.Time {
@@ -57,7 +66,10 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 
 func (a *Agent) nextRefreshGap() time.Duration {
 	gap := refreshGap
-	if a.config.Serial > 0 {
+	switch {
+	case a.announcer.moved:
+		gap = min(movedGap<<min(a.announcer.refreshes, 12), gap)
+	case a.config.Serial > 0:
 		gap = min(keyRefreshGap<<min(a.announcer.refreshes, 8), gap)
 	}
 	return gap + time.Duration(a.config.Run%uint64(gap)) // so that a machine's agents do not all do it at once

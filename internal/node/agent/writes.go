@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 )
 
 const (
@@ -32,9 +33,10 @@ type writes struct {
 	// not settled, oldest first.
 	recent []write
 	// granted is the newest grant under the agent's fence. Its Until is 0 if there is none.
-	granted device.Setting
-	acked   receipt
-	behind  clock.Time // since when the device has owed the oldest grant that it lacks; Never if it has the newest
+	granted  device.Setting
+	reprieve wire.Reprieve // that came with granted
+	acked    receipt
+	behind   clock.Time // since when the device has owed the oldest grant that it lacks; Never if it has the newest
 }
 
 // receipt names a grant. Its seq is 0 for none.
@@ -161,19 +163,27 @@ func (w *writes) noteLag(now clock.Time) {
 // extend gives the setting in force the newest grant's deadline, and reports whether
 // it asked the device to.
 func (w *writes) extend(now clock.Time) bool {
-	// A setting above the newest grant must run out on its old deadline. If the cut
-	// never landed, renewals would otherwise keep the old watts alive for good.
-	within := w.landed.Cap <= w.granted.Cap && w.landed.Floor == w.granted.Floor
+	extended := w.granted
+	extended.Until = w.mayLastUntil()
 	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial })
-	if !within || i < 0 {
+	if i < 0 || w.landed.Until <= now || extended.Until <= w.recent[i].Until {
 		return false
 	}
-	if w.landed.Until <= now || w.granted.Until <= w.recent[i].Until {
-		return false
-	}
-	w.recent[i].Until = w.granted.Until
-	_ = w.device.Extend(w.serial, w.granted) // the next renewal tries again
+	w.recent[i].Until = extended.Until
+	_ = w.device.Extend(w.serial, extended) // the next renewal tries again
 	return true
+}
+
+// mayLastUntil returns the deadline that the newest grant allows the setting in force, or 0. One that is above
+// that grant gets no more than a reprieve. If the cut never landed, renewals would otherwise keep the old watts alive for good.
+func (w *writes) mayLastUntil() clock.Time {
+	switch {
+	case w.landed.Cap <= w.granted.Cap && w.landed.Floor == w.granted.Floor:
+		return w.granted.Until
+	case w.landed.Cap-w.landed.Floor <= w.reprieve.Headroom:
+		return w.reprieve.Until
+	}
+	return 0
 }
 
 // holding returns the most above its floor that the node may draw from now on.
@@ -222,7 +232,7 @@ func (w *writes) failing(now clock.Time) bool {
 // disown keeps an earlier manager's grants from being acknowledged to its successor,
 // or extended after the successor has been told what the node holds.
 func (w *writes) disown() {
-	w.acked, w.granted = receipt{}, device.Setting{}
+	w.acked, w.granted, w.reprieve = receipt{}, device.Setting{}, wire.Reprieve{}
 	for i := range w.recent {
 		w.recent[i].receipt = receipt{}
 	}

@@ -181,6 +181,16 @@ func (a *Account) Send(seq uint64, atMost power.Watts, expiry clock.Time) power.
 	return w
 }
 
+// Prolong records that the child may keep up to w, which an earlier lease gave it, until expiry. It follows a Send with that expiry.
+func (a *Account) Prolong(w power.Watts, expiry clock.Time) {
+	for i := len(a.steps) - 1; i >= 0; i-- {
+		a.steps[i].expiry = max(a.steps[i].expiry, expiry)
+		if a.steps[i].watts >= w {
+			return
+		}
+	}
+}
+
 // Ack records the child's word that it will have at most holding until it gets
 // a lease newer than seq. Such a word stays true, so its age does not matter.
 func (a *Account) Ack(seq uint64, holding power.Watts) {

@@ -87,10 +87,12 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 	c.timing(&m.Timing)
+	c.watts(&m.Reprieve.Headroom)
+	number(c, &m.Reprieve.Until)
 }
 
 func (s *Session) fields(c *codec) {

@@ -111,6 +111,15 @@ type Grant struct {
 	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
 
 	Timing datasheet.Timing // the Member's, which counts where it is slower than the device's own
+
+	Reprieve Reprieve // zero for none
+	Moved    bool     // the roots have another address for the node than its reports come from
+}
+
+// Reprieve lets the setting in a device last until a grant that replaces it has landed.
+type Reprieve struct {
+	Headroom power.Watts // it is for a setting that is at most this far above its own floor
+	Until    clock.Time
 }
 
 // RootTick is the unit of Grant.RootTicks.

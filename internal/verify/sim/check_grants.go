@@ -42,10 +42,12 @@ type sentGrant struct {
 	run   uint64
 	fence lease.Fence
 	seq   uint64
+
+	reprieve wire.Reprieve
 }
 
 func grantOf(m *wire.Grant) sentGrant {
-	return sentGrant{device.Setting{Cap: m.Floor + m.Headroom, Floor: m.Floor, Until: m.Until, Enclave: m.Enclave}, m.Run, m.Fence, m.Seq}
+	return sentGrant{device.Setting{Cap: m.Floor + m.Headroom, Floor: m.Floor, Until: m.Until, Enclave: m.Enclave}, m.Run, m.Fence, m.Seq, m.Reprieve}
 }
 
 // potential is the most that a node has or may come to have, with no new grant.
@@ -68,7 +70,7 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 		}
 		n := c.watched(to)
 		// A fault between the two stops the reports, or the grants that answer them.
-		if lasts := m.Until.Sub(n.heard[from.index]); m.Headroom > 0 && lasts > longestLease {
+		if lasts := max(m.Until, m.Reprieve.Until).Sub(n.heard[from.index]); max(m.Headroom, m.Reprieve.Headroom) > 0 && lasts > longestLease {
 			c.fail("floor_on_cutoff", "%s sent %s a grant that outlasts its last report by %v", from, n, lasts)
 		}
 		c.checkNoRaise(n, m)

@@ -49,14 +49,15 @@ func (c *checker) handled(to *process, m wire.Message) {
 	}
 }
 
-// extending demands that a setting above the agent's newest grant is left to run out.
+// extending demands that a setting above the agent's newest grant is left to run out, once that grant's reprieve is over.
 // Were it renewed, a cut that the device never takes would never take effect.
 func (c *checker) extending(p *node, serial uint64, s device.Setting) {
 	n := c.watched(p.self())
 	if serial != n.serial || s.Until <= max(n.setting.Until, n.now()) {
 		return
 	}
-	if n.newest.run != n.run || n.setting.Cap > n.newest.Cap {
+	reprieved := n.setting.Cap-n.setting.Floor <= n.newest.reprieve.Headroom && s.Until <= n.newest.reprieve.Until
+	if n.newest.run != n.run || n.setting.Cap > n.newest.Cap && !reprieved {
 		c.fail("extension", "%s extended a setting of %d W after a grant of %d W", n, n.setting.Cap, n.newest.Cap)
 	}
 }

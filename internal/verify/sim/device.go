@@ -20,6 +20,7 @@ var errDevice = errors.New("the device refused the write")
 type flaws struct {
 	fail, ignore, late float64       // chances for each write; a failed one may land all the same
 	lateBy             time.Duration // at most
+	takesNoWrite       bool          // though it takes extensions
 	absurd             *device.Reading
 	stuck              bool // the sensor takes no new samples
 }
@@ -55,7 +56,7 @@ func (n *node) Write(s device.Setting) (serial uint64, err error) {
 	asked := model.Write{Setting: s, Serial: n.writes}
 	lost, delay, err := n.mishap()
 	switch {
-	case lost:
+	case lost, n.flaws.takesNoWrite:
 	case delay > 0:
 		n.late = append(n.late, asked)
 		n.afterDelay(delay, func() {

@@ -21,8 +21,7 @@ var singleFailures = []struct {
 		s.takeDown(s.managerFor(n), s.duration())
 		s.takeDown(s.leader().self(), s.duration())
 	}},
-	// If its first grant afterwards is a cut, its lease is renewed only when that has landed.
-	{"a node is cut off for 2 s less its write time", func(s *storm, n *node) { s.cut(2*time.Second-n.sheet.Write, []*process{n.self()}, nil) }},
+	{"a node is cut off for 2 s", func(s *storm, n *node) { s.cut(2*time.Second, []*process{n.self()}, nil) }},
 	{"an agent restarts", (*storm).restartAgent},
 }
 

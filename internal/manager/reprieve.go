@@ -1,0 +1,60 @@
+package manager
+
+import (
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+// An agent extends no setting that is above its newest grant, or a cut that never landed would never take effect. But a slow
+// device's lease could then run out while the cut is on its way: after 2 s of silence, or in a stream of cuts and a restart.
+//
+// So such a grant carries a reprieve: a later deadline for the setting that is in the device. It is no later than a grant of
+// those watts could have been given when they were last sent. So it needs no room under the present offer, and no new word from
+// the root, and a lowering is enforced within the same 5 s.
+
+// reprieves is what a manager needs to give one node a reprieve.
+type reprieves struct {
+	landed power.Watts // above its floor, as last reported
+	// given has the latest deadline that the root's word allowed for each headroom that was granted.
+	// Headroom falls along it, and the deadlines rise.
+	given []wire.Reprieve
+}
+
+// hear takes in a report.
+func (p *reprieves) hear(r *wire.Report) {
+	p.landed = r.Landed
+	if r.Until <= r.Clock { // there is no lease to save, and the device may have been rebooted, with another clock
+		p.given = p.given[:0]
+	}
+	p.given = slices.DeleteFunc(p.given, func(g wire.Reprieve) bool { return g.Until <= r.Clock })
+}
+
+func (p *reprieves) note(headroom power.Watts, allowed clock.Time) {
+	p.given = slices.DeleteFunc(p.given, func(g wire.Reprieve) bool { return g.Headroom <= headroom })
+	p.given = append(p.given, wire.Reprieve{Headroom: headroom, Until: allowed})
+}
+
+// reprieve is called as a grant is made, with its headroom, its deadline, and when that is sure to have passed.
+func (n *member) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire.Reprieve) {
+	if n.Timing.Write == 0 {
+		return r
+	}
+	p := &n.reprieves
+	p.note(headroom, n.latestDeadline())
+	replaced := headroom < p.landed || n.FloorPending
+	if !replaced || n.account.Sent() < p.landed {
+		return r
+	}
+	for _, g := range p.given {
+		if g.Headroom >= p.landed {
+			r = wire.Reprieve{Headroom: p.landed, Until: min(g.Until, until)}
+		}
+	}
+	if r.Until != 0 {
+		n.account.Prolong(r.Headroom, expiry)
+	}
+	return r
+}
