@@ -45,7 +45,7 @@ type enclave struct {
 // newEnclave begins a tenure with its first offer.
 func newEnclave(m *Manager, now clock.Time, o *wire.Offer) *enclave {
 	e := &enclave{manager: m, tenure: o.Tenure, began: now, byPart: map[uint32]*limit{}}
-	e.addLimit(wire.Whole, o.Held)
+	e.addLimit(wire.Whole, o.Held).takeover.firstOffer = o.Headroom
 	for _, p := range o.Parts {
 		e.addLimit(p.Part, min(p.Held, o.Held))
 	}
@@ -68,7 +68,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if o.Confirmed.Number > e.confirmed.Number {
 		e.confirmed = o.Confirmed
 		e.reclaim()
-		e.confirmTakeovers()
+		e.confirmTakeovers(now)
 	}
 	if o.Inspect {
 		e.sendReadings(now)

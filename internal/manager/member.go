@@ -88,6 +88,7 @@ type sentGrant struct {
 	job          uint32
 	floorVersion uint64
 	until        clock.Time
+	ends         clock.Time // about when until is, on the manager's clock
 	pace         time.Duration
 	resend       bool // a large raise that no report has confirmed
 }
@@ -135,9 +136,6 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	// A renewal does not wait for the next pass, unless that pass may change it.
 	n.asked = n.asked || r.Renew
 	if n.asked && !news {
-		if n.enclave.overslept(now) {
-			n.enclave.pass(now)
-		}
 		n.serve(now)
 	}
 	if n.asked {
@@ -213,6 +211,7 @@ func (n *member) serve(now clock.Time) {
 	if n.released {
 		return
 	}
+	n.giveUpIfFallen(now)
 	if !n.heardLately(now) {
 		n.call(now)
 		return
@@ -289,7 +288,7 @@ func (n *member) grant(now, until clock.Time) {
 	busy := pace > 0 || e.manager.backlog.behind
 	n.sent = sentGrant{
 		seq: seq, at: now, headroom: headroom, job: n.jobTag(), floorVersion: n.FloorVersion,
-		until: until, pace: pace, resend: large && !busy,
+		until: until, ends: n.heard.Add(until.Sub(n.anchors.Newest())), pace: pace, resend: large && !busy,
 	}
 	n.asked, n.heldBack = false, 0
 	n.delivery.send(now, seq)

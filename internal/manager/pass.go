@@ -89,7 +89,6 @@ func (e *enclave) nextPass() clock.Time {
 
 // pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
 func (e *enclave) pass(now clock.Time) {
-	e.forgoStaleOffer(now)
 	if now >= e.swept.Add(sweep) || !allFitted(e.limits) { // a takeover may move on without any news of a node
 		e.swept, e.scarce = now, e.whole().pool.FewAtLevel()
 		e.listAll()
@@ -130,6 +129,7 @@ func (e *enclave) serve(now clock.Time) {
 
 // review decides whether the node shares in the offer, or its watts are stuck.
 func (n *member) review(now clock.Time) {
+	n.giveUpIfFallen(now)
 	most := n.most()
 	if n.Leaving != 0 || n.lost(now) {
 		most = 0
@@ -142,9 +142,7 @@ func (n *member) review(now clock.Time) {
 	switch {
 	case n.sharing:
 		need = n.underRamp(now, n.need(now, most))
-	case n.hasFallen(now):
-		n.giveUp()
-	case !n.answering(now):
+	case !n.answering(now) && !n.hasFallen(now):
 		stuck = n.account.Held()
 	}
 	n.seat.Set(need)
@@ -195,6 +193,9 @@ func (e *enclave) cut(now clock.Time) {
 // once the roster arrived, before the cuts that make room for it in that part have landed.
 func (e *enclave) raise() {
 	if !e.wired() {
+		return
+	}
+	if e.awaitsRamp() {
 		return
 	}
 	// A margin is a small raise. Behind all the larger ones it would wait for as long as any cut is

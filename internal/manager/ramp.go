@@ -10,11 +10,12 @@ import (
 
 // ramp is the manager's part in bounding how fast the machine's draw rises.
 type ramp struct {
-	rate   power.Rate  // see wire.Offer
-	binds  bool        // see wire.Offer.Ramping
-	woke   clock.Time  // from a pause in which its nodes may have fallen to their floors
-	fallen power.Watts // see wire.Summary
-	shed   power.Watts // likewise
+	rate  power.Rate // see wire.Offer
+	binds bool       // see wire.Offer.Ramping
+
+	fallen, unanswered, shed, uncovered power.Watts // see wire.Summary
+
+	gaveUp clock.Time // when fallen last rose
 }
 
 func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
@@ -67,33 +68,53 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	return need
 }
 
-// hasFallen reports whether, under a ramp, the node's last grant has run out in silence.
+// hasFallen reports whether, under a ramp, the node's lease has run out.
 func (n *member) hasFallen(now clock.Time) bool {
-	if !n.enclave.ramped() || n.sent.seq == 0 || n.served(now) {
+	if !n.enclave.ramped() || n.run == 0 {
 		return false
 	}
-	return n.anchors.Newest().Add(now.Sub(n.heard)) >= n.sent.until || now.Sub(n.lastServed()) > lease.NodeTerm
+	return now >= n.sent.ends || n.delivery.cutOff && now.Sub(n.lastServed()) > lease.NodeTerm
 }
 
-// giveUp has the root take a fallen node's watts off the ramp. They stay held for a while yet, and
-// would otherwise be drawn again in one jump: by the node if it came back, or else by others.
-func (n *member) giveUp() {
-	n.account.Lower(0)
-	n.enclave.ramp.fallen, n.sent.headroom = n.enclave.ramp.fallen+n.sent.headroom, 0
-}
-
-// overslept reports whether, under a ramp, a pass must come before any grant.
-func (e *enclave) overslept(now clock.Time) bool {
-	return e.ramped() && now.Sub(max(e.passed, e.began)) > lease.MayFall
-}
-
-// forgoStaleOffer gives up, after such a pause, every offer until the root has answered since. One from before
-// a pause of 3.3 s is good for another second, and would take the nodes from their floors back up in one jump.
-func (e *enclave) forgoStaleOffer(now clock.Time) {
-	if e.overslept(now) {
-		e.ramp.woke = now
+// giveUpIfFallen has the root take a fallen node's watts off the ramp. They stay held for a while yet, and would
+// otherwise be drawn again in one jump: by the node if it came back, or else by others. It must come before any grant.
+func (n *member) giveUpIfFallen(now clock.Time) {
+	if n.sent.headroom > 0 && n.hasFallen(now) {
+		n.account.Lower(0)
+		n.enclave.giveUp(now, n.sent.headroom)
+		n.sent.headroom = 0
+		n.wake()
 	}
-	if e.ramp.woke != 0 && e.confirmed.Sent < e.ramp.woke {
-		e.accept(wire.PartOffer{Part: wire.Whole, Held: e.whole().counted, Shared: true})
+}
+
+// followFloor keeps a change of a node's floor from moving the ramp, which bounds whole settings. A higher
+// floor takes the place of headroom, and a lower one needs more of it for the same setting.
+func (n *member) followFloor(now clock.Time, floor power.Watts) {
+	if !n.enclave.ramped() {
+		return
 	}
+	if floor < n.Floor {
+		n.enclave.ramp.uncovered += n.Floor - floor
+		return
+	}
+	covered := min(floor-n.Floor, n.account.Offer())
+	n.account.Lower(n.account.Offer() - covered)
+	n.enclave.giveUp(now, covered)
+}
+
+// giveUp takes watts off the ramp, if there is one.
+func (e *enclave) giveUp(now clock.Time, watts power.Watts) {
+	r := &e.ramp
+	if !e.ramped() || watts <= 0 {
+		return
+	}
+	r.fallen, r.unanswered, r.gaveUp, e.urgent = r.fallen+watts, r.unanswered+watts, now, true
+}
+
+// awaitsRamp reports whether watts were given up that the root's offers may still have. Nothing is raised until they have followed.
+func (e *enclave) awaitsRamp() bool {
+	if e.confirmed.Sent.Sub(e.ramp.gaveUp) >= lease.RootRenewal {
+		e.ramp.unanswered = 0
+	}
+	return e.ramp.unanswered > 0
 }

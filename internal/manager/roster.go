@@ -129,6 +129,7 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	if m.Job != n.Job {
 		n.leaveJob(now)
 	}
+	n.followFloor(now, m.Floor)
 	if m.Hardware != n.Hardware || m.Serial != n.Serial {
 		// The agent that was heard may not take the new range, and lacks the new key, so it counts as silent.
 		n.heard = n.heard.Add(-lease.NodeTerm)

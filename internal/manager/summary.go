@@ -46,6 +46,7 @@ func (e *enclave) summarize(now clock.Time) {
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent, Lossy: e.lossShare > lossyShare,
 		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed,
+		Unanswered: e.ramp.unanswered, Uncovered: e.ramp.uncovered,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)

@@ -25,6 +25,9 @@ type takeover struct {
 	// takeover, and no grant of a predecessor outlasts the 5 s of a later one. The newest
 	// offer would not do: one that keeps falling stays ahead of a slow device's cuts.
 	highest power.Watts
+
+	// Under a ramp, what the first offer had beyond the settings that nodes claimed has fallen to the floors.
+	firstOffer, claimed power.Watts
 }
 
 // predecessorsEnd returns the time by which every grant of a predecessor has run out.
@@ -64,6 +67,8 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	// Only the setting in the device may be renewed, not a higher one that is settling. That
 	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
 	n.sent.headroom = min(r.Landed, holding)
+	n.sent.ends = now.Add(r.Until.Sub(r.Clock))
+	n.enclave.whole().takeover.claimed += n.sent.headroom
 	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
 	for _, l := range n.limits {
 		if n.inherited {
@@ -111,7 +116,7 @@ func settling(members []*member) (watts power.Watts) {
 
 // confirmTakeovers ends a takeover only on the root's word that this manager was still
 // in charge afterwards: a restarted agent answers a deposed manager's call too.
-func (e *enclave) confirmTakeovers() {
+func (e *enclave) confirmTakeovers(now clock.Time) {
 	if e.whole().takeover.over {
 		return
 	}
@@ -123,6 +128,7 @@ func (e *enclave) confirmTakeovers() {
 		t := &l.takeover
 		allClaimed := t.complete != 0 && e.confirmed.Number >= t.complete
 		if allClaimed || e.confirmed.Sent > e.predecessorsEnd().Add(lease.Aftermath(settle)) {
+			e.giveUp(now, min(t.reserve.Held(), t.firstOffer-t.claimed))
 			t.over = true
 			t.shrink(0)
 		}

@@ -38,6 +38,9 @@ func (l *leader) syncCircuits(now clock.Time) {
 	*cs = circuits{list: old.list[:0], known: map[*state.Circuit]*circuit{}, lines: map[*state.Part]*line{}, wiring: l.state.Wiring}
 	for _, saved := range l.state.Circuits {
 		c := cmp.Or(old.known[saved], &circuit{Circuit: saved})
+		if old.known != nil && old.known[saved] == nil && len(saved.Parts) > 1 {
+			c.measuring = now.Add(silence)
+		}
 		cs.list, cs.known[saved], c.lines = append(cs.list, c), c, c.lines[:0]
 		for _, p := range saved.Parts {
 			n := old.lines[p]
@@ -65,6 +68,10 @@ func (l *leader) syncCircuits(now clock.Time) {
 }
 
 func (e *enclave) syncParts(lines map[*state.Part]*line) {
+	kept := slices.EqualFunc(e.lines[1:], e.Parts, func(n *line, p *state.Part) bool { return n.part == p.ID })
+	if !kept {
+		e.rewired = e.Roster
+	}
 	e.lines = e.lines[:1]
 	for _, p := range e.Parts {
 		n := lines[p]
@@ -107,6 +114,9 @@ func (c *circuit) delegate() {
 
 // rebalance makes the circuit's cuts, once it and all around it have been divided.
 func (c *circuit) rebalance(now clock.Time) {
+	if c.measure(now) {
+		return
+	}
 	if c.shared {
 		if !c.suffices() {
 			c.cut()
@@ -121,6 +131,28 @@ func (c *circuit) rebalance(now clock.Time) {
 		}
 	}
 }
+
+// measure reports whether a new circuit's offers must still be kept back. They are a guess by the parts' ranges, and would cut
+// a busy part of a circuit that binds nobody. So they first follow what each part says that it holds, if all of that fits.
+func (c *circuit) measure(now clock.Time) bool {
+	if c.measuring == 0 {
+		return false
+	}
+	reported := !slices.ContainsFunc(c.lines, func(n *line) bool { return n.use.Part != n.part })
+	cutsNobody := !slices.ContainsFunc(c.lines, func(n *line) bool { return n.sendable() < n.account.Held() })
+	if now >= c.measuring || reported && (cutsNobody || !c.ledger.Fits()) {
+		c.measuring = 0
+		return false
+	}
+	for _, n := range c.lines {
+		n.share = n.account.Held()
+	}
+	return true
+}
+
+// wantsAreWhole reports whether the last summary was made for the parts that the enclave has now. A shared part's
+// wants are not among its enclave's, so an older one may lack those of a part that has ended.
+func (e *enclave) wantsAreWhole() bool { return e.tenure.summary.Roster >= e.rewired }
 
 // suffices reports whether the parts' shares fit the circuit and hold nobody back. While a limit
 // further out binds first, new ones would cost offers and log entries, and move no watts.

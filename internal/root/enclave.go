@@ -31,7 +31,7 @@ type enclave struct {
 	lines          []*line    // its own, and then its parts' by ID
 	measured       uint64     // the roster that their most is for
 	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
-	fallen         bool       // under a ramp: its nodes may be at their floors, and it has not yet given up all that it held
+	rewired        uint64     // the roster with which it last gained or lost a part
 	floorSum       floorSum
 	surveyBackoff  surveyBackoff
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
@@ -88,12 +88,7 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	if !e.heardLately(now) {
 		t.inTouch = now
 	}
-	// These count from the tenure's start, and an earlier leader has taken them off the ramp. Taken
-	// again, hours of dips would send the whole machine to its floors at each election.
-	if !e.inheritedUnheard() {
-		l.ramp.lower(s.Fallen - t.summary.Fallen)
-		l.ramp.shed(s.Shed - t.summary.Shed)
-	}
+	e.followRamp(s)
 	if s.Totals.Departing > t.summary.Totals.Departing {
 		e.wantReadings(now) // which name those nodes, so that others can be cut for them
 	}
@@ -116,6 +111,9 @@ func (e *enclave) receiveUse(now clock.Time, s *wire.Summary, use *wire.Use) {
 	l, n := e.leader, e.lines[i]
 	n.hear(use)
 	n.keepRecentWants(now)
+	if n.budget.measuring != 0 {
+		n.account.Lower(use.Holding)
+	}
 	if s.Leader == l.fence {
 		held := n.account.Held()
 		n.account.Ack(s.Seen, use.Holding)
@@ -158,6 +156,9 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	}
 	if !t.addr.IsValid() {
 		return clock.Never
+	}
+	if slices.ContainsFunc(e.lines, func(n *line) bool { return n.budget.measuring != 0 }) {
+		return e.serveRoster(now)
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
 	news := t.offer.Seq == 0 || t.offer.Ramp != e.leader.rampPerNode() || slices.ContainsFunc(e.lines, (*line).hasNews)

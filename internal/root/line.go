@@ -22,6 +22,8 @@ type budget struct {
 	lines    []*line
 	claims   []allocate.Claim // one for each line
 	level    water.Level
+
+	measuring clock.Time // until when a new circuit's offers wait for what its parts hold; 0 once they do not
 }
 
 // line is an enclave's lease under the cap, or that of its part of a circuit.
@@ -97,8 +99,11 @@ func (n *line) give(share power.Watts) {
 }
 
 func (n *line) claim(now clock.Time) allocate.Claim {
-	if !n.enclave.heardLately(now) || n.use.Wants == nil || n.enclave.fallen {
+	if !n.enclave.heardLately(now) || n.use.Wants == nil {
 		return allocate.Claim{Fixed: n.account.Held()}
+	}
+	if !n.enclave.wantsAreWhole() {
+		return allocate.Claim{Fixed: n.account.Offer()}
 	}
 	return allocate.Claim{Fixed: n.use.Stuck, Zones: n.zones}
 }

@@ -28,9 +28,6 @@ const (
 
 	// RootRenewal is the longest time between two renewals of an enclave's lease.
 	RootRenewal = 100 * time.Millisecond
-
-	// MayFall is how long after their manager stops nodes may first be at their floors.
-	MayFall = NodeTerm - NodeRenewal
 )
 
 // Stretch returns how long a parent whose clock is 5% fast must wait to be sure

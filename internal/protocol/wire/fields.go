@@ -163,6 +163,8 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Fallen)
 	c.watts(&m.Shed)
 	c.watts(&m.Totals.Floors)
+	c.watts(&m.Unanswered)
+	c.watts(&m.Uncovered)
 }
 
 func (u *Use) fields(c *codec) {

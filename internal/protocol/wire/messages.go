@@ -198,8 +198,11 @@ type Summary struct {
 	Roster  uint64 // version of the newest whole roster received
 	Totals  Totals
 	Uses    []Use
-	Fallen  power.Watts // under a ramp: all the headroom that silent nodes' leases had when they ran out, in this tenure
+	Fallen  power.Watts // under a ramp: all the headroom that leases had when they ran out, or that higher floors have replaced, in this tenure
 	Shed    power.Watts // under a ramp: all that its nodes' demand has fallen by, in this tenure
+
+	Unanswered power.Watts // the part of Fallen that no leader is known to have heard of
+	Uncovered  power.Watts // under a ramp: all that its nodes' floors were lowered by, in this tenure
 }
 
 // Whole stands for the whole enclave where a part is named. A part is the nodes of an

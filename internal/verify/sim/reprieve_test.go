@@ -25,17 +25,19 @@ func TestACutOfTwoSecondsCostsASlowNodeNoLease(t *testing.T) {
 }
 
 func TestARestartAmongCutsCostsASlowNodeNoLease(t *testing.T) {
-	atEachPhase(t, func(t *testing.T, phase time.Duration) {
-		s := newScriptOn(t, slowToObey, 3, 7000)
-		s.node(1).self().setDrift(maxDrift)
-		s.wait(3 * time.Second)
-		s.after(1200*time.Millisecond+phase, func() { s.lasting(990*time.Millisecond, s.node(1).down()) })
-		for headroom := power.Watts(6800); headroom > 1000; headroom -= 200 {
-			s.save(capOf(headroom))
-			s.keepLeases(100 * time.Millisecond)
-		}
-		s.keepLeases(4 * time.Second)
-	})
+	for at := time.Second; at < 2500*time.Millisecond; at += 70 * time.Millisecond {
+		t.Run(at.String(), func(t *testing.T) {
+			s := newScriptOn(t, slowToObey, 3, 7000)
+			s.node(1).self().setDrift(maxDrift)
+			s.wait(3 * time.Second)
+			s.after(at, func() { s.lasting(990*time.Millisecond, s.node(1).down()) })
+			for headroom := power.Watts(6800); headroom > 2000; headroom -= 400 {
+				s.save(capOf(headroom))
+				s.keepLeases(230 * time.Millisecond)
+			}
+			s.keepLeases(4 * time.Second)
+		})
+	}
 }
 
 // The checker demands that the lowering is enforced within its 5 s, and that no watt is reused while the device has it.

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// slowRamp gives 10 W a second, so nothing that is lost comes back by itself within a test.
+var slowRamp = state.Request{Kind: state.SetRamp, Ramp: 600}
+
+func (s *script) settings() (sum power.Watts) {
+	for _, n := range s.world.nodes[:4] {
+		sum += n.limit()
+	}
+	return sum
+}
+
+// onEachDevice runs a script on a quick and a slow device, in which any enclave may have one node.
+func onEachDevice(t *testing.T, headroom power.Watts, run func(s *script)) {
+	for name, device := range map[string]datasheet.Device{"ideal": datasheet.Ideal, "slow": slowToObey} {
+		t.Run(name, func(t *testing.T) {
+			l := tinyLayout("n", 3, 3, 2, 2, 4*lowest+headroom)
+			l.genesis.Device, l.genesis.MinEnclave = device, 1
+			for range l.nodes {
+				l.sheets = append(l.sheets, datasheet.Sheet{Range: usualRange, Device: device})
+			}
+			run(newScriptIn(t, l))
+		})
+	}
+}
+
+func TestAHarmlessChangeCostsNothingUnderARamp(t *testing.T) {
+	for name, change := range map[string]func(s *script){
+		"a circuit is removed": func(s *script) { s.enforce(state.Request{Kind: state.RemoveCircuit, Name: "rack"}) },
+		"floors are lowered":   func(s *script) { s.enforce(floorOf("n[1-4]", lowest)) },
+		"floors are raised":    func(s *script) { s.enforce(floorOf("n[1-4]", lowest+900)) },
+		"a node moves":         func(s *script) { s.enforce(moveOf("n1", "e002")) },
+		"the roots pause": func(s *script) {
+			for _, r := range s.roots {
+				s.lasting(2500*time.Millisecond, r.pause())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachDevice(t, 4400, func(s *script) {
+				s.enforce(rack("n[1-4]", 4, 6000))
+				s.enforce(floorOf("n[1-4]", lowest+500))
+				s.wait(8 * time.Second)
+				s.save(slowRamp)
+				s.wait(time.Second)
+				s.save(capOf(ample))
+				s.wait(7 * time.Second)
+				before, began := s.settings(), s.seconds()
+				change(s)
+				s.watchUntil(s.seconds()+8, func() {
+					if most := before + power.Watts(10*(s.seconds()-began)) + 150; s.settings() > most {
+						s.t.Fatalf("the settings rose from %v to %v", before, s.settings())
+					}
+				})
+				if s.settings() < before-100 {
+					s.t.Errorf("the settings fell from %v to %v", before, s.settings())
+				}
+			})
+		})
+	}
+}
+
+// By its nodes' ranges, e001's part of the circuit would get less than those have.
+func TestACircuitThatBindsNobodyCutsNobodyWhenItIsAdded(t *testing.T) {
+	onEachDevice(t, 4200, func(s *script) {
+		s.demand(1900, 1900, 0, 0)
+		s.wait(12 * time.Second)
+		s.save(slowRamp)
+		s.wait(time.Second)
+		before := s.node(1).limit()
+		s.save(rack("n[1-4]", 4, 5000))
+		s.watchUntil(s.seconds()+5, func() {
+			if s.node(1).limit() < before-50 {
+				s.t.Fatalf("n1 fell from %v to %v", before, s.node(1).limit())
+			}
+		})
+	})
+}
+
+// The leases run out just before a successor or a new leader could have renewed them.
+func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
+	for name, victims := range map[string]func(s *script) []*process{
+		"of the managers": func(s *script) []*process { return processesOf(s.managers) },
+		"of the roots":    func(s *script) []*process { return processesOf(s.roots) },
+	} {
+		for outage := 2 * time.Second; outage < 5*time.Second; outage += 300 * time.Millisecond {
+			t.Run(name+" for "+outage.String(), func(t *testing.T) {
+				s := newScript(t, 3, 4000)
+				s.save(slowRamp)
+				s.wait(time.Second)
+				for _, p := range victims(s) {
+					s.lasting(outage, p.down())
+				}
+				least := s.settings()
+				s.watchUntil(s.seconds()+10, func() {
+					if least = min(least, s.settings()); s.settings() > least+300 {
+						t.Fatalf("the settings rose from %v to %v", least, s.settings())
+					}
+				})
+			})
+		}
+	}
+}
