@@ -33,6 +33,8 @@ type enclave struct {
 	passes
 	ramp       ramp
 	congestion congestion
+	unproven   uint64  // as in wire.Summary
+	proving    bool    // as in wire.Offer
 	lossShare  float64 // of its recent grants
 
 	summary    wire.Summary // the last one sent
@@ -59,7 +61,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.offers, e.ramp.rate, e.ramp.binds = e.offers+1, o.Ramp, o.Ramping
 	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
-	e.level = o.Level
+	e.level, e.proving = o.Level, o.Proving
 	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})
 	for _, p := range o.Parts {
 		e.accept(p)

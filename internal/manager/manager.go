@@ -168,6 +168,7 @@ func (m *Manager) drop(e *enclave) {
 	for _, n := range e.members {
 		m.forget(n)
 	}
+	delete(m.paged, e.tenure.Enclave)
 	same := func(other *enclave) bool { return other == e }
 	m.enclaves, m.backlog.queue = slices.DeleteFunc(m.enclaves, same), slices.DeleteFunc(m.backlog.queue, same)
 }

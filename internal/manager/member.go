@@ -73,6 +73,7 @@ type member struct {
 	sent      sentGrant
 	delivery  delivery
 	reprieves reprieves
+	evidence  evidence
 	asked     bool       // for a grant, and has not had it
 	awaited   clock.Time // since when an acknowledgement has been due; 0 if none is
 	heldBack  clock.Time // since when a grant has waited for room; 0 if none does
@@ -122,6 +123,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.draw, n.departing, n.excused, n.within = r.Draw, r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
 	n.reprieves.hear(r)
+	n.hearEvidence(r)
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.

@@ -1,16 +1,23 @@
 package manager
 
 import (
+	"cmp"
+	"slices"
+
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
-// pagedOffers holds each enclave's newest offer while some of its pages are missing.
+// pagedOffers holds the parts of each enclave whose offers take several pages.
 type pagedOffers map[string]*pagedOffer
 
+// pagedOffer has each part as it last came. Pages add up across offers while no part is cut. Otherwise
+// every page of one offer would have to arrive together, and loss would stop the renewals of a large enclave.
 type pagedOffer struct {
 	leader lease.Fence
-	parts  pages[wire.PartOffer]
+	seq    uint64 // of the newest page
+	parts  []wire.PartOffer
+	from   []uint64 // the Seq that each part came in
 }
 
 // complete returns the whole offer once this page completes it, and otherwise nil.
@@ -23,16 +30,26 @@ func (p pagedOffers) complete(page *wire.Offer) *wire.Offer {
 		paged = &pagedOffer{leader: page.Leader}
 		p[page.Enclave] = paged
 	}
-	place := wire.Page{Version: page.Seq, First: page.First, Total: page.Total}
-	if paged.leader != page.Leader {
+	end := int(page.First) + len(page.Parts)
+	if paged.leader != page.Leader || page.Seq < paged.seq || page.Total > maxRoster || end > int(page.Total) {
 		return nil
 	}
-	complete := paged.parts.add(place, page.Parts, 0)
-	if !complete {
+	if len(paged.parts) != int(page.Total) {
+		paged.parts, paged.from = make([]wire.PartOffer, page.Total), make([]uint64, page.Total)
+	}
+	paged.seq = page.Seq
+	for i, part := range page.Parts {
+		paged.parts[int(page.First)+i], paged.from[int(page.First)+i] = part, page.Seq
+	}
+	// Older pages stand in only at the last page. Any sooner, and every raise in the pages after this one would come one offer late.
+	oldest := page.Seq
+	if end == int(page.Total) {
+		oldest = cmp.Or(page.Since, page.Seq)
+	}
+	if slices.Min(paged.from) < oldest {
 		return nil
 	}
-	delete(p, page.Enclave)
 	whole := *page
-	whole.Parts = paged.parts.items
+	whole.Parts = paged.parts
 	return &whole
 }

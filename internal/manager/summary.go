@@ -35,6 +35,7 @@ func (e *enclave) summarize(now clock.Time) {
 	full, totals := due || now.Sub(e.lastFull) >= lease.RootRenewal, last.Totals
 	if full {
 		totals, e.lastFull = e.totals(now), now
+		e.gatherEvidence(now)
 	}
 	uses := last.Uses[:0]
 	for _, l := range limits {
@@ -46,7 +47,7 @@ func (e *enclave) summarize(now clock.Time) {
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent, Lossy: e.lossShare > lossyShare,
 		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed,
-		Unanswered: e.ramp.unanswered, Uncovered: e.ramp.uncovered,
+		Unproven: e.unproven, Unanswered: e.ramp.unanswered, Uncovered: e.ramp.uncovered,
 	}
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)
@@ -137,7 +138,7 @@ func (e *enclave) reportProgress(now clock.Time) {
 		if n.release() {
 			step.Released, step.Answering = n.Leaving, n.heardLately(now)
 		}
-		if n.FloorPending && n.floorAcked == n.FloorVersion {
+		if n.FloorPending && n.floorAcked == n.FloorVersion && !n.aboveRange(now) {
 			step.Floor = n.FloorVersion
 		}
 		if step.Released != 0 || step.Floor != 0 {

@@ -60,6 +60,7 @@ type tenure struct {
 	roster    sentRoster
 	inspected clock.Time
 	readings  readings
+	evidence  evidence
 }
 
 type heardRenewal struct {
@@ -162,7 +163,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
 	news := t.offer.Seq == 0 || t.offer.Ramp != e.leader.rampPerNode() || slices.ContainsFunc(e.lines, (*line).hasNews)
-	if news || e.offerMaybeLost(now) || e.confirmationDue(now, confirmed) {
+	if news || t.evidence.asked != 0 && !t.offer.Proving || e.offerMaybeLost(now) || e.confirmationDue(now, confirmed) {
 		e.sendOffer(now, confirmed, news)
 	}
 	return e.serveRoster(now)
@@ -197,6 +198,10 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 		t.since = now
 	}
 	expiry := confirmed.at.Add(lease.Stretch(lease.RootTerm))
+	since := t.offer.Since
+	if t.offer.Seq == 0 || !slices.EqualFunc(e.lines[1:], t.offer.Parts, (*line).allowsStill) {
+		since = l.seq
+	}
 	whole, parts := e.whole().send(l.seq, expiry), t.offer.Parts[:0]
 	for _, n := range e.lines[1:] {
 		parts = append(parts, n.send(l.seq, expiry))
@@ -204,7 +209,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	t.offer, t.offered = wire.Offer{
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
 		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
-		Ramp: l.rampPerNode(), Ramping: l.ramp.binds,
+		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Proving: t.evidence.asked != 0, Since: since,
 	}, now
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		l.root.out.Send(t.addr, &t.offer)

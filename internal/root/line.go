@@ -133,6 +133,12 @@ func (n *line) next() wire.PartOffer {
 
 func (n *line) hasNews() bool { return n.next() != n.sent }
 
+// allowsStill reports whether the next offer would allow all that an earlier one did.
+func (n *line) allowsStill(earlier wire.PartOffer) bool {
+	next := n.next()
+	return next.Part == earlier.Part && next.Headroom >= earlier.Headroom && (earlier.OverLimit || !next.OverLimit)
+}
+
 func (n *line) owesAck() bool { return n.account.OwesAck() }
 
 // send records an offer, and returns it.

@@ -15,8 +15,11 @@ const (
 	maxOverdraws = 4096
 )
 
-// watchOverdrawn asks once a second for the readings that may clear a node's record.
+// watchOverdrawn follows the evidence of new cuts, and asks once a second for the readings that may clear a node's record.
 func (l *leader) watchOverdrawn(now clock.Time) {
+	if l.news || l.dirty || now >= l.due { // or nothing is proposed in this step
+		l.gatherEvidence(now)
+	}
 	if now.Sub(l.watched) < inspectionGap {
 		return
 	}

@@ -64,7 +64,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
-		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)), m.draw <= 2*m.sheet.Max)
+		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)), m.possible())
 	}
 	m.gauge.Observe(sample)
 }
@@ -72,6 +72,18 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 // readsAbove reports whether the last reading is more than a node that obeys that bound could give.
 func (m *meter) readsAbove(bound power.Watts) bool {
 	return float64(m.draw) > float64(bound)*(1+m.sheet.Error)*(1+m.sheet.Bias+overshoot)
+}
+
+// possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's.
+func (m *meter) possible() bool { return m.draw <= 2*m.sheet.Max }
+
+// above returns the last reading if it leaves in doubt that the node keeps to a bound, and otherwise 0. A sensor that has stopped shows nothing.
+func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
+	fresh := now.Sub(m.sampled) < 2*m.sheet.Sample+stalledAfter
+	if m.conduct.overdrawn() || fresh && m.possible() && m.readsAbove(bound) {
+		return max(m.draw, bound)
+	}
+	return 0
 }
 
 // present returns the last reading, unless the node kept to its bound then and a cut has settled since.

@@ -142,7 +142,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: a.fellUnderRamp(now),
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
-		Awaits: a.grant.Seq + 1, Missed: a.missed,
+		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
 		a.report.Tallies = a.tallies.report(now)

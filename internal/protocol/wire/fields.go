@@ -70,6 +70,7 @@ func (m *Report) fields(c *codec) {
 	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed)
 	list(c, &m.Tallies)
 	number(c, &m.Awaits)
+	c.watts(&m.Above)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -165,6 +166,7 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Totals.Floors)
 	c.watts(&m.Unanswered)
 	c.watts(&m.Uncovered)
+	number(c, &m.Unproven)
 }
 
 func (u *Use) fields(c *codec) {
@@ -184,12 +186,13 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
 	list(c, &m.Parts)
 	number(c, &m.Ramp)
+	number(c, &m.Since)
 }
 
 func (p *PartOffer) fields(c *codec) {

@@ -68,6 +68,8 @@ type Report struct {
 	Obeying      bool // Landed is that of a grant under Fence, which has not run out
 	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
 
+	Above power.Watts // the sensor's latest, if that is more than the node may draw now; otherwise 0
+
 	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
 	Missed bool   // the grant before that one was lost
 
@@ -201,6 +203,8 @@ type Summary struct {
 	Fallen  power.Watts // under a ramp: all the headroom that leases had when they ran out, or that higher floors have replaced, in this tenure
 	Shed    power.Watts // under a ramp: all that its nodes' demand has fallen by, in this tenure
 
+	Unproven uint64 // the first renewal since which some node has had a Report.Above; 0 if none has one
+
 	Unanswered power.Watts // the part of Fallen that no leader is known to have heard of
 	Uncovered  power.Watts // under a ramp: all that its nodes' floors were lowered by, in this tenure
 }
@@ -260,7 +264,7 @@ func (t Totals) AtMost(allowed power.Watts) Totals {
 }
 
 // Offer is an enclave's lease. If its parts do not fit one message, it counts only once all its
-// pages have come: a confirmation must not prolong grants under a circuit's old limit.
+// pages have come, or earlier ones that may stand in for them: a confirmation must not prolong grants under a circuit's old limit.
 type Offer struct {
 	Tenure
 	Leader    lease.Fence
@@ -271,11 +275,13 @@ type Offer struct {
 	Confirmed Renewal     // the newest that a quorum has confirmed
 	Level     water.Level
 	Inspect   bool // answer with Readings
+	Proving   bool // a change waits for Summary.Unproven to rise
 	Ramping   bool // the ramp holds nodes under their wants
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
 	Parts        []PartOffer
+	Since        uint64 // the oldest Seq whose pages may stand in, as no part has been cut, added or ended after it; 0 for none
 
 	Ramp power.Rate // one node's even part of how fast the machine's draw may rise; 0 for no ramp
 }

@@ -57,7 +57,7 @@ func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
 // forget such a limit: it has been in force, and they would wait for it again once the circuit drew more.
 func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
 	for i, p := range s.Pending {
-		if slices.ContainsFunc(p.Limits, undone) {
+		if p.Fitted == 0 && slices.ContainsFunc(p.Limits, undone) {
 			s.Pending[i].Limits = s.WaitingLimits(p)
 		}
 	}

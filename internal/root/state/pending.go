@@ -29,6 +29,8 @@ type Pending struct {
 	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 
+	Fitted uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go
+
 	// See goals.go.
 	Named      string `cbor:",omitempty"` // a hostlist of all the nodes that it gave a goal
 	NamedCount int    `cbor:",omitempty"`
@@ -102,8 +104,12 @@ func (s *State) maxPendingNames() int { return 4*len(s.nodes) + 10_000 }
 
 // dropDoneNames drops the nodes that are done.
 func (s *State) dropDoneNames() {
+	crowded := s.pendingNames() >= s.maxPendingNames()
 	for i, p := range s.Pending {
-		s.Pending[i].Nodes, s.Pending[i].Limits = s.Waiting(p), s.WaitingLimits(p)
+		s.Pending[i].Nodes = s.Waiting(p)
+		if s.legacy || crowded { // see skipLimitsInForce
+			s.Pending[i].Limits = s.WaitingLimits(p)
+		}
 	}
 }
 
@@ -140,7 +146,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 // prunePending looks at each change only as far as its first waiting node, so
 // that an entry's cost does not grow with the changes' sizes. Now and then it looks
 // at all, or one dead node would keep a long list for good.
-func (s *State) prunePending() {
+func (s *State) prunePending(unproven uint64) {
 	s.markReplaced(s.priorityIsUndone)
 	if s.Revision%fullPruneEvery == 0 {
 		s.dropDoneNames()
@@ -154,10 +160,11 @@ func (s *State) prunePending() {
 			p.Nodes, _ = hostlist.Expand(p.Named) // Compress wrote it
 			p.Nodes = s.Waiting(p)
 		}
-		for len(p.Limits) > 0 && !s.awaitsLimit(p.Limits[0]) {
-			p.Limits = p.Limits[1:]
-		}
-		if len(p.Nodes)+len(p.Limits) > 0 || s.awaitsCap(p, machine) {
+		done := s.skipLimitsInForce(&p)
+		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) {
+			p.Fitted = 0
+			kept = append(kept, p)
+		} else if s.awaitsSensors(&p, unproven) {
 			kept = append(kept, p)
 		}
 	}

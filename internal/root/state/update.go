@@ -22,6 +22,9 @@ type Update struct {
 	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
 	Quiet       uint64          `cbor:",omitempty"` // QuietSince, once it has stood for long enough to end a recovery
 
+	Unproven uint64 `cbor:",omitempty"` // the oldest revision whose cuts the sensors have yet to confirm; 0 for none
+	Proves   bool   `cbor:"-"`          // some change has been waiting for Unproven to get this far
+
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
 	// Only format 1 has these.
@@ -45,7 +48,7 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
-	return items == 0 && u.Feed == 0 && u.Quiet == 0
+	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves
 }
 
 func (s *State) update(u *Update) {

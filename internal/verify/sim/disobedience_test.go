@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/root/state"
 )
 
@@ -57,4 +58,58 @@ func TestARemovedNodeIsMadeRoomForUntilItObeys(t *testing.T) {
 
 	s.disobey(s.node(1))
 	s.until("the stray is on record again", func() bool { return s.log.state.Overdraws().Machines == 1 })
+}
+
+// n1 has its highest setting, so nothing shows that its device ignores its grants until it is cut.
+func TestTheLoweringThatFindsOutADeviceIsNotCalledEnforced(t *testing.T) {
+	for name, lowering := range map[string]state.Request{
+		"a cap": capOf(3000), "a circuit": rack("n[1,3]", 2, 2000), "a maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2000},
+	} {
+		for _, device := range datasheet.Names() {
+			t.Run(name+" on "+device, func(t *testing.T) {
+				sheet, _ := datasheet.Named(device)
+				s := newScriptOn(t, sheet, 3, ample)
+				s.wait(5 * time.Second)
+				obey := s.disobey(s.node(1))
+				revision := s.save(lowering)
+				enforced := func() bool { return s.log.state.Enforced(revision) }
+				if s.await(10*time.Second, enforced) {
+					t.Fatalf("it is called enforced, and n1 draws %v", s.node(1).draw())
+				}
+				obey()
+				s.wait(forgivingLimit)
+				s.until("it is enforced", enforced)
+			})
+		}
+	}
+}
+
+func TestSensorsThatAgreeDelayALoweringOnlyByTheirOwnTime(t *testing.T) {
+	for device, most := range map[string]time.Duration{"ideal": 300 * time.Millisecond, "inband": 700 * time.Millisecond, "bmc": loweringLimit} {
+		t.Run(device, func(t *testing.T) {
+			atEachPhase(t, func(t *testing.T, phase time.Duration) {
+				sheet, _ := datasheet.Named(device)
+				s := newScriptOn(t, sheet, 3, ample)
+				s.wait(5*time.Second + 2*phase)
+				began := s.now
+				if s.enforce(capOf(3000)); s.now.Sub(began) > most {
+					t.Errorf("it took %v", s.now.Sub(began))
+				}
+			})
+		})
+	}
+}
+
+func TestALoweringThatIsUndoneBeforeTheSensorsAgreeIsReplaced(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, bmc, 3, ample)
+	s.enforce(rack("n[1,3]", 2, 3800))
+	s.wait(5 * time.Second)
+	s.disobey(s.node(1))
+	lowering := s.save(s.rackLimit(2000))
+	s.until("it waits only for the sensors", func() bool { oldest, _ := s.log.state.AwaitingSensors(); return oldest != 0 })
+	raise := s.save(s.rackLimit(3800))
+	if outcome := s.log.state.Outcome(lowering); outcome.ReplacedBy != raise {
+		t.Errorf("%+v", outcome)
+	}
 }

@@ -30,7 +30,10 @@ func TestARestartAmongCutsCostsASlowNodeNoLease(t *testing.T) {
 			s := newScriptOn(t, slowToObey, 3, 7000)
 			s.node(1).self().setDrift(maxDrift)
 			s.wait(3 * time.Second)
-			s.after(at, func() { s.lasting(990*time.Millisecond, s.node(1).down()) })
+			s.after(at, func() {
+				s.lasting(990*time.Millisecond, s.node(1).down())
+				s.node(1).device.Abandon() // its write under way never lands
+			})
 			for headroom := power.Watts(6800); headroom > 2000; headroom -= 400 {
 				s.save(capOf(headroom))
 				s.keepLeases(230 * time.Millisecond)

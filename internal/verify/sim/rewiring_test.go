@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -28,4 +30,17 @@ func TestACircuitThatGetsOtherNodesStaysUnderALimitThatItFits(t *testing.T) {
 		t.Errorf("the nodes have %d W under a limit of %v", settings(), wider.Limit)
 	}
 	s.finish()
+}
+
+func TestLossCostsAnEnclaveWithManyCircuitsNoLease(t *testing.T) {
+	const size = 128
+	s := newScriptIn(t, tinyLayout("n", 3, 1, 1, size, size*highest))
+	wiring := state.Request{Kind: state.ImportCircuits}
+	for i := range size * state.MaxDepth {
+		wiring.Circuits = append(wiring.Circuits, state.ListedCircuit{Name: fmt.Sprintf("c%03d", i), Nodes: fmt.Sprint("n", 1+i%size), Limit: highest})
+	}
+	s.enforce(wiring)
+	s.wait(time.Second)
+	s.rule(&rule{match: traffic(nil, nil, wire.KindOffer), loss: 0.3})
+	s.keepLeases(8 * time.Second)
 }

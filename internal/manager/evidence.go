@@ -1,0 +1,63 @@
+package manager
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// A cut frees its watts once it has settled, on the device's word. But a lowering is called enforced only once the
+// sensors agree, since a device that ignores its grants cannot be told from a sound one until it is cut.
+
+// evidence is what a node's sensor has yet to show.
+type evidence struct {
+	above power.Watts // as in wire.Report
+	since uint64      // the first renewal after it became more than 0
+}
+
+// hearEvidence takes in a report.
+func (n *member) hearEvidence(r *wire.Report) {
+	e, was := n.enclave, n.evidence.above
+	n.evidence.above = r.Above
+	switch {
+	case was == 0 && r.Above > 0:
+		n.evidence.since = e.manager.renewals + 1
+		if e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
+			e.unproven = n.evidence.since
+		}
+	case was > 0 && r.Above == 0 && n.FloorPending:
+		n.wake()
+	}
+}
+
+// unproven reports whether the roots should wait for the node's sensor. They
+// do not once they have it on record as overdrawn, which leaves it no range.
+func (n *member) unproven(now clock.Time) bool {
+	return n.evidence.above > 0 && n.heardLately(now) && n.most() > 0
+}
+
+// aboveRange reports whether its sensor has yet to show the node under a maximum that was lowered.
+func (n *member) aboveRange(now clock.Time) bool {
+	return n.unproven(now) && n.evidence.above > n.Range.Max
+}
+
+// gatherEvidence brings the enclave's unproven up to date. While the root waits for
+// that, it also asks the nodes whose sensors are quicker than their renewals.
+func (e *enclave) gatherEvidence(now clock.Time) {
+	e.unproven = 0
+	for _, n := range e.members {
+		since := n.evidence.since
+		switch {
+		case n.unclaimed() && now.Sub(e.began) < silence: // a predecessor may have been waiting for it
+			since = 1
+		case !n.unproven(now):
+			continue
+		case e.proving && n.Timing.Sample < lease.NodeRenewal && now.Sub(n.heard) >= n.Timing.Sample+e.pace():
+			n.call(now)
+		}
+		if e.unproven == 0 || since < e.unproven {
+			e.unproven = since
+		}
+	}
+}
