@@ -34,3 +34,18 @@ So a lowering is enforced within the same 5 s, even if the cut never lands.
 **Test.** `TestATakeoverAfterAChangeOfAddressCostsNoLease`.
 
 **Cost.** About ten more announcements from an agent whose addresses towards the roots and its manager always differ.
+
+## Late claims in a takeover
+
+**How it showed.** A manager was killed while some agents answered up to 50 ms late, and healthy nodes were set to their floors for a moment, though no lease ran out.
+
+**Causes.** If the successor's offer fell meanwhile, a late claim got nothing, since renewing it would have been a raise. And the reserve begins as all that the root
+counts, so the first nodes to answer shared what was left of the offer, which could be nothing.
+
+**Fix.** The reserve has an offer of its own, which is cut with all others, and a late claim takes its part of that. For its first 200 ms a successor that still has a reserve cuts only in proportion, and only as far as its offer demands.
+
+**A wrong guess.** Our first test had late claims under a steady offer, and passed without the fix. It takes a falling offer too.
+
+**Test.** `TestATakeoverWithLateClaimsCutsNobodyDeeply`.
+
+**Cost.** Watts move inside an enclave up to 200 ms later after a takeover.

@@ -181,6 +181,9 @@ func (e *enclave) lower(now clock.Time) {
 
 func (e *enclave) cut(now clock.Time) {
 	e.due = min(e.due, e.whole().pool.Pour(now, func(place int) { e.members[place].list() }))
+	if e.collecting(now) {
+		return
+	}
 	for _, n := range e.awake {
 		if n.sharing {
 			n.account.Lower(n.seat.Share())

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -11,9 +12,14 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
+// claimWait is how long a successor waits for claims before it shares its offer out. Less cuts prompt
+// nodes for the sake of late ones, and more leaves less of their leases for the cuts to land in.
+const claimWait = 200 * time.Millisecond
+
 // takeover accounts for the watts that a predecessor left with the nodes under one limit.
 type takeover struct {
-	// reserve holds what no node has claimed yet.
+	// reserve holds what no node has claimed yet. Once the takeover has fitted it has an offer
+	// too, which is cut with all others, and keeps room for the nodes that claim late.
 	reserve  *ledger.Account
 	complete uint64 // the first renewal sent with none unclaimed
 	over     bool   // no node has anything from a predecessor that it has not claimed
@@ -34,7 +40,29 @@ type takeover struct {
 func (e *enclave) predecessorsEnd() clock.Time { return e.began.Add(lease.Stretch(lease.RootTerm)) }
 
 // shrink records that at most w is left unclaimed.
-func (t *takeover) shrink(w power.Watts) { t.reserve.Ack(0, max(w, 0)) }
+func (t *takeover) shrink(w power.Watts) {
+	t.reserve.Ack(0, max(w, 0))
+	t.reserve.Lower(max(w, 0))
+}
+
+// handOver takes a claim out of the reserve, and returns its part of the reserve's offer.
+func (t *takeover) handOver(setting, holding power.Watts) (room power.Watts) {
+	offer, held := t.reserve.Offer(), t.reserve.Held()
+	room = min(setting, held)
+	if offer < held {
+		room = ledger.Scale(room, offer, held)
+	}
+	t.reserve.Lower(offer - room)
+	t.shrink(held - holding)
+	return room
+}
+
+// collecting reports whether the sharing should wait for the nodes' claims, and for the root's answer to them. The
+// reserve begins as all that the root counts, with watts that have settled since, and the first to answer would pay for those.
+func (e *enclave) collecting(now clock.Time) bool {
+	t := &e.whole().takeover
+	return t.reserve.Held() > 0 && now.Sub(e.began) < claimWait
+}
 
 // allFitted reports whether the takeovers of all these limits have fitted.
 func allFitted(limits []*limit) bool {
@@ -48,7 +76,11 @@ func (e *enclave) advanceTakeovers(now clock.Time) {
 		if !t.fitted && !l.ledger.Fits() {
 			e.dropEndedClaims(now, l.members)
 		}
-		t.fitted = t.fitted || l.ledger.Held()-settling(l.members) <= t.highest
+		if !t.fitted && l.ledger.Held()-settling(l.members) <= t.highest {
+			t.fitted = true
+			t.reserve.Inherit(t.reserve.Held(), t.reserve.Held(), e.predecessorsEnd())
+			e.dirty = true // the offers may now be above the limit
+		}
 		if t.over || t.complete != 0 {
 			continue
 		}
@@ -71,11 +103,12 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	n.enclave.whole().takeover.claimed += n.sent.headroom
 	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
 	for _, l := range n.limits {
+		var room power.Watts
 		if n.inherited {
-			l.takeover.shrink(l.takeover.reserve.Held() - holding)
+			room = l.takeover.handOver(n.sent.headroom, holding)
 		}
 		if l.takeover.fitted && !l.ledger.Fits() {
-			n.account.Lower(0) // renewing it would be a raise, under a limit that may only lower
+			n.account.Lower(room) // any more would be a raise, under a limit that may only lower
 		}
 	}
 	n.claimed, n.claimedAt, n.setting = r.Until, r.Clock, holding

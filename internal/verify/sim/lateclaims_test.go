@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,36 +11,27 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// Some nodes answer the successor late. All want more than they have, and some limits bind.
-func TestATakeoverWithLateClaimsCutsNobody(t *testing.T) {
+// Most of e001's nodes answer a successor 50 ms late. Its offer falls a little, as offers do all the time, at some moment of the takeover.
+func TestATakeoverWithLateClaimsCutsNobodyDeeply(t *testing.T) {
 	for _, name := range datasheet.Names() {
-		for _, late := range []int{4, 10, 15} {
-			t.Run(fmt.Sprint(name, " with ", late), func(t *testing.T) {
+		for _, fallsAt := range []time.Duration{0, 280 * time.Millisecond, 310 * time.Millisecond, 330 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " at ", fallsAt), func(t *testing.T) {
+				const nodes, each = 32, lowest + 900
 				device, _ := datasheet.Named(name)
-				l := tinyLayout("n", 3, 3, 2, 16, 32*(lowest+900))
-				l.genesis.Device = device
-				for range l.nodes {
-					l.sheets = append(l.sheets, datasheet.Sheet{Range: usualRange, Device: device})
-				}
+				l := tinyLayout("n", 3, 3, 2, nodes/2, nodes*each)
+				l.genesis.Device, l.sheets = device, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: device}}, len(l.nodes))
 				s := newScriptIn(t, l)
-				s.enforce(state.Request{Kind: state.ImportCircuits, Circuits: []state.ListedCircuit{
-					{Name: "rack", Nodes: "n[1-4]", Limit: 4 * (lowest + 400)}, {Name: "row", Nodes: "n[9-24]", Limit: 16 * (lowest + 700)},
-				}})
-				s.startJob("n[13-16]", power.High)
-				s.wait(12 * time.Second)
-				s.rule(&rule{match: s.between(processesOf(s.world.nodes[16-late:16]), nil, true), delay: 50 * time.Millisecond})
+				s.wait(8 * time.Second)
+				s.rule(&rule{match: s.between(processesOf(s.world.nodes[1:nodes/2]), nil, true), delay: 50 * time.Millisecond})
 				s.wait(time.Second)
-				var before []power.Watts
-				for _, n := range s.world.nodes {
-					before = append(before, n.limit())
-				}
 				s.managerFor(s.node(1)).down()
+				s.after(fallsAt, func() { s.ask(state.Request{Kind: state.SetCap, Watts: nodes * (each - 50)}) })
+				least := func() power.Watts {
+					return slices.MinFunc(s.world.nodes[:nodes], func(a, b *node) int { return int(a.limit() - b.limit()) }).limit()
+				}
 				for range 3000 {
-					s.wait(time.Millisecond)
-					for i, n := range s.world.nodes {
-						if n.limit() < before[i]-100 {
-							t.Fatalf("%s fell from %v to %v", n, before[i], n.limit())
-						}
+					if s.wait(time.Millisecond); least() < each-200 {
+						t.Fatalf("a node fell to %v", least())
 					}
 				}
 			})
