@@ -13,3 +13,7 @@ the leader makes up the difference from the present members, since a node holds 
 **Test.** `TestTotalsCoverNodesThatTheirManagerHasNotHeard`, in the simulator.
 
 **Cost.** A few bytes in each summary.
+
+**The same mistake, in one node.** An independent test of the leases, by a model, found a silent node at 3.1 kW listed at 2.4 kW once its floor had been lowered
+(`faults/silent-floor-lowered-listed.sh`). Its headroom was added to the new floor. The manager now remembers the former floor until the node has acknowledged
+the new one, as `TestASilentNodeIsListedAboveTheFloorThatItsLeaseHas` shows.

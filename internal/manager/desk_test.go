@@ -25,6 +25,7 @@ type desk struct {
 	call     wire.Call
 	progress wire.Step
 	steps    int // in all
+	reading  wire.Reading
 }
 
 var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
@@ -73,6 +74,8 @@ func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
 		d.summary = *m
 	case *wire.Call:
 		d.call = *m
+	case *wire.Readings:
+		d.reading = m.Nodes[0]
 	case *wire.Progress:
 		d.progress, d.steps = m.Steps[0], d.steps+len(m.Steps)
 	}

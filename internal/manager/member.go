@@ -64,11 +64,12 @@ type member struct {
 
 	draw power.Watts
 	outlook
-	trough     trough
-	departing  bool
-	excused    bool
-	within     bool
-	floorAcked uint64
+	trough      trough
+	departing   bool
+	excused     bool
+	within      bool
+	floorAcked  uint64
+	formerFloor power.Watts // the highest that its lease may have been granted above, until it has acknowledged the present one
 
 	sent      sentGrant
 	delivery  delivery

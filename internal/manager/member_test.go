@@ -24,3 +24,15 @@ func TestARaiseThatFindsRoomInPiecesIsOneGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentNodeIsListedAboveTheFloorThatItsLeaseHas(t *testing.T) {
+	d := newInheritingDesk(0)
+	d.list(2, wire.Member{Floor: 2400})
+	d.report()
+	d.wait(silence + sweep)
+	d.list(3, wire.Member{Floor: 1200, FloorVersion: 3, FloorPending: true})
+	d.offer.Inspect = true
+	if d.wait(sweep); d.reading.Answering || d.reading.Setting != 3100 {
+		t.Errorf("it was granted %+v, and is listed as %+v", d.granted(), d.reading)
+	}
+}

@@ -130,6 +130,10 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		n.leaveJob(now)
 	}
 	n.followFloor(now, m.Floor)
+	n.formerFloor = max(n.formerFloor, n.Floor)
+	if !m.FloorPending {
+		n.formerFloor = 0
+	}
 	if m.Hardware != n.Hardware || m.Serial != n.Serial {
 		// The agent that was heard may not take the new range, and lacks the new key, so it counts as silent.
 		n.heard = n.heard.Add(-lease.NodeTerm)

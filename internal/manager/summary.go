@@ -117,6 +117,9 @@ func (e *enclave) sendReadings(now clock.Time) {
 	readings := make([]wire.Reading, len(e.members))
 	for i, n := range e.members {
 		readings[i] = n.reading(now)
+		if !readings[i].Answering { // totals leave this out, as the root adds the floors that are still reserved
+			readings[i].Setting += max(n.formerFloor-n.Floor, 0)
+		}
 	}
 	for first, page := range wire.Pages(readings) {
 		e.manager.out.Send(e.manager.root, &wire.Readings{

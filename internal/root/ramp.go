@@ -32,10 +32,11 @@ type ramp struct {
 
 	passable float64 // watts; see rampPassing
 
-	used       float64 // what the enclaves use, or did before a rearrangement that is under way
-	books      arrangement
-	rearranged clock.Time  // when books last changed
-	ceiling    power.Watts // at the last rebalance
+	used        float64 // what the enclaves use, or did before a rearrangement that is under way
+	rearranging bool
+	books       arrangement
+	rearranged  clock.Time  // when books last changed
+	ceiling     power.Watts // at the last rebalance
 }
 
 // arrangement changes with any floor, circuit or enclave's members.
@@ -87,7 +88,7 @@ func (e *enclave) followRamp(s *wire.Summary) {
 func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.headroom
 	if rate == 0 {
-		*r = ramp{allowed: float64(headroom), raised: now, ceiling: l.state.Ceiling()}
+		*r = ramp{allowed: float64(headroom), raised: now, ceiling: r.ceiling, books: r.books}
 		return headroom
 	}
 	used, wanted := l.sumClaims()
@@ -100,7 +101,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	if !stalled {
 		r.allowed += rise
 	}
-	if l.rearranging(now) {
+	if r.rearranging {
 		r.used = max(float64(used), r.used-rise)
 	} else {
 		r.used, r.allowed = float64(min(used, headroom)), min(r.allowed, float64(headroom))
@@ -111,9 +112,9 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	return min(power.Watts(r.allowed), headroom)
 }
 
-// rearranging reports whether nodes may be using less only for a moment, because floors, circuits or enclaves
+// watchFalls notes whether nodes may be using less only for a moment, because floors, circuits or enclaves
 // are changing. The ramp must not follow that down, or a harmless change would cost them their watts for minutes.
-func (l *leader) rearranging(now clock.Time) bool {
+func (l *leader) watchFalls(now clock.Time) {
 	r, s := &l.ramp, l.state
 	books := arrangement{wiring: s.Wiring, floors: s.Ceiling() - l.cap.headroom}
 	for _, e := range l.enclaves {
@@ -124,7 +125,7 @@ func (l *leader) rearranging(now clock.Time) bool {
 	}
 	lowered := s.Ceiling() < r.ceiling || l.cap.headroom == 0
 	r.ceiling = s.Ceiling()
-	return !lowered && now.Sub(r.rearranged) < rearrangement+2*s.LongestSettle()
+	r.rearranging = !lowered && now.Sub(r.rearranged) < rearrangement+2*s.LongestSettle()
 }
 
 // sumClaims returns what the enclaves use of their shares, and what they want.
