@@ -52,7 +52,7 @@ var leaseRules = []rule{
 	{"a successor extends no deadline until it has fitted (trap 1)", "manager/member.go", "until = min(until, n.claimed)", ""},
 	{"a successor fits to an offer, not to what it inherits", "manager/takeover.go", "<= t.highest", "<= max(t.highest, l.counted)"},
 	{"a successor revives no lease while cuts settle", "manager/takeover.go", "\t\t\te.dropEndedClaims(now, l.members)\n", ""},
-	{"a claim may be as old as the takeover", "manager/takeover.go", "now.Sub(e.began)", "0"},
+	{"a claim may be as old as the takeover", "manager/takeover.go", "Stretch(now.Sub(e.began))", "Stretch(0)"},
 	{"the reserve waits for every member", "manager/takeover.go", "&& !slices.ContainsFunc(l.members, (*member).unclaimed)", ""},
 	{"the reserve waits for the roster", "manager/takeover.go", "e.wired() &&", ""},
 	{"the reserve waits until the root has confirmed the manager (trap 6)", "manager/takeover.go", "t.complete != 0 && e.confirmed.Number >= t.complete", "t.complete != 0"},
