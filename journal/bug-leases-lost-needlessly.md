@@ -21,7 +21,7 @@ So a lowering is enforced within the same 5 s, even if the cut never lands.
 
 **Tests.** `TestACutOfTwoSecondsCostsASlowNodeNoLease`, `TestARestartAmongCutsCostsASlowNodeNoLease` and `TestAReprieveDoesNotOutlastALowering`. The seeds cut for the whole 2 s again.
 
-**Cost.** Two bytes in each grant, and one more extension for each cut. A cut that a device never takes has effect after up to 4.3 s, not 2.8.
+**Cost.** About ten bytes and one more extension for each cut on a slow device. A cut that a device never takes has effect after up to 4.3 s, not 2.8.
 
 ## A takeover after a change of address
 

@@ -88,12 +88,17 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Until)
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved)
+	reprieved := m.Reprieve != Reprieve{} // few grants have one
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 	c.timing(&m.Timing)
-	c.watts(&m.Reprieve.Headroom)
-	number(c, &m.Reprieve.Until)
+	if reprieved {
+		c.watts(&m.Reprieve.Headroom)
+		number(c, &m.Reprieve.Until)
+	} else if c.decoding {
+		m.Reprieve = Reprieve{}
+	}
 }
 
 func (s *Session) fields(c *codec) {
