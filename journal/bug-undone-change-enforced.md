@@ -16,4 +16,5 @@ and `move-partly-undone.sh`. Without the rule, 13 of 31 seeds fail.
 
 **Wrong turns.** Keeping the names as a list would have let one dead node hold megabytes in each snapshot, so they are kept as a hostlist.
 
-**Cost.** About 80 whole-machine changes can wait for one dead node before the next is refused, where 1,000 could.
+**Cost.** About 80 whole-machine changes can wait for one dead node before the next is refused, where 1,000 could. A change of all 9,600 nodes takes 15 to 20 ms to
+apply, where it took 2 to 16 (one run each, on a busy host).

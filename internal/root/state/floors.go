@@ -73,6 +73,9 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
 		for _, n := range nodes {
 			n.Floor, n.HiddenFloor = floor, 0
+			if floor == n.Sheet.Min && !s.legacy {
+				n.HiddenFloor = floor
+			}
 			s.floorAsked(n)
 		}
 	}), s.checkGrowth(growth)

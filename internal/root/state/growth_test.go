@@ -163,6 +163,19 @@ func TestAnOperatorsFloorOutlastsChangesOfTheRange(t *testing.T) {
 	}
 }
 
+func TestAFloorThatIsSetAtTheLowestSettingIsAnOperatorsToo(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Min: 200}, "")
+	a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 200}, "")
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Min: 100, Max: 150}, UnderFloors)
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Min: 100}, "")
+	if floor := a.Node("n001").Floor; floor != 200 {
+		t.Fatalf("the floor is %v", floor)
+	}
+	a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 100}, "")
+	a.ask(Request{Kind: SetHardware, Nodes: "n001", Max: 150}, "")
+}
+
 func TestARebootedNodesFirstGrantsCarryItsFloor(t *testing.T) {
 	a := newAsked(t)
 	a.hear(machine("n001", 1, 1, 100))

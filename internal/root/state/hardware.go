@@ -145,7 +145,7 @@ func (n *Node) refuseSheet(sheet *datasheet.Sheet) *Refusal {
 		return refuseRemoved(n)
 	}
 	if floor := n.ownFloor(); sheet.Max < floor {
-		return refuse(UnderFloors, "a highest setting of %v is under the floor of %v on %s; lower that first with `wattlease floor set`", sheet.Max, floor, n.Name)
+		return refuse(UnderFloors, "a highest setting of %v is under the floor of %v on %s; lower that first with `wattlease floor set`, after a lower --min if it needs one", sheet.Max, floor, n.Name)
 	}
 	return nil
 }
