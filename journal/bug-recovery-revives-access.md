@@ -23,3 +23,6 @@ Letting doubted tokens read would let a leaked one take a backup.
 
 **Cost.** A recovery has one more step. Until then the scheduler, meters and scrapes are refused. If the named token was revoked and no root's cluster
 directory survives with the note, only the operator's edit of the cluster file keeps it out.
+
+**What the first fix broke.** The one admin that worked could revoke itself before confirming, as the manual invited, and then no token worked. An independent test, by a model,
+found that. It is now refused until another admin works (`TestTheOnlyAdminThatWorksAfterARecoveryCannotRevokeItself`, `faults/revoke-again-locks-out.sh`).

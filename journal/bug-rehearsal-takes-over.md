@@ -20,3 +20,6 @@ and a manager whose leader has been silent for a root's term begins a new run fo
 and `restore-epoch.sh`.
 
 **Cost.** None in time: a node was not served before its announcement anyway. Revisions from under the clocks that were ahead read as not yet reached, and not as lost.
+
+**What the first fix missed.** An independent test, by a model, restored one backup twice with clocks behind its epoch. Both restores took that epoch plus one, so the
+second met the first one's fences and never ended. Such an epoch now rises with the clock too (`TestTwoRestoresDifferThoughTheClockIsBehindTheBackup`, `faults/restore-same-epoch.sh`).

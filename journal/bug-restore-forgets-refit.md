@@ -12,3 +12,6 @@ and the settings were 129 kW under a cap of 120 kW.
 **Tests.** `TestANodeThatMayHaveBeenRefittedCountsAtTheHighestSettingOfAny`, and `faults/restore-forgets-refit.sh`.
 
 **Cost.** In a mixed machine, a small node that is silent after a recovery holds more watts.
+
+**What the first fix broke.** The wider guess outlived `node off`, so small nodes could no longer be switched on in their own rack. An independent test, by a model, found that.
+A node that goes off now keeps only its own highest setting (`TestAGuessBeyondANodesRangeEndsWhenItGoesOff`, `faults/cpu-rack-after-restore.sh`).

@@ -75,7 +75,7 @@ func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	return func() { s.Accounts = slices.Insert(slices.Clone(s.Accounts), i, *a) }, nil
 }
 
-func (s *State) planRevokeToken(name string) (func(), *Refusal) {
+func (s *State) planRevokeToken(name, actor string) (func(), *Refusal) {
 	i, found := s.findAccount(name)
 	if !found {
 		return nil, refuse(NotFound, "no token is named %q", name)
@@ -84,6 +84,10 @@ func (s *State) planRevokeToken(name string) (func(), *Refusal) {
 	isAdmin := func(a Account) bool { return a.Role == AdminRole && a.Expires == 0 }
 	if isAdmin(s.Accounts[i]) && !slices.ContainsFunc(rest, isAdmin) {
 		return nil, refuse(Conflict, "%q is the last admin token that never expires; create another first", name)
+	}
+	works := func(a Account) bool { return isAdmin(a) && !a.InDoubt }
+	if s.Accounts[i].Role == AdminRole && name == actor && s.KeysInDoubt && !slices.ContainsFunc(rest, works) {
+		return nil, refuse(Conflict, "no other admin's token works yet; create one first, and use that to revoke %q and to confirm", name)
 	}
 	return func() { s.Accounts = rest }, nil
 }

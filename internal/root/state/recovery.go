@@ -150,16 +150,26 @@ func (s *State) lastKnownSaved(g *Genesis) uint64 {
 //
 // The first revision follows from the epoch alone. Counted from the state's last, it could be one that
 // the restore of a newer backup has used a moment before.
-func (s *State) beginEpoch(epoch, index, kept uint64) {
-	epoch = max(epoch, s.Epoch+1)
+func (s *State) beginEpoch(clock, index, kept uint64) {
+	epoch := max(clock, s.Epoch+1)
 	if s.legacy {
 		s.Base = s.Revision + (epoch-s.Epoch)*revisionsPerSecond
 	} else {
-		epoch = max(epoch, s.Revision/revisionsPerSecond+1)
+		epoch = epochAfter(max(s.Epoch, s.Revision/revisionsPerSecond), clock)
 		s.Base, s.RecoveredIn, s.Saved = epoch*revisionsPerSecond, epoch, kept
 	}
 	s.Gaps = append(slices.Clip(s.Gaps), Gap{After: kept, Recovery: s.Base + index})
 	s.Epoch, s.Revision = epoch, s.Base+index
+}
+
+// epochAfter returns the time, unless that is not past the last epoch. It then still rises with the time, for a day at once:
+// two restores of one backup must differ, or the second would meet the first one's fences and revisions as its own.
+func epochAfter(last, clock uint64) uint64 {
+	const day = 24 * 60 * 60
+	if clock > last {
+		return clock
+	}
+	return last + 1 + clock%day
 }
 
 // distrustStrays counts the machines that were off or outside as if they had come back.
@@ -202,4 +212,17 @@ func (s *State) highestSetting(machine Stray) power.Watts {
 		return max(n.Sheet.Max, n.Dormant)
 	}
 	return s.Max
+}
+
+// dormantFloor returns the Dormant of a node that goes off. A recovery's guess counts only as far as the node's own
+// range: an operator who switches a node on vouches for that, and a guess beyond it might never fit the node's circuit.
+func (s *State) dormantFloor(n *Node, machine Stray) power.Watts {
+	if machine.Assumed && !s.legacy {
+		highest := n.Sheet.Max
+		if n.Hardware != nil {
+			highest = max(highest, n.Hardware.Max)
+		}
+		machine.Floor = min(machine.Floor, highest)
+	}
+	return max(machine.Floor, n.Dormant)
 }

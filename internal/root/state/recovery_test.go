@@ -170,3 +170,33 @@ func TestARemovedNodesKeyCanBeRevokedBeforeItIsUsed(t *testing.T) {
 		t.Fatal("the key has claimed a floor")
 	}
 }
+
+func TestTwoRestoresDifferThoughTheClockIsBehindTheBackup(t *testing.T) {
+	backup := restoredFrom(t, Genesis{Epoch: 3600, Limits: Limits{Min: 100, Max: 300}, Cap: 9000, Nodes: "n[01-64]"}).Snapshot()
+	first := restoredFrom(t, Genesis{Epoch: 10, Backup: backup, Cap: 9000})
+	lowering := first.ask(Request{Kind: SetCap, Watts: 8000}, "")
+	second := restoredFrom(t, Genesis{Epoch: 40, Backup: backup})
+	if second.wantLost(lowering); first.Epoch <= 3600 || second.Epoch <= first.Epoch {
+		t.Errorf("the epochs are %d and %d", first.Epoch, second.Epoch)
+	}
+}
+
+func TestTheOnlyAdminThatWorksAfterARecoveryCannotRevokeItself(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: AddToken, Account: &Account{Name: "doubted", Role: AdminRole, Hash: [32]byte{1}}}, "")
+	a = a.recovered(power.Megawatt)
+	revocation := Request{Kind: RevokeToken, Name: "first", Actor: "first"}
+	a.ask(revocation, Conflict)
+	a.ask(Request{Kind: AddToken, Account: &Account{Name: "new", Role: AdminRole, Hash: [32]byte{2}}}, "")
+	a.ask(revocation, "")
+}
+
+func TestAGuessBeyondANodesRangeEndsWhenItGoesOff(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: AddNodes, Nodes: "cpu1", Min: 30, Max: 90}, "")
+	a = a.recovered(power.Megawatt)
+	a.ask(Request{Kind: NodesOff, Nodes: "cpu1"}, "")
+	if a.release("cpu1"); a.OffNode("cpu1").Dormant != 90 {
+		t.Fatalf("it needs %v to be switched on", a.OffNode("cpu1").Dormant)
+	}
+}

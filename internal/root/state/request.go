@@ -233,7 +233,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	case ConfirmTokens:
 		return s.confirmTokens, nil
 	case RevokeToken:
-		return s.planRevokeToken(r.Name)
+		return s.planRevokeToken(r.Name, r.Actor)
 	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave:
 		return s.planForNodes(r)
 	}
