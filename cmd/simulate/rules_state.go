@@ -77,7 +77,7 @@ var stateRules = []rule{
 	{"a manager that has just begun is not believed that nodes are silent", "root/poweroff.go", "max(asked, t.inTouch.Add(callsAnswered))", "asked"},
 	{"a silent manager is no sign that its nodes are", "root/poweroff.go", "now.Sub(e.renewed) > lease", "true || now.Sub(e.renewed) > lease"},
 	{"an announcement outranks the word that a node is off", "root/state/announcements.go", "n.Down, n.WasDown = false, false", "n.WasDown = false"},
-	{"switching on reserves the floor that the device may have kept", "root/state/off.go", "Dormant: max(stray.Floor, n.Dormant)", "Dormant: 0"},
+	{"switching on reserves the floor that the device may have kept", "root/state/off.go", "Dormant: s.dormantFloor(n, stray)", "Dormant: 0"},
 	{"a stray's floor is reserved when it is heard", "root/state/announcements.go", "s.hearStray(a)", ""},
 	{"a late announcement does not lower a stray's floor", "root/state/strays.go", "max(stray.Floor, announced)", "announced"},
 	{"only a recovery's guess is lowered by an announcement", "root/state/strays.go", " && n.Guessed", ""},

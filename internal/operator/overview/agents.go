@@ -41,7 +41,7 @@ func (a agents) describeVersions() []api.Agents {
 func (s *Summary) warnOfKeys(w *warnings) {
 	if s.KeysInDoubt {
 		w.add("tokens_in_doubt", "the roots were recovered and may have lost a revocation, so all nodes stay at their floors and other tokens do not work: "+
-			"revoke again each token and node's key that had been revoked, and then say `wattlease token confirm`")
+			"revoke again each token and node's key that had been revoked, rotate again the keys of any nodes that are down and had new ones, and then say `wattlease token confirm`")
 	}
 	names := map[string][]string{}
 	for node, key := range s.keys {
