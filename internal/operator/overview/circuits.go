@@ -194,12 +194,11 @@ func (d *Detail) describeCircuits(listed []*branch) api.Circuits {
 }
 
 func (d *Detail) describeCircuit(b *branch) api.Circuit {
-	totals := d.totals(b.members)
 	var membersFloors power.Watts // the rest of the circuit's belong to machines that get no lease
 	for _, m := range b.members {
 		membersFloors += m.reserved
 	}
-	totals = totals.AtMost(membersFloors + b.held)
+	totals := d.boundedTotals(b.members, membersFloors+b.held)
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Overdrawn: b.overdraws.Machines,
 		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+max(totals.Excess, b.overdraws.SetAside))), FloorsW: int64(b.floors), HeldW: int64(b.held),

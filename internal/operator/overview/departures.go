@@ -16,6 +16,32 @@ func withOverdraws(s *state.State) map[string]bool {
 	return enclaves
 }
 
+func captureAsides(s *state.State) map[string]power.Watts {
+	asides := map[string]power.Watts{}
+	for n := range s.Overdrawn() {
+		asides[n.Name] = n.SetAside()
+	}
+	return asides
+}
+
+// unseenDraw returns what a node may draw beyond its setting with no sensor to show it. One
+// that ignored its grants and then fell silent may be anywhere in its range.
+func (s *Summary) unseenDraw(node string, reading wire.Reading) power.Watts {
+	if reading.Answering {
+		return 0
+	}
+	return s.asides[node]
+}
+
+// boundedTotals sums some nodes' readings. What the ledger allows bounds their settings, but not the draw of those that ignore it.
+func (d *Detail) boundedTotals(g group, allowed power.Watts) wire.Totals {
+	totals := d.totals(g).AtMost(allowed)
+	for _, m := range g {
+		totals.Unmeasured += d.unseenDraw(m.name, m.Reading)
+	}
+	return totals
+}
+
 // overdrawnUnder returns the nodes that were last seen above their grants in the circuits of those limits, or anywhere if there are none.
 func overdrawnUnder(s *state.State, limits []state.AwaitedLimit) (nodes []string) {
 	awaited := map[*state.Circuit]bool{}
@@ -49,9 +75,9 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 	var departing uint32
 	var excess power.Watts
 	for i, n := range e.Members {
-		reading := wire.Reading{Setting: n.Published}
-		read := i < len(readings.Names) && readings.Names[i] == n.Name
-		if read {
+		// Without its own reading, it may be silent if any node of the enclave is.
+		reading := wire.Reading{Setting: n.Published, Answering: int(totals.Answering) >= len(e.Members)}
+		if i < len(readings.Names) && readings.Names[i] == n.Name {
 			reading = readings.Nodes[i]
 		}
 		if !reading.Departing && n.Overdraw == 0 {
@@ -63,11 +89,8 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 		if reading.Departing {
 			draw = reading.Draw
 		}
-		above := max(draw-reading.Setting, 0)
-		excess += above
-		if read && !reading.Answering {
-			totals.Unmeasured += above
-		}
+		excess += max(draw-reading.Setting, 0)
+		totals.Unmeasured += s.unseenDraw(n.Name, reading)
 	}
 	totals.Departing, totals.Excess = max(totals.Departing, departing), max(totals.Excess, excess)
 }

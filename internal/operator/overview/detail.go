@@ -154,7 +154,7 @@ func (g group) names() []string {
 func (g group) hostlist() string { return hostlist.Compress(g.names()) }
 
 func (d *Detail) usage(g group) api.Usage {
-	return usageOf(len(g), d.totals(g).AtMost(d.Stamp.Floors+d.Held))
+	return usageOf(len(g), d.boundedTotals(g, d.Stamp.Floors+d.Held))
 }
 
 // totals counts a job's node as throttled if nothing is known of its want: it is

@@ -36,6 +36,7 @@ type Summary struct {
 	settle           time.Duration // the longest of any node
 	capacity         capacity
 	pending          []pending
+	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
 	agents
 	surprises
 	circuitCounts
@@ -91,7 +92,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
 	summary := &Summary{
 		Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), off: s.OffCount(), jobs: s.JobCount(),
-		agents: captureAgents(s), surprises: captureSurprises(s),
+		asides: captureAsides(s), agents: captureAgents(s), surprises: captureSurprises(s),
 	}
 	if earlier != nil {
 		summary.capacity = earlier.capacity

@@ -39,6 +39,9 @@ func (s *State) Overdraws() Overdraws { return Overdraws{s.floors.overdrawn, s.f
 // Overdraws returns those in the circuit.
 func (c *Circuit) Overdraws() Overdraws { return Overdraws{c.floors.overdrawn, c.floors.aside} }
 
+// SetAside returns what the node can draw above its floor if it is overdrawn, or else 0.
+func (n *Node) SetAside() power.Watts { return n.counted.aside }
+
 // withOverdraw completes one machine's sums. It counts at its device's highest setting, since a lower registered one does not hold it.
 func (f floorSums) withOverdraw(draw power.Watts, h *datasheet.Hardware) floorSums {
 	if draw == 0 {
