@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"wattlease/internal/operator/api"
 )
 
@@ -41,4 +43,28 @@ func TestAChangeThatMayBeSavedStaysInDoubtAtASecondConfirmation(t *testing.T) {
 	s.on("/v1/cap", always(api.Problem{Status: refusal.Status, Code: refusal.Code, Message: "second refusal"}))
 	tab.Click("#change-confirm")
 	tab.See("#change-problem", "may or may not be saved; the history will show. second refusal")
+}
+
+func TestAnEnforcedChangeThatARecoveryLosesIsNoLongerCalledEnforced(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/cap", always(api.Saved{Revision: 9, Preview: &api.Preview{Effects: []api.Effect{}}}))
+	s.on("/v1/revisions/9", always(api.Progress{Enforced: true}))
+	previewCap(tab, "16")
+	tab.Click("#change-confirm")
+	tab.See("#progress", "was enforced")
+	s.on("/v1/revisions/9", always(api.Progress{ReplacedBy: 20, Lost: true}))
+	tab.See("#progress", "lost it in a recovery")
+}
+
+func TestTheLimitOfTheCircuitChosenBeforeCannotBeChanged(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.on("/v1/why", always(api.Why{Kind: "circuit", Members: "n1", Circuit: &api.Circuit{Name: "rack1", LimitW: 9000}, Limits: []api.Limit{}}))
+	tab.Fill("#subject", "rack1"+kb.Enter)
+	tab.See("#detail-name", "Circuit rack1")
+	s.on("/v1/why", always(api.Problem{Status: http.StatusServiceUnavailable, Code: api.CodeNotLeader}))
+	tab.Await(`!document.querySelector("#change-limit").hidden`)
+	tab.Fill("#subject", "rack2"+kb.Enter)
+	tab.Await(`document.querySelector("#change-limit").hidden`)
 }

@@ -334,7 +334,7 @@ func TestTheLimitThatBindsIsListedFirstAtItsPresentValue(t *testing.T) {
 		limited.Loads = []api.Load{{Name: "cooling"}}
 		limited.Limits = []api.NamedLimit{
 			{Name: "heat", LimitW: 22e6, NowW: 22e6, State: api.LimitInEffect},
-			{Name: "night", LimitW: 18e6, NowW: 19e6, State: api.LimitLeaving, Binds: true},
+			{Name: "night", LimitW: 18e6, NowW: 19e6, State: api.LimitLeaving, Binds: true, RampWPerMin: 1e6},
 		}
 		return limited
 	})

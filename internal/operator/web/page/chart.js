@@ -7,14 +7,14 @@ const KEEP_MS = 10 * 60 * 1000;
 /** Samples further apart than this are not joined by a line. */
 const GAP_MS = 2000;
 
-/** @type {("cap_w" | "enforced_w" | "setting_w" | "draw_w")[]} */
-const COLUMNS = ["draw_w", "setting_w", "enforced_w", "cap_w"];
+/** @type {("cap_w" | "enforced_w" | "setting_w" | "draw_w" | "most_w")[]} */
+const COLUMNS = ["draw_w", "most_w", "setting_w", "enforced_w", "cap_w"];
 
 export class Chart {
   /** @type {import("./types").Sample[]} */
   #samples = [];
   #span = element("span", HTMLSelectElement);
-  #plot = powerPlot(byId("plot"), { lines: ["draw", "settings", "enforced", "cap"], height: 210, live: true });
+  #plot = powerPlot(byId("plot"), { lines: ["draw", "most", "settings", "enforced", "cap"], height: 210, live: true });
 
   constructor() {
     this.#span.onchange = () => this.#draw();
@@ -52,7 +52,8 @@ export class Chart {
       last = sample.unix_ms;
       times.push(last / 1000);
       // No sensor may have been read, and after a recovery no cap may have been named.
-      const known = { ...sample, draw_w: sample.unmeasured_w === sample.draw_w ? null : sample.draw_w, cap_w: sample.cap_w || null };
+      const measured = sample.draw_w - sample.unmeasured_w;
+      const known = { ...sample, draw_w: measured || null, most_w: sample.unmeasured_w ? sample.draw_w : null, cap_w: sample.cap_w || null };
       COLUMNS.forEach((column, i) => lines[i].push(known[column]));
     }
     this.#plot.setData([times, ...lines]);

@@ -31,6 +31,7 @@ export function startDashboard(client, mayChange, onError) {
   /** @param {string} name @param {import("./types").Kind} [kind] */
   const select = (name, kind) => {
     detail.choose(name, kind);
+    dialog?.offerLimit(undefined); // until the new subject has loaded
     detailFeed.refresh();
   };
   const chart = new Chart();

@@ -72,6 +72,7 @@ export class Detail {
   choose(name, kind) {
     this.#subject = { name, kind };
     this.#field.value = name;
+    this.circuit = undefined;
     if (kind === "node") this.#mark({ node: name });
   }
 

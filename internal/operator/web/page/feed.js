@@ -4,6 +4,9 @@ import { messageOf } from "./api.js";
 /** How late an answer may be before its data is called stale. An election takes less. */
 const GRACE_MS = 2500;
 
+/** How soon a load that has failed is tried again, at the latest. */
+const RETRY_MS = 2000;
+
 /** Repeats one load. It never has two under way, and makes none while the page is hidden. */
 export class Feed {
   /** When its data last moved on. The wall clock is used because it runs while a laptop sleeps. */
@@ -52,7 +55,8 @@ export class Feed {
       this.#onError(error);
     }
     this.#busy = false;
-    const rest = Math.max(this.everyMs - (performance.now() - started), this.everyMs / 4);
+    const period = this.problem ? Math.min(this.everyMs, RETRY_MS) : this.everyMs;
+    const rest = Math.max(period - (performance.now() - started), period / 4);
     this.#timer = setTimeout(() => this.refresh(), this.#again ? 0 : rest);
   }
 }

@@ -28,9 +28,12 @@ export const presentCap = (s) => (s.cap_ramp_at_w ? watts(s.cap_ramp_at_w) : exa
 /** The API's states of a limit, in words. @type {Record<string, string>} */
 const STATES = { coming: "coming", approaching: "ramping down", in_effect: "in effect", leaving: "ramping up" };
 
+/** One with no ramp holds in full for a few seconds around its period. @type {Record<string, string>} */
+const SHARP_STATES = { ...STATES, approaching: "about to start", leaving: "just ended" };
+
 /** A limit on its ramp shows what it allows now. @param {import("./types").NamedLimit} l @returns {import("./dom.js").Row} */
 function limitRow(l) {
-  const ends = { approaching: `to ${exactWatts(l.limit_w)}`, leaving: `from ${exactWatts(l.limit_w)}` }[l.state];
+  const ends = l.ramp_w_per_min && { approaching: `to ${exactWatts(l.limit_w)}`, leaving: `from ${exactWatts(l.limit_w)}` }[l.state];
   const times = l.state === "leaving" && !l.daily ? "" : l.when;
   const details = [ends, times, l.ramp_w_per_min && `ramp ${rate(l.ramp_w_per_min)}`, `by ${l.actor}`, l.reason && `“${l.reason}”`];
   return {
@@ -38,7 +41,7 @@ function limitRow(l) {
     cells: [
       userText(limitName(l.name)),
       number(ends ? watts(l.now_w ?? l.limit_w) : exactWatts(l.limit_w)),
-      { text: STATES[l.state] + (l.binds ? ", binds" : ""), className: l.binds ? "binds" : "muted" },
+      { text: (l.ramp_w_per_min ? STATES : SHARP_STATES)[l.state] + (l.binds ? ", binds" : ""), className: l.binds ? "binds" : "muted" },
       userText(details.filter(Boolean).join("; ")),
     ],
   };

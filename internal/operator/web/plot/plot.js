@@ -18,6 +18,7 @@ const LINES = {
   settings: { label: "Settings", colour: "--orange", width: 1.5, style: "dashed" },
   bounds: { label: "Bounds", colour: "--green", width: 1 },
   draw: { label: "Draw", colour: "--blue", width: 1.5, area: true },
+  most: { label: "Draw, at most", colour: "--blue", width: 1, style: "dotted" },
   ideal: { label: "Ideal", colour: "--purple", width: 1.5, style: "dotted" },
   misplaced: { label: "Misplaced", colour: "--red", width: 1.25, area: true },
   stranded: { label: "Stranded", colour: "--ink", width: 1, style: "dotted" },
