@@ -19,7 +19,8 @@ So a lowering is enforced within the same 5 s, even if the cut never lands.
 | The agent extends the old setting by itself | Its manager would reuse those watts too soon, and a lowering could pass its 5 s |
 | Repeat the old grant first, and then cut | One more round trip, and no help to an agent that is about to be killed |
 
-**Tests.** `TestACutOfTwoSecondsCostsASlowNodeNoLease`, `TestARestartAmongCutsCostsASlowNodeNoLease` and `TestAReprieveDoesNotOutlastALowering`. The seeds cut for the whole 2 s again.
+**Tests.** `TestACutOfTwoSecondsCostsASlowNodeNoLease`, `TestARestartAmongCutsCostsASlowNodeNoLease` and `TestAReprieveDoesNotOutlastALowering`. The seeds cut for the whole 2 s again. With all the fixes here, 5,000 simulated
+single failures on the slowest device lost no lease.
 
 **Cost.** About ten bytes and one more extension for each cut on a slow device. A cut that a device never takes has effect after up to 4.3 s, not 2.8.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An offer names the oldest one whose pages may stand in for its own: the last in which any part was cut, added or ended. The manager keeps each part as it last came.
 
-**Tests.** `TestLossCostsAnEnclaveWithManyCircuitsNoLease`, in the simulator. `TestAnOfferCountsOnlyWithAllItsPages` still guards a lost cut.
+**Tests.** `TestLossCostsAnEnclaveWithManyCircuitsNoLease`, in the simulator. `TestAnOldPageDoesNotStandInForOneWithACut` guards a lost cut.
 
 **Cost.** A few bytes in each offer. Where some part is cut in nearly every offer, pages still do not add up.

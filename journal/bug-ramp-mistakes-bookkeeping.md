@@ -27,7 +27,7 @@ Keeping the allowance as whole settings would have been shorter. But the floors 
 **What failed.** A manager first took the watts that it gave up off its pool's budget. A pool keeps its level for 20 ms while it waits for the root, and
 in that time gave them out again. Now nothing is raised until the root has answered.
 
-**Tests.** `TestAHarmlessChangeCostsNothingUnderARamp`, `TestACircuitThatBindsNobodyCutsNobodyWhenItIsAdded` and `TestARampBoundsTheRiseAfterAnOutageOfAnyLength`, in the simulator.
+**Tests.** `TestAHarmlessChangeCostsNothingUnderARamp`, `TestACircuitThatBindsNobodyCutsNobodyWhenItIsAdded`, `TestRemovingASharedCircuitCutsNobody` and `TestARampBoundsTheRiseAfterAnOutageOfAnyLength`, in the simulator.
 
 **Cost.** Under a ramp, an enclave raises nothing for about 300 ms after a lease has run out. A new circuit that spans enclaves is enforced one round trip later, or 250 ms if a
 manager is silent. A manager of the last release does not report what an outage cost its nodes, so upgrade the managers with the roots.

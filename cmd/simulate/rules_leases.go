@@ -76,7 +76,7 @@ var leaseRules = []rule{
 	{"a successor reserves what each part held", "manager/enclave.go", "min(p.Held, o.Held)", "0"},
 	{"a successor extends no deadline until each of the node's parts has fitted", "manager/takeover.go", "ContainsFunc(limits, func", "ContainsFunc(limits[:1], func"},
 	{"an offer counts only with all its pages", "manager/offers.go", "int(page.Total) == len(page.Parts)", "true"},
-	{"no page from before a part's cut stands in for a later one", "root/enclave.go", "t.offer.Seq == 0 || !slices.EqualFunc", "t.offer.Seq == 0 && !slices.EqualFunc"},
+	{"no page from before a part's cut stands in for a later one", "manager/offers.go", "cmp.Or(page.Since, page.Seq)", "cmp.Or[uint64](1)"},
 	{"a lowering is enforced only once the sensors agree", "root/evidence.go", "u.Unproven = proven + 1", ""},
 	{"a renewal waits until the offers fit under each of the node's limits", "manager/member.go", "!n.account.Sendable()", "false"},
 	{"no part rises while its circuit is over its limit", "manager/limit.go", "l.ledger.BarRaises(o.OverLimit)", "l.ledger.BarRaises(false)"},

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -155,13 +154,7 @@ func TestAFloorWaitsForRoomInItsCircuit(t *testing.T) {
 // e001 has so many parts that its offers take two datagrams. The second, with the part that is
 // lowered, is lost.
 func TestAnOfferCountsOnlyWithAllItsPages(t *testing.T) {
-	const size = 24
-	s := newScriptIn(t, tinyLayout("n", 3, 1, 1, size, size*highest))
-	wiring := state.Request{Kind: state.ImportCircuits}
-	for i := range size * state.MaxDepth {
-		wiring.Circuits = append(wiring.Circuits, state.ListedCircuit{Name: fmt.Sprintf("c%03d", i), Nodes: fmt.Sprint("n", 1+i%size), Limit: highest})
-	}
-	s.enforce(wiring)
+	s := newScriptOfPagedOffers(t, 24)
 	s.settle()
 	lost, parts := 0, s.log.state.Enclaves[0].Parts
 	s.lose(func(_, _ *process, m wire.Message) bool {
