@@ -13,4 +13,7 @@ itself, so the outcome is decided once. A priority awaits an acknowledgement fro
 **Tests.** `TestOnlyASavedRequestIsEverEnforced`, `TestADeviceThatIgnoresItsGrantsHoldsUpOnlyWhatIsStillUnderWay` and `TestAPriorityIsEnforcedOnceItsNodesHaveAnswered`;
 `faults/refused-enforced.sh`, `enforced-taken-back.sh`, `max-held-enforced.sh` and `priority-said-enforced.sh`.
 
+**Wrong turns.** A priority first waited as a floor does, and so behind any raise that had no room; a later tester found that (`faults/priority-waits-for-floor.sh`).
+It also listed the job's nodes in an order that differs between replicas, which a seed showed (`TestReplicasAwaitTheNodesOfAPriorityInOneOrder`).
+
 **Cost.** `job priority` waits for the job's nodes, dead ones too, and sends their enclaves' rosters again. `/v1/revisions/N` is 404 for an entry that was no request.

@@ -15,6 +15,7 @@ type floorSums struct {
 	needed   power.Watts // what a limit must leave for them: reserved, or asked for if that is more
 	asked    power.Watts // what operators have asked for; strays have none
 	found    power.Watts // what strays are known to have, which leaves out a recovery's guesses
+	unmade   power.Watts // the part of needed that is raises which their devices are known not to have
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
@@ -24,11 +25,11 @@ type floorSums struct {
 func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
-	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.overdrawn + more.overdrawn, f.aside + more.aside}
+	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.overdrawn + more.overdrawn, f.aside + more.aside}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.overdrawn, -f.aside}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.overdrawn, -f.aside}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -68,8 +69,8 @@ func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {
 		return 0
 	}
 	kept := floors.needed
-	if kept > limit && !s.legacy { // the floors that wait cannot be reserved, so no watt is kept for them
-		kept = floors.reserved
+	if kept > limit && !s.legacy { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
+		kept -= floors.unmade
 	}
 	return max(limit-kept-s.aside(floors), 0)
 }

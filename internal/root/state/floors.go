@@ -37,6 +37,10 @@ func (n *Node) sums() floorSums {
 	if !n.Clamped {
 		sums.needed = max(sums.needed, n.Floor)
 	}
+	// Any other machine may be powered and out of reach, with the floor that was asked for.
+	if n.Hardware != nil && !n.Entering && !n.Guessed {
+		sums.unmade = sums.needed - sums.reserved
+	}
 	return sums.withOverdraw(n.Overdraw, n.Hardware)
 }
 
@@ -134,7 +138,7 @@ func (s *State) reserveFloors() {
 		goal := n.reserveGoal()
 		n.Entering = false
 		if n.Reserved >= goal { // it took over a stray's reserve, and only waited for that to have room
-			delete(s.raising, n.Name)
+			s.reserve(n, n.Reserved)
 			continue
 		}
 		n.Dormant = 0

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -151,6 +152,35 @@ func TestARegroupingDoesNotUndoAMoveThatIsUnderWay(t *testing.T) {
 	}
 	if a.tell(back); a.Node("n001").Target != "e001" {
 		t.Fatal("n001 cannot be regrouped afterwards")
+	}
+}
+
+func TestAPriorityOrAMaximumDoesNotWaitForRoomForAFloor(t *testing.T) {
+	for _, r := range []Request{{Kind: SetJobPriority, Name: "7", Priority: power.High}, {Kind: SetHardware, Nodes: "n001", Max: 250}} {
+		a := newAsked(t)
+		a.ask(Request{Kind: StartJob, Name: "7", Nodes: "n001"}, "")
+		a.leaseAll()
+		raise := a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 200}, "")
+		change := a.ask(r, "")
+		a.wantOutcome(change, underWay)
+		a.confirm("n001")
+		a.wantOutcome(change, enforced)
+		a.wantOutcome(raise, underWay)
+	}
+}
+
+// A replica that starts from a snapshot keeps its members in another order, and so yields a job's nodes in another.
+func TestReplicasAwaitTheNodesOfAPriorityInOneOrder(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: MoveNodes, Nodes: "n001", To: "e002"}, "")
+	a.release("n001")
+	a.ask(Request{Kind: StartJob, Name: "7", Nodes: "n[001-002]"}, "")
+	b := a.restored()
+	for _, replica := range []asked{a, b} {
+		replica.ask(Request{Kind: SetJobPriority, Name: "7", Priority: power.High}, "")
+	}
+	if !bytes.Equal(a.Snapshot(), b.Snapshot()) {
+		t.Fatalf("%+v are pending, but after a snapshot %+v", a.Pending, b.Pending)
 	}
 }
 

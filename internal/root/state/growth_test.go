@@ -128,6 +128,7 @@ func TestNoWattsAreKeptForAFloorThatTheDeviceCannotTake(t *testing.T) {
 
 func TestNoWattsAreKeptForARaiseThatNoLongerFits(t *testing.T) {
 	a := newAsked(t)
+	a.hear(machine("n001", 1, 1, 100))
 	a.leaseAll()
 	raise := a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 300}, "")
 	load := func(left power.Watts) {
@@ -144,6 +145,18 @@ func TestNoWattsAreKeptForARaiseThatNoLongerFits(t *testing.T) {
 	a.reclaimAll()
 	a.confirm("n001")
 	a.wantOutcome(raise, enforced)
+}
+
+// An operator repeats an addition that a recovery lost, since those machines run and cannot be heard.
+func TestWattsAreKeptForANodeThatMayBePoweredAlready(t *testing.T) {
+	a := newAsked(t)
+	a.leaseAll()
+	a.ask(Request{Kind: AddNodes, Nodes: "new"}, "")
+	a.ask(Request{Kind: SetFloor, Nodes: "n002", Watts: 200}, "") // its device has never been heard
+	a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: a.Cap - a.Floors() - 199, Now: someTime}, "")
+	if headroom := a.Headroom(); headroom != 0 {
+		t.Errorf("%v may be leased", headroom)
+	}
 }
 
 func TestAnOperatorsFloorOutlastsChangesOfTheRange(t *testing.T) {

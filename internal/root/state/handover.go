@@ -49,8 +49,8 @@ func (s *State) finishHandover(n *Node) {
 	}
 	// Only one machine is at that address. But the announcement may have been a late one
 	// from before a reboot, so the other's floor is kept until whichever it is has answered.
-	s.reserve(n, max(n.Reserved, former.Floor))
 	n.Guessed = n.Guessed || former.Assumed
+	s.reserve(n, max(n.Reserved, former.Floor))
 	// The node's floor has stayed reserved through the reboot, so its first grants can carry it.
 	if !n.Unheard() && !s.legacy {
 		n.Published = max(n.Published, min(published, former.Floor, n.TargetFloor()))

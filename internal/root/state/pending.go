@@ -137,6 +137,9 @@ func (s *State) waitsFor(p Pending, name string) bool {
 		return !s.mayBePowered(n)
 	case SetFloor, SetHardware, SetJobPriority:
 		disobeys := n.Overdraw != 0 && !s.legacy
+		if p.Kind == SetJobPriority || p.Spared&minGoal != 0 { // it changes no floor, so it needs no room
+			return disobeys || n.Unconfirmed
+		}
 		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision
 	default:
 		return n.MoveSince != 0 && n.MoveSince <= p.Revision

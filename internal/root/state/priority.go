@@ -1,6 +1,9 @@
 package state
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // planAwaitedPriority makes a job's new priority pending until each of its nodes has acknowledged a grant
 // from a manager that knows of it. Managers report such an acknowledgement as they do that of a floor.
@@ -15,9 +18,9 @@ func (s *State) planAwaitedPriority(r *Request) (func(), *Refusal) {
 		for _, j := range s.jobsCalled(r.Name) {
 			nodes = slices.AppendSeq(nodes, j.Nodes())
 		}
+		slices.SortFunc(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }) // replicas yield them in different orders
 		for _, n := range nodes {
 			s.awaitConfirmation(n)
-			s.floorAsked(n)
 		}
 		s.awaitNames(Pending{Kind: SetJobPriority, Job: r.Name, Priority: r.Priority}, namesOf(nodes))
 	}, refusal

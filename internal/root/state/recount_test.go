@@ -51,6 +51,9 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 		}
 		if n := s.Node(name); n != nil {
 			floors.add(floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.TargetFloor(), n.Dormant), asked: n.TargetFloor()})
+			if n.Hardware != nil && !n.Entering && !n.Guessed {
+				floors.unmade += max(n.TargetFloor(), n.Dormant, n.Reserved) - n.Reserved
+			}
 			members[n.Enclave]++
 		}
 	}
