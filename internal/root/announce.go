@@ -46,7 +46,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
-	if r.leader != nil {
+	if r.checkAddress(&a, m.Run) && r.leader != nil {
 		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
 		r.leader.noteStraysOverdraw(m)
 	}

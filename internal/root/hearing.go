@@ -28,6 +28,8 @@ type hearing struct {
 	current, previous map[speaker]sighting
 	rotated           clock.Time
 
+	lastSeen lastSeen
+
 	released    map[string]clock.Time // when running nodes left their enclaves, and so had their last grants
 	lastRelease clock.Time
 

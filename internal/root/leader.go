@@ -50,6 +50,9 @@ type leader struct {
 	cold     coldStart
 	ramp     ramp
 
+	moves       map[string]*move // by node
+	movesProbed clock.Time
+
 	passed    clock.Time
 	due       clock.Time
 	dirty     bool       // a rebalance is needed
@@ -183,6 +186,7 @@ func (l *leader) served(t wire.Tenure) *enclave {
 func (l *leader) step(now clock.Time) clock.Time {
 	l.syncCircuits(now)
 	l.checkOff(now)
+	l.probeMoves(now)
 	l.watchOverdrawn(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))

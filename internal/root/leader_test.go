@@ -23,8 +23,9 @@ type desk struct {
 	index    uint64
 	proposed [][]byte
 	barrier  uint64
-	probed   []string   // the node of each probe
-	offer    wire.Offer // the last one sent
+	copies   []netip.AddrPort // that were told to take another ID
+	probed   []string         // the node of each probe
+	offer    wire.Offer       // the last one sent
 }
 
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
@@ -34,12 +35,15 @@ func (d *desk) Favoured(int)        {}
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
 func (d *desk) Remind(consensus.Commit)     {}
 
-func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
+func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 	if offer, ok := m.(*wire.Offer); ok {
 		d.offer = *offer
 	}
 	if probe, ok := m.(*wire.Probe); ok {
 		d.probed = append(d.probed, probe.Node)
+		if probe.Copy {
+			d.copies = append(d.copies, to)
+		}
 	}
 }
 

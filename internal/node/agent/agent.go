@@ -87,6 +87,9 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Probe:
+		if m.Copy {
+			a.takeOwnID()
+		}
 		a.out.Send(from, a.announcement(false))
 	case *wire.Call:
 		if !m.Fence.Less(a.fence) || a.epochIsOver(m.Fence) {

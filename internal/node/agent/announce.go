@@ -95,8 +95,17 @@ func (a *Agent) tellRoots(now clock.Time, orphaned bool) {
 
 func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
-		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version,
+		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(),
 		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
+	}
+}
+
+// takeOwnID is for a machine that is a copy of another. Under one ID the two would share one
+// reserved floor, and each would free the other's watts. An agent that has had a grant is the original.
+func (a *Agent) takeOwnID() {
+	if !a.announcer.served {
+		a.hardware.ID = a.config.Run
+		a.hardwareKey = a.hardware.Key()
 	}
 }

@@ -80,3 +80,16 @@ func TestARotatedKeyIsSoonAnnouncedAgainThoughTheNodeIsServed(t *testing.T) {
 		t.Fatalf("%d announcements, the last %+v", b.announces, b.announced)
 	}
 }
+
+func TestOnlyACopyThatHasHadNoGrantTakesAnotherID(t *testing.T) {
+	for _, served := range []bool{false, true} {
+		b := newBench()
+		if served {
+			b.grant(7, 5, 1, 100)
+		}
+		b.Receive(somewhere, &wire.Probe{Node: "n1", Copy: true})
+		if kept := b.announced.Hardware.ID == b.hardware.ID; kept != served || b.hardwareKey != b.announced.Hardware.Key() {
+			t.Errorf("served %v: announced %+v", served, b.announced)
+		}
+	}
+}

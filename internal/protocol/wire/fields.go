@@ -40,9 +40,13 @@ func (m *Announce) fields(c *codec) {
 	c.float(&m.Hardware.Bias)
 	c.watts(&m.Floor)
 	c.name(&m.Version)
+	number(c, &m.Run)
 }
 
-func (m *Probe) fields(c *codec) { c.node(&m.Node, &m.Serial) }
+func (m *Probe) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	c.flags(&m.Copy)
+}
 
 func (m *Call) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)

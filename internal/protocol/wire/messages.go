@@ -28,13 +28,15 @@ type Announce struct {
 	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
 	Version  string      // of its program, for people
 
-	Overdrawn, Within bool // as in Reading, for a machine that has no manager to tell
+	Overdrawn, Within bool   // as in Reading, for a machine that has no manager to tell
+	Run               uint64 // as in Report
 }
 
-// Probe asks a node that is said to be off for an Announce.
+// Probe asks a node that is said to be off, or seems to have moved, for an Announce.
 type Probe struct {
 	Node   string
 	Serial uint64
+	Copy   bool // another machine has its ID, so it is to take another
 }
 
 // Call asks a node to adopt a fence and to report to the caller.

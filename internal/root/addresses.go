@@ -1,0 +1,137 @@
+package root
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// The state tells machines apart by their IDs and addresses. This file covers the two cases in which those mislead.
+//
+// One machine may have an address for each root, on different networks. Each root therefore remembers the one that it sees.
+//
+// Two machines may have one ID, if one is a copy of the other. A node's ID is therefore believed at another
+// address only once the first has been probed. If another agent answers there, the newcomer is told to take
+// another ID, and is from then on a second machine like any other.
+
+const (
+	// moveProbes, probeGap apart, go to a node's address before it counts as having moved. Its lease must outlast them.
+	moveProbes = 4
+	// answersOfALiveAgent is more than one, since a dead run's last announcement may come late.
+	answersOfALiveAgent = 2
+)
+
+// lastSeen is where this root last heard each node's own machine.
+type lastSeen map[string]seenMachine
+
+type seenMachine struct {
+	id   uint64
+	addr netip.AddrPort
+}
+
+// move is a node's ID that has been announced from another address than its own.
+type move struct {
+	announcement state.Announcement
+	run          uint64
+	former       netip.AddrPort
+	probes       int
+	nextProbe    clock.Time // on the hearing's listeningClock
+	answers      int        // from another run at the former address
+}
+
+// checkAddress reports whether an announcement is to be taken in now. One that is not comes again, or is taken in by probeMoves.
+func (r *Root) checkAddress(a *state.Announcement, run uint64) bool {
+	n := r.state.Node(a.Node)
+	if n == nil {
+		return true
+	}
+	own := r.state.Speaker(a) == state.OwnMachine
+	if l := r.leader; l != nil && (own && l.holdsMove(n, a, run) || !own && l.correctsAddress(n, a)) {
+		return false
+	}
+	if own {
+		r.hearing.seeOwn(a)
+	}
+	return true
+}
+
+func (h *hearing) seeOwn(a *state.Announcement) {
+	if h.lastSeen == nil {
+		h.lastSeen = lastSeen{}
+	}
+	h.lastSeen[a.Node] = seenMachine{a.Hardware.ID, a.Addr}
+}
+
+// correctsAddress is for a new ID from where this root has seen the node's own machine, while the state has the address
+// that an earlier leader saw. Unless that is corrected first, the reboot is taken for a second machine.
+func (l *leader) correctsAddress(n *state.Node, a *state.Announcement) bool {
+	if n.Hardware == nil || n.Addr == a.Addr || n.Unheard() || l.hearing.lastSeen[n.Name] != (seenMachine{n.Hardware.ID, a.Addr}) {
+		return false
+	}
+	l.heard.enqueue(n.Enclave, state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version})
+	l.news = true
+	return true
+}
+
+// holdsMove reports whether an announcement of the node's own ID must wait for the probes of its former address.
+func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run uint64) bool {
+	m, former := l.moves[n.Name], l.addressOf(n, a.Hardware.ID)
+	if m != nil && a.Addr == m.former && run != m.run {
+		m.answers++
+	}
+	if !former.IsValid() || former.Addr() == a.Addr.Addr() {
+		return false
+	}
+	if m == nil {
+		if l.moves == nil {
+			l.moves = map[string]*move{}
+		}
+		l.moves[n.Name] = &move{announcement: *a, run: run, former: former}
+	}
+	return true
+}
+
+// addressOf returns where the machine with that ID is known to be. Its first announcement may not have been applied yet.
+func (l *leader) addressOf(n *state.Node, id uint64) netip.AddrPort {
+	if n.Hardware != nil && l.state.MayCall(n.FoundIn) {
+		return n.Addr
+	}
+	if seen := l.hearing.lastSeen[n.Name]; seen.id == id {
+		return seen.addr
+	}
+	return netip.AddrPort{}
+}
+
+// probeMoves sends the probes that are due, and decides each move that has had them all.
+func (l *leader) probeMoves(now clock.Time) {
+	if len(l.moves) == 0 || now.Sub(l.movesProbed) < sweep {
+		return
+	}
+	l.movesProbed = now
+	allowance := probesPerSweep
+	for _, name := range slices.Sorted(maps.Keys(l.moves)) {
+		m := l.moves[name]
+		a := &m.announcement
+		switch {
+		case l.hearing.time < m.nextProbe:
+			continue
+		case m.answers >= answersOfALiveAgent:
+			l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial, Copy: true})
+			delete(l.moves, name)
+		case m.probes == moveProbes:
+			l.hearing.seeOwn(a)
+			l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
+			delete(l.moves, name)
+		default:
+			l.root.out.Send(m.former, &wire.Probe{Node: name, Serial: a.Serial})
+			m.probes, m.nextProbe = m.probes+1, l.hearing.time.Add(probeGap)
+		}
+		if allowance--; allowance == 0 {
+			return
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package root
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/wire"
+)
+
+var otherAddr = netip.MustParseAddrPort("127.0.0.2:2")
+
+func (d *desk) announceFrom(from netip.AddrPort, id, run uint64) {
+	d.Receive(d.now, from, &wire.Announce{Node: "n1", Run: run, Floor: 1200, Hardware: datasheet.Hardware{ID: id, Sheet: *d.state.Node("n1").Sheet}})
+}
+
+func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead      time.Duration // of the first agent's announcement
+		answering uint64        // the run at the first address, or 0
+		isCopy    bool
+	}{
+		"a copy":                    {time.Second, 1, true},
+		"a copy that boots with it": {0, 1, true},
+		"a move":                    {time.Second, 0, false},
+		"one agent on two networks": {time.Second, 2, false},
+	} {
+		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, 1)
+		d.wait(c.lead)
+		d.announceFrom(otherAddr, 7, 2)
+		for range 500 * time.Millisecond / sweep {
+			before := len(d.probed)
+			if d.wait(sweep); len(d.probed) > before && c.answering != 0 {
+				d.announceFrom(agentAddr, 7, c.answering)
+			}
+		}
+		told, moved := slices.Contains(d.copies, otherAddr), d.state.Node("n1").Addr == otherAddr
+		if told != c.isCopy || moved == c.isCopy {
+			t.Errorf("%s: told to take another ID: %v; the lease is for %v", name, told, d.state.Node("n1").Addr)
+		}
+	}
+}
+
+// The last leader saw the machine at another address than this root does.
+func TestARebootIsNoSecondMachineToARootOnAnotherNetwork(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.wait(time.Second)
+	d.Follow()
+	d.announceFrom(otherAddr, 7, 1)
+	d.elect()
+	for range 2 {
+		d.announceFrom(otherAddr, 8, 2)
+		d.wait(time.Second)
+	}
+	if n := d.state.Node("n1"); n.Successor == nil || len(d.state.Strays()) > 0 {
+		t.Fatalf("the successor is %v, and the strays are %v", n.Successor, d.state.Strays())
+	}
+}

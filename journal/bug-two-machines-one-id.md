@@ -1,0 +1,18 @@
+# Two machines with one ID counted as one, and one machine on two networks as two
+
+**Found by** the project's own journal, and by an independent test, by a model.
+
+**How it showed.** Eight running machines were copied with their devices, and the copies started at another address. The settings came to 129.5 kW under a cap of
+120 kW, "enforced". With one root on IPv6 and two on IPv4, a node that rebooted under a new leader became its own twin, and had its floor reserved twice.
+
+**Cause.** A known ID at a new address was always taken for a move. A new ID was taken for a reboot only at the address that the last leader had seen.
+
+**Fix.** `root/addresses.go`. The leader probes the former address before it believes a move. If another run of an agent answers there, the newcomer is told to
+take another ID, and is then an ordinary twin. Each root also remembers where it has seen each node, and a new leader corrects the address before it judges a new ID.
+
+**An option that lost.** The leader could record the copy under an ID of its own making. Managers check the ID in each report, so the copy could never have taken over.
+
+**Tests.** `root/addresses_test.go`, `TestOnlyACopyThatHasHadNoGrantTakesAnotherID`, and `faults/copied-machine.sh` and `own-twin-by-family.sh`.
+
+**Cost.** The roots learn a node's new IP address a third of a second later. Announcements gain the agent's run, and probes a flag. A copy that is first heard while its original is
+silent still counts as a move. A leader that has restarted since a node last announced itself does not know its own view of that address.
