@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -50,8 +51,31 @@ func start(t *testing.T, args ...string) *program {
 		defer close(p.ended)
 		_ = p.cmd.Wait() // finish reads the exit code
 	}()
-	t.Cleanup(func() { p.signal(syscall.SIGTERM); <-p.ended })
+	t.Cleanup(func() {
+		if t.Failed() {
+			p.logState()
+		}
+		p.signal(syscall.SIGTERM)
+		<-p.ended
+	})
 	return p
+}
+
+// logState shows the last output of a program that still runs or has failed, since a test
+// that waits in vain does not say which of its programs let it down.
+func (p *program) logState() {
+	const shown = 2000 // bytes
+	state := "still runs"
+	select {
+	case <-p.ended:
+		if p.cmd.ProcessState.Success() && !slices.Contains(p.cmd.Args, "--listen") { // a command, and no daemon
+			return
+		}
+		state = p.cmd.ProcessState.String()
+	default:
+	}
+	output := p.String()
+	p.t.Logf("%v: %s\n%s", p.cmd.Args[1:], state, output[max(len(output)-shown, 0):])
 }
 
 func (p *program) Write(data []byte) (int, error) {
