@@ -45,6 +45,7 @@ var consensusRules = []rule{
 	{"a damaged meta page takes no disk back", "root/consensus/store/store.go", "boltfile.Check(path)", "boltfile.Check(path); errors.Is(err, errDamaged) {\n\t} else if err := err"},
 	{"a write to a file that has lost its name is not saved", "root/consensus/store/store.go", "err == nil && !isAt(s.name(FileName), s.file) {\n\t\terr =", "false {\n\t\terr ="},
 	{"a root is replaced only beside a majority that has caught up", "operator/cli/replace.go", "case health.Ready:", "default:"},
+	{"a new leader's recovery waits for news that was never saved", "root/recovery.go", "min(w.sinceFound, w.sinceNews)", "w.sinceFound"},
 	{"a mark is kept outside the data directory", "root/rootd/open.go", "if within(c.DataDir, path) {", "if false {"},
 	{"a root that was not told to create a cluster creates none", "root/rootd/genesis.go", "if s.mayCreate {", "if true {"},
 	{"messages to an earlier run are dropped", replicaFile, " || m.toRun != r.run", ""},

@@ -119,7 +119,7 @@ var stateRules = []rule{
 	{"a recovery trusts no node to be off", "root/state/recovery.go", "\ts.distrustStrays(widest)", ""},
 	{"a recovery leases nothing until it has listened", "root/state/budget.go", "if s.frozen() {", "if false {"},
 	{"a recovery listens for longer than agents are silent", "root/recovery.go", "w.sinceFound < needed", "w.sinceFound < min(needed, 1)"},
-	{"a recovery listens in full after each stray", "root/announce.go", "l.recovery.noteStray()", ""},
+	{"a recovery listens in full after each stray", "root/announce.go", "noteNews(stray)", "noteNews(false)"},
 	{"a recovery listens anew after each machine that it finds", "root/recovery.go", "w.lastFound, w.sinceFound, w.counted = found, 0, now", "w.lastFound = found"},
 	{"a recovery does not end in the entry that finds a machine", "root/state/update.go", " && u.Quiet == s.QuietSince()", ""},
 	{"a lost revision is never used again", "root/state/recovery.go", "= epoch*revisionsPerSecond,", "= s.Revision,"},

@@ -46,6 +46,9 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
+	if r.state.Recovering && r.state.IsNews(&a) {
+		r.hearing.recovery.noteNews(stray)
+	}
 	if r.checkAddress(&a, m.Run) && r.leader != nil {
 		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
 		r.leader.noteStraysOverdraw(m)
@@ -62,9 +65,6 @@ func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, o
 		}
 		l.heard.enqueue(enclave, a)
 		l.news = true
-		if stray {
-			l.recovery.noteStray()
-		}
 	case !stray && orphaned && n.Leaving == 0:
 		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
 	}

@@ -51,7 +51,7 @@ func (l *leader) propose(now clock.Time) {
 		return
 	}
 	u.Moves = l.regroup.plan(l, now)
-	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.recovery.quiet(now, l.state)
+	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.hearing.recovery.quiet(now, l.state)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)

@@ -34,6 +34,7 @@ type hearing struct {
 	lastRelease clock.Time
 
 	overheard overhearing
+	recovery  recoveryWait
 }
 
 // speaker is a node's own machine, or all the strays under its name together.

@@ -45,7 +45,6 @@ type leader struct {
 	hearing  *hearing // the root's
 	probes   probes
 	twins    twins
-	recovery recoveryWait
 	regroup  regrouper
 	cold     coldStart
 	ramp     ramp

@@ -18,16 +18,28 @@ const quietSeconds = 12
 const longSeconds, briefSeconds = 24, 5
 
 // recoveryWait decides when a recovered cluster has heard all the machines that can reach it. It counts
-// seconds one at a time, so that a pause of the leader counts as one at most and is not taken for quiet.
+// seconds one at a time, so that a pause counts as one at most and is not taken for quiet.
+//
+// Followers count too, since agents announce themselves to every root. Otherwise each election would begin the wait anew.
 type recoveryWait struct {
 	lastFound  uint64     // State.QuietSince
 	sinceFound int        // seconds since that changed
 	sinceStray int        // seconds since the last stray was found, or else the first machine
+	sinceNews  int        // seconds since an announcement said something that the log did not have
 	counted    clock.Time // when the last second was
 }
 
-// noteStray is called for news of a machine that the backup has no place for. More may follow.
-func (w *recoveryWait) noteStray() { w.sinceStray = 0 }
+// noteNews is called for an announcement that the log does not have yet. A stray is a machine that
+// the backup has no place for, and more of those may follow.
+func (w *recoveryWait) noteNews(stray bool) {
+	w.sinceNews = 0
+	if stray {
+		w.sinceStray = 0
+	}
+}
+
+// takeOffice gives up the quiet from before the last news, which the leader of the time may never have saved.
+func (w *recoveryWait) takeOffice() { w.sinceFound = min(w.sinceFound, w.sinceNews) }
 
 // quiet returns the value for Update.Quiet: 0 until the wait is over. It does not begin to count until
 // some agent has been heard: roots that are cut off from all nodes have learned nothing by waiting. But it counts
@@ -40,7 +52,7 @@ func (w *recoveryWait) quiet(now clock.Time, s *state.State) uint64 {
 		w.lastFound, w.sinceFound, w.counted = found, 0, now
 	}
 	if w.lastFound != 0 && now.Sub(w.counted) >= time.Second {
-		w.sinceFound, w.sinceStray, w.counted = w.sinceFound+1, w.sinceStray+1, now
+		w.sinceFound, w.sinceStray, w.sinceNews, w.counted = w.sinceFound+1, w.sinceStray+1, w.sinceNews+1, now
 	}
 	needed := quietSeconds
 	if w.sinceStray >= longSeconds {

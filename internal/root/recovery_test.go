@@ -28,3 +28,24 @@ func TestStragglersDoNotProlongARecoveryForGood(t *testing.T) {
 	}
 	t.Fatal("it has not ended")
 }
+
+// A follower hears a machine that the leader never saves, and then takes office.
+func TestANewLeaderWaitsForNewsThatWasNeverSaved(t *testing.T) {
+	var c recoveryWait
+	s := state.New()
+	s.Recovering, s.LastFound = true, 1
+	now := c.counted
+	pass := func(seconds int) (quiet bool) {
+		for range seconds {
+			now = now.Add(time.Second)
+			quiet = c.quiet(now, s) != 0
+		}
+		return quiet
+	}
+	pass(quietSeconds + 1)
+	c.noteNews(false)
+	c.takeOffice()
+	if pass(quietSeconds-1) || !pass(1) {
+		t.Fatal("the wait did not begin anew at the news")
+	}
+}

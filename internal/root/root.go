@@ -184,6 +184,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 	r.hearing.step(now)
 	s := r.leadership
 	if s == nil {
+		r.hearing.recovery.quiet(now, r.state) // a follower only counts
 		return clock.Never
 	}
 	if !r.state.Created() {
@@ -192,6 +193,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 	}
 	if r.leader == nil {
 		r.leader = newLeader(r, now)
+		r.hearing.recovery.takeOffice()
 	}
 	return min(r.leader.step(now), s.step(now))
 }
