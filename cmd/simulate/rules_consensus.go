@@ -5,6 +5,7 @@ const (
 	durabilityFile = "root/consensus/durability.go"
 	lossFile       = "root/consensus/loss.go"
 	recoveryFile   = "root/consensus/recovery.go"
+	runsFile       = "root/consensus/runs.go"
 	replicaFile    = "root/consensus/replica.go"
 )
 
@@ -46,11 +47,15 @@ var consensusRules = []rule{
 	{"a write to a file that has lost its name is not saved", "root/consensus/store/store.go", "err == nil && !isAt(s.name(FileName), s.file) {\n\t\terr =", "false {\n\t\terr ="},
 	{"a root is replaced only beside a majority that has caught up", "operator/cli/replace.go", "case health.Ready:", "default:"},
 	{"a new leader's recovery waits for news that was never saved", "root/recovery.go", "min(w.sinceFound, w.sinceNews)", "w.sinceFound"},
+	{"a run is admitted only once a majority knows it", recoveryFile, " || !r.isKnownToMajority(p)", ""},
+	{"a root saves the runs that it knows", durabilityFile, "stamps, r.runs()}", "stamps, Runs{}}"},
+	{"a run that another has overtaken must be admitted again", runsFile, "if r.node != nil {\n\t\tr.drain()", "if false {\n\t\tr.drain()"},
+	{"a root never goes back to a peer's earlier run", recoveryFile, "if m.run < p.run {\n\t\tr.helloDue = true // to tell it of the later run, if it has just started\n\t\treturn", "if m.run < p.run {\n\t\tr.switchRun(p, m.run)"},
 	{"a mark is kept outside the data directory", "root/rootd/open.go", "if within(c.DataDir, path) {", "if false {"},
 	{"a root that was not told to create a cluster creates none", "root/rootd/genesis.go", "if s.mayCreate {", "if true {"},
 	{"messages to an earlier run are dropped", replicaFile, " || m.toRun != r.run", ""},
 	{"messages from another run are dropped", replicaFile, " || m.run != p.run", ""},
-	{"a leader forgets a restarted follower's progress", recoveryFile, "if r.leadTerm == 0 {\n\t\treturn", "if true {\n\t\treturn"},
+	{"a leader forgets a restarted follower's progress", runsFile, "if r.leadTerm == 0 {\n\t\treturn", "if true {\n\t\treturn"},
 	{"no vote in the term in which a run starts", replicaFile, " Vote: new(uint64(MaxReplicas + 1)),", ""},
 	{"a candidate saves its term before it counts votes", replicaFile, "raftpb.MsgVoteResp && r.awaitsOwnDisk()", "raftpb.MsgVoteResp && false"},
 	{"a root promises nothing before its disk has synced", durabilityFile, "r.writing, r.writePromises = true, promises", "r.writing = true; defer r.sendPromises(promises)"},

@@ -30,6 +30,7 @@ type Label struct {
 	Lineage, Term uint64
 	Soundness     Soundness // at the time of writing
 	Stamps        Stamps
+	Runs          Runs
 }
 
 // Write is one change to a disk. Nothing that it points to is changed later.

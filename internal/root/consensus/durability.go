@@ -149,7 +149,7 @@ func (r *Replica) labelIsStale() bool {
 
 func (r *Replica) startWrite(last uint64) {
 	stamps := Stamps{Latest: r.config.Rand.Uint64() | 1, Previous: r.write.Stamps.Latest}
-	r.write, r.writeLast = Write{Label: Label{r.config.seat(), r.lineage, r.term, r.soundness, stamps}, From: r.unsavedFrom}, r.last()
+	r.write, r.writeLast = Write{Label: Label{r.config.seat(), r.lineage, r.term, r.soundness, stamps, r.runs()}, From: r.unsavedFrom}, r.last()
 	if r.unsavedSnapshot {
 		r.write.Snapshot = new(r.snapshot)
 	}

@@ -81,7 +81,7 @@ func (r *Replica) tick() {
 
 // forgives reports whether this tick is not held against a peer, which may be nil.
 func (r *Replica) forgives(p *peer) bool {
-	connected := p != nil && p.run != 0 && !p.absent
+	connected := p != nil && p.clock != 0 && !p.absent
 	return r.config.Patient && connected && r.ticks%patientFactor != 0
 }
 

@@ -27,12 +27,12 @@ func newJudge() judge {
 	return judge{states: map[uint64]uint64{}, leaderships: map[uint64]uint64{}, leadershipAt: map[uint64]uint64{}, leaders: map[uint64]uint64{}}
 }
 
-func (w *world) checkLeader(m consensus.Message) {
+func (w *world) checkLeader(h *host, m consensus.Message) {
 	term, leads := m.LeadersTerm()
 	if !leads {
 		return
 	}
-	if h := w.hosts[m.From-1]; h.stored.Term < term && !h.run.behindStall {
+	if h.stored.Term < term && h.run.stalledIn != term {
 		w.failf("replica %d leads in term %d, which its disk does not hold though it has not stalled", m.From, term)
 	}
 	if other, known := w.leaders[term]; known && other != m.Run() {

@@ -115,7 +115,7 @@ func (r *Replica) proposeLineage() {
 	everywhere := r.compare(r.peers).whole == r.config.Replicas
 	if everywhere && !r.lineageProposed {
 		r.lineageProposed = true
-		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.run)))
+		must(r.node.Propose(binary.BigEndian.AppendUint64([]byte{entryLineage}, r.config.Rand.Uint64()|1)))
 	}
 }
 

@@ -28,7 +28,7 @@ type Message struct {
 
 // hello is what replicas tell each other outside raft.
 type hello struct {
-	Runs    [MaxReplicas]uint64 // the run of each replica, as the sender knows it
+	Runs    Runs
 	Term    uint64
 	Last    Position // the end of the sender's log, as far as it is saved or committed
 	Admit   Position // from a leader: the bar at which the receiver may start

@@ -14,8 +14,8 @@ import (
 // peer is what a replica knows of another.
 type peer struct {
 	id      int
-	run     uint64 // of its latest hello; zero before the first
-	report  hello  // that hello
+	run     uint64 // the latest that is known; see Runs
+	report  hello  // the last hello of that run
 	lineage uint64 // which came with it
 
 	replicas int  // how many it counts in the cluster; zero before its first message

@@ -32,6 +32,9 @@ type recovery struct {
 
 	founders replicaSet // see Founded
 
+	startedOver bool // this process has had an earlier run
+	twinUntil   int  // the tick until which it says that another process has its id
+
 	inSuccession bool // it has begun or joined a succession
 	trusted      bool // it has applied the log as far as the bar
 	helloDue     bool // there is news for the peers
@@ -62,9 +65,11 @@ func (r *Replica) mayVoteFor(candidate Position) bool {
 }
 
 func (r *Replica) receiveHello(p *peer, m Message) {
-	if m.run != p.run {
-		r.switchRun(p, m)
+	if m.run < p.run {
+		r.helloDue = true // to tell it of the later run, if it has just started
+		return
 	}
+	r.learnRuns(m.hello.Runs)
 	if m.toRun == r.run && m.clock >= p.clock {
 		p.noteTrip(r.now.Sub(m.hello.Echo))
 	}
@@ -79,30 +84,16 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 		r.dropAcceptances()
 		r.admit(m.hello.Admit.Term, m.hello.Admit)
 	case r.node != nil:
-		r.proposeAdmission(p)
-	}
-}
-
-// switchRun switches to another run of a peer. Runs have no order, so a late hello
-// can switch back to a dead one; the live one's next hello puts that right.
-func (r *Replica) switchRun(p *peer, m Message) {
-	r.drain() // what raft has said so far was meant for the other run
-	*p = peer{id: p.id, replicas: p.replicas, run: m.run, clock: m.clock, heardAt: r.now, unanswered: p.unanswered}
-	r.helloDue = true
-	if r.leadTerm == 0 {
-		return
-	}
-	// Raft never lowers what it believes a follower to hold, except by removing
-	// the follower. Doing that here alone is safe: with an odd number of voters, a
-	// majority of all but one is a majority of all.
-	for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
-		r.node.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: new(uint64(p.id))})
+		for _, q := range r.peers { // this hello may complete the majority that knows another's run
+			r.proposeAdmission(q)
+		}
 	}
 }
 
 // proposeAdmission has a leader append the entry that will admit a peer's run.
 func (r *Replica) proposeAdmission(p *peer) {
-	if p.report.Phase == Trusted || p.admitAt != 0 {
+	awaitsAdmission := p.report.Phase == Recovering || p.report.Phase == CatchingUp
+	if !awaitsAdmission || p.admitAt != 0 || !r.isKnownToMajority(p) {
 		return
 	}
 	r.drain()
@@ -144,7 +135,7 @@ func (r *Replica) report() hello {
 		// Entries that are only in memory are no part of any promise. If they counted, a
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
-		Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
+		Runs: r.runs(), Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
 		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term,
 	}
@@ -156,10 +147,6 @@ func (r *Replica) report() hello {
 	}
 	if report.Phase != Trusted {
 		report.Without, report.Acceptance = setOf(r.config.Without), r.config.Acceptance
-	}
-	report.Runs[r.config.ID-1] = r.run
-	for _, p := range r.peers {
-		report.Runs[p.id-1] = p.run
 	}
 	return report
 }

@@ -9,13 +9,14 @@
 // copy, so every start is a recovery. Beside replica.go, leader.go and peer.go, which drive raft:
 //
 //   - recovery.go, comparison.go, soundness.go and commits.go decide when a disk may take part;
-//   - seat.go keeps replicas that disagree about their number apart;
+//   - seat.go keeps replicas that disagree about their number apart, and runs.go two that have one id;
 //   - loss.go goes on after most disks are lost;
 //   - durability.go and deferral.go write the disk;
 //   - election.go and handover.go decide who leads;
 //   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
 //
-// A run is one process of a replica, from its start to its end. A lineage is a random number that names a cluster's log.
+// A run is one process of a replica, from its start until it ends or another takes its id.
+// A lineage is a random number that names a cluster's log.
 package consensus
 
 import (
@@ -126,10 +127,11 @@ func New(config Config, stored Stored, network Network, disk Disk) (*Replica, er
 	if err := stored.Seat.admits(config.seat()); err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config, run: config.Rand.Uint64() | 1, network: network}
+	r := &Replica{config: config, network: network}
+	r.run = r.runAfter(stored.Runs[config.ID-1])
 	for id := 1; id <= config.Replicas; id++ {
 		if id != config.ID {
-			r.peers = append(r.peers, &peer{id: id})
+			r.peers = append(r.peers, &peer{id: id, run: stored.Runs[id-1]})
 		}
 	}
 	r.helloDue = true

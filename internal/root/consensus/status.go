@@ -97,7 +97,7 @@ func (r *Replica) Status() Status {
 	}
 	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.shownPhase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil})
 	switch {
-	case r.node == nil || r.leadTerm == 0 && r.silence >= missingTicks:
+	case r.node == nil || r.ticks < r.twinUntil && !r.trusted || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)
 	case r.leadTerm != 0 || r.silence < quorumTicks:
 		status.Leader = int(r.node.BasicStatus().Lead)

@@ -32,6 +32,8 @@ func (r *Replica) unableToTakePart(members []Member) string {
 	})
 	stalled := idsOf(members, func(m Member) bool { return m.Stalled })
 	switch {
+	case r.ticks < r.twinUntil:
+		return fmt.Sprintf("another process has started as root %d, on this machine or another: stop one of the two", r.config.ID)
 	case len(otherVersion) > 0:
 		return fmt.Sprintf("roots %v run another version of wattlease than root %d: upgrade and restart every root", otherVersion, r.config.ID)
 	case len(miscounting) > 0:

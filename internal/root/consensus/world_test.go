@@ -29,6 +29,10 @@ type world struct {
 	// route returns the delay of each copy of a message that arrives.
 	route func(consensus.Message) []time.Duration
 
+	// twin is a second host with the id of another. If linked is set, it says which hosts reach each other.
+	twin   *host
+	linked func(from, to *host) bool
+
 	idle       bool    // leaders propose nothing
 	batching   float64 // the share of inputs after which Step waits for more
 	transcript uint64  // a hash of every message and its time
@@ -171,26 +175,37 @@ func (w *world) roles() (leader *host, others []*host) {
 	return leader, others
 }
 
-// Send implements consensus.Network, by way of the messages' encoding.
-func (w *world) Send(m consensus.Message) {
+// Send implements consensus.Network.
+func (h *host) Send(m consensus.Message) { h.world.send(h, m) }
+
+// Send sends a message again.
+func (w *world) Send(m consensus.Message) { w.send(w.hosts[m.From-1], m) }
+
+// send goes by way of the messages' encoding.
+func (w *world) send(from *host, m consensus.Message) {
 	encoded, err := m.AppendBinary(nil)
 	var decoded consensus.Message
 	if err != nil || decoded.UnmarshalBinary(encoded) != nil {
 		w.failf("%v does not survive encoding", m)
 	}
 	w.transcript = mix(w.transcript+uint64(w.now), encoded)
-	w.checkLeader(m)
+	w.checkLeader(from, m)
 	for _, delay := range w.route(m) {
-		w.after(delay, func() { w.deliver(decoded) })
+		w.after(delay, func() { w.deliverFrom(from, decoded) })
 	}
 }
 
-func (w *world) deliver(m consensus.Message) {
+func (w *world) deliver(m consensus.Message) { w.deliverFrom(w.hosts[m.From-1], m) }
+
+func (w *world) deliverFrom(from *host, m consensus.Message) {
 	if m.To > len(w.hosts) { // the sender counts too many
 		return
 	}
-	if r := w.hosts[m.To-1].run; r != nil {
-		r.input(func() { r.Receive(m) })
+	for _, to := range []*host{w.hosts[m.To-1], w.twin} {
+		if to != nil && to.config.ID == m.To && to.run != nil && (w.linked == nil || w.linked(from, to)) {
+			r := to.run
+			r.input(func() { r.Receive(m) })
+		}
 	}
 }
 
@@ -220,7 +235,7 @@ func (h *host) start() {
 	r := &run{host: h}
 	h.config.Mark = h.mark
 	var err error
-	if r.Replica, err = consensus.New(h.config, h.stored, h.world, r); err == nil {
+	if r.Replica, err = consensus.New(h.config, h.stored, h, r); err == nil {
 		err = r.Start(r)
 	}
 	if err != nil {
@@ -293,7 +308,7 @@ type run struct {
 	write *consensus.Write
 	timer clock.Time // on the world's clock; zero if none is set
 
-	behindStall bool // its disk has stalled, and has been writing ever since
+	stalledIn uint64 // the last term in which its disk was stalled
 	machine
 }
 
@@ -311,7 +326,9 @@ func (r *run) input(deliver func()) {
 		deliver()
 		now := r.host.clock()
 		next := r.Step(now)
-		r.behindStall = r.Stalled() || r.behindStall && r.write != nil
+		if r.Stalled() {
+			r.stalledIn = r.Status().Term
+		}
 		if err := r.Err(); err != nil {
 			w.failf("%v", err)
 		}

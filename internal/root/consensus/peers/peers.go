@@ -173,8 +173,8 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 	if _, err := fmt.Fscanf(from, prefaceFormat, &id, &claimed); err != nil {
 		return err
 	}
-	if r := l.routes[id]; r != nil {
-		r.claimed.Store(&claimed)
+	caller := l.routes[id]
+	if caller != nil {
 		defer receiver.HungUp(id)
 	}
 	var frame []byte
@@ -189,6 +189,9 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		frame = slices.Grow(reuse(frame), size)[:size]
 		if _, err := io.ReadFull(from, frame); err != nil {
 			return err
+		}
+		if caller != nil {
+			caller.claimed.Store(&claimed) // at each message, since another machine may have called under that id meanwhile
 		}
 		if !readable {
 			receiver.CalledByOtherVersion(id)

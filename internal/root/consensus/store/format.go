@@ -37,10 +37,11 @@ type head struct {
 	Stamps        consensus.Stamps
 	extent
 	Seat consensus.Seat // a head of format 2 ends before this
+	Runs consensus.Runs
 }
 
 func (h head) label() consensus.Label {
-	return consensus.Label{Seat: h.Seat, Lineage: h.Lineage, Term: h.Term, Soundness: h.Soundness, Stamps: h.Stamps}
+	return consensus.Label{Seat: h.Seat, Lineage: h.Lineage, Term: h.Term, Soundness: h.Soundness, Stamps: h.Stamps, Runs: h.Runs}
 }
 
 type extent struct {
@@ -105,7 +106,7 @@ func initialize(tx *bbolt.Tx) error {
 
 // after returns the head once w is stored.
 func (h head) after(w consensus.Write) head {
-	h = head{w.Lineage, w.Term, w.Soundness, w.Stamps, h.extent, w.Seat}
+	h = head{w.Lineage, w.Term, w.Soundness, w.Stamps, h.extent, w.Seat, w.Runs}
 	h.Last = w.From + uint64(len(w.Entries)) - 1
 	if w.Snapshot != nil {
 		h.Snapshot, h.SnapshotSize = w.Snapshot.Position, uint64(len(w.Snapshot.Data))

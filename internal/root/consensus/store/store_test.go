@@ -40,6 +40,7 @@ func noise(size int, seed uint64) []byte {
 
 func appending(from uint64, count, size int) consensus.Write {
 	label := consensus.Label{Seat: consensus.Seat{ID: 2, Replicas: 5}, Lineage: 7, Term: from, Soundness: consensus.Whole, Stamps: consensus.Stamps{Latest: from + 1, Previous: from}}
+	label.Runs[4] = from
 	w := consensus.Write{Label: label, From: from}
 	for index := from; index < from+uint64(count); index++ {
 		w.Entries = append(w.Entries, &raftpb.Entry{Index: new(index), Term: new(from), Data: noise(size, index)})

@@ -1,0 +1,82 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Runs holds the latest run of each replica that is known, by id.
+//
+// Runs have an order, and a replica talks only to the latest of each peer. So two machines under one
+// id are no worse than one that restarts. Say C is cut off and replaced, and later finds A while its
+// replacement has only B: each pair would be a majority, if A still listened to the old C.
+//
+// Replicas pass on the runs that they know in every hello, and save them with every write. A run is
+// admitted only once a majority of the others know it, so no earlier run can make a majority again.
+type Runs [MaxReplicas]uint64
+
+// runAfter returns a run that is later than another. Its upper half counts, and its lower half is random.
+func (r *Replica) runAfter(earlier uint64) uint64 {
+	return (earlier>>32+1)<<32 | uint64(r.config.Rand.Uint32())
+}
+
+func (r *Replica) runs() (runs Runs) {
+	runs[r.config.ID-1] = r.run
+	for _, p := range r.peers {
+		runs[p.id-1] = p.run
+	}
+	return runs
+}
+
+// learnRuns takes those of a hello that are later than the ones known here.
+func (r *Replica) learnRuns(runs Runs) {
+	for _, p := range r.peers {
+		if runs[p.id-1] > p.run {
+			r.switchRun(p, runs[p.id-1])
+		}
+	}
+	if rival := runs[r.config.ID-1]; rival > r.run {
+		r.startOver(rival)
+	}
+}
+
+// switchRun forgets what a peer's earlier run has said.
+func (r *Replica) switchRun(p *peer, run uint64) {
+	r.drain() // what raft has said so far was meant for the other run
+	*p = peer{id: p.id, run: run, replicas: p.replicas, quiet: p.quiet, absent: p.absent, unanswered: p.unanswered}
+	r.helloDue = true
+	if r.leadTerm == 0 {
+		return
+	}
+	// Raft never lowers what it believes a follower to hold, except by removing
+	// the follower. Doing that here alone is safe: with an odd number of voters, a
+	// majority of all but one is a majority of all.
+	for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
+		r.node.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: new(uint64(p.id))})
+	}
+}
+
+// startOver begins a run that is later than a rival, and that must be admitted like any other. It is
+// usual once, for a disk that does not know its replica's last run. After that the rival is a twin.
+func (r *Replica) startOver(rival uint64) {
+	if r.startedOver || r.node != nil {
+		r.twinUntil = r.ticks + missingTicks
+	} else {
+		r.helloDue = true // twins would otherwise outbid each other as fast as the network allows
+	}
+	if r.node != nil {
+		r.drain()
+		r.leaveOffice()
+		r.node, r.promises, r.writePromises, r.config.Without = nil, nil, nil, nil
+		r.voter, r.earlyVoter, r.trusted = false, false, false
+	}
+	r.run, r.startedOver = r.runAfter(rival), true
+}
+
+// isKnownToMajority reports whether a majority, without the peer itself, will no longer talk to its earlier runs.
+func (r *Replica) isKnownToMajority(p *peer) bool {
+	knowing := 1
+	for _, q := range r.peers {
+		if q != p && q.report.Runs[p.id-1] == p.run {
+			knowing++
+		}
+	}
+	return knowing > r.config.Replicas/2
+}
