@@ -17,6 +17,8 @@ under its own id begins another, and must be admitted anew.
 | Keeping the order only in memory | After all the others restart, the old machine's run is the latest again |
 | Making the overtaken process exit | A late hello of a run that is dead can overtake a sound root too |
 
+At first every hello of an earlier run was answered at once. In seeds that replay old messages the answers bred without end, so they are rationed.
+
 **Tests.** `TestReplicaThatWasReplacedMakesNoMajority`, `TestReplacementIsAdmittedOnlyOnceAMajorityKnowsOfIt` and `TestSeedsWithTwoMachinesUnderOneID`, in which 4 seeds of the first 28 failed before.
 
 **Cost.** 56 bytes in the disk's head. An admission takes one more exchange of hellos, and two for an empty disk. Starting a second process under a running root's id

@@ -32,6 +32,7 @@ type recovery struct {
 
 	founders replicaSet // see Founded
 
+	answerAt    int  // the tick from which an earlier run's hello is again answered at once
 	startedOver bool // this process has had an earlier run
 	twinUntil   int  // the tick until which it says that another process has its id
 
@@ -66,7 +67,7 @@ func (r *Replica) mayVoteFor(candidate Position) bool {
 
 func (r *Replica) receiveHello(p *peer, m Message) {
 	if m.run < p.run {
-		r.helloDue = true // to tell it of the later run, if it has just started
+		r.answerEarlierRun()
 		return
 	}
 	r.learnRuns(m.hello.Runs)

@@ -37,6 +37,14 @@ func (r *Replica) learnRuns(runs Runs) {
 	}
 }
 
+// answerEarlierRun tells a process that has just started of the later run that it must follow.
+// It is rationed, or a stream of old hellos would be multiplied.
+func (r *Replica) answerEarlierRun() {
+	if r.ticks >= r.answerAt {
+		r.helloDue, r.answerAt = true, r.ticks+helloTicks
+	}
+}
+
 // switchRun forgets what a peer's earlier run has said.
 func (r *Replica) switchRun(p *peer, run uint64) {
 	r.drain() // what raft has said so far was meant for the other run

@@ -112,6 +112,9 @@ func TestSeedsWithTwoMachinesUnderOneID(t *testing.T) {
 		}
 		twin.crash()
 		s.linked = nil
-		return s.blow()
+		s.calm()
+		s.startAll()
+		s.settle()
+		return s.world
 	})
 }
