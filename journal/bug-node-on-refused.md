@@ -16,4 +16,7 @@ and `far-limit-blocks-boot.sh`.
 **Wrong turns.** Clamping the old floor to any new range is unsafe: an operator may narrow the range of a device that stays. So is dropping a recovery's guess, as a lost
 change may have raised the floor. Letting `node on` pass a far limit would break that limit if nobody switched the nodes off again.
 
-**Cost.** None.
+**A later find.** During a recovery the test left those floors out, so a `node on` for a whole dark site was saved, never fitted, and held up every smaller one
+(`faults/dark-on-blocks-all.sh`). They now count then too (`TestInARecoveryNodesMustFitAtTheFloorsThatTheyMayHaveKept`).
+
+**Cost.** After a restore of a dark site whose highest settings pass the cap, nodes must be switched on in batches.

@@ -14,14 +14,14 @@ type floorSums struct {
 	reserved power.Watts // the highest that their devices may have
 	needed   power.Watts // what a limit must leave for them: reserved, or asked for if that is more
 	asked    power.Watts // what operators have asked for; strays have none
-	found    power.Watts // what strays are known to have, which leaves out a recovery's guesses
+	found    power.Watts // what strays are known to have, without a recovery's guesses, and what Dormant adds to asked
 	unmade   power.Watts // the part of needed that is raises which their devices are known not to have
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
 }
 
-// lasting returns what the floors will need once every device has answered.
+// lasting returns what the floors will need once every device that has power has answered.
 func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {

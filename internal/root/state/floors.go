@@ -34,6 +34,7 @@ func (s *State) reserve(n *Node, reserved power.Watts) {
 // sums returns a member's share of the totals.
 func (n *Node) sums() floorSums {
 	sums := floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.reserveGoal()), asked: n.TargetFloor()}
+	sums.found = n.reserveGoal() - n.TargetFloor()
 	if !n.Clamped {
 		sums.needed = max(sums.needed, n.Floor)
 	}

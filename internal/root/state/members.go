@@ -50,8 +50,11 @@ func (s *State) countEntry(g *growth, n *Node) {
 		stray = s.strays[n.Name][i]
 	}
 	entered := Node{Sheet: n.Sheet, Floor: n.Floor, Hardware: stray.Hardware} // the stray's device may not go as low as is registered
+	if !stray.Heard {                                                         // or adopt drops it
+		entered.Dormant = n.Dormant
+	}
 	g.add(n.Circuit, rise{
-		more:      floorSums{needed: max(n.reserveGoal()-stray.Floor, 0), asked: entered.TargetFloor(), found: -stray.knownFloor()},
+		more:      floorSums{needed: max(n.reserveGoal()-stray.Floor, 0), asked: entered.TargetFloor(), found: entered.sums().found - stray.knownFloor()},
 		asksFloor: true,
 	})
 }

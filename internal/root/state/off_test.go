@@ -41,6 +41,16 @@ func TestANodeThatIsRefittedNeedsNoRoomForItsOldDevicesFloor(t *testing.T) {
 	a.wantOutcome(a.ask(Request{Kind: NodesOn, Nodes: "n001"}, ""), enforced)
 }
 
+// No device answers before it is powered, so a request that was saved would wait for good, and hold up all later ones.
+func TestInARecoveryNodesMustFitAtTheFloorsThatTheyMayHaveKept(t *testing.T) {
+	a := newAsked(t)
+	a = a.recovered(a.Floors() + 300)
+	a.switchOff("n001", "n002")
+	a.ask(Request{Kind: NodesOn, Nodes: "n[001-002]"}, UnderFloors)
+	a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+	a.ask(Request{Kind: NodesOn, Nodes: "n002"}, UnderFloors)
+}
+
 func TestNodesThatAreOffCountTowardsTheirEnclaveAndFollowIt(t *testing.T) {
 	a := newAsked(t)
 	a.switchOff("n001")

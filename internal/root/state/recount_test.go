@@ -54,6 +54,7 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 			if n.Hardware != nil && !n.Entering && !n.Guessed {
 				floors.unmade += max(n.TargetFloor(), n.Dormant, n.Reserved) - n.Reserved
 			}
+			floors.found += max(n.Dormant-n.TargetFloor(), 0)
 			members[n.Enclave]++
 		}
 	}
