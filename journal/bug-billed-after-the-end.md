@@ -12,5 +12,6 @@ in the lost minutes came back, and was billed until the next notice ended it aga
 first, its record stops where it was last known to run, with `end_guessed`.
 
 **Tests.** `TestNothingCountsAfterAJobsEndHoweverLateItsNodesHear` and `TestAJobThatARestoreBringsBackIsBilledOnlyIfItRanOn`; on real processes `waited-30s`, `late-end-overbills` and `restore-bill`.
+`TestUnderDrawnFaultsABillIsRightOrShowsItsGap` guards the fit against the auditor. Over 80 seeds, 37 of 1,041 jobs had a gap, and 36 before; no bill was wrong either way.
 
 **Left.** A backup has no counts of running jobs, so one that ended in the lost time has an unknown energy unless a `jobs.db` was kept. `usage` names that time.

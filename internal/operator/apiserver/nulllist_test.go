@@ -1,0 +1,11 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestAListOfJobsThatIsNullIsRefused(t *testing.T) {
+	r := start(t)
+	r.want(r.leader(), r.AdminToken, "/v1/jobs/reconcile", `{"jobs": null}`, http.StatusBadRequest, "jobs")
+}
