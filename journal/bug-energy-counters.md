@@ -10,5 +10,5 @@
 
 **Test.** `TestTheRootsCountEachMomentOnceThroughPauses`; on real processes `energy-counted-twice`, where both counters are now within 0.2%.
 
-**Left.** A root that is killed loses what it counted since its last scrape, as any counter in memory does. So `circuit-energy-lost` still fails: in two runs the machine's counter was 4 and 7% low, and a circuit's 7 and 11%,
+**Left.** A root that is killed loses what it counted since its last scrape, as any counter in memory does. So `circuit-energy-lost` still fails: in three runs the machine's counter was 4 to 7% low, and a circuit's 7 to 11%,
 where half of a scrape's interval for each kill explains 5%. Keeping the counters in a file would close that, but one that came back a little lower after a power cut would read as a reset, and count in full again.

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -137,6 +138,9 @@ func (s *server) why(ctx context.Context, in *struct {
 		job, err := s.findJob(ctx, in.Subject)
 		if err == nil && !job.Running {
 			return encode(overview.WhyEnded(job)), nil
+		}
+		if problem, failed := errors.AsType[*api.Problem](err); failed && problem.Code != api.CodeNotFound {
+			return nil, problem // it may be a job whose record is out of reach
 		}
 	}
 	if unknown != nil {
