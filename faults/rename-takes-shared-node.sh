@@ -3,7 +3,9 @@
 # (`scontrol update name=`). The reconciliation that follows starts her job anew, which makes it the node's newest: from then on she pays for the node, and Bob for nothing.
 # Right: the node still counts for Bob's job, and Ana's is billed only the 2 s before his. CONTROL=1 leaves the rename out.
 [ "$INSIDE" ] || exec env INSIDE=1 unshare -n bash -c 'ip link set lo up; ip addr add 10.0.0.1/32 dev lo; exec bash "$0"' "$0"
-. "$(dirname "$0")/lib.sh"; . "$(dirname "$0")/slurmlib.sh"; . <(grep ^billed "$(dirname "$0")/queuelib.sh")
+. "$(dirname "$0")/lib.sh"; . "$(dirname "$0")/slurmlib.sh"
+# shellcheck source=/dev/null
+. <(grep ^billed "$(dirname "$0")/queuelib.sh")
 CAP=190kW; up; slurm SelectType=select/cons_tres SelectTypeParameters=CR_CPU
 ana=$(submit -w n01 -A ana --wrap 'sleep 100'); sleep 2; bob=$(submit -w n01 -A bob --wrap 'sleep 100'); sleep 3
 counted() { wl node list n01 --json | python3 -c 'import json, sys; print(json.load(sys.stdin)[0].get("job"))'; }
