@@ -15,6 +15,7 @@
 
 **Fix.**
 - A report says which grants have arrived. A node that has lacked them for 600 ms counts as silent: for the sharing, for surveys and for operators. It still counts as heard for `node off`, and for which of two machines gets a lease.
+- A manager that stops getting rosters counts as slow. Before, only one that had never had any did, so a new floor could wait for good.
 - A survey's pings and pongs are as long as a message can be.
 - A manager tells the root when a quarter of its grants are lost. The survey then pings each node 30 times, and a node counts as missed by a manager that got at most 20 answers where a rival got 28.
 
@@ -22,7 +23,7 @@ Counting lost grants in the manager's lag would have needed no survey. But it wo
 
 **What failed.** At first all pings were padded. A survey of loss then sent 1.7 MB, which would swamp a narrow link. Now the two kinds take turns.
 
-**Tests.** `TestANodeThatGetsNoGrantsIsGivenToAnotherManagerInTime`, `TestNodesThatNoGrantReachesAreShownAsSilentAtTheirFloors` and
+**Tests.** `TestANodeThatGetsNoGrantsIsGivenToAnotherManagerInTime`, `TestNodesThatNoGrantReachesAreShownAsSilentAtTheirFloors`, `TestAManagerThatStopsGettingRostersLosesItsEnclave` and
 `TestAManagerWithABadLinkToItsNodesLosesThemForAsLongAsThatLasts`, in the simulator.
 
 **Cost.** About 3 more bytes in each report, and 1.2 kB for each ping of a survey. Agents of the last release neither say which grants they have had nor pad their pongs.

@@ -50,6 +50,7 @@ type tenure struct {
 	stuck     clock.Time    // when a summary last showed stuck watts
 	lag       time.Duration // its manager's
 	reported  clock.Time    // when it was last in touch and had its roster, on the managers' time
+	hadRoster uint64        // the version that it had then
 	successor *manager      // chosen, and on its way to the log
 	orphans   orphans
 	survey    *survey // nil unless one is under way

@@ -110,8 +110,10 @@ func (ms *managers) refresh(now clock.Time, enclaves []*enclave) {
 	}
 	for _, e := range enclaves {
 		t := &e.tenure
-		if t.reported == 0 || e.heardLately(now) && t.summary.Roster != 0 {
-			t.reported = ms.time
+		// While jobs keep changing a sound manager may never have the newest roster, but it keeps getting newer ones.
+		getsRosters := t.summary.Roster >= max(t.roster.version, 1) || t.summary.Roster > t.hadRoster
+		if t.reported == 0 || e.heardLately(now) && getsRosters {
+			t.reported, t.hadRoster = ms.time, t.summary.Roster
 		}
 		if m := cmp.Or(t.successor, ms.find(e.Manager)); m != nil {
 			m.load += e.weight()

@@ -84,7 +84,7 @@ func TestTotalsCoverNodesThatTheirManagerHasNotHeard(t *testing.T) {
 			l.genesis.MinEnclave = 1
 			s := newScriptIn(t, l)
 			change(s)
-			for range 100 {
+			for range 50 { // until just before a manager that gets no roster is replaced, and the node that moved rises
 				s.wait(10 * time.Millisecond)
 				view := s.enclaveView(s.node(1))
 				short := view.Totals.Draw + view.Totals.Unmeasured
@@ -99,4 +99,14 @@ func TestTotalsCoverNodesThatTheirManagerHasNotHeard(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAManagerThatStopsGettingRostersLosesItsEnclave(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.lose(traffic(nil, s.managerFor(s.node(1)), wire.KindRoster))
+	revision := s.save(floorOf("n1", lowest+100))
+	if !s.await(cureLimit, func() bool { return s.log.state.Enforced(revision) }) {
+		t.Error("the floor is not enforced")
+	}
+	s.verdict()
 }
