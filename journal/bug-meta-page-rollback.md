@@ -10,6 +10,6 @@ expose it and `--without`, a saved lowering was lost (`faults/meta-page-rollback
 **Fix.** `boltfile.Check` wants both meta pages sound. It cannot tell which was the newer once one is damaged, so either counts. A power cut
 does not tear one, since its 80 bytes lie in one sector.
 
-**Test.** `TestDamageIsFound` in `store` now accepts only the last write or a verdict of damage.
+**Tests.** `TestDamagedMetaPageTakesNoDiskBack`. `TestDamageIsFound` in `store` now accepts only the last write or a verdict of damage, but its random damage alone does not show this bug.
 
 **Cost.** Damage to the older page, which was harmless, now makes the root copy the others.

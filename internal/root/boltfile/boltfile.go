@@ -13,6 +13,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"syscall"
 )
 
 // ErrDamaged is wrapped by every error that is the fault of the file's content.
@@ -90,6 +91,9 @@ func read(from io.ReaderAt, offset int64, into any) error {
 	err := binary.Read(io.NewSectionReader(from, offset, math.MaxInt64-offset), binary.NativeEndian, into)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return damaged("a page ends before its content")
+	}
+	if errors.Is(err, syscall.EIO) {
+		return damaged("%v", err)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/bbolt"
@@ -62,6 +63,16 @@ func TestSoundFilesPass(t *testing.T) {
 	newSample(t, &bbolt.Options{NoSync: true, PageSize: 16 << 10})
 	if err := Check(filepath.Join(t.TempDir(), "none")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a missing file gave %v", err)
+	}
+}
+
+type badSector struct{}
+
+func (badSector) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestSectorThatCannotBeReadIsDamage(t *testing.T) {
+	if _, err := newestMeta(badSector{}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }
 

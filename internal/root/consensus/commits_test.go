@@ -56,10 +56,13 @@ func TestAClientThatHeardOfACommitExposesAnOldImage(t *testing.T) {
 func TestAReplicaThatKnowsOfACommitNeitherVotesNorCampaignsWithoutIt(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newCluster(t, seed, 3)
-		_, b, c, seen := w.rollBack(never)
-		w.route = only(func(m consensus.Message) bool { return is(m, "hello") })
-		w.run(time.Second)
-		[]*host{b, c}[seed%2].run.Remind(seen)
+		a, others := w.roles()
+		b, c := others[0], others[1]
+		a.crash()
+		w.run(50 * ms)
+		missed := b.run.Committed()
+		missed.Index += 100
+		others[seed%2].run.Remind(missed)
 		w.route = only(func(m consensus.Message) bool { return !is(m, "hello") })
 		terms := b.stored.Term + c.stored.Term
 		if w.expectNoCommit(3 * time.Second); b.stored.Term+c.stored.Term != terms {

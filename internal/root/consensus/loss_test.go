@@ -230,8 +230,9 @@ func TestInvitationIsForOneRun(t *testing.T) {
 
 	a.crash()
 	b.restartWith(consensus.Stored{})
-	w.deliver(invitation)
 	w.route = healthy
+	w.run(200 * ms) // in which it learns of its earlier run
+	w.deliver(invitation)
 	w.expectNoCommit(3 * time.Second)
 }
 

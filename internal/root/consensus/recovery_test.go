@@ -332,6 +332,7 @@ func TestAdmissionIsForOneRun(t *testing.T) {
 	a.crash()
 	b.restartWith(oldDisk)
 	w.route = healthy
+	w.Send(admission) // which tells it of its earlier run
 	w.Send(admission)
 	w.expectNoCommit(3 * time.Second)
 	a.start()
@@ -339,8 +340,7 @@ func TestAdmissionIsForOneRun(t *testing.T) {
 }
 
 // B votes for A and restarts with its disk intact. C, which is slow, campaigns in the same
-// term and asks B's new run. A late hello switches A back to B's dead run, so that the
-// first vote counts too.
+// term and asks B's new run. A has won, but has saved no entry that would show it.
 func TestNoVoteInTheTermInWhichARunStarts(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newCluster(t, seed, 3)
@@ -350,20 +350,18 @@ func TestNoVoteInTheTermInWhichARunStarts(t *testing.T) {
 			last := b.run.Status().Replicas[b.config.ID-1].Last
 			return a.savedIndex() == last && c.savedIndex() == last
 		})
-		var hello, vote, backsA, backsC consensus.Message
+		var vote, backsA, backsC consensus.Message
 		w.route = only(func(m consensus.Message) bool {
 			switch {
 			case is(m, "MsgPreVoteResp") && m.From == a.config.ID && m.To == c.config.ID:
 				backsC = m
 			case is(m, "MsgPreVoteResp") && m.From == b.config.ID && m.To == a.config.ID:
 				backsA = m
-			case is(m, "hello") && m.From == b.config.ID && m.To == a.config.ID:
-				hello = m
 			}
 			return is(m, "hello") || is(m, "MsgPreVote")
 		})
 		b.run.input(b.run.Resign)
-		w.await("pre-votes", time.Second, func() bool { return backsA.To != 0 && backsC.To != 0 && hello.To != 0 })
+		w.await("pre-votes", time.Second, func() bool { return backsA.To != 0 && backsC.To != 0 })
 		w.route = only(func(m consensus.Message) bool {
 			if is(m, "MsgVoteResp") {
 				vote = m
@@ -372,16 +370,38 @@ func TestNoVoteInTheTermInWhichARunStarts(t *testing.T) {
 		})
 		w.deliver(backsA)
 		w.await("vote", 50*ms, func() bool { return vote.To != 0 })
+		w.run(2 * ms)
+		a.stalledUntil = w.now.Add(time.Second)
+		w.deliver(vote)
 		w.route = only(func(m consensus.Message) bool {
 			return is(m, "hello") || among(m, b, c) && (is(m, "MsgVote") || is(m, "MsgVoteResp"))
 		})
 		b.restart()
 		w.await("admission", 100*ms, func() bool { return b.phase() != consensus.Recovering })
 		w.deliver(backsC)
-		w.run(5 * ms)
-		w.deliver(hello)
-		w.deliver(vote) // Send fails if two replicas now lead in one term
+		w.run(5 * ms) // Send fails if two replicas now lead in one term
 	}
+}
+
+// The heartbeat tells B that entries are committed which its earlier run had, and which this one lacks.
+func TestMessageToAnEarlierRunIsDropped(t *testing.T) {
+	w := newCluster(t, 1, 3)
+	a, others := w.roles()
+	b := others[0]
+	var heartbeat consensus.Message
+	w.route = only(func(m consensus.Message) bool {
+		if is(m, "MsgHeartbeat") && among(m, a, b) {
+			heartbeat = m
+		}
+		return true
+	})
+	w.run(100 * ms)
+	w.route = only(func(m consensus.Message) bool { return is(m, "hello") || m.To != b.config.ID })
+	b.restartWith(consensus.Stored{})
+	w.await("admission", time.Second, func() bool { return b.phase() == consensus.CatchingUp })
+	w.deliver(heartbeat) // raft would panic
+	w.route = healthy
+	w.settle()
 }
 
 func TestCreationNeedsEveryReplicaToAgree(t *testing.T) {

@@ -28,7 +28,8 @@ func TestReplicaThatWasReplacedMakesNoMajority(t *testing.T) {
 		"after all others have restarted": func(w *world, old *host) {
 			for _, h := range append(slices.Clone(w.hosts), w.twin) {
 				if h != old {
-					h.restart()
+					h.crash()
+					w.after(100*ms, h.start)
 				}
 			}
 			w.progress(2 * time.Second)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 
 	"go.etcd.io/bbolt"
@@ -140,7 +141,8 @@ func load(path string) (stored consensus.Stored, err error) {
 		return stored, err
 	}
 	defer file.Close()
-	// A bucket whose name is damaged is nil.
+	// A sector that cannot be read is a fault in bbolt's mapping, and a bucket whose name is damaged is nil.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", errDamaged, cause)

@@ -139,6 +139,23 @@ func TestDamageIsFound(t *testing.T) {
 	}
 }
 
+// Bbolt alone would go back to the other meta page, and so to the write before.
+func TestDamagedMetaPageTakesNoDiskBack(t *testing.T) {
+	for page := range 2 {
+		dir := t.TempDir()
+		s, _ := open(t, dir)
+		check(t, errors.Join(s.Write(appending(1, 1, 10)), s.Close()))
+		path := filepath.Join(dir, FileName)
+		file, err := os.ReadFile(path)
+		check(t, err)
+		file[page*os.Getpagesize()+40] ^= 1
+		check(t, os.WriteFile(path, file, 0o600))
+		if stored, err := load(path); !errors.Is(err, errDamaged) {
+			t.Errorf("damage to page %d gave %d entries and %v", page, len(stored.Entries), err)
+		}
+	}
+}
+
 func TestDamagedFileIsKept(t *testing.T) {
 	dir := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(dir, FileName), noise(1<<16, 1), 0o600))
