@@ -7,10 +7,10 @@
 **Cause.** A last tally was sent three times and never acknowledged, an agent kept three, and a root kept 64 for each node.
 
 **Fix.** The leader acknowledges closed tallies to the manager, which passes that on when the agent repeats one. An agent keeps 64 for up to 5 minutes. A root waits that long for a job that lacks some, and sums a running job's old tallies
-instead of refusing new ones.
+instead of refusing new ones. An agent that is told to stop closes its tally and sends it.
 
-**Tests.** `TestAClosedTallyIsSentUntilARootHasIt`, `TestAJobsEnergyIsTheAuditorsThroughLoss` and `TestANodeCountsForAJobAfterAnyNumberOfGuests`; on real processes `loss-drops-energy` and `shared-node-stops-counting`.
+**Tests.** `TestAClosedTallyIsSentUntilARootHasIt`, `TestAnAgentThatStopsSendsAllThatItHasCounted`, `TestAJobsEnergyIsTheAuditorsThroughLoss` and `TestANodeCountsForAJobAfterAnyNumberOfGuests`; on real processes `loss-drops-energy`, `agent-restart-bill` and `shared-node-stops-counting`.
 
 **Cost.** Two new kinds of message, and about two more datagrams for each node at a job's end. Under an older manager, a new agent repeats each last tally for the whole 5 minutes.
 
-**Left.** An agent that restarts loses what it had not sent, up to 5 s, since it has no disk. That time shows as a gap.
+**Left.** An agent that is killed loses what it had not sent, up to 5 s, since it has no disk. That time shows as a gap.

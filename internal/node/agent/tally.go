@@ -161,6 +161,17 @@ func (t *tally) onWire(now clock.Time, edges *wire.Edges) wire.Tally {
 	return w
 }
 
+// SendLastTallies is for an agent that is about to stop. It has no disk, so what it has not sent would be lost.
+func (a *Agent) SendLastTallies() {
+	if a.tallies.open.name.Job == 0 || !a.manager.IsValid() {
+		return
+	}
+	now := a.look()
+	a.tallies.setJob(now, a.hardware.Sample, 0)
+	a.unanswered = 0 // there is no later chance
+	a.send(now, false)
+}
+
 // countReading adds the sensor's new reading to the job's tally.
 func (a *Agent) countReading(now clock.Time) {
 	u, landed := usage{draw: a.meter.draw, cause: min(a.grant.Cause, wire.NoLease)}, a.writes.landed

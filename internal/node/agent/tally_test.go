@@ -107,3 +107,17 @@ func TestAClosedTallyIsSentUntilARootHasIt(t *testing.T) {
 		t.Errorf("%d of %d arrived, and %d are still kept", len(taken), jobs, len(counts.closed))
 	}
 }
+
+func TestAnAgentThatStopsSendsAllThatItHasCounted(t *testing.T) {
+	b := newBench()
+	b.tallies.setJob(b.now, b.hardware.Sample, 7)
+	began := b.now
+	for range 10 {
+		b.tick()
+	}
+	b.SendLastTallies()
+	got := b.last().Tallies
+	if len(got) != 1 || !got[0].Closed() || int64(got[0].Millis+got[0].Missed) != b.now.Sub(began).Milliseconds() {
+		t.Errorf("after %v it sent %+v", b.now.Sub(began), got)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime/debug"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/version"
@@ -69,7 +70,26 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Log.Info("agent started", "node", config.Nodes[0].Name, "address", h.Addr(), "nodes", len(config.Nodes))
 	debug.FreeOSMemory() // an agent allocates so little from here on that start-up garbage would stay
-	return h.Run(ctx, h)
+	return h.serve(ctx)
+}
+
+// lastTurnWait bounds the wait for the turn in which the agents send their last tallies.
+const lastTurnWait = 200 * time.Millisecond
+
+// serve runs the loop until ctx ends, and then for one more turn.
+func (h *handler) serve(ctx context.Context) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(lastTurnWait, stop)
+		_ = h.Post(running, func() { // it fails only if the loop has stopped
+			for _, a := range h.agents {
+				a.SendLastTallies()
+			}
+			stop()
+		})
+	})()
+	return h.Run(running, h)
 }
 
 // handler steps each agent when it has news or has asked to be stepped.

@@ -91,7 +91,7 @@ func TestAgentsThatStopLeaveAGap(t *testing.T) {
 	must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-128]"}}))
 	r.awaitJob("7", "tallies", func(j api.JobReport) bool { return j.MeasuredS > 1 })
 	r.StopRack(1)
-	r.awaitJob("7", "a gap", func(j api.JobReport) bool { return j.GapS > 0 })
+	r.awaitJob("7", "a gap", func(j api.JobReport) bool { return j.GapS > 1 })
 	must(r.Admin.EndJob(t.Context(), api.EndJob{ID: "7"}))
 	job := must(r.Admin.Job(t.Context(), "7"))
 	lasted := job.Ended.Sub(job.Started).Seconds()
