@@ -27,6 +27,9 @@ const (
 // ErrNoHeader says that no line near the top of the file is the header that was asked for.
 var ErrNoHeader = errors.New("no header was found")
 
+// ErrShortRow says that a row has fewer cells than the header.
+var ErrShortRow = errors.New("remove a line that is not data, or check whether the file was cut off")
+
 // Header names a table's columns.
 type Header struct {
 	Names []string // as written
@@ -64,6 +67,8 @@ type Table struct {
 	Assumed bool
 	// Line is the number of the line that was read last.
 	Line int
+	// Repeats counts how often the header has come again so far, as it does where exports are joined.
+	Repeats int
 	// Mend, if set, gets each row with too many cells, and may return it with the right number.
 	// It is for tools that do not quote the separator in text.
 	Mend func(cells []string) []string
@@ -220,7 +225,11 @@ func (t *Table) takeRow(line string) (string, error) {
 
 func (t *Table) readRow(cells []string, read func([]string) error) error {
 	filled, width := trimEmpty(cells, 0), len(t.Names)
-	if len(filled) == 0 || slices.Equal(filled, t.Names) {
+	if len(filled) == 0 {
+		return nil
+	}
+	if slices.Equal(filled, t.Names) {
+		t.Repeats++
 		return nil
 	}
 	cells = trimEmpty(cells, max(width, len(cells)-t.padding))
@@ -232,7 +241,7 @@ func (t *Table) readRow(cells []string, read func([]string) error) error {
 	}
 	switch cells = trimEmpty(cells, width); {
 	case len(cells) < width:
-		return fmt.Errorf("the row has %d fields, not %d: remove a line that is not data, or check whether the file was cut off", len(cells), width)
+		return fmt.Errorf("the row has %d fields, not %d: %w", len(cells), width, ErrShortRow)
 	case len(cells) > width:
 		return fmt.Errorf("the row has %d fields, not %d: put text that contains %q in quotes", len(cells), width, t.separator)
 	}

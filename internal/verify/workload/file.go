@@ -78,7 +78,7 @@ func Read(r io.Reader, hints Hints) (file File, err error) {
 		file.Log, err = readSWF(lines, hints, n)
 		return file, err
 	}
-	t, err := table.Open(bytes.NewReader(data), func(h table.Header) bool { return isHeader(h, hints) })
+	t, err := openTable(data, hints)
 	switch {
 	case errors.Is(err, table.ErrNoHeader) && jsonObject.MatchString(strings.Join(top, "")):
 		err = errors.New("JSON and JSON lines are not read; turn it into a CSV with a header, such as time_ms,node,watts")
@@ -87,7 +87,7 @@ func Read(r io.Reader, hints Hints) (file File, err error) {
 			"`sacct --parsable2` output with its header (JobID, Start, End, NNodes), " +
 			"or a CSV with a header that names a time and a power column (time_s, watts). Unpack a compressed file first")
 	case err != nil:
-	case isPowerTable(t.Header, hints) && findJobColumns(t.Header).missing(hints) != "":
+	case holdsPower(t.Header, hints) || !isHeader(t.Header, hints):
 		file.Shape, err = readPower(t, hints, n)
 	default:
 		file.Log, err = readJobs(t, hints, n)
@@ -95,11 +95,40 @@ func Read(r io.Reader, hints Hints) (file File, err error) {
 	return file, err
 }
 
+// openTable finds the table that has the columns asked for, since a file may have several. Failing that, it takes one
+// that lacks a column, so that the refusal can list those that there are.
+func openTable(data []byte, hints Hints) (t *table.Table, err error) {
+	for _, wanted := range []func(table.Header) bool{
+		func(h table.Header) bool { return isHeader(h, hints) && hasAskedColumns(h, hints) },
+		func(h table.Header) bool { return isHeader(h, hints) },
+		func(h table.Header) bool { return mayBeHeader(h) && findTime(h) >= 0 },
+	} {
+		if t, err = table.Open(bytes.NewReader(data), wanted); !errors.Is(err, table.ErrNoHeader) {
+			break
+		}
+	}
+	return t, err
+}
+
+func holdsPower(h table.Header, hints Hints) bool {
+	return isPowerTable(h, hints) && findJobColumns(h).missing(hints) != ""
+}
+
+func hasAskedColumns(h table.Header, hints Hints) bool {
+	has := func(name string) bool { return name == "" || h.Column(table.Key(name)) >= 0 }
+	return !holdsPower(h, hints) || has(hints.PowerColumn) && has(hints.NodeColumn)
+}
+
+// mayBeHeader rules out titles and lines of JSON.
+func mayBeHeader(h table.Header) bool {
+	return len(h.Names) >= 2 && !slices.ContainsFunc(h.Names, func(name string) bool { return strings.ContainsAny(name, "{}") })
+}
+
 var jsonObject = regexp.MustCompile(`{\s*"[^"]*"\s*:`)
 
 // isHeader also takes that of a table of jobs which lacks a column, so that the refusal can name it.
 func isHeader(h table.Header, hints Hints) bool {
-	if len(h.Names) < 2 || slices.ContainsFunc(h.Names, func(name string) bool { return strings.ContainsAny(name, "{}") }) {
+	if !mayBeHeader(h) {
 		return false
 	}
 	jobs := findJobColumns(h)

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -10,6 +12,20 @@ import (
 // freeText names the columns in which sacct prints users' text as it is, separators included.
 var freeText = strings.Fields(`jobname job_name name constraints features licenses comment admincomment systemcomment
 	extra submitline workdir stdin stdout stderr wckey container`)
+
+// blameLineBreak adds the likelier cause to the error for a short row: sacct prints line breaks in users' text as they are.
+func (r *jobReader) blameLineBreak(err error) error {
+	var columns []int
+	for column, key := range r.Keys {
+		if slices.Contains(freeText, key) {
+			columns = append(columns, column)
+		}
+	}
+	if !errors.Is(err, table.ErrShortRow) || len(columns) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w. A line break in a job's text also splits its row; if so, export without %s", err, columnNames(r.Header, columns...))
+}
 
 // mend gives a row's surplus cells to its columns of free text. Between two of those, the other
 // columns have all moved by one distance, which is the one at which their cells make sense.

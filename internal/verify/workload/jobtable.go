@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +17,7 @@ const sacctCommand = "sacct --allusers --duplicates --parsable2 --format JobID,P
 
 // jobColumns are the places of the columns that are read in sacct's output or a site's own table. An absent one is -1.
 type jobColumns struct {
-	id, partition                  int
+	cluster, id, task, partition   int
 	start, end, elapsed, suspended int
 	nodes, cores, nodelist         int
 }
@@ -30,6 +31,8 @@ func findJobColumns(h table.Header) jobColumns {
 	find := func(keys string) int { return joined.Column(strings.Fields(keys)...) }
 	return jobColumns{
 		id:        find("jobid jobidraw idjob jobnumber job id"),
+		cluster:   find("cluster clustername"),
+		task:      find("arraytaskid idarraytask taskid tasknumber arrayindex arrayidx"),
 		partition: find("partition queue queuename"),
 		start:     find("start starttime timestart starttimestamp startdate started startedat begin begintime"),
 		end:       find("end endtime timeend endtimestamp enddate ended endedat finish finishtime finished"),
@@ -60,27 +63,32 @@ func (c jobColumns) missing(hints Hints) string {
 type jobReader struct {
 	jobColumns
 	*table.Table
-	coresPerNode float64
-	dates        dateReader
-	log          Log
-	partitions   map[string]bool // those seen so far
-	lastID       string
+	coresPerNode         float64
+	dates                dateReader
+	log                  Log
+	partitions, clusters map[string]bool // those seen so far
+	lastID               string
 	// These count the jobs whose length is not from their start to their end.
 	resized, backwards int
 }
 
 func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
-	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1, partitions: map[string]bool{}}
+	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1, partitions: map[string]bool{}, clusters: map[string]bool{}}
 	if missing := r.missing(hints); missing != "" {
 		return nil, fmt.Errorf("a column is missing: %s. From Slurm, export with: %s", missing, sacctCommand)
 	}
 	if r.nodes < 0 {
 		r.nodes, r.coresPerNode = r.cores, float64(hints.CoresPerNode)
 	}
-	n.note("read the columns %s", columnNames(t.Header, r.id, r.partition, r.start, r.end, r.elapsed, r.suspended, r.nodes, r.nodelist))
+	r.log.mayShareIDs = r.task < 0
+	r.log.sacctHeaders = slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
+	n.note("read the columns %s", columnNames(t.Header, r.cluster, r.id, r.task, r.partition, r.start, r.end, r.elapsed, r.suspended, r.nodes, r.nodelist))
 	t.Mend = r.mend
 	if err := t.Rows(r.row); err != nil {
-		return nil, err
+		return nil, r.blameLineBreak(err)
+	}
+	if len(r.clusters) > 1 {
+		n.note("the jobs of the %d clusters in %s are played on one machine", len(r.clusters), columnNames(t.Header, r.cluster))
 	}
 	if r.nodelist < 0 {
 		n.note("there is no NodeList column, so a node that jobs shared counts for each of them")
@@ -111,12 +119,26 @@ func cellAt(cells []string, column int) string {
 	return cells[column]
 }
 
+// slurmTask matches the id that Slurm gives an array's task, such as 7_1.
+var slurmTask = regexp.MustCompile(`^\d+_\d+$`)
+
 func (r *jobReader) row(cells []string) (err error) {
 	job := logJob{id: cmp.Or(cellAt(cells, r.id), strconv.Itoa(r.Line)), partition: cellAt(cells, r.partition), nodelist: cellAt(cells, r.nodelist)}
-	if r.isStep(job.id) {
+	isStep := r.isStep(job.id)
+	if isStep || slurmTask.MatchString(job.id) { // Only sacct writes these, and it gives each task an id of its own.
+		r.log.mayShareIDs = false
+	}
+	if isStep {
 		return nil
 	}
 	r.lastID, r.partitions[job.partition] = job.id, true
+	job.cluster, job.export = cellAt(cells, r.cluster), int32(r.Repeats)
+	r.clusters[job.cluster] = true
+	if task := cellAt(cells, r.task); !table.IsAbsent(task) && !strings.Contains(job.id, "_") {
+		if _, err := strconv.ParseUint(task, 10, 31); err == nil { // Slurm's database gives other jobs the task 4294967294.
+			job.id += "_" + task
+		}
+	}
 	if table.IsAbsent(cells[r.start]) {
 		r.log.add(job)
 		return nil
@@ -155,8 +177,7 @@ func (r *jobReader) isStep(id string) bool {
 	if job == r.lastID || step == "batch" || step == "extern" {
 		return true
 	}
-	isSacct := slices.Contains([]string{"nnodes", "n_nodes", "allocnodes", "reqnodes"}, r.Keys[r.nodes])
-	return isSacct && step != "0"
+	return r.log.sacctHeaders && step != "0"
 }
 
 // elapsedOf takes bare numbers only from a column that is named as seconds, since a spreadsheet may have turned Elapsed into days.
@@ -185,7 +206,7 @@ func (r *jobReader) resize(job *logJob, elapsed, suspended float64) {
 		job.end = job.start
 	case idle < -roundingSeconds || clocksWentForward:
 		r.resized++
-		job.end, job.nodelist = job.start+length, "" // its dates may now overlap those of its nodes' next job
+		job.end, job.astray = job.start+length, true // its dates may now overlap those of its nodes' next job
 	case idle > roundingSeconds:
 		job.suspend(idle)
 	}

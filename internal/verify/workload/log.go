@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -19,14 +18,20 @@ type Log struct {
 	nodes    float64  // the machine's size, or 0 if the log does not say
 	neverRan int
 	zone     *time.Location // of the dates that the log's users think in
+	// A site's own table may give all of an array's tasks the array's id. Under sacct's headers that is rare.
+	mayShareIDs, sacctHeaders bool
 }
 
 // logJob has its times in Unix seconds.
 type logJob struct {
 	id, partition string
+	cluster       string // Ids and the names of nodes are unique only within one.
 	start, end    float64
 	nodes         float64
-	nodelist      string // "" if it is not known which nodes the job had, or when
+	nodelist      string // "" if the log does not say
+	astray        bool   // it is not known when it had those nodes
+	// These count the rows of jobs above it in the file, and the repeats of the header, each of which starts another export.
+	row, export int32
 
 	// For how long it did not run between its start and its end, and what share of that time this is.
 	// Neither changes when a window cuts the job short.
@@ -38,11 +43,12 @@ const roundingSeconds = 60
 
 // suspend records that the job did not run for part of its time. Others may have had its nodes meanwhile.
 func (job *logJob) suspend(seconds float64) {
-	job.suspended, job.suspendedShare, job.nodelist = seconds, seconds/(job.end-job.start), ""
+	job.suspended, job.suspendedShare, job.astray = seconds, seconds/(job.end-job.start), true
 }
 
 func (l *Log) add(job logJob) {
 	if job.nodes > 0 && job.end-job.start > job.suspended {
+		job.row = int32(len(l.jobs))
 		l.jobs = append(l.jobs, job)
 	} else {
 		l.neverRan++
@@ -53,34 +59,18 @@ func (l *Log) finish(n *notes) error {
 	if len(l.jobs) == 0 {
 		return errors.New("no job in it ever ran; export a period in which some did")
 	}
-	slices.SortFunc(l.jobs, func(a, b logJob) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.id, b.id)) })
-	if repeats := l.joinRepeats(); repeats > 0 {
-		n.note("%s an earlier one's job, which counts once", text.Count(repeats, "row repeats", "rows repeat"))
+	slices.SortFunc(l.jobs, func(a, b logJob) int {
+		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.id, b.id), cmp.Compare(a.row, b.row))
+	})
+	rows := len(l.jobs)
+	if err := l.dropRepeats(n); err != nil {
+		return err
+	}
+	if rows > len(l.jobs) {
+		n.note("%s an earlier one's job, which counts once", text.Count(rows-len(l.jobs), "row repeats", "rows repeat"))
 	}
 	l.zone = cmp.Or(l.zone, time.UTC)
 	return nil
-}
-
-// joinRepeats makes one job of rows with the same id and size that overlap in time, as two joined exports have.
-func (l *Log) joinRepeats() (repeats int) {
-	latest := make(map[string]int, len(l.jobs)) // places in kept
-	kept := l.jobs[:0]
-	for _, job := range l.jobs {
-		i, seen := latest[job.id]
-		if !seen || job.start >= kept[i].end || job.nodes != kept[i].nodes {
-			latest[job.id], kept = len(kept), append(kept, job)
-			continue
-		}
-		repeats++
-		// The earlier export may have seen the job running.
-		if math.IsInf(max(kept[i].end, job.end), 1) {
-			kept[i].end = min(kept[i].end, job.end)
-		} else {
-			kept[i].end = max(kept[i].end, job.end)
-		}
-	}
-	l.jobs = kept
-	return repeats
 }
 
 // date writes Unix seconds in the log's zone.
@@ -120,10 +110,11 @@ func (l *Log) within(from, window float64) (jobs []logJob) {
 // unshare counts a node that several jobs use at once for the one that started first. A later job gets it
 // when that one has ended, as a job of its own. It also returns how many jobs had to give up nodes.
 func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
-	busyUntil, named := map[string]float64{}, 0
+	type node struct{ cluster, name string }
+	busyUntil, named := map[node]float64{}, 0
 	for _, job := range jobs {
 		count, err := hostlist.Count(job.nodelist)
-		if err != nil || count != int(job.nodes) { // it is absent, or was cut short
+		if job.astray || err != nil || count != int(job.nodes) { // the list may be absent, or cut short
 			alone = append(alone, job)
 			continue
 		}
@@ -133,9 +124,9 @@ func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
 		}
 		freeFrom := map[float64]float64{}                   // nodes, by time
 		_ = hostlist.Each(job.nodelist, func(name []byte) { // it has been counted
-			if from := max(job.start, busyUntil[string(name)]); from < job.end {
+			if from := max(job.start, busyUntil[node{job.cluster, string(name)}]); from < job.end {
 				freeFrom[from]++
-				busyUntil[string(name)] = job.end
+				busyUntil[node{job.cluster, string(name)}] = job.end
 			}
 		})
 		if freeFrom[job.start] < job.nodes {

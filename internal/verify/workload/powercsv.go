@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,16 +59,26 @@ func isPowerTable(h table.Header, hints Hints) bool {
 
 func findPower(h table.Header, asked string) (int, error) {
 	keys := wholeNodeKeys
-	draws := slices.DeleteFunc(slices.Clone(h.Keys), func(key string) bool { return !mayBePower(key) || hasWord(key, notDrawWords) })
+	draws := slices.DeleteFunc(slices.Clone(h.Keys), func(key string) bool {
+		return !mayBePower(key) || hasWord(key, notDrawWords) || otherQuantity(key) != ""
+	})
 	if asked != "" {
 		keys = []string{table.Key(asked)}
 	} else if len(draws) == 1 {
 		keys = draws
 	}
-	if column := h.Column(keys...); column >= 0 {
+	column := h.Column(keys...)
+	if column >= 0 && otherQuantity(h.Keys[column]) == "" {
 		return column, nil
 	}
-	return 0, fmt.Errorf("choose the column with a whole node's power by --power-column; the columns are %.40q", h.Names)
+	if asked == "" && len(draws) == 0 {
+		column = slices.IndexFunc(h.Keys, func(key string) bool { return otherQuantity(key) == "energy" })
+	}
+	choose := fmt.Sprintf("choose the column with a whole node's power by --power-column; the columns are %.40q", h.Names)
+	if column >= 0 {
+		return 0, fmt.Errorf("the column %.40q is %s and not power; export watts, or %s", h.Names[column], otherQuantity(h.Keys[column]), choose)
+	}
+	return 0, errors.New(choose)
 }
 
 // powerReader has the places of the columns that are read. An absent one is -1.
@@ -78,6 +89,7 @@ type powerReader struct {
 	dates           dateReader
 	inSeconds, bare bool // some times are dates or have a unit; some are bare numbers
 	nodes, devices  labels
+	texts           []*textColumn
 	readings        []reading
 	points          pointUse
 }
@@ -106,7 +118,11 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 			return nil, fmt.Errorf("there is no column %.40q; check --node-column. The columns are %.40q", hints.NodeColumn, t.Names)
 		}
 	}
+	r.findTextColumns()
 	if err := t.Rows(r.row); err != nil {
+		return nil, err
+	}
+	if err := r.checkQuantity(); err != nil {
 		return nil, err
 	}
 	if r.inSeconds && r.bare {
@@ -121,6 +137,9 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 		if err := toSeconds(sensors, t.Names[r.when], hints.TimeUnit, n); err != nil {
 			return nil, err
 		}
+	}
+	if err := r.checkParts(sensors); err != nil {
+		return nil, err
 	}
 	dropAbsurd(sensors, n)
 	joinInstants(sensors, n)
@@ -144,6 +163,9 @@ func (r *powerReader) row(cells []string) (err error) {
 	}
 	if next.watts, err = parseReading(cells[r.watts]); err != nil {
 		return err
+	}
+	for _, c := range r.texts {
+		c.see(cells[c.column], r.Line)
 	}
 	r.points.see(cells[r.watts], r.Line)
 	r.readings = append(r.readings, next)

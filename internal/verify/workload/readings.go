@@ -129,15 +129,20 @@ func highestNeighbour(readings []reading, i int) (watts float64) {
 	return watts
 }
 
+// sameInstant reports whether a reading follows another too closely for a scenario to tell them apart.
+func sameInstant(before, after reading) bool {
+	return after.at >= before.at && after.at-before.at < 0.8*finestStep.Seconds()
+}
+
 // joinInstants takes the mean of readings too close together for a scenario to tell apart. They may
 // be of nodes or devices that no known column names, and then the last alone would misrepresent them.
 func joinInstants(sensors [][]reading, n *notes) {
-	instant, joined, rows := 0.8*finestStep.Seconds(), 0, 0
+	joined, rows := 0, 0
 	for s, readings := range sensors {
 		kept, count := readings[:0], 0.0
 		for _, r := range readings {
 			last := len(kept) - 1
-			if last < 0 || r.at < kept[last].at || r.at-kept[last].at >= instant {
+			if last < 0 || !sameInstant(kept[last], r) {
 				kept, count = append(kept, r), 1
 				continue
 			}

@@ -1,0 +1,47 @@
+package workload
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAFileIsReadRightOrRefusedForItsCause(t *testing.T) {
+	const half, hours = "1550 to 3100 W", "|2025-02-03T00:00|2025-02-03T06:00|64"
+	for _, c := range []struct{ content, powerColumn, want string }{
+		{"mixed-metrics.csv", "value", `"metric" has "inlet_celsius", which is temperature`},
+		{rows("time_s,what,value", "%s,power,%w", "%s.5,fan1,90"), "value", `the column "what"`},
+		{rows("time_s,unit,value", "%s,W,%w", "%s.5,C,24"), "value", `the column "unit"`},
+		{rows("time_s,metric,value", "%s,energy_joules,%w"), "value", "is energy"},
+		{rows("time_s,metric,value", "%s,node_power,%w"), "value", half},
+
+		{"parts-averaged.csv", "", `the column "target"`},
+		{rows("time_s,rail,watts", "%s,board,%w", "%s,dram,10"), "", `the column "rail"`},
+		{rows("time_s,scope,watts", "%s,total,%w", "%s.5,cpu,100"), "", `the column "scope"`},
+		{rows("time_s,node,watts", "%s,a,%w", "%s,Total,%w"), "", `the column "node"`},
+		{rows("time_s,gpu,watts", "%s,0,%w", "%s,all,%w"), "", `the column "gpu"`},
+		{rows("time_s,phase,watts", "%s,compute,300", "%s.5,wait,100"), "", "1030 to 3100 W"},
+
+		{"watt-hours.csv", "", `"watt_hours" is energy`},
+		{rows("time_s,Power (kWh)", "%s,%w"), "", "is energy"},
+		{rows("time_s,joules", "%s,%w"), "", "is energy"},
+		{rows("time_s,Meter.kWh", "%s,%w"), "Meter.kWh", "is energy"},
+		{rows("time_s,power_supply_temp", "%s,%w"), "", "--power-column"},
+		{rows("time_s,watt_hours,psu_watts", "%s,%s,%w"), "", half},
+
+		{"value-column.csv", "", "--power-column"},
+		{"value-column.csv", "value", half},
+		{"two-tables.txt", "Load.kW", half},
+		{"two-tables.txt", "Lod.kW", "--power-column"},
+
+		{"array-shares-id.csv", "", "9 jobs, 128 nodes"},
+		{"job_id|start|end|nodes|array_task_id\n7" + hours + "|0\n7" + hours + "|1\n7" + hours + "|1", "", "2 jobs, 128 nodes"},
+		{"JobID|Start|End|NNodes|NodeList\n7" + hours + "|a[1-64]\n7" + hours + "|b[1-64]", "", "2 jobs, 128 nodes"},
+		{"JobID|Start|End|NNodes|Cluster\n7" + hours + "|east\n7" + hours + "|west", "", "2 jobs, 128 nodes"},
+		{"JobID|Start|End|NNodes|Cluster|NodeList\n7" + hours + "|east|n[1-64]\n8" + hours + "|west|n[1-64]", "", "2 jobs, 128 nodes"},
+		{"newline-in-text.psv", "", `export without "SubmitLine"`},
+	} {
+		if got := outcome(c.content, Hints{PowerColumn: c.powerColumn}, Options{}); !strings.Contains(got, c.want) {
+			t.Errorf("%.70q: got %s\nwant %q", c.content, got, c.want)
+		}
+	}
+}
