@@ -1,7 +1,7 @@
 #!/bin/bash
 # No fault. 64 of 128 nodes have devices of 300 to 900 W, but are registered with the cluster's range (as `node add` does by default). The other 64 want 2.5kW.
 # `status` and `floor` say that the small nodes' floors are 900 W, and no device can take more. Yet 1.2kW each is kept from the headroom.
-# Today: 19kW, 10% of the cap, is never leased, while 64 nodes are throttled, and no answer shows where it is. Right: at most 0.5% stays owed,
+# 541ef50: 19kW, 10% of the cap, is never leased, while 64 nodes are throttled, and no answer shows where it is. Right: at most 0.5% stays owed,
 # or `status` counts those watts among the floors. CONTROL=1 registers the small nodes' range.
 NODES='n[001-128]'; . "$(dirname "$0")/lib.sh"
 CAP=190kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[065-128]'

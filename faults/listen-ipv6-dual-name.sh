@@ -1,6 +1,6 @@
 #!/bin/bash
 # Needs root. The roots' names have both an IPv4 and an IPv6 address, and the roots listen on both. An agent is given an IPv6 `--listen` address.
-# Today: it sends only to the roots' IPv4 addresses, which its socket cannot reach. It is never heard, and its nodes stay at their floors for good.
+# 541ef50: it sends only to the roots' IPv4 addresses, which its socket cannot reach. It is never heard, and its nodes stay at their floors for good.
 # Right: "`--listen` can give them any address", so the nodes get their watts. CONTROL=1: the names have only their IPv6 addresses.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -nm "$0"
 ip link set lo up; . "$(dirname "$0")/lib.sh"

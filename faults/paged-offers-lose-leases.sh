@@ -1,7 +1,7 @@
 #!/bin/bash
 # Needs root and nft. Each of an enclave's 512 nodes has a circuit for its outlet, and each pair and each four have one too; none binds. 30% (LOSS) of the
 # roots' datagrams to the manager are lost. An offer then takes some 15 datagrams, and counts only if all of one copy arrive, so renewals are hardly ever confirmed.
-# Today: all 512 nodes fall to their floors again and again. Right: loss "costs only time", and no lease runs out, as with CONTROL=1, which has no circuits.
+# 541ef50: all 512 nodes fall to their floors again and again. Right: loss "costs only time", and no lease runs out, as with CONTROL=1, which has no circuits.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -n "$0"
 ip link set lo up; NODES='n[001-512]'; . "$(dirname "$0")/lib.sh"
 CAP=1200kW; up --enclave-size 512

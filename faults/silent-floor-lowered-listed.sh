@@ -1,6 +1,6 @@
 #!/bin/bash
 # 32 nodes with floors of 2.4kW are set to about 3kW. Their agent pauses, and their floors are lowered to 1.2kW.
-# Today: until the leases end, `node list` gives these silent nodes settings under their devices'.
+# 541ef50: until the leases end, `node list` gives these silent nodes settings under their devices'.
 # Right: a silent node counts at the most that it may have. CONTROL=1 changes nothing.
 . "$(dirname "$0")/lib.sh"
 roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-32]'; bg agent2 "$WL" node --name 'n[33-64]' --listen "$NET.21:0"; sleep 3

@@ -1,6 +1,6 @@
 #!/bin/bash
 # No fault. On `bmc` devices, `floor set n[01-32] 2.5kW` is saved and waits 2 s for room. A meter's reading comes just then, and leaves a ceiling of 115kW:
-# 38kW above the reserved floors, but 3kW short of the new ones. Today: the raise is never made, and the 38kW are leased to nobody, so all 64 nodes stay at 1.2kW,
+# 38kW above the reserved floors, but 3kW short of the new ones. 541ef50: the raise is never made, and the 38kW are leased to nobody, so all 64 nodes stay at 1.2kW,
 # and `floors_over_cap` does not show. Right: the watts are used, or that warning says by how much the floors pass. CONTROL=1 lets the raise finish first.
 . "$(dirname "$0")/lib.sh"
 CAP=150kW; up --device bmc; sleep 4

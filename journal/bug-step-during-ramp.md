@@ -13,3 +13,5 @@ that the ramp has yet to pass. A raise moves the ramp's end and keeps its rate.
 **Tests.** `operate/ramps.txtar`, and `TestACapOnARampIsShownWhereItHasGotTo` in a browser.
 
 **Cost.** `cap raise` no longer ends a ramp; `cap set` does. Against roots that lack the new fields, the commands count as they used to.
+
+An independent test of this fix, by a model, found the mirror case: `cap lower --ramp` with a slower rate slowed the whole of a fall that was under way. It now keeps the faster rate (`faults/lower-slows-fall.sh`, `operate/ramps.txtar`).

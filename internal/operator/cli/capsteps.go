@@ -30,12 +30,15 @@ type step struct {
 }
 
 // stepDown starts from the lowest point that a ramp has yet to pass: the end of a fall, or where a rise
-// has got to. From anywhere higher, a lowering could let the machine take more.
+// has got to. From anywhere higher, a lowering could let the machine take more. So could one that slowed a fall.
 func stepDown(c api.Cap, amount int64, ramp power.Rate) (step, error) {
 	from := cmp.Or(c.FallingToW, c.CapRampAtW, c.CapW)
 	if amount >= from {
 		return step{}, &exitError{exitRefused, fmt.Sprintf("refused: the cap is only %s, and can be lowered by at most %s, to %s",
 			exact(from), exact(max(from-c.LowestW, 0)), exact(c.LowestW))}
+	}
+	if c.FallingToW != 0 && ramp != 0 {
+		ramp = max(ramp, power.Rate(c.CapRampWPerMin))
 	}
 	return step{from, from - amount, ramp}, nil
 }
