@@ -50,7 +50,7 @@ var consensusRules = []rule{
 	{"a run is admitted only once a majority knows it", recoveryFile, " || !r.isKnownToMajority(p)", ""},
 	{"a root saves the runs that it knows", durabilityFile, "stamps, r.runs()}", "stamps, Runs{}}"},
 	{"a run that another has overtaken must be admitted again", runsFile, "if r.node != nil {\n\t\tr.drain()", "if false {\n\t\tr.drain()"},
-	{"a root never goes back to a peer's earlier run", recoveryFile, "if m.run < p.run {\n\t\tr.answerEarlierRun()\n\t\treturn", "if m.run < p.run {\n\t\tr.switchRun(p, m.run)"},
+	{"a root never goes back to a peer's earlier run", recoveryFile, "if m.run < p.run {\n\t\tr.hearEarlierRun(m.hello.Runs)\n\t\treturn", "if m.run < p.run {\n\t\tr.switchRun(p, m.run)"},
 	{"a mark is kept outside the data directory", "root/rootd/open.go", "if within(c.DataDir, path) {", "if false {"},
 	{"a root that was not told to create a cluster creates none", "root/rootd/genesis.go", "if s.mayCreate {", "if true {"},
 	{"messages to an earlier run are dropped", replicaFile, " || m.toRun != r.run", ""},

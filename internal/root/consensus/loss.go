@@ -68,6 +68,9 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 // still show most disks as lost. If a root then starts late with the same Acceptance, a follower that
 // seems to have the longest log would accept the loss again, and drop what the leader has saved since.
 func (r *Replica) mayBeCommitting() bool {
+	if r.node == nil { // it has started over, and any leader would admit it by then
+		return r.inSuccession && r.ticks < r.twinUntil
+	}
 	return r.inSuccession && (r.leadTerm != 0 || r.silence < missingTicks)
 }
 
@@ -91,6 +94,9 @@ func (r *Replica) joinSuccession(m Message) {
 // since they are the majority.
 func (r *Replica) enterLineage(lineage uint64, entry Position) {
 	r.lineage, r.reminder, r.inSuccession = lineage, reminder{}, true
+	if acceptance := r.pendingAcceptance(); acceptance != nil {
+		r.accepted = *acceptance
+	}
 	r.dropAcceptances()
 	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
 	r.admit(entry.Term, entry)

@@ -36,6 +36,8 @@ type recovery struct {
 	startedOver bool // this process has had an earlier run
 	twinUntil   int  // the tick until which it says that another process has its id
 
+	accepted Acceptance // under which it began or joined a succession, if it knows
+
 	inSuccession bool // it has begun or joined a succession
 	trusted      bool // it has applied the log as far as the bar
 	helloDue     bool // there is news for the peers
@@ -67,7 +69,7 @@ func (r *Replica) mayVoteFor(candidate Position) bool {
 
 func (r *Replica) receiveHello(p *peer, m Message) {
 	if m.run < p.run {
-		r.answerEarlierRun()
+		r.hearEarlierRun(m.hello.Runs)
 		return
 	}
 	r.learnRuns(m.hello.Runs)

@@ -37,9 +37,15 @@ func (r *Replica) learnRuns(runs Runs) {
 	}
 }
 
-// answerEarlierRun tells a process that has just started of the later run that it must follow.
+// hearEarlierRun tells a process that has just started of the later run that it must follow.
 // It is rationed, or a stream of old hellos would be multiplied.
-func (r *Replica) answerEarlierRun() {
+//
+// A run that is not yet admitted also takes the sender's word of a rival. Otherwise two empty
+// replicas that had each heard a dead, later run of the other would ignore each other for good.
+func (r *Replica) hearEarlierRun(runs Runs) {
+	if rival := runs[r.config.ID-1]; rival > r.run && r.node == nil {
+		r.startOver(rival)
+	}
 	if r.ticks >= r.answerAt {
 		r.helloDue, r.answerAt = true, r.ticks+helloTicks
 	}
@@ -68,6 +74,9 @@ func (r *Replica) startOver(rival uint64) {
 		r.twinUntil = r.ticks + missingTicks
 	} else {
 		r.helloDue = true // twins would otherwise outbid each other as fast as the network allows
+	}
+	if r.inSuccession && !r.trusted { // most disks may still be lost, and then only the operator's word can admit it again
+		r.config.Acceptance = r.accepted
 	}
 	if r.node != nil {
 		r.drain()
