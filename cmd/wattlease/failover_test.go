@@ -41,7 +41,7 @@ func TestASlowRootIsWaitedForAsLongAsTold(t *testing.T) {
 	s.leader()
 	roots[2].signal(syscall.SIGSTOP)
 	replace := s.start("root", "replace", "--id", "3", "--data", s.disk(2), "--timeout", "1m")
-	time.Sleep(1500 * time.Millisecond) // longer than it waits by default
+	time.Sleep(3500 * time.Millisecond) // longer than it waits by default
 	roots[2].signal(syscall.SIGCONT)
 	replace.await("root 3 is running")
 }

@@ -18,7 +18,7 @@ import (
 type Connection struct {
 	Cluster   string        `group:"Connection" default:"/etc/wattlease" env:"WATTLEASE_CLUSTER" placeholder:"DIR" help:"Directory with cluster.yaml and ca.pem."`
 	TokenFile string        `group:"Connection" env:"WATTLEASE_TOKEN_FILE" placeholder:"FILE" help:"File with your token. Without it: $$WATTLEASE_TOKEN, then admin.token in the cluster's directory."`
-	Timeout   time.Duration `group:"Connection" env:"WATTLEASE_TIMEOUT" help:"How long to wait for the roots. The default is 10s; 3s for status, and 1s for root list and root replace."`
+	Timeout   time.Duration `group:"Connection" env:"WATTLEASE_TIMEOUT" help:"How long to wait for the roots. The default is 10s; 3s for status, root list and root replace."`
 
 	Anonymous bool `kong:"-"` // set by a command that needs no token
 }

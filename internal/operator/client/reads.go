@@ -143,10 +143,13 @@ func (c *Client) Backup(ctx context.Context, records bool) ([]byte, error) {
 	return c.do(ctx, &call{method: http.MethodGet, path: "/v1/backup"}, c.config.Timeout+recordsWait)
 }
 
+// answerWait is how long roots get to say what they are. A new connection takes three round trips, and one may take 600 ms.
+const answerWait = 3 * time.Second
+
 // AllCreated reports whether every root that is still running holds the cluster.
 // One that has stopped is not waited for, since it may have seen this and exited.
 func (c *Client) AllCreated(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	for i := range c.config.Roots {
 		health, err := c.health(ctx, i, 0)
@@ -164,7 +167,7 @@ type Probe struct {
 }
 
 // Roots asks each root what it is. It needs no quorum and no token. A root is
-// missing if it has not answered after wait, or after a second if that is zero.
+// missing if it has not answered after wait, or after answerWait if that is zero.
 func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Root) {
 	for _, probe := range c.ProbeRoots(ctx, wait) {
 		roots = append(roots, probe.Root)
@@ -174,7 +177,7 @@ func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Roo
 
 // ProbeRoots is Roots with each root's view of the others.
 func (c *Client) ProbeRoots(ctx context.Context, wait time.Duration) []Probe {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, probeWait))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(wait, answerWait))
 	defer cancel()
 	probes := make([]Probe, len(c.config.Roots))
 	var asked sync.WaitGroup
