@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -20,7 +21,13 @@ type reprieves struct {
 	landed power.Watts // above its floor, as last reported
 	// given has the latest deadline that the root's word allowed for each headroom that was granted.
 	// Headroom falls along it, and the deadlines rise.
-	given []wire.Reprieve
+	given []allowance
+}
+
+// allowance is a deadline that was allowed for a headroom.
+type allowance struct {
+	wire.Reprieve
+	over clock.Time // when that deadline is sure to have passed, on the manager's clock
 }
 
 // hear takes in a report.
@@ -29,12 +36,12 @@ func (p *reprieves) hear(r *wire.Report) {
 	if r.Until <= r.Clock { // there is no lease to save, and the device may have been rebooted, with another clock
 		p.given = p.given[:0]
 	}
-	p.given = slices.DeleteFunc(p.given, func(g wire.Reprieve) bool { return g.Until <= r.Clock })
+	p.given = slices.DeleteFunc(p.given, func(g allowance) bool { return g.Until <= r.Clock })
 }
 
-func (p *reprieves) note(headroom power.Watts, allowed clock.Time) {
-	p.given = slices.DeleteFunc(p.given, func(g wire.Reprieve) bool { return g.Headroom <= headroom })
-	p.given = append(p.given, wire.Reprieve{Headroom: headroom, Until: allowed})
+func (p *reprieves) note(headroom power.Watts, allowed, over clock.Time) {
+	p.given = slices.DeleteFunc(p.given, func(g allowance) bool { return g.Headroom <= headroom })
+	p.given = append(p.given, allowance{wire.Reprieve{Headroom: headroom, Until: allowed}, over})
 }
 
 // reprieve is called as a grant is made, with its headroom, its deadline, and when that is sure to have passed.
@@ -43,18 +50,19 @@ func (n *member) reprieve(headroom power.Watts, until, expiry clock.Time) (r wir
 		return r
 	}
 	p := &n.reprieves
-	p.note(headroom, n.latestDeadline())
+	p.note(headroom, n.latestDeadline(), n.heard.Add(lease.Stretch(lease.RootTerm)))
 	replaced := headroom < p.landed || n.FloorPending
 	if !replaced || n.account.Sent() < p.landed {
 		return r
 	}
+	var over clock.Time
 	for _, g := range p.given {
 		if g.Headroom >= p.landed {
-			r = wire.Reprieve{Headroom: p.landed, Until: min(g.Until, until)}
+			r, over = wire.Reprieve{Headroom: p.landed, Until: min(g.Until, until)}, g.over
 		}
 	}
-	if r.Until != 0 {
-		n.account.Prolong(r.Headroom, expiry)
+	if r.Until != 0 { // reports that are seconds late would otherwise hold the watts long after the deadline
+		n.account.Prolong(r.Headroom, min(expiry, over))
 	}
 	return r
 }
