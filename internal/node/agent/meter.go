@@ -66,6 +66,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
 		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)), m.possible())
 	}
+	sample.Departing = m.conduct.departs()
 	m.gauge.Observe(sample)
 }
 

@@ -42,6 +42,8 @@ func (g *gain) known() bool { return g.throttled >= gainReadings }
 func (g *gain) learn(s Sample, throttled bool) {
 	shown := (float64(s.Draw)-0.5)/float64(s.Highest) - g.sensor.Error // readings are rounded
 	switch {
+	case s.Departing: // its settings may not hold it, even where it passes them by little
+		*g = gain{sensor: g.sensor}
 	case shown > 1+g.sensor.Bias:
 		// Real nodes pass their settings for a while when demand jumps. The readings on either side hold part of that.
 		*g = gain{sensor: g.sensor, skip: gainReadings}

@@ -55,7 +55,10 @@ func (r *rig) run(d time.Duration) (o outcome) {
 		r.settings = append(r.settings, r.device.Setting(r.now))
 		if r.now.Sub(0)%r.sheet.Sample == 0 {
 			seen := r.device.Sample(r.now)
-			r.Observe(Sample{seen.At, seen.Draw, seen.Throttled, slices.Min(r.recent(r.sheet.Window)), slices.Max(r.recent(r.sheet.Window + r.sheet.Settle))})
+			r.Observe(Sample{
+				At: seen.At, Draw: seen.Draw, Throttled: seen.Throttled,
+				Lowest: slices.Min(r.recent(r.sheet.Window)), Highest: slices.Max(r.recent(r.sheet.Window + r.sheet.Settle)),
+			})
 		}
 		if want := min(max(r.pooledWant(), gpu.Min), r.limit); want != r.granted {
 			r.granted, o.writes = want, o.writes+1/d.Seconds()

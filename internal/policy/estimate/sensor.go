@@ -13,6 +13,7 @@ type Sample struct {
 	Throttled bool        // as the sensor says, if it has a flag
 	Lowest    power.Watts // setting in its window
 	Highest   power.Watts // that it may have been let draw in its window
+	Departing bool        // the device has lately drawn more than it was let
 }
 
 // reading is a Sample, corrected for the sensor's bias.
