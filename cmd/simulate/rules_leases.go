@@ -78,6 +78,7 @@ var leaseRules = []rule{
 	{"an offer counts only with all its pages", "manager/offers.go", "int(page.Total) == len(page.Parts)", "true"},
 	{"no page from before a part's cut stands in for a later one", "manager/offers.go", "cmp.Or(page.Since, page.Seq)", "cmp.Or[uint64](1)"},
 	{"a lowering is enforced only once the sensors agree", "root/evidence.go", "u.Unproven = proven + 1", ""},
+	{"a node is called on only once the sensors confirm its room", "root/state/evidence.go", "(setsLimit || needsRoom)", "(setsLimit || needsRoom && false)"},
 	{"a renewal waits until the offers fit under each of the node's limits", "manager/member.go", "!n.account.Sendable()", "false"},
 	{"no part rises while its circuit is over its limit", "manager/limit.go", "l.ledger.BarRaises(o.OverLimit)", "l.ledger.BarRaises(false)"},
 	{"a new part counts as just renewed", "root/circuits.go", "n.inherit(now)", "n.account.Inherit(p.Offer, p.Offer, now)"},

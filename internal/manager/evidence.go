@@ -32,14 +32,15 @@ func (n *member) hearEvidence(r *wire.Report) {
 }
 
 // unproven reports whether the roots should wait for the node's sensor. They
-// do not once they have it on record as overdrawn, which leaves it no range.
+// do not once they have it on record as overdrawn, which leaves it no range. A sound node may have none either.
 func (n *member) unproven(now clock.Time) bool {
-	return n.evidence.above > 0 && n.heardLately(now) && n.most() > 0
+	onRecord := n.departing && n.most() == 0
+	return n.evidence.above > 0 && n.heardLately(now) && !onRecord
 }
 
 // aboveRange reports whether its sensor has yet to show the node under a maximum that was lowered.
 func (n *member) aboveRange(now clock.Time) bool {
-	return n.unproven(now) && n.evidence.above > n.Range.Max
+	return n.heardLately(now) && n.evidence.above > n.Range.Max
 }
 
 // gatherEvidence brings the enclave's unproven up to date. While the root waits for

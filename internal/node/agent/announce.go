@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A witness tells the roots after witnessSilence without a grant, and any other node after usualSilence.
+	// An urgent node tells the roots after witnessSilence without a grant, and any other after usualSilence.
 	witnessSilence, usualSilence = time.Second, 6 * time.Second
 	// maxAnnounceGap bounds the back-off that spares the roots when many nodes are orphaned.
 	maxAnnounceGap = 4 * time.Second
@@ -47,7 +47,7 @@ func (s *announcer) noteGrant(now clock.Time, moved bool) {
 func (a *Agent) announce(now clock.Time) clock.Time {
 	s := &a.announcer
 	silence := usualSilence
-	if a.grant.Witness {
+	if a.urgent() {
 		silence = witnessSilence + 2*a.pace
 	}
 	if s.served && now.Sub(s.granted) < silence {
@@ -63,6 +63,10 @@ func (a *Agent) announce(now clock.Time) clock.Time {
 	}
 	return s.announced.Add(s.gap)
 }
+
+// urgent reports whether the roots must soon hear that the node has no manager. One whose
+// device ignores its grants may have been removed, and then nobody else can have others cut for it.
+func (a *Agent) urgent() bool { return a.grant.Witness || a.meter.conduct.overdrawn() }
 
 func (a *Agent) nextRefreshGap() time.Duration {
 	gap := refreshGap
@@ -80,7 +84,7 @@ func (a *Agent) nextAnnounceGap() time.Duration {
 	switch {
 	case !a.announcer.served:
 		return min(gap, unservedGap)
-	case !a.grant.Witness:
+	case !a.urgent():
 		return maxAnnounceGap
 	}
 	return gap

@@ -93,3 +93,17 @@ func TestOnlyACopyThatHasHadNoGrantTakesAnotherID(t *testing.T) {
 		}
 	}
 }
+
+// Its node may have been removed, so that no manager passes on its reports.
+func TestAnOverdrawnNodeWithNoGrantsSoonTellsTheRoots(t *testing.T) {
+	b := newBench()
+	b.grant(7, 5, 1, 100)
+	b.reading.Draw = 3100
+	if b.wait(witnessSilence + 2*period); !b.announced.Overdrawn {
+		t.Fatalf("announced %+v", b.announced)
+	}
+	b.announces = 0
+	if b.wait(time.Second); b.announces == 0 {
+		t.Error("the announcement is not repeated, though it may have been lost")
+	}
+}

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A cap or a limit that the ledger fits is enforced only once the sensors have confirmed the cuts that made it fit. A device that
+// A cap, a limit or a new node that the ledger fits is enforced only once the sensors have confirmed the cuts that made it fit. A device that
 // ignores its grants acknowledges them all the same, and "enforced" cannot be taken back from a script that has acted on it.
 
 // AwaitingSensors returns the oldest and the newest revision whose cuts some change waits to see confirmed, or zeros.
@@ -32,7 +32,8 @@ func (s *State) unproven(u *Update) uint64 {
 func (s *State) awaitsSensors(p *Pending, unproven uint64) bool {
 	p.Fitted = cmp.Or(p.Fitted, s.Revision)
 	setsLimit := p.Kind.setsCap() || p.Kind == AddLimit || len(p.Limits) > 0
-	return setsLimit && unproven != 0 && p.Fitted >= unproven
+	needsRoom := p.Kind == AddNodes || p.Kind == NodesOn // their machines are powered on this word
+	return (setsLimit || needsRoom) && unproven != 0 && p.Fitted >= unproven
 }
 
 // skipLimitsInForce reports whether all of a change's circuits fit their limits. Those that do stay in its list, as

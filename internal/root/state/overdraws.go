@@ -69,6 +69,13 @@ func (s *State) crowdedOut(b budget) bool {
 	return aside > 0 && b.needed+b.held+aside > b.limit
 }
 
+// roomIsTaken reports whether overdrawn machines leave no room under one of the node's limits. The cuts
+// that made room for its floor may be the ones that found them out.
+func (s *State) roomIsTaken(n *Node) bool {
+	isClear := func(b budget) bool { return !s.crowdedOut(b) }
+	return s.Overdraws().Machines > 0 && (s.crowdedOut(s.capBudget()) || !allCircuits(n.Circuit, isClear))
+}
+
 func (s *State) recordOverdraws(overdraws []Overdraw) {
 	for _, o := range overdraws {
 		if n := s.nodes[o.Node]; n != nil {

@@ -134,7 +134,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 	}
 	switch p.Kind {
 	case AddNodes, NodesOn: // they are powered only afterwards, so no device can answer
-		return !s.mayBePowered(n)
+		return !s.mayBePowered(n) || s.roomIsTaken(n)
 	case SetFloor, SetHardware, SetJobPriority:
 		disobeys := n.Overdraw != 0 && !s.legacy
 		if p.Kind == SetJobPriority || p.Spared&minGoal != 0 { // it changes no floor, so it needs no room

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
 
@@ -111,5 +112,80 @@ func TestALoweringThatIsUndoneBeforeTheSensorsAgreeIsReplaced(t *testing.T) {
 	raise := s.save(s.rackLimit(3800))
 	if outcome := s.log.state.Outcome(lowering); outcome.ReplacedBy != raise {
 		t.Errorf("%+v", outcome)
+	}
+}
+
+// A scheduler powers a machine as soon as it is told that there is room.
+func TestANodeIsNotCalledOnUntilTheSensorsConfirmItsRoom(t *testing.T) {
+	for _, device := range datasheet.Names() {
+		t.Run(device, func(t *testing.T) {
+			sheet, _ := datasheet.Named(device)
+			s := newScriptOn(t, sheet, 3, 3*highest-4*lowest+100)
+			s.powerDown(s.node(4))
+			s.wait(7 * time.Second)
+			s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n4"})
+			s.wait(10 * time.Second)
+			s.disobey(s.node(1))
+			s.disobey(s.node(2))
+			obey := s.disobey(s.node(3))
+			revision := s.save(state.Request{Kind: state.NodesOn, Nodes: "n4"})
+			enforced := func() bool { return s.log.state.Enforced(revision) }
+			if s.await(10*time.Second, enforced) {
+				t.Fatal("it is called enforced")
+			}
+			obey() // which leaves room, though two devices are still on record
+			s.wait(forgivingLimit)
+			s.until("it is enforced", enforced)
+		})
+	}
+}
+
+func TestAMaximumThatEqualsTheFloorWaitsForTheSensor(t *testing.T) {
+	s := newScript(t, 3, ample)
+	s.enforce(floorOf("n1", 2000))
+	s.wait(5 * time.Second)
+	obey := s.disobey(s.node(1))
+	revision := s.save(state.Request{Kind: state.SetHardware, Nodes: "n1", Max: 2000})
+	enforced := func() bool { return s.log.state.Enforced(revision) }
+	if s.await(10*time.Second, enforced) {
+		t.Fatalf("it is called enforced, and n1 draws %v", s.node(1).draw())
+	}
+	obey()
+	s.wait(forgivingLimit)
+	s.until("it is enforced", enforced)
+}
+
+// While it ignores its floor, n1 draws a little more than that, as if its sensor read high.
+func TestADisobedientDeviceTeachesNothingOfItsSensor(t *testing.T) {
+	for _, demand := range []power.Watts{lowest + 6, lowest + 10, lowest + 14} {
+		t.Run(demand.String(), func(t *testing.T) {
+			s := newScriptOn(t, datasheet.Device{Timing: datasheet.Ideal.Timing, Sensor: datasheet.Sensor{Bias: 0.01}}, 3, 4000)
+			s.wait(5 * time.Second)
+			n := s.node(1)
+			obey := s.disobey(n)
+			s.until("it is on record", s.log.state.AnyOverdrawn)
+			s.wait(time.Second)
+			s.setDemand(n, demand)
+			s.wait(3 * time.Second)
+			obey()
+			s.wait(4 * time.Second)
+			s.setDemand(n, highest)
+			s.settle()
+		})
+	}
+}
+
+// n1 has its highest setting for longer than it takes to name a device, and is then cut for a node that has come to want more.
+func TestRoomIsMadeForADeviceThatIsFoundOutLate(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, bmc, 3, 3*(highest-lowest)+200)
+	s.setDemand(s.node(4), lowest)
+	s.wait(20 * time.Second)
+	s.disobey(s.node(1))
+	s.demandRoomForDisobedient(s.roomLimit() + time.Second)
+	s.setDemand(s.node(4), highest)
+	s.demandRoomForDisobedient(15 * time.Second)
+	if s.verdict(); !s.log.state.AnyOverdrawn() {
+		t.Error("it is not on record")
 	}
 }

@@ -36,8 +36,9 @@ type node struct {
 	late       []model.Write  // that a flaw keeps from the device for now, oldest first
 	flaws      flaws
 
-	disobeys    bool // its device is held at its highest setting
-	hidesSettle bool // its device describes itself as obeying at once, whatever its sheet says
+	disobeys    bool     // its device is held at its highest setting
+	exposure    exposure // of that
+	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
 }
 
 // install gives the node its hardware, at that floor.

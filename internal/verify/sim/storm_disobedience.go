@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -15,6 +16,8 @@ const (
 	namingLimit = 2 * time.Second
 	// forgivingLimit is how long the record may outlast the fault, beyond the device's own delays.
 	forgivingLimit = 8 * time.Second
+	// exposurePoll is how often the devices that ignore their grants are looked at.
+	exposurePoll = 10 * time.Millisecond
 )
 
 // drawsDisobedience has a random stream of its own, so the other seeds keep their stories.
@@ -23,7 +26,7 @@ func drawsDisobedience(seed uint64) bool { return rand.New(rand.NewPCG(seed, 36)
 // disobey has a device ignore its grants, and its node want all that it can draw, until the result is called.
 func (w *world) disobey(n *node) (obey func()) {
 	w.note("%s ignores its grants", n)
-	n.disobeys = true
+	n.disobeys, n.exposure = true, exposure{}
 	n.device.Hold(n.sheet.Max)
 	w.setDemand(n, highest)
 	return func() {
@@ -41,9 +44,9 @@ func (s *storm) runDisobedience() {
 	for range 1 + s.rng.IntN(2) {
 		mend = append(mend, s.disobey(s.anyNode()))
 	}
-	slowest := s.slowest()
-	delays := 2*slowest.Write + slowest.Settle + slowest.Window + slowest.Sample
-	s.run(2*delays + namingLimit + loweringLimit)
+	for end := s.now.Add(s.roomLimit()); s.now < end && s.failure == nil; s.run(min(exposurePoll, end.Sub(s.now))) {
+		s.followExposures()
+	}
 	s.demandRoomForDisobedient(time.Second)
 
 	if len(s.managers) > 1 && s.chance(0.7) {
@@ -62,34 +65,79 @@ func (s *storm) runDisobedience() {
 	for _, obey := range mend {
 		obey()
 	}
-	if !s.await(2*delays+forgivingLimit, func() bool { return !s.log.state.AnyOverdrawn() }) {
+	if !s.await(2*s.delays()+forgivingLimit, func() bool { return !s.log.state.AnyOverdrawn() }) {
 		s.fail("reuse", "a device that obeys again is still on record")
 	}
 }
 
+// delays is the longest that a change of a setting can take to be made and to show in a reading.
+func (c *checker) delays() time.Duration {
+	slowest := c.slowest()
+	return 2*slowest.Write + slowest.Settle + slowest.Window + slowest.Sample
+}
+
+// roomLimit is how long it may take to find out a device and to cut others for it.
+func (c *checker) roomLimit() time.Duration { return 2*c.delays() + namingLimit + loweringLimit }
+
+// exposure says for how long a device that ignores its grants could have been found out. That takes a grant
+// under its draw, which may come at any time. The spells add up, so a device gets roomLimit only once.
+type exposure struct {
+	wasHidden bool
+	looked    clock.Time
+	shown     time.Duration
+}
+
+// hidden reports whether the node is within its sensor's doubt of its grant, and so cannot be told from a sound one.
+func (n *node) hidden() bool {
+	granted := n.setting.At(n.now())
+	return float64(n.draw())*(1-n.sheet.Error)*(1-n.sheet.Bias) <= float64(granted)*(1+n.sheet.Error)*(1.02+n.sheet.Bias)
+}
+
+func (c *checker) followExposures() {
+	for _, n := range c.world.nodes {
+		e := &n.exposure
+		switch {
+		case !n.disobeys:
+		case n.hidden():
+			e.wasHidden = true
+		case e.wasHidden:
+			e.shown += c.now.Sub(e.looked)
+		}
+		e.looked = c.now
+	}
+}
+
+// beingFoundOut reports whether the node has been hidden, and has since been exposed for less than roomLimit.
+func (c *checker) beingFoundOut(n *node) bool {
+	return n.disobeys && n.exposure.wasHidden && !n.hidden() && n.exposure.shown < c.roomLimit()
+}
+
 // demandRoomForDisobedient lets time pass, and fails if the nodes draw more than some limit.
+// It goes on while a device is being found out, so that each is judged in the end.
 func (s *storm) demandRoomForDisobedient(d time.Duration) {
-	s.await(d, func() bool {
+	judge := func() (settled bool) {
+		s.followExposures()
 		for _, l := range s.limits {
 			if over := s.overdraw(l); over != "" {
 				s.fail("cap", "under %s, %s", l, over)
 			}
 		}
-		return false
-	})
+		return !slices.ContainsFunc(s.world.nodes, s.beingFoundOut)
+	}
+	s.await(d, func() bool { judge(); return false })
+	s.await(s.roomLimit(), judge)
 }
 
-// overdraw says how the nodes' draw passes a limit, unless it would with every sound one at its floor. A device
-// that is within its sensor's doubt of its grant cannot be told from a sound one, so it counts at that grant.
+// overdraw says how the nodes' draw passes a limit, unless it would with every sound one at
+// its floor. A device that is hidden, or is still being found out, counts at its grant.
 func (c *checker) overdraw(l *watchedLimit) string {
 	var drawn, least power.Watts
 	for _, n := range slices.DeleteFunc(slices.Clone(c.world.nodes), func(n *node) bool { return n.unpowered || !l.has(n.name) }) {
 		draw, granted := n.draw(), n.setting.At(n.now())
-		hidden := float64(draw)*(1-n.sheet.Error)*(1-n.sheet.Bias) <= float64(granted)*(1+n.sheet.Error)*(1.02+n.sheet.Bias)
 		switch {
 		case !n.disobeys:
 			least += n.setting.Floor
-		case hidden:
+		case n.hidden() || c.beingFoundOut(n):
 			draw, least = min(draw, granted), least+granted
 		default:
 			least += draw
