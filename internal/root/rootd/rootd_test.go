@@ -102,6 +102,9 @@ func TestOldCopyMakesNoMajority(t *testing.T) {
 			for i, path := range paths {
 				check(t, os.Rename(filepath.Join(copies, fmt.Sprint(i)), path))
 			}
+			if !markToo { // the mark must then expose the copy even to an operator who gives root 1 up
+				r.configs[3].Without = []int{1}
+			}
 			r.start(2, 3)
 			r.await("root 3 to hear root 2, and to miss root 1", func() bool {
 				status := r.servers[3].Replicas()
@@ -109,6 +112,9 @@ func TestOldCopyMakesNoMajority(t *testing.T) {
 			})
 			if phase := r.servers[2].Replicas().Phase(); phase != consensus.Recovering {
 				t.Errorf("the old copy is %v", phase)
+			}
+			if disk := r.servers[2].Replicas().Replicas[1].Disk; (disk == consensus.Whole) != markToo {
+				t.Errorf("the old copy's disk is %v", disk)
 			}
 			r.start(1)
 			r.expectCap(200_000)
