@@ -6,7 +6,7 @@
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"
 . "$(dirname "$0")/lib.sh"; ip link set lo up || exit 2
 wl init "$D/c" --nodes "$NODES" --cap 190kW --roots "127.0.0.1:7501,$([ -n "$CONTROL" ] && echo 127.0.0.1 || echo '[::1]'):7502,127.0.0.1:7503" >/dev/null || exit 0
-lead() { for _ in $(seq 20); do l=$(leader); [[ $l == "$1" ]] && return; [ -n "$l" ] && { stop root$l; root $l; }; sleep 1; done; exit 2; }
+lead() { for _ in $(seq 20); do l=$(leader); [[ $l =~ ^$1$ ]] && return; [ -n "$l" ] && { stop root$l; root $l; }; sleep 1; done; exit 2; }
 for n in 1 2 3; do root $n --create; done; wl token whoami --timeout 30s >/dev/null; lead 2
 bg manager "$WL" manager --id 1; bg agent "$WL" node --name "$NODES"; sleep 3; lead '[13]'
 stop agent; rm -r "${D:?}/dev"; bg agent "$WL" node --name "$NODES"; sleep 15
