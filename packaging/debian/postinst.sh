@@ -1,5 +1,5 @@
 #!/bin/sh
-# Nothing is started or restarted: roots must be restarted one at a time.
+# Nothing is started or restarted: the changelog says in which order to restart.
 set -e
 systemd-sysusers wattlease.conf
 if [ -d /run/systemd/system ]; then

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"wattlease/internal/operator/api"
@@ -98,6 +99,9 @@ func run(ctx context.Context, variables []string, program string, args ...string
 	ctx, cancel := context.WithTimeout(ctx, squeueDeadline)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
+	// A wrapper's child would keep the output open past the deadline, so the whole group of processes is ended.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	// These filter or redirect the listing, and every job left out would be ended.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, strings.ToUpper(program)+"_") || strings.HasPrefix(entry, "SLURM_CLUSTERS=")
