@@ -49,13 +49,14 @@ func (c *auditCommand) watch(ctx context.Context) error {
 		Devices:  func() ([]hardware.State, error) { return c.read("") },
 		Cap:      func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
 		Circuits: func(context.Context, string) (api.Circuits, error) { return api.Circuits{}, nil },
+		Nodes:    func(context.Context, string, string) ([]api.Node, error) { return nil, nil },
 	}
 	if c.Cap == 0 {
 		roots, err := c.Client()
 		if err != nil {
 			return err
 		}
-		watcher.Cap, watcher.Circuits = roots.Cap, roots.Circuits
+		watcher.Cap, watcher.Circuits, watcher.Nodes = roots.Cap, roots.Circuits, roots.Nodes
 	}
 	if c.For > 0 {
 		var cancel context.CancelFunc

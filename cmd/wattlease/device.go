@@ -13,6 +13,7 @@ import (
 	"wattlease/internal/base/text"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/hardware"
+	"wattlease/internal/verify/lab"
 )
 
 // devicesFlag is embedded by the commands that open devices.
@@ -60,6 +61,9 @@ func (c *deviceHoldCommand) Run() error {
 	}
 	if c.Limit <= 0 {
 		return errors.New("the limit must be above 0 W; to end a hold, use `wattlease device release`")
+	}
+	if err := lab.NoteHold(c.Devices); err != nil {
+		return err
 	}
 	return c.hold(c.Nodes, c.Limit)
 }

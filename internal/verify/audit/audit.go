@@ -61,7 +61,7 @@ func Judge(r *record.Record) (*Report, error) {
 		analysis = w.analyze()
 		a.checkShortfall(analysis)
 	}
-	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, w.checkOwed, score}
+	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, a.checkReplicas, a.checkFeed, w.checkOwed, score}
 	parallel(len(checks), func(i int) { checks[i]() })
 	return a.report(analysis), nil
 }

@@ -21,6 +21,20 @@ func (a *auditor) checkCutoff() {
 	})
 }
 
+// keptApart reports whether a fault keeps a node from the manager that a row names.
+// A row that names none of the scenario's managers may have come from any of them.
+func (a *auditor) keptApart(f *fault, node int, manager uint32) (surely, maybe bool) {
+	known := manager >= 1 && int64(manager) <= int64(a.machine.Managers)
+	surely = true
+	for n := uint32(1); int64(n) <= int64(a.machine.Managers); n++ {
+		if !known || n == manager {
+			apart := f.separates(node, n)
+			surely, maybe = surely && apart, maybe || apart
+		}
+	}
+	return surely, maybe
+}
+
 // checkFault checks that a node holds nothing of a manager's once a fault has kept them apart for
 // 3 s. It stops at the first violation that the clock error cannot explain.
 func (a *auditor) checkFault(f *fault, node int, rows []record.Row) {
@@ -35,7 +49,14 @@ func (a *auditor) checkFault(f *fault, node int, rows []record.Row) {
 			return
 		}
 		during := a.leased(row, tenure).within(window)
-		if during.empty() || !f.separates(node, row.Manager) {
+		if during.empty() {
+			continue
+		}
+		surely, maybe := a.keptApart(f, node, row.Manager)
+		if maybe && !surely {
+			a.doubt("%s is above its floor during a %s, on a grant that names none of the scenario's managers", a.machine.NodeName(node), f.do)
+		}
+		if !surely {
 			continue
 		}
 		certain := during.to > window.from+a.clockError && during.from < window.to-a.clockError

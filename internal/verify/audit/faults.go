@@ -27,6 +27,7 @@ type fault struct {
 	hit           side // whom it is a fault of
 	stopsClock    bool
 	losesDisk     []bool // by root
+	emptiesDisk   []bool // likewise
 }
 
 func (a *auditor) readFaults() error {
@@ -40,9 +41,11 @@ func (a *auditor) readFaults() error {
 			return fmt.Errorf("%s: fault %d: %w", record.FaultsFile, i+1, err)
 		}
 		f.hit, f.stopsClock = f.target, line.Do == scenario.Drift && a.stopsClock(line)
-		f.losesDisk = make([]bool, len(f.target.roots))
+		f.losesDisk, f.emptiesDisk = make([]bool, len(f.target.roots)), make([]bool, len(f.target.roots))
 		for n, hit := range f.target.roots {
-			f.losesDisk[n] = hit && line.Do == scenario.Kill && a.losesDisk(line, n)
+			killed := hit && line.Do == scenario.Kill
+			f.emptiesDisk[n] = killed && a.comesBackWith(line, n, scenario.DiskEmpty)
+			f.losesDisk[n] = f.emptiesDisk[n] || killed && a.comesBackWith(line, n, scenario.DiskOld)
 		}
 		if line.Do == scenario.Cut {
 			f.completeCut(len(line.From) == 0)
@@ -133,16 +136,15 @@ func (a *auditor) stopsClock(line record.Fault) bool {
 	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return e.Rate == scenario.StoppedClock })
 }
 
-// losesDisk reports whether a root comes back from a kill with an empty or an old disk.
-func (a *auditor) losesDisk(line record.Fault, root int) bool {
-	isLoss := func(disk scenario.Disk) bool { return disk == scenario.DiskEmpty || disk == scenario.DiskOld }
+// comesBackWith reports whether a root comes back from a kill with such a disk.
+func (a *auditor) comesBackWith(line record.Fault, root int, disk scenario.Disk) bool {
 	if line.Disk != "" {
-		return isLoss(line.Disk)
+		return line.Disk == disk
 	}
 	events := a.nearestEvents(line, func(e *scenario.Event) bool {
 		return slices.ContainsFunc(e.Target, func(t scenario.Target) bool { return t.IsRoot() && (t.N == 0 || t.N == root) })
 	})
-	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return isLoss(e.Disk) })
+	return slices.ContainsFunc(events, func(e *scenario.Event) bool { return e.Disk == disk })
 }
 
 // halts tells a fault under which a process does not run at all.

@@ -11,6 +11,14 @@ import (
 type findings struct {
 	mu       sync.Mutex
 	promises map[Key]*Promise
+	doubts   []string
+}
+
+// doubt notes something that may have broken a promise, where the record cannot show whether it did.
+func (a *auditor) doubt(format string, args ...any) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.doubts = append(a.doubts, fmt.Sprintf(format, args...))
 }
 
 // violatedAt notes a violation that no error of the clocks could explain.
@@ -59,10 +67,19 @@ func newPromises() map[Key]*Promise {
 }
 
 func (a *auditor) report(analysis *Analysis) *Report {
-	for _, p := range a.promises {
+	if a.Run.DevicesHeld {
+		a.doubt("a device was held by hand, so the record may not show what it obeyed")
+	}
+	for key, p := range a.promises {
+		// The other nodes are rightly cut for a held device, which the ideal knows nothing of.
+		if p.Unjudged = !p.OK && (a.Run.ByHand || a.Run.DevicesHeld && key == Reuse); p.Unjudged {
+			a.doubt("%s seems broken, but the cluster was changed by hand in a way that the record lacks", key)
+		}
 		p.Violations, p.WithinClockError = earliest(p.Violations), earliest(p.WithinClockError)
 	}
 	r := &Report{Promises: a.promises, Scores: analysis.Scores, Incomplete: a.incomplete(), Unexpected: a.unexpected(), Analysis: analysis, Circuits: a.margins}
+	slices.Sort(a.doubts)
+	r.Doubts = a.doubts[:min(len(a.doubts), maxListed)]
 	r.OK = r.Err() == nil
 	return r
 }

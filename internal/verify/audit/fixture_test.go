@@ -20,7 +20,7 @@ const (
 // Two enclaves of 80 nodes, all busy. The cap gives each node 2,000 W.
 const busyMachine = `
 duration: 30s
-machine: {nodes: 160, cap: 320kW, enclave_size: 80, roots: 3, managers: 2}
+machine: {nodes: 160, cap: 320kW, feed: 500kW, enclave_size: 80, roots: 3, managers: 2}
 jobs:
   - {id: most, nodes: "n[0001-0158]", power: 3100}
   - {id: small, nodes: "n[0159-0160]", power: 3100}

@@ -33,6 +33,16 @@ func (a *auditor) outcomes(c *change, happened int) possible {
 	return possible{saved: floors.least <= c.watts, refused: floors.most > c.watts || aboveFeed}
 }
 
+// checkFeed doubts a saved cap above the scenario's feed. That is right only if someone
+// raised the feed, which no record shows.
+func (a *auditor) checkFeed() {
+	for _, c := range a.saved {
+		if c.do == scenario.SetCap && c.watts > a.Scenario.Feed() {
+			a.doubt("%s was saved above the scenario's feed of %v", a.describe(c), a.Scenario.Feed())
+		}
+	}
+}
+
 // floorOutcomes judges a floor by the cap, and by every circuit around its nodes.
 func (a *auditor) floorOutcomes(c *change, happened int) possible {
 	outOfRange := func(node int) bool { return c.watts < a.sheets[node-1].Min || c.watts > a.sheets[node-1].Max }

@@ -21,7 +21,9 @@ func (r *Report) Print(w io.Writer) {
 	for _, key := range Keys {
 		p := r.Promises[key]
 		verdict := "held"
-		if !p.OK {
+		if p.Unjudged {
+			verdict = fmt.Sprintf("NOT JUDGED (%d)", p.Count)
+		} else if !p.OK {
 			verdict = fmt.Sprintf("BROKEN (%d)", p.Count)
 		}
 		fmt.Fprintf(w, "%-16s %s\n", key, verdict)
@@ -30,6 +32,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, sign := range r.Incomplete[:min(len(r.Incomplete), violationsShown)] {
 		fmt.Fprintf(w, "%-16s %s\n", "CUT OFF", sign)
+	}
+	for _, doubt := range r.Doubts[:min(len(r.Doubts), violationsShown)] {
+		fmt.Fprintf(w, "%-16s %s\n", "IN DOUBT", doubt)
 	}
 	for _, request := range r.Unexpected[:min(len(r.Unexpected), violationsShown)] {
 		fmt.Fprintf(w, "%-16s %s\n", "UNEXPECTED", request.What)

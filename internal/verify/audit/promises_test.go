@@ -158,6 +158,7 @@ func TestCapChange(t *testing.T) {
 			r.Scenario.Jobs = nil
 		}},
 		{"a refused cap within the feed", CapChange, 5 * second, "set_cap", func(r run, by int64) {
+			r.Scenario.Machine.Feed = 320_000
 			r.ask(setCap(320_001-power.Watts(by)), 5*second, 0)
 		}},
 		{"a floor carried late, beyond the clock error", CapChange, 6 * second, "n0001", func(r run, by int64) {

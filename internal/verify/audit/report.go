@@ -30,6 +30,7 @@ type Report struct {
 	Promises   map[Key]*Promise `json:"promises"`
 	Scores     Scores           `json:"scores"`
 	Incomplete []string         `json:"incomplete,omitempty"` // signs that the record was cut off
+	Doubts     []string         `json:"doubts,omitempty"`     // what the record cannot show to be right or wrong
 	Unexpected []Unexpected     `json:"unexpected,omitempty"`
 	Analysis   *Analysis        `json:"-"`
 	Circuits   []CircuitMargin  `json:"-"`
@@ -40,6 +41,8 @@ type Promise struct {
 	OK         bool        `json:"ok"`
 	Violations []Violation `json:"violations"`
 	Count      int         `json:"count"` // of violations, listed or not
+	// Unjudged says that the violations may come from a change that the record lacks.
+	Unjudged bool `json:"unjudged,omitempty"`
 	// WithinClockError lists what looks like a violation, but may be no more
 	// than the difference between two machines' clocks. It passes.
 	WithinClockError []Violation `json:"within_clock_error,omitempty"`
@@ -81,11 +84,11 @@ func (e *UnexpectedError) Error() string {
 func (*UnexpectedError) ExitCode() int { return 1 }
 
 // Err returns nil if the run passed, a *BrokenError if it broke a promise, an *UnexpectedError
-// if only a request ended wrongly, and another error if its record is incomplete.
+// if only a request ended wrongly, and another error if its record is incomplete or leaves a doubt.
 func (r *Report) Err() error {
 	var broken []string
 	for _, key := range Keys {
-		if !r.Promises[key].OK {
+		if p := r.Promises[key]; !p.OK && !p.Unjudged {
 			broken = append(broken, string(key))
 		}
 	}
@@ -94,6 +97,8 @@ func (r *Report) Err() error {
 		return &BrokenError{broken}
 	case len(r.Incomplete) > 0:
 		return errors.New("the record is cut off, so the run cannot be judged: " + r.Incomplete[0])
+	case len(r.Doubts) > 0:
+		return errors.New("the run cannot be judged: " + r.Doubts[0])
 	case len(r.Unexpected) > 0:
 		return &UnexpectedError{r.Unexpected[0]}
 	}

@@ -113,7 +113,8 @@ func TestExcuses(t *testing.T) {
 		"a disk lost":          {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), wiped(2, 3, "root:2")}},
 		"the scenario's disk":  {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 3, "root:1")}},
 		"a lost disk refilled": {false, []record.Fault{wiped(1, 2, "root:2"), at(scenario.Kill, 3, 30, "root:3")}},
-		"all up without disks": {false, []record.Fault{wiped(1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
+		"most disks lost":      {true, []record.Fault{wiped(1, 2, "root:1", "root:2")}},
+		"all up without disks": {true, []record.Fault{wiped(1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
 	} {
 		r := tightRun(t)
 		r.set(159, 160, 5*second, 20*second, 1200)

@@ -141,6 +141,9 @@ func (r *run) alone(ctx context.Context) error {
 	if err := r.keepOldDisks(); err != nil {
 		return err
 	}
+	if err := os.WriteFile(filepath.Join(r.devices(), neverHeldFile), nil, 0o600); err != nil {
+		return err
+	}
 	if r.Ready != nil {
 		if err := r.Ready(Access{r.cluster, r.access, r.devices()}); err != nil {
 			return err
@@ -211,6 +214,7 @@ func (r *run) finish() error {
 		return err
 	}
 	run := record.Run{ZeroUS: r.zero.Microseconds(), EndUS: r.zero.Add(r.Scenario.Duration).Microseconds()}
+	run.ByHand, run.DevicesHeld = r.changedByHand(), r.devicesHeld()
 	run.EndUS = r.history.close(run.EndUS)
 	if err := r.history.save(r.record); err != nil {
 		return err
@@ -218,7 +222,7 @@ func (r *run) finish() error {
 	if err := record.WriteRun(r.record, run); err != nil {
 		return err
 	}
-	if r.changedByHand() {
+	if run.ByHand {
 		return ErrChangedByHand
 	}
 	return nil

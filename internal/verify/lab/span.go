@@ -86,7 +86,7 @@ func (m Machines) layout(ctx context.Context, machine *scenario.Machine) (layout
 }
 
 // spanning runs this machine's share, from the start or from wherever the run has got to.
-func (r *run) spanning(ctx context.Context) error {
+func (r *run) spanning(ctx context.Context) (err error) {
 	info, err := r.takePlace(ctx)
 	if err != nil {
 		return err
@@ -100,7 +100,10 @@ func (r *run) spanning(ctx context.Context) error {
 	if err := r.prepare(); err != nil {
 		return err
 	}
-	defer r.stop()
+	defer func() { // an interrupted lab may have seen the whole run too
+		r.stop()
+		err = errors.Join(err, part.Seal(r.record))
+	}()
 	if err := r.join(ctx, &info, pulse); err != nil {
 		return err
 	}
@@ -154,7 +157,7 @@ func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 		return info, err
 	}
 	digest := sha256.Sum256(agreed)
-	info = part.Info{Run: [8]byte(digest[:]), Life: 1 + rand.Uint64N(1<<53), Machine: r.machine, Layout: r.layout, Start: span.Start, Boot: string(boot)}
+	info = part.Info{Run: [8]byte(digest[:]), Life: 1 + rand.Uint64N(1<<53), Machine: r.machine, Layout: r.layout, Start: span.Start, Boot: string(boot), Seals: true}
 	if err := r.recall(&info); err != nil {
 		return info, err
 	}

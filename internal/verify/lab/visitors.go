@@ -14,13 +14,25 @@ import (
 
 // ErrChangedByHand says that the record is complete, but its scenario no longer
 // describes the cluster. A promise may then seem broken though it held.
-var ErrChangedByHand = errors.New("jobs, nodes, enclaves or circuits were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
+var ErrChangedByHand = errors.New("jobs, nodes, enclaves, circuits, limits, loads or ramps were changed by hand, and the audit knows only those of the scenario, so this run cannot be judged")
 
 func (r *run) unrecordedFile() string { return filepath.Join(r.scratch, "unrecorded") }
 
 func (r *run) changedByHand() bool {
 	_, err := os.Stat(r.unrecordedFile())
 	return err == nil
+}
+
+// neverHeldFile lies among the devices of a lab on one machine until one of them is held.
+const neverHeldFile = "never-held"
+
+// NoteHold tells the lab that owns a directory of devices, if one does, that a device is about
+// to be held. A hold goes round the agents, which write the record.
+func NoteHold(devices string) error { return os.RemoveAll(filepath.Join(devices, neverHeldFile)) }
+
+func (r *run) devicesHeld() bool {
+	_, err := os.Stat(filepath.Join(r.devices(), neverHeldFile))
+	return r.Span == nil && err != nil
 }
 
 func (r *run) visitorsFile(root int) string {

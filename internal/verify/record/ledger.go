@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"strconv"
+	"strings"
 )
 
 // ledger decodes each distinct line once. Every replica writes every revision,
@@ -17,7 +18,7 @@ func (r *reader) ledger() error {
 	decoded := map[string]*Ledger{}
 	group := onAllCores()
 	for _, name := range Glob(r.dir, ledgerFiles) {
-		path := filepath.Join(r.dir, name)
+		path, root := filepath.Join(r.dir, name), rootOf(name)
 		lines, err := eachLine(path, func(line []byte, number int) error {
 			us, rest := cutTime(line)
 			source := decoded[string(rest)]
@@ -26,7 +27,7 @@ func (r *reader) ledger() error {
 				decoded[string(rest)] = source
 				group.Go(func() error { return decodeLedger(line, source, path, number) })
 			}
-			r.Ledger, sources = append(r.Ledger, Ledger{TimeUS: us}), append(sources, source)
+			r.Ledger, sources = append(r.Ledger, Ledger{TimeUS: us, Root: root}), append(sources, source)
 			return nil
 		})
 		if err != nil {
@@ -36,13 +37,21 @@ func (r *reader) ledger() error {
 	}
 	err := group.Wait()
 	for i, source := range sources {
-		us := r.Ledger[i].TimeUS
+		us, root := r.Ledger[i].TimeUS, r.Ledger[i].Root
 		r.Ledger[i] = *source
+		r.Ledger[i].Root = root
 		if us != noTime {
 			r.Ledger[i].TimeUS = us
 		}
 	}
 	return err
+}
+
+// rootOf returns the N of a file whose name ends in root-N.jsonl, or else 0.
+func rootOf(name string) int {
+	_, number, _ := strings.Cut(strings.TrimSuffix(name, ".jsonl"), "root-")
+	root, _ := strconv.ParseUint(number, 10, 8) // 0 unless it is a number
+	return int(root)
 }
 
 const noTime = math.MinInt64

@@ -24,7 +24,7 @@ type Record struct {
 	Scenario *scenario.Scenario
 	Run      Run
 	Settings *Settings
-	Ledger   []Ledger // in any order, repeats included
+	Ledger   []Ledger // with repeats; only one root's lines are in the order written
 	Requests []Request
 	Faults   []Fault
 	Missing  []string // how the files fall short of Run.Lines
@@ -40,6 +40,10 @@ type Run struct {
 	ZeroUS       int64 `json:"zero_us"`
 	EndUS        int64 `json:"end_us"`
 	ClockErrorUS int64 `json:"clock_error_us"` // the most that two machines' times may be apart
+	// ByHand says that someone changed the cluster in a way that the record has no line for.
+	ByHand bool `json:"by_hand,omitempty"`
+	// DevicesHeld says that someone held a device, so that its rows may not be what it obeyed.
+	DevicesHeld bool `json:"devices_held,omitempty"`
 	// Lines counts the lines of each file, so that a copy that was cut off
 	// between two lines is noticed. WriteRun fills it in.
 	Lines map[string]int `json:"lines,omitempty"`
@@ -63,6 +67,8 @@ type Ledger struct {
 	Floors   power.Watts            `json:"floors_w"`
 	Held     map[string]power.Watts `json:"held_w"`
 	Limits   map[string]power.Watts `json:"limits_w,omitempty"` // of the circuits whose limits the change set
+	// Root is the replica that wrote the line, by the name of its file. It is 0 if that is not known.
+	Root int `json:"-"`
 }
 
 // Request is what a client sent and got. What does not apply, or was not

@@ -36,22 +36,30 @@ func Create(dir string, s *scenario.Scenario) error {
 }
 
 // WriteRun finishes the record in dir. Call it once nothing else writes there.
-func WriteRun(dir string, run Run) error {
-	run.Lines = map[string]int{}
-	buffer := make([]byte, 1<<20)
-	for _, pattern := range []string{settingsFiles, ledgerFiles, RequestsFile, FaultsFile} {
-		for _, name := range Glob(dir, pattern) {
-			var err error
-			if run.Lines[name], err = countLines(filepath.Join(dir, name), buffer); err != nil {
-				return err
-			}
-		}
+func WriteRun(dir string, run Run) (err error) {
+	if run.Lines, err = CountLines(dir); err != nil {
+		return err
 	}
 	data, err := json.Marshal(run)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(dir, RunFile), append(data, '\n'), 0o600)
+}
+
+// CountLines counts the whole lines of each file of the record in dir.
+func CountLines(dir string) (map[string]int, error) {
+	lines := map[string]int{}
+	buffer := make([]byte, 1<<20)
+	for _, pattern := range []string{settingsFiles, ledgerFiles, RequestsFile, FaultsFile} {
+		for _, name := range Glob(dir, pattern) {
+			var err error
+			if lines[name], err = countLines(filepath.Join(dir, name), buffer); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return lines, nil
 }
 
 func countLines(path string, buffer []byte) (int, error) {

@@ -37,7 +37,7 @@ func events(r *record.Record, unexpected []audit.Unexpected) []event {
 		missed[u.Request] = u.Expected
 	}
 	for i, q := range r.Requests {
-		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: q.Describe(shorten), Outcome: describeOutcome(q), Expected: missed[i]})
+		list = append(list, event{From: seconds(q.SentUS), To: seconds(q.SentUS), What: q.Describe(shorten), Outcome: describeOutcome(q, r.Requests), Expected: missed[i]})
 	}
 	for _, j := range r.Scenario.Jobs {
 		add := func(at time.Duration, verb string) {
@@ -71,11 +71,29 @@ func describeFault(f record.Fault) string {
 
 func shorten(name string) string { return fmt.Sprintf("%.200s", name) }
 
-func describeOutcome(q record.Request) string {
+// wasReplaced reports whether a higher cap or limit was saved after a request, and before it was called done.
+func wasReplaced(q record.Request, all []record.Request) bool {
+	watts := cmp.Or(q.Cap, q.Limit)
+	if watts == nil || q.Revision == nil || q.DoneUS == nil {
+		return false
+	}
+	return slices.ContainsFunc(all, func(other record.Request) bool {
+		otherWatts := cmp.Or(other.Cap, other.Limit)
+		same := other.Do == q.Do && (q.Circuit == nil || other.Circuit != nil && *other.Circuit == *q.Circuit)
+		later := other.Revision != nil && *other.Revision > *q.Revision
+		return same && later && otherWatts != nil && *otherWatts > *watts && other.SavedUS != nil && *other.SavedUS <= *q.DoneUS
+	})
+}
+
+func describeOutcome(q record.Request, all []record.Request) string {
 	after := func(us *int64) float64 { return float64(*us-q.SentUS) / 1e3 }
 	switch {
 	case q.SavedUS == nil:
 		return strings.TrimSuffix(fmt.Sprintf("%s: %s", q.Outcome, q.Error), ": ")
+	case q.DoneUS == nil && *q.SavedUS == q.SentUS: // a visitor's, of which only the roots' time is known
+		return "saved by hand; when it was done is not recorded"
+	case wasReplaced(q, all):
+		return fmt.Sprintf("saved after %.0f ms, replaced before it was done", after(q.SavedUS))
 	case q.DoneUS == nil:
 		return fmt.Sprintf("saved after %.0f ms, not done by the end", after(q.SavedUS))
 	}

@@ -19,14 +19,20 @@ const boundsWithin = audit.LowerWithin + datasheet.MaxSettle
 // limit is the cap or a circuit's limit, as last heard.
 type limit struct {
 	saved, enforced power.Watts
+	former          power.Watts // the highest limit that the watch saw saved, and that may still have been in force at since
+	revision        uint64
 	since           time.Time // when it was first heard
 }
 
-func (l *limit) hear(savedW, enforcedW int64, now time.Time) {
-	// A higher enforced limit means a raise and a lowering that were not seen.
-	if power.Watts(savedW) != l.saved || power.Watts(enforcedW) > l.enforced {
-		l.since = now
+func (l *limit) hear(savedW, enforcedW int64, revision uint64, now time.Time) {
+	// A higher enforced limit may mean a raise and a lowering that were not seen, but only if something was saved.
+	if power.Watts(savedW) != l.saved || power.Watts(enforcedW) > l.enforced && revision != l.revision {
+		if now.Sub(l.since) > boundsWithin {
+			l.former = 0
+		}
+		l.former, l.since = max(l.former, l.saved), now
 	}
+	l.revision = revision
 	l.saved, l.enforced = power.Watts(savedW), power.Watts(enforcedW)
 }
 
@@ -46,6 +52,9 @@ func (l *Look) judge(heard *limit, name string, least sums) {
 		l.broke(audit.Cap, "the settings sum to at least %v, over %s in force of %v", least.settings, name, settings)
 	case least.bounds > bounds:
 		l.broke(audit.Cap, "the bounds sum to at least %v, over %s in force of %v", least.bounds, name, bounds)
+	case least.bounds > max(heard.saved, heard.former):
+		// The roots' enforced figure includes any excess, so it is no proof of a lowering.
+		l.cannotJudge(fmt.Sprintf("the nodes are over %s of %v, which may just have been lowered", name, heard.saved))
 	}
 }
 
@@ -80,7 +89,7 @@ func (w *Watcher) hearCircuits(ctx context.Context, now version) error {
 				return fmt.Errorf("circuit %s: %w", listed.Name, err)
 			}
 		}
-		c.hear(listed.LimitW, listed.EnforcedW, w.Now())
+		c.hear(listed.LimitW, listed.EnforcedW, now.revision, w.Now())
 		circuits[i] = c
 	}
 	w.circuits, w.wiredAt = circuits, &now

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ func (w *Watcher) Run(ctx context.Context, show func(Look) error) error {
 	ticker := time.NewTicker(Period)
 	defer ticker.Stop()
 	var broken []string
+	var doubt error
 	verdict := errors.New("the settings were never compared with a cap: give --cap, or a --cluster whose roots answer")
 	for ctx.Err() == nil {
 		// A look that has begun is finished, but silent roots do not hold it up for long.
@@ -37,8 +39,11 @@ func (w *Watcher) Run(ctx context.Context, show func(Look) error) error {
 			verdict = err
 			break
 		}
-		if look.Unjudged == "" {
+		if look.Unjudged == "" || look.inDoubt && look.Cap > 0 {
 			verdict = nil
+		}
+		if look.inDoubt && doubt == nil {
+			doubt = fmt.Errorf("the look at %s could not be judged: %s", look.Time.Format(time.TimeOnly), text.Printable(look.Unjudged))
 		}
 		for _, v := range look.Violations {
 			if !slices.Contains(broken, string(v.Promise)) {
@@ -53,7 +58,7 @@ func (w *Watcher) Run(ctx context.Context, show func(Look) error) error {
 	if len(broken) > 0 {
 		return &audit.BrokenError{Keys: broken}
 	}
-	return verdict
+	return cmp.Or(verdict, doubt)
 }
 
 func (l Look) String() string {

@@ -6,6 +6,7 @@ package watch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -19,11 +20,14 @@ type Watcher struct {
 	Devices  func() ([]hardware.State, error)
 	Cap      func(context.Context) (api.Cap, error)
 	Circuits func(ctx context.Context, name string) (api.Circuits, error)
+	Nodes    func(ctx context.Context, nodes, state string) ([]api.Node, error)
 	Now      func() time.Time
 
 	cap      limit
 	circuits []circuit
 	wiredAt  *version // of the circuits; nil until they have been heard
+	off      map[string]bool
+	offAt    *version // likewise
 }
 
 // Look is what one look showed.
@@ -38,7 +42,12 @@ type Look struct {
 	// Unjudged says why the settings could not be compared with the cap.
 	Unjudged   string      `json:"unjudged,omitempty"`
 	Violations []Violation `json:"violations,omitempty"`
+
+	// inDoubt keeps the watch from passing. A look that only met a change is a missed sample instead.
+	inDoubt bool
 }
+
+func (l *Look) cannotJudge(why string) { l.Unjudged, l.inDoubt = why, true }
 
 // Violation is a promise that a look found broken.
 type Violation struct {
@@ -64,18 +73,26 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 		return Look{}, err
 	}
 	look := Look{Time: start, Nodes: len(second), Circuits: len(w.circuits)}
-	least, total := leastSums(first, second, w.Now().Sub(start))
+	took := w.Now().Sub(start)
 	look.checkDevices(second)
 	after := before
 	if errRoots == nil {
 		after, errRoots = w.hearCap(ctx)
 	}
+	if errRoots == nil {
+		errRoots = w.hearOff(ctx, after)
+	}
+	// A node that is off leaves its device behind, but its floor has gone to the others.
+	isOff := func(s hardware.State) bool { return w.off[s.Node] && s.Setting <= s.Floor }
+	least, total := leastSums(first, slices.DeleteFunc(slices.Clone(second), isOff), took)
 	look.Cap = w.cap.saved
 	switch {
 	case errRoots != nil:
-		look.Unjudged = "the cap and the circuits are not known: " + errRoots.Error()
+		look.cannotJudge("the cap and the circuits are not known: " + errRoots.Error())
 	case after.revision != before.revision:
 		look.Unjudged = "a change was saved during the look"
+	case limit.saved == 0:
+		look.cannotJudge("no cap has been named since the roots were restored")
 	default:
 		look.judge(&limit, "the cap", total)
 		look.judgeCircuits(w.circuits, least)
@@ -92,9 +109,25 @@ type version struct {
 func (w *Watcher) hearCap(ctx context.Context) (version, error) {
 	heard, err := w.Cap(ctx)
 	if err == nil {
-		w.cap.hear(heard.CapW, heard.EnforcedW, w.Now())
+		w.cap.hear(heard.CapW, heard.EnforcedW, heard.Revision, w.Now())
 	}
 	return version{heard.Revision, heard.LowestW}, err
+}
+
+// hearOff asks which nodes are off, if that may have changed.
+func (w *Watcher) hearOff(ctx context.Context, now version) error {
+	if w.offAt != nil && *w.offAt == now {
+		return nil
+	}
+	nodes, err := w.Nodes(ctx, "", api.NodeOff)
+	if err != nil {
+		return err
+	}
+	w.off, w.offAt = map[string]bool{}, &now
+	for _, n := range nodes {
+		w.off[n.Name] = true
+	}
+	return nil
 }
 
 // sums are of some nodes' settings, and of their bounds.

@@ -3,7 +3,9 @@ package watch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,15 +38,17 @@ func TestWatch(t *testing.T) {
 		exit    int
 	}{
 		"at the cap":                        {steady(device("a", 2000, 1)), enforced, 1, 0},
+		"a node that is off":                {steady(device("off", 1200, 1)), api.Cap{CapW: 2000}, 1, 0},
+		"an off node with a lease":          {steady(device("off", 2001, 1)), enforced, 1, 1},
 		"a watt over":                       {steady(device("a", 2001, 1)), enforced, 1, 1},
 		"under the floor":                   {steady(device("a", 1199, 1)), enforced, 1, 1},
 		"a long lease":                      {steady(long), enforced, 1, 1},
-		"a fresh lowering":                  {steady(device("a", 2000, 1)), lowering, 5, 0},
+		"over a cap that may be fresh":      {steady(device("a", 2000, 1)), lowering, 5, 2},
 		"a late lowering":                   {steady(device("a", 2000, 1)), lowering, 6, 1},
 		"bounds at the cap":                 {settling(2000, 1000), enforced, 1, 0},
 		"bounds a watt over":                {settling(2001, 1000), enforced, 1, 1},
 		"a bound that may have just fallen": {settling(2001, 0), enforced, 1, 0},
-		"bounds after a lowering":           {settling(2000, 1000), lowering, 7, 0},
+		"bounds after a lowering":           {settling(2000, 1000), lowering, 7, 2},
 		"bounds late after a lowering":      {settling(2000, 1000), lowering, 8, 1},
 		"silent roots":                      {steady(device("a", 2000, 1)), api.Cap{}, 1, 2},
 		"watts seen twice":                  {[2]pass{{device("a", 2800, 1), device("b", 2800, 2)}, {device("a", 1200, 2), device("b", 2800, 2)}}, enforced, 1, 0},
@@ -71,6 +75,35 @@ func TestWatch(t *testing.T) {
 	}
 }
 
+func TestWatchOverTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		seconds int
+		cap     func(second int64) (api.Cap, error)
+		want    string // in the verdict
+	}{
+		"a lowering that was seen": {5, func(s int64) (api.Cap, error) { return api.Cap{CapW: 4000 - min(s, 1), EnforcedW: 4000}, nil }, "<nil>"},
+		"an excess that grows":     {7, func(s int64) (api.Cap, error) { return api.Cap{CapW: 3999, EnforcedW: 4000 + s}, nil }, "broke cap"},
+		"no cap after a restore":   {7, func(int64) (api.Cap, error) { return api.Cap{}, nil }, "never compared"},
+		"roots that fall silent": {3, func(s int64) (api.Cap, error) {
+			if s > 0 {
+				return api.Cap{}, errors.New("no answer")
+			}
+			return api.Cap{CapW: 4000}, nil
+		}, "could not be judged"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			devices, start := []hardware.State{device("a", 2000, 1), device("b", 2000, 1)}, time.Now()
+			w := watcherOf([2][]hardware.State{devices, devices}, api.Cap{}, false)
+			w.Cap = func(context.Context) (api.Cap, error) { return c.cap(int64(time.Since(start) / time.Second)) }
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(c.seconds)*Period+Period/2)
+			defer cancel()
+			if err := w.Run(ctx, func(Look) error { return nil }); !strings.Contains(fmt.Sprint(err), c.want) {
+				t.Errorf("%s: got %v, want %q", name, err, c.want)
+			}
+		})
+	}
+}
+
 func watcherOf(passes [2][]hardware.State, limit api.Cap, wired bool) *Watcher {
 	var circuits api.Circuits
 	var outside []hardware.State
@@ -79,12 +112,13 @@ func watcherOf(passes [2][]hardware.State, limit api.Cap, wired bool) *Watcher {
 		silence = errors.New("no answer")
 	}
 	if wired {
-		circuits.Circuits = []api.Circuit{{Name: "rack", Members: "a,b,elsewhere", LimitW: limit.CapW, EnforcedW: limit.EnforcedW}}
+		circuits.Circuits = []api.Circuit{{Name: "rack", Members: "a,b,off,elsewhere", LimitW: limit.CapW, EnforcedW: limit.EnforcedW}}
 		outside, limit = []hardware.State{device("c", 3000, 1)}, api.Cap{CapW: 9000}
 	}
 	reads := 0
 	return &Watcher{
 		Now:      time.Now,
+		Nodes:    func(context.Context, string, string) ([]api.Node, error) { return []api.Node{{Name: "off"}}, nil },
 		Devices:  func() ([]hardware.State, error) { reads++; return slices.Concat(passes[(reads-1)%2], outside), nil },
 		Cap:      func(context.Context) (api.Cap, error) { return limit, silence },
 		Circuits: func(context.Context, string) (api.Circuits, error) { return circuits, nil },

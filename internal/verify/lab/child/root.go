@@ -3,6 +3,7 @@ package child
 import (
 	"context"
 	"errors"
+	"os"
 
 	"wattlease/internal/base/limit"
 	"wattlease/internal/config/cluster"
@@ -47,6 +48,9 @@ func (c *child) root(ctx context.Context) error {
 			err := ledger.AppendEncoded(encoder.line(s, us))
 			if request, ok := visitorsChange(s, us); ok {
 				err = errors.Join(err, visitors.Append(request))
+			}
+			if movesTheCeiling(s) {
+				err = errors.Join(err, os.WriteFile(c.Unrecorded, nil, 0o600))
 			}
 			if err != nil { // nothing may be sent that the record lacks
 				panic("record the ledger: " + err.Error())

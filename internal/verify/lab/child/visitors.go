@@ -35,6 +35,18 @@ func (c *child) handler(root *rootd.Server) http.Handler {
 	})
 }
 
+// movesTheCeiling reports whether the last change saved is a named limit, a load or a ramp.
+// The lab asks for none of those, and a record has no line for them.
+func movesTheCeiling(s *state.State) bool {
+	if len(s.History) == 0 {
+		return false
+	}
+	change := s.History[len(s.History)-1]
+	kinds := []state.Kind{state.AddLimit, state.RemoveLimit, state.SetLoad, state.RemoveLoad, state.SetRamp}
+	saved := change.Result.Revision == s.Revision && change.Result.Refusal == nil
+	return saved && (change.Request.Ramp != 0 || slices.Contains(kinds, change.Request.Kind))
+}
+
 // visitorsChange returns the cap, limit or floor that was just saved, unless the lab asked
 // for it. All that is known of its times is when it was applied.
 func visitorsChange(s *state.State, us int64) (line record.Request, ok bool) {

@@ -96,6 +96,9 @@ func (m *merger) checkComplete() error {
 	lastUS := map[uint64]int64{}
 	present := make([]bool, len(m.final.Layout.Machines))
 	for _, l := range m.lives {
+		if err := m.checkWhole(l); err != nil {
+			return err
+		}
 		lastUS[l.Life] = l.micros(l.last)
 		present[l.Machine] = present[l.Machine] || l.micros(l.Began) <= m.run.ZeroUS
 	}

@@ -109,11 +109,15 @@ func TestMergeRefusesWhatItCannotTrust(t *testing.T) {
 	}
 	outside := func(document string) func(*fixture) { return func(f *fixture) { f.outside(document) } }
 	for says, spoil := range map[string]func(*fixture){
-		"machine 1 began":     remove("before"),
-		"is missing":          remove("after"),
-		"has no end":          remove("last/run.json"),
-		"ends before":         func(f *fixture) { remove("after")(f); f.life("after", 2, 0, 9*second, 12*second) },
-		"copies of one part":  func(f *fixture) { f.life("twin", 2, 0, 9*second, 12*second) },
+		"machine 1 began":    remove("before"),
+		"is missing":         remove("after"),
+		"has no end":         remove("last/run.json"),
+		"ends before":        func(f *fixture) { remove("after")(f); f.life("after", 2, 0, 9*second, 12*second) },
+		"copies of one part": func(f *fixture) { f.life("twin", 2, 0, 9*second, 12*second) },
+		"has 0 of its 2 lines": func(f *fixture) {
+			f.check(Seal(filepath.Join(f.dir, "after")))
+			remove("after/settings/n0001.csv")(f)
+		},
 		"in the way":          func(f *fixture) { f.check(os.Mkdir(filepath.Join(f.dir, MergedDir), 0o700)) },
 		"places, 1 to 2":      outside("- {do: pause, machines: [3], begin: 1s}"),
 		"touch the run":       outside("- {do: pause, machines: [1], begin: 12.5, end: 13}"),

@@ -2,7 +2,7 @@
 // and merges such parts into an ordinary record.
 //
 // A part covers one life of one lab, from its start to its end or its death. It is
-// a record on that machine's own clock, with two more files.
+// a record on that machine's own clock, with a few more files.
 package part
 
 import (
@@ -33,6 +33,7 @@ type Info struct {
 	Layout  layout.Layout
 	Start   time.Time // time zero, as wall clocks had it when the run was started
 	Boot    string    // names the machine's clock, which a reboot replaces
+	Seals   bool      // its lab writes a LinesFile if it reaches the end
 
 	Zero, Began clock.Time
 }
