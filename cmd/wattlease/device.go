@@ -105,9 +105,13 @@ func (c devicesFlag) read(nodes string) (_ []hardware.State, err error) {
 	if len(names) == 0 {
 		return nil, fmt.Errorf("a device in %s: %w", c.Devices, fs.ErrNotExist)
 	}
-	states := make([]hardware.State, len(names))
-	for i, name := range names {
-		if states[i], err = hardware.Inspect(c.Devices, name); err != nil {
+	states := make([]hardware.State, 0, len(names))
+	for _, name := range names {
+		state, err := hardware.Inspect(c.Devices, name)
+		switch {
+		case err == nil:
+			states = append(states, state)
+		case nodes != "" || !errors.Is(err, hardware.ErrBeingMade): // one that is being made has no lease yet
 			return nil, err
 		}
 	}

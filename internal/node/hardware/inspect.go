@@ -99,6 +99,9 @@ func Hold(dir, node string, limit power.Watts) error {
 	return nil
 }
 
+// ErrBeingMade says that an agent has created a device's file, but has not yet filled it.
+var ErrBeingMade = errors.New("not a device file yet, as its agent has not finished making it")
+
 // snapshot copies the registers, and the history if there is one. The copies are whole if
 // flips was the same before and after them.
 func snapshot(dir, node string) (*registers, *history, error) {
@@ -107,6 +110,9 @@ func snapshot(dir, node string) (*registers, *history, error) {
 		return nil, nil, err
 	}
 	defer f.Close()
+	if info, err := f.Stat(); err == nil && info.Size() == 0 {
+		return nil, nil, fmt.Errorf("%s: %w", f.Name(), ErrBeingMade)
+	}
 	var past *history
 	pastFile, err := os.Open(historyPath(dir, node))
 	if err == nil {
@@ -120,6 +126,9 @@ func snapshot(dir, node string) (*registers, *history, error) {
 	var before, r, after registers
 	for {
 		err := cmp.Or(copyFile(f, &before), copyFile(f, &r), copyFile(pastFile, past), copyFile(f, &after))
+		if err == nil && r.magic == [8]byte{} {
+			err = ErrBeingMade
+		}
 		if errors.Is(err, io.EOF) || err == nil && string(r.magic[:]) != magic {
 			err = errNotDevice
 		}
