@@ -107,6 +107,8 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	r.OneWay = n.heardLately(now) && !n.served(now)
 	if n.served(now) {
 		r.Setting, r.Draw, r.Answering = n.Floor+n.sent.headroom, n.draw, true
+	}
+	if n.heardLately(now) { // its sensor counts even if its grants do not arrive
 		r.Departing, r.Excused, r.Within = n.departing, n.excused, n.within
 	}
 	r.Throttled = wire.Throttled(r.Want-r.Setting, n.Range.Span())

@@ -86,7 +86,7 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 		s.departing = append(s.departing, n.Name)
 		departing++
 		draw := n.Overdraw
-		if reading.Departing {
+		if reading.Departing && reading.Answering {
 			draw = reading.Draw
 		}
 		excess += max(draw-reading.Setting, 0)

@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
 
@@ -187,5 +188,20 @@ func TestRoomIsMadeForADeviceThatIsFoundOutLate(t *testing.T) {
 	s.demandRoomForDisobedient(15 * time.Second)
 	if s.verdict(); !s.log.state.AnyOverdrawn() {
 		t.Error("it is not on record")
+	}
+}
+
+// Its lease runs out, and only its reports can show that the device has not fallen to its floor.
+func TestADeviceThatGetsNoGrantsIsFoundOutByItsReports(t *testing.T) {
+	s := newScript(t, 3, ample)
+	s.wait(5 * time.Second)
+	obey := s.disobey(s.node(1))
+	s.lose(s.between(processesOf(s.managers), []*process{s.node(1).self()}, true))
+	if s.wait(lease.NodeTerm + namingLimit); !s.log.state.AnyOverdrawn() {
+		t.Fatal("it is not on record")
+	}
+	obey()
+	if s.wait(forgivingLimit); s.log.state.AnyOverdrawn() {
+		t.Error("it is still on record")
 	}
 }
