@@ -3,8 +3,10 @@ package joblog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"runtime/debug"
 	"sync"
@@ -81,12 +83,31 @@ func (f *file) check() error {
 	return f.use(func(a *archive) error {
 		err := boltfile.Check(f.path)
 		if errors.Is(err, fs.ErrNotExist) {
-			return damaged("it has been removed")
+			return f.putBack()
 		} else if err != nil {
 			return err
 		}
 		return a.view((*contents).verify)
 	})
+}
+
+// putBack writes a file that was removed while open again, since every other root may have lost its own too.
+func (f *file) putBack() error {
+	copied, err := os.OpenFile(f.path+".copy", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(copied.Name())
+	_, err = io.Copy(copied, io.NewSectionReader(f.archive.file, 0, math.MaxInt64))
+	if err := errors.Join(err, copied.Sync(), copied.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(copied.Name(), f.path); err != nil {
+		return err
+	}
+	f.log.Warn("the jobs' records were removed, so this root has written them again", "file", FileName)
+	f.abandon()
+	return f.open()
 }
 
 // guard is needed since bbolt panics on a damaged page, and faults on a file that was cut short.
