@@ -104,7 +104,7 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
 	if r.Ended != 0 && until-r.Ended > maxLate+int64(maxDrift*float64(t.Age)) {
 		return
 	}
-	if r.Revived != nil && until > r.Revived.At+together && (from < r.Revived.At || t.Previous == 0) {
+	if r.Revived != nil && until > r.Revived.At+together && from < r.Revived.At {
 		r.Revived = nil // no notice that was lost has taken this node from the job
 	}
 	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
