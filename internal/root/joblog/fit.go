@@ -26,6 +26,9 @@ const (
 	// maxEdgeError is the part of a node's energy for a job by which each end may be wrong.
 	maxEdgeError = 0.005
 
+	// maxGuessed is how much time after a job's end may be taken off a tally at its mean draw, as a part of the job's own time.
+	maxGuessed = 0.02
+
 	never = math.MaxInt64
 )
 
@@ -206,7 +209,11 @@ func (r *run) fit(slot uint64) counts {
 		_, past = surely(&edges.Closing, past, pace, allowed)
 		known := last(&edges.Closing, past, pace)
 		e.remove(known)
-		e.remove(e.atMean(max(past-known.millis-missed, 0)))
+		guessed := max(past-known.millis-missed, 0)
+		e.remove(e.atMean(guessed))
+		if guessed > lateNews && float64(guessed) > maxGuessed*float64(end-from) {
+			e = energy{} // its mean says too little about the job's own time
+		}
 		e = e.atMean(min(e.millis, end-from))
 	case past > -together:
 		e.add(e.atMean(-past))
