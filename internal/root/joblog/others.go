@@ -181,7 +181,11 @@ func (k *Keeper) gather(ctx context.Context) error {
 	if err := k.write(false); err != nil {
 		return fmt.Errorf("the newest cannot be written, and would be missing: %w", err)
 	}
-	read, roots := k.readOthers(ctx)
+	before, err := k.head()
+	if err != nil {
+		return err
+	}
+	read, roots := k.readOthers(ctx, before.Lacks.Sought)
 	if 2*(len(read)+1) <= roots {
 		return errCopying
 	}
@@ -204,7 +208,8 @@ func (k *Keeper) gather(ctx context.Context) error {
 }
 
 // readOthers has a new round of copying begin with each other root. It returns the last batches of those that succeed in time.
-func (k *Keeper) readOthers(ctx context.Context) (read []batch, roots int) {
+// If all are needed, it waits as long for the last as for a majority.
+func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, roots int) {
 	earlier := map[*other]int{}
 	k.others.with(func(all map[int]*other) {
 		for _, o := range all {
@@ -227,7 +232,7 @@ func (k *Keeper) readOthers(ctx context.Context) (read []batch, roots int) {
 				}
 			}
 		})
-		if 2*(len(read)+1) > roots {
+		if !needsAll && 2*(len(read)+1) > roots {
 			wait = restWait
 		}
 		if !waiting || ctx.Err() != nil || time.Since(began) > wait {

@@ -23,6 +23,7 @@ type trio struct {
 	keepers [3]atomic.Pointer[Keeper] // nil while the root is down
 	cut     [3]atomic.Bool
 	stops   [3]func()
+	far     [3]time.Duration // what each adds to a round trip
 }
 
 func withTrio(t *testing.T, test func(*trio)) {
@@ -46,7 +47,9 @@ func (r *trio) start(i int, creating bool, backup ...byte) *Keeper {
 	k.Applied(r.state)
 	others := map[int]Fetch{}
 	for _, j := range []int{(i + 1) % 3, (i + 2) % 3} {
+		far := r.far[i] + r.far[j]
 		others[j+1] = func(after Cursor) ([]byte, error) {
+			time.Sleep(far)
 			other := r.keepers[j].Load()
 			if other == nil || r.cut[i].Load() || r.cut[j].Load() {
 				return nil, os.ErrDeadlineExceeded
@@ -191,5 +194,24 @@ func TestARestoreNamesTheTimeThatItLost(t *testing.T) {
 		if usage := r.wantJoules(0, 500); !slices.Equal(usage.Lost, want) {
 			t.Errorf("%v is called lost, want %v", usage.Lost, want)
 		}
+	})
+}
+
+func TestAFarRootIsAwaitedWhileRecordsAreSought(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.far = [3]time.Duration{0, 40 * time.Millisecond, 400 * time.Millisecond}
+		for i := range r.dirs {
+			r.stop(i)
+			r.dirs[i] = t.TempDir()
+		}
+		for i := range r.dirs {
+			r.start(i, false)
+		}
+		time.Sleep(10 * time.Second)
+		r.wantJoules(0, 0)
+		for i := range r.dirs {
+			r.stop(i)
+		}
+		time.Sleep(time.Minute) // for the fetches that are on their way
 	})
 }
