@@ -1,7 +1,7 @@
 #!/bin/bash
 # With `ramp set 60kW/min`, far under the cap, 92 nodes draw a steady 2.5kW and 100 are idle. A high-priority job starts on the idle ones, and draws
 # nothing yet, as while it reads its input. No demand changes, yet the 92 lose 100kW, and take 100 s to come back.
-# Right (as in known bug 3.5): watts that the new job turns out not to draw go back to the nodes they were taken from. CONTROL=1 starts no job.
+# Right: watts that the new job turns out not to draw go back to the nodes they were taken from. CONTROL=1 starts no job.
 # PRIORITY=normal fails too, by less.
 NODES='n[001-192]'; . "$(dirname "$0")/lib.sh"
 CAP=590kW; roots --enclave-size 96 --device "${DEVICE:-inband}"; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[101-192]'
