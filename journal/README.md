@@ -99,6 +99,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A retry after a failed sync could damage `root.db`](bug-failed-sync.md)
 - [The history missed a fall during an election](bug-fall-during-election.md)
 - [Healthy slow devices were named as departing](bug-false-departing.md)
+- [One distant root blocked usage and backups after a restore](bug-far-root-blocks-records.md)
 - [`root list` called a distant root missing](bug-far-root-listed-missing.md)
 - [The first cap after a recovery ignored its ramp](bug-first-cap-ignores-ramp.md)
 - [One flipped bit deleted every job's record](bug-flipped-bit-in-records.md)
@@ -114,6 +115,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [An import passed both a circuit's old and its new limit](bug-import-passes-both-limits.md)
 - [Repeated, empty and null input was misread with exit 0](bug-input-misread.md)
 - [A job was dated an hour ahead, and lasted 3 ms](bug-job-dated-by-fast-clock.md)
+- [A job whose end came in a late list was billed at the wrong mean](bug-late-list-billed-at-mean.md)
 - [Late reports kept a reprieve's watts held](bug-late-reports-prolong-reprieve.md)
 - [The cap could not be lowered from a machine that reached only the followers](bug-leader-out-of-reach.md)
 - [Leases were lost in failures that are promised to cost none](bug-leases-lost-needlessly.md)
@@ -143,6 +145,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A recovery brought revoked tokens and keys back](bug-recovery-revives-access.md)
 - [A registered settle was not waited for](bug-registered-settle-ignored.md)
 - [A rehearsed restore took over the machine, and a real one could lose to it](bug-rehearsal-takes-over.md)
+- [A backup dropped records that were removed but still open](bug-removed-records-dropped.md)
 - [`root replace` let another cluster's jobs into the bill](bug-replace-keeps-records.md)
 - [`root replace` set aside the last copy of a change](bug-replace-last-copy.md)
 - [`root replace` renamed the file of a running root](bug-replace-running-root.md)
@@ -150,6 +153,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A stray's reserve, or a recovery's guess, counted as room](bug-reserve-taken-for-room.md)
 - [A restore counted refitted nodes by their old hardware](bug-restore-forgets-refit.md)
 - [A restore joined the old cluster and said that it had worked](bug-restore-joins-old-cluster.md)
+- [A restored job was billed on if its agents had restarted](bug-restored-job-billed-after-reboot.md)
 - [Roots that disagreed about their number](bug-root-count-differs.md)
 - [After a root moved, the others could not pass calls to it](bug-root-moved.md)
 - [The root that saw least wrote the bill](bug-root-that-saw-least.md)

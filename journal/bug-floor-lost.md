@@ -14,6 +14,6 @@ reserved.
 **Tests.** `TestAnOperatorsFloorOutlastsChangesOfTheRange` and `TestARebootedNodesFirstGrantsCarryItsFloor`; `faults/max-under-floor.sh` and `reboot-under-floor.sh`.
 
 **Wrong turns.** The refusal alone undid a saved change when an old log was replayed, so entries of older formats keep the old rule. The first fix still let a floor
-follow the minimum if it was set to exactly that; a later tester, a model, lost one so (`faults/floor-said-again-lost.sh`).
+follow the minimum if it was set to exactly that; an independent test by a model lost one so (`faults/floor-said-again-lost.sh`).
 
 **Cost.** A floor that an operator has set no longer follows a lower `--min`, even if it was set to the old one. It takes a `floor set` of its own.

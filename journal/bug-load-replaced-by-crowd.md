@@ -1,6 +1,6 @@
 # Another meter's readings replaced a load that stood
 
-**Found by** a later tester, a model.
+**Found by** an independent test of the clients, by a model.
 
 **How it showed.** While the machine did not fit its ceiling, the 256th later reading of any load marked a new load as replaced, in the history too.
 

@@ -1,6 +1,6 @@
 # Watts were kept for floors that could not be reserved
 
-**Found by** a later tester, a model.
+**Found by** an independent test of the core, by a model.
 
 **How it showed.** With devices whose highest setting was under their registered floor, 10% of the cap was neither floor nor leased. A reading that came while a floor
 raise waited, and left 3 kW too little for it, held all nodes at their floors with 38 kW unused.
