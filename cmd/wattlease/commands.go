@@ -26,7 +26,7 @@ type commands struct {
 	} `cmd:"" group:"Setting up" help:"Tell the cluster of Slurm's jobs, and of the nodes that it powers down and up."`
 	Version versionCommand `cmd:"" group:"Setting up" help:"Print the version."`
 
-	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke, and 2 if it cannot be judged."`
+	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke or a request missed its expect, and 2 if it cannot be judged."`
 	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
 	Device struct {
 		Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`

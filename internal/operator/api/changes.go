@@ -10,7 +10,7 @@ import (
 type Change struct {
 	RequestID  string `json:"request_id,omitempty" maxLength:"64" doc:"A change that is repeated with the same id is applied once"`
 	Reason     string `json:"reason,omitempty" maxLength:"500" doc:"Kept in the history"`
-	IfRevision uint64 `json:"if_revision,omitempty" minimum:"1" doc:"Refuse if an operator has changed anything after this revision"`
+	IfRevision uint64 `json:"if_revision,omitempty" minimum:"1" doc:"Refuse if anything but tokens, job notices and meters' readings has changed after this revision"`
 	DryRun     bool   `json:"dry_run,omitempty" doc:"Check and preview the change, and save nothing"`
 }
 

@@ -17,7 +17,7 @@ type changing struct {
 	common
 	DryRun     bool          `short:"n" help:"Show who would lose how much, and change nothing."`
 	Reason     string        `short:"m" blank:"" help:"Why; kept in the history."`
-	IfRevision *uint64       `placeholder:"N" help:"Refuse if an operator has changed anything since revision N, which status and --dry-run print."`
+	IfRevision *uint64       `placeholder:"N" help:"Refuse if anything but tokens, job notices and meters' readings has changed since revision N, which status and --dry-run print."`
 	NoWait     bool          `help:"Return once the change is saved, before it is enforced."`
 	Wait       time.Duration `default:"30s" help:"How long to wait for the change to be enforced."`
 

@@ -61,7 +61,7 @@ func stateOf(c api.Circuit) string {
 type circuitAddCmd struct {
 	changing
 	Name  string   `arg:"" help:"A name for it."`
-	Nodes string   `arg:"" help:"A hostlist of registered nodes."`
+	Nodes string   `arg:"" help:"A hostlist of nodes that are registered, or in another circuit."`
 	Power []string `arg:"" name:"limit" help:"The most that they may draw together, with its unit."`
 }
 

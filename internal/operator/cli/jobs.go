@@ -10,7 +10,7 @@ import (
 
 type jobCmd struct {
 	List     jobListCmd     `cmd:"" default:"withargs" help:"Show the announced jobs, the most throttled first."`
-	Show     jobShowCmd     `cmd:"" help:"Show a job's energy and what throttled it, while it runs or for a month afterwards."`
+	Show     jobShowCmd     `cmd:"" help:"Show a job's energy and what throttled it, while it runs or for at least 35 days afterwards."`
 	Priority jobPriorityCmd `cmd:"" help:"Change a running job's priority. It lasts until the job ends, whatever the scheduler says."`
 	Start    jobStartCmd    `cmd:"" help:"Announce that a job has started."`
 	End      jobEndCmd      `cmd:"" help:"Announce that a job has ended."`

@@ -9,7 +9,7 @@ import (
 
 type whyCmd struct {
 	common
-	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else an enclave's or a circuit's name, or a hostlist."`
+	Subject string `arg:"" name:"node-or-job" help:"A node's name or a job's id; or else the name of a job, an enclave or a circuit, or a hostlist."`
 }
 
 func (cmd *whyCmd) Run(ctx context.Context) error {
