@@ -15,3 +15,5 @@ A fall's cause was also read at the last moment, so a manager that was late just
 **Tests.** `TestAFallOrAReturnDuringAnElectionIsToldOnce`, `TestAManagerThatIsLateIsNotBlamedForItsAgentsFall`.
 
 **Cost.** Two more fields in `/v1/series`. A fall just after an election is told up to 3 s later.
+
+The same test later failed once in 20 runs on a starved host: its one preview came just after an election, and the page rightly said that it had no readings. It now asks again until the preview has them, and then demands the same effects.

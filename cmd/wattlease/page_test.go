@@ -39,6 +39,15 @@ func previewCap(tab *browsertest.Tab, kilowatts, reason string) {
 	tab.Fill("#change-reason", reason+kb.Enter)
 }
 
+// previewWithReadings asks again while the page says that nodes are silent, as it rightly does just after an election.
+func previewWithReadings(t *testing.T, tab *browsertest.Tab, kilowatts, reason string) {
+	eventually(t, "a preview has every node's reading", func() bool {
+		previewCap(tab, kilowatts, reason)
+		tab.See("#change-confirm", kilowatts+" kW")
+		return !strings.Contains(browsertest.Eval[string](tab, `document.querySelector("#preview-note").innerText`), "silent")
+	})
+}
+
 func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	t.Parallel()
 	c := startBusyCluster(t)
@@ -61,7 +70,7 @@ func TestOperatorLowersTheCapOnThePage(t *testing.T) {
 	tab.See("#change-problem", "floors")
 	previewCap(tab, "1280", "heat")
 	tab.See("#change-problem", "above the feed")
-	previewCap(tab, "128", "heat")
+	previewWithReadings(t, tab, "128", "heat")
 	tab.See("#change-confirm", "Set the cap to 128 kW")
 	tab.See("#effects", "nodes with no announced job")
 
@@ -102,7 +111,7 @@ func TestOperatorLowersARacksLimitOnAPhone(t *testing.T) {
 	tab.Click("#change-limit")
 	previewCap(tab, "10", "a hot breaker")
 	tab.See("#change-problem", "the lowest limit that would fit is 19.2kW")
-	previewCap(tab, "24", "a hot breaker")
+	previewWithReadings(t, tab, "24", "a hot breaker")
 	tab.See("#preview-circuits", "its limit would bind")
 	tab.See("#effects", "ocean")
 	tab.Await(`["html", "dialog", "#preview-effects", "#circuits-section .scroll"].map(s => document.querySelector(s)).every(e => e.scrollWidth <= e.clientWidth)`)
