@@ -100,9 +100,11 @@ func TestStoppedNodeFallsToItsFloor(t *testing.T) {
 		t.Fatalf("cannot stop process %d: %v", agent, err)
 	}
 	time.Sleep(3 * time.Second)
-	if state := read(); state.Setting != 1200 || state.Cap <= 1200 || stateOf(agent) != "T" {
-		t.Errorf("3 s after SIGSTOP the process is in state %q, and its device %+v", stateOf(agent), state)
+	if state := read(); state.Setting != 1200 || state.Cap <= 1200 {
+		t.Errorf("3 s after SIGSTOP its device is %+v", state)
 	}
+	// Nothing stops it again, so it was stopped throughout. A tracer that holds it shows another state meanwhile.
+	eventually(t, "the process is seen to be stopped still", func() bool { return stateOf(agent) == "T" })
 }
 
 func TestNoProcessIsLeftBehind(t *testing.T) {

@@ -92,6 +92,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "key"
 	case d.stalled:
 		return "stalled"
+	case !d.enclaves[m.enclave].Answering && d.heldByRecovery(): // a manager would not free it
+		return "hold_off"
 	case !d.enclaves[m.enclave].Answering:
 		return "no_manager"
 	case m.moving:
