@@ -92,6 +92,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [Narrow and revoked tokens did more than their roles allow](bug-denied-calls.md)
 - [Nobody was cut for devices that ignored their grants](bug-disobedient-devices-cut-nobody.md)
 - [A dead name server kept restarted roots out](bug-dns-first-down.md)
+- [The manual and the help contradicted each other](bug-documents-contradict.md)
 - [Nothing named an ended key that was back in use, and a removed node's key could not be ended](bug-ended-key-unnoticed.md)
 - [The roots' energy counters did not add up](bug-energy-counters.md)
 - [Four more ways past a device that ignores its grants](bug-enforced-before-sensors-again.md)
@@ -176,4 +177,5 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - ["Enforced" and "replaced" were swapped](bug-undone-change-enforced.md)
 - [Watts were kept for floors that could not be reserved](bug-watts-kept-for-no-floor.md)
 - [`why` answered for a running job that was named after an ended one's id](bug-why-answers-for-namesake.md)
+- [`why` blamed a manager during a recovery](bug-why-blames-manager-in-recovery.md)
 - [A wrapped `squeue` outlasted its deadline](bug-wrapped-squeue.md)
