@@ -19,3 +19,6 @@
 **Cost:** some files that imported before are refused, among them one whose nodes are in a column of unknown name and differ more than twofold, until
 `--node-column` names it. Energy is not turned into power. Series that only a column of numbers tells apart, and parts that draw over half as much as a whole
 with an unknown name, are still averaged.
+
+**Later,** an independent test of this fix, by a model, showed that a column `unit` was believed only beside a column with a vague name, and that `whr` and `watt_secs`
+were missing from a list of spellings (`import-ignores-unit`). A column that names the series now always counts, and one pattern describes a power times a time.

@@ -49,7 +49,6 @@ func (c *auditCommand) watch(ctx context.Context) error {
 		Devices:  func() ([]hardware.State, error) { return c.read("") },
 		Cap:      func(context.Context) (api.Cap, error) { return api.Cap{CapW: int64(c.Cap)}, nil },
 		Circuits: func(context.Context, string) (api.Circuits, error) { return api.Circuits{}, nil },
-		Nodes:    func(context.Context, string, string) ([]api.Node, error) { return nil, nil },
 	}
 	if c.Cap == 0 {
 		roots, err := c.Client()

@@ -19,29 +19,53 @@ const boundsWithin = audit.LowerWithin + datasheet.MaxSettle
 // limit is the cap or a circuit's limit, as last heard.
 type limit struct {
 	saved, enforced power.Watts
-	former          power.Watts // the highest limit that the watch saw saved, and that may still have been in force at since
 	revision        uint64
-	since           time.Time // when it was first heard
+	formers         []former // those of the last boundsWithin
+}
+
+// former is a limit that was saved, or may have been, until it was heard to have changed.
+// Each has its own time to be enforced, which later changes do not lengthen.
+type former struct {
+	most  power.Watts
+	until time.Time
+	seen  bool // otherwise most is only a bound
 }
 
 func (l *limit) hear(savedW, enforcedW int64, revision uint64, now time.Time) {
-	// A higher enforced limit may mean a raise and a lowering that were not seen, but only if something was saved.
-	if power.Watts(savedW) != l.saved || power.Watts(enforcedW) > l.enforced && revision != l.revision {
-		if now.Sub(l.since) > boundsWithin {
-			l.former = 0
-		}
-		l.former, l.since = max(l.former, l.saved), now
+	saved, enforced := power.Watts(savedW), power.Watts(enforcedW)
+	// The list is copied, since a look keeps the limit as it was at its start.
+	l.formers = slices.DeleteFunc(slices.Clone(l.formers), func(f former) bool { return now.Sub(f.until) > boundsWithin })
+	if saved != l.saved {
+		l.formers = append(l.formers, former{l.saved, now, true})
 	}
-	l.revision = revision
-	l.saved, l.enforced = power.Watts(savedW), power.Watts(enforcedW)
+	// Anything may have been saved before the first look. Later, a higher enforced limit may mean
+	// a raise and a lowering that were not seen, but only if something was saved.
+	if l.saved == 0 || enforced > l.enforced && revision != l.revision {
+		l.formers = append(l.formers, former{enforced, now, false})
+	}
+	l.saved, l.enforced, l.revision = saved, enforced, revision
 }
 
-// inForce returns the limit for a sum that has some time to follow a lowering.
+// inForce returns the limit for a sum that has some time to follow a lowering. It has none once the roots call that enforced.
 func (l *limit) inForce(at time.Time, within time.Duration) power.Watts {
-	if at.Sub(l.since) > within {
-		return l.saved // whatever the roots say is enforced
+	most := l.saved
+	for _, f := range l.formers {
+		if at.Sub(f.until) <= within {
+			most = max(most, min(f.most, l.enforced))
+		}
 	}
-	return max(l.saved, l.enforced)
+	return most
+}
+
+// highestSeen returns the highest limit that the watch has lately seen saved.
+func (l *limit) highestSeen() power.Watts {
+	most := l.saved
+	for _, f := range l.formers {
+		if f.seen {
+			most = max(most, f.most)
+		}
+	}
+	return most
 }
 
 // judge compares the least that some nodes came to with their limit.
@@ -52,7 +76,7 @@ func (l *Look) judge(heard *limit, name string, least sums) {
 		l.broke(audit.Cap, "the settings sum to at least %v, over %s in force of %v", least.settings, name, settings)
 	case least.bounds > bounds:
 		l.broke(audit.Cap, "the bounds sum to at least %v, over %s in force of %v", least.bounds, name, bounds)
-	case least.bounds > max(heard.saved, heard.former):
+	case least.bounds > heard.highestSeen():
 		// The roots' enforced figure includes any excess, so it is no proof of a lowering.
 		l.cannotJudge(fmt.Sprintf("the nodes are over %s of %v, which may just have been lowered", name, heard.saved))
 	}

@@ -20,14 +20,15 @@ type Watcher struct {
 	Devices  func() ([]hardware.State, error)
 	Cap      func(context.Context) (api.Cap, error)
 	Circuits func(ctx context.Context, name string) (api.Circuits, error)
-	Nodes    func(ctx context.Context, nodes, state string) ([]api.Node, error)
-	Now      func() time.Time
+	// Nodes may be nil, and then every device counts.
+	Nodes func(ctx context.Context, nodes, state string) ([]api.Node, error)
+	Now   func() time.Time
 
 	cap      limit
 	circuits []circuit
-	wiredAt  *version // of the circuits; nil until they have been heard
-	off      map[string]bool
-	offAt    *version // likewise
+	wiredAt  *version        // of the circuits; nil until they have been heard
+	powered  map[string]bool // the nodes that the roots list and that are not off
+	listedAt *version        // likewise
 }
 
 // Look is what one look showed.
@@ -80,10 +81,10 @@ func (w *Watcher) Look(ctx context.Context) (Look, error) {
 		after, errRoots = w.hearCap(ctx)
 	}
 	if errRoots == nil {
-		errRoots = w.hearOff(ctx, after)
+		errRoots = w.hearNodes(ctx, after)
 	}
-	// A node that is off leaves its device behind, but its floor has gone to the others.
-	isOff := func(s hardware.State) bool { return w.off[s.Node] && s.Setting <= s.Floor }
+	// A node that is off, and perhaps removed since, leaves its device behind, but its floor has gone to the others.
+	isOff := func(s hardware.State) bool { return w.Nodes != nil && !w.powered[s.Node] && s.Setting <= s.Floor }
 	least, total := leastSums(first, slices.DeleteFunc(slices.Clone(second), isOff), took)
 	look.Cap = w.cap.saved
 	switch {
@@ -114,18 +115,18 @@ func (w *Watcher) hearCap(ctx context.Context) (version, error) {
 	return version{heard.Revision, heard.LowestW}, err
 }
 
-// hearOff asks which nodes are off, if that may have changed.
-func (w *Watcher) hearOff(ctx context.Context, now version) error {
-	if w.offAt != nil && *w.offAt == now {
+// hearNodes asks which nodes are powered, if that may have changed.
+func (w *Watcher) hearNodes(ctx context.Context, now version) error {
+	if w.Nodes == nil || w.listedAt != nil && *w.listedAt == now {
 		return nil
 	}
-	nodes, err := w.Nodes(ctx, "", api.NodeOff)
+	nodes, err := w.Nodes(ctx, "", "")
 	if err != nil {
 		return err
 	}
-	w.off, w.offAt = map[string]bool{}, &now
+	w.powered, w.listedAt = map[string]bool{}, &now
 	for _, n := range nodes {
-		w.off[n.Name] = true
+		w.powered[n.Name] = n.State != api.NodeOff
 	}
 	return nil
 }

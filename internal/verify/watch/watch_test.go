@@ -81,9 +81,11 @@ func TestWatchOverTime(t *testing.T) {
 		cap     func(second int64) (api.Cap, error)
 		want    string // in the verdict
 	}{
-		"a lowering that was seen": {5, func(s int64) (api.Cap, error) { return api.Cap{CapW: 4000 - min(s, 1), EnforcedW: 4000}, nil }, "<nil>"},
-		"an excess that grows":     {7, func(s int64) (api.Cap, error) { return api.Cap{CapW: 3999, EnforcedW: 4000 + s}, nil }, "broke cap"},
-		"no cap after a restore":   {7, func(int64) (api.Cap, error) { return api.Cap{}, nil }, "never compared"},
+		"a lowering that was seen":                 {5, func(s int64) (api.Cap, error) { return api.Cap{CapW: 4000 - min(s, 1), EnforcedW: 4000}, nil }, "<nil>"},
+		"an excess that grows":                     {7, func(s int64) (api.Cap, error) { return api.Cap{CapW: 3999, EnforcedW: 4000 + s}, nil }, "broke cap"},
+		"an excess under a cap that keeps falling": {7, func(s int64) (api.Cap, error) { return api.Cap{CapW: 4000 - s, EnforcedW: 4000}, nil }, "broke cap"},
+		"a late step that still has time":          {7, func(s int64) (api.Cap, error) { return api.Cap{CapW: 4002 - s/2, EnforcedW: 4002}, nil }, "<nil>"},
+		"no cap after a restore":                   {7, func(int64) (api.Cap, error) { return api.Cap{}, nil }, "never compared"},
 		"roots that fall silent": {3, func(s int64) (api.Cap, error) {
 			if s > 0 {
 				return api.Cap{}, errors.New("no answer")
@@ -117,10 +119,22 @@ func watcherOf(passes [2][]hardware.State, limit api.Cap, wired bool) *Watcher {
 	}
 	reads := 0
 	return &Watcher{
-		Now:      time.Now,
-		Nodes:    func(context.Context, string, string) ([]api.Node, error) { return []api.Node{{Name: "off"}}, nil },
+		Now: time.Now,
+		Nodes: func(context.Context, string, string) ([]api.Node, error) {
+			return []api.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "off", State: api.NodeOff}}, nil
+		},
 		Devices:  func() ([]hardware.State, error) { reads++; return slices.Concat(passes[(reads-1)%2], outside), nil },
 		Cap:      func(context.Context) (api.Cap, error) { return limit, silence },
 		Circuits: func(context.Context, string) (api.Circuits, error) { return circuits, nil },
+	}
+}
+
+func TestARemovedNodeCountsOnlyWhileItHasALease(t *testing.T) {
+	for setting, broken := range map[power.Watts]bool{1200: false, 1201: true} {
+		devices := []hardware.State{device("b", 2000, 1), device("removed", setting, 1)}
+		look, err := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false).Look(t.Context())
+		if err != nil || len(look.Violations) > 0 != broken {
+			t.Errorf("at %v: got %v, %v", setting, look, err)
+		}
 	}
 }

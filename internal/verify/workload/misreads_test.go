@@ -12,6 +12,12 @@ func TestAFileIsReadRightOrRefusedForItsCause(t *testing.T) {
 		{rows("time_s,what,value", "%s,power,%w", "%s.5,fan1,90"), "value", `the column "what"`},
 		{rows("time_s,unit,value", "%s,W,%w", "%s.5,C,24"), "value", `the column "unit"`},
 		{rows("time_s,metric,value", "%s,energy_joules,%w"), "value", "is energy"},
+		{rows("time_s,unit,power", "%s,W,%w", "%s,degC,900"), "", "is temperature"},
+		{rows("time_s,unit,power", "%s,Wh,%w"), "", "is energy"},
+		{rows("time_s,unit,power", "%s,W,%w", "%s.5,kW,900"), "", `the column "unit"`},
+		{rows("time_s,unit,power", "%s,W,%w"), "", half},
+		{rows("time_s,unit,power", "%s,east,%w", "%s,west,%w"), "", half},
+		{rows("time_s,job_name,watts", "%s,energy_model,%w", "%s.5,other,%w"), "", half},
 		{rows("time_s,metric,value", "%s,node_power,%w"), "value", half},
 
 		{"parts-averaged.csv", "", `the column "target"`},
@@ -23,6 +29,9 @@ func TestAFileIsReadRightOrRefusedForItsCause(t *testing.T) {
 
 		{"watt-hours.csv", "", `"watt_hours" is energy`},
 		{rows("time_s,Power (kWh)", "%s,%w"), "", "is energy"},
+		{rows("time_s,power_consumed_whr", "%s,%w"), "", "is energy"},
+		{rows("time_s,watt_secs", "%s,%w"), "", "is energy"},
+		{rows("time_s,power_kwhrs", "%s,%w"), "", "is energy"},
 		{rows("time_s,joules", "%s,%w"), "", "is energy"},
 		{rows("time_s,Meter.kWh", "%s,%w"), "Meter.kWh", "is energy"},
 		{rows("time_s,power_supply_temp", "%s,%w"), "", "--power-column"},

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -10,7 +11,7 @@ var otherQuantities = []struct {
 	name  string
 	words []string
 }{
-	{"energy", strings.Fields("energy wh kwh mwh j kj mj uj joule joules microjoules watthour watthours kilowatthours wattseconds")},
+	{"energy", strings.Fields("energy j kj mj uj joule joules microjoules")},
 	{"temperature", strings.Fields("temp temperature celsius degc fahrenheit")},
 	{"voltage", strings.Fields("volt volts voltage")},
 	{"current", strings.Fields("amp amps ampere amperes")},
@@ -20,16 +21,16 @@ var otherQuantities = []struct {
 
 var powerUnits = strings.Fields("w kw mw watt watts kilowatt kilowatts")
 
+// powerTimesTime matches a unit of energy in a folded name, however it is spelt: kwh, whr, watt_secs, kilowatthours.
+var powerTimesTime = regexp.MustCompile(`(^|_)([km]?w|(kilo|mega)?watts?)(_?(h|hrs?|hours?|secs?|seconds?)|_s)(_|$)`)
+
 // otherQuantity says what a folded name measures if that is not power, as with watt_hours, and otherwise returns "".
 func otherQuantity(key string) string {
 	if last := lastWord(key); last == "power" || slices.Contains(powerUnits, last) {
 		return ""
 	}
-	words := strings.Split(key, "_")
-	for i := 1; i < len(words); i++ {
-		if slices.Contains(powerUnits, words[i-1]) && slices.Contains([]string{"h", "hr", "hrs", "hour", "hours", "seconds"}, words[i]) {
-			return "energy"
-		}
+	if powerTimesTime.MatchString(key) {
+		return "energy"
 	}
 	for _, quantity := range otherQuantities {
 		if hasWord(key, quantity.words) {

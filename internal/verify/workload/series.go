@@ -57,21 +57,22 @@ func (r *powerReader) findTextColumns() {
 	}
 }
 
-// checkQuantity refuses a column of readings with a name such as "value", if another column says that not all are one kind of power.
+// checkQuantity refuses readings if another column says that not all are one kind of power.
+// Under a name such as "value", any column may say so. Under a name for power, one that names the series may.
 func (r *powerReader) checkQuantity() error {
-	if mayBePower(r.Keys[r.watts]) {
-		return nil
-	}
+	vague := !mayBePower(r.Keys[r.watts])
 	for _, c := range r.texts {
 		names, column := c.values.names(), r.Names[c.column]
-		namesSeries := hasWord(r.Keys[c.column], seriesWords) || slices.Contains([]string{"name", "type", "kind"}, r.Keys[c.column])
+		namesSeries := hasWord(r.Keys[c.column], seriesWords) || vague && slices.Contains([]string{"name", "type", "kind"}, r.Keys[c.column])
 		for _, name := range names {
 			other := otherQuantity(table.Key(name))
-			if other != "" && (namesSeries || len(names) > 1) {
+			if other != "" && (namesSeries || vague && len(names) > 1) {
 				return fmt.Errorf("the column %.40q has %.40q, which is %s and not power; keep only the rows with a whole node's power", column, name, other)
 			}
 		}
-		if len(names) > 1 && (namesSeries || slices.ContainsFunc(names, func(name string) bool { return mayBePower(table.Key(name)) })) {
+		namesPower := slices.ContainsFunc(names, func(name string) bool { return mayBePower(table.Key(name)) })
+		namesUnit := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(powerUnits, table.Key(name)) })
+		if len(names) > 1 && (namesUnit || vague && (namesSeries || namesPower)) {
 			return mixedError(column, names[0], names[1])
 		}
 	}
