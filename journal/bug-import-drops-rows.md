@@ -13,3 +13,6 @@ nodes that the circuit lacks; its shape alone cannot tell `n02` from `pdu7`. A h
 **Tests.** `operate/sheets.txtar`, `TestACircuitFileThatCouldBeMisreadIsRefused`.
 
 **Cost.** An import with such cells first reads the list of nodes. A real column of other nodes must not stand next to the circuit's own.
+
+**Later,** a tester's lead showed that a spilled list was taken for a remark if one of its names was not registered. Now one registered name is enough
+(`TestASpilledListIsNoticedThoughSomeOfItsNamesAreNotRegistered`). An unquoted `17,8` under a header with a further column stays 17 and a remark of 8: that is valid CSV, and no spreadsheet writes a decimal comma so.

@@ -43,6 +43,7 @@ type manager struct {
 	addr      netip.AddrPort
 	echoed    clock.Time // the newest stamp that came back, on the leader's own clock
 	heard     clock.Time // when it did
+	first     clock.Time // when the leader first heard of this run, on its own clock
 	up        bool       // false too until its first echo
 	suspected bool       // it was up, and fell silent
 	load      int        // nodes
@@ -56,7 +57,7 @@ type manager struct {
 func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, leader lease.Fence) {
 	m := ms.find(h.Session)
 	if m == nil {
-		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, health: health{probation: minProbation}}
+		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, first: now, health: health{probation: minProbation}}
 		ms.list = append(ms.list, m)
 	}
 	m.addr, m.neighbourLimit, m.version = from, h.NeighbourLimit, h.Version
@@ -90,6 +91,11 @@ func (ms *managers) find(s wire.Session) *manager {
 		return ms.list[i]
 	}
 	return nil
+}
+
+// restarted reports whether a later run with a manager's id has taken its place. If both go on answering, they are two managers.
+func (ms *managers) restarted(m *manager) bool {
+	return slices.ContainsFunc(ms.list, func(later *manager) bool { return later.Manager == m.Manager && later.first > max(m.first, m.echoed) })
 }
 
 func (ms *managers) addr(s wire.Session) netip.AddrPort {

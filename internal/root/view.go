@@ -53,7 +53,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	v.Lag = l.managers.usualLag
 	for _, m := range l.managers.list {
 		// The managers' clock stands still when none is heard.
-		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion
+		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion && !l.managers.restarted(m)
 		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version})
 	}
 	for _, e := range l.enclaves {
@@ -94,6 +94,12 @@ func (e *enclave) floors() power.Watts {
 type floorSum struct {
 	roster uint64
 	watts  power.Watts
+}
+
+// HearsStray reports whether a machine with no lease has lately announced itself under a name, or this root cannot tell yet.
+func (r *Root) HearsStray(node string) bool {
+	_, heard := r.hearing.recently(speaker{node, true})
+	return heard || !r.hearing.longEnough(false)
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or

@@ -17,3 +17,21 @@ func TestTheViewShowsNoSettingsThatTheLedgerHasTakenBack(t *testing.T) {
 		t.Errorf("under a cap of 4400 W that is kept: %+v", got)
 	}
 }
+
+func TestAManagersEarlierRunIsUpOnlyIfItIsHeardAfterTheLater(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	heartbeat := func(run uint64) {
+		d.step()
+		hello := wire.Hello{Session: wire.Session{Manager: 1, Run: run}, Stamp: d.now}
+		d.leader.managers.hear(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &hello, hello.Leader)
+	}
+	heartbeat(1)
+	heartbeat(2)
+	if got := d.View(d.now).Managers; got[0].Up || !got[1].Up {
+		t.Errorf("after a restart: %+v", got)
+	}
+	heartbeat(1)
+	if got := d.View(d.now).Managers; !got[0].Up || !got[1].Up {
+		t.Errorf("with both running: %+v", got)
+	}
+}

@@ -59,3 +59,12 @@ func TestACircuitFileThatCouldBeMisreadIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASpilledListIsNoticedThoughSomeOfItsNamesAreNotRegistered(t *testing.T) {
+	registered := map[string]bool{"n1": true, "n2": true, "n3": true, "n4": true}
+	for text, drops := range map[string]bool{"n[3-5]": true, "n[3-900]": true, "n2": false, "n2,spare": false, "row7": false} {
+		if got := (spill{nodes: "n[1-2]", text: text}).dropsNodes(registered); got != drops {
+			t.Errorf("%s: got %t", text, got)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/client"
@@ -42,7 +41,7 @@ func checkSpills(ctx context.Context, c *client.Client, spills []spill) error {
 	}
 	for _, s := range spills {
 		if s.dropsNodes(registered) {
-			return fmt.Errorf("line %d: %.40q in column %.40q names registered nodes that circuit %s would not get; put all its nodes in one cell, in quotes, or move that column away from the nodes",
+			return fmt.Errorf("line %d: %.40q in column %.40q names nodes that circuit %s would not get; put all its nodes in one cell, in quotes, or move that column away from the nodes",
 				s.line, s.text, s.column, s.circuit)
 		}
 	}
@@ -50,12 +49,14 @@ func checkSpills(ctx context.Context, c *client.Client, spills []spill) error {
 }
 
 func (s spill) dropsNodes(registered map[string]bool) bool {
-	if count, _ := hostlist.Count(s.text); count > len(registered) { // it was counted when it was noted
-		return false
+	if count, _ := hostlist.Count(s.text); count > len(registered) { // no remark is such a list, and it may be slow to go through
+		return true
 	}
-	names, _ := hostlist.Expand(s.text)
-	if slices.ContainsFunc(names, func(name string) bool { return !registered[name] }) {
-		return false
-	}
-	return !sameNodes(s.nodes, s.nodes+","+s.text)
+	var named []string
+	_ = hostlist.Each(s.text, func(name []byte) { // it was checked when it was noted
+		if registered[string(name)] {
+			named = append(named, string(name))
+		}
+	})
+	return len(named) > 0 && !sameNodes(s.nodes, s.nodes+","+hostlist.Compress(named))
 }

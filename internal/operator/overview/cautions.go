@@ -99,6 +99,8 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return "no recovery has put the limits in doubt"
 	case r.Kind == state.AddLimit && r.Watts >= s.Cap && !s.CapUnnamed():
 		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)
+	case r.Kind == state.AddLimit && r.Ramp != 0 && rampBeginsAt(r) < s.Gross():
+		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), rampBeginsAt(r), r.Ramp)
 	case r.Kind == state.AddLimit && s.OffCount() > 0 && r.Watts < lowestWithAllOn(s):
 		return fmt.Sprintf("from now until the limit has ended, the nodes that are off cannot all be switched on; their floors would need a limit of %v", lowestWithAllOn(s))
 	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):
@@ -109,6 +111,12 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("the cap's ramp is at %v now, so a cap of %v lets the machine take more, not less", s.CapNow(), r.Watts)
 	}
 	return ""
+}
+
+// rampBeginsAt returns what a new limit allows as it is added.
+func rampBeginsAt(r *state.Request) power.Watts {
+	l := r.NewLimit()
+	return l.Lowest(r.Now)
 }
 
 // lowestWithAllOn returns the lowest limit under which every node that is off could be switched on.

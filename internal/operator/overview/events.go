@@ -108,7 +108,9 @@ func (w *Watcher) takeovers(s *Summary) string {
 			continue
 		}
 		how := fmt.Sprintf("from manager %d to manager %d", before.Manager, e.manager.Manager)
-		if before.Manager == e.manager.Manager {
+		if sameID := before.Manager == e.manager.Manager; sameID && s.managerIsUp(before) {
+			how = fmt.Sprintf("from manager %d to another manager %[1]d", before.Manager)
+		} else if sameID {
 			how = fmt.Sprintf("back to manager %d after its restart", before.Manager)
 		}
 		moved[how] = append(moved[how], e.Name)

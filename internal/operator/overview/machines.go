@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
 
@@ -29,9 +30,10 @@ type mismatch struct {
 }
 
 // captureSurprises costs a step for each of them. The enclaves add theirs afterwards.
-func captureSurprises(s *state.State) surprises {
+func captureSurprises(r *root.Root) surprises {
+	s := r.State()
 	found := surprises{strays: s.Strays()}
-	found.twins = captureTwins(s, found.strays)
+	found.twins = captureTwins(r, found.strays)
 	for n := range s.Mismatched() {
 		if n.FoundFloor != 0 {
 			found.foundFloor = append(found.foundFloor, n.Name)
@@ -98,8 +100,7 @@ func (s *Summary) warnOfStrays(w *warnings) {
 		names[code] = append(names[code], stray.Node)
 		floors[code] += stray.Floor
 	}
-	w.about(names["node_twins"], "node_twins", "two machines have one name: %s. Only one gets a lease, and %v is reserved for the others. "+
-		"Power those down, then say `wattlease node off --spare`", describeTwins(s.twins), floors["node_twins"])
+	w.about(names["node_twins"], "node_twins", "%s", describeTwins(s.twins, floors["node_twins"]))
 	for _, advice := range strayAdvice {
 		w.about(names[advice.code], advice.code, advice.format, floors[advice.code])
 	}

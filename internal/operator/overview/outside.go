@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
 
@@ -70,27 +71,36 @@ func addressOf(addr netip.AddrPort) string {
 type twin struct {
 	node          string
 	served, other netip.AddrPort
+	runs          bool // otherwise it may be the served machine itself, before a reboot
 }
 
-func captureTwins(s *state.State, strays []state.Stray) (twins []twin) {
+func captureTwins(r *root.Root, strays []state.Stray) (twins []twin) {
 	for _, stray := range strays {
 		if stray.Cause == state.StrayTwin && (stray.Heard || !stray.Assumed) {
-			twins = append(twins, twin{stray.Node, s.Node(stray.Node).Addr, stray.Addr})
+			twins = append(twins, twin{stray.Node, r.State().Node(stray.Node).Addr, stray.Addr, r.HearsStray(stray.Node)})
 		}
 	}
 	return twins
 }
 
-// describeTwins gives the addresses of the first pair.
-func describeTwins(twins []twin) string {
+// describeTwins gives the addresses of the first pair of which both run, or else of the first pair.
+func describeTwins(twins []twin, reserved power.Watts) string {
 	if len(twins) == 0 {
 		return ""
 	}
-	first := slices.MinFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
-	described := fmt.Sprintf("%s is served at %s and also runs at %s",
-		first.node, cmp.Or(addressOf(first.served), "no address yet"), cmp.Or(addressOf(first.other), "an unknown address"))
+	more := ""
 	if len(twins) > 1 {
-		described += ", and `wattlease node list` has the other addresses"
+		more = ", and `wattlease node list` has the other addresses"
 	}
-	return described
+	if running := slices.DeleteFunc(slices.Clone(twins), func(t twin) bool { return !t.runs }); len(running) > 0 {
+		twins = running
+	}
+	first := slices.MinFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(a.node, b.node), a.other.Compare(b.other)) })
+	served, other := cmp.Or(addressOf(first.served), "no address yet"), cmp.Or(addressOf(first.other), "an unknown address")
+	if first.runs {
+		return fmt.Sprintf("two machines have one name: %s is served at %s and also runs at %s%s. Only one gets a lease, and %v is reserved for the others. "+
+			"Power those down, then say `wattlease node off --spare`", first.node, served, other, more, reserved)
+	}
+	return fmt.Sprintf("%s is served at %s, and an earlier machine of that name at %s is no longer heard%s. %v stays reserved: "+
+		"if the earlier ones have rebooted at new addresses or are down, say `wattlease node off --spare`", first.node, served, other, more, reserved)
 }

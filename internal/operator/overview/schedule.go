@@ -21,6 +21,8 @@ func (s Stamp) describeCeiling() string {
 	described := fmt.Sprintf("the cap of %v", s.Cap)
 	if name := s.BindingLimit(); name == state.CapRamp {
 		described = fmt.Sprintf("the cap's ramp, which is at %v", s.Gross())
+	} else if l, found := s.Schedule.Limit(name); found && l.Watts != s.Gross() {
+		described = fmt.Sprintf("limit %s of %v, whose ramp is at %v", name, l.Watts, s.Gross())
 	} else if name != "" {
 		described = fmt.Sprintf("limit %s of %v", name, s.Gross())
 	}

@@ -92,7 +92,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	s := r.State()
 	summary := &Summary{
 		Stamp: CaptureStamp(s), Time: time.Now(), view: r.View(now), nodes: s.NodeCount(), off: s.OffCount(), jobs: s.JobCount(),
-		asides: captureAsides(s), agents: captureAgents(s), surprises: captureSurprises(s),
+		asides: captureAsides(s), agents: captureAgents(s), surprises: captureSurprises(r),
 	}
 	if earlier != nil {
 		summary.capacity = earlier.capacity
@@ -274,18 +274,22 @@ func (s *Summary) Status(around Surroundings) api.Status {
 
 // describeManagers lists those that are up, by id.
 func (s *Summary) describeManagers() []api.Manager {
-	served := map[uint32]int{}
+	served := map[wire.Session]int{}
 	for _, e := range s.enclaves {
-		served[e.manager.Manager]++
+		served[e.manager]++
 	}
 	managers := []api.Manager{}
-	for _, m := range slices.Backward(s.view.Managers) { // so that of a restarted manager's two runs, the later is kept
+	for _, m := range s.view.Managers {
 		if m.Up {
-			managers = append(managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Manager], Address: m.Addr, Version: m.Version})
+			managers = append(managers, api.Manager{ID: int(m.Manager), Enclaves: served[m.Session], Address: m.Addr, Version: m.Version})
 		}
 	}
 	slices.SortStableFunc(managers, func(a, b api.Manager) int { return a.ID - b.ID })
-	return slices.CompactFunc(managers, func(a, b api.Manager) bool { return a.ID == b.ID })
+	return managers
+}
+
+func (s *Summary) managerIsUp(session wire.Session) bool {
+	return slices.ContainsFunc(s.view.Managers, func(m root.ManagerView) bool { return m.Session == session && m.Up })
 }
 
 func (s *Summary) describePending() []api.Pending {

@@ -45,6 +45,7 @@ type limit struct {
 	code     string
 	priority power.Priority  // only where the cap or a circuit does
 	limits   datasheet.Range // only where one of those or the hardware does
+	allowed  power.Watts     // the hardware's own maximum, only where a lower one is registered and does
 }
 
 func (d *Detail) limitOf(m *member) limit {
@@ -54,6 +55,9 @@ func (d *Detail) limitOf(m *member) limit {
 		l.priority, l.limits = priorityOf(d.jobOf(m)), m.limits
 	case "hardware":
 		l.limits = m.limits
+		if m.reported != nil && m.reported.Max > m.limits.Max {
+			l.allowed = m.reported.Max
+		}
 	}
 	return l
 }
@@ -125,6 +129,9 @@ func (d *Detail) limitCode(m *member) string {
 }
 
 func (d *Detail) explain(l limit) string {
+	if l.allowed != 0 {
+		return fmt.Sprintf("at about the registered maximum, %v, though the hardware allows %v; see `wattlease node set --max`", l.limits.Max, l.allowed)
+	}
 	if l.code != "cap" && l.code != "limit" {
 		return map[string]string{
 			"none":         "not limited by power: nothing is being throttled",
@@ -143,7 +150,26 @@ func (d *Detail) explain(l limit) string {
 			"catching_up":  "throttled for the moment: demand has just risen, and the watts for it are on their way",
 		}[l.code]
 	}
-	return fmt.Sprintf("limited by %s: %s. For more, raise %s", d.describeCeiling(), l.shareAt(d.view.Level), l.remedy(d.grossNoun()))
+	remedy := l.remedy(d.grossNoun())
+	if d.Schedule.Loaded != 0 {
+		remedy += ", or lower the other loads"
+	}
+	return fmt.Sprintf("limited by %s: %s. For more, raise %s%s", d.describeCeiling(), l.shareAt(d.view.Level), remedy, idleFloors(d.all, d.Ceiling()))
+}
+
+// idleFloors names the nodes whose raised floors keep over a hundredth of a limit unused, or returns "".
+func idleFloors(nodes group, limit power.Watts) string {
+	var idle group
+	var unused power.Watts
+	for _, m := range nodes {
+		if spare := m.floor - max(m.Want, m.limits.Min); m.Answering && spare > 0 {
+			idle, unused = append(idle, m), unused+spare
+		}
+	}
+	if unused <= limit/100 {
+		return ""
+	}
+	return fmt.Sprintf(". The floors of %s reserve %v that they do not use, which lowering them would free", shorten(idle.hostlist()), unused.Round())
 }
 
 // explainCircuits gives one line for all the circuits that bind some nodes, as a large job may span hundreds.
@@ -164,7 +190,8 @@ func (d *Detail) explainCircuits(l limit, nodes group) (names, text string) {
 	if floorsTakeAll(b.limit, b.lowest) {
 		return names, fmt.Sprintf("limited by %s: its floors, %v, leave nothing of that. For more, raise the limit or lower its other nodes' floors", which, b.lowest)
 	}
-	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s", which, l.shareAt(b.level), l.remedy("the limit"))
+	return names, fmt.Sprintf("limited by %s: %s. A higher cap would not help; for more, raise %s%s",
+		which, l.shareAt(b.level), l.remedy("the limit"), idleFloors(b.members, b.limit))
 }
 
 func (l limit) shareAt(level water.Level) string {

@@ -178,11 +178,17 @@ func (p *Pool) Version() uint64 { return p.version }
 func (p *Pool) Level() water.Level { return p.level }
 
 // Binds returns the level at which an inner pool's budget holds its nodes back, or the Top if it does not.
+// That may be above the outer pool's level, whose budget is often cut to just what this one can take.
 func (p *Pool) Binds() water.Level {
-	if p.outer != nil && p.level < p.ceiling {
+	switch {
+	case p.outer == nil:
+		return water.Top
+	case p.level < p.ceiling:
 		return min(p.level, water.Top)
+	case p.shared: // its budget follows its wants
+		return water.Top
 	}
-	return water.Top
+	return p.Curve().Passes(p.budget)
 }
 
 // Slack returns the watts that the pool may leave unused.

@@ -2,7 +2,11 @@
 // one level for the whole machine, and the watts that each enclave takes at each level.
 package water
 
-import "wattlease/internal/base/power"
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+)
 
 // Tiers are filled in turn: high, normal and low jobs up to their wants, then every
 // node up to its peak, and then beyond, so that a burst needs no round trip.
@@ -63,6 +67,17 @@ func (c *Curve) At(l Level) power.Watts {
 		below = c[knot-1]
 	}
 	return power.Watts(below + int64(float64(c[knot]-below)*(x-float64(knot))))
+}
+
+// Passes returns the level above which more than a budget is taken, or the Top.
+func (c *Curve) Passes(budget power.Watts) Level {
+	knot, _ := slices.BinarySearch(c[:], int64(budget)+1)
+	if knot == len(c) {
+		return Top
+	}
+	below := c.At(Level(knot) / KnotsPerTier)
+	part := Level(budget-below) / Level(power.Watts(c[knot])-below)
+	return (Level(knot) + part) / KnotsPerTier
 }
 
 // Most returns the watts that take every node to its highest setting.
