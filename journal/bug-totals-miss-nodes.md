@@ -17,3 +17,6 @@ the leader makes up the difference from the present members, since a node holds 
 **The same mistake, in one node.** An independent test of the leases, by a model, found a silent node at 3.1 kW listed at 2.4 kW once its floor had been lowered
 (`faults/silent-floor-lowered-listed.sh`). Its headroom was added to the new floor. The manager now remembers the former floor until the node has acknowledged
 the new one, as `TestASilentNodeIsListedAboveTheFloorThatItsLeaseHas` shows.
+
+**Answering and unheard.** Just after a restore, a node could be both. That went with the rule that a restored cluster calls only agents that have announced themselves:
+in 250 readings of `status` across a restore, the answering nodes and those under `floors_assumed` always summed to all 64.

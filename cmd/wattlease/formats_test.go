@@ -19,15 +19,25 @@ import (
 	"wattlease/internal/root/joblog"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "replace testdata/format-2 with what this version writes")
+var writeFixture = flag.Bool("write-fixture", false, "keep what this version writes in testdata, under its format")
 
-const format2 = "testdata/format-2/"
+// forEachFixture runs a test on each kept cluster, side by side. It passes the prefix of that one's files.
+func forEachFixture(t *testing.T, test func(s *site, fixture string)) {
+	t.Parallel()
+	for _, directory := range must(filepath.Glob("testdata/format-*/cluster.txtar")) {
+		fixture := filepath.Dir(directory) + "/"
+		t.Run(filepath.Base(fixture), func(t *testing.T) {
+			t.Parallel()
+			test(fixtureSite(t, directory), fixture)
+		})
+	}
+}
 
 // afterTheFixture sets a root's clock, as what limits and loads show depends on it.
 var afterTheFixture = clockErrorFlag + time.Until(time.Date(2040, time.January, 1, 0, 0, 0, 0, time.UTC)).String()
 
-// TestWriteFormat2 says what the cluster of the fixture was told.
-func TestWriteFormat2(t *testing.T) {
+// TestWriteFixture says what the cluster of each fixture was told.
+func TestWriteFixture(t *testing.T) {
 	if !*writeFixture {
 		t.Skip("it needs -write-fixture")
 	}
@@ -71,17 +81,18 @@ func TestWriteFormat2(t *testing.T) {
 	must(0, os.WriteFile(must(cluster.Load(s.dir)).NodeKeyFile("n001"), []byte(key+"\n"), 0o600))
 	tell("node add spare[1-2] --to e003 --min 500W --max 1kW --device bmc --no-wait", "node off spare1", "node remove n188", "floor set spare2 600W --no-wait")
 
-	must(0, os.MkdirAll(format2, 0o750))
-	tell("usage", "backup "+format2+"backup") // the first has the leader write its records
+	fixture := fmt.Sprintf("testdata/format-%d/", store.Format)
+	must(0, os.MkdirAll(fixture, 0o750))
+	tell("usage", "backup "+fixture+"backup") // the first has the leader write its records
 	leader := s.leader()
 	for _, root := range r.roots {
 		root.signal(syscall.SIGTERM)
 		root.finish(0)
 	}
 	for _, name := range []string{store.FileName, joblog.FileName} {
-		must(0, os.WriteFile(format2+name+".gz", zip(must(os.ReadFile(filepath.Join(s.disk(leader), name)))), 0o600))
+		must(0, os.WriteFile(fixture+name+".gz", zip(must(os.ReadFile(filepath.Join(s.disk(leader), name)))), 0o600))
 	}
-	s.saveDirectory(format2+"cluster.txtar", "cluster.yaml", "ca.pem", "admin.token", "ana.token",
+	s.saveDirectory(fixture+"cluster.txtar", "cluster.yaml", "ca.pem", "admin.token", "ana.token",
 		"roots/lease.key", "roots/tls.pem", "managers/lease.key", "nodes/n001.key", "nodes/n003.key")
 }
 
@@ -97,7 +108,7 @@ func (s *site) saveDirectory(path string, names ...string) {
 	must(0, os.WriteFile(path, txtar.Format(&archive), 0o600))
 }
 
-func (s *site) expectFormat2() {
+func (s *site) expectFixture() {
 	s.awaitWarning("load_silent", "")
 	s.run(0, words("cap"), `cap +380kW`, "limit repairs less other loads of 8kW")
 	s.run(0, words("floor", "list"), `1\.5kW +4 +n\[001-004\]`, `600W +1 +spare2`)
@@ -124,33 +135,33 @@ func (s *site) expectFormat2() {
 	s.awaitStatus("the nodes answer under the replaced key and the first", func(status api.Status) bool { return status.Answering == 2 })
 }
 
-func TestDataOfFormat2OpenWhole(t *testing.T) {
-	t.Parallel()
-	s := fixtureSite(t, format2+"cluster.txtar")
-	for i := range s.addrs {
-		s.unpack(i, format2+"root.db.gz", store.FileName)
-		s.unpack(i, format2+"jobs.db.gz", joblog.FileName)
-		s.startRoot(i, afterTheFixture)
-	}
-	s.run(0, words("status"), `feed +500kW`, `pending .* set the floor of spare2`, `version .* 191 nodes`)
-	s.expectFormat2()
+func TestDataOfEachFormatOpenWhole(t *testing.T) {
+	forEachFixture(t, func(s *site, fixture string) {
+		for i := range s.addrs {
+			s.unpack(i, fixture+"root.db.gz", store.FileName)
+			s.unpack(i, fixture+"jobs.db.gz", joblog.FileName)
+			s.startRoot(i, afterTheFixture)
+		}
+		s.run(0, words("status"), `feed +500kW`, `pending .* set the floor of spare2`, `version .* 191 nodes`)
+		s.expectFixture()
+	})
 }
 
-func TestABackupOfFormat2OpensWhole(t *testing.T) {
-	t.Parallel()
-	s := fixtureSite(t, format2+"cluster.txtar")
-	for i := range s.addrs {
-		s.startRestore(i, format2+"backup", "--cap", "380kW", afterTheFixture)
-	}
-	s.confirm("token")
-	s.expectFormat2()
+func TestABackupOfEachFormatOpensWhole(t *testing.T) {
+	forEachFixture(t, func(s *site, fixture string) {
+		for i := range s.addrs {
+			s.startRestore(i, fixture+"backup", "--cap", "380kW", afterTheFixture)
+		}
+		s.confirm("token")
+		s.expectFixture()
+	})
 }
 
-func TestAClusterDirectoryOfFormat2CreatesItsCluster(t *testing.T) {
-	t.Parallel()
-	s := fixtureSite(t, format2+"cluster.txtar")
-	s.createRoots()
-	s.run(0, words("status"), `cap +400kW`, `feed +500kW`, "192 in 3 enclaves")
-	s.run(0, words("circuit", "list"), `row +300kW`)
-	s.run(0, words("node", "list"), `n001 .* 1.2kW-3.1kW inband`, `n177 .* 300W-900W bmc`)
+func TestAClusterDirectoryOfEachFormatCreatesItsCluster(t *testing.T) {
+	forEachFixture(t, func(s *site, _ string) {
+		s.createRoots()
+		s.run(0, words("status"), `cap +400kW`, `feed +500kW`, "192 in 3 enclaves")
+		s.run(0, words("circuit", "list"), `row +300kW`)
+		s.run(0, words("node", "list"), `n001 .* 1.2kW-3.1kW inband`, `n177 .* 300W-900W bmc`)
+	})
 }
