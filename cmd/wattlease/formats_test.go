@@ -89,8 +89,10 @@ func TestWriteFixture(t *testing.T) {
 		root.signal(syscall.SIGTERM)
 		root.finish(0)
 	}
-	for _, name := range []string{store.FileName, joblog.FileName} {
-		must(0, os.WriteFile(fixture+name+".gz", zip(must(os.ReadFile(filepath.Join(s.disk(leader), name)))), 0o600))
+	keep := func(from, to string) { must(0, os.WriteFile(fixture+to, zip(must(os.ReadFile(from))), 0o600)) }
+	keep(filepath.Join(s.disk(leader), joblog.FileName), "jobs.db.gz")
+	for i := range r.roots {
+		keep(filepath.Join(s.disk(i), store.FileName), fmt.Sprintf("root-%d.db.gz", i+1))
 	}
 	s.saveDirectory(fixture+"cluster.txtar", "cluster.yaml", "ca.pem", "admin.token", "ana.token",
 		"roots/lease.key", "roots/tls.pem", "managers/lease.key", "nodes/n001.key", "nodes/n003.key")
@@ -137,8 +139,9 @@ func (s *site) expectFixture() {
 
 func TestDataOfEachFormatOpenWhole(t *testing.T) {
 	forEachFixture(t, func(s *site, fixture string) {
+		disks := must(filepath.Glob(fixture + "root*.db.gz")) // format 2 names no root, so one file serves all
 		for i := range s.addrs {
-			s.unpack(i, fixture+"root.db.gz", store.FileName)
+			s.unpack(i, disks[i%len(disks)], store.FileName)
 			s.unpack(i, fixture+"jobs.db.gz", joblog.FileName)
 			s.startRoot(i, afterTheFixture)
 		}
