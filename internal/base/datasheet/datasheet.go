@@ -84,6 +84,10 @@ type Sensor struct {
 	Flag  bool    // a reading says whether the node would have drawn more
 }
 
+// SeesEveryPeak reports whether the readings can prove that a node was not throttled. A mean with no flag
+// hides the peaks that a setting has clipped, and a sensor that is not always looking misses those between its readings.
+func (d Device) SeesEveryPeak() bool { return d.Flag && d.Window >= d.Sample }
+
 // Ideal obeys at once and measures exactly. It is the default.
 var Ideal = Device{Timing{Sample: 50 * time.Millisecond}, Sensor{Flag: true}}
 

@@ -29,6 +29,7 @@ type meter struct {
 	sampled clock.Time
 	draw    power.Watts
 	bound   power.Watts // that draw was read under
+	mayLack power.Watts // the most that the node can have lacked since the reading before
 	conduct conduct
 }
 
@@ -58,6 +59,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	if r.At == m.sampled {
 		return
 	}
+	m.mayLack = m.mostLacked(r)
 	m.sampled, m.draw = r.At, min(max(r.Draw, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
@@ -68,6 +70,16 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	}
 	sample.Departing = m.conduct.departs()
 	m.gauge.Observe(sample)
+}
+
+// mostLacked returns how far the demand can have been above the setting, between the last reading and a new one.
+// No sensor shows how much more a node would have drawn, and most cannot even show that it would have drawn no more.
+func (m *meter) mostLacked(r device.Reading) power.Watts {
+	if m.sheet.SeesEveryPeak() && !r.Throttled {
+		return 0
+	}
+	lowest, _ := m.settings.between(m.sampled, r.At)
+	return max(m.sheet.Max-lowest, 0)
 }
 
 // readsAbove reports whether the last reading is more than a node that obeys that bound could give.

@@ -44,9 +44,10 @@ func newTallies(run uint64) tallies {
 
 // usage is how a node stands at one reading.
 type usage struct {
-	draw  power.Watts
-	lacks power.Watts // 0 unless it is throttled
-	cause wire.Cause
+	draw      power.Watts
+	mayLack   power.Watts // the most that its demand can have been above its setting
+	throttled bool        // the readings show that it lacks watts
+	cause     wire.Cause
 }
 
 type tally struct {
@@ -82,8 +83,8 @@ func (t *tallies) add(span time.Duration, u usage) {
 	t.recent.add(span, u.draw)
 	t.open.measured += span
 	t.open.joules += float64(u.draw) * span.Seconds()
-	if u.lacks > 0 {
-		t.open.withheld += float64(u.lacks) * span.Seconds()
+	t.open.withheld += float64(u.mayLack) * span.Seconds()
+	if u.throttled {
 		t.open.throttled[u.cause] += span
 	}
 }
@@ -174,13 +175,9 @@ func (a *Agent) SendLastTallies() {
 
 // countReading adds the sensor's new reading to the job's tally.
 func (a *Agent) countReading(now clock.Time) {
-	u, landed := usage{draw: a.meter.draw, cause: min(a.grant.Cause, wire.NoLease)}, a.writes.landed
-	if now >= landed.Until {
+	u := usage{draw: a.meter.draw, mayLack: a.meter.mayLack, throttled: a.meter.gauge.Throttled(), cause: min(a.grant.Cause, wire.NoLease)}
+	if now >= a.writes.landed.Until {
 		u.cause = wire.NoLease
-	}
-	lacks := min(a.meter.gauge.Belief().Want, a.hardware.Max) - landed.At(now)
-	if wire.Throttled(lacks, a.hardware.Span()) {
-		u.lacks = lacks
 	}
 	a.tallies.count(a.meter.readingBegan(a.tallies.counted), a.meter.sampled, a.hardware.Sample, u)
 }

@@ -22,7 +22,7 @@ func TestATallyLeavesOutAPauseAndIsSentThreeTimesOnceClosed(t *testing.T) {
 	}
 	read(3, usage{draw: 1200})
 	counts.setJob(now, period, 7)
-	read(10, usage{draw: 2000, lacks: 500, cause: wire.ByCircuit})
+	read(10, usage{draw: 2000, mayLack: 500, throttled: true, cause: wire.ByCircuit})
 	now = now.Add(time.Minute)
 	read(10, usage{draw: 3000})
 	now = now.Add(period / 2)

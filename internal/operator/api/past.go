@@ -28,9 +28,9 @@ type JobRun struct {
 	MeasuredS float64 `json:"measured_s" doc:"The time that energy_j covers. While the job runs it is up to 6 s behind"`
 	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes and nothing was measured"`
 
-	ThrottledS  float64 `json:"throttled_s"`
+	ThrottledS  float64 `json:"throttled_s" doc:"The time for which the readings showed it. They can miss short peaks, so 0 proves nothing unless withheld_j is 0"`
 	ThrottledBy []Hold  `json:"throttled_by" doc:"The longest first"`
-	WithheldJ   *int64  `json:"withheld_j" doc:"An estimate of what more it would have drawn with no limit, which errs high"`
+	WithheldJ   *int64  `json:"withheld_j" doc:"The most that it can have drawn more with no limit. The truth is anywhere from 0 to this"`
 }
 
 // Hold is how long one thing throttled a job.
@@ -73,10 +73,10 @@ type UsageRow struct {
 	Jobs   int64  `json:"jobs" doc:"Each run counts"`
 
 	EnergyJ   *int64 `json:"energy_j" doc:"As measured, which leaves out gap_node_s; null if nothing was"`
-	WithheldJ *int64 `json:"withheld_j" doc:"An estimate, which errs high"`
+	WithheldJ *int64 `json:"withheld_j" doc:"An upper bound. The truth is anywhere from 0 to this"`
 
 	NodeS          float64 `json:"node_s" doc:"Seconds times nodes"`
-	ThrottledNodeS float64 `json:"throttled_node_s"`
+	ThrottledNodeS float64 `json:"throttled_node_s" doc:"The part of node_s in which the readings showed throttling"`
 	GapNodeS       float64 `json:"gap_node_s" doc:"The part of node_s in which nothing was measured"`
 }
 

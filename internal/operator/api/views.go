@@ -34,7 +34,7 @@ type Cap struct {
 type Usage struct {
 	Nodes     int   `json:"nodes"`
 	Answering int   `json:"answering" doc:"Nodes that their manager hears"`
-	Throttled int   `json:"throttled" doc:"Nodes that would draw more"`
+	Throttled int   `json:"throttled" doc:"Nodes that are believed to want more. Sensors can miss short peaks, so others may be throttled too"`
 	SettingW  int64 `json:"setting_w"`
 	DrawW     int64 `json:"draw_w" doc:"What the sensors say, plus unmeasured_w"`
 	WantW     int64 `json:"want_w"`
@@ -239,6 +239,8 @@ type Limit struct {
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`
+
+	Uncertain bool `json:"uncertain,omitempty" doc:"With the code none: no limit is seen, but the sensors cannot rule one out"`
 
 	Limit    string `json:"limit,omitempty" doc:"With the code limit: its name"`
 	Circuits string `json:"circuits,omitempty" doc:"With the code circuit: the names of those that bind, as a hostlist"`

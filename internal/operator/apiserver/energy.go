@@ -137,7 +137,7 @@ func collectEnclaves(out emitter, enclaves []api.Enclave) {
 		gauge(out, "enclave_draw_unmeasured_watts", "The part of an enclave's draw that no sensor has read.", e.UnmeasuredW, label...)
 		gauge(out, "enclave_want_watts", "Sum of an enclave's estimated wants.", e.WantW, label...)
 		gauge(out, "enclave_nodes", "An enclave's nodes.", e.Nodes, label...)
-		gauge(out, "enclave_nodes_throttled", "An enclave's nodes that would draw more.", e.Throttled, label...)
+		gauge(out, "enclave_nodes_throttled", "An enclave's nodes that are believed to want more.", e.Throttled, label...)
 	}
 }
 
@@ -146,7 +146,7 @@ func collectPriorities(out emitter, classes map[power.Priority]joblog.Class) {
 		label := []string{"priority", priority.String()}
 		gauge(out, "priority_jobs", "Announced jobs of one priority.", c.Jobs, label...)
 		gauge(out, "priority_nodes", "Their nodes.", c.Nodes, label...)
-		gauge(out, "priority_nodes_throttled", "Their nodes that would draw more.", c.Throttled, label...)
+		gauge(out, "priority_nodes_throttled", "Their nodes that are believed to want more.", c.Throttled, label...)
 		gauge(out, "priority_draw_watts", "The draw of their nodes that answer.", int64(c.Draw), label...)
 	}
 }

@@ -220,7 +220,7 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "nodes", "Registered nodes that are not off.", s.Nodes)
 	gauge(out, "nodes_off", "Nodes that an operator has said are powered down.", s.Off)
 	gauge(out, "nodes_answering", "Nodes that their manager hears.", s.Answering)
-	gauge(out, "nodes_throttled", "Nodes that would draw more.", s.Throttled)
+	gauge(out, "nodes_throttled", "Nodes that are believed to want more. Sensors can miss short peaks, so others may be throttled too.", s.Throttled)
 	gauge(out, "nodes_departing", "Nodes whose devices do not follow their grants.", s.Departing)
 	gauge(out, "enclaves", "Enclaves.", s.Enclaves)
 	gauge(out, "managers", "Managers that the leader hears.", len(s.Managers))

@@ -41,7 +41,7 @@ func printJob(p printer, j api.JobReport) {
 		printHolds(p, j.JobRun)
 	}
 	for _, run := range j.Earlier {
-		p.row("earlier", fmt.Sprintf("%s: %s; throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
+		p.row("earlier", fmt.Sprintf("%s: %s; seen throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
 	}
 	if len(j.Earlier) > 0 {
 		p.row("total", fmt.Sprintf("%s measured in these %d runs", energy(totalEnergy(j)), len(j.Earlier)+1))
@@ -57,15 +57,19 @@ func totalEnergy(j api.JobReport) *int64 {
 }
 
 func printHolds(p printer, run api.JobRun) {
-	if len(run.ThrottledBy) == 0 {
+	switch {
+	case len(run.ThrottledBy) > 0:
+		p.row("throttled", fmt.Sprintf("seen for %s of the %s measured, on the average node", api.Seconds(run.ThrottledS), api.Seconds(run.MeasuredS)))
+	case *run.WithheldJ > 0:
+		p.row("throttled", "cannot tell: no reading showed it, but the sensors can miss short peaks")
+	default:
 		p.row("throttled", "not while it was measured")
 		return
 	}
-	p.row("throttled", fmt.Sprintf("%s of the %s measured, on the average node", api.Seconds(run.ThrottledS), api.Seconds(run.MeasuredS)))
 	for _, h := range run.ThrottledBy {
 		p.row("", fmt.Sprintf("%s by %s", api.Seconds(h.Seconds), h.Text))
 	}
-	p.row("withheld", "up to about "+energy(run.WithheldJ))
+	p.row("withheld", "between 0 and "+energy(run.WithheldJ)+"; no sensor shows how much more it would have drawn")
 }
 
 func describeSpan(run api.JobRun) string {
@@ -159,7 +163,7 @@ func rowName(row api.UsageRow) string {
 }
 
 func printUsage(p printer, report api.UsageReport) {
-	p.row(strings.ToUpper(report.By), "RUNS", "NODE-HOURS", "ENERGY", "THROTTLED", "WITHHELD", "UNMEASURED")
+	p.row(strings.ToUpper(report.By), "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED")
 	for _, row := range report.Rows {
 		p.row(rowName(row), row.Jobs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
 			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS))

@@ -72,6 +72,9 @@ func WhyEnded(job api.JobReport) api.Why {
 	}
 	if len(job.ThrottledBy) == 0 && job.EnergyJ != nil {
 		add(api.Hold{Code: "none"}, "not limited by power while it was measured")
+		if *job.WithheldJ > 0 {
+			why.Limits[0].Uncertain, why.Limits[0].Text = true, unseenText
+		}
 	}
 	if job.GapS > 0 || job.EnergyJ == nil {
 		add(api.Hold{Code: "silent"}, fmt.Sprintf("nothing is known of %s of its %s: agents did not answer, or the nodes counted for another job", api.Seconds(job.GapS), api.Seconds(lasted)))

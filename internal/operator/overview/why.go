@@ -23,7 +23,7 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 		why.Circuit = new(d.describeCircuit(d.circuitNamed(subject)))
 	}
 	for limit, g := range groupBy(members, d.limitOf) {
-		described := api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g)}
+		described := api.Limit{Code: limit.code, Nodes: g.hostlist(), Count: len(g), Uncertain: limit.uncertain}
 		if limit.code == "circuit" {
 			described.Circuits, described.Text = d.explainCircuits(limit, g)
 		} else {
@@ -42,11 +42,18 @@ func (d *Detail) Why(subject, kind string) (api.Why, error) {
 
 // limit is what holds a node back.
 type limit struct {
-	code     string
-	priority power.Priority  // only where the cap or a circuit does
-	limits   datasheet.Range // only where one of those or the hardware does
-	allowed  power.Watts     // the hardware's own maximum, only where a lower one is registered and does
+	code      string
+	priority  power.Priority  // only where the cap or a circuit does
+	limits    datasheet.Range // only where one of those or the hardware does
+	allowed   power.Watts     // the hardware's own maximum, only where a lower one is registered and does
+	uncertain bool            // nothing is seen to, but the readings cannot prove it
 }
+
+// unseenText is the answer where the readings show no throttling and cannot rule it out.
+const unseenText = "cannot tell: no throttling is seen, but the sensors can miss short peaks above the setting. A higher floor would show whether the draw rises"
+
+// atHighest reports whether some watts are the highest setting of a range, to within the steps that shares move in.
+func atHighest(watts power.Watts, r datasheet.Range) bool { return watts >= r.Max-r.Max/100 }
 
 func (d *Detail) limitOf(m *member) limit {
 	l := limit{code: d.limitCode(m)}
@@ -58,6 +65,8 @@ func (d *Detail) limitOf(m *member) limit {
 		if m.reported != nil && m.reported.Max > m.limits.Max {
 			l.allowed = m.reported.Max
 		}
+	case "none":
+		l.uncertain = m.reported == nil || !m.reported.SeesEveryPeak() && !atHighest(m.Setting, m.reported.Range)
 	}
 	return l
 }
@@ -106,7 +115,7 @@ func (d *Detail) limitCode(m *member) string {
 		return "silent"
 	case m.Departing:
 		return "departing"
-	case min(m.Setting, m.Want) >= m.limits.Max-m.limits.Max/100: // shares move in steps
+	case atHighest(min(m.Setting, m.Want), m.limits):
 		return "hardware"
 	case !m.Throttled:
 		return "none"
@@ -131,6 +140,9 @@ func (d *Detail) limitCode(m *member) string {
 func (d *Detail) explain(l limit) string {
 	if l.allowed != 0 {
 		return fmt.Sprintf("at about the registered maximum, %v, though the hardware allows %v; see `wattlease node set --max`", l.limits.Max, l.allowed)
+	}
+	if l.uncertain {
+		return unseenText
 	}
 	if l.code != "cap" && l.code != "limit" {
 		return map[string]string{

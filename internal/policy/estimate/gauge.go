@@ -25,6 +25,7 @@ type Gauge struct {
 	phases   phases
 	since    clock.Time // readings from before this are of another job
 	last     reading
+	pinned   int // the job's latest readings that were pinned, in a row
 	gain     gain
 	cycle    cycle
 }
@@ -43,6 +44,15 @@ func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
 // Belief returns the estimate.
 func (g *Gauge) Belief() wire.Belief { return g.belief }
 
+// Throttled reports whether the last readings show the node held clearly under its demand. A want above
+// the setting does not show that, since it may be a guess or have a margin. With no flag, one pinned reading
+// does not either: a setting that was low for a moment of its window is enough for that.
+func (g *Gauge) Throttled() bool {
+	lacks := min(g.phases.level.mean, float64(g.sheet.Max)) - g.last.setting
+	shown := g.pinned > 1 || g.pinned == 1 && g.sheet.Flag
+	return shown && wire.Throttled(power.Watts(lacks), g.sheet.Span())
+}
+
 // News reports whether a manager that has heard of that want should be told the new one.
 // A node with watts to spare lets small changes wait for its next renewal.
 func (g *Gauge) News(heard, setting power.Watts) bool {
@@ -55,7 +65,7 @@ func (g *Gauge) SetJob(now clock.Time, job uint32) {
 	if job == g.belief.Job {
 		return
 	}
-	g.belief, g.since = Assume(g.belief, job, g.sheet.Range), now
+	g.belief, g.since, g.pinned = Assume(g.belief, job, g.sheet.Range), now, 0
 	g.phases = newPhases(g.sheet, float64(g.belief.Want))
 }
 
@@ -86,7 +96,9 @@ func (g *Gauge) Observe(s Sample) {
 	g.phases.observe(r, g.last, outgrown)
 	g.learnIdle(r)
 	g.publish(r)
-	g.last = r
+	if g.last, g.pinned = r, g.pinned+1; !r.pinned {
+		g.pinned = 0
+	}
 }
 
 func (g *Gauge) learnIdle(r reading) {

@@ -47,7 +47,7 @@ type Tally struct {
 	Millis    uint64 // for which the sensor was read
 	Missed    uint64 // for which it was not
 	Joules    uint64
-	Withheld  uint64 // joules by which its want passed its setting while it was throttled
+	Withheld  uint64 // the most joules that its settings can have kept from it; a guess from an older agent
 	Throttled [Causes]uint64
 
 	Edges *Edges // nil until it is closed

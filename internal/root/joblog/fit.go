@@ -168,19 +168,15 @@ func (c *counts) scale(by float64) {
 // throttledWithin returns a tally's time throttled and its energy withheld, without some time at its end. A node
 // that hears of an end late has mostly lost its lease meanwhile, so that cause goes first, and the others in proportion.
 func throttledWithin(t *wire.Tally, pace float64, cut int64) (c counts) {
-	var all, kept int64
 	for cause, span := range t.Throttled {
 		c.Throttled[cause] = int64(pace * float64(span))
-		all += c.Throttled[cause]
 	}
 	unleased := min(cut, c.Throttled[wire.NoLease])
 	c.Throttled[wire.NoLease] -= unleased
 	rest := pace*float64(t.Millis) - float64(unleased)
 	c.scale(max(1-float64(cut-unleased)/max(rest, 1), 0))
-	for _, span := range c.Throttled {
-		kept += span
-	}
-	c.Withheld = int64(pace * float64(t.Withheld) * float64(kept) / float64(max(all, 1)))
+	// The energy withheld is an upper bound. It grows fastest at the floor, so only that time's share can safely be taken off.
+	c.Withheld = int64(float64(t.Withheld) * max(rest, 0) / float64(max(t.Millis, 1)))
 	return c
 }
 

@@ -133,7 +133,8 @@ func TestNothingCountsAfterAJobsEndHoweverLateItsNodesHear(t *testing.T) {
 		d.end(6000)
 		d.tellAt(6000+int64(late), tally)
 		got := d.record()
-		if got.Sums.Joules != 2*got.Measured || got.Sums.Throttled+got.Sums.Withheld != 0 || got.Measured != 5000 && late < maxLate || got.Measured > 5000 {
+		leased := int64(9000 * 8000 / (5000 + late)) // the part of the bound for the 8 s in which the node had a lease
+		if got.Sums.Joules != 2*got.Measured || got.Sums.Throttled != 0 || got.Sums.Withheld > leased+1 || got.Measured != 5000 && late < maxLate || got.Measured > 5000 {
 			t.Errorf("%d ms late: %+v", late, got)
 		}
 	}

@@ -35,7 +35,7 @@ export function jobFacts(job) {
     ...(job.gap_s > 0 && { Gap: { text: `${duration(job.gap_s)} not measured`, className: "bad" } }),
     ...(mean !== null && peak !== null && { "Mean, peak": `${watts(mean)}, ${watts(peak)}` }),
     ...(holds && !job.ended && { Throttled: userText(holds) }), // for one that has ended, the answer of why says that
-    ...(holds && { Withheld: `up to about ${energy(job.withheld_j)}` }),
+    ...(Boolean(job.withheld_j) && { Withheld: `between 0 and ${energy(job.withheld_j)}` }),
     ...(job.earlier && { Earlier: `${counted(job.earlier.length, "run")}, not counted here` }),
     Members: userText(shorten(job.members)),
   };

@@ -80,7 +80,7 @@ function showAlarm(warnings) {
 export function showThrottled(enclaves) {
   const states = enclaves.map((enclave) => enclave.states).join("");
   const throttled = states.split("t").length - 1;
-  figure("throttled", count(throttled), `${percent(throttled, states.length)} would draw more${states.includes("s") ? ", besides silent ones" : ""}`);
+  figure("throttled", count(throttled), `${percent(throttled, states.length)} seen to want more${states.includes("s") ? ", besides silent ones" : ""}`);
 }
 
 /** @param {import("./types").Root} root */

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/joblog"
+	"wattlease/internal/verify/scenario"
+)
+
+// lack is what a job's settings truly kept from it.
+type lack struct{ joules, nodeSeconds float64 }
+
+// playLacks plays a scenario, and gives each job's record with the truth.
+func playLacks(t *testing.T, s *scenario.Scenario, each func(r joblog.Record, truth lack)) {
+	const step = 7 * time.Millisecond // in step with no job's rhythm
+	k := &bookkeeper{playback: newPlayback(s, 1, nil), book: joblog.NewBook()}
+	k.observers = []observer{k}
+	truths := make([]lack, len(s.Jobs))
+	var look func()
+	look = func() {
+		for i, job := range s.Jobs {
+			if at := k.now.Sub(k.zero); k.zero == 0 || at < job.Start || at >= job.End {
+				continue
+			}
+			for _, number := range job.Nodes {
+				n := k.nodes[number-1]
+				lacks := n.demand() - n.draw()
+				truths[i].joules += float64(lacks) * step.Seconds()
+				if wire.Throttled(lacks, n.sheet.Span()) {
+					truths[i].nodeSeconds += step.Seconds()
+				}
+			}
+		}
+		k.after(step, look)
+	}
+	k.after(step, look)
+	if _, _, err := k.play(); err != nil {
+		t.Fatal(err)
+	}
+	for i, job := range s.Jobs {
+		each(k.book.Records(k.wallTime().UnixMilli(), job.ID)[0], truths[i])
+	}
+}
+
+// The peaks of spiky are too short for any sensor, and the light jobs never lack a watt.
+const dayOfHiddenPeaks = `
+machine: {nodes: 64, cap: 120kW, enclave_size: 64, managers: 1, device: DEVICE}
+duration: 42s
+jobs:
+  - {id: spiky, start: 1s, end: 30s, power: [[0s, 1500W], [20ms, 3000W], [30ms, 1500W]], period: 70ms, nodes: "n[0001-0016]"}
+  - {id: light1, start: 1s, end: 9s, power: 1300W, noise: 0.01, nodes: "n[0017-0032]"}
+  - {id: light2, start: 9.2s, end: 17s, power: 1300W, noise: 0.01, nodes: "n[0017-0032]"}
+  - {id: hungry, start: 1s, end: 30s, power: 3100W, nodes: "n[0033-0064]"}
+`
+
+func TestARecordSaysOnlyWhatTheReadingsShowOfThrottling(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			t.Parallel()
+			day, err := scenario.Parse([]byte(strings.Replace(dayOfHiddenPeaks, "DEVICE", device, 1)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			playLacks(t, day, func(r joblog.Record, truth lack) {
+				seen, had := float64(r.Sums.Throttled)/1000, float64(r.Sums.Had)/1000
+				t.Logf("%s: seen throttled for %.0f of %.0f node-seconds, truly %.0f; at most %d J withheld, truly %.0f",
+					r.ID, seen, had, truth.nodeSeconds, r.Sums.Withheld, truth.joules)
+				// The hungry job's truth is the bound itself, so the edges of the job and the step of the truth show.
+				if float64(r.Sums.Withheld) < 0.99*truth.joules {
+					t.Errorf("%s lacked more than its record allows", r.ID)
+				}
+				if seen > truth.nodeSeconds+0.05*had || r.ID == "hungry" && math.Abs(seen-truth.nodeSeconds) > 0.1*had {
+					t.Errorf("the time throttled of %s is wrong", r.ID)
+				}
+			})
+		})
+	}
+}
