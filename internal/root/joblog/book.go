@@ -105,7 +105,7 @@ func (b *Book) Apply(now int64, c Changes) {
 		switch {
 		case size > 0:
 			r.resize(now, at, size)
-		case dates[r] == 0 && r.Revived != nil && r.Ended == 0:
+		case dates[r] == 0 && r.Ended == 0 && r.Revived != nil && (r.Revived.Over || !c.noticed):
 			r.guessEnd(now, r.Revived.Known, r.Revived.At)
 		default:
 			r.resize(now, cmp.Or(dates[r], at), 0)

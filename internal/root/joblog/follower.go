@@ -23,6 +23,7 @@ type Changes struct {
 	jobs    []changedJob
 	skipped bool // entries before it were not followed, so jobs has all that run
 	listed  bool // the entry is a scheduler's list, so each job that it leaves does run
+	noticed bool // the entry is a job's end notice
 	ceiling ceiling
 	served  state.Served
 
@@ -47,7 +48,8 @@ type ceiling struct {
 func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}, served: s.Served()}
 	changes := s.JobChanges()
-	c.at, c.listed, c.skipped = changes.At, changes.Listed, s != f.state || c.fence.Epoch != f.last.fence.Epoch
+	c.at, c.listed, c.noticed = changes.At, changes.Listed, changes.Noticed
+	c.skipped = s != f.state || c.fence.Epoch != f.last.fence.Epoch
 	same := c.ceiling == f.last.ceiling && c.served == f.last.served
 	f.state, f.last = s, c
 	if !f.Since.Less(c.fence) {

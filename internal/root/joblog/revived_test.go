@@ -7,18 +7,32 @@ import (
 	"wattlease/internal/root/state"
 )
 
-func TestAnAgentThatRestartedDoesNotShowThatARestoredJobRanOn(t *testing.T) {
+// restoredUnderNewAgents returns the record of job 7, which a restore at 40 s has brought back. Its nodes'
+// agents have restarted, and count for it from 41 s. The request ends it at 61 s.
+func restoredUnderNewAgents(end state.Request) Record {
 	restored := state.New()
 	restored.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: 40, Backup: newDesk().state.Snapshot()}})
 	d := &desk{Book: NewBook(), state: restored, now: 40_500}
 	d.follow()
 	tag := d.tag()
 	d.tellAt(45_000, wire.Tally{Job: tag, Age: 4000, Millis: 4000})
-	d.end(61_000)
+	d.now = 61_000
+	d.ask(end)
 	for id := range uint32(2) {
 		d.tell(closed(tag, id, 20_000, 1000))
 	}
-	if got := d.record(); got.Sums.Joules != 0 || !got.EndGuessed {
+	return d.record()
+}
+
+func TestAnAgentThatRestartedDoesNotShowThatARestoredJobRanOn(t *testing.T) {
+	if got := restoredUnderNewAgents(state.Request{Kind: state.ReconcileJobs}); got.Sums.Joules != 0 || !got.EndGuessed {
 		t.Errorf("the job is billed after the restore: %+v", got)
+	}
+}
+
+func TestAnEndNoticeShowsThatARestoredJobRanOn(t *testing.T) {
+	got := restoredUnderNewAgents(state.Request{Kind: state.EndJob, Name: "7"})
+	if got.Sums.Joules < 40_000 || got.Ended != 61_000 || got.EndGuessed {
+		t.Errorf("the job is not billed up to its notice: %+v", got)
 	}
 }

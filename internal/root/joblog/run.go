@@ -41,6 +41,20 @@ type run struct {
 // revival dates a recovery, and the last time before it at which a job was known to run.
 type revival struct {
 	At, Known int64
+
+	// Over says that a node had left the job before the recovery. An end notice then only clears the job away, and does not date its end.
+	Over bool `cbor:",omitempty"`
+}
+
+// weighRevival follows a tally that covers some time.
+func (r *run) weighRevival(t *wire.Tally, from, until int64) {
+	switch {
+	case r.Revived == nil:
+	case from < r.Revived.At && until > r.Revived.At+together:
+		r.Revived = nil // no notice that was lost has taken this node from the job
+	case from >= r.Revived.At && t.Previous != 0 && len(r.Tallies) < r.Nodes: // a new agent names no previous job, and later tallies follow guests
+		r.Revived.Over = true
+	}
 }
 
 // resize ends the job if size is 0.
@@ -104,9 +118,7 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
 	if r.Ended != 0 && until-r.Ended > maxLate+int64(maxDrift*float64(t.Age)) {
 		return
 	}
-	if r.Revived != nil && until > r.Revived.At+together && from < r.Revived.At {
-		r.Revived = nil // no notice that was lost has taken this node from the job
-	}
+	r.weighRevival(&t, from, until)
 	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
 		t.Run = max(t.Run, old.Tally.Run)
 		heard.Tally, heard.At = t, now

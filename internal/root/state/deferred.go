@@ -87,6 +87,7 @@ func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []in
 
 // noteEnd follows a job's end notice. Slurm resumes the jobs that it had suspended for that one.
 func (s *State) noteEnd(name string) {
+	s.jobChanges.Noticed = true
 	s.endJob(name)
 	s.forgetDeferred(name)
 	s.suspendJobs(s.takeDeferred(func(d deferredJob) bool { return d.Behind == name }), s.startDeferred)

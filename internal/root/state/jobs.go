@@ -84,10 +84,11 @@ func (j *Job) Hostlist() func() string {
 
 // JobChanges are the jobs that one entry started, replaced, resized or ended.
 type JobChanges struct {
-	Jobs   []*Job
-	At     int64            // as in its Request, or 0
-	Ends   map[string]int64 // the dates of those ends that a list knows
-	Listed bool             // the entry is a scheduler's list
+	Jobs    []*Job
+	At      int64            // as in its Request, or 0
+	Ends    map[string]int64 // the dates of those ends that a list knows
+	Listed  bool             // the entry is a scheduler's list
+	Noticed bool             // the entry is a job's end notice
 }
 
 // JobChanges returns those of the last entry that was applied.
