@@ -7,6 +7,6 @@ The check before a backup called a removed file damaged and closed it, though th
 No `jobs.db.damaged` was left to make the backup fail.
 
 The check now writes the open file back under its name, and checks that copy. This needs room for a second
-copy; without it the check fails and the file stays open. A root that stops before its next check still loses its file.
+copy; without it the check fails and the file stays open. Restarts came [later](bug-records-deleted-before-restart.md).
 
 `TestAFileRemovedWhileOpenIsWrittenAgain` and `faults/backup-drops-unlinked.sh` show it.

@@ -52,8 +52,9 @@ type Config struct {
 	// that depends on the change is sent.
 	Applied func(*state.State)
 
-	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it. It reports whether it had room.
-	Tallied func(wire.Message) bool
+	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it. On the leader, tallies
+	// come with a function that acknowledges some. It may be called later, on the loop.
+	Tallied func(m wire.Message, acknowledge func([]wire.TallyName))
 
 	// Admin is the hash of the one token that works straight after a recovery.
 	Admin [32]byte

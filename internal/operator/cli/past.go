@@ -79,7 +79,7 @@ func describeSpan(run api.JobRun) string {
 	case run.EndGuessed:
 		return fmt.Sprintf("%s to some time after %s", stamp(run.Started), stamp(run.Ended))
 	}
-	return fmt.Sprintf("%s to %s (%s)", stamp(run.Started), stamp(run.Ended), api.Seconds(run.Ended.Sub(run.Started).Seconds()))
+	return fmt.Sprintf("%s to %s (%s)", stamp(run.Started), stamp(run.Ended), api.Seconds(run.MeasuredS+run.GapS))
 }
 
 func describeEnergy(run api.JobRun) string {

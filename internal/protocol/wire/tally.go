@@ -93,7 +93,7 @@ type TallyName struct {
 // Name returns the tally's.
 func (t *Tally) Name() TallyName { return TallyName{t.Job, t.ID, t.Run} }
 
-// Tallied tells a manager of closed tallies that the leading root has taken.
+// Tallied tells a manager of closed tallies that the leading root has on its disk.
 type Tallied struct {
 	Session
 	List []TallyName

@@ -32,13 +32,14 @@ var (
 
 type head struct {
 	Format int
-	ID     uint64 // random, so that others can tell a new file from the one that they were copying
+	ID     uint64 // random, so that others can tell a new file from the one that they were copying; see branch
 	Sealed Day    // the days up to this one have only their totals
 	Bytes  int    // of the records
 	Place  uint64 // the last that the feed has given out
 
 	Cursors map[int]Cursor // how far each other root's feed has been copied
 	Lacks   lack
+	Earlier []Cursor `cbor:",omitempty"` // its former IDs, each with the last place that was given out under it
 }
 
 type storedRecord struct {
@@ -52,6 +53,7 @@ type archive struct {
 	db       *bbolt.DB
 	file     *os.File // the one that db has open
 	plain    bool     // it has format 1
+	branched bool     // it has been written since it was opened
 	maxBytes int
 }
 
@@ -168,6 +170,10 @@ func (a *archive) update(edit func(*change) error) error {
 			return err
 		}
 		c.feed.bucket.FillPercent = 1 // it only grows at its end
+		if !a.branched {
+			c.branch()
+			tx.OnCommit(func() { a.branched = true })
+		}
 		if err := edit(c); err != nil {
 			return err
 		}
@@ -298,6 +304,9 @@ func (a *archive) save(records []Record, book [][]byte, missed ...Period) (refus
 	err := a.update(func(c *change) error {
 		c.Lacks.add(missed...)
 		for _, r := range records {
+			if r.prompt && r.day() <= c.Sealed {
+				r.Booked = c.dayInPlaceOf(r.day())
+			}
 			if err := c.put(r); err != nil {
 				return err
 			}
@@ -309,6 +318,16 @@ func (a *archive) save(records []Record, book [][]byte, missed ...Period) (refus
 		return c.putBook(book)
 	})
 	return refused, err
+}
+
+// dayInPlaceOf returns the day on which to count a job that has just ended, by the roots' clocks on a sealed day. Those
+// are wrong if the archive has much later days, and its newest is then the best guess. Otherwise the totals may have the job, and it returns 0.
+func (c *change) dayInPlaceOf(sealed Day) Day {
+	days := c.days()
+	if len(days) == 0 || days[len(days)-1] <= sealed+1 {
+		return 0
+	}
+	return max(days[len(days)-1], c.Sealed+1)
 }
 
 func (c *change) putBook(pieces [][]byte) (err error) {
@@ -330,14 +349,17 @@ func (c *change) putBook(pieces [][]byte) (err error) {
 
 // book returns the one that was last saved, or an empty one.
 func (a *archive) book() (*Book, error) {
-	book := new(Book)
+	book := NewBook()
 	err := a.view(func(c *contents) error {
 		if c.book.bucket == nil {
+			book.Exact = false
 			return nil
 		}
 		return c.book.bucket.ForEach(func(place, piece []byte) error {
 			var into any = book
-			if !bytes.Equal(place, placeKey(0)) {
+			if bytes.Equal(place, placeKey(0)) {
+				book.Exact = false // unless the piece says so
+			} else {
 				r := new(run)
 				book.Runs, into = append(book.Runs, r), r
 			}

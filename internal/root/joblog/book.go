@@ -32,12 +32,17 @@ const (
 	maxSpare = 300_000
 )
 
-// Book follows the running jobs, and those that have just ended. It does no I/O, and takes
-// the time as Unix milliseconds. Its exported fields are what a restart keeps.
+// Book follows the running jobs, and those that have just ended. It does no I/O. Its exported fields are what a restart keeps.
+//
+// Its times are Unix milliseconds less Stepped, so that a step of the roots' clocks changes no job's length.
+// It takes the present as such a time. Entries and records have dates.
 type Book struct {
 	Fence lease.Fence // of the last entry that it has seen
 	Seen  int64       // the latest date of those entries
 	Exact bool        // Fence counts all entries. In a book of format 1 it counts only those that changed a job
+
+	// Stepped sums the steps that a majority of the roots' clocks has made.
+	Stepped int64 `cbor:",omitempty"`
 
 	// Known is the time from which the book has every job that has ended. Before it, a node may have counted for one that it lacks.
 	Known int64
@@ -48,20 +53,21 @@ type Book struct {
 	byTag    map[uint32]*run
 	ceilings ceilings
 	served   state.Served
-	crowded  bool // the running jobs have passed maxSpare
-	missed   lack // the times whose jobs it has skipped, until the archive has noted them
+	crowded  bool   // the running jobs have passed maxSpare
+	writes   uint64 // that have begun
+	missed   lack   // the times whose jobs it has skipped, until the archive has noted them
 
 	circuitJoules map[string]uint64
 }
 
 // NewBook returns an empty one.
-func NewBook() *Book { return new(Book).index() }
+func NewBook() *Book { return (&Book{Exact: true}).index() }
 
 func (b *Book) index() *Book {
 	b.byKey, b.byTag = make(map[Key]*run, len(b.Runs)), make(map[uint32]*run, len(b.Runs))
 	b.circuitJoules = map[string]uint64{}
 	for _, r := range b.Runs {
-		b.byKey[r.Key] = r
+		b.byKey[r.key()], r.unsaved = r, map[uint64]uint64{}
 		for _, tag := range r.Tags {
 			b.byTag[tag] = r
 		}
@@ -69,12 +75,12 @@ func (b *Book) index() *Book {
 	return b
 }
 
-// pieces encodes the book, and then each run that the archive lacks. Copying it all as one
+// pieces encodes the book, and then each run whose record may still change. Copying it all as one
 // piece would stop the whole process, and so its heartbeats, if the collector began meanwhile.
 func (b *Book) pieces() [][]byte {
 	pieces, saved := [][]byte{nil}, *b
 	for _, r := range b.Runs {
-		if r.archived {
+		if r.final() {
 			saved.Known = max(saved.Known, r.Ended)
 		} else {
 			pieces = append(pieces, encode(r))
@@ -91,14 +97,17 @@ func (b *Book) Apply(now int64, c Changes) {
 	if c.replayed {
 		return
 	}
-	at := cmp.Or(c.at, now)
+	at := cmp.Or(b.timeOf(c.at), now)
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))
 	dates := map[*run]int64{}
 	for _, j := range c.jobs {
 		r := b.runOf(now, at, j)
 		if r != nil {
-			sizes[r], dates[r] = max(sizes[r], j.size), j.ended
+			sizes[r], dates[r] = max(sizes[r], j.size), b.timeOf(j.ended)
+		}
+		if r != nil && r.Ended == 0 {
+			r.EndStep = b.Stepped
 		}
 	}
 	for r, size := range sizes {
@@ -112,14 +121,30 @@ func (b *Book) Apply(now int64, c Changes) {
 		}
 	}
 	if c.skipped {
-		b.noteSkip(now, sizes)
+		b.noteSkip(now, sizes, c.began)
 	}
 	if c.listed {
 		for _, r := range b.Runs {
 			r.Revived = nil
 		}
 	}
-	b.Fence, b.Seen, b.Exact = c.fence, max(b.Seen, c.at), true
+	b.Fence, b.Seen, b.Exact = c.fence, max(b.Seen, b.timeOf(c.at)), true
+}
+
+// timeOf returns the book's time at a date, or 0 for none.
+func (b *Book) timeOf(date int64) int64 {
+	if date == 0 {
+		return 0
+	}
+	return date - b.Stepped
+}
+
+// miss notes that the archive may lack the jobs that ended from one time, or from 0, until now. That may seem earlier, by a clock that is behind.
+func (b *Book) miss(from, now int64) {
+	if from != 0 {
+		from += b.Stepped
+	}
+	b.missed.add(Period{from, max(now+b.Stepped, from+1)})
 }
 
 // runOf returns nil for the end of a job that the book does not have.
@@ -130,7 +155,8 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 		return r
 	}
 	if r == nil {
-		r = &run{Record: Record{Key: key}, Resized: j.At, Opened: now}
+		started := j.At - b.Stepped
+		r = &run{Record: Record{Key: Key{j.Name, started}}, Resized: started, Opened: now, StartStep: b.Stepped, unsaved: map[uint64]uint64{}}
 		b.byKey[key], b.Runs = r, append(b.Runs, r)
 	}
 	r.Title, r.Owner, r.Priority = j.Title, j.Owner, j.Priority
@@ -148,7 +174,8 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 		r.Listed, r.Revived = j.Started, nil
 	}
 	if j.revived != nil {
-		r.Revived = &revival{At: min(j.revived.At, now), Known: min(max(j.revived.Known, b.Seen), j.revived.At)}
+		recovered := b.timeOf(j.revived.At)
+		r.Revived = &revival{At: min(recovered, now), Known: min(max(b.timeOf(j.revived.Known), b.Seen), recovered)}
 	}
 	return r
 }
@@ -161,12 +188,14 @@ func shorten(list string) string {
 }
 
 // noteSkip follows entries that this root never saw. It takes the jobs that run after them.
-func (b *Book) noteSkip(now int64, listed map[*run]int) {
-	if b.Exact {
-		b.missed.add(Period{b.Seen, now})
+// An empty book that begins with its cluster has missed nothing, or what Import has noted.
+func (b *Book) noteSkip(now int64, listed map[*run]int, began bool) {
+	if b.Exact && (!began || b.Fence != lease.Fence{}) {
+		b.miss(b.Seen, now)
 	}
 	for _, r := range b.Runs {
 		if _, found := listed[r]; !found && r.Ended == 0 {
+			r.EndStep = b.Stepped
 			r.guessEnd(now, b.Seen, now)
 		}
 		r.Unseen += int64(r.Size) * max(now-max(b.Seen, r.Started), 0)
@@ -174,16 +203,11 @@ func (b *Book) noteSkip(now int64, listed map[*run]int) {
 	b.Known = now
 }
 
-// Hear takes in a wire.Tallies or a wire.Draws.
-func (b *Book) Hear(now int64, m wire.Message) {
+// Hear takes in a wire.Tallies or a wire.Draws. It returns the tallies that may be acknowledged.
+func (b *Book) Hear(now int64, m wire.Message) []wire.TallyName {
 	switch m := m.(type) {
 	case *wire.Tallies:
-		limit := b.ceilings.tightestLimit(now)
-		for _, t := range m.List {
-			if r := b.byTag[t.Job]; r != nil && b.hasRoom(r, &t) {
-				r.hearTally(now, t, b.freeFrom(r, &t), limit)
-			}
-		}
+		return b.hearTallies(now, m.List)
 	case *wire.Draws:
 		for _, d := range m.Jobs {
 			if r := b.byTag[d.Job]; r != nil && r.Ended == 0 {
@@ -191,6 +215,7 @@ func (b *Book) Hear(now int64, m wire.Message) {
 			}
 		}
 	}
+	return nil
 }
 
 func (b *Book) hasRoom(r *run, t *wire.Tally) bool {
@@ -257,7 +282,7 @@ func (b *Book) countTallies() (lingering, spare int) {
 
 func (b *Book) forget(r *run) {
 	b.Known = max(b.Known, min(r.Ended, r.Closed))
-	delete(b.byKey, r.Key)
+	delete(b.byKey, r.key())
 	for _, tag := range r.Tags {
 		if b.byTag[tag] == r {
 			delete(b.byTag, tag)
@@ -269,6 +294,16 @@ func (b *Book) forget(r *run) {
 func (b *Book) Records(now int64, id string) (records []Record) {
 	for _, r := range b.Runs {
 		if r.ID == id {
+			records = append(records, r.record(now))
+		}
+	}
+	return records
+}
+
+// ending returns the records of the ended jobs that Ended holds back for their last tallies.
+func (b *Book) ending(now int64) (records []Record) {
+	for _, r := range b.Runs {
+		if r.Ended != 0 && !r.archived {
 			records = append(records, r.record(now))
 		}
 	}

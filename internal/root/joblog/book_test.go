@@ -19,9 +19,14 @@ type desk struct {
 	now      int64
 }
 
+func newCluster() *state.State {
+	s := state.New()
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	return s
+}
+
 func newDesk() *desk {
-	d := &desk{Book: NewBook(), state: state.New(), now: 1000}
-	d.state.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	d := &desk{Book: NewBook(), state: newCluster(), now: 1000}
 	d.ask(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n[1-2]"})
 	return d
 }

@@ -16,7 +16,7 @@ import (
 // Export returns the batch that follows a cursor, and moves that on. The zero cursor is the start. Call Gather first.
 func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
 	b, err := k.read(*cursor)
-	if err == nil && cursor.Archive != 0 && b.Next.Archive != cursor.Archive {
+	if err == nil && cursor.Archive != 0 && b.anew {
 		err = errors.New("the file was found damaged, and has been replaced")
 	}
 	if err := cmp.Or(err, b.Lacks.check()); err != nil {

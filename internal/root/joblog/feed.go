@@ -2,6 +2,8 @@ package joblog
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 
 	"wattlease/internal/protocol/lease"
 )
@@ -29,6 +31,9 @@ type batch struct {
 	Fence   lease.Fence `cbor:",omitzero"`  // Lacks is true as of this entry of the log
 	Damaged bool        `cbor:",omitempty"` // a file that was set aside is still there
 	Problem string      `cbor:",omitempty"` // why the root cannot write its records
+	Ending  []Record    `cbor:",omitempty"` // of the jobs up to Fence that are not in the feed yet, since they await their last tallies
+
+	anew bool // it begins at the start of the feed, whatever the cursor was
 }
 
 type sealedTotals struct {
@@ -50,12 +55,28 @@ func (a *archive) head() (h head, _ error) {
 	return h, err
 }
 
+// maxEarlier is how many former IDs a file keeps. A root that has not read it through that many starts reads it all again.
+const maxEarlier = 32
+
+// branch gives the file a new ID, at its first write after each opening. It may be an old copy that has been
+// put back, and then gives out the same places again: a reader that went on from its cursor would skip those.
+func (h *head) branch() {
+	h.Earlier = append(h.Earlier[max(len(h.Earlier)+1-maxEarlier, 0):], Cursor{h.ID, h.Place})
+	h.ID = rand.Uint64()
+}
+
+// has reports whether a cursor is a place in this file's own past.
+func (h *head) has(c Cursor) bool {
+	covers := func(end Cursor) bool { return c.Archive == end.Archive && c.Place <= end.Place }
+	return covers(Cursor{h.ID, h.Place}) || slices.ContainsFunc(h.Earlier, covers)
+}
+
 // read returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
 func (a *archive) read(after Cursor) (b batch, _ error) {
 	err := a.view(func(c *contents) error {
-		b.Next, b.Lacks = after, c.Lacks
-		if after.Archive != c.ID || after.Place > c.Place && !a.plain {
-			b.Next = Cursor{Archive: c.ID}
+		b.Next, b.Lacks = Cursor{c.ID, after.Place}, c.Lacks
+		if !c.has(after) && (!a.plain || after.Archive != c.ID) { // the head of format 1 has no place
+			b.Next.Place, b.anew = 0, true
 		}
 		cursor, size := c.feed.bucket.Cursor(), 0
 		for place, value := cursor.Seek(placeKey(b.Next.Place + 1)); place != nil; place, value = cursor.Next() {

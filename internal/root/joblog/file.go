@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"syscall"
@@ -20,6 +21,9 @@ const (
 	FileName = "jobs.db"
 
 	damagedSuffix = ".damaged"
+
+	// witnessName is that of an empty file which shows that the directory has had an archive. One of the first version has not.
+	witnessName = "had-jobs"
 )
 
 var errClosed = errors.New("the root has stopped")
@@ -36,9 +40,32 @@ type file struct {
 	closed  bool
 }
 
+// NoteIfDeleted is called before Open, for a data directory that has kept its log. An archive that is missing from
+// it counts as damaged: if every root's is gone, nothing is answered as if those jobs had never been.
+func NoteIfDeleted(dir string, log *slog.Logger) {
+	path := filepath.Join(dir, FileName)
+	if exists(filepath.Join(dir, witnessName)) && !exists(path) {
+		log.Error("the jobs' records were deleted, so this root copies the others'", "file", FileName)
+		touch(path + damagedSuffix)
+	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// touch makes an empty file if there is none. If it cannot, neither can the archive be written, which is reported.
+func touch(path string) {
+	if file, err := os.OpenFile(path, os.O_CREATE, 0o600); err == nil {
+		file.Close()
+	}
+}
+
 // start returns the book that was saved, or an empty one. It leaves an upgrade, which may take long, to the first use.
 func (f *file) start(creating bool) (book *Book) {
-	if _, err := os.Stat(f.path); creating && errors.Is(err, fs.ErrNotExist) {
+	defer touch(filepath.Join(filepath.Dir(f.path), witnessName))
+	if creating && !exists(f.path) {
 		_ = createArchive(f.path, lack{}, leaveEmpty) // the next use tries again, and reports
 	}
 	err := f.attempt(func(a *archive) (err error) {
@@ -80,14 +107,24 @@ func (f *file) attempt(do func(*archive) error) error {
 
 // check looks for damage in the whole file.
 func (f *file) check() error {
+	if err := f.keepNamed(); err != nil {
+		return err
+	}
 	return f.use(func(a *archive) error {
-		err := boltfile.Check(f.path)
-		if errors.Is(err, fs.ErrNotExist) {
-			return f.putBack()
-		} else if err != nil {
+		if err := boltfile.Check(f.path); err != nil {
 			return err
 		}
 		return a.view((*contents).verify)
+	})
+}
+
+// keepNamed puts the file back if it has been removed.
+func (f *file) keepNamed() error {
+	return f.use(func(*archive) error {
+		if exists(f.path) {
+			return nil
+		}
+		return f.putBack()
 	})
 }
 
@@ -181,10 +218,7 @@ func (f *file) setAside(cause error) error {
 }
 
 // wasDamaged reports whether a file that was set aside is still there.
-func (f *file) wasDamaged() bool {
-	_, err := os.Stat(f.path + damagedSuffix)
-	return err == nil
-}
+func (f *file) wasDamaged() bool { return exists(f.path + damagedSuffix) }
 
 func (f *file) close() error {
 	f.mu.Lock()

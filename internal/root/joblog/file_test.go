@@ -120,7 +120,7 @@ func format1() []byte {
 func TestAFileOfFormat1OpensWhole(t *testing.T) {
 	k := keeperOf(t, format1())
 	for range 2 {
-		k.Now = func() time.Time { return time.UnixMilli(1_802_484_346_000) } // when it was written
+		k.Clock = func() (time.Time, time.Duration) { return time.UnixMilli(1_802_484_346_000), 0 } // when it was written
 		got := must(heldBy(k))
 		want := Sums{Jobs: 38, Joules: 1_101_538, Withheld: 248_347, Had: 470_200, Throttled: 327_456}
 		if got.usage.Names["ana"] != want || got.usage.Lost != nil || len(got.records) != JobDays || len(got.totals) != 9 {

@@ -22,6 +22,7 @@ type Changes struct {
 	at      int64 // 0 if the entry does not say
 	jobs    []changedJob
 	skipped bool // entries before it were not followed, so jobs has all that run
+	began   bool // the entry creates a cluster, or recovers one
 	listed  bool // the entry is a scheduler's list, so each job that it leaves does run
 	noticed bool // the entry is a job's end notice
 	ceiling ceiling
@@ -48,7 +49,7 @@ type ceiling struct {
 func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}, served: s.Served()}
 	changes := s.JobChanges()
-	c.at, c.listed, c.noticed = changes.At, changes.Listed, changes.Noticed
+	c.at, c.began, c.listed, c.noticed = changes.At, changes.Began, changes.Listed, changes.Noticed
 	c.skipped = s != f.state || c.fence.Epoch != f.last.fence.Epoch
 	same := c.ceiling == f.last.ceiling && c.served == f.last.served
 	f.state, f.last = s, c

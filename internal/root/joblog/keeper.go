@@ -32,10 +32,13 @@ const (
 
 // Keeper runs one root's Book and archive beside its loop, which never waits for either.
 type Keeper struct {
-	Now func() time.Time // may be replaced before the first use
+	// Clock gives the date, and the sum of the steps that it has made since the keeper was opened. It may be replaced before the first use.
+	Clock   func() (date time.Time, stepped time.Duration)
+	stepped int64 // the book's Stepped as it was opened
 
 	follower Follower // belongs to the loop
 	inbox    chan func(*Book)
+	receipts chan func()
 	file     file
 
 	mu        sync.Mutex
@@ -43,6 +46,7 @@ type Keeper struct {
 	unwritten []Record // until they are in the archive
 
 	writing  sync.Mutex
+	written  int64                 // the Stepped of the book that was last saved
 	refusing bool                  // the archive had no room for some of the last records
 	problem  atomic.Pointer[error] // why the last write failed, or nil
 
@@ -52,13 +56,29 @@ type Keeper struct {
 // Open returns the keeper of a data directory. If the archive cannot be read, its running jobs start empty.
 // creating says that the cluster is only now being created, so that a new archive lacks nothing.
 func Open(dir string, log *slog.Logger, creating bool) *Keeper {
-	k := &Keeper{Now: time.Now, inbox: make(chan func(*Book), maxWaiting)}
-	k.file = file{path: filepath.Join(dir, FileName), log: log, now: func() int64 { return k.Now().UnixMilli() }}
+	k := &Keeper{inbox: make(chan func(*Book), maxWaiting), receipts: make(chan func(), maxReceipts)}
+	k.Clock = func() (time.Time, time.Duration) { return time.Now(), 0 }
+	k.file = file{path: filepath.Join(dir, FileName), log: log, now: k.date}
 	k.book = k.file.start(creating)
+	k.stepped, k.written = k.book.Stepped, k.book.Stepped
 	if !creating {
 		k.follower.Since = k.book.Fence
 	}
 	return k
+}
+
+func (k *Keeper) date() int64 {
+	date, _ := k.Clock()
+	return date.UnixMilli()
+}
+
+// dated returns a function that calls f with the book's time of this moment.
+func (k *Keeper) dated(f func(b *Book, now int64)) func(*Book) {
+	date, stepped := k.Clock()
+	return func(b *Book) {
+		b.Stepped = k.stepped + stepped.Milliseconds()
+		f(b, date.UnixMilli()-b.Stepped)
+	}
 }
 
 // Applied must be called on the loop after each change to the state.
@@ -72,10 +92,10 @@ func (k *Keeper) Applied(s *state.State) {
 	}
 }
 
-// Tallied takes a wire.Tallies, a wire.Draws or a wire.PartDraws, on the loop. It reports whether there was room.
-func (k *Keeper) Tallied(m wire.Message) bool {
+// Tallied takes a wire.Tallies, a wire.Draws or a wire.PartDraws, on the loop. acknowledge may be nil; see SendReceipts.
+func (k *Keeper) Tallied(m wire.Message, acknowledge func([]wire.TallyName)) {
 	if len(k.inbox) >= maxWaiting/2 { // they are repeated, and changes are not
-		return false
+		return
 	}
 	switch original := m.(type) {
 	case *wire.Tallies:
@@ -84,15 +104,15 @@ func (k *Keeper) Tallied(m wire.Message) bool {
 		m = &wire.Draws{Session: original.Session, Jobs: slices.Clone(original.Jobs)}
 	case *wire.PartDraws:
 		news := k.follower.NameCircuits(original)
-		return k.post(func(b *Book, _ int64) { b.HearCircuits(news) })
+		k.post(func(b *Book, _ int64) { b.HearCircuits(news) })
+		return
 	}
-	return k.post(func(b *Book, now int64) { b.Hear(now, m) })
+	k.post(func(b *Book, now int64) { k.queueReceipt(acknowledge, b.Hear(now, m)) })
 }
 
 func (k *Keeper) post(f func(b *Book, now int64)) bool {
-	now := k.Now().UnixMilli()
 	select {
-	case k.inbox <- func(b *Book) { f(b, now) }:
+	case k.inbox <- k.dated(f):
 		return true
 	default:
 		return false
@@ -106,7 +126,7 @@ func (k *Keeper) withBook(f func(b *Book, now int64)) {
 	for range len(k.inbox) {
 		(<-k.inbox)(k.book)
 	}
-	f(k.book, k.Now().UnixMilli())
+	k.dated(f)(k.book)
 }
 
 // Run returns once ctx has ended. Call Close afterwards.
@@ -117,7 +137,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	every(writeGap, func() { k.withBook(k.collect) }) // apart from the writes, which may stall
 	every(writeGap, func() { _ = k.write(false) })    // it logs its errors
 	every(bookGap, func() { _ = k.write(true) })
-	every(checkGap, func() { _ = k.file.check() }) // it logs what it finds
+	every(bookGap, func() { _ = k.file.keepNamed() }) // the next try may succeed
+	every(checkGap, func() { _ = k.file.check() })    // it logs what it finds
 	work.Wait()
 }
 
@@ -133,7 +154,8 @@ func repeat(ctx context.Context, gap time.Duration, f func()) {
 
 // Close saves the book.
 func (k *Keeper) Close() error {
-	_ = k.write(true) // it logs its error
+	_ = k.write(true)      // it logs its error
+	_ = k.file.keepNamed() // or the next start says that the file is gone
 	return k.file.close()
 }
 
@@ -142,7 +164,7 @@ func (k *Keeper) collect(b *Book, now int64) {
 	room := min(len(ended), maxUnwritten-len(k.unwritten))
 	k.unwritten = append(k.unwritten, ended[:room]...)
 	for _, r := range ended[room:] {
-		b.missed.add(Period{r.Ended, max(now, r.Ended+1)})
+		b.miss(b.timeOf(r.Ended), now)
 	}
 }
 
@@ -153,12 +175,15 @@ func (k *Keeper) write(withBook bool) error {
 	var records []Record
 	var book [][]byte
 	var missed []Period
+	var w write
+	stepped := k.written
 	k.withBook(func(b *Book, now int64) {
 		k.collect(b, now)
 		records, missed, b.missed = k.unwritten, b.missed.Periods, lack{}
-		if withBook || missed != nil { // or a restart would miss the same entries again
-			book = b.pieces()
+		if withBook || missed != nil || b.Stepped != stepped { // or a restart would miss the same entries again, or the step
+			book, stepped = b.pieces(), b.Stepped
 		}
+		w = b.beginWrite(book != nil)
 	})
 	if len(records) == 0 && book == nil {
 		return nil
@@ -170,7 +195,8 @@ func (k *Keeper) write(withBook bool) error {
 	})
 	k.withBook(func(b *Book, _ int64) {
 		if err == nil {
-			k.unwritten = slices.Clone(k.unwritten[len(records):])
+			k.unwritten, k.written = slices.Clone(k.unwritten[len(records):]), stepped
+			w.succeeded()
 		} else {
 			b.missed.add(missed...)
 		}
@@ -202,7 +228,8 @@ func (k *Keeper) ownProblem() string {
 
 // awaitTallies waits a moment for the last tallies of a job that has just ended, or with no id of any.
 func (k *Keeper) awaitTallies(ctx context.Context, id string) {
-	asked := k.Now().UnixMilli()
+	var asked int64
+	k.withBook(func(_ *Book, now int64) { asked = now })
 	for awaits := true; ctx.Err() == nil; time.Sleep(readGap / 4) {
 		k.withBook(func(b *Book, now int64) { awaits = b.awaitsTallies(now, asked, id) })
 		if !awaits {

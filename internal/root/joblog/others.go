@@ -21,7 +21,7 @@ const (
 )
 
 // ErrAllDamaged lasts until an operator acts, so that no backup without the past replaces one that has it.
-var ErrAllDamaged = errors.New("no root has whole records, since " + FileName + " was damaged. Restore a backup, or remove " +
+var ErrAllDamaged = errors.New("no root has whole records, since " + FileName + " was damaged or deleted. Restore a backup, or remove " +
 	FileName + damagedSuffix + " from the roots' data directories to go on without the lost jobs")
 
 // Fetch returns the result of another root's Feed.
@@ -49,13 +49,13 @@ func (o *others) with(f func(map[int]*other)) {
 
 // read checks the whole file before anyone begins to copy it.
 func (k *Keeper) read(after Cursor) (b batch, err error) {
-	at := k.Now().UnixMilli()
+	at := k.date()
 	readBatch := func(a *archive) (err error) {
 		b, err = a.read(after)
 		return err
 	}
 	err = k.file.use(readBatch)
-	if err == nil && b.Next.Archive != after.Archive {
+	if err == nil && b.anew {
 		err = k.file.check()
 	}
 	b.At = at
@@ -64,14 +64,20 @@ func (k *Keeper) read(after Cursor) (b batch, err error) {
 
 // Feed returns what another root lacks. That includes the jobs that have only just ended.
 func (k *Keeper) Feed(after Cursor) []byte {
-	fence, unwritten := k.fence(), k.write(false)
+	var fence lease.Fence
+	var ending []Record
+	k.withBook(func(b *Book, now int64) {
+		k.collect(b, now)
+		fence, ending = b.Fence, b.ending(now)
+	})
+	unwritten := k.write(false)
 	b, err := k.read(after)
 	if err != nil {
 		return encode(batch{Next: after, Problem: err.Error()})
 	}
 	b.Damaged, b.Problem = k.file.wasDamaged(), k.ownProblem()
 	if unwritten == nil {
-		b.Fence = fence
+		b.Fence, b.Ending = fence, ending
 	}
 	return encode(b)
 }
@@ -108,7 +114,7 @@ func (k *Keeper) follow(ctx context.Context, id int, fetch Fetch, o *other) {
 		}
 		k.others.with(func(map[int]*other) { o.begun++ })
 		last, err := k.copyAll(id, fetch)
-		last.Records, last.Totals = nil, nil
+		last.Records, last.Totals, last.Ending = nil, nil, nil
 		k.others.with(func(map[int]*other) { o.ended, o.last, o.err = o.begun, last, err })
 	}
 }
@@ -155,11 +161,14 @@ func (a *archive) copy(root int, b *batch, before head) error {
 	if b.Fence != (lease.Fence{}) {
 		filled.fill(b.Lacks)
 	}
+	if !filled.equal(before.Lacks) { // this root may have skipped those jobs, and from now on answers for their time
+		b.Records = append(b.Records, b.Ending...)
+	}
 	if b.Next == before.Cursors[root] && filled.equal(before.Lacks) {
 		return nil
 	}
 	return a.update(func(c *change) error {
-		if c.ID != before.ID {
+		if !c.has(Cursor{before.ID, before.Place}) {
 			return errCopying
 		}
 		c.Cursors[root] = b.Next

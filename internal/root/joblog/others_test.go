@@ -38,11 +38,15 @@ func withTrio(t *testing.T, test func(*trio)) {
 	})
 }
 
-// start gives the root a snapshot, and perhaps the records of a backup before that.
+// start gives the root a snapshot. A new or restored one has its first entry before that, and perhaps the records of a backup.
 func (r *trio) start(i int, creating bool, backup ...byte) *Keeper {
 	k := Open(r.dirs[i], slog.New(slog.DiscardHandler), creating)
 	if backup != nil {
 		must(0, k.Import(bytes.NewReader(backup)))
+	}
+	if creating || backup != nil {
+		k.Applied(newCluster())
+		k.follower.state = r.state // as if that had followed from it
 	}
 	k.Applied(r.state)
 	others := map[int]Fetch{}

@@ -41,6 +41,10 @@ type Record struct {
 	Doubt int64 `cbor:"14,keyasint,omitempty"`
 
 	Lasted int64 `cbor:"15,keyasint,omitempty"` // milliseconds that Sums.Had covers; 0 in format 1
+
+	// Booked is the day that it counts for, if wrong clocks have dated its end on a day that is sealed.
+	Booked Day  `cbor:"16,keyasint,omitempty"`
+	prompt bool // this root has just made it, of an end that it saw at about its date
 }
 
 // Hold is how long one thing throttled a job.
@@ -94,7 +98,7 @@ func (r *Record) better(other *Record) bool {
 	}
 	return cmp.Or(
 		cmp.Compare(r.worth(), other.worth()), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Peak, other.Peak),
-		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended),
+		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended), cmp.Compare(other.Booked, r.Booked),
 	) > 0
 }
 
@@ -115,4 +119,4 @@ func DayOf(t time.Time) Day { return Day(max(t.UnixMilli(), 0) / dayMillis) }
 // Time returns the day's start.
 func (d Day) Time() time.Time { return time.UnixMilli(int64(d) * dayMillis).UTC() }
 
-func (r *Record) day() Day { return DayOf(time.UnixMilli(r.Ended)) }
+func (r *Record) day() Day { return cmp.Or(r.Booked, DayOf(time.UnixMilli(r.Ended))) }

@@ -9,7 +9,7 @@ import (
 // lateNews is how late a running job's node may have heard of its start, as during a takeover, before a gap is shown.
 const lateNews = 2000
 
-// run is a job in a Book. Its Record has nothing that follows from the tallies.
+// run is a job in a Book. Its Record has nothing that follows from the tallies, and has the book's times in place of dates.
 type run struct {
 	Record
 	Tags           []uint32 // more than one only if entries of format 1 or 2 have changed the job
@@ -34,9 +34,19 @@ type run struct {
 	// Revived is set while the job may have ended in the changes that a recovery lost.
 	Revived *revival `cbor:",omitempty"`
 
-	draws    []heardDraw // one for each manager
+	// StartStep and EndStep are the book's Stepped at each end. They turn the record's times into dates.
+	StartStep, EndStep int64 `cbor:",omitempty"`
+
+	draws    []heardDraw       // one for each manager
+	unsaved  map[uint64]uint64 // the slots of closed tallies that are not on disk, each with the first write that can hold it
 	archived bool
 }
+
+// key returns the Key of its record.
+func (r *run) key() Key { return Key{r.ID, r.Started + r.StartStep} }
+
+// final reports whether the archive has been given a record that no tally can change.
+func (r *run) final() bool { return r.archived && r.complete() }
 
 // revival dates a recovery, and the last time before it at which a job was known to run.
 type revival struct {
@@ -74,7 +84,7 @@ func (r *run) resize(now, at int64, size int) {
 	}
 	r.Size, r.Nodes, r.archived = size, max(r.Nodes, size), false
 	if size == 0 {
-		r.Ended, r.Closed = max(at, 1), now
+		r.Ended, r.Closed, r.prompt = max(at, 1), now, abs(now-at) < dayMillis
 	}
 }
 
@@ -94,7 +104,7 @@ func (r *run) guessEnd(now, known, before int64) {
 		}
 	}
 	r.resize(now, known, 0)
-	r.EndGuessed = true
+	r.EndGuessed, r.prompt = true, false
 }
 
 // slotOf returns a tally's key in Tallies. Two agents may choose the same ID, and then their runs tell them apart.
@@ -109,14 +119,15 @@ func (r *run) slotOf(t *wire.Tally) uint64 {
 }
 
 // hearTally takes the time from which no other job's tally counts the node's energy, as far as the book knows.
-func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
+// It reports whether the tally has closed with this word.
+func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) (closedNow bool) {
 	slot := r.slotOf(&t)
 	heard, known := r.Tallies[slot]
 	old := heard
 	from := now - int64(t.Age)
 	until := from + int64(t.Millis+t.Missed)
 	if r.Ended != 0 && until-r.Ended > maxLate+int64(maxDrift*float64(t.Age)) {
-		return
+		return false
 	}
 	r.weighRevival(&t, from, until)
 	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
@@ -137,6 +148,7 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) {
 		r.Tallies = map[uint64]heardTally{}
 	}
 	r.Tallies[slot], r.archived = heard, r.archived && heard == old
+	return heard.Tally.Closed() && !old.Tally.Closed()
 }
 
 // noteSilence follows a tally that covers a long time in which this root heard nothing of it.
@@ -183,8 +195,9 @@ func (r *run) record(now int64) Record {
 	sums.Jobs, sums.Had = 1, sums.Had+int64(r.Size)*(latest-r.Resized)
 	record.Lasted = latest - r.Started
 	if r.Ended != 0 {
-		record.Lasted = r.Ended - r.Started
+		record.Lasted, record.Ended = r.Ended-r.Started, max(r.Ended+r.EndStep, 1)
 	}
+	record.Key = r.key()
 	var coming int64 // has been counted, and not yet sent
 	for slot, h := range r.Tallies {
 		sum.add(r.fit(slot))

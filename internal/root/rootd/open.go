@@ -123,8 +123,11 @@ func (s *Server) load() (err error) {
 	if err != nil {
 		return err
 	}
+	if stored.Lineage != 0 {
+		joblog.NoteIfDeleted(c.DataDir, c.Log)
+	}
 	s.jobs = joblog.Open(c.DataDir, c.Log, create != 0 && c.Backup == nil)
-	s.jobs.Now = s.Now
+	s.jobs.Clock = func() (time.Time, time.Duration) { return s.wall.read(s.ownWall()) }
 	if c.Records != nil { // before the cluster exists, since only until then can a restore be done again
 		c.Log.Info("restoring the records of jobs")
 		if err := s.jobs.Import(c.Records); err != nil {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/root/consensus"
 )
 
@@ -12,6 +13,8 @@ const (
 	wallGap = 100 * time.Millisecond
 	// wallTolerance is how far outside the majority's bounds a time may lie and still be used.
 	wallTolerance = 100 * time.Millisecond
+	// leastStep is the least jump of the agreed time that counts as a step of the clocks. Smaller ones come of comparing them.
+	leastStep = 500 * time.Millisecond
 )
 
 // agreedWall is this root's wall clock, put right if a majority says that it is wrong. A leader whose
@@ -25,10 +28,15 @@ type wallCheck struct {
 	agreed time.Time
 	at     time.Time
 	sure   bool // it goes back to a check at which a majority agreed
+
+	// Once any check has been sure, a jump of the agreed time is a step, and no correction of this root's own clock.
+	everSure bool
+	stepped  time.Duration // the sum of the steps
+	uptime   clock.Time    // which, unlike at, goes on during a suspend
 }
 
 // check is called on the loop. own is what this root's wall clock says.
-func (w *agreedWall) check(own time.Time, majority consensus.Time) {
+func (w *agreedWall) check(own time.Time, majority consensus.Time, uptime clock.Time) {
 	fits := func(t time.Time) bool {
 		return majority.Earliest.Sub(t) <= wallTolerance && t.Sub(majority.Latest) <= wallTolerance
 	}
@@ -42,7 +50,14 @@ func (w *agreedWall) check(own time.Time, majority consensus.Time) {
 	case !fits(agreed): // otherwise it stays, as the bounds move with every hello
 		agreed = majority.Earliest.Add(majority.Latest.Sub(majority.Earliest) / 2)
 	}
-	w.last.Store(&wallCheck{agreed.Round(0), time.Now(), decided || stays})
+	next := &wallCheck{agreed: agreed.Round(0), at: time.Now(), sure: decided || stays, everSure: decided, uptime: uptime}
+	if last != nil && last.everSure {
+		next.everSure, next.stepped = true, last.stepped
+		if jump := next.agreed.Sub(last.agreed) - uptime.Sub(last.uptime); jump.Abs() >= leastStep {
+			next.stepped += jump
+		}
+	}
+	w.last.Store(next)
 }
 
 // due is always true until a majority has agreed, or a new leader could date a request by its own clock after hearing the others'.
@@ -53,11 +68,17 @@ func (w *agreedWall) due() bool {
 
 // now returns own until a majority has been heard.
 func (w *agreedWall) now(own time.Time) time.Time {
+	now, _ := w.read(own)
+	return now
+}
+
+// read is now with the sum of the steps so far.
+func (w *agreedWall) read(own time.Time) (now time.Time, stepped time.Duration) {
 	last := w.last.Load()
 	if last == nil {
-		return own
+		return own, 0
 	}
-	return last.agreed.Add(time.Since(last.at))
+	return last.agreed.Add(time.Since(last.at)), last.stepped
 }
 
 func (s *Server) ownWall() time.Time { return time.Now().Add(s.config.ClockError).Round(0) }
@@ -68,7 +89,7 @@ func (s *Server) checkWall() {
 		return
 	}
 	if majority, known := s.replica.Time(); known {
-		s.wall.check(s.ownWall(), majority)
+		s.wall.check(s.ownWall(), majority, clock.Uptime{}.Now())
 	}
 }
 

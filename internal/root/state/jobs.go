@@ -87,6 +87,7 @@ type JobChanges struct {
 	Jobs    []*Job
 	At      int64            // as in its Request, or 0
 	Ends    map[string]int64 // the dates of those ends that a list knows
+	Began   bool             // the entry is a Genesis
 	Listed  bool             // the entry is a scheduler's list
 	Noticed bool             // the entry is a job's end notice
 }

@@ -45,6 +45,24 @@ type rootProcess struct {
 	stalls   int              // while above zero, no write is synced
 
 	clockError time.Duration // of its wall clock
+
+	equip func(*root.Config) // if set, it is called at each start
+}
+
+// acknowledgeAtOnce stands in for the records of jobs, which most runs do not keep.
+func acknowledgeAtOnce(m wire.Message, acknowledge func([]wire.TallyName)) {
+	if acknowledge == nil {
+		return
+	}
+	var names []wire.TallyName
+	for _, t := range m.(*wire.Tallies).List {
+		if t.Closed() {
+			names = append(names, t.Name())
+		}
+	}
+	if len(names) > 0 {
+		acknowledge(names)
+	}
 }
 
 func (r *rootProcess) boot() {
@@ -56,7 +74,11 @@ func (r *rootProcess) boot() {
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		r.root = root.New(root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time}, r.replica, &r.process)
+		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Tallied: acknowledgeAtOnce}
+		if r.equip != nil {
+			r.equip(&own)
+		}
+		r.root = root.New(own, r.replica, &r.process)
 		err = r.replica.Start(watchedMachine{r.root, r})
 	}
 	if err != nil {
