@@ -12,7 +12,6 @@ Found by a reading of the documents, by a model, which listed 29 places.
 - a lowering, a 2 s cut and a leader's place all suffer when CPU is short;
 - `reuse` breaks rarely with CPU to spare;
 - a retry is applied once only while it is remembered;
-- when a job's notice is in the history;
 - a scenario with `enclave_size: 512` and a remainder under 64.
 
 **Test.** None: no test reads prose. **Cost.** None.

@@ -13,4 +13,4 @@ instead of refusing new ones. An agent that is told to stop closes its tally and
 
 **Cost.** Two new kinds of message, and about two more datagrams for each node at a job's end. Under an older manager, a new agent repeats each last tally for the whole 5 minutes.
 
-**Left.** An agent that is killed loses what it had not sent, up to 5 s, since it has no disk. That time shows as a gap.
+**Left.** An agent that is killed loses what it had not sent, which was [up to 5 s](bug-agent-killed-bill.md).

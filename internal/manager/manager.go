@@ -62,7 +62,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Report:
 		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
 			n.receive(now, from, msg)
-			m.receiveTallies(now, from, msg)
+			m.receiveTallies(now, from, n, msg)
 		}
 	case *wire.Tallied:
 		m.relay.noteTaken(now, msg.List)

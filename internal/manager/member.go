@@ -62,7 +62,8 @@ type member struct {
 	called  clock.Time
 	callGap time.Duration
 
-	draw power.Watts
+	draw  power.Watts
+	soFar heardTally // its agent's last word of the open tally, unless that has been passed on
 	outlook
 	trough      trough
 	departing   bool

@@ -17,9 +17,28 @@ const drawsGap = time.Second
 const maxUntold = 5 * time.Second
 
 // receiveTallies keeps a report's for the roots, and tells the agent of those that the leader has already.
-func (m *Manager) receiveTallies(now clock.Time, from netip.AddrPort, report *wire.Report) {
+func (m *Manager) receiveTallies(now clock.Time, from netip.AddrPort, n *member, report *wire.Report) {
+	if n.soFar.Run != wire.TallyRun(report.Run) {
+		m.passOnSoFar(n)
+	}
+	if len(report.Tallies) == 0 {
+		return
+	}
+	if report.SoFar {
+		n.soFar = heardTally{report.Tallies[0], now}
+		return
+	}
+	n.soFar = heardTally{}
 	if taken := m.relay.keep(now, report.Tallies); len(taken) > 0 {
 		m.out.Send(from, &wire.Receipt{Node: report.Node, Serial: report.Serial, List: taken})
+	}
+}
+
+// passOnSoFar is for a node whose agent has been replaced, or is silent. An agent has no disk, so one that was killed will never send that count.
+func (m *Manager) passOnSoFar(n *member) {
+	if n.soFar.Job != 0 {
+		m.relay.keep(n.soFar.at, []wire.Tally{n.soFar.Tally})
+		n.soFar = heardTally{}
 	}
 }
 
@@ -44,6 +63,11 @@ func (m *Manager) tellRoots(now clock.Time) {
 	}
 	r.drawsDue = now.Add(drawsGap)
 	for _, e := range m.enclaves {
+		for _, n := range e.members {
+			if !n.heardLately(now) {
+				m.passOnSoFar(n)
+			}
+		}
 		if len(e.limits) > 1 {
 			e.tellOfParts(now, span)
 		}

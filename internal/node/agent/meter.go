@@ -28,6 +28,7 @@ type meter struct {
 	began   clock.Time
 	sampled clock.Time
 	draw    power.Watts
+	counted power.Watts // as in device.Reading
 	bound   power.Watts // that draw was read under
 	mayLack power.Watts // the most that the node can have lacked since the reading before
 	conduct conduct
@@ -60,7 +61,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 		return
 	}
 	m.mayLack = m.mostLacked(r)
-	m.sampled, m.draw = r.At, min(max(r.Draw, 0), power.Max)
+	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
 	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
@@ -110,9 +111,9 @@ func (m *meter) present(now clock.Time) power.Watts {
 }
 
 // readingBegan returns from when the last reading is likely to have held, given the time of the one before. A sensor
-// with no window sees only instants. The draw then most likely changed with the setting, or else halfway between the two.
+// with no window and no energy counter sees only instants. The draw then most likely changed with the setting, or else halfway between the two.
 func (m *meter) readingBegan(previous clock.Time) clock.Time {
-	if m.sheet.Window > 0 {
+	if m.sheet.Window > 0 || m.counted > 0 {
 		return previous
 	}
 	for _, c := range slices.Backward(m.settings) {

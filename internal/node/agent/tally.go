@@ -16,7 +16,7 @@ const (
 	minTallyGap, maxTallyGap = time.Second, 5 * time.Second
 
 	// A closed tally is sent until a root has it, or wire.TallyLife has passed, at least maxTallyGap apart. It is sent this many
-	// times even so, since all that come within seconds may be lost if the roots' power fails before they have written the job.
+	// times even so, for roots that missed it, and since an older leader acknowledges what it has not written.
 	closedSends = 3
 	// This many closed tallies fit a report, and that many are kept.
 	closedPerReport, maxClosed = 3, 64
@@ -39,7 +39,7 @@ type tallies struct {
 }
 
 func newTallies(run uint64) tallies {
-	return tallies{run: max(uint32(run>>32), 1), nextID: uint32(run)}
+	return tallies{run: wire.TallyRun(run), nextID: uint32(run)}
 }
 
 // usage is how a node stands at one reading.
@@ -142,6 +142,15 @@ func (t *tallies) report(now clock.Time) []wire.Tally {
 	return t.sent
 }
 
+// soFar returns the open tally, if the node has a job. It is valid until the next call of either this or report.
+func (t *tallies) soFar(now clock.Time) []wire.Tally {
+	if t.open.name.Job == 0 {
+		return nil
+	}
+	t.sent = append(t.sent[:0], t.open.onWire(now, nil))
+	return t.sent
+}
+
 // acknowledge takes tallies that a root has.
 func (t *tallies) acknowledge(names []wire.TallyName) {
 	for i := range t.closed {
@@ -175,7 +184,7 @@ func (a *Agent) SendLastTallies() {
 
 // countReading adds the sensor's new reading to the job's tally.
 func (a *Agent) countReading(now clock.Time) {
-	u := usage{draw: a.meter.draw, mayLack: a.meter.mayLack, throttled: a.meter.gauge.Throttled(), cause: min(a.grant.Cause, wire.NoLease)}
+	u := usage{draw: cmp.Or(a.meter.counted, a.meter.draw), mayLack: a.meter.mayLack, throttled: a.meter.gauge.Throttled(), cause: min(a.grant.Cause, wire.NoLease)}
 	if now >= a.writes.landed.Until {
 		u.cause = wire.NoLease
 	}

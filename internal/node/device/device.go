@@ -30,6 +30,10 @@ type Reading struct {
 	Draw      power.Watts // the mean over the sensor's window
 	Throttled bool        // the node would have drawn more; never set by a sensor that has no flag
 	At        clock.Time  // when it was sampled; 0 if there is no sample yet
+
+	// Counted is the mean draw since the sample before, by the device's energy counter, or 0 if it has none. A sensor
+	// whose window is shorter than its sample needs one for jobs' energy, since a job's rhythm can fall in step with it.
+	Counted power.Watts
 }
 
 // Device is one node's power hardware, as the lease loop sees it: no call blocks.

@@ -188,7 +188,7 @@ func TestTheSensorShowsTheSettingOfItsInstant(t *testing.T) {
 	r, d := open(t, config)
 	check := func(draw power.Watts, throttled bool) {
 		t.Helper()
-		if got := d.Sense(); got != (device.Reading{Draw: draw, Throttled: throttled, At: d.sampled}) {
+		if got := d.Sense(); got != (device.Reading{Draw: draw, Throttled: throttled, At: d.sampled, Counted: got.Counted}) {
 			t.Errorf("got %+v, want %v, %v", got, draw, throttled)
 		}
 	}

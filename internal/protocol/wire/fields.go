@@ -71,7 +71,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, &m.SoFar)
 	list(c, &m.Tallies)
 	number(c, &m.Awaits)
 	c.watts(&m.Above)

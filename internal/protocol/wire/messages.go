@@ -75,7 +75,8 @@ type Report struct {
 	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
 	Missed bool   // the grant before that one was lost
 
-	Tallies []Tally // in one report every few seconds
+	Tallies []Tally // one report every few seconds has those that are due
+	SoFar   bool    // Tallies has only the open one, as other renewals do. The manager passes it on only if this agent is not heard again
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

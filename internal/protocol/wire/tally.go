@@ -53,6 +53,9 @@ type Tally struct {
 	Edges *Edges // nil until it is closed
 }
 
+// TallyRun returns the short form of an agent's run that its tallies carry. It is not 0.
+func TallyRun(run uint64) uint32 { return max(uint32(run>>32), 1) }
+
 // TallyLife is how long an agent repeats a closed tally that no root has acknowledged.
 const TallyLife = 5 * time.Minute
 

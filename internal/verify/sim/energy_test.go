@@ -121,3 +121,41 @@ func checkEnergy(t *testing.T, text string) {
 		})
 	}
 }
+
+// A rhythm of two samples shows each sensor the same two instants of it.
+const dayOfRhythm = `
+machine: {nodes: 64, cap: 250kW, enclave_size: 64, managers: 1, nodes_per_process: 64, device: DEVICE}
+duration: 25s
+jobs:
+  - {id: a, start: 1s, end: 12s, power: [[0s, 3000W], [30ms, 1500W]], period: 100ms, nodes: "n[0001-0064]"}
+`
+
+func TestAJobsEnergyIsTheAuditorsWhateverItsRhythm(t *testing.T) { checkEnergy(t, dayOfRhythm) }
+
+// Each kill comes seconds after the agents' last tallies. Those of job b stay away.
+const dayOfKilledAgents = `
+machine: {nodes: 64, cap: 200kW, enclave_size: 64, managers: 1}
+duration: 30s
+jobs:
+  - {id: a, start: 1s, end: 17.2s, power: 2500W, nodes: "n[0001-0032]"}
+  - {id: b, start: 1s, end: 18s, power: 2500W, nodes: "n[0033-0064]"}
+events:
+  - {at: 17s, do: kill, target: "n[0001-0032]", for: 100ms}
+  - {at: 17s, do: kill, target: "n[0033-0064]", for: 12s}
+`
+
+func TestAKilledAgentLosesOnlyWhatItCountedSinceItsLastRenewal(t *testing.T) {
+	day, err := scenario.Parse([]byte(dayOfKilledAgents))
+	if err != nil {
+		t.Fatal(err)
+	}
+	judged := 0
+	energyErrors(t, day, func(r joblog.Record, _ float64) {
+		if judged++; r.Measured < 32*15_400 {
+			t.Errorf("job %s has %d ms of each node's first 16 s", r.ID, r.Measured/32)
+		}
+	})
+	if judged != 2 {
+		t.Errorf("%d jobs were judged", judged)
+	}
+}

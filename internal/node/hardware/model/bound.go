@@ -25,7 +25,7 @@ func (d *Device) record(from clock.Time, setting power.Watts) {
 
 // forget drops the steps that not even the latest sample can show.
 func (d *Device) forget(now clock.Time) {
-	horizon := now.Add(-d.config.Sample - d.config.Window - d.config.Settle)
+	horizon := now.Add(-d.config.Sample - max(d.config.Window, d.config.Sample) - d.config.Settle)
 	old := 0
 	for old+1 < len(d.steps) && d.steps[old+1].From <= horizon {
 		old++

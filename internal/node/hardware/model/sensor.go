@@ -3,6 +3,7 @@ package model
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -48,28 +49,36 @@ func (d *Device) Demand(at clock.Time) power.Watts {
 // Sample returns what the sensor read at an instant, which is no more than the
 // sheet's Sample before the last write landed. Asking again gives the same.
 func (d *Device) Sample(at clock.Time) device.Reading {
-	mean, throttled := d.meanDraw(at)
-	if d.config.Error > 0 || d.bias != 0 {
-		mean *= 1 + d.bias + float64(d.config.Error*uniform(d.config.Seed, at))
+	var counted float64
+	if d.config.Window < d.config.Sample {
+		counted, _ = d.meanDraw(at, d.config.Sample)
 	}
-	return device.Reading{Draw: power.Watts(math.Round(mean)), Throttled: throttled && d.config.Flag, At: d.config.Dial.Reading(at)}
+	mean, throttled := d.meanDraw(at, d.config.Window)
+	gain := 1.0
+	if d.config.Error > 0 || d.bias != 0 {
+		gain = 1 + d.bias + float64(d.config.Error*uniform(d.config.Seed, at))
+	}
+	return device.Reading{
+		Draw: power.Watts(math.Round(mean * gain)), Counted: power.Watts(math.Round(counted * gain)),
+		Throttled: throttled && d.config.Flag, At: d.config.Dial.Reading(at),
+	}
 }
 
 // meanDraw also reports whether demand was above the bound at any time in the window.
-func (d *Device) meanDraw(end clock.Time) (mean float64, throttled bool) {
-	if d.config.Window == 0 {
+func (d *Device) meanDraw(end clock.Time, window time.Duration) (mean float64, throttled bool) {
+	if window == 0 {
 		demand, bound := d.Demand(end), d.Bound(end)
 		return float64(min(demand, bound)), demand > bound
 	}
 	var energy int64 // in nanojoules
-	for at := end.Add(-d.config.Window); at < end; {
+	for at := end.Add(-window); at < end; {
 		demand := d.Demand(at)
 		bound, until := d.bound(at)
 		until = min(until, d.demand.until, end)
 		energy += int64(min(demand, bound)) * int64(until-at)
 		throttled, at = throttled || demand > bound, until
 	}
-	return float64(energy) / float64(d.config.Window), throttled
+	return float64(energy) / float64(window), throttled
 }
 
 // uniform maps a seed and an instant to [-1, 1).
