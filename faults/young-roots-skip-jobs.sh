@@ -7,6 +7,7 @@ up; cd "$D" || exit 2
 for n in 1 2 3; do cp "data-$n/jobs.db" "early-$n"; done
 { wl job start 7 'n[01-16]' --account physics; sleep 1; wl job end 7; } >/dev/null || exit 2
 for round in {1..14}; do
+	sleep 0.5
 	python3 -c 'import json, sys; print(json.dumps({"jobs": [{"id": "%0100d" % i, "name": sys.argv[1].rjust(250, "x"), "nodes": "n%02d" % (i % 64 + 1)} for i in range(2000)]}))' $round |
 		curl -sSf --noproxy '*' --cacert c/ca.pem -H "Authorization: Bearer $(cat c/admin.token)" "https://$NET.$(leader):7400/v1/jobs/reconcile" -d @- -o /dev/null || exit 2
 done
