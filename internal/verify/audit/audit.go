@@ -18,6 +18,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -25,7 +26,7 @@ import (
 const (
 	FloorWithin = 3 * time.Second
 	LowerWithin = 5 * time.Second
-	ReuseWithin = 10 * time.Second
+	ReuseWithin = reuse.Within
 )
 
 // Times are microseconds on the record's clock.
@@ -58,7 +59,7 @@ func Judge(r *record.Record) (*Report, error) {
 	var analysis *Analysis
 	w := a.sampler()
 	score := func() {
-		analysis = w.analyze()
+		analysis = w.checkDebts()
 		a.checkShortfall(analysis)
 	}
 	checks := []func(){a.checkCap, a.checkCutoff, a.checkFloors, a.checkRequests, a.checkEnclaves, a.checkReplicas, a.checkFeed, w.checkOwed, score}
@@ -73,7 +74,7 @@ func Score(r *record.Record) (*Analysis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.sampler().analyze(), nil
+	return a.sampler().analyze(nil), nil
 }
 
 // auditor is one record, prepared for the checks. They only read it, apart from

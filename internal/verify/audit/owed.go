@@ -2,17 +2,14 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/verify/reuse"
 )
 
 // A node is owed what its ideal has been above its bound for longer than any controller needs
-// to notice and to act: reactionTime, and its device's four delays.
-const (
-	reactionTime = time.Second
-	owedPeriod   = 100 * time.Millisecond
-)
+// to notice and to act: the reaction time, and its device's four delays.
+const owedPeriod = reuse.TickPeriod
 
 // owedPerPart is how many samples one goroutine takes. It first replays up to 55 earlier ones.
 const owedPerPart = 200
@@ -30,11 +27,8 @@ type owedToJob struct {
 
 // lookBack counts the earlier samples in which a node's lowest ideal is sought.
 func lookBack(d datasheet.Device) int {
-	return int((reactionTime + DeviceLag(d.Timing)) / owedPeriod)
+	return int((reuse.ReactionTime + reuse.Delays(d.Timing)) / owedPeriod)
 }
-
-// DeviceLag is how long a change of demand may take to be seen, and a cut to take effect.
-func DeviceLag(t datasheet.Timing) time.Duration { return t.Write + t.Settle + t.Sample + t.Window }
 
 func (w *sampler) sampleOwed() *owedSamples {
 	out := &owedSamples{share: make([]float64, w.samplesBefore(w.end, owedPeriod))}
@@ -73,7 +67,7 @@ func (w *sampler) sampleOwedPart(first, end int, backs []int, out *owedSamples) 
 		sum := 0.0
 		for i := range r.nodes {
 			n := &r.nodes[i]
-			lowest, bound := ideals[0][i], float32(n.bound)
+			lowest, bound := ideals[0][i], float32(n.Bound)
 			for back := 1; back <= backs[i] && lowest > bound; back++ {
 				lowest = min(lowest, ideals[back][i])
 			}
@@ -81,8 +75,8 @@ func (w *sampler) sampleOwedPart(first, end int, backs []int, out *owedSamples) 
 				continue
 			}
 			sum += float64(lowest - bound)
-			if n.job >= 0 {
-				job := &out.jobs[n.job]
+			if n.Job >= 0 {
+				job := &out.jobs[n.Job]
 				job.watts[k-job.first] += lowest - bound
 			}
 		}

@@ -18,6 +18,22 @@ func parallel(n int, do func(int)) {
 	_ = group.Wait() // do has no errors
 }
 
+// parallelThenInOrder is like parallel, and runs the functions that do returns one at a time, in order.
+// No more results wait for their turn than there are cores.
+func parallelThenInOrder(n int, do func(int) (then func())) {
+	turns := make([]chan struct{}, n+1)
+	for i := range turns {
+		turns[i] = make(chan struct{})
+	}
+	close(turns[0])
+	parallel(n, func(i int) {
+		then := do(i)
+		<-turns[i]
+		then()
+		close(turns[i+1])
+	})
+}
+
 // nodesPerBatch is enough work to be worth a goroutine.
 const nodesPerBatch = 256
 

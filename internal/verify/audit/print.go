@@ -40,9 +40,9 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "%-16s %s\n", "UNEXPECTED", request.What)
 	}
 	s := r.Scores
-	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
+	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nowed_pct         %.2f\nowed_job_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
 		"limit_ms         %v\nfloor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
-		s.MisplacedPct, s.StrandedPct, s.ReuseMS, s.StartMS, s.LowerMS, s.LimitMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
+		s.MisplacedPct, s.StrandedPct, s.OwedPct, s.OwedJobPct, s.ReuseMS, s.StartMS, s.LowerMS, s.LimitMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
 }
 
 func printSome(w io.Writer, prefix string, list []Violation) {

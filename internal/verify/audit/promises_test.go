@@ -22,18 +22,20 @@ type edge struct {
 	build func(r run, by int64)
 }
 
-func checkEdges(t *testing.T, edges []edge) {
+func checkEdges(t *testing.T, edges []edge) { checkEdgesBy(t, run.judge, edges) }
+
+func checkEdgesBy(t *testing.T, judge func(run) *Report, edges []edge) {
 	for _, e := range edges {
 		t.Run(e.name, func(t *testing.T) {
 			kept, broken := tightRun(t), tightRun(t)
 			e.build(kept, 0)
 			e.build(broken, 1)
 			var printed strings.Builder
-			if report := kept.judge(); !report.OK {
+			if report := judge(kept); !report.OK {
 				report.Print(&printed)
 				t.Fatalf("the record on the edge fails:\n%s", &printed)
 			}
-			report := broken.judge()
+			report := judge(broken)
 			report.Print(&printed)
 			found := slices.ContainsFunc(report.Promises[e.key].Violations, func(v Violation) bool {
 				return v.TimeUS == zero+e.at && strings.Contains(v.Where, e.where)

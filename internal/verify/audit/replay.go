@@ -6,31 +6,29 @@ import (
 	"sort"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/verify/ideal"
+	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
 // nodeNow is one node at the time that a replay has reached.
 type nodeNow struct {
-	ideal.Node
-	until          int64 // only the floor and the ideal change before this
-	demandUntil    int64
-	setting, bound int32
-	job            int32 // -1 when idle
-	levels         int32 // how many have begun
+	reuse.Node
+	until       int64 // only the floor and the ideal change before this
+	demandUntil int64
+	setting     int32
+	levels      int32 // how many have begun
 }
-
-func (n *nodeNow) draw() float64 { return float64(min(n.Demand, n.bound)) }
 
 // sampler is what every replay of a record shares: the demand, and the changes that move the ideal.
 type sampler struct {
 	*auditor
+	rule    *reuse.Rule
 	traces  []scenario.Trace
 	changes []*change // of the cap, limits and floors, by the time applied
 }
 
 func (a *auditor) sampler() *sampler {
-	w := &sampler{auditor: a, traces: a.Scenario.Traces(1, a.machine.Nodes)}
+	w := &sampler{auditor: a, rule: reuse.NewRule(a.wiring, a.sheets), traces: a.Scenario.Traces(1, a.machine.Nodes)}
 	for _, c := range a.saved {
 		if c.do != scenario.Move {
 			w.changes = append(w.changes, c)
@@ -72,18 +70,19 @@ type replay struct {
 	pending []*change
 	nodes   []nodeNow
 	asSaved []power.Watts // the cap and the limits, by circuit
-	solver  *ideal.Solver
+	gauge   *reuse.Gauge
 }
 
 func (w *sampler) replay() *replay {
 	r := &replay{sampler: w, pending: w.changes, nodes: make([]nodeNow, w.machine.Nodes), asSaved: w.firstLimits()}
-	nodes := make([]*ideal.Node, len(r.nodes))
+	nodes := make([]*reuse.Node, len(r.nodes))
 	for i := range r.nodes {
 		sheet := &w.sheets[i]
-		r.nodes[i] = nodeNow{Node: ideal.Node{Floor: int32(sheet.Min), Span: int32(sheet.Span())}, until: longAgo, demandUntil: longAgo}
+		r.nodes[i] = nodeNow{until: longAgo, demandUntil: longAgo}
+		r.nodes[i].Floor, r.nodes[i].Span = int32(sheet.Min), int32(sheet.Span())
 		nodes[i] = &r.nodes[i].Node
 	}
-	r.solver = ideal.New(w.wiring, nodes)
+	r.gauge = w.rule.NewGauge(nodes)
 	return r
 }
 
@@ -91,6 +90,12 @@ func (r *replay) cap() power.Watts { return r.asSaved[scenario.WholeMachine] }
 
 // advance moves to a time that is not before the last.
 func (r *replay) advance(at int64) {
+	r.read(at)
+	r.gauge.Solve(r.asSaved)
+}
+
+// read is advance, but leaves the ideals as they were.
+func (r *replay) read(at int64) {
 	for ; len(r.pending) > 0 && r.pending[0].applied <= at; r.pending = r.pending[1:] {
 		c := r.pending[0]
 		if c.setsLimit() {
@@ -108,13 +113,12 @@ func (r *replay) advance(at int64) {
 			n.readLevel(r.levels[i], at)
 		}
 	}
-	r.solver.Solve(r.asSaved)
 }
 
 func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
 	span := trace.Span(duration(at - r.zero))
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
-	n.job, n.Class = int32(span.Job), power.Normal
+	n.Job, n.Class = int32(span.Job), power.Normal
 	if span.Job >= 0 {
 		n.Class = r.Scenario.Jobs[span.Job].Class()
 	}
@@ -127,7 +131,7 @@ func (n *nodeNow) readLevel(levels []level, at int64) {
 	for int(n.levels) < len(levels) && levels[n.levels].from <= at {
 		n.levels++
 	}
-	n.setting, n.bound, n.until = levels[n.levels-1].setting, levels[n.levels-1].bound, n.demandUntil
+	n.setting, n.Bound, n.until = levels[n.levels-1].setting, levels[n.levels-1].bound, n.demandUntil
 	if int(n.levels) < len(levels) {
 		n.until = min(n.until, levels[n.levels].from)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -13,8 +14,10 @@ import (
 const (
 	owedShare     = 0.005 // of the cap
 	slowOwedShare = 0.04  // of the cap, if some device is slow
-	jobOwedShare  = 0.08  // of the ranges of a job's nodes, if none of their devices is slow
 )
+
+// JobOwedShare is how much of its nodes' ranges a job may be owed for 10 s on end, if none of their devices is slow.
+const JobOwedShare = 0.08
 
 // SlowSettle is the settle time from which a device is slow.
 const SlowSettle = 500 * time.Millisecond
@@ -37,7 +40,7 @@ const (
 
 // condition is something that must not last, sampled over some of the run.
 type condition struct {
-	job    *scenario.Job // nil for the whole machine
+	job    int // or reuse.Machine
 	what   string
 	period time.Duration
 	first  int // the number of the first sample
@@ -56,7 +59,7 @@ func marks[T any](samples []T, isBad func(T) bool) []bool {
 func (w *sampler) checkOwed() {
 	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
 	w.checkDoesNotLast(condition{
-		what:   fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
+		job: reuse.Machine, what: fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
 		period: owedPeriod, bad: marks(owed.share, func(share float64) bool { return share > allowed }),
 	})
 	for i := range w.Scenario.Jobs {
@@ -70,9 +73,9 @@ func (w *sampler) checkOwed() {
 			continue
 		}
 		w.checkDoesNotLast(condition{
-			job: job, what: fmt.Sprintf("stays owed more than %.0f%% of its nodes' ranges", 100*jobOwedShare),
+			job: i, what: fmt.Sprintf("stays owed more than %.0f%% of its nodes' ranges", 100*JobOwedShare),
 			period: owedPeriod, first: owed.jobs[i].first,
-			bad: marks(owed.jobs[i].watts, func(watts float32) bool { return float64(watts) > jobOwedShare*ranges }),
+			bad: marks(owed.jobs[i].watts, func(watts float32) bool { return float64(watts) > JobOwedShare*ranges }),
 		})
 	}
 }
@@ -85,12 +88,12 @@ func (a *auditor) checkShortfall(scored *Analysis) {
 		return
 	}
 	a.checkDoesNotLast(condition{
-		what: fmt.Sprintf("the shortfall stays above %.1f%% of the cap", 100*shortfallShare), period: SamplePeriod,
+		job: reuse.Machine, what: fmt.Sprintf("the shortfall stays above %.1f%% of the cap", 100*shortfallShare), period: SamplePeriod,
 		bad: marks(scored.Series, func(s Sample) bool { return float64(s.Shortfall()) > shortfallShare*float64(s.Cap) }),
 	})
 	for i, samples := range scored.jobs {
 		a.checkDoesNotLast(condition{
-			job: &a.Scenario.Jobs[i], what: fmt.Sprintf("stays more than %d W a node under its ideal", jobShortfall),
+			job: i, what: fmt.Sprintf("stays more than %d W a node under its ideal", jobShortfall),
 			period: SamplePeriod, first: samples.first, bad: samples.short,
 		})
 	}
@@ -101,17 +104,7 @@ func (a *auditor) checkDoesNotLast(c condition) {
 	if len(a.longRuns(c)) == 0 {
 		return
 	}
-	where, hits := "the machine", anyOf
-	if c.job != nil {
-		where = "job " + c.job.ID
-		hits = func(nodes []bool) bool { return slices.ContainsFunc(c.job.Nodes, func(n int) bool { return nodes[n] }) }
-	}
-	excuses := slices.Clone(a.unhealthyTimes())
-	for _, f := range a.faults {
-		if hits(f.hit.nodes) {
-			excuses = append(excuses, f.interval)
-		}
-	}
+	excuses := slices.Concat(a.unhealthyTimes(), a.faultsOn(c.job))
 	sampled := interval{a.sampleTime(c.first, c.period), a.sampleTime(c.first+len(c.bad), c.period)}
 	for _, excuse := range excuses {
 		if e := excuse.within(sampled); !e.empty() {
@@ -120,7 +113,7 @@ func (a *auditor) checkDoesNotLast(c condition) {
 		}
 	}
 	for _, during := range a.longRuns(c) {
-		a.violatedDuring(Reuse, excess{interval: during, certain: true}, where, "%s", c.what)
+		a.violatedDuring(Reuse, excess{interval: during, certain: true}, a.nameOf(c.job), "%s", c.what)
 	}
 }
 

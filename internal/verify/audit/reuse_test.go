@@ -9,7 +9,7 @@ import (
 )
 
 func TestReuse(t *testing.T) {
-	checkEdges(t, []edge{
+	checkEdgesBy(t, lastingOnly, []edge{
 		{"a shortfall for too long", Reuse, 5 * second, "the machine", func(r run, by int64) { r.set(1, nodes, 5*second, 15*second+by, 1900) }},
 		{"a shortfall up to the end", Reuse, 20 * second, "the machine", func(r run, by int64) { r.set(1, nodes, 20*second+1-by, onward, 1900) }},
 		{"a shortfall too deep", Reuse, 5 * second, "the machine", func(r run, by int64) {
@@ -27,7 +27,7 @@ func TestReuse(t *testing.T) {
 func TestOwed(t *testing.T) {
 	// On inband a fall at 5 s lowers the bound at 5.1 s, and on bmc at 6 s.
 	const fell, slowlyFell = 5*second + 100*millisecond, 6 * second
-	checkEdges(t, []edge{
+	checkEdgesBy(t, lastingOnly, []edge{
 		{"for too long", Reuse, fell, "the machine", func(r run, by int64) {
 			r.device("inband", 1, nodes)
 			r.set(1, nodes, 5*second, fell+10*second+by, 1900)
@@ -117,7 +117,7 @@ func TestExcuses(t *testing.T) {
 		"all up without disks": {true, []record.Fault{wiped(1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
 	} {
 		r := tightRun(t)
-		r.set(159, 160, 5*second, 20*second, 1200)
+		r.set(159, 160, 5*second, 20*second-100*millisecond, 1200)
 		r.Faults, r.Scenario.Events = c.faults, []scenario.Event{
 			{At: 12 * time.Second, Do: scenario.Drift, Rate: 0.05},
 			{At: 12 * time.Second, Do: scenario.Drift, Rate: -1},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/reuse"
 )
 
 // totals adds up a group of nodes at one instant.
@@ -14,12 +15,18 @@ type totals struct {
 	highest, lowest        int32   // settings; lowest is among the throttled
 }
 
-// sampleSecond fills in one second's samples, and returns the jobs' sums over it.
-func (w *sampler) sampleSecond(number int, out *Analysis) map[int]*JobScore {
+// sampleSecond fills in one second's samples, and returns the jobs' sums over it. It fills in
+// the second's ticks too, unless they are nil.
+func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) map[int]*JobScore {
 	r, scores := w.replay(), map[int]*JobScore{}
 	groups := make([]totals, 1+len(out.Jobs)) // the idle nodes, then each job
 	for k := number * samplesPerSecond; k < min((number+1)*samplesPerSecond, len(out.Series)); k++ {
-		r.advance(w.sampleTime(k, SamplePeriod))
+		if at := w.sampleTime(k, SamplePeriod); ticks == nil {
+			r.advance(at)
+		} else {
+			r.read(at)
+			r.gauge.Sample(r.asSaved, &ticks[k%samplesPerSecond/reuse.SamplesPerTick])
+		}
 		settings, bounds := r.addUp(groups)
 		var all totals
 		for g := range groups {
@@ -50,9 +57,9 @@ func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
 	}
 	for i := range r.nodes {
 		n := &r.nodes[i]
-		t, draw, ideal, floor := &groups[n.job+1], n.draw(), n.Ideal, float64(n.Floor)
+		t, draw, ideal, floor := &groups[n.Job+1], n.Draw(), n.Ideal, float64(n.Floor)
 		settings += power.Watts(n.setting)
-		bounds += power.Watts(n.bound)
+		bounds += power.Watts(n.Bound)
 		t.draw += draw
 		t.ideal += ideal
 		t.misplaced += positive(ideal - draw)

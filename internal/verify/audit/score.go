@@ -5,10 +5,11 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/record"
+	"wattlease/internal/verify/reuse"
 )
 
 // SamplePeriod is the time between two samples of the scores.
-const SamplePeriod = 10 * time.Millisecond
+const SamplePeriod = reuse.SamplePeriod
 
 const samplesPerSecond = int(time.Second / SamplePeriod)
 
@@ -19,6 +20,8 @@ const startedShare = 0.95
 type Scores struct {
 	MisplacedPct float64 `json:"misplaced_pct"`
 	StrandedPct  float64 `json:"stranded_pct"`
+	OwedPct      float64 `json:"owed_pct"`     // the most that the machine was owed for 10 s of a healthy 20, of the cap
+	OwedJobPct   float64 `json:"owed_job_pct"` // the same for any job, of its ranges
 	ReuseMS      Waits   `json:"reuse_ms"`
 	StartMS      Waits   `json:"start_ms"`
 	LowerMS      Waits   `json:"lower_ms"`
@@ -74,8 +77,8 @@ func (a *auditor) samplesBefore(at int64, period time.Duration) int {
 	return int((min(at, a.end) - a.zero + period.Microseconds() - 1) / period.Microseconds())
 }
 
-// analyze samples the run, and takes the scores.
-func (w *sampler) analyze() *Analysis {
+// analyze samples the run, and takes the scores. It hands the samples to the judge too, unless that is nil.
+func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 	jobs := w.Scenario.Jobs
 	out := &Analysis{Series: make([]Sample, w.samplesBefore(w.end, SamplePeriod)), Jobs: make([]JobScore, len(jobs)), jobs: make([]jobSamples, len(jobs))}
 	for i, job := range jobs {
@@ -85,13 +88,21 @@ func (w *sampler) analyze() *Analysis {
 	}
 	// Each second is replayed on its own, and they are added up in order so that
 	// the scores do not depend on the number of cores.
-	seconds := make([]map[int]*JobScore, (len(out.Series)+samplesPerSecond-1)/samplesPerSecond)
-	parallel(len(seconds), func(s int) { seconds[s] = w.sampleSecond(s, out) })
-	for _, second := range seconds {
-		for i, part := range second {
-			out.Jobs[i].merge(part)
+	parallelThenInOrder((len(out.Series)+samplesPerSecond-1)/samplesPerSecond, func(second int) func() {
+		var ticks []reuse.Tick
+		if judge != nil {
+			ticks = make([]reuse.Tick, time.Second/reuse.TickPeriod)
 		}
-	}
+		scores := w.sampleSecond(second, out, ticks)
+		return func() {
+			for i, part := range scores {
+				out.Jobs[i].merge(part)
+			}
+			for i := range ticks {
+				judge.Add(&ticks[i])
+			}
+		}
+	})
 	var spread, throttled float64 // both summed over nodes and samples
 	for i := range out.Jobs {
 		job, nodes := &out.Jobs[i], float64(len(jobs[i].Nodes))

@@ -122,7 +122,7 @@ func (w *sampler) reuseWait(at int64, freed []int) int64 {
 	before := make([]struct{ ideal, gap float64 }, len(r.nodes))
 	for i := range r.nodes {
 		before[i].ideal = r.nodes[i].Ideal
-		before[i].gap = positive(before[i].ideal - r.nodes[i].draw())
+		before[i].gap = positive(before[i].ideal - r.nodes[i].Draw())
 	}
 	r.advance(at)
 	var lifted []*nodeNow
@@ -141,7 +141,7 @@ func (w *sampler) reuseWait(at int64, freed []int) int64 {
 		r.advance(now)
 		gap := 0.0
 		for _, n := range lifted {
-			gap += positive(n.Ideal - n.draw())
+			gap += positive(n.Ideal - n.Draw())
 		}
 		if gap <= usualGap+reusedShare*lift {
 			return now - at

@@ -8,36 +8,62 @@ import (
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/ideal"
+	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
 
-// The promise's limits on reuse are the auditor's. These adapt them to a machine of a few nodes.
-const (
-	// In a machine as tiny as a seed's, 0.5% of the cap is less than the policy leaves by design:
-	// one step of a share in each enclave, and some slack for each node.
-	shareStep, nodeSlack = 24, 2
-	// allowedUnfairness is the part of its range by which a node may be under its fair share.
-	// The promise does not judge a slow device, but none may be left behind for good.
-	allowedUnfairness, slowUnfairness = 0.079, 0.25
-)
-
-// demandRecovery fails a healed world unless it is wholly in order within reuseLimit,
-// once its devices have had time to show the last change of demand.
-func (c *checker) demandRecovery() {
-	c.demandEndOf(c.trouble)
+// demandOrder fails a healed world unless it is soon wholly in order, as the start of a story needs.
+func (c *checker) demandOrder() {
+	c.await(forGood, c.watchEndOf(c.disorder, nil))
 	c.checkHistory()
 }
 
-// demandEndOf fails the run unless trouble, which names what is amiss, comes to name nothing in time.
-func (c *checker) demandEndOf(trouble func() string) {
-	limit := reuseLimit + audit.DeviceLag(c.slowest())
-	if !c.await(limit, func() bool { return trouble() == "" }) {
-		c.fail("reuse", "after a healthy %v, %s: %s", limit, trouble(), c.potentials())
-	}
+// demandRecovery is demandOrder for the end of a story, after which the world must go on using its watts.
+func (c *checker) demandRecovery() {
+	c.demandLastingEndOf(c.disorder, nil)
+	c.checkHistory()
 }
 
-// service names what is amiss for clients or sound nodes, if anything is.
-func (c *checker) service(faulty *node) string {
+// demandService fails a world unless it soon serves its clients and its sound nodes, though a fault lasts.
+func (c *checker) demandService(faulty *node) { c.await(forGood, c.watchEndOf(c.outage, faulty)) }
+
+// trouble names something that is amiss, apart from one faulty node, or returns nothing.
+type trouble func(faulty *node) string
+
+// demandLastingEndOf applies both of the promise's rules at once: every node must get its share in time,
+// and no debt may keep coming back.
+func (c *checker) demandLastingEndOf(t trouble, faulty *node) {
+	ended := c.watchEndOf(t, faulty)
+	c.await(forGood, func() bool { return c.outage(faulty) == "" })
+	c.demandNoDebts(faulty)
+	c.await(forGood, ended)
+}
+
+// watchEndOf fails the run unless a moment comes in time at which the trouble is over and every node has its share.
+// It looks on while other checks let time pass. The devices get time to show the last change of demand.
+func (c *checker) watchEndOf(t trouble, faulty *node) (ended func() bool) {
+	begun, over := c.now, false
+	var look func()
+	look = func() {
+		amiss, limit := t(faulty), reuseLimit+reuse.Delays(c.slowest())
+		if amiss == "" {
+			amiss, limit = c.misallocation(faulty), limit+reuse.ReactionTime
+		}
+		switch {
+		case amiss == "":
+			over = true
+		case c.now.Sub(begun) >= limit:
+			c.fail("reuse", "after a healthy %v, %s: %s", limit, amiss, c.potentials())
+		default:
+			c.after(reuse.SamplePeriod, look)
+		}
+	}
+	look()
+	return func() bool { return over }
+}
+
+// outage names what keeps the cluster from serving its clients or from knowing its machines, if anything does.
+func (c *checker) outage(faulty *node) string {
 	switch {
 	case !c.log.state.Created():
 		return "there is no cluster"
@@ -46,14 +72,14 @@ func (c *checker) service(faulty *node) string {
 	case c.missingMachine != nil && c.missingMachine(faulty) != "":
 		return c.missingMachine(faulty)
 	}
-	return c.misallocation(faulty)
+	return ""
 }
 
-// trouble names something that is not yet in order, if anything is.
-func (c *checker) trouble() string {
+// disorder names an outage, or a change that is not yet complete.
+func (c *checker) disorder(faulty *node) string {
 	s := c.log.state
-	if trouble := c.service(nil); trouble != "" {
-		return trouble
+	if outage := c.outage(faulty); outage != "" {
+		return outage
 	}
 	if len(s.Pending) > 0 {
 		return fmt.Sprintf("revision %d is not enforced", s.Pending[0].Revision)
@@ -82,19 +108,15 @@ type share struct {
 func (c *checker) misallocation(faulty *node) string {
 	shares := c.shares(faulty)
 	c.fillIdeals(shares)
-	var doubt, short power.Watts
-	for _, n := range shares {
-		doubt += n.doubt()
-	}
+	var short power.Watts
 	for _, n := range shares {
 		missing := power.Watts(n.Ideal) - n.has
 		short += missing
-		if n.node != faulty && missing > n.unfairness()+doubt {
+		if n.node != faulty && n.sheet.Settle < audit.SlowSettle && float64(missing) > audit.JobOwedShare*float64(n.Span) {
 			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.has+missing)
 		}
 	}
-	promised := power.Watts(audit.AllowedOwed(c.settle) * float64(c.log.state.Cap))
-	if faulty == nil && short > max(promised, c.rounding(shares)+doubt) {
+	if faulty == nil && float64(short) > audit.AllowedOwed(c.settle)*float64(c.log.state.Cap) {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""
@@ -121,29 +143,6 @@ func (c *checker) shares(faulty *node) (shares []share) {
 		shares = append(shares, share{n, ideal.Node{Demand: int32(wanted), Span: int32(max(limits.Span(), 1)), Class: classOf(saved)}, has})
 	}
 	return shares
-}
-
-// rounding is what the policy leaves unused by design. Its steps grow with the widest range.
-func (c *checker) rounding(shares []share) power.Watts {
-	widest := usualRange.Span()
-	for _, n := range shares {
-		widest = max(widest, n.sheet.Span())
-	}
-	return power.Watts(shareStep*len(c.log.state.Enclaves)+nodeSlack*len(shares)) * widest / usualRange.Span()
-}
-
-// doubt is the margin that a controller needs above a node's demand, to tell from its sensor
-// that it is not throttled. In a big machine, pooling shrinks it and many nodes share its cost.
-// In a seed's, one node at the water level may pay for the margins of all the others.
-func (n *node) doubt() power.Watts {
-	return power.Watts(2 * (n.sheet.Error + n.sheet.Bias) * float64(n.draw()))
-}
-
-func (n *node) unfairness() power.Watts {
-	if n.sheet.Settle >= audit.SlowSettle {
-		return power.Watts(slowUnfairness * float64(n.sheet.Span()))
-	}
-	return power.Watts(allowedUnfairness * float64(n.sheet.Span()))
 }
 
 // fillIdeals works out the shares' ideals under the headroom of the cap and of each circuit.

@@ -32,7 +32,7 @@ func TestANewPortCostsOnlyItsOwnNodeWhileTheLeaderHearsNoAgent(t *testing.T) {
 	if s.await(15*time.Second, othersLapsed) {
 		t.Fatalf("another node's lease ran out: %s", s.potentials())
 	}
-	s.demandEndOf(func() string { return s.service(moved) })
+	s.demandService(moved)
 	repair()
 	s.settle()
 }

@@ -135,7 +135,7 @@ func (w *world) carry(from, to *process, m wire.Message, data []byte, peer conse
 		}
 	}
 	for i := range copies {
-		k := reuse(&w.packets)
+		k := recycle(&w.packets)
 		*k = packet{from: from, to: to, source: from.addr, dest: to.addr, data: append(k.data[:0], data...), peer: peer}
 		w.dispatch(k, matched, i > 0)
 	}
@@ -178,7 +178,7 @@ func (w *world) open(k *packet, p *process, now clock.Time) {
 	case len(k.data) == 0:
 		w.roots[k.peer.To-1].replica.Receive(k.peer)
 	default:
-		decoder := reuse(&w.decoders)
+		decoder := recycle(&w.decoders)
 		if m, err := decoder.Decode(k.data); err != nil {
 			w.fail("wire", "%s cannot read a message of kind %d from %s: %v", p, k.data[0], k.from, err)
 		} else if m.Route().To == p.role {
@@ -195,8 +195,8 @@ func (w *world) open(k *packet, p *process, now clock.Time) {
 	w.packets = append(w.packets, k)
 }
 
-// reuse takes a spare, or makes one.
-func reuse[T any](spares *[]*T) *T {
+// recycle takes a spare, or makes one.
+func recycle[T any](spares *[]*T) *T {
 	n := len(*spares)
 	if n == 0 {
 		return new(T)

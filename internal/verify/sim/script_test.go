@@ -84,7 +84,7 @@ func (s *script) until(what string, done func() bool) {
 // settle waits until everything is in order.
 func (s *script) settle() {
 	s.t.Helper()
-	s.demandRecovery()
+	s.demandOrder()
 	s.verdict()
 }
 

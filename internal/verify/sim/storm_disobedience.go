@@ -39,7 +39,7 @@ func (w *world) disobey(n *node) (obey func()) {
 // runDisobedience has some devices ignore their grants in a cluster that is in order. The other nodes must
 // make room for them, and the record must outlast a failure and keep a lowering from being called enforced.
 func (s *storm) runDisobedience() {
-	s.demandRecovery()
+	s.demandOrder()
 	var mend []func()
 	for range 1 + s.rng.IntN(2) {
 		mend = append(mend, s.disobey(s.anyNode()))

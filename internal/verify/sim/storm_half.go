@@ -123,7 +123,7 @@ func drawHalfKind(seed uint64) halfKind {
 
 // runHalfFailure has one half failure strike a cluster that is in order.
 func (s *storm) runHalfFailure() {
-	s.demandRecovery()
+	s.demandOrder()
 	s.run(s.span(time.Second, 3*time.Second))
 	s.outlast(pick(s.world, halfFailures...), s.anyNode())
 }
@@ -146,7 +146,7 @@ func (s *storm) outlast(half halfFailure, n *node) {
 		}
 		return false
 	})
-	s.demandEndOf(func() string { return s.service(nil) })
+	s.demandService(nil)
 }
 
 // runStormWithHalfFailure runs a storm in which a half failure begins. Only safety is judged until it ends.

@@ -14,7 +14,7 @@ var knownRaces = []func(s *storm, members []*node){(*storm).raceLowering, (*stor
 
 // runKnownRace lets the nodes of one enclave take all the headroom, and then plays a known race on them.
 func (s *storm) runKnownRace() {
-	s.demandRecovery()
+	s.demandOrder()
 	n := s.anyNode()
 	home := s.log.state.Node(n.name).Enclave
 	var members []*node

@@ -27,7 +27,7 @@ var singleFailures = []struct {
 
 // runSingleFailure has one failure strike a busy cluster, and lets no lease run out.
 func (s *storm) runSingleFailure() {
-	s.demandRecovery()
+	s.demandOrder()
 	s.run(s.span(0, 2*time.Second))
 	n, single := s.anyNode(), pick(s.world, singleFailures...)
 	for range s.rng.IntN(4) {
@@ -52,7 +52,7 @@ func (s *storm) runStormWithFaultyNode() {
 		repairs = append(repairs, pick(s.world, p.down, p.pause)())
 	}
 	s.demandMachinesFound(n)
-	s.demandEndOf(func() string { return s.service(n) })
+	s.demandLastingEndOf(s.outage, n)
 	s.lifts = repairs
 }
 

@@ -1,0 +1,151 @@
+package reuse
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	ticksWithin = int(Within / TickPeriod)
+	ticksWindow = int(Window / TickPeriod)
+)
+
+// roundingError keeps a sum that is exactly at its allowance from being taken for more.
+const roundingError = 1e-9
+
+// Healthy reports whether all of a time was healthy for a job, or for the Machine.
+// Times count from the first sample.
+type Healthy func(job int, from, to time.Duration) bool
+
+// Breach is a time during which the promise was broken.
+type Breach struct {
+	Job      int // or Machine
+	From, To time.Duration
+	What     string
+}
+
+// Judge applies a rule to the ticks of one run.
+type Judge struct {
+	Breaches []Breach
+	// MostOwed is the most that the machine was owed for Within in all during a healthy Window,
+	// as a share of the cap. MostOwedToJob is the same for any job, as a share of its ranges.
+	MostOwed, MostOwedToJob float64
+
+	rule     *Rule
+	healthy  Healthy
+	now      time.Duration // when the next tick begins
+	behind   time.Duration // when a healthy account was last over its allowance
+	memory   [][]ideals    // of the ticks of the last Memory, newest first
+	accounts []account     // the machine's, then each job's
+}
+
+// account follows the machine or one job.
+type account struct {
+	watts, base float64   // in the present tick: what is owed, and what that is a share of
+	owed        []float64 // the shares of its last ticks: at most a Window of them, and all healthy
+	lastBreach  int       // its number from 1, or 0 for none
+}
+
+// NewJudge returns a judge for a run with so many jobs.
+func (r *Rule) NewJudge(jobs int, healthy Healthy) *Judge {
+	return &Judge{rule: r, healthy: healthy, accounts: make([]account, 1+jobs)}
+}
+
+// Add takes the next tick. Only the last of a run may lack samples.
+func (j *Judge) Add(t *Tick) {
+	if !t.Full() {
+		return
+	}
+	j.addUp(t)
+	j.now += TickPeriod
+	for i := range j.accounts {
+		j.noteOwed(i - 1)
+	}
+}
+
+// Clear returns for how long neither the machine nor any job has been owed too much.
+func (j *Judge) Clear() time.Duration { return j.now - j.behind }
+
+// addUp works out what the machine and each job are owed. The machine is owed its nodes' whole
+// ideals, and a job only the lowered ones.
+func (j *Judge) addUp(t *Tick) {
+	length := int(j.rule.Memory / TickPeriod)
+	j.memory = slices.Insert(j.memory[:min(len(j.memory), length-1)], 0, t.lowest)
+	for i := range j.accounts {
+		j.accounts[i].watts, j.accounts[i].base = 0, 0
+	}
+	machine := &j.accounts[0]
+	machine.base = float64(t.cap)
+	for i, n := range t.last {
+		var lowest ideals // before the run, the ideal is 0
+		if len(j.memory) == length {
+			lowest = j.lowestAbove(i, float32(n.bound))
+		}
+		machine.watts += max(float64(lowest.whole)-float64(n.bound), 0)
+		if n.job >= 0 {
+			job := &j.accounts[1+n.job]
+			job.watts += max(float64(lowest.lowered)-float64(n.bound), 0)
+			job.base += float64(n.span)
+		}
+	}
+}
+
+// lowestAbove returns a node's lowest ideals in memory. It stops looking once neither is above its bound.
+func (j *Judge) lowestAbove(node int, bound float32) ideals {
+	lowest := j.memory[0][node]
+	for _, earlier := range j.memory[1:] {
+		if lowest.whole <= bound && lowest.lowered <= bound {
+			break
+		}
+		lowest = ideals{min(lowest.whole, earlier[node].whole), min(lowest.lowered, earlier[node].lowered)}
+	}
+	return lowest
+}
+
+// noteOwed adds the tick that has just ended to the account of a job or of the Machine, and judges
+// the window that ends with it.
+func (j *Judge) noteOwed(job int) {
+	a := &j.accounts[1+job]
+	if a.base == 0 || !j.healthy(job, j.now-TickPeriod, j.now) {
+		a.owed = nil
+		return
+	}
+	share := a.watts / a.base
+	a.owed = append(a.owed[max(len(a.owed)+1-ticksWindow, 0):], share)
+	most, allowed, what := &j.MostOwedToJob, j.rule.jobShare, "is owed more than %.3g%% of its nodes' ranges for 10 s of 20"
+	if job == Machine {
+		most, allowed, what = &j.MostOwed, j.rule.shares[0], "its nodes are owed more than %.3g%% of the cap for 10 s of 20"
+	}
+	if share > *most && a.ticksAbove(*most) >= ticksWithin {
+		*most = slices.Sorted(slices.Values(a.owed))[len(a.owed)-ticksWithin]
+	}
+	limit := allowed + roundingError
+	if share <= limit {
+		return
+	}
+	j.behind = j.now
+	if a.ticksAbove(limit) >= ticksWithin {
+		since := len(a.owed) - slices.IndexFunc(a.owed, func(share float64) bool { return share > limit })
+		j.report(a, Breach{job, j.now - time.Duration(since)*TickPeriod, j.now, fmt.Sprintf(what, 100*allowed)})
+	}
+}
+
+func (a *account) ticksAbove(share float64) (count int) {
+	for _, owed := range a.owed {
+		if owed > share {
+			count++
+		}
+	}
+	return count
+}
+
+// report lists a breach, or extends the account's last one if the two overlap.
+func (j *Judge) report(a *account, b Breach) {
+	if a.lastBreach > 0 && j.Breaches[a.lastBreach-1].To > b.From {
+		j.Breaches[a.lastBreach-1].To = b.To
+		return
+	}
+	j.Breaches = append(j.Breaches, b)
+	a.lastBreach = len(j.Breaches)
+}
