@@ -12,3 +12,6 @@ The devices of nodes that were switched off and then removed gave a false BROKEN
 **Tests:** `TestWatchOverTime`, `TestARemovedNodeCountsOnlyWhileItHasALease`.
 
 **Cost.** The watch reads the whole list of nodes after each change. It does not count the floor of a machine that the roots have never heard of.
+
+**Later,** another such test showed a false BROKEN during `node on` (`watch-blames-node-on`): the devices counted from the save, and not from "enforced", which is the word to power up.
+They now count once the change no longer waits for them (`TestANodeThatIsSwitchedOnCountsOnceThatIsEnforced`). A first try went by `floor list`, which does not show that wait.

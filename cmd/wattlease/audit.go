@@ -55,7 +55,7 @@ func (c *auditCommand) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		watcher.Cap, watcher.Circuits, watcher.Nodes = roots.Cap, roots.Circuits, roots.Nodes
+		watcher.Cap, watcher.Circuits, watcher.Nodes, watcher.Status = roots.Cap, roots.Circuits, roots.Nodes, roots.Status
 	}
 	if c.For > 0 {
 		var cancel context.CancelFunc

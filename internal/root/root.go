@@ -90,6 +90,9 @@ func (r *Root) State() *state.State { return r.state }
 // Accounts returns the accounts that tokens are checked against.
 func (r *Root) Accounts() []state.Account { return r.state.AccountsTrusting(r.config.Admin) }
 
+// TrustAdmin replaces Config.Admin.
+func (r *Root) TrustAdmin(hash [32]byte) { r.config.Admin = hash }
+
 // Leading reports whether the replica believes that it leads a created cluster.
 func (r *Root) Leading() bool { return r.leader != nil }
 

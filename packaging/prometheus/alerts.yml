@@ -20,10 +20,12 @@ groups:
         annotations:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
-      # A ramp or a meter lowers the ceiling every second, so a moment over it means nothing.
+      # A ramp or a meter lowers the ceiling every second, and slow devices are always a step behind. So this goes by the last minute's highest.
       - alert: WattleaseCeilingNotEnforced
-        expr: max without (instance) (wattlease_cap_enforced_watts - (wattlease_ceiling_watts < wattlease_cap_watts) > 0)
-        for: 2m
+        expr: >-
+          max without (instance) (wattlease_cap_enforced_watts and wattlease_ceiling_watts < wattlease_cap_watts)
+          - max without (instance) (max_over_time(wattlease_ceiling_watts[70s])) > 0
+        for: 1m
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:

@@ -79,6 +79,15 @@ tests:
             exp_annotations:
               summary: The nodes may take 6.8kW more than a named limit or other loads leave.
               action: Run "wattlease status", which says why and names the nodes.
+  - name: slow devices follow a ramp a step behind, and then stop following it
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 190000x40}
+      - {series: 'wattlease_ceiling_watts{instance="a"}', values: 180000-1000x40}
+      - {series: 'wattlease_cap_enforced_watts{instance="a"}', values: 180100-1000x20 160100x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="WattleaseCeilingNotEnforced",alertstate="firing"}[5m])', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="WattleaseCeilingNotEnforced",alertstate="firing"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
   - name: the cap is exceeded throughout an election, in which one scrape finds no leader
     interval: 15s
     input_series:

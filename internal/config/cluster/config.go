@@ -44,7 +44,8 @@ type Config struct {
 	AdminHash   TokenHash
 
 	// Dir holds the cluster file, and the keys that this machine needs.
-	Dir string
+	Dir       string
+	otherName string // of the file in Dir, unless it has the usual one
 
 	typeOf map[string]int // for each node that has a type, its index in Types
 }

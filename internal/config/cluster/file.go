@@ -70,11 +70,17 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	c := &Config{Dir: filepath.Dir(path)}
+	if name := filepath.Base(path); name != fileName {
+		c.otherName = name
+	}
 	if err := c.parse(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
 }
+
+// Reload reads the same file again.
+func (c *Config) Reload() (*Config, error) { return Load(filepath.Join(c.Dir, c.otherName)) }
 
 func (c *Config) parse(data []byte) error {
 	var documents []yaml.Node

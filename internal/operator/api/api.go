@@ -72,6 +72,7 @@ type Health struct {
 	Ready   bool   `json:"ready" doc:"It has caught up, knows a leader, and it and a majority can write their disks"`
 	Leading bool   `json:"leading"`
 	Created bool   `json:"created" doc:"It holds a cluster that has been created or restored"`
+	Copying bool   `json:"copying,omitempty" doc:"It has yet to copy some of the other roots' records of jobs. A follower calls itself recovering meanwhile"`
 	Roots   []Root `json:"roots"`
 }
 

@@ -258,6 +258,7 @@ type Preview struct {
 	DrawAfterW  int64    `json:"draw_after_w"`
 	Silent      int      `json:"silent" doc:"Nodes that do not answer. They are counted at their floors"`
 	Effects     []Effect `json:"effects" doc:"Losses, then gains; the largest of each first"`
+	Hidden      bool     `json:"hidden,omitempty" doc:"The token may not read jobs, so effects and circuits are left empty"`
 
 	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`
 }

@@ -179,3 +179,13 @@ func TestARefusalQuotesTheHistoryOnlyToThoseWhoMayReadIt(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowTokensPreviewSaysThatItHidesJobs(t *testing.T) {
+	r := start(t)
+	for role, hides := range map[string]bool{api.RolePower: true, api.RoleOperator: false} {
+		status, answer := r.call(1, r.Token("a-"+role, role), "/v1/nodes/on", `{"nodes":"n001","dry_run":true}`)
+		if status != http.StatusOK || strings.Contains(answer, `"hidden":true`) != hides {
+			t.Errorf("%s got %d %s", role, status, answer)
+		}
+	}
+}

@@ -55,7 +55,15 @@ func (s *server) registerHealth() {
 func (s *server) health(status consensus.Status) api.Health {
 	led := status.Leading || canForward(status)
 	ready := led && !status.Stalled && status.CanCommit()
-	return api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Roots: s.roots(status)}
+	health := api.Health{Root: status.ID, Ready: ready, Leading: status.Leading, Created: s.root.Created(), Copying: s.root.Jobs().Copying(), Roots: s.roots(status)}
+	// Operators go on to the next root's disk once this one is a follower.
+	if self := &health.Roots[status.ID-1]; health.Copying && ready {
+		self.Note = "it votes, but has yet to copy the records of jobs, so keep the other roots' disks"
+		if self.State == api.RootFollower {
+			self.State = api.RootRecovering
+		}
+	}
+	return health
 }
 
 // surroundings is what a status needs that is not on the root's loop.

@@ -56,7 +56,7 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 		}
 		saved.Preview = d.Preview(&q.Request, names)
 		if !jobReaders.allow(c.Role) {
-			saved.Preview.Effects, saved.Preview.Circuits = []api.Effect{}, nil
+			saved.Preview.Effects, saved.Preview.Circuits, saved.Preview.Hidden = []api.Effect{}, nil, true
 		}
 		return err
 	})

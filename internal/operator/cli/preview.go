@@ -19,9 +19,12 @@ func printPreview(p printer, saved api.Saved) {
 		p.linef("the draw would go from about %s to %s", about(preview.DrawBeforeW), about(preview.DrawAfterW))
 	}
 	printCircuitEffects(p, preview.Circuits, shown)
-	if len(preview.Effects) == 0 {
+	switch {
+	case preview.Hidden:
+		p.linef("this token may not see which jobs would lose or gain power")
+	case len(preview.Effects) == 0:
 		p.linef("no job would lose or gain power")
-	} else {
+	default:
 		p.row("JOB", "PRIORITY", "NODES", "NOW", "AFTER", "CHANGE", "NAME")
 	}
 	for _, e := range preview.Effects[:min(shown, len(preview.Effects))] {

@@ -31,6 +31,8 @@ func TestRootIsReplacedOnlyBesideAWorkingMajority(t *testing.T) {
 		return []client.Probe{answerOf(1, states...), answerOf(2, states...), silent}
 	}
 	first := answerOf(1, leader, follower, missing)
+	copying := answerOf(2, leader, follower, missing)
+	copying.Health.Copying = true
 	for _, c := range []struct {
 		probes []client.Probe
 		want   string
@@ -39,6 +41,7 @@ func TestRootIsReplacedOnlyBesideAWorkingMajority(t *testing.T) {
 		{seenByBoth(recovering, recovering, missing), "last copy"},
 		{seenByBoth(leader, recovering, missing), "last copy"},
 		{[]client.Probe{first, first, silent}, "last copy"}, // two addresses lead to one root
+		{[]client.Probe{first, copying, silent}, "root 2 has yet to copy"},
 		{seenByBoth(leader, follower, follower), "root 1 hears it"},
 		{seenByBoth(leader, follower, missing, follower, missing), "counts 5 roots"},
 	} {

@@ -2,11 +2,13 @@ package overview
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/state"
 )
 
 // find returns the nodes that a subject stands for. If kind is not empty, the subject must be of that kind.
@@ -35,17 +37,25 @@ func (d *Detail) find(subject, kind string) (api.Why, group, error) {
 	return api.Why{}, nil, fmt.Errorf("%d jobs are named %.100q; ask for one by its id: %s", len(ids), subject, shorten(strings.Join(ids, ", ")))
 }
 
+func (d *Detail) jobsCalled(name string) []*state.Job {
+	return state.JobsCalled(maps.Keys(d.inJob), name)
+}
+
 func (d *Detail) membersOf(kind, name string) (_ group, found bool) {
 	switch kind {
 	case "node":
 		m := d.entryOf(name)
 		return group{m}, m != nil
 	case "job":
-		for j, members := range d.inJob {
-			if j.Name == name {
-				return members, true
-			}
+		parts := d.jobsCalled(name)
+		if len(parts) == 1 {
+			return d.inJob[parts[0]], true
 		}
+		var names []string
+		for _, j := range parts {
+			names = append(names, d.inJob[j].hostlist())
+		}
+		return d.membersOf("nodes", strings.Join(names, ","))
 	case "enclave":
 		if i := slices.IndexFunc(d.enclaves, func(e enclave) bool { return e.Name == name }); i >= 0 {
 			return d.inEnclave[i], true

@@ -17,7 +17,9 @@ import (
 type model struct {
 	cap, ceiling power.Watts
 	floors       power.Watts
-	outside      power.Watts // those of them that are no member's
+	outside      power.Watts            // those of them that are no member's
+	aside        power.Watts            // what is kept for machines that ignore their grants
+	asides       map[string]power.Watts // the members' part of that
 	members      []member
 	circuits     map[string]*modelCircuit
 }
@@ -37,6 +39,7 @@ type modelCircuit struct {
 
 func (d *Detail) model() *model {
 	m := &model{cap: d.Cap, ceiling: d.Ceiling(), floors: d.neededFloors(), outside: floorsOf(d.strays), members: slices.Clone(d.members), circuits: map[string]*modelCircuit{}}
+	m.aside, m.asides = d.overdraws.SetAside, d.asides
 	for member, jobs := range d.newJobs {
 		m.members[d.places[member.name]].nodeJobs = jobs
 	}
@@ -62,7 +65,9 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 	case state.EndJob:
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
-		after.replaceJob(r.Name, job)
+		for _, part := range d.jobsCalled(r.Name) {
+			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority})
+		}
 	case state.SetLimit:
 		if c := after.circuits[r.Name]; c != nil { // it may have been removed since the check
 			c.limit, c.set = r.Watts, true
@@ -185,7 +190,7 @@ func (m *model) draws() []power.Watts {
 	for i := range m.members {
 		n := &m.members[i]
 		needs[i] = allocate.Need{Priority: priorityOf(n.job), Span: max(n.limits.Span(), 1)}
-		if n.Answering {
+		if n.Answering && m.asides[n.name] == 0 {
 			needs[i].Most = max(n.limits.Max-n.floor, 0)
 			needs[i].Want = min(max(n.Want-n.floor, 0), needs[i].Most)
 		}
@@ -197,7 +202,7 @@ func (m *model) draws() []power.Watts {
 	for _, c := range innerFirst {
 		m.holdUnder(c, needs)
 	}
-	draws := allocate.Share(needs, max(m.ceiling-m.floors, 0))
+	draws := allocate.Share(needs, max(m.ceiling-m.floors-m.aside, 0))
 	for _, c := range innerFirst {
 		c.binds = c.binds && c.isFull(draws)
 	}
@@ -216,13 +221,14 @@ func (m *model) draws() []power.Watts {
 
 // holdUnder shares out a circuit's limit if its nodes want more, and lets no wider limit give them more than that.
 func (m *model) holdUnder(c *modelCircuit, needs []allocate.Need) {
-	var wanted power.Watts
+	var wanted, aside power.Watts
 	c.floors = c.outside
 	for _, place := range c.places {
 		c.floors += m.members[place].floor
 		wanted += needs[place].Want
+		aside += m.asides[m.members[place].name]
 	}
-	headroom := max(c.limit-c.floors, 0)
+	headroom := max(c.limit-c.floors-aside, 0)
 	c.binds = wanted > headroom
 	if !c.binds {
 		return

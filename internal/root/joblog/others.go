@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"wattlease/internal/protocol/lease"
@@ -31,6 +32,7 @@ type Fetch func(Cursor) ([]byte, error)
 type others struct {
 	mu    sync.Mutex
 	roots map[int]*other
+	whole atomic.Bool // as the head was last read: they have no job that this archive lacks
 }
 
 // other describes the last round of copying from one root. Rounds are numbered as they begin.
@@ -124,8 +126,12 @@ func (k *Keeper) head() (h head, _ error) {
 		h, err = a.head()
 		return err
 	})
+	k.others.whole.Store(err == nil && !h.Lacks.Sought)
 	return h, err
 }
+
+// Copying reports whether other roots may have jobs that this one has yet to copy. It is up to a second old, and never waits for the disk.
+func (k *Keeper) Copying() bool { return !k.others.whole.Load() }
 
 // copyAll takes in all that is new in another root's archive, and returns the last batch. That has no Fence unless
 // it says what the other archive lacks as of an entry that this root had seen: a root that lags does not know what it will skip.

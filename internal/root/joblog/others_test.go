@@ -219,3 +219,21 @@ func TestAFarRootIsAwaitedWhileRecordsAreSought(t *testing.T) {
 		time.Sleep(time.Minute) // for the fetches that are on their way
 	})
 }
+
+func TestARootWithANewDiskSaysThatItIsCopyingUntilItHasAll(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.stop(0)
+		r.dirs[0] = r.t.TempDir()
+		r.cut[0].Store(true)
+		k := r.start(0, false)
+		time.Sleep(time.Minute)
+		if !k.Copying() || r.keepers[1].Load().Copying() {
+			t.Error("only the new root should be copying")
+		}
+		r.cut[0].Store(false)
+		time.Sleep(10 * time.Second)
+		if k.Copying() {
+			t.Error("it is still copying")
+		}
+	})
+}

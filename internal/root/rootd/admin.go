@@ -2,6 +2,7 @@ package rootd
 
 import (
 	"fmt"
+	"slices"
 
 	"wattlease/internal/root/state"
 )
@@ -32,17 +33,38 @@ func (c Config) checkAdmin(recovered *state.State) error {
 	return nil
 }
 
-// watchAdmin notes the revocation of that token outside the data directory. It runs after each entry.
+// watchAdmin runs after each entry. It goes by the cluster file as it is now, since naming another admin there needs no restart.
 func (s *Server) watchAdmin(current *state.State) {
-	c, had := s.config, s.hasAdmin
-	s.hasAdmin = current.HasAdmin(c.Cluster.AdminHash)
-	if !had || s.hasAdmin || c.Disposable {
+	c, before, doubted := s.config, s.accounts, s.tokensInDoubt
+	s.accounts, s.tokensInDoubt = current.Accounts, current.KeysInDoubt
+	if current.KeysInDoubt && !doubted {
+		s.root.TrustAdmin(c.reread().trustedAdmin())
+	}
+	if !slices.EqualFunc(before, s.accounts, func(a, b state.Account) bool { return a.Hash == b.Hash }) && !c.Disposable {
+		after := s.accounts
+		s.work.Go(func() { c.reread().noteRevokedAdmin(before, after) })
+	}
+}
+
+// reread returns the configuration with the admin that the cluster file names now.
+func (c Config) reread() Config {
+	file, err := c.Cluster.Reload()
+	if err != nil {
+		c.Log.Warn("the cluster file cannot be read again, so admin_token_sha256 stays as it was when this root started", "cause", err)
+		return c
+	}
+	c.Cluster = file
+	return c
+}
+
+// noteRevokedAdmin notes the revocation of the cluster file's admin token outside the data directory.
+func (c Config) noteRevokedAdmin(before, after []state.Account) {
+	isNamed := func(a state.Account) bool { return a.Hash == c.Cluster.AdminHash }
+	if !slices.ContainsFunc(before, isNamed) || slices.ContainsFunc(after, isNamed) {
 		return
 	}
-	s.work.Go(func() {
-		c.Log.Warn("the token of admin_token_sha256 is revoked, and a recovery will need that entry: " + adminAdvice)
-		if err := c.Cluster.NoteAdminRevoked(); err != nil {
-			c.Log.Error("that revocation could not be noted, so a recovery could undo it", "cause", err)
-		}
-	})
+	c.Log.Warn("the token of admin_token_sha256 is revoked, and a recovery will need that entry: " + adminAdvice)
+	if err := c.Cluster.NoteAdminRevoked(); err != nil {
+		c.Log.Error("that revocation could not be noted, so a recovery could undo it", "cause", err)
+	}
 }

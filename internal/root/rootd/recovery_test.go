@@ -1,6 +1,9 @@
 package rootd_test
 
 import (
+	"encoding/hex"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -65,6 +68,32 @@ func TestACreationWhereAClusterWasIsARecovery(t *testing.T) {
 	r.do(1, func(r *root.Root) {
 		if !r.State().Recovering {
 			t.Error("it does not wait for the agents")
+		}
+	})
+}
+
+func TestARootThatKeepsRunningTrustsTheAdminThatItsFileNowNames(t *testing.T) {
+	r := startRoots(t, 3, nil)
+	next := state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}
+	r.save(state.Request{Kind: state.AddToken, Account: &next})
+	r.setCap(200_000)
+	r.expectCap(200_000)
+	file := r.configs[1].Cluster
+	path := filepath.Join(file.Dir, "cluster.yaml")
+	text, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path, []byte(strings.Replace(string(text), hex.EncodeToString(file.AdminHash[:]), hex.EncodeToString(next.Hash[:]), 1)), 0o600))
+	r.stop(2, 3)
+	for _, c := range []*rootd.Config{r.configs[2], r.configs[3]} {
+		c.DataDir, c.Create, c.AcceptLoss, c.Cap = t.TempDir(), false, true, 180_000
+	}
+	r.start(2, 3)
+	r.expectCap(180_000)
+	r.do(1, func(r *root.Root) {
+		for _, a := range r.Accounts() {
+			if a.InDoubt == (a.Name == next.Name) {
+				t.Errorf("%s is in doubt: %t", a.Name, a.InDoubt)
+			}
 		}
 	})
 }

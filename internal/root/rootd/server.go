@@ -116,7 +116,10 @@ type Server struct {
 	replica   *consensus.Replica
 	root      *root.Root
 	mayCreate bool
-	hasAdmin  bool // the state had the cluster file's admin token after the last entry
+
+	// These are the state's after the last entry.
+	accounts      []state.Account
+	tokensInDoubt bool
 
 	created chan struct{} // closed once this root has applied the cluster's first entry
 

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -164,18 +163,15 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	}, refusal
 }
 
-// jobsCalled returns the job of that id, or else the parts of a heterogeneous one, which Slurm calls 50+0, 50+1 and so on.
-func (s *State) jobsCalled(name string) (parts []*Job) {
+// jobsCalled is JobsCalled for the running jobs. The old rules know no parts.
+func (s *State) jobsCalled(name string) []*Job {
 	if j := s.jobs[name]; j != nil {
 		return []*Job{j}
 	}
-	for _, j := range s.jobs {
-		if whole, _, isPart := strings.Cut(j.Name, "+"); isPart && whole == name && !s.legacy {
-			parts = append(parts, j)
-		}
+	if s.legacy {
+		return nil
 	}
-	slices.SortFunc(parts, func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) })
-	return parts
+	return JobsCalled(maps.Values(s.jobs), name)
 }
 
 func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {

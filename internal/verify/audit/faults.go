@@ -27,7 +27,6 @@ type fault struct {
 	hit           side // whom it is a fault of
 	stopsClock    bool
 	losesDisk     []bool // by root
-	emptiesDisk   []bool // likewise
 }
 
 func (a *auditor) readFaults() error {
@@ -41,11 +40,10 @@ func (a *auditor) readFaults() error {
 			return fmt.Errorf("%s: fault %d: %w", record.FaultsFile, i+1, err)
 		}
 		f.hit, f.stopsClock = f.target, line.Do == scenario.Drift && a.stopsClock(line)
-		f.losesDisk, f.emptiesDisk = make([]bool, len(f.target.roots)), make([]bool, len(f.target.roots))
+		f.losesDisk = make([]bool, len(f.target.roots))
 		for n, hit := range f.target.roots {
 			killed := hit && line.Do == scenario.Kill
-			f.emptiesDisk[n] = killed && a.comesBackWith(line, n, scenario.DiskEmpty)
-			f.losesDisk[n] = f.emptiesDisk[n] || killed && a.comesBackWith(line, n, scenario.DiskOld)
+			f.losesDisk[n] = killed && (a.comesBackWith(line, n, scenario.DiskEmpty) || a.comesBackWith(line, n, scenario.DiskOld))
 		}
 		if line.Do == scenario.Cut {
 			f.completeCut(len(line.From) == 0)

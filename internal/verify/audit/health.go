@@ -21,9 +21,9 @@ func (a *auditor) unhealthy() []interval {
 	}
 	slices.Sort(times)
 	times = append(slices.Compact(times), never)
-	restarted, empty := make([]bool, a.machine.Roots+1), make([]bool, a.machine.Roots+1)
+	restarted, lost := make([]bool, a.machine.Roots+1), make([]bool, a.machine.Roots+1)
 	for i, at := range times[:len(times)-1] {
-		rootsWork := a.rootsWork(at, restarted, empty)
+		rootsWork := a.rootsWork(at, restarted, lost)
 		if !rootsWork || !a.aManagerWorks(at) {
 			all = append(all, interval{at, times[i+1]})
 		}
@@ -47,9 +47,9 @@ func (a *auditor) aManagerWorks(at int64) bool {
 }
 
 // rootsWork reports whether a majority of roots work at a time. It keeps restarted: the roots
-// that were killed, and have not since been up with enough others. It also keeps empty: those
-// of them that have no disk.
-func (a *auditor) rootsWork(at int64, restarted, empty []bool) bool {
+// that were killed, and have not since been up with enough others. It also keeps lost: those
+// of them whose disk is empty or old.
+func (a *auditor) rootsWork(at int64, restarted, lost []bool) bool {
 	out, starting := make([]bool, len(restarted)), make([]bool, len(restarted))
 	for i := range a.faults {
 		f := &a.faults[i]
@@ -61,7 +61,7 @@ func (a *auditor) rootsWork(at int64, restarted, empty []bool) bool {
 			out[n] = out[n] || f.disables(at)
 			starting[n] = starting[n] || killed && !f.losesDisk[n]
 			restarted[n] = restarted[n] || f.do == scenario.Kill && f.holds(at)
-			empty[n] = empty[n] || f.emptiesDisk[n] && f.holds(at)
+			lost[n] = lost[n] || f.losesDisk[n] && f.holds(at)
 		}
 	}
 	hasMajority := func() bool {
@@ -73,11 +73,11 @@ func (a *auditor) rootsWork(at int64, restarted, empty []bool) bool {
 		}
 		return working > a.machine.Roots/2
 	}
-	// Once most disks are empty, the roots wait for an operator to accept the loss.
-	disks := len(slices.DeleteFunc(slices.Clone(empty[1:]), func(isEmpty bool) bool { return isEmpty }))
+	// Once most disks are lost, the roots wait for an operator to accept the loss.
+	disks := len(slices.DeleteFunc(slices.Clone(lost[1:]), func(isLost bool) bool { return isLost }))
 	if hasMajority() || !anyOf(out) && disks > a.machine.Roots/2 { // then every root that is up can learn what it lacks
 		for n := range restarted {
-			restarted[n], empty[n] = restarted[n] && out[n], empty[n] && out[n]
+			restarted[n], lost[n] = restarted[n] && out[n], lost[n] && out[n]
 		}
 	}
 	return hasMajority()

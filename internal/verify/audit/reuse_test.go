@@ -114,6 +114,7 @@ func TestExcuses(t *testing.T) {
 		"the scenario's disk":  {true, []record.Fault{at(scenario.Kill, 1, 30, "root:3"), at(scenario.Kill, 2, 3, "root:1")}},
 		"a lost disk refilled": {false, []record.Fault{wiped(1, 2, "root:2"), at(scenario.Kill, 3, 30, "root:3")}},
 		"most disks lost":      {true, []record.Fault{wiped(1, 2, "root:1", "root:2")}},
+		"an old disk and none": {true, []record.Fault{at(scenario.Kill, 2, 3, "root:1"), wiped(2, 3, "root:2")}},
 		"all up without disks": {true, []record.Fault{wiped(1, 2, "root:1", "root:2", "root:3"), at(scenario.Kill, 3, 30, "root:1")}},
 	} {
 		r := tightRun(t)

@@ -4,11 +4,13 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/operator/api"
@@ -20,14 +22,15 @@ type Watcher struct {
 	Devices  func() ([]hardware.State, error)
 	Cap      func(context.Context) (api.Cap, error)
 	Circuits func(ctx context.Context, name string) (api.Circuits, error)
-	// Nodes may be nil, and then every device counts.
-	Nodes func(ctx context.Context, nodes, state string) ([]api.Node, error)
-	Now   func() time.Time
+	// Nodes and Status may be nil, and then every device counts.
+	Status func(context.Context) (api.Status, error)
+	Nodes  func(ctx context.Context, nodes, state string) ([]api.Node, error)
+	Now    func() time.Time
 
 	cap      limit
 	circuits []circuit
 	wiredAt  *version        // of the circuits; nil until they have been heard
-	powered  map[string]bool // the nodes that the roots list and that are not off
+	powered  map[string]bool // the nodes that the roots list, and that are not off or waiting to be switched on
 	listedAt *version        // likewise
 }
 
@@ -120,13 +123,23 @@ func (w *Watcher) hearNodes(ctx context.Context, now version) error {
 	if w.Nodes == nil || w.listedAt != nil && *w.listedAt == now {
 		return nil
 	}
-	nodes, err := w.Nodes(ctx, "", "")
-	if err != nil {
+	nodes, errNodes := w.Nodes(ctx, "", "")
+	status, errStatus := w.Status(ctx)
+	if err := cmp.Or(errNodes, errStatus); err != nil {
 		return err
 	}
 	w.powered, w.listedAt = map[string]bool{}, &now
 	for _, n := range nodes {
 		w.powered[n.Name] = n.State != api.NodeOff
+	}
+	// A machine is powered up only once that is enforced, so ask again until it is.
+	for _, change := range status.Pending {
+		if change.Action == "nodes_on" || change.Action == "add_nodes" {
+			waiting, _ := hostlist.Expand(change.WaitingFor) // an empty one names no node
+			for _, name := range waiting {
+				w.powered[name], w.listedAt = false, nil
+			}
+		}
 	}
 	return nil
 }

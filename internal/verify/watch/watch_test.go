@@ -119,7 +119,8 @@ func watcherOf(passes [2][]hardware.State, limit api.Cap, wired bool) *Watcher {
 	}
 	reads := 0
 	return &Watcher{
-		Now: time.Now,
+		Now:    time.Now,
+		Status: func(context.Context) (api.Status, error) { return api.Status{}, nil },
 		Nodes: func(context.Context, string, string) ([]api.Node, error) {
 			return []api.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "off", State: api.NodeOff}}, nil
 		},
@@ -135,6 +136,19 @@ func TestARemovedNodeCountsOnlyWhileItHasALease(t *testing.T) {
 		look, err := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false).Look(t.Context())
 		if err != nil || len(look.Violations) > 0 != broken {
 			t.Errorf("at %v: got %v, %v", setting, look, err)
+		}
+	}
+}
+
+func TestANodeThatIsSwitchedOnCountsOnceThatIsEnforced(t *testing.T) {
+	devices := []hardware.State{device("a", 1200, 1), device("b", 2000, 1)}
+	w := watcherOf([2][]hardware.State{devices, devices}, api.Cap{CapW: 2000}, false)
+	for _, waiting := range []string{"a", ""} {
+		w.Status = func(context.Context) (api.Status, error) {
+			return api.Status{Pending: []api.Pending{{Entry: api.Entry{Action: "nodes_on"}, WaitingFor: waiting}}}, nil
+		}
+		if look, err := w.Look(t.Context()); err != nil || len(look.Violations) > 0 != (waiting == "") {
+			t.Errorf("waiting for %q: got %v, %v", waiting, look, err)
 		}
 	}
 }
