@@ -15,4 +15,4 @@
 
 On real processes: `woken-nodes`, `resumed-job`, `shrunk-job`, `dropped-nodes-billed`, `late-notice-swings`, `slurm-ids` and `priority-nodes-twice`.
 
-**Cost.** If Slurm does not resume a preempted job when its nodes fall free, it is billed for them until the next list. One that `scontrol suspend` stopped is never presumed to resume, so after `scontrol resume` it still waits for a list.
+**Cost.** If Slurm does not resume a preempted job when its nodes fall free, it is billed for them until the next list. One that `scontrol suspend` stopped is never presumed to resume, so after `scontrol resume` it waits for a list, and [that time is a gap](bug-resumed-unseen.md).

@@ -253,11 +253,11 @@ func TestArrayTasksKeepTheirIdsOwnersAndNames(t *testing.T) {
 	run(t, "scancel", array)
 	s.await("", s.jobs)
 
-	// A Slurm with no database has no QOS, so the hook's question is answered by a stand-in.
+	// Slurm's guide forbids its commands in a prolog. This stand-in, which the hook would find first, would make the job high.
 	write(t, filepath.Join(s.cluster, "qos.yaml"), "rush: high\n")
 	write(t, filepath.Join(filepath.Dir(s.binary), "squeue"), "#!/bin/sh\necho rush\n")
 	id := s.submit("--partition=scavenger", "--nodelist=n0001", "--job-name=rushed")
-	s.wantJobs("with a QOS", id+` high n0001 "rushed"`)
+	s.wantJobs("with a file of QOSs", id+` low n0001 "rushed"`)
 }
 
 func TestPowerSavingSwitchesNodes(t *testing.T) {

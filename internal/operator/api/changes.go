@@ -210,6 +210,7 @@ type ReconcileJobs struct {
 	AsOf uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
 
 	Suspended []JobNotice `json:"suspended,omitempty" doc:"Jobs that resume when the jobs now on their nodes have ended"`
+	Held      []JobNotice `json:"held,omitempty" doc:"Jobs that were suspended by hand, or cancelled while so. If one is missing here next time, the time until it ran or its end notice came is recorded as a gap"`
 	Ended     []EndedJob  `json:"ended,omitempty" maxItems:"50000" doc:"Dates the ends of jobs that the list no longer has"`
 }
 

@@ -84,7 +84,7 @@ func (s *server) registerChanges() {
 	})
 	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
 		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
-		for _, j := range slices.Concat(in.Jobs, in.Suspended) {
+		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {
 			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)})
 		}
 	})
@@ -113,7 +113,7 @@ func fillHardware(in api.HardwareChange, r *state.Request) {
 }
 
 func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
-	notes := state.ListNotes{Suspended: len(in.Suspended)}
+	notes := state.ListNotes{Suspended: len(in.Suspended), Held: len(in.Held)}
 	if len(in.Ended) > 0 {
 		notes.Ended = make(map[string]int64, len(in.Ended))
 	}

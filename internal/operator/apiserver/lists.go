@@ -184,13 +184,21 @@ func (s *server) captureRegistry() (registry, error) {
 		if r.State().Changed == last.changed {
 			return last
 		}
-		names := r.State().NodeNames()
-		return registry{r.State().Changed, sync.OnceValue(func() map[string]bool {
-			set := make(map[string]bool, len(names))
-			for _, name := range names {
-				set[name] = true
-			}
-			return set
-		})}
+		return registryOf(r.State())
 	})
+}
+
+// registryOf includes the nodes that are off, since a job gets those as they come on.
+func registryOf(s *state.State) registry {
+	names := s.NodeNames()
+	for n := range s.OffNodes() {
+		names = append(names, n.Name)
+	}
+	return registry{s.Changed, sync.OnceValue(func() map[string]bool {
+		set := make(map[string]bool, len(names))
+		for _, name := range names {
+			set[name] = true
+		}
+		return set
+	})}
 }

@@ -68,6 +68,8 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		for _, part := range d.jobsCalled(r.Name) {
 			after.replaceJob(part.Name, &state.Job{Name: part.Name, Title: part.Title, Priority: r.Priority})
 		}
+	case state.ReconcileJobs:
+		d.followList(after, r)
 	case state.SetLimit:
 		if c := after.circuits[r.Name]; c != nil { // it may have been removed since the check
 			c.limit, c.set = r.Watts, true

@@ -119,6 +119,7 @@ func run(ctx context.Context, variables []string, program string, args ...string
 // parseListing reads lines in which each field, the last included, ends with the separator.
 func parseListing(listing, separator string, priorities Priorities, now time.Time) (api.ReconcileJobs, error) {
 	list := api.ReconcileJobs{Jobs: []api.JobNotice{}}
+	var completing []string // the hostlists of jobs whose nodes are in their epilogs
 	for rest := listing; rest != ""; {
 		f := strings.SplitN(rest, separator, len(squeueFields)+1)
 		if len(f) <= len(squeueFields) || strings.Trim(f[0], "0123456789") != "" {
@@ -126,19 +127,30 @@ func parseListing(listing, separator string, priorities Priorities, now time.Tim
 		}
 		rest = strings.TrimPrefix(f[len(squeueFields)], "\n")
 		j := job{number: f[0], array: f[1], task: f[2], part: f[3], partition: f[7], nodes: f[8], user: f[9], account: f[10], qos: f[11], name: f[12]}
-		switch state, rank, end := f[4], f[5], f[6]; {
+		state, end := f[4], f[6]
+		held := f[5] == "0" // a job's rank is 0 from `scontrol suspend` until `scontrol resume`
+		switch {
 		case slices.Contains(endedStates, state):
 			if seconds, err := strconv.ParseInt(end, 10, 64); err == nil {
 				lastMoment := time.Unix(seconds+1, 0) // Slurm drops the fraction
 				list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: min(max(now.Sub(lastMoment), 0), 24*time.Hour).Milliseconds()})
+				if state == "COMPLETING" && now.Sub(lastMoment) < longestEpilog {
+					completing = append(completing, j.nodes)
+				}
+			}
+			if held && j.nodes != "" {
+				list.Held = append(list.Held, j.notice(priorities))
 			}
 		case j.nodes == "" || slices.Contains(waitingStates, state):
 		case state != "SUSPENDED":
 			list.Jobs = append(list.Jobs, j.notice(priorities))
-		case rank != "0": // as it is after `scontrol suspend`, which no other job's end undoes
+		case held:
+			list.Held = append(list.Held, j.notice(priorities))
+		default:
 			list.Suspended = append(list.Suspended, j.notice(priorities))
 		}
 	}
+	presumeResumed(&list, completing)
 	return list, nil
 }
 

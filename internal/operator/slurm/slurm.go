@@ -7,8 +7,6 @@ package slurm
 import (
 	"context"
 	"fmt"
-	"strings"
-	"time"
 
 	"wattlease/internal/operator/api"
 )
@@ -22,6 +20,7 @@ type Roots interface {
 }
 
 // Hook reports the start or the end that slurmctld describes in the environment of its prolog or epilog.
+// It runs none of Slurm's commands, as Slurm's guide asks, so a QOS that is not in that environment waits for the next reconciliation.
 func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(string) string) (err error) {
 	j := job{
 		number: getenv("SLURM_JOB_ID"), array: getenv("SLURM_ARRAY_JOB_ID"), task: getenv("SLURM_ARRAY_TASK_ID"),
@@ -31,9 +30,6 @@ func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(s
 	}
 	switch script := getenv("SLURM_SCRIPT_CONTEXT"); script {
 	case "prolog_slurmctld":
-		if j.qos == "" && len(priorities.qos) > 0 {
-			j.qos = askQOS(ctx, j.id())
-		}
 		_, err = roots.StartJob(ctx, api.StartJob{JobNotice: j.notice(priorities)})
 	case "epilog_slurmctld":
 		// By id, not by nodes: the next job on them may have been announced already.
@@ -45,17 +41,4 @@ func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(s
 		return fmt.Errorf("job %q: %w; the next reconciliation makes up for it", j.id(), err)
 	}
 	return nil
-}
-
-// qosDeadline leaves the notice its time within the second that the hook has.
-const qosDeadline = 300 * time.Millisecond
-
-// askQOS is for Slurm 22.05, which does not give the hook a QOS. It costs slurmctld a call for
-// each job, so it is used only where priorities depend on it. If it fails, reconciliation follows.
-func askQOS(ctx context.Context, id string) string {
-	ctx, cancel := context.WithTimeout(ctx, qosDeadline)
-	defer cancel()
-	qos, _ := run(ctx, nil, "squeue", "--local", "--noheader", "--jobs="+id, "--format=%q")
-	first, _, _ := strings.Cut(qos, "\n") // the parts of a heterogeneous job have a line each
-	return first
 }

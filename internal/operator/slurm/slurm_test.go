@@ -39,13 +39,23 @@ func TestListingTakesPrioritiesFromQOSThenPartition(t *testing.T) {
 func TestOnlyAStateThatIsKnownToBeOverEndsAJob(t *testing.T) {
 	var listing strings.Builder
 	for _, line := range []string{"1#1#N/A#1#STOPPED#9#N/A", "51#51#N/A#50+1#SOMETHING_NEW#9#N/A", "3#3#N/A#3#COMPLETED#9#979",
-		"4#4#N/A#4#SUSPENDED#9#N/A", "5#5#N/A#5#SUSPENDED#0#N/A", "6#6#N/A#6#REQUEUED#9#N/A"} {
+		"4#4#N/A#4#SUSPENDED#9#N/A", "5#5#N/A#5#SUSPENDED#0#N/A", "6#6#N/A#6#REQUEUED#9#N/A", "7#7#N/A#7#CANCELLED#0#N/A"} {
 		listing.WriteString(line + "##n1#####\n")
 	}
 	got, err := parseListing(listing.String(), "#", Priorities{}, time.Unix(1000, 0))
 	notice := func(id string) api.JobNotice { return api.JobNotice{ID: id, Nodes: "n1", Priority: "normal"} }
 	want := api.ReconcileJobs{Jobs: []api.JobNotice{notice("1"), notice("50+1")}, Suspended: []api.JobNotice{notice("4")}, Ended: []api.EndedJob{{ID: "3", AgoMS: 20_000}}}
+	want.Held = []api.JobNotice{notice("5"), notice("7")}
 	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAJobThatWaitsOnlyForAnEpilogIsListedAsRunning(t *testing.T) {
+	listing := "1#1#N/A#1#SUSPENDED#9#N/A##n[1-2]#####\n2#2#N/A#2#SUSPENDED#9#N/A##n[3-4]#####\n3#3#N/A#3#SUSPENDED#9#N/A##n5#####\n" +
+		"4#4#N/A#4#COMPLETING#9#995##n[2-3]#####\n5#5#N/A#5#RUNNING#9#N/A##n4#####\n6#6#N/A#6#COMPLETING#9#5##n5#####\n"
+	got, err := parseListing(listing, "#", Priorities{}, time.Unix(1000, 0))
+	if err != nil || len(got.Jobs) != 2 || got.Jobs[1].ID != "1" || len(got.Suspended) != 2 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

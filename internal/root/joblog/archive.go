@@ -202,10 +202,17 @@ func (c *change) put(r Record) error {
 	if err != nil {
 		return err
 	}
-	if r.day() <= c.Sealed || old != nil && !r.better(&old.Record) {
+	switch {
+	case old != nil && r.outlives(&old.Record):
+		return c.put(*r.Afterwards)
+	case old != nil && old.Record.outlives(&r):
+		if err := errors.Join(c.count(&old.Record, -1), c.remove(old, oldSize)); err != nil {
+			return err
+		}
+		return errors.Join(c.put(r), c.put(*old.Record.Afterwards))
+	case r.day() <= c.Sealed || old != nil && !r.better(&old.Record):
 		return nil
-	}
-	if old == nil && c.Bytes > c.maxBytes && r.day() == c.oldestDay() {
+	case old == nil && c.Bytes > c.maxBytes && r.day() == c.oldestDay():
 		c.refused++
 		return nil
 	}

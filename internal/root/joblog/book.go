@@ -109,6 +109,9 @@ func (b *Book) Apply(now int64, c Changes) {
 		if r != nil && r.Ended == 0 {
 			r.EndStep = b.Stepped
 		}
+		if j.size > 0 && j.At < c.recovered {
+			r.Recovered = c.recovered
+		}
 	}
 	for r, size := range sizes {
 		switch {
@@ -119,6 +122,9 @@ func (b *Book) Apply(now int64, c Changes) {
 		default:
 			r.resize(now, cmp.Or(dates[r], at), 0)
 		}
+	}
+	for _, u := range c.unseen {
+		b.addUnseen(now, u)
 	}
 	if c.skipped {
 		b.noteSkip(now, sizes, c.began)
@@ -155,9 +161,7 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 		return r
 	}
 	if r == nil {
-		started := j.At - b.Stepped
-		r = &run{Record: Record{Key: Key{j.Name, started}}, Resized: started, Opened: now, StartStep: b.Stepped, unsaved: map[uint64]uint64{}}
-		b.byKey[key], b.Runs = r, append(b.Runs, r)
+		r = b.open(now, key)
 	}
 	r.Title, r.Owner, r.Priority = j.Title, j.Owner, j.Priority
 	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
@@ -178,6 +182,22 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 		r.Revived = &revival{At: min(recovered, now), Known: min(max(b.timeOf(j.revived.Known), b.Seen), recovered)}
 	}
 	return r
+}
+
+// open adds a run that has no nodes yet.
+func (b *Book) open(now int64, key Key) *run {
+	started := key.Started - b.Stepped
+	r := &run{Record: Record{Key: Key{key.ID, started}}, Resized: started, Opened: now, StartStep: b.Stepped, EndStep: b.Stepped, unsaved: map[uint64]uint64{}}
+	b.byKey[key], b.Runs = r, append(b.Runs, r)
+	return r
+}
+
+// addUnseen adds an ended run that is all gap.
+func (b *Book) addUnseen(now int64, u state.UnseenRun) {
+	r := b.open(now, Key{u.Line.Name, u.From})
+	r.Title, r.Owner, r.Priority, r.Members = u.Line.Title, u.Line.Owner, u.Line.Priority, shorten(u.Line.Nodes)
+	r.resize(now, r.Started, u.Size)
+	r.resize(now, b.timeOf(u.Until), 0)
 }
 
 func shorten(list string) string {

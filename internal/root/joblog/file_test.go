@@ -92,7 +92,7 @@ func TestAFileThatIsCutShortIsSetAside(t *testing.T) {
 			if _, _, err := k.Export(new(Cursor)); err == nil || !k.file.wasDamaged() {
 				t.Errorf("a file of %d bytes is exported with the error %v", length, err)
 			}
-			must(0, k.write(true))
+			must(0, k.Save(true))
 		}
 	}
 }

@@ -18,15 +18,17 @@ type Follower struct {
 
 // Changes is what one entry of the log means to a Book.
 type Changes struct {
-	fence   lease.Fence
-	at      int64 // 0 if the entry does not say
-	jobs    []changedJob
-	skipped bool // entries before it were not followed, so jobs has all that run
-	began   bool // the entry creates a cluster, or recovers one
-	listed  bool // the entry is a scheduler's list, so each job that it leaves does run
-	noticed bool // the entry is a job's end notice
-	ceiling ceiling
-	served  state.Served
+	fence     lease.Fence
+	at        int64 // 0 if the entry does not say
+	jobs      []changedJob
+	unseen    []state.UnseenRun
+	skipped   bool  // entries before it were not followed, so jobs has all that run
+	began     bool  // as in state.JobChanges
+	listed    bool  // the entry is a scheduler's list, so each job that it leaves does run
+	noticed   bool  // the entry is a job's end notice
+	recovered int64 // the date of the last recovery, or 0
+	ceiling   ceiling
+	served    state.Served
 
 	replayed bool // the book has seen the entry, and needs only those two, which it does not save
 }
@@ -50,11 +52,14 @@ func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}, served: s.Served()}
 	changes := s.JobChanges()
 	c.at, c.began, c.listed, c.noticed = changes.At, changes.Began, changes.Listed, changes.Noticed
-	c.skipped = s != f.state || c.fence.Epoch != f.last.fence.Epoch
+	c.unseen, c.skipped = changes.Unseen, s != f.state || c.fence.Epoch != f.last.fence.Epoch
 	same := c.ceiling == f.last.ceiling && c.served == f.last.served
 	f.state, f.last = s, c
 	if !f.Since.Less(c.fence) {
 		return Changes{ceiling: c.ceiling, served: c.served, replayed: true}, !same
+	}
+	if len(s.Gaps) > 0 {
+		c.recovered = int64(s.Epoch) * 1000
 	}
 	if c.skipped {
 		changes.Jobs = append(slices.Collect(s.Jobs()), changes.Jobs...)

@@ -135,8 +135,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	every := func(gap time.Duration, f func()) { work.Go(func() { repeat(ctx, gap, f) }) }
 	every(readGap, func() { k.withBook(func(*Book, int64) {}) })
 	every(writeGap, func() { k.withBook(k.collect) }) // apart from the writes, which may stall
-	every(writeGap, func() { _ = k.write(false) })    // it logs its errors
-	every(bookGap, func() { _ = k.write(true) })
+	every(writeGap, func() { _ = k.Save(false) })    // it logs its errors
+	every(bookGap, func() { _ = k.Save(true) })
 	every(bookGap, func() { _ = k.file.keepNamed() }) // the next try may succeed
 	every(checkGap, func() { _ = k.file.check() })    // it logs what it finds
 	work.Wait()
@@ -154,7 +154,7 @@ func repeat(ctx context.Context, gap time.Duration, f func()) {
 
 // Close saves the book.
 func (k *Keeper) Close() error {
-	_ = k.write(true)      // it logs its error
+	_ = k.Save(true)      // it logs its error
 	_ = k.file.keepNamed() // or the next start says that the file is gone
 	return k.file.close()
 }
@@ -168,8 +168,8 @@ func (k *Keeper) collect(b *Book, now int64) {
 	}
 }
 
-// write saves the jobs that have ended, and perhaps the book.
-func (k *Keeper) write(withBook bool) error {
+// Save writes the jobs that have ended, and perhaps the book.
+func (k *Keeper) Save(withBook bool) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	var records []Record
@@ -274,6 +274,11 @@ func (k *Keeper) Runs(id string) ([]Record, error) {
 
 // bestOfEach keeps one record for each run: the one that is running, or else the best.
 func bestOfEach(records []Record) []Record {
+	for i, r := range records {
+		if slices.ContainsFunc(records, func(other Record) bool { return r.outlives(&other) }) {
+			records[i] = *r.Afterwards
+		}
+	}
 	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(b.Started, a.Started) })
 	best := records[:1]
 	for _, r := range records[1:] {

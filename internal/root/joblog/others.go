@@ -72,7 +72,7 @@ func (k *Keeper) Feed(after Cursor) []byte {
 		k.collect(b, now)
 		fence, ending = b.Fence, b.ending(now)
 	})
-	unwritten := k.write(false)
+	unwritten := k.Save(false)
 	b, err := k.read(after)
 	if err != nil {
 		return encode(batch{Next: after, Problem: err.Error()})
@@ -138,7 +138,7 @@ func (k *Keeper) Copying() bool { return !k.others.whole.Load() }
 func (k *Keeper) copyAll(root int, fetch Fetch) (batch, error) {
 	for {
 		began, fence := time.Now(), k.fence()
-		_ = k.write(false) // so that the head has what the book has missed; it logs its errors
+		_ = k.Save(false) // so that the head has what the book has missed; it logs its errors
 		before, err := k.head()
 		if err != nil {
 			return batch{}, err
@@ -193,14 +193,29 @@ func (k *Keeper) Gather(ctx context.Context) error {
 }
 
 func (k *Keeper) gather(ctx context.Context) error {
-	if err := k.write(false); err != nil {
+	if err := k.Save(false); err != nil {
 		return fmt.Errorf("the newest cannot be written, and would be missing: %w", err)
 	}
 	before, err := k.head()
 	if err != nil {
 		return err
 	}
-	read, roots := k.readOthers(ctx, before.Lacks.Sought)
+	return k.conclude(k.readOthers(ctx, before.Lacks.Sought))
+}
+
+// GatherFrom copies once from each other root in turn, and answers as Gather does. It is for a simulator, which keeps its own time and so cannot use Copy.
+func (k *Keeper) GatherFrom(roots []Fetch) error {
+	var read []batch
+	for id, fetch := range roots {
+		if last, err := k.copyAll(id, fetch); err == nil && last.Problem == "" {
+			read = append(read, last)
+		}
+	}
+	return k.conclude(read, len(roots)+1)
+}
+
+// conclude takes the last batches of the other roots that have just been copied, and the number of all roots.
+func (k *Keeper) conclude(read []batch, roots int) error {
 	if 2*(len(read)+1) <= roots {
 		return errCopying
 	}

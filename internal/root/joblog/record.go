@@ -43,7 +43,11 @@ type Record struct {
 	Lasted int64 `cbor:"15,keyasint,omitempty"` // milliseconds that Sums.Had covers; 0 in format 1
 
 	// Booked is the day that it counts for, if wrong clocks have dated its end on a day that is sealed.
-	Booked Day  `cbor:"16,keyasint,omitempty"`
+	Booked Day `cbor:"16,keyasint,omitempty"`
+
+	// Afterwards is the part that follows a recovery; see outlives.
+	Afterwards *Record `cbor:"17,keyasint,omitempty"`
+
 	prompt bool // this root has just made it, of an end that it saw at about its date
 }
 

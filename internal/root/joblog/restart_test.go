@@ -92,9 +92,9 @@ func TestATallyIsAcknowledgedOnlyOnceItIsOnDisk(t *testing.T) {
 			s.endAt(11_000)
 		}
 		heard := s.tell(tallies...)
-		must(0, s.write(false))
+		must(0, s.Save(false))
 		withRecord := s.tell(tallies...)
-		must(0, s.write(true))
+		must(0, s.Save(true))
 		if withBook := s.tell(tallies...); heard != 0 || (withRecord == 2) != ends || withBook != 2 {
 			t.Errorf("if the job ends is %v, %d are acknowledged at once, %d after the records' write and %d after the book's", ends, heard, withRecord, withBook)
 		}
@@ -107,7 +107,7 @@ func TestAnEndedJobTakesItsLastTalliesAfterARestart(t *testing.T) {
 	s.endAt(11_000)
 	s.tell(tallies[0])
 	s.now += 20_000
-	must(0, s.write(true))
+	must(0, s.Save(true))
 	s.cutPower()
 	tallies[1].Age += 20_000
 	s.tell(tallies[1])
@@ -171,7 +171,7 @@ func TestAStepOfAllClocksChangesNoBill(t *testing.T) {
 		s := newSite(t)
 		tallies, started := s.lastTallies(14_000), s.date()
 		s.now, s.stepped = 8000, step
-		must(0, s.write(false))
+		must(0, s.Save(false))
 		s.cutPower()
 		s.endAt(15_000)
 		s.tell(tallies...)
@@ -223,4 +223,16 @@ func TestAnOperatorMustAcceptThatEveryFileWasDeleted(t *testing.T) {
 		}
 		r.wantError(0, ErrAllDamaged)
 	})
+}
+
+func TestAClusterThatIsCreatedAgainNamesThePastAsLost(t *testing.T) {
+	s := newSite(t)
+	s.open(t.TempDir(), true)
+	s.state = state.New()
+	s.state.Apply(1, state.Command{Genesis: &state.Genesis{Again: true, Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	s.Applied(s.state)
+	must(0, s.Gather(t.Context()))
+	if usage := must(s.Usage(ByUser, 0, 1000)); len(usage.Lost) != 1 {
+		t.Errorf("nothing is called lost: %+v", usage)
+	}
 }

@@ -36,3 +36,29 @@ func TestAnEndNoticeShowsThatARestoredJobRanOn(t *testing.T) {
 		t.Errorf("the job is not billed up to its notice: %+v", got)
 	}
 }
+
+func TestARestoredRunThatHadEndedGoesOnAsAnother(t *testing.T) {
+	before := newDesk()
+	tag, backup := before.tag(), before.state.Snapshot()
+	before.end(dayMillis + 1000)
+	before.tell(closed(tag, 1, dayMillis, 1000), closed(tag, 2, dayMillis, 1000))
+
+	restored := state.New()
+	restored.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: dayMillis/1000 + 70, Backup: backup}})
+	d := &desk{Book: NewBook(), state: restored, now: dayMillis + 70_000}
+	d.follow()
+	d.ask(state.Request{Kind: state.StartJob, Name: "7", Nodes: "n[1-2]"})
+	if got := bestOfEach([]Record{before.record(), d.record()}); len(got) != 2 || got[0].Ended != 0 {
+		t.Errorf("while it runs, its runs are %+v", got)
+	}
+	d.end(dayMillis + 90_000)
+	d.tell(closed(tag, 3, 20_000, 1000), closed(tag, 4, 20_000, 1000))
+	first, revived := before.record(), d.record()
+	for _, order := range [][]Record{{first, revived, revived}, {revived, first, revived, first}} {
+		k, a := newKeeper(t)
+		must(a.save(order, nil))
+		if got := must(k.Usage(ByUser, 0, 1)).Names[""]; got != (Sums{Jobs: 2, Joules: 2*dayMillis + 40_000, Had: 2*dayMillis + 40_000}) {
+			t.Errorf("%+v", got)
+		}
+	}
+}

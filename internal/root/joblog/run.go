@@ -34,6 +34,9 @@ type run struct {
 	// Revived is set while the job may have ended in the changes that a recovery lost.
 	Revived *revival `cbor:",omitempty"`
 
+	// Recovered is the date of the last recovery, if the run began before it.
+	Recovered int64 `cbor:",omitempty"`
+
 	// StartStep and EndStep are the book's Stepped at each end. They turn the record's times into dates.
 	StartStep, EndStep int64 `cbor:",omitempty"`
 
@@ -197,7 +200,7 @@ func (r *run) record(now int64) Record {
 	if r.Ended != 0 {
 		record.Lasted, record.Ended = r.Ended-r.Started, max(r.Ended+r.EndStep, 1)
 	}
-	record.Key = r.key()
+	record.Key, record.Afterwards = r.key(), r.afterwards(now)
 	var coming int64 // has been counted, and not yet sent
 	for slot, h := range r.Tallies {
 		sum.add(r.fit(slot))

@@ -55,7 +55,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 		return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
 	}
 	s.Revision, s.format1 = s.Base+index, c.format1
-	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{Began: c.Genesis != nil}
+	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{Began: c.Genesis != nil && !c.Genesis.Again}
 	var result Result
 	switch {
 	case c.Request != nil:

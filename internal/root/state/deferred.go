@@ -12,6 +12,10 @@ type deferredJob struct {
 	Size   int    // registered nodes that the line names
 	Behind string `cbor:",omitempty"` // a job on those nodes, if this one is suspended
 	Since  uint64 // revision
+
+	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run; see UnseenRun.
+	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so
+	Ended int64 `cbor:",omitempty"` // the date of an end notice since then
 }
 
 // deferJobs adds to the deferred jobs, as far as there is room.
@@ -56,7 +60,7 @@ func (s *State) forgetDeferred(name string) {
 // wakeJobs gives the nodes that have come on to the jobs that named them while they were off.
 func (s *State) wakeJobs() {
 	var asleep []deferredJob
-	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Behind == "" }) {
+	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Behind == "" && d.Held == 0 }) {
 		find := finder{state: s}
 		places, _ := find.places(d.Line.Nodes) // it was read before
 		if old := s.jobs[d.Line.Name]; old == nil || len(places) > old.has {
@@ -69,7 +73,7 @@ func (s *State) wakeJobs() {
 	s.deferJobs(asleep...)
 }
 
-// suspendJobs defers those that wait behind another job. It gives the rest, with their nodes' places, to free, unless that is nil.
+// suspendJobs defers those that wait behind another job. It gives the rest, with their nodes' places, to free.
 func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []int)) {
 	var behind []deferredJob
 	for _, d := range suspended {
@@ -78,7 +82,7 @@ func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []in
 		if i := slices.IndexFunc(places, func(place int) bool { return s.ordered[place].Job != nil }); i >= 0 {
 			d.Behind, d.Size = s.ordered[places[i]].Job.Name, len(places)
 			behind = append(behind, d)
-		} else if free != nil {
+		} else {
 			free(d, places)
 		}
 	}
@@ -89,7 +93,7 @@ func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []in
 func (s *State) noteEnd(name string) {
 	s.jobChanges.Noticed = true
 	s.endJob(name)
-	s.forgetDeferred(name)
+	s.endDeferred(name)
 	s.suspendJobs(s.takeDeferred(func(d deferredJob) bool { return d.Behind == name }), s.startDeferred)
 }
 

@@ -86,9 +86,10 @@ type JobChanges struct {
 	Jobs    []*Job
 	At      int64            // as in its Request, or 0
 	Ends    map[string]int64 // the dates of those ends that a list knows
-	Began   bool             // the entry is a Genesis
-	Listed  bool             // the entry is a scheduler's list
-	Noticed bool             // the entry is a job's end notice
+	Unseen  []UnseenRun
+	Began   bool // the entry is a Genesis, but not one that takes the place of a lost cluster
+	Listed  bool // the entry is a scheduler's list
+	Noticed bool // the entry is a job's end notice
 }
 
 // JobChanges returns those of the last entry that was applied.

@@ -35,8 +35,14 @@ func (j *ListedJob) UnmarshalCBOR(data []byte) error {
 
 // ListNotes is what a scheduler knows of the jobs that do not run.
 type ListNotes struct {
-	Suspended int              `cbor:",omitempty"` // so many of the list's last lines are of jobs that were suspended for others
+	Suspended int              `cbor:",omitempty"` // so many lines before the held ones are of jobs that were suspended for others
+	Held      int              `cbor:",omitempty"` // so many of the list's last lines are of jobs that were suspended by hand
 	Ended     map[string]int64 `cbor:",omitempty"` // when some that have ended did, in Unix milliseconds
+}
+
+// Running returns the lines of a list whose jobs run.
+func (r *Request) Running() []ListedJob {
+	return r.Jobs[:max(len(r.Jobs)-r.Notes.Suspended-r.Notes.Held, 0)]
 }
 
 // listPlan is what a list would change.
@@ -46,8 +52,8 @@ type listPlan struct {
 	starts  []*Job        // the last line first
 	resized map[*Job]bool // running jobs whose runs go on in one of those
 
-	asleep, suspended []deferredJob
-	matched           bool // a line names a registered node
+	asleep, suspended, held []deferredJob
+	matched                 bool // a line names a registered node
 }
 
 // planReconcile makes the running jobs those of a list, and touches no job that
@@ -78,9 +84,10 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
 		}
-		s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf })
+		s.noteUnseenRuns(s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf }), r)
 		s.deferJobs(plan.asleep...)
-		s.suspendJobs(plan.suspended, nil)
+		s.suspendJobs(plan.suspended, func(d deferredJob, _ []int) { plan.held = append(plan.held, d) }) // no end here will resume it
+		s.holdJobs(plan.held)
 	}, s.checkJobCount(len(plan.kept) + len(plan.starts))
 }
 
@@ -102,7 +109,11 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if settled[line.Name] || newer(old) || old == nil && overtaken {
 			continue
 		}
-		if i >= len(r.Jobs)-r.Notes.Suspended {
+		if i >= len(r.Jobs)-r.Notes.Held {
+			plan.held, settled[line.Name] = append(plan.held, deferred), true
+			continue
+		}
+		if i >= len(r.Running()) {
 			plan.suspended, settled[line.Name] = append(plan.suspended, deferred), true
 			continue
 		}

@@ -1,0 +1,13 @@
+# The prolog ran `squeue`
+
+**Found by** an earlier check, by a model.
+
+**How it showed.** With a `qos.yaml`, every job's prolog asked `slurmctld` for its QOS. Slurm's guide says that a prolog should run none of its commands.
+
+**Cause.** Slurm 22.05 does not put the QOS into the hook's environment.
+
+**Fix.** The hook goes by its environment alone. Asking from a process that outlives the prolog would have cost `slurmctld` the same call for each job.
+
+**Test.** The last step of the hook's test on real Slurm, in `packaging/slurm_test.go`.
+
+**Cost.** Where Slurm gives the hook no QOS, a job has its partition's priority until the next reconciliation, about 30 s at most.
