@@ -27,7 +27,7 @@ func TestANodesKeyIsRevokedAndReplacedWhileTheOthersRun(t *testing.T) {
 	s.awaitWarning("key_revoked", node)
 	s.run(0, words("why", node), "its key was revoked")
 	s.run(0, words("node", "list", node), "its key is revoked")
-	s.run(2, words("slurm", "off", node), "silence does not show that a node is down")
+	s.run(1, words("slurm", "off", node), "silence does not show that a node is down")
 
 	s.killRoots(s.leader())
 	s.manager.signal(syscall.SIGKILL)

@@ -26,7 +26,7 @@ func SwitchOff(ctx context.Context, roots *client.Client, list string) error {
 	for {
 		err := switchOffSilent(ctx, roots, list)
 		refused := client.OutcomeOf(err) == client.Refused && !isStillHeard(err)
-		if err == nil || refused || errors.Is(err, errNoValidKey) {
+		if err == nil || refused {
 			return err
 		}
 		if ctx.Err() == nil || last == nil { // an earlier cause says more than the deadline does
@@ -42,11 +42,17 @@ func SwitchOff(ctx context.Context, roots *client.Client, list string) error {
 
 // An agent without a valid key is silent whether or not it runs. If its node failed to power
 // down, the floor that it draws would be leased to others.
-var errNoValidKey = errors.New("with no valid key in use, silence does not show that a node is down; its floor stays reserved until `wattlease node off`")
+var errNoValidKey = &api.Problem{
+	Code:    api.CodeRefused,
+	Message: "with no valid key in use, silence does not show that a node is down; its floor stays reserved until `wattlease node off`",
+}
+
+// stillHeard is the cause of a refusal that ends once the agents have stopped.
+const stillHeard = "still_heard"
 
 func isStillHeard(err error) bool {
 	problem, ok := errors.AsType[*api.Problem](err)
-	return ok && problem.Cause == "still_heard"
+	return ok && problem.Cause == stillHeard
 }
 
 // switchOffSilent returns nil if all the nodes are now off.
@@ -72,7 +78,7 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) err
 	case err != nil:
 		return err
 	case len(answering) > 0:
-		return fmt.Errorf("agents still answer on %s", api.Shorten(hostlist.Compress(answering), 200))
+		return &api.Problem{Code: api.CodeRefused, Cause: stillHeard, Message: "agents still answer on " + api.Shorten(hostlist.Compress(answering), 200)}
 	case len(keyless) > 0:
 		return fmt.Errorf("%s: %w", api.Shorten(hostlist.Compress(keyless), 200), errNoValidKey)
 	}

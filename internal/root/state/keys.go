@@ -40,10 +40,13 @@ func (s *State) UnusedKeys() []NodeKey {
 }
 
 // planEndKeys ends the keys of some nodes. The names may be those of removed or unknown machines too.
+// Any other name is taken for a slip, except while lost revocations are being repeated: the name may have been lost with them.
 func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
 	var members []*Node
 	for _, name := range names {
-		if _, hadKey := s.keys[name]; (!hadKey || s.legacy) && s.registered(name) == nil && !s.HasFloor(name) {
+		_, hadKey := s.keys[name]
+		mayHaveKey := hadKey || s.KeysInDoubt && kind == RevokeKeys
+		if (!mayHaveKey || s.legacy) && s.registered(name) == nil && !s.HasFloor(name) {
 			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
 		}
 		if n := s.nodes[name]; n != nil {

@@ -55,3 +55,13 @@ func TestVersionsFollowUpgradesRebootsAndRemovals(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationCanBeRepeatedForANameThatTheBackupLacks(t *testing.T) {
+	a, departed := newAsked(t).recovered(100_000), machine("gone", 1, 1, 100)
+	a.ask(Request{Kind: RevokeKeys, Nodes: "gone"}, "")
+	a.ask(Request{Kind: ConfirmTokens}, "")
+	a.ask(Request{Kind: RevokeKeys, Nodes: "slip"}, NotFound)
+	if !a.restored().HasEndedKey(&departed) {
+		t.Error("its key still works")
+	}
+}
