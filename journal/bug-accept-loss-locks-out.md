@@ -3,7 +3,7 @@
 **Found by** an independent test of the operator's tools, by a model.
 
 **How it showed.** `admin.token` was revoked and another admin named in the cluster file, as the manual says. A loss was then accepted on another root, and the survivor, which had never restarted,
-refused that admin. The nodes stayed at their floors (`accept-loss-locks-out`).
+refused that admin. The nodes stayed at their floors (`accept-loss-locks-out`). If the survivor had also missed the revocation, the revoked token could confirm the recovery (`accept-loss-revives-admin`).
 
 **Cause.** A root read `admin_token_sha256` only at its start.
 
