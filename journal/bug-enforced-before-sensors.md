@@ -20,4 +20,4 @@ keeps the change waiting. A lower maximum is reported to the root only once the 
 **Tests.** `TestTheLoweringThatFindsOutADeviceIsNotCalledEnforced`, `TestALoweringThatIsUndoneBeforeTheSensorsAgreeIsReplaced` and `TestSensorsThatAgreeDelayALoweringOnlyByTheirOwnTime`, in the simulator.
 
 **Cost.** The word comes later. In the simulator a lowering that cuts busy nodes is enforced after 0.11 to 0.2 s on `ideal`, 0.52 s on `inband` and 3.4 to 3.7 s on `bmc`. The cuts
-themselves are as quick as before. A meter's reading does not wait for the sensors, and nothing waits for a node that is silent, or for an agent of the last release.
+themselves are as quick as before. Nothing waits for a node that is silent, or for an agent of the last release.

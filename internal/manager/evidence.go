@@ -14,6 +14,7 @@ import (
 type evidence struct {
 	above power.Watts // as in wire.Report
 	since uint64      // the first renewal after it became more than 0
+	heard bool        // this manager has had a report
 }
 
 // hearEvidence takes in a report.
@@ -23,12 +24,16 @@ func (n *member) hearEvidence(r *wire.Report) {
 	switch {
 	case was == 0 && r.Above > 0:
 		n.evidence.since = e.manager.renewals + 1
+		if !n.evidence.heard && n.inherited { // the cut is a predecessor's, of any age
+			n.evidence.since = 1
+		}
 		if e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
 			e.unproven = n.evidence.since
 		}
-	case was > 0 && r.Above == 0 && n.FloorPending:
+	case was > 0 && r.Above == 0 && n.inProgress():
 		n.wake()
 	}
+	n.evidence.heard = true
 }
 
 // unproven reports whether the roots should wait for the node's sensor. They
@@ -43,7 +48,7 @@ func (n *member) aboveRange(now clock.Time) bool {
 	return n.heardLately(now) && n.evidence.above > n.Range.Max
 }
 
-// gatherEvidence brings the enclave's unproven up to date. While the root waits for
+// gatherEvidence brings the enclave's unproven up to date. While the root or a move waits for
 // that, it also asks the nodes whose sensors are quicker than their renewals.
 func (e *enclave) gatherEvidence(now clock.Time) {
 	e.unproven = 0
@@ -54,7 +59,7 @@ func (e *enclave) gatherEvidence(now clock.Time) {
 			since = 1
 		case !n.unproven(now):
 			continue
-		case e.proving && n.Timing.Sample < lease.NodeRenewal && now.Sub(n.heard) >= n.Timing.Sample+e.pace():
+		case (e.proving || n.Leaving != 0) && n.Timing.Sample < lease.NodeRenewal && now.Sub(n.heard) >= n.Timing.Sample+e.pace():
 			n.call(now)
 		}
 		if e.unproven == 0 || since < e.unproven {

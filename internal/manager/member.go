@@ -324,9 +324,10 @@ func (n *member) call(now clock.Time) {
 
 // release reports whether a leaving node is known to hold nothing. From then on
 // it gets no grant, not even of its floor, which its next enclave may change.
-func (n *member) release() bool {
+func (n *member) release(now clock.Time) bool {
 	known := !n.unclaimed() || n.enclave.whole().takeover.over
-	empty := n.Leaving != 0 && known && n.account.Held() == 0
+	shown := !n.unproven(now) // no other manager would know to wait for its sensor
+	empty := n.Leaving != 0 && known && n.account.Held() == 0 && shown
 	n.released = n.released || empty
 	return n.released
 }

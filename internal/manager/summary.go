@@ -140,7 +140,7 @@ func (e *enclave) reportProgress(now clock.Time) {
 			continue
 		}
 		step := wire.Step{Node: n.Node}
-		if n.release() {
+		if n.release(now) {
 			step.Released, step.Answering = n.Leaving, n.heardLately(now)
 		}
 		if n.FloorPending && n.floorAcked == n.FloorVersion && !n.aboveRange(now) {

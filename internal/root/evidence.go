@@ -2,6 +2,7 @@ package root
 
 import (
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 )
 
 // evidence is how far one enclave's sensors have shown that its cuts took effect. Some
@@ -33,7 +34,7 @@ func (l *leader) gatherEvidence(now clock.Time) {
 // followEvidence takes the newest revision that waits for sensors, and reports whether the enclave has any unconfirmed cut.
 func (e *enclave) followEvidence(now clock.Time, awaited uint64) bool {
 	summary, ev, revision := &e.tenure.summary, &e.tenure.evidence, e.leader.state.Revision
-	lapsed := !e.heardLately(now) && e.Held == 0 // nobody reads its sensors
+	lapsed := e.Held == 0 && e.abandoned(now)
 	switch {
 	case lapsed || summary.Roster != 0 && summary.Unproven == 0:
 		*ev = evidence{proven: revision}
@@ -45,4 +46,10 @@ func (e *enclave) followEvidence(now clock.Time, awaited uint64) bool {
 		ev.asked, ev.renewal, e.leader.news = revision, summary.Renewal.Number, true
 	}
 	return true
+}
+
+// abandoned reports whether no manager has been reading the enclave's sensors for as long as a lease lasts. A
+// shorter silence is that of a takeover or an election, after which the sensors may yet object.
+func (e *enclave) abandoned(now clock.Time) bool {
+	return e.renewed != 0 && now.Sub(e.renewed) > lease.Stretch(lease.RootTerm) && !e.heardLately(now)
 }

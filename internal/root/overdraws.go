@@ -2,6 +2,7 @@ package root
 
 import (
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -38,10 +39,20 @@ func (e *enclave) noteOverdraws() {
 	}
 }
 
-// noteStraysOverdraw takes an announcement for a reading. A stray has no manager, and its device may ignore its floor.
+// noteStraysOverdraw takes an announcement for a reading, if its machine has no manager to tell. Its device may ignore its floor.
 func (l *leader) noteStraysOverdraw(m *wire.Announce) {
-	if stray, found := l.state.LoneStray(m.Node); found && stray.Hardware != nil && *stray.Hardware == m.Hardware && stray.Cause != state.StrayRefused {
-		l.noteOverdraw(m.Node, stray.Overdraw, wire.Reading{Setting: m.Hardware.Max, Departing: m.Overdrawn, Within: m.Within})
+	reading := wire.Reading{Setting: m.Hardware.Max, Departing: m.Overdrawn, Within: m.Within}
+	announced := func(h *datasheet.Hardware) bool { return h != nil && *h == m.Hardware }
+	if n := l.state.Node(m.Node); n != nil && announced(n.Hardware) {
+		own := reading
+		own.Within = m.Within && m.Orphaned // or its manager has newer readings
+		l.noteOverdraw(n.Name, n.Overdraw, own)
+	}
+	for _, stray := range l.state.StraysOf(m.Node) {
+		u, draw := &l.next.update, overdrawAfter(stray.Overdraw, reading)
+		if announced(stray.Hardware) && stray.Cause != state.StrayRefused && draw != stray.Overdraw && len(u.Strays) < maxOverdraws {
+			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (d *desk) install(snapshot []byte) {
 func (d *desk) manage(length time.Duration, reading wire.Reading) {
 	for range length / sweep {
 		e := d.leader.enclaves[0]
-		summary := wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}}
+		summary := wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}, Roster: e.Roster}
 		page := wire.Readings{Tenure: e.tenure.Tenure, Page: wire.Page{Version: e.Roster, Total: uint32(len(e.Members))}}
 		for range e.Members {
 			page.Nodes = append(page.Nodes, reading)

@@ -135,7 +135,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	every := func(gap time.Duration, f func()) { work.Go(func() { repeat(ctx, gap, f) }) }
 	every(readGap, func() { k.withBook(func(*Book, int64) {}) })
 	every(writeGap, func() { k.withBook(k.collect) }) // apart from the writes, which may stall
-	every(writeGap, func() { _ = k.Save(false) })    // it logs its errors
+	every(writeGap, func() { _ = k.Save(false) })     // it logs its errors
 	every(bookGap, func() { _ = k.Save(true) })
 	every(bookGap, func() { _ = k.file.keepNamed() }) // the next try may succeed
 	every(checkGap, func() { _ = k.file.check() })    // it logs what it finds
@@ -154,7 +154,7 @@ func repeat(ctx context.Context, gap time.Duration, f func()) {
 
 // Close saves the book.
 func (k *Keeper) Close() error {
-	_ = k.Save(true)      // it logs its error
+	_ = k.Save(true)       // it logs its error
 	_ = k.file.keepNamed() // or the next start says that the file is gone
 	return k.file.close()
 }

@@ -75,7 +75,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 	if s.capBudget().hasRoom() && !s.frozen() {
 		s.reserveFloors()
 	}
-	s.prunePending(s.unproven(c.Update))
+	s.prunePending()
 	s.touched = nil
 	return result
 }

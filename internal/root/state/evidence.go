@@ -5,36 +5,38 @@ import (
 	"slices"
 )
 
-// A cap, a limit or a new node that the ledger fits is enforced only once the sensors have confirmed the cuts that made it fit. A device that
-// ignores its grants acknowledges them all the same, and "enforced" cannot be taken back from a script that has acted on it.
+// A change that takes room, or sets a limit, is enforced only once the sensors have confirmed all cuts up to the entry at which the ledger
+// fitted it, whatever those were made for. A device that ignores its grants acknowledges them all the same, and "enforced" cannot be
+// taken back from a script that has acted on it. Only the leader's entries free watts, and each says which cuts are still unconfirmed.
 
-// AwaitingSensors returns the oldest and the newest revision whose cuts some change waits to see confirmed, or zeros.
+// AwaitingSensors returns the oldest and the newest revision whose cuts some change or reading waits to see confirmed, or zeros.
 func (s *State) AwaitingSensors() (oldest, newest uint64) {
-	for _, p := range s.Pending {
-		if p.Fitted != 0 {
-			oldest, newest = min(cmp.Or(oldest, p.Fitted), p.Fitted), max(newest, p.Fitted)
+	note := func(fitted uint64) {
+		if fitted != 0 {
+			oldest, newest = min(cmp.Or(oldest, fitted), fitted), max(newest, fitted)
 		}
+	}
+	for _, p := range s.Pending {
+		note(p.Fitted)
+	}
+	for _, r := range s.Schedule.Outcomes.Unmet {
+		note(r.Fitted)
 	}
 	return oldest, newest
 }
 
-// unproven returns the oldest revision whose cuts are unconfirmed after an entry, or 0. Only the leader's entries know.
-// A request that fits at once has needed no cut, unless it rests on those that an earlier change waits for.
-func (s *State) unproven(u *Update) uint64 {
-	if u != nil {
-		return u.Unproven
-	}
-	oldest, _ := s.AwaitingSensors()
-	return oldest
-}
+// unconfirmed reports whether the sensors have yet to confirm some cut up to that revision.
+func (s *State) unconfirmed(revision uint64) bool { return s.Unproven != 0 && revision >= s.Unproven }
 
 // awaitsSensors takes a change that waits for nothing else.
-func (s *State) awaitsSensors(p *Pending, unproven uint64) bool {
+func (s *State) awaitsSensors(p *Pending) bool {
 	p.Fitted = cmp.Or(p.Fitted, s.Revision)
 	setsLimit := p.Kind.setsCap() || p.Kind == AddLimit || len(p.Limits) > 0
-	needsRoom := p.Kind == AddNodes || p.Kind == NodesOn // their machines are powered on this word
-	return (setsLimit || needsRoom) && unproven != 0 && p.Fitted >= unproven
+	return (setsLimit || p.needsRoom()) && s.unconfirmed(p.Fitted)
 }
+
+// needsRoom reports whether the change lets some nodes draw more than before, with no lease.
+func (p *Pending) needsRoom() bool { return p.Kind == AddNodes || p.Kind == NodesOn || p.RaisesFloor }
 
 // skipLimitsInForce reports whether all of a change's circuits fit their limits. Those that do stay in its list, as
 // their sensors may yet object. They go to its end, so that the next entry need look only at the first.

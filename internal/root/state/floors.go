@@ -45,11 +45,18 @@ func (n *Node) sums() floorSums {
 	return sums.withOverdraw(n.Overdraw, n.Hardware)
 }
 
+// floorShift says which ways a request moves the floors of members.
+type floorShift struct{ up, down bool }
+
+// raises is also true of a request that moves none, as it may repeat a raise whose room is still in doubt.
+func (f floorShift) raises() bool { return f.up || !f.down }
+
 // countAmended counts a member that is about to get the floor and sheet of amended, which is a copy of it.
 func (g *growth) countAmended(n, amended *Node) {
 	more := amended.sums()
 	more.add(n.counted.negated())
 	g.add(n.Circuit, rise{more: more})
+	g.shift = floorShift{g.shift.up || more.asked > 0, g.shift.down || more.asked < 0}
 }
 
 // unreserve takes a node out of the totals. Its floors stay as they are.
@@ -74,7 +81,7 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 			growth.countAmended(n, &amended)
 		}
 	}
-	return s.pursue(Pending{Kind: SetFloor}, namesOf(nodes), func() {
+	return s.pursue(Pending{Kind: SetFloor, RaisesFloor: growth.shift.raises() && !s.legacy}, namesOf(nodes), func() {
 		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != floor })
 		for _, n := range nodes {
 			n.Floor, n.HiddenFloor = floor, 0

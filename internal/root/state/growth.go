@@ -23,6 +23,7 @@ func (r rise) with(other rise) rise {
 type growth struct {
 	total    rise
 	circuits map[*Circuit]rise // by the nodes' innermost
+	shift    floorShift
 }
 
 func (g *growth) add(innermost *Circuit, r rise) {

@@ -129,6 +129,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 	awaited := Pending{Kind: SetHardware}
 	if !s.legacy {
 		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.Device == nil)
+		awaited.RaisesFloor = r.Min != 0 && growth.shift.raises()
 	}
 	return s.pursue(awaited, namesOf(nodes), func() {
 		s.replaceAsFormat2(SetHardware, nodes, func(n *Node) bool { return n.Sheet.Range != amended[n.Sheet].Range })

@@ -1,9 +1,11 @@
 package state
 
 import (
+	"net/netip"
 	"testing"
 
 	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
@@ -114,4 +116,27 @@ func TestALimitIsNotReplacedByTheRiseOfItsOwnRamp(t *testing.T) {
 	a.wantOutcome(night, underWay)
 	a.reclaimAll()
 	a.wantOutcome(night, enforced)
+}
+
+func TestAReadingWaitsForTheSensorsThroughASnapshot(t *testing.T) {
+	a := newAsked(t)
+	a.tell(Update{Unproven: a.Revision})
+	first, second := a.ask(readingOf("a", 500, 0), ""), a.ask(readingOf("b", 1000, 1), "")
+	a = a.restored()
+	a.tell(Update{Unproven: second})
+	a.wantOutcome(first, Outcome{Enforced: true})
+	a.wantOutcome(second, Outcome{})
+}
+
+func TestASecondMachineThatIgnoresItsFloorIsMadeRoomFor(t *testing.T) {
+	a := newAsked(t)
+	for id := range uint64(2) {
+		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(id)}), 1)
+		a.hear(Announcement{Node: "n001", Addr: addr, Floor: 100, Hardware: datasheet.Hardware{ID: id + 1, Sheet: *a.Node("n001").Sheet}})
+	}
+	before := a.Headroom()
+	a.tell(Update{Strays: []StrayOverdraw{{Node: "n001", ID: 2, Draw: 300}}})
+	if a = a.restored(); a.Headroom() != before-200 || a.Node("n001").Overdraw != 0 {
+		t.Errorf("the headroom went from %v to %v", before, a.Headroom())
+	}
 }

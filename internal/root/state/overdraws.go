@@ -84,20 +84,26 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 			if changed && !s.legacy {
 				s.touch(n)
 			}
-		} else if _, alone := s.LoneStray(o.Node); alone && !s.legacy {
-			stray := s.dropStray(o.Node, 0)
-			stray.Overdraw = o.Draw
-			s.addStray(stray)
 		}
 	}
 }
 
-// LoneStray returns the stray under a name, if no other machine has that name. An Overdraw can be of no other stray.
-func (s *State) LoneStray(name string) (_ Stray, found bool) {
-	if s.nodes[name] != nil || len(s.strays[name]) != 1 {
-		return Stray{}, false
+// StrayOverdraw is like Overdraw, for one of the machines under a name that get no lease.
+type StrayOverdraw struct {
+	_    struct{} `cbor:",toarray"`
+	Node string
+	ID   uint64
+	Draw power.Watts
+}
+
+func (s *State) recordStrayOverdraws(overdraws []StrayOverdraw) {
+	for _, o := range overdraws {
+		if i := s.strayWithID(o.Node, o.ID); i >= 0 {
+			stray := s.dropStray(o.Node, i)
+			stray.Overdraw = o.Draw
+			s.addStray(stray)
+		}
 	}
-	return s.strays[name][0], true
 }
 
 // setOverdraw keeps the totals, and touches nothing.

@@ -29,7 +29,8 @@ type Pending struct {
 	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 
-	Fitted uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go
+	Fitted      uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go
+	RaisesFloor bool   `cbor:",omitempty"` // see floorShift
 
 	// See goals.go.
 	Named      string `cbor:",omitempty"` // a hostlist of all the nodes that it gave a goal
@@ -140,7 +141,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 		if p.Kind == SetJobPriority || p.Spared&minGoal != 0 { // it changes no floor, so it needs no room
 			return disobeys || n.Unconfirmed
 		}
-		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision
+		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision || p.RaisesFloor && s.roomIsTaken(n)
 	default:
 		return n.MoveSince != 0 && n.MoveSince <= p.Revision
 	}
@@ -149,7 +150,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 // prunePending looks at each change only as far as its first waiting node, so
 // that an entry's cost does not grow with the changes' sizes. Now and then it looks
 // at all, or one dead node would keep a long list for good.
-func (s *State) prunePending(unproven uint64) {
+func (s *State) prunePending() {
 	s.markReplaced(s.priorityIsUndone)
 	if s.Revision%fullPruneEvery == 0 {
 		s.dropDoneNames()
@@ -159,7 +160,9 @@ func (s *State) prunePending(unproven uint64) {
 		for len(p.Nodes) > 0 && !s.waitsFor(p, p.Nodes[0]) {
 			p.Nodes = p.Nodes[1:]
 		}
-		if len(p.Nodes) == 0 && p.Named != "" { // one that was done may since have lost its room, or stopped obeying
+		// Until the sensors have spoken, only an overdraw makes it worth looking at all of its nodes again.
+		onlySensors := p.Fitted != 0 && s.Overdraws().Machines == 0 && s.awaitsSensors(&p)
+		if len(p.Nodes) == 0 && p.Named != "" && !onlySensors { // one that was done may since have lost its room, or stopped obeying
 			p.Nodes, _ = hostlist.Expand(p.Named) // Compress wrote it
 			p.Nodes = s.Waiting(p)
 		}
@@ -167,13 +170,11 @@ func (s *State) prunePending(unproven uint64) {
 		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) {
 			p.Fitted = 0
 			kept = append(kept, p)
-		} else if s.awaitsSensors(&p, unproven) {
+		} else if s.awaitsSensors(&p) {
 			kept = append(kept, p)
 		}
 	}
 	clear(s.Pending[len(kept):])
 	s.Pending = kept
-	if machine.committed() <= machine.limit && s.obeyed(machine) {
-		s.Schedule.Outcomes.Unmet = nil
-	}
+	s.pruneReadings(machine)
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -12,7 +14,7 @@ const maxOutcomes = 256
 // ReadingOutcomes does for readings of loads what Pending and the history do for changes. They come every
 // second, so they would crowd both. Its lists are replaced or appended to, so a reader may keep them.
 type ReadingOutcomes struct {
-	Unmet    []UnmetReading    `cbor:",omitempty"` // oldest first, until the machine next fits its ceiling
+	Unmet    []UnmetReading    `cbor:",omitempty"` // oldest first, until the machine fits its ceiling and the sensors agree
 	Replaced []ReplacedReading `cbor:",omitempty"` // of those that are not in the history
 	Dropped  uint64            `cbor:",omitempty"` // the newest revision that has been dropped from either
 }
@@ -23,6 +25,7 @@ type UnmetReading struct {
 	Revision uint64
 	Load     string
 	Watts    power.Watts
+	Fitted   uint64 `cbor:"-"` // as in Pending; a snapshot has these apart, since format 2 fixed the others
 }
 
 // ReplacedReading is one that was undone before that.
@@ -96,4 +99,40 @@ func (s *State) replaceReadings(undone func(UnmetReading) bool) {
 	for len(o.Replaced) > maxOutcomes {
 		o.Dropped, o.Replaced = max(o.Dropped, o.Replaced[0].Revision), o.Replaced[1:]
 	}
+}
+
+// pruneReadings drops the readings that the machine has made room for. machine is the cap's budget.
+func (s *State) pruneReadings(machine budget) {
+	o := &s.Schedule.Outcomes
+	fits := machine.committed() <= machine.limit && s.obeyed(machine)
+	var kept []UnmetReading
+	for _, r := range o.Unmet {
+		if r.Fitted = cmp.Or(r.Fitted, s.Revision); !fits {
+			r.Fitted = 0
+		}
+		if r.Fitted == 0 || s.unconfirmed(r.Fitted) {
+			kept = append(kept, r)
+		}
+	}
+	o.Unmet = kept
+}
+
+func (img *image) storeFitted() {
+	for _, r := range img.Machine.Schedule.Outcomes.Unmet {
+		if r.Fitted == 0 { // the later ones need at least as much room
+			return
+		}
+		img.Fitted = append(img.Fitted, r.Fitted)
+	}
+}
+
+func (img *image) restoreFitted() error {
+	unmet := img.Machine.Schedule.Outcomes.Unmet
+	if len(img.Fitted) > len(unmet) {
+		return errors.New("the snapshot lacks a reading that waits for sensors")
+	}
+	for i, fitted := range img.Fitted {
+		unmet[i].Fitted = fitted
+	}
+	return nil
 }

@@ -37,6 +37,7 @@ type image struct {
 	Events   []*Change `cbor:",omitempty"`
 	Notices  []notice
 	Readings []notice `cbor:",omitempty"`
+	Fitted   []uint64 `cbor:",omitempty"` // of the unmet readings, up to the last that has one
 	Accounts []Account
 }
 
@@ -94,6 +95,7 @@ func (s *State) Snapshot() []byte {
 	slices.SortStableFunc(img.Strays, func(a, b Stray) int { return cmp.Compare(a.Node, b.Node) })
 	img.storeSheets()
 	img.storeSharing()
+	img.storeFitted()
 	// Growing a buffer this large would hold up the whole process, for as long
 	// as the other roots wait before they elect a new leader.
 	buffer := bytes.NewBuffer(make([]byte, 0, img.roomNeeded()))
@@ -167,6 +169,9 @@ func Restore(data []byte) (*State, error) {
 	}
 	if slices.ContainsFunc(slices.Concat(img.Nodes, img.Off), func(n storedNode) bool { return n.Node == nil }) {
 		return nil, errors.New("the snapshot has an empty node")
+	}
+	if err := img.restoreFitted(); err != nil {
+		return nil, err
 	}
 	s := New()
 	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps

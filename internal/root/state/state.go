@@ -69,6 +69,7 @@ type Machine struct {
 	Changed  uint64 // revision of the last change that an operator made
 	Dropped  uint64 `cbor:",omitempty"` // revision of the last change that has left the history
 	Wiring   uint64 `cbor:",omitempty"` // revision that last changed which circuits or parts there are, or any one's headroom, members or ranges
+	Unproven uint64 `cbor:",omitempty"` // as in the last Update
 	Cap      power.Watts
 	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none

@@ -18,6 +18,7 @@ type Update struct {
 	KeysUnused  []string        `cbor:",omitempty"` // silent nodes whose agents have gone back to an ended key
 	Handovers   []Handover      `cbor:",omitempty"`
 	Overdraws   []Overdraw      `cbor:",omitempty"`
+	Strays      []StrayOverdraw `cbor:",omitempty"`
 	Moves       []Move          `cbor:",omitempty"` // a regrouping: all or none
 	Feed        power.Watts     `cbor:",omitempty"` // the cluster file's, for a state that has none
 	Quiet       uint64          `cbor:",omitempty"` // QuietSince, once it has stood for long enough to end a recovery
@@ -47,12 +48,13 @@ type Progress struct {
 
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
-	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Moves)
+	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
 	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves
 }
 
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases, u.PartLeases)
+	s.Unproven = u.Unproven
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)
 	}
@@ -79,6 +81,7 @@ func (s *State) update(u *Update) {
 		s.handOverToStray(h)
 	}
 	s.recordOverdraws(u.Overdraws)
+	s.recordStrayOverdraws(u.Strays)
 	if u.Feed != 0 && s.Feed == 0 {
 		s.Feed = max(s.Cap, u.Feed)
 	}

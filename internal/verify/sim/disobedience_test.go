@@ -66,6 +66,7 @@ func TestARemovedNodeIsMadeRoomForUntilItObeys(t *testing.T) {
 func TestTheLoweringThatFindsOutADeviceIsNotCalledEnforced(t *testing.T) {
 	for name, lowering := range map[string]state.Request{
 		"a cap": capOf(3000), "a circuit": rack("n[1,3]", 2, 2000), "a maximum": {Kind: state.SetHardware, Nodes: "n1", Max: 2000},
+		"a load": loadOf(ample-3000, 60, 0),
 	} {
 		for _, device := range datasheet.Names() {
 			t.Run(name+" on "+device, func(t *testing.T) {
@@ -109,7 +110,7 @@ func TestALoweringThatIsUndoneBeforeTheSensorsAgreeIsReplaced(t *testing.T) {
 	s.wait(5 * time.Second)
 	s.disobey(s.node(1))
 	lowering := s.save(s.rackLimit(2000))
-	s.until("it waits only for the sensors", func() bool { oldest, _ := s.log.state.AwaitingSensors(); return oldest != 0 })
+	s.untilOnlySensorsAreAwaited()
 	raise := s.save(s.rackLimit(3800))
 	if outcome := s.log.state.Outcome(lowering); outcome.ReplacedBy != raise {
 		t.Errorf("%+v", outcome)

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/state"
+)
+
+// newHiddenScript has slow sensors, and devices that ignore their grants. Those are their highest settings, so nothing shows it yet.
+func newHiddenScript(t *testing.T) *script {
+	t.Helper()
+	bmc, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, bmc, 3, ample)
+	s.wait(5 * time.Second)
+	s.disobey(s.node(1))
+	s.disobey(s.node(2))
+	return s
+}
+
+func (s *script) demandNeverEnforced(revision uint64) {
+	s.t.Helper()
+	if s.await(10*time.Second, func() bool { return s.log.state.Enforced(revision) }) {
+		s.t.Fatalf("it is called enforced, and n1 draws %v", s.node(1).draw())
+	}
+	s.verdict()
+}
+
+func (s *script) untilOnlySensorsAreAwaited() {
+	s.t.Helper()
+	s.until("it waits only for the sensors", func() bool { oldest, _ := s.log.state.AwaitingSensors(); return oldest != 0 })
+}
+
+func TestACapThatFitsOnEarlierCutsWaitsForTheirSensors(t *testing.T) {
+	s := newHiddenScript(t)
+	s.save(capOf(2000))
+	s.untilOnlySensorsAreAwaited()
+	s.demandNeverEnforced(s.save(capOf(3000)))
+}
+
+func TestAFailureIsNoWordFromTheSensorsOfAnEnclaveAtItsFloors(t *testing.T) {
+	for name, victim := range map[string]func(*script) *process{
+		"the leader":  func(s *script) *process { return s.leader().self() },
+		"the manager": func(s *script) *process { return s.managerFor(s.node(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHiddenScript(t)
+			s.disobey(s.node(3))
+			lowering := s.save(capOf(0))
+			s.untilOnlySensorsAreAwaited()
+			s.lasting(forGood, victim(s).down())
+			s.demandNeverEnforced(lowering)
+		})
+	}
+}
+
+func TestANodeThatLeavesItsEnclaveIsNotLostToTheSensors(t *testing.T) {
+	for name, leave := range map[string]state.Request{"a move": moveOf("n[1-2]", "e003"), "a removal": {Kind: state.RemoveNodes, Nodes: "n[1-2]"}} {
+		t.Run(name, func(t *testing.T) {
+			s := newHiddenScript(t)
+			s.setDemand(s.node(3), lowest)
+			s.setDemand(s.node(4), lowest)
+			s.wait(5 * time.Second)
+			lowering := s.save(capOf(3000))
+			s.save(leave)
+			s.demandNeverEnforced(lowering)
+		})
+	}
+}
+
+func TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom(t *testing.T) {
+	for name, raise := range map[string]state.Request{"a floor": floorOf("n4", 3000), "a minimum": {Kind: state.SetHardware, Nodes: "n4", Min: 3000}} {
+		t.Run(name, func(t *testing.T) {
+			bmc, _ := datasheet.Named("bmc")
+			s := newScriptOn(t, bmc, 3, 3*(highest-lowest)+200)
+			s.setDemand(s.node(4), lowest)
+			s.wait(20 * time.Second)
+			s.disobey(s.node(1))
+			s.disobey(s.node(2))
+			obey := s.disobey(s.node(3))
+			revision := s.save(raise)
+			s.demandNeverEnforced(revision)
+			obey()
+			s.wait(forgivingLimit)
+			s.until("it is enforced", func() bool { return s.log.state.Enforced(revision) })
+		})
+	}
+}
+
+func TestALowerFloorWaitsForNoOtherNodesSensor(t *testing.T) {
+	s := newScript(t, 3, 2000)
+	s.enforce(floorOf("n4", 2000))
+	s.disobey(s.node(1))
+	s.until("it is on record", s.log.state.AnyOverdrawn)
+	s.enforce(floorOf("n4", 1900))
+}
+
+func TestADeviceThatNoManagerReachesIsFoundOutByItsAnnouncements(t *testing.T) {
+	s := newScript(t, 3, ample)
+	s.wait(5 * time.Second)
+	obey := s.disobey(s.node(1))
+	s.lose(s.between(processesOf(s.managers), []*process{s.node(1).self()}, false))
+	if s.wait(lease.NodeTerm + namingLimit); !s.log.state.AnyOverdrawn() {
+		t.Fatal("it is not on record")
+	}
+	obey()
+	if s.wait(2 * forgivingLimit); s.log.state.AnyOverdrawn() {
+		t.Error("it is still on record")
+	}
+}
