@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -69,5 +70,44 @@ func TestASummaryLeavesOutPartsThatHaveNotChanged(t *testing.T) {
 	}
 	if mostParts != 2 {
 		t.Error("the next renewal does not repeat all parts")
+	}
+}
+
+// partsCounter counts the parts that a manager tells the root of, and its renewals.
+type partsCounter struct {
+	*desk
+	parts    int
+	renewals map[uint64]bool
+}
+
+func (c *partsCounter) Send(to netip.AddrPort, m wire.Message) {
+	if s, ok := m.(*wire.Summary); ok {
+		c.parts, c.renewals[s.Renewal.Number] = c.parts+len(s.Uses), true
+	}
+	c.desk.Send(to, m)
+}
+
+// A leader that gets every part in every renewal falls behind with reading, and then confirms none in time.
+func TestHundredsOfSharedPartsDoNotGoWithEveryRenewal(t *testing.T) {
+	const parts = 800
+	var offers []wire.PartOffer
+	for id := range uint32(parts) {
+		offers = append(offers, wire.PartOffer{Part: id + 1, Headroom: 1900, Shared: true})
+	}
+	d := newInheritingDesk(0, offers...)
+	d.list(2, inPart)
+	d.wait(2 * sweep)
+	c := &partsCounter{desk: d, renewals: map[uint64]bool{}}
+	d.out = c
+	if d.wait(time.Second); len(c.renewals) < 10 || c.parts < 2*parts || c.parts > 4*parts {
+		t.Fatalf("in a second, %d renewals told of %d parts", len(c.renewals), c.parts)
+	}
+	for c.parts = 0; c.parts < parts; {
+		d.wait(tick)
+	}
+	c.parts = 0
+	d.hear(&wire.Welcome{Session: d.tenure.Session, Leader: lease.Fence{Revision: 9}})
+	if d.step(); c.parts < parts {
+		t.Errorf("a new leader is told of %d parts", c.parts)
 	}
 }

@@ -37,11 +37,12 @@ type enclave struct {
 	proving    bool    // as in wire.Offer
 	lossShare  float64 // of its recent grants
 
-	summary    wire.Summary // the last one sent
-	urgent     bool         // the next one must go at once
-	lastFull   clock.Time   // when one last had all parts, and new Totals
-	progressed clock.Time   // when steps were last sent
-	repeated   clock.Time   // and when all of them were
+	summary     wire.Summary // the last one sent
+	urgent      bool         // the next one must go at once
+	lastFull    clock.Time   // when one last had all parts, and new Totals
+	partsRested clock.Time   // until when summaries leave out the parts; 0 if those are few
+	progressed  clock.Time   // when steps were last sent
+	repeated    clock.Time   // and when all of them were
 }
 
 // newEnclave begins a tenure with its first offer.

@@ -16,6 +16,9 @@ const (
 	// Steps are repeated after repeatPerStep for each of them. When all of a large machine gets a new
 	// floor, quicker repeats would bury the leader, and the renewals with it.
 	repeatPerStep = time.Millisecond
+	// An enclave with more than freeParts in shared circuits tells of its parts only once in restPerPart for each further one.
+	// Ten times a second, the wants of 30,000 parts are more than the leader can read, and renewals would be lost among them.
+	freeParts, restPerPart = 64, 500 * time.Microsecond
 )
 
 // summarize renews the enclave's lease, at once if there is news for the root.
@@ -23,10 +26,11 @@ func (e *enclave) summarize(now clock.Time) {
 	m, last := e.manager, &e.summary
 	// Without the roster, a new part would seem to hold nothing.
 	limits := e.limits
-	if !e.wired() {
+	if !e.wired() || e.partsRest(now) {
 		limits = limits[:1]
 	}
-	due := e.urgent || now.Sub(last.Renewal.Sent) >= lease.RootRenewal || e.roster.version != last.Roster
+	partsDue := len(limits) > 1 && e.partsRested != 0 // a rest has ended
+	due := e.urgent || partsDue || now.Sub(last.Renewal.Sent) >= lease.RootRenewal || e.roster.version != last.Roster
 	slack := e.whole().pool.Slack()
 	if !due && !slices.ContainsFunc(limits, func(l *limit) bool { return l.hasNews(slack) }) {
 		return
@@ -43,6 +47,9 @@ func (e *enclave) summarize(now clock.Time) {
 			uses = append(uses, l.report())
 		}
 	}
+	if full && len(limits) > 1 {
+		e.restParts(now)
+	}
 	m.renewals++
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent, Lossy: e.lossShare > lossyShare,
@@ -55,11 +62,35 @@ func (e *enclave) summarize(now clock.Time) {
 	last.Uses, e.urgent = uses, false
 }
 
+// restParts begins the time in which summaries leave out the parts, if those are many.
+func (e *enclave) restParts(now clock.Time) {
+	excess := -freeParts
+	for _, l := range e.limits[1:] {
+		if l.pool.Shared() {
+			excess++
+		}
+	}
+	e.partsRested = 0
+	if excess > 0 {
+		e.partsRested = now.Add(time.Duration(excess) * restPerPart)
+	}
+}
+
+// partsRest reports whether that time lasts. It ends early if the leader may lack some part's wants
+// altogether, since it would take the enclave to want little.
+func (e *enclave) partsRest(now clock.Time) bool {
+	sameLeader := e.summary.Leader == e.manager.welcome.Leader
+	return now < e.partsRested && sameLeader && !slices.ContainsFunc(e.limits, (*limit).sharingChanged)
+}
+
+// sharingChanged reports whether the limit's wants have moved into or out of those of the limit around it since its last report.
+func (l *limit) sharingChanged() bool { return l.pool.Shared() != (l.reported.Wants != nil) }
+
 func (l *limit) holding() power.Watts { return max(l.ledger.Held(), l.ledger.Limit()) }
 
 // hasNews reports whether the root could free or move watts if it knew more of the limit.
 func (l *limit) hasNews(slack power.Watts) bool {
-	if l.holding() < l.counted || l.pool.Shared() != (l.reported.Wants != nil) {
+	if l.holding() < l.counted || l.sharingChanged() {
 		return true
 	}
 	if !l.pool.Shared() {

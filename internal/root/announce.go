@@ -45,6 +45,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 		return
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
+	r.hearing.newcomers.hear(r.hearing.time, r.state, a)
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.state.Recovering && r.state.IsNews(&a) {
 		r.hearing.recovery.noteNews(stray)

@@ -26,6 +26,8 @@ type circuits struct {
 	known  map[*state.Circuit]*circuit
 	lines  map[*state.Part]*line
 	wiring uint64 // the state's, when they were last followed
+
+	sharedParts int // of all shared circuits
 }
 
 // syncCircuits must come before anything is sent or proposed under a new state.
@@ -62,9 +64,12 @@ func (l *leader) syncCircuits(now clock.Time) {
 	for _, c := range cs.list {
 		c.setHeadroom(l.state.CircuitHeadroom(c.Circuit))
 		c.delegate()
+		if c.shared {
+			cs.sharedParts += len(c.lines)
+		}
 	}
 	slices.SortStableFunc(cs.list, func(a, b *circuit) int { return b.Depth() - a.Depth() })
-	l.dirty = true
+	l.rebalanceSoon()
 }
 
 func (e *enclave) syncParts(lines map[*state.Part]*line) {

@@ -34,6 +34,7 @@ type hearing struct {
 	lastRelease clock.Time
 
 	overheard overhearing
+	newcomers newcomers
 	recovery  recoveryWait
 }
 

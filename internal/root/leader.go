@@ -17,6 +17,10 @@ import (
 // every handover between enclaves, and the second what only time brings, such as a lapse.
 const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 
+// restPerPart spaces rebalances further, for each part of a shared circuit. It is a few times what dividing for
+// a part takes, so that renewals have most of the loop however many there are. A new limit does not wait for it.
+const restPerPart = 15 * time.Microsecond
+
 // leader is what a replica knows only while it leads.
 //
 // Its ledger runs ahead of the committed one. A cut is sent at once, since it is
@@ -54,6 +58,7 @@ type leader struct {
 
 	passed    clock.Time
 	due       clock.Time
+	rested    clock.Time // before which only a change of limits or tenures is worth a rebalance
 	dirty     bool       // a rebalance is needed
 	news      bool       // there may be something to send or to propose
 	inspected clock.Time // until when operators want readings
@@ -111,13 +116,18 @@ func (l *leader) sync() {
 		}
 		if e.tenure.Fence.Revision != e.Fence {
 			e.tenure = tenure{Tenure: wire.Tenure{Session: e.Manager, Enclave: e.Name, Fence: l.state.FenceAt(e.Fence)}}
-			l.dirty = true
+			l.rebalanceSoon()
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
 	}
-	l.dirty = l.dirty || l.cap.headroom != l.state.Headroom()
+	if l.cap.headroom != l.state.Headroom() {
+		l.rebalanceSoon()
+	}
 	l.cap.setHeadroom(l.state.Headroom())
 }
+
+// rebalanceSoon is for a change that must not wait for the rest between rebalances.
+func (l *leader) rebalanceSoon() { l.dirty, l.rested = true, 0 }
 
 // lines yields all enclaves' lines.
 func (l *leader) lines(yield func(*line) bool) {
@@ -186,13 +196,17 @@ func (l *leader) step(now clock.Time) clock.Time {
 	l.syncCircuits(now)
 	l.checkOff(now)
 	l.probeMoves(now)
+	l.testHearing()
 	l.watchOverdrawn(now)
 	if l.dirty {
-		l.due = min(l.due, l.passed.Add(coalesce))
+		l.due = min(l.due, max(l.passed.Add(coalesce), l.rested))
 	}
 	if now >= l.due {
-		l.passed, l.due, l.dirty, l.news = now, now.Add(sweep), false, true
-		l.rebalance(now)
+		l.due, l.news = now.Add(sweep), true
+		if now >= l.rested {
+			l.passed, l.rested, l.dirty = now, now.Add(time.Duration(l.circuits.sharedParts)*restPerPart), false
+			l.rebalance(now)
+		}
 	}
 	if l.news {
 		l.news = false

@@ -30,7 +30,9 @@ type desk struct {
 
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
 func (d *desk) Barrier(id uint64)   { d.barrier = id }
-func (d *desk) Favoured(int)        {}
+
+func (d *desk) Stand(consensus.Standing) {}
+func (d *desk) NewcomerElsewhere() bool  { return false }
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
 func (d *desk) Remind(consensus.Commit)     {}
@@ -48,11 +50,13 @@ func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 }
 
 func newDesk(device datasheet.Device) *desk {
+	return newDeskFor(state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]", Device: device})
+}
+
+func newDeskFor(g state.Genesis) *desk {
 	d := &desk{now: 1e9}
 	d.Root = New(Config{}, d, d)
-	d.Propose(state.Command{Genesis: &state.Genesis{
-		Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]", Device: device,
-	}}.Encode())
+	d.Propose(state.Command{Genesis: &g}.Encode())
 	d.Propose(state.Command{Update: &state.Update{
 		Assignments: []state.Assignment{{Enclave: "e001", Manager: wire.Session{Manager: 1, Run: 1}}},
 		Leases:      []state.Lease{{Enclave: "e001", Offer: 2000, Held: 2000}},

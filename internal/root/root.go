@@ -7,7 +7,7 @@
 // Start with leader.go, line.go, enclave.go, batch.go and leadership.go, which hold the cap. The rest is:
 //
 //   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
-//   - which machines run: announce.go, addresses.go, hearing.go, overheard.go, poweroff.go, probes.go, twins.go and recovery.go;
+//   - which machines run: announce.go, addresses.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go and recovery.go;
 //   - other limits: circuits.go, time.go and ramp.go;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
@@ -184,8 +184,11 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // Step does what is due, and returns when it must be called next. It must also
 // be called after each batch of other calls.
 func (r *Root) Step(now clock.Time) clock.Time {
-	r.log.Favoured(r.favour.count(now))
 	r.hearing.step(now)
+	agents := &r.hearing.newcomers
+	r.log.Stand(consensus.Standing{
+		Favour: r.favour.count(now), Newcomer: agents.neglected(r.hearing.time, r.state), Deaf: agents.deaf(r.hearing.time),
+	})
 	s := r.leadership
 	if s == nil {
 		r.hearing.recovery.quiet(now, r.state) // a follower only counts
@@ -198,6 +201,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 	if r.leader == nil {
 		r.leader = newLeader(r, now)
 		r.hearing.recovery.takeOffice()
+		r.leader.callNewcomer()
 	}
 	return min(r.leader.step(now), s.step(now))
 }

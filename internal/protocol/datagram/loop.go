@@ -69,9 +69,6 @@ type Config struct {
 	Log    *slog.Logger // nil for none
 	Filter Filter
 
-	// LongestRead, if set, lowers the bound on how long a turn reads before it calls Step.
-	LongestRead time.Duration
-
 	// TurnGap, if set, spaces the turns while datagrams keep coming. The loop sleeps out the rest of
 	// it, and none wakes it meanwhile. One that comes to a quiet loop is still taken at once.
 	TurnGap time.Duration
@@ -258,7 +255,7 @@ func (l *Loop) turn(maySleep bool) (more bool) {
 	now := l.config.Clock.Now()
 	next := l.handler.Step(now)
 	l.flush()
-	l.readFor = min(max(readShare*time.Since(stepBegan), shortestRead), cmp.Or(l.config.LongestRead, longestRead))
+	l.readFor = min(max(readShare*time.Since(stepBegan), shortestRead), longestRead)
 	more = more || waiting > turnPosts || l.backlog.bytes > 0
 	if more {
 		return true

@@ -1,5 +1,10 @@
 package lease
 
+import "slices"
+
+// maxWaiting bounds the readings that wait for an answer. It covers a renewal every 100 ms on the longest round trip to the roots.
+const maxWaiting = 8
+
 // Anchors keeps the readings that a child's lease may be counted from. A parent may count only from
 // one that it heard before it asked its own parent a question which has since been answered: a
 // renewal for a manager, a read barrier for the root. Questions are numbered from 1.
@@ -8,9 +13,9 @@ package lease
 // their newest reports, while its successor waited out one term and gave the same watts to others.
 type Anchors[T any] struct {
 	newest anchor[T]
-	// waiting is the oldest that is not confirmed. It is kept so that a stream of
-	// newer ones cannot outrun the confirmations for ever.
-	waiting   anchor[T]
+	// waiting has earlier readings that are not confirmed, the oldest first and one for each question. So a stream of newer
+	// ones cannot outrun the confirmations, and where answers take long, each answer still confirms the latest reading that it can.
+	waiting   []anchor[T]
 	confirmed anchor[T]
 }
 
@@ -23,10 +28,10 @@ type anchor[T any] struct {
 // answered that of the newest one answered.
 func (a *Anchors[T]) Hear(value T, next, answered uint64) {
 	a.Confirmed(answered)
-	a.newest = anchor[T]{value, next}
-	if a.waiting.question <= answered || a.waiting.question == next {
-		a.waiting = a.newest
+	if last := a.newest; last.question > answered && last.question != next && len(a.waiting) < maxWaiting {
+		a.waiting = append(a.waiting, last)
 	}
+	a.newest = anchor[T]{value, next}
 }
 
 // Newest returns the last value heard.
@@ -35,10 +40,12 @@ func (a *Anchors[T]) Newest() T { return a.newest.value }
 // Confirmed returns the newest value known to have been heard before the answered
 // question was asked.
 func (a *Anchors[T]) Confirmed(answered uint64) (T, bool) {
+	for len(a.waiting) > 0 && a.waiting[0].question <= answered {
+		a.confirmed = a.waiting[0]
+		a.waiting = slices.Delete(a.waiting, 0, 1)
+	}
 	if a.newest.question <= answered {
 		a.confirmed = a.newest
-	} else if a.waiting.question <= answered {
-		a.confirmed = a.waiting
 	}
 	return a.confirmed.value, a.confirmed.question != 0
 }

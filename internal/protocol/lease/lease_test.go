@@ -27,11 +27,23 @@ func TestAnchorsConfirmOnlyWhatWasHeardBeforeTheQuestion(t *testing.T) {
 	}
 	a.Hear("second", 6, 4)
 	a.Hear("third", 7, 4)
-	if got, _ := a.Confirmed(6); got != "first" {
-		t.Fatalf("confirmed %q, want the oldest that was waiting", got)
+	if got, _ := a.Confirmed(6); got != "second" {
+		t.Fatalf("confirmed %q, want the last that was heard before the question", got)
 	}
 	if got, _ := a.Confirmed(7); got != "third" || a.Newest() != "third" {
 		t.Fatalf("confirmed %q, want the newest", got)
+	}
+}
+
+func TestAnchorsAreNotOutrunByReadingsThatComeFasterThanAnswers(t *testing.T) {
+	const lag = 5 * maxWaiting
+	var a Anchors[uint64]
+	for question := uint64(lag); question < 20*lag; question++ {
+		a.Hear(question, question, question-lag)
+		got, ok := a.Confirmed(question - lag)
+		if got > question-lag || question >= 2*lag && (!ok || got+2*lag < question) || len(a.waiting) > maxWaiting {
+			t.Fatalf("at question %d, reading %d is confirmed and %d wait", question, got, len(a.waiting))
+		}
 	}
 }
 

@@ -24,8 +24,6 @@ const (
 	missingTicks  = 50 // a replica that is silent for this long is missing
 	stalledTicks  = 50 // a disk that takes this long over a write has stalled
 
-	patientFactor = 50 // see Config.Patient
-
 	// Election back-off: one step up for each new term, one down every 2 s.
 	maxBackoff        = 4
 	backoffDecayTicks = 100
@@ -47,7 +45,7 @@ type timers struct {
 	asideUntil      int    // the tick until which this replica does not stand; see standAside
 	asideIn         uint64 // the term that that election is for
 	backoff         int
-	favour          int        // see Log.Favoured
+	standing        Standing
 	busyUntil       clock.Time // see yieldToFavourite
 	yieldedUntil    int        // the tick until which hellos say that this replica handed over to a favourite
 }
@@ -66,23 +64,15 @@ func (r *Replica) tick() {
 		r.writeTicks++
 	}
 	for _, p := range r.peers {
-		if !r.forgives(p) {
-			p.quiet++
-		}
+		p.quiet++
 	}
 	switch {
 	case r.node == nil:
 	case r.leadTerm != 0:
 		r.tickLeader(late)
-	case !r.forgives(r.peer(int(r.node.BasicStatus().Lead))):
+	default:
 		r.tickFollower()
 	}
-}
-
-// forgives reports whether this tick is not held against a peer, which may be nil.
-func (r *Replica) forgives(p *peer) bool {
-	connected := p != nil && p.clock != 0 && !p.absent
-	return r.config.Patient && connected && r.ticks%patientFactor != 0
 }
 
 func (r *Replica) tickFollower() {
@@ -104,6 +94,8 @@ func (r *Replica) resetElection() {
 }
 
 func (r *Replica) tripTicks() int { return int(r.quorumTrip() / shortestTick) }
+
+func (r *Replica) graceTicks() int { return int(r.config.Grace / shortestTick) }
 
 // standAside leaves an election to a rival with a longer log or else a lower id. Replicas that are
 // further apart than their timeouts differ all campaign at once, and would split every vote. It does
@@ -164,10 +156,10 @@ func (r *Replica) accepts(p *peer, m *raftpb.Message) bool {
 		}
 		return true
 	case raftpb.MsgAppResp:
-		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || m.GetReject(), true
+		p.unanswered, p.mayHaveGap, p.flowing = -r.graceTicks(), p.mayHaveGap || m.GetReject(), true
 		return true
 	case raftpb.MsgHeartbeatResp:
-		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || !p.flowing, false
+		p.unanswered, p.mayHaveGap, p.flowing = -r.graceTicks(), p.mayHaveGap || !p.flowing, false
 		return true
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		hasLeader := r.leadTerm != 0 || r.silence < recentTicks

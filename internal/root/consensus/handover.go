@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,16 +23,25 @@ const (
 	busyFactor, longestBusy = 20, 2 * time.Second
 )
 
-// Favoured implements Log.
-func (r *Replica) Favoured(clients int) {
-	r.helloDue = r.helloDue || r.favour == 0 && clients > 0
-	r.favour = clients
+// Stand implements Log.
+func (r *Replica) Stand(s Standing) {
+	r.helloDue = r.helloDue || r.standing.Favour == 0 && s.Favour > 0 || s.Newcomer != r.standing.Newcomer
+	r.standing = s
 }
 
-// isFavourite reports whether a follower is favoured by half as many clients again as this replica.
+// NewcomerElsewhere implements Log.
+func (r *Replica) NewcomerElsewhere() bool { return slices.ContainsFunc(r.peers, r.hearsNewcomer) }
+
+// hearsNewcomer leaves out a follower that is slow, or that has lately given up the lead: it would soon hand it back.
+func (r *Replica) hearsNewcomer(p *peer) bool {
+	return p.report.Newcomer && p.quiet < recentTicks && !r.slow(p)
+}
+
+// isFavourite reports whether a follower is favoured by half as many clients again as this
+// replica, or hears a newcomer while this replica is deaf.
 func (r *Replica) isFavourite(p *peer) bool {
 	theirs := int(p.report.Favour)
-	return theirs > 0 && 2*theirs >= 3*r.favour
+	return theirs > 0 && 2*theirs >= 3*r.standing.Favour || r.standing.Deaf && r.hearsNewcomer(p)
 }
 
 // yieldToFavourite hands over to a follower that has been the favourite for long enough, and
@@ -46,7 +56,8 @@ func (r *Replica) yieldToFavourite(late time.Duration) bool {
 		return false
 	}
 	r.favouriteTicks++
-	if r.favouriteTicks < yieldTicks<<r.backoff {
+	// A follower's count is older than this replica's own. When a manager dies, the follower seems ahead until its next arrives.
+	if r.favouriteTicks < yieldTicks<<r.backoff+r.tripTicks()+r.graceTicks() {
 		return false
 	}
 	r.yieldedUntil = r.ticks + shownSlowTicks

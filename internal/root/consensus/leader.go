@@ -134,9 +134,7 @@ func (r *Replica) leaveOffice() {
 func (r *Replica) tickLeader(late time.Duration) {
 	answering := 1
 	for _, p := range r.peers {
-		if !r.forgives(p) {
-			p.unanswered++
-		}
+		p.unanswered++
 		if p.follows() {
 			answering++
 		}
@@ -156,7 +154,7 @@ func (r *Replica) tickLeader(late time.Duration) {
 	if r.lineage == 0 && r.applied.Term == r.leadTerm {
 		r.proposeLineage()
 	}
-	if !r.config.Patient && r.yieldToFavourite(late) {
+	if r.yieldToFavourite(late) {
 		return
 	}
 	r.chooseEager()

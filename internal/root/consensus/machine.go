@@ -29,7 +29,7 @@ type Machine interface {
 	Confirmed(id uint64)
 }
 
-// Log is what a Machine may ask of its replica. All but Favoured and Remind are for the time
+// Log is what a Machine may ask of its replica. All but Stand and Remind are for the time
 // between Lead and Follow.
 type Log interface {
 	// Propose appends data. Unless Follow comes first, it is applied, and in the
@@ -45,7 +45,16 @@ type Log interface {
 	// Remind passes on what a client remembers, at any time. The client must be authentic.
 	Remind(c Commit)
 
-	// Favoured says how many clients have found no replica clearly quicker to reach than
-	// this one. A leader hands over to a follower that has far more.
-	Favoured(clients int)
+	// Stand says how well clients reach this replica. A leader hands over to a follower that they reach far better.
+	Stand(s Standing)
+
+	// NewcomerElsewhere reports whether a follower's Standing has Newcomer set.
+	NewcomerElsewhere() bool
+}
+
+// Standing is how well the Machine's clients reach one replica.
+type Standing struct {
+	Favour   int  // how many have found no replica clearly quicker to reach
+	Newcomer bool // it hears one that waits for the leader in vain
+	Deaf     bool // it has tried, and hears no client of that kind
 }

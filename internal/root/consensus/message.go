@@ -28,14 +28,15 @@ type Message struct {
 
 // hello is what replicas tell each other outside raft.
 type hello struct {
-	Runs    Runs
-	Term    uint64
-	Last    Position // the end of the sender's log, as far as it is saved or committed
-	Admit   Position // from a leader: the bar at which the receiver may start
-	Phase   Phase
-	Favour  uint32 // see Log.Favoured; 0 if the sender may not lead
-	Stalled bool   // see Member.Stalled
-	Yielded bool   // it lately handed over to a replica that more clients favoured
+	Runs     Runs
+	Term     uint64
+	Last     Position // the end of the sender's log, as far as it is saved or committed
+	Admit    Position // from a leader: the bar at which the receiver may start
+	Phase    Phase
+	Favour   uint32 // see Standing; 0 if the sender may not lead
+	Newcomer bool   // see Standing; false if the sender may not lead
+	Stalled  bool   // see Member.Stalled
+	Yielded  bool   // it lately handed over to a replica that more clients favoured
 
 	Votes      bool // it may vote, at least for some logs
 	SavingTerm bool // its disk does not hold Term yet, so any vote in that term is held back

@@ -76,7 +76,7 @@ func (r *Replica) receiveHello(p *peer, m Message) {
 	if m.toRun == r.run && m.clock >= p.clock {
 		p.noteTrip(r.now.Sub(m.hello.Echo))
 	}
-	p.heard(r.now, m.clock)
+	r.heard(p, m.clock)
 	r.hearWall(p, m)
 	p.report, p.lineage = *m.hello, m.lineage
 	r.noteFounder(p)
@@ -143,7 +143,7 @@ func (r *Replica) report() hello {
 		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term,
 	}
 	if r.mayLead() {
-		report.Favour = uint32(r.favour)
+		report.Favour, report.Newcomer = uint32(r.standing.Favour), r.standing.Newcomer
 	}
 	if r.lineage == 0 {
 		report.Create = r.config.Create

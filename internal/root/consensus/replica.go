@@ -82,9 +82,10 @@ type Config struct {
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int
 
-	// Patient is for tests in which a busy machine must cause no election. A silent peer
-	// gets patientFactor times as long unless it has hung up, and a slow leader stays.
-	Patient bool
+	// Grace is added to every timeout on a peer that has been heard, until it hangs up. It keeps the leader on a machine that can
+	// leave a thread without a core for longer than the timeouts. A leader that is cut off is replaced as much later, and
+	// more than a second of that costs leases, so `wattlease root` has none.
+	Grace time.Duration
 }
 
 // Network carries messages to other replicas. It may lose, repeat, delay and
@@ -222,7 +223,7 @@ func (r *Replica) Receive(m Message) {
 	if r.node == nil || m.run != p.run || m.toRun != r.run {
 		return
 	}
-	p.heard(r.now, m.clock)
+	r.heard(p, m.clock)
 	if !r.accepts(p, m.raft) {
 		return
 	}

@@ -19,12 +19,11 @@ func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 // Step lets the replica and the root take turns until neither has more for the other.
 func (h handler) Step(now clock.Time) (next clock.Time) {
 	for again := true; again; again = h.replica.Pending() {
-		next = h.replica.Step(now)
+		next = h.stepReplica(now)
 		if err := h.replica.Err(); err != nil {
 			h.stop(err)
 			return clock.Never
 		}
-		h.links.Flush()
 		next = min(next, h.root.Step(now))
 	}
 	h.checkWall()
@@ -33,8 +32,17 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 	return next
 }
 
-// post runs f on the loop, unless the root stops first.
-func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, f) }
+func (s *Server) stepReplica(now clock.Time) (next clock.Time) {
+	s.withReplica(func() {
+		s.pulse.stepped, s.pulse.stuck = true, 0
+		next = s.replica.Step(now)
+		s.links.Flush()
+	})
+	return next
+}
+
+// post has the loop run f with the replica, unless the root stops first.
+func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, func() { s.withReplica(f) }) }
 
 // network implements consensus.Network.
 type network struct{ *Server }

@@ -27,9 +27,6 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// longestRead leaves most of the election timeout for a step, since heartbeats go only between turns.
-const longestRead = 30 * time.Millisecond
-
 // listenAddr returns where a root with this address listens. For a host name
 // that is everywhere, since a machine often resolves its own to loopback.
 func listenAddr(address string) (netip.AddrPort, error) {
@@ -67,7 +64,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	}
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
-		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true, LongestRead: longestRead,
+		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true,
 		OtherVersion: func(node string, serial uint64) { s.root.HeardOtherVersion(node, serial) },
 	})
 	if err != nil {
@@ -116,7 +113,7 @@ func (s *Server) load() (err error) {
 		return err
 	}
 	s.replica, err = consensus.New(consensus.Config{
-		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without, Patient: c.Patient,
+		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without, Grace: c.Grace,
 		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: c.lossEntry, Wall: s.ownWall,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})
@@ -144,7 +141,8 @@ func (s *Server) load() (err error) {
 		}
 	}
 	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Time: s.replica.Time, Admin: c.trustedAdmin()}, s.replica, s.loop)
-	return s.replica.Start(machine{s.root, &s.pulse})
+	s.withReplica(func() { err = s.replica.Start(machine{s.root, &s.pulse}) })
+	return err
 }
 
 // openMark returns the mark's stamp, or zero if there is none.

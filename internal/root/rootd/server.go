@@ -82,9 +82,9 @@ type Config struct {
 	Log     *slog.Logger               // nil for none
 
 	ClockError time.Duration // tests add this to the wall clock that limits go by
-	Patient    bool          // tests set this; see consensus.Config
+	Grace      time.Duration // see consensus.Config
 
-	// The lab makes faults with these. All are called on the loop, or while it applies an entry.
+	// The lab makes faults with these. Clock and PeerFilter are also called from beside the loop.
 	Clock      clock.Clock // nil for clock.Steady
 	Filter     datagram.Filter
 	PeerFilter func(peer int, outbound bool) datagram.Verdict
@@ -257,7 +257,7 @@ func (s *Server) release() (err error) {
 	if s.http != nil {
 		<-s.loop.Stopped()
 		if s.replica.Err() == nil {
-			s.replica.Resign()
+			s.withReplica(s.replica.Resign)
 		}
 		err = errors.Join(err, s.http.Close())
 	}

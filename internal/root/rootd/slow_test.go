@@ -1,6 +1,7 @@
 package rootd_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 )
@@ -75,4 +78,47 @@ func TestEntryThatIsSlowToApplyCausesNoElection(t *testing.T) {
 	if after := r.servers[r.setCap(210_000)].Replicas().Term; after != term {
 		t.Fatalf("the term went from %d to %d", term, after)
 	}
+}
+
+// holdLoop keeps a root's loop from all its work until the function returned is called.
+func (r *roots) holdLoop(id int) (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	go func() {
+		_ = r.servers[id].Do(context.Background(), func(clock.Time, *root.Root) { // the root stops only after the release
+			close(held)
+			<-released
+		})
+	}()
+	<-held
+	return func() { close(released) }
+}
+
+// Such work is a division among thousands of circuits, or a view of the largest cluster. The grace
+// is for the host, and leaves every timeout well under the time that the work takes.
+func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
+	r := startRoots(t, 3, func(c *rootd.Config) { c.Grace = 600 * time.Millisecond })
+	leader := r.setCap(200_000)
+	term := r.servers[leader].Replicas().Term
+	for _, busy := range [][]int{{leader}, {leader%3 + 1, (leader+1)%3 + 1}} {
+		var releases []func()
+		for _, id := range busy {
+			releases = append(releases, r.holdLoop(id))
+		}
+		time.Sleep(1400 * time.Millisecond)
+		for _, release := range releases {
+			release()
+		}
+		if after := r.servers[r.setCap(210_000)].Replicas().Term; after != term {
+			t.Fatalf("with roots %v busy, the term went from %d to %d", busy, term, after)
+		}
+	}
+}
+
+func TestALeaderWhoseLoopIsStuckIsReplaced(t *testing.T) {
+	r := startRoots(t, 3, nil)
+	stuck := r.setCap(200_000)
+	defer r.holdLoop(stuck)()
+	r.await("another to lead", func() bool {
+		return r.servers[stuck%3+1].Replicas().Leading || r.servers[(stuck+1)%3+1].Replicas().Leading
+	})
 }

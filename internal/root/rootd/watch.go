@@ -73,7 +73,7 @@ func (s *Server) report(old, status consensus.Status) {
 		log.Info("a root leads", "root", status.Leader, "term", status.Term)
 	}
 	if own := status.ID - 1; status.Replicas[own].Slow && old.Leading && !status.Leading {
-		log.Warn("handed the lead to a root that the managers reach better; check this one's network")
+		log.Warn("handed the lead to a root that the managers or the agents reach better; check this one's network")
 	}
 	if status.Stalled && !old.Stalled {
 		log.Error("the disk has stalled", "directory", s.config.DataDir)

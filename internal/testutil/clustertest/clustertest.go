@@ -13,6 +13,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
@@ -36,6 +37,9 @@ const (
 	Max   = 3100
 
 	rackSize = 64
+
+	// grace is longer than a crowded machine leaves one of a process's many roots without a core.
+	grace = 5 * time.Second
 )
 
 // Cluster ends with its test.
@@ -65,7 +69,7 @@ func StartSized(tb testing.TB, nodes int) *Cluster {
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {
-		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Patient: true, Handler: apiserver.Handler, Log: c.Log.Root(id)}
+		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Grace: grace, Handler: apiserver.Handler, Log: c.Log.Root(id)}
 		c.StartRoot(id)
 	}
 	c.Admin = c.Client(c.AdminToken)

@@ -21,16 +21,16 @@ func TestAHalfFailureCostsNoLeaseAndNoService(t *testing.T) {
 	}
 }
 
-// Only the leader records a new address. So that node waits at its floor, and no other suffers.
-func TestANewPortCostsOnlyItsOwnNodeWhileTheLeaderHearsNoAgent(t *testing.T) {
+// A follower then hears a newcomer that the leader does not, and only the other agents can tell whose link is at fault.
+func TestOneAgentThatTheLeaderCannotHearDeposesNobody(t *testing.T) {
 	s := newScript(t, 5, 4000)
-	moved := s.node(1)
-	repair := s.lose(s.between(processesOf(s.world.nodes), []*process{s.leader().self()}, true))
+	moved, ledFrom := s.node(1), s.log.ledFrom
+	repair := s.lose(s.between([]*process{moved.self()}, []*process{s.leader().self()}, true))
 	moved.changePort()
 	s.restart(moved.self())
 	othersLapsed := func() bool { return slices.ContainsFunc(s.world.nodes[1:], (*node).lapsed) }
-	if s.await(15*time.Second, othersLapsed) {
-		t.Fatalf("another node's lease ran out: %s", s.potentials())
+	if s.await(15*time.Second, othersLapsed) || s.log.ledFrom != ledFrom {
+		t.Fatalf("there was an election, or another node's lease ran out: %s", s.potentials())
 	}
 	s.demandService(moved)
 	repair()
@@ -171,6 +171,24 @@ func TestDistantRootsKeepTheirLeaderAndTheirManagers(t *testing.T) {
 	s.keepManagers(20 * time.Second)
 	if s.log.ledFrom != ledFrom {
 		t.Error("there was an election")
+	}
+}
+
+func TestADeathUnderDistantRootsCostsNoLease(t *testing.T) {
+	victims := map[string]func(s *script) *process{
+		"of a manager":  func(s *script) *process { return s.managerFor(s.node(1)) },
+		"of the leader": func(s *script) *process { return s.leader().self() },
+	}
+	for name, victim := range victims {
+		for phase := range 5 { // of the renewals, which are 500 ms apart
+			t.Run(name, func(t *testing.T) {
+				s := newScript(t, 5, 4000)
+				s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 200 * time.Millisecond})
+				s.keepLeases(5*time.Second + time.Duration(phase)*190*time.Millisecond)
+				victim(s).down()
+				s.keepLeases(6 * time.Second)
+			})
+		}
 	}
 }
 

@@ -67,6 +67,14 @@ var halfFailures = []halfFailure{
 		s.sever([]*process{leader.self()}, processesOf(s.managers))
 		return func() bool { return s.leader() != leader }
 	}},
+	{"the leader is cut from the nodes, and an agent moves to a new port", func(s *storm, n *node) func() bool {
+		leader := s.leader()
+		s.spoil(forGood, &rule{match: s.between(processesOf(s.world.nodes), []*process{leader.self()}, true), loss: 1}, "the leader hears no node")
+		restart := n.down()
+		n.changePort()
+		restart()
+		return func() bool { return s.leader() != leader }
+	}},
 	{"the leader is cut from one manager", func(s *storm, n *node) func() bool {
 		s.sever([]*process{s.leader().self()}, []*process{s.managerFor(n)})
 		return nil

@@ -8,12 +8,15 @@ import (
 	"wattlease/internal/base/clock"
 )
 
-// StillApplying shows the others that this replica lives. It is the one call that may be made
-// while Machine.Apply runs, though not at the same time as that returns.
+// StillBusy shows the others that this replica lives, while the goroutine that drives it has other work. It
+// changes nothing, so it may run beside Machine.Apply, Machine.Restore, Status, Time and the calls of Log.
 //
-// An entry that takes long to apply is no reason for an election: the next leader would
-// have to apply it too, and be deposed in its turn.
-func (r *Replica) StillApplying(now clock.Time) {
+// Work that takes long is no reason for an election: the next leader would have to do it
+// too, and be deposed in its turn.
+func (r *Replica) StillBusy(now clock.Time) {
+	if r.node == nil {
+		return
+	}
 	status := r.node.BasicStatus()
 	send := func(p *peer, m *raftpb.Message) {
 		m.From, m.To, m.Term = new(status.ID), new(uint64(p.id)), new(status.GetTerm())

@@ -1,0 +1,30 @@
+# The leader's other work cost it the lead, and nodes their leases
+
+**Found by** an earlier check by a model, and the project's own journal.
+
+**How it showed.** Under 2,100 circuits that span enclaves, leaders were replaced every second or two with no fault (`faults/striped-elections.sh`). A flood of calls
+and the longest list of jobs could do the same. The tests' clusters hid it with `Config.Patient`.
+
+**Cause.** One loop reads managers' messages, divides the headroom and sends Raft's heartbeats. A division among 28,800 parts took 50 to 300 ms, and followers wait 160.
+Managers also sent every part's wants ten times a second. That was more than the leader could read, so renewals were lost in its socket.
+
+**Fix.** Three changes, each measured in one run of `hard/striped` on 32 cores that others kept at a load of 40 to 60:
+
+| Change | Elections | Floor drops | `misplaced_pct` |
+|---|---|---|---|
+| None | about one in 3 s | 24,172 and 57,561 | 21 and 27 |
+| A goroutine sends heartbeats whenever the loop is late with them, for up to 1.6 s. It had done so only while an entry was applied | 0 | 34,868 | 12 |
+| An enclave with over 64 shared parts tells of them only once in 0.5 ms for each further one, and the leader rests 15 µs for each shared part between divisions | 0 | 103 | 8.8 |
+
+Renewals go on during both rests. A new limit, manager or leader ends them.
+
+`Config.Patient` and its branches in the election code are gone. With the plain timeouts the API's tests still lost a leader in one run of three under the race detector at a load of 90,
+where a whole root went without a core for 0.4 s. So `Config.Grace` adds to the timeouts, and the clusters inside a test's process have 5 s of it.
+
+**A fix that failed.** Reading for up to 300 ms in a turn did not help by itself, since the managers sent more than a core can read.
+
+**Tests.** `TestOtherWorkOnALoopCausesNoElection`, `TestALeaderWhoseLoopIsStuckIsReplaced`, `TestHundredsOfSharedPartsDoNotGoWithEveryRenewal` and
+`TestThousandsOfSharedPartsAreDividedSeldomButALoweringAtOnce`.
+
+**Cost.** A leader whose loop hangs while its process runs is replaced after 1.8 s, not 0.2. With thousands of shared parts, watts move between enclaves
+about twice a second, and a circuit's lowering is called enforced up to 0.5 ms later for each shared part of an enclave.
