@@ -24,7 +24,7 @@ var leaseRules = []rule{
 	{"a successor gives a later deadline only to a setting that is no higher", "manager/takeover.go", "n.account.Offer() <= r.Landed", "true"},
 	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure() &&", ""},
 	{"an agent waits for a registered settle that is longer than its device's own", "node/agent/agent.go", "a.hardware.Slower(registered)", "a.hardware.Timing"},
-	{"a restarted agent learns the registered settle before it claims", "manager/member.go", "Fence: n.fence, Timing: n.Timing}", "Fence: n.fence}"},
+	{"a restarted agent learns the registered settle before it claims", "manager/member.go", "Fence: n.fence, Timing: n.Timing,", "Fence: n.fence,"},
 	{"a restarted agent's claim waits until its device has settled", "manager/member.go", "n.run == 0 && r.Unsure", "false"},
 	{"a takeover fits only by cuts that have landed", "manager/takeover.go", "r.Obeying &&", ""},
 

@@ -69,7 +69,7 @@ func (m *Manager) receiveWelcome(now clock.Time, from netip.AddrPort, w *wire.We
 	if int(w.Root) < len(m.links) {
 		m.links[w.Root].answer(now, w.Number, m.pacer.turn)
 	}
-	if !w.Follower && w.Leader.Epoch < m.welcome.Leader.Epoch && now.Sub(m.welcomed) > lease.RootTerm {
+	if !w.Follower && m.welcome.Leader.Misdated(w.Leader, w.Wall) && now.Sub(m.welcomed) > lease.RootTerm {
 		m.startAgain()
 		return
 	}

@@ -162,7 +162,10 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		l.managers.hear(now, from, m, l.fence)
-		l.root.out.Send(from, &wire.Welcome{Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed())})
+		wall, _ := l.root.Now() // zero if it is unknown
+		l.root.out.Send(from, &wire.Welcome{
+			Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
+		})
 	case *wire.Reached:
 		l.receiveReached(m)
 	case *wire.Summary:

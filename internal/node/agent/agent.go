@@ -92,7 +92,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 		}
 		a.out.Send(from, a.announcement(false))
 	case *wire.Call:
-		if !m.Fence.Less(a.fence) || a.epochIsOver(m.Fence) {
+		if !m.Fence.Less(a.fence) || a.epochIsOver(m) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
 			a.answerCall(from, m.Fence)
 		}
@@ -109,11 +109,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	}
 }
 
-// epochIsOver reports whether a call of a lower epoch is to be answered. Epochs come from the roots' wall
-// clocks, so a recovery can have a lower one than the cluster that it replaces. Forgetting the fence is safe
-// after usualSilence, since every lease that it kept out has then run out.
-func (a *Agent) epochIsOver(caller lease.Fence) bool {
-	return caller.Epoch < a.fence.Epoch && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
+// epochIsOver reports whether a call of a lower epoch is to be answered. Forgetting a misdated
+// fence is safe after usualSilence, since every lease that it kept out has then run out.
+func (a *Agent) epochIsOver(call *wire.Call) bool {
+	return a.fence.Misdated(call.Fence, call.Wall) && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
 }
 
 // setTiming has the agent wait for the slower of its device's own timings and the registered ones. An

@@ -64,6 +64,14 @@ func (f Fence) Less(g Fence) bool {
 	return f.Epoch < g.Epoch || f.Epoch == g.Epoch && f.Revision < g.Revision
 }
 
+// Misdated reports whether f may give way to g, although g's epoch is the lower. wall is the time by g's roots, or 0 if it is unknown.
+//
+// An epoch is the time of a recovery, so one that was made under a wrong clock can outrank those after it. Such an epoch
+// still lies ahead of them. One that lies in the past is taken for right: g is then of a cluster that it replaced, with an old cap.
+func (f Fence) Misdated(g Fence, wall uint64) bool {
+	return g.Epoch < f.Epoch && wall != 0 && wall < f.Epoch
+}
+
 // The limits on how many nodes share one lease from the root.
 const (
 	MinEnclave = 64

@@ -52,6 +52,7 @@ func (m *Call) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	c.fence(&m.Fence)
 	c.timing(&m.Timing)
+	number(c, &m.Wall)
 }
 
 func (m *Report) fields(c *codec) {
@@ -141,6 +142,7 @@ func (m *Welcome) fields(c *codec) {
 	m.Beat.fields(c)
 	c.flags(&m.Follower)
 	m.Saved.fields(c)
+	number(c, &m.Wall)
 }
 
 func (t *Tenure) fields(c *codec) {

@@ -45,6 +45,7 @@ type Call struct {
 	Serial uint64
 	Fence  lease.Fence
 	Timing datasheet.Timing // as in Grant
+	Wall   uint64           // as in the manager's newest Welcome
 }
 
 // Report is a node's state, sent to its manager.
@@ -176,6 +177,7 @@ type Welcome struct {
 	Follower bool // it does not lead, and answers only so that the way to it can be measured
 
 	Saved Commit // the latest, from a leader
+	Wall  uint64 // the time by a leader's roots, in the seconds that epochs count; 0 if it is unknown
 }
 
 // Tenure names one manager's charge of one enclave.

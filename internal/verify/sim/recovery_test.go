@@ -13,8 +13,8 @@ import (
 func TestARestoreWithALowerEpochTakesOver(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	backup, limit := s.log.state.Snapshot(), s.log.state.Cap
-	for _, epoch := range []uint64{3600, 60} {
-		s.genesis.Epoch = epoch
+	for _, clockError := range []time.Duration{time.Hour, 0} {
+		s.genesis.Epoch = uint64(s.wallTime().Add(clockError).Unix())
 		s.restore(backup, limit)
 		s.state.History = nil // or the checker would demand that revisions which lie ahead are known to be lost
 		s.keepRepairing()

@@ -1,0 +1,25 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// The roots may have come back with their disks from before a restore, and with its old cap.
+func TestALeaderOfALowerEpochIsFollowedOnlyIfTheHigherOneLiesAhead(t *testing.T) {
+	const old, restored = 1000, 2000
+	for wall, followed := range map[uint64]bool{0: false, restored + 60: false, restored - 60: true} {
+		d := newDesk()
+		d.hear(&wire.Welcome{Session: d.config.Session, Leader: lease.Fence{Epoch: restored}})
+		d.wait(lease.RootTerm + time.Second)
+		for range 2 { // the first begins a new run
+			d.hear(&wire.Welcome{Session: d.config.Session, Leader: lease.Fence{Epoch: old}, Wall: wall})
+		}
+		if got := d.welcome.Leader.Epoch; (got == old) != followed {
+			t.Errorf("at the time %d, it follows epoch %d", wall, got)
+		}
+	}
+}
