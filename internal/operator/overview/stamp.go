@@ -22,6 +22,7 @@ type Stamp struct {
 	Overdrawn bool // some node was last seen above its grant
 
 	overdraws        state.Overdraws
+	promised         power.Watts // to floors that are not yet reserved
 	capUnnamed       bool
 	departing        []string // the nodes that readings or the state name
 	history, denials []*state.Change
@@ -34,7 +35,7 @@ func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
-		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), capUnnamed: s.CapUnnamed(),
+		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), promised: s.Promised(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(),
 	}
 }
@@ -75,7 +76,7 @@ func (s Stamp) Saved(revision uint64) bool {
 // of a device that obeys, and adds what the others are seen to draw beyond that.
 func (s Stamp) DescribeCap() api.Cap {
 	c := api.Cap{
-		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.Held+max(s.Excess, s.overdraws.SetAside))), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
+		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.promised+s.Held+max(s.Excess, s.overdraws.SetAside))), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
 		Revision: s.Changed, Recovering: s.Recovering, Overdrawn: s.overdraws.Machines,
 		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
 	}

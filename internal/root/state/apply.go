@@ -57,6 +57,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 	s.Revision, s.format1 = s.Base+index, c.format1
 	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{Began: c.Genesis != nil && !c.Genesis.Again}
 	var result Result
+	before, loaded := s.capBudget(), s.Schedule.Loaded
 	switch {
 	case c.Request != nil:
 		s.advanceTime(c.Request.Now)
@@ -71,8 +72,9 @@ func (s *State) Apply(index uint64, c Command) Result {
 	// first, its successor would renew the old offers under a cap that was reported saved.
 	fitOffers(s.Enclaves, s.Headroom())
 	s.fitCircuitOffers()
-	// Any sooner, a floor would rise by watts that other nodes still have.
-	if s.capBudget().hasRoom() && !s.frozen() {
+	s.followCeiling(before)
+	s.followLoads(s.Schedule.Loaded - loaded)
+	if !s.frozen() {
 		s.reserveFloors()
 	}
 	s.prunePending()

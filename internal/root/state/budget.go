@@ -46,9 +46,6 @@ func (c *Circuit) budget() budget { return budget{c.Limit, c.floors, c.held} }
 // committed returns the most that the nodes may be set to.
 func (b budget) committed() power.Watts { return b.reserved + b.held }
 
-// hasRoom reports whether all the floors that were asked for can be reserved now.
-func (b budget) hasRoom() bool { return b.needed+b.held <= b.limit }
-
 // countFloors adds to the floors of the machine, of a circuit, and of those around that.
 func (s *State) countFloors(innermost *Circuit, change floorSums) {
 	s.floors.add(change)
@@ -88,9 +85,9 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 	return floors.needed
 }
 
-// holds reports whether a limit is in force. None is during a recovery, and then a cap of 0, which nobody has named, is.
+// holds reports whether a circuit's limit is in force. None is during a recovery.
 func (s *State) holds(limit power.Watts, b budget) bool {
-	return !s.Recovering && (limit == 0 || b.committed() <= limit && s.obeyed(b))
+	return !s.Recovering && b.committed() <= limit && s.obeyed(b)
 }
 
 // obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.

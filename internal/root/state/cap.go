@@ -49,8 +49,10 @@ func (s *State) awaitsCap(p Pending, machine budget) bool {
 	if !p.Kind.setsCap() && p.Kind != AddLimit {
 		return false
 	}
-	machine.held += s.Schedule.Loaded
-	return s.OnItsRamp(p) || !s.holds(p.Cap, machine)
+	if s.OnItsRamp(p) || s.Recovering {
+		return true
+	}
+	return p.Cap != 0 && !s.meet(p.Cap-s.Schedule.Loaded+p.Risen, machine) // a cap of 0, which nobody has named, holds once a recovery is over
 }
 
 // OnItsRamp reports whether p set a cap that its ramp has yet to reach.

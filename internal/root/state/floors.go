@@ -22,12 +22,19 @@ func (n *Node) reserveGoal() power.Watts { return max(n.TargetFloor(), n.Dormant
 // reserve sets what is reserved for a node. It keeps the totals, so it also follows
 // every change of the node's floors or range.
 func (s *State) reserve(n *Node, reserved power.Watts) {
+	needed := n.counted.needed
 	s.unreserve(n)
 	n.Reserved = reserved
+	n.RaiseSince = s.turnAfter(n, needed)
+	s.count(n)
+}
+
+// count adds a node to the totals.
+func (s *State) count(n *Node) {
 	n.counted = n.sums()
 	s.countFloors(n.Circuit, n.counted)
-	if reserved < n.reserveGoal() || n.Entering {
-		s.raising[n.Name] = n
+	if n.waitsForRoom() {
+		s.joinTurn(n)
 	}
 }
 
@@ -62,8 +69,8 @@ func (g *growth) countAmended(n, amended *Node) {
 // unreserve takes a node out of the totals. Its floors stay as they are.
 func (s *State) unreserve(n *Node) {
 	s.countFloors(n.Circuit, n.counted.negated())
+	s.leaveTurn(n)
 	n.counted = floorSums{}
-	delete(s.raising, n.Name)
 }
 
 func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
@@ -132,29 +139,19 @@ func (s *State) mayBePowered(n *Node) bool {
 	return n.Reserved >= n.reserveGoal() && (hasRoom || s.legacy)
 }
 
-// reserveFloors finishes raises once their headroom has been reclaimed, under the cap and in each
-// of the node's circuits. Any sooner, a floor would rise in a rack whose other nodes still have those watts.
-func (s *State) reserveFloors() {
-	if s.crowdedOut(s.capBudget()) {
+// reserveRaise takes a waiting node whose floor now has room.
+func (s *State) reserveRaise(n *Node) {
+	goal := n.reserveGoal()
+	n.Entering = false
+	if n.Reserved >= goal { // it took over a stray's reserve, and only waited for that to have room
+		s.reserve(n, n.Reserved)
 		return
 	}
-	hasRoom := func(b budget) bool { return b.hasRoom() && !s.crowdedOut(b) }
-	for _, n := range s.raising { // in any order, as each changes only its own node
-		if !allCircuits(n.Circuit, hasRoom) {
-			continue
-		}
-		goal := n.reserveGoal()
-		n.Entering = false
-		if n.Reserved >= goal { // it took over a stray's reserve, and only waited for that to have room
-			s.reserve(n, n.Reserved)
-			continue
-		}
-		n.Dormant = 0
-		s.reserve(n, goal)
-		s.publishFloor(n, n.TargetFloor())
-		if n.Reserved > n.Published {
-			s.awaitConfirmation(n)
-		}
+	n.Dormant = 0
+	s.reserve(n, goal)
+	s.publishFloor(n, n.TargetFloor())
+	if n.Reserved > n.Published {
+		s.awaitConfirmation(n)
 	}
 }
 

@@ -63,17 +63,20 @@ func (s *State) aside(floors floorSums) power.Watts {
 	return floors.aside
 }
 
-// crowdedOut reports whether overdrawn machines leave no room for the floors that were asked for.
+// crowdedOut reports whether overdrawn machines leave no room for the floors that are reserved.
 func (s *State) crowdedOut(b budget) bool {
 	aside := s.aside(b.floorSums)
-	return aside > 0 && b.needed+b.held+aside > b.limit
+	return aside > 0 && b.committed()+aside > b.limit
 }
 
-// roomIsTaken reports whether overdrawn machines leave no room under one of the node's limits. The cuts
-// that made room for its floor may be the ones that found them out.
-func (s *State) roomIsTaken(n *Node) bool {
+// roomIsTaken reports whether overdrawn machines leave no room under one of the limits of a node that was switched
+// on at that revision. The cuts that made room for its floor may be the ones that found them out.
+func (s *State) roomIsTaken(n *Node, revision uint64) bool {
+	if s.Overdraws().Machines == 0 {
+		return false
+	}
 	isClear := func(b budget) bool { return !s.crowdedOut(b) }
-	return s.Overdraws().Machines > 0 && (s.crowdedOut(s.capBudget()) || !allCircuits(n.Circuit, isClear))
+	return s.crowdedOut(budget{s.ceilingFor(revision), s.floors, s.Held()}) || !allCircuits(n.Circuit, isClear)
 }
 
 func (s *State) recordOverdraws(overdraws []Overdraw) {

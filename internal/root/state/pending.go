@@ -29,6 +29,8 @@ type Pending struct {
 	Limit    string         `cbor:",omitempty"` // the named limit that Cap is for, if any
 	Limits   []AwaitedLimit `cbor:",omitempty"` // of circuits; WaitingLimits leaves out those that are done
 
+	Risen power.Watts `cbor:",omitempty"` // by how much the loads are above their lowest since Cap applied; the later readings wait for that
+
 	Fitted      uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go
 	RaisesFloor bool   `cbor:",omitempty"` // see floorShift
 
@@ -135,13 +137,13 @@ func (s *State) waitsFor(p Pending, name string) bool {
 	}
 	switch p.Kind {
 	case AddNodes, NodesOn: // they are powered only afterwards, so no device can answer
-		return !s.mayBePowered(n) || s.roomIsTaken(n)
+		return !s.mayBePowered(n) || s.roomIsTaken(n, p.Revision)
 	case SetFloor, SetHardware, SetJobPriority:
 		disobeys := n.Overdraw != 0 && !s.legacy
 		if p.Kind == SetJobPriority || p.Spared&minGoal != 0 { // it changes no floor, so it needs no room
 			return disobeys || n.Unconfirmed
 		}
-		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision || p.RaisesFloor && s.roomIsTaken(n)
+		return disobeys || n.FloorSince != 0 && n.FloorSince <= p.Revision || p.RaisesFloor && s.roomIsTaken(n, p.Revision)
 	default:
 		return n.MoveSince != 0 && n.MoveSince <= p.Revision
 	}

@@ -14,7 +14,7 @@ const maxOutcomes = 256
 // ReadingOutcomes does for readings of loads what Pending and the history do for changes. They come every
 // second, so they would crowd both. Its lists are replaced or appended to, so a reader may keep them.
 type ReadingOutcomes struct {
-	Unmet    []UnmetReading    `cbor:",omitempty"` // oldest first, until the machine fits its ceiling and the sensors agree
+	Unmet    []UnmetReading    `cbor:",omitempty"` // oldest first, until the machine fits their ceilings and the sensors agree
 	Replaced []ReplacedReading `cbor:",omitempty"` // of those that are not in the history
 	Dropped  uint64            `cbor:",omitempty"` // the newest revision that has been dropped from either
 }
@@ -104,9 +104,11 @@ func (s *State) replaceReadings(undone func(UnmetReading) bool) {
 // pruneReadings drops the readings that the machine has made room for. machine is the cap's budget.
 func (s *State) pruneReadings(machine budget) {
 	o := &s.Schedule.Outcomes
-	fits := machine.committed() <= machine.limit && s.obeyed(machine)
+	s.meet(machine.limit, machine) // as `status` may now call that enforced
 	var kept []UnmetReading
+	fits := true
 	for _, r := range o.Unmet {
+		fits = fits && s.meet(s.ceilingFor(r.Revision), machine)
 		if r.Fitted = cmp.Or(r.Fitted, s.Revision); !fits {
 			r.Fitted = 0
 		}

@@ -227,7 +227,7 @@ func (s *State) restoreNodes(img *image) error {
 		if target != nil {
 			target.Size++
 		}
-		s.reserve(n, n.Reserved)
+		s.count(n)
 		s.noteMismatch(n)
 		s.setOverdraw(n, n.Overdraw)
 	}

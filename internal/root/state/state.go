@@ -53,7 +53,7 @@ type State struct {
 	vacant      map[string]*Circuit // the innermost circuit of each name that no registered node has
 	touched     []*Circuit          // by the entry being applied
 	jobChanges  JobChanges          // by the last entry
-	raising     map[string]*Node    // those that wait for a floor to be reserved
+	turns       []*turn             // the nodes that wait for a floor to be reserved, oldest first
 	mismatches  map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn   map[string]*Node    // those that have an Overdraw
 	format1     bool                // the entry being applied has that format
@@ -75,6 +75,8 @@ type Machine struct {
 	Device   datasheet.Device // of nodes that are added with none
 
 	Schedule Schedule `cbor:",omitempty"`
+
+	PastCeilings []PastCeiling `cbor:",omitempty"` // oldest and highest first, and all above the present one; never changed in place
 
 	Reconciled Reconciliation `cbor:",omitzero"` // the last
 
@@ -164,6 +166,7 @@ type Node struct {
 	Reserved     power.Watts // the highest floor that its device may have
 	HiddenFloor  power.Watts `cbor:",omitempty"` // an operator's floor, while the registered minimum is at or above it
 	Entering     bool        `cbor:",omitempty"` // it was added or switched on, and its floor has yet to have room
+	RaiseSince   uint64      `cbor:",omitempty"` // revision since which its floor has waited for room; see turns.go
 	FloorVersion uint64      // revision that set Published
 	FloorSince   uint64      // oldest request that waits for its floor
 	Dormant      power.Watts `cbor:",omitempty"` // Reserved when it went off, until that is reserved again
@@ -185,7 +188,7 @@ func (n *Node) member() bool { return n.Enclave != "" }
 func New() *State {
 	return &State{
 		nodes: map[string]*Node{}, off: map[string]*Node{}, strays: map[string][]Stray{}, jobs: map[string]*Job{},
-		results: map[string]Result{}, raising: map[string]*Node{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{},
+		results: map[string]Result{}, mismatches: map[string]*Node{}, overdrawn: map[string]*Node{},
 		vacant: map[string]*Circuit{}, keys: map[string]NodeKey{}, unusedKeys: map[string]bool{}, versions: map[string]int{},
 	}
 }

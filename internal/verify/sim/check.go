@@ -42,6 +42,7 @@ type checker struct {
 	lost            []uint64    // revisions of changes that restores have lost
 
 	schedule watchedSchedule
+	met      metCeiling
 	changes  []*watchedChange // of nodes, since the last recovery
 	members  []string         // after the last entry
 
@@ -94,6 +95,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		c.follow(l)
 	}
 	c.checkOutcomes(request)
+	c.checkMetCeilings(request)
 	for _, n := range c.world.nodes {
 		c.reserved[n.name] = reservedUnder(s, n.name)
 	}

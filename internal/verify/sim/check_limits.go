@@ -94,6 +94,7 @@ func (c *checker) excuseFound(l *watchedLimit, u *state.Update) {
 		return
 	}
 	if l == c.theCap() {
+		c.met.excuse(found)
 		c.schedule.excused += found
 		c.after(loweringLimit+c.settle, func() { c.schedule.excused -= found })
 	}

@@ -18,6 +18,7 @@ type watchedChange struct {
 	revision uint64
 	names    []string
 	outcome  state.Outcome
+	cap      power.Watts // the highest since it was saved; a later lowering has its own time to be enforced
 
 	// roomless has the names that had no floor of their own, until the ledger has fitted their limits with them.
 	roomless []string
@@ -39,7 +40,8 @@ func (c *checker) checkOutcomes(r *state.Request) {
 	}
 	c.members = c.state.NodeNames()
 	for _, change := range c.changes {
-		change.roomless = slices.DeleteFunc(change.roomless, func(name string) bool { return c.fitsLimitsOf(name, true) })
+		change.cap = max(change.cap, c.state.Cap)
+		change.roomless = slices.DeleteFunc(change.roomless, func(name string) bool { return c.fitsLimitsOf(name, change) })
 		before := change.outcome
 		change.outcome = c.state.Outcome(change.revision)
 		switch {
@@ -67,7 +69,7 @@ func (c *checker) stands(change *watchedChange, name string) bool {
 		return member == nil
 	case state.AddNodes, state.NodesOn:
 		reserved := member != nil && member.Target != "" && member.Reserved >= member.TargetFloor()
-		return reserved && c.fitsLimitsOf(name, false) && !slices.Contains(change.roomless, name)
+		return reserved && c.fitsLimitsOf(name, nil) && !slices.Contains(change.roomless, name)
 	case state.MoveNodes:
 		return member != nil && member.Enclave == change.To && member.Target == change.To
 	case state.SetFloor:
@@ -77,12 +79,16 @@ func (c *checker) stands(change *watchedChange, name string) bool {
 	}
 }
 
-// fitsLimitsOf reports whether the reserved floors fit every limit above a node, by themselves or with what is leased.
-func (c *checker) fitsLimitsOf(name string, withLeases bool) bool {
+// fitsLimitsOf reports whether the reserved floors fit every limit above a node, by themselves, or
+// with what is leased if that is for the room of a change.
+func (c *checker) fitsLimitsOf(name string, roomOf *watchedChange) bool {
 	for _, l := range slices.Concat(c.limits[:1], c.around[name]) {
 		b := l.ledger(c.state)
-		if withLeases {
+		if roomOf != nil {
 			b.floors += b.held
+		}
+		if roomOf != nil && l == c.theCap() {
+			b.limit = roomOf.cap
 		}
 		if b.floors > b.limit {
 			return false

@@ -82,6 +82,7 @@ func (c *checker) keepLooking() {
 func (c *checker) restoreSchedule() {
 	c.schedule.limits, c.schedule.inDoubt = nil, true
 	clear(c.schedule.loads)
+	c.met = metCeiling{}
 }
 
 // ceiling returns the one in force, if each change has some grace in which to take effect.

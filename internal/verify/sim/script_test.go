@@ -117,10 +117,6 @@ func capOf(headroom power.Watts) state.Request {
 	return state.Request{Kind: state.SetCap, Watts: 4*lowest + headroom}
 }
 
-func floorOf(node string, floor power.Watts) state.Request {
-	return state.Request{Kind: state.SetFloor, Nodes: node, Watts: floor}
-}
-
 func moveOf(node, to string) state.Request {
 	return state.Request{Kind: state.MoveNodes, Nodes: node, To: to}
 }

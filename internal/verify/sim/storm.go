@@ -63,6 +63,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
 	case drawsDisobedience(seed):
 		s.runDisobedience()
+	case drawsFalling(seed):
+		s.runFallingCeiling()
 	case half == halfAlone && len(s.managers) > 1:
 		s.runHalfFailure()
 	case half == halfInStorm && len(s.managers) > 1:

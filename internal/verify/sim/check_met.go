@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+// The checker's rule for ceilings: once one is called enforced, by the outcome of a reading or a
+// limit or by the status, the ledger never passes it again unless the ceiling has risen or floors are found.
+
+// metCeiling is what the checker knows of the ceilings that have been called enforced.
+type metCeiling struct {
+	lowest  power.Watts // 0 for none
+	awaited []awaitedCeiling
+}
+
+// awaitedCeiling is the highest that a reading or a named limit has left the machine since it was saved.
+type awaitedCeiling struct {
+	revision uint64
+	watts    power.Watts
+	limit    power.Watts // 0 for a reading
+}
+
+func (m *metCeiling) excuse(found power.Watts) { m.lowest += found }
+
+// checkMetCeilings is called after each entry, with its request if that took effect.
+func (c *checker) checkMetCeilings(r *state.Request) {
+	s, m := c.state, &c.met
+	switch {
+	case r == nil:
+	case r.Kind == state.SetLoad:
+		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision})
+	case r.Kind == state.AddLimit:
+		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision, limit: new(r.NewLimit()).Lowest(s.Schedule.Window)})
+	}
+	meet := func(watts power.Watts) { m.lowest = max(min(cmp.Or(m.lowest, power.Max), watts), s.Ceiling()) }
+	meet(power.Max)
+	for i := range m.awaited {
+		a := &m.awaited[i]
+		if s.Floors() > s.Ceiling() { // an earlier ceiling is no excuse for one that cannot be met
+			a.watts = 0
+		}
+		a.watts = max(a.watts, s.Ceiling(), a.limit-s.Schedule.Loaded)
+	}
+	m.awaited = slices.DeleteFunc(m.awaited, func(a awaitedCeiling) bool {
+		outcome := s.Outcome(a.revision)
+		if outcome.Enforced {
+			meet(a.watts)
+		}
+		return outcome != state.Outcome{}
+	})
+	committed := s.Floors() + s.Held()
+	if committed+s.Promised() <= s.Ceiling() {
+		meet(s.Ceiling())
+	}
+	if committed > m.lowest {
+		c.fail("cap_change", "the ledger holds %d W, after a ceiling of %d W was called enforced", committed, m.lowest)
+	}
+}
