@@ -18,6 +18,7 @@
 **A wrong guess.** Only lowering the earlier ceilings, once a later one is met, looks simpler. But a floor that is larger than a step of the ramp frees enough to meet each new step, and so never gets its own room.
 
 **Found on the way.** The new seeds showed that a climbing meter kept a lower cap waiting too (seed 4475). A cap or a named limit now leaves later rises of the loads to their readings.
+The new check also showed that a limit which was added on its falling ramp, and never met, was called enforced once its ramp had risen again (seed 38080). It is now replaced.
 
 **Tests.** `state/ceilings_test.go`, and `TestANodeIsSwitchedOnWhileItsRoomKeepsShrinking` in the simulator. A tenth of the seeds draw falling ceilings and demand progress. All seeds check that the
 ledger never passes a ceiling that was called enforced.

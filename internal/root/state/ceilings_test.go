@@ -135,3 +135,18 @@ func TestAFloorNeverPassesALoweringThatWasEnforced(t *testing.T) {
 		t.Fatalf("%+v, and the floor has to fit %v", a.Outcome(lowering), a.ceilingFor(raise))
 	}
 }
+
+func TestALimitThatWasNeverMetIsNotEnforcedByItsOwnRise(t *testing.T) {
+	a := newAsked(t)
+	a.hold(a.Headroom())
+	gentle := limitFor("gentle", 500_000, 100, 110)
+	gentle.Ramp = 60_000
+	revision := a.ask(gentle, "")
+	for _, seconds := range []int64{100, 400} {
+		a.tell(Update{Now: secondsIn(seconds)})
+	}
+	a.hold(a.Headroom())
+	if outcome := a.Outcome(revision); outcome.ReplacedBy == 0 {
+		t.Errorf("%+v", outcome)
+	}
+}

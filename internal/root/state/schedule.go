@@ -71,10 +71,14 @@ func (s *State) updateCeiling() {
 
 // followRisingRamps is for a limit that was added while its ramp was rising, as a daily one may be after its
 // hours. All that it asks for until its next start is that ramp, so the ramp's own rise does not replace it.
+// A limit that still waits when it starts has to be met in full, and the rise after its end does replace it.
 func (s *State) followRisingRamps() {
 	for i, p := range s.Pending {
 		if l, found := s.Schedule.Limit(p.Limit); found && p.Kind == AddLimit && p.Cap > l.Watts && !s.legacy {
-			s.Pending[i].Cap = max(p.Cap, l.Lowest(s.Schedule.Window))
+			lowest := l.Lowest(s.Schedule.Window)
+			if s.Pending[i].Cap = max(p.Cap, lowest); lowest == l.Watts {
+				s.Pending[i].Cap = l.Watts
+			}
 		}
 	}
 }
