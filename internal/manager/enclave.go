@@ -62,8 +62,8 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	}
 	e.offers, e.ramp.rate, e.ramp.binds = e.offers+1, o.Ramp, o.Ramping
 	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
-	e.level, e.proving = o.Level, o.Proving
-	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level})
+	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
+	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
 	for _, p := range o.Parts {
 		e.accept(p)
 	}

@@ -20,6 +20,7 @@ type limit struct {
 	takeover takeover
 	pool     allocate.Pool
 	stuck    power.Watts // held by the members that do not answer
+	scarce   bool        // as in wire.Grant. The root says so of a shared limit, and each sweep of any other
 
 	// From the newest offer that had it.
 	offered  uint64      // its number among those taken in; 0 if there has been none
@@ -60,6 +61,9 @@ func (e *enclave) accept(o wire.PartOffer) {
 	l.ledger.BarRaises(o.OverLimit)
 	l.takeover.highest = max(l.takeover.highest, o.Headroom)
 	l.pool.SetRoot(o.Shared, o.Level)
+	if o.Shared {
+		l.scarce = o.Scarce
+	}
 }
 
 // rewire puts each member under the limits of the parts that the roster names.
@@ -135,3 +139,14 @@ func (l *limit) outOfReach() power.Watts { return l.stuck + l.takeover.reserve.H
 
 // awaited reports whether the root is waiting for watts that the limit's nodes hold.
 func (l *limit) awaited() bool { return l.counted > l.ledger.Limit() }
+
+func (l *limit) isScarce() bool { return l.scarce }
+
+// followScarcity looks at the limits that the root does not divide.
+func (e *enclave) followScarcity() {
+	for _, l := range e.limits {
+		if !l.pool.Shared() {
+			l.scarce = l.pool.Scarce(l.scarce)
+		}
+	}
+}

@@ -305,7 +305,7 @@ func (n *member) grant(now, until clock.Time) {
 		Node: n.Node, Serial: n.Serial, Run: n.run, Fence: n.fence, Seq: seq, Enclave: e.tenure.Enclave, Manager: e.tenure.Manager,
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Ramped: e.ramped(), Cause: n.cause(),
-		RootTicks: e.manager.rootTicks(now), Scarce: e.scarce, Timing: n.Timing,
+		RootTicks: e.manager.rootTicks(now), Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: e.tight, Timing: n.Timing,
 		Reprieve: n.reprieve(headroom, until, expiry), Moved: n.Addr != n.listed,
 	}
 	e.manager.out.Send(n.Addr, g)

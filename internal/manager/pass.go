@@ -29,7 +29,7 @@ type passes struct {
 	awake      []*member
 	watched    []*member // for the next recheck
 	raises     ledger.Raises
-	scarce     bool // as in wire.Grant, as of the last sweep
+	tight      bool // as in wire.Grant
 	raiseWaits bool // for room
 
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
@@ -90,7 +90,8 @@ func (e *enclave) nextPass() clock.Time {
 // pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
 func (e *enclave) pass(now clock.Time) {
 	if now >= e.swept.Add(sweep) || !allFitted(e.limits) { // a takeover may move on without any news of a node
-		e.swept, e.scarce = now, e.whole().pool.FewAtLevel()
+		e.swept = now
+		e.followScarcity()
 		e.listAll()
 	}
 	if now >= e.rechecked.Add(recheck) {

@@ -210,7 +210,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	t.offer, t.offered = wire.Offer{
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
 		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
-		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Proving: t.evidence.asked != 0, Since: since,
+		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Scarce: whole.Scarce, Tight: l.cap.tight, Proving: t.evidence.asked != 0, Since: since,
 	}, now
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		l.root.out.Send(t.addr, &t.offer)

@@ -246,6 +246,7 @@ func (l *leader) rebalance(now clock.Time) {
 	l.cap.ledger.SetLimit(min(max(allowed, l.cap.ledger.Held()), l.cap.headroom))
 	l.cap.divide(allowed, l.highestLevel(now))
 	l.cap.cut()
+	l.followTightness(now)
 	for _, c := range l.circuits.list {
 		c.rebalance(now)
 	}

@@ -17,11 +17,13 @@ const unlimited power.Watts = math.MaxInt64
 
 // budget is what the leader leases out under one limit: the cap, or a circuit's.
 type budget struct {
-	headroom power.Watts // the ledger's limit, unless a ramp holds that lower
-	ledger   ledger.Ledger
-	lines    []*line
-	claims   []allocate.Claim // one for each line
-	level    water.Level
+	headroom  power.Watts // the ledger's limit, unless a ramp holds that lower
+	ledger    ledger.Ledger
+	lines     []*line
+	claims    []allocate.Claim // one for each line
+	level     water.Level
+	scarce    bool // see allocate.Scarce
+	tightness      // kept only for the cap
 
 	measuring clock.Time // until when a new circuit's offers wait for what its parts hold; 0 once they do not
 }
@@ -80,6 +82,7 @@ func (b *budget) gather(now clock.Time) {
 // divide follows gather. It finds the level, and what each line should have.
 func (b *budget) divide(watts power.Watts, top water.Level) {
 	b.level = allocate.Divide(b.claims, watts, b.level, top)
+	b.scarce = allocate.Scarce(b.claims, b.level, b.scarce)
 }
 
 // cut follows divide. Raises follow as room appears.
@@ -119,9 +122,9 @@ func (n *line) hear(use *wire.Use) {
 // that is committed or may yet be.
 func (n *line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 
-// next returns what an offer would say now, but for what is held and the level, which are no news.
+// next returns what an offer would say now, but for what is held, the level and its scarcity, which are no news.
 func (n *line) next() wire.PartOffer {
-	o := wire.PartOffer{Part: n.part, Headroom: min(n.account.Offer(), n.sendable()), Share: n.share, Held: n.sent.Held, Shared: n.shared, Level: n.sent.Level}
+	o := wire.PartOffer{Part: n.part, Headroom: min(n.account.Offer(), n.sendable()), Share: n.share, Held: n.sent.Held, Shared: n.shared, Level: n.sent.Level, Scarce: n.sent.Scarce}
 	// A new circuit's offers are a guess, and may be above what their parts hold. One part
 	// would then rise while another had yet to fall, and pass a limit that the circuit was under.
 	o.OverLimit = n.part != wire.Whole && !n.budget.ledger.Fits()
@@ -146,7 +149,7 @@ func (n *line) send(seq uint64, expiry clock.Time) wire.PartOffer {
 	n.sent = n.next()
 	n.account.Send(seq, n.sent.Headroom, expiry)
 	n.sent.Held = n.account.Sent()
-	n.sent.Level = n.budget.level
+	n.sent.Level, n.sent.Scarce = n.budget.level, n.budget.scarce
 	return n.sent
 }
 

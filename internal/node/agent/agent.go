@@ -153,7 +153,8 @@ func (a *Agent) take(g *wire.Grant) {
 	a.unanswered = 0
 	a.announcer.noteGrant(now, g.Moved)
 	a.meter.gauge.SetJob(now, g.Job)
-	a.meter.gauge.SetCycle(now, time.Duration(g.RootTicks)*wire.RootTick, g.Scarce)
+	a.meter.gauge.SetCycle(now, time.Duration(g.RootTicks)*wire.RootTick)
+	a.meter.gauge.SetScarcity(g)
 	a.tallies.setJob(now, a.hardware.Sample, g.Job)
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	a.writes.reprieve = g.Reprieve

@@ -4,7 +4,6 @@
 package allocate
 
 import (
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 )
 
@@ -58,27 +57,4 @@ func (p *Pool) Curve() *water.Curve {
 	}
 	p.curveStale = false
 	return &p.curve
-}
-
-// spansAt returns the ranges of the nodes that would take clearly more if the level rose from l: over a knot more.
-func (p *Pool) spansAt(l water.Level) (spans power.Watts) {
-	tier := min(int(l), water.TierSpare)
-	knot := min(int((float64(l)-float64(tier))*water.KnotsPerTier)+2, water.KnotsPerTier-1)
-	for _, bin := range p.histogram[tier][knot:] {
-		spans += power.Watts(bin.spans)
-	}
-	for _, inner := range p.inner {
-		spans += inner.spansAt(l)
-	}
-	return spans
-}
-
-// FewAtLevel reports whether some wants may be unmet, but few of the pool's nodes would get more
-// if watts were freed. Those few then pay for all that the others leave unused.
-func (p *Pool) FewAtLevel() bool {
-	l := p.level
-	if p.shared {
-		l = p.root
-	}
-	return l < water.TierPeak && p.spansAt(l) < part(p.spans, fewAtLevel)
 }

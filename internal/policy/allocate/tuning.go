@@ -20,6 +20,9 @@ const (
 	nodeSlack, rootSlack = 0.0008, 0.0003
 	// fewAtLevel is the part of a pool under which the others' margins could cost each of its nodes 8% of its range.
 	fewAtLevel = 0.1
+	// tightPerSecond is a part of a node's floor, for each second of its device's delays. It is about four times what
+	// the node's probes take, and less than the promise of reuse allows for it, so no job on a tight machine is owed much.
+	tightPerSecond = 0.008
 	// patience is how long a manager keeps to the root's level when that does not suit its offer.
 	patience = 20 * time.Millisecond
 	// inertiaRound is the time in which each node's inertia falls to nothing once.

@@ -17,9 +17,10 @@ type cycle struct {
 	deadline time.Duration // the longest that a node may go with no free reading and no probe
 	none     bool          // the device is so slow that a probe would last from one cycle to the next
 
-	ahead  time.Duration // the leader's clock, less the device's
-	scarce bool          // as in wire.Grant
-	number time.Duration // of the cycle that the last reading was in
+	ahead         time.Duration // the leader's clock, less the device's
+	scarce, tight bool          // as in wire.Grant
+	turn          float64       // from 0 to 1: how seldom this node probes on a tight machine
+	number        time.Duration // of the cycle that the last reading was in
 }
 
 func newCycle(t datasheet.Timing) cycle {
@@ -50,23 +51,4 @@ func (c *cycle) begins(now clock.Time) bool {
 
 func (c *cycle) resting(now clock.Time) bool {
 	return (now.Sub(0)+c.ahead)%c.period >= c.period-c.rest
-}
-
-// yields reports whether the node should now ask for no more than it is sure to use. Even a steady node leaves
-// a few watts unused. Where they are scarce, those of thousands could otherwise keep a small job at its floor for good.
-func (g *Gauge) yields(r reading) bool {
-	p := &g.phases
-	if !g.cycle.scarce || !g.cycle.resting(r.at) {
-		return false
-	}
-	steady := p.level.measured && !p.dipping && !p.remembered
-	// A probe goes on. With slow writes it would otherwise be cut short in every cycle, and never show a rise.
-	return steady && !p.level.probe.on && r.setting >= p.level.mean-p.step()
-}
-
-func (g *Gauge) surelyUsed(r reading, tracking bool) float64 {
-	if tracking {
-		return min(r.watts, r.setting)
-	}
-	return g.lowestDemand()*(1-min(g.sheet.Error/3, mostYielded)) - 1
 }

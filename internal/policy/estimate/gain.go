@@ -17,6 +17,7 @@ type gain struct {
 	sensor    datasheet.Sensor
 	shown     float64 // the highest such gain
 	throttled int     // readings that should have been
+	atLowest  int     // readings under the lowest setting
 	skip      int     // readings still to pass over
 
 	// Of the readings that were free only by this gain, since one was free by any: when the
@@ -74,6 +75,9 @@ func (g *gain) rely(s Sample) {
 // calibrate learns the gain from a sample, and corrects the levels that were read with the old one.
 func (g *Gauge) calibrate(s Sample) {
 	before := g.gain.least()
+	if s.Highest <= g.sheet.Min {
+		g.gain.atLowest++
+	}
 	g.gain.learn(s, float64(s.Highest) <= math.Ceil(g.lowestDemand()+g.phases.amplitude()/4))
 	g.phases.level.rescale(before / g.gain.least())
 	g.phases.high.rescale(before / g.gain.least())

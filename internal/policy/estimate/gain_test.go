@@ -58,7 +58,7 @@ func TestNodesThatBeganAtDifferentTimesProbeTogether(t *testing.T) {
 	for i := range 4 {
 		r := newRig(d, 1, steady(2400))
 		r.run(time.Duration(i) * 1700 * time.Millisecond)
-		r.SetCycle(r.now, 0, false)
+		r.SetCycle(r.now, 0)
 		r.run(40 * time.Second)
 		rigs = append(rigs, r)
 	}

@@ -69,9 +69,9 @@ func (g *Gauge) SetJob(now clock.Time, job uint32) {
 	g.phases = newPhases(g.sheet, float64(g.belief.Want))
 }
 
-// SetCycle says what the root leader's clock reads now, and whether watts are scarce, as in wire.Grant.
-func (g *Gauge) SetCycle(now clock.Time, root time.Duration, scarce bool) {
-	g.cycle.ahead, g.cycle.scarce = root-now.Sub(0), scarce
+// SetCycle says what the root leader's clock reads now.
+func (g *Gauge) SetCycle(now clock.Time, root time.Duration) {
+	g.cycle.ahead = root - now.Sub(0)
 }
 
 // Assume returns what to believe of a node whose job has changed, until it is measured.

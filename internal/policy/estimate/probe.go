@@ -20,6 +20,8 @@ func (g *Gauge) probe() float64 {
 	l := g.phases.level
 	rounds := (l.probe.tried - g.cycle.firstTry) / roundTrip(g.sheet.Timing)
 	switch {
+	case g.mayIdleUnseen():
+		return float64(g.sheet.Min)
 	case g.mayFitUnseen():
 		return g.lowestDemand()
 	case !l.probe.on:
@@ -60,6 +62,9 @@ func (g *Gauge) held() float64 {
 func (g *Gauge) probeGap() time.Duration {
 	if float64(g.belief.Want) >= math.Floor(g.clearOfNoise()) { // it has asked for a margin in vain
 		return shortestProbeGap
+	}
+	if g.cycle.none && g.cycle.scarce {
+		return g.scarceProbeGap()
 	}
 	if g.cycle.none {
 		return max(shortestProbeGap, 3*g.sheet.Sample)

@@ -94,7 +94,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
 	reprieved := m.Reprieve != Reprieve{} // few grants have one
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 	c.timing(&m.Timing)
@@ -197,7 +197,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
@@ -211,7 +211,7 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Headroom)
 	c.watts(&p.Share)
 	c.watts(&p.Held)
-	c.flags(&p.Shared, &p.OverLimit)
+	c.flags(&p.Shared, &p.OverLimit, &p.Scarce)
 	c.level(&p.Level)
 }
 

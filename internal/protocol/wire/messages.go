@@ -114,6 +114,7 @@ type Grant struct {
 	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
 	Scarce       bool          // a few throttled nodes pay for all that the others leave unused
+	Tight        bool          // they do so under a cap whose whole headroom is little more than the probes of idle nodes would take
 	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes
 
 	Timing datasheet.Timing // the Member's, which counts where it is slower than the device's own
@@ -282,6 +283,8 @@ type Offer struct {
 	Inspect   bool // answer with Readings
 	Proving   bool // a change waits for Summary.Unproven to rise
 	Ramping   bool // the ramp holds nodes under their wants
+	Scarce    bool // as in a Grant, under the cap
+	Tight     bool // as in a Grant
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
@@ -300,6 +303,7 @@ type PartOffer struct {
 	// OverLimit says that the circuit's parts together may hold more than it has room for. No node
 	// in it may rise until they fit, even if this part is under its own offer.
 	OverLimit bool
+	Scarce    bool // as in a Grant, under a shared circuit
 }
 
 // Revoke tells a manager that its tenure has ended.

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/verify/audit"
+)
+
+// Each limit has just the headroom that the jobs want, so whatever the other nodes leave unused is taken from the last job.
+func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
+	const (
+		small = `{id: small, nodes: "n[0127-0128]", power: 3.1kW, priority: low}`
+		lone  = `{id: lone, nodes: n0128, power: 3.1kW}`
+		large = `{id: large, nodes: "n[0001-0126]", power: 2.4kW, noise: 0.02}, `
+		rack  = `cap: 390kW, circuits: [{name: rack, nodes: "n[0001-0128]", limit: 155.5kW}]`
+	)
+	for name, c := range map[string]struct {
+		machine, jobs string
+		least         power.Watts
+	}{
+		"idle slow nodes":             {"device: bmc, cap: 155.5kW", lone, 2200},
+		"idle quick nodes":            {"device: inband, cap: 155.5kW", lone, 2700},
+		"in a circuit of an enclave":  {"device: inband, enclave_size: 128, " + rack, lone, 2700},
+		"in a circuit that is shared": {"device: inband, enclave_size: 64, " + rack, lone, 2700},
+		"a large steady job":          {"device: bmc, cap: 308.6kW", large + small, 2200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := parse(t, fmt.Sprintf("duration: 60s\nmachine: {nodes: 128, roots: 3, managers: 1, nodes_per_process: 16, %s}\njobs: [%s]", c.machine, c.jobs))
+			report, _ := play(t, s)
+			if mean := meanDraw(report.Analysis.Jobs[len(s.Jobs)-1], len(s.Jobs[len(s.Jobs)-1].Nodes), s.Duration); mean < c.least {
+				t.Errorf("its nodes draw %v on average, of the 3.1kW that there is room for", mean)
+			}
+		})
+	}
+}
+
+func meanDraw(job audit.JobScore, nodes int, length time.Duration) power.Watts {
+	return power.Watts(job.DrawJ / float64(nodes) / length.Seconds())
+}
+
+// Idle nodes give up their margins for the small job, and must still find a job that nobody has announced.
+func TestAnUnannouncedJobIsFoundWhileWattsAreScarce(t *testing.T) {
+	for _, device := range []string{"inband", "bmc"} {
+		for start := 20; start < 30; start += 3 {
+			t.Run(fmt.Sprint(device, start), func(t *testing.T) {
+				t.Parallel()
+				play(t, parse(t, fmt.Sprintf(`
+duration: 50s
+machine: {nodes: 64, cap: 86kW, roots: 3, managers: 1, nodes_per_process: 16, device: %s}
+jobs:
+  - {id: small, nodes: "n[0060-0064]", power: 3.1kW, priority: low}
+  - {id: late, nodes: "n[0001-0002]", power: 3.1kW, start: %ds, announce: false}
+`, device, start)))
+			})
+		}
+	}
+}
