@@ -55,7 +55,7 @@ func (p *Pool) choose(now clock.Time) water.Level {
 	if p.waitUntil == 0 {
 		p.waitUntil = now.Add(patience)
 	}
-	if now < p.waitUntil {
+	if now < p.waitUntil && !p.stepless {
 		return l
 	}
 	p.waitUntil = 0

@@ -43,17 +43,18 @@ type Pool struct {
 	root      water.Level
 	waitUntil clock.Time // when it stops waiting for the root; 0 while it does not wait
 
-	level   water.Level
-	line    waterline   // for level
-	ceiling water.Level // the outer pool's level when this one's was last found
-	step    float64     // of its nodes' shares, as a fraction of their ranges
-	moved   clock.Time  // when the level last did
-	aligned water.Level // where it last stood still; 0 if that is far off
-	needs   []need
-	nodes   int         // with those of the inner pools
-	taken   power.Watts // by needs, at level
-	spans   power.Watts // of needs, and of the inner pools'
-	widest  power.Watts // at least the widest of those
+	level    water.Level
+	line     waterline   // for level
+	ceiling  water.Level // the outer pool's level when this one's was last found
+	step     float64     // of its nodes' shares, as a fraction of their ranges
+	moved    clock.Time  // when the level last did
+	aligned  water.Level // where it last stood still; 0 if that is far off
+	stepless bool        // only while it is being aligned
+	needs    []need
+	nodes    int         // with those of the inner pools
+	taken    power.Watts // by needs, at level
+	spans    power.Watts // of needs, and of the inner pools'
+	widest   power.Watts // at least the widest of those
 
 	histogram histogram
 	curve     water.Curve

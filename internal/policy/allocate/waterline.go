@@ -36,7 +36,9 @@ func (p *Pool) lineAt(l water.Level) waterline {
 	}
 	inSteps := func(l water.Level) int64 { return int64(max(float64(l)-float64(tier), 0) / step * whole) }
 	w := waterline{tier: uint8(tier), steps: inSteps(l), step: int64(math.Ceil(step * whole)), inertia: p.line.inertia}
-	if int(p.aligned) == tier {
+	if p.stepless && tier < water.TierPeak {
+		w.aligned = w.steps
+	} else if int(p.aligned) == tier {
 		w.aligned = inSteps(p.aligned)
 	}
 	return w
