@@ -15,7 +15,7 @@ It lasts until the margins fit too. Steady nodes then keep no margin between pro
 
 | Mean draw of the small job, of 3,100 W | `inband`, before | after | `bmc`, before | after |
 |---|---|---|---|---|
-| 4 nodes among 508 idle ones | 2,257 | 2,882 | 1,221 | 2,310 |
+| 4 nodes among 508 idle ones | 2,257 | 2,882 | 1,221 | 2,432 |
 | 4 low nodes beside 508 at 2.4 kW with 2% noise | 3,076 | 3,077 | 1,226 | 2,047 |
 | the same with no noise | 2,619 | 2,918 | 1,226 | 1,226 |
 | 16 low nodes beside 496 with no noise | 2,941 | 3,041 | 2,142 | 2,465 |
@@ -29,7 +29,7 @@ These are from one simulated run each, of 70 s.
 - Going down to the floor after any long run of pinned readings delayed unannounced jobs that a probe had just found.
 - Having every unmeasured node go 2% down to learn its gain lifted the 1,226 W only to 1,266, and cost 0.1 of `misplaced_pct` on the `bmc` shapes.
 
-**What is left.** That 1,226 W. The large job is 0.6% above its demand, which a `bmc` sensor cannot tell from being throttled. `reuse` does not promise a job those last crumbs.
+**What is left.** That 1,226 W. The large job is 0.6% above its demand, which a `bmc` sensor cannot tell from being throttled. `reuse` does not promise a job those last crumbs. `faults/low-job-on-crumbs.sh` shows it.
 
 **Tests.** `TestOthersMarginsDoNotStarveASmallJob`, `TestAnUnannouncedJobIsFoundWhileWattsAreScarce` and `faults/lone-job.sh`.
 

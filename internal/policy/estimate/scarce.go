@@ -11,7 +11,7 @@ import (
 const (
 	// On a tight machine, an idle node that is too slow for a cycle waits this many times longer between probes.
 	// Each has its own factor, since there are not watts enough for all to probe at once.
-	leastTightGaps, mostTightGaps = 2, 8
+	leastTightGaps, mostTightGaps = 3, 10
 	// A node with no job that has been pinned just above its lowest setting for pinnedLowFor goes down to it for a while.
 	pinnedLowFor = 5 * time.Second
 )
