@@ -24,7 +24,11 @@ var writeFixture = flag.Bool("write-fixture", false, "keep what this version wri
 // forEachFixture runs a test on each kept cluster, side by side. It passes the prefix of that one's files.
 func forEachFixture(t *testing.T, test func(s *site, fixture string)) {
 	t.Parallel()
-	for _, directory := range must(filepath.Glob("testdata/format-*/cluster.txtar")) {
+	directories := must(filepath.Glob("testdata/format-*/cluster.txtar"))
+	if len(directories) == 0 {
+		t.Fatal("no fixture is kept")
+	}
+	for _, directory := range directories {
 		fixture := filepath.Dir(directory) + "/"
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
 			t.Parallel()

@@ -84,7 +84,7 @@ func canReplace(probes []client.Probe, id int) error {
 			return cannotReplace("root %d is running, since root %d hears it; stop it first", id, health.Root)
 		case health.Ready && health.Copying:
 			return cannotReplace("root %d has yet to copy the records of jobs, so this one's may be the last copy of some; "+
-				"start this root as it is, and wait until `wattlease root list` has no such note", health.Root)
+				"start this root as it is, and wait until `wattlease root list` has no such note. A root whose disk is empty needs no replacing: just start it", health.Root)
 		case health.Ready:
 			ready[health.Root] = true
 		}

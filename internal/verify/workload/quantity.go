@@ -19,10 +19,13 @@ var otherQuantities = []struct {
 	{"a frequency", strings.Fields("hz mhz ghz freq frequency rpm")},
 }
 
+// shortUnits could mean anything, except in a column of units.
+var shortUnits = map[string]string{"c": "temperature", "f": "temperature", "v": "voltage", "mv": "voltage", "a": "current", "ma": "current"}
+
 var powerUnits = strings.Fields("w kw mw watt watts kilowatt kilowatts")
 
 // powerTimesTime matches a unit of energy in a folded name, however it is spelt: kwh, whr, watt_secs, kilowatthours.
-var powerTimesTime = regexp.MustCompile(`(^|_)([km]?w|(kilo|mega)?watts?)(_?(h|hrs?|hours?|secs?|seconds?)|_s)(_|$)`)
+var powerTimesTime = regexp.MustCompile(`(^|_)(([km]?w|(kilo|mega)?watts?)(_?(h|hrs?|hours?|secs?|seconds?)|_s)|k?ws)(_|$)`)
 
 // otherQuantity says what a folded name measures if that is not power, as with watt_hours, and otherwise returns "".
 func otherQuantity(key string) string {

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,13 +67,15 @@ func (r *powerReader) checkQuantity() error {
 		namesSeries := hasWord(r.Keys[c.column], seriesWords) || vague && slices.Contains([]string{"name", "type", "kind"}, r.Keys[c.column])
 		for _, name := range names {
 			other := otherQuantity(table.Key(name))
+			if hasWord(r.Keys[c.column], []string{"unit", "units"}) {
+				other = cmp.Or(other, shortUnits[table.Key(name)])
+			}
 			if other != "" && (namesSeries || vague && len(names) > 1) {
 				return fmt.Errorf("the column %.40q has %.40q, which is %s and not power; keep only the rows with a whole node's power", column, name, other)
 			}
 		}
 		namesPower := slices.ContainsFunc(names, func(name string) bool { return mayBePower(table.Key(name)) })
-		namesUnit := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(powerUnits, table.Key(name)) })
-		if len(names) > 1 && (namesUnit || vague && (namesSeries || namesPower)) {
+		if len(names) > 1 && (namesPower && namesSeries || vague && (namesPower || namesSeries)) {
 			return mixedError(column, names[0], names[1])
 		}
 	}
