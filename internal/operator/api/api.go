@@ -22,6 +22,10 @@ const (
 	MaxWaited    = 30_000
 )
 
+// HeaderBegan gives the time of a call's first try, in Unix milliseconds on the client's clock. It puts
+// a meter's readings in order, however long each was under way.
+const HeaderBegan = "Wattlease-Began-Ms"
+
 // The roles of tokens.
 const (
 	RoleViewer    = "viewer"    // reads

@@ -117,6 +117,7 @@ type caller struct {
 	seen   overview.Stamp // for a read, taken after a barrier that began after it arrived
 	bill   bill           // for a change
 	waited int64          // for a notice, as in api.HeaderWaited
+	began  int64          // for a reading, as in api.HeaderBegan
 }
 
 type callerKey struct{}

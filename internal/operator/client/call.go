@@ -195,6 +195,7 @@ func (c *Client) send(ctx context.Context, r *call, root int, how route) ([]byte
 	}
 	if r.change {
 		request.Header.Set(api.HeaderWaited, fmt.Sprint(time.Since(r.began).Milliseconds()))
+		request.Header.Set(api.HeaderBegan, fmt.Sprint(r.began.UnixMilli()))
 	}
 	if c.config.UserAgent != "" {
 		request.Header.Set("User-Agent", c.config.UserAgent)

@@ -16,6 +16,10 @@ const (
 	// applied ahead of its time, as a limit is, and with a short TTL no reading would ever count.
 	believedFor = 10
 
+	// newestFor is how many seconds a reading keeps older ones from lowering its load. It has an
+	// end because a meter's clock may be set back, and all its readings would then look older.
+	newestFor = 60
+
 	// maxReadings is how many are remembered, for their retries.
 	maxReadings = 4096
 )
@@ -28,6 +32,7 @@ type Load struct {
 	Fallback power.Watts `cbor:",omitempty"`
 	Revision uint64      // of that reading
 	Read     int64       // when that reading came
+	Taken    int64       `cbor:",omitempty"` // as in the Request of that reading
 	Due      int64       `cbor:",omitempty"` // when the fallback must be in force, with a TTL
 }
 
@@ -57,10 +62,21 @@ func (l *Load) Most(window calendar.Period) power.Watts {
 	return l.Watts
 }
 
+// Outdates reports whether a request's reading was taken before the one that the load has. Readings that
+// wait out an election are saved in any order, and an older, lower one would lease out watts that the load draws.
+func (l *Load) Outdates(r *Request) bool {
+	return r.Taken != 0 && r.Taken < l.Taken && r.Now.From < l.Read+newestFor
+}
+
 // loadAfter returns the load as a request of the kind SetLoad leaves it.
 func (s *State) loadAfter(r *Request) Load {
 	l, _ := s.Schedule.Load(r.Name)
-	l.Name, l.Watts, l.Read, l.Due = r.Name, r.Watts, r.Now.From, 0
+	if l.Outdates(r) {
+		l.Watts = max(l.Watts, r.Watts) // a higher one counts, since the order rests on the meter's clock
+	} else {
+		l.Watts, l.Read, l.Taken = r.Watts, r.Now.From, r.Taken
+	}
+	l.Name, l.Due = r.Name, 0
 	if r.Terms.TTL != nil {
 		l.TTL = *r.Terms.TTL
 	}
@@ -69,7 +85,7 @@ func (s *State) loadAfter(r *Request) Load {
 	}
 	if l.TTL != 0 {
 		const rounding = 2 // of both times, to whole seconds
-		l.Due = l.Read + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.leadTime())
+		l.Due = r.Now.From + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.leadTime())
 	}
 	return l
 }
@@ -79,7 +95,7 @@ func (s *State) planLoad(r *Request) (func(), *Refusal) {
 	sc, l := &s.Schedule, s.loadAfter(r)
 	_, exists := sc.Load(l.Name)
 	switch {
-	case min(l.Watts, l.Fallback) < 0 || l.WhenSilent() > power.Max:
+	case min(r.Watts, l.Fallback) < 0 || l.WhenSilent() > power.Max:
 		return nil, refuse(Invalid, "a load and its fallback must be from 0 W to %v", power.Max)
 	case l.TTL < 0 || l.TTL > MaxTTL:
 		return nil, refuse(Invalid, "a reading may last at most 30 days")

@@ -86,6 +86,7 @@ type Request struct {
 	Times *Times          `cbor:",omitempty"`
 	Ramp  power.Rate      `cbor:",omitempty"`
 	Terms LoadTerms       `cbor:",omitzero"`
+	Taken int64           `cbor:",omitempty"` // when a reading was first sent, in Unix milliseconds on its meter's clock; 0 if unknown
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 	Cells    []Cell          `cbor:",omitempty"` // of the circuits that it lists or adds; see Divide

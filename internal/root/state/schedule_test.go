@@ -165,3 +165,25 @@ func TestALimitThatAnotherHidesStillHoldsUpRenewals(t *testing.T) {
 		t.Error("renewals must go on until a limit is near, and no longer")
 	}
 }
+
+func TestAnOlderReadingDoesNotLowerALoad(t *testing.T) {
+	a := newAsked(t)
+	read := func(kilowatts power.Watts, taken, saved int64) {
+		r := readingOf("", kilowatts*power.Kilowatt, saved)
+		r.Taken = secondsIn(taken).From * 1000
+		a.ask(r, "")
+	}
+	read(80, 8, 10)
+	a = a.restored()
+	read(30, 3, 10)
+	a.wantCeiling(10, 920)
+	read(90, 1, 11)
+	read(40, 4, 11)
+	a.wantCeiling(11, 910)
+	read(20, 12, 12)
+	a.wantCeiling(12, 980)
+	read(10, -3600, 11+newestFor) // the meter's clock has been set back
+	a.wantCeiling(11+newestFor, 980)
+	read(10, -3599, 12+newestFor)
+	a.wantCeiling(12+newestFor, 990)
+}
