@@ -45,6 +45,8 @@ type hello struct {
 	Echo clock.Time
 	Wall int64 // the sender's wall clock, in Unix milliseconds
 
+	Outvoted replicaSet // those whose wall clocks the sender knows to be wrong
+
 	Committed  Commit     // the latest that the sender knows of
 	Soundness  Soundness  // of the sender's disk
 	Succession succession // one that the receiver may join
@@ -82,6 +84,15 @@ func setOf(ids []int) (s replicaSet) {
 
 func (s replicaSet) has(id int) bool { return s&(1<<id) != 0 }
 func (s replicaSet) size() int       { return bits.OnesCount8(uint8(s)) }
+
+func (s replicaSet) ids() (ids []int) {
+	for id := 1; id <= MaxReplicas; id++ {
+		if s.has(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 // header is the fixed start of an encoded Message.
 type header struct {

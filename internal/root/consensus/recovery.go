@@ -162,6 +162,7 @@ func (r *Replica) sendHellos() {
 	report := r.report()
 	report.Wall = r.wall().UnixMilli()
 	r.Time() // so that a follower knows which clock is wrong by the time that it leads
+	report.Outvoted = setOf(r.outvoted)
 	for _, p := range r.peers {
 		m := r.address(p)
 		m.hello = new(report)

@@ -111,8 +111,8 @@ type Replica struct {
 	peers   []*peer
 
 	succession succession // zero unless this run began one
-	outvoted   []int      // see Time
 
+	verdict
 	recovery
 	reminder
 	timers

@@ -37,6 +37,13 @@ type vote struct {
 	earliest, latest time.Time
 }
 
+// verdict is what a replica remembers of a vote on the time. It outlasts the silence of others, such as
+// their restarts: while this replica's own clock runs on evenly, that is as right or as wrong as it was.
+type verdict struct {
+	outvoted   []int     // the replicas whose clocks are wrong
+	steadyZero time.Time // when the steady clock read zero, by the wall clock; it moves if that is set
+}
+
 func (r *Replica) wall() time.Time {
 	if r.config.Wall == nil {
 		return time.Unix(0, 0)
@@ -46,9 +53,20 @@ func (r *Replica) wall() time.Time {
 
 // hearWall takes only a hello that echoes this run's clock, as that bounds how long it was under way.
 func (r *Replica) hearWall(p *peer, m Message) {
-	if m.toRun == r.run && m.clock > p.wall.sent {
-		p.wall = wallReading{time.UnixMilli(m.hello.Wall), m.clock, min(m.hello.Echo, r.now), r.now, r.wall()}
+	if m.toRun != r.run || m.clock <= p.wall.sent {
+		return
 	}
+	if p.wall.sent == 0 && len(r.outvoted) == 0 { // one of the two has started, and this one may have missed the vote
+		r.outvoted = m.hello.Outvoted.ids()
+	}
+	p.wall = wallReading{time.UnixMilli(m.hello.Wall), m.clock, min(m.hello.Echo, r.now), r.now, r.wall()}
+}
+
+// wallWasSet reports whether this replica's wall clock has jumped since the last call.
+func (r *Replica) wallWasSet() bool {
+	before := r.steadyZero
+	r.steadyZero = r.wall().Add(-r.now.Sub(0))
+	return !before.IsZero() && r.steadyZero.Sub(before).Abs() > ClockError
 }
 
 // votes returns those of this replica and of the peers that were heard lately.
@@ -77,15 +95,21 @@ func (r *Replica) votes() (votes []vote, whole bool) {
 //
 // With all replicas heard, both bounds are the median. With two of three, nothing says which is
 // right, so the bounds are the two readings. But a clock that was outvoted before the third fell
-// silent stays so while it is heard and still disagrees: it is the minority, so the other is right.
+// silent stays so while it still disagrees: it is the minority, so the other is right.
 func (r *Replica) Time() (t Time, known bool) {
 	votes, whole := r.votes()
 	if !whole {
 		return t, false
 	}
 	mayBeWrong := r.config.Replicas / 2
+	unheard := slices.DeleteFunc(slices.Clone(r.outvoted), func(id int) bool {
+		return slices.ContainsFunc(votes, func(v vote) bool { return v.id == id })
+	})
+	wasSet := r.wallWasSet()
 	if len(votes) <= mayBeWrong {
-		r.outvoted = nil
+		if wasSet {
+			r.outvoted = nil
+		}
 		return t, false
 	}
 	trusted := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return slices.Contains(r.outvoted, v.id) })
@@ -96,6 +120,9 @@ func (r *Replica) Time() (t Time, known bool) {
 		}
 	}
 	r.outvoted = t.Outvoted
+	if !wasSet && len(unheard)+len(t.Outvoted) <= mayBeWrong {
+		r.outvoted = append(unheard, t.Outvoted...)
+	}
 	if len(t.Outvoted) > mayBeWrong { // no majority agrees, so none is known to be right
 		r.outvoted = nil
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"wattlease/internal/base/clock"
 )
 
 func TestAStepOfTheOwnClockIsNeverTakenForADisagreement(t *testing.T) {
@@ -26,5 +28,48 @@ func TestAStepOfTheOwnClockIsNeverTakenForADisagreement(t *testing.T) {
 	hear(r.peers[1])
 	if now, known := r.Time(); !known || now.Latest.Sub(right) > ClockError || !slices.Equal(now.Outvoted, []int{1}) {
 		t.Errorf("with both heard, the time is %+v, known %t", now, known)
+	}
+}
+
+// Root 1 is an hour fast and has been outvoted. Root 3 goes down, and the other two restart in turn.
+func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testing.T) {
+	for _, isSet := range []bool{false, true} {
+		now, off := clock.Time(1e9), map[int]time.Duration{1: time.Hour}
+		start := func(id int) *Replica {
+			wall := func() time.Time { return time.Unix(2e9, 0).Add(now.Sub(0) + off[id]) }
+			return &Replica{config: Config{ID: id, Replicas: 3, Wall: wall}, peers: []*peer{{id: id%3 + 1}, {id: (id+1)%3 + 1}}}
+		}
+		talk := func(running ...*Replica) {
+			for range 50 {
+				now = now.Add(100 * time.Millisecond)
+				for _, r := range running {
+					r.now = now
+					r.Time()
+				}
+				for _, from := range running {
+					for _, to := range running {
+						if to != from {
+							to.hearWall(to.peer(from.config.ID), Message{clock: now, hello: &hello{Wall: from.wall().UnixMilli(), Echo: now, Outvoted: setOf(from.outvoted)}})
+						}
+					}
+				}
+			}
+		}
+		one, two := start(1), start(2)
+		talk(one, two, start(3))
+		talk(one)
+		two = start(2)
+		talk(one, two)
+		talk(two)
+		if one = start(1); isSet {
+			off[1], off[2] = 0, -time.Hour
+			talk(two)
+		}
+		talk(one, two)
+		for _, r := range []*Replica{one, two} {
+			if got, known := r.Time(); !known || slices.Equal(got.Outvoted, []int{1}) == isSet {
+				t.Errorf("with the clocks set: %t, root %d has %+v", isSet, r.config.ID, got)
+			}
+		}
 	}
 }

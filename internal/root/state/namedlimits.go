@@ -22,6 +22,10 @@ type NamedLimit struct {
 	Ramp  power.Rate `cbor:",omitempty"` // at which it is approached and left; 0 for at once
 	Times
 	Actor, Reason string `cbor:",omitempty"`
+
+	// Left is the seconds that remain of a limit that was given a length while the clocks
+	// disagreed. Its Until is then counted from the later clock, and is only a bound.
+	Left int64 `cbor:",omitempty"`
 }
 
 // Times say when a limit is in effect. In a request, a From of 0 is now, and an Until of 0 is For later, or never.
@@ -101,6 +105,9 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		sc := &s.Schedule
+		if t := r.Times; t != nil && t.For != 0 && t.From == 0 && disagree(r.Now) && !s.legacy {
+			l.Left = t.For + waver
+		}
 		sc.Limits = with(sc.Limits, l)
 		s.updateCeiling()
 		if watts := l.Lowest(sc.Window); watts < power.Max {
@@ -142,7 +149,7 @@ func (s *State) planRemoveLimit(name string) (func(), *Refusal) {
 		s.markReplaced(func(p Pending) bool { return p.Limit == name })
 		sc.Limits = without(sc.Limits, name)
 		if l.Ramp != 0 && !l.Ended(sc.Window) {
-			l.Watts, l.Times = l.Lowest(sc.Window), Times{Until: sc.Window.From, Zone: l.Zone}
+			l.Watts, l.Left, l.Times = l.Lowest(sc.Window), 0, Times{Until: sc.Window.From, Zone: l.Zone}
 			sc.Limits = with(sc.Limits, l)
 		}
 		s.updateCeiling()

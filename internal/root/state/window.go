@@ -74,6 +74,7 @@ func (s *State) advanceTime(now calendar.Period) {
 	if window := s.windowAt(sc.Now); window != sc.Window {
 		if !s.legacy {
 			sc.carryRamps(window)
+			sc.countDown(window)
 		}
 		sc.Window = window
 		s.updateCeiling()
@@ -96,6 +97,33 @@ func (sc *Schedule) carryRamps(next calendar.Period) {
 			l.From += min(late, 0)
 		case l.From == 0: // all that is left of it is its rise
 			l.Until += early - passed
+		}
+	}
+}
+
+// disagree reports whether a time's bounds are further apart than right clocks and rounding explain.
+func disagree(now calendar.Period) bool { return now.Until-now.From > waver+2 }
+
+// countDown ends the limits whose lengths have passed, although nobody knows the time. It counts only the window's small
+// steps, since a larger one may be a clock that was set. Once the clocks agree, what is left gives the limit its true end.
+func (sc *Schedule) countDown(next calendar.Period) {
+	if !slices.ContainsFunc(sc.Limits, func(l NamedLimit) bool { return l.Left != 0 }) {
+		return
+	}
+	passed := next.Until - sc.Window.Until
+	if passed < 0 || passed > waver {
+		passed = 0
+	}
+	sc.Limits = slices.Clone(sc.Limits)
+	for i := range sc.Limits {
+		switch l := &sc.Limits[i]; {
+		case l.Left == 0:
+		case l.Left <= passed: // as after a removal, only its ramp is left
+			l.Left, l.Times = 0, Times{Until: next.From - 1, Zone: l.Zone}
+		case disagree(sc.Now):
+			l.Left -= passed
+		default:
+			l.Left, l.Until = 0, min(l.Until, sc.Now.Until+l.Left-passed)
 		}
 	}
 }

@@ -43,3 +43,23 @@ func TestARiseGoesOnWhenASlowClockIsOutvoted(t *testing.T) {
 		})
 	}
 }
+
+func TestALimitKeepsItsLengthWhileTheClocksDisagree(t *testing.T) {
+	const start, length = 5000, 100
+	for _, off := range []int64{3600, -3600} {
+		for _, mended := range []int64{50, 1000} {
+			a := newAsked(t)
+			a.ask(Request{Kind: AddLimit, Name: "heat", Watts: 500_000, Times: &Times{For: length}, Now: disagreeing(start, off)}, "")
+			for second := int64(1); second <= length+10; second++ {
+				now := secondsIn(start + second)
+				if second < mended {
+					now = disagreeing(start+second, off)
+				}
+				a.tell(Update{Now: now})
+				if holds := a.Ceiling() == 500_000; !holds && second <= length || holds && second > length+6 {
+					t.Fatalf("with a clock %d s off until second %d, the ceiling is %v at second %d", off, mended, a.Ceiling(), second)
+				}
+			}
+		}
+	}
+}
