@@ -11,7 +11,6 @@ Found by a reading of the documents, by a model, which listed 29 places.
 **Left.** These are faults of the product, or still need a decision, so their text stays:
 - a lowering, a 2 s cut and a leader's place all suffer when CPU is short;
 - `reuse` breaks rarely with CPU to spare;
-- a retry is applied once only while it is remembered;
-- a scenario with `enclave_size: 512` and a remainder under 64.
+- a retry is applied once only while it is remembered.
 
 **Test.** None: no test reads prose. **Cost.** None.

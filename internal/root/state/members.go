@@ -84,7 +84,7 @@ func (s *State) planRemove(nodes []*Node) (func(), *Refusal) {
 			}
 		}
 		s.redirect(moves)
-	}), s.checkSizes(moves)
+	}), s.checkSizes(movesTo("", nodes))
 }
 
 // place chooses enclaves for new nodes unless to names one: new enclaves if

@@ -29,20 +29,23 @@ func checkName(of, name string) *Refusal {
 }
 
 // checkSizes refuses moves that would leave an enclave too small or too large.
-// A node that is not registered counts as being added.
+// A node that is not registered counts as being added, and a move to "" removes a node, which may be off.
 func (s *State) checkSizes(moves []Move) *Refusal {
-	growth := map[string]int{}
+	growth, forgotten, off := map[string]int{}, map[string]int{}, s.offByHome()
 	for _, m := range moves {
 		from := ""
 		if n := s.nodes[m.Node]; n != nil {
 			from = n.Target
+		} else if n := s.off[m.Node]; n != nil && m.To == "" && !s.legacy {
+			forgotten[n.Home]++
+			growth[n.Home] += 0 // so that its home is checked
 		}
 		growth[from]--
 		growth[m.To]++
 	}
-	total, off := -growth[""], s.offByHome()
+	total := -growth[""]
 	for _, e := range s.Enclaves {
-		total += e.Size + off[e.Name]
+		total += e.Size + off[e.Name] - forgotten[e.Name]
 	}
 	delete(growth, "")
 	for _, name := range slices.Sorted(maps.Keys(growth)) {
@@ -51,12 +54,13 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 			before = e.Size
 		}
 		size := before + growth[name]
+		whole := size + off[name] - forgotten[name]
 		// One that is too small already may grow by less than it lacks. Format 2 let it shrink too.
-		if before != 0 && before < least && !s.format1 && (size >= before || s.legacy) {
+		if before != 0 && before < least && !s.format1 && (whole >= before+off[name] || s.legacy) {
 			least = 1
 		}
-		if size != 0 && (size+off[name] < least || size > s.MaxEnclave) {
-			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, size+off[name], s.MinEnclave, s.MaxEnclave)
+		if size != 0 && (whole < least || size > s.MaxEnclave) {
+			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, whole, s.MinEnclave, s.MaxEnclave)
 		}
 	}
 	return nil

@@ -64,6 +64,15 @@ func TestNodesThatAreOffCountTowardsTheirEnclaveAndFollowIt(t *testing.T) {
 	}
 }
 
+func TestRemovingNodesThatAreOffLeavesNoTinyEnclave(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n[001-063]"}, "")
+	a.switchOff("n064", "n065")
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n[064-065]"}, EnclaveSize)
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n064"}, "")
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n[065-128]"}, "")
+}
+
 func TestANodeWhoseNeighboursWereRemovedFoundsNoEnclave(t *testing.T) {
 	a := newAsked(t)
 	a.switchOff("n001")

@@ -1,0 +1,8 @@
+#!/bin/bash
+# 63 of an enclave's 64 nodes are switched off, and then removed. That leaves an enclave of one node for good. Removing the same nodes while they are on is refused.
+# Right (B6, C27): the removal is refused, or the last node joins another enclave. CONTROL=1 does not switch them off first.
+NODES='n[001-128]'; . "$(dirname "$0")/lib.sh"
+CAP=400kW; roots --enclave-size 64; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[001-065]'; sleep 8
+[ -n "${CONTROL:-}" ] || wl node off 'n[066-128]' || exit 2
+try node remove 'n[066-128]'; sleep 2; wl enclave list | tee "$D/list"
+awk 'NR > 1 && $3 < 64 { exit 1 }' "$D/list"
