@@ -15,7 +15,7 @@ import (
 // One machine may have an address for each root, on different networks. Each root therefore remembers the one that it sees.
 //
 // Two machines may have one ID, if one is a copy of the other. A node's ID is therefore believed at another
-// address only once the first has been probed. If another agent answers there, the newcomer is told to take
+// address, or another port, only once the first has been probed. If another agent answers there, the newcomer is told to take
 // another ID, and is from then on a second machine like any other.
 
 const (
@@ -83,7 +83,7 @@ func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run uint64) boo
 	if m != nil && a.Addr == m.former && run != m.run {
 		m.answers++
 	}
-	if !former.IsValid() || former.Addr() == a.Addr.Addr() {
+	if !former.IsValid() || former == a.Addr {
 		return false
 	}
 	if m == nil {

@@ -10,7 +10,7 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-var otherAddr = netip.MustParseAddrPort("127.0.0.2:2")
+var otherAddr, otherPort = netip.MustParseAddrPort("127.0.0.2:2"), netip.MustParseAddrPort("127.0.0.1:3")
 
 func (d *desk) announceFrom(from netip.AddrPort, id, run uint64) {
 	d.Receive(d.now, from, &wire.Announce{Node: "n1", Run: run, Floor: 1200, Hardware: datasheet.Hardware{ID: id, Sheet: *d.state.Node("n1").Sheet}})
@@ -21,23 +21,26 @@ func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testi
 		lead      time.Duration // of the first agent's announcement
 		answering uint64        // the run at the first address, or 0
 		isCopy    bool
+		second    netip.AddrPort
 	}{
-		"a copy":                    {time.Second, 1, true},
-		"a copy that boots with it": {0, 1, true},
-		"a move":                    {time.Second, 0, false},
-		"one agent on two networks": {time.Second, 2, false},
+		"a copy":                    {time.Second, 1, true, otherAddr},
+		"a copy at another port":    {time.Second, 1, true, otherPort},
+		"a restart at another port": {time.Second, 0, false, otherPort},
+		"a copy that boots with it": {0, 1, true, otherAddr},
+		"a move":                    {time.Second, 0, false, otherAddr},
+		"one agent on two networks": {time.Second, 2, false, otherAddr},
 	} {
 		d := newDesk(datasheet.Ideal)
 		d.announceFrom(agentAddr, 7, 1)
 		d.wait(c.lead)
-		d.announceFrom(otherAddr, 7, 2)
+		d.announceFrom(c.second, 7, 2)
 		for range 500 * time.Millisecond / sweep {
 			before := len(d.probed)
 			if d.wait(sweep); len(d.probed) > before && c.answering != 0 {
 				d.announceFrom(agentAddr, 7, c.answering)
 			}
 		}
-		told, moved := slices.Contains(d.copies, otherAddr), d.state.Node("n1").Addr == otherAddr
+		told, moved := slices.Contains(d.copies, c.second), d.state.Node("n1").Addr == c.second
 		if told != c.isCopy || moved == c.isCopy {
 			t.Errorf("%s: told to take another ID: %v; the lease is for %v", name, told, d.state.Node("n1").Addr)
 		}
