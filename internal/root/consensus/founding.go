@@ -1,5 +1,7 @@
 package consensus
 
+import "slices"
+
 // noteFounder takes a peer's latest report.
 func (r *Replica) noteFounder(p *peer) {
 	if r.lineage == 0 && r.config.Create != 0 && p.report.Create == r.config.Create {
@@ -11,3 +13,8 @@ func (r *Replica) noteFounder(p *peer) {
 // cluster. No cluster is created before that holds for all of them. So if it does not hold, any cluster
 // that this run has joined is an earlier one.
 func (r *Replica) Founded() bool { return r.founders.size() == len(r.peers) }
+
+// Preceded reports whether another replica holds a cluster that this run has had no part in creating.
+func (r *Replica) Preceded() bool {
+	return !r.Founded() && slices.ContainsFunc(r.peers, func(p *peer) bool { return p.lineage != 0 })
+}

@@ -3,6 +3,7 @@ package rootd
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"wattlease/internal/root/state"
 )
@@ -22,13 +23,16 @@ func (c Config) trustedAdmin() (hash [32]byte) {
 
 // checkAdmin refuses to recover a state that no token could confirm.
 func (c Config) checkAdmin(recovered *state.State) error {
+	admin, found := recovered.Admin(c.Cluster.AdminHash)
 	switch {
 	case !recovered.KeysInDoubt:
 		return nil
 	case c.Cluster.AdminRevoked():
 		return fmt.Errorf("%s says that the token of admin_token_sha256 was revoked: %s", c.Cluster.AdminRevokedFile(), adminAdvice)
-	case !recovered.HasAdmin(c.Cluster.AdminHash):
+	case !found:
 		return fmt.Errorf("the backup lacks the admin token of admin_token_sha256: %s, or give --new-tokens", adminAdvice)
+	case admin.Expired(time.Now()):
+		return fmt.Errorf("the token of admin_token_sha256, which is %s's, has expired: %s, or give --new-tokens", admin.Name, adminAdvice)
 	}
 	return nil
 }

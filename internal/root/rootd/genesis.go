@@ -106,9 +106,34 @@ func (c Config) mustCreate() bool { return c.Backup != nil || c.MustCreate }
 var errJoined = errors.New("nothing was restored or created, since other roots hold a cluster already. To replace that, stop every root, " +
 	"move every data directory away, this one too, and do this on all; to go on with it, run `wattlease root`")
 
+// followFounding comes before each step of the replica. A backup's records go in once all roots are known to restore it: any sooner, a
+// restore that fails would leave them behind. And they go in before this root helps to create the cluster, after which no restore can be repeated.
+func (s *Server) followFounding() error {
+	if !s.founding {
+		return nil
+	}
+	var founded, preceded bool
+	s.withReplica(func() { founded, preceded = s.replica.Founded(), s.replica.Preceded() })
+	if preceded {
+		return errJoined
+	}
+	if !founded {
+		return nil
+	}
+	if s.config.Records != nil {
+		s.config.Log.Info("restoring the records of jobs")
+		if err := s.jobs.Import(s.config.Records); err != nil {
+			return fmt.Errorf("the records of jobs cannot be restored: %w", err)
+		}
+	}
+	s.founding = false
+	s.keepRecords()
+	return nil
+}
+
 // firstApplied is called once this root holds a cluster.
 func (s *Server) firstApplied() {
-	if s.config.mustCreate() && !s.replica.Founded() {
+	if s.founding {
 		s.stop(errJoined)
 		return
 	}

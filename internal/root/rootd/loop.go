@@ -18,6 +18,10 @@ func (h handler) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 
 // Step lets the replica and the root take turns until neither has more for the other.
 func (h handler) Step(now clock.Time) (next clock.Time) {
+	if err := h.followFounding(); err != nil {
+		h.stop(err)
+		return clock.Never
+	}
 	for again := true; again; again = h.replica.Pending() {
 		next = h.stepReplica(now)
 		if err := h.replica.Err(); err != nil {

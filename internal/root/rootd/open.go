@@ -125,12 +125,6 @@ func (s *Server) load() (err error) {
 	}
 	s.jobs = joblog.Open(c.DataDir, c.Log, create != 0 && c.Backup == nil)
 	s.jobs.Clock = func() (time.Time, time.Duration) { return s.wall.read(s.ownWall()) }
-	if c.Records != nil { // before the cluster exists, since only until then can a restore be done again
-		c.Log.Info("restoring the records of jobs")
-		if err := s.jobs.Import(c.Records); err != nil {
-			return fmt.Errorf("the records of jobs cannot be restored: %w", err)
-		}
-	}
 	firstApplied := sync.OnceFunc(s.firstApplied)
 	applied := func(current *state.State) {
 		firstApplied()

@@ -2,10 +2,12 @@ package rootd_test
 
 import (
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
@@ -37,6 +39,34 @@ func TestARestoreOrACreationFailsInAClusterThatIsInPlace(t *testing.T) {
 				t.Fatalf("created is %v, and the error %v", server.Created(), err)
 			}
 		})
+	}
+}
+
+// One surviving root is no majority, so it admits nobody.
+func TestARestoreBesideASurvivorFailsAndTakesInNoRecords(t *testing.T) {
+	r := startRoots(t, 3, nil)
+	backup := r.backUp()
+	r.expectCap(200_000)
+	r.stop(1, 2)
+	config := *r.configs[1]
+	config.DataDir, config.Backup, config.Records = t.TempDir(), backup, iotest.ErrReader(errors.New("the records were read"))
+	server, err := rootd.Start(config)
+	check(t, err)
+	r.await("it to stop", func() bool { return server.Context().Err() != nil })
+	if err := server.Close(); err == nil || !strings.Contains(err.Error(), "nothing was restored or created") {
+		t.Fatalf("the restore gave %v", err)
+	}
+}
+
+func TestARestoreIsRefusedIfTheNamedAdminHasExpired(t *testing.T) {
+	r := newRoots(t, 3, nil)
+	config := *r.configs[1]
+	admin := state.Account{Name: "ana", Role: state.AdminRole, Hash: config.Cluster.AdminHash, Expires: 1000}
+	first, err := (&state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 300_000, Nodes: "n[01-64]", Accounts: []state.Account{admin}}).First()
+	check(t, err)
+	config.Backup = first.Snapshot()
+	if _, err := rootd.Start(config); err == nil || !strings.Contains(err.Error(), "has expired") {
+		t.Fatalf("the restore gave %v", err)
 	}
 }
 

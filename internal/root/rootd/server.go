@@ -116,6 +116,7 @@ type Server struct {
 	replica   *consensus.Replica
 	root      *root.Root
 	mayCreate bool
+	founding  bool // it must create a cluster, and does not know yet that all the other roots would too
 
 	// These are the state's after the last entry.
 	accounts      []state.Account
@@ -177,9 +178,11 @@ func (s *Server) start() error {
 		},
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
+	if s.founding = s.config.mustCreate(); !s.founding {
+		s.keepRecords()
+	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.beat)
-	s.work.Go(func() { s.jobs.Run(s.ctx) })
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}
@@ -189,6 +192,8 @@ func (s *Server) start() error {
 	s.work.Go(func() { s.stop(s.links.Serve(s.http, listener, receiver{s}, s.Passes)) })
 	return nil
 }
+
+func (s *Server) keepRecords() { s.work.Go(func() { s.jobs.Run(s.ctx) }) }
 
 // Do runs f on the loop, where it holds up leases for as long as it takes. If Do
 // returns an error, f has not run and never will.

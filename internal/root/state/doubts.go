@@ -43,8 +43,13 @@ func (s *State) AccountsTrusting(hash [32]byte) []Account {
 	return accounts
 }
 
-// HasAdmin reports whether an admin's token has that hash.
-func (s *State) HasAdmin(hash [32]byte) bool { return s.findAdmin(hash) >= 0 }
+// Admin returns the admin whose token has that hash.
+func (s *State) Admin(hash [32]byte) (_ Account, found bool) {
+	if i := s.findAdmin(hash); i >= 0 {
+		return s.Accounts[i], true
+	}
+	return Account{}, false
+}
 
 func (s *State) findAdmin(hash [32]byte) int {
 	return slices.IndexFunc(s.Accounts, func(a Account) bool { return a.Hash == hash && a.Role == AdminRole })
