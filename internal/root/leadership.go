@@ -24,6 +24,8 @@ type leadership struct {
 	index    uint64 // as given to Lead
 	creating bool   // the Genesis has been proposed
 
+	recovering bool // a recovery has been proposed, since an earlier cluster has shown itself
+
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
 	reads     []read                      // oldest first
 	offChecks []*offCheck

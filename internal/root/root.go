@@ -7,7 +7,7 @@
 // Start with leader.go, line.go, enclave.go, batch.go and leadership.go, which hold the cap. The rest is:
 //
 //   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
-//   - which machines run: announce.go, addresses.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go and recovery.go;
+//   - which machines run: announce.go, addresses.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
 //   - other limits: circuits.go, time.go and ramp.go;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
@@ -161,6 +161,9 @@ func (r *Root) Confirmed(id uint64) {
 
 // Receive takes in an authenticated message.
 func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
+	if r.holdsBack(m) {
+		return
+	}
 	switch m := m.(type) {
 	case *wire.Announce:
 		r.receiveAnnounce(now, from, m)

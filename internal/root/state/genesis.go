@@ -27,7 +27,8 @@ type Genesis struct {
 	NewTokens bool `cbor:",omitempty"`
 
 	// Again says that an earlier cluster had these keys and nodes. The new one begins with
-	// a recovery that has lost everything, under NamedCap, which may be 0.
+	// a recovery that has lost everything, under NamedCap, which may be 0. With Recover, the
+	// earlier cluster has come to light only since the creation.
 	Again    bool        `cbor:",omitempty"`
 	NamedCap power.Watts `cbor:",omitempty"`
 
@@ -78,6 +79,12 @@ func (g *Genesis) Check() error {
 
 // First returns the state that a cluster would begin with.
 func (g *Genesis) First() (*State, error) { return g.build(1) }
+
+// AsCreated reports whether the cluster still has all from its cluster file: there has been no recovery, and no operator's change.
+func (s *State) AsCreated() bool {
+	_, changed := s.findChange(s.Changed)
+	return len(s.Gaps) == 0 && s.Dropped < s.Changed && !changed
+}
 
 // begin leaves the state uncreated if g fails its Check. A recovery in place always
 // happens, but without its cap if that is above the feed or under the floors.

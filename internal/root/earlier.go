@@ -1,0 +1,34 @@
+package root
+
+import (
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// Roots that are built again from a copy of the cluster directory have nothing to tell them of the cluster that they
+// replace, and create one with the first day's cap. But that cluster's managers and agents remember it. A leader that hears
+// one of them begins a recovery, as if all had been lost, so that nothing is leased until an operator has named the cap.
+
+// holdsBack reports whether a message shows an earlier cluster. It is not taken in then, so that its sender
+// goes on showing that to the next leader if this one does not get the recovery saved.
+func (r *Root) holdsBack(m wire.Message) bool {
+	if r.leader == nil || !r.showsEarlierCluster(m) || !r.state.AsCreated() {
+		return false
+	}
+	if ls := r.leadership; !ls.recovering {
+		ls.recovering = true
+		ls.propose(state.Command{Genesis: &state.Genesis{Epoch: r.state.Epoch + 1, Recover: true, Again: true}}, nil)
+	}
+	return true
+}
+
+func (r *Root) showsEarlierCluster(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Hello:
+		return m.Leader.Epoch != 0 && m.Leader.Epoch != r.state.Epoch
+	case *wire.Announce: // it has had grants, and this cluster gives none before it has recorded an address
+		n := r.state.Node(m.Node)
+		return m.Orphaned && n != nil && !n.Addr.IsValid()
+	}
+	return false
+}

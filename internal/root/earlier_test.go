@@ -1,0 +1,42 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+func TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile(t *testing.T) {
+	const epoch = 2000
+	hello := func(epoch uint64) *wire.Hello {
+		return &wire.Hello{Session: wire.Session{Manager: 1, Run: 1}, Leader: lease.Fence{Epoch: epoch}}
+	}
+	orphan := &wire.Announce{Node: "n1", Orphaned: true, Floor: 1200, Hardware: datasheet.Hardware{ID: 7}}
+	for name, c := range map[string]struct {
+		before   func(*desk)
+		message  wire.Message
+		recovers bool
+	}{
+		"an earlier cluster's manager": {func(*desk) {}, hello(epoch - 1000), true},
+		"an earlier cluster's agent":   {func(*desk) {}, orphan, true},
+		"a new manager":                {func(*desk) {}, hello(0), false},
+		"its own manager":              {func(*desk) {}, hello(epoch), false},
+		"its own agent":                {func(d *desk) { d.announce("n1") }, orphan, false},
+		"after an operator's change":   {func(d *desk) { d.setHeadroom(1000) }, hello(epoch - 1000), false},
+	} {
+		d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})
+		c.before(d)
+		for range 3 {
+			d.wait(time.Second)
+			d.Receive(d.now, agentAddr, c.message)
+			d.Receive(d.now, agentAddr, c.message)
+		}
+		if s := d.state; s.CapUnnamed() != c.recovers || s.KeysInDoubt != c.recovers || len(s.Gaps) > 1 {
+			t.Errorf("%s: the cap is %v, after %d recoveries", name, s.Cap, len(s.Gaps))
+		}
+	}
+}
