@@ -102,8 +102,9 @@ func (h *hearing) justReleased(node string) bool {
 
 // longEnough reports whether each running agent with no manager has announced itself to this root. After a
 // recovery, one that the old epoch's manager still serves is heard by nobody, and its floor would be freed.
+// That wait runs from the recovery's entry, which resets the hearing, and may outlast the recovery's own.
 func (h *hearing) longEnough(recovering bool) bool {
-	if recovering {
+	if recovering || h.recovery.begun() {
 		return h.since(0) >= afterRecovery
 	}
 	return h.since(0) >= firstAnnouncement

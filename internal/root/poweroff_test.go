@@ -287,6 +287,18 @@ func TestSilenceJustAfterARecoveryIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestTheEndOfARecoveryDoesNotShortenTheListening(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announce("n9")
+	d.wait(afterRecovery)
+	d.acceptLoss()
+	d.announce("n1")
+	d.wait((quietSeconds + 2) * time.Second)
+	if got := d.off("n9", d.wait); got != "listening" || d.state.Recovering {
+		t.Fatalf("%s, while recovering is %t", got, d.state.Recovering)
+	}
+}
+
 func TestRequestsThatWaitTogetherShareTheirProbes(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announce("n9")

@@ -38,6 +38,9 @@ func (w *recoveryWait) noteNews(stray bool) {
 	}
 }
 
+// begun reports whether this root has waited in a recovery, which may be over by now.
+func (w *recoveryWait) begun() bool { return w.lastFound != 0 }
+
 // takeOffice gives up the quiet from before the last news, which the leader of the time may never have saved.
 func (w *recoveryWait) takeOffice() { w.sinceFound = min(w.sinceFound, w.sinceNews) }
 
