@@ -121,7 +121,7 @@ func (r *Replica) Time() (t Time, known bool) {
 	}
 	r.outvoted = t.Outvoted
 	if !wasSet && len(unheard)+len(t.Outvoted) <= mayBeWrong {
-		r.outvoted = append(unheard, t.Outvoted...)
+		r.outvoted = slices.Concat(unheard, t.Outvoted)
 	}
 	if len(t.Outvoted) > mayBeWrong { // no majority agrees, so none is known to be right
 		r.outvoted = nil
