@@ -76,7 +76,7 @@ var stateRules = []rule{
 	{"an agent that answers no probe is waited for", "root/poweroff.go", "!c.request.Spare && slices.ContainsFunc(c.names, l.mayYetBeOverheard)", "false"},
 	{"an agent that cannot be read has a floor reserved", "root/state/update.go", "s.reserveForOverheard(u.Overheard)", ""},
 	{"probes count for one decision only", "root/poweroff.go", "c.probing.decided = true", ""},
-	{"silence just after a recovery is not believed", "root/hearing.go", "if recovering {", "if false {"},
+	{"silence just after a recovery is not believed", "root/hearing.go", "if recovering || h.recovery.begun() {", "if false {"},
 	{"an agent that the roots may not know announces itself often", "node/agent/announce.go", "min(gap, unservedGap)", "gap + 0"},
 	{"a paused leader has not listened", "root/listening.go", "min(now.Sub(c.advanced), maxListeningStep)", "now.Sub(c.advanced)"},
 	{"a node that has just left its enclave counts as heard", "root/root.go", "r.hearing.noteReleases(command.Update.Progress)", ""},
