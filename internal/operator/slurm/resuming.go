@@ -27,7 +27,6 @@ func presumeResumed(list *api.ReconcileJobs, completing []string) {
 	list.Suspended = slices.DeleteFunc(list.Suspended, func(j api.JobNotice) bool {
 		resumes := freed.meets(j.Nodes) && !taken.meets(j.Nodes)
 		if resumes {
-			taken.add(j.Nodes)
 			list.Jobs = append(list.Jobs, j)
 		}
 		return resumes

@@ -109,6 +109,9 @@ func (b *Book) Apply(now int64, c Changes) {
 		if r != nil && r.Ended == 0 {
 			r.EndStep = b.Stepped
 		}
+		if j.size > 0 {
+			r.Changed = at
+		}
 		if j.size > 0 && j.At < c.recovered {
 			r.Recovered = c.recovered
 		}
@@ -244,6 +247,14 @@ func (b *Book) hasRoom(r *run, t *wire.Tally) bool {
 	}
 	_, known := r.Tallies[r.slotOf(t)]
 	return known
+}
+
+// noteHandover looks at the first word of a tally, for what it shows of the one before it on its node.
+func (b *Book) noteHandover(now int64, r *run, slot uint64, t *wire.Tally) {
+	_, known := r.Tallies[slot]
+	if previous := b.byTag[t.Previous]; !known && previous != nil && previous != r {
+		previous.noteSuccessor(now, t, r)
+	}
 }
 
 // freeFrom returns the time from which a tally's node was the job's, and counted for no other, or never if that is unknown.

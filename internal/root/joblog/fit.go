@@ -93,6 +93,12 @@ func (h *heardTally) unsure(from int64) int64 {
 	return max(from-(first.At-first.Age), 0)
 }
 
+// mayBeSlow reports whether a slow clock, whose pace the root has not seen, would explain that the tally seems to have opened so late.
+func (h *heardTally) mayBeSlow(late int64) bool {
+	unpaced := maxDrift*float64(h.Closing.Age-h.Opening.Age) <= jitter
+	return unpaced && late > together && float64(late) <= maxDrift*float64(h.Opening.Age)
+}
+
 // withinDrift returns the length nearest to one that a node's clock could have counted as another.
 func withinDrift(length, counted float64) float64 {
 	return min(max(length, counted*(1-maxDrift)), counted*(1+maxDrift))
@@ -196,6 +202,9 @@ func (r *run) fit(slot uint64) counts {
 
 	edges := cmp.Or(t.Edges, new(wire.Edges))
 	end := cmp.Or(r.Left[slot], r.Ended, until)
+	if taken, isTaken := r.Taken[agentSlot(t.Run, t.ID)]; isTaken && until < cmp.Or(r.Ended, never)-together { // or this root heard of the next job before this one's end
+		end = min(end, taken)
+	}
 	e, past := whole, until-end
 	allowed := maxEdgeError * whole.atMean(min(end, until)-r.Started).joules
 	switch {
@@ -207,8 +216,11 @@ func (r *run) fit(slot uint64) counts {
 		e.remove(known)
 		guessed := max(past-known.millis-missed, 0)
 		e.remove(e.atMean(guessed))
-		if guessed > lateNews && float64(guessed) > maxGuessed*float64(end-from) {
+		switch share := float64(guessed) / float64(end-from); {
+		case guessed > lateNews && share > maxGuessed:
 			e = energy{} // its mean says too little about the job's own time
+		case guessed > together && share > maxEdgeError:
+			e.remove(e.atMean(guessed)) // the node may have drawn far from its mean then, and the gap shows that
 		}
 		e = e.atMean(min(e.millis, end-from))
 	case past > -together:
@@ -216,7 +228,7 @@ func (r *run) fit(slot uint64) counts {
 	}
 	c := throttledWithin(t, pace, max(whole.millis-e.millis, 0))
 	var before energy
-	if h.Free != never {
+	if h.Free != never && !h.mayBeSlow(from-h.Free) {
 		back, _ := surely(&edges.Opening, from-unsure-h.Free, pace, allowed)
 		before = last(&edges.Opening, back, pace)
 		before.remove(last(&edges.Opening, from-end, pace))

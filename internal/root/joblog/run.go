@@ -19,6 +19,7 @@ type run struct {
 	Listed         uint64 `cbor:",omitempty"` // the revision that last named its nodes
 	Grown          int64  `cbor:",omitempty"` // when it last got new nodes
 	Shrunk         int64  `cbor:",omitempty"` // when it last lost some
+	Changed        int64  `cbor:",omitempty"` // when an entry last started or changed it, but for its end
 
 	Tallies  map[uint64]heardTally // see slotOf
 	Settled  counts                `cbor:",omitzero"` // of the tallies that have left that map
@@ -27,6 +28,9 @@ type run struct {
 
 	// Left has the tallies whose nodes were silent while the job shrank, with that date, until they show that they still count for it.
 	Left map[uint64]int64 `cbor:",omitempty"`
+
+	// Taken has the tallies whose nodes heard late that another job had taken them, with the time at which it had; see agentSlot.
+	Taken map[uint64]int64 `cbor:",omitempty"`
 
 	// Unseen is the node-milliseconds that this root learned of only afterwards, or never. It goes into Record.Doubt.
 	Unseen int64 `cbor:",omitempty"`
@@ -113,12 +117,28 @@ func (r *run) guessEnd(now, known, before int64) {
 // slotOf returns a tally's key in Tallies. Two agents may choose the same ID, and then their runs tell them apart.
 // A run of 0 matches any, since an older manager drops that field, and the tally must not count again through a newer one.
 func (r *run) slotOf(t *wire.Tally) uint64 {
-	shared, apart := uint64(t.ID), uint64(t.Run)<<32|uint64(t.ID)
+	shared, apart := uint64(t.ID), agentSlot(t.Run, t.ID)
 	_, isApart := r.Tallies[apart]
 	if first := r.Tallies[shared].Tally.Run; isApart || first != 0 && first != t.Run {
 		return apart
 	}
 	return shared
+}
+
+// agentSlot tells a tally from those of all other agents.
+func agentSlot(run, id uint32) uint64 { return uint64(run)<<32 | uint64(id) }
+
+// noteSuccessor follows the tally that a node opened for another job when it left this one, if that still runs.
+// The node changed hands with the last change of either job at the latest, so what it counted after that is not this job's.
+func (r *run) noteSuccessor(now int64, t *wire.Tally, successor *run) {
+	taken, opened := max(r.Changed, successor.Changed), now-int64(t.Age)
+	if r.Ended != 0 || t.Run == 0 || min(r.Changed, successor.Changed) == 0 || opened <= taken+together {
+		return
+	}
+	if r.Taken == nil {
+		r.Taken = map[uint64]int64{}
+	}
+	r.Taken[agentSlot(t.Run, t.ID-1)] = taken
 }
 
 // hearTally takes the time from which no other job's tally counts the node's energy, as far as the book knows.
@@ -172,6 +192,7 @@ func (r *run) settle(now int64) {
 		if h.Tally.Closed() && now-h.At > 2*longLinger {
 			r.Settled.add(r.fit(slot))
 			delete(r.Left, slot)
+			delete(r.Taken, agentSlot(h.Tally.Run, h.Tally.ID))
 			delete(r.Tallies, slot)
 		}
 	}

@@ -76,6 +76,7 @@ func (s *State) wakeJobs() {
 // suspendJobs defers those that wait behind another job. It gives the rest, with their nodes' places, to free.
 func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []int)) {
 	var behind []deferredJob
+	var freeing []func() // afterwards, since two that shared a node are not behind each other
 	for _, d := range suspended {
 		find := finder{state: s}
 		places, _ := find.places(d.Line.Nodes) // it was read before
@@ -83,8 +84,11 @@ func (s *State) suspendJobs(suspended []deferredJob, free func(deferredJob, []in
 			d.Behind, d.Size = s.ordered[places[i]].Job.Name, len(places)
 			behind = append(behind, d)
 		} else {
-			free(d, places)
+			freeing = append(freeing, func() { free(d, places) })
 		}
+	}
+	for _, f := range freeing {
+		f()
 	}
 	s.deferJobs(behind...)
 }

@@ -102,6 +102,16 @@ func TestASuspendedJobResumesWhenThoseOnItsNodesHaveEnded(t *testing.T) {
 	}
 }
 
+func TestAllJobsThatWereSuspendedOnOneNodeResume(t *testing.T) {
+	a := newAsked(t)
+	list := listOf(ListedJob{Name: "urgent", Nodes: "n001"}, ListedJob{Name: "a", Nodes: "n001"}, ListedJob{Name: "b", Nodes: "n001"})
+	list.Notes.Suspended = 2
+	a.ask(list, "")
+	if a.ask(Request{Kind: EndJob, Name: "urgent"}, ""); a.Job("a") == nil || a.Job("b") == nil {
+		t.Errorf("%+v still wait", a.Runs.Deferred)
+	}
+}
+
 func TestAJobGetsItsNodesAsTheyComeOn(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: NodesOff, Nodes: "n[001-004]"}, "")

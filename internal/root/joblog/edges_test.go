@@ -1,0 +1,47 @@
+package joblog
+
+import (
+	"testing"
+
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+func TestAGuessAtTheDrawAfterAnEndLeavesAGap(t *testing.T) {
+	d := newDesk()
+	tag := d.tag()
+	for id := range uint32(2) { // the agents are killed after 15 s of 1.2 kW, and 1.5 s of the next job's 3 kW
+		d.tellAt(17_500, wire.Tally{Job: tag, ID: id, Age: 16_500, Millis: 16_500, Joules: 22_500})
+	}
+	d.ask(state.Request{Kind: state.ReconcileJobs, Notes: state.ListNotes{Ended: map[string]int64{"7": 16_000}}})
+	if got := d.record().Sums; got.Gap == 0 || got.Joules > 37_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestASlowClockWhosePaceIsUnknownAddsNoEnergyOfTheTimeBefore(t *testing.T) {
+	d := newDesk()
+	tally := closed(d.tag(), 1, 9500, 3000)
+	tally.Edges.Opening[0].Watts = 1200
+	d.end(11_000)
+	d.tell(tally)
+	if got := d.record(); got.Sums.Joules != 3*got.Measured {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestANodeThatHearsLateOfAGuestCountsForItsHostOnlyUntilTheGuestsStart(t *testing.T) {
+	d := newDesk()
+	host := closed(d.tag(), 1, 14_000, 1000)
+	d.now = 11_000
+	d.ask(state.Request{Kind: state.StartJob, Name: "guest", Nodes: "n1"})
+	guest := closed(wire.JobTag(d.state.Job("guest").Key()), 2, 5000, 1000)
+	host.Run, guest.Run, guest.Previous = 9, 9, host.Job
+	d.tellAt(15_000, wire.Tally{Job: guest.Job, ID: 2, Run: 9, Previous: host.Job}, host)
+	d.now = 20_000
+	d.ask(state.Request{Kind: state.EndJob, Name: "guest"})
+	d.tellAt(20_000, wire.Tally{Job: host.Job, ID: 3, Run: 9, Previous: guest.Job}, guest)
+	if got := d.record().Sums.Joules; got != 10_000 || d.Records(d.now, "guest")[0].Sums.Joules != 5000 {
+		t.Errorf("the host has %d J, and the guest %+v", got, d.Records(d.now, "guest"))
+	}
+}

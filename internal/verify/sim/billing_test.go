@@ -1,0 +1,332 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root"
+	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/generate"
+	"wattlease/internal/verify/scenario"
+)
+
+var (
+	firstBillingSeed = flag.Uint64("billing.first", 0, "the first seed of TestBillingSeeds")
+	billingSeeds     = flag.Uint64("billing.count", 3, "how many seeds it runs")
+)
+
+const (
+	billingDay, billingRest = 60 * time.Second, 50 * time.Second
+
+	hookPatience, listGap = 500 * time.Millisecond, 10 * time.Second
+	meterGap              = 10 * time.Millisecond
+)
+
+// billing plays a drawn day in which each root keeps its records in a real file. Beside the day's faults, it loses
+// notices, damages files and cuts all roots' power. A user reads the bills throughout, and each is checked against the devices.
+type billing struct {
+	*playback
+	t       *testing.T
+	clerks  []*clerk
+	drawn   [][]float64                  // by node, the joules up to each meterGap
+	started map[string]bool              // the jobs that the log has had
+	read    map[joblog.Key]joblog.Record // the last bill of each ended run
+}
+
+// clerk is one root's records.
+type clerk struct {
+	*joblog.Keeper
+	root   *rootProcess
+	dir    string
+	told   map[string]clock.Time // when it last learned of a change of each job
+	early  []byte                // an old copy of its file
+	damage func([]byte) []byte   // befalls the file at the next start
+}
+
+func TestBillingSeeds(t *testing.T) {
+	for seed := *firstBillingSeed; seed < *firstBillingSeed+*billingSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			b := newBilling(t, seed)
+			defer b.close()
+			if b.startAll(); !b.await(joinLimit, b.serving) {
+				t.Fatal("the nodes did not all join")
+			}
+			b.begin()
+			b.every(meterGap, b.meter)
+			b.playScheduler()
+			b.drawDiskFaults()
+			b.every(2*time.Second, func() { b.readBills() })
+			if b.run(billingDay + billingRest); b.failure != nil {
+				t.Fatal(b.failure)
+			}
+			b.checkUsage()
+		})
+	}
+}
+
+func newBilling(t *testing.T, seed uint64) *billing {
+	day, err := generate.Scenario(generate.Options{
+		Seed: seed, Nodes: 128, Duration: billingDay, Workload: generate.Mixed, Device: []string{"ideal", "inband"}[seed%2],
+		Operators: 1, Moves: 1, Faults: 8, Case: generate.NoCase,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range day.Jobs {
+		day.Jobs[i].Unannounced = true // playScheduler tells of them
+	}
+	for i, e := range day.Events {
+		if !e.Do.IsRequest() && e.For == 0 {
+			day.Events[i].For = billingDay - e.At // all faults end with the day
+		}
+	}
+	b := &billing{playback: newPlayback(day, seed, nil), t: t, started: map[string]bool{}, read: map[joblog.Key]joblog.Record{}}
+	if testing.Verbose() && *billingSeeds == 1 {
+		b.trace = os.Stdout
+	}
+	b.snapshotAfter, b.drawn = pick(b.world, 0, 2000), make([][]float64, len(b.nodes))
+	for _, r := range b.roots {
+		c := &clerk{root: r, told: map[string]clock.Time{}}
+		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
+		b.every(100*time.Millisecond, c.whileRunning(func() { c.Classes(); c.SendReceipts() }))
+		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c) }))
+		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
+	}
+	return b
+}
+
+func (b *billing) every(gap time.Duration, f func()) {
+	var again func()
+	again = func() {
+		f()
+		b.after(gap, again)
+	}
+	b.after(gap, again)
+}
+
+func (c *clerk) whileRunning(f func()) func() {
+	return func() {
+		if c.root.running() {
+			f()
+		}
+	}
+}
+
+// open gives a root that starts a copy of its file as it is, so that it keeps nothing that it had not written.
+func (b *billing) open(c *clerk, config *root.Config) {
+	dir, creating := b.t.TempDir(), c.Keeper == nil
+	if !creating {
+		file := c.file()
+		_ = c.Close() // what that saves is not used
+		if c.damage != nil {
+			file, c.damage = c.damage(file), nil
+		}
+		if file != nil && os.WriteFile(filepath.Join(dir, joblog.FileName), file, 0o600) != nil {
+			b.t.Fatal("a root's file cannot be written")
+		}
+	}
+	k := joblog.Open(dir, slog.New(slog.DiscardHandler), creating)
+	k.Clock = func() (time.Time, time.Duration) { return b.wallTime(), 0 }
+	b.t.Cleanup(func() { k.Close() })
+	c.Keeper, c.dir, config.Tallied = k, dir, k.Tallied
+	config.Applied = func(s *state.State) {
+		k.Applied(s)
+		for j := range s.Jobs() {
+			b.started[j.Name] = true
+		}
+		for _, j := range s.JobChanges().Jobs {
+			c.told[j.Name] = b.now
+		}
+	}
+}
+
+func (c *clerk) file() []byte {
+	data, _ := os.ReadFile(filepath.Join(c.dir, joblog.FileName))
+	return data
+}
+
+// gather copies from the roots that c can reach.
+func (b *billing) gather(c *clerk) error {
+	var others []joblog.Fetch
+	for _, other := range b.clerks {
+		cuts := func(r *rule) bool {
+			return r.loss == 1 && (r.match(&c.root.process, &other.root.process, nil) || r.match(&other.root.process, &c.root.process, nil))
+		}
+		fetch := func(after joblog.Cursor) ([]byte, error) {
+			if !other.root.running() || slices.ContainsFunc(b.rules, cuts) {
+				return nil, os.ErrDeadlineExceeded
+			}
+			return other.Feed(after), nil
+		}
+		if other != c {
+			others = append(others, fetch)
+		}
+	}
+	return c.GatherFrom(others)
+}
+
+// playScheduler sends notices as Slurm's hook does, but for some that it loses, and a list every listGap.
+func (b *billing) playScheduler() {
+	loss := pick(b.world, 0, 0.2, 0.5)
+	send := func(r state.Request) {
+		q := b.ask(r)
+		b.after(hookPatience, func() { q.dropped = true })
+	}
+	for _, job := range b.scenario.Jobs {
+		line := b.lineOf(job)
+		if !b.chance(loss) {
+			b.after(job.Start, func() {
+				send(state.Request{Kind: state.StartJob, Name: line.Name, Nodes: line.Nodes, Priority: line.Priority})
+			})
+		}
+		if !b.chance(loss) {
+			b.after(endOf(job), func() { send(state.Request{Kind: state.EndJob, Name: line.Name}) })
+		}
+	}
+	b.every(listGap, func() {
+		list := state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision, Notes: state.ListNotes{Ended: map[string]int64{}}}
+		for _, job := range b.scenario.Jobs {
+			if now := b.now.Sub(b.zero); endOf(job) <= now {
+				list.Notes.Ended[job.ID] = b.dateOf(endOf(job))
+			} else if job.Start <= now {
+				list.Jobs = append(list.Jobs, b.lineOf(job))
+			}
+		}
+		send(list)
+	})
+}
+
+func endOf(job scenario.Job) time.Duration { return min(job.End, billingDay) }
+
+func (b *billing) lineOf(job scenario.Job) state.ListedJob {
+	return state.ListedJob{Name: job.ID, Nodes: b.scenario.Machine.Hostlist(job.Nodes), Priority: job.Priority}
+}
+
+func (b *billing) dateOf(at time.Duration) int64 {
+	return firstWallTime.Add(time.Duration(b.zero) + at).UnixMilli()
+}
+
+// drawDiskFaults damages one root's file twice, and may cut the power of all.
+func (b *billing) drawDiskFaults() {
+	c := pick(b.world, b.clerks...)
+	b.after(b.span(0, 10*time.Second), func() { c.early = c.file() })
+	for range 2 {
+		kind, where := b.rng.IntN(4), b.rng.Float64()
+		b.after(b.span(10*time.Second, billingDay+10*time.Second), func() {
+			b.note("%s's records suffer damage of kind %d", c.root, kind)
+			c.damage = func(file []byte) []byte {
+				place := int(where * float64(len(file)))
+				flipped := slices.Clone(file)
+				for i := place % 512; i < len(flipped); i += 512 { // most of a file is unused
+					flipped[i] ^= 4
+				}
+				return [][]byte{flipped, file[:place], c.early, nil}[kind]
+			}
+			b.after(b.span(0, 3*time.Second), c.root.down())
+		})
+	}
+	if b.chance(0.5) {
+		b.after(b.span(0, billingDay+10*time.Second), func() {
+			for _, r := range b.roots {
+				b.after(b.span(0, 5*time.Second), r.down())
+			}
+		})
+	}
+}
+
+func (b *billing) meter() {
+	for i, n := range b.nodes {
+		sum := float64(min(n.device.Demand(b.now), n.device.Bound(b.now))) * meterGap.Seconds()
+		if before := b.drawn[i]; len(before) > 0 {
+			sum += before[len(before)-1]
+		}
+		b.drawn[i] = append(b.drawn[i], sum)
+	}
+}
+
+// joules returns what some nodes drew between two dates.
+func (b *billing) joules(nodes []int, from, until int64) (sum float64) {
+	place := func(date int64) int {
+		return min(max(int((date-b.dateOf(0))/meterGap.Milliseconds())-1, 0), len(b.drawn[0])-1)
+	}
+	for _, node := range nodes {
+		sum += b.drawn[node-1][place(until)] - b.drawn[node-1][place(from)]
+	}
+	return sum
+}
+
+// readBills asks the leader for every job, as `job show` does. It reports whether it got an answer.
+func (b *billing) readBills() (usage joblog.Usage, answered bool) {
+	c := b.clerks[b.log.leader]
+	if !c.root.running() || !c.root.root.Leading() || c.root.root.State().Revision < b.log.state.Revision || b.gather(c) != nil {
+		return usage, false
+	}
+	usage, err := c.Usage(joblog.ByUser, 0, math.MaxInt32)
+	if err != nil {
+		return usage, false
+	}
+	for _, job := range b.scenario.Jobs {
+		if b.now.Sub(c.told[job.ID]) <= time.Second {
+			continue // `job show` would wait that long for its last tallies
+		}
+		runs, _ := c.Runs(job.ID) // Usage has just read the file
+		for _, r := range runs {
+			if r.Ended != 0 {
+				b.checkBill(job, r)
+			}
+		}
+		for key := range b.read {
+			if key.ID == job.ID && !slices.ContainsFunc(runs, func(r joblog.Record) bool { return r.Key == key }) {
+				b.fail("bill", "%v was read, and is gone", key)
+			}
+		}
+	}
+	return usage, true
+}
+
+func (b *billing) checkBill(job scenario.Job, r joblog.Record) {
+	sheet, earlier := b.scenario.Machine.Sheet(job.Nodes[0]), b.read[r.Key]
+	drawn, billed := b.joules(job.Nodes, r.Started, r.Ended), float64(r.Sums.Joules)
+	allowed := (0.01 + sheet.Bias) * max(drawn, float64(len(job.Nodes))*100*sheet.Sample.Seconds()*drawn*1000/float64(max(r.Lasted, 1)*int64(r.Nodes)))
+	switch b.read[r.Key] = r; {
+	case r.Started < b.dateOf(job.Start) || r.Ended > b.dateOf(endOf(job)) && !r.EndGuessed:
+		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)
+	case billed > drawn+allowed:
+		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", drawn, r)
+	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
+		b.fail("bill", "%.0f J were drawn, and its gap does not explain the bill: %+v", drawn, r)
+	case earlier.Ended != 0 && !earlier.EndGuessed && (r.EndGuessed || r.Measured < earlier.Measured*97/100):
+		b.fail("bill", "%+v was read, and is now %+v", earlier, r)
+	}
+}
+
+// checkUsage demands that the totals are those of the bills, and that no job is missing without a word.
+func (b *billing) checkUsage() {
+	usage, answered := b.readBills()
+	if b.failure != nil || !answered {
+		b.t.Fatalf("after the faults, there is an answer is %v, and the failure is %v", answered, b.failure)
+	}
+	var sum joblog.Sums
+	for key, r := range b.read {
+		sum.Jobs, sum.Joules, sum.Had, sum.Gap = sum.Jobs+1, sum.Joules+r.Sums.Joules, sum.Had+r.Sums.Had, sum.Gap+r.Sums.Gap
+		delete(b.started, key.ID)
+	}
+	if got := usage.Names[""]; got.Jobs != sum.Jobs || got.Joules != sum.Joules || sum.Joules == 0 {
+		b.t.Errorf("the usage is %+v, and the bills add up to %+v", got, sum)
+	}
+	if len(b.started) > 0 {
+		b.t.Errorf("the jobs %v have no bill", b.started)
+	}
+	b.t.Logf("%d runs, with %.1f%% of their time in gaps", sum.Jobs, 100*float64(sum.Gap)/float64(sum.Had))
+}
