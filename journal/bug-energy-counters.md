@@ -10,5 +10,10 @@
 
 **Test.** `TestTheRootsCountEachMomentOnceThroughPauses`; on real processes `energy-counted-twice`, where both counters are now within 0.2%.
 
-**Left.** A root that is killed loses what it counted since its last scrape, as any counter in memory does. So `circuit-energy-lost` still fails: in three runs the machine's counter was 4 to 7% low, and a circuit's 7 to 11%,
-where half of a scrape's interval for each kill explains 5%. Keeping the counters in a file would close that, but one that came back a little lower after a power cut would read as a reset, and count in full again.
+**A second fix.** A root that was killed still lost what it had counted since its last scrape: with nine kills in 45 s the machine's counter was 4 to 7% low, and a circuit's 7 to 11%. A plain file would not do, since a counter that came back
+a little lower would read as a reset, and count in full again. So a root writes its counters ten times a second, shows only what it has written, and takes up only a file from this boot and the last minute.
+`TestARootGoesOnFromItsCountersUnlessTheyMayBeOld` shows it. In one run of `circuit-energy-lost` they were then 0.3% and 2.7% low.
+
+**Cost.** Those writes, which are not synced. The counters are up to 0.1 s behind, and stand still while such a write is blocked.
+
+**Left.** A root whose machine loses power still loses what it counted since its last scrape, and a manager loses the second that it sends to a leader that has just died.

@@ -118,13 +118,13 @@ func collectCircuitEnergy(out emitter, circuit string, joules uint64) {
 	counter(out, "circuit_energy_joules_total", "What a circuit's sensors measured while this root led.", joules, "circuit", circuit)
 }
 
-func collectEnergy(out emitter, j joules) {
-	counter(out, "energy_joules_total", "What the sensors measured while this root led.", j.measured)
-	counter(out, "energy_unmeasured_joules_total", "The most that nodes which did not answer may have drawn while this root led.", j.unmeasured)
-	for name, energy := range j.byEnclave {
+func collectEnergy(out emitter, c *counters) {
+	counter(out, "energy_joules_total", "What the sensors measured while this root led.", c.Measured)
+	counter(out, "energy_unmeasured_joules_total", "The most that nodes which did not answer may have drawn while this root led.", c.Unmeasured)
+	for name, energy := range c.ByEnclave {
 		counter(out, "enclave_energy_joules_total", "What an enclave's sensors measured while this root led.", energy, "enclave", name)
 	}
-	for priority, energy := range j.byPriority {
+	for priority, energy := range c.ByPriority {
 		counter(out, "priority_energy_joules_total", "What the sensors of jobs of one priority measured while this root led.", energy, "priority", priority.String())
 	}
 }

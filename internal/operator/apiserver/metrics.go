@@ -167,11 +167,12 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	for reason, n := range datagrams.Dropped {
 		counter(out, "datagrams_dropped_total", "Lease datagrams dropped.", n, "reason", reason)
 	}
-	collectEnergy(out, c.energy.read())
+	counted := c.energyFile.shown.Load()
+	collectEnergy(out, counted)
 	summary := c.summary
 	if summary == nil {
-		if joules := c.root.Jobs().CircuitJoules(); len(joules) <= maxCircuitSeries { // or what it counted after its last scrape as leader would be lost
-			for circuit, energy := range joules {
+		if len(counted.ByCircuit) <= maxCircuitSeries { // or what it counted after its last scrape as leader would be lost
+			for circuit, energy := range counted.ByCircuit {
 				collectCircuitEnergy(out, circuit, energy)
 			}
 		}
@@ -185,7 +186,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	collectPriorities(out, c.root.Jobs().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
 	if c.detail != nil {
-		collectCircuits(out, c.detail.AllCircuits().Circuits, c.root.Jobs().CircuitJoules())
+		collectCircuits(out, c.detail.AllCircuits().Circuits, counted.ByCircuit)
 	}
 }
 

@@ -49,18 +49,19 @@ type server struct {
 	registered shared[registry]
 	described  atomic.Pointer[[]api.Root] // by themselves, lately; nil unless this root leads
 
-	admission admission
-	limiters  sync.Map      // limiterKey to *rate.Limiter
-	lanes     sync.Map      // *access to *lane
-	raises    *limit.Budget // caps that lower nothing
-	turns     *limit.Turns
-	lowerings *semaphore.Weighted // their own queue
-	denials   *rate.Limiter
-	energy    energy
-	series    series
-	watcher   overview.Watcher // belongs to sample
-	metrics   *metrics
-	changes   *changeLog
+	admission  admission
+	limiters   sync.Map      // limiterKey to *rate.Limiter
+	lanes      sync.Map      // *access to *lane
+	raises     *limit.Budget // caps that lower nothing
+	turns      *limit.Turns
+	lowerings  *semaphore.Weighted // their own queue
+	denials    *rate.Limiter
+	energy     energy
+	energyFile energyFile
+	series     series
+	watcher    overview.Watcher // belongs to sample
+	metrics    *metrics
+	changes    *changeLog
 }
 
 // Handler returns a root's API and live page, for rootd.Config.
@@ -81,6 +82,7 @@ func start(root *rootd.Server) *server {
 	s.shareCaptures()
 	root.Passes = s.holderOfPass
 	s.metrics = newMetrics()
+	s.keepEnergy()
 	go s.sample()
 	go s.timeEnergy()
 	go s.followAccounts()

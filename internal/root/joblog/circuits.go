@@ -85,3 +85,12 @@ func (k *Keeper) CircuitJoules() (joules map[string]uint64) {
 	k.withBook(func(b *Book, _ int64) { joules = maps.Clone(b.circuitJoules) })
 	return joules
 }
+
+// AddCircuitJoules takes in what an earlier run of this root has counted.
+func (k *Keeper) AddCircuitJoules(joules map[string]uint64) {
+	k.withBook(func(b *Book, _ int64) {
+		for circuit, more := range joules {
+			b.circuitJoules[circuit] += more
+		}
+	})
+}

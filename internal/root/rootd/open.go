@@ -161,3 +161,6 @@ func within(dir, path string) bool {
 	relative, err := filepath.Rel(dir, path)
 	return err == nil && filepath.IsLocal(relative)
 }
+
+// DataDir returns the root's data directory.
+func (s *Server) DataDir() string { return s.config.DataDir }

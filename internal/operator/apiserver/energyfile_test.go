@@ -1,0 +1,40 @@
+package apiserver
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+)
+
+func TestARootGoesOnFromItsCountersUnlessTheyMayBeOld(t *testing.T) {
+	last := counters{5, 1, map[string]float64{"e1": 5}, map[power.Priority]float64{power.High: 2}, map[string]uint64{"rack": 3}}
+	for name, c := range map[string]struct {
+		now  moment
+		torn bool
+		want counters
+	}{
+		"a kill":        {now: moment{"a", clock.Time(time.Second)}, want: last},
+		"a reboot":      {now: moment{"b", clock.Time(time.Second)}},
+		"an old copy":   {now: moment{"a", clock.Time(time.Hour)}},
+		"a short write": {now: moment{"a", clock.Time(time.Second)}, torn: true},
+	} {
+		dir := t.TempDir()
+		var before, after energyFile
+		before.open(dir, moment{Boot: "a"})
+		before.write(counters{ByCircuit: map[string]uint64{"one with a long name, which has been removed": 1, "and another that is as long": 2}}, moment{Boot: "a"})
+		before.write(last, moment{Boot: "a"})
+		before.close()
+		if c.torn && os.Truncate(filepath.Join(dir, energyFileName), 50) != nil {
+			t.Fatal("there is no file")
+		}
+		if got := after.open(dir, c.now); !reflect.DeepEqual(got, c.want) || !reflect.DeepEqual(*after.shown.Load(), c.want) {
+			t.Errorf("after %s, the counters are %+v", name, got)
+		}
+		after.close()
+	}
+}
