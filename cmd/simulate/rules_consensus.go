@@ -17,7 +17,7 @@ var consensusRules = []rule{
 	{"roots remind each other of commits", recoveryFile, "r.Remind(m.hello.Committed)", ""},
 	{"managers remind the roots of commits", "root/root.go", "r.log.Remind(consensus.Commit(hello.Saved))", ""},
 	{"a commit that is on no disk is a loss", comparisonFile, " && !c.last.before(c.committed)", ""},
-	{"a restarted root waits to be admitted (trap 3)", comparisonFile, "if !without.has(p.id) || p.quiet < missingTicks {", "if p.quiet < missingTicks {"},
+	{"a restarted root waits to be admitted (trap 3)", comparisonFile, "if !without.has(p.id) || p.quiet < missingTicks && !p.foreign {", "if p.quiet < missingTicks {"},
 	{"a mark exposes an old copy", "root/consensus/soundness.go", "default:\n\t\treturn Lost", "default:\n\t\treturn s.Soundness"},
 	{"a copy of a mark is no mark", "root/consensus/store/mark.go", "markRecord{stamp, m.identity,", "markRecord{stamp, identity{},"},
 	{"a run moves the mark before it promises anything", durabilityFile, "r.node != nil && !r.saved.stamped", "false"},

@@ -99,8 +99,8 @@ func (r *Replica) haveReported(peers []*peer) bool {
 	return true
 }
 
-// awaited returns the peers whose reports compareLogs needs: all, except for a
-// silent minority that an operator has given up.
+// awaited returns the peers whose reports compareLogs needs: all, except for a minority that an operator
+// has given up, and that is silent or foreign. A foreign replica runs, but never reports.
 func (r *Replica) awaited() []*peer {
 	without := setOf(r.config.Without)
 	for _, p := range r.peers {
@@ -111,7 +111,7 @@ func (r *Replica) awaited() []*peer {
 	}
 	var awaited []*peer
 	for _, p := range r.peers {
-		if !without.has(p.id) || p.quiet < missingTicks {
+		if !without.has(p.id) || p.quiet < missingTicks && !p.foreign {
 			awaited = append(awaited, p)
 		}
 	}

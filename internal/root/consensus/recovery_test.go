@@ -439,6 +439,20 @@ func TestARootThatMissedTheCreationDoesNotCountAsALostDisk(t *testing.T) {
 	w.progress(2 * time.Second)
 }
 
+func TestAnOperatorCanGiveUpAReplicaThatRunsWithAnotherClustersDisk(t *testing.T) {
+	other := newCluster(t, 99, 3)
+	w := newCluster(t, 1, 3)
+	for _, h := range w.hosts {
+		h.crash()
+	}
+	w.hosts[0].restartWith(consensus.Stored{Label: consensus.Label{Lineage: other.hosts[0].stored.Lineage, Term: 50}})
+	for _, h := range w.hosts[1:] {
+		h.mark, h.config.Without = 0, []int{1}
+		h.restart()
+	}
+	w.progress(3 * time.Second)
+}
+
 func TestDiskOfAnotherClusterIsIgnored(t *testing.T) {
 	other := newCluster(t, 99, 3)
 	eachSize(t, func(w *world) {
