@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"time"
 
+	"wattlease/internal/base/limit"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root"
 	"wattlease/internal/root/consensus"
@@ -67,6 +68,7 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		s.await(ctx, func(now consensus.Status) bool { return now.Leader != leader && now.Leader != 0 })
 		cancel()
 	}()
+	s.claimForNewToken(r.WithContext(ctx))
 	transport := s.peers
 	mayLower := r.URL.Path == capPath || r.URL.Path == limitPath || r.URL.Path == addLimitPath
 	if mayLower && r.ContentLength <= smallBody {
@@ -96,4 +98,16 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader int) {
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// claimForNewToken asks the leader about a token that this root has not heard of, before a large
+// body is passed on. The connection would otherwise stay anonymous, and be paced too hard for that body.
+func (s *server) claimForNewToken(r *http.Request) {
+	small := 0 <= r.ContentLength && r.ContentLength <= smallBody
+	if _, known := s.recognize(r); known || small {
+		return
+	}
+	if account, err := s.identify(r); err == nil { // a refusal comes again, as the answer to the call
+		limit.ConnOf(r.Context()).Claim(account.Name)
+	}
 }

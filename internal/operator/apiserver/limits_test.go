@@ -52,6 +52,13 @@ func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
 	}
 }
 
+// A follower learns of a token some time after the leader, and paces a connection that has shown none.
+func TestAFollowerPassesOnALargeBodyUnderANewToken(t *testing.T) {
+	r := startAlone(t, clustertest.Nodes)
+	follower, body := r.leader()%3+1, `{"id":"j"}`+strings.Repeat(" ", 3<<20)
+	r.want(follower, r.Token("new", api.RoleScheduler), "/v1/jobs/end", body, http.StatusOK, "")
+}
+
 func TestABodyOfUnknownLengthIsTakenAndBounded(t *testing.T) {
 	r := startAlone(t, clustertest.Nodes)
 	for spaces, want := range map[int]int{0: http.StatusOK, 100_000: http.StatusOK, api.MaxBody: http.StatusRequestEntityTooLarge} {
