@@ -110,7 +110,7 @@ var stateRules = []rule{
 	{"no node is called on into what an overdrawn node may draw", "root/state/overdraws.go", "aside > 0 &&", "false &&"},
 	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
 	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},
-	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation", "true"},
+	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= max(probation, 2*c.paused)", "true"},
 
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},
 	{"a recovery has only the cap that is named", "root/state/recovery.go", "s.setCap(Restored, g.Cap)", "s.setCap(Restored, cmp.Or(g.Cap, s.Cap))"},

@@ -52,7 +52,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 	}
 	if r.checkAddress(&a, m.Run) && r.leader != nil {
 		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
-		r.leader.noteStraysOverdraw(m)
+		r.leader.noteAnnouncedOverdraw(m)
 	}
 }
 

@@ -52,6 +52,7 @@ type leader struct {
 	regroup  regrouper
 	cold     coldStart
 	ramp     ramp
+	newRamp  newRamp
 
 	moves       map[string]*move // by node
 	movesProbed clock.Time

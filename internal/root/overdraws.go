@@ -20,6 +20,7 @@ const (
 func (l *leader) watchOverdrawn(now clock.Time) {
 	if l.news || l.dirty || now >= l.due { // or nothing is proposed in this step
 		l.gatherEvidence(now)
+		l.watchNewRamp(now)
 	}
 	if now.Sub(l.watched) < inspectionGap {
 		return
@@ -39,8 +40,8 @@ func (e *enclave) noteOverdraws() {
 	}
 }
 
-// noteStraysOverdraw takes an announcement for a reading, if its machine has no manager to tell. Its device may ignore its floor.
-func (l *leader) noteStraysOverdraw(m *wire.Announce) {
+// noteAnnouncedOverdraw takes an announcement for a reading, if its machine has no manager to tell. Its device may ignore its floor.
+func (l *leader) noteAnnouncedOverdraw(m *wire.Announce) {
 	reading := wire.Reading{Setting: m.Hardware.Max, Departing: m.Overdrawn, Within: m.Within}
 	announced := func(h *datasheet.Hardware) bool { return h != nil && *h == m.Hardware }
 	if n := l.state.Node(m.Node); n != nil && announced(n.Hardware) {

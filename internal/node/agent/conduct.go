@@ -13,6 +13,8 @@ const (
 	// probation is how long all readings must be within the bound for earlier ones to be forgiven. Less would
 	// clear a device in each dip of its job, and more keeps a mended one at its floor for longer.
 	probation = 5 * time.Second
+	// A device that relapses within maxRelapse of its last high reading was not mended, and its job had only paused.
+	maxRelapse = 5 * time.Minute
 )
 
 // conduct is what the readings say of whether the device obeys its settings. It adds up the high ones,
@@ -23,17 +25,27 @@ type conduct struct {
 	credible bool          // one of those readings was one that the hardware can draw
 	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
 	within   bool          // that run has lasted for a probation
+
+	forgiven bool          // it was overdrawn before the present run
+	paused   time.Duration // the longest run that ended in a relapse; the next probation outlasts it
 }
 
 // judge takes in a reading that stands for some time.
 func (c *conduct) judge(at clock.Time, span time.Duration, high, possible bool) {
 	if high {
-		*c = conduct{high: true, overshot: c.overshot + span, credible: c.credible || possible, obedient: clock.Never}
+		if c.forgiven {
+			c.paused = max(c.paused, at.Sub(c.obedient))
+		}
+		*c = conduct{high: true, overshot: c.overshot + span, credible: c.credible || possible, obedient: clock.Never, paused: c.paused}
 		return
 	}
 	c.high, c.obedient = false, min(c.obedient, at)
-	if at.Sub(c.obedient) >= probation {
+	if at.Sub(c.obedient) >= max(probation, 2*c.paused) {
+		c.forgiven = c.forgiven || c.overdrawn()
 		c.within, c.overshot, c.credible = true, 0, false
+	}
+	if c.within && at.Sub(c.obedient) > maxRelapse {
+		c.forgiven, c.paused = false, 0
 	}
 }
 

@@ -59,3 +59,22 @@ func TestARaiseThatLandedWhileTheAgentWasPausedIsNoOverdraw(t *testing.T) {
 		t.Errorf("%+v", b.last())
 	}
 }
+
+func TestADeviceIsNotForgivenInEachLongPauseOfItsJob(t *testing.T) {
+	const pause = 20 * time.Second
+	b := newBench()
+	for cycle := range 4 {
+		b.drawFor(3*time.Second, 3100)
+		if b.drawFor(pause, 1300); cycle > 0 && !b.last().Departing {
+			t.Fatalf("it is forgiven in pause %d", cycle+1)
+		}
+	}
+	if b.drawFor(pause+time.Second, 1300); b.last().Departing {
+		t.Fatal("it is never forgiven")
+	}
+	b.drawFor(maxRelapse, 1300)
+	b.drawFor(time.Second, 3100)
+	if b.drawFor(probation+time.Second, 1300); b.last().Departing {
+		t.Error("an old relapse still counts")
+	}
+}

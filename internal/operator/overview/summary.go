@@ -162,7 +162,7 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	if limits := s.WaitingLimits(s.Pending[i]); len(limits) > 0 {
 		return append(waitingForLimits(s, limits), overdrawnUnder(s, limits)...)
 	}
-	if kind := s.Pending[i].Kind; kind != state.SetCap && kind != state.AddLimit {
+	if kind := s.Pending[i].Kind; kind != state.SetCap && kind != state.AddLimit && kind != state.SetRamp {
 		return s.Waiting(s.Pending[i])
 	}
 	for _, e := range s.Enclaves {

@@ -59,13 +59,13 @@ func (s *State) Waiting(p Pending) []string {
 var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave, SplitEnclave, MergeEnclaves, EndEnclave, AddCircuit, ImportCircuits}
 
 // checkPending refuses a change that might wait while too many do, as each entry looks at them all.
-func (s *State) checkPending(kind Kind) *Refusal {
-	mayWait := slices.Contains(waitingKinds, kind) || kind == SetJobPriority && !s.legacy
+func (s *State) checkPending(r *Request) *Refusal {
+	mayWait := slices.Contains(waitingKinds, r.Kind) || r.setsPriority() && !s.legacy
 	if s.format1 || !mayWait {
 		return nil
 	}
 	allowance := 1
-	if kind == NodesOff { // it is what ends a wait for dead nodes
+	if r.Kind == NodesOff { // it is what ends a wait for dead nodes
 		allowance = 2
 	}
 	awaited := s.pendingNames()
@@ -169,7 +169,7 @@ func (s *State) prunePending() {
 			p.Nodes = s.Waiting(p)
 		}
 		done := s.skipLimitsInForce(&p)
-		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) {
+		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || isRamp(p) {
 			p.Fitted = 0
 			kept = append(kept, p)
 		} else if s.awaitsSensors(&p) {

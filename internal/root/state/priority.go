@@ -3,27 +3,31 @@ package state
 import (
 	"slices"
 	"strings"
+
+	"wattlease/internal/base/power"
 )
 
-// planAwaitedPriority makes a job's new priority pending until each of its nodes has acknowledged a grant
+// setsPriority reports whether an operator gives a job a priority. A scheduler's notices are hints, and wait for nothing.
+func (r *Request) setsPriority() bool {
+	return r.Kind == SetJobPriority || r.Kind == StartJob && r.Reason != "" && r.Priority != power.Normal
+}
+
+// awaitPriority makes a job's new priority pending until each of its nodes has acknowledged a grant
 // from a manager that knows of it. Managers report such an acknowledgement as they do that of a floor.
-func (s *State) planAwaitedPriority(r *Request) (func(), *Refusal) {
-	change, refusal := s.planJobPriority(r.Name, r.Priority)
-	if s.legacy {
-		return change, refusal
+func (s *State) awaitPriority(r *Request) {
+	p := Pending{Kind: SetJobPriority, Job: r.Name, Priority: r.Priority}
+	if s.legacy || !r.setsPriority() || s.priorityIsUndone(p) { // a start leaves a pinned priority as it is
+		return
 	}
-	return func() {
-		change()
-		var nodes []*Node
-		for _, j := range s.jobsCalled(r.Name) {
-			nodes = slices.AppendSeq(nodes, j.Nodes())
-		}
-		slices.SortFunc(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }) // replicas yield them in different orders
-		for _, n := range nodes {
-			s.awaitConfirmation(n)
-		}
-		s.awaitNames(Pending{Kind: SetJobPriority, Job: r.Name, Priority: r.Priority}, namesOf(nodes))
-	}, refusal
+	var nodes []*Node
+	for _, j := range s.jobsCalled(r.Name) {
+		nodes = slices.AppendSeq(nodes, j.Nodes())
+	}
+	slices.SortFunc(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) }) // replicas yield them in different orders
+	for _, n := range nodes {
+		s.awaitConfirmation(n)
+	}
+	s.awaitNames(p, namesOf(nodes))
 }
 
 // priorityIsUndone reports whether p set the priority of a job that has since ended or got another.

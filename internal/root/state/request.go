@@ -177,6 +177,7 @@ func (s *State) request(r *Request) Result {
 		r.newTerms = r.Kind == SetLoad && s.changesTerms(r) && !s.legacy
 		r.was = s.former(r)
 		change()
+		s.awaitPriority(r)
 	}
 	result := Result{Revision: s.Revision, Refusal: refusal}
 	result.Serial = s.rotatedSerial(r, result)
@@ -195,7 +196,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	if r.IfRevision != 0 && s.Changed > r.IfRevision {
 		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
 	}
-	if refusal := s.checkPending(r.Kind); refusal != nil {
+	if refusal := s.checkPending(r); refusal != nil {
 		return nil, refusal
 	}
 	switch r.Kind {
@@ -226,7 +227,7 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	case ReconcileJobs:
 		return s.planReconcile(r)
 	case SetJobPriority:
-		return s.planAwaitedPriority(r)
+		return s.planJobPriority(r.Name, r.Priority)
 	case EndJob:
 		return func() { s.noteEnd(r.Name) }, nil
 	case AddToken:

@@ -144,7 +144,7 @@ func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	case RemoveLoad:
 		return s.planRemoveLoad(r.Name)
 	default:
-		return func() { s.Schedule.Ramp = r.Ramp }, checkRamp(r.Ramp)
+		return func() { s.setRamp(r.Ramp) }, checkRamp(r.Ramp)
 	}
 }
 

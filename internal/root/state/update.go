@@ -26,6 +26,8 @@ type Update struct {
 	Unproven uint64 `cbor:",omitempty"` // the oldest revision whose cuts the sensors have yet to confirm; 0 for none
 	Proves   bool   `cbor:"-"`          // some change has been waiting for Unproven to get this far
 
+	Ramped uint64 `cbor:",omitempty"` // AwaitedRamp, once the ledger fits that ramp
+
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
 	// Only format 1 has these.
@@ -49,12 +51,13 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves
+	return items == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0
 }
 
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases, u.PartLeases)
 	s.Unproven = u.Unproven
+	s.finishRamp(u.Ramped)
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)
 	}

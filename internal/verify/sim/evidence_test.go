@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/state"
 )
@@ -108,5 +109,33 @@ func TestADeviceThatNoManagerReachesIsFoundOutByItsAnnouncements(t *testing.T) {
 	obey()
 	if s.wait(2 * forgivingLimit); s.log.state.AnyOverdrawn() {
 		t.Error("it is still on record")
+	}
+}
+
+func TestAPriorityThatAJobIsStartedWithByHandWaitsForItsNodes(t *testing.T) {
+	s := newScript(t, 3, 3000)
+	lift := s.isolate(s.node(1).self())
+	revision := s.save(state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[1-2]", Priority: power.High, Reason: "by hand"})
+	if s.wait(time.Second); s.log.state.Enforced(revision) {
+		t.Fatal("it is called enforced")
+	}
+	lift()
+	s.until("it is enforced", func() bool { return s.log.state.Enforced(revision) })
+}
+
+func TestARampIsEnforcedOnceIdleNodesHaveGivenUpTheirSpareWatts(t *testing.T) {
+	for _, device := range datasheet.Names() {
+		t.Run(device, func(t *testing.T) {
+			sheet, _ := datasheet.Named(device)
+			s := newScriptOn(t, sheet, 3, ample)
+			for _, n := range s.world.nodes {
+				s.setDemand(n, lowest)
+			}
+			s.wait(15 * time.Second)
+			spare := s.above()
+			if s.enforce(slowRamp); s.above() > spare/4 {
+				t.Errorf("the nodes had %v to spare, and still have %v", spare, s.above())
+			}
+		})
 	}
 }

@@ -125,7 +125,9 @@ func (s *storm) demandRoomForDisobedient(d time.Duration) {
 		return !slices.ContainsFunc(s.world.nodes, s.beingFoundOut)
 	}
 	s.await(d, func() bool { judge(); return false })
-	s.await(s.roomLimit(), judge)
+	if !s.await(time.Duration(len(s.nodes))*s.roomLimit(), judge) { // they may be exposed one after another
+		s.fail("cap", "a device that ignores its grants was never judged")
+	}
 }
 
 // overdraw says how the nodes' draw passes a limit, unless it would with every sound one at
