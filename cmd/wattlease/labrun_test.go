@@ -287,7 +287,8 @@ func TestDemo(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	demo := start(t, "demo", "--for", "3s")
 	dir := demo.await(`Live page: +http://127\.0\.0\.1:\S+\n.*WATTLEASE_CLUSTER=(\S+) `)[1]
-	start(t, "cap", "set", "790kW", "--cluster", dir).finish(0) // which the audit must not take for a fault
+	// The audit must not take this for a fault. The demo's own next cap may replace it before it is enforced.
+	start(t, "cap", "set", "790kW", "--no-wait", "--cluster", dir).finish(0)
 	output := demo.finish(0)
 	for _, want := range []string{"job climate ends", "set the cap to 600kW: saved", "kill manager:", "kill root:", "misplaced"} {
 		if !strings.Contains(output, want) {

@@ -13,6 +13,9 @@ import (
 
 const adminAdvice = "put the SHA-256 of a valid admin token in its place, in the cluster file of every root"
 
+// adminGap spaces the readings of the cluster file while the tokens are in doubt.
+const adminGap = time.Second
+
 // trustedAdmin returns the hash of that token, or zeros if this root has seen it revoked.
 func (c Config) trustedAdmin() (hash [32]byte) {
 	if c.Cluster.AdminRevoked() {
@@ -39,14 +42,36 @@ func (c Config) checkAdmin(recovered *state.State) error {
 
 // watchAdmin runs after each entry. It goes by the cluster file as it is now, since naming another admin there needs no restart.
 func (s *Server) watchAdmin(current *state.State) {
-	c, before, doubted := s.config, s.accounts, s.tokensInDoubt
-	s.accounts, s.tokensInDoubt = current.Accounts, current.KeysInDoubt
-	if current.KeysInDoubt && !doubted {
+	c, before, epoch := s.config, s.accounts, s.epoch
+	s.accounts, s.epoch = current.Accounts, current.Epoch
+	s.tokensInDoubt.Store(current.KeysInDoubt)
+	if current.KeysInDoubt && current.Epoch != epoch {
 		s.root.TrustAdmin(c.reread().trustedAdmin())
 	}
 	if !slices.EqualFunc(before, s.accounts, func(a, b state.Account) bool { return a.Hash == b.Hash }) && !c.Disposable {
 		after := s.accounts
 		s.work.Go(func() { c.reread().noteRevokedAdmin(before, after) })
+	}
+}
+
+// followAdmin reads the cluster file again and again while the tokens are in doubt, since an admin who
+// is locked out corrects it only then. A file that cannot be read, as in the middle of an edit, changes nothing.
+func (s *Server) followAdmin() {
+	c := s.config
+	for {
+		select {
+		case <-time.After(adminGap):
+		case <-s.ctx.Done():
+			return
+		}
+		if !s.tokensInDoubt.Load() {
+			continue
+		}
+		if file, err := c.Cluster.Reload(); err == nil {
+			c.Cluster = file
+			hash := c.trustedAdmin()
+			s.post(func() { s.root.TrustAdmin(hash) })
+		}
 	}
 }
 

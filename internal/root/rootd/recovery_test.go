@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -108,11 +109,7 @@ func TestARootThatKeepsRunningTrustsTheAdminThatItsFileNowNames(t *testing.T) {
 	r.save(state.Request{Kind: state.AddToken, Account: &next})
 	r.setCap(200_000)
 	r.expectCap(200_000)
-	file := r.configs[1].Cluster
-	path := filepath.Join(file.Dir, "cluster.yaml")
-	text, err := os.ReadFile(path)
-	check(t, err)
-	check(t, os.WriteFile(path, []byte(strings.Replace(string(text), hex.EncodeToString(file.AdminHash[:]), hex.EncodeToString(next.Hash[:]), 1)), 0o600))
+	r.nameAdmin(r.configs[1].Cluster.AdminHash, next.Hash)
 	r.stop(2, 3)
 	for _, c := range []*rootd.Config{r.configs[2], r.configs[3]} {
 		c.DataDir, c.Create, c.AcceptLoss, c.Cap = t.TempDir(), false, true, 180_000
@@ -126,4 +123,18 @@ func TestARootThatKeepsRunningTrustsTheAdminThatItsFileNowNames(t *testing.T) {
 			}
 		}
 	})
+	r.nameAdmin(next.Hash, r.configs[1].Cluster.AdminHash)
+	r.await("a file that is changed after the recovery to count", func() (counts bool) {
+		r.do(1, func(r *root.Root) {
+			counts = !slices.ContainsFunc(r.Accounts(), func(a state.Account) bool { return a.InDoubt != (a.Name == next.Name) })
+		})
+		return counts
+	})
+}
+
+func (r *roots) nameAdmin(before, after [32]byte) {
+	path := filepath.Join(r.configs[1].Cluster.Dir, "cluster.yaml")
+	text, err := os.ReadFile(path)
+	check(r.t, err)
+	check(r.t, os.WriteFile(path, []byte(strings.Replace(string(text), hex.EncodeToString(before[:]), hex.EncodeToString(after[:]), 1)), 0o600))
 }

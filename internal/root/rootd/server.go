@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -120,7 +121,8 @@ type Server struct {
 
 	// These are the state's after the last entry.
 	accounts      []state.Account
-	tokensInDoubt bool
+	epoch         uint64
+	tokensInDoubt atomic.Bool // also read beside the loop
 
 	created chan struct{} // closed once this root has applied the cluster's first entry
 
@@ -183,6 +185,7 @@ func (s *Server) start() error {
 	}
 	s.work.Go(func() { s.stop(s.loop.Run(s.ctx, handler{s})) })
 	s.work.Go(s.beat)
+	s.work.Go(s.followAdmin)
 	if s.config.notesCreation() {
 		s.work.Go(s.noteCreation)
 	}
