@@ -8,4 +8,7 @@
 
 **Fix.** The former port is probed like a former address. **Test.** `TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst`.
 
-**Cost.** An agent that restarts at another port is served a third of a second later.
+**A fix that failed.** Two announcements from the former port first counted as an answer. A seed repeated those of a dead run, and the restarted agent was told that it was a copy.
+An answer must now echo the newcomer's run (`TestLateAnnouncementsOfADeadRunMakeNoCopyOfTheNext`).
+
+**Cost.** An agent that restarts at another port is served a third of a second later. Probes and announcements gain a number.

@@ -18,12 +18,8 @@ import (
 // address, or another port, only once the first has been probed. If another agent answers there, the newcomer is told to take
 // another ID, and is from then on a second machine like any other.
 
-const (
-	// moveProbes, probeGap apart, go to a node's address before it counts as having moved. Its lease must outlast them.
-	moveProbes = 4
-	// answersOfALiveAgent is more than one, since a dead run's last announcement may come late.
-	answersOfALiveAgent = 2
-)
+// moveProbes, probeGap apart, go to a node's address before it counts as having moved. Its lease must outlast them.
+const moveProbes = 4
 
 // lastSeen is where this root last heard each node's own machine.
 type lastSeen map[string]seenMachine
@@ -40,17 +36,20 @@ type move struct {
 	former       netip.AddrPort
 	probes       int
 	nextProbe    clock.Time // on the hearing's listeningClock
-	answers      int        // from another run at the former address
+
+	// answered says that another run at the former address has echoed this one's number, and so was alive after
+	// this one began. Any other announcement from there may be a late one of the run that this one follows.
+	answered bool
 }
 
 // checkAddress reports whether an announcement is to be taken in now. One that is not comes again, or is taken in by probeMoves.
-func (r *Root) checkAddress(a *state.Announcement, run uint64) bool {
+func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce) bool {
 	n := r.state.Node(a.Node)
 	if n == nil {
 		return true
 	}
 	own := r.state.Speaker(a) == state.OwnMachine
-	if l := r.leader; l != nil && (own && l.holdsMove(n, a, run) || !own && l.correctsAddress(n, a)) {
+	if l := r.leader; l != nil && (own && l.holdsMove(n, a, m.Run, m.Echo) || !own && l.correctsAddress(n, a)) {
 		return false
 	}
 	if own {
@@ -78,10 +77,10 @@ func (l *leader) correctsAddress(n *state.Node, a *state.Announcement) bool {
 }
 
 // holdsMove reports whether an announcement of the node's own ID must wait for the probes of its former address.
-func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run uint64) bool {
+func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run, echo uint64) bool {
 	m, former := l.moves[n.Name], l.addressOf(n, a.Hardware.ID)
-	if m != nil && a.Addr == m.former && run != m.run {
-		m.answers++
+	if m != nil && a.Addr == m.former && run != m.run && echo == m.run {
+		m.answered = true
 	}
 	if !former.IsValid() || former == a.Addr {
 		return false
@@ -119,7 +118,7 @@ func (l *leader) probeMoves(now clock.Time) {
 		switch {
 		case l.hearing.time < m.nextProbe:
 			continue
-		case m.answers >= answersOfALiveAgent:
+		case m.answered:
 			l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial, Copy: true})
 			delete(l.moves, name)
 		case m.probes == moveProbes:
@@ -127,7 +126,7 @@ func (l *leader) probeMoves(now clock.Time) {
 			l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
 			delete(l.moves, name)
 		default:
-			l.root.out.Send(m.former, &wire.Probe{Node: name, Serial: a.Serial})
+			l.root.out.Send(m.former, &wire.Probe{Node: name, Serial: a.Serial, Echo: m.run})
 			m.probes, m.nextProbe = m.probes+1, l.hearing.time.Add(probeGap)
 		}
 		if allowance--; allowance == 0 {

@@ -12,8 +12,10 @@ import (
 
 var otherAddr, otherPort = netip.MustParseAddrPort("127.0.0.2:2"), netip.MustParseAddrPort("127.0.0.1:3")
 
-func (d *desk) announceFrom(from netip.AddrPort, id, run uint64) {
-	d.Receive(d.now, from, &wire.Announce{Node: "n1", Run: run, Floor: 1200, Hardware: datasheet.Hardware{ID: id, Sheet: *d.state.Node("n1").Sheet}})
+func (d *desk) announceFrom(from netip.AddrPort, id, run uint64) { d.answerFrom(from, id, run, 0) }
+
+func (d *desk) answerFrom(from netip.AddrPort, id, run, echo uint64) {
+	d.Receive(d.now, from, &wire.Announce{Node: "n1", Run: run, Echo: echo, Floor: 1200, Hardware: datasheet.Hardware{ID: id, Sheet: *d.state.Node("n1").Sheet}})
 }
 
 func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testing.T) {
@@ -37,13 +39,27 @@ func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testi
 		for range 500 * time.Millisecond / sweep {
 			before := len(d.probed)
 			if d.wait(sweep); len(d.probed) > before && c.answering != 0 {
-				d.announceFrom(agentAddr, 7, c.answering)
+				d.answerFrom(agentAddr, 7, c.answering, d.echo)
 			}
 		}
 		told, moved := slices.Contains(d.copies, c.second), d.state.Node("n1").Addr == c.second
 		if told != c.isCopy || moved == c.isCopy {
 			t.Errorf("%s: told to take another ID: %v; the lease is for %v", name, told, d.state.Node("n1").Addr)
 		}
+	}
+}
+
+func TestLateAnnouncementsOfADeadRunMakeNoCopyOfTheNext(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.wait(time.Second)
+	d.announceFrom(otherPort, 7, 2)
+	for range 3 {
+		d.wait(probeGap)
+		d.announceFrom(agentAddr, 7, 1)
+	}
+	if d.wait(time.Second); len(d.copies) > 0 || d.state.Node("n1").Addr != otherPort {
+		t.Errorf("%v were taken for copies, and the lease is for %v", d.copies, d.state.Node("n1").Addr)
 	}
 }
 

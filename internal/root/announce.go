@@ -50,7 +50,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 	if r.state.Recovering && r.state.IsNews(&a) {
 		r.hearing.recovery.noteNews(stray)
 	}
-	if r.checkAddress(&a, m.Run) && r.leader != nil {
+	if r.checkAddress(&a, m) && r.leader != nil {
 		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
 		r.leader.noteAnnouncedOverdraw(m)
 	}

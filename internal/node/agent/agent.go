@@ -90,7 +90,9 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 		if m.Copy {
 			a.takeOwnID()
 		}
-		a.out.Send(from, a.announcement(false))
+		answer := a.announcement(false)
+		answer.Echo = m.Echo
+		a.out.Send(from, answer)
 	case *wire.Call:
 		if !m.Fence.Less(a.fence) || a.epochIsOver(m) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker

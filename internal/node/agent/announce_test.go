@@ -101,8 +101,8 @@ func TestOnlyACopyThatHasHadNoGrantTakesAnotherID(t *testing.T) {
 		if served {
 			b.grant(7, 5, 1, 100)
 		}
-		b.Receive(somewhere, &wire.Probe{Node: "n1", Copy: true})
-		if kept := b.announced.Hardware.ID == b.hardware.ID; kept != served || b.hardwareKey != b.announced.Hardware.Key() {
+		b.Receive(somewhere, &wire.Probe{Node: "n1", Copy: true, Echo: 9})
+		if kept := b.announced.Hardware.ID == b.hardware.ID; kept != served || b.announced.Echo != 9 || b.hardwareKey != b.announced.Hardware.Key() {
 			t.Errorf("served %v: announced %+v", served, b.announced)
 		}
 	}

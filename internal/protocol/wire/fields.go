@@ -41,11 +41,13 @@ func (m *Announce) fields(c *codec) {
 	c.watts(&m.Floor)
 	c.name(&m.Version)
 	number(c, &m.Run)
+	number(c, &m.Echo)
 }
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	c.flags(&m.Copy)
+	number(c, &m.Echo)
 }
 
 func (m *Call) fields(c *codec) {

@@ -30,13 +30,15 @@ type Announce struct {
 
 	Overdrawn, Within bool   // as in Reading, for a machine that has no manager to tell
 	Run               uint64 // as in Report
+	Echo              uint64 // that of the Probe which it answers, or 0
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce.
 type Probe struct {
 	Node   string
 	Serial uint64
-	Copy   bool // another machine has its ID, so it is to take another
+	Copy   bool   // another machine has its ID, so it is to take another
+	Echo   uint64 // comes back in the answer, to tell that from a late announcement
 }
 
 // Call asks a node to adopt a fence and to report to the caller.
