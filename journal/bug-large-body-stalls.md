@@ -10,6 +10,9 @@
 
 **Fix.** Before a large body, a follower asks the leader about a token that it does not know. Copying its own accounts afresh would miss a log that lags.
 
-**Test.** `TestAFollowerPassesOnALargeBodyUnderANewToken`.
+**A second fault.** Through a follower, curl lost 13 of 40 refusals of such a body to a reset. It sends `Expect: 100-continue`, and the follower told it to go on
+before the leader had. The follower now waits for the leader's word.
+
+**Tests.** `TestAFollowerPassesOnALargeBodyUnderANewToken` and `TestAFollowerAsksForNoBodyThatTheLeaderRefuses`.
 
 **Cost.** One more call to the leader for such a body.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -57,6 +58,27 @@ func TestAFollowerPassesOnALargeBodyUnderANewToken(t *testing.T) {
 	r := startAlone(t, clustertest.Nodes)
 	follower, body := r.leader()%3+1, `{"id":"j"}`+strings.Repeat(" ", 3<<20)
 	r.want(follower, r.Token("new", api.RoleScheduler), "/v1/jobs/end", body, http.StatusOK, "")
+}
+
+// curl asks before it sends a large body. If it is told to go on and then refused, it loses the refusal to a reset.
+func TestAFollowerAsksForNoBodyThatTheLeaderRefuses(t *testing.T) {
+	r := start(t)
+	follower, toldToGoOn := r.leader()%3+1, false
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { toldToGoOn = true }})
+	url, body := "https://"+r.Config.Roots[follower-1]+"/v1/jobs/reconcile", strings.NewReader(strings.Repeat(" ", 1<<20))
+	request := must(http.NewRequestWithContext(ctx, http.MethodPost, url, body))
+	request.Header = http.Header{"Authorization": {"Bearer " + r.Token("ana", api.RoleViewer)}, "Expect": {"100-continue"}}
+	transport := &http.Transport{TLSClientConfig: r.http.Transport.(*http.Transport).TLSClientConfig.Clone(), ExpectContinueTimeout: poll.Patience}
+	transport.TLSClientConfig.NextProtos = nil // so that it speaks HTTP/1.1
+	defer transport.CloseIdleConnections()
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusForbidden || toldToGoOn {
+		t.Errorf("got %d, and told to go on is %v", response.StatusCode, toldToGoOn)
+	}
 }
 
 func TestABodyOfUnknownLengthIsTakenAndBounded(t *testing.T) {

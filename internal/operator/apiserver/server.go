@@ -76,6 +76,7 @@ func start(root *rootd.Server) *server {
 		lowerings: semaphore.NewWeighted(queueWork),
 	}
 	s.peers.TLSClientConfig.ServerName = cluster.ServerName
+	s.peers.ExpectContinueTimeout = bodyWait // so that a caller who asks first hears the leader's refusal, and sends nothing
 	s.capPeers.TLSClientConfig.ServerName = cluster.ServerName
 	context.AfterFunc(root.Context(), s.capPeers.CloseIdleConnections)
 	s.changes = &changeLog{log: s.log, since: time.Now().Add(-replayedAge)}
