@@ -112,7 +112,7 @@ func (c *checker) misallocation(faulty *node) string {
 	for _, n := range shares {
 		missing := power.Watts(n.Ideal) - n.has
 		short += missing
-		if n.node != faulty && n.sheet.Settle < audit.SlowSettle && float64(missing) > audit.JobOwedShare*float64(n.Span) {
+		if n.node != faulty && float64(missing) > n.allowedLack() {
 			return fmt.Sprintf("%s has %d W above its floor, not %d W", n, n.has, n.has+missing)
 		}
 	}
@@ -120,6 +120,16 @@ func (c *checker) misallocation(faulty *node) string {
 		return fmt.Sprintf("%d W is unused", short)
 	}
 	return ""
+}
+
+// allowedLack is how far the node may be under its ideal. The promise judges only jobs, and those on slow devices
+// only by its second rule, but no node may be left behind for good.
+func (n share) allowedLack() float64 {
+	const slowOwedShare = 0.25
+	if n.sheet.Settle >= audit.SlowSettle {
+		return slowOwedShare * float64(n.Span)
+	}
+	return audit.JobOwedShare * float64(n.Span)
 }
 
 // shares lists the machines that have leases, with what each has and wants.

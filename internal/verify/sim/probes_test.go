@@ -123,10 +123,7 @@ func TestAProbeWithSlowWritesOutlastsTheEndOfACycle(t *testing.T) {
 			s := sixNodes(t, device, 8350, 1200, 3100, 1200, 1200, 1200, 1200)
 			s.wait(idle)
 			s.setDemand(s.node(4), highest)
-			if s.demandOrder(); idle == 19900*time.Millisecond && s.failure != nil && s.failure.Check == "reuse" {
-				t.Skipf("expected to fail, as a known issue of poor sensors: %v", s.failure)
-			}
-			s.verdict()
+			s.settle()
 		})
 	}
 }
