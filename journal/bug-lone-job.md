@@ -34,3 +34,8 @@ These are from one simulated run each, of 70 s.
 **Tests.** `TestOthersMarginsDoNotStarveASmallJob`, `TestAnUnannouncedJobIsFoundWhileWattsAreScarce` and `faults/lone-job.sh`.
 
 **Cost.** A noisy job that yields is throttled a little more: `misplaced_pct` of the second row rose from 0.71 to 0.81 on `inband`, and from 0.97 to 1.06 on `bmc`. On a tight machine an unannounced job can wait a minute. Offers and grants have new flags.
+
+| `misplaced_pct`, simulated, seed 1 | `halcyon-day` | `inband-day` | `mixed-day` | `bmc-day` | `lone-manager` |
+|---|---|---|---|---|---|
+| Before | 0.28 | 1.45 | 2.70 | 4.81 | 0.39 |
+| With this fix and [that of flat shares](bug-flat-shares.md) | 0.28 | 1.46 | 2.70 | 4.81 | 0.40 |
