@@ -8,8 +8,8 @@
 some nodes took a whole step. Within an eighth of a step they were left there. A circuit's part of one node has no other nodes to even that out, and stayed up to a step under its budget.
 
 **Fix.** Aligning finds the levels of the pool and of all within it as if there were no steps, and then puts a step at each. Any level that has moved is aligned again once it stands.
-Under a swinging load no level stands, and small circuits still left 0.51% of the cap owed. So a circuit whose steps leave more than its slack unused is aligned at once. That made it 0.18%, with a sixth fewer writes.
+Under a swinging load no level stands, and small circuits still left up to 0.51% of the cap owed in six runs. So a circuit whose steps leave more than its slack unused is aligned at once. That made it at most 0.38%, with fewer writes.
 
-**Tests.** `TestAFlatLoadGetsEqualShares`, `TestSmallCircuitsThatSpanEnclavesUseTheirLimits`, `TestSmallCircuitsUseTheirLimitsThoughNoLevelStands`, and the scripts `unequal-flat-shares` and `small-spanning-circuits`.
+**Tests.** `TestAFlatLoadGetsEqualShares`, `TestSmallCircuitsThatSpanEnclavesUseTheirLimits`, `TestASmallCircuitUsesItsBudgetThoughNoLevelStands`, and the scripts `unequal-flat-shares` and `small-spanning-circuits`.
 
 **Cost.** A small change of the level that then stands for a second writes every throttled node once.

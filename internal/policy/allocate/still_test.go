@@ -64,3 +64,23 @@ func TestNoShareFallsAsTheLevelRisesFromALowOneThatStoodStill(t *testing.T) {
 		before = taken
 	}
 }
+
+func TestASmallCircuitUsesItsBudgetThoughNoLevelStands(t *testing.T) {
+	var enclave, circuit Pool
+	circuit.Reset(&enclave)
+	seat := circuit.Add(0, 64, 0)
+	for place := 1; place < 64; place++ {
+		enclave.Add(place, 64, 0)
+	}
+	enclave.SetSteps(1)
+	seat.Set(Need{power.Normal, span, span, span, span})
+	enclave.SetBudget(span)
+	for i := range 100 {
+		budget := power.Watts(200 + i*37%100)
+		circuit.SetBudget(budget)
+		enclave.Pour(clock.Time(time.Duration(i)*stillAfter/10), func(int) {})
+		if unused := budget - seat.Share(); unused < 0 || unused > circuit.Slack() {
+			t.Fatalf("its node has %v of %v", seat.Share(), budget)
+		}
+	}
+}
