@@ -70,6 +70,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	e.dropEndedLimits()
 	if o.Confirmed.Number > e.confirmed.Number {
 		e.confirmed = o.Confirmed
+		e.ramp.confirm(o)
 		e.reclaim()
 		e.confirmTakeovers(now)
 	}

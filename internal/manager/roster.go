@@ -129,7 +129,7 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	if m.Job != n.Job {
 		n.leaveJob(now)
 	}
-	n.followFloor(now, m.Floor)
+	n.followFloor(now, n.Floor, m.Floor, n.draw)
 	n.formerFloor = max(n.formerFloor, n.Floor)
 	if !m.FloorPending {
 		n.formerFloor = 0

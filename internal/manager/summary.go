@@ -53,9 +53,9 @@ func (e *enclave) summarize(now clock.Time) {
 	m.renewals++
 	*last = wire.Summary{
 		Tenure: e.tenure, Renewal: wire.Renewal{Number: m.renewals, Sent: now}, Urgent: e.urgent, Lossy: e.lossShare > lossyShare,
-		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Fallen: e.ramp.fallen, Shed: e.ramp.shed,
-		Unproven: e.unproven, Unanswered: e.ramp.unanswered, Uncovered: e.ramp.uncovered,
+		Leader: e.leader, Seen: e.seen, Roster: e.roster.version, Totals: totals, Unproven: e.unproven,
 	}
+	e.reportRamp(now, last)
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)
 	}

@@ -32,8 +32,9 @@ type takeover struct {
 	// offer would not do: one that keeps falling stays ahead of a slow device's cuts.
 	highest power.Watts
 
-	// Under a ramp, what the first offer had beyond the settings that nodes claimed has fallen to the floors.
-	firstOffer, claimed power.Watts
+	// Under a ramp, what the first offer had beyond the settings that nodes claimed has fallen to the floors,
+	// as far as the nodes whose leases had run out can have had it. The rest was on its way to other nodes.
+	firstOffer, claimed, lapsed power.Watts
 }
 
 // predecessorsEnd returns the time by which every grant of a predecessor has run out.
@@ -100,7 +101,6 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
 	n.sent.headroom = min(r.Landed, holding)
 	n.sent.ends = now.Add(r.Until.Sub(r.Clock))
-	n.enclave.whole().takeover.claimed += n.sent.headroom
 	n.account.Inherit(n.sent.headroom, holding, now.Add(lease.Stretch(lease.NodeTerm)))
 	for _, l := range n.limits {
 		var room power.Watts
@@ -112,6 +112,7 @@ func (n *member) claim(now clock.Time, r *wire.Report) {
 		}
 	}
 	n.claimed, n.claimedAt, n.setting = r.Until, r.Clock, holding
+	n.followClaimUnderRamp(now, r)
 }
 
 // followClaim takes in the writes that have landed since the claim.
@@ -161,7 +162,9 @@ func (e *enclave) confirmTakeovers(now clock.Time) {
 		t := &l.takeover
 		allClaimed := t.complete != 0 && e.confirmed.Number >= t.complete
 		if allClaimed || e.confirmed.Sent > e.predecessorsEnd().Add(lease.Aftermath(settle)) {
-			e.giveUp(now, min(t.reserve.Held(), t.firstOffer-t.claimed))
+			if l == e.whole() && t.reserve.Held() > 0 {
+				e.endTakeoverUnderRamp(now)
+			}
 			t.over = true
 			t.shrink(0)
 		}

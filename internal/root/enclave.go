@@ -36,6 +36,9 @@ type enclave struct {
 	surveyBackoff  surveyBackoff
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
+
+	lapsed power.Watts // is still held for leases that have run out, so a ramp does not count it
+	wanted timedWatts  // under a ramp, when all its nodes last answered
 }
 
 // tenure is what the leader knows of an enclave under its present fence.
@@ -90,7 +93,7 @@ func (e *enclave) receiveSummary(now clock.Time, from netip.AddrPort, s *wire.Su
 	if !e.heardLately(now) {
 		t.inTouch = now
 	}
-	e.followRamp(s)
+	e.followRamp(now, s)
 	if s.Totals.Departing > t.summary.Totals.Departing {
 		e.wantReadings(now) // which name those nodes, so that others can be cut for them
 	}
@@ -130,6 +133,9 @@ func (e *enclave) reclaim(now clock.Time) {
 		e.renewed = now
 	}
 	gone := now.Sub(e.renewed) > lease.Stretch(lease.RootTerm) && !e.heardLately(now)
+	if gone {
+		e.lapse(now)
+	}
 	// Its nodes go on drawing leases that have run out, until they have settled.
 	settled := now.Add(-lease.Aftermath(e.Settle()))
 	for _, n := range e.lines {
@@ -212,6 +218,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
 		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Scarce: whole.Scarce, Tight: l.cap.tight, Proving: t.evidence.asked != 0, Since: since,
 	}, now
+	t.offer.Allowance = l.allowance()
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
 		l.root.out.Send(t.addr, &t.offer)
 	}

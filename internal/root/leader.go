@@ -125,6 +125,7 @@ func (l *leader) sync() {
 		l.rebalanceSoon()
 	}
 	l.cap.setHeadroom(l.state.Headroom())
+	l.followRampInLedger()
 }
 
 // rebalanceSoon is for a change that must not wait for the rest between rebalances.
@@ -234,7 +235,6 @@ func (l *leader) rebalance(now clock.Time) {
 		e.reclaim(now)
 		e.gatherZones()
 	}
-	l.watchFalls(now)
 	for _, c := range l.circuits.list {
 		if c.shared {
 			c.gather(now)
@@ -243,8 +243,7 @@ func (l *leader) rebalance(now clock.Time) {
 	}
 	l.cap.gather(now)
 	allowed := l.rampedHeadroom(now)
-	// What is held above a ramp stops only the total from rising. A ledger that is over its limit would move no watts at all.
-	l.cap.ledger.SetLimit(min(max(allowed, l.cap.ledger.Held()), l.cap.headroom))
+	l.followRampInLedger()
 	l.cap.divide(allowed, l.highestLevel(now))
 	l.cap.cut()
 	l.followTightness(now)

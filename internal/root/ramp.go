@@ -1,6 +1,7 @@
 package root
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -17,14 +18,16 @@ const (
 	// Small jobs end and dip all the time, and would otherwise take the machine down to its floors.
 	rampPassing = 5 * time.Second
 
-	// rearrangement is how long nodes may take to get their watts back after a step of a move, or a change of floors or
-	// circuits, beyond the settling. For that long the ramp follows small falls of the draw only at its own rate.
-	rearrangement = 2 * time.Second
+	// transitTime is how long watts may be in transit, beyond two settlings. A node that has been without them for longer is ramped up again.
+	transitTime = 2 * time.Second
 )
 
-// ramp bounds how fast the machine's draw rises. A node may draw its whole setting at any moment, so
-// it is the settings that are bounded: their sum rises no faster than the rate, and follows what is used down.
-// Otherwise an idle machine would have its whole headroom as spare watts, and could take them at once.
+// ramp bounds how fast the machine's draw rises. A node may draw its whole setting at any moment, so it is the
+// settings that are bounded, by an allowance for their sum.
+//
+// The allowance rises at the rate, towards what the nodes want and the limits let them have. It follows that down at
+// once, less the watts that are in transit. Who has the watts does not matter to it, so a handover costs nothing.
+// While nodes want more than the allowance, a fall does not show in their sum, so managers report each one as well.
 type ramp struct {
 	allowed float64    // watts above the floors
 	raised  clock.Time // until when that has been raised
@@ -32,22 +35,75 @@ type ramp struct {
 
 	passable float64 // watts; see rampPassing
 
-	used        float64 // what the enclaves use, or did before a rearrangement that is under way
-	rearranging bool
-	books       arrangement
-	rearranged  clock.Time  // when books last changed
-	ceiling     power.Watts // at the last rebalance
+	shared  power.Watts // what the last rebalance shared out
+	falls   recent      // watts that nodes have lost, which may still be held for them
+	fellFar bool        // those are more than may pass to other nodes in a second
+
+	// Watts are in transit if their nodes still want them, and are about to get them back. They are missing
+	// from the wants while those nodes change enclave, and from the headroom while a floor changes.
+	transits  recent
+	inTransit power.Watts // the sum of transits and leaving
+	leaving   power.Watts // the sum of the summaries', at the last rebalance
+	floors    power.Watts // what the floors took from the ceiling then
+
+	inherited wire.Allowance // the last leader's, as far as it is known
 }
 
-// arrangement changes with any floor, circuit or enclave's members.
-type arrangement struct {
-	wiring, roster uint64
-	floors         power.Watts
+// recent lists amounts of watts that count only for a while.
+type recent []timedWatts
+
+type timedWatts struct {
+	watts power.Watts
+	at    clock.Time
 }
+
+func (r *recent) add(now clock.Time, watts power.Watts) {
+	if watts > 0 {
+		*r = append(*r, timedWatts{watts, now})
+	}
+}
+
+// sumSince forgets the amounts from before a time, and returns the sum of the others.
+func (r *recent) sumSince(since clock.Time) (sum power.Watts) {
+	*r = slices.DeleteFunc(*r, func(t timedWatts) bool { return t.at < since })
+	for _, t := range *r {
+		sum += t.watts
+	}
+	return sum
+}
+
+// handoverBegan returns when the slowest handover of watts that ends now would have begun.
+func (l *leader) handoverBegan(now clock.Time) clock.Time {
+	return now.Add(-transitTime - 2*l.state.LongestSettle())
+}
+
+// followTransits finds the watts that are in transit now.
+func (l *leader) followTransits(now clock.Time) {
+	r := &l.ramp
+	var leaving power.Watts
+	for _, e := range l.enclaves {
+		leaving += e.tenure.summary.Leaving
+	}
+	r.transits.add(now, r.leaving-leaving) // those nodes have yet to be heard in their new enclaves
+	// A higher floor leaves the headroom before it is granted, and only then does its manager say how much headroom it replaces.
+	r.transits.add(now, l.neededFloors()-r.floors)
+	r.leaving, r.floors = leaving, l.neededFloors()
+	if l.cap.headroom == 0 { // all nodes go to their floors, as in a recovery
+		r.transits = nil
+	}
+	r.inTransit = leaving + r.transits.sumSince(l.handoverBegan(now))
+}
+
+// neededFloors counts those that wait to be reserved too.
+func (l *leader) neededFloors() power.Watts { return l.state.Ceiling() - l.cap.headroom }
 
 // lower takes off watts that nodes have stopped drawing.
-func (r *ramp) lower(fallen power.Watts) {
-	r.allowed, r.used = max(r.allowed-float64(fallen), 0), max(r.used-float64(fallen), 0)
+func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fallen), 0) }
+
+// extend adds watts that nodes were drawing already, and that the allowance did not count.
+func (r *ramp) extend(now clock.Time, watts power.Watts) {
+	r.allowed += float64(watts)
+	r.transits.add(now, watts)
 }
 
 // shed takes in watts that nodes have stopped wanting. Those that may not pass to other nodes come off the ramp.
@@ -63,77 +119,110 @@ func (l *leader) rampPerNode() power.Rate {
 	return (l.state.Schedule.Ramp + nodes - 1) / nodes
 }
 
-// beginRamp goes on from the last leader's offers. Managers tell of the leases that have run out since.
-func (l *leader) beginRamp(now clock.Time) {
-	l.ramp = ramp{raised: now, ceiling: l.state.Ceiling()}
-	for _, e := range l.enclaves {
-		l.ramp.allowed += float64(e.Offer)
+// allowance returns what managers keep for the next leader, or nothing if there is no ramp.
+func (l *leader) allowance() wire.Allowance {
+	if l.state.Schedule.Ramp == 0 {
+		return wire.Allowance{}
 	}
+	return wire.Allowance{Leader: l.fence.Revision, Seq: l.seq, Headroom: power.Watts(l.ramp.allowed), InTransit: l.ramp.inTransit}
+}
+
+// beginRamp goes on from the last leader's offers, until a manager tells of its allowance.
+func (l *leader) beginRamp(now clock.Time) {
+	var offers power.Watts
+	for _, e := range l.enclaves {
+		offers += e.Offer
+	}
+	l.ramp = ramp{allowed: float64(offers), inherited: wire.Allowance{Headroom: offers}, raised: now, floors: l.state.Floors()}
 }
 
 // followRamp takes in a summary before it becomes the tenure's newest.
-func (e *enclave) followRamp(s *wire.Summary) {
+func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
-	// These count from the tenure's start, and an earlier leader has taken them off the ramp. Taken
-	// again, hours of dips would send the whole machine to its floors at each election.
-	if e.inheritedUnheard() {
-		r.lower(s.Unanswered)
+	if !e.inheritedUnheard() {
+		r.extend(now, s.Uncovered-last.Uncovered)
+		e.fall(now, s.Fallen-last.Fallen)
+		r.shed(s.Shed - last.Shed)
 		return
 	}
-	r.lower(s.Fallen - last.Fallen - (s.Uncovered - last.Uncovered))
-	r.shed(s.Shed - last.Shed)
+	// The sums count from the tenure's start, and an earlier leader has followed them. Followed
+	// again, hours of dips would send the whole machine to its floors at each election.
+	if r.inherited.Before(s.Allowance) {
+		r.allowed = max(r.allowed+float64(s.Allowance.Headroom-r.inherited.Headroom), 0)
+		r.transits.add(now, s.Allowance.InTransit-r.inherited.InTransit)
+		r.inherited = s.Allowance
+	}
+	r.extend(now, s.Unheard.Uncovered)
+	e.fall(now, s.Unheard.Fallen)
+}
+
+// fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the ramp counts for the
+// enclave, because the root and a manager may each tell of the same fall.
+func (e *enclave) fall(now clock.Time, watts power.Watts) {
+	watts = min(watts, max(e.whole().account.Offer()-e.lapsed, 0))
+	e.leader.ramp.lower(watts)
+	e.leader.ramp.falls.add(now, watts)
+}
+
+// lapse takes a whole enclave off the ramp, once its lease has run out.
+func (e *enclave) lapse(now clock.Time) {
+	e.fall(now, e.whole().account.Offer())
+	e.lapsed = e.whole().account.Held()
 }
 
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
 func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.headroom
 	if rate == 0 {
-		*r = ramp{allowed: float64(headroom), raised: now, ceiling: r.ceiling, books: r.books}
+		*r = ramp{allowed: float64(headroom), raised: now, floors: l.neededFloors(), shared: headroom}
 		return headroom
 	}
-	used, wanted := l.sumClaims()
+	l.followTransits(now)
 	perSecond, elapsed := float64(rate)/60, now.Sub(r.raised)
 	passing := perSecond * rampPassing.Seconds()
 	r.passable = min(r.passable+passing*elapsed.Seconds(), passing)
-	// Time in which no raise can be committed must not be saved up for a jump.
-	stalled := l.next.open && now.Sub(l.next.proposed) > rampLead
 	rise := perSecond * min(elapsed, rampLead).Seconds()
-	if !stalled {
-		r.allowed += rise
+	// Time in which no raise can be committed must not be saved up for a jump.
+	if l.next.open && now.Sub(l.next.proposed) > rampLead {
+		rise = 0
 	}
-	if r.rearranging {
-		r.used = max(float64(used), r.used-rise)
-	} else {
-		r.used, r.allowed = float64(min(used, headroom)), min(r.allowed, float64(headroom))
-	}
+
+	wanted, unheard, lapsed := l.sumClaims(now)
 	inHand := float64(allocate.Rounding(l.cap.claims)) + perSecond*rampLead.Seconds()
-	r.allowed = min(r.allowed, r.used+inHand)
-	r.raised, r.binds = now, power.Watts(r.allowed) < min(wanted, headroom)
-	return min(power.Watts(r.allowed), headroom)
+	goal := min(float64(wanted)+inHand, float64(headroom))
+	kept := min(r.allowed, min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.inTransit))
+	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
+	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
+	r.shared, r.fellFar = min(power.Watts(r.allowed)+lapsed, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
+	return r.shared
 }
 
-// watchFalls notes whether nodes may be using less only for a moment, because floors, circuits or enclaves
-// are changing. The ramp must not follow that down, or a harmless change would cost them their watts for minutes.
-func (l *leader) watchFalls(now clock.Time) {
-	r, s := &l.ramp, l.state
-	books := arrangement{wiring: s.Wiring, floors: s.Ceiling() - l.cap.headroom}
-	for _, e := range l.enclaves {
-		books.roster = max(books.roster, e.Roster)
-	}
-	if books != r.books {
-		r.books, r.rearranged = books, now
-	}
-	lowered := s.Ceiling() < r.ceiling || l.cap.headroom == 0
-	r.ceiling = s.Ceiling()
-	r.rearranging = !lowered && now.Sub(r.rearranged) < rearrangement+2*s.LongestSettle()
-}
-
-// sumClaims returns what the enclaves use of their shares, and what they want.
-func (l *leader) sumClaims() (used, wanted power.Watts) {
+// sumClaims returns what the enclaves want, and apart from that what is still held for leases that have run out.
+// Nodes that do not answer count only for what they hold, and unheard is how much more they wanted a moment ago.
+func (l *leader) sumClaims(now clock.Time) (wanted, unheard, lapsed power.Watts) {
 	for i, n := range l.cap.lines {
-		claim := &l.cap.claims[i]
-		used += min(max(n.share, claim.Fixed), claim.Wanted())
-		wanted += claim.Wanted()
+		claim, e := &l.cap.claims[i], n.enclave
+		e.lapsed = min(e.lapsed, claim.Fixed)
+		wanted, lapsed = wanted+claim.Wanted()-e.lapsed, lapsed+e.lapsed
+		if claim.Fixed == 0 && len(claim.Zones) > 0 {
+			e.wanted = timedWatts{claim.Wanted(), now}
+		} else if e.wanted.at >= l.handoverBegan(now) {
+			unheard += max(e.wanted.watts-claim.Wanted(), 0)
+		}
 	}
-	return used, wanted
+	return wanted, unheard, lapsed
+}
+
+// followRampInLedger sets the limit under which offers are raised. What is held above a ramp stops only the total from rising, since
+// a ledger that is over its limit moves no watts at all. That will not do after a large fall, whose watts are held but not
+// drawn. Raises into those would be drawn before the cuts that pay for them had settled.
+func (l *leader) followRampInLedger() {
+	r, limit := &l.ramp, l.cap.headroom
+	if l.state.Schedule.Ramp != 0 {
+		limit = min(limit, max(r.shared, l.cap.ledger.Held()))
+	}
+	if r.fellFar {
+		limit = min(limit, r.shared)
+	}
+	l.cap.ledger.SetLimit(limit)
 }

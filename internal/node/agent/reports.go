@@ -37,7 +37,7 @@ const (
 func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 	renew := now >= a.nextRenewal(now).Add(-leeway)
 	mayTell := a.unanswered == 0 && now.Sub(a.report.Clock) >= a.newsGap() // or news would undo the back-off
-	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp(now) || a.overdrawIsNews())
+	tell := mayTell && (a.hasNews(a.report.Belief.Want) || a.fellUnderRamp() || a.overdrawIsNews())
 	canAck := a.ackOwed && a.writes.acked.seq != a.report.Acked
 	switch {
 	case (renew || tell) && a.mayGiveBack(now):
@@ -108,11 +108,14 @@ func (a *Agent) overdrawIsNews() bool {
 }
 
 // fellUnderRamp reports a fall of the draw since the last report that a ramp must hear of, even if the want stays up.
-func (a *Agent) fellUnderRamp(now clock.Time) bool {
+// A reading that is no lower than a setting in its window may show only a cut that has since been undone, as in a move.
+func (a *Agent) fellUnderRamp() bool {
 	if !a.grant.Ramped {
 		return false
 	}
-	fall, noise := a.report.Draw-a.meter.present(now), 2*a.hardware.Error*float64(a.report.Draw)
+	m := &a.meter
+	lowest, _ := m.settings.between(m.sampled.Add(-lease.Settling(m.sheet.Window)), m.sampled)
+	fall, noise := min(a.report.Draw, lowest)-m.draw, 2*a.hardware.Error*float64(a.report.Draw)
 	return wire.Fell(fall, a.hardware.Span()) && float64(fall) > noise
 }
 
@@ -140,9 +143,12 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Renew: renew,
-		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: a.fellUnderRamp(now),
+		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: a.fellUnderRamp(),
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
+	}
+	if !a.report.Obeying {
+		a.report.Floor = a.grant.Floor
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
 		a.report.Tallies = a.tallies.report(now)

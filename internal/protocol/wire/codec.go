@@ -23,7 +23,7 @@ const (
 	maxWatts = 1 << 40
 
 	// pageBytes is what a list's items may take beside the rest of the longest message.
-	pageBytes = MaxMessage - 260
+	pageBytes = MaxMessage - 305
 )
 
 // The reasons for which a Decoder refuses bytes.

@@ -78,6 +78,7 @@ func (m *Report) fields(c *codec) {
 	list(c, &m.Tallies)
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
+	c.watts(&m.Floor)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -177,9 +178,19 @@ func (m *Summary) fields(c *codec) {
 	c.watts(&m.Fallen)
 	c.watts(&m.Shed)
 	c.watts(&m.Totals.Floors)
-	c.watts(&m.Unanswered)
+	c.watts(&m.Unheard.Fallen)
 	c.watts(&m.Uncovered)
 	number(c, &m.Unproven)
+	c.watts(&m.Leaving)
+	c.watts(&m.Unheard.Uncovered)
+	m.Allowance.fields(c)
+}
+
+func (a *Allowance) fields(c *codec) {
+	number(c, &a.Leader)
+	number(c, &a.Seq)
+	c.watts(&a.Headroom)
+	c.watts(&a.InTransit)
 }
 
 func (u *Use) fields(c *codec) {
@@ -206,6 +217,7 @@ func (m *Offer) fields(c *codec) {
 	list(c, &m.Parts)
 	number(c, &m.Ramp)
 	number(c, &m.Since)
+	m.Allowance.fields(c)
 }
 
 func (p *PartOffer) fields(c *codec) {

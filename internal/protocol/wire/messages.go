@@ -75,6 +75,8 @@ type Report struct {
 
 	Above power.Watts // the sensor's latest, if that is more than the node may draw now; otherwise 0
 
+	Floor power.Watts // of its last grant, unless it is Obeying; 0 from an older agent
+
 	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
 	Missed bool   // the grant before that one was lost
 
@@ -213,8 +215,26 @@ type Summary struct {
 
 	Unproven uint64 // the first renewal since which some node has had a Report.Above; 0 if none has one
 
-	Unanswered power.Watts // the part of Fallen that no leader is known to have heard of
-	Uncovered  power.Watts // under a ramp: all that its nodes' floors were lowered by, in this tenure
+	Uncovered power.Watts // under a ramp: all that its nodes drew of the watts that their floors were lowered by, in this tenure
+	Leaving   power.Watts // under a ramp: the headroom that its leaving nodes want, which Uses leave out
+	Unheard   Unheard
+	Allowance Allowance // from the last Offer that confirmed a renewal, for the next leader; zero if that is long ago
+}
+
+// Unheard has the parts of a Summary's sums that no leader is known to have followed.
+type Unheard struct{ Fallen, Uncovered power.Watts }
+
+// Allowance is the state of a leader's ramp. Managers keep it, as it changes too often for the log.
+type Allowance struct {
+	Leader    uint64      // the revision of that leader's fence
+	Seq       uint64      // of the Offer
+	Headroom  power.Watts // that the whole machine may have
+	InTransit power.Watts // that is kept for now, even if nobody wants it
+}
+
+// Before reports whether b is newer.
+func (a Allowance) Before(b Allowance) bool {
+	return a.Leader < b.Leader || a.Leader == b.Leader && a.Seq < b.Seq
 }
 
 // Whole stands for the whole enclave where a part is named. A part is the nodes of an
@@ -294,6 +314,8 @@ type Offer struct {
 	Since        uint64 // the oldest Seq whose pages may stand in, as no part has been cut, added or ended after it; 0 for none
 
 	Ramp power.Rate // one node's even part of how fast the machine's draw may rise; 0 for no ramp
+
+	Allowance Allowance // zero for no ramp
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

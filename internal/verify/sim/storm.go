@@ -39,6 +39,9 @@ const FirstOddSeed = 1_000_000_000_000
 // is healed, and must then use its whole cap again. It returns nil if all held.
 func Run(seed uint64, trace Trace) (failure *Failure) {
 	draw := func(w *world) layout { return drawLayout(w, Wired(seed), seed >= FirstOddSeed) }
+	if seed >= FirstRampSeed {
+		draw = drawRampLayout
+	}
 	s := &storm{checker: newChecker(newWorld(seed, draw)), wired: Wired(seed)}
 	s.trace, s.verbose = trace.To, trace.Messages && trace.To != nil
 	defer func() {
@@ -56,6 +59,10 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
+	if seed >= FirstRampSeed {
+		s.runUnderRamp()
+		return nil
+	}
 	s.startAll()
 	if s.chance(0.95) && !s.await(reuseLimit, s.serving) {
 		s.fail("reuse", "a healthy cluster did not start")

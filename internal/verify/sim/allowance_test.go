@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/state"
+)
+
+func TestRampSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstRampSeed); seed < FirstRampSeed+20; seed++ {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
+
+// underSlowRamp returns a settled cluster whose nodes want so many watts above their floors.
+func underSlowRamp(t *testing.T, device string, headroom power.Watts, demands ...power.Watts) *script {
+	sheet, _ := datasheet.Named(device)
+	s := newScriptOn(t, sheet, 3, headroom)
+	s.demand(demands...)
+	s.wait(12 * time.Second)
+	s.save(slowRamp)
+	s.wait(2 * time.Second)
+	return s
+}
+
+func (s *script) draw() (sum power.Watts) {
+	for _, n := range s.world.nodes[:4] {
+		sum += n.draw()
+	}
+	return sum
+}
+
+// demandSlowRise fails if the draw passes what it is now by more than the slow ramp gives.
+func (s *script) demandSlowRise(cause func()) {
+	s.t.Helper()
+	before := s.draw()
+	cause()
+	s.watchUntil(s.seconds()+8, func() {
+		if s.draw() > before+300 {
+			s.t.Fatalf("the draw rose from %v to %v", before, s.draw())
+		}
+	})
+}
+
+// demandDrawBack fails unless the draw is soon what it is now.
+func (s *script) demandDrawBack(change func()) {
+	s.t.Helper()
+	before := s.draw()
+	change()
+	if s.wait(10 * time.Second); s.draw() < before-100 {
+		s.t.Errorf("the draw fell from %v to %v", before, s.draw())
+	}
+}
+
+// everySecond makes a request each second, with 1 W more each time.
+func (s *script) everySecond(request func(watts power.Watts) state.Request) {
+	for turn := range 20 {
+		s.after(time.Duration(turn)*time.Second, func() { s.ask(request(power.Watts(turn + 1))) })
+	}
+}
+
+// The root has given up on the enclaves by then, or is about to, and still holds their watts while they settle.
+func TestARampBoundsTheRiseWhenManagersReturnToSlowDevices(t *testing.T) {
+	for outage := 4400 * time.Millisecond; outage < 6*time.Second; outage += 400 * time.Millisecond {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			s := underSlowRamp(t, "bmc", 8000, 1900, 1900, 1900, 1900)
+			for _, m := range s.managers {
+				s.lasting(outage, m.down())
+			}
+			s.wait(outage - time.Millisecond)
+			s.demandSlowRise(func() {})
+		})
+	}
+}
+
+func TestLoweringIdleNodesFloorsFreesWattsOnlyAtTheRamp(t *testing.T) {
+	s := underSlowRamp(t, "ideal", 4000, 0, 0, 1900, 1900)
+	s.enforce(floorOf("n[1-2]", 3000))
+	s.wait(4 * time.Second)
+	s.demandSlowRise(func() { s.save(floorOf("n[1-2]", lowest)) })
+}
+
+func TestSmallChangesElsewhereDoNotHideAFallFromARamp(t *testing.T) {
+	s := underSlowRamp(t, "ideal", 8000, 1900, 1900, 1900, 1900)
+	s.everySecond(func(watts power.Watts) state.Request { return floorOf("n4", lowest+watts) })
+	s.enforce(rack("n[1-3]", 3, 300))
+	s.wait(time.Second)
+	s.demandSlowRise(func() { s.save(s.rackLimit(6000)) })
+}
+
+func TestAnIdleJobCutsNobodyUnderARamp(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "bmc"} {
+		t.Run(device, func(t *testing.T) {
+			s := underSlowRamp(t, device, 8000, 50, 50, 1900, 1900)
+			before := s.draw()
+			s.save(state.Request{Kind: state.StartJob, Name: "reads", Nodes: "n[1-2]", Priority: power.High})
+			s.watchUntil(s.seconds()+10, func() {
+				if s.draw() < before-300 {
+					t.Fatalf("the draw fell from %v to %v", before, s.draw())
+				}
+			})
+		})
+	}
+}
+
+func TestAMoveCostsNothingUnderARampWhateverItMeets(t *testing.T) {
+	for name, meet := range map[string]func(s *script){
+		"a meter": func(s *script) {
+			s.everySecond(func(watts power.Watts) state.Request { return loadOf(watts, 60, watts) })
+		},
+		"an election": func(s *script) { s.after(time.Second, func() { s.leader().down() }) },
+		"a takeover":  func(s *script) { s.after(time.Second, func() { s.managerFor(s.node(2)).down() }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := underSlowRamp(t, "bmc", 9000, 1900, 1900, 1900, 1900)
+			s.demandDrawBack(func() {
+				meet(s)
+				s.save(moveOf("n1", "e002"))
+			})
+		})
+	}
+}
+
+func TestAFloorThatIsLoweredInATakeoverCostsNothingUnderARamp(t *testing.T) {
+	s := underSlowRamp(t, "inband", 9000, 1900, 1900, 1900, 1900)
+	s.enforce(floorOf("n[1-2]", 2400))
+	s.wait(3 * time.Second)
+	s.demandDrawBack(func() {
+		s.managerFor(s.node(1)).down()
+		s.save(floorOf("n[1-2]", lowest))
+	})
+}
