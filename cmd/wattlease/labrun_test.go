@@ -302,7 +302,7 @@ func TestDemo(t *testing.T) {
 
 func TestRemovingNodesThatStillRunKeepsTheCap(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
-	demo := start(t, "demo", "--for", "3s")
+	demo := start(t, "demo", "--for", "10s")
 	start(t, "node", "remove", "n[0257-0320]", "--cluster", demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]).finish(0)
 	demo.finish(0)
 }
