@@ -50,6 +50,7 @@ type member struct {
 	sharing   bool // its watts can be moved, as of the last pass that looked at it
 	seat      allocate.Seat
 	stuck     power.Watts // what its limits count for it
+	short     clock.Time  // since when it has been below its share; 0 if it is not
 
 	run       uint64 // 0 until it has answered
 	heard     clock.Time
@@ -306,7 +307,7 @@ func (n *member) grant(now, until clock.Time) {
 		Floor: n.Floor, FloorVersion: n.FloorVersion, Headroom: headroom, Want: n.belief.Want, Job: n.jobTag(),
 		Until: until, Anchor: n.anchors.Newest(), Pace: n.sent.pace, Witness: n.witness, Ack: owed, Ramped: e.ramped(), Cause: n.cause(),
 		RootTicks: e.manager.rootTicks(now), Scarce: slices.ContainsFunc(n.limits, (*limit).isScarce), Tight: e.tight, Timing: n.Timing,
-		Reprieve: n.reprieve(headroom, until, expiry), Moved: n.Addr != n.listed,
+		Reprieve: n.reprieve(headroom, until, expiry), Moved: n.Addr != n.listed, AtMax: !wire.Throttled(n.most()-headroom, n.Range.Span()),
 	}
 	e.manager.out.Send(n.Addr, g)
 }

@@ -104,7 +104,7 @@ func (e *enclave) pass(now clock.Time) {
 		n.review(now)
 	}
 	e.lower(now)
-	e.raise()
+	e.raise(now)
 	e.advanceTakeovers(now)
 	e.summarize(now)
 	e.manager.backlog.add(now, e)
@@ -195,24 +195,30 @@ func (e *enclave) cut(now clock.Time) {
 // raise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
 // all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
 // once the roster arrived, before the cuts that make room for it in that part have landed.
-func (e *enclave) raise() {
+func (e *enclave) raise(now clock.Time) {
 	if !e.wired() {
 		return
 	}
 	if e.awaitsRamp() {
 		return
 	}
+	e.raiseStarving(now)
 	// A margin is a small raise. Behind all the larger ones it would wait for as long as any cut is
 	// settling, and until it comes its node cannot show that it wants more.
 	for _, n := range e.awake {
-		if n.nearlySatisfied() {
+		if n.nearlySatisfied() && !n.mustSettle() {
 			n.account.Raise(n.seat.Share())
 		}
 	}
 	for _, n := range e.awake {
-		e.raises.Add(n.account, n.seat.Share())
+		if !n.mustSettle() {
+			e.raises.Add(n.account, n.seat.Share())
+		}
 	}
 	e.raises.Make()
+	for _, n := range e.awake {
+		n.noteWait(now)
+	}
 	e.raiseWaits = slices.ContainsFunc(e.awake, (*member).belowShare)
 }
 

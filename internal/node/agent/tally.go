@@ -187,6 +187,8 @@ func (a *Agent) countReading(now clock.Time) {
 	u := usage{draw: cmp.Or(a.meter.counted, a.meter.draw), mayLack: a.meter.mayLack, throttled: a.meter.gauge.Throttled(), cause: min(a.grant.Cause, wire.NoLease)}
 	if now >= a.writes.landed.Until {
 		u.cause = wire.NoLease
+	} else if a.grant.AtMax && a.writes.landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
+		u.throttled = false
 	}
 	a.tallies.count(a.meter.readingBegan(a.tallies.counted), a.meter.sampled, a.hardware.Sample, u)
 }

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -119,5 +120,20 @@ func TestAnAgentThatStopsSendsAllThatItHasCounted(t *testing.T) {
 	got := b.last().Tallies
 	if len(got) != 1 || !got[0].Closed() || int64(got[0].Millis+got[0].Missed) != b.now.Sub(began).Milliseconds() {
 		t.Errorf("after %v it sent %+v", b.now.Sub(began), got)
+	}
+}
+
+func TestANodeAtItsRegisteredMaximumIsNotCountedAsWaitingForWatts(t *testing.T) {
+	for _, atMax := range []bool{false, true} {
+		b := newBench()
+		b.reading.Draw, b.reading.Throttled = 1800, true
+		b.Receive(somewhere, &wire.Grant{
+			Node: "n1", Run: 7, Fence: lease.Fence{Revision: 5}, Seq: 1, Floor: 1200, Headroom: 600, Job: 7, AtMax: atMax,
+			Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
+		})
+		b.wait(time.Second)
+		if waited := b.tallies.open.throttled[wire.CatchingUp]; (waited > 100*time.Millisecond) == atMax {
+			t.Errorf("at its maximum: %v; it waited for %v", atMax, waited)
+		}
 	}
 }

@@ -11,11 +11,13 @@ import (
 // cycle times the probes of all like devices in a machine by one clock, the root leader's. Probes at times
 // of their own would keep some watts unused at every moment. Made together, they leave the cap whole in between.
 type cycle struct {
-	period   time.Duration // probes start as it does
-	rest     time.Duration // its last part, in which no node has a margin
-	firstTry time.Duration // for which a probe tries less than a whole margin; 0 if there is no time for that
-	deadline time.Duration // the longest that a node may go with no free reading and no probe
-	none     bool          // the device is so slow that a probe would last from one cycle to the next
+	period time.Duration
+	// No node has a margin for rest before the probes, when the last are surely over, nor from probing after
+	// their start until the cycle ends, when they have just found what had risen. They start early before that end.
+	rest, probing, early time.Duration
+	firstTry             time.Duration // for which a probe tries less than a whole margin; 0 if there is no time for that
+	deadline             time.Duration // the longest that a node may go with no free reading and no probe
+	none                 bool          // the device is so slow that a probe would last from one cycle to the next
 
 	ahead         time.Duration // the leader's clock, less the device's
 	scarce, tight bool          // as in wire.Grant
@@ -37,18 +39,20 @@ func newCycle(t datasheet.Timing) cycle {
 	// The period is a little short, so that a probe of one cycle does not reach its deadline before the next.
 	c.period = (c.deadline + untilFree) * 19 / 20
 	if rest := handOver(t) + t.Sample + 6*wire.RootTick; rest < c.period/2 && !c.none {
-		c.rest = rest
+		c.rest, c.probing = rest, min(roundTrip(t)*7/2, c.period-rest)
+		c.early = min(c.probing+2*rest, c.period)
 	}
 	return c
 }
 
-// begins reports whether a new cycle has begun since it was last called.
+// begins reports whether the time for a cycle's probes has come since it was last called.
 func (c *cycle) begins(now clock.Time) bool {
 	before := c.number
-	c.number = (now.Sub(0) + c.ahead) / c.period
-	return c.number != before && !c.none
+	c.number = (now.Sub(0) + c.ahead + c.early) / c.period
+	return c.number != before
 }
 
 func (c *cycle) resting(now clock.Time) bool {
-	return (now.Sub(0)+c.ahead)%c.period >= c.period-c.rest
+	at := (now.Sub(0) + c.ahead + c.early) % c.period
+	return at >= c.period-c.rest || c.probing <= at && at < c.early
 }

@@ -8,6 +8,7 @@
 package estimate
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -23,11 +24,15 @@ type Gauge struct {
 	belief   wire.Belief
 	idleSeen bool // belief.Idle was measured
 	phases   phases
+	peaks    peaks
+	starts   starts
 	since    clock.Time // readings from before this are of another job
 	last     reading
 	pinned   int // the job's latest readings that were pinned, in a row
-	gain     gain
-	cycle    cycle
+	// Until wary the node probes often, since a probe has lately found it throttled.
+	wary  clock.Time
+	gain  gain
+	cycle cycle
 }
 
 // NewGauge returns the gauge of a node that has not been measured.
@@ -36,7 +41,7 @@ func NewGauge(now clock.Time, sheet datasheet.Sheet) Gauge {
 	sheet.Sample = max((sheet.Window / 2).Truncate(sheet.Sample), sheet.Sample)
 	return Gauge{
 		sheet: sheet, phases: newPhases(sheet, float64(sheet.Max)), since: now,
-		gain: gain{sensor: sheet.Sensor}, cycle: newCycle(sheet.Timing),
+		peaks: newPeaks(sheet, false), gain: gain{sensor: sheet.Sensor}, cycle: newCycle(sheet.Timing),
 		belief: wire.Belief{Want: sheet.Max, Peak: sheet.Max, Idle: sheet.Min},
 	}
 }
@@ -66,7 +71,14 @@ func (g *Gauge) SetJob(now clock.Time, job uint32) {
 		return
 	}
 	g.belief, g.since, g.pinned = Assume(g.belief, job, g.sheet.Range), now, 0
-	g.phases = newPhases(g.sheet, float64(g.belief.Want))
+	guess := float64(g.belief.Want)
+	if job != 0 {
+		g.starts.begin(now)
+	}
+	if job != 0 && g.belief.Want < g.sheet.Max {
+		guess /= startMargin(g.sheet.Sensor)
+	}
+	g.phases, g.peaks = newPhases(g.sheet, guess), newPeaks(g.sheet, g.belief.Want == g.sheet.Max)
 }
 
 // SetCycle says what the root leader's clock reads now.
@@ -77,9 +89,9 @@ func (g *Gauge) SetCycle(now clock.Time, root time.Duration) {
 // Assume returns what to believe of a node whose job has changed, until it is measured.
 func Assume(old wire.Belief, job uint32, r datasheet.Range) wire.Belief {
 	if job == 0 {
-		return wire.Belief{Want: old.Idle, Peak: old.Idle, Idle: old.Idle}
+		return wire.Belief{Want: old.Idle, Peak: old.Idle, Idle: old.Idle, Start: old.Start}
 	}
-	return wire.Belief{Job: job, Want: r.Max, Peak: r.Max, Idle: old.Idle}
+	return wire.Belief{Job: job, Want: min(cmp.Or(old.Start, r.Max), r.Max), Peak: r.Max, Idle: old.Idle, Start: old.Start}
 }
 
 // Observe takes in a sample.
@@ -91,10 +103,17 @@ func (g *Gauge) Observe(s Sample) {
 	g.calibrate(s)
 	r := read(s, g.sheet.Sensor, g.gain.least())
 	hasMargin := r.setting >= math.Floor(g.clearOfNoise())
-	g.timeProbe(r)
+	newCycle := g.cycle.begins(r.at)
+	g.timeProbe(r, newCycle && !g.cycle.none)
 	outgrown := r.pinned && hasMargin && s.Lowest < g.sheet.Max
+	before := g.phases.level
 	g.phases.observe(r, g.last, outgrown)
+	if before.measured && before.probe.on && g.phases.level.mean > before.mean+g.phases.step()/2 {
+		g.wary = r.at.Add(waryFor)
+	}
+	g.peaks.observe(read(s, g.sheet.Sensor, 1-g.sheet.Bias), newCycle, g.phases.level.measured) // a gain that is too high would look like a clipped swing
 	g.learnIdle(r)
+	g.learnStart(r)
 	g.publish(r)
 	if g.last, g.pinned = r, g.pinned+1; !r.pinned {
 		g.pinned = 0
@@ -110,18 +129,25 @@ func (g *Gauge) learnIdle(r reading) {
 	}
 }
 
+func (g *Gauge) learnStart(r reading) {
+	if g.belief.Job != 0 {
+		g.starts.observe(g.phases.level, g.peaks.held)
+	}
+	g.belief.Start = g.starts.want(r.at, g.belief.Start, g.sheet)
+}
+
 func (g *Gauge) publish(r reading) {
 	p, most := &g.phases, float64(g.sheet.Max)
-	want := min(g.want(r), most)
-	dip, watch := p.dipping && !p.ridingOut(r.at), 0.0
-	if dip && !p.noise.trackable(g.sheet.Device) {
+	want, searching := min(g.want(r), most), g.peaks.stage != watching
+	dip, watch := p.dipping && !p.ridingOut(r.at) && !searching, 0.0
+	if dip && !p.strides.striding() && !p.noise.trackable(g.sheet.Device) {
 		watch = max(want-g.probe(), 0)
 	}
 	moved := math.Abs(want-float64(g.belief.Want)) > worthTelling*p.amplitude()
 	moved = moved || math.Abs(watch-float64(g.belief.Watch)) > spareMargin*p.amplitude()
 	moved = moved || g.yields(r) && want < float64(g.belief.Want)
-	if moved || dip != g.belief.Dip || want == most {
-		peak := max(p.high.mean, p.level.mean) + g.margin()
+	if moved || dip != g.belief.Dip || searching || want == most {
+		peak := max(max(p.high.mean, p.level.mean)+g.margin(), g.peaks.want)
 		g.belief.Want, g.belief.Peak = power.Watts(want), power.Watts(min(peak, most))
 		g.belief.Dip, g.belief.FirstDip = dip, dip && p.dips.count == 0
 		g.belief.Watch = power.Watts(watch)
@@ -136,6 +162,8 @@ func (g *Gauge) want(r reading) float64 {
 	p := &g.phases
 	tracking := p.noise.trackable(g.sheet.Device)
 	switch {
+	case g.peaks.stage != watching:
+		return g.peaks.want
 	case p.ridingOut(r.at):
 		return p.high.mean
 	case g.yields(r):

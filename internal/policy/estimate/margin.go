@@ -38,6 +38,11 @@ func (g *Gauge) marginsMayLast() bool {
 
 // needsMargin reports whether the node should have a margin now, and not only try one in a probe.
 func (g *Gauge) needsMargin(r reading, tracking bool) bool {
+	// A level that is guessed under the highest setting can be found wrong only with a margin.
+	l := g.phases.level
+	if g.phases.strides.striding() || g.belief.Job != 0 && !l.measured && l.mean < float64(g.sheet.Max) {
+		return true
+	}
 	if tracking {
 		return r.pinned || g.worthWatching(r.at, g.sheet.Sample)
 	}
@@ -49,9 +54,9 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 		longest *= 2
 	}
 	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)
-	watched := g.phases.level.watched
-	pauses := g.cycle.resting(r.at) && watched > usualDip // a short dip's end is too likely to be missed
-	mayWatch := watched < longest && !pauses
+	// The end of a short, deep dip is too dear to miss.
+	dear := g.phases.dipping && l.watched <= usualDip && g.phases.depth() > deepDip*float64(g.sheet.Span())
+	mayWatch := l.watched < longest && (dear || !g.cycle.resting(r.at))
 	return g.phases.remembered || mayWatch && g.worthWatching(r.at, hidden)
 }
 

@@ -26,6 +26,9 @@ type phases struct {
 	low        float64 // the level before the last rise
 	midway     float64 // halfway up from the last dip; 0 once the node has drawn that much
 	remembered bool    // level is the one from before the last dip, and no reading has confirmed it
+
+	strides strides
+	misses  misses
 }
 
 func newPhases(sheet datasheet.Sheet, guess float64) phases {
@@ -43,20 +46,27 @@ func (p *phases) step() float64 {
 // observe takes in a reading. outgrown means that it is pinned in spite of a margin.
 func (p *phases) observe(r, last reading, outgrown bool) {
 	risen := outgrown || r.watts > p.level.mean+p.step()
-	if risen {
+	if risen && !p.stride(r) {
 		p.rise(r)
 	}
+	p.strides.draw(r.watts)
+	p.misses.draw(r)
 	if r.watts > p.midway {
 		p.midway = 0
 	}
 	if risen && (r.pinned || p.sheet.Window > 0) { // the reading shows only part of the rise
 		return
 	}
+	p.endStrides(r)
+	mayReach := p.remembered && r.setting > p.level.mean-p.step()
 	if p.remembered && (!r.pinned || r.setting > p.low+2*p.step()) {
 		p.confirm(r)
 	}
 	switch {
 	case !r.pinned && r.watts < p.level.known()-p.step():
+		if mayReach {
+			p.level.mean = p.misses.miss(last, p.level.mean, p.step())
+		}
 		p.fall(r, last)
 	case p.level.measured && !r.pinned && r.at < p.blurred:
 		p.level.mean = r.watts
@@ -97,6 +107,31 @@ func (p *phases) beginDip(r, last reading) {
 	p.dipping, p.high = true, p.level
 }
 
+// stride guesses that the node has risen about as far as it did before, and reports false if that is all the way.
+func (p *phases) stride(r reading) bool {
+	top := float64(p.sheet.Max)
+	if p.dipping {
+		top = p.high.mean
+	}
+	guess, ok := p.strides.next(r.watts, p.level.known(), top, p.step(), p.dipping)
+	if ok {
+		p.level = level{mean: guess, least: min(r.watts, r.setting), watched: p.level.watched, probe: p.carriedProbe()}
+	}
+	return ok
+}
+
+// endStrides ends a rise at a free reading, and the dip too if strides have come all the way back from it.
+func (p *phases) endStrides(r reading) {
+	if !r.pinned && p.strides.end(r.watts) && p.dipping && r.watts > p.high.known()-p.step() {
+		p.dipping, p.high = false, level{}
+	}
+}
+
+// carriedProbe returns the probe for a level that is guessed after a rise. A rise that a probe has found is late already, so the probe goes on.
+func (p *phases) carriedProbe() probe {
+	return probe{on: p.level.probe.on, tried: min(p.level.probe.tried, roundTrip(p.sheet.Timing))}
+}
+
 // rise guesses that the node is back where it was before its dip, or else wants all it can have.
 func (p *phases) rise(r reading) {
 	next := level{mean: float64(p.sheet.Max), least: min(r.watts, r.setting)}
@@ -112,8 +147,7 @@ func (p *phases) rise(r reading) {
 		}
 	}
 	p.remembered = p.dipping && next.measured
-	// A rise that a probe has found is late already, so the probe goes on at the level that is guessed.
-	next.probe = probe{on: p.level.probe.on, tried: min(p.level.probe.tried, roundTrip(p.sheet.Timing))}
+	next.probe = p.carriedProbe()
 	p.low, p.level, p.busy = p.level.mean, next, r.at
 	p.dipping, p.high = false, level{}
 }

@@ -37,7 +37,7 @@ func (g *Gauge) probe() float64 {
 // that reads high. No probe can tell, so it must be throttled until the gain is known.
 func (g *Gauge) mayFitUnseen() bool {
 	l := g.phases.level
-	atTop := !l.measured && l.least >= float64(g.sheet.Max)*(1-2*g.sheet.Bias)
+	atTop := l.known() >= float64(g.sheet.Max)*(1-2*g.sheet.Bias)
 	return atTop && !g.sheet.Flag && !g.gain.known()
 }
 
@@ -47,6 +47,9 @@ func (g *Gauge) held() float64 {
 	switch {
 	case !l.measured:
 		return l.mean
+	case !g.cycle.none && l.age < learning && g.sheet.Error/math.Sqrt(3*float64(1+l.age/g.sheet.Sample)) > mostDoubt:
+		// A node that a poor sensor's first readings set too low would learn nothing more until its next probe.
+		return halfFree(l.mean, g.sheet.Sensor)
 	case g.cycle.none && g.gain.known():
 		// Probes are dear here, so the node keeps a setting that makes them rare. The more
 		// often its sensor is read, the fewer of the readings need be free.
@@ -69,6 +72,9 @@ func (g *Gauge) probeGap() time.Duration {
 	if g.cycle.none {
 		return max(shortestProbeGap, 3*g.sheet.Sample)
 	}
+	if g.last.at < g.wary {
+		return min(max(shortestProbeGap, 4*roundTrip(g.sheet.Timing)), g.cycle.deadline)
+	}
 	l := g.phases.level
 	room := max(float64(g.sheet.Max)-l.mean, 1) / float64(g.sheet.Span())
 	first := max(time.Duration(float64(shortestProbeGap)/math.Sqrt(room)), 4*roundTrip(g.sheet.Timing))
@@ -76,12 +82,11 @@ func (g *Gauge) probeGap() time.Duration {
 }
 
 // timeProbe starts and ends probes, and keeps the times that decide on them and on margins.
-func (g *Gauge) timeProbe(r reading) {
+func (g *Gauge) timeProbe(r reading, newCycle bool) {
 	l, p := &g.phases.level, &g.phases.level.probe
 	if r.setting > halfFree(l.mean, g.sheet.Sensor) { // part of a margin wastes watts too
 		l.watched += g.sheet.Sample
 	}
-	newCycle := g.cycle.begins(r.at)
 	switch {
 	case r.pinned && p.on:
 		// A node that the sharing holds far under its level has no use for a higher want.
@@ -90,7 +95,7 @@ func (g *Gauge) timeProbe(r reading) {
 		}
 	case r.pinned:
 		p.waited += g.sheet.Sample
-		p.on = p.waited >= g.probeGap() || newCycle && p.waited >= shortestProbeGap*3/4
+		p.on = p.waited >= g.probeGap() || newCycle && p.waited >= min(roundTrip(g.sheet.Timing)/2, shortestProbeGap*3/4)
 	case g.last.pinned && g.sheet.Window < g.sheet.Sample:
 		// One reading that does not see all that happens could fall between two peaks every time.
 	default:

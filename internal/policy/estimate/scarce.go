@@ -38,6 +38,10 @@ func (g *Gauge) yields(r reading) bool {
 }
 
 func (g *Gauge) surelyUsed(r reading, tracking bool) float64 {
+	// A few watts too many in the level of each idle node add up to all that a small job could have.
+	if g.cycle.resting(r.at) && g.seemsIdle() {
+		return float64(g.sheet.Min)
+	}
 	if tracking {
 		return min(r.watts, r.setting)
 	}

@@ -95,3 +95,36 @@ const (
 	// depthStep rounds the depth of a dip, which trades writes against unused watts.
 	depthStep = 0.05
 )
+
+// These limit how far a guess may overshoot, and how long it may stay wrong.
+const (
+	// A stride is strideSpare times the longer of the last two rises, and the next is strideGrowth times that. After
+	// mostStrides, or beyond mostOfDip of a dip's depth, a rise goes all the way. More wastes less, and delays a large rise.
+	strideSpare, strideGrowth, mostStrides, mostOfDip = 1.2, 3, 2, 0.6
+	// A remembered level is given up after mostMisses rises that stayed under it.
+	mostMisses = 3
+	// The next job starts at the highest setting, unless the last began less than shortJob ago.
+	shortJob = time.Minute
+	// The promise of reuse counts 10 s in any 20, so a node probes often for waryFor after a rise that it found late.
+	waryFor = 20 * time.Second
+	// The margin of a new dip lasts through a cycle's rest if the dip is deeper than deepDip of the range.
+	deepDip = 0.25
+	// A node is held above a level that is in doubt by over mostDoubt of it, for learning at most.
+	mostDoubt, learning = 0.006, 4 * time.Second
+)
+
+// These are for peaks that a sensor's window hides. Fractions are of the range.
+const (
+	// A search begins when the draw has followed the setting down by leastRatchet, or by up to mostRatchet if it has moved by
+	// itself within about restlessMemory. Less wastes watts on jobs that wander, and more leaves shallow swings clipped.
+	leastRatchet, mostRatchet, restlessMemory = 0.05, 0.25, 30 * time.Second
+	// A swing that is out of step with the window moves one reading by up to readingSlack, and their mean over smoothing by meanSlack.
+	readingSlack, meanSlack, smoothing = 0.08, 0.02, 300 * time.Millisecond
+	// A search compares means over peakRound under settings that are peakWidth apart. Less of either is lost in the noise.
+	peakRound, peakWidth = 800 * time.Millisecond, 0.1
+	// usualDuty is the part of the time that peaks are taken to last. Peaks that take under half of it are not worth their watts.
+	usualDuty = 0.7
+	// Peaks are under the low setting of a comparison if they reach less than noReach of the way to the high one, and may be above
+	// that beyond wholeReach. A first comparison must show firstReach. One that is over wildReach from halfway shows a demand that moved.
+	noReach, firstReach, wholeReach, wildReach = 0.15, 0.45, 0.75, 0.9
+)

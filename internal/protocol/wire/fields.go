@@ -79,6 +79,7 @@ func (m *Report) fields(c *codec) {
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
 	c.watts(&m.Floor)
+	c.watts(&m.Belief.Start)
 }
 
 func (m *Grant) fields(c *codec) {
@@ -97,7 +98,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
 	reprieved := m.Reprieve != Reprieve{} // few grants have one
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight, &m.AtMax)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 	c.timing(&m.Timing)

@@ -92,6 +92,7 @@ type Belief struct {
 	Peak     power.Watts // the most that it is likely to want soon
 	Watch    power.Watts // the part of Want that is there only to see a dip end
 	Idle     power.Watts // what the node wants with no job
+	Start    power.Watts // what it wants when its next job starts; 0 for its highest setting
 	Dip      bool        // its demand has fallen from Peak, and is expected back
 	FirstDip bool        // and its job has had no dip before, so nothing says for how long
 }
@@ -117,6 +118,7 @@ type Grant struct {
 	Ack          bool          // answer with a report once the device has taken it
 	Ramped       bool          // report a fall of the draw at once
 	Cause        Cause         // of any want that it does not meet
+	AtMax        bool          // it is about the highest setting that the node is registered for
 	Scarce       bool          // a few throttled nodes pay for all that the others leave unused
 	Tight        bool          // they do so under a cap whose whole headroom is little more than the probes of idle nodes would take
 	RootTicks    uint32        // the root leader's clock, in RootTicks, by which all nodes time their probes

@@ -133,8 +133,8 @@ func TestNothingCountsAfterAJobsEndHoweverLateItsNodesHear(t *testing.T) {
 		d.end(6000)
 		d.tellAt(6000+int64(late), tally)
 		got := d.record()
-		leased := int64(9000 * 8000 / (5000 + late)) // the part of the bound for the 8 s in which the node had a lease
-		if got.Sums.Joules != 2*got.Measured || got.Sums.Throttled != 0 || got.Sums.Withheld > leased+1 || got.Measured != 5000 && late < maxLate || got.Measured > 5000 {
+		leased := int64(9000*8000/(5000+late)) * min(d.record().Measured, 1) // the part of the bound for the 8 s with a lease, unless all is a gap
+		if got.Sums.Joules != 2*got.Measured || got.Sums.Throttled != 0 || got.Sums.Withheld < leased-1 || got.Sums.Withheld > leased+1 || got.Measured != 5000 && late < maxLate || got.Measured > 5000 {
 			t.Errorf("%d ms late: %+v", late, got)
 		}
 	}
