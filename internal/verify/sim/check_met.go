@@ -22,6 +22,7 @@ type awaitedCeiling struct {
 	revision uint64
 	watts    power.Watts
 	limit    power.Watts // 0 for a reading
+	name     string      // of that limit
 }
 
 func (m *metCeiling) excuse(found power.Watts) { m.lowest += found }
@@ -34,7 +35,7 @@ func (c *checker) checkMetCeilings(r *state.Request) {
 	case r.Kind == state.SetLoad:
 		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision})
 	case r.Kind == state.AddLimit:
-		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision, limit: new(r.NewLimit()).Lowest(s.Schedule.Window)})
+		m.awaited = append(m.awaited, awaitedCeiling{revision: s.Revision, name: r.Name, limit: new(r.NewLimit()).Lowest(s.Schedule.Window)})
 	}
 	meet := func(watts power.Watts) { m.lowest = max(min(cmp.Or(m.lowest, power.Max), watts), s.Ceiling()) }
 	meet(power.Max)
@@ -42,6 +43,9 @@ func (c *checker) checkMetCeilings(r *state.Request) {
 		a := &m.awaited[i]
 		if s.Floors() > s.Ceiling() { // an earlier ceiling is no excuse for one that cannot be met
 			a.watts = 0
+		}
+		if l, found := s.Schedule.Limit(a.name); found && l.From > s.Schedule.Window.Until { // its ramp recedes when a fast clock is outvoted
+			a.limit = max(a.limit, l.Lowest(s.Schedule.Window))
 		}
 		a.watts = max(a.watts, s.Ceiling(), a.limit-s.Schedule.Loaded)
 	}
