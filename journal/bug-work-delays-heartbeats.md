@@ -23,7 +23,9 @@ where a whole root went without a core for 0.4 s. So `Config.Grace` adds to the 
 
 **A fix that failed.** Reading for up to 300 ms in a turn did not help by itself, since the managers sent more than a core can read.
 
-**What is left.** No run was made on an idle machine. At loads of 130 to 380, four runs had one election in all, and up to 23,843 drops, with the managers held to 1.5 cores of the 3 that
+**Result.** At a load of about 45, three runs in a row had no election and no drop, kept `reuse`, and misplaced 4.9 to 6.7%. `crowd overload --for 8s` then met its bounds under `lists` and `together`, in one run.
+
+**What is left.** At loads of 130 to 380, four runs had one election in all, and up to 23,843 drops, with the managers held to 1.5 cores of the 3 that
 they need. At a load of 150, `crowd overload` had no election and no drop under `lists`, and one election under `together`. 250,000 nodes were not tried. One division, or one long entry, still holds up a renewal or a lowering for as long as it takes.
 
 **Tests.** `TestOtherWorkOnALoopCausesNoElection`, `TestALeaderWhoseLoopIsStuckIsReplaced`, `TestHundredsOfSharedPartsDoNotGoWithEveryRenewal` and
