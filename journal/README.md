@@ -70,6 +70,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [promise-check](promise-check.md) | Do recorded client histories keep every promise? |
 | | [promise-check-circuits](promise-check-circuits.md) | Do they with circuits, limits and half failures? |
 | | [promise-check-keys](promise-check-keys.md) | Do they with ended keys, jobs' records and wrong clocks? |
+| | [promise-check-fixes](promise-check-fixes.md) | Do they after the fixes, with failing disks and rolled-back machines? |
 
 ## Bugs
 
