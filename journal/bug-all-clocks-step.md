@@ -13,5 +13,8 @@ that lies before much later ones, cannot be in the totals, and is counted on the
 
 **Tests.** `TestAStepOfAllClocksChangesNoBill`, `TestOnlyAJumpOfTheMajoritysTimeIsAStep` and `TestAJobThatWrongClocksDateOnASealedDayIsCountedOnce`; on real processes `all-clocks-step` and `job-on-sealed-day`.
 
-**Left.** A root sees no step that is made while it is down, and each notices one up to a few tenths of a second apart, so a start or an end in that moment can still be misplaced. Steps under 0.5 s count as time.
+**A second fix.** An independent test, by a model, then had one root miss the step. It took the start for an hour earlier, filled in the draw of the job before, and its record won. Now a root that learned of a start only after the node
+fills in no more than 0.2 s, and a tally that comes far later than its age explains adds to the record's doubt. `TestARootThatMissedAStepOfTheClocksLoses` and `step-missed-by-one-root` show it. The cost is a gap if every root replays the start of a job whose nodes heard of it late.
+
+**Left.** A step that every root misses counts as time. Each notices one up to a few tenths of a second apart, so a start or an end in that moment can still be misplaced. Steps under 0.5 s count as time.
 A pause of all roots' machines that their uptime does not count looks like a step, and leaves a gap.

@@ -45,3 +45,29 @@ func TestANodeThatHearsLateOfAGuestCountsForItsHostOnlyUntilTheGuestsStart(t *te
 		t.Errorf("the host has %d J, and the guest %+v", got, d.Records(d.now, "guest"))
 	}
 }
+
+func TestARootThatMissedAStepOfTheClocksLoses(t *testing.T) {
+	const hour = 3_600_000
+	recordOf := func(missed int64, replays bool) Record {
+		d := newDesk()
+		tag := d.tag()
+		if replays {
+			d.Runs[0].Opened = 15_000 + missed
+		}
+		for id := range uint32(2) {
+			if !replays {
+				d.tellAt(16_000, wire.Tally{Job: tag, ID: id, Age: 15_000, Millis: 15_000})
+			}
+		}
+		d.end(21_000 + missed)
+		d.tell(closed(tag, 0, 20_000, 1000), closed(tag, 1, 20_000, 1000))
+		return d.record()
+	}
+	right := recordOf(0, false)
+	right.Ended += hour
+	for _, replays := range []bool{true, false} {
+		wrong := recordOf(hour, replays)
+		wrong.Peak++ // which would decide a tie
+		wantBetter(t, right, wrong)
+	}
+}

@@ -228,7 +228,9 @@ func (r *run) fit(slot uint64) counts {
 	}
 	c := throttledWithin(t, pace, max(whole.millis-e.millis, 0))
 	var before energy
-	if h.Free != never && !h.mayBeSlow(from-h.Free) {
+	// A root that learned of the start only after the node cannot tell a late node from a step of the clocks that it has missed.
+	unwitnessed := r.Opened > from+together && from-h.Free > together
+	if h.Free != never && !unwitnessed && !h.mayBeSlow(from-h.Free) {
 		back, _ := surely(&edges.Opening, from-unsure-h.Free, pace, allowed)
 		before = last(&edges.Opening, back, pace)
 		before.remove(last(&edges.Opening, from-end, pace))

@@ -39,3 +39,18 @@ func TestTheTimeSinceAJobWasLastListedAsHeldIsAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatWasHeldInABackupHasNoGapBeforeTheRestore(t *testing.T) {
+	d, line := newDesk(), []state.ListedJob{{Name: "7", Nodes: "n[1-2]"}}
+	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: line, Notes: state.ListNotes{Held: 1}})
+	restored := state.New()
+	restored.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: 900, Backup: d.state.Snapshot()}})
+	d = &desk{Book: NewBook(), state: restored, now: 905_000}
+	d.follow()
+	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: line})
+	for _, r := range d.Records(d.now, "7") {
+		if r.Started < 900_000 {
+			t.Errorf("%+v", r)
+		}
+	}
+}

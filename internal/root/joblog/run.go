@@ -163,7 +163,11 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) (clos
 			delete(r.Left, slot)
 		}
 	}
-	heard.sight(sighting{At: now, Age: int64(t.Age)})
+	seen := sighting{At: now, Age: int64(t.Age)}
+	if late := from - (old.Opening.At - old.Opening.Age); known && late > lateNews && seen.heldUp(old.Opening) {
+		r.Unseen += late // this root was paused, or has missed a step of the clocks
+	}
+	heard.sight(seen)
 	if !known || heard.Free == never {
 		heard.Free = free
 	}

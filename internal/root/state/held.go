@@ -36,11 +36,15 @@ func (s *State) noteUnseenRuns(replaced []deferredJob, list *Request) {
 		if j := s.jobs[d.Line.Name]; j != nil && until == 0 {
 			until = j.At
 		}
-		if d.Held == 0 || d.Size == 0 || until <= d.Held {
+		from := d.Held
+		if len(s.Gaps) > 0 { // lists before the recovery may have been lost, and records may have that time
+			from = max(from, int64(s.Epoch)*1000)
+		}
+		if d.Held == 0 || d.Size == 0 || until <= from {
 			continue
 		}
 		if !slices.ContainsFunc(waiting, func(line ListedJob) bool { return line.Name == d.Line.Name }) {
-			s.jobChanges.Unseen = append(s.jobChanges.Unseen, UnseenRun{d.Line, d.Size, d.Held, until})
+			s.jobChanges.Unseen = append(s.jobChanges.Unseen, UnseenRun{d.Line, d.Size, from, until})
 		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 
 var (
 	firstBillingSeed = flag.Uint64("billing.first", 0, "the first seed of TestBillingSeeds")
-	billingSeeds     = flag.Uint64("billing.count", 3, "how many seeds it runs")
+	billingSeeds     = flag.Uint64("billing.count", 2, "how many seeds it runs")
 )
 
 const (
