@@ -11,6 +11,9 @@
 | `floored-enclave-skips-sensors` | An enclave at its floors counted as having no manager from the first moment of an election or a takeover | It does only after a whole lease's silence |
 | `move-skips-sensors` | What a sensor had yet to show was forgotten when its node left the enclave | A manager releases a node only once its sensor has shown the floor, or it is on record, or silent |
 | `unserved-held-unnoticed` | The leader believed an agent's own word of an overdraw only for a removed node | It believes it of any machine that it knows, a second one under a name included |
+| `blip-skips-sensors` | A manager dropped a node's doubt after 750 ms of silence | The doubt stands for a whole lease |
+
+Waiting for sensors also starved changes while every cut fell on the same nodes (`steady-cuts-starve-proof`), since a doubt was dated from its first cut. A manager now compares each reading with the bound that the older cuts left.
 
 Reading the code showed one more: a new manager dated its predecessor's cuts from their first reports, so a proof that had been asked for could pass them by.
 

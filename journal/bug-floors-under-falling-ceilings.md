@@ -20,6 +20,9 @@
 **Found on the way.** The new seeds showed that a climbing meter kept a lower cap waiting too (seed 4475). A cap or a named limit now leaves later rises of the loads to their readings.
 The new check also showed that a limit which was added on its falling ramp, and never met, was called enforced once its ramp had risen again (seed 38080). It is now replaced.
 
+**A first version passed a limit.** An independent test, by a model, had a floor wait beside devices that ignored their grants. A limit started, some were mended, and the floor was reserved under the ceiling of long ago
+(`faults/stale-ceiling-floor.sh`). What such devices draw now counts in whether the floors fit (`TestAFloorThatOverdrawsHeldUpDoesNotPassALaterLimit`).
+
 **Tests.** `state/ceilings_test.go`, and `TestANodeIsSwitchedOnWhileItsRoomKeepsShrinking` in the simulator. A tenth of the seeds draw falling ceilings and demand progress. All seeds check that the
 ledger never passes a ceiling that was called enforced.
 

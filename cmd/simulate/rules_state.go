@@ -106,7 +106,8 @@ var stateRules = []rule{
 
 	{"an overdraw stands until a sensor clears it", "root/overdraws.go", "case r.Within:", "case !r.Departing:"},
 	{"an overdrawn node's range comes off the headroom", "root/state/budget.go", "-s.aside(floors)", ""},
-	{"no floor rises into what an overdrawn node may draw", "root/state/turns.go", "+s.aside(b.floorSums) <=", " <="},
+	{"no floor rises into what an overdrawn node may draw", "root/state/turns.go", "+s.aside(b.floorSums) <= limit", " <= limit"},
+	{"no earlier ceiling counts while overdrawn nodes leave the floors no room", "root/state/turns.go", "b.needed+s.aside(b.floorSums) <= b.limit", "b.needed <= b.limit"},
 	{"no node is called on into what an overdrawn node may draw", "root/state/overdraws.go", "aside > 0 &&", "false &&"},
 	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
 	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},

@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"cmp"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -10,42 +12,54 @@ import (
 // A cut frees its watts once it has settled, on the device's word. But a lowering is called enforced only once the
 // sensors agree, since a device that ignores its grants cannot be told from a sound one until it is cut.
 
-// evidence is what a node's sensor has yet to show.
+// evidence is what a node's sensor has yet to show. Under a falling ceiling it is always behind the
+// newest cut, so each reading is also compared with the bound that the older cuts left.
 type evidence struct {
 	above power.Watts // as in wire.Report
-	since uint64      // the first renewal after it became more than 0
+	since uint64      // the first renewal after the oldest cut that it has yet to show
+	bound power.Watts // a reading within this confirms the cuts before next
+	next  uint64      // the first renewal after a cut under bound; 0 if there has been none
 	heard bool        // this manager has had a report
 }
 
 // hearEvidence takes in a report.
 func (n *member) hearEvidence(r *wire.Report) {
-	e, was := n.enclave, n.evidence.above
-	n.evidence.above = r.Above
+	e, was := n.enclave, n.evidence
+	renewal, bound := e.manager.renewals+1, n.Floor+r.Holding
 	switch {
-	case was == 0 && r.Above > 0:
-		n.evidence.since = e.manager.renewals + 1
-		if !n.evidence.heard && n.inherited { // the cut is a predecessor's, of any age
-			n.evidence.since = 1
-		}
-		if e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
-			e.unproven = n.evidence.since
-		}
-	case was > 0 && r.Above == 0 && n.inProgress():
+	case r.Above == 0:
+		n.evidence = evidence{}
+	case !was.heard && n.inherited: // the cut is a predecessor's, of any age
+		n.evidence = evidence{since: 1, bound: bound}
+	case was.above == 0:
+		n.evidence = evidence{since: renewal, bound: bound}
+	case r.Above <= was.bound && !r.Departing:
+		n.evidence = evidence{since: cmp.Or(was.next, renewal), bound: bound}
+	case bound < was.bound:
+		n.evidence.next = cmp.Or(was.next, renewal)
+	}
+	n.evidence.above, n.evidence.heard = r.Above, true
+	if was.above == 0 && e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
+		e.unproven = n.evidence.since
+	}
+	if was.above > 0 && r.Above == 0 && n.inProgress() {
 		n.wake()
 	}
-	n.evidence.heard = true
 }
 
 // unproven reports whether the roots should wait for the node's sensor. They
 // do not once they have it on record as overdrawn, which leaves it no range. A sound node may have none either.
 func (n *member) unproven(now clock.Time) bool {
 	onRecord := n.departing && n.most() == 0
-	return n.evidence.above > 0 && n.heardLately(now) && !onRecord
+	return n.evidence.above > 0 && n.awaitedSensor(now) && !onRecord
 }
+
+// awaitedSensor reports whether the node's doubt still counts. It outlasts any silence that costs no lease.
+func (n *member) awaitedSensor(now clock.Time) bool { return now.Sub(n.heard) < lease.NodeTerm }
 
 // aboveRange reports whether its sensor has yet to show the node under a maximum that was lowered.
 func (n *member) aboveRange(now clock.Time) bool {
-	return n.heardLately(now) && n.evidence.above > n.Range.Max
+	return n.awaitedSensor(now) && n.evidence.above > n.Range.Max
 }
 
 // gatherEvidence brings the enclave's unproven up to date. While the root or a move waits for

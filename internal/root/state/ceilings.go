@@ -38,7 +38,7 @@ func (s *State) followCeiling(before budget) {
 	now := s.capBudget()
 	// Nobody has been cut for floors or overdraws that are only just found, nor for raises that do not fit.
 	found := now.reserved+now.aside > before.reserved+before.aside
-	unfit := before.needed > before.limit || now.needed > now.limit
+	unfit := !s.floorsFit(before) || !s.floorsFit(now)
 	waiting := len(s.turns) + len(s.Pending) + len(s.Schedule.Outcomes.Unmet)
 	switch {
 	case found || unfit || waiting == 0 || s.frozen() || s.legacy:

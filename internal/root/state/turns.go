@@ -117,5 +117,8 @@ func (s *State) hasRoom(b budget, limit, later power.Watts) bool {
 	if s.legacy {
 		later = 0
 	}
-	return b.needed <= b.limit && b.needed-later+b.held+s.aside(b.floorSums) <= limit
+	return s.floorsFit(b) && b.needed-later+b.held+s.aside(b.floorSums) <= limit
 }
+
+// floorsFit reports whether cuts alone can make room for all floors. None makes an overdrawn machine draw less.
+func (s *State) floorsFit(b budget) bool { return b.needed+s.aside(b.floorSums) <= b.limit }

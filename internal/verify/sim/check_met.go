@@ -15,6 +15,7 @@ import (
 type metCeiling struct {
 	lowest  power.Watts // 0 for none
 	awaited []awaitedCeiling
+	floors  power.Watts // reserved after the last entry, or found since
 }
 
 // awaitedCeiling is the highest that a reading or a named limit has left the machine since it was saved.
@@ -25,7 +26,7 @@ type awaitedCeiling struct {
 	name     string      // of that limit
 }
 
-func (m *metCeiling) excuse(found power.Watts) { m.lowest += found }
+func (m *metCeiling) excuse(found power.Watts) { m.lowest, m.floors = m.lowest+found, m.floors+found }
 
 // checkMetCeilings is called after each entry, with its request if that took effect.
 func (c *checker) checkMetCeilings(r *state.Request) {
@@ -56,6 +57,10 @@ func (c *checker) checkMetCeilings(r *state.Request) {
 		}
 		return outcome != state.Outcome{}
 	})
+	if aside := s.Overdraws().SetAside; aside > 0 && s.Floors() > m.floors && s.Floors()+aside > s.Ceiling() && !s.Recovering {
+		c.fail("cap", "floors rose to %d W beside overdraws of %d W, under a ceiling of %d W", s.Floors(), aside, s.Ceiling())
+	}
+	m.floors = s.Floors()
 	committed := s.Floors() + s.Held()
 	if committed+s.Promised() <= s.Ceiling() {
 		meet(s.Ceiling())

@@ -18,7 +18,7 @@ type watchedChange struct {
 	revision uint64
 	names    []string
 	outcome  state.Outcome
-	cap      power.Watts // the highest since it was saved; a later lowering has its own time to be enforced
+	cap      power.Watts // the highest since it was saved that no enforced one has replaced
 
 	// roomless has the names that had no floor of their own, until the ledger has fitted their limits with them.
 	roomless []string
@@ -40,7 +40,7 @@ func (c *checker) checkOutcomes(r *state.Request) {
 	}
 	c.members = c.state.NodeNames()
 	for _, change := range c.changes {
-		change.cap = max(change.cap, c.state.Cap)
+		change.cap = max(min(change.cap, c.theCap().forLedger()), c.state.Cap)
 		change.roomless = slices.DeleteFunc(change.roomless, func(name string) bool { return c.fitsLimitsOf(name, change) })
 		before := change.outcome
 		change.outcome = c.state.Outcome(change.revision)

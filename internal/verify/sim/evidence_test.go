@@ -139,3 +139,46 @@ func TestARampIsEnforcedOnceIdleNodesHaveGivenUpTheirSpareWatts(t *testing.T) {
 		})
 	}
 }
+
+func TestAFloorThatOverdrawsHeldUpDoesNotPassALaterLimit(t *testing.T) {
+	s := newScript(t, 3, 4500)
+	obey := s.disobey(s.node(1))
+	s.disobey(s.node(2))
+	s.until("both are on record", func() bool { return s.log.state.Overdraws().Machines == 2 })
+	s.wait(5 * time.Second)
+	raise := s.save(floorOf("n4", lowest+1000))
+	s.wait(time.Second)
+	s.save(limitOf("grid", 2500, 0, 1000))
+	s.wait(loweringLimit)
+	obey()
+	s.demandNeverEnforced(raise)
+}
+
+func TestLostReportsAreNoWordFromTheSensors(t *testing.T) {
+	s := newHiddenScript(t)
+	s.setDemand(s.node(3), lowest)
+	s.setDemand(s.node(4), lowest)
+	s.wait(5 * time.Second)
+	lowering := s.save(capOf(3000))
+	s.untilOnlySensorsAreAwaited()
+	s.after(1200*time.Millisecond, s.lose(s.between([]*process{s.node(1).self(), s.node(2).self()}, processesOf(s.managers), true)))
+	s.demandNeverEnforced(lowering)
+}
+
+// Every cut falls on n1, whose readings are therefore above its newest bound for as long as the ceiling falls.
+func TestSensorsConfirmOlderCutsWhileNewerOnesKeepComing(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, bmc, 3, 4*(highest-lowest))
+	s.save(state.Request{Kind: state.StartJob, Name: "j", Nodes: "n1", Priority: power.Low})
+	s.wait(10 * time.Second)
+	var awaited uint64
+	for step := range power.Watts(45) {
+		if revision := s.save(capOf(4*(highest-lowest) - 40*step)); step == 10 {
+			awaited = revision
+		}
+		s.wait(200 * time.Millisecond)
+	}
+	if !s.log.state.Enforced(awaited) {
+		t.Error("a lowering of 7 s ago still waits")
+	}
+}
