@@ -14,8 +14,8 @@ import (
 )
 
 // genesis returns the first state of a cluster that is created now.
-func (c Config) genesis() state.Genesis {
-	g := state.Genesis{Epoch: newEpoch(), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed, NewTokens: c.NewTokens}
+func (c Config) genesis(now time.Time) state.Genesis {
+	g := state.Genesis{Epoch: uint64(now.Unix()), Backup: c.Backup, Cap: c.Cap, Feed: c.Cluster.Feed, NewTokens: c.NewTokens}
 	if c.Backup == nil || c.NewTokens {
 		g.Accounts = []state.Account{{Name: "admin", Role: state.AdminRole, Hash: c.Cluster.AdminHash}}
 	}
@@ -37,14 +37,19 @@ func (c Config) genesis() state.Genesis {
 	return g
 }
 
-func newEpoch() uint64 { return uint64(time.Now().Unix()) }
+// epochTime is called on the loop, and goes by the majority's clocks. Managers and agents judge an epoch by
+// those too, so one from this root's wrong clock would be shut out, or would give way to the cluster that it replaced.
+func (s *Server) epochTime() time.Time {
+	s.checkWall() // the last root may have been heard in this very step
+	return s.Now()
+}
 
 // genesis gives a root that was not told to create a cluster nothing to create one from.
 // If a restore is stopped before its first entry is saved, the plain starts that follow
 // must not bring back the cluster file's cap.
 func (s *Server) genesis() state.Genesis {
 	if s.mayCreate {
-		return s.config.genesis()
+		return s.config.genesis(s.epochTime())
 	}
 	if !s.root.State().Created() {
 		s.config.Log.Error("a creation or a restore was stopped half-way: empty every root's data directory, and do it again")
@@ -53,8 +58,8 @@ func (s *Server) genesis() state.Genesis {
 }
 
 // lossEntry has the state go on from an accepted loss as it would from a backup.
-func (c Config) lossEntry(namedCap uint64) []byte {
-	g := state.Genesis{Epoch: newEpoch(), Recover: true, Cap: power.Watts(namedCap), Feed: c.Cluster.Feed}
+func (s *Server) lossEntry(namedCap uint64) []byte {
+	g := state.Genesis{Epoch: uint64(s.epochTime().Unix()), Recover: true, Cap: power.Watts(namedCap), Feed: s.config.Cluster.Feed}
 	return state.Command{Genesis: &g}.Encode()
 }
 
@@ -80,7 +85,7 @@ func (s *Server) creation(stored consensus.Stored, mark uint64) (uint64, error) 
 	}
 	// A mark that has outlived its data directory shows an earlier cluster, even if the note of that was deleted.
 	s.config.servedBefore = mark != 0 && stored.Stamps.Latest == 0 && !s.config.Disposable
-	g := s.config.genesis()
+	g := s.config.genesis(time.Now()) // only to be checked
 	if g.Again {
 		s.config.Log.Warn("a cluster was here before, so a new one begins as after a restore; if the roots wait, give --accept-loss and the same --cap to all")
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
@@ -137,4 +138,28 @@ func (r *roots) nameAdmin(before, after [32]byte) {
 	text, err := os.ReadFile(path)
 	check(r.t, err)
 	check(r.t, os.WriteFile(path, []byte(strings.Replace(string(text), hex.EncodeToString(before[:]), hex.EncodeToString(after[:]), 1)), 0o600))
+}
+
+// Root 2's clock is the median, and the only one that counts as right.
+func TestAnEpochGoesByTheMajoritysClocks(t *testing.T) {
+	r := startRoots(t, 3, func(c *rootd.Config) { c.ClockError = time.Duration(c.ID) * time.Hour })
+	expectEpoch := func(of string) {
+		r.expectCap(200_000)
+		r.do(1, func(running *root.Root) {
+			if off := time.Until(time.Unix(int64(running.State().Epoch), 0)) - r.configs[2].ClockError; off.Abs() > 10*time.Minute {
+				t.Errorf("the epoch of %s is %v from the majority's time", of, off)
+			}
+		})
+	}
+	r.setCap(200_000)
+	expectEpoch("a creation")
+	r.stop(1, 2, 3)
+	for id, c := range r.configs {
+		c.Create, c.AcceptLoss, c.Cap, c.ClockError = false, true, 200_000, c.ClockError+24*time.Hour
+		if id != 1 {
+			c.DataDir = t.TempDir()
+		}
+	}
+	r.start(1, 2, 3)
+	expectEpoch("an accepted loss")
 }

@@ -13,7 +13,10 @@ import (
 func TestARestoreWithALowerEpochTakesOver(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	backup, limit := s.log.state.Snapshot(), s.log.state.Cap
-	for _, clockError := range []time.Duration{time.Hour, 0} {
+	for _, clockError := range []time.Duration{time.Hour, 0, -time.Hour} {
+		for _, r := range s.roots {
+			r.clockError = clockError
+		}
 		s.genesis.Epoch = uint64(s.wallTime().Add(clockError).Unix())
 		s.restore(backup, limit)
 		s.state.History = nil // or the checker would demand that revisions which lie ahead are known to be lost
