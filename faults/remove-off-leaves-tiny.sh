@@ -6,4 +6,4 @@ CAP=400kW; roots --enclave-size 64; bg manager "$WL" manager --id 1 --listen "$N
 [ -n "${CONTROL:-}" ] || wl node off 'n[066-128]' || exit 2
 try node remove 'n[066-128]'; try node on 'n[066-128]' --no-wait; sleep 2 # the list counts only nodes that are on
 wl enclave list | tee "$D/list"
-awk 'NR > 1 && $3 < 64 { exit 1 }' "$D/list"
+awk 'NR > 1 && $3 < 64 { exit 1 } END { if (NR < 2) exit 1 }' "$D/list"

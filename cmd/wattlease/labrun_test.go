@@ -285,10 +285,10 @@ func listing(dir string) string {
 
 func TestDemo(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
-	demo := start(t, "demo", "--for", "3s")
+	demo := start(t, "demo", "--for", "10s")
 	dir := demo.await(`Live page: +http://127\.0\.0\.1:\S+\n.*WATTLEASE_CLUSTER=(\S+) `)[1]
-	// The audit must not take this for a fault. The demo's own next cap may replace it before it is enforced.
-	start(t, "cap", "set", "790kW", "--no-wait", "--cluster", dir).finish(0)
+	// The audit must not take this for a fault.
+	start(t, "cap", "set", "790kW", "--cluster", dir).finish(0)
 	output := demo.finish(0)
 	for _, want := range []string{"job climate ends", "set the cap to 600kW: saved", "kill manager:", "kill root:", "misplaced"} {
 		if !strings.Contains(output, want) {
@@ -310,7 +310,7 @@ func TestRemovingNodesThatStillRunKeepsTheCap(t *testing.T) {
 // The record then has a floor for nodes that its scenario lacks.
 func TestAddingNodesByHandLeavesTheDemoUnjudged(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
-	demo := start(t, "demo", "--for", "3s")
+	demo := start(t, "demo", "--for", "10s")
 	cluster := demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]
 	start(t, "node", "add", "extra[001-064]", "--no-wait", "--cluster", cluster).finish(0)
 	start(t, "floor", "set", "extra[001-064]", "1.3kW", "--no-wait", "--cluster", cluster).finish(0)

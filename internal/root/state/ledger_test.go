@@ -182,9 +182,8 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 					reserved += n.Reserved
 				}
 			}
-			if s.Floors()+s.Held() <= s.Cap { // the status counts the floors that were promised under a higher cap, and so does this
-				enforced = max(s.Cap, s.Floors()+s.Held()+s.Promised())
-			}
+			// The status counts the floors that were promised under a higher cap, and so does this.
+			enforced = max(s.Cap, min(enforced, s.Floors()+s.Held()+s.Promised()))
 			if reserved != s.Floors() || offered > s.Headroom() || s.Floors()+s.Held() > max(s.Cap, enforced) {
 				t.Fatalf("cap %d (enforced %d), floors %d (summed %d), offered %d, held %d", s.Cap, enforced, s.Floors(), reserved, offered, s.Held())
 			}

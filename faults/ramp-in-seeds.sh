@@ -1,0 +1,5 @@
+#!/bin/bash
+# Under `ramp set`, floors change and nodes move while managers and links fail. In a few such seeds, that moves the draw by one node's change.
+# A change to the simulator may shift what a seed plays. Right: the draw stays where it was.
+. "$(dirname "$0")/simlib.sh"
+seeds 2000000002540 2000000006768 2000000009125
