@@ -3,7 +3,7 @@
 # The job's length was taken from its two dates, so it was billed an hour of node time, nothing, or a third too little with no gap.
 # Right (J5): 224 node-seconds and 560 kJ. CONTROL=1 steps no clock.
 . "$(dirname "$0")/lib.sh"
-root() { local n=$1; shift; bg "root$n" python3 "$(dirname "$0")/stepclock.py" 0 "${step:-0}" "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
+root() { local n=$1; shift; bg "root$n" python3 "$(dirname "$0")/skew.py" "0,${step:-0}" "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
 up; wrong=0
 for step in 3600 -3600 -5; do
 	for n in 1 2 3; do stop root$n; done; for n in 1 2 3; do root $n; done; sleep 8

@@ -4,7 +4,7 @@
 # 541ef50: the cap arrives at 100kW at once and for good (with HOW=limit: a limit due in 30 minutes is applied for a moment). Right: one wrong clock of three changes nothing.
 # It needs the two followers' hellos to arrive some ms apart, so up to 3 leaders are tried. CONTROL=1 steps a follower's clock in place of the leader's.
 . "$(dirname "$0")/lib.sh"
-root() { local n=$1; shift; bg "root$n" python3 "$(dirname "$0")/stepclock.py" 0 3600 "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
+root() { local n=$1; shift; bg "root$n" python3 "$(dirname "$0")/skew.py" 0,3600 "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
 CAP=190kW; up
 if [ "${HOW:-}" = limit ]; then wl limit add later 80kW --from "$(date -u -d '+30 min' +%FT%TZ)" || exit 2; else wl cap set 100kW --ramp 6kW/min || exit 2; fi
 for _ in 1 2 3; do

@@ -5,7 +5,7 @@
 # Right (J5, past.md): 320 node-seconds and 800 kJ. CONTROL=1 replaces the disk, or restarts the root, before the step.
 . "$(dirname "$0")/lib.sh"
 ahead=0
-root() { local n=$1; shift; bg "root$n" setsid python3 "$(dirname "$0")/stepclock.py" $ahead 3600 "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
+root() { local n=$1; shift; bg "root$n" setsid python3 "$(dirname "$0")/skew.py" "$ahead,3600" "$WL" root --id "$n" --data "$D/data-$n" "$@"; }
 step() { local n v; for n; do v=PID_root$n; kill -USR1 "${!v}"; done; ahead=3600; }
 up; wl job start P 'n[01-16]' --account bob >/dev/null; sleep 20; wl job end P >/dev/null; other=$(($(leader) % 3 + 1)); rest=$(echo 1 2 3 | tr -d $other)
 wl job start A 'n[01-16]' --account ana --no-wait >/dev/null || exit 2
