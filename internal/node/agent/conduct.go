@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 )
 
 const (
 	// briefOvershoot is how long readings may be above a node's bound, in all, before it is overdrawn. Real
 	// caps bound an average, and a jump of demand can pass one for a fifth of a second.
 	briefOvershoot = 250 * time.Millisecond
+	// Real caps are also passed by about 1% for moments. So a reading that is above its bound by no more
+	// than slightOvershoot counts only once all have been above theirs for longer than moment.
+	slightOvershoot, moment = 0.02, time.Second
 	// probation is how long all readings must be within the bound for earlier ones to be forgiven. Less would
 	// clear a device in each dip of its job, and more keeps a mended one at its floor for longer.
 	probation = 5 * time.Second
@@ -26,20 +30,25 @@ type conduct struct {
 	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
 	within   bool          // that run has lasted for a probation
 
+	passing  time.Duration // how long all readings have been above their bounds, however slightly
 	forgiven bool          // it was overdrawn before the present run
 	paused   time.Duration // the longest run that ended in a relapse; the next probation outlasts it
 }
 
-// judge takes in a reading that stands for some time.
-func (c *conduct) judge(at clock.Time, span time.Duration, high, possible bool) {
-	if high {
+// judge takes in a reading that stands for some time, and by which the node drew at least so much.
+func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Watts, possible bool) {
+	if c.passing += span; drawn <= bound {
+		c.passing = 0
+	}
+	if c.high = c.passing > moment || float64(drawn) > float64(bound)*(1+slightOvershoot); c.high {
 		if c.forgiven {
 			c.paused = max(c.paused, at.Sub(c.obedient))
 		}
-		*c = conduct{high: true, overshot: c.overshot + span, credible: c.credible || possible, obedient: clock.Never, paused: c.paused}
+		c.overshot, c.credible = c.overshot+span, c.credible || possible
+		c.obedient, c.within, c.forgiven = clock.Never, false, false
 		return
 	}
-	c.high, c.obedient = false, min(c.obedient, at)
+	c.obedient = min(c.obedient, at)
 	if at.Sub(c.obedient) >= max(probation, 2*c.paused) {
 		c.forgiven = c.forgiven || c.overdrawn()
 		c.within, c.overshot, c.credible = true, 0, false

@@ -60,6 +60,19 @@ func TestARaiseThatLandedWhileTheAgentWasPausedIsNoOverdraw(t *testing.T) {
 	}
 }
 
+func TestASlightOverdrawCountsOnceItLasts(t *testing.T) {
+	b := newBench()
+	for range 5 {
+		b.drawFor(200*time.Millisecond, 2000)
+		if b.drawFor(800*time.Millisecond, 2020); b.last().Departing {
+			t.Fatalf("%+v", b.last())
+		}
+	}
+	if b.drawFor(time.Second, 2020); !b.last().Departing || b.last().Excused {
+		t.Errorf("%+v", b.last())
+	}
+}
+
 func TestADeviceIsNotForgivenInEachLongPauseOfItsJob(t *testing.T) {
 	const pause = 20 * time.Second
 	b := newBench()

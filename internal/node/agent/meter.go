@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"slices"
 
 	"wattlease/internal/base/clock"
@@ -10,10 +11,6 @@ import (
 	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 )
-
-// overshoot is by how much a reading may pass its bound, beyond what the sensor's figures explain. Real
-// caps bound an average, and are passed by about 1% for moments.
-const overshoot = 0.02
 
 // meter reads the sensor, and sets each reading beside the settings that it was taken under.
 type meter struct {
@@ -67,7 +64,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
-		m.conduct.judge(r.At, m.sheet.Sample, m.readsAbove(max(m.bound, sample.Highest)), m.possible())
+		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), max(m.bound, sample.Highest), m.possible())
 	}
 	sample.Departing = m.conduct.departs()
 	m.gauge.Observe(sample)
@@ -83,19 +80,21 @@ func (m *meter) mostLacked(r device.Reading) power.Watts {
 	return max(m.sheet.Max-lowest, 0)
 }
 
-// readsAbove reports whether the last reading is more than a node that obeys that bound could give.
-func (m *meter) readsAbove(bound power.Watts) bool {
-	return float64(m.draw) > float64(bound)*(1+m.sheet.Error)*(1+m.sheet.Bias+overshoot)
+// leastDrawn returns the least that the node can have drawn, by the last reading and the sensor's figures.
+func (m *meter) leastDrawn() power.Watts {
+	doubt := float64(m.draw) * (1 - 1/((1+m.sheet.Error)*(1+m.sheet.Bias)))
+	const rounding = 1
+	return m.draw - power.Watts(math.Ceil(doubt)) - rounding
 }
 
 // possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's.
 func (m *meter) possible() bool { return m.draw <= 2*m.sheet.Max }
 
-// above returns the last reading if it leaves in doubt that the node keeps to a bound, and otherwise 0. A sensor that has stopped shows nothing.
+// above returns the least that the node drew by the last reading if that is more than a bound, and otherwise 0. A sensor that has stopped shows nothing.
 func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	fresh := now.Sub(m.sampled) < 2*m.sheet.Sample+stalledAfter
-	if m.conduct.overdrawn() || fresh && m.possible() && m.readsAbove(bound) {
-		return max(m.draw, bound)
+	if m.conduct.overdrawn() || fresh && m.possible() && m.leastDrawn() > bound {
+		return max(m.leastDrawn(), bound)
 	}
 	return 0
 }

@@ -73,7 +73,7 @@ type Report struct {
 	Obeying      bool // Landed is that of a grant under Fence, which has not run out
 	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
 
-	Above power.Watts // the sensor's latest, if that is more than the node may draw now; otherwise 0
+	Above power.Watts // the least that it drew by the latest reading, if that is more than it may draw now; otherwise 0
 
 	Floor power.Watts // of its last grant, unless it is Obeying; 0 from an older agent
 
@@ -215,7 +215,7 @@ type Summary struct {
 	Fallen  power.Watts // under a ramp: all the headroom that leases had when they ran out, or that higher floors have replaced, in this tenure
 	Shed    power.Watts // under a ramp: all that its nodes' demand has fallen by, in this tenure
 
-	Unproven uint64 // the first renewal since which some node has had a Report.Above; 0 if none has one
+	Unproven uint64 // the first renewal after the oldest cut that a sensor has yet to show; 0 for none
 
 	Uncovered power.Watts // under a ramp: all that its nodes drew of the watts that their floors were lowered by, in this tenure
 	Leaving   power.Watts // under a ramp: the headroom that its leaving nodes want, which Uses leave out

@@ -112,6 +112,15 @@ func TestADeviceThatNoManagerReachesIsFoundOutByItsAnnouncements(t *testing.T) {
 	}
 }
 
+func TestASlightLoweringFindsOutADeviceWithAnExactSensor(t *testing.T) {
+	s := newScript(t, 3, 4*(highest-lowest)+200)
+	s.wait(5 * time.Second)
+	for i := range 4 {
+		s.disobey(s.node(i + 1))
+	}
+	s.demandNeverEnforced(s.save(capOf(4*(highest-lowest) - 50)))
+}
+
 func TestAPriorityThatAJobIsStartedWithByHandWaitsForItsNodes(t *testing.T) {
 	s := newScript(t, 3, 3000)
 	lift := s.isolate(s.node(1).self())

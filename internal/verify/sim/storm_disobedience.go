@@ -89,8 +89,9 @@ type exposure struct {
 
 // hidden reports whether the node is within its sensor's doubt of its grant, and so cannot be told from a sound one.
 func (n *node) hidden() bool {
-	granted := n.setting.At(n.now())
-	return float64(n.draw())*(1-n.sheet.Error)*(1-n.sheet.Bias) <= float64(granted)*(1+n.sheet.Error)*(1.02+n.sheet.Bias)
+	const rounding = 3
+	granted := n.setting.At(n.now()) + rounding
+	return float64(n.draw())*(1-n.sheet.Error)*(1-n.sheet.Bias) <= float64(granted)*(1+n.sheet.Error)*(1+n.sheet.Bias)
 }
 
 func (c *checker) followExposures() {
