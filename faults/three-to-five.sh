@@ -11,7 +11,8 @@ for n in {1..5}; do bg "restore$n" timeout 60 "$WL" restore "$D/backup" --id "$n
 for n in {1..5}; do v=PID_restore$n; wait "${!v}" || { cat "$D/restore$n.log"; exit 1; }; done
 for n in {1..5}; do root "$n"; done
 confirm; stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; stop agent; agent "$NODES"
-for _ in $(seq 40); do (($(sum) > 140000)) && break; sleep 1; done
+sleep 5 # until then the settings may be the old cluster's leases, which say nothing of the new one
+for _ in $(seq 40); do s=$(sum); ((s > 140000)) && break; sleep 1; done; ((s > 140000 && s <= 150000)) || exit 1
 try root list; try status; [ "$(wl root list | grep -cE 'leader|follower')" = 5 ] || exit 1
 stop root1; stop root2; wl cap set 140kW || exit 1
 sleep 5; s=$(sum); echo "settings of $s W"; ((s > 130000 && s <= 140000))
