@@ -19,4 +19,4 @@ A slow one left every node at its floor for good, and a fast one let the old clu
 **Tests.** `TestALowerEpochIsFollowedOnlyIfTheHigherOneLiesAhead`, and its like for managers. `TestARestoreWithALowerEpochTakesOver` now takes its epochs from the simulator's wall clock.
 
 **Cost.** Five bytes in a welcome and in a call. An agent that is out of reach from a misdated recovery until its date has passed stays at its floor until it is restarted.
-An agent that has just started knows no epoch, and follows an old cluster until the new one calls it.
+An agent that has just started knows no epoch: see [bug-restarted-agent-old-cluster.md](bug-restarted-agent-old-cluster.md).

@@ -6,6 +6,7 @@ var leaseRules = []rule{
 	{"waits are stretched for drift", "protocol/lease/lease.go", "term*105/95", "term"},
 
 	{"an agent refuses a call under a lower fence", "node/agent/agent.go", "!m.Fence.Less(a.fence)", "true"},
+	{"an agent takes an epoch only from its own roots", "node/agent/agent.go", "a.checkEpoch(m)", "true"},
 	{"an agent refuses a grant under another fence", "node/agent/agent.go", "m.Fence == a.fence", "true"},
 	{"an agent refuses a grant for another run", "node/agent/agent.go", "m.Run == a.config.Run", "true"},
 	{"an agent refuses an older grant", "node/agent/agent.go", "m.Seq > a.grant.Seq", "m.Seq != a.grant.Seq"},

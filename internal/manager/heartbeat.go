@@ -95,6 +95,14 @@ func (m *Manager) startAgain() {
 	*m = *New(config, m.out)
 }
 
+// listedLeader returns the leader's address as the cluster file has it. Its answers may come from another.
+func (m *Manager) listedLeader() netip.AddrPort {
+	if leader := int(m.welcome.Root); leader < len(m.config.Roots) {
+		return m.config.Roots[leader]
+	}
+	return netip.AddrPort{}
+}
+
 // rootTicks returns about what the leader's clock reads.
 func (c *contact) rootTicks(now clock.Time) uint32 {
 	return uint32((c.welcome.Stamp.Sub(0) + now.Sub(c.welcomed)) / wire.RootTick)

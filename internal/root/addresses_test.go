@@ -39,7 +39,7 @@ func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testi
 		for range 500 * time.Millisecond / sweep {
 			before := len(d.probed)
 			if d.wait(sweep); len(d.probed) > before && c.answering != 0 {
-				d.answerFrom(agentAddr, 7, c.answering, d.echo)
+				d.answerFrom(agentAddr, 7, c.answering, d.probe.Echo)
 			}
 		}
 		told, moved := slices.Contains(d.copies, c.second), d.state.Node("n1").Addr == c.second
@@ -77,5 +77,15 @@ func TestARebootIsNoSecondMachineToARootOnAnotherNetwork(t *testing.T) {
 	}
 	if n := d.state.Node("n1"); n.Successor == nil || len(d.state.Strays()) > 0 {
 		t.Fatalf("the successor is %v, and the strays are %v", n.Successor, d.state.Strays())
+	}
+}
+
+func TestARootConfirmsOnlyItsOwnEpochToAnAgent(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.Follow()
+	for _, c := range []struct{ doubted, confirmed uint64 }{{d.state.Epoch + 1, 0}, {d.state.Epoch, d.state.Epoch}} {
+		if d.Receive(d.now, agentAddr, &wire.Announce{Node: "n1", Doubted: c.doubted}); d.probe.Epoch != c.confirmed {
+			t.Errorf("asked about epoch %d, it confirms %d", c.doubted, d.probe.Epoch)
+		}
 	}
 }

@@ -44,6 +44,9 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 		}
 		return
 	}
+	if m.Doubted != 0 && m.Doubted == r.state.Epoch {
+		r.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Epoch: m.Doubted})
+	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	r.hearing.newcomers.hear(r.hearing.time, r.state, a)
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)

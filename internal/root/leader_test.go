@@ -25,7 +25,7 @@ type desk struct {
 	barrier  uint64
 	copies   []netip.AddrPort // that were told to take another ID
 	probed   []string         // the node of each probe
-	echo     uint64           // of the last probe
+	probe    wire.Probe       // the last one sent
 	offer    wire.Offer       // the last one sent
 }
 
@@ -43,7 +43,7 @@ func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 		d.offer = *offer
 	}
 	if probe, ok := m.(*wire.Probe); ok {
-		d.probed, d.echo = append(d.probed, probe.Node), probe.Echo
+		d.probed, d.probe = append(d.probed, probe.Node), *probe
 		if probe.Copy {
 			d.copies = append(d.copies, to)
 		}

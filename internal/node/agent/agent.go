@@ -31,6 +31,7 @@ type Agent struct {
 
 	manager netip.AddrPort
 	fence   lease.Fence
+	doubt   doubt
 	called  clock.Time // when a call was last answered
 	grant   wire.Grant // the newest; its Seq is 0 if it came under an earlier fence
 	pace    time.Duration
@@ -90,11 +91,12 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 		if m.Copy {
 			a.takeOwnID()
 		}
+		a.doubt.hear(m)
 		answer := a.announcement(false)
 		answer.Echo = m.Echo
 		a.out.Send(from, answer)
 	case *wire.Call:
-		if !m.Fence.Less(a.fence) || a.epochIsOver(m) {
+		if (!m.Fence.Less(a.fence) || a.epochIsOver(m)) && a.checkEpoch(m) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
 			a.answerCall(from, m.Fence)
 		}
@@ -109,12 +111,6 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.take(m)
 		}
 	}
-}
-
-// epochIsOver reports whether a call of a lower epoch is to be answered. Forgetting a misdated
-// fence is safe after usualSilence, since every lease that it kept out has then run out.
-func (a *Agent) epochIsOver(call *wire.Call) bool {
-	return a.fence.Misdated(call.Fence, call.Wall) && a.look().Sub(max(a.called, a.announcer.granted)) >= usualSilence
 }
 
 // setTiming has the agent wait for the slower of its device's own timings and the registered ones. An

@@ -92,8 +92,10 @@ func (a *Agent) nextAnnounceGap() time.Duration {
 
 func (a *Agent) tellRoots(now clock.Time, orphaned bool) {
 	a.announcer.announced = now
+	announcement := a.announcement(orphaned)
+	announcement.Doubted = a.doubt.asked // never in the answer to a probe, which may come from a replaced cluster
 	for _, root := range a.config.Roots {
-		a.out.Send(root, a.announcement(orphaned))
+		a.out.Send(root, announcement)
 	}
 }
 

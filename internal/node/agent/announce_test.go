@@ -8,20 +8,6 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// The caller may be of the cluster that a restore has replaced, and would lease out its old cap.
-func TestALowerEpochIsFollowedOnlyIfTheHigherOneLiesAhead(t *testing.T) {
-	const old, restored = 1000, 2000
-	for wall, followed := range map[uint64]bool{0: false, restored + 60: false, restored - 60: true} {
-		b := newBench()
-		b.Receive(somewhere, &wire.Call{Node: "n1", Fence: lease.Fence{Epoch: restored, Revision: 9}})
-		b.wait(usualSilence + time.Second)
-		b.Receive(somewhere, &wire.Call{Node: "n1", Fence: lease.Fence{Epoch: old, Revision: 5}, Wall: wall})
-		if got := b.last().Fence.Epoch; (got == old) != followed {
-			t.Errorf("at the time %d, it reports under epoch %d", wall, got)
-		}
-	}
-}
-
 func TestAProbeIsAnsweredAtOnce(t *testing.T) {
 	b := newBench()
 	b.grant(7, 5, 1, 100)

@@ -77,7 +77,7 @@ func grantAndInspect(t *testing.T, dir string, config Config) {
 	defer done()
 	root, manager := listen(t, seal.ForRoot(secret)), listen(t, seal.ForManager(secret, 1))
 	root.receive = func(from netip.AddrPort, m wire.Message) {
-		call := &wire.Call{Node: m.Route().Node, Fence: fence}
+		call := &wire.Call{Node: m.Route().Node, Fence: fence, Root: root.Addr()}
 		_ = manager.Post(ctx, func() { manager.Send(from, call) })
 	}
 	headroom, settings := map[string]power.Watts{"a": 300, "b": 700}, map[string]power.Watts{}

@@ -42,12 +42,14 @@ func (m *Announce) fields(c *codec) {
 	c.name(&m.Version)
 	number(c, &m.Run)
 	number(c, &m.Echo)
+	number(c, &m.Doubted)
 }
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
 	c.flags(&m.Copy)
 	number(c, &m.Echo)
+	number(c, &m.Epoch)
 }
 
 func (m *Call) fields(c *codec) {
@@ -55,6 +57,7 @@ func (m *Call) fields(c *codec) {
 	c.fence(&m.Fence)
 	c.timing(&m.Timing)
 	number(c, &m.Wall)
+	c.addr(&m.Root)
 }
 
 func (m *Report) fields(c *codec) {

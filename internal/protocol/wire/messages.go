@@ -31,14 +31,17 @@ type Announce struct {
 	Overdrawn, Within bool   // as in Reading, for a machine that has no manager to tell
 	Run               uint64 // as in Report
 	Echo              uint64 // that of the Probe which it answers, or 0
+
+	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
 }
 
-// Probe asks a node that is said to be off, or seems to have moved, for an Announce.
+// Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.
 type Probe struct {
 	Node   string
 	Serial uint64
 	Copy   bool   // another machine has its ID, so it is to take another
 	Echo   uint64 // comes back in the answer, to tell that from a late announcement
+	Epoch  uint64 // the Announce.Doubted that it answers, which is this root's epoch; otherwise 0
 }
 
 // Call asks a node to adopt a fence and to report to the caller.
@@ -48,6 +51,7 @@ type Call struct {
 	Fence  lease.Fence
 	Timing datasheet.Timing // as in Grant
 	Wall   uint64           // as in the manager's newest Welcome
+	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid from an older manager
 }
 
 // Report is a node's state, sent to its manager.
