@@ -70,7 +70,7 @@ func TestWriteFixture(t *testing.T) {
 	tell("token confirm", "limit confirm", "circuit confirm", "feed set 500kW", "circuit set rack 70kW", "enclave merge e001 e002", "node set n[161-176] --max 3kW")
 
 	ana, meter := token("ana", "operator", "--expires", "2090-01-01T00:00Z"), token("meter", "meter")
-	tell("cap set 380kW --reason heat "+ana, "load set pumps 5kW --ttl 1s --fallback 8kW "+meter, "load set pumps 6kW "+meter)
+	tell("cap set 380kW --reason heat "+ana, "load set pumps 5kW --ttl 13s --fallback 8kW "+meter, "load set pumps 6kW "+meter)
 	s.run(1, words("cap", "set", "1kW", ana))
 	s.run(6, words("cap", "set", "390kW", meter))
 

@@ -127,7 +127,7 @@ func TestPageShowsWhichLimitBindsAndWhatIsComing(t *testing.T) {
 	}
 	c.run(0, words("limit", "add", "dr-4711", "140kW", "--for", "4h", "--reason", "<b>the utility</b>"))
 	c.run(0, words("limit", "add", "night", "120kW", "--daily", "22:00-06:00", "--from", "2090-01-01 12:00", "--zone", "Europe/Berlin", "--ramp", "10kW/min"))
-	c.run(0, words("load", "set", "cooling", "10kW", "--ttl", "1s", "--fallback", "15kW"))
+	c.run(0, words("load", "set", "cooling", "10kW", "--ttl", "13s", "--fallback", "15kW"))
 	c.run(0, words("ramp", "set", "6kW/min"))
 	tab.See(`#schedule [data-key="limit dr-4711"]`, "in effect, binds")
 	tab.See(`#schedule [data-key="limit dr-4711"]`, "<b>the utility</b>")

@@ -18,8 +18,9 @@ type newRamp struct {
 // watchNewRamp has the next entry say so once the committed ledger fits the ramp.
 func (l *leader) watchNewRamp(now clock.Time) {
 	w := &l.newRamp
-	if revision := l.state.AwaitedRamp(); revision != w.revision {
-		*w = newRamp{revision: revision, offer: l.seq, told: clock.Never}
+	// A later ramp does not restart the watch, or a script that repeats one would never see any enforced.
+	if oldest, newest := l.state.AwaitedRamps(); oldest == 0 || oldest > w.revision {
+		*w = newRamp{revision: newest, offer: l.seq, told: clock.Never}
 	}
 	if w.revision == 0 {
 		return

@@ -69,7 +69,7 @@ type SetLoad struct {
 	Change
 	Name      string `json:"name" minLength:"1" maxLength:"63"`
 	LoadW     int64  `json:"load_w" minimum:"0"`
-	TTLS      *int64 `json:"ttl_s,omitempty" minimum:"0" doc:"Seconds that a reading lasts; 0 for ever"`
+	TTLS      *int64 `json:"ttl_s,omitempty" minimum:"0" doc:"Seconds after a reading by which the fallback is in force; 0 for never. Give 12 more than the longest time between readings"`
 	FallbackW *int64 `json:"fallback_w,omitempty" minimum:"0" doc:"What the load counts for after that, unless its last reading is more"`
 }
 

@@ -52,7 +52,7 @@ type loadSetCmd struct {
 	changing
 	Name     string         `arg:"" help:"The load, which may be new."`
 	Power    []string       `arg:"" name:"reading" help:"What it draws, with its unit."`
-	TTL      *time.Duration `name:"ttl" placeholder:"60s" help:"How long after a reading the fallback must be in force, which takes cuts from about 8 s before; 0 for never. Under 22s, it may be up to 12 s late. As before by default."`
+	TTL      *time.Duration `name:"ttl" placeholder:"60s" help:"How long after a reading the fallback must be in force, or 0 for never. Cuts begin 10 to 12 s earlier, so give 12s more than the longest time between readings. As before by default."`
 	Fallback *string        `placeholder:"POWER" help:"What it counts for after that, unless its last reading is more. As before by default."`
 }
 

@@ -104,6 +104,8 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), rampBeginsAt(r), r.Ramp)
 	case r.Kind == state.AddLimit && s.OffCount() > 0 && r.Watts < lowestWithAllOn(s):
 		return fmt.Sprintf("from now until the limit has ended, the nodes that are off cannot all be switched on; their floors would need a limit of %v", lowestWithAllOn(s))
+	case r.Kind == state.SetLoad && load.KeepsTerms(r):
+		return fmt.Sprintf("load %s gets no longer TTL and no lower fallback, since terms that were sent later have come first; if none were, check the senders' clocks", r.Name)
 	case r.Kind == state.SetLoad && load.Outdates(r) && r.Watts < load.Watts:
 		return fmt.Sprintf("load %s stays at %v, since a reading that was taken later has come first; if none was, check the senders' clocks", r.Name, load.Watts)
 	case r.Kind == state.SetLoad && s.Floors() > s.CeilingAfter(r):

@@ -58,10 +58,10 @@ func (s *State) awaitsCap(p Pending, machine budget) bool {
 // OnItsRamp reports whether p set a cap that its ramp has yet to reach.
 func (m *Machine) OnItsRamp(p Pending) bool { return p.Limit == CapRamp && m.Cap > p.Cap }
 
-// changesWaiting leaves out the caps that are on their ramps. A script may repeat one for hours, and pendingIsFull bounds those.
+// changesWaiting leaves out caps and ramps. A script may repeat one for as long as it waits, and pendingIsFull bounds those.
 func (s *State) changesWaiting() (count int) {
 	for _, p := range s.Pending {
-		if s.legacy || !s.OnItsRamp(p) {
+		if s.legacy || !p.Kind.setsCap() && !isRamp(p) {
 			count++
 		}
 	}

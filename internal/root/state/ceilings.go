@@ -84,8 +84,15 @@ func (s *State) raisesAbove(limit power.Watts) (watts power.Watts) {
 }
 
 // Promised returns the watts of the waiting floors that may be reserved before the ledger fits
-// the ceiling. The ceiling is in force only if it has room for them too.
-func (s *State) Promised() power.Watts { return s.raisesAbove(s.Ceiling()) }
+// the ceiling. The ceiling is in force only if it has room for them too. No floor is reserved
+// beyond its own ceiling, so the part that must first be taken from leases is left out.
+func (s *State) Promised() power.Watts {
+	if len(s.turns) == 0 {
+		return 0
+	}
+	room := s.ceilingFor(s.turns[0].since) - s.capBudget().committed()
+	return min(s.raisesAbove(s.Ceiling()), max(room, 0))
+}
 
 // meet reports whether the ledger fits a ceiling, and if so keeps it from ever passing that for an earlier change.
 func (s *State) meet(ceiling power.Watts, machine budget) bool {

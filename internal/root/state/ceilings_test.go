@@ -67,7 +67,7 @@ func TestAFloorInACircuitWaitsForNoLaterOne(t *testing.T) {
 func TestALoweringIsNotEnforcedWhileAnEarlierFloorCouldPassIt(t *testing.T) {
 	a, full := newRaising(t)
 	lowering := a.ask(Request{Kind: SetCap, Watts: a.Cap - 50}, "")
-	if a.hold(full - 50); a.Enforced(lowering) || a.Promised() != 100 {
+	if a.hold(full - 50); a.Enforced(lowering) || a.Promised() != 50 {
 		t.Fatalf("%+v, with %v promised", a.Outcome(lowering), a.Promised())
 	}
 	a.ask(raiseOf("n002", 200), "")
@@ -75,6 +75,18 @@ func TestALoweringIsNotEnforcedWhileAnEarlierFloorCouldPassIt(t *testing.T) {
 		t.Fatal("the lowering waits for a later floor")
 	}
 	a.wantReserved("n002", 100)
+}
+
+// The status adds Promised to the ledger, and calls that the most that nodes can be set to.
+func TestNoMoreIsPromisedThanTheEarlierCapHasRoomFor(t *testing.T) {
+	a, full := newRaising(t)
+	earlier := a.Cap
+	a.ask(Request{Kind: SetCap, Watts: earlier - 50}, "")
+	for _, held := range []power.Watts{full, full - 30} {
+		if a.hold(held); a.Floors()+a.Held()+a.Promised() != earlier {
+			t.Errorf("the ledger has %v and promises %v more, though no cap was above %v", a.Floors()+a.Held(), a.Promised(), earlier)
+		}
+	}
 }
 
 func TestACapWaitsForEarlierReadingsButNotForLaterOnes(t *testing.T) {

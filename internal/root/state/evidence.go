@@ -31,7 +31,7 @@ func (s *State) unconfirmed(revision uint64) bool { return s.Unproven != 0 && re
 // awaitsSensors takes a change that waits for nothing else.
 func (s *State) awaitsSensors(p *Pending) bool {
 	p.Fitted = cmp.Or(p.Fitted, s.Revision)
-	setsLimit := p.Kind.setsCap() || p.Kind == AddLimit || len(p.Limits) > 0
+	setsLimit := p.Kind.setsCap() || p.Kind == AddLimit || isRamp(*p) || len(p.Limits) > 0
 	return (setsLimit || p.needsRoom()) && s.unconfirmed(p.Fitted)
 }
 

@@ -183,8 +183,9 @@ func TestARestoredReplicaStaysInStepAndTheTotalsHold(t *testing.T) {
 				}
 			}
 			// The status counts the floors that were promised under a higher cap, and so does this.
-			enforced = max(s.Cap, min(enforced, s.Floors()+s.Held()+s.Promised()))
-			if reserved != s.Floors() || offered > s.Headroom() || s.Floors()+s.Held() > max(s.Cap, enforced) {
+			shown := s.Floors() + s.Held() + s.Promised()
+			enforced = max(s.Cap, min(enforced, shown))
+			if reserved != s.Floors() || offered > s.Headroom() || shown > enforced {
 				t.Fatalf("cap %d (enforced %d), floors %d (summed %d), offered %d, held %d", s.Cap, enforced, s.Floors(), reserved, offered, s.Held())
 			}
 		}

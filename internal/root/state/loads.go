@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 )
@@ -12,11 +14,13 @@ const (
 	// MaxTTL is the longest that a reading may last, in seconds.
 	MaxTTL = 30 * 24 * 60 * 60
 
-	// believedFor is how many seconds a reading counts for at least, if its TTL is as long. A fallback is
-	// applied ahead of its time, as a limit is, and with a short TTL no reading would ever count.
+	// believedFor is how many seconds a reading counts for at least, if its TTL is as long, in a load that is not Punctual.
 	believedFor = 10
 
-	// newestFor is how many seconds a reading keeps older ones from lowering its load. It has an
+	// rounding is how many seconds are lost by rounding a reading's time and the present to whole ones.
+	rounding = 2
+
+	// newestFor is how many seconds a reading keeps older ones from undoing it. It has an
 	// end because a meter's clock may be set back, and all its readings would then look older.
 	newestFor = 60
 
@@ -32,8 +36,33 @@ type Load struct {
 	Fallback power.Watts `cbor:",omitempty"`
 	Revision uint64      // of that reading
 	Read     int64       // when that reading came
-	Taken    int64       `cbor:",omitempty"` // as in the Request of that reading
 	Due      int64       `cbor:",omitempty"` // when the fallback must be in force, with a TTL
+
+	// Punctual says that the fallback is in force by the end of the TTL. Format 2 took TTLs that are too
+	// short for that, and their fallbacks come up to 12 s late. Such a load keeps its terms until its TTL changes.
+	Punctual bool `cbor:",omitempty"`
+
+	LastReading sending `cbor:",omitzero"`
+	LastTerms   sending `cbor:",omitzero"` // of the last request that named a TTL or a fallback
+}
+
+// sending dates a request. Those that wait out an election are saved in any order, and an
+// older, lower reading or fallback would lease out watts that the load draws.
+type sending struct {
+	Taken int64 // as in its Request
+	Saved int64
+}
+
+// outdates reports whether r was sent before that request.
+func (last sending) outdates(r *Request) bool {
+	return r.Taken != 0 && r.Taken < last.Taken && r.Now.From < last.Saved+newestFor
+}
+
+// follow takes a request that last does not outdate. One with no date counts as the newest, but lets no older one in.
+func (last *sending) follow(r *Request) {
+	if r.Taken != 0 {
+		*last = sending{r.Taken, r.Now.From}
+	}
 }
 
 // LoadTerms are what a request changes besides the reading. What is nil stays as it is.
@@ -62,38 +91,70 @@ func (l *Load) Most(window calendar.Period) power.Watts {
 	return l.Watts
 }
 
-// Outdates reports whether a request's reading was taken before the one that the load has. Readings that
-// wait out an election are saved in any order, and an older, lower one would lease out watts that the load draws.
-func (l *Load) Outdates(r *Request) bool {
-	return r.Taken != 0 && r.Taken < l.Taken && r.Now.From < l.Read+newestFor
+// Outdates reports whether a request's reading was taken before the one that the load has.
+func (l *Load) Outdates(r *Request) bool { return l.LastReading.outdates(r) }
+
+// KeepsTerms reports whether a request asks for a longer TTL or a lower fallback than one that was sent after it.
+func (l *Load) KeepsTerms(r *Request) bool {
+	ttl, fallback := l.termsAfter(r)
+	return r.Terms.differFrom(ttl, fallback)
+}
+
+func (t LoadTerms) differFrom(ttl int64, fallback power.Watts) bool {
+	return t.TTL != nil && *t.TTL != ttl || t.Fallback != nil && *t.Fallback != fallback
+}
+
+// termsAfter lets an outdated request make the terms safer, since the order rests on the senders' clocks.
+func (l *Load) termsAfter(r *Request) (ttl int64, fallback power.Watts) {
+	ttl, fallback = *cmp.Or(r.Terms.TTL, &l.TTL), *cmp.Or(r.Terms.Fallback, &l.Fallback)
+	if l.LastTerms.outdates(r) {
+		return min(cmp.Or(ttl, l.TTL), cmp.Or(l.TTL, ttl)), max(fallback, l.Fallback)
+	}
+	return ttl, fallback
 }
 
 // loadAfter returns the load as a request of the kind SetLoad leaves it.
 func (s *State) loadAfter(r *Request) Load {
-	l, _ := s.Schedule.Load(r.Name)
+	before, _ := s.Schedule.Load(r.Name)
+	l := before
 	if l.Outdates(r) {
 		l.Watts = max(l.Watts, r.Watts) // a higher one counts, since the order rests on the meter's clock
 	} else {
-		l.Watts, l.Read, l.Taken = r.Watts, r.Now.From, r.Taken
+		l.Watts, l.Read = r.Watts, r.Now.From
+		l.LastReading.follow(r)
 	}
-	l.Name, l.Due = r.Name, 0
-	if r.Terms.TTL != nil {
-		l.TTL = *r.Terms.TTL
+	l.TTL, l.Fallback = l.termsAfter(r)
+	if r.Terms != (LoadTerms{}) && !l.LastTerms.outdates(r) {
+		l.LastTerms.follow(r)
 	}
-	if r.Terms.Fallback != nil {
-		l.Fallback = *r.Terms.Fallback
+	if l.TTL != before.TTL || l.Fallback == 0 || before.Fallback == 0 {
+		l.Punctual = l.Fallback != 0 && !s.legacy
 	}
-	if l.TTL != 0 {
-		const rounding = 2 // of both times, to whole seconds
-		l.Due = r.Now.From + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.leadTime())
-	}
+	// Even an outdated reading shows that the meter is not silent. Its clock may only have been set back.
+	l.Name, l.Due = r.Name, s.due(l, r.Now.From)
 	return l
 }
+
+// due returns when a load's fallback must be in force after a reading at that time, or 0 for never.
+func (s *State) due(l Load, read int64) int64 {
+	switch {
+	case l.TTL == 0:
+		return 0
+	case l.Punctual:
+		return read + l.TTL - clockError
+	}
+	return read + max(l.TTL-clockError, min(l.TTL, believedFor)+rounding+s.leadTime())
+}
+
+// ShortestTTL returns the seconds of the shortest TTL that a new fallback may have. A fallback
+// is applied ahead of its time, as a limit is, and under this TTL a reading counts for just one second.
+func (s *State) ShortestTTL() int64 { return 1 + clockError + rounding + s.leadTime() }
 
 // planLoad takes a reading whether or not the floors fit under what it leaves: the load draws it either way.
 func (s *State) planLoad(r *Request) (func(), *Refusal) {
 	sc, l := &s.Schedule, s.loadAfter(r)
-	_, exists := sc.Load(l.Name)
+	before, exists := sc.Load(l.Name)
+	newTTL := l.TTL != before.TTL || !before.Punctual // a meter is never refused because slower devices have come
 	switch {
 	case min(r.Watts, l.Fallback) < 0 || l.WhenSilent() > power.Max:
 		return nil, refuse(Invalid, "a load and its fallback must be from 0 W to %v", power.Max)
@@ -101,6 +162,9 @@ func (s *State) planLoad(r *Request) (func(), *Refusal) {
 		return nil, refuse(Invalid, "a reading may last at most 30 days")
 	case l.TTL == 0 && l.Fallback != 0:
 		return nil, refuse(Invalid, "a fallback needs a time after which the meter counts as silent, such as --ttl 60s")
+	case l.Punctual && newTTL && l.TTL < s.ShortestTTL():
+		return nil, refuse(Invalid, "a fallback cannot be in force within a TTL of %d s, since leases must end first; give %d s and the longest time between two readings, such as --ttl 30s",
+			l.TTL, s.ShortestTTL()-1)
 	case !exists && len(sc.Loads) >= MaxLoads:
 		return nil, refuse(Conflict, "a cluster has at most %d loads; add up some meters, or remove a load", MaxLoads)
 	}

@@ -1,15 +1,16 @@
 package state
 
 import (
-	"slices"
+	"cmp"
 
 	"wattlease/internal/base/power"
 )
 
-// Idle nodes have spare watts until a ramp is set, and could draw all of them at once. So a ramp is enforced only once the leader says that they have been taken back.
+// Idle nodes have spare watts until a ramp is set, and could draw all of them at once. So a ramp is enforced only
+// once the leader says that they have been taken back. Like a cap, it then waits for the sensors to agree.
 
 func (s *State) setRamp(rate power.Rate) {
-	if rate == 0 || rate > s.Schedule.Ramp {
+	if rate == 0 || rate > s.Schedule.Ramp || s.pendingIsFull() {
 		s.markReplaced(isRamp)
 	}
 	if s.Schedule.Ramp = rate; rate != 0 && !s.legacy {
@@ -19,16 +20,29 @@ func (s *State) setRamp(rate power.Rate) {
 
 func isRamp(p Pending) bool { return p.Kind == SetRamp }
 
-// AwaitedRamp returns the revision of the oldest ramp that is not yet enforced, or 0.
-func (s *State) AwaitedRamp() uint64 {
-	if i := slices.IndexFunc(s.Pending, isRamp); i >= 0 {
-		return s.Pending[i].Revision
+// AwaitedRamps returns the revisions of the oldest and the newest ramp that the ledger has yet to fit, or zeros.
+func (s *State) AwaitedRamps() (oldest, newest uint64) {
+	for _, p := range s.Pending {
+		if isRamp(p) && !p.Ramped {
+			oldest, newest = cmp.Or(oldest, p.Revision), p.Revision
+		}
 	}
-	return 0
+	return oldest, newest
 }
 
-func (s *State) finishRamp(revision uint64) {
-	if revision != 0 {
-		s.Pending = slices.DeleteFunc(s.Pending, func(p Pending) bool { return isRamp(p) && p.Revision <= revision })
+// fitRamps takes the leader's word that the ledger fits a ramp. The earlier ones that still wait are no slower, so it fits those too.
+func (s *State) fitRamps(revision uint64) {
+	if revision == 0 {
+		return
 	}
+	for i, p := range s.Pending {
+		if isRamp(p) && p.Revision <= revision {
+			s.Pending[i].Ramped = true
+		}
+	}
+}
+
+// awaitsRamp reports whether p set a ramp that does not yet bound the draw. machine is the cap's budget.
+func (s *State) awaitsRamp(p Pending, machine budget) bool {
+	return isRamp(p) && (!p.Ramped || !s.obeyed(machine))
 }

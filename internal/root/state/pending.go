@@ -33,6 +33,7 @@ type Pending struct {
 
 	Fitted      uint64 `cbor:",omitempty"` // revision since which it has waited only for sensors; see evidence.go
 	RaisesFloor bool   `cbor:",omitempty"` // see floorShift
+	Ramped      bool   `cbor:",omitempty"` // the ledger fits the ramp that it set
 
 	// See goals.go.
 	Named      string `cbor:",omitempty"` // a hostlist of all the nodes that it gave a goal
@@ -82,7 +83,7 @@ func (s *State) checkPending(r *Request) *Refusal {
 	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", s.changesWaiting())
 }
 
-// pendingIsFull reports whether a new cap or limit replaces even the higher ones that wait. It is
+// pendingIsFull reports whether a new cap, limit or ramp replaces even the higher ones that wait. It is
 // never refused because others do.
 func (s *State) pendingIsFull() bool { return len(s.Pending) >= 3*MaxPending }
 
@@ -169,7 +170,7 @@ func (s *State) prunePending() {
 			p.Nodes = s.Waiting(p)
 		}
 		done := s.skipLimitsInForce(&p)
-		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || isRamp(p) {
+		if len(p.Nodes) > 0 || !done || s.awaitsCap(p, machine) || s.awaitsRamp(p, machine) {
 			p.Fitted = 0
 			kept = append(kept, p)
 		} else if s.awaitsSensors(&p) {

@@ -77,8 +77,7 @@ func (s *State) undoesReading(l Load, r UnmetReading) bool {
 	if !inHistory || !s.History[i].NewTerms {
 		return r.Watts > l.Watts
 	}
-	terms := s.History[i].Request.Terms
-	return terms.TTL != nil && *terms.TTL != l.TTL || terms.Fallback != nil && *terms.Fallback != l.Fallback
+	return s.History[i].Request.Terms.differFrom(l.TTL, l.Fallback)
 }
 
 func (s *State) replaceReadings(undone func(UnmetReading) bool) {

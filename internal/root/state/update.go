@@ -26,7 +26,7 @@ type Update struct {
 	Unproven uint64 `cbor:",omitempty"` // the oldest revision whose cuts the sensors have yet to confirm; 0 for none
 	Proves   bool   `cbor:"-"`          // some change has been waiting for Unproven to get this far
 
-	Ramped uint64 `cbor:",omitempty"` // AwaitedRamp, once the ledger fits that ramp
+	Ramped uint64 `cbor:",omitempty"` // the revision that set a ramp, once the ledger fits it
 
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
@@ -57,7 +57,7 @@ func (u *Update) Empty() bool {
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases, u.PartLeases)
 	s.Unproven = u.Unproven
-	s.finishRamp(u.Ramped)
+	s.fitRamps(u.Ramped)
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)
 	}

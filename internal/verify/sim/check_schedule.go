@@ -53,10 +53,7 @@ func (c *checker) followSchedule(r *state.Request) {
 	case state.RemoveLimit:
 		w.limits = slices.DeleteFunc(w.limits, func(l timedLimit) bool { return l.name == r.Name })
 	case state.SetLoad:
-		// A reading stands for its TTL or for 10 s, if that is less. The fallback then has 10 s and a
-		// settle, in whole seconds, to be in force, or until the end of the TTL if that is later.
-		ttl, settle := time.Duration(*r.Terms.TTL)*time.Second, c.settle.Truncate(time.Second)+time.Second
-		due := c.now.Add(max(ttl, min(ttl, 10*time.Second)+10*time.Second+settle))
+		due := c.now.Add(time.Duration(*r.Terms.TTL) * time.Second)
 		past := slices.DeleteFunc(w.loads[r.Name], func(earlier reading) bool { return earlier.saved > c.now })
 		w.loads[r.Name] = append(past, reading{r.Watts, c.now}, reading{*r.Terms.Fallback, due.Add(-loweringLimit - c.settle)})
 	case state.RemoveLoad:

@@ -54,7 +54,7 @@ func (s *storm) changeSchedule() {
 	case 2:
 		s.request(state.Request{Kind: state.SetRamp, Ramp: pick[power.Rate](s.world, 0, 6000, 60_000)})
 	default:
-		s.request(loadOf(s.watts(0, spare/2), 1+s.rng.Int64N(4), s.watts(0, spare*5/4)))
+		s.request(loadOf(s.watts(0, spare/2), s.log.state.ShortestTTL()+s.rng.Int64N(4), s.watts(0, spare*5/4)))
 	}
 }
 
