@@ -89,3 +89,13 @@ func TestImportsFollowTheFolders(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryTestThatDrawsCasesHasAFixedSeed(t *testing.T) {
+	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}}`, "wattlease/...").Output())
+	for line := range strings.Lines(string(listing)) {
+		names := strings.Fields(line)
+		if slices.Contains(names, "pgregory.net/rapid") && !slices.Contains(names[1:], "wattlease/internal/testutil/fixedseed") {
+			t.Errorf("the tests of %s use rapid, and must import testutil/fixedseed", names[0])
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 func TestMembersCopiedInVisitsAreThoseOfTheLastVisit(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 const span = 1900

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 func drawModel(t *rapid.T) *model {

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 // plain is an account that remembers every lease.

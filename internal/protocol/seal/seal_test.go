@@ -18,6 +18,7 @@ import (
 	"pgregory.net/rapid"
 
 	"wattlease/internal/protocol/wire"
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 var secret = Key{1}
@@ -129,7 +130,7 @@ func TestReorderingPassesHoweverManyOthersTheSenderHas(t *testing.T) {
 			sealed(t, manager, &wire.Grant{Node: "b"})
 		}
 	}
-	rand.Shuffle(len(toA), func(i, j int) { toA[i], toA[j] = toA[j], toA[i] })
+	rand.New(rand.NewPCG(1, 0)).Shuffle(len(toA), func(i, j int) { toA[i], toA[j] = toA[j], toA[i] })
 	for _, want := range []error{nil, ErrReplayed} {
 		for _, data := range toA {
 			expect(t, a, data, want)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"wattlease/internal/root/state"
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 func must[T any](v T, err error) T {

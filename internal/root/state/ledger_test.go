@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 func (a asked) tell(u Update) { a.Apply(a.Revision-a.Base+1, Command{Update: &u}) }

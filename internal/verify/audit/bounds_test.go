@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	_ "wattlease/internal/testutil/fixedseed"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )

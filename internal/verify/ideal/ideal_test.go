@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"wattlease/internal/base/power"
+	_ "wattlease/internal/testutil/fixedseed"
 	"wattlease/internal/verify/scenario"
 )
 

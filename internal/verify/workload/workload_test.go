@@ -11,6 +11,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	_ "wattlease/internal/testutil/fixedseed"
 	"wattlease/internal/verify/scenario"
 )
 

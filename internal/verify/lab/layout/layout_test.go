@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "wattlease/internal/testutil/fixedseed"
 )
 
 func TestAddressesNameTheirEndpoints(t *testing.T) {
