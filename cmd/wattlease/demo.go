@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"time"
@@ -26,7 +27,12 @@ Commands:   export WATTLEASE_CLUSTER=%s WATTLEASE_DEVICES=%s
 `
 
 func (c *demoCommand) Run(ctx context.Context) error {
-	day, err := generate.Demo(runtime.GOMAXPROCS(0), c.For)
+	return c.play(ctx, runtime.GOMAXPROCS(0), os.Stdout)
+}
+
+// play runs a day that suits that many cores. The day begins once the advice has been written.
+func (c *demoCommand) play(ctx context.Context, cores int, progress io.Writer) error {
+	day, err := generate.Demo(cores, c.For)
 	if err != nil {
 		return err
 	}
@@ -41,9 +47,9 @@ func (c *demoCommand) Run(ctx context.Context) error {
 			gateway.Close()
 		}
 	}()
-	return play(ctx, lab.Config{Scenario: day, Out: cmp.Or(c.Out, out), Progress: os.Stdout, Every: time.Second, Ready: func(a lab.Access) (err error) {
+	return play(ctx, lab.Config{Scenario: day, Out: cmp.Or(c.Out, out), Progress: progress, Every: time.Second, Ready: func(a lab.Access) (err error) {
 		if gateway, err = web.StartGateway(0, a.Client.Roots, a.Client.CA); err == nil {
-			fmt.Printf(demoAdvice, gateway.URL(a.Client.Token), a.Cluster.Dir, a.Devices, os.Args[0])
+			fmt.Fprintf(progress, demoAdvice, gateway.URL(a.Client.Token), a.Cluster.Dir, a.Devices, os.Args[0])
 		}
 		return err
 	}}, false)

@@ -282,39 +282,3 @@ func listing(dir string) string {
 	}
 	return strings.Join(must(fs.Glob(os.DirFS(dir), "*")), " ")
 }
-
-func TestDemo(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "2")
-	demo := start(t, "demo", "--for", "10s")
-	dir := demo.await(`Live page: +http://127\.0\.0\.1:\S+\n.*WATTLEASE_CLUSTER=(\S+) `)[1]
-	// The audit must not take this for a fault.
-	start(t, "cap", "set", "790kW", "--cluster", dir).finish(0)
-	output := demo.finish(0)
-	for _, want := range []string{"job climate ends", "set the cap to 600kW: saved", "kill manager:", "kill root:", "misplaced"} {
-		if !strings.Contains(output, want) {
-			t.Errorf("no %q in:\n%s", want, output)
-		}
-	}
-	if listing(dir) != "absent" {
-		t.Errorf("the demo left %s", dir)
-	}
-}
-
-func TestRemovingNodesThatStillRunKeepsTheCap(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "2")
-	demo := start(t, "demo", "--for", "3s") // a longer day has jobs on the removed nodes alone
-	start(t, "node", "remove", "n[0257-0320]", "--no-wait", "--cluster", demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]).finish(0)
-	demo.finish(0)
-}
-
-// The record then has a floor for nodes that its scenario lacks.
-func TestAddingNodesByHandLeavesTheDemoUnjudged(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "2")
-	demo := start(t, "demo", "--for", "10s")
-	cluster := demo.await(`WATTLEASE_CLUSTER=(\S+) `)[1]
-	start(t, "node", "add", "extra[001-064]", "--no-wait", "--cluster", cluster).finish(0)
-	start(t, "floor", "set", "extra[001-064]", "1.3kW", "--no-wait", "--cluster", cluster).finish(0)
-	if output := demo.finish(2); !strings.Contains(output, "changed by hand") {
-		t.Errorf("the cause is not in:\n%s", output)
-	}
-}
