@@ -11,6 +11,7 @@ for _ in {1..12}; do
 	wl token whoami --timeout 30s >/dev/null; [ "$(leader)" = 1 ] && break
 	for n in 1 2 3; do stop root$n; rm -r "$D/data-$n"; done
 done
+[ -d "$D/data-1" ] || exit 2 # root 1 never led
 bg manager "$WL" manager --id 1 --listen "$NET.10:0"
 confirm; for _ in $(seq 60); do s=$(sum); ((s > 90000 && s <= 100000)) && break; sleep 1; done; ((s > 90000 && s <= 100000)) || exit 2
 for n in 1 2 3; do bg old$n "$WL" root --cluster "$D/old" --id $n --data "$D/old-$n"; done; bg oldmanager "$WL" manager --cluster "$D/old" --id 1 --listen "$NET.11:0"

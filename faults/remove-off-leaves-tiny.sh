@@ -4,6 +4,7 @@
 NODES='n[001-128]'; . "$(dirname "$0")/lib.sh"
 CAP=400kW; roots --enclave-size 64; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[001-065]'; sleep 8
 [ -n "${CONTROL:-}" ] || wl node off 'n[066-128]' || exit 2
-try node remove 'n[066-128]'; try node on 'n[066-128]' --no-wait; sleep 2 # the list counts only nodes that are on
+wl node remove 'n[066-128]'; (($? <= 1)) || exit 2 # it must be done or refused
+try node on 'n[066-128]' --no-wait; sleep 2 # the list counts only nodes that are on
 wl enclave list | tee "$D/list"
 awk 'NR > 1 && $3 < 64 { exit 1 } END { if (NR < 2) exit 1 }' "$D/list"

@@ -24,6 +24,7 @@ import (
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/allocated"
@@ -53,10 +54,22 @@ func TestABodyOfEmptyObjectsIsRefusedUnparsed(t *testing.T) {
 	}
 }
 
+// awaitForwarding returns once a follower knows the leader, and passes calls on to it.
+func (r rig) awaitForwarding(follower int) {
+	if !poll.Until(func() bool {
+		status := r.Server(follower).Replicas()
+		return status.Phase() == consensus.Trusted && status.Leader == r.leader()
+	}) {
+		r.t.Fatalf("root %d follows no leader", follower)
+	}
+}
+
 // A follower learns of a token some time after the leader, and paces a connection that has shown none.
 func TestAFollowerPassesOnALargeBodyUnderANewToken(t *testing.T) {
 	r := startAlone(t, clustertest.Nodes)
 	follower, body := r.leader()%3+1, `{"id":"j"}`+strings.Repeat(" ", 3<<20)
+	r.awaitForwarding(follower)
+	defer clustertest.HoldLoop(r.Server(follower))() // so that it cannot learn of the token
 	r.want(follower, r.Token("new", api.RoleScheduler), "/v1/jobs/end", body, http.StatusOK, "")
 }
 
@@ -64,6 +77,7 @@ func TestAFollowerPassesOnALargeBodyUnderANewToken(t *testing.T) {
 func TestAFollowerAsksForNoBodyThatTheLeaderRefuses(t *testing.T) {
 	r := start(t)
 	follower, toldToGoOn := r.leader()%3+1, false
+	r.awaitForwarding(follower)
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { toldToGoOn = true }})
 	url, body := "https://"+r.Config.Roots[follower-1]+"/v1/jobs/reconcile", strings.NewReader(strings.Repeat(" ", 1<<20))
 	request := must(http.NewRequestWithContext(ctx, http.MethodPost, url, body))

@@ -100,6 +100,21 @@ func TestLeaderIsReplaced(t *testing.T) {
 	}
 }
 
+func TestABusyLeaderStaysAndIsReplacedOnceItsKeepalivesEnd(t *testing.T) {
+	eachSize(t, func(w *world) {
+		old, _ := w.roles()
+		old.pausedUntil = w.now.Add(time.Hour)
+		replaced := func() bool { leader, _ := w.roles(); return leader != nil && leader != old }
+		for range 64 {
+			old.run.StillBusy(old.clock())
+			if w.runUntil(25*ms, replaced) {
+				w.failf("the busy leader was replaced")
+			}
+		}
+		w.await("successor", 600*ms, replaced)
+	})
+}
+
 // A lossy leader has the longest log and may lose its call to campaign. It must not then elect itself.
 func TestLeaderThatYieldsIsReplacedThoughItsCallIsLost(t *testing.T) {
 	eachSize(t, func(w *world) {

@@ -38,7 +38,7 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 
 func (s *Server) stepReplica(now clock.Time) (next clock.Time) {
 	s.withReplica(func() {
-		s.pulse.stepped, s.pulse.stuck = true, 0
+		s.pulse.noteStep()
 		next = s.replica.Step(now)
 		s.links.Flush()
 	})

@@ -1,6 +1,7 @@
 package rootd
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ type pulse struct {
 	stepped bool // the loop has stepped the replica since the last beat
 	stuck   int  // beats since the loop last began a step or an entry
 }
+
+// noteStep is called, with the lock held, as the loop steps the replica.
+func (p *pulse) noteStep() { p.stepped, p.stuck = true, 0 }
 
 // withReplica runs f with the replica and the links to itself.
 func (s *Server) withReplica(f func()) {
@@ -50,14 +54,20 @@ func (m machine) Restore(data []byte) error {
 
 // beat sends heartbeats for the loop whenever that is late with them. It runs until the root stops.
 func (s *Server) beat() {
-	p := &s.pulse
-	for tick := time.Tick(keepaliveGap); s.ctx.Err() == nil; <-tick {
-		s.withReplica(func() {
-			if !p.stepped && p.stuck < maxKeepalives {
-				s.replica.StillBusy(s.config.Clock.Now())
-				s.links.Flush()
-			}
-			p.stepped, p.stuck = false, p.stuck+1
-		})
+	s.pulse.run(s.ctx, func() {
+		s.replica.StillBusy(s.config.Clock.Now())
+		s.links.Flush()
+	})
+}
+
+// run calls keepalive, with the lock held, for each beat that the loop has missed.
+func (p *pulse) run(ctx context.Context, keepalive func()) {
+	for tick := time.Tick(keepaliveGap); ctx.Err() == nil; <-tick {
+		p.Lock()
+		if !p.stepped && p.stuck < maxKeepalives {
+			keepalive()
+		}
+		p.stepped, p.stuck = false, p.stuck+1
+		p.Unlock()
 	}
 }

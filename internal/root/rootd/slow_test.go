@@ -1,7 +1,6 @@
 package rootd_test
 
 import (
-	"context"
 	"io"
 	"net"
 	"slices"
@@ -9,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/base/clock"
-	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/clustertest"
 )
 
 // slowLink returns an address that passes each connection on to target at 2 MB/s.
@@ -80,19 +78,6 @@ func TestEntryThatIsSlowToApplyCausesNoElection(t *testing.T) {
 	}
 }
 
-// holdLoop keeps a root's loop from all its work until the function returned is called.
-func (r *roots) holdLoop(id int) (release func()) {
-	held, released := make(chan struct{}), make(chan struct{})
-	go func() {
-		_ = r.servers[id].Do(context.Background(), func(clock.Time, *root.Root) { // the root stops only after the release
-			close(held)
-			<-released
-		})
-	}()
-	<-held
-	return func() { close(released) }
-}
-
 // Such work is a division among thousands of circuits, or a view of the largest cluster. The grace
 // is for the host, and leaves every timeout well under the time that the work takes.
 func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
@@ -102,7 +87,7 @@ func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
 	for _, busy := range [][]int{{leader}, {leader%3 + 1, (leader+1)%3 + 1}} {
 		var releases []func()
 		for _, id := range busy {
-			releases = append(releases, r.holdLoop(id))
+			releases = append(releases, clustertest.HoldLoop(r.servers[id]))
 		}
 		time.Sleep(1400 * time.Millisecond)
 		for _, release := range releases {
@@ -114,10 +99,11 @@ func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
 	}
 }
 
+// TestKeepalivesCoverABusyLoopAndEndForAStuckOne checks how soon, in virtual time.
 func TestALeaderWhoseLoopIsStuckIsReplaced(t *testing.T) {
 	r := startRoots(t, 3, nil)
 	stuck := r.setCap(200_000)
-	defer r.holdLoop(stuck)()
+	defer clustertest.HoldLoop(r.servers[stuck])()
 	r.await("another to lead", func() bool {
 		return r.servers[stuck%3+1].Replicas().Leading || r.servers[(stuck+1)%3+1].Replicas().Leading
 	})

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/manager/managerd"
@@ -24,6 +25,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/testutil/poll"
 )
@@ -142,6 +144,19 @@ func (c *Cluster) StartRoot(id int) {
 
 // Server returns a root as it was last started.
 func (c *Cluster) Server(id int) *rootd.Server { return c.servers[id] }
+
+// HoldLoop keeps a root's loop from all its work until the function returned is called.
+func HoldLoop(server *rootd.Server) (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	go func() {
+		_ = server.Do(context.Background(), func(clock.Time, *root.Root) { // the root stops only after the release
+			close(held)
+			<-released
+		})
+	}()
+	<-held
+	return func() { close(released) }
+}
 
 // StopRoot stops a root, and keeps its disk.
 func (c *Cluster) StopRoot(id int) { c.check(c.servers[id].Close()) }
