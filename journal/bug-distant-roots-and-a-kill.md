@@ -16,5 +16,4 @@
 **Cost.** A distant leader that is slow stays one round trip longer.
 
 **What is left.** In 16 simulated runs of each death with 128 nodes, none drops at 200 ms on `ideal` and `inband`. On `bmc` up to 20 do, at 250 ms up to all, and at 300 ms always most.
-A manager that runs but reaches no node still costs its leases at 200 ms (`faults/distant-roots-and-a-deaf-manager.sh`): the silence, a survey, a commit and a
-confirmation take 3.7 s, and a lease lasts 2.8. Moving an enclave with no survey would be quick enough only just, and would move it for every dead rack.
+A manager that runs but reaches no node [has a lower limit](bug-survey-waits-out-the-distance.md).

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -148,9 +149,13 @@ func (s *survey) entrant(session wire.Session) *entrant {
 }
 
 // ask has each entrant ping the undecided nodes, unless it has proved that it reaches them.
-// It spreads the pings that a proof needs over one round trip.
+// It spreads the pings that a proof needs over the manager's own lag, and any further ones over a whole round trip.
 func (s *survey) ask(now clock.Time, out wire.Outbox) {
-	if now.Sub(s.asked) < s.entrants[0].lag/proofAnswers {
+	spread := s.entrants[0].lag
+	if s.rounds < proofAnswers {
+		spread = s.ownLag()
+	}
+	if now.Sub(s.asked) < spread/proofAnswers {
 		return
 	}
 	s.asked, s.rounds = now, s.rounds+1
@@ -204,11 +209,22 @@ func (l *leader) receiveReached(r *wire.Reached) {
 	s.answered = l.managers.time
 }
 
+// ownLag returns by how much the enclave's manager lags behind the quickest entrant. The
+// rest of its lag, such as the distance of the roots, delays all entrants' answers alike.
+func (s *survey) ownLag() time.Duration {
+	quickest := slices.MinFunc(s.entrants, func(a, b *entrant) int { return cmp.Compare(a.lag, b.lag) })
+	return s.entrants[0].lag - quickest.lag
+}
+
 // over reports whether all reach the whole sample, or the answers have stopped.
 func (s *survey) over() bool {
 	own := s.entrants[0]
 	// The way through a node is twice as long as the way to the manager.
-	stopped := own.heard.Sub(s.answered) > lastTries+2*own.lag
+	wait := lastTries + 2*own.lag
+	if slices.ContainsFunc(s.entrants, func(m *entrant) bool { return m.reached != 0 }) {
+		wait = lastTries + 2*s.ownLag() // an answer has already come the rest of the way
+	}
+	stopped := own.heard.Sub(s.answered) > wait
 	return stopped || s.undecided() == 0 && !s.measuresLoss
 }
 

@@ -192,6 +192,24 @@ func TestADeathUnderDistantRootsCostsNoLease(t *testing.T) {
 	}
 }
 
+// The survey must not wait out the roots' distance once more for its pings, and twice more for its end.
+func TestADeafManagerUnderDistantRootsIsNamedAndCostsNoLease(t *testing.T) {
+	for phase := range 5 { // of the renewals, which are 500 ms apart
+		t.Run("", func(t *testing.T) {
+			s := newScript(t, 5, 4000)
+			s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 140 * time.Millisecond})
+			s.keepLeases(5*time.Second + time.Duration(phase)*190*time.Millisecond)
+			deaf := s.managerFor(s.node(1))
+			s.lose(s.between([]*process{deaf}, processesOf(s.world.nodes), false))
+			s.keepLeases(1700 * time.Millisecond)
+			if len(s.viewOf(deaf).Unreached) == 0 {
+				t.Errorf("it is shown as %+v", s.viewOf(deaf))
+			}
+			s.keepLeases(5 * time.Second)
+		})
+	}
+}
+
 func TestDistantRootsElectALeader(t *testing.T) {
 	s := newScript(t, 5, 4000)
 	s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 300 * time.Millisecond})
