@@ -223,11 +223,7 @@ func TestARecoverySaysWhatItWaitsFor(t *testing.T) {
 	s.run(0, words("floor", "set", fewNodes, "3kW"))
 	lost := ask[api.Progress](s.site, "cap", "set", "150kW").Revision
 	s.few.signal(syscall.SIGKILL)
-	for i, root := range s.roots {
-		root.signal(syscall.SIGKILL)
-		root.finish(-1)
-		s.start("restore", backup, "--id", fmt.Sprint(i+1), "--data", t.TempDir())
-	}
+	s.restore(backup)
 	s.awaitWarning("hold_off", "")
 	s.awaitWarning("floors_assumed", fewNodes)
 	s.awaitStatus("the silent nodes count at their highest setting", func(status api.Status) bool { return status.UnmeasuredW == 16*3100 })
