@@ -55,13 +55,13 @@ func (d *draft) gather(job *waitingJob) (done bool) {
 	return job.partlyGathered && whole
 }
 
-// gatherPieces returns false if the batch filled up first.
+// gatherPieces returns false if the batch filled up first, or no enclave has room yet.
 func (d *draft) gatherPieces(pieces []piece, size, span int) bool {
 	g := gathering{draft: d, homes: chooseHomes(pieces, size, span)}
 	if size < MinSize && len(g.homes) == 0 {
 		roomy := d.smallest(func(e *Enclave) bool { return e.Size+size <= MaxSize })
-		if roomy == nil {
-			return true
+		if roomy == nil { // such full enclaves are about to be split
+			return false
 		}
 		g.homes = append(g.homes, roomy)
 	}

@@ -58,6 +58,14 @@ func TestEveryBatchIsValidBoundedAndRepeatable(t *testing.T) {
 	})
 }
 
+func TestASmallJobAmongFullEnclavesIsGatheredOnceOneIsSplit(t *testing.T) {
+	m := newModel(MaxSize, MaxSize, MaxSize, MaxSize)
+	m.start("j", m.scatteredIdle(0, 1)[:8])
+	if m.settle(t); m.span("j") != 1 {
+		t.Errorf("the job is in %d enclaves: %v", m.span("j"), m.Enclaves())
+	}
+}
+
 func TestJobsAreGatheredAndStaySo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := drawModel(t)
