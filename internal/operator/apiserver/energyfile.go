@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -17,14 +18,14 @@ import (
 //
 // A counter may start again from 0, but one that came back a little lower would be taken for a reset, and count in
 // full again. So a root shows only what it has written, and takes up only a file that nothing can have set back:
-// one that was written moments ago, and since the machine booted. That is also why the file needs no sync.
+// one that was written moments ago, since the machine booted, and by the root itself. That is also why the file needs no sync.
 
 const (
 	energyFileName = "energy"
 
 	// The counters are written this often, unless that would take more than one part in energyWriteShare of the time.
 	energyWriteGap, energyWriteShare = 100 * time.Millisecond, 50
-	// energyFileLife is the age from which a file may be an old copy of the data directory's.
+	// energyFileLife is the age from which a file may be that of a file system's snapshot, which keeps its ctime.
 	energyFileLife = time.Minute
 )
 
@@ -36,10 +37,17 @@ type counters struct {
 	ByCircuit            map[string]uint64
 }
 
-// moment is a reading of a machine's uptime.
+// moment is a reading of a machine's uptime, and of its date.
 type moment struct {
 	Boot string
 	At   clock.Time
+	Date time.Time
+}
+
+// isJustBefore reports whether a file that was written at m is young enough at another moment.
+func (m moment) isJustBefore(now moment) bool {
+	age := now.At.Sub(m.At)
+	return m.Boot != "" && m.Boot == now.Boot && age >= 0 && age < energyFileLife
 }
 
 type datedCounters struct {
@@ -67,11 +75,18 @@ func (f *energyFile) open(dir string, now moment) (kept counters) {
 	var stored summed
 	var last datedCounters
 	whole := json.NewDecoder(bytes.NewReader(data)).Decode(&stored) == nil && stored.Sum == crc32.ChecksumIEEE(stored.Data)
-	if whole && json.Unmarshal(stored.Data, &last) == nil && last.Written.Boot == now.Boot && now.At.Sub(last.Written.At) < energyFileLife {
+	if whole && json.Unmarshal(stored.Data, &last) == nil && last.Written.isJustBefore(now) && f.untouchedSince(last.Written.Date) {
 		kept = last.Counters
 	}
 	f.write(kept, now)
 	return kept
+}
+
+// untouchedSince reports whether the file is open, and has not changed since a write. A copy that is put back has a later
+// ctime, which no program can set. A file that cannot be opened would fall behind the counters, and be taken up again.
+func (f *energyFile) untouchedSince(written time.Time) bool {
+	info, err := f.file.Stat() // it fails for nil
+	return err == nil && time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()).Sub(written) < energyWriteGap
 }
 
 // write overwrites the file in place, since a rename would make the file system sync it. What is left of a longer one is never read.
@@ -96,7 +111,7 @@ func (f *energyFile) close() {
 // keepEnergy takes up the counters of the root's last run, and writes them until it stops.
 func (s *server) keepEnergy() {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	now := func() moment { return moment{string(boot), clock.Uptime{}.Now()} }
+	now := func() moment { return moment{string(boot), clock.Uptime{}.Now(), time.Now()} }
 	kept := s.energyFile.open(s.root.DataDir(), now())
 	s.energy.joules = joules{kept.Measured, kept.Unmeasured, kept.ByEnclave, kept.ByPriority}
 	s.root.Jobs().AddCircuitJoules(kept.ByCircuit)

@@ -14,20 +14,27 @@ import (
 func TestARootGoesOnFromItsCountersUnlessTheyMayBeOld(t *testing.T) {
 	last := counters{5, 1, map[string]float64{"e1": 5}, map[power.Priority]float64{power.High: 2}, map[string]uint64{"rack": 3}}
 	for name, c := range map[string]struct {
-		now  moment
-		torn bool
-		want counters
+		now    moment
+		torn   bool
+		copied bool
+		want   counters
 	}{
-		"a kill":        {now: moment{"a", clock.Time(time.Second)}, want: last},
-		"a reboot":      {now: moment{"b", clock.Time(time.Second)}},
-		"an old copy":   {now: moment{"a", clock.Time(time.Hour)}},
-		"a short write": {now: moment{"a", clock.Time(time.Second)}, torn: true},
+		"a kill":            {now: moment{Boot: "a", At: clock.Time(time.Second)}, want: last},
+		"a reboot":          {now: moment{Boot: "b", At: clock.Time(time.Second)}},
+		"an old copy":       {now: moment{Boot: "a", At: clock.Time(time.Hour)}},
+		"a recent copy":     {now: moment{Boot: "a", At: clock.Time(time.Second)}, copied: true},
+		"an earlier uptime": {now: moment{Boot: "a", At: clock.Time(-time.Second)}},
+		"a short write":     {now: moment{Boot: "a", At: clock.Time(time.Second)}, torn: true},
 	} {
 		dir := t.TempDir()
 		var before, after energyFile
 		before.open(dir, moment{Boot: "a"})
 		before.write(counters{ByCircuit: map[string]uint64{"one with a long name, which has been removed": 1, "and another that is as long": 2}}, moment{Boot: "a"})
-		before.write(last, moment{Boot: "a"})
+		date := time.Now().Add(time.Hour) // so that the file's ctime is not later, however long this takes
+		if c.copied {
+			date = time.Now().Add(-time.Second)
+		}
+		before.write(last, moment{Boot: "a", Date: date})
 		before.close()
 		if c.torn && os.Truncate(filepath.Join(dir, energyFileName), 50) != nil {
 			t.Fatal("there is no file")
