@@ -297,8 +297,8 @@ func TestPowerSavingSwitchesNodes(t *testing.T) {
 		return string(out), err
 	}
 	s.await(api.NodeOff, func() string {
-		if out, err := switchNodes("off", "n[0001-0002],login1", "--wait=4s"); err == nil {
-			t.Fatalf("a running node passed for off: %s", out)
+		if out, err := switchNodes("off", "n[0001-0002],login1", "--wait=4s"); err == nil || err.Error() == "exit status 2" {
+			t.Fatalf("a running node passed for off, or for bad input: %v, %s", err, out)
 		}
 		return state("n0001")
 	})
