@@ -11,9 +11,7 @@
 
 **A wrong guess.** An end notice does not show that a held job was resumed, since it may have been cancelled. Slurm leaves a cancelled one's rank at 0, so it stays in `held` and gets no such run.
 
-**What that broke.** A job that was held in a backup got such a run from the backup to the first list after the restore, as an independent test by a model found. It now begins at the restore
+**What that broke.** A job that was held in a backup got such a run from the backup to the first list after the restore, as an independent test by a model found. A list from before a recovery now gives no such run
 (`TestAJobThatWasHeldInABackupHasNoGapBeforeTheRestore`, `held-restored-billed-twice`).
 
-**Left.** A held job that is requeued without being resumed gets such a run too.
-
-**Cost.** The gap begins at the last list and not at the resume, so node time is up to one period of the timer too long. A preempted job is billed for its nodes' draw during the epilog. Roots must be upgraded before the reconciliation, which sends `held`.
+**Cost.** These runs were up to one period of the timer too long, until [Slurm's own times](bug-suspension-billed.md) were used. Roots must be upgraded before the reconciliation, which sends `held`.

@@ -80,7 +80,7 @@ func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
 func (t *tallies) miss(span time.Duration) { t.open.missed, t.recent = t.open.missed+span, recent{} }
 
 func (t *tallies) add(span time.Duration, u usage) {
-	t.recent.add(span, u.draw)
+	t.recent.add(span, u)
 	t.open.measured += span
 	t.open.joules += float64(u.draw) * span.Seconds()
 	t.open.withheld += float64(u.mayLack) * span.Seconds()
@@ -109,7 +109,8 @@ func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
 	}
 	t.nextID++
 	name := wire.TallyName{Job: job, ID: t.nextID, Run: t.run}
-	t.open, t.counted = tally{name: name, previous: cmp.Or(t.open.name.Job, t.open.previous), began: now, edges: wire.Edges{Opening: edge}}, now
+	edges := wire.Edges{Opening: edge, Timed: true, MayLack: t.recent.mayLack()}
+	t.open, t.counted = tally{name: name, previous: cmp.Or(t.open.name.Job, t.open.previous), began: now, edges: edges}, now
 }
 
 // report returns the tallies that are due, which are valid until the next call.

@@ -51,7 +51,7 @@ func TestTheRecentDrawKeepsItsStepsThroughNoiseAndOlderSwings(t *testing.T) {
 	var r recent
 	draw := func(samples int, level power.Watts) {
 		for i := range samples {
-			r.add(50*time.Millisecond, level+power.Watts(i%3-1)*40)
+			r.add(50*time.Millisecond, usage{draw: level + power.Watts(i%3-1)*40})
 		}
 	}
 	for range 100 {

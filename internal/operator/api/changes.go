@@ -210,8 +210,15 @@ type ReconcileJobs struct {
 	AsOf uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
 
 	Suspended []JobNotice `json:"suspended,omitempty" doc:"Jobs that resume when the jobs now on their nodes have ended"`
-	Held      []JobNotice `json:"held,omitempty" doc:"Jobs that were suspended by hand, or cancelled while so. If one is missing here next time, the time until it ran or its end notice came is recorded as a gap"`
+	Held      []JobNotice `json:"held,omitempty" doc:"Jobs that were suspended by hand, or cancelled while so. The time for which one then runs before the next list is recorded as a gap"`
 	Ended     []EndedJob  `json:"ended,omitempty" maxItems:"50000" doc:"Dates the ends of jobs that the list no longer has"`
+	Ran       []RunTime   `json:"ran,omitempty" maxItems:"50000" doc:"Of the jobs that have ever been suspended, ended ones too. Without it, a suspension lasts from the list that shows it to the last that does"`
+}
+
+// RunTime says for how long a job has run since it was started or requeued, without the time for which it was suspended.
+type RunTime struct {
+	ID string `json:"id" minLength:"1" maxLength:"128"`
+	MS int64  `json:"ms" minimum:"1" maximum:"31622400000"`
 }
 
 // EndedJob says when a job ended whose notice may have been lost.

@@ -120,6 +120,12 @@ func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
 	for _, j := range in.Ended {
 		notes.Ended[j.ID] = at - j.AgoMS
 	}
+	if len(in.Ran) > 0 {
+		notes.Ran = make(map[string]int64, len(in.Ran))
+	}
+	for _, j := range in.Ran {
+		notes.Ran[j.ID] = j.MS
+	}
 	return notes
 }
 

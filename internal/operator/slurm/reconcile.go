@@ -20,12 +20,16 @@ import (
 // squeueDeadline is under the period of the timer that runs the reconciliation.
 const squeueDeadline = 20 * time.Second
 
+// recentEnd is for how long the roots are told of an end whose notice they have. Slurm dates
+// that of a job which was cancelled while suspended at the suspension, and its hook runs later.
+const recentEnd = 40 * time.Second
+
 // squeueArgs lists jobs in every state, since a flag such as STOPPED, which any user can set, hides a job from a
 // filter for RUNNING. They are in the order of their starts, as the roots take later lines for newer jobs.
 var squeueArgs = []string{"--all", "--local", "--noheader", "--states=all", "--sort=S,i"}
 
 // squeueFields are in the order in which parseListing reads them.
-var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j"}
+var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j", "%S", "%M"}
 
 // A job runs unless it is in one of these states or SUSPENDED, so one that Slurm may add ends nothing.
 var (
@@ -37,6 +41,8 @@ var (
 type Reconciled struct {
 	Jobs      int    // that run
 	Unmatched string // the nodes of one of them, if the roots know no node of any
+
+	listed map[string]bool // the ids of those that run
 }
 
 // Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
@@ -53,17 +59,21 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	// job. It is drawn anew each time, and kept off the command line, which other users can read.
 	separator := "|" + rand.Text()
 	format := "SQUEUE_FORMAT=" + strings.Join(squeueFields, separator) + separator
+	asked := time.Now()
 	listing, err := run(ctx, []string{format, "SLURM_TIME_FORMAT=%s"}, "squeue", squeueArgs...)
 	if err != nil {
 		return Reconciled{}, fmt.Errorf("squeue failed, so no job was changed: %w", err)
 	}
-	list, err := parseListing(listing, separator, priorities, time.Now())
+	list, err := parseListing(listing, separator, priorities, asked, time.Now())
 	if err != nil {
 		return Reconciled{}, err
 	}
 	list.AsOf = known.Revision
 	anyKnown := omitKnown(&list, known.Jobs)
-	done := Reconciled{Jobs: len(list.Jobs)}
+	done := Reconciled{Jobs: len(list.Jobs), listed: map[string]bool{}}
+	for _, j := range list.Jobs {
+		done.listed[j.ID] = true
+	}
 	if _, err := roots.ReconcileJobs(ctx, list); err != nil || anyKnown || done.Jobs == 0 {
 		return done, err
 	}
@@ -116,8 +126,8 @@ func run(ctx context.Context, variables []string, program string, args ...string
 	return string(listing), nil
 }
 
-// parseListing reads lines in which each field, the last included, ends with the separator.
-func parseListing(listing, separator string, priorities Priorities, now time.Time) (api.ReconcileJobs, error) {
+// parseListing reads lines in which each field, the last included, ends with the separator. They were printed between asked and now.
+func parseListing(listing, separator string, priorities Priorities, asked, now time.Time) (api.ReconcileJobs, error) {
 	list := api.ReconcileJobs{Jobs: []api.JobNotice{}}
 	var completing []string // the hostlists of jobs whose nodes are in their epilogs
 	for rest := listing; rest != ""; {
@@ -129,6 +139,9 @@ func parseListing(listing, separator string, priorities Priorities, now time.Tim
 		j := job{number: f[0], array: f[1], task: f[2], part: f[3], partition: f[7], nodes: f[8], user: f[9], account: f[10], qos: f[11], name: f[12]}
 		state, end := f[4], f[6]
 		held := f[5] == "0" // a job's rank is 0 from `scontrol suspend` until `scontrol resume`
+		if ran, ok := ranIfSuspended(state, f[13], end, f[14], asked); ok {
+			list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: ran.Milliseconds()})
+		}
 		switch {
 		case slices.Contains(endedStates, state):
 			if seconds, err := strconv.ParseInt(end, 10, 64); err == nil {
@@ -154,7 +167,7 @@ func parseListing(listing, separator string, priorities Priorities, now time.Tim
 	return list, nil
 }
 
-// omitKnown leaves out the names and owners that the roots have, and the ends that they do not await, so
+// omitKnown leaves out the names and owners that the roots have, and the older ends that they do not await, so
 // that these are not in their log every 30 s. It reports whether the roots have any of the running jobs.
 func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 	byID := make(map[string]*api.Job, len(known))
@@ -168,6 +181,6 @@ func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 			list.Jobs[i].Name, list.Jobs[i].JobOwner = "", api.JobOwner{}
 		}
 	}
-	list.Ended = slices.DeleteFunc(list.Ended, func(j api.EndedJob) bool { return byID[j.ID] == nil })
+	list.Ended = slices.DeleteFunc(list.Ended, func(j api.EndedJob) bool { return byID[j.ID] == nil && j.AgoMS > recentEnd.Milliseconds() })
 	return anyKnown
 }

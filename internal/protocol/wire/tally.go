@@ -65,10 +65,13 @@ func (t *Tally) Closed() bool { return t.Edges != nil }
 // Edges says what a node drew just before it heard of its job's start, and of its end.
 type Edges struct {
 	Opening, Closing Recent
+
+	Timed   bool        // the stretches have their time throttled, as an older agent's or manager's do not
+	MayLack power.Watts // the most that its setting can have kept from it during Opening
 }
 
 // String keeps addresses out of the simulator's traces.
-func (e *Edges) String() string { return fmt.Sprint(e.Opening, e.Closing) }
+func (e *Edges) String() string { return fmt.Sprint(*e) }
 
 // Stretches is how many a Recent has.
 const Stretches = 8
@@ -80,6 +83,9 @@ type Recent [Stretches]Stretch
 type Stretch struct {
 	Millis, Watts uint32
 	Uneven        uint32 // about how many joules the mean misplaces within it; 0 from an older agent or manager
+
+	Throttled uint8 // percent of its time
+	Cause     Cause // of most of that
 }
 
 // Tallies passes some on to a root.
@@ -200,6 +206,20 @@ func (t *Tally) fields(c *codec) {
 	for i := 0; closed && i < Stretches; i++ {
 		number(c, &t.Edges.Opening[i].Uneven)
 		number(c, &t.Edges.Closing[i].Uneven)
+	}
+	if closed {
+		t.Edges.throttleFields(c)
+	}
+}
+
+func (e *Edges) throttleFields(c *codec) {
+	c.flags(&e.Timed)
+	c.watts(&e.MayLack)
+	for _, recent := range []*Recent{&e.Opening, &e.Closing} {
+		for i := range recent {
+			number(c, &recent[i].Throttled)
+			number(c, &recent[i].Cause)
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ func (r *run) afterwards(now int64) *Record {
 	rest := *r
 	rest.Recovered, rest.Started, rest.Opened, rest.Resized = 0, since, since, max(r.Resized, since)
 	rest.Sums.Had = min(r.Sums.Had, int64(r.Nodes)*(rest.Resized-since))
-	rest.Tallies = map[uint64]heardTally{}
+	rest.Tallies, rest.Loans = map[uint64]heardTally{}, loans{}
 	for slot, h := range r.Tallies {
 		if from, _ := h.period(); from >= since {
 			h.Free = max(h.Free, since)

@@ -24,7 +24,7 @@ const (
 	maxMembers = 400 // bytes
 )
 
-// A flood of notices must not fill memory. These count tallies, which take up to 300 bytes each.
+// A flood of notices must not fill memory. These count tallies, which take up to 400 bytes each.
 const (
 	// Ended jobs may hold this many, with runTallies more for each job. Past it the oldest linger no more.
 	maxLingering, runTallies = 300_000, 8
@@ -43,6 +43,9 @@ type Book struct {
 
 	// Stepped sums the steps that a majority of the roots' clocks has made.
 	Stepped int64 `cbor:",omitempty"`
+
+	// Listed is the time of the last list, up to which the running jobs are known to have run.
+	Listed int64 `cbor:",omitempty"`
 
 	// Known is the time from which the book has every job that has ended. Before it, a node may have counted for one that it lacks.
 	Known int64
@@ -98,6 +101,9 @@ func (b *Book) Apply(now int64, c Changes) {
 		return
 	}
 	at := cmp.Or(b.timeOf(c.at), now)
+	if c.listed {
+		b.correctEnds(&c.times, at)
+	}
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))
 	dates := map[*run]int64{}
@@ -123,7 +129,12 @@ func (b *Book) Apply(now int64, c Changes) {
 		case dates[r] == 0 && r.Ended == 0 && r.Revived != nil && (r.Revived.Over || !c.noticed):
 			r.guessEnd(now, r.Revived.Known, r.Revived.At)
 		default:
-			r.resize(now, cmp.Or(dates[r], at), 0)
+			r.resize(now, b.endByList(r, &c.times, cmp.Or(dates[r], at)), 0)
+		}
+	}
+	for _, j := range c.lent {
+		if r := b.byKey[j.Key]; r != nil {
+			r.Loans.note(r.sinceStart(at), int64(j.nodes))
 		}
 	}
 	for _, u := range c.unseen {
@@ -133,6 +144,7 @@ func (b *Book) Apply(now int64, c Changes) {
 		b.noteSkip(now, sizes, c.began)
 	}
 	if c.listed {
+		b.Listed = at
 		for _, r := range b.Runs {
 			r.Revived = nil
 		}
@@ -166,7 +178,7 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 	if r == nil {
 		r = b.open(now, key)
 	}
-	r.Title, r.Owner, r.Priority = j.Title, j.Owner, j.Priority
+	r.Title, r.Owner, r.Priority, r.RanBefore = j.Title, j.Owner, j.Priority, j.RanBefore
 	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
 		r.Tags, b.byTag[tag] = append(r.Tags, tag), r
 	}

@@ -46,6 +46,35 @@ func TestANodeThatHearsLateOfAGuestCountsForItsHostOnlyUntilTheGuestsStart(t *te
 	}
 }
 
+func TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf(t *testing.T) {
+	for _, guestEnds := range []bool{true, false} {
+		d := newDesk()
+		tag := d.tag()
+		d.now = 11_000
+		d.ask(state.Request{Kind: state.StartJob, Name: "guest", Nodes: "n1"})
+		want := Sums{Jobs: 1, Joules: 40_000, Had: 60_000, Gap: 20_000}
+		if d.now = 21_000; guestEnds {
+			d.ask(state.Request{Kind: state.EndJob, Name: "guest"})
+			want.Joules, want.Gap = 50_000, 10_000
+		}
+		d.end(31_000)
+		d.tell(closed(tag, 1, 30_000, 1000), closed(tag, 2, 30_000, 1000))
+		if got := d.record().Sums; got != want {
+			t.Errorf("the host has %+v, want %+v", got, want)
+		}
+	}
+}
+
+func TestLoansAddUpBeyondThoseThatAreKeptApart(t *testing.T) {
+	var l loans
+	for i := range int64(4 * maxLoans) {
+		l.note(10*i, 3*(1-i%2))
+	}
+	if got := l.until(10*(4*maxLoans-2) + 5); got != 30*2*maxLoans-15 || len(l.Changes) > maxLoans {
+		t.Errorf("%d were lent, in %d changes", got, len(l.Changes))
+	}
+}
+
 func TestARootThatMissedAStepOfTheClocksLoses(t *testing.T) {
 	const hour = 3_600_000
 	recordOf := func(missed int64, replays bool) Record {

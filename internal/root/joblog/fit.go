@@ -171,21 +171,6 @@ func (c *counts) scale(by float64) {
 	}
 }
 
-// throttledWithin returns a tally's time throttled and its energy withheld, without some time at its end. A node
-// that hears of an end late has mostly lost its lease meanwhile, so that cause goes first, and the others in proportion.
-func throttledWithin(t *wire.Tally, pace float64, cut int64) (c counts) {
-	for cause, span := range t.Throttled {
-		c.Throttled[cause] = int64(pace * float64(span))
-	}
-	unleased := min(cut, c.Throttled[wire.NoLease])
-	c.Throttled[wire.NoLease] -= unleased
-	rest := pace*float64(t.Millis) - float64(unleased)
-	c.scale(max(1-float64(cut-unleased)/max(rest, 1), 0))
-	// The energy withheld is an upper bound. It grows fastest at the floor, so only that time's share can safely be taken off.
-	c.Withheld = int64(float64(t.Withheld) * max(rest, 0) / float64(max(t.Millis, 1)))
-	return c
-}
-
 // fit returns what a tally has measured between the job's two notices, and nothing from outside them.
 func (r *run) fit(slot uint64) counts {
 	h := r.Tallies[slot]
@@ -201,7 +186,7 @@ func (r *run) fit(slot uint64) counts {
 	whole := energy{until - from - missed, pace * float64(t.Joules)}
 
 	edges := cmp.Or(t.Edges, new(wire.Edges))
-	end := cmp.Or(r.Left[slot], r.Ended, until)
+	end := cmp.Or(r.Left[slot], r.Counted, r.Ended, until)
 	if taken, isTaken := r.Taken[agentSlot(t.Run, t.ID)]; isTaken && until < cmp.Or(r.Ended, never)-together { // or this root heard of the next job before this one's end
 		end = min(end, taken)
 	}
@@ -220,13 +205,14 @@ func (r *run) fit(slot uint64) counts {
 		case guessed > lateNews && share > maxGuessed:
 			e = energy{} // its mean says too little about the job's own time
 		case guessed > together && share > maxEdgeError:
-			e.remove(e.atMean(guessed)) // the node may have drawn far from its mean then, and the gap shows that
+			// The node may have drawn far from its mean after the end. As much of the job's own time is left as a gap, to cover that error.
+			e.remove(e.atMean(guessed))
 		}
 		e = e.atMean(min(e.millis, end-from))
 	case past > -together:
 		e.add(e.atMean(-past))
 	}
-	c := throttledWithin(t, pace, max(whole.millis-e.millis, 0))
+	c := throttledWithin(t, pace, max(past, 0), max(whole.millis-e.millis, 0))
 	var before energy
 	// A root that learned of the start only after the node cannot tell a late node from a step of the clocks that it has missed.
 	unwitnessed := r.Opened > from+together && from-h.Free > together
@@ -234,6 +220,7 @@ func (r *run) fit(slot uint64) counts {
 		back, _ := surely(&edges.Opening, from-unsure-h.Free, pace, allowed)
 		before = last(&edges.Opening, back, pace)
 		before.remove(last(&edges.Opening, from-end, pace))
+		c.add(throttledBefore(edges, max(from-end, 0), back, pace))
 	}
 	e.add(before)
 	c.Millis, c.Joules, c.Missed, c.Moved = e.millis, e.joules, missed, before.millis+max(past, 0)

@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -21,6 +22,8 @@ type Changes struct {
 	fence     lease.Fence
 	at        int64 // 0 if the entry does not say
 	jobs      []changedJob
+	lent      []lentJob
+	times     state.ListTimes
 	unseen    []state.UnseenRun
 	skipped   bool  // entries before it were not followed, so jobs has all that run
 	began     bool  // as in state.JobChanges
@@ -41,6 +44,12 @@ type changedJob struct {
 	revived    *revival // if a recovery that was not followed may have lost its end
 }
 
+// lentJob says how many of a running job's nodes count for others.
+type lentJob struct {
+	Key
+	nodes int
+}
+
 // ceiling is what the whole machine is held under.
 type ceiling struct {
 	watts power.Watts
@@ -52,14 +61,14 @@ func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}, served: s.Served()}
 	changes := s.JobChanges()
 	c.at, c.began, c.listed, c.noticed = changes.At, changes.Began, changes.Listed, changes.Noticed
-	c.unseen, c.skipped = changes.Unseen, s != f.state || c.fence.Epoch != f.last.fence.Epoch
+	c.times, c.unseen, c.skipped = changes.ListTimes, changes.Unseen, s != f.state || c.fence.Epoch != f.last.fence.Epoch
 	same := c.ceiling == f.last.ceiling && c.served == f.last.served
 	f.state, f.last = s, c
 	if !f.Since.Less(c.fence) {
 		return Changes{ceiling: c.ceiling, served: c.served, replayed: true}, !same
 	}
 	if len(s.Gaps) > 0 {
-		c.recovered = int64(s.Epoch) * 1000
+		c.recovered = cmp.Or(s.Runs.RecoveredAt, int64(s.Epoch)*1000) // formats 1 and 2 have only the epoch
 	}
 	if c.skipped {
 		changes.Jobs = append(slices.Collect(s.Jobs()), changes.Jobs...)
@@ -67,19 +76,24 @@ func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
 	for _, j := range changes.Jobs {
 		changed := changedJob{Job: j, size: j.Size(), hostlist: j.Hostlist(), ended: changes.Ends[j.Name]}
 		if c.skipped {
-			changed.revived = revivalOf(s, j)
+			changed.revived = revivalOf(s, j, c.recovered)
 		}
 		c.jobs = append(c.jobs, changed)
+	}
+	for _, j := range slices.Concat(changes.Jobs, changes.Recounted) {
+		if j.Size() > 0 {
+			c.lent = append(c.lent, lentJob{Key{j.Name, j.At}, j.Lent()})
+		}
 	}
 	return c, c.skipped || c.listed || len(c.jobs) > 0 || !same
 }
 
 // revivalOf returns nil if the job has started since the last recovery.
-func revivalOf(s *state.State, j *state.Job) *revival {
+func revivalOf(s *state.State, j *state.Job, recovered int64) *revival {
 	if len(s.Gaps) == 0 || j.Started > s.Gaps[len(s.Gaps)-1].After {
 		return nil
 	}
-	return &revival{At: int64(s.Epoch) * 1000, Known: max(j.At, s.Reconciled.At)}
+	return &revival{At: recovered, Known: max(j.At, s.Reconciled.At)}
 }
 
 // Forget makes the next Changes list all jobs, after one was dropped.

@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"slices"
 	"testing"
 
 	"wattlease/internal/root/state"
@@ -37,6 +38,129 @@ func TestTheTimeSinceAJobWasLastListedAsHeldIsAGap(t *testing.T) {
 		if gap != c.gap || c.gap == 0 && len(d.Runs) != 1 {
 			t.Errorf("if %s, the records are %+v", name, d.Records(d.now, "7"))
 		}
+	}
+}
+
+// listAt sends a list in which job 7, if it is there, has run for so long in all.
+func (d *desk) listAt(at int64, status string, ran int64) {
+	list := state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n[1-2]"}}}
+	switch status {
+	case "held":
+		list.Notes.Held = 1
+	case "preempted":
+		list.Jobs, list.Notes.Suspended = append([]state.ListedJob{{Name: "urgent", Nodes: "n[1-2]"}}, list.Jobs...), 1
+	case "gone":
+		list.Jobs = nil
+	}
+	if ran != 0 {
+		list.Notes.Ran = map[string]int64{"7": ran}
+	}
+	d.now = at
+	d.ask(list)
+}
+
+func TestASuspendedJobIsBilledTheTimeThatItsSchedulerCounts(t *testing.T) {
+	for name, c := range map[string]struct {
+		next func(d *desk) // follows a list at 30 s, when it had run for 4 s
+		ran  int64
+	}{
+		"stays suspended":  {func(d *desk) { d.listAt(60_000, "held", 4000) }, 4000},
+		"is resumed":       {func(d *desk) { d.listAt(60_000, "running", 9000); d.end(70_000) }, 19_000},
+		"runs to its end":  {func(d *desk) { d.end(55_000); d.listAt(60_000, "gone", 6000) }, 6000},
+		"is requeued":      {func(d *desk) { d.end(55_000); d.listAt(60_000, "gone", 0) }, 4000},
+		"runs for a while": {func(d *desk) { d.listAt(60_000, "held", 11_000) }, 11_000},
+		"takes turns": {func(d *desk) {
+			d.listAt(60_000, "running", 9000)
+			d.listAt(90_000, "running", 24_000)
+			d.listAt(120_000, "running", 54_000)
+			d.listAt(150_000, "held", 60_000)
+		}, 60_000},
+	} {
+		for _, status := range []string{"held", "preempted"} {
+			d := newDesk()
+			d.listAt(30_000, status, 4000)
+			c.next(d)
+			var had int64
+			for _, r := range d.Records(d.now, "7") {
+				had += r.Sums.Had
+			}
+			if had != 2*c.ran {
+				t.Errorf("a %s job that %s has %d ms of each node, and ran for %d", status, name, had/2, c.ran)
+			}
+		}
+	}
+}
+
+func TestAListCorrectsARunThatWasSuspendedAndEndedSinceTheLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		notes state.ListNotes
+		want  Sums
+	}{
+		"resumed":         {state.ListNotes{Ran: map[string]int64{"7": 35_000}}, Sums{Jobs: 1, Joules: 60_000, Had: 70_000, Gap: 10_000}},
+		"cancelled":       {state.ListNotes{Ended: map[string]int64{"7": 36_000}}, Sums{Jobs: 1, Joules: 70_000, Had: 70_000}},
+		"never suspended": {state.ListNotes{Ended: map[string]int64{"7": 50_000}}, Sums{Jobs: 1, Joules: 100_000, Had: 100_000}},
+	} {
+		d := newDesk()
+		tag := d.tag()
+		d.listAt(31_000, "running", 0)
+		d.end(51_000)
+		d.tell(closed(tag, 1, 50_000, 1000), closed(tag, 2, 50_000, 1000))
+		first := d.Ended(d.now)
+		d.now = 61_000
+		d.ask(state.Request{Kind: state.ReconcileJobs, Notes: c.notes})
+		records := slices.Concat(first, d.Ended(d.now), first) // a root that missed the list still has the first
+		if got := bestOfEach(records)[0].Sums; got != c.want {
+			t.Errorf("a job that was %s has %+v", name, got)
+		}
+	}
+}
+
+func TestAJobThatWasWronglyTakenToHaveResumedIsBilledNothing(t *testing.T) {
+	d := newDesk()
+	d.listAt(30_000, "preempted", 4000)
+	d.now = 40_000
+	d.ask(state.Request{Kind: state.EndJob, Name: "urgent"})
+	tag := d.tag()
+	d.listAt(60_000, "held", 4000)
+	d.tell(closed(tag, 1, 20_000, 1000))
+	if got := d.Records(d.now, "7")[1].Sums; got.Had != 0 || got.Joules != 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestEnergyIsNotBilledForAPeriodWithAnUndatedSuspension(t *testing.T) {
+	d := newDesk()
+	tag := d.tag()
+	d.listAt(31_000, "running", 0)
+	d.listAt(61_000, "running", 40_000)
+	d.tell(closed(tag, 1, 60_000, 1000), closed(tag, 2, 60_000, 1000))
+	if got := d.record().Sums; got != (Sums{Jobs: 1, Joules: 60_000, Had: 80_000, Gap: 20_000}) {
+		t.Errorf("%+v", got)
+	}
+}
+
+// A recovery's epoch must outrank the one before, and so lies in the future if that was misdated.
+func restoredWithAFutureEpoch(backup *state.State, now int64) *desk {
+	misdated, restored := state.New(), state.New()
+	misdated.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: 9_000_000, Backup: backup.Snapshot()}})
+	restored.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: uint64(now / 1000), Backup: misdated.Snapshot()}})
+	d := &desk{Book: NewBook(), state: restored, now: now}
+	d.follow()
+	return d
+}
+
+func TestAnEpochInTheFutureDatesNoRun(t *testing.T) {
+	d := restoredWithAFutureEpoch(newCluster(), 10_000)
+	d.listAt(30_000, "held", 0)
+	d.listAt(60_000, "running", 0)
+	if got := d.Records(d.now, "7"); len(got) != 2 {
+		t.Errorf("a job that was resumed has %+v", got)
+	}
+
+	d = restoredWithAFutureEpoch(newDesk().state, 50_000)
+	d.end(70_000)
+	if got := d.record().Afterwards; got == nil || got.Started != 50_000 {
+		t.Errorf("the part of a run after the restore is %+v", got)
 	}
 }
 

@@ -48,6 +48,9 @@ type Record struct {
 	// Afterwards is the part that follows a recovery; see outlives.
 	Afterwards *Record `cbor:"17,keyasint,omitempty"`
 
+	// Corrected says that a list has shortened the run after its end notice; see correctEnds.
+	Corrected bool `cbor:"18,keyasint,omitempty"`
+
 	prompt bool // this root has just made it, of an end that it saw at about its date
 }
 
@@ -99,6 +102,9 @@ func (r *Record) Mean() power.Watts {
 func (r *Record) better(other *Record) bool {
 	if r.EndGuessed != other.EndGuessed {
 		return other.EndGuessed
+	}
+	if r.Corrected != other.Corrected {
+		return r.Corrected
 	}
 	return cmp.Or(
 		cmp.Compare(r.worth(), other.worth()), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Peak, other.Peak),

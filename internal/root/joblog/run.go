@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"cmp"
 	"math"
 
 	"wattlease/internal/protocol/wire"
@@ -20,6 +21,8 @@ type run struct {
 	Grown          int64  `cbor:",omitempty"` // when it last got new nodes
 	Shrunk         int64  `cbor:",omitempty"` // when it last lost some
 	Changed        int64  `cbor:",omitempty"` // when an entry last started or changed it, but for its end
+	LastSize       int    `cbor:",omitempty"` // at its end
+	RanBefore      int64  `cbor:",omitempty"` // as in state.Job
 
 	Tallies  map[uint64]heardTally // see slotOf
 	Settled  counts                `cbor:",omitzero"` // of the tallies that have left that map
@@ -31,6 +34,11 @@ type run struct {
 
 	// Taken has the tallies whose nodes heard late that another job had taken them, with the time at which it had; see agentSlot.
 	Taken map[uint64]int64 `cbor:",omitempty"`
+
+	Loans loans `cbor:",omitzero"`
+
+	// Counted is the time after which its tallies are not believed, since it was suspended for an unknown part of the rest.
+	Counted int64 `cbor:",omitempty"`
 
 	// Unseen is the node-milliseconds that this root learned of only afterwards, or never. It goes into Record.Doubt.
 	Unseen int64 `cbor:",omitempty"`
@@ -89,7 +97,7 @@ func (r *run) resize(now, at int64, size int) {
 	if size > 0 && size < r.Size {
 		r.Shrunk = at
 	}
-	r.Size, r.Nodes, r.archived = size, max(r.Nodes, size), false
+	r.LastSize, r.Size, r.Nodes, r.archived = r.Size, size, max(r.Nodes, size), false
 	if size == 0 {
 		r.Ended, r.Closed, r.prompt = max(at, 1), now, abs(now-at) < dayMillis
 	}
@@ -233,9 +241,10 @@ func (r *run) record(now int64) Record {
 			coming += now - h.At
 		}
 	}
-	if sum.Millis > sums.Had { // as when a node hears late that the job has given it up
-		sum.scale(float64(sums.Had) / float64(sum.Millis))
-		sum.Millis = sums.Had
+	// A node may have heard late, or never, that the job had given it up.
+	if own := max(sums.Had-r.Loans.until(cmp.Or(r.Ended, latest)), 0); sum.Millis > own {
+		sum.scale(float64(own) / float64(sum.Millis))
+		sum.Millis = own
 	}
 	record.Measured, sums.Joules, sums.Withheld = sum.Millis, int64(math.Round(sum.Joules)), sum.Withheld
 	sums.Gap = sums.Had - record.Measured

@@ -44,6 +44,9 @@ func (r *Request) TextSize() int {
 	for name := range r.Notes.Ended {
 		size += len(name)
 	}
+	for name := range r.Notes.Ran {
+		size += len(name)
+	}
 	for _, c := range r.Circuits {
 		size += len(c.Name) + len(c.Nodes)
 	}

@@ -12,6 +12,8 @@ type deferredJob struct {
 	Size   int    // registered nodes that the line names
 	Behind string `cbor:",omitempty"` // a job on those nodes, if this one is suspended
 	Since  uint64 // revision
+	Ran    int64  `cbor:",omitempty"` // as in the ListNotes of the list that deferred it
+	Epoch  uint64 `cbor:",omitempty"` // that list's
 
 	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run; see UnseenRun.
 	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so
@@ -103,6 +105,6 @@ func (s *State) noteEnd(name string) {
 
 func (s *State) startDeferred(d deferredJob, places []int) {
 	if len(places) > 0 && s.checkJobCount(len(s.jobs)+1) == nil {
-		s.startJob(s.jobOf(d.Line, places, s.jobChanges.At, true), s.Revision, MaxJobsPerNode)
+		s.startJob(s.jobOf(d.Line, places, s.jobChanges.At, d.Ran, true), s.Revision, MaxJobsPerNode)
 	}
 }

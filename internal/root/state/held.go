@@ -1,13 +1,38 @@
 package state
 
-import "slices"
+import "cmp"
 
-// UnseenRun is time in which a job may have run with no node counting for it. Slurm runs no hook when a job that was suspended
-// by hand is resumed, so that came at some time after the last list. The run is recorded as one that nobody measured.
+// Slurm runs no hook when it suspends or resumes a job, so only the next list shows either. That list says for how
+// long the job has run in all, and the difference from the last such figure is the time that the job is billed.
+
+// UnnoticedPause is how many milliseconds a run may be longer than its scheduler says, since Slurm counts whole seconds.
+const UnnoticedPause = 3000
+
+// UnseenRun is time in which a suspended job had been resumed, with no node counting for it. It is recorded as a run that nobody measured.
 type UnseenRun struct {
 	Line        ListedJob
 	Size        int
 	From, Until int64
+}
+
+// ListTimes is what a list says of the times at which jobs ran.
+type ListTimes struct {
+	Ends, Ran map[string]int64 // as in ListNotes
+	Suspended map[string]bool  // by hand or not
+}
+
+func (r *Request) listTimes() ListTimes {
+	times := ListTimes{Ends: r.Notes.Ended, Ran: r.Notes.Ran, Suspended: map[string]bool{}}
+	for _, line := range r.Jobs[len(r.Running()):] {
+		times.Suspended[line.Name] = true
+	}
+	return times
+}
+
+// wasPaused reports whether a list shows that a running job has been suspended and resumed.
+func (j *Job) wasPaused(list *Request) bool {
+	ran := list.Notes.Ran[j.Name]
+	return ran != 0 && list.At-j.At > ran-j.RanBefore+UnnoticedPause
 }
 
 // holdJobs defers the jobs that a list has as suspended until further notice.
@@ -18,11 +43,11 @@ func (s *State) holdJobs(held []deferredJob) {
 	s.deferJobs(held...)
 }
 
-// endDeferred follows a job's end notice. That of a held job is kept for the next list, which tells whether it had been resumed or was cancelled.
+// endDeferred follows a job's end notice. That of a suspended job is kept for the next list, which tells whether it had been resumed or was cancelled.
 func (s *State) endDeferred(name string) {
 	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Line.Name == name }) {
-		if d.Held != 0 {
-			d.Ended = s.jobChanges.At
+		if d.Held != 0 || d.Behind != "" && d.Ran != 0 {
+			d.Behind, d.Held, d.Ended = "", max(d.Held, 1), s.jobChanges.At
 			s.deferJobs(d)
 		}
 	}
@@ -30,21 +55,30 @@ func (s *State) endDeferred(name string) {
 
 // noteUnseenRuns takes the deferred jobs that a list replaces, once that has started its jobs.
 func (s *State) noteUnseenRuns(replaced []deferredJob, list *Request) {
-	waiting := list.Jobs[len(list.Running()):]
 	for _, d := range replaced {
-		until := d.Ended
-		if j := s.jobs[d.Line.Name]; j != nil && until == 0 {
-			until = j.At
-		}
-		from := d.Held
-		if len(s.Gaps) > 0 { // lists before the recovery may have been lost, and records may have that time
-			from = max(from, int64(s.Epoch)*1000)
-		}
-		if d.Held == 0 || d.Size == 0 || until <= from {
+		// A recovery may have lost later lists, and the records may have the time since them.
+		if d.Held == 0 && d.Behind == "" || d.Size == 0 || d.Epoch != s.Epoch {
 			continue
 		}
-		if !slices.ContainsFunc(waiting, func(line ListedJob) bool { return line.Name == d.Line.Name }) {
+		if from, until := s.unseenPeriod(d, list); from < until {
 			s.jobChanges.Unseen = append(s.jobChanges.Unseen, UnseenRun{d.Line, d.Size, from, until})
 		}
 	}
+}
+
+// unseenPeriod returns when a job ran that the last list had as suspended. If its scheduler gives no times, that
+// is all the time in which it can have. If it gave one and now has none or less, the job was cancelled or requeued.
+func (s *State) unseenPeriod(d deferredJob, list *Request) (from, until int64) {
+	until = d.Ended
+	if j := s.jobs[d.Line.Name]; j != nil && until == 0 {
+		until = j.At
+	}
+	if d.Ran != 0 {
+		until = cmp.Or(until, list.At)
+		return until - (list.Notes.Ran[d.Line.Name] - d.Ran), until
+	}
+	if d.Held == 0 || s.jobChanges.Suspended[d.Line.Name] {
+		return 0, 0
+	}
+	return d.Held, until
 }

@@ -31,11 +31,15 @@ type Job struct {
 	At       int64  // when its run began, in Unix milliseconds
 	Tag      uint64 `cbor:",omitempty"` // see Key
 
-	nameSum uint32
-	named   []*Node // it may have lost up to half of them since
-	has     int     // nodes
-	changed uint64  // revision that last changed the jobs of any of its nodes
-	resized uint64  // and that last gave it nodes, or took some
+	RanBefore int64 `cbor:",omitempty"` // for how many milliseconds it had run when this run began, as its scheduler counts
+
+	nameSum   uint32
+	named     []*Node // it may have lost up to half of them since
+	has       int     // nodes
+	counted   int     // of those, the ones that count for it
+	changed   uint64  // revision that last changed the jobs of any of its nodes
+	resized   uint64  // and that last gave it nodes, or took some
+	recounted uint64  // and that last changed counted
 }
 
 // Owner says whose a job is, as its scheduler does. Any of it may be empty.
@@ -69,6 +73,9 @@ func (j *Job) nodesWhere(wanted func(*Node) bool) iter.Seq[*Node] {
 // Size returns how many nodes the job has, which is 0 once it has ended or been replaced.
 func (j *Job) Size() int { return j.has }
 
+// Lent returns how many of the job's nodes count for other jobs.
+func (j *Job) Lent() int { return j.has - j.counted }
+
 // Hostlist returns a function that names the job's nodes, and some that it may have lost. Anyone may call that.
 func (j *Job) Hostlist() func() string {
 	named := j.named
@@ -83,13 +90,15 @@ func (j *Job) Hostlist() func() string {
 
 // JobChanges are the jobs that one entry started, replaced, resized or ended.
 type JobChanges struct {
-	Jobs    []*Job
-	At      int64            // as in its Request, or 0
-	Ends    map[string]int64 // the dates of those ends that a list knows
-	Unseen  []UnseenRun
-	Began   bool // the entry is a Genesis, but not one that takes the place of a lost cluster
-	Listed  bool // the entry is a scheduler's list
-	Noticed bool // the entry is a job's end notice
+	Jobs      []*Job
+	At        int64  // as in its Request, or 0
+	Recounted []*Job // those for which other nodes count than before
+	Unseen    []UnseenRun
+	Began     bool // the entry is a Genesis, but not one that takes the place of a lost cluster
+	Listed    bool // the entry is a scheduler's list
+	Noticed   bool // the entry is a job's end notice
+
+	ListTimes
 }
 
 // JobChanges returns those of the last entry that was applied.
@@ -143,7 +152,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		return nil, refuse(NotFound, "none of the nodes %.60s is registered", r.Nodes)
 	}
 	line := ListedJob{Name: r.Name, Title: r.Title, Nodes: r.Nodes, Priority: r.Priority, Owner: r.Owner}
-	j, old := s.jobOf(line, places, r.At, false), s.jobs[r.Name]
+	j, old := s.jobOf(line, places, r.At, 0, false), s.jobs[r.Name]
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
@@ -182,7 +191,7 @@ func (s *State) planJobPriority(name string, priority power.Priority) (func(), *
 	}
 	return func() {
 		for _, old := range parts {
-			s.amendJob(old, &Job{Name: old.Name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At, Tag: old.Tag})
+			s.amendJob(old, &Job{Name: old.Name, Title: old.Title, Owner: old.Owner, Priority: priority, Pinned: true, At: old.At, Tag: old.Tag, RanBefore: old.RanBefore})
 		}
 	}, nil
 }

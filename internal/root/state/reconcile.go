@@ -33,11 +33,12 @@ func (j *ListedJob) UnmarshalCBOR(data []byte) error {
 	return decoder.Unmarshal(data, (*plain)(j))
 }
 
-// ListNotes is what a scheduler knows of the jobs that do not run.
+// ListNotes is what a scheduler knows of the jobs that do not run, or have not always.
 type ListNotes struct {
 	Suspended int              `cbor:",omitempty"` // so many lines before the held ones are of jobs that were suspended for others
 	Held      int              `cbor:",omitempty"` // so many of the list's last lines are of jobs that were suspended by hand
 	Ended     map[string]int64 `cbor:",omitempty"` // when some that have ended did, in Unix milliseconds
+	Ran       map[string]int64 `cbor:",omitempty"` // for how many milliseconds in all those have run that were ever suspended
 }
 
 // Running returns the lines of a list whose jobs run.
@@ -74,7 +75,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		if s.isScheduler(r.Actor) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
-		s.jobChanges.Listed, s.jobChanges.Ends = true, r.Notes.Ended
+		s.jobChanges.Listed, s.jobChanges.ListTimes = true, r.listTimes()
 		if s.endAll(over) && !s.legacy {
 			s.Runs.Relisted = s.Revision
 		}
@@ -104,7 +105,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		if refusal != nil {
 			return plan, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
 		}
-		old, deferred := s.jobs[line.Name], deferredJob{Line: line, Size: len(places) + find.off}
+		old, deferred := s.jobs[line.Name], deferredJob{Line: line, Size: len(places) + find.off, Ran: r.Notes.Ran[line.Name], Epoch: s.Epoch}
 		plan.matched = plan.matched || deferred.Size > 0
 		if settled[line.Name] || newer(old) || old == nil && overtaken {
 			continue
@@ -127,7 +128,10 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 			ahead[place]++
 		}
 		settled[line.Name] = true
-		j := s.jobOf(line, places, r.At, true)
+		j := s.jobOf(line, places, r.At, deferred.Ran, true)
+		if old != nil && old.wasPaused(r) {
+			j.At, j.Tag, j.RanBefore = r.At, 0, deferred.Ran // it begins another run
+		}
 		if !j.continues(old, s.legacy) {
 			plan.starts, plan.resized[old] = append(plan.starts, j), j.Tag != 0
 			continue

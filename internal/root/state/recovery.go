@@ -66,6 +66,9 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	s.touchAllCircuits()
 	s.setCap(Restored, g.Cap)
 	request := Request{Kind: Restored, Watts: g.Cap, At: int64(g.Epoch) * 1000}
+	if !s.legacy {
+		s.Runs.RecoveredAt = request.At
+	}
 	if g.NewTokens {
 		s.Accounts, request.Reason = g.Accounts, "every earlier token was dropped"
 	}

@@ -20,6 +20,9 @@ type runs struct {
 	LastTag, TagsUntil uint32
 	TagEpoch           uint64
 
+	// RecoveredAt dates the last recovery, in Unix milliseconds. Its epoch may be later, since that must outrank the one before.
+	RecoveredAt int64 `cbor:",omitempty"`
+
 	Relisted uint64        `cbor:",omitempty"` // revision of the last list that ended a job
 	Deferred []deferredJob `cbor:",omitempty"` // replaced whole
 }
@@ -47,8 +50,8 @@ func (s *State) nextTag() uint64 {
 
 // jobOf returns the job that a start or a list's line describes, with what it takes over from the running job of its id.
 // It takes over nothing from another owner's. It is the same run if a start repeats that job's nodes, or a list keeps one.
-func (s *State) jobOf(line ListedJob, places []int, at int64, listed bool) *Job {
-	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: at, named: s.nodesAt(places)}
+func (s *State) jobOf(line ListedJob, places []int, at, ran int64, listed bool) *Job {
+	j := &Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority, At: at, RanBefore: ran, named: s.nodesAt(places)}
 	old := s.jobs[j.Name]
 	if old == nil {
 		return j
@@ -69,7 +72,7 @@ func (s *State) jobOf(line ListedJob, places []int, at int64, listed bool) *Job 
 	j.keepPin(old)
 	sameRun := j.hasNodesOf(old) || listed && slices.ContainsFunc(j.named, func(n *Node) bool { return n.runs(old) })
 	if sameRun {
-		j.At, j.Tag = old.At, old.Key()
+		j.At, j.Tag, j.RanBefore = old.At, old.Key(), old.RanBefore
 	}
 	if sameRun || listed {
 		j.Title, j.Owner = cmp.Or(j.Title, old.Title), j.Owner.or(old.Owner)

@@ -98,12 +98,8 @@ func (c *jobChange) apply(n *Node) {
 
 // settle resizes the jobs that the nodes have gained or lost. Of a shared node's many, that is one or two.
 func (c *jobChange) settle(s *State) {
-	if c.counted != nil {
-		s.served[c.counted.Priority] -= c.nodes
-	}
-	if c.counts != nil {
-		s.served[c.counts.Priority] += c.nodes
-	}
+	s.countFor(c.counted, -c.nodes)
+	s.countFor(c.counts, c.nodes)
 	before := c.before
 	for _, j := range c.after {
 		j.changed = s.Revision
@@ -116,6 +112,18 @@ func (c *jobChange) settle(s *State) {
 		before = before[kept+1:]
 	}
 	s.shrink(before, c.nodes)
+}
+
+// countFor has that many more nodes count for a job, which may be nil.
+func (s *State) countFor(j *Job, nodes int) {
+	if j == nil {
+		return
+	}
+	if j.recounted != s.Revision {
+		s.jobChanges.Recounted = append(s.jobChanges.Recounted, j)
+	}
+	j.counted, j.recounted = j.counted+nodes, s.Revision
+	s.served[j.Priority] += nodes
 }
 
 // shrink takes that many nodes from each job, and ends those that have none left.

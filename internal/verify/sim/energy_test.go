@@ -132,6 +132,38 @@ jobs:
 
 func TestAJobsEnergyIsTheAuditorsWhateverItsRhythm(t *testing.T) { checkEnergy(t, dayOfRhythm) }
 
+// Jobs a and b are always throttled, and their nodes hear 6 s late that one has given way to the other.
+// Job c is throttled by the cap until just before its end. Its nodes hear of that late, but before their leases run out.
+const dayOfThrottledEdges = `
+machine: {nodes: 128, cap: 240kW, enclave_size: 64, managers: 1}
+duration: 25s
+jobs:
+  - {id: a, start: 1s, end: 12s, power: 3000W, nodes: "n[0001-0064]"}
+  - {id: b, start: 12s, end: 22s, power: 3000W, nodes: "n[0001-0064]"}
+  - {id: c, start: 1s, end: 8s, power: [[0s, 3100W], [6s, 1300W]], nodes: "n[0065-0128]"}
+events:
+  - {at: 7.9s, do: cut, target: "n[0001-0064]", for: 10s}
+  - {at: 7.9s, do: cut, target: "n[0065-0128]", for: 1500ms}
+`
+
+func TestTimeThrottledIsThatBetweenTheNotices(t *testing.T) {
+	day, err := scenario.Parse([]byte(dayOfThrottledEdges))
+	if err != nil {
+		t.Fatal(err)
+	}
+	k := &bookkeeper{playback: newPlayback(day, 1, nil), book: joblog.NewBook()}
+	k.observers = []observer{k}
+	if _, _, err := k.play(); err != nil {
+		t.Fatal(err)
+	}
+	for id, want := range map[string]float64{"a": 11, "b": 10, "c": 6} {
+		r := k.book.Records(k.wallTime().UnixMilli(), id)[0]
+		if got := float64(r.Sums.Throttled) / 64_000; math.Abs(got-want) > 0.3 {
+			t.Errorf("job %s was throttled for %v s, and has %.2f s: %+v", id, want, got, r.Holds)
+		}
+	}
+}
+
 // Each kill comes seconds after the agents' last tallies. Those of job b stay away.
 const dayOfKilledAgents = `
 machine: {nodes: 64, cap: 200kW, enclave_size: 64, managers: 1}

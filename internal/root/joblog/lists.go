@@ -1,0 +1,47 @@
+package joblog
+
+import (
+	"cmp"
+
+	"wattlease/internal/root/state"
+)
+
+// A scheduler's list tells afterwards when a job stopped running, if no notice did at the time.
+
+// endByList returns when a run ended that was over at some time, going by how long a list says that its job has run.
+// Slurm leaves the wait for nodes to boot out of that, so it cannot take back what the list before has shown.
+func (b *Book) endByList(r *run, list *state.ListTimes, over int64) int64 {
+	ran, timed := list.Ran[r.ID]
+	end, running := r.Started+ran-r.RanBefore, max(b.Listed, r.Started)
+	switch {
+	case !timed || r.Revived != nil:
+		return over
+	case list.Suspended[r.ID]:
+	case end < over-state.UnnoticedPause:
+		r.Counted = running // it ran again, and nobody knows which part of the time since was its own
+	default:
+		return over
+	}
+	return min(max(end, running), over)
+}
+
+// correctEnds shortens the runs that notices have ended since the last list, if this one shows that they had been suspended.
+func (b *Book) correctEnds(list *state.ListTimes, at int64) {
+	newest := map[string]*run{}
+	for _, r := range b.Runs {
+		named := list.Ran[r.ID] != 0 || list.Ends[r.ID] != 0
+		if other := newest[r.ID]; named && (other == nil || other.Started < r.Started) {
+			newest[r.ID] = r
+		}
+	}
+	for _, r := range newest {
+		if r.Ended <= b.Listed || r.Ended > at || r.EndGuessed {
+			continue
+		}
+		over := min(cmp.Or(b.timeOf(list.Ends[r.ID]), r.Ended), r.Ended)
+		if end := max(b.endByList(r, list, over), b.Listed, r.Started, r.Grown, r.Shrunk); end < r.Ended-state.UnnoticedPause {
+			r.Sums.Had -= int64(r.LastSize) * (r.Ended - end)
+			r.Ended, r.Resized, r.Corrected, r.archived = end, end, true, false
+		}
+	}
+}

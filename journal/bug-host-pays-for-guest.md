@@ -1,0 +1,13 @@
+# A job paid for another that shared its cut-off node
+
+**Found** by reading the code, by a model.
+
+**How it showed.** While no node could hear of it, a second job ran for 8 s on a job's nodes. The first was billed that energy, with no gap.
+
+**Cause.** The roots learned that a node had changed hands only from the tally that it opened for the second job. A node that never heard of that job opens none.
+
+**Fix.** The log says how many of a job's nodes count for others at each time. A run is never measured for more than the rest of its node time.
+
+**Test.** `TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf`; `host-pays-for-guest`.
+
+**Cost.** A tally does not name its node, so the excess comes off at the job's mean draw. It shows as a gap.
