@@ -8,6 +8,9 @@
 
 **Fix.** The hook goes by its environment alone. Asking from a process that outlives the prolog would have cost `slurmctld` the same call for each job.
 
-**Test.** The last step of the hook's test on real Slurm, in `packaging/slurm_test.go`.
+**What that broke.** A job had its partition's priority until the next reconciliation, up to 30 s. So the reconciliation's unit now stays for its period, looks at the roots' jobs
+every 2 s, and lists again if one has started with no QOS. That is one `squeue` in 2 s at most, however many jobs start, and no prolog waits for it.
 
-**Cost.** Where Slurm gives the hook no QOS, a job has its partition's priority until the next reconciliation, about 30 s at most.
+**Test.** The last step of the hook's test on real Slurm, in `packaging/slurm_test.go`. `TestAJobWithNoQOSFromTheHookIsReconciledSoonAndOnce`; `qos-comes-late`, with a stand-in for Slurm.
+
+**Cost.** Where Slurm gives the hook no QOS, a job has its partition's priority for about 2 s.

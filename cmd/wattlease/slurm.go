@@ -28,7 +28,8 @@ func (c *slurmHookCommand) Run(ctx context.Context) error {
 
 type slurmReconcileCommand struct {
 	cli.Connection
-	JSON bool `help:"Print one line of JSON."`
+	JSON  bool          `help:"Print one line of JSON."`
+	Watch time.Duration `help:"If there is a qos.yaml, stay this long, and reconcile again within 2s of each start whose QOS the hook was not told."`
 }
 
 func (c *slurmReconcileCommand) Run(ctx context.Context) error {
@@ -36,6 +37,7 @@ func (c *slurmReconcileCommand) Run(ctx context.Context) error {
 }
 
 func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
+	began := time.Now()
 	roots, err := c.Client()
 	if err != nil {
 		return err
@@ -56,12 +58,13 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	if done.Unmatched != "" {
 		fmt.Fprintf(os.Stderr, "warning: no job was saved, since none has a registered node; Slurm names such as %.60s, and `wattlease node list` must have the same names\n", done.Unmatched)
 	}
-	if err == nil {
-		for _, warning := range priorities.Check(ctx) {
-			fmt.Fprintln(os.Stderr, "warning:", warning)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	for _, warning := range priorities.Check(ctx) {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
+	}
+	return slurm.Watch(ctx, roots, priorities, done, began.Add(c.Watch))
 }
 
 // slurmSwitch holds what both commands of power saving take.

@@ -20,7 +20,7 @@ type Roots interface {
 }
 
 // Hook reports the start or the end that slurmctld describes in the environment of its prolog or epilog.
-// It runs none of Slurm's commands, as Slurm's guide asks, so a QOS that is not in that environment waits for the next reconciliation.
+// It runs none of Slurm's commands, as Slurm's guide asks, so a QOS that is not in that environment waits for a reconciliation; see Watch.
 func Hook(ctx context.Context, roots Roots, priorities Priorities, getenv func(string) string) (err error) {
 	j := job{
 		number: getenv("SLURM_JOB_ID"), array: getenv("SLURM_ARRAY_JOB_ID"), task: getenv("SLURM_ARRAY_TASK_ID"),
