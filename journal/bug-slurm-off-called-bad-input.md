@@ -1,6 +1,6 @@
 # `slurm off` exited "bad input" for nodes that still ran
 
-**Found** by a model, while mending the [exit codes of saved changes](bug-saved-but-said-unchanged.md).
+**Found by** a model. No note says in which test, so this entry is written from the change itself.
 
 **How it showed.** `slurm off` gave up on a node whose agent still answered, or whose key had ended, and exited 2. `node off` exits 1 for a node that is still heard.
 
