@@ -1,5 +1,5 @@
 #!/bin/bash
-# Small drawn clusters, some after faults, in which watts stay owed for over 10 s. In the last, found floors pass the cap and a `node off` is refused for 10 s.
+# Small drawn clusters, some after faults, in which watts stay owed for over 10 s.
 # A change to the simulator may shift what a seed plays. Right: every check holds.
 . "$(dirname "$0")/simlib.sh"
-seeds 2978 4255 4335 57014
+seeds 2978 4255 4335

@@ -16,6 +16,8 @@ type metCeiling struct {
 	lowest  power.Watts // 0 for none
 	awaited []awaitedCeiling
 	floors  power.Watts // reserved after the last entry, or found since
+	until   int64       // the end of the schedule's window after the last entry
+	wasFast bool        // some root's wall clock has been ahead
 }
 
 // awaitedCeiling is the highest that a reading or a named limit has left the machine since it was saved.
@@ -27,6 +29,14 @@ type awaitedCeiling struct {
 }
 
 func (m *metCeiling) excuse(found power.Watts) { m.lowest, m.floors = m.lowest+found, m.floors+found }
+
+// fastClockIsOutvoted reports whether the last entry took the schedule's time back from a wall clock that was ahead.
+func (c *checker) fastClockIsOutvoted() bool {
+	m, before := &c.met, c.met.until
+	m.wasFast = m.wasFast || slices.ContainsFunc(c.roots, func(r *rootProcess) bool { return r.clockError > 0 })
+	m.until = c.state.Schedule.Window.Until
+	return m.wasFast && m.until < before
+}
 
 // checkMetCeilings is called after each entry, with its request if that took effect.
 func (c *checker) checkMetCeilings(r *state.Request) {
@@ -40,12 +50,13 @@ func (c *checker) checkMetCeilings(r *state.Request) {
 	}
 	meet := func(watts power.Watts) { m.lowest = max(min(cmp.Or(m.lowest, power.Max), watts), s.Ceiling()) }
 	meet(power.Max)
+	outvoted := c.fastClockIsOutvoted()
 	for i := range m.awaited {
 		a := &m.awaited[i]
 		if s.Floors() > s.Ceiling() { // an earlier ceiling is no excuse for one that cannot be met
 			a.watts = 0
 		}
-		if l, found := s.Schedule.Limit(a.name); found && l.From > s.Schedule.Window.Until { // its ramp recedes when a fast clock is outvoted
+		if l, found := s.Schedule.Limit(a.name); found && outvoted && l.From > s.Schedule.Window.Until { // its ramp recedes
 			a.limit = max(a.limit, l.Lowest(s.Schedule.Window))
 		}
 		a.watts = max(a.watts, s.Ceiling(), a.limit-s.Schedule.Loaded)

@@ -70,6 +70,7 @@ func (s *storm) keepRepairing() {
 		return
 	}
 	s.repairing = true
+	var off *request
 	var look func()
 	look = func() {
 		s.after(again, look)
@@ -84,9 +85,14 @@ func (s *storm) keepRepairing() {
 		}
 		calledOn := saved.Node(name) != nil && !saved.Node(name).Down
 		running := !s.spare().unpowered && s.spare().name == name
+		if calledOn && !running {
+			// A late copy of an announcement has this refused for 5 s after it arrives, and the cap need not wait for that.
+			refused := off != nil && off.result.Refusal != nil
+			if off = s.ask(state.Request{Kind: state.NodesOff, Nodes: name}); !refused {
+				return
+			}
+		}
 		switch lowest := saved.LowestCap(); {
-		case calledOn && !running:
-			s.ask(state.Request{Kind: state.NodesOff, Nodes: name})
 		case lowest > saved.Feed:
 			s.ask(state.Request{Kind: state.SetFeed, Watts: power.Max})
 		case lowest > saved.Cap:
