@@ -3,6 +3,7 @@ package agent
 import (
 	"math"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
@@ -64,10 +65,19 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
-		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), max(m.bound, sample.Highest), m.possible())
+		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
+		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
+		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
 	}
 	sample.Departing = m.conduct.departs()
 	m.gauge.Observe(sample)
+}
+
+// mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.
+func (m *meter) mostDrawn(read clock.Time, part time.Duration, now clock.Time) power.Watts {
+	_, setting := m.settings.between(read.Add(-part-lease.Settling(m.sheet.Settle)), read)
+	_, ceiling := m.ceilings.between(read.Add(-part), now+1)
+	return max(setting, ceiling)
 }
 
 // mostLacked returns how far the demand can have been above the setting, between the last reading and a new one.

@@ -206,3 +206,19 @@ func TestADeviceThatGetsNoGrantsIsFoundOutByItsReports(t *testing.T) {
 		t.Error("it is still on record")
 	}
 }
+
+// The cut may settle at any moment between two of the sensor's readings.
+func TestASlowSensorNamesADeviceWithinTwoSecondsOfItsSettling(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
+		t.Run(phase.String(), func(t *testing.T) {
+			s := newHiddenScript(t)
+			s.wait(phase)
+			n := s.node(1)
+			s.save(capOf(3600))
+			s.until("n1 is cut", func() bool { return n.setting.At(n.now()) < highest })
+			if !s.await(n.sheet.Settle+namingLimit, func() bool { return s.log.state.Node("n1").Overdraw != 0 }) {
+				t.Error("n1 is not on record")
+			}
+		})
+	}
+}
