@@ -14,4 +14,12 @@ takes up the operator's word again, after a second in which any leader would hav
 
 **An option that lost.** That root could keep its vote. A machine that had been replaced meanwhile could then vote beside its replacement.
 
-**Test.** `TestHellosOfDeadRunsDoNotKeepARecoveryFromBeginning` replays the three seeds.
+**What the first fix missed.** A model found two more while writing tests for it, since the three seeds had drifted and no longer held a recovery.
+
+- If the *empty* roots started over, or were restarted, between the acceptance and their invitation, the word was used up too. The holder now takes it up again for them.
+- A root that started over twice, long after its succession had got going, took up the old word, and so could accept a later loss unasked. It now forgets the word once it is trusted.
+
+**Tests.** `TestEmptyReplicasThatHaveHeardDeadRunsOfEachOtherFindEachOther`, the two `TestALossIsAcceptedAgain…` and `TestWordThatWasTakenUpAgainEndsWithItsLoss`. They are scripts, which do not drift.
+
+**Left.** With five roots, a second whole disk that misses its invitation is `foreign`, like one that was down. If no majority has joined, the roots wait until it is emptied, and say so.
+That took 21 of 3,000 runs in which half of many dead runs' hellos arrived. With three roots, none of 3,000 waited.

@@ -13,3 +13,12 @@ func (m Message) LeadersTerm() (term uint64, ok bool) {
 
 // Stalled is Status().Stalled, without the cost of the rest.
 func (r *Replica) Stalled() bool { return r.stalled() }
+
+// DeadHello returns a hello of a run that is later than any live one. Empty disks
+// count their runs from the start, so one from before a loss can be.
+func DeadHello(from, to, replicas int) Message {
+	const run = 1000 << 32
+	m := Message{From: from, To: to, replicas: replicas, run: run, hello: &hello{Phase: Recovering}}
+	m.hello.Runs[from-1] = run
+	return m
+}

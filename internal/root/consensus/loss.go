@@ -43,6 +43,14 @@ func (r *Replica) dropAcceptances() {
 	}
 }
 
+// renewAcceptance is called when a run that a succession counted on has been replaced. If the succession has
+// not got going, most disks may still be lost, and then only the operator's word can admit the new run.
+func (r *Replica) renewAcceptance() {
+	if r.inSuccession && !r.trusted {
+		r.config.Acceptance = r.accepted
+	}
+}
+
 // acceptLoss starts a succession, if an operator allows it and this replica has the
 // longest log.
 func (r *Replica) acceptLoss(c comparison, members []*peer) {

@@ -332,3 +332,58 @@ func TestWordThatWasNotNeededIsNotKept(t *testing.T) {
 	w.expectNoCommit(3 * time.Second)
 	w.expectWaiting(a, "--accept-loss")
 }
+
+// hauntBy has all the others hear a dead, later run of a host.
+func (w *world) hauntBy(h *host) {
+	for _, other := range w.hosts {
+		if other != h {
+			w.deliver(consensus.DeadHello(h.config.ID, other.config.ID, len(w.hosts)))
+		}
+	}
+}
+
+func TestEmptyReplicasThatHaveHeardDeadRunsOfEachOtherFindEachOther(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.startAll()
+	for _, h := range w.hosts {
+		w.hauntBy(h)
+	}
+	w.progress(3 * time.Second)
+}
+
+// beginSuccession returns at the moment when the only disk that is left has accepted the loss of the others.
+func beginSuccession(t *testing.T) (w *world, holder *host, empty []*host) {
+	w = newCluster(t, 1, 3)
+	empty, left := w.loseMostDisks(nil)
+	w.forgetWhatIsLost()
+	w.startAll()
+	left[0].acceptLoss()
+	w.await("acceptance", time.Second, func() bool { return left[0].phase() == consensus.CatchingUp })
+	return w, left[0], empty
+}
+
+func TestALossIsAcceptedAgainIfTheLongestLogHasToStartOver(t *testing.T) {
+	w, holder, _ := beginSuccession(t)
+	w.hauntBy(holder)
+	w.progress(5 * time.Second)
+}
+
+func TestALossIsAcceptedAgainIfTheEmptyReplicasRestartBeforeTheyJoin(t *testing.T) {
+	w, _, empty := beginSuccession(t)
+	for _, h := range empty {
+		h.restart()
+	}
+	w.progress(5 * time.Second)
+}
+
+func TestWordThatWasTakenUpAgainEndsWithItsLoss(t *testing.T) {
+	w, holder, empty := beginSuccession(t)
+	empty[0].restart()
+	w.settle()
+	for _, h := range empty {
+		h.restartWith(consensus.Stored{})
+	}
+	w.hauntBy(holder)
+	w.expectNoCommit(5 * time.Second)
+	w.expectWaiting(holder, "--accept-loss")
+}

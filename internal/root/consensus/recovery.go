@@ -129,6 +129,7 @@ func (r *Replica) checkTrust() {
 	ownEntry := r.leadTerm != 0 && r.applied.Term == r.leadTerm
 	if !r.trusted && (ownEntry || !r.applied.before(r.bar)) {
 		r.trusted, r.helloDue = true, true
+		r.config.Acceptance, r.accepted = Acceptance{}, Acceptance{} // or a later loss would be accepted unasked, should this run start over
 	}
 }
 

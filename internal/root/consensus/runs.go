@@ -54,6 +54,9 @@ func (r *Replica) hearEarlierRun(runs Runs) {
 // switchRun forgets what a peer's earlier run has said.
 func (r *Replica) switchRun(p *peer, run uint64) {
 	r.drain() // what raft has said so far was meant for the other run
+	if p.invited {
+		r.renewAcceptance()
+	}
 	*p = peer{id: p.id, run: run, replicas: p.replicas, quiet: p.quiet, absent: p.absent, unanswered: p.unanswered}
 	r.helloDue = true
 	if r.leadTerm == 0 {
@@ -75,9 +78,7 @@ func (r *Replica) startOver(rival uint64) {
 	} else {
 		r.helloDue = true // twins would otherwise outbid each other as fast as the network allows
 	}
-	if r.inSuccession && !r.trusted { // most disks may still be lost, and then only the operator's word can admit it again
-		r.config.Acceptance = r.accepted
-	}
+	r.renewAcceptance()
 	if r.node != nil {
 		r.drain()
 		r.leaveOffice()

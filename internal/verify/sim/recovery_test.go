@@ -89,13 +89,3 @@ func TestARecoveryEndsOnceEveryNodeIsSaidToBeOff(t *testing.T) {
 		t.Fatal("n1 may not be powered")
 	}
 }
-
-// In these seeds, hellos of the roots' runs from before a recovery arrive during it.
-func TestHellosOfDeadRunsDoNotKeepARecoveryFromBeginning(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{27627, 31771, 66956} {
-		if failure := Run(seed, Trace{}); failure != nil {
-			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
-		}
-	}
-}
