@@ -10,9 +10,12 @@
 **Fix.** `root/addresses.go`. The leader probes the former address before it believes a move. If another run of an agent answers there, the newcomer is told to
 take another ID, and is then an ordinary twin. Each root also remembers where it has seen each node, and a new leader corrects the address before it judges a new ID.
 
+**What the first fix missed.** A model found it by reading. A copy that was first heard while its original was silent became the node. The original had had grants, so it refused to take
+another ID, and its floor was never reserved again. Now whichever run the leader names gives way.
+
 **An option that lost.** The leader could record the copy under an ID of its own making. Managers check the ID in each report, so the copy could never have taken over.
 
-**Tests.** `root/addresses_test.go`, `TestOnlyACopyThatHasHadNoGrantTakesAnotherID`, and `faults/copied-machine.sh` and `own-twin-by-family.sh`.
+**Tests.** `root/addresses_test.go`, `TestTheRunThatIsToldSoTakesAnotherIDEvenIfItHasHadGrants`, and `faults/copied-machine.sh`, `copy-of-silent-machine.sh` and `own-twin-by-family.sh`.
 
 **Cost.** The roots learn a node's new IP address a third of a second later. Announcements gain the agent's run, and probes a flag. A copy that is first heard while its original is
-silent still counts as a move. A leader that has restarted since a node last announced itself does not know its own view of that address.
+silent counts as a move until the original is heard again, and the two can both hold the lease for its last 3 s. An agent of 0.2.0 takes no other ID. A leader that has restarted since a node last announced itself does not know its own view of that address.

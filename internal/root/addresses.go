@@ -119,7 +119,7 @@ func (l *leader) probeMoves(now clock.Time) {
 		case l.hearing.time < m.nextProbe:
 			continue
 		case m.answered:
-			l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial, Copy: true})
+			l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial, Copy: true, Echo: m.run})
 			delete(l.moves, name)
 		case m.probes == moveProbes:
 			l.hearing.seeOwn(a)

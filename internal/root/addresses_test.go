@@ -43,7 +43,7 @@ func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testi
 			}
 		}
 		told, moved := slices.Contains(d.copies, c.second), d.state.Node("n1").Addr == c.second
-		if told != c.isCopy || moved == c.isCopy {
+		if told != c.isCopy || moved == c.isCopy || told && d.probe.Echo != 2 {
 			t.Errorf("%s: told to take another ID: %v; the lease is for %v", name, told, d.state.Node("n1").Addr)
 		}
 	}

@@ -88,7 +88,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Probe:
-		if m.Copy {
+		if m.Copy && m.Echo == a.config.Run {
 			a.takeOwnID()
 		}
 		a.doubt.hear(m)

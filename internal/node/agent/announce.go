@@ -107,11 +107,9 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	}
 }
 
-// takeOwnID is for a machine that is a copy of another. Under one ID the two would share one
-// reserved floor, and each would free the other's watts. An agent that has had a grant is the original.
+// takeOwnID is for a machine that has another's ID. Under one ID the two would share one reserved floor, and each
+// would free the other's watts. The original gives way too, if the roots took its copy for the node while it was silent.
 func (a *Agent) takeOwnID() {
-	if !a.announcer.served {
-		a.hardware.ID = a.config.Run
-		a.hardwareKey = a.hardware.Key()
-	}
+	a.hardware.ID = a.config.Run
+	a.hardwareKey = a.hardware.Key()
 }

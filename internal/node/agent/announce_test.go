@@ -81,15 +81,17 @@ func TestARotatedKeyIsSoonAnnouncedAgainThoughTheNodeIsServed(t *testing.T) {
 	}
 }
 
-func TestOnlyACopyThatHasHadNoGrantTakesAnotherID(t *testing.T) {
+func TestTheRunThatIsToldSoTakesAnotherIDEvenIfItHasHadGrants(t *testing.T) {
 	for _, served := range []bool{false, true} {
-		b := newBench()
-		if served {
-			b.grant(7, 5, 1, 100)
-		}
-		b.Receive(somewhere, &wire.Probe{Node: "n1", Copy: true, Echo: 9})
-		if kept := b.announced.Hardware.ID == b.hardware.ID; kept != served || b.announced.Echo != 9 || b.hardwareKey != b.announced.Hardware.Key() {
-			t.Errorf("served %v: announced %+v", served, b.announced)
+		for run, keeps := range map[uint64]bool{7: false, 9: true} {
+			b := newBench()
+			if served {
+				b.grant(7, 5, 1, 100)
+			}
+			b.Receive(somewhere, &wire.Probe{Node: "n1", Copy: true, Echo: run})
+			if kept := b.announced.Hardware.ID == b.hardware.ID; kept != keeps || b.announced.Echo != run || b.hardwareKey != b.announced.Hardware.Key() {
+				t.Errorf("served %v, and run %d is told: announced %+v", served, run, b.announced)
+			}
 		}
 	}
 }

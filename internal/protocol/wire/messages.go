@@ -39,7 +39,7 @@ type Announce struct {
 type Probe struct {
 	Node   string
 	Serial uint64
-	Copy   bool   // another machine has its ID, so it is to take another
+	Copy   bool   // another machine has its ID, so the run that Echo names is to take another
 	Echo   uint64 // comes back in the answer, to tell that from a late announcement
 	Epoch  uint64 // the Announce.Doubted that it answers, which is this root's epoch; otherwise 0
 }
