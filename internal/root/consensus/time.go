@@ -62,11 +62,14 @@ func (r *Replica) hearWall(p *peer, m Message) {
 	p.wall = wallReading{time.UnixMilli(m.hello.Wall), m.clock, min(m.hello.Echo, r.now), r.now, r.wall()}
 }
 
-// wallWasSet reports whether this replica's wall clock has jumped since the last call.
-func (r *Replica) wallWasSet() bool {
-	before := r.steadyZero
-	r.steadyZero = r.wall().Add(-r.now.Sub(0))
-	return !before.IsZero() && r.steadyZero.Sub(before).Abs() > ClockError
+// wallWasSet reports whether this replica's wall clock has moved against its steady one since the last vote, by a jump or little by little.
+func (r *Replica) wallWasSet(voting bool) bool {
+	zero := r.wall().Add(-r.now.Sub(0))
+	wasSet := !r.steadyZero.IsZero() && zero.Sub(r.steadyZero).Abs() > ClockError
+	if voting || wasSet || r.steadyZero.IsZero() {
+		r.steadyZero = zero
+	}
+	return wasSet
 }
 
 // votes returns those of this replica and of the peers that were heard lately.
@@ -105,7 +108,7 @@ func (r *Replica) Time() (t Time, known bool) {
 	unheard := slices.DeleteFunc(slices.Clone(r.outvoted), func(id int) bool {
 		return slices.ContainsFunc(votes, func(v vote) bool { return v.id == id })
 	})
-	wasSet := r.wallWasSet()
+	wasSet := r.wallWasSet(len(votes) > mayBeWrong)
 	if len(votes) <= mayBeWrong {
 		if wasSet {
 			r.outvoted = nil

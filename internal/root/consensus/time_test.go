@@ -33,7 +33,8 @@ func TestAStepOfTheOwnClockIsNeverTakenForADisagreement(t *testing.T) {
 
 // Root 1 is an hour fast and has been outvoted. Root 3 goes down, and the other two restart in turn.
 func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testing.T) {
-	for _, isSet := range []bool{false, true} {
+	for _, steps := range []time.Duration{0, 1, 8} { // in which root 2's clock is set back by 4 s; 0 to leave it
+		isSet := steps > 0
 		now, off := clock.Time(1e9), map[int]time.Duration{1: time.Hour}
 		start := func(id int) *Replica {
 			wall := func() time.Time { return time.Unix(2e9, 0).Add(now.Sub(0) + off[id]) }
@@ -62,13 +63,16 @@ func TestAClockStaysOutvotedThroughRestartsUnlessTheOneThatRunsOnIsSet(t *testin
 		talk(one, two)
 		talk(two)
 		if one = start(1); isSet {
-			off[1], off[2] = 0, -time.Hour
+			off[1] = 0
+		}
+		for range steps {
+			off[2] -= 4 * time.Second / steps
 			talk(two)
 		}
 		talk(one, two)
 		for _, r := range []*Replica{one, two} {
 			if got, known := r.Time(); !known || slices.Equal(got.Outvoted, []int{1}) == isSet {
-				t.Errorf("with the clocks set: %t, root %d has %+v", isSet, r.config.ID, got)
+				t.Errorf("with the clock set in %d steps, root %d has %+v", steps, r.config.ID, got)
 			}
 		}
 	}
