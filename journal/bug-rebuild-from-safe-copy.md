@@ -7,11 +7,14 @@ The manager and agents that ran on were leased 190 kW (`faults/rebuild-from-safe
 
 **Cause.** All that told of an earlier cluster, the note and the marks, was on the roots' machines.
 
-**Fix.** `root/earlier.go`. A cluster that is still as it was created begins a recovery when a manager names another epoch, or when an agent that it has never heard says that its grants have stopped.
+**Fix.** `root/earlier.go`. A cluster that still has the file's cap begins a recovery when a manager names another epoch, or when an agent that it has never heard says that its grants have stopped.
 
-**Test.** `TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile`.
+**What the first fix missed.** A model found both by reading. The guard ended with any operator's change, so a script that added a circuit at once got the first day's cap back
+(`HOW=script` in the same fault script). And it was checked only when the recovery was proposed, so that could put aside a cap that had been saved meanwhile.
 
-**Cost.** Until the first change by an operator, one node's key can begin that recovery once, if its agent has not been heard yet.
+**Tests.** `TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile` and `TestACapThatIsSavedAsAnEarlierClusterShowsItselfStands`.
+
+**Cost.** Until the first `cap set`, `node off` or `node remove`, one node's key can begin that recovery once, if its agent has not been heard yet.
 
 **Left.** If every manager has restarted, restarted agents can be leased the file's cap for the seconds until an old one is heard. If every agent has too, nothing remembers.
 A revoked `admin.token` that the copy names works again (`faults/safe-copy-revives-admin.sh`): the file is the only source of a token, and managers and agents know none.

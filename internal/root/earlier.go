@@ -12,7 +12,7 @@ import (
 // holdsBack reports whether a message shows an earlier cluster. It is not taken in then, so that its sender
 // goes on showing that to the next leader if this one does not get the recovery saved.
 func (r *Root) holdsBack(m wire.Message) bool {
-	if r.leader == nil || !r.showsEarlierCluster(m) || !r.state.AsCreated() {
+	if r.leader == nil || !r.showsEarlierCluster(m) || !r.state.HasCapOfFile() {
 		return false
 	}
 	if ls := r.leadership; !ls.recovering {
@@ -26,9 +26,10 @@ func (r *Root) showsEarlierCluster(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Hello:
 		return m.Leader.Epoch != 0 && m.Leader.Epoch != r.state.Epoch
-	case *wire.Announce: // it has had grants, and this cluster gives none before it has recorded an address
+	case *wire.Announce:
+		// It has had grants. This cluster gives none before it has recorded an address, and forgets one only with a node that leaves.
 		n := r.state.Node(m.Node)
-		return m.Orphaned && n != nil && !n.Addr.IsValid()
+		return m.Orphaned && n != nil && !n.Addr.IsValid() && r.state.NeverSaved(state.NodesOff, state.RemoveNodes)
 	}
 	return false
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -80,16 +81,23 @@ func (g *Genesis) Check() error {
 // First returns the state that a cluster would begin with.
 func (g *Genesis) First() (*State, error) { return g.build(1) }
 
-// AsCreated reports whether the cluster still has all from its cluster file: there has been no recovery, and no operator's change.
-func (s *State) AsCreated() bool {
-	_, changed := s.findChange(s.Changed)
-	return len(s.Gaps) == 0 && s.Dropped < s.Changed && !changed
+// HasCapOfFile reports whether the cap is still the cluster file's: there has been no recovery, and no operator has set one.
+func (s *State) HasCapOfFile() bool { return len(s.Gaps) == 0 && s.NeverSaved(SetCap) }
+
+// NeverSaved reports whether the history is whole, and has no change of those kinds.
+func (s *State) NeverSaved(kinds ...Kind) bool {
+	return s.Dropped == 0 && !slices.ContainsFunc(s.History, func(c *Change) bool {
+		return c.Result.Refusal == nil && slices.Contains(kinds, c.Request.Kind)
+	})
 }
 
 // begin leaves the state uncreated if g fails its Check. A recovery in place always
 // happens, but without its cap if that is above the feed or under the floors.
 func (s *State) begin(index uint64, g *Genesis) {
 	if s.Created() {
+		if g.Again && !s.HasCapOfFile() { // an operator's cap was saved while this entry was on its way
+			return
+		}
 		if g.Recover && s.recover(g, index) != nil {
 			_ = s.recover(&Genesis{Epoch: g.Epoch, Recover: true, Feed: g.Feed}, index) // with no cap it cannot fail
 		}
