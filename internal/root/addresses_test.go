@@ -89,3 +89,17 @@ func TestARootConfirmsOnlyItsOwnEpochToAnAgent(t *testing.T) {
 		}
 	}
 }
+
+// Addresses are not signed, so a heartbeat that is replayed from elsewhere is taken for the manager's own.
+func TestOffersFollowTheHeartbeatsOfAManagerThatSendsNoSummary(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	for _, from := range []netip.AddrPort{otherAddr, agentAddr} {
+		for range 10 {
+			d.Receive(d.now, from, &wire.Hello{Session: wire.Session{Manager: 1, Run: 1}, Leader: d.leader.fence, Stamp: d.now})
+			d.wait(40 * time.Millisecond)
+		}
+		if d.offerTo != from {
+			t.Errorf("the manager is heard at %v, and its offers go to %v", from, d.offerTo)
+		}
+	}
+}

@@ -159,8 +159,8 @@ func (e *enclave) heardLately(now clock.Time) bool {
 // serve sends the enclave's manager whatever is due, and returns when more will be.
 func (e *enclave) serve(now clock.Time) clock.Time {
 	t := &e.tenure
-	if !t.addr.IsValid() {
-		t.addr = e.leader.managers.addr(e.Manager)
+	if !e.heardLately(now) { // a manager that its offers have never reached sends no summary to correct the address
+		t.addr = cmp.Or(e.leader.managers.addr(e.Manager), t.addr)
 	}
 	if !t.addr.IsValid() {
 		return clock.Never

@@ -26,6 +26,7 @@ type desk struct {
 	copies   []netip.AddrPort // that were told to take another ID
 	probed   []string         // the node of each probe
 	probe    wire.Probe       // the last one sent
+	offerTo  netip.AddrPort   // where the last offer went
 	offer    wire.Offer       // the last one sent
 }
 
@@ -40,7 +41,7 @@ func (d *desk) Remind(consensus.Commit)     {}
 
 func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 	if offer, ok := m.(*wire.Offer); ok {
-		d.offer = *offer
+		d.offer, d.offerTo = *offer, to
 	}
 	if probe, ok := m.(*wire.Probe); ok {
 		d.probed, d.probe = append(d.probed, probe.Node), *probe
