@@ -17,4 +17,4 @@ The manager and agents that ran on were leased 190 kW (`faults/rebuild-from-safe
 **Cost.** Until the first `cap set`, `node off` or `node remove`, one node's key can begin that recovery once, if its agent has not been heard yet.
 
 **Left.** If every manager has restarted, restarted agents can be leased the file's cap for the seconds until an old one is heard. If every agent has too, nothing remembers.
-A revoked `admin.token` that the copy names works again (`faults/safe-copy-revives-admin.sh`): the file is the only source of a token, and managers and agents know none.
+A revoked `admin.token` that the copy names [works again](bug-safe-copy-revives-admin.md).
