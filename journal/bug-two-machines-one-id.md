@@ -11,11 +11,14 @@
 take another ID, and is then an ordinary twin. Each root also remembers where it has seen each node, and a new leader corrects the address before it judges a new ID.
 
 **What the first fix missed.** A model found it by reading. A copy that was first heard while its original was silent became the node. The original had had grants, so it refused to take
-another ID, and its floor was never reserved again. Now whichever run the leader names gives way.
+another ID, and its floor was never reserved again. Now whichever run the leader names gives way. An independent test, by a model, met the same after a restore (`faults/copy-during-restore.sh`).
 
-**An option that lost.** The leader could record the copy under an ID of its own making. Managers check the ID in each report, so the copy could never have taken over.
+That test also gave one of the two machines an agent of 0.2.0, which neither echoes a probe nor takes another ID (`faults/copy-with-old-agent.sh`). Such an original now counts as alive once it has answered
+twice, and such a copy is recorded under an ID of the leader's making (`TestACopyIsCountedThoughOneAgentIsOfTheLastRelease`).
+
+**An option that lost.** The leader could record every copy under an ID of its own making. Managers check the ID in each report, so the copy could never have taken over.
 
 **Tests.** `root/addresses_test.go`, `TestTheRunThatIsToldSoTakesAnotherIDEvenIfItHasHadGrants`, and `faults/copied-machine.sh`, `copy-of-silent-machine.sh` and `own-twin-by-family.sh`.
 
 **Cost.** The roots learn a node's new IP address a third of a second later. Announcements gain the agent's run, and probes a flag. A copy that is first heard while its original is
-silent counts as a move until the original is heard again, and the two can both hold the lease for its last 3 s. An agent of 0.2.0 takes no other ID. A leader that has restarted since a node last announced itself does not know its own view of that address.
+silent counts as a move until the original is heard again, and the two can both hold the lease for its last 3 s. Two agents of 0.2.0 look like one on two networks, and still count as one. A leader that has restarted since a node last announced itself does not know its own view of that address.

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"hash/crc32"
 	"maps"
 	"net/netip"
 	"slices"
@@ -40,6 +41,22 @@ type move struct {
 	// answered says that another run at the former address has echoed this one's number, and so was alive after
 	// this one began. Any other announcement from there may be a late one of the run that this one follows.
 	answered bool
+
+	unechoed int // the number of the first probe that was followed by an announcement of 0.2.0 from there; 0 for none
+}
+
+// hearFormer takes an announcement from the former address. An agent of 0.2.0 has no run and echoes
+// nothing, so it shows that it is alive by answering twice, with at least a probeGap in between.
+func (m *move) hearFormer(run, echo uint64) {
+	switch {
+	case run == m.run: // one agent on two networks; or two of 0.2.0, which look the same
+	case run != 0:
+		m.answered = m.answered || echo == m.run
+	case m.unechoed == 0:
+		m.unechoed = m.probes
+	case m.probes > m.unechoed+1:
+		m.answered = true
+	}
 }
 
 // checkAddress reports whether an announcement is to be taken in now. One that is not comes again, or is taken in by probeMoves.
@@ -79,8 +96,8 @@ func (l *leader) correctsAddress(n *state.Node, a *state.Announcement) bool {
 // holdsMove reports whether an announcement of the node's own ID must wait for the probes of its former address.
 func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run, echo uint64) bool {
 	m, former := l.moves[n.Name], l.addressOf(n, a.Hardware.ID)
-	if m != nil && a.Addr == m.former && run != m.run && echo == m.run {
-		m.answered = true
+	if m != nil && a.Addr == m.former {
+		m.hearFormer(run, echo)
 	}
 	if !former.IsValid() || former == a.Addr {
 		return false
@@ -119,7 +136,7 @@ func (l *leader) probeMoves(now clock.Time) {
 		case l.hearing.time < m.nextProbe:
 			continue
 		case m.answered:
-			l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial, Copy: true, Echo: m.run})
+			l.countCopy(now, m)
 			delete(l.moves, name)
 		case m.probes == moveProbes:
 			l.hearing.seeOwn(a)
@@ -133,4 +150,16 @@ func (l *leader) probeMoves(now clock.Time) {
 			return
 		}
 	}
+}
+
+// countCopy has the newcomer take another ID. An agent of 0.2.0 cannot, so it is recorded under one that
+// follows from its address. No manager could serve it under that ID, but its floor is reserved.
+func (l *leader) countCopy(now clock.Time, m *move) {
+	a := m.announcement
+	if m.run != 0 {
+		l.root.out.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.run})
+		return
+	}
+	a.Hardware.ID ^= uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2
+	l.takeAnnouncement(now, a, true, false)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -100,6 +101,39 @@ func TestOffersFollowTheHeartbeatsOfAManagerThatSendsNoSummary(t *testing.T) {
 		}
 		if d.offerTo != from {
 			t.Errorf("the manager is heard at %v, and its offers go to %v", from, d.offerTo)
+		}
+	}
+}
+
+// An agent of 0.2.0 has no run, echoes nothing, and takes no other ID.
+func TestACopyIsCountedThoughOneAgentIsOfTheLastRelease(t *testing.T) {
+	for name, c := range map[string]struct {
+		original, newcomer uint64 // runs
+		answers            int    // of the original, each to one probe
+		told               bool
+		floors             power.Watts
+	}{
+		"an old copy":                     {1, 0, moveProbes, false, 3600},
+		"an old original":                 {0, 2, moveProbes, true, 2400}, // the third comes with the copy's new ID
+		"an upgrade, and a late datagram": {0, 2, 1, false, 2400},
+		"an old agent on two networks":    {0, 0, moveProbes, false, 2400},
+	} {
+		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, c.original)
+		d.wait(time.Second)
+		for range 2 {
+			d.announceFrom(otherAddr, 7, c.newcomer)
+			for answered := 0; len(d.leader.moves) > 0; {
+				before := len(d.probed)
+				if d.wait(sweep); len(d.probed) > before && answered < c.answers {
+					answered++
+					d.answerFrom(agentAddr, 7, c.original, d.probe.Echo*min(c.original, 1))
+				}
+			}
+			d.wait(time.Second)
+		}
+		if told := len(d.copies) > 0; told != c.told || d.state.Floors() != c.floors {
+			t.Errorf("%s: told to take another ID: %v; floors of %v", name, told, d.state.Floors())
 		}
 	}
 }
