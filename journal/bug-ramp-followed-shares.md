@@ -24,8 +24,8 @@ rebalance. A manager raised nodes on an offer that a new leader had confirmed bu
 **What failed.** Counting each fall in the wants of an unheard enclave as a transit added up without end when one node answered on and off. Counting what a leaving
 node had, in place of what it wants, lost its watts when a deposed manager had cut it already. Holding a new job at its old setting left it no margin, so it seemed throttled.
 
-**Tests.** `allowance_test.go`, and the seeds from 2,000,000,000,000.
+**Tests.** `allowance_test.go`, the `ramp_test.go` of the manager and of the root, and the seeds from 2,000,000,000,000.
 
 **Cost.** Under a ramp, a new job gets its share one reading later. After a large lapse, watts move only once the cuts have settled. Pages of lists are 45 bytes shorter.
 
-**Open.** About 1 of those seeds in 1,000 fails. Two causes are in `limits.md`. In another, a restarted `bmc` agent whose node was moving reported a want at its floor, which passed for a dip.
+**Open.** See [what the seeds still find](bug-ramp-in-seeds.md).

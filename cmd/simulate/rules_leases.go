@@ -20,7 +20,7 @@ var leaseRules = []rule{
 	{"an agent's wait for settling is stretched for drift", "protocol/lease/lease.go", "(settle*105 + 99) / 100", "settle"},
 	{"a setting above the newest grant is not extended", "node/agent/writes.go", "w.landed.Cap <= w.granted.Cap &&", ""},
 	{"a reprieve ends when a grant of its watts would have", "manager/reprieve.go", "min(g.Until, until)", "until"},
-	{"a reprieve stays held until it has run out", "manager/reprieve.go", "n.account.Prolong(r.Headroom, min(expiry, over))", ""},
+	{"a reprieve stays held until it has run out", "manager/reprieve.go", "n.account.Prolong(r.Headroom, min(expiry, over))", "_ = over"},
 	{"a write past its deadline is remembered for its floor", "node/agent/writes.go", "o.serial < newest.serial && o.Floor <= newest.Floor", "newest.serial > 0"},
 	{"a successor gives a later deadline only to a setting that is no higher", "manager/takeover.go", "n.account.Offer() <= r.Landed", "true"},
 	{"a restarted agent acknowledges nothing until its device has settled", "node/agent/writes.go", "now >= w.sure() &&", ""},

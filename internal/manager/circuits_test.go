@@ -111,3 +111,37 @@ func TestHundredsOfSharedPartsDoNotGoWithEveryRenewal(t *testing.T) {
 		t.Errorf("a new leader is told of %d parts", c.parts)
 	}
 }
+
+func TestNoNodeRisesWhileItsCircuitIsOverItsLimit(t *testing.T) {
+	d := newInheritingDesk(0, wire.PartOffer{Part: 1, Headroom: 1900, OverLimit: true})
+	d.list(2, inPart)
+	d.report()
+	if d.wait(2 * sweep); d.granted().Headroom != 0 {
+		t.Fatalf("it is granted %v", d.granted().Headroom)
+	}
+	d.offer.Parts[0].OverLimit = false
+	if d.wait(2 * sweep); d.granted().Headroom != 1900 {
+		t.Errorf("once the circuit fits, it is granted %v", d.granted().Headroom)
+	}
+}
+
+// The offer tells of a new circuit that is over its limit, and brings more watts for the enclave. The roster that puts n1 in it comes later.
+func TestNothingIsGrantedOrRaisedUntilTheRosterHasANewCircuitsNodes(t *testing.T) {
+	d := newDeskUnder(500, 0)
+	d.list(2, wire.Member{Floor: 1200})
+	d.report()
+	d.wait(2 * sweep)
+	before := len(d.grants)
+	d.offer.Headroom, d.offer.Wired = 5000, 3
+	d.offer.Parts, d.offer.Total = []wire.PartOffer{{Part: 1, Headroom: 1900, Held: 500, OverLimit: true}}, 1
+	d.confirm()
+	d.report()
+	if d.wait(2 * sweep); len(d.grants) != before {
+		t.Fatalf("without the roster, it is granted %+v", d.granted())
+	}
+	d.list(3, inPart)
+	d.report()
+	if d.wait(2 * sweep); len(d.grants) == before || d.granted().Headroom != 500 {
+		t.Errorf("with the roster, the grants are %+v", d.grants[before:])
+	}
+}

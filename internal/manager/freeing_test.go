@@ -82,6 +82,20 @@ func TestANodeIsReleasedOnlyWhenItHoldsNothing(t *testing.T) {
 	}
 }
 
+// Its next enclave may change its floor, which a late grant from this one would undo.
+func TestAReleasedNodeGetsNoGrant(t *testing.T) {
+	d := newServingDesk(0)
+	d.list(3, wire.Member{Floor: 1200, Leaving: 3})
+	d.wait(lease.RootRenewal)
+	d.reportThat(wire.Report{Acked: d.granted().Seq})
+	d.wait(lease.RootRenewal)
+	before := len(d.grants)
+	d.reportThat(wire.Report{Acked: d.granted().Seq})
+	if d.wait(lease.RootRenewal); d.progress.Released != 3 || len(d.grants) != before {
+		t.Errorf("after %+v, it is granted %+v", d.progress, d.grants[before:])
+	}
+}
+
 func TestASuccessorReleasesASilentNodeOnlyWhenItsLeaseHasRunOut(t *testing.T) {
 	d := newInheritingDesk(1900)
 	d.list(2, wire.Member{Floor: 1200, Leaving: 2})

@@ -71,7 +71,7 @@ func (l *leader) propose(now clock.Time) {
 	for n := range l.lines {
 		n.propose(u)
 	}
-	u.Now = b.time
+	u.Now, u.Allowance = b.time, l.allowance()
 	l.root.leadership.propose(state.Command{Update: u}, nil)
 	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, open: true, proposed: now}
 }

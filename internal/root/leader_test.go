@@ -23,6 +23,7 @@ type desk struct {
 	index    uint64
 	proposed [][]byte
 	barrier  uint64
+	reminded consensus.Commit
 	copies   []netip.AddrPort // that were told to take another ID
 	probed   []string         // the node of each probe
 	probe    wire.Probe       // the last one sent
@@ -37,7 +38,7 @@ func (d *desk) Stand(consensus.Standing) {}
 func (d *desk) NewcomerElsewhere() bool  { return false }
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
-func (d *desk) Remind(consensus.Commit)     {}
+func (d *desk) Remind(c consensus.Commit)   { d.reminded = c }
 
 func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 	if offer, ok := m.(*wire.Offer); ok {
@@ -120,6 +121,16 @@ func TestARenewalIsConfirmedOnlyByALaterBarrier(t *testing.T) {
 	d.Confirmed(d.barrier)
 	if d.step(); d.offer.Confirmed.Number != 1 {
 		t.Fatalf("after it: %+v", d.offer)
+	}
+}
+
+// Roots that were rolled back could otherwise elect a log that lacks a saved lowering.
+func TestAManagersHelloRemindsTheLogOfACommit(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	saved := wire.Commit{Term: 3, Index: 40}
+	d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Hello{Session: wire.Session{Manager: 1, Run: 1}, Saved: saved})
+	if d.reminded != consensus.Commit(saved) {
+		t.Errorf("the log was reminded of %+v", d.reminded)
 	}
 }
 

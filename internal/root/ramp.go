@@ -47,6 +47,7 @@ type ramp struct {
 	floors    power.Watts // what the floors took from the ceiling then
 
 	inherited wire.Allowance // the last leader's, as far as it is known
+	logged    wire.Allowance // the last leader's, in its last entry
 }
 
 // recent lists amounts of watts that count only for a while.
@@ -133,7 +134,7 @@ func (l *leader) beginRamp(now clock.Time) {
 	for _, e := range l.enclaves {
 		offers += e.Offer
 	}
-	l.ramp = ramp{allowed: float64(offers), inherited: wire.Allowance{Headroom: offers}, raised: now, floors: l.state.Floors()}
+	l.ramp = ramp{allowed: float64(offers), inherited: wire.Allowance{Headroom: offers}, logged: l.state.Allowance, raised: now, floors: l.state.Floors()}
 }
 
 // followRamp takes in a summary before it becomes the tenure's newest.
@@ -148,12 +149,20 @@ func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	// The sums count from the tenure's start, and an earlier leader has followed them. Followed
 	// again, hours of dips would send the whole machine to its floors at each election.
 	if r.inherited.Before(s.Allowance) {
-		r.allowed = max(r.allowed+float64(s.Allowance.Headroom-r.inherited.Headroom), 0)
-		r.transits.add(now, s.Allowance.InTransit-r.inherited.InTransit)
-		r.inherited = s.Allowance
+		r.inherit(now, s.Allowance)
 	}
 	r.extend(now, s.Unheard.Uncovered)
 	e.fall(now, s.Unheard.Fallen)
+}
+
+// inherit takes in an allowance that a manager has had lately. The log's may be newer, if the managers that had that one have died too.
+func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
+	if !r.logged.Before(a) {
+		a = r.logged
+	}
+	r.allowed = max(r.allowed+float64(a.Headroom-r.inherited.Headroom), 0)
+	r.transits.add(now, a.InTransit-r.inherited.InTransit)
+	r.inherited = a
 }
 
 // fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the ramp counts for the

@@ -126,8 +126,10 @@ func (p *peaks) end() {
 
 func (p *peaks) endRound(now clock.Time, mean point) {
 	fell := p.stage == holding && p.high.watts-mean.watts > max(p.high.setting-mean.setting, 0)+p.leastWidth()
+	// A node that was held far under its want, as during a move, would go on to ask for little more than it had.
+	starved := p.stage == checking && mean.setting < p.want-p.leastWidth()
 	switch {
-	case fell, p.stage != raising && !mean.mayBeClipped(p.sheet.Range):
+	case fell, starved, p.stage != raising && !mean.mayBeClipped(p.sheet.Range):
 		p.end()
 	case p.stage == checking && p.unproven:
 		p.low, p.width = mean, p.leastWidth()

@@ -230,7 +230,7 @@ type Summary struct {
 // Unheard has the parts of a Summary's sums that no leader is known to have followed.
 type Unheard struct{ Fallen, Uncovered power.Watts }
 
-// Allowance is the state of a leader's ramp. Managers keep it, as it changes too often for the log.
+// Allowance is the state of a leader's ramp. Managers keep it, as it also changes between entries of the log.
 type Allowance struct {
 	Leader    uint64      // the revision of that leader's fence
 	Seq       uint64      // of the Offer

@@ -50,6 +50,16 @@ func TestAFloorWaitsOnlyForItsOwnCutsAndEarlierOnes(t *testing.T) {
 	}
 }
 
+func TestAFloorWaitsForTheCutsThatAnOverdrawNeeds(t *testing.T) {
+	a, full := newRaising(t)
+	a.tell(Update{Overdraws: []Overdraw{{Node: "n002", Draw: 300}}})
+	aside := a.Overdraws().SetAside
+	a.hold(full - 100 - aside + 1)
+	a.wantReserved("n001", 100)
+	a.hold(full - 100 - aside)
+	a.wantReserved("n001", 200)
+}
+
 func TestAFloorInACircuitWaitsForNoLaterOne(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: AddCircuit, Name: "rack", Nodes: "n[001-002]", Watts: 500}, "")

@@ -74,7 +74,8 @@ type Machine struct {
 	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none
 
-	Schedule Schedule `cbor:",omitempty"`
+	Schedule  Schedule       `cbor:",omitempty"`
+	Allowance wire.Allowance `cbor:",omitzero"` // as in the last Update
 
 	PastCeilings []PastCeiling `cbor:",omitempty"` // oldest and highest first, and all above the present one; never changed in place
 

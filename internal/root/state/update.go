@@ -28,6 +28,8 @@ type Update struct {
 
 	Ramped uint64 `cbor:",omitempty"` // the revision that set a ramp, once the ledger fits it
 
+	Allowance wire.Allowance `cbor:",omitzero"` // of the ramp, when these leases were proposed
+
 	Now calendar.Period `cbor:",omitzero"` // as in Schedule, if that is active
 
 	// Only format 1 has these.
@@ -56,7 +58,7 @@ func (u *Update) Empty() bool {
 
 func (s *State) update(u *Update) {
 	s.setLeases(u.Leases, u.PartLeases)
-	s.Unproven = u.Unproven
+	s.Unproven, s.Allowance = u.Unproven, u.Allowance
 	s.fitRamps(u.Ramped)
 	for _, name := range u.Gone { // before any removal that this entry finishes
 		s.dropStrays(name)

@@ -137,3 +137,17 @@ func TestAFloorThatIsLoweredInATakeoverCostsNothingUnderARamp(t *testing.T) {
 		s.save(floorOf("n[1-2]", lowest))
 	})
 }
+
+// The agent is searching for its new job's peaks when the move takes it to its floor.
+func TestAMoveJustAfterAJobsStartCostsNothingUnderARamp(t *testing.T) {
+	for gap := 200 * time.Millisecond; gap < time.Second; gap += 100 * time.Millisecond {
+		t.Run(gap.String(), func(t *testing.T) {
+			s := underSlowRamp(t, "inband", 9000, 1300, 1300, 1300, 1300)
+			s.demandDrawBack(func() {
+				s.save(state.Request{Kind: state.StartJob, Name: "j", Nodes: "n1"})
+				s.wait(gap)
+				s.save(moveOf("n1", "e002"))
+			})
+		})
+	}
+}

@@ -36,6 +36,9 @@ type rampStory struct {
 	*storm
 	rack, others []*node
 	ceiling      power.Watts // the cap that it began with
+
+	settings [rampGroup]power.Watts // the rack's, when followLifts last looked
+	lifted   power.Watts            // by how much floors have risen above those
 }
 
 func (s *storm) runUnderRamp() {
@@ -98,13 +101,27 @@ func (r *rampStory) demandNoLoss() {
 	if r.chance(0.6) {
 		r.soon(r.span(0, 3*time.Second), func() { pick(r.world, singleFailures...).strike(r.storm, r.anyNode()) })
 	}
-	lapsed := r.await(16*time.Second, func() bool { return slices.ContainsFunc(r.world.nodes, (*node).lapsed) })
+	lapsed := r.await(16*time.Second, func() bool {
+		r.followLifts()
+		return slices.ContainsFunc(r.world.nodes, (*node).lapsed)
+	})
 	after := r.drawOver(4 * time.Second)
 	if !lapsed && after < before-rampSlack {
 		r.fail("ramp", "harmless changes took the draw from %d W to %d W: %s", before, after, r.potentials())
 	}
-	if after > before+seedRamp.Over(20)+rampSlack {
+	if after > before+r.lifted+seedRamp.Over(20)+rampSlack {
 		r.fail("ramp", "harmless changes raised the draw from %d W to %d W: %s", before, after, r.potentials())
+	}
+}
+
+// followLifts is for a high job that has taken the rack's watts. A raised floor can then pass its node's setting, and floors are not ramped.
+func (r *rampStory) followLifts() {
+	outranked := slices.ContainsFunc(r.requests, func(q *request) bool { return q.Priority == power.High })
+	for i, n := range r.rack {
+		if outranked && r.settings[i] != 0 {
+			r.lifted += max(n.setting.Floor-r.settings[i], 0)
+		}
+		r.settings[i] = n.setting.At(n.now())
 	}
 }
 

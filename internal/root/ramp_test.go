@@ -1,0 +1,69 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/state"
+)
+
+// newRampDesk has a ramp of 1 W a second, and a cap with 8 kW of headroom. The enclave holds its 2 kW, and cannot move them.
+func newRampDesk() *desk {
+	d := newDesk(datasheet.Ideal)
+	d.config.Time = func() (consensus.Time, bool) {
+		now := time.Unix(calendar.First, int64(d.now))
+		return consensus.Time{Earliest: now, Latest: now}, true
+	}
+	d.save(state.Request{Kind: state.SetRamp, Ramp: 60})
+	d.save(state.Request{Kind: state.SetFeed, Watts: 10_400})
+	d.save(state.Request{Kind: state.SetCap, Watts: 10_400})
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 1}, Uses: stuck(2000)})
+	d.wait(2 * sweep)
+	return d
+}
+
+// The leader raises offers between rebalances too, as far as its ledger's limit goes.
+func TestAMetersReadingDoesNotLiftTheRampUntilTheNextRebalance(t *testing.T) {
+	d := newRampDesk()
+	d.save(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 1})
+	if limit := d.leader.cap.ledger.Limit(); limit > 2010 {
+		t.Errorf("offers may rise to %v", limit)
+	}
+}
+
+// The 2 kW stay held, but only 500 W are drawn. A raise that a cut elsewhere paid for would be drawn on top of those until the cut had settled.
+func TestWattsThatAreHeldAfterALapseMakeNoRoomForRaises(t *testing.T) {
+	d := newRampDesk()
+	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(500), Fallen: 1500})
+	d.wait(2 * sweep)
+	if ledger := &d.leader.cap.ledger; ledger.Held() != 2000 || ledger.Limit() > 510 {
+		t.Errorf("with %v held, offers may rise to %v", ledger.Held(), ledger.Limit())
+	}
+}
+
+// The managers that had the newest allowance may have died with the leader.
+func TestANewLeaderTakesTheNewerOfTheLogsAllowanceAndAManagers(t *testing.T) {
+	for seq, want := range map[uint64]power.Watts{4: 2000, 6: 800} {
+		d := newRampDesk()
+		logged := wire.Allowance{Leader: d.leader.fence.Revision, Seq: 5, Headroom: 2000}
+		if d.wait(time.Second); d.state.Allowance.Leader != logged.Leader {
+			t.Fatalf("the log has the allowance %+v", d.state.Allowance)
+		}
+		d.leadership.propose(state.Command{Update: &state.Update{Allowance: logged}}, nil)
+		d.commit()
+		d.Follow()
+		d.index++
+		d.Lead(d.index)
+		d.step()
+		told := wire.Allowance{Leader: logged.Leader, Seq: seq, Headroom: 800}
+		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(2000), Allowance: told})
+		if d.wait(2 * sweep); d.leader.allowance().Headroom != want {
+			t.Errorf("after a manager's %+v, it goes on from %+v", told, d.leader.allowance())
+		}
+	}
+}

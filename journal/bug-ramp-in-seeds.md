@@ -1,0 +1,11 @@
+# Harmless changes moved the draw under a ramp
+
+**Found by** the simulator's ramp seeds, about 1 in 1,000 of which failed (`faults/ramp-in-seeds.sh`). It is partly open.
+
+| Seed ends in | Cause | Fix | Test |
+|---|---|---|---|
+| 2540 | The leader died with the only manager that had its newest allowance. The next leader took another manager's older one, and lost what lowered floors had added | The leader's entries carry the allowance too, and the newer counts | `TestANewLeaderTakesTheNewerOfTheLogsAllowanceAndAManagers` |
+| 9125 | An agent was searching for a new job's peaks when a move took its node to the floor. It went on from that setting, and its low want passed for a dip | A first round that was measured far under its want ends the search | `TestAMoveJustAfterAJobsStartCostsNothingUnderARamp` |
+| 6768 | A high job had taken some nodes to their floors, which then rose. Floors are not ramped, so the check was wrong | Where there is a high job, the check allows exactly the watts by which floors passed their nodes' settings | |
+
+**Open.** 3 of the next 8,000 seeds fail, by about 1 kW on 8 nodes. In each, floors are raised within 2 s of a merge of enclaves or of an agent's restart. Their causes have not been traced.
