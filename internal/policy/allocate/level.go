@@ -9,10 +9,17 @@ import (
 // highest is a level at which every node has its highest setting, whatever its turn.
 const highest = water.Top + spareStep
 
+// mostRepours bounds the work of one Pour. What is still stale then waits for the next.
+const mostRepours = 4
+
 // Pour finds the levels of the pool and of those within it, and calls changed for each node whose
 // share that changes. It returns when it should be called again, if nothing changes before.
 func (p *Pool) Pour(now clock.Time, changed func(place int)) clock.Time {
-	return p.pourUnder(now, highest, changed)
+	due := p.pourUnder(now, highest, changed)
+	for round := 0; p.levelStale && round < mostRepours; round++ { // an inner pool has changed its steps
+		due = p.pourUnder(now, highest, changed)
+	}
+	return due
 }
 
 func (p *Pool) pourUnder(now clock.Time, ceiling water.Level, changed func(place int)) clock.Time {

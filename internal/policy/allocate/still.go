@@ -22,6 +22,7 @@ func (p *Pool) follow(now clock.Time, changed func(place int)) {
 		p.aligned = 0
 		p.moveTo(p.level, changed)
 		p.moveTo(p.choose(now), changed) // other steps may need another level
+		p.stepsChanged()
 	}
 }
 
@@ -60,6 +61,14 @@ func (p *Pool) align(now clock.Time, changed func(place int)) {
 			q.aligned = q.level
 		}
 	})
+	p.stepsChanged()
+}
+
+// stepsChanged has the pools around this one find their levels again. They counted its old shares, and may now be past their budgets.
+func (p *Pool) stepsChanged() {
+	for around := p.outer; around != nil; around = around.outer {
+		around.levelStale = true
+	}
 }
 
 // inward visits the pool and all within it, each before those that it holds.

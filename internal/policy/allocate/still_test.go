@@ -84,3 +84,29 @@ func TestASmallCircuitUsesItsBudgetThoughNoLevelStands(t *testing.T) {
 		}
 	}
 }
+
+// A circuit's steps change after the enclave has found its level: when they are aligned, and when they no longer are.
+func TestAnEnclaveKeepsToItsBudgetWhenACircuitsStepsChange(t *testing.T) {
+	for nodes := 2; nodes <= 16; nodes++ {
+		var enclave, circuit Pool
+		circuit.Reset(&enclave)
+		var seats []Seat
+		for place := range nodes {
+			seats = append(seats, []*Pool{&enclave, &circuit}[2*place/nodes].Add(place, nodes, 0))
+			seats[place].Set(Need{power.Normal, span, span, span, span})
+		}
+		for i := range 1000 {
+			budget := power.Watts(i * 397 % 1000)
+			enclave.SetBudget(budget)
+			circuit.SetBudget(power.Watts(i * 151 % 499))
+			enclave.Pour(0, func(int) {})
+			var taken power.Watts
+			for _, s := range seats {
+				taken += s.Share()
+			}
+			if taken > budget {
+				t.Fatalf("%d nodes take %v of %v", nodes, taken, budget)
+			}
+		}
+	}
+}
