@@ -7,19 +7,21 @@ import (
 	"testing"
 )
 
-// flatMachine has four enclaves of nodes that all want their highest settings.
+// flatMachine has four enclaves of equal nodes.
 const flatMachine = `
 duration: %s
 machine: {nodes: 256, cap: %d, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: %d, circuits: [%s]}
-jobs: [{id: all, nodes: "n[0001-0256]", power: 3.1kW}]
+jobs: [%s]
 `
+
+const flatJob = `{id: all, nodes: "n[0001-0256]", power: 3.1kW}`
 
 func TestAFlatLoadGetsEqualShares(t *testing.T) {
 	for _, limit := range []int{500_000, 457_000, 333_000, 400_000, 620_000, 555_000} {
 		for _, perAgent := range []int{1, 256} {
 			t.Run(fmt.Sprint(limit, perAgent), func(t *testing.T) {
 				t.Parallel()
-				record, _, err := Play(parse(t, fmt.Sprintf(flatMachine, "2s", limit, perAgent, "")), 1, nil)
+				record, _, err := Play(parse(t, fmt.Sprintf(flatMachine, "2s", limit, perAgent, "", flatJob)), 1, nil)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -45,10 +47,19 @@ func smallCircuits(limit int) string {
 }
 
 func TestSmallCircuitsThatSpanEnclavesUseTheirLimits(t *testing.T) {
-	for _, limit := range []int{5332, 5668, 5500} {
+	for _, limit := range []int{5332, 5668, 6000, 5500, 5850, 6200} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()
-			play(t, parse(t, fmt.Sprintf(flatMachine, "13s", 64*limit, 256, smallCircuits(limit))))
+			play(t, parse(t, fmt.Sprintf(flatMachine, "13s", 64*limit, 256, smallCircuits(limit), flatJob)))
 		})
+	}
+}
+
+func TestSmallCircuitsUseTheirLimitsThoughNoLevelStands(t *testing.T) {
+	t.Parallel()
+	const jobs = `{id: swings, nodes: "n[0001-0064]", power: [[0s, 1250], [400ms, 1330]], period: 800ms}, {id: rest, nodes: "n[0065-0256]", power: 3.1kW}`
+	report, _ := play(t, parse(t, fmt.Sprintf(flatMachine, "13s", 64*5900, 8, smallCircuits(5668), jobs)))
+	if owed := report.Scores.OwedPct; owed > 0.25 {
+		t.Errorf("%.2f%% of the cap is owed", owed)
 	}
 }
