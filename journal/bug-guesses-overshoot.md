@@ -14,7 +14,7 @@
 | A node that a poor sensor's first readings set too low learned nothing more | It is held above its level for its first 4 s | `TestACalmJobOnASlowNoisySensorStarvesNoOther` |
 
 `TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand` keeps the machines and last demands of the seeds 460687, 7089929 and 1000000003412 of 541ef50, without their faults.
-It passed before these fixes too, so it does not show that they mend those seeds.
+It passed before these fixes too, so it does not show that they mend those seeds. [Later fixes](bug-margins-outlast-the-promise.md) gave it cases that fail without them.
 
 **Fixes that failed.**
 

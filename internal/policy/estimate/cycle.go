@@ -36,6 +36,9 @@ func newCycle(t datasheet.Timing) cycle {
 		c.firstTry = roundTrip(t)
 	}
 	c.deadline = max(deadline-c.firstTry, shortestProbeGap)
+	if !c.none { // probes that come sooner than this leave no moment at which all are over
+		c.deadline = max(c.deadline, min(c.deadline+deadlineSlack, roomyDeadline))
+	}
 	// The period is a little short, so that a probe of one cycle does not reach its deadline before the next.
 	c.period = (c.deadline + untilFree) * 19 / 20
 	if rest := handOver(t) + t.Sample + 6*wire.RootTick; rest < c.period/2 && !c.none {

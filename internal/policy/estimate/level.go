@@ -14,6 +14,7 @@ type level struct {
 	least    float64
 	age      time.Duration // of the readings in mean
 	drift    float64       // by how much the latest readings have been above mean
+	slide    slide
 
 	probe   probe
 	probes  int           // that have found it still at this level
@@ -35,12 +36,22 @@ func (l *level) rescale(factor float64) {
 	}
 }
 
+// driftReadings returns how many of the latest readings are in the drift.
+func driftReadings(sample time.Duration) float64 {
+	return max(driftTime.Seconds()/sample.Seconds(), averaged)
+}
+
+// lag returns how far the mean is behind a demand that falls, less what a sensor with that error makes up by chance.
+func (l *level) lag(sample time.Duration, sensor float64) float64 {
+	return max(-l.drift-l.mean*sensor/math.Sqrt(6*driftReadings(sample)), 0)
+}
+
 // average takes a reading into the mean, with a weight of up to 1. The wider the noise is, the longer
 // readings are remembered, unless the latest are too far to one side for the noise to explain.
 // The amplitudes of the demand's noise and of the sensor's are fractions of the level.
 func (l *level) average(watts, weight float64, sample time.Duration, demand, sensor float64) {
 	seconds := sample.Seconds()
-	recent := max(driftTime.Seconds()/seconds, averaged) // readings
+	recent := driftReadings(sample)
 	l.drift += (watts - l.mean - l.drift) * weight / recent
 	// Each reading has a fresh error, but a demand's noise may last for many.
 	chance := l.mean * math.Hypot(sensor/math.Sqrt(6*recent), demand/4)

@@ -15,6 +15,9 @@ func (g *Gauge) clearOfNoise() float64 {
 	return halfFree(l.mean, g.sheet.Sensor) + doubt + g.phases.amplitude()
 }
 
+// wantsMargin reports whether the node has asked for that setting, or more.
+func (g *Gauge) wantsMargin() bool { return float64(g.belief.Want) >= math.Floor(g.clearOfNoise()) }
+
 // wander returns how far a dip's level may move before that is taken for its end. The
 // deeper the dip and the slower the device, the more such a mistake costs.
 func (g *Gauge) wander() float64 {
@@ -36,6 +39,26 @@ func (g *Gauge) marginsMayLast() bool {
 	return g.sheet.Settle >= slowSettle && g.sheet.Error < usualNoise/2
 }
 
+// poorSensor reports whether the node's margins are wider than the promise of reuse lets last, on any device.
+func (g *Gauge) poorSensor() bool { return g.sheet.Error > usualNoise/2 }
+
+// watchLimit returns for how long the node may have a margin at one level, outside its probes.
+func (g *Gauge) watchLimit() time.Duration {
+	limit := longestWatch
+	switch {
+	case g.marginsMayLast():
+		limit *= 2
+	case g.poorSensor() && g.last.at < g.wary: // it has lost much of the promise's time already, and probes often
+		return 0
+	case g.poorSensor():
+		limit = longestWideWatch
+	}
+	if !g.phases.dipping {
+		limit /= 2
+	}
+	return limit
+}
+
 // needsMargin reports whether the node should have a margin now, and not only try one in a probe.
 func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 	// A level that is guessed under the highest setting can be found wrong only with a margin.
@@ -46,17 +69,10 @@ func (g *Gauge) needsMargin(r reading, tracking bool) bool {
 	if tracking {
 		return r.pinned || g.worthWatching(r.at, g.sheet.Sample)
 	}
-	longest := longestWatch
-	if !g.phases.dipping {
-		longest /= 2
-	}
-	if g.marginsMayLast() {
-		longest *= 2
-	}
 	hidden := shortestProbeGap + 2*g.sheet.Sample + handOver(g.sheet.Timing)
 	// The end of a short, deep dip is too dear to miss.
 	dear := g.phases.dipping && l.watched <= usualDip && g.phases.depth() > deepDip*float64(g.sheet.Span())
-	mayWatch := l.watched < longest && (dear || !g.cycle.resting(r.at))
+	mayWatch := l.watched < g.watchLimit() && (dear || !g.cycle.resting(r.at))
 	return g.phases.remembered || mayWatch && g.worthWatching(r.at, hidden)
 }
 
@@ -72,6 +88,7 @@ func (g *Gauge) worthWatching(now clock.Time, delay time.Duration) bool {
 	if mayEnd && pays(p.high.mean, max(cmp.Or(p.dips.mean, usualDip), age)) {
 		return true
 	}
-	idle := p.level.mean < float64(g.sheet.Min)+idlePart*float64(g.sheet.Span())
+	// On a slow device a light job's margins would follow the excess of its start with no pause.
+	idle := (g.belief.Job == 0 || !p.slow()) && p.level.mean < float64(g.sheet.Min)+idlePart*float64(g.sheet.Span())
 	return (p.dipping || idle) && pays(float64(g.sheet.Max), usualPhase)
 }

@@ -100,7 +100,10 @@ func (p *peaks) watch(r reading) {
 			return
 		}
 	}
-	if p.ratchet.observe(r, p.atSetting > 0) {
+	// A node that has drawn one setting all the time has no dips, so that setting cannot explain a later fall.
+	if p.atSetting >= smoothing && r.highest-r.setting < clearance(r.highest, p.sheet.Sensor) && !p.unproven {
+		p.ratchet.restart(r)
+	} else if p.ratchet.observe(r, p.atSetting > 0) {
 		p.begin(r.at, checking, r.setting)
 	}
 }
@@ -165,7 +168,7 @@ func (p *peaks) compare(now clock.Time) {
 	case !obeyed:
 		p.end()
 	case math.Abs(reach-0.5) > wildReach, !p.found && reach < firstReach:
-		p.ratchet.movedAlone(max(p.ratchet.unclipped.watts-p.low.watts, p.ratchet.leastFall()))
+		p.ratchet.movedAlone(vainGrowth * max(p.ratchet.unclipped.watts-p.low.watts, p.ratchet.leastFall()))
 		p.end()
 	case reach > wholeReach:
 		p.found = true

@@ -83,10 +83,13 @@ func (p *phases) observe(r, last reading, outgrown bool) {
 }
 
 func (p *phases) fall(r, last reading) {
-	if !p.dipping {
+	next := level{mean: r.watts, measured: true}
+	if p.dipping { // a demand that falls on and on would otherwise keep its margin for good
+		next.watched = p.level.watched
+	} else {
 		p.beginDip(r, last)
 	}
-	p.level, p.blurred = level{mean: r.watts, measured: true}, r.at.Add(p.sheet.Window+p.sheet.Sample/2)
+	p.level, p.blurred = next, r.at.Add(p.sheet.Window+p.sheet.Sample/2)
 }
 
 func (p *phases) beginDip(r, last reading) {
@@ -107,13 +110,16 @@ func (p *phases) beginDip(r, last reading) {
 	p.dipping, p.high = true, p.level
 }
 
+// slow reports whether each wrong guess costs the node a large part of the time that the promise of reuse allows.
+func (p *phases) slow() bool { return handOver(p.sheet.Timing) >= slowHandOver }
+
 // stride guesses that the node has risen about as far as it did before, and reports false if that is all the way.
 func (p *phases) stride(r reading) bool {
 	top := float64(p.sheet.Max)
 	if p.dipping {
 		top = p.high.mean
 	}
-	guess, ok := p.strides.next(r.watts, p.level.known(), top, p.step(), p.dipping)
+	guess, ok := p.strides.next(r.watts, p.level.known(), top, p.step(), p.dipping, p.slow())
 	if ok {
 		p.level = level{mean: guess, least: min(r.watts, r.setting), watched: p.level.watched, probe: p.carriedProbe()}
 	}
@@ -142,7 +148,8 @@ func (p *phases) rise(r reading) {
 		}
 		p.dips.learn(max(length, 0), p.depth())
 		p.midway = p.level.mean + p.depth()/2
-		if p.high.mean+(1+spareMargin)*p.amplitude() > r.watts {
+		outOfGuesses := p.slow() && p.strides.taken > 0
+		if p.high.mean+(1+spareMargin)*p.amplitude() > r.watts && !outOfGuesses {
 			next = p.high
 		}
 	}
@@ -173,6 +180,7 @@ func (p *phases) confirm(r reading) {
 // learn takes in a reading that belongs to the present level.
 func (p *phases) learn(r, last reading) {
 	l, amplitude := &p.level, p.amplitude()
+	sliding := l.slide.observe(r, l.mean, amplitude, p.noise.shortfall)
 	change := demandChange(r, last, amplitude)
 	if change < p.step() {
 		p.noise.learnChurn(change/l.mean, p.sheet.Sample)
@@ -191,11 +199,14 @@ func (p *phases) learn(r, last reading) {
 	if weight <= 0 || r.pinned && underMargin {
 		return
 	}
-	top := l.mean
+	top := l.mean - l.lag(p.sheet.Sample, p.sheet.Error) // that is not noise
 	if r.pinned {
 		top = min(top, r.setting)
 	}
 	p.noise.learn(min(max(top-r.watts, 0), 1.25*amplitude)/l.mean, p.sheet.Sample)
+	if sliding {
+		p.noise.shortfall, l.age = l.slide.shortfall, min(l.age, slideMemory)
+	}
 	swing := p.noise.ofDemand(p.sheet.Sensor)
 	demand := r.watts + r.hidden(l.mean, swing*l.mean, p.sheet.Device)
 	l.average(min(demand, float64(p.sheet.Max)+amplitude), weight, p.sheet.Sample, swing, p.sheet.Error)

@@ -6,7 +6,7 @@ import (
 )
 
 // probe is a node's try of a higher setting. A node that is held at its level reads the same whether or not its
-// demand has risen, so it makes one when it has had no free reading for a while. The next free reading ends it.
+// demand has risen, so it makes one when it has had no free reading for a while. A free reading at its level ends it.
 type probe struct {
 	on     bool
 	waited time.Duration // since the last free reading, until it began
@@ -63,11 +63,14 @@ func (g *Gauge) held() float64 {
 // probeGap returns for how long the node may be pinned before it probes, whatever the cycle. That is the
 // longer, the less it could gain, the longer a probe takes, and the more often it has tried in vain.
 func (g *Gauge) probeGap() time.Duration {
-	if float64(g.belief.Want) >= math.Floor(g.clearOfNoise()) { // it has asked for a margin in vain
+	if g.wantsMargin() { // it has asked for a margin in vain
 		return shortestProbeGap
 	}
 	if g.cycle.none && g.cycle.scarce {
 		return g.scarceProbeGap()
+	}
+	if g.cycle.none && !g.gain.known() { // the gain shows only once the last probe has settled
+		return max(shortestProbeGap, 3*g.sheet.Sample, 2*g.sheet.Settle)
 	}
 	if g.cycle.none {
 		return max(shortestProbeGap, 3*g.sheet.Sample)
@@ -84,7 +87,8 @@ func (g *Gauge) probeGap() time.Duration {
 // timeProbe starts and ends probes, and keeps the times that decide on them and on margins.
 func (g *Gauge) timeProbe(r reading, newCycle bool) {
 	l, p := &g.phases.level, &g.phases.level.probe
-	if r.setting > halfFree(l.mean, g.sheet.Sensor) { // part of a margin wastes watts too
+	// Part of a margin wastes watts too, even one so small that no reading is free under it.
+	if r.setting > halfFree(l.mean, g.sheet.Sensor) || r.setting > l.mean && g.wantsMargin() {
 		l.watched += g.sheet.Sample
 	}
 	switch {
@@ -98,6 +102,9 @@ func (g *Gauge) timeProbe(r reading, newCycle bool) {
 		p.on = p.waited >= g.probeGap() || newCycle && p.waited >= min(roundTrip(g.sheet.Timing)/2, shortestProbeGap*3/4)
 	case g.last.pinned && g.sheet.Window < g.sheet.Sample:
 		// One reading that does not see all that happens could fall between two peaks every time.
+	case p.on && l.measured && !g.poorSensor() && r.watts > l.mean+clearlyOff*g.phases.amplitude():
+		// The pinned readings since the last probe could not show a slow rise, so they count for less and the probe goes on.
+		l.age /= 2
 	default:
 		if p.on {
 			l.probes++

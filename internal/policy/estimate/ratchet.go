@@ -37,20 +37,32 @@ func (t *ratchet) movedAlone(by float64) {
 	t.restless = max(t.restless, min(math.Abs(by), mostRatchet*float64(t.sheet.Span())))
 }
 
+// restart takes a reading for the unclipped draw.
+func (t *ratchet) restart(r reading) {
+	t.unclipped = point{r.watts, r.highest}
+	t.recent = t.unclipped
+}
+
+func (t *ratchet) blur(now clock.Time) { t.blurred = now.Add(t.sheet.Window + t.sheet.Sample/2) }
+
 // observe takes in a reading, and reports whether the draw has followed the setting far enough.
 // A reading that is at its setting throughout says nothing of that.
 func (t *ratchet) observe(r reading, atSetting bool) bool {
 	span, now := float64(t.sheet.Span()), point{r.watts, r.highest}
 	t.restless *= 1 - t.sheet.Sample.Seconds()/restlessMemory.Seconds()
-	if t.unclipped.watts == 0 || r.at < t.blurred {
-		t.unclipped, t.recent = now, now
+	if t.unclipped.watts == 0 { // a level is often first measured because the demand has just fallen
+		t.blur(r.at)
+	}
+	if r.at < t.blurred {
+		t.restart(r)
 		return false
 	}
 	// One cut to the mean lowers that by a quarter of the swing at most, and no cut lowers it by more than itself.
 	fall, cut := t.unclipped.watts-r.watts, max(t.unclipped.setting-r.setting, 0)
 	if fall > cut+readingSlack*span || t.recent.watts-r.watts > max(span/4+meanSlack*span, t.recent.setting-r.setting) {
 		t.movedAlone(fall)
-		t.unclipped, t.recent, t.blurred = now, now, r.at.Add(t.sheet.Window+t.sheet.Sample/2)
+		t.restart(r)
+		t.blur(r.at)
 		return false
 	}
 	weight := min(t.sheet.Sample.Seconds()/smoothing.Seconds(), 1)

@@ -35,8 +35,8 @@ func (s *strides) earlier() *lastRises {
 func (s *strides) striding() bool { return s.taken > 0 && !s.leaped }
 
 // next returns the level to guess after a reading that is above the present one, or false if that is the whole way to top.
-// step is the least change of level.
-func (s *strides) next(watts, level, top, step float64, dipping bool) (guess float64, ok bool) {
+// step is the least change of level. A slow device has time for one stride only.
+func (s *strides) next(watts, level, top, step float64, dipping, slow bool) (guess float64, ok bool) {
 	if s.from == 0 {
 		s.from, s.inDip = level, dipping
 	}
@@ -45,7 +45,8 @@ func (s *strides) next(watts, level, top, step float64, dipping bool) (guess flo
 	if s.inDip { // the end of a dip is worth telling the job's other nodes of
 		top = s.from + mostOfDip*(top-s.from)
 	}
-	if s.leaped = s.leaped || !s.earlier().known || guess >= top || s.taken == mostStrides; s.leaped {
+	spent := s.taken == mostStrides || slow && s.taken > 0
+	if s.leaped = s.leaped || !s.earlier().known || guess >= top || spent; s.leaped {
 		return 0, false
 	}
 	s.taken++

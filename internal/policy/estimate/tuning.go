@@ -22,6 +22,8 @@ const (
 	wander = 0.001
 	// Readings that are driftStep standard deviations to one side for driftTime shorten the level's memory.
 	driftStep, driftTime = 1.8, 1500 * time.Millisecond
+	// So do slideReadings in a row, over driftTime, that are clearly under the level. They shorten it to slideMemory.
+	slideReadings, slideMemory = 4, 300 * time.Millisecond
 	// A sensor's gain is known after gainReadings of a throttled node. It may be gainDoubt amplitudes
 	// of the noise more than they show, divided by their number.
 	gainReadings, gainDoubt = 3, 4
@@ -40,6 +42,8 @@ const (
 	// A margin is spareMargin more than the noise. Less may not survive the sharing's steps,
 	// and more wastes watts.
 	spareMargin = 0.5
+	// A third of the readings are clearlyOff above the level, and a third that far under it. A run of such is seldom chance.
+	clearlyOff = 1.0 / 3
 	// A want must move by worthTelling to be worth a report and a write.
 	worthTelling = 0.125
 	// holdingLoss is about what a node misses, or wastes, when it is held at its mean.
@@ -71,6 +75,10 @@ const (
 	// After longestWatch with a margin and no end to its dip, a node only probes: the margins of many are more than
 	// the promise of reuse lets stay unused for longer. It allows more on a device that takes slowSettle to settle.
 	longestWatch, slowSettle = 10 * time.Second, 500 * time.Millisecond
+	// A poor sensor's margins last for longestWideWatch, since seeing the fall and cutting them takes much of the promise's 10 s.
+	longestWideWatch = 4 * time.Second
+	// A probe's deadline that is under roomyDeadline takes up to deadlineSlack of what riseServed has to spare.
+	roomyDeadline, deadlineSlack = 4500 * time.Millisecond, 1500 * time.Millisecond
 	// A node keeps its watts through a dip for longestRide at most. On the slowest devices, seeing the
 	// fall and moving the watts take the rest of the time that the promise of reuse allows.
 	longestRide = 2500 * time.Millisecond
@@ -105,7 +113,7 @@ const (
 	mostMisses = 3
 	// The next job starts at the highest setting, unless the last began less than shortJob ago.
 	shortJob = time.Minute
-	// The promise of reuse counts 10 s in any 20, so a node probes often for waryFor after a rise that it found late.
+	// The promise of reuse counts 10 s in any 20, so a node probes often for waryFor after a rise that it found late, or may have missed.
 	waryFor = 20 * time.Second
 	// The margin of a new dip lasts through a cycle's rest if the dip is deeper than deepDip of the range.
 	deepDip = 0.25
@@ -118,6 +126,8 @@ const (
 	// A search begins when the draw has followed the setting down by leastRatchet, or by up to mostRatchet if it has moved by
 	// itself within about restlessMemory. Less wastes watts on jobs that wander, and more leaves shallow swings clipped.
 	leastRatchet, mostRatchet, restlessMemory = 0.05, 0.25, 30 * time.Second
+	// After a search that found nothing, the draw is taken to have moved by itself vainGrowth times as far. Less repeats such searches while it falls.
+	vainGrowth = 2
 	// A swing that is out of step with the window moves one reading by up to readingSlack, and their mean over smoothing by meanSlack.
 	readingSlack, meanSlack, smoothing = 0.08, 0.02, 300 * time.Millisecond
 	// A search compares means over peakRound under settings that are peakWidth apart. Less of either is lost in the noise.

@@ -68,9 +68,9 @@ func TestAJobThatDriftsUpStarvesNoOther(t *testing.T) {
 	play(t, besideAHungryJob(t, "bmc", 120_000, 45*time.Second, job))
 }
 
-// In linpack the peaks fade between short dips. In loners some cuts are always settling, so room is always short.
+// In the first two the peaks fade between short dips. In loners some cuts are always settling, so room is always short.
 func TestHardShapesStarveNoJob(t *testing.T) {
-	for _, name := range []string{"linpack", "loners"} {
+	for _, name := range []string{"linpack", "fading-peaks", "loners"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load("../../../scenarios/hard/" + name + ".yaml")
@@ -114,6 +114,8 @@ func TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand(t *testing.T) {
 	exact := sheet(usualRange, 5*ms, 2000*ms, 1000*ms, 1000*ms, datasheet.Sensor{})
 	quick := sheet(usualRange, 0, 2000*ms, 50*ms, 50*ms, datasheet.Sensor{Bias: 0.002})
 	instant := sheet(usualRange, 0, 450*ms, 250*ms, 0, datasheet.Sensor{})
+	noisy := sheet(usualRange, 0, 450*ms, 50*ms, 0, datasheet.Sensor{Error: 0.02, Bias: 0.01})
+	lingering := sheet(usualRange, 150*ms, 2000*ms, 250*ms, 250*ms, datasheet.Sensor{Error: 0.02, Bias: 0.01})
 	for name, c := range map[string]struct {
 		limit         power.Watts
 		sheets        []datasheet.Sheet
@@ -124,6 +126,16 @@ func TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand(t *testing.T) {
 		},
 		"nodes that have gone idle keep their margins": {
 			6000, []datasheet.Sheet{slow, slow, slow, slow}, []power.Watts{3100, 3100, 1200, 1200}, []power.Watts{1200, 1200, 3100, 1200},
+		},
+		"the fall of throttled nodes is taken for hidden peaks": {
+			8720, []datasheet.Sheet{slow, slow, instant, instant}, []power.Watts{3100, 3100, 3100, 3100}, []power.Watts{1538, 1538, 3100, 3100},
+		},
+		"nodes with poor sensors watch for the ends of their dips": {
+			5308, []datasheet.Sheet{{Range: usualRange, Device: inband}, noisy, noisy, noisy},
+			[]power.Watts{3100, 3100, 3100, 3100}, []power.Watts{3100, 1200, 1200, 1200},
+		},
+		"probes that settle slowly never pause": {
+			8600, []datasheet.Sheet{lingering, lingering, lingering, instant}, []power.Watts{3100, 3100, 3100, 3100}, []power.Watts{2336, 1725, 1807, 3100},
 		},
 		"a first probe is lost in the sharing's slack": {
 			17_144, []datasheet.Sheet{quick, quick, instant, quick, instant, quick, instant, quick},
@@ -145,7 +157,8 @@ func TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand(t *testing.T) {
 				for i, demand := range c.after {
 					s.setDemand(s.node(i+1), demand)
 				}
-				s.settle()
+				s.demandRecovery()
+				s.verdict()
 			})
 		}
 	}
