@@ -25,5 +25,6 @@ func (r *run) afterwards(now int64) *Record {
 
 // outlives reports whether r is of a run that a recovery brought back, though another record shows that it had ended.
 func (r *Record) outlives(other *Record) bool {
-	return r.Afterwards != nil && r.Key == other.Key && other.Ended != 0 && !other.EndGuessed && other.Ended <= r.Afterwards.Started
+	ended := max(other.Ended, other.Started+other.Lasted) // the clocks may have been stepped back before its end
+	return r.Afterwards != nil && r.Key == other.Key && other.Ended != 0 && !other.EndGuessed && ended <= r.Afterwards.Started
 }

@@ -44,6 +44,8 @@ type Book struct {
 	// Stepped sums the steps that a majority of the roots' clocks has made.
 	Stepped int64 `cbor:",omitempty"`
 
+	lastStep step
+
 	// Listed is the time of the last list, up to which the running jobs are known to have run.
 	Listed int64 `cbor:",omitempty"`
 
@@ -100,6 +102,10 @@ func (b *Book) Apply(now int64, c Changes) {
 	if c.replayed {
 		return
 	}
+	if present := b.Stepped; b.predatesStep(now, c.at) && !c.skipped {
+		b.Stepped = b.lastStep.before
+		defer func() { b.Stepped = present }()
+	}
 	at := cmp.Or(b.timeOf(c.at), now)
 	if c.listed {
 		b.correctEnds(&c.times, at)
@@ -123,20 +129,13 @@ func (b *Book) Apply(now int64, c Changes) {
 		}
 	}
 	for r, size := range sizes {
-		switch {
-		case size > 0:
+		if size > 0 {
 			r.resize(now, at, size)
-		case dates[r] == 0 && r.Ended == 0 && r.Revived != nil && (r.Revived.Over || !c.noticed):
-			r.guessEnd(now, r.Revived.Known, r.Revived.At)
-		default:
-			r.resize(now, b.endByList(r, &c.times, cmp.Or(dates[r], at)), 0)
+		} else {
+			b.end(now, at, dates[r], r, &c)
 		}
 	}
-	for _, j := range c.lent {
-		if r := b.byKey[j.Key]; r != nil {
-			r.Loans.note(r.sinceStart(at), int64(j.nodes))
-		}
-	}
+	b.noteLoans(at, &c)
 	for _, u := range c.unseen {
 		b.addUnseen(now, u)
 	}
@@ -150,6 +149,18 @@ func (b *Book) Apply(now int64, c Changes) {
 		}
 	}
 	b.Fence, b.Seen, b.Exact = c.fence, max(b.Seen, b.timeOf(c.at)), true
+}
+
+// end takes the time of an entry that ends a run, and that of the end itself if the entry gives one.
+func (b *Book) end(now, at, dated int64, r *run, c *Changes) {
+	switch {
+	case dated == 0 && r.Ended == 0 && r.Revived != nil && (r.Revived.Over || !c.noticed):
+		r.guessEnd(now, r.Revived.Known, r.Revived.At)
+	case dated != 0 && dated < r.Resized && r.Revived != nil: // it had ended in this book too, and the archive has that record
+		r.guessEnd(now, dated, r.Revived.At)
+	default:
+		r.resize(now, b.endByList(r, &c.times, cmp.Or(dated, at)), 0)
+	}
 }
 
 // timeOf returns the book's time at a date, or 0 for none.

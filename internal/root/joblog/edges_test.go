@@ -19,6 +19,31 @@ func TestAGuessAtTheDrawAfterAnEndLeavesAGap(t *testing.T) {
 	}
 }
 
+func TestAPaceThatBeganLateIsNotCarriedBackPastTheStart(t *testing.T) {
+	d := newDesk()
+	tag := d.tag()
+	d.tellAt(33_000, wire.Tally{Job: tag, ID: 1, Age: 32_000, Millis: 32_000, Joules: 32_000})
+	d.end(38_250) // the node's clock has lost 5% since then, and its draw has fallen
+	tally := closed(tag, 1, 37_000, 1000)
+	tally.Edges.Closing[0].Watts = 100
+	d.tell(tally)
+	if got := d.record().Sums.Joules; got > 37_500 {
+		t.Errorf("37,250 J are billed as %d", got)
+	}
+}
+
+func TestATallyAfterAGuestThatTheBookLacksIsNotCarriedBackOverTheOneBefore(t *testing.T) {
+	d := newDesk()
+	before, after := closed(d.tag(), 1, 10_000, 1000), closed(d.tag(), 3, 5000, 1000)
+	before.Run, after.Run, after.Previous = 9, 9, 12345
+	d.tellAt(11_000, before)
+	d.end(21_000)
+	d.tell(after)
+	if got := d.record().Sums.Joules; got != 15_000 {
+		t.Errorf("15,000 J are billed as %d", got)
+	}
+}
+
 func TestASlowClockWhosePaceIsUnknownAddsNoEnergyOfTheTimeBefore(t *testing.T) {
 	d := newDesk()
 	tally := closed(d.tag(), 1, 9500, 3000)
@@ -62,6 +87,9 @@ func TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf(t *testing.T) {
 		if got := d.record().Sums; got != want {
 			t.Errorf("the host has %+v, want %+v", got, want)
 		}
+		unaware := d.record() // that of a root which skipped the guest's entries
+		unaware.Measured, unaware.Excess, unaware.Doubt = 60_000, 0, unaware.Doubt+50
+		wantBetter(t, d.record(), unaware)
 	}
 }
 

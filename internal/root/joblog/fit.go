@@ -178,6 +178,8 @@ func (r *run) fit(slot uint64) counts {
 	from, until := h.period()
 	// This much is left as a gap, since the node's draw in it may be another job's.
 	unsure := h.unsure(from)
+	// A clock whose pace has changed seems to have opened its tally too early, if only its late pace was seen.
+	from = max(from, min(r.Started, h.Opening.At-h.Opening.Age))
 	// No node hears of a start before its notice, and no root does: if one seems to, this root's clock is behind.
 	shift := max(r.Started-min(from, r.Opened), 0)
 	from, until = from+shift, until+shift
@@ -212,11 +214,16 @@ func (r *run) fit(slot uint64) counts {
 	case past > -together:
 		e.add(e.atMean(-past))
 	}
-	c := throttledWithin(t, pace, max(past, 0), max(whole.millis-e.millis, 0))
+	var c counts
+	if e.millis > 0 {
+		c = throttledWithin(t, pace, max(past, 0), max(whole.millis-e.millis, 0))
+	}
 	var before energy
 	// A root that learned of the start only after the node cannot tell a late node from a step of the clocks that it has missed.
 	unwitnessed := r.Opened > from+together && from-h.Free > together
-	if h.Free != never && !unwitnessed && !h.mayBeSlow(from-h.Free) {
+	// One that lacked the entries of a guest, as while it replays its log, has taken the node for the job's since before that guest.
+	overlaps := from-h.Free > together && r.countedAfter(t, h.Free)
+	if h.Free != never && !unwitnessed && !overlaps && !h.mayBeSlow(from-h.Free) {
 		back, _ := surely(&edges.Opening, from-unsure-h.Free, pace, allowed)
 		before = last(&edges.Opening, back, pace)
 		before.remove(last(&edges.Opening, from-end, pace))

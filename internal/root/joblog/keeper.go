@@ -76,8 +76,7 @@ func (k *Keeper) date() int64 {
 func (k *Keeper) dated(f func(b *Book, now int64)) func(*Book) {
 	date, stepped := k.Clock()
 	return func(b *Book) {
-		b.Stepped = k.stepped + stepped.Milliseconds()
-		f(b, date.UnixMilli()-b.Stepped)
+		f(b, b.setStepped(date.UnixMilli(), k.stepped+stepped.Milliseconds()))
 	}
 }
 

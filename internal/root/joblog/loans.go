@@ -17,6 +17,20 @@ type loan struct {
 	At, Nodes int64
 }
 
+// noteLoans follows an entry. If some before it were skipped, a guest may have left at any time since the last that was seen.
+func (b *Book) noteLoans(at int64, c *Changes) {
+	if c.skipped {
+		for _, r := range b.Runs {
+			r.Loans.note(b.Seen, 0)
+		}
+	}
+	for _, j := range c.lent {
+		if r := b.byKey[j.Key]; r != nil {
+			r.Loans.note(r.sinceStart(at), int64(j.nodes))
+		}
+	}
+}
+
 func (l *loans) note(at, nodes int64) {
 	var last loan
 	if len(l.Changes) > 0 {

@@ -48,6 +48,7 @@ func (b *Book) hearTallies(now int64, tallies []wire.Tally) (done []wire.TallyNa
 		}
 		if r != nil {
 			slot := r.slotOf(&t)
+			b.weighStep(now, r, &t)
 			b.noteHandover(now, r, slot, &t)
 			if closedNow := r.hearTally(now, t, b.freeFrom(r, &t), limit); closedNow {
 				r.unsaved[slot] = b.writes + 1

@@ -51,6 +51,12 @@ type Record struct {
 	// Corrected says that a list has shortened the run after its end notice; see correctEnds.
 	Corrected bool `cbor:"18,keyasint,omitempty"`
 
+	// SawStep says that the clocks were stepped forwards during the run, and that its tallies bear that out. A root that missed the step takes it for time.
+	SawStep bool `cbor:"19,keyasint,omitempty"`
+
+	// Excess is the node-milliseconds that were measured, and left out since the nodes counted for other jobs.
+	Excess int64 `cbor:"20,keyasint,omitempty"`
+
 	prompt bool // this root has just made it, of an end that it saw at about its date
 }
 
@@ -106,6 +112,9 @@ func (r *Record) better(other *Record) bool {
 	if r.Corrected != other.Corrected {
 		return r.Corrected
 	}
+	if r.SawStep != other.SawStep {
+		return r.SawStep
+	}
 	return cmp.Or(
 		cmp.Compare(r.worth(), other.worth()), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Peak, other.Peak),
 		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended), cmp.Compare(other.Booked, r.Booked),
@@ -114,8 +123,9 @@ func (r *Record) better(other *Record) bool {
 
 // worth is the time measured, less up to 2% for doubt. So a root that missed part of a job wins only with tallies
 // that the others lack. The gap cannot decide, since a root that never learned of some nodes sees none.
+// The excess counts, since one that never learned of another job on its nodes leaves none out.
 func (r *Record) worth() int64 {
-	return r.Measured - min(r.Doubt*together*int64(r.Nodes), r.Measured)/50
+	return r.Measured + r.Excess - min(r.Doubt*together*int64(r.Nodes), r.Measured)/50
 }
 
 // Day counts days in UTC from 1970.

@@ -37,6 +37,20 @@ func TestAnEndNoticeShowsThatARestoredJobRanOn(t *testing.T) {
 	}
 }
 
+func TestARunThatHadEndedInAKeptBookGetsNoRunAfterARestore(t *testing.T) {
+	d := newDesk()
+	restored := state.New()
+	restored.Apply(1, state.Command{Genesis: &state.Genesis{Epoch: 20, Backup: d.state.Snapshot()}})
+	d.end(11_000)
+	ended := d.record()
+	d.state, d.now = restored, 22_000
+	d.follow()
+	d.ask(state.Request{Kind: state.ReconcileJobs, Notes: state.ListNotes{Ended: map[string]int64{"7": 11_000}}})
+	if got := bestOfEach([]Record{ended, d.record()}); len(got) != 1 || got[0].Ended != 11_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestARestoredRunThatHadEndedGoesOnAsAnother(t *testing.T) {
 	before := newDesk()
 	tag, backup := before.tag(), before.state.Snapshot()

@@ -52,6 +52,9 @@ type run struct {
 	// StartStep and EndStep are the book's Stepped at each end. They turn the record's times into dates.
 	StartStep, EndStep int64 `cbor:",omitempty"`
 
+	// StepHeard says that a tally has come since a step forwards, and StepRefuted that one has shown it to be none; see weighStep.
+	StepHeard, StepRefuted bool `cbor:",omitempty"`
+
 	draws    []heardDraw       // one for each manager
 	unsaved  map[uint64]uint64 // the slots of closed tallies that are not on disk, each with the first write that can hold it
 	archived bool
@@ -118,7 +121,7 @@ func (r *run) guessEnd(now, known, before int64) {
 			known = max(known, min(until, before))
 		}
 	}
-	r.resize(now, known, 0)
+	r.resize(now, min(known, now), 0) // it seems later if this root has missed a step of the clocks
 	r.EndGuessed, r.prompt = true, false
 }
 
@@ -135,6 +138,18 @@ func (r *run) slotOf(t *wire.Tally) uint64 {
 
 // agentSlot tells a tally from those of all other agents.
 func agentSlot(run, id uint32) uint64 { return uint64(run)<<32 | uint64(id) }
+
+// countedAfter reports whether one of the few tallies that an agent had before this one counted for the job after a time.
+func (r *run) countedAfter(t *wire.Tally, at int64) bool {
+	const few = 8
+	for back := range uint32(few) {
+		h, heard := r.Tallies[r.slotOf(&wire.Tally{ID: t.ID - back - 1, Run: t.Run})]
+		if _, until := h.period(); heard && t.Run != 0 && h.Tally.Run == t.Run && until > at+together {
+			return true
+		}
+	}
+	return false
+}
 
 // noteSuccessor follows the tally that a node opened for another job when it left this one, if that still runs.
 // The node changed hands with the last change of either job at the latest, so what it counted after that is not this job's.
@@ -244,7 +259,7 @@ func (r *run) record(now int64) Record {
 	// A node may have heard late, or never, that the job had given it up.
 	if own := max(sums.Had-r.Loans.until(cmp.Or(r.Ended, latest)), 0); sum.Millis > own {
 		sum.scale(float64(own) / float64(sum.Millis))
-		sum.Millis = own
+		record.Excess, sum.Millis = min(sum.Millis, sums.Had)-own, own
 	}
 	record.Measured, sums.Joules, sums.Withheld = sum.Millis, int64(math.Round(sum.Joules)), sum.Withheld
 	sums.Gap = sums.Had - record.Measured
@@ -252,6 +267,7 @@ func (r *run) record(now int64) Record {
 		sums.Gap = max(sums.Gap-coming-int64(r.Size)*lateNews, min(sum.Missed, sums.Gap))
 	}
 	record.Doubt = r.doubt(sum.Moved)
+	record.SawStep = r.EndStep > r.StartStep && r.StepHeard && !r.StepRefuted
 	record.Holds = r.holds(sum.Throttled)
 	for _, h := range record.Holds {
 		sums.Throttled += h.NodeMillis

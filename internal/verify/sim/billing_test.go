@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"os"
@@ -22,7 +24,7 @@ import (
 
 var (
 	firstBillingSeed = flag.Uint64("billing.first", 0, "the first seed of TestBillingSeeds")
-	billingSeeds     = flag.Uint64("billing.count", 2, "how many seeds it runs")
+	billingSeeds     = flag.Uint64("billing.count", 3, "how many seeds it runs")
 )
 
 const (
@@ -37,6 +39,8 @@ const (
 type billing struct {
 	*playback
 	t       *testing.T
+	jobs    []scenario.Job // the day's, and their guests
+	step    time.Duration  // that the roots' clocks have made
 	clerks  []*clerk
 	drawn   [][]float64                  // by node, the joules up to each meterGap
 	started map[string]bool              // the jobs that the log has had
@@ -46,11 +50,14 @@ type billing struct {
 // clerk is one root's records.
 type clerk struct {
 	*joblog.Keeper
-	root   *rootProcess
-	dir    string
-	told   map[string]clock.Time // when it last learned of a change of each job
-	early  []byte                // an old copy of its file
-	damage func([]byte) []byte   // befalls the file at the next start
+	root      *rootProcess
+	dir       string
+	told      map[string]clock.Time // when it last learned of a change of each job
+	early     []byte                // an old copy of its file
+	wroteBook bool
+	diedYoung bool                // it was killed before its first regular write of the book
+	damage    func([]byte) []byte // befalls the file at the next start
+	records   io.Reader           // a backup's, for the next start
 }
 
 func TestBillingSeeds(t *testing.T) {
@@ -64,20 +71,35 @@ func TestBillingSeeds(t *testing.T) {
 			}
 			b.begin()
 			b.every(meterGap, b.meter)
+			twists := twistsOf(seed)
+			if twists.guests {
+				b.drawGuests()
+			}
 			b.playScheduler()
 			b.drawDiskFaults()
+			if twists.step {
+				b.drawStep()
+			}
+			if twists.restore {
+				b.drawRestore()
+			}
 			b.every(2*time.Second, func() { b.readBills() })
 			if b.run(billingDay + billingRest); b.failure != nil {
 				t.Fatal(b.failure)
 			}
 			b.checkUsage()
+			b.checkGuests()
 		})
 	}
 }
 
 func newBilling(t *testing.T, seed uint64) *billing {
+	nodes := 128
+	if twistsOf(seed) != (twists{}) {
+		nodes = 64 // which halves the cost
+	}
 	day, err := generate.Scenario(generate.Options{
-		Seed: seed, Nodes: 128, Duration: billingDay, Workload: generate.Mixed, Device: []string{"ideal", "inband"}[seed%2],
+		Seed: seed, Nodes: nodes, Duration: billingDay, Workload: generate.Mixed, Device: []string{"ideal", "inband"}[seed%2],
 		Operators: 1, Moves: 1, Faults: 8, Case: generate.NoCase,
 	})
 	if err != nil {
@@ -91,7 +113,7 @@ func newBilling(t *testing.T, seed uint64) *billing {
 			day.Events[i].For = billingDay - e.At // all faults end with the day
 		}
 	}
-	b := &billing{playback: newPlayback(day, seed, nil), t: t, started: map[string]bool{}, read: map[joblog.Key]joblog.Record{}}
+	b := &billing{playback: newPlayback(day, seed, nil), t: t, jobs: slices.Clone(day.Jobs), started: map[string]bool{}, read: map[joblog.Key]joblog.Record{}}
 	if testing.Verbose() && *billingSeeds == 1 {
 		b.trace = os.Stdout
 	}
@@ -101,7 +123,7 @@ func newBilling(t *testing.T, seed uint64) *billing {
 		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
 		b.every(100*time.Millisecond, c.whileRunning(func() { c.Classes(); c.SendReceipts() }))
 		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c) }))
-		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
+		b.every(30*time.Second, c.whileRunning(func() { c.wroteBook = c.Save(true) == nil || c.wroteBook }))
 	}
 	return b
 }
@@ -128,6 +150,7 @@ func (b *billing) open(c *clerk, config *root.Config) {
 	dir, creating := b.t.TempDir(), c.Keeper == nil
 	if !creating {
 		file := c.file()
+		c.diedYoung = c.diedYoung || !c.wroteBook
 		_ = c.Close() // what that saves is not used
 		if c.damage != nil {
 			file, c.damage = c.damage(file), nil
@@ -137,7 +160,12 @@ func (b *billing) open(c *clerk, config *root.Config) {
 		}
 	}
 	k := joblog.Open(dir, slog.New(slog.DiscardHandler), creating)
-	k.Clock = func() (time.Time, time.Duration) { return b.wallTime(), 0 }
+	before := b.step
+	k.Clock = func() (time.Time, time.Duration) { return b.wallTime().Add(b.step), b.step - before }
+	if c.records != nil && k.Import(c.records) != nil {
+		b.t.Fatal("a backup's records cannot be restored")
+	}
+	c.records = nil
 	b.t.Cleanup(func() { k.Close() })
 	c.Keeper, c.dir, config.Tallied = k, dir, k.Tallied
 	config.Applied = func(s *state.State) {
@@ -181,9 +209,10 @@ func (b *billing) playScheduler() {
 	loss := pick(b.world, 0, 0.2, 0.5)
 	send := func(r state.Request) {
 		q := b.ask(r)
+		q.At += b.step.Milliseconds()
 		b.after(hookPatience, func() { q.dropped = true })
 	}
-	for _, job := range b.scenario.Jobs {
+	for _, job := range b.jobs {
 		line := b.lineOf(job)
 		if !b.chance(loss) {
 			b.after(job.Start, func() {
@@ -196,9 +225,9 @@ func (b *billing) playScheduler() {
 	}
 	b.every(listGap, func() {
 		list := state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision, Notes: state.ListNotes{Ended: map[string]int64{}}}
-		for _, job := range b.scenario.Jobs {
+		for _, job := range b.jobs {
 			if now := b.now.Sub(b.zero); endOf(job) <= now {
-				list.Notes.Ended[job.ID] = b.dateOf(endOf(job))
+				list.Notes.Ended[job.ID] = b.dateOf(endOf(job)) + b.step.Milliseconds()
 			} else if job.Start <= now {
 				list.Jobs = append(list.Jobs, b.lineOf(job))
 			}
@@ -276,7 +305,7 @@ func (b *billing) readBills() (usage joblog.Usage, answered bool) {
 	if err != nil {
 		return usage, false
 	}
-	for _, job := range b.scenario.Jobs {
+	for _, job := range b.jobs {
 		if b.now.Sub(c.told[job.ID]) <= time.Second {
 			continue // `job show` would wait that long for its last tallies
 		}
@@ -296,12 +325,15 @@ func (b *billing) readBills() (usage joblog.Usage, answered bool) {
 }
 
 func (b *billing) checkBill(job scenario.Job, r joblog.Record) {
-	sheet, earlier := b.scenario.Machine.Sheet(job.Nodes[0]), b.read[r.Key]
+	key := r.Key
+	sheet, earlier := b.scenario.Machine.Sheet(job.Nodes[0]), b.read[key]
+	r.Started, r.Ended = b.trueDate(r.Started), b.trueDate(r.Ended)
 	drawn, billed := b.joules(job.Nodes, r.Started, r.Ended), float64(r.Sums.Joules)
 	allowed := (0.01 + sheet.Bias) * max(drawn, float64(len(job.Nodes))*100*sheet.Sample.Seconds()*drawn*1000/float64(max(r.Lasted, 1)*int64(r.Nodes)))
-	switch b.read[r.Key] = r; {
-	case r.Started < b.dateOf(job.Start) || r.Ended > b.dateOf(endOf(job)) && !r.EndGuessed:
+	switch b.read[key] = r; {
+	case r.Started < b.dateOf(job.Start) || r.Ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
 		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)
+	case r.Lasted < meterGap.Milliseconds() && billed <= float64(r.Sums.Had)*float64(sheet.Max)/1000+1: // the meter is too slow for it
 	case billed > drawn+allowed:
 		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", drawn, r)
 	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
@@ -313,6 +345,12 @@ func (b *billing) checkBill(job scenario.Job, r joblog.Record) {
 
 // checkUsage demands that the totals are those of the bills, and that no job is missing without a word.
 func (b *billing) checkUsage() {
+	// If all roots were killed before they had first written their books, and one's file was damaged, none has the past. An operator must then accept that.
+	if leader := b.clerks[b.log.leader]; errors.Is(b.gather(leader), joblog.ErrAllDamaged) && !slices.ContainsFunc(b.clerks, func(c *clerk) bool { return !c.diedYoung }) {
+		for _, c := range b.clerks {
+			_ = os.Remove(filepath.Join(c.dir, joblog.FileName+".damaged")) // most have none
+		}
+	}
 	usage, answered := b.readBills()
 	if b.failure != nil || !answered {
 		b.t.Fatalf("after the faults, there is an answer is %v, and the failure is %v", answered, b.failure)

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/consensus"
+	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/state"
+	"wattlease/internal/verify/scenario"
+)
+
+// twists are what a billing seed adds to its day.
+type twists struct {
+	guests, step, restore bool
+}
+
+// twistsOf gives each pair of seeds another mix: none to 0 and 1.
+// None has both a step and a restore, since a restore with new files forgets the steps before it.
+func twistsOf(seed uint64) twists {
+	mixes := []twists{{}, {guests: true, restore: true}, {guests: true, step: true}, {restore: true}, {step: true}, {guests: true}}
+	return mixes[seed/2%uint64(len(mixes))]
+}
+
+// drawGuests has urgent jobs share some of the others' nodes for a while. They add no demand of their own.
+func (b *billing) drawGuests() {
+	for _, host := range b.scenario.Jobs {
+		if host.Priority == power.High || endOf(host)-host.Start < time.Second || !b.chance(0.5) {
+			continue
+		}
+		start := b.span(host.Start, endOf(host))
+		guest := scenario.Job{
+			ID: guestOf(host.ID), Nodes: host.Nodes[:1+b.rng.IntN(len(host.Nodes))],
+			Start: start, End: b.span(start, endOf(host)), Priority: power.High,
+		}
+		b.jobs = append(b.jobs, guest)
+	}
+	slices.SortStableFunc(b.jobs, func(x, y scenario.Job) int { return int(x.Start - y.Start) })
+}
+
+func guestOf(host string) string { return "guest-of-" + host }
+
+// checkGuests demands that no node's time is measured both for a job and for its guest.
+func (b *billing) checkGuests() {
+	for _, host := range b.read {
+		var lent int64
+		for _, guest := range b.read {
+			if guest.ID == guestOf(host.ID) && !guest.EndGuessed {
+				lent += int64(guest.Nodes) * max(min(guest.Ended, host.Ended)-max(guest.Started, host.Started), 0)
+			}
+		}
+		if host.Measured > host.Sums.Had-lent+host.Sums.Had/100 {
+			b.t.Errorf("a guest had %d node-ms of %+v", lent, host)
+		}
+	}
+}
+
+// drawStep steps the clocks of all roots by an hour. Nothing can make up for a step that no root has on its disk, so all roots run and write it.
+func (b *billing) drawStep() {
+	allRun := func() bool { return !slices.ContainsFunc(b.roots, func(r *rootProcess) bool { return !r.running() }) }
+	step := func() {
+		b.step = pick(b.world, time.Hour, -time.Hour)
+		b.note("all clocks are stepped by %v", b.step)
+		for _, c := range b.clerks {
+			c.root.clockError, _ = b.step, c.Save(false)
+		}
+	}
+	b.after(b.span(0, billingDay+10*time.Second), func() { b.once(allRun, step) })
+}
+
+// trueDate takes the step out of a date that has it.
+func (b *billing) trueDate(date int64) int64 {
+	if time.UnixMilli(date).Sub(b.wallTime()).Abs() > b.step.Abs()/2 {
+		return date - b.step.Milliseconds()
+	}
+	return date
+}
+
+// drawRestore takes a backup, and later restores it on all roots. Their files of records are put back, or lost.
+func (b *billing) drawRestore() {
+	var snapshot, records []byte
+	backUp := func() bool {
+		_, answered := b.readBills()
+		records, snapshot = nil, b.log.state.Snapshot()
+		for cursor, more := (joblog.Cursor{}), answered; more; {
+			batch, rest, err := b.clerks[b.log.leader].Export(&cursor)
+			records, more, answered = append(records, batch...), rest, err == nil
+		}
+		return answered
+	}
+	b.after(b.span(0, billingDay/2), func() {
+		b.once(backUp, func() { b.after(b.span(0, billingDay/2), func() { b.restoreFrom(snapshot, records) }) })
+	})
+}
+
+func (b *billing) restoreFrom(snapshot, records []byte) {
+	kept := b.chance(0.5)
+	b.note("a backup is restored, and the files are kept is %v", kept)
+	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, b.log.state.Cap, uint64(b.wallTime().Unix())
+	if clear(b.started); !kept {
+		clear(b.read)
+	}
+	for _, c := range b.clerks {
+		if c.records = bytes.NewReader(records); !kept {
+			c.damage = func([]byte) []byte { return nil }
+		}
+	}
+	b.log.reset()
+	for _, r := range b.roots {
+		b.after(b.span(0, 100*time.Millisecond), r.down())
+		r.disk, r.oldDisk, r.diskLost = consensus.Stored{}, consensus.Stored{}, false
+	}
+	for _, q := range b.requests {
+		q.dropped = true
+	}
+	for _, kind := range confirmations {
+		b.ask(state.Request{Kind: kind})
+	}
+}
