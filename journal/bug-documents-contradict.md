@@ -8,9 +8,11 @@ Found by a reading of the documents, by a model, which listed 29 places.
 
 **Fix.** Where the product keeps one of the two statements, the other was rewritten. Those about alerts, marks, `limit confirm` and restarting roots went with the fixes of their bugs.
 
-**Left.** These are faults of the product, or still need a decision, so their text stays:
-- a lowering, a 2 s cut and a leader's place all suffer when CPU is short;
-- `reuse` breaks rarely with CPU to spare;
-- a retry is applied once only while it is remembered.
+**Three were more than wording.**
+- What a shortage of CPU costs now stands once, among the assumptions. The falls and elections that it can cause are a known issue.
+- `reuse` breaks rarely with CPU to spare. That is a known issue too, and the promise keeps its words.
+- A retry is applied once only while the roots remember its id: for 20,000 changes, 20,000 notices or 4,096 readings. An id is any text that the caller likes, so a forgotten one
+  cannot be told from a new one, and no bounded state can do more. The promise now links to those bounds, which 0.2.0 stated too. A client that sends its retry's age could be refused
+  instead; that was not built, as no test has seen a retry outlast the bounds.
 
 **Test.** None: no test reads prose. **Cost.** None.

@@ -217,10 +217,18 @@ func (t *Table) takeRow(line string) (string, error) {
 		if _, err := t.reader(row).Read(); err != nil {
 			break
 		}
+		if t.looksLikeRow(line) && slices.ContainsFunc(lines[1:], t.looksLikeRow) { // as with two ditto marks
+			return "", fmt.Errorf("a quote that closes on line %d makes one cell of several rows; remove both quotes, or the cell's line breaks", t.Line+count)
+		}
 		t.lines.take(count + 1)
 		return row, nil
 	}
 	return "", errors.New("a cell opens a quote that it does not close")
+}
+
+// looksLikeRow reports whether a line has a cell for each column, if a quote that has no partner is only a character.
+func (t *Table) looksLikeRow(line string) bool {
+	return len(format{separator: t.separator}.split(nil, enclosed.ReplaceAllString(line, "cell"))) >= len(t.Names)
 }
 
 func (t *Table) readRow(cells []string, read func([]string) error) error {

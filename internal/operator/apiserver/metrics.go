@@ -229,8 +229,10 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "circuits_binding", "Circuits whose own limits hold nodes back.", s.Binding)
 	gauge(out, "jobs", "Announced jobs.", s.Jobs)
 	var age time.Duration
-	if len(s.Pending) > 0 && !s.Pending[0].Time.IsZero() {
-		age = now.Sub(s.Pending[0].Time)
+	for _, p := range s.Pending {
+		if !p.Time.IsZero() {
+			age = max(age, now.Sub(p.Time))
+		}
 	}
 	gauge(out, "oldest_pending_change_seconds", "Age of the oldest change that is saved but not enforced, or 0.", age.Seconds())
 	warnings := map[string]int{}

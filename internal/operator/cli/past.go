@@ -13,6 +13,7 @@ import (
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/root/state"
 )
 
 type jobShowCmd struct {
@@ -40,17 +41,38 @@ func printJob(p printer, j api.JobReport) {
 		p.row("draw", fmt.Sprintf("mean %s, peak %s", aboutOrUnknown(j.MeanDrawW), aboutOrUnknown(j.PeakDrawW)))
 		printHolds(p, j.JobRun)
 	}
+	printEarlier(p, j)
+}
+
+// printEarlier keeps the job's own runs apart from those of other owners' jobs that had its id.
+func printEarlier(p printer, j api.JobReport) {
+	own := []api.JobRun{j.JobRun}
+	var others []api.JobRun
 	for _, run := range j.Earlier {
-		p.row("earlier", fmt.Sprintf("%s: %s; seen throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS)))
+		if !ownerOf(run).MayBe(ownerOf(j.JobRun)) {
+			others = append(others, run)
+			continue
+		}
+		own = append(own, run)
+		p.row("earlier", describeEarlier(run))
 	}
-	if len(j.Earlier) > 0 {
-		p.row("total", fmt.Sprintf("%s measured in these %d runs", energy(totalEnergy(j)), len(j.Earlier)+1))
+	if len(own) > 1 {
+		p.row("total", fmt.Sprintf("%s measured in these %d runs", energy(totalEnergy(own)), len(own)))
+	}
+	for _, run := range others {
+		p.row("another job", fmt.Sprintf("of %s, %s", strings.Trim(run.User+"/"+run.Account, "/"), describeEarlier(run)))
 	}
 }
 
-func totalEnergy(j api.JobReport) *int64 {
+func ownerOf(run api.JobRun) state.Owner { return state.Owner{User: run.User, Account: run.Account} }
+
+func describeEarlier(run api.JobRun) string {
+	return fmt.Sprintf("%s: %s; seen throttled for %s", describeSpan(run), describeEnergy(run), api.Seconds(run.ThrottledS))
+}
+
+func totalEnergy(runs []api.JobRun) *int64 {
 	var joules int64
-	for _, run := range append([]api.JobRun{j.JobRun}, j.Earlier...) {
+	for _, run := range runs {
 		joules += *cmp.Or(run.EnergyJ, new(int64))
 	}
 	return &joules

@@ -19,7 +19,7 @@ func Caution(s *state.State, r *state.Request) string {
 	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
 		return ""
 	}
-	note := cmp.Or(cautionOfMachine(s, r), cautionOfSchedule(s, r))
+	note := cmp.Or(cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r))
 	command := awaitedConfirmation(s, r.Kind)
 	if command == "" {
 		return note
@@ -68,8 +68,16 @@ func cautionOfMachine(s *state.State, r *state.Request) string {
 		}
 	case r.Kind == state.RemoveNodes && namesMember(s, r.Nodes):
 		return "their floors stay reserved until you have powered them down and said `wattlease node off`"
-	case r.Kind == state.EndJob && s.Job(r.Name) == nil:
+	}
+	return ""
+}
+
+func cautionOfJob(j *state.Job, r *state.Request) string {
+	switch {
+	case r.Kind == state.EndJob && j == nil:
 		return fmt.Sprintf("no running job has the id %q", r.Name)
+	case r.Kind == state.StartJob && r.Reason != "" && j.PinnedFor(r.Owner) && j.Priority != r.Priority: // a scheduler gives no reason, and knows of no pins
+		return fmt.Sprintf("the job keeps the priority %v that an operator gave it; only `wattlease job priority` changes that", j.Priority)
 	}
 	return ""
 }

@@ -20,7 +20,7 @@ func (d *Detail) followList(m *model, list *state.Request) {
 		if isNewer(old) {
 			continue
 		}
-		if old != nil && (old.Pinned || old.Priority == j.Priority) {
+		if old != nil && (old.PinnedFor(line.Owner) || old.Priority == j.Priority) {
 			j = old
 		}
 		_ = hostlist.Each(line.Nodes, func(name []byte) { // the state has checked it

@@ -58,10 +58,13 @@ func (d *Detail) model() *model {
 func (d *Detail) after(r *state.Request, names []string) *model {
 	after := d.model()
 	after.ceiling = d.CeilingAfter(r)
-	job := &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
+	var job *state.Job
 	switch r.Kind {
 	case state.SetCap:
 		after.cap = r.Watts
+	case state.StartJob:
+		job = d.startedJob(r)
+		after.replaceJob(r.Name, nil) // it leaves the nodes that are not named
 	case state.EndJob:
 		after.replaceJob(r.Name, nil)
 	case state.SetJobPriority:
@@ -97,6 +100,16 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		}
 	}
 	return after
+}
+
+// startedJob returns the job that a start would leave on its nodes.
+func (d *Detail) startedJob(r *state.Request) *state.Job {
+	for _, old := range d.jobsCalled(r.Name) {
+		if old.Name == r.Name && old.PinnedFor(r.Owner) {
+			return old
+		}
+	}
+	return &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
 }
 
 func (d *Detail) newCircuit(name, nodes string, limit power.Watts) *modelCircuit {

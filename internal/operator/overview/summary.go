@@ -292,12 +292,17 @@ func (s *Summary) managerIsUp(session wire.Session) bool {
 	return slices.ContainsFunc(s.view.Managers, func(m root.ManagerView) bool { return m.Session == session && m.Up })
 }
 
+func (s *Summary) historyBegins() time.Time { return entry(s.history[0]).Time }
+
 func (s *Summary) describePending() []api.Pending {
 	described := []api.Pending{}
 	for _, p := range s.pending {
 		entry, found := s.Entry(p.Revision)
 		if !found {
 			entry = api.Entry{Revision: p.Revision, Actor: api.TheCluster, Action: string(p.Kind), Summary: "finish a change that is not in the history"}
+			if p.Revision <= s.Dropped && len(s.history) > 0 { // it is older than all that the history has
+				entry.Time = s.historyBegins()
+			}
 		}
 		described = append(described, api.Pending{Entry: entry, WaitingFor: hostlist.Compress(p.waiting), Circuits: hostlist.Compress(p.circuits)})
 	}

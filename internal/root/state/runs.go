@@ -66,7 +66,7 @@ func (s *State) jobOf(line ListedJob, places []int, at, ran int64, listed bool) 
 	if j.At == old.At { // records tell runs apart by their dates
 		j.At++
 	}
-	if !j.Owner.mayBe(old.Owner) {
+	if !j.Owner.MayBe(old.Owner) {
 		return j
 	}
 	j.keepPin(old)
@@ -80,8 +80,8 @@ func (s *State) jobOf(line ListedJob, places []int, at, ran int64, listed bool) 
 	return j
 }
 
-// mayBe reports whether neither the user nor the account is known to differ.
-func (o Owner) mayBe(other Owner) bool {
+// MayBe reports whether neither the user nor the account is known to differ.
+func (o Owner) MayBe(other Owner) bool {
 	a, b := o.or(other), other.or(o)
 	return a.User == b.User && a.Account == b.Account
 }
@@ -93,6 +93,9 @@ func (o Owner) or(other Owner) Owner {
 		QOS: cmp.Or(o.QOS, other.QOS), Partition: cmp.Or(o.Partition, other.Partition),
 	}
 }
+
+// PinnedFor reports whether a start or a list that names this owner leaves the job's priority as it is. j may be nil.
+func (j *Job) PinnedFor(owner Owner) bool { return j != nil && j.Pinned && owner.MayBe(j.Owner) }
 
 func (j *Job) keepPin(old *Job) {
 	if old.Pinned {
