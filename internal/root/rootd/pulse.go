@@ -46,6 +46,13 @@ func (m machine) Apply(index uint64, data []byte) {
 	m.Root.Apply(index, data)
 }
 
+// Confirmed answers the reads that have waited, and one of those may copy every node's name.
+func (m machine) Confirmed(id uint64) {
+	m.pulse.Unlock()
+	defer m.pulse.Lock()
+	m.Root.Confirmed(id)
+}
+
 func (m machine) Restore(data []byte) error {
 	m.pulse.Unlock()
 	defer m.pulse.Lock()

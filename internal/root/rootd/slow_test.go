@@ -5,12 +5,16 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"wattlease/internal/protocol/datagram"
+	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
 	"wattlease/internal/testutil/clustertest"
+	"wattlease/internal/testutil/poll"
 )
 
 // slowLink returns an address that passes each connection on to target at 2 MB/s.
@@ -97,6 +101,29 @@ func TestOtherWorkOnALoopCausesNoElection(t *testing.T) {
 			t.Fatalf("with roots %v busy, the term went from %d to %d", busy, term, after)
 		}
 	}
+}
+
+// A read is answered from within the replica's code, which heartbeats otherwise wait for.
+func TestALongReadHoldsUpNoHeartbeat(t *testing.T) {
+	var sent [4]atomic.Int64 // by each root to the others
+	r := startRoots(t, 3, func(c *rootd.Config) {
+		c.PeerFilter = func(_ int, outbound bool) (pass datagram.Verdict) {
+			if outbound {
+				sent[c.ID].Add(1)
+			}
+			return pass
+		}
+	})
+	r.await("a read during which its root went on sending", func() bool {
+		leader, wentOn := r.setCap(200_000), make(chan bool, 1)
+		r.do(leader, func(own *root.Root) {
+			own.Read(func(err error) {
+				before := sent[leader].Load()
+				wentOn <- err == nil && poll.Until(func() bool { return sent[leader].Load() > before })
+			})
+		})
+		return <-wentOn
+	})
 }
 
 // TestKeepalivesCoverABusyLoopAndEndForAStuckOne checks how soon, in virtual time.
