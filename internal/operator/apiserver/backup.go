@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"io"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/operator/api"
@@ -28,7 +27,7 @@ func (s *server) backup(ctx context.Context, in *struct {
 		if err := s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { snapshot = r.Snapshot() }); err != nil {
 			return err
 		}
-		file.plain = backup.PackState(snapshot(), time.Now(), in.Records)
+		file.plain = backup.PackState(snapshot(), s.root.Now(), in.Records)
 		return nil
 	})
 	if err == nil && in.Records {

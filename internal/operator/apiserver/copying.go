@@ -22,6 +22,9 @@ const (
 	samplesPath = "/roots/samples"
 	keyHeader   = "Wattlease-Root-Key"
 
+	// A rehearsal's roots have the same key, so a root also names its cluster.
+	lineageHeader = "Wattlease-Lineage"
+
 	samplesGap = time.Second
 	copyWait   = 10 * time.Second
 	maxCopied  = 16 << 20
@@ -31,11 +34,26 @@ func (s *server) isFromRoot(r *http.Request) bool {
 	return subtle.ConstantTimeCompare([]byte(r.Header.Get(keyHeader)), []byte(s.root.PeerKey())) == 1
 }
 
+// lineageStatus is a conflict between roots of two clusters. An empty root neither copies nor is copied until it has joined one.
+func lineageStatus(own uint64, header string) int {
+	switch other, _ := strconv.ParseUint(header, 10, 64); {
+	case own == 0 || other == 0:
+		return http.StatusServiceUnavailable
+	case own != other:
+		return http.StatusConflict
+	}
+	return http.StatusOK
+}
+
 // forRoots serves what a function makes of a call's query.
 func (s *server) forRoots(answer func(number func(name string) uint64) ([]byte, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !s.isFromRoot(r) {
 			writeProblem(w, problemf(api.CodeForbidden, "only roots may call this"))
+			return
+		}
+		if status := lineageStatus(s.root.Replicas().Lineage, r.Header.Get(lineageHeader)); status != http.StatusOK {
+			w.WriteHeader(status)
 			return
 		}
 		data, err := answer(func(name string) uint64 {
@@ -67,11 +85,15 @@ func (s *server) fetchFromRoot(id int, path string) ([]byte, error) {
 		return nil, err
 	}
 	request.Header.Set(keyHeader, s.root.PeerKey())
+	request.Header.Set(lineageHeader, strconv.FormatUint(s.root.Replicas().Lineage, 10))
 	response, err := s.peers.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusConflict {
+		return nil, joblog.ErrForeign
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("root %d answered %s", id, response.Status)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/backup"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/testutil/clustertest"
 	"wattlease/internal/testutil/poll"
@@ -156,6 +157,43 @@ func TestOnlyRootsCopyFromRoots(t *testing.T) {
 	for _, path := range []string{"/roots/records", "/roots/samples"} {
 		r.want(1, "", path, "", http.StatusForbidden, "only roots")
 		r.want(1, r.AdminToken, path, "", http.StatusForbidden, "only roots")
+	}
+}
+
+func TestARootGivesItsRecordsOnlyToItsOwnCluster(t *testing.T) {
+	r := start(t)
+	server := r.Server(r.leader())
+	own := server.Replicas()
+	for lineage, want := range map[uint64]int{own.Lineage: http.StatusOK, own.Lineage + 2: http.StatusConflict, 0: http.StatusServiceUnavailable} {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+r.Config.Roots[own.ID-1]+"/roots/records", nil))
+		request.Header = http.Header{"Wattlease-Root-Key": {server.PeerKey()}, "Wattlease-Lineage": {fmt.Sprint(lineage)}}
+		response, err := r.http.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("lineage %d got %s from %d", lineage, response.Status, own.Lineage)
+		}
+	}
+}
+
+func TestABackupIsDatedByTheRootsAgreedTime(t *testing.T) {
+	r := start(t)
+	for id := range r.Roots {
+		r.StopRoot(id)
+	}
+	for id, config := range r.Roots {
+		config.ClockError = 24 * time.Hour
+		r.StartRoot(id)
+	}
+	var file string
+	poll.Until(func() bool {
+		var status int
+		status, file = r.call(1, r.AdminToken, "/v1/backup?records=false", "")
+		return status == http.StatusOK
+	})
+	if taken := must(backup.Unpack([]byte(file))).Taken; time.Until(taken) < 23*time.Hour {
+		t.Errorf("it was taken at %v", taken)
 	}
 }
 

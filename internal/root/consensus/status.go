@@ -27,8 +27,9 @@ func (p Phase) String() string {
 // Status is the cluster as one replica sees it.
 type Status struct {
 	ID       int
-	Leader   int  // zero if none has been heard lately
-	Leading  bool // this replica's Machine is between Lead and Follow
+	Leader   int    // zero if none has been heard lately
+	Leading  bool   // this replica's Machine is between Lead and Follow
+	Lineage  uint64 // tells this cluster from any other; zero until it is known
 	Term     uint64
 	Applied  uint64
 	Stalled  bool     // this replica's disk has been at one write for a second or more
@@ -91,7 +92,7 @@ func (r *Replica) CalledByOtherVersion(id int) {
 
 // Status describes the cluster.
 func (r *Replica) Status() Status {
-	status := Status{ID: r.config.ID, Leading: r.leading, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
+	status := Status{ID: r.config.ID, Leading: r.leading, Lineage: r.lineage, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
 		phase := p.phase(r.ticks)
 		running := phase >= Recovering

@@ -52,6 +52,9 @@ func (k *Keeper) Import(batches io.Reader) error {
 			return fmt.Errorf("%s: %w", k.file.path, err)
 		}
 	}
+	if k.unfinished != nil {
+		k.unfinished.From = cmp.Or(taken, newest)
+	}
 	return nil
 }
 

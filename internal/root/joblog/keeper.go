@@ -36,6 +36,8 @@ type Keeper struct {
 	Clock   func() (date time.Time, stepped time.Duration)
 	stepped int64 // the book's Stepped as it was opened
 
+	unfinished *Period // what a new file lacks, until the first entry gives that an end; it belongs to the loop
+
 	follower Follower // belongs to the loop
 	inbox    chan func(*Book)
 	receipts chan func()
@@ -59,6 +61,9 @@ func Open(dir string, log *slog.Logger, creating bool) *Keeper {
 	k := &Keeper{inbox: make(chan func(*Book), maxWaiting), receipts: make(chan func(), maxReceipts)}
 	k.Clock = func() (time.Time, time.Duration) { return time.Now(), 0 }
 	k.file = file{path: filepath.Join(dir, FileName), log: log, now: k.date}
+	if !creating && !exists(k.file.path) {
+		k.unfinished = new(Period)
+	}
 	k.book = k.file.start(creating)
 	k.stepped, k.written = k.book.Stepped, k.book.Stepped
 	if !creating {
@@ -82,6 +87,10 @@ func (k *Keeper) dated(f func(b *Book, now int64)) func(*Book) {
 
 // Applied must be called on the loop after each change to the state.
 func (k *Keeper) Applied(s *state.State) {
+	// A new file is dated before any other root has been heard, and so by a clock that may be behind.
+	if lack := k.unfinished; lack != nil && k.post(func(b *Book, now int64) { b.miss(b.timeOf(lack.From), now) }) {
+		k.unfinished = nil
+	}
 	changes, changed := k.follower.Follow(s)
 	if !changed && (changes.replayed || len(k.inbox) >= maxWaiting/2) { // it would only tell the book how far the log has come
 		return

@@ -25,6 +25,9 @@ const (
 var ErrAllDamaged = errors.New("no root has whole records, since " + FileName + " was damaged or deleted. Restore a backup, or remove " +
 	FileName + damagedSuffix + " from the roots' data directories to go on without the lost jobs")
 
+// ErrForeign says that the other root holds another cluster. Nothing is copied from it, and nothing waits for it.
+var ErrForeign = errors.New("that root holds another cluster's data")
+
 // Fetch returns the result of another root's Feed.
 type Fetch func(Cursor) ([]byte, error)
 
@@ -211,11 +214,11 @@ func (k *Keeper) GatherFrom(roots []Fetch) error {
 			read = append(read, last)
 		}
 	}
-	return k.conclude(read, len(roots)+1)
+	return k.conclude(read, len(roots)+1, 0)
 }
 
-// conclude takes the last batches of the other roots that have just been copied, and the number of all roots.
-func (k *Keeper) conclude(read []batch, roots int) error {
+// conclude takes the last batches of the other roots that have just been copied, the number of all roots, and that of the foreign ones.
+func (k *Keeper) conclude(read []batch, roots, foreign int) error {
 	if 2*(len(read)+1) <= roots {
 		return errCopying
 	}
@@ -225,7 +228,7 @@ func (k *Keeper) conclude(read []batch, roots int) error {
 		switch {
 		case err != nil || !h.Lacks.Sought:
 			return err
-		case len(read)+1 < roots || slices.ContainsFunc(read, lags):
+		case len(read)+1+foreign < roots || slices.ContainsFunc(read, lags):
 			return errCopying
 		case h.Lacks.Periods[0].From == 0 && (k.file.wasDamaged() || slices.ContainsFunc(read, func(b batch) bool { return b.Damaged })):
 			return ErrAllDamaged
@@ -239,7 +242,7 @@ func (k *Keeper) conclude(read []batch, roots int) error {
 
 // readOthers has a new round of copying begin with each other root. It returns the last batches of those that succeed in time.
 // If all are needed, it waits as long for the last as for a majority.
-func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, roots int) {
+func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, roots, foreign int) {
 	earlier := map[*other]int{}
 	k.others.with(func(all map[int]*other) {
 		for _, o := range all {
@@ -252,7 +255,7 @@ func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, r
 	})
 	roots = len(earlier) + 1
 	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
-		read = nil
+		read, foreign = nil, 0
 		waiting, wait := false, majorityWait
 		k.others.with(func(map[int]*other) {
 			for o, round := range earlier {
@@ -260,13 +263,16 @@ func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, r
 				if o.ended > round && o.err == nil && o.last.Problem == "" {
 					read = append(read, o.last)
 				}
+				if o.ended > round && errors.Is(o.err, ErrForeign) {
+					foreign++
+				}
 			}
 		})
 		if !needsAll && 2*(len(read)+1) > roots {
 			wait = restWait
 		}
 		if !waiting || ctx.Err() != nil || time.Since(began) > wait {
-			return read, roots
+			return read, roots, foreign
 		}
 	}
 }

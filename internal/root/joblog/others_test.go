@@ -22,6 +22,7 @@ type trio struct {
 	dirs    [3]string
 	keepers [3]atomic.Pointer[Keeper] // nil while the root is down
 	cut     [3]atomic.Bool
+	foreign [3]atomic.Bool
 	stops   [3]func()
 	far     [3]time.Duration // what each adds to a round trip
 }
@@ -57,6 +58,9 @@ func (r *trio) start(i int, creating bool, backup ...byte) *Keeper {
 			other := r.keepers[j].Load()
 			if other == nil || r.cut[i].Load() || r.cut[j].Load() {
 				return nil, os.ErrDeadlineExceeded
+			}
+			if r.foreign[i].Load() != r.foreign[j].Load() {
+				return nil, ErrForeign
 			}
 			return other.Feed(after), nil
 		}
@@ -142,6 +146,42 @@ func TestTwoEmptyRootsDoNotAnswerForOneThatIsDown(t *testing.T) {
 		r.start(0, false)
 		if usage := r.wantJoules(1, 500); usage.Lost != nil {
 			t.Errorf("%v is called lost", usage.Lost)
+		}
+	})
+}
+
+func TestRecordsAreNotSoughtOnAForeignRoot(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		r.foreign[2].Store(true)
+		for i := range 2 {
+			r.stop(i)
+			r.dirs[i] = t.TempDir()
+		}
+		r.start(0, false)
+		r.wantError(0, errCopying) // nor does it make a majority
+		r.start(1, false)
+		if usage := r.wantJoules(0, 0); len(usage.Lost) != 1 {
+			t.Errorf("%v is called lost", usage.Lost)
+		}
+	})
+}
+
+// The clock has been put right by the time that the first entry is applied.
+func TestARestoreNamesTheTimeThatItLostThoughItsFileWasMadeUnderASlowClock(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		opened := Open(t.TempDir(), slog.New(slog.DiscardHandler), false)
+		defer opened.Close()
+		time.Sleep(time.Hour)
+		backup, _, err := r.keepers[0].Load().Export(new(Cursor))
+		must(0, err)
+		taken := time.Now().UnixMilli()
+		time.Sleep(time.Minute)
+		must(0, opened.Import(bytes.NewReader(backup)))
+		opened.Applied(newCluster())
+		must(0, opened.Save(false))
+		h, err := opened.head()
+		if want := []Period{{taken, time.Now().UnixMilli()}}; err != nil || !slices.Equal(h.Lacks.Periods, want) {
+			t.Errorf("it lacks %v, want %v; the error is %v", h.Lacks.Periods, want, err)
 		}
 	})
 }
