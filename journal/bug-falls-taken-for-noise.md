@@ -14,7 +14,6 @@ and runs of one-node jobs on `bmc` that change every 3 to 10 s.
 | Pinned readings, which cannot show a slow rise, outweighed the one free reading of each probe | A probe goes on while it reads clearly above the level, and each such reading halves the weight of the older ones |
 | On `bmc` a large rise after small ones took four guesses of 3 to 6 s each | A slow device takes one stride, and then its highest setting |
 | On `bmc` a light job's margin followed the excess of its start with no pause | A slow node with a job keeps no margin for being light |
-| A rise that was over before its probe left no trace, so the next waited a whole cycle too | A fall after 4 s of pinned readings makes the node probe often |
 
 The guess that a stale search broke `fading-peaks` was wrong: it was the first cause.
 

@@ -56,18 +56,18 @@ func TestAChangingDemandIsFollowed(t *testing.T) {
 		"a gentle fall is not noise":                         {inband, sloping(2900, -10), gpu.Max, 10 * second, 50 * second, 33},
 		"a steep fall is not noise":                          {inband, sloping(3000, -25), gpu.Max, 10 * second, 50 * second, 70},
 		"a steep fall keeps no margin for good":              {bmc, sloping(3000, -25), gpu.Max, 20 * second, 50 * second, 240},
-		"probes catch up with a gentle rise":                 {inband, sloping(1700, 2), gpu.Max, 20 * second, 80 * second, 22.5},
+		"probes catch up with a gentle rise":                 {inband, sloping(1700, 10), gpu.Max, 20 * second, 80 * second, 27},
 		"a poor sensor's margin ends early":                  {poor(0, 450*milli, 50*milli), changing(3100, change{10 * second, 1800}), gpu.Max, 17 * second, 22 * second, 20},
 		"a late rise is followed by no wide margin": {
-			poor(150*milli, 0, 20*milli), changing(3100, change{5 * second, 1200}, change{30 * second, 1500}), gpu.Max, 38 * second, 42 * second, 15,
+			poor(150*milli, 0, 20*milli), changing(3100, change{5 * second, 1200}, change{30 * second, 1500}), gpu.Max, 34 * second, 38 * second, 15,
 		},
 		"slow probes leave time between them":   {poor(500*milli, 450*milli, second), steady(2000), gpu.Max, 20 * second, 80 * second, 66},
 		"probes settle, so the gain is learned": {poor(150*milli, 2*second, 250*milli), steady(2000), gpu.Max, 5 * second, 25 * second, 90},
 		"a large rise after small ones is met in time on a slow device": {
 			bmc, changing(2300, change{10 * second, 1600}, change{16 * second, 1700}, change{30 * second, 2900}), gpu.Max, 38 * second, 44 * second, 51,
 		},
-		"a rise soon after a fall is probed for early": {
-			inband, changing(2400, change{20 * second, 2000}, change{22 * second, 2400}, change{30 * second, 3000}), gpu.Max, 33 * second, 38 * second, 118,
+		"a quick device probes thrice in a cycle": {
+			inband, changing(2400, change{30 * second, 3000}), gpu.Max, 34 * second, 38 * second, 20,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

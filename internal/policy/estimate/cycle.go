@@ -17,12 +17,14 @@ type cycle struct {
 	rest, probing, early time.Duration
 	firstTry             time.Duration // for which a probe tries less than a whole margin; 0 if there is no time for that
 	deadline             time.Duration // the longest that a node may go with no free reading and no probe
+	quick                bool          // two more rounds of probes fit between the rests
 	none                 bool          // the device is so slow that a probe would last from one cycle to the next
 
 	ahead         time.Duration // the leader's clock, less the device's
 	scarce, tight bool          // as in wire.Grant
 	turn          float64       // from 0 to 1: how seldom this node probes on a tight machine
 	number        time.Duration // of the cycle that the last reading was in
+	round         int           // of probes in that cycle, from 0
 }
 
 func newCycle(t datasheet.Timing) cycle {
@@ -44,6 +46,7 @@ func newCycle(t datasheet.Timing) cycle {
 	if rest := handOver(t) + t.Sample + 6*wire.RootTick; rest < c.period/2 && !c.none {
 		c.rest, c.probing = rest, min(roundTrip(t)*7/2, c.period-rest)
 		c.early = min(c.probing+2*rest, c.period)
+		c.quick = c.probing+rest <= (c.period-c.early)/2
 	}
 	return c
 }
@@ -55,7 +58,27 @@ func (c *cycle) begins(now clock.Time) bool {
 	return c.number != before
 }
 
+// extraProbesBegin reports whether the time for more probes within a cycle has come since it was last called. Each rise is owed
+// until a probe finds it, and the promise of reuse adds up those of all jobs. So a device that has time for them probes three times.
+func (c *cycle) extraProbesBegin(now clock.Time) bool {
+	at, before := c.position(now), c.round
+	switch {
+	case at >= (c.early+c.period)/2:
+		c.round = 2
+	case at >= c.early:
+		c.round = 1
+	default:
+		c.round = 0
+	}
+	return c.round > before && c.quick && !c.scarce
+}
+
+// position returns the time since the cycle's first probes began.
+func (c *cycle) position(now clock.Time) time.Duration {
+	return (now.Sub(0) + c.ahead + c.early) % c.period
+}
+
 func (c *cycle) resting(now clock.Time) bool {
-	at := (now.Sub(0) + c.ahead + c.early) % c.period
+	at := c.position(now)
 	return at >= c.period-c.rest || c.probing <= at && at < c.early
 }

@@ -29,7 +29,7 @@ type Gauge struct {
 	since    clock.Time // readings from before this are of another job
 	last     reading
 	pinned   int // the job's latest readings that were pinned, in a row
-	// Until wary the node probes often, since its demand has lately changed while it had no free reading.
+	// Until wary the node probes often, since a probe has lately found it throttled.
 	wary  clock.Time
 	gain  gain
 	cycle cycle
@@ -104,14 +104,12 @@ func (g *Gauge) Observe(s Sample) {
 	r := read(s, g.sheet.Sensor, g.gain.least())
 	hasMargin := r.setting >= math.Floor(g.clearOfNoise())
 	newCycle := g.cycle.begins(r.at)
-	unseen := g.phases.level.probe.waited
-	g.timeProbe(r, newCycle && !g.cycle.none)
+	extra := g.cycle.extraProbesBegin(r.at) && !g.seemsIdle()
+	g.timeProbe(r, extra || newCycle && !g.cycle.none)
 	outgrown := r.pinned && hasMargin && s.Lowest < g.sheet.Max
 	before := g.phases.level
 	g.phases.observe(r, g.last, outgrown)
-	moved := (g.phases.level.mean - before.mean) / g.phases.step()
-	foundLate, mayHaveMissed := before.probe.on && moved > 0.5, unseen > 2*shortestProbeGap && moved < -0.5
-	if before.measured && (foundLate || mayHaveMissed) {
+	if before.measured && before.probe.on && g.phases.level.mean > before.mean+g.phases.step()/2 {
 		g.wary = r.at.Add(waryFor)
 	}
 	g.peaks.observe(read(s, g.sheet.Sensor, 1-g.sheet.Bias), newCycle, g.phases.level.measured) // a gain that is too high would look like a clipped swing

@@ -39,7 +39,7 @@ type Place struct {
 	rose    rise
 	joined  int           // the number of the job's last dip that it was in
 	late    time.Duration // how long after the job's turn it reports its own
-	erratic bool          // that differed much between its last two dips
+	erratic bool          // that differed much between its last two dips, or it stayed out of the dip before its last
 }
 
 // Hear takes in a change of one node's belief.
@@ -94,6 +94,7 @@ func (j *Job) join(now clock.Time, p *Place) {
 	if p.joined > 0 {
 		p.erratic, late = (late-p.late).Abs() > roundTrip(j.timing), (late+p.late)/2
 	}
+	p.erratic = p.erratic || p.joined < dip-1
 	p.joined, p.late = dip, late
 }
 

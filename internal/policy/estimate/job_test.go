@@ -103,6 +103,19 @@ func TestFalseAlarmsDoNotAddUpToAQuorum(t *testing.T) {
 	}
 }
 
+func TestPartsOfAJobThatTakeTurnsToDipDoNotFollowEachOther(t *testing.T) {
+	c := newCrew(30, timing)
+	for turn := range 8 {
+		first, other := turn%2*15, (turn+1)%2*15
+		if c.turn(first, first+15, time.Millisecond, dip); turn >= 3 && c.isCut(other) {
+			t.Errorf("in dip %d a node that stays busy is cut to %v", turn+1, c.wants[other])
+		}
+		c.wait(5 * time.Second)
+		c.turn(first, first+15, time.Millisecond, busy)
+		c.wait(5 * time.Second)
+	}
+}
+
 func TestNodesThatDipEachByThemselvesDoNotFollow(t *testing.T) {
 	c, random, misled := newCrew(30, timing), rand.New(rand.NewPCG(1, 0)), 0
 	const reports = 5000

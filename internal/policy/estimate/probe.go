@@ -84,8 +84,8 @@ func (g *Gauge) probeGap() time.Duration {
 	return min(first<<min(l.probes, 2), g.cycle.deadline)
 }
 
-// timeProbe starts and ends probes, and keeps the times that decide on them and on margins.
-func (g *Gauge) timeProbe(r reading, newCycle bool) {
+// timeProbe starts and ends probes, and keeps the times that decide on them and on margins. together says that like devices all begin one now.
+func (g *Gauge) timeProbe(r reading, together bool) {
 	l, p := &g.phases.level, &g.phases.level.probe
 	// Part of a margin wastes watts too, even one so small that no reading is free under it.
 	if r.setting > halfFree(l.mean, g.sheet.Sensor) || r.setting > l.mean && g.wantsMargin() {
@@ -99,7 +99,7 @@ func (g *Gauge) timeProbe(r reading, newCycle bool) {
 		}
 	case r.pinned:
 		p.waited += g.sheet.Sample
-		p.on = p.waited >= g.probeGap() || newCycle && p.waited >= min(roundTrip(g.sheet.Timing)/2, shortestProbeGap*3/4)
+		p.on = p.waited >= g.probeGap() || together && p.waited >= min(roundTrip(g.sheet.Timing)/2, shortestProbeGap*3/4)
 	case g.last.pinned && g.sheet.Window < g.sheet.Sample:
 		// One reading that does not see all that happens could fall between two peaks every time.
 	case p.on && l.measured && !g.poorSensor() && r.watts > l.mean+clearlyOff*g.phases.amplitude():

@@ -113,7 +113,7 @@ const (
 	mostMisses = 3
 	// The next job starts at the highest setting, unless the last began less than shortJob ago.
 	shortJob = time.Minute
-	// The promise of reuse counts 10 s in any 20, so a node probes often for waryFor after a rise that it found late, or may have missed.
+	// The promise of reuse counts 10 s in any 20, so a node probes often for waryFor after a rise that it found late.
 	waryFor = 20 * time.Second
 	// The margin of a new dip lasts through a cycle's rest if the dip is deeper than deepDip of the range.
 	deepDip = 0.25

@@ -96,6 +96,16 @@ func TestOneNodeJobsThatKeepChangingAllGetTheirWatts(t *testing.T) {
 	play(t, besideAHungryJob(t, "inband", 146_000, 50*time.Second, jobs...))
 }
 
+// Each rise is owed until a probe finds it, and the machine's debts add up.
+func TestJobsThatRiseOneAfterAnotherAllGetTheirWatts(t *testing.T) {
+	t.Parallel()
+	var jobs []string
+	for k := range 6 {
+		jobs = append(jobs, fmt.Sprintf(`{id: j%d, nodes: "n[%04d-%04d]", power: [[0s, 1.7kW], [%ds, 2.2kW]]}`, k, 8*k+1, 8*k+8, 12+4*k))
+	}
+	play(t, besideAHungryJob(t, "inband", 128_000, 40*time.Second, jobs...))
+}
+
 func TestACalmJobOnASlowNoisySensorStarvesNoOther(t *testing.T) {
 	t.Parallel()
 	const device = "{write: 20ms, settle: 100ms, sample: 1s, window: 1s, error: 0.03, flag: false}"
