@@ -111,6 +111,11 @@ var stateRules = []rule{
 	{"no node is called on into what an overdrawn node may draw", "root/state/overdraws.go", "aside > 0 &&", "false &&"},
 	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
 	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},
+	{"a pause is no part of a probation", "node/agent/conduct.go", "at.Sub(c.judged) > span+stalledAfter", "false"},
+	{"an agent's pause is no word from its sensor", "node/agent/agent.go", "a.meter.awaited = a.meter.awaited.Add(pause)", ""},
+	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
+	{"a successor waits for the sensors of nodes that are late", "manager/evidence.go", "now.Sub(n.enclave.began) < lease.NodeTerm", "now.Sub(n.enclave.began) < silence"},
+	{"the sensor of an agent that cannot claim yet counts", "manager/member.go", "n.hearEvidence(now, r)\n\t\treturn", "return"},
 	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= max(probation, 2*c.paused)", "true"},
 
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},

@@ -19,17 +19,17 @@ type evidence struct {
 	since uint64      // the first renewal after the oldest cut that it has yet to show
 	bound power.Watts // a reading within this confirms the cuts before next
 	next  uint64      // the first renewal after a cut under bound; 0 if there has been none
-	heard bool        // this manager has had a report
+	heard clock.Time  // when this manager last had a report; 0 for never
 }
 
 // hearEvidence takes in a report.
-func (n *member) hearEvidence(r *wire.Report) {
+func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
 	e, was := n.enclave, n.evidence
 	renewal, bound := e.manager.renewals+1, n.Floor+r.Holding
 	switch {
 	case r.Above == 0:
 		n.evidence = evidence{}
-	case !was.heard && n.inherited: // the cut is a predecessor's, of any age
+	case was.heard == 0 && n.inherited: // the cut is a predecessor's, of any age
 		n.evidence = evidence{since: 1, bound: bound}
 	case was.above == 0:
 		n.evidence = evidence{since: renewal, bound: bound}
@@ -38,7 +38,7 @@ func (n *member) hearEvidence(r *wire.Report) {
 	case bound < was.bound:
 		n.evidence.next = cmp.Or(was.next, renewal)
 	}
-	n.evidence.above, n.evidence.heard = r.Above, true
+	n.evidence.above, n.evidence.heard = r.Above, now
 	if was.above == 0 && e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
 		e.unproven = n.evidence.since
 	}
@@ -55,7 +55,14 @@ func (n *member) unproven(now clock.Time) bool {
 }
 
 // awaitedSensor reports whether the node's doubt still counts. It outlasts any silence that costs no lease.
-func (n *member) awaitedSensor(now clock.Time) bool { return now.Sub(n.heard) < lease.NodeTerm }
+func (n *member) awaitedSensor(now clock.Time) bool {
+	return now.Sub(n.evidence.heard) < lease.NodeTerm
+}
+
+// mayHaveBeenDoubted reports whether a predecessor may have been waiting for the node's sensor. That wait goes on for as long as any other.
+func (n *member) mayHaveBeenDoubted(now clock.Time) bool {
+	return n.inherited && n.Addr.IsValid() && n.evidence.heard == 0 && now.Sub(n.enclave.began) < lease.NodeTerm
+}
 
 // aboveRange reports whether its sensor has yet to show the node under a maximum that was lowered.
 func (n *member) aboveRange(now clock.Time) bool {
@@ -69,7 +76,7 @@ func (e *enclave) gatherEvidence(now clock.Time) {
 	for _, n := range e.members {
 		since := n.evidence.since
 		switch {
-		case n.unclaimed() && now.Sub(e.began) < silence: // a predecessor may have been waiting for it
+		case n.mayHaveBeenDoubted(now):
 			since = 1
 		case !n.unproven(now):
 			continue

@@ -113,7 +113,8 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	switch {
 	case n.run == 0 && r.Unsure:
 		// An agent that restarted just after a cut from 3 kW to 2 kW would claim 2 kW, and the
-		// difference would be given away while its node still draws it.
+		// difference would be given away while its node still draws it. Its sensor counts all the same.
+		n.hearEvidence(now, r)
 		return
 	case r.Run != n.run:
 		n.meet(now, r)
@@ -126,7 +127,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.draw, n.departing, n.excused, n.within = r.Draw, r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
 	n.reprieves.hear(r)
-	n.hearEvidence(r)
+	n.hearEvidence(now, r)
 	n.anchors.Hear(r.Clock, e.manager.renewals+1, e.confirmed.Number)
 	// A report that acknowledges no grant frees nothing: it may come from an agent
 	// that restarted and forgot that this manager has a successor.

@@ -129,8 +129,11 @@ func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 
 func (n *member) reading(now clock.Time) wire.Reading {
 	r := wire.Reading{Setting: n.Floor + n.account.Held()}
-	if n.unclaimed() {
-		r.Setting += min(n.most(), n.enclave.whole().takeover.reserve.Held())
+	switch reserve := n.enclave.whole().takeover.reserve.Held(); {
+	case n.unclaimed() && n.FloorPending: // its range may have been wider, and only the root knows its hardware's
+		r.Setting += reserve
+	case n.unclaimed():
+		r.Setting += min(n.most(), reserve)
 	}
 	if n.run != 0 {
 		r.Want = min(n.want(), n.Range.Max)

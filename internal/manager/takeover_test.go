@@ -124,3 +124,15 @@ func TestARestartedAgentDoesNotClaimAgain(t *testing.T) {
 		t.Errorf("%v is still reserved", kept)
 	}
 }
+
+// Its device may still have a setting from before its maximum was lowered.
+func TestAnUnclaimedNodeIsNotListedByARangeThatItHasYetToConfirm(t *testing.T) {
+	d := newInheritingDesk(1900)
+	narrowed := wire.Member{Node: "n1", Addr: somewhere, Joined: 1, Floor: 1200, FloorVersion: 2, FloorPending: true}
+	narrowed.Range.Min, narrowed.Range.Max = 1200, 1600
+	d.hear(&wire.Roster{Tenure: d.tenure, Page: wire.Page{Version: 2, Total: 1}, Members: []wire.Member{narrowed}})
+	d.offer.Inspect = true
+	if d.wait(2 * lease.RootRenewal); d.reading.Setting != 3100 || d.summary.Totals.Setting != 3100 {
+		t.Errorf("it is listed at %v, and counts for %v", d.reading.Setting, d.summary.Totals.Setting)
+	}
+}

@@ -91,6 +91,16 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 	}
 	if r.received == len(r.next.Nodes) {
 		r.whole, r.version = r.next, 0
+		e.boundSilent()
 		e.noteOverdraws()
+	}
+}
+
+// boundSilent is for a successor, which lists a silent node whose range is changing with all the watts that nobody has claimed.
+func (e *enclave) boundSilent() {
+	for i, n := range e.Members {
+		if r := &e.tenure.readings.whole.Nodes[i]; !r.Answering && n.Unconfirmed {
+			r.Setting = min(r.Setting, n.HighestSetting())
+		}
 	}
 }

@@ -38,6 +38,7 @@ type Agent struct {
 	ackOwed bool
 	missed  bool // the grant before the newest
 
+	looked    clock.Time // when the device was last read
 	writes    writes
 	meter     meter
 	announcer announcer
@@ -56,7 +57,7 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
-		writes: writes, meter: newMeter(now, dev), tallies: newTallies(config.Run),
+		looked: now, writes: writes, meter: newMeter(now, dev), tallies: newTallies(config.Run),
 	}
 }
 
@@ -74,6 +75,12 @@ func (a *Agent) Step() clock.Time {
 // look reads the device, and returns its clock.
 func (a *Agent) look() clock.Time {
 	now := a.writes.follow()
+	// An agent that has a manager looks at each renewal. After a longer gap it was paused, and its device's writes and samples with it.
+	if pause := now.Sub(a.looked) - lease.NodeRenewal; pause > 0 {
+		a.writes.excuse(now, pause)
+		a.meter.awaited = a.meter.awaited.Add(pause)
+	}
+	a.looked = now
 	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now))
 	if a.meter.sampled > a.tallies.counted {
 		a.countReading(now)

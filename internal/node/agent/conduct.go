@@ -28,6 +28,7 @@ type conduct struct {
 	overshot time.Duration // how long readings have been so, since the last probation was served
 	credible bool          // one of those readings was one that the hardware can draw
 	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
+	judged   clock.Time    // the time of the last reading
 	within   bool          // that run has lasted for a probation
 
 	passing  time.Duration // how long all readings have been above their bounds, however slightly
@@ -37,6 +38,10 @@ type conduct struct {
 
 // judge takes in a reading that stands for some time, and by which the node drew at least so much.
 func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Watts, possible bool) {
+	if at.Sub(c.judged) > span+stalledAfter && !c.within { // the node may have drawn anything while it was not read
+		c.obedient = clock.Never
+	}
+	c.judged = at
 	if c.passing += span; drawn <= bound {
 		c.passing = 0
 	}

@@ -91,3 +91,31 @@ func TestADeviceIsNotForgivenInEachLongPauseOfItsJob(t *testing.T) {
 		t.Error("an old relapse still counts")
 	}
 }
+
+func TestAPauseIsNoPartOfAProbation(t *testing.T) {
+	b := newBench()
+	b.drawFor(3*time.Second, 3100)
+	b.drawFor(3*time.Second, 1300)
+	b.now = b.now.Add(6 * time.Second)
+	if b.drawFor(3*time.Second, 1300); !b.last().Departing || b.last().Within {
+		t.Errorf("%+v", b.last())
+	}
+}
+
+func TestADeviceIsNotBlamedForAWriteThatItsAgentsPauseHeldUp(t *testing.T) {
+	b := benchOf(settling)
+	b.drawFor(3*time.Second, 1300)
+	b.slow = true
+	b.grant(7, 5, b.Agent.grant.Seq+1, 400)
+	b.now = b.now.Add(2200 * time.Millisecond)
+	if b.call(5); b.last().Departing {
+		t.Fatalf("%+v", b.last())
+	}
+	for range 2 * time.Second / period {
+		b.grant(7, 5, b.Agent.grant.Seq+1, 400)
+		b.tick()
+	}
+	if b.call(5); !b.last().Departing {
+		t.Errorf("once the device has had its time: %+v", b.last())
+	}
+}

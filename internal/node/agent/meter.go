@@ -24,7 +24,8 @@ type meter struct {
 	ceilings history
 
 	began   clock.Time
-	sampled clock.Time
+	sampled clock.Time // 0 until there is a reading
+	awaited clock.Time // since when the next reading has been waited for, less the agent's pauses
 	draw    power.Watts
 	counted power.Watts // as in device.Reading
 	bound   power.Watts // that draw was read under
@@ -39,7 +40,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
-		began: now, conduct: conduct{obedient: clock.Never},
+		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -58,7 +59,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	if r.At == m.sampled {
 		return
 	}
-	m.mayLack = m.mostLacked(r)
+	m.awaited, m.mayLack = now, m.mostLacked(r)
 	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
@@ -100,11 +101,16 @@ func (m *meter) leastDrawn() power.Watts {
 // possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's.
 func (m *meter) possible() bool { return m.draw <= 2*m.sheet.Max }
 
-// above returns the least that the node drew by the last reading if that is more than a bound, and otherwise 0. A sensor that has stopped shows nothing.
+// above returns the least that the node drew by the last reading if that is more than a bound, and otherwise 0. That confirms
+// the node's cuts, so the highest setting stands in for a first reading. Only a sensor that has stopped or is broken is given up on.
 func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
-	fresh := now.Sub(m.sampled) < 2*m.sheet.Sample+stalledAfter
-	if m.conduct.overdrawn() || fresh && m.possible() && m.leastDrawn() > bound {
-		return max(m.leastDrawn(), bound)
+	drawn := m.leastDrawn()
+	if m.sampled == 0 {
+		drawn = m.sheet.Max
+	}
+	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
+	if m.conduct.overdrawn() || !stopped && m.possible() && drawn > bound {
+		return max(drawn, bound)
 	}
 	return 0
 }

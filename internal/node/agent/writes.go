@@ -229,6 +229,13 @@ func (w *writes) failing(now clock.Time) bool {
 	return w.behind < now.Add(-lease.Landing(w.timing)-stalledAfter)
 }
 
+// excuse takes a pause of the agent off the time for which the device has owed a grant.
+func (w *writes) excuse(now clock.Time, pause time.Duration) {
+	if w.behind != clock.Never {
+		w.behind = min(w.behind.Add(pause), now)
+	}
+}
+
 // disown keeps an earlier manager's grants from being acknowledged to its successor,
 // or extended after the successor has been told what the node holds.
 func (w *writes) disown() {

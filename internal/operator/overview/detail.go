@@ -51,6 +51,7 @@ type member struct {
 	nodeJobs     // at the capture; see jobsOf
 	floor        power.Watts
 	reserved     power.Watts         // the highest floor that its device may have
+	highest      power.Watts         // that its device may be set to
 	limits       datasheet.Range     // what both of the next two allow
 	registered   *datasheet.Sheet    // never changed
 	reported     *datasheet.Hardware // never changed; nil until its agent has been heard

@@ -104,7 +104,7 @@ func (d *Detail) takeReadings() {
 func (d *Detail) boundUnreported() {
 	for _, m := range d.all {
 		if m.Reading == (wire.Reading{}) {
-			m.Setting = min(m.reserved+d.enclaves[m.enclave].held, m.limits.Max)
+			m.Setting = min(m.reserved+d.enclaves[m.enclave].held, m.highest)
 		}
 		if !m.Answering || m.Setting == 0 { // its device may not have the floor that its manager knows of
 			m.Setting = max(m.Setting, m.reserved)

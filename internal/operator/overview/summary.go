@@ -165,8 +165,9 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 	if kind := s.Pending[i].Kind; kind != state.SetCap && kind != state.AddLimit && kind != state.SetRamp {
 		return s.Waiting(s.Pending[i])
 	}
+	cutting := s.AwaitsCuts(s.Pending[i]) // later rebalances make cuts too
 	for _, e := range s.Enclaves {
-		if e.Held > e.Offer {
+		if cutting && e.Held > e.Offer {
 			for _, n := range e.Members {
 				nodes = append(nodes, n.Name)
 			}

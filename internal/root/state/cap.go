@@ -52,8 +52,20 @@ func (s *State) awaitsCap(p Pending, machine budget) bool {
 	if s.OnItsRamp(p) || s.Recovering {
 		return true
 	}
-	return p.Cap != 0 && !s.meet(p.Cap-s.Schedule.Loaded+p.Risen, machine) // a cap of 0, which nobody has named, holds once a recovery is over
+	return p.Cap != 0 && !s.meet(s.ceilingOf(p), machine) // a cap of 0, which nobody has named, holds once a recovery is over
 }
+
+// AwaitsCuts reports whether the ledger has yet to fit the cap, the named limit or the ramp that p set, beside what overdrawn machines draw.
+func (s *State) AwaitsCuts(p Pending) bool {
+	if isRamp(p) {
+		return !p.Ramped
+	}
+	ceiling := s.ceilingOf(p)
+	return s.capBudget().committed()+s.raisesAbove(ceiling)+s.aside(s.floors) > ceiling
+}
+
+// ceilingOf returns what the cap or the named limit that p set leaves for the machine.
+func (s *State) ceilingOf(p Pending) power.Watts { return p.Cap - s.Schedule.Loaded + p.Risen }
 
 // OnItsRamp reports whether p set a cap that its ramp has yet to reach.
 func (m *Machine) OnItsRamp(p Pending) bool { return p.Limit == CapRamp && m.Cap > p.Cap }

@@ -21,6 +21,14 @@ func (n *Node) Range() datasheet.Range {
 	return r
 }
 
+// HighestSetting returns the most that the node's device may be set to. A lower maximum counts once the node has confirmed it.
+func (n *Node) HighestSetting() power.Watts {
+	if n.Unconfirmed && n.Hardware != nil {
+		return n.Hardware.Max
+	}
+	return n.Range().Max
+}
+
 // Grantable returns the range that the node's manager is told. A registered minimum that
 // has been raised counts only once the floor has followed it: a node whose floor is under
 // its range gets no grants, and so could not be told to make room for that floor.
