@@ -9,8 +9,7 @@
 **Fix.** The log says how many of a job's nodes count for others at each time. A run is never measured for more than the rest of its node time.
 
 **Found later,** by the billing seeds. A root that had skipped the guest's entries left nothing out, and so its record won. What a root leaves out now counts when records are compared.
-A root that was replaying its log took the tally after a guest for a late start, and billed the time before it twice. It now looks at the agent's earlier tallies.
 
-**Test.** `TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf`, `TestATallyAfterAGuestThatTheBookLacksIsNotCarriedBackOverTheOneBefore`; `host-pays-for-guest`.
+**Test.** `TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf`; `host-pays-for-guest`.
 
 **Cost.** A tally does not name its node, so the excess comes off at the job's mean draw. It shows as a gap.

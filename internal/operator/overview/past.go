@@ -41,6 +41,7 @@ func seconds(millis int64) float64 { return float64(millis) / 1000 }
 
 var holdTexts = map[string]string{
 	"cap":         "the cap",
+	"limit":       "limits that the record does not name",
 	"circuit":     "circuits that the record does not name",
 	"ramp":        "the ramp on the machine's draw",
 	"catching_up": "waits for watts that were on their way",
@@ -52,7 +53,7 @@ func describeHold(h joblog.Hold, held float64) api.Hold {
 	switch {
 	case h.Code == "limit" && h.Name == api.CapRamp:
 		hold.Limit, hold.Text = h.Name, "the cap's ramp"
-	case h.Code == "limit":
+	case h.Code == "limit" && h.Name != "":
 		hold.Limit, hold.Text = h.Name, "the limit "+h.Name
 	case h.Name != "":
 		hold.Circuit, hold.Text = h.Name, "the limit of circuit "+h.Name

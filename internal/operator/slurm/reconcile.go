@@ -20,9 +20,9 @@ import (
 // squeueDeadline is under the period of the timer that runs the reconciliation.
 const squeueDeadline = 20 * time.Second
 
-// recentEnd is for how long the roots are told of an end whose notice they have. Slurm dates
-// that of a job which was cancelled while suspended at the suspension, and its hook runs later.
-const recentEnd = 40 * time.Second
+// maxNoticedEnds is how many ends a list dates whose notices the roots have had. Slurm dates that of a job which was
+// cancelled while suspended at the suspension, and its hook runs later. Those that started first are the likeliest.
+const maxNoticedEnds = 1000
 
 // squeueArgs lists jobs in every state, since a flag such as STOPPED, which any user can set, hides a job from a
 // filter for RUNNING. They are in the order of their starts, as the roots take later lines for newer jobs.
@@ -167,7 +167,7 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 	return list, nil
 }
 
-// omitKnown leaves out the names and owners that the roots have, and the older ends that they do not await, so
+// omitKnown leaves out the names and owners that the roots have, and a flood of ends that they do not await, so
 // that these are not in their log every 30 s. It reports whether the roots have any of the running jobs.
 func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 	byID := make(map[string]*api.Job, len(known))
@@ -181,6 +181,13 @@ func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 			list.Jobs[i].Name, list.Jobs[i].JobOwner = "", api.JobOwner{}
 		}
 	}
-	list.Ended = slices.DeleteFunc(list.Ended, func(j api.EndedJob) bool { return byID[j.ID] == nil && j.AgoMS > recentEnd.Milliseconds() })
+	noticed := 0
+	list.Ended = slices.DeleteFunc(list.Ended, func(j api.EndedJob) bool {
+		if byID[j.ID] != nil {
+			return false
+		}
+		noticed++
+		return noticed > maxNoticedEnds
+	})
 	return anyKnown
 }

@@ -81,6 +81,17 @@ func TestOnlyJobsThatWereEverSuspendedAreListedWithTheirRunTimes(t *testing.T) {
 	}
 }
 
+func TestAListDatesOnlySoManyEndsThatTheRootsHaveHad(t *testing.T) {
+	var list api.ReconcileJobs
+	for i := range 20_000 {
+		list.Ended = append(list.Ended, api.EndedJob{ID: fmt.Sprint(i), AgoMS: int64(i)})
+	}
+	omitKnown(&list, []api.Job{{ID: "19999"}})
+	if len(list.Ended) != maxNoticedEnds+1 || list.Ended[maxNoticedEnds].ID != "19999" {
+		t.Errorf("%d are left", len(list.Ended))
+	}
+}
+
 func TestAUserFromWhomSlurmHidesJobsReconcilesNothing(t *testing.T) {
 	dir := t.TempDir()
 	t.Setenv("PATH", dir)

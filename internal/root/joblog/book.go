@@ -192,6 +192,9 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 	r.Title, r.Owner, r.Priority, r.RanBefore = j.Title, j.Owner, j.Priority, j.RanBefore
 	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
 		r.Tags, b.byTag[tag] = append(r.Tags, tag), r
+		if now-at > together { // tallies may have overtaken the entry
+			b.doubtFree(func(h *heardTally) bool { return h.Tally.Previous == tag })
+		}
 	}
 	if j.Started != r.Listed || j.size > r.Size {
 		members := shorten(j.hostlist())
@@ -247,6 +250,19 @@ func (b *Book) noteSkip(now int64, listed map[*run]int, began bool) {
 		r.Unseen += int64(r.Size) * max(now-max(b.Seen, r.Started), 0)
 	}
 	b.Known = now
+	b.doubtFree(func(h *heardTally) bool { return h.Tally.Previous != 0 && h.Opening.At > b.Seen })
+}
+
+// doubtFree takes back what freeFrom said of some tallies, while the book lacked the jobs before them. Their next words ask it again.
+func (b *Book) doubtFree(chosen func(*heardTally) bool) {
+	for _, r := range b.Runs {
+		for slot, h := range r.Tallies {
+			if h.Free != never && chosen(&h) {
+				h.Free = never
+				r.Tallies[slot], r.archived = h, false
+			}
+		}
+	}
 }
 
 // Hear takes in a wire.Tallies or a wire.Draws. It returns the tallies that may be acknowledged.

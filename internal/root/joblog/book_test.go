@@ -158,6 +158,22 @@ func TestTimeUnderANamedLimitIsBlamedOnIt(t *testing.T) {
 	}
 }
 
+func TestALimitIsBlamedThroughARootsOutageAndBeyondThoseThatAreNamed(t *testing.T) {
+	d := newDesk()
+	throttledUntil := func(at int64) {
+		d.tellAt(at, wire.Tally{Job: d.tag(), ID: 1, Age: uint64(at - 1000), Millis: uint64(at - 1000), Throttled: [wire.Causes]uint64{wire.ByCap: uint64(at - 1000)}})
+	}
+	for i := range maxLimits + 2 {
+		d.Apply(d.now, Changes{ceiling: ceiling{power.Watts(100_000 - i), fmt.Sprint("dr-", i)}})
+		throttledUntil(d.now + 5000)
+		throttledUntil(d.now + 60_000)
+	}
+	holds := d.record().Holds
+	if len(holds) != maxLimits+1 || holds[0] != (Hold{Code: "limit", NodeMillis: 130_000}) {
+		t.Errorf("%+v", holds)
+	}
+}
+
 func TestANodesClockThatDriftsChangesNoEnergy(t *testing.T) {
 	const week = 7 * dayMillis
 	d := newDesk()

@@ -44,6 +44,22 @@ func TestATallyAfterAGuestThatTheBookLacksIsNotCarriedBackOverTheOneBefore(t *te
 	}
 }
 
+func TestATallyThatOvertakesItsGuestsEntriesIsNotCarriedBack(t *testing.T) {
+	d := newDesk()
+	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.StartJob, Name: "guest", Nodes: "n1", At: 11_000}})
+	host, guest := d.tag(), wire.JobTag(d.state.Job("guest").Key())
+	d.tellAt(17_000, wire.Tally{Job: host, ID: 3, Run: 9, Previous: guest, Age: 1000, Millis: 1000})
+	d.follow()
+	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.EndJob, Name: "guest", At: 16_000}})
+	d.follow()
+	d.end(21_000)
+	after := closed(host, 3, 5000, 1000)
+	after.Run, after.Previous = 9, guest
+	if d.tell(after); d.record().Sums.Joules != 5000 {
+		t.Errorf("%+v", d.record())
+	}
+}
+
 func TestASlowClockWhosePaceIsUnknownAddsNoEnergyOfTheTimeBefore(t *testing.T) {
 	d := newDesk()
 	tally := closed(d.tag(), 1, 9500, 3000)

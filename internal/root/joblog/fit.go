@@ -221,7 +221,7 @@ func (r *run) fit(slot uint64) counts {
 	var before energy
 	// A root that learned of the start only after the node cannot tell a late node from a step of the clocks that it has missed.
 	unwitnessed := r.Opened > from+together && from-h.Free > together
-	// One that lacked the entries of a guest, as while it replays its log, has taken the node for the job's since before that guest.
+	// One that never gets the entries of a guest, as after a restore, has taken the node for the job's since before that guest.
 	overlaps := from-h.Free > together && r.countedAfter(t, h.Free)
 	if h.Free != never && !unwitnessed && !overlaps && !h.mayBeSlow(from-h.Free) {
 		back, _ := surely(&edges.Opening, from-unsure-h.Free, pace, allowed)

@@ -9,7 +9,7 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// maxLimits is how many one job's record names.
+// maxLimits is how many one job's record names. The rest are summed under an empty name.
 const maxLimits = 8
 
 var codes = [wire.Causes]string{wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: "circuit", wire.ByRamp: "ramp", wire.NoLease: "no_lease"}
@@ -46,18 +46,25 @@ func (c *ceilings) tightestLimit(now int64) string {
 	return tightest.limit
 }
 
-// blame gives a named limit some time throttled, which may be no more than one tally adds to the one before.
-func (r *run) blame(limit string, millis int64) {
-	_, known := r.Limits[limit]
+// blame gives a named limit the time throttled that a tally adds to its word of an earlier time. If this root has seen
+// another limit or the cap since then, or has no such word, the limit gets no more than two words usually differ by.
+func (r *run) blame(now, earlier int64, limit string, millis int64) {
+	if limit != r.Limit {
+		r.Limit, r.LimitSince = limit, now
+	}
 	if limit == "" || millis <= 0 {
 		return
+	}
+	if earlier < r.LimitSince {
+		millis = min(millis, 2*tallyAge)
+	}
+	if _, known := r.Limits[limit]; !known && len(r.Limits) >= maxLimits {
+		limit = ""
 	}
 	if r.Limits == nil {
 		r.Limits = map[string]int64{}
 	}
-	if known || len(r.Limits) < maxLimits {
-		r.Limits[limit] += min(millis, 2*tallyAge)
-	}
+	r.Limits[limit] += millis
 }
 
 // holds names the limits and circuits among the causes of a job's time throttled.

@@ -29,6 +29,10 @@ type run struct {
 	Limits   map[string]int64      // the part of its time under wire.ByCap that each named limit caused
 	Circuits map[string]int64      // how many of its nodes each has throttled, summed over the managers' looks
 
+	// Limit is the named one that was the tightest at its last tally, or "" for the cap, and has been since LimitSince.
+	Limit      string `cbor:",omitempty"`
+	LimitSince int64  `cbor:",omitempty"`
+
 	// Left has the tallies whose nodes were silent while the job shrank, with that date, until they show that they still count for it.
 	Left map[uint64]int64 `cbor:",omitempty"`
 
@@ -179,7 +183,7 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) (clos
 	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
 		t.Run = max(t.Run, old.Tally.Run)
 		heard.Tally, heard.At = t, now
-		r.blame(limit, int64(t.Throttled[wire.ByCap]-old.Tally.Throttled[wire.ByCap]))
+		r.blame(now, old.At, limit, int64(t.Throttled[wire.ByCap]-old.Tally.Throttled[wire.ByCap]))
 		if news := heard.span() - old.span(); news > tallyAge {
 			r.noteSilence(slot, until-news, until)
 		} else if !t.Closed() || news > lateNews {

@@ -141,6 +141,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 			plan.amended = append(plan.amended, j)
 		}
 	}
+	slices.Reverse(plan.suspended) // so that they resume in the order of their starts, and a node counts for the one that preempted the others
 	return plan, nil
 }
 

@@ -110,6 +110,9 @@ func TestAllJobsThatWereSuspendedOnOneNodeResume(t *testing.T) {
 	if a.ask(Request{Kind: EndJob, Name: "urgent"}, ""); a.Job("a") == nil || a.Job("b") == nil {
 		t.Errorf("%+v still wait", a.Runs.Deferred)
 	}
+	if got := a.Node("n001").Job; got != a.Job("b") {
+		t.Errorf("the node counts for %+v, and not for the job that started last", got)
+	}
 }
 
 func TestAJobGetsItsNodesAsTheyComeOn(t *testing.T) {
