@@ -17,7 +17,8 @@ func (r *Root) holdsBack(m wire.Message) bool {
 	}
 	if ls := r.leadership; !ls.recovering {
 		ls.recovering = true
-		ls.propose(state.Command{Genesis: &state.Genesis{Epoch: r.state.Epoch + 1, Recover: true, Again: true}}, nil)
+		now, _ := r.Now() // zero if it is unknown
+		ls.propose(state.Command{Genesis: &state.Genesis{Epoch: max(uint64(now.From), r.state.Epoch+1), Recover: true, Again: true}}, nil)
 	}
 	return true
 }

@@ -165,12 +165,12 @@ func (s *State) beginEpoch(clock, index, kept uint64) {
 	s.Epoch, s.Revision = epoch, s.Base+index
 }
 
-// epochAfter returns the time, unless that is not past the last epoch. It then still rises with the time, for a day at once:
+// epochAfter returns the time, unless that is before the last epoch. It then still rises with the time, for a day at once:
 // two restores of one backup must differ, or the second would meet the first one's fences and revisions as its own.
 func epochAfter(last, clock uint64) uint64 {
 	const day = 24 * 60 * 60
-	if clock > last {
-		return clock
+	if clock >= last { // they are equal in a cluster that is created again
+		return max(clock, last+1)
 	}
 	return last + 1 + clock%day
 }

@@ -181,6 +181,15 @@ func TestTwoRestoresDifferThoughTheClockIsBehindTheBackup(t *testing.T) {
 	}
 }
 
+// An epoch that lies ahead is taken for one of a wrong clock, and outranks the recoveries that follow it.
+func TestARecoveryInTheSecondOfTheLastEpochIsNotDatedAhead(t *testing.T) {
+	const noon = 1_800_014_400
+	a := restoredFrom(t, Genesis{Epoch: noon, Limits: Limits{Min: 100, Max: 300}, Cap: 9000, Nodes: "n[01-64]", Again: true})
+	if a.Epoch != noon+1 {
+		t.Errorf("created again at %d, it has the epoch %d", noon, a.Epoch)
+	}
+}
+
 func TestTheOnlyAdminThatWorksAfterARecoveryCannotRevokeItself(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: AddToken, Account: &Account{Name: "doubted", Role: AdminRole, Hash: [32]byte{1}}}, "")
