@@ -10,4 +10,4 @@
 
 **Test.** `TestATallyThatOvertakesItsGuestsEntriesIsNotCarriedBack`, `TestATallyAfterAGuestThatTheBookLacksIsNotCarriedBackOverTheOneBefore`; `guest-billed-twice`, `restart-bills-guest-twice`.
 
-**Cost.** Each start that a root applies over 0.2 s late costs a pass over the tallies, beside its loop.
+**Cost.** A start that tallies have overtaken costs a pass over all tallies, beside the root's loop.

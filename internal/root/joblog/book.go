@@ -30,6 +30,8 @@ const (
 	maxLingering, runTallies = 300_000, 8
 	// Running jobs may hold this many beyond one for each of their nodes. Past it they take no more of those.
 	maxSpare = 300_000
+	// So many tags of unknown jobs are kept. Most are of jobs that are long over.
+	maxStrangers = 100_000
 )
 
 // Book follows the running jobs, and those that have just ended. It does no I/O. Its exported fields are what a restart keeps.
@@ -54,13 +56,14 @@ type Book struct {
 
 	Runs []*run `cbor:"-"`
 
-	byKey    map[Key]*run
-	byTag    map[uint32]*run
-	ceilings ceilings
-	served   state.Served
-	crowded  bool   // the running jobs have passed maxSpare
-	writes   uint64 // that have begun
-	missed   lack   // the times whose jobs it has skipped, until the archive has noted them
+	byKey     map[Key]*run
+	byTag     map[uint32]*run
+	strangers map[uint32]bool // tags that tallies have named as their previous job, and that no run had
+	ceilings  ceilings
+	served    state.Served
+	crowded   bool   // the running jobs have passed maxSpare
+	writes    uint64 // that have begun
+	missed    lack   // the times whose jobs it has skipped, until the archive has noted them
 
 	circuitJoules map[string]uint64
 }
@@ -70,7 +73,7 @@ func NewBook() *Book { return (&Book{Exact: true}).index() }
 
 func (b *Book) index() *Book {
 	b.byKey, b.byTag = make(map[Key]*run, len(b.Runs)), make(map[uint32]*run, len(b.Runs))
-	b.circuitJoules = map[string]uint64{}
+	b.circuitJoules, b.strangers = map[string]uint64{}, map[uint32]bool{}
 	for _, r := range b.Runs {
 		b.byKey[r.key()], r.unsaved = r, map[uint64]uint64{}
 		for _, tag := range r.Tags {
@@ -192,8 +195,8 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 	r.Title, r.Owner, r.Priority, r.RanBefore = j.Title, j.Owner, j.Priority, j.RanBefore
 	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
 		r.Tags, b.byTag[tag] = append(r.Tags, tag), r
-		if now-at > together { // tallies may have overtaken the entry
-			b.doubtFree(func(h *heardTally) bool { return h.Tally.Previous == tag })
+		if b.strangers[tag] { // tallies have overtaken the entry
+			b.doubtFree(func(h heardTally) bool { return h.Tally.Previous == tag })
 		}
 	}
 	if j.Started != r.Listed || j.size > r.Size {
@@ -250,14 +253,14 @@ func (b *Book) noteSkip(now int64, listed map[*run]int, began bool) {
 		r.Unseen += int64(r.Size) * max(now-max(b.Seen, r.Started), 0)
 	}
 	b.Known = now
-	b.doubtFree(func(h *heardTally) bool { return h.Tally.Previous != 0 && h.Opening.At > b.Seen })
+	b.doubtFree(func(h heardTally) bool { return h.Tally.Previous != 0 && h.Opening.At > b.Seen })
 }
 
 // doubtFree takes back what freeFrom said of some tallies, while the book lacked the jobs before them. Their next words ask it again.
-func (b *Book) doubtFree(chosen func(*heardTally) bool) {
+func (b *Book) doubtFree(chosen func(heardTally) bool) {
 	for _, r := range b.Runs {
 		for slot, h := range r.Tallies {
-			if h.Free != never && chosen(&h) {
+			if h.Free != never && chosen(h) {
 				h.Free = never
 				r.Tallies[slot], r.archived = h, false
 			}
@@ -288,10 +291,16 @@ func (b *Book) hasRoom(r *run, t *wire.Tally) bool {
 	return known
 }
 
-// noteHandover looks at the first word of a tally, for what it shows of the one before it on its node.
+// noteHandover looks at a tally for what it shows of the one before it on its node.
 func (b *Book) noteHandover(now int64, r *run, slot uint64, t *wire.Tally) {
 	_, known := r.Tallies[slot]
-	if previous := b.byTag[t.Previous]; !known && previous != nil && previous != r {
+	switch previous := b.byTag[t.Previous]; {
+	case previous == nil:
+		if len(b.strangers) >= maxStrangers {
+			clear(b.strangers)
+		}
+		b.strangers[t.Previous] = true
+	case !known && previous != r:
 		previous.noteSuccessor(now, t, r)
 	}
 }
