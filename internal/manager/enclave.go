@@ -60,7 +60,8 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
 		return
 	}
-	e.offers, e.ramp.rate, e.ramp.binds = e.offers+1, o.Ramp, o.Ramping
+	e.offers, e.ramp.binds = e.offers+1, o.Ramping
+	e.setRampRate(now, o.Ramp)
 	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
 	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
 	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})

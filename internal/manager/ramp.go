@@ -3,7 +3,6 @@ package manager
 import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -54,78 +53,20 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 	}
 }
 
+// setRampRate lets each node keep what it has regained at the old rate.
+func (e *enclave) setRampRate(now clock.Time, rate power.Rate) {
+	if rate == e.ramp.rate {
+		return
+	}
+	for _, n := range e.members {
+		if n.trough.low, n.trough.at = n.regained(now), now; rate == 0 {
+			n.trough.low = 0
+		}
+	}
+	e.ramp.rate = rate
+}
+
 func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
-
-// trough follows one node's falls under a ramp.
-//
-// A job that dips from 3 kW to 1.9 kW for half a second is back before a cut can land, and the machine's draw
-// jumps by 1.1 kW a node. So the node is held at 1.9 kW, and its next dip is no deeper than it has been let rise since.
-type trough struct {
-	drawn power.Watts // what the node was last known to draw, or less if it has been cut since
-	low   power.Watts // the lowest that it has fallen to in its job; 0 if it has not
-	at    clock.Time  // when it was there
-
-	jobBegan clock.Time  // when its job last changed
-	had      power.Watts // its setting then; 0 once it has drawn more
-}
-
-func (t *trough) beginJob(now clock.Time, setting power.Watts) {
-	t.low, t.jobBegan, t.had = 0, now, setting
-}
-
-// watchDraw takes in a report's draw.
-func (n *member) watchDraw(now clock.Time, r *wire.Report) {
-	if r.Fell {
-		n.noteFall(now, r.Draw)
-	}
-	n.trough.drawn = r.Draw
-	if r.Draw > n.trough.had+n.trial()/2 {
-		n.trough.had = 0
-	}
-}
-
-// noteFall does nothing unless a level is well under what the node drew. The root takes the difference off the ramp.
-func (n *member) noteFall(now clock.Time, level power.Watts) {
-	t, level := &n.trough, max(level, n.Floor)
-	t.drawn = min(t.drawn, n.Floor+n.account.Offer())
-	if wire.Fell(t.drawn-level, n.Range.Span()) {
-		n.enclave.ramp.shed += t.drawn - level
-		t.drawn, t.low, t.at = level, min(level, n.regained(now)), now
-		n.wake()
-	}
-}
-
-// regained returns how far the node's even part of the ramp has taken it from its trough.
-func (n *member) regained(now clock.Time) power.Watts {
-	if n.trough.low == 0 {
-		return n.Range.Max
-	}
-	return n.trough.low + power.Watts(float64(n.enclave.ramp.rate)*now.Sub(n.trough.at).Minutes())
-}
-
-// underRamp lets a node take from others only what it has regained. The rest of its want becomes its peak,
-// and so is met only out of the ramp's rise.
-func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
-	if !n.enclave.ramped() {
-		return need
-	}
-	n.noteFall(now, n.Floor+need.Want) // the cut that follows would hide the fall from the sensor
-	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
-	if n.wantIsGuessed(now) {
-		need.Want = min(need.Want, n.trough.had+n.trial()-n.Floor)
-	}
-	return need
-}
-
-// trial returns how much more a new job may take from others, to show whether it would draw more.
-func (n *member) trial() power.Watts { return n.Range.Span() / 20 }
-
-// wantIsGuessed reports whether the node's job has yet to be measured under its trial. If others were cut for
-// a job that then stayed idle, the machine's draw would fall, and jump back.
-func (n *member) wantIsGuessed(now clock.Time) bool {
-	t := &n.trough
-	return t.had != 0 && now.Sub(t.jobBegan) < 2*n.settling()+n.Timing.Window+2*n.Timing.Sample+overdue
-}
 
 // hasFallen reports whether, under a ramp, the node's lease has run out.
 func (n *member) hasFallen(now clock.Time) bool {
@@ -143,6 +84,24 @@ func (n *member) giveUpIfFallen(now clock.Time) {
 		n.enclave.giveUp(now, n.sent.headroom)
 		n.sent.headroom = 0
 		n.wake()
+	}
+}
+
+// followNewFloor is called once the roster has given the node a floor in place of another. A lower one uncovers only
+// what the node still draws and wants, and nothing until it can reach the node.
+func (n *member) followNewFloor(now clock.Time, from power.Watts) {
+	draw := min(n.draw, n.want())
+	if n.Floor < from && n.run != 0 && !n.served(now) {
+		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
+	}
+	n.followFloor(now, from, n.Floor, draw)
+}
+
+// followKeptFloor takes in the draw of a node whose floor was lowered while it was out of reach.
+func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
+	if t := &n.trough; t.keptFloor != 0 && n.served(now) {
+		n.enclave.uncover(now, min(t.keptFloor, draw)-n.Floor)
+		t.keptFloor = 0
 	}
 }
 

@@ -129,7 +129,7 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	if m.Job != n.Job {
 		n.leaveJob(now)
 	}
-	n.followFloor(now, n.Floor, m.Floor, n.draw)
+	floor := n.Floor
 	n.formerFloor = max(n.formerFloor, n.Floor)
 	if !m.FloorPending {
 		n.formerFloor = 0
@@ -144,4 +144,5 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		m.Addr = n.Addr
 	}
 	n.Member = m
+	n.followNewFloor(now, floor)
 }

@@ -76,7 +76,7 @@ func (n *member) leaveJob(now clock.Time) {
 	if n.Job != 0 && now.Sub(n.jobStarted) > estimate.Wait(n.Timing) {
 		n.gap = n.fallFrom(now, n.want())
 	}
-	n.trough.beginJob(now, n.Floor+n.account.Offer())
+	n.trough.beginJob(now)
 	n.jobStarted, n.place, n.firstDip = now, estimate.Place{}, estimate.Fall{}
 }
 

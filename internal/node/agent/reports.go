@@ -74,6 +74,9 @@ func (a *Agent) mayGiveBack(now clock.Time) bool {
 	if !instant || a.unanswered > 0 { // a node that gets no answers could not get the watts back
 		return false
 	}
+	if a.grant.Ramped { // the want may be a guess, and the watts would come back only at the ramp's rate
+		return false
+	}
 	satisfied := w.obeying(now) && w.landed == w.granted && w.granted.Cap == a.report.Belief.Want
 	return satisfied && a.wantedSetting() < w.granted.Cap
 }

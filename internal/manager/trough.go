@@ -1,0 +1,95 @@
+package manager
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+	"wattlease/internal/protocol/wire"
+)
+
+// Without a ramp, a wrong guess at a node's want is soon put right. Under one, watts that are cut on a guess come back
+// only at the rate, and watts that are taken from others on a guess make the draw fall and jump back. So a ramp goes by readings.
+
+// trough follows one node's draw under a ramp.
+//
+// A job that dips from 3 kW to 1.9 kW for half a second is back before a cut can land, and the machine's draw
+// jumps by 1.1 kW a node. So the node is held at 1.9 kW, and its next dip is no deeper than it has been let rise since.
+type trough struct {
+	drawn power.Watts // what the node was last known to draw, or less if it has been cut since
+	low   power.Watts // the lowest that it has fallen to in its job; 0 if it has not
+	at    clock.Time  // when it was there
+
+	jobBegan  clock.Time  // when its job last changed
+	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
+	keptFloor power.Watts // the higher floor that it has kept while out of reach; 0 for none
+}
+
+func (t *trough) beginJob(now clock.Time) { t.low, t.jobBegan = 0, now }
+
+// watchDraw takes in a report's draw.
+func (n *member) watchDraw(now clock.Time, r *wire.Report) {
+	t := &n.trough
+	if r.Fell {
+		n.noteFall(now, r.Draw)
+	}
+	t.drawn = r.Draw
+	if level := max(r.Draw, n.Floor); t.base == 0 || level < t.base || !n.wantIsGuessed(now) {
+		t.base = level
+	}
+	n.followKeptFloor(now, r.Draw)
+}
+
+// lastDrawn returns what the node was last known to draw, or its setting if it has been cut below that since.
+func (n *member) lastDrawn() power.Watts {
+	t := &n.trough
+	t.drawn = min(t.drawn, n.Floor+n.account.Offer())
+	return t.drawn
+}
+
+// noteFall does nothing unless a reading is well under what the node drew. The root takes the difference off the ramp.
+func (n *member) noteFall(now clock.Time, level power.Watts) {
+	t, level := &n.trough, max(level, n.Floor)
+	if wire.Fell(n.lastDrawn()-level, n.Range.Span()) {
+		n.enclave.ramp.shed += t.drawn - level
+		t.drawn, t.low, t.at = level, min(level, n.regained(now)), now
+		n.wake()
+	}
+}
+
+// regained returns how far the node's even part of the ramp has taken it from its trough.
+func (n *member) regained(now clock.Time) power.Watts {
+	if n.trough.low == 0 {
+		return n.Range.Max
+	}
+	return n.trough.low + power.Watts(float64(n.enclave.ramp.rate)*now.Sub(n.trough.at).Minutes())
+}
+
+// underRamp cuts a node for no fall that its sensor has not shown, and lets it take from others only what it has
+// regained or may try. The rest of its want becomes its peak, and so is met only out of the ramp's rise.
+func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
+	if !n.enclave.ramped() {
+		return need
+	}
+	if drawn := n.lastDrawn() - n.Floor; wire.Fell(drawn-need.Want, n.Range.Span()) {
+		need.Want = drawn
+	}
+	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
+	if n.wantIsGuessed(now) {
+		need.Want = min(need.Want, max(n.trial()-n.Floor, n.account.Offer()))
+	}
+	return need
+}
+
+// trial returns the setting under which a node may show that it would draw more. That is a twentieth
+// of its range above its draw, or as far again as it has risen.
+func (n *member) trial() power.Watts {
+	level := max(n.lastDrawn(), n.Floor)
+	return level + max(n.Range.Span()/20, level-n.trough.base)
+}
+
+// wantIsGuessed reports whether the node's job has yet to be measured, or its agent knows no bound to its demand.
+func (n *member) wantIsGuessed(now clock.Time) bool {
+	began := n.trough.jobBegan
+	newJob := began != 0 && now.Sub(began) < 2*n.settling()+n.Timing.Window+2*n.Timing.Sample+overdue
+	return newJob || n.want() >= n.Range.Max
+}
