@@ -26,9 +26,26 @@ where a whole root went without a core for 0.4 s. So `Config.Grace` adds to the 
 **Result.** At a load of about 45, three runs in a row had no election and no drop, kept `reuse`, and misplaced 4.9 to 6.7%. `crowd overload --for 8s` then met its bounds under `lists` and `together`, in one run.
 
 **What is left.** At loads of 130 to 380, four runs had one election in all, and up to 23,843 drops, with the managers held to 1.5 cores of the 3 that
-they need. At a load of 150, `crowd overload` had no election and no drop under `lists`, and one election under `together`. 250,000 nodes were not tried. One division, or one long entry, still holds up a renewal or a lowering for as long as it takes.
+they need. At a load of 150, `crowd overload` had no election and no drop under `lists`, and one election under `together`.
 
-**Tests.** `TestOtherWorkOnALoopCausesNoElection`, `TestALeaderWhoseLoopIsStuckIsReplaced`, `TestHundredsOfSharedPartsDoNotGoWithEveryRenewal` and
+One division, or one long entry, still holds up a renewal or a lowering for as long as it takes. A renewal has 1.5 s to spare, and a lowering 5 s. These are the longest
+pieces of work with 250,000 nodes, of which 64 had agents, in one run each on a host at a load of 35 to 70:
+
+| Work | CPU of the longest piece | Result |
+|---|---|---|
+| A view for the API | 0.2 s | |
+| 7,800 racks are imported | 0.1 s | |
+| Three callers keep changing every floor | 1.4 s | No election and no drop. Ten lowerings were saved in 0.06 to 0.8 s |
+| 100,000 parts of shared circuits | 0.3 s | No election and no drop |
+| 250,000 parts | 1.9 s, and then 0.7 s for each step | An election, and the nodes stayed at their floors |
+
+Reads were answered under the lock that heartbeats wait for, and one of them copies every node's name. They now run outside it, as entries do.
+
+**Why the grace stays.** Without it, ten runs of the API's tests under the race detector, on four cores with random stalls and at loads of 35 to 95, had three elections that
+no test had asked for. All were in clusters of 256 nodes. Without the race detector, no root held the heartbeats' lock for 10 ms of CPU in any of those tests. So what is left is a
+thread that gets no core, which the product is meant to treat as a dead leader.
+
+**Tests.** `TestOtherWorkOnALoopCausesNoElection`, `TestALongReadHoldsUpNoHeartbeat`, `TestALeaderWhoseLoopIsStuckIsReplaced`, `TestKeepalivesCoverABusyLoopAndEndForAStuckOne`, `TestHundredsOfSharedPartsDoNotGoWithEveryRenewal` and
 `TestThousandsOfSharedPartsAreDividedSeldomButALoweringAtOnce`.
 
 **Cost.** A leader whose loop hangs while its process runs is replaced after 1.8 s, not 0.2. With thousands of shared parts, watts move between enclaves

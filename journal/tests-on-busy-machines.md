@@ -39,3 +39,18 @@ any lease, and the one test that we ran so failed in 6 runs of 80.
 
 That test, `TestHeldDevicesAreRememberedThroughSilenceAndAnElection`, once waited in vain for its cap to be enforced. The machine's disk was found full minutes later, which
 would explain it, and it did not recur in 116 runs. It now prints the status if it does.
+
+## Verdicts that depended on chance
+
+| Test | Cause | Change |
+|---|---|---|
+| All that use rapid | Each run drew new cases. 20,000 fresh ones for each property, or as many as 8 minutes allowed, failed two: [a small job](bug-full-enclaves-gather-nothing.md), and a pool that passed its budget by 2 W, which the ledger refuses | One fixed seed |
+| Three of the demo | Their commands raced its own events and its end | The day begins once the commands are through |
+| `TestARecoverySaysWhatItWaitsFor` | On two cores, the first restore met an old root that was yet to be killed | All are killed first |
+| Two of jobs' records | A root that stalls just as a job starts rightly leaves that moment as a gap, in 1 run of 96 under heavy stalls | They play up to three jobs, and one must have no gap |
+
+## A root's memory levels off
+
+A leader's live heap once rose from 9 to 18 MB in 30 minutes. Three roots, a manager and 256 nodes in one process then ran 186,000 jobs and about 10,000 changes of the cap in 36 minutes. Their heap
+was 83 MB after 20,000 jobs, and 105 to 125 MB in the second half, apart from snapshots. Between the 20th and the 30th minute, only the history and the snapshots that hold it grew by over 1 MB in the
+product, and it is bounded at 20,000 entries. The answers that are kept for retries are bounded at 20,000 too, and the log by its snapshots.
