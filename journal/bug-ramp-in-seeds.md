@@ -8,4 +8,6 @@
 | 9125 | An agent was searching for a new job's peaks when a move took its node to the floor. It went on from that setting, and its low want passed for a dip | A first round that was measured far under its want ends the search | `TestAMoveJustAfterAJobsStartCostsNothingUnderARamp` |
 | 6768 | A high job had taken some nodes to their floors, which then rose. Floors are not ramped, so the check was wrong | Where there is a high job, the check allows exactly the watts by which floors passed their nodes' settings | |
 
-**Open.** 3 of the next 8,000 seeds fail, by about 1 kW on 8 nodes. In each, floors are raised within 2 s of a merge of enclaves or of an agent's restart. Their causes have not been traced.
+**Open.** 4 of the first 11,000 seeds fail, by 0.5 to 1.1 kW on 8 nodes. In two, floors are lowered as a manager's clock stops. In one, jobs start as a manager is cut off. In one, a circuit
+is added while a new job takes watts from others, and the allowance follows a moment's low wants down. Their causes have not been traced further. Three other seeds failed before
+[the ramp went by readings](bug-ramp-took-guesses-for-facts.md), each with floors raised within 2 s of a merge or of an agent's restart. They pass now, perhaps only by their timing.
