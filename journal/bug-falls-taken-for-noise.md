@@ -35,5 +35,6 @@ The guess that a stale search broke `fading-peaks` was wrong: it was the first c
 | Before | 0.28 | 1.82 | 2.95 | 4.82 | 0.40 |
 | After | 0.28 | 1.51 | 2.80 | 4.83 | 0.40 |
 
-Of the 330 files that the fixes were tuned on, 4 break `reuse`, where 13 did. Of 330 fresh ones, 9 do: seven swing faster than the sensor.
+Of the 330 files that the fixes were tuned on, 4 break `reuse`, where 13 did. Of 330 fresh ones, 9 do. Seven of those are `shimmer`, each with a job whose period divides 100 ms.
+The first rule of `reuse` samples the ideal every 100 ms, so it sees only such a job's peaks or only its dips. In two that were traced, the nodes were rightly held at their peaks.
 `faults/reuse-on-restless-shapes.sh` is still expected to fail. A level with no slope cannot follow 25 W a second up, or a walk of 200 W steps, through a `bmc`'s 3.5 s of delays.

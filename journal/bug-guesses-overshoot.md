@@ -46,4 +46,4 @@ It passed before these fixes too, so it does not show that they mend those seeds
 The days' "before" also lacks the fixes to the sharing of scarce watts. The 13 files that still break drift steeply, wander, are one-node jobs, or swing in step with a sensor that reads instants.
 Some workloads break that held before: `hard/fading-peaks`, and 2 of 3 runs in which one-node jobs on `bmc` change every 3 to 10 s. A search for peaks that holds a stale setting is the likely cause of the first.
 Of the simulator's first 6,000 seeds, 11 break `reuse` and none breaks anything else. Of the first 2,000 it is 3, where it was 1 to 5 on the commits just before.
-`faults/reuse-on-restless-shapes.sh` and `faults/reuse-on-poorest-sensor.sh` are expected to fail.
+[Later fixes](bug-falls-taken-for-noise.md) mended most of this.

@@ -28,8 +28,10 @@ These are from one simulated run each, of 70 s.
 - Longer waits between all probes under scarcity broke `reuse` in seeds with slow writes.
 - Going down to the floor after any long run of pinned readings delayed unannounced jobs that a probe had just found.
 - Having every unmeasured node go 2% down to learn its gain lifted the 1,226 W only to 1,266, and cost 0.1 of `misplaced_pct` on the `bmc` shapes.
+- In `low-job-on-crumbs`, where 0.86% is stranded and 0.3% may be: probes that first try a third of their margin left 0.78%, and probes 3 to 10 times as far apart 0.61%. Both would find a rise of the large job too late.
+  Holding the large job 0.5% under its level left 1.00%.
 
-**What is left.** That 1,226 W. The large job is 0.6% above its demand, which a `bmc` sensor cannot tell from being throttled. `reuse` does not promise a job those last crumbs. `faults/low-job-on-crumbs.sh` shows it.
+**What is left.** That 1,226 W. A `bmc` sensor cannot tell a node that is 0.6% above its demand from one that is throttled, so the probes that must find a rise in time take more than those 0.6%. `reuse` does not promise a job those last crumbs. `faults/low-job-on-crumbs.sh` shows it.
 
 **Tests.** `TestOthersMarginsDoNotStarveASmallJob`, `TestAnUnannouncedJobIsFoundWhileWattsAreScarce` and `faults/lone-job.sh`.
 

@@ -12,6 +12,11 @@
 | With a `settle` of 2 s, each probe began before the last had settled, so the gain was never learned | 1 | Such a node waits twice its `settle` until it knows its gain |
 | On slow devices with a cycle, probes came 2 s apart and took 3 s | most of those that were then left | Their deadline takes up to 1.5 s of what the promise has to spare |
 
+A steady job on a slow sensor with an error of 4 or 5% broke `reuse` too, since its nodes were held about 15 W too low. There were two causes.
+Under part of a margin, high readings were dropped as pinned and low ones kept. And a held node was at once set under its level, to offset an error that takes 60 readings to build up.
+At 2, 2.4 and 2.6 kW, 1 of 6 runs held before, and 27 of 27 do with several seeds. At 5% there is little to spare.
+`TestACalmJobOnASlowNoisySensorStarvesNoOther` fails without either fix, and `faults/reuse-on-poorest-sensor.sh` is right.
+
 **Tests.** `internal/policy/estimate/changes_test.go` fails without any one of these fixes. `TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand` has three of the machines, which fail without them, and now applies both rules of `reuse`.
 Its three older cases pass on 541ef50 too. So did 4,000 variations of their demands and timing there: those seeds need their faults to show.
 

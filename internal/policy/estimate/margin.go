@@ -39,18 +39,15 @@ func (g *Gauge) marginsMayLast() bool {
 	return g.sheet.Settle >= slowSettle && g.sheet.Error < usualNoise/2
 }
 
-// poorSensor reports whether the node's margins are wider than the promise of reuse lets last, on any device.
-func (g *Gauge) poorSensor() bool { return g.sheet.Error > usualNoise/2 }
-
 // watchLimit returns for how long the node may have a margin at one level, outside its probes.
 func (g *Gauge) watchLimit() time.Duration {
 	limit := longestWatch
 	switch {
 	case g.marginsMayLast():
 		limit *= 2
-	case g.poorSensor() && g.last.at < g.wary: // it has lost much of the promise's time already, and probes often
+	case g.phases.poorSensor() && g.last.at < g.wary: // it has lost much of the promise's time already, and probes often
 		return 0
-	case g.poorSensor():
+	case g.phases.poorSensor():
 		limit = longestWideWatch
 	}
 	if !g.phases.dipping {

@@ -110,6 +110,9 @@ func (p *phases) beginDip(r, last reading) {
 	p.dipping, p.high = true, p.level
 }
 
+// poorSensor reports whether the node's margins are wider than the promise of reuse lets last, on any device.
+func (p *phases) poorSensor() bool { return p.sheet.Error > usualNoise/2 }
+
 // slow reports whether each wrong guess costs the node a large part of the time that the promise of reuse allows.
 func (p *phases) slow() bool { return handOver(p.sheet.Timing) >= slowHandOver }
 
@@ -196,7 +199,9 @@ func (p *phases) learn(r, last reading) {
 	}
 	// A level that followed its margin up would keep the margin from ever being whole.
 	underMargin := r.highest > halfFree(l.mean, p.sheet.Sensor)+amplitude/2
-	if weight <= 0 || r.pinned && underMargin {
+	// But a poor sensor's high readings are pinned by its error alone, and the level would be too low without them.
+	byError := p.poorSensor() && r.setting > l.mean
+	if weight <= 0 || r.pinned && underMargin && !byError {
 		return
 	}
 	top := l.mean - l.lag(p.sheet.Sample, p.sheet.Error) // that is not noise

@@ -55,6 +55,8 @@ func (g *Gauge) held() float64 {
 		// often its sensor is read, the fewer of the readings need be free.
 		spared := min(max(1-4*g.sheet.Sample.Seconds(), 0), 0.6) * min(g.sheet.Error, blindness(g.sheet.Sensor))
 		return halfFree(l.mean, g.sheet.Sensor) - spared*l.mean
+	case g.phases.poorSensor(): // the error raises the level only as readings of the held node come in
+		return g.lowestDemand() * (1 - heldUnder*g.sheet.Error*min(float64(l.age/g.sheet.Sample)/raisingReadings, 1))
 	default:
 		return g.lowestDemand() * (1 - heldUnder*g.sheet.Error)
 	}
@@ -102,7 +104,7 @@ func (g *Gauge) timeProbe(r reading, together bool) {
 		p.on = p.waited >= g.probeGap() || together && p.waited >= min(roundTrip(g.sheet.Timing)/2, shortestProbeGap*3/4)
 	case g.last.pinned && g.sheet.Window < g.sheet.Sample:
 		// One reading that does not see all that happens could fall between two peaks every time.
-	case p.on && l.measured && !g.poorSensor() && r.watts > l.mean+clearlyOff*g.phases.amplitude():
+	case p.on && l.measured && !g.phases.poorSensor() && r.watts > l.mean+clearlyOff*g.phases.amplitude():
 		// The pinned readings since the last probe could not show a slow rise, so they count for less and the probe goes on.
 		l.age /= 2
 	default:

@@ -29,7 +29,8 @@ const (
 	gainReadings, gainDoubt = 3, 4
 	// Between probes a node is held heldUnder of its sensor's error below its level, since some of that error
 	// passes for noise in the demand. Less leaves watts unused on calm nodes, and more throttles them.
-	heldUnder = 0.07
+	// On a poor sensor that takes raisingReadings to show, so a newer level is held less far under.
+	heldUnder, raisingReadings = 0.07, 60
 	// gainTrusted is for how long readings may be free only by that gain, before it is checked.
 	gainTrusted = 30 * time.Second
 )

@@ -107,9 +107,13 @@ func TestJobsThatRiseOneAfterAnotherAllGetTheirWatts(t *testing.T) {
 }
 
 func TestACalmJobOnASlowNoisySensorStarvesNoOther(t *testing.T) {
-	t.Parallel()
-	const device = "{write: 20ms, settle: 100ms, sample: 1s, window: 1s, error: 0.03, flag: false}"
-	play(t, besideAHungryJob(t, device, 160_000, 30*time.Second, `{id: calm, nodes: "n[0001-0048]", power: 2.4kW}`))
+	for _, sensorError := range []string{"0.03", "0.04", "0.05"} {
+		t.Run(sensorError, func(t *testing.T) {
+			t.Parallel()
+			device := "{write: 20ms, settle: 100ms, sample: 1s, window: 1s, error: " + sensorError + ", flag: false}"
+			play(t, besideAHungryJob(t, device, 160_000, 30*time.Second, `{id: calm, nodes: "n[0001-0048]", power: 2.4kW}`))
+		})
+	}
 }
 
 // Each case is how a seed once ended that broke reuse. The demands change at many points of the probes' cycle.
