@@ -26,6 +26,7 @@ The guess that a stale search broke `fading-peaks` was wrong: it was the first c
 | Start every search with a narrow step | Searches in vain cost less, but true ones climbed too slowly on `bmc`: 4 of 10 fading files broke, against 1. |
 | Let a waiting raise go first after half the time | One-node jobs were no better off, and more was misplaced. |
 | Pause a remembered level's margin with the others | Fewer files did not break, and a rise during the pause waited for a whole cycle. |
+| Count a reading as pinned if the energy counter shows more than the instants on either side | A job in step with the sensor is no longer held at its dips, but at its highest setting. Of 5 such files that broke, 3 still did. |
 | No margin for a light job on any device | A job that flickers was left at its dips. |
 
 **Cost and what is left.** From `simulate score`, one run each.
