@@ -14,4 +14,4 @@
 
 **A wrong guess.** A review suspected that a guess at the draw after an end is taken off twice by mistake. The second time is the gap that shows the guess. Taking off the node's highest setting instead gave a short job a mean of 7 kW.
 
-**Left.** A step that no root has on its disk counts as time, as after a restore with new files.
+**Left.** A step that no root has on its disk counts as time, as after a restore with new files. Of the first 600 seeds two fail: one as [a host's](bug-host-pays-for-guest.md), and one whose bill shows a gap and is 1.6% lower than that gap explains.

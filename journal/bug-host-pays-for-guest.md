@@ -12,4 +12,6 @@
 
 **Test.** `TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf`; `host-pays-for-guest`.
 
+**Left.** If every root skips the guest's entries too, none leaves its time out. One billing seed in 600 showed that, for a guest of 80 ms.
+
 **Cost.** A tally does not name its node, so the excess comes off at the job's mean draw. It shows as a gap.
