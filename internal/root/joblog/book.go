@@ -63,6 +63,7 @@ type Book struct {
 	served    state.Served
 	crowded   bool   // the running jobs have passed maxSpare
 	writes    uint64 // that have begun
+	lapses    uint64 // counts the times that it may have missed part of a running job; see inherit.go
 	missed    lack   // the times whose jobs it has skipped, until the archive has noted them
 
 	circuitJoules map[string]uint64
@@ -74,6 +75,7 @@ func NewBook() *Book { return (&Book{Exact: true}).index() }
 func (b *Book) index() *Book {
 	b.byKey, b.byTag = make(map[Key]*run, len(b.Runs)), make(map[uint32]*run, len(b.Runs))
 	b.circuitJoules, b.strangers = map[string]uint64{}, map[uint32]bool{}
+	b.lapses = uint64(len(b.Runs))
 	for _, r := range b.Runs {
 		b.byKey[r.key()], r.unsaved = r, map[uint64]uint64{}
 		for _, tag := range r.Tags {
@@ -221,6 +223,9 @@ func (b *Book) open(now int64, key Key) *run {
 	started := key.Started - b.Stepped
 	r := &run{Record: Record{Key: Key{key.ID, started}}, Resized: started, Opened: now, StartStep: b.Stepped, EndStep: b.Stepped, unsaved: map[uint64]uint64{}}
 	b.byKey[key], b.Runs = r, append(b.Runs, r)
+	if now-started > tallyAge {
+		b.lapses++
+	}
 	return r
 }
 
@@ -251,6 +256,7 @@ func (b *Book) noteSkip(now int64, listed map[*run]int, began bool) {
 			r.guessEnd(now, b.Seen, now)
 		}
 		r.Unseen += int64(r.Size) * max(now-max(b.Seen, r.Started), 0)
+		b.lapses++
 	}
 	b.Known = now
 	b.doubtFree(func(h heardTally) bool { return h.Tally.Previous != 0 && h.Opening.At > b.Seen })

@@ -45,6 +45,14 @@ func (l *loans) note(at, nodes int64) {
 	}
 }
 
+// present returns how many nodes are lent now.
+func (l *loans) present() int64 {
+	if len(l.Changes) == 0 {
+		return 0
+	}
+	return l.Changes[len(l.Changes)-1].Nodes
+}
+
 // until returns the node-milliseconds that were lent up to a time.
 func (l *loans) until(end int64) int64 {
 	lent := l.Earlier

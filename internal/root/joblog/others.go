@@ -44,6 +44,8 @@ type other struct {
 	begun, ended int
 	err          error // why the round that ended did not get all that root's records
 	last         batch // the last of that round, without its records
+
+	inherited atomic.Uint64 // the book's lapses when that root was last asked for its running jobs
 }
 
 func (o *others) with(f func(map[int]*other)) {
@@ -68,7 +70,11 @@ func (k *Keeper) read(after Cursor) (b batch, err error) {
 }
 
 // Feed returns what another root lacks. That includes the jobs that have only just ended.
-func (k *Keeper) Feed(after Cursor) []byte {
+func (k *Keeper) Feed(after Cursor) (data []byte) {
+	if after == runningFeed {
+		k.withBook(func(b *Book, now int64) { data = b.running(now) })
+		return data
+	}
 	var fence lease.Fence
 	var ending []Record
 	k.withBook(func(b *Book, now int64) {
@@ -118,6 +124,7 @@ func (k *Keeper) follow(ctx context.Context, id int, fetch Fetch, o *other) {
 		case <-o.wake:
 		}
 		k.others.with(func(map[int]*other) { o.begun++ })
+		_ = k.inheritFrom(id, fetch, o) // the next round tries again
 		last, err := k.copyAll(id, fetch)
 		last.Records, last.Totals, last.Ending = nil, nil, nil
 		k.others.with(func(map[int]*other) { o.ended, o.last, o.err = o.begun, last, err })
@@ -133,8 +140,8 @@ func (k *Keeper) head() (h head, _ error) {
 	return h, err
 }
 
-// Copying reports whether other roots may have jobs that this one has yet to copy. It is up to a second old, and never waits for the disk.
-func (k *Keeper) Copying() bool { return !k.others.whole.Load() }
+// Copying reports whether other roots may have jobs, or parts of running ones, that this one has yet to copy. It is up to a second old, and never waits for the disk.
+func (k *Keeper) Copying() bool { return !k.others.whole.Load() || k.awaitsInheritance() }
 
 // copyAll takes in all that is new in another root's archive, and returns the last batch. That has no Fence unless
 // it says what the other archive lacks as of an entry that this root had seen: a root that lags does not know what it will skip.
