@@ -73,7 +73,7 @@ func (m *Machine) OnItsRamp(p Pending) bool { return p.Limit == CapRamp && m.Cap
 // changesWaiting leaves out caps and ramps. A script may repeat one for as long as it waits, and pendingIsFull bounds those.
 func (s *State) changesWaiting() (count int) {
 	for _, p := range s.Pending {
-		if s.legacy || !p.Kind.setsCap() && !isRamp(p) {
+		if s.countsTowardsBounds(p) && (s.legacy || !p.Kind.setsCap() && !isRamp(p)) {
 			count++
 		}
 	}

@@ -121,3 +121,17 @@ func TestAnOldSnapshotCallsNoReplacedChangeEnforced(t *testing.T) {
 		}
 	}
 }
+
+// A replayed log replaces waiting changes that a snapshot of format 1 still has. If those counted, a root
+// that was upgraded from such a snapshot would refuse a change that another root saves.
+func TestWaitingChangesOfOlderFormatsRefuseNoNewOne(t *testing.T) {
+	a := newAsked(t)
+	floor := Request{Kind: SetFloor, Nodes: "n001", Watts: 150}
+	for range MaxPending {
+		a.Apply(a.Revision+1, Command{Request: new(floor), format1: true, legacy: true})
+	}
+	if len(a.Pending) < MaxPending {
+		t.Fatalf("only %d changes wait", len(a.Pending))
+	}
+	a.ask(floor, "")
+}

@@ -73,7 +73,9 @@ func (s *State) checkPending(r *Request) *Refusal {
 	if awaited >= allowance*s.maxPendingNames() {
 		awaited = 0
 		for _, p := range s.Pending {
-			awaited += len(s.Waiting(p)) + len(s.WaitingLimits(p))
+			if s.countsTowardsBounds(p) {
+				awaited += len(s.Waiting(p)) + len(s.WaitingLimits(p))
+			}
 		}
 	}
 	awaited = max(awaited, s.namedByPending()/namedPerAwaited)
@@ -81,6 +83,12 @@ func (s *State) checkPending(r *Request) *Refusal {
 		return nil
 	}
 	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", s.changesWaiting())
+}
+
+// countsTowardsBounds leaves out the changes of nodes that an older format saved. Upgraded roots may differ in those, since
+// a replayed log replaces some that a snapshot of format 1 has kept, and all roots must refuse the same requests.
+func (s *State) countsTowardsBounds(p Pending) bool {
+	return s.legacy || p.Named != "" || goalsOf(p.Kind) == 0
 }
 
 // pendingIsFull reports whether a new cap, limit or ramp replaces even the higher ones that wait. It is
