@@ -14,6 +14,6 @@ Tallies of over 10 minutes ago may have been summed, and then cannot be told apa
 
 **An option that lost.** Taking another root's whole book. That is right only at one entry of the log, and a busy log does not stand still for the transfer.
 
-**Tests.** `joblog/inherit_test.go`.
+**Tests.** `joblog/inherit_test.go`. `faults/rolling-reboot-bills-twice.sh` had a gap for the same reason, with roots that only restarted.
 
 **Cost.** One more call to each root after a start. An answer has at most 50,000 tallies, and what is past that is not copied.

@@ -106,5 +106,18 @@ func TestARootWithANewDiskIsCopyingUntilItHasItsRunningJobsPast(t *testing.T) {
 		if runs := must(r.keepers[0].Load().Runs("8")); runs[0].Sums.Joules != 20_000 {
 			t.Errorf("%+v", runs[0])
 		}
+		r.stop(0)
+		r.cut[0].Store(true)
+		restarted := r.start(0, false)
+		must(0, restarted.Save(true))
+		must(0, restarted.file.use(func(a *archive) error { // so that only its running jobs are in doubt
+			return a.update(func(c *change) error {
+				c.Lacks = lack{}
+				return nil
+			})
+		}))
+		if time.Sleep(2 * time.Second); !restarted.Copying() {
+			t.Error("a root that has asked no other is not copying")
+		}
 	})
 }
