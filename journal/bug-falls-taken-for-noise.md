@@ -34,8 +34,11 @@ The guess that a stale search broke `fading-peaks` was wrong: it was the first c
 | `misplaced_pct` | `halcyon-day` | `inband-day` | `mixed-day` | `bmc-day` | `lone-manager` |
 |---|---|---|---|---|---|
 | Before | 0.28 | 1.82 | 2.95 | 4.82 | 0.40 |
-| After | 0.28 | 1.51 | 2.80 | 4.83 | 0.40 |
+| After, with [more probes](bug-staggered-steps-owed.md) | 0.28 | 1.54 | 2.84 | 4.83 | 0.40 |
 
-Of the 330 files that the fixes were tuned on, 4 break `reuse`, where 13 did. Of 330 fresh ones, 9 do. Seven of those are `shimmer`, each with a job whose period divides 100 ms.
-The first rule of `reuse` samples the ideal every 100 ms, so it sees only such a job's peaks or only its dips. In two that were traced, the nodes were rightly held at their peaks.
+Of 330 fresh files (seeds 51 to 60), 15 broke `reuse` before and 10 do now, two of which held before: a `drift` on `bmc` and a `shimmer` on `inband`.
+Seven of the ten are `shimmer`, each with a job whose period divides 100 ms. The first rule of `reuse` samples the ideal every 100 ms, so it sees only such a job's peaks or only its dips.
+In two like files that were traced, the nodes were rightly held at their peaks. On `ideal`, a period of 50 ms can also hold a job at its dips.
+Of ten fresh runs of one-node jobs on `bmc` that change every 3 to 10 s, 3 broke before and 1 does now.
+
 `faults/reuse-on-restless-shapes.sh` is still expected to fail. A level with no slope cannot follow 25 W a second up, or a walk of 200 W steps, through a `bmc`'s 3.5 s of delays.

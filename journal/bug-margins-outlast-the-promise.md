@@ -18,9 +18,9 @@ At 2, 2.4 and 2.6 kW, 1 of 6 runs held before, and 27 of 27 do with several seed
 `TestACalmJobOnASlowNoisySensorStarvesNoOther` fails without either fix, and `faults/reuse-on-poorest-sensor.sh` is right.
 
 **Tests.** `internal/policy/estimate/changes_test.go` fails without any one of these fixes. `TestSmallMachinesWithSlowDevicesFollowAChangeOfDemand` has three of the machines, which fail without them, and now applies both rules of `reuse`.
-Its three older cases pass on 541ef50 too. So did 4,000 variations of their demands and timing there: those seeds need their faults to show.
+Its three older cases pass on 541ef50 too. So did 4,000 variations of their demands and timing there, so they do not show what mended those three seeds.
 
 **Cost.** With a poor sensor, the end of a dip that lasts over 4 s waits for a probe. On the slowest of those devices a rise can be found 1.5 s later.
 
-**What is left.** 2 of the first 10,000 seeds, in `faults/reuse-in-seeds.sh`. Each has a 2% error, a window of 1 s and a `settle` just short enough for the bound of 0.5%.
+**What is left.** None of those 2,000 seeds, and 2 of the first 10,000, which are in `faults/reuse-in-seeds.sh`. Each has a 2% error, a window of 1 s and a `settle` just short enough for the bound of 0.5%.
 A probe there is out for half of the time in which a rise must be found, and the nodes' probes do not all pause at once.
