@@ -8,6 +8,8 @@
 
 **Fix.** A row is refused if its first line and a later one would each be a whole row by themselves. The message names both lines.
 
-**Test.** Two cases of `TestRefusalsNameTheLine`, seen to fail.
+The first guard passed over quoted cells as it counted. A second independent test showed that it then paired a ditto mark with the next cell's quote (`import-ditto-before-quoted`), so it now ignores all quotes.
+
+**Test.** Three cases of `TestRefusalsNameTheLine`, seen to fail.
 
 **Cost.** A true remark of two lines in the last column is refused if its second line has as many separators as a row.

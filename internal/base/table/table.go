@@ -226,9 +226,9 @@ func (t *Table) takeRow(line string) (string, error) {
 	return "", errors.New("a cell opens a quote that it does not close")
 }
 
-// looksLikeRow reports whether a line has a cell for each column, if a quote that has no partner is only a character.
+// looksLikeRow reports whether a line has a cell for each column, if quotes are only characters.
 func (t *Table) looksLikeRow(line string) bool {
-	return len(format{separator: t.separator}.split(nil, enclosed.ReplaceAllString(line, "cell"))) >= len(t.Names)
+	return len(format{separator: t.separator}.split(nil, line)) >= len(t.Names)
 }
 
 func (t *Table) readRow(cells []string, read func([]string) error) error {

@@ -52,6 +52,8 @@ func TestRefusalsNameTheLine(t *testing.T) {
 		"name,nodes\na,\"n1\nb,\"n2\n":                          "line 2: a cell opens a quote",
 		"name,nodes,note\na,n1,\"\nb,n2,\"\n":                   "line 2: a quote that closes on line 3",
 		"name;note;nodes\na;\"old;n1\nb;;n2\nc;19\";n3\n":       "line 2: a quote that closes on line 4",
+		"name,nodes,note,by\na,n1,\",\"Al\"\nb,n2,\",\"Cy\"\n":  "line 2: ",
+		"name,nodes,note,by\na,n1,\",Al\nb,n2,\",\"Cy Lee\"\n":  "line 2: a quote that closes on line 3",
 		"name,nodes\na,\"n\n1\"\nb\n":                           "line 4:",
 		"name,nodes\n" + strings.Repeat("a,b\r\n", 5e4) + "c\n": "line 50002:",
 		"name,nodes\n" + strings.Repeat("a", 5<<20):             "line 2 is longer than 4 MiB",
