@@ -10,6 +10,8 @@
 the figure has grown. Where nobody knows which part of a period was the job's, that time is a gap. A list also shortens a run that a notice has ended since the last, and that record wins over the longer one.
 These are lengths and not dates, so a step of the roots' clocks changes none.
 
+A job that an end notice resumes may have had turns in its gang since the last list. The script showed that as 5 s too little, so that time is now a run of its own.
+
 **Rejected.** Sending the time used for every job. It is in whole seconds, where notices are exact, and Slurm is understood to reset it once a job's nodes have booted.
 Guessing which job of a gang resumes: the list corrects a wrong guess either way.
 

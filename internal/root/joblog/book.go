@@ -113,7 +113,7 @@ func (b *Book) Apply(now int64, c Changes) {
 	}
 	at := cmp.Or(b.timeOf(c.at), now)
 	if c.listed {
-		b.correctEnds(&c.times, at)
+		b.correctEnds(now, at, &c.times)
 	}
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))
@@ -194,7 +194,7 @@ func (b *Book) runOf(now, at int64, j changedJob) *run {
 	if r == nil {
 		r = b.open(now, key)
 	}
-	r.Title, r.Owner, r.Priority, r.RanBefore = j.Title, j.Owner, j.Priority, j.RanBefore
+	r.Title, r.Owner, r.Priority, r.RanBefore = j.Title, j.Owner, j.Priority, max(r.RanBefore, j.RanBefore)
 	if tag := wire.JobTag(j.Key()); !slices.Contains(r.Tags, tag) {
 		r.Tags, b.byTag[tag] = append(r.Tags, tag), r
 		if b.strangers[tag] { // tallies have overtaken the entry

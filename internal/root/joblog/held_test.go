@@ -69,6 +69,13 @@ func TestASuspendedJobIsBilledTheTimeThatItsSchedulerCounts(t *testing.T) {
 		"runs to its end":  {func(d *desk) { d.end(55_000); d.listAt(60_000, "gone", 6000) }, 6000},
 		"is requeued":      {func(d *desk) { d.end(55_000); d.listAt(60_000, "gone", 0) }, 4000},
 		"runs for a while": {func(d *desk) { d.listAt(60_000, "held", 11_000) }, 11_000},
+		"has a turn before the other job ends": {func(d *desk) {
+			d.now = 50_000
+			d.ask(state.Request{Kind: state.EndJob, Name: "urgent"})
+			d.listAt(60_000, "running", 24_000)
+			d.listAt(90_000, "running", 54_000)
+			d.end(95_000)
+		}, 59_000},
 		"takes turns": {func(d *desk) {
 			d.listAt(60_000, "running", 9000)
 			d.listAt(90_000, "running", 24_000)

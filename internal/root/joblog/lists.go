@@ -25,8 +25,21 @@ func (b *Book) endByList(r *run, list *state.ListTimes, over int64) int64 {
 	return min(max(end, running), over)
 }
 
+// addEarlierTurns follows the first list after an end notice has resumed a job. If that has run for longer than since
+// then, it had turns in a gang before, which become a run that nobody measured. A root that missed part of the run cannot tell.
+func (b *Book) addEarlierTurns(now, at int64, r *run, ran int64) {
+	const rounding = 1500
+	turns := min(ran-r.RanBefore-(cmp.Or(r.Ended, at)-r.Started), r.Started-b.Listed)
+	if turns <= rounding || r.RanBefore == 0 || b.Listed == 0 || r.Unseen != 0 || r.Revived != nil {
+		return
+	}
+	r.RanBefore += turns
+	line, until := state.ListedJob{Name: r.ID, Title: r.Title, Nodes: r.Members, Priority: r.Priority, Owner: r.Owner}, r.Started+b.Stepped
+	b.addUnseen(now, state.UnseenRun{Line: line, Size: r.Nodes, From: until - turns, Until: until})
+}
+
 // correctEnds shortens the runs that notices have ended since the last list, if this one shows that they had been suspended.
-func (b *Book) correctEnds(list *state.ListTimes, at int64) {
+func (b *Book) correctEnds(now, at int64, list *state.ListTimes) {
 	newest := map[string]*run{}
 	for _, r := range b.Runs {
 		named := list.Ran[r.ID] != 0 || list.Ends[r.ID] != 0
@@ -35,6 +48,7 @@ func (b *Book) correctEnds(list *state.ListTimes, at int64) {
 		}
 	}
 	for _, r := range newest {
+		b.addEarlierTurns(now, at, r, list.Ran[r.ID])
 		if r.Ended <= b.Listed || r.Ended > at || r.EndGuessed {
 			continue
 		}

@@ -55,7 +55,7 @@ type clerk struct {
 	told      map[string]clock.Time // when it last learned of a change of each job
 	early     []byte                // an old copy of its file
 	wroteBook bool
-	diedYoung bool                // it was killed before its first regular write of the book
+	diedYoung bool                // it was killed before its first regular write of the book, and there has been no answer since
 	damage    func([]byte) []byte // befalls the file at the next start
 	records   io.Reader           // a backup's, for the next start
 }
@@ -89,6 +89,7 @@ func TestBillingSeeds(t *testing.T) {
 			}
 			b.checkUsage()
 			b.checkGuests()
+			b.checkTwistsHappened(seed)
 		})
 	}
 }
@@ -305,6 +306,9 @@ func (b *billing) readBills() (usage joblog.Usage, answered bool) {
 	if err != nil {
 		return usage, false
 	}
+	for _, c := range b.clerks {
+		c.diedYoung = false // that has cost no answer
+	}
 	for _, job := range b.jobs {
 		if b.now.Sub(c.told[job.ID]) <= time.Second {
 			continue // `job show` would wait that long for its last tallies
@@ -330,11 +334,14 @@ func (b *billing) checkBill(job scenario.Job, r joblog.Record) {
 	r.Started, r.Ended = b.trueDate(r.Started), b.trueDate(r.Ended)
 	drawn, billed := b.joules(job.Nodes, r.Started, r.Ended), float64(r.Sums.Joules)
 	allowed := (0.01 + sheet.Bias) * max(drawn, float64(len(job.Nodes))*100*sheet.Sample.Seconds()*drawn*1000/float64(max(r.Lasted, 1)*int64(r.Nodes)))
+	most := drawn + allowed
+	if r.Lasted < meterGap.Milliseconds() { // the meter is too slow for it
+		most = max(most, float64(r.Sums.Had)*float64(sheet.Max)/1000+1)
+	}
 	switch b.read[key] = r; {
 	case r.Started < b.dateOf(job.Start) || r.Ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
 		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)
-	case r.Lasted < meterGap.Milliseconds() && billed <= float64(r.Sums.Had)*float64(sheet.Max)/1000+1: // the meter is too slow for it
-	case billed > drawn+allowed:
+	case billed > most:
 		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", drawn, r)
 	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
 		b.fail("bill", "%.0f J were drawn, and its gap does not explain the bill: %+v", drawn, r)

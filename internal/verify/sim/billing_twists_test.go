@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"wattlease/internal/base/power"
@@ -22,6 +23,17 @@ type twists struct {
 func twistsOf(seed uint64) twists {
 	mixes := []twists{{}, {guests: true, restore: true}, {guests: true, step: true}, {restore: true}, {step: true}, {guests: true}}
 	return mixes[seed/2%uint64(len(mixes))]
+}
+
+// checkTwistsHappened keeps a seed from passing idly. Beyond the seeds of CI, all of a day's guests may have lost their notices.
+func (b *billing) checkTwistsHappened(seed uint64) {
+	happened := twists{guests: seed > 2, step: b.step != 0, restore: b.genesis.Backup != nil}
+	for key := range b.read {
+		happened.guests = happened.guests || strings.HasPrefix(key.ID, guestOf(""))
+	}
+	if want := twistsOf(seed); want.guests && !happened.guests || want.step != happened.step || want.restore != happened.restore {
+		b.t.Errorf("of %+v, only %+v happened", want, happened)
+	}
 }
 
 // drawGuests has urgent jobs share some of the others' nodes for a while. They add no demand of their own.
