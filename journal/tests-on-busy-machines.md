@@ -47,7 +47,7 @@ would explain it, and it did not recur in 116 runs. It now prints the status if 
 | All that use rapid | Each run drew new cases. 20,000 fresh ones for each property, or as many as 8 minutes allowed, failed two: [a small job](bug-full-enclaves-gather-nothing.md), and a pool that passed its budget by 2 W, which the ledger refuses | One fixed seed |
 | Three of the demo | Their commands raced its own events and its end | The day begins once the commands are through |
 | `TestARecoverySaysWhatItWaitsFor` | On two cores, the first restore met an old root that was yet to be killed | All are killed first |
-| Two of jobs' records | A root that stalls just as a job starts rightly leaves that moment as a gap, in 1 run of 96 under heavy stalls | They play up to three jobs, and one must have no gap |
+| Two of jobs' records | A root that stalls just as a job starts rightly leaves that moment as a gap, in 1 run of 96 under heavy stalls | A gap may be as long as the stalls that the test has measured, and no longer |
 
 ## A root's memory levels off
 

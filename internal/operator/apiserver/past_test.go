@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,21 +32,21 @@ func (r rig) awaitJob(id, what string, wanted func(api.JobReport) bool) (job api
 	return job
 }
 
-// jobWithNoGap has play start and end a job, and returns its record once that has no gap. A root that the host holds up
-// just as a job starts rightly leaves that moment as a gap, so there are three jobs at most. A fault would spoil them all.
-func (r rig) jobWithNoGap(play func(id string)) (job api.JobReport) {
-	r.t.Helper()
-	const lastTallies = 15 * time.Second // agents repeat them at least every 5 s
-	for _, id := range []string{"7", "8", "9"} {
-		play(id)
-		late := time.Now().Add(lastTallies)
-		whole := func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 && !j.Running }
-		if job = r.awaitJob(id, "the last tallies", func(j api.JobReport) bool { return whole(j) || time.Now().After(late) }); whole(job) {
-			return job
+// watchStalls returns a function that tells for how long the host has held this process up since. A root that stalls as a
+// job starts rightly leaves that moment as a gap. On a host that does not stall, the answer is 0, and no gap is allowed.
+func watchStalls(t *testing.T) (seconds func() float64) {
+	const nap, stall = 10 * time.Millisecond, 100 * time.Millisecond
+	var stalled atomic.Int64
+	go func() {
+		for woke := time.Now(); t.Context().Err() == nil; {
+			last := woke
+			time.Sleep(nap)
+			if woke = time.Now(); woke.Sub(last) > stall {
+				stalled.Add(int64(woke.Sub(last)))
+			}
 		}
-	}
-	r.t.Fatalf("every job has a gap, and the last is %+v", job)
-	return job
+	}()
+	return func() float64 { return time.Duration(stalled.Load()).Seconds() }
 }
 
 // stored waits until a root's own archive has a job's record.
@@ -63,18 +64,16 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 	r := start(t)
 	ctx := t.Context()
 	r.StartNodes()
-	played := 0
-	job := r.jobWithNoGap(func(id string) {
-		played++
-		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: "n[001-064]", JobOwner: api.JobOwner{Account: "climate" + id}}}))
-		r.awaitJob(id, "a peak", func(j api.JobReport) bool { return j.MeasuredS > 1 })
-		leader := r.leader()
-		r.StopRoot(leader)
-		r.StartRoot(leader)
-		must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
-	})
+	stalled := watchStalls(t)
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]", JobOwner: api.JobOwner{Account: "climate"}}}))
+	r.awaitJob("7", "a peak", func(j api.JobReport) bool { return j.MeasuredS > 1 })
+	leader := r.leader()
+	r.StopRoot(leader)
+	r.StartRoot(leader)
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+	job := r.awaitJob("7", "the last tallies", func(j api.JobReport) bool { return j.GapS <= stalled() && !j.Running })
 	checkEnergy := func() {
-		want := 64 * clustertest.Max * job.Ended.Sub(job.Started).Seconds()
+		want := 64 * clustertest.Max * (job.Ended.Sub(job.Started).Seconds() - job.GapS)
 		if got := float64(*job.EnergyJ); math.Abs(got/want-1) > 0.02 || *job.PeakDrawW > 64*clustertest.Max*101/100 {
 			t.Errorf("%v J, want %v; a peak of %d W", got, want, *job.PeakDrawW)
 		}
@@ -83,7 +82,7 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 
 	for id := 1; id <= 3; id++ {
 		must(r.Admin.Usage(ctx, api.UsageQuery{By: "account"})) // which has the leader write what it has
-		r.stored(1+id%3, job.ID)
+		r.stored(1+id%3, "7")
 		r.StopRoot(id)
 		file := filepath.Join(r.Roots[id].DataDir, joblog.FileName)
 		if id == 1 {
@@ -93,16 +92,13 @@ func TestAJobsRecordOutlastsElectionsAndEveryDiskInTurn(t *testing.T) {
 		}
 		r.StartRoot(id)
 		r.Await("every root", func(s api.Status) bool { return len(s.Warnings) == 0 })
-		r.stored(id, job.ID)
+		r.stored(id, "7")
 	}
 	var usage api.UsageReport
 	if !poll.Until(func() bool {
-		job = must(r.Admin.Job(ctx, job.ID)) // each root made a record, and the best replaces the others
+		job = must(r.Admin.Job(ctx, "7")) // each root made a record, and the best replaces the others
 		usage = must(r.Admin.Usage(ctx, api.UsageQuery{By: "account", Since: job.Ended}))
-		isItsRow := func(row api.UsageRow) bool {
-			return row.Name == job.Account && row.Jobs == 1 && *row.EnergyJ == *job.EnergyJ
-		}
-		return len(usage.Rows) == played && slices.ContainsFunc(usage.Rows, isItsRow)
+		return len(usage.Rows) == 1 && usage.Rows[0].Jobs == 1 && *usage.Rows[0].EnergyJ == *job.EnergyJ
 	}) {
 		t.Errorf("the usage is %+v, and the job had %d J", usage, *job.EnergyJ)
 	}
@@ -249,20 +245,21 @@ func TestALeadersWrongClockChangesNoJobsRecord(t *testing.T) {
 	ctx := t.Context()
 	r.StartNodes()
 	r.Roots[1].ClockError = time.Hour
-	r.StopRoot(1)
-	job := r.jobWithNoGap(func(id string) {
-		for restarted := 1; ; r.StopRoot(restarted) {
-			r.StartRoot(restarted)
-			r.Await("every root", func(s api.Status) bool { return len(s.Warnings) == 0 })
-			if restarted = r.leader(); restarted == 1 {
-				break
-			}
+	for first := true; first || r.leader() != 1; first = false {
+		restarted := r.leader()
+		if first {
+			restarted = 1
 		}
-		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: "n[001-064]"}}))
-		r.awaitJob(id, "tallies and no gap", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 })
-		r.StopRoot(1)
-		must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
-	})
+		r.StopRoot(restarted)
+		r.StartRoot(restarted)
+		r.Await("every root", func(s api.Status) bool { return len(s.Warnings) == 0 })
+	}
+	stalled := watchStalls(t)
+	must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-064]"}}))
+	r.awaitJob("7", "tallies and no gap", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS == 0 })
+	r.StopRoot(1)
+	must(r.Admin.EndJob(ctx, api.EndJob{ID: "7"}))
+	job := r.awaitJob("7", "its energy", func(j api.JobReport) bool { return j.MeasuredS > 1 && j.GapS <= stalled() && !j.Running })
 	if job.Started.After(time.Now()) {
 		t.Errorf("it is dated %v", job.Started)
 	}
