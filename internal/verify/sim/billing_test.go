@@ -61,6 +61,7 @@ type clerk struct {
 }
 
 func TestBillingSeeds(t *testing.T) {
+	t.Parallel()
 	for seed := *firstBillingSeed; seed < *firstBillingSeed+*billingSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnderDrawnFaultsABillIsRightOrShowsItsGap(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -40,6 +40,7 @@ func TestNodesThatNoGrantReachesAreShownAsSilentAtTheirFloors(t *testing.T) {
 }
 
 func TestAManagerWithABadLinkToItsNodesLosesThemForAsLongAsThatLasts(t *testing.T) {
+	t.Parallel()
 	long := func(_, _ *process, m wire.Message) bool { return len(new(wire.Encoder).Append(nil, m)) > 1000 }
 	for name, spoil := range map[string]func(s *script, m *process) *rule{
 		"it loses half": func(s *script, m *process) *rule {

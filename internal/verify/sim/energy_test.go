@@ -93,9 +93,13 @@ events:
 
 func TestAJobsEnergyIsTheAuditorsThroughLoss(t *testing.T) { checkEnergy(t, dayOfLoss) }
 
-func TestAJobsEnergyIsTheAuditorsThroughFailovers(t *testing.T) { checkEnergy(t, dayOfFailovers) }
+func TestAJobsEnergyIsTheAuditorsThroughFailovers(t *testing.T) {
+	t.Parallel()
+	checkEnergy(t, dayOfFailovers)
+}
 
 func TestAJobsEnergyIsTheAuditorsThroughPartitionsAndDrift(t *testing.T) {
+	t.Parallel()
 	checkEnergy(t, dayOfPartitions)
 }
 

@@ -47,6 +47,7 @@ func smallCircuits(limit int) string {
 }
 
 func TestSmallCircuitsThatSpanEnclavesUseTheirLimits(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []int{5332, 5668, 6000, 5500, 5850, 6200} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()

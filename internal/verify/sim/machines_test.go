@@ -33,6 +33,7 @@ import (
 //
 // `go test -run TestMachines -rewrite` writes the transcripts anew.
 func TestMachines(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata/machines", func(t *testing.T, path string) {
 		s := &transcript{script: newScript(t, 3, 4000)}
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {

@@ -39,6 +39,7 @@ func playUnderRamp(t *testing.T, day *scenario.Scenario, rate power.Rate) []audi
 
 // The first dips may end before a cut can land, so the first 12 s are not judged.
 func TestARampBoundsTheReturnFromAJobsDips(t *testing.T) {
+	t.Parallel()
 	const rate, second = power.Rate(60_000), int(time.Second / audit.SamplePeriod)
 	rhythms := map[string]string{
 		"brief": "power: [[0s, 3050W], [2.31s, 1900W]], period: 2.77s",
@@ -88,6 +89,7 @@ jobs: [{id: steady, power: 1500W, nodes: "n[0001-0064]"}]
 
 // Four jobs end each second, and together shed over twice what the ramp gives. Their successors want all that they can get.
 func TestSmallJobsThatComeAndGoDoNotRampTheMachineDown(t *testing.T) {
+	t.Parallel()
 	text := "machine: {nodes: 256, cap: 640kW, enclave_size: 64, managers: 2, nodes_per_process: 4, device: inband}\nduration: 30s\njobs:\n"
 	for node := 1; node <= 256; node++ {
 		turn := time.Duration(node) * 250 * time.Millisecond

@@ -34,6 +34,7 @@ func onEachDevice(t *testing.T, headroom power.Watts, run func(s *script)) {
 }
 
 func TestAHarmlessChangeCostsNothingUnderARamp(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(s *script){
 		"a circuit is removed": func(s *script) { s.enforce(state.Request{Kind: state.RemoveCircuit, Name: "rack"}) },
 		"floors are lowered":   func(s *script) { s.enforce(floorOf("n[1-4]", lowest)) },

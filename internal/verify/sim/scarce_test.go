@@ -11,6 +11,7 @@ import (
 
 // Each limit has just the headroom that the jobs want, so whatever the other nodes leave unused is taken from the last job.
 func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
+	t.Parallel()
 	const (
 		small = `{id: small, nodes: "n[0127-0128]", power: 3.1kW, priority: low}`
 		lone  = `{id: lone, nodes: n0128, power: 3.1kW}`

@@ -52,6 +52,7 @@ func (s *script) demandAbout(headroom power.Watts) {
 
 // Berlin's clocks go from 02:00 to 03:00 at 60 s. The leader dies at 69 s, a second before a limit starts.
 func TestLimitsHoldAcrossSummerTimeWithADeadLeaderAndAWrongClock(t *testing.T) {
+	t.Parallel()
 	allowed := func(at float64) power.Watts {
 		limit := 6000.0
 		for _, l := range []struct{ watts, from, until float64 }{{5000, 20, 50}, {4000, 35, 42}, {4500, 55, 90}, {2000, 70, 75}} {
@@ -231,6 +232,7 @@ func (s *script) demandEverywhere(demand power.Watts) {
 }
 
 func TestARampBoundsEveryRise(t *testing.T) {
+	t.Parallel()
 	outage := func(length time.Duration, of func(*script) []*process) func(*script) {
 		return func(s *script) {
 			for _, p := range of(s) {
@@ -276,6 +278,7 @@ func TestARampBoundsEveryRise(t *testing.T) {
 
 // Their watts are still held for them when they wake, or have only just been freed for others.
 func TestARampBoundsTheRiseAfterSilentNodesHaveFallen(t *testing.T) {
+	t.Parallel()
 	for _, silent := range []int{1, 4} {
 		for _, down := range []time.Duration{100 * time.Millisecond, 10 * time.Second} {
 			t.Run(fmt.Sprint(silent, " for ", down), func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 // TestSeeds runs the first few of the seeds that cmd/simulate runs by the thousand.
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	const groups, each = 12, 10
 	for group := range uint64(groups) {
 		t.Run(fmt.Sprint(group), func(t *testing.T) {
