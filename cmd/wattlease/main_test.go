@@ -3,10 +3,13 @@ package main
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -26,6 +29,8 @@ func TestMain(m *testing.M) {
 		takeClockError()
 		main()
 	}
+	// These tests mostly wait for leases and ramps, so even two cores can run four at once. A -parallel flag still counts.
+	must(0, flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 4))))
 	os.Exit(m.Run())
 }
 
