@@ -25,6 +25,8 @@ where a whole root went without a core for 0.4 s. So `Config.Grace` adds to the 
 
 **Result.** At a load of about 45, three runs in a row had no election and no drop, kept `reuse`, and misplaced 4.9 to 6.7%. `crowd overload --for 8s` then met its bounds under `lists` and `together`, in one run.
 
+On an idle machine, three runs of `hard/striped` had no drop, and three of all of `crowd overload` had no election and no drop.
+
 **What is left.** At loads of 130 to 380, four runs had one election in all, and up to 23,843 drops, with the managers held to 1.5 cores of the 3 that
 they need. At a load of 150, `crowd overload` had no election and no drop under `lists`, and one election under `together`.
 
@@ -37,7 +39,7 @@ pieces of work with 250,000 nodes, of which 64 had agents, in one run each on a 
 | 7,800 racks are imported | 0.1 s | |
 | Three callers keep changing every floor | 1.4 s | No election and no drop. Ten lowerings were saved in 0.06 to 0.8 s |
 | 100,000 parts of shared circuits | 0.3 s | No election and no drop |
-| 250,000 parts | 1.9 s, and then 0.7 s for each step | An election, and the nodes stayed at their floors |
+| 250,000 parts | 1.9 s, and then 0.7 s for each step | An election, and the nodes stayed at their floors, in two runs at a low priority. They kept their watts in a third, at the usual one. Every renewal carries all parts, so no change of order would help |
 
 Reads were answered under the lock that heartbeats wait for, and one of them copies every node's name. They now run outside it, as entries do.
 
