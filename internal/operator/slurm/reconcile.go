@@ -42,7 +42,7 @@ type Reconciled struct {
 	Jobs      int    // that run
 	Unmatched string // the nodes of one of them, if the roots know no node of any
 
-	listed map[string]bool // the ids of those that run
+	listed map[string]string // the priorities of those that run, by id
 }
 
 // Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
@@ -70,9 +70,9 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	}
 	list.AsOf = known.Revision
 	anyKnown := omitKnown(&list, known.Jobs)
-	done := Reconciled{Jobs: len(list.Jobs), listed: map[string]bool{}}
+	done := Reconciled{Jobs: len(list.Jobs), listed: map[string]string{}}
 	for _, j := range list.Jobs {
-		done.listed[j.ID] = true
+		done.listed[j.ID] = j.Priority
 	}
 	if _, err := roots.ReconcileJobs(ctx, list); err != nil || anyKnown || done.Jobs == 0 {
 		return done, err

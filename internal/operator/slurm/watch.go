@@ -21,7 +21,7 @@ func Watch(ctx context.Context, roots Roots, priorities Priorities, last Reconci
 		case <-time.After(watchGap):
 		}
 		known, err := roots.Jobs(ctx)
-		if err == nil && slices.ContainsFunc(known.Jobs, func(j api.Job) bool { return j.QOS == "" && !last.listed[j.ID] }) {
+		if err == nil && slices.ContainsFunc(known.Jobs, last.mayMisrank) {
 			last, err = Reconcile(ctx, roots, priorities)
 		}
 		if err != nil {
@@ -29,4 +29,12 @@ func Watch(ctx context.Context, roots Roots, priorities Priorities, last Reconci
 		}
 	}
 	return nil
+}
+
+// mayMisrank reports whether the job may lack the priority of its QOS: the list did not have it, or its hook fired later and undid that.
+func (r Reconciled) mayMisrank(j api.Job) bool {
+	if priority, listed := r.listed[j.ID]; listed {
+		return j.Priority != priority && !j.Pinned
+	}
+	return j.QOS == ""
 }

@@ -16,12 +16,16 @@ import (
 type lateRoots struct {
 	Roots
 	starts time.Time
+	qos    string          // that an earlier list gave it
 	lists  []time.Duration // how long after that each came that made the job high
 }
 
 func (r *lateRoots) Jobs(context.Context) (jobs api.Jobs, _ error) {
 	if time.Since(r.starts) >= 0 {
-		jobs.Jobs = []api.Job{{ID: "7"}}
+		jobs.Jobs = []api.Job{{ID: "7", Priority: "normal", JobOwner: api.JobOwner{QOS: r.qos}}}
+		if len(r.lists) > 0 {
+			jobs.Jobs[0].Priority = "high"
+		}
 	}
 	return jobs, nil
 }
@@ -42,11 +46,14 @@ func TestAJobWithNoQOSFromTheHookIsReconciledSoonAndOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	synctest.Test(t, func(t *testing.T) {
-		roots := &lateRoots{starts: time.Now().Add(5 * time.Second)}
-		err := Watch(t.Context(), roots, Priorities{qos: classes{"rush": power.High}}, Reconciled{}, time.Now().Add(28*time.Second))
-		if err != nil || len(roots.lists) != 1 || roots.lists[0] > watchGap {
-			t.Errorf("the lists came after %v: %v", roots.lists, err)
-		}
-	})
+	// In the second case a list had the job before its hook fired.
+	for qos, last := range map[string]Reconciled{"": {}, "rush": {listed: map[string]string{"7": "high"}}} {
+		synctest.Test(t, func(t *testing.T) {
+			roots := &lateRoots{starts: time.Now().Add(5 * time.Second), qos: qos}
+			err := Watch(t.Context(), roots, Priorities{qos: classes{"rush": power.High}}, last, time.Now().Add(28*time.Second))
+			if err != nil || len(roots.lists) != 1 || roots.lists[0] > watchGap {
+				t.Errorf("with the QOS %q, the lists came after %v: %v", qos, roots.lists, err)
+			}
+		})
+	}
 }

@@ -207,3 +207,13 @@ func TestARecoveryFindsAMachineOnlyOnce(t *testing.T) {
 		t.Fatalf("recovering: %v; the lease is for %v", saved.Recovering, saved.Node("n1").Addr)
 	}
 }
+
+// Each of these once left watts owed, or a `node off` refused, for over 10 s.
+func TestSeedsThatWereMended(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2978, 4255, 4335, 57014} {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
