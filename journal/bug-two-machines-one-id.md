@@ -16,6 +16,9 @@ another ID, and its floor was never reserved again. Now whichever run the leader
 That test also gave one of the two machines an agent of 0.2.0, which neither echoes a probe nor takes another ID (`faults/copy-with-old-agent.sh`). Such an original now counts as alive once it has answered
 twice, and such a copy is recorded under an ID of the leader's making (`TestACopyIsCountedThoughOneAgentIsOfTheLastRelease`).
 
+A further test found two faults beside that. A manager switched between the runs of an original and its copy, and renewed both from one account (`faults/copy-and-original-both-served.sh`). While one run
+is heard, it now takes another only from the roots' address for the node (`TestOfTwoLiveRunsOnlyTheListedOneIsServed`). And a copy under a made-up ID was never noted as heard, so `node off --spare` was saved while it ran (`faults/old-copy-said-off.sh`).
+
 **An option that lost.** The leader could record every copy under an ID of its own making. Managers check the ID in each report, so the copy could never have taken over.
 
 **Tests.** `root/addresses_test.go`, `TestTheRunThatIsToldSoTakesAnotherIDEvenIfItHasHadGrants`, and `faults/copied-machine.sh`, `copy-of-silent-machine.sh` and `own-twin-by-family.sh`.

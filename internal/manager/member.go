@@ -116,6 +116,9 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		// difference would be given away while its node still draws it. Its sensor counts all the same.
 		n.hearEvidence(now, r)
 		return
+	case r.Run != n.run && from != n.listed && n.heardLately(now):
+		// Two runs are alive, as on a machine and its copy. If they took turns, both would be renewed from one account.
+		return
 	case r.Run != n.run:
 		n.meet(now, r)
 	case r.Clock < n.anchors.Newest():

@@ -65,6 +65,7 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce) bool {
 	if n == nil {
 		return true
 	}
+	r.noteCopy(n, a)
 	own := r.state.Speaker(a) == state.OwnMachine
 	if l := r.leader; l != nil && (own && l.holdsMove(n, a, m.Run, m.Echo) || !own && l.correctsAddress(n, a)) {
 		return false
@@ -153,13 +154,26 @@ func (l *leader) probeMoves(now clock.Time) {
 }
 
 // countCopy has the newcomer take another ID. An agent of 0.2.0 cannot, so it is recorded under one that
-// follows from its address. No manager could serve it under that ID, but its floor is reserved.
+// follows from its address. Its floor is then reserved, and its manager prefers the other machine.
 func (l *leader) countCopy(now clock.Time, m *move) {
 	a := m.announcement
 	if m.run != 0 {
 		l.root.out.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.run})
 		return
 	}
-	a.Hardware.ID ^= uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2
+	a.Hardware.ID = madeUpID(&a)
 	l.takeAnnouncement(now, a, true, false)
+}
+
+func madeUpID(a *state.Announcement) uint64 {
+	return a.Hardware.ID ^ (uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2)
+}
+
+// noteCopy takes an announcement for a sign of life of any machine that countCopy has recorded at its address.
+func (r *Root) noteCopy(n *state.Node, a *state.Announcement) {
+	for _, stray := range r.state.StraysOf(a.Node) {
+		if a.Addr != n.Addr && stray.Hardware != nil && stray.Hardware.ID == madeUpID(a) {
+			r.hearing.note(speaker{a.Node, true}, stray.Hardware.ID)
+		}
+	}
 }

@@ -135,5 +135,8 @@ func TestACopyIsCountedThoughOneAgentIsOfTheLastRelease(t *testing.T) {
 		if told := len(d.copies) > 0; told != c.told || d.state.Floors() != c.floors {
 			t.Errorf("%s: told to take another ID: %v; floors of %v", name, told, d.state.Floors())
 		}
+		if _, heard := d.hearing.recently(speaker{"n1", true}); heard != (len(d.state.StraysOf("n1")) > 0) {
+			t.Errorf("%s: a second machine is heard: %v", name, heard)
+		}
 	}
 }
