@@ -7,4 +7,5 @@ job start stays 'n[01-08]' --account stays; job start ends 'n[09-16]' --account 
 kill -STOP $PID_manager; job start short 'n[01-08]' --account guest; job start long 'n[09-16]' --account guest; sleep 8
 job end short; job end ends; kill -CONT $PID_manager; sleep 5; job end stays; job end long; sleep 7; try usage
 wl usage --json | python3 -c 'import json, sys
-sys.exit(any(r["gap_node_s"] < 8 * 7.9 for r in json.load(sys.stdin)["rows"] if r["name"] != "guest"))'
+rows = {r["name"]: r for r in json.load(sys.stdin)["rows"]}
+sys.exit(any(rows[host]["gap_node_s"] < 8 * 7.9 or not rows[host]["energy_j"] for host in ("stays", "ends")))'

@@ -11,4 +11,4 @@ scontrol suspend "$resumed,$requeued"; sleep 8; reconcile || exit 2
 scontrol suspend "$cancelled,$unseen"; sleep 8; ran=$(squeue -h -j "$requeued" -o %M)
 scontrol resume "$resumed,$unseen"; scontrol requeue "$requeued"; scancel "$cancelled"; sleep 5; touch "$D/over"; sleep 3
 reconcile; sleep 4; try usage
-as_slurm "$resumed" "$cancelled" "$unseen" && wl usage --csv | awk -F, -v ran="${ran#0:}" '$1 == "requeued" { exit $3 > ran + 3 }'
+as_slurm "$resumed" "$cancelled" "$unseen" && wl usage --csv | awk -F, -v ran="${ran#0:}" '$1 == "requeued" && $3 <= ran + 3 && $4 > 0 { ok = 1 } END { exit !ok }'

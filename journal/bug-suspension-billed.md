@@ -12,6 +12,16 @@ These are lengths and not dates, so a step of the roots' clocks changes none.
 
 A job that an end notice resumes may have had turns in its gang since the last list. The script showed that as 5 s too little, so that time is now a run of its own.
 
+**What that broke,** as an independent test on real Slurm found, by a model:
+
+| script | cause | fix |
+|---|---|---|
+| `late-list-wipes-energy` | A shortened record always won, even that of a root with no tallies | It counts as worth 5% more than it had measured before |
+| `restart-keeps-suspension` | A book forgot a complete run after 30 s, or at a restart | It keeps and saves one until the next list, for 5 minutes at most |
+| `gang-of-four-unbilled` | Suspended jobs could name each node only twice | They may name it eight times |
+
+The tests are `TestALateListCorrectsARunAfterARestartAndLosesNoEnergy` and `TestAGangOfFourOnAllNodesIsFollowed`; `gang-turn-before-end-unbilled` shows the turns before an end notice.
+
 **Rejected.** Sending the time used for every job. It is in whole seconds, where notices are exact, and Slurm is understood to reset it once a job's nodes have booted.
 Guessing which job of a gang resumes: the list corrects a wrong guess either way.
 

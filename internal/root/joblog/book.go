@@ -90,7 +90,7 @@ func (b *Book) index() *Book {
 func (b *Book) pieces() [][]byte {
 	pieces, saved := [][]byte{nil}, *b
 	for _, r := range b.Runs {
-		if r.final() {
+		if r.final() && !b.awaitsList(r) {
 			saved.Known = max(saved.Known, r.Ended)
 		} else {
 			pieces = append(pieces, encode(r))
@@ -342,7 +342,7 @@ func (b *Book) Ended(now int64) (records []Record) {
 			records, r.archived = append(records, r.record(now)), true
 		}
 		since := now - r.Closed
-		over := since > longLinger || since > linger && r.complete() || since < 0 // a clock that was set back would keep it
+		over := since > longLinger || since > linger && r.complete() && !b.awaitsList(r) || since < 0 // a clock that was set back would keep it
 		if !over && lingering <= maxLingering {
 			return false
 		}

@@ -122,6 +122,29 @@ func TestAListCorrectsARunThatWasSuspendedAndEndedSinceTheLast(t *testing.T) {
 	}
 }
 
+func TestALateListCorrectsARunAfterARestartAndLosesNoEnergy(t *testing.T) {
+	recordOf := func(heard, listed bool) Record {
+		d := newDesk()
+		tag := d.tag()
+		d.listAt(31_000, "running", 0)
+		if d.end(51_000); heard {
+			d.tell(closed(tag, 1, 50_000, 1000), closed(tag, 2, 50_000, 1000))
+		}
+		d.now = 111_000
+		records := d.Ended(d.now)
+		_, a := newKeeper(t)
+		must(a.save(nil, d.pieces()))
+		if d.Book = must(a.book()); listed {
+			d.ask(state.Request{Kind: state.ReconcileJobs, Notes: state.ListNotes{Ended: map[string]int64{"7": 36_000}}})
+		}
+		return bestOfEach(append(records, d.Records(d.now, "7")...))[0]
+	}
+	if got := recordOf(true, true).Sums; got.Had != 70_000 || got.Joules != 70_000 {
+		t.Errorf("%+v", got)
+	}
+	wantBetter(t, recordOf(true, false), recordOf(false, true))
+}
+
 func TestAJobThatWasWronglyTakenToHaveResumedIsBilledNothing(t *testing.T) {
 	d := newDesk()
 	d.listAt(30_000, "preempted", 4000)

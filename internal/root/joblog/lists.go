@@ -38,6 +38,9 @@ func (b *Book) addEarlierTurns(now, at int64, r *run, ran int64) {
 	b.addUnseen(now, state.UnseenRun{Line: line, Size: r.Nodes, From: until - turns, Until: until})
 }
 
+// awaitsList reports whether a scheduler's next list may yet shorten an ended run, so that the book must keep it.
+func (b *Book) awaitsList(r *run) bool { return b.Listed != 0 && r.Ended > b.Listed }
+
 // correctEnds shortens the runs that notices have ended since the last list, if this one shows that they had been suspended.
 func (b *Book) correctEnds(now, at int64, list *state.ListTimes) {
 	newest := map[string]*run{}
@@ -52,10 +55,12 @@ func (b *Book) correctEnds(now, at int64, list *state.ListTimes) {
 		if r.Ended <= b.Listed || r.Ended > at || r.EndGuessed {
 			continue
 		}
+		before := r.record(now)
 		over := min(cmp.Or(b.timeOf(list.Ends[r.ID]), r.Ended), r.Ended)
 		if end := max(b.endByList(r, list, over), b.Listed, r.Started, r.Grown, r.Shrunk); end < r.Ended-state.UnnoticedPause {
+			r.Corrected = (before.Measured+before.Excess)*105/100 + 1
 			r.Sums.Had -= int64(r.LastSize) * (r.Ended - end)
-			r.Ended, r.Resized, r.Corrected, r.archived = end, end, true, false
+			r.Ended, r.Resized, r.archived = end, end, false
 		}
 	}
 }

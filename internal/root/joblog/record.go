@@ -48,8 +48,9 @@ type Record struct {
 	// Afterwards is the part that follows a recovery; see outlives.
 	Afterwards *Record `cbor:"17,keyasint,omitempty"`
 
-	// Corrected says that a list has shortened the run after its end notice; see correctEnds.
-	Corrected bool `cbor:"18,keyasint,omitempty"`
+	// Corrected is 0 unless a list has shortened the run after its end notice; see correctEnds. It is then a little more
+	// than the time that was measured before that, so that the record wins over a longer one only if its root had about as many tallies.
+	Corrected int64 `cbor:"21,keyasint,omitempty"`
 
 	// SawStep says that the clocks were stepped forwards during the run, and that its tallies bear that out. A root that missed the step takes it for time.
 	SawStep bool `cbor:"19,keyasint,omitempty"`
@@ -109,14 +110,12 @@ func (r *Record) better(other *Record) bool {
 	if r.EndGuessed != other.EndGuessed {
 		return other.EndGuessed
 	}
-	if r.Corrected != other.Corrected {
-		return r.Corrected
-	}
 	if r.SawStep != other.SawStep {
 		return r.SawStep
 	}
 	return cmp.Or(
-		cmp.Compare(r.worth(), other.worth()), cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Peak, other.Peak),
+		cmp.Compare(r.worth(), other.worth()), cmp.Compare(r.Corrected, other.Corrected),
+		cmp.Compare(other.Doubt, r.Doubt), cmp.Compare(r.Peak, other.Peak),
 		cmp.Compare(r.Sums.Joules, other.Sums.Joules), cmp.Compare(other.Ended, r.Ended), cmp.Compare(other.Booked, r.Booked),
 	) > 0
 }
@@ -125,7 +124,7 @@ func (r *Record) better(other *Record) bool {
 // that the others lack. The gap cannot decide, since a root that never learned of some nodes sees none.
 // The excess counts, since one that never learned of another job on its nodes leaves none out.
 func (r *Record) worth() int64 {
-	return r.Measured + r.Excess - min(r.Doubt*together*int64(r.Nodes), r.Measured)/50
+	return max(r.Measured+r.Excess, r.Corrected) - min(r.Doubt*together*int64(r.Nodes), r.Measured)/50
 }
 
 // Day counts days in UTC from 1970.

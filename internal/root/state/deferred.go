@@ -2,8 +2,8 @@ package state
 
 import "slices"
 
-// maxDeferred is how many jobs may be deferred. Together they may name each node twice. The next list finds any others.
-const maxDeferred = 1000
+// So many jobs may be deferred, and together they may name each node that often. Any other is found by the next list, and its time until then is not billed.
+const maxDeferred, deferredPerNode = 1000, 8
 
 // deferredJob gets nodes at a moment for which Slurm runs no hook: when some that were off come on, or when the job
 // that it was suspended for ends. Until the next list they would be served at the wrong priority, and billed to nobody.
@@ -25,7 +25,7 @@ func (s *State) deferJobs(more ...deferredJob) {
 	if s.legacy || len(more) == 0 {
 		return
 	}
-	deferred, room := slices.Clone(s.Runs.Deferred), 2*(len(s.nodes)+len(s.off))
+	deferred, room := slices.Clone(s.Runs.Deferred), deferredPerNode*(len(s.nodes)+len(s.off))
 	for _, d := range deferred {
 		room -= d.Size
 	}

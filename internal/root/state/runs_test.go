@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"wattlease/internal/base/power"
@@ -99,6 +100,16 @@ func TestASuspendedJobResumesWhenThoseOnItsNodesHaveEnded(t *testing.T) {
 	a.wantJobs(map[string]string{"low": "n[001-002]"})
 	if j := a.Job("low"); j.Owner != bob || j.At != 9000 {
 		t.Errorf("%+v", j)
+	}
+}
+
+func TestAGangOfFourOnAllNodesIsFollowed(t *testing.T) {
+	a := newAsked(t)
+	all := fmt.Sprintf("n[001-%03d]", len(a.nodes))
+	list := listOf(ListedJob{Name: "a", Nodes: all}, ListedJob{Name: "b", Nodes: all}, ListedJob{Name: "c", Nodes: all}, ListedJob{Name: "d", Nodes: all})
+	list.Notes.Suspended = 3
+	if a.ask(list, ""); len(a.Runs.Deferred) != 3 {
+		t.Errorf("only %+v wait", a.Runs.Deferred)
 	}
 }
 
