@@ -23,7 +23,14 @@
 Leaving a guessed fall off the ramp, and cutting the node all the same, would not do: the allowance follows the wants down too. Steps of a twentieth alone
 would bound a wrong guess better, but a high job on `bmc` would need a minute to get its share.
 
-**Tests.** `guesses_test.go`, in the simulator.
+An independent test of this fix, by a model, found two more:
+
+| Script | Cause | Fix |
+|---|---|---|
+| `low-sensor-never-climbs` | The fix built each step on the raw reading, so a node whose sensor read low by a step never rose | A setting under which the want has stayed a guess for a whole measurement counts as drawn |
+| `lost-report-jumps-ramp` | Only one report told of a fall, and a restarted agent told of none | Reports repeat it until a grant shows that one has arrived. A manager compares a new run's first reading with the last run's |
+
+**Tests.** `guesses_test.go`, in the simulator, and `TestUnderARampANodeWhoseSensorReadsLowStillClimbs`.
 
 **Cost.** Under a ramp, a heavy job gets its share from others in up to five readings, where it took two. An ended job's watts are freed one reading later.
 

@@ -69,3 +69,15 @@ func TestWattsThatWereGivenUpWaitForEachLeaderToShareThemOutAgain(t *testing.T) 
 		}
 	}
 }
+
+func TestUnderARampANodeWhoseSensorReadsLowStillClimbs(t *testing.T) {
+	d := newServingDesk(0)
+	d.offer.Ramp = someRamp
+	d.lower(200)
+	for range 5 {
+		d.draws(1250, false) // under a setting of 1.4 kW
+	}
+	if trial := d.members["n1"].trial(); trial <= 1400 {
+		t.Errorf("it may take only %v from others", trial)
+	}
+}

@@ -1,6 +1,9 @@
 package manager
 
 import (
+	"cmp"
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
@@ -18,10 +21,15 @@ type trough struct {
 	drawn power.Watts // what the node was last known to draw, or less if it has been cut since
 	low   power.Watts // the lowest that it has fallen to in its job; 0 if it has not
 	at    clock.Time  // when it was there
+	run   uint64      // of the agent that told of drawn
 
 	jobBegan  clock.Time  // when its job last changed
 	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
 	keptFloor power.Watts // the higher floor that it has kept while out of reach; 0 for none
+
+	// A sensor may read low. But a want that is still a guess after a whole measurement shows that the node has drawn its setting.
+	trying, outgrown power.Watts // the lowest setting of this measurement, and of the last
+	tryingFrom       clock.Time
 }
 
 func (t *trough) beginJob(now clock.Time) { t.low, t.jobBegan = 0, now }
@@ -29,14 +37,35 @@ func (t *trough) beginJob(now clock.Time) { t.low, t.jobBegan = 0, now }
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	t := &n.trough
-	if r.Fell {
+	if r.Draw == 0 { // its agent has just started, and has no reading yet
+		return
+	}
+	if r.Fell || r.Run != t.run && n.enclave.ramped() { // a new run cannot know of a fall since the last one
 		n.noteFall(now, r.Draw)
 	}
-	t.drawn = r.Draw
+	t.drawn, t.run = r.Draw, r.Run
 	if level := max(r.Draw, n.Floor); t.base == 0 || level < t.base || !n.wantIsGuessed(now) {
 		t.base = level
 	}
+	n.followTrial(now, n.Floor+r.Landed)
 	n.followKeptFloor(now, r.Draw)
+}
+
+// followTrial takes in the setting that is in the node's device.
+func (n *member) followTrial(now clock.Time, setting power.Watts) {
+	t := &n.trough
+	t.trying = min(t.trying, setting)
+	switch {
+	case n.want() < n.Range.Max:
+		t.trying, t.outgrown, t.tryingFrom = setting, 0, now
+	case now.Sub(t.tryingFrom) >= n.measuring():
+		t.trying, t.outgrown, t.tryingFrom = setting, t.trying, now
+	}
+}
+
+// measuring returns the longest time from a grant until a reading under it has been heard.
+func (n *member) measuring() time.Duration {
+	return 2*n.settling() + n.Timing.Window + 2*n.Timing.Sample + overdue
 }
 
 // lastDrawn returns what the node was last known to draw, or its setting if it has been cut below that since.
@@ -83,13 +112,13 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 // trial returns the setting under which a node may show that it would draw more. That is a twentieth
 // of its range above its draw, or as far again as it has risen.
 func (n *member) trial() power.Watts {
-	level := max(n.lastDrawn(), n.Floor)
-	return level + max(n.Range.Span()/20, level-n.trough.base)
+	level := max(n.lastDrawn(), min(n.trough.outgrown, n.Floor+n.account.Offer()), n.Floor)
+	return level + max(n.Range.Span()/20, level-cmp.Or(n.trough.base, level))
 }
 
 // wantIsGuessed reports whether the node's job has yet to be measured, or its agent knows no bound to its demand.
 func (n *member) wantIsGuessed(now clock.Time) bool {
 	began := n.trough.jobBegan
-	newJob := began != 0 && now.Sub(began) < 2*n.settling()+n.Timing.Window+2*n.Timing.Sample+overdue
+	newJob := began != 0 && now.Sub(began) < n.measuring()
 	return newJob || n.want() >= n.Range.Max
 }

@@ -142,11 +142,15 @@ func (a *Agent) nextRenewal(now clock.Time) clock.Time {
 func (a *Agent) send(now clock.Time, renew bool) {
 	w := &a.writes
 	departing := w.failing(now) || a.meter.conduct.departs()
+	if a.fellUnderRamp() {
+		a.fell = now
+	}
+	fallUnheard := a.fell == now || a.grant.Anchor < a.fell // a grant names the newest report that has arrived
 	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
 		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Renew: renew,
-		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: a.fellUnderRamp(),
+		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
 	}

@@ -72,7 +72,7 @@ type Report struct {
 	Departing    bool // as in Reading
 	Excused      bool // as in Reading
 	Within       bool // as in Reading
-	Fell         bool // under a ramp: Draw is lower than the last report's, by more than the sensor's noise
+	Fell         bool // under a ramp: Draw has fallen by more than the sensor's noise, and no grant shows that this was heard
 	Renew        bool // answer with a grant
 	Obeying      bool // Landed is that of a grant under Fence, which has not run out
 	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling

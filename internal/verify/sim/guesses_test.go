@@ -127,3 +127,21 @@ func TestASilentNodesLowerFloorFreesNothingUntilItArrives(t *testing.T) {
 	s.demandSlowRise(func() { s.save(floorOf("n[1-2]", lowest)) })
 	s.demandDrawBack(repair)
 }
+
+func TestAFallComesOffTheRampThoughItsReportIsLost(t *testing.T) {
+	s := underSlowRamp(t, "inband", 4000, 1800, 1800, 1900, 1900)
+	repair := s.lose(s.between(processesOf(s.world.nodes[:2]), nil, true))
+	s.demand(0, 0)
+	s.wait(700 * time.Millisecond)
+	s.demandSlowRise(repair)
+}
+
+func TestAFallComesOffTheRampThoughItsAgentRestarts(t *testing.T) {
+	s := underSlowRamp(t, "inband", 4000, 1800, 1800, 1900, 1900)
+	for _, n := range s.world.nodes[:2] {
+		s.lasting(500*time.Millisecond, n.self().down())
+	}
+	s.demand(0, 0)
+	s.wait(400 * time.Millisecond)
+	s.demandSlowRise(func() {})
+}
