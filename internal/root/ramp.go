@@ -134,7 +134,10 @@ func (l *leader) beginRamp(now clock.Time) {
 	for _, e := range l.enclaves {
 		offers += e.Offer
 	}
-	l.ramp = ramp{allowed: float64(offers), inherited: wire.Allowance{Headroom: offers}, logged: l.state.Allowance, raised: now, floors: l.state.Floors()}
+	// Watts that were cut for waiting floors stay in the allowance until managers grant those.
+	waiting := max(l.neededFloors()-l.state.Floors(), 0)
+	allowed := max(offers, min(l.state.Allowance.Headroom, offers+waiting))
+	l.ramp = ramp{allowed: float64(allowed), inherited: wire.Allowance{Headroom: allowed}, logged: l.state.Allowance, raised: now, floors: l.state.Floors()}
 }
 
 // followRamp takes in a summary before it becomes the tenure's newest.

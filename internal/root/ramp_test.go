@@ -56,14 +56,23 @@ func TestANewLeaderTakesTheNewerOfTheLogsAllowanceAndAManagers(t *testing.T) {
 		}
 		d.leadership.propose(state.Command{Update: &state.Update{Allowance: logged}}, nil)
 		d.commit()
-		d.Follow()
-		d.index++
-		d.Lead(d.index)
-		d.step()
+		d.elect()
 		told := wire.Allowance{Leader: logged.Leader, Seq: seq, Headroom: 800}
 		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(2000), Allowance: told})
 		if d.wait(2 * sweep); d.leader.allowance().Headroom != want {
 			t.Errorf("after a manager's %+v, it goes on from %+v", told, d.leader.allowance())
 		}
+	}
+}
+
+// The manager says only later that the floor has replaced those watts, and they would come off the ramp twice.
+func TestANewLeaderCountsTheWattsThatWereCutForAWaitingFloor(t *testing.T) {
+	d := newRampDesk()
+	d.save(state.Request{Kind: state.SetCap, Watts: 4400})
+	d.wait(time.Second)
+	d.save(state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: 1700})
+	d.elect()
+	if d.wait(2 * sweep); d.state.Enclaves[0].Offer != 1500 || d.leader.allowance().Headroom != 2000 {
+		t.Errorf("with an offer of %v, it goes on from %+v", d.state.Enclaves[0].Offer, d.leader.allowance())
 	}
 }
