@@ -196,6 +196,16 @@ func TestPendingChangesAreBoundedButACapAlwaysPasses(t *testing.T) {
 	}
 }
 
+func TestChangesThatWaitForADeadNodeKeepNoNodeFromBeingSwitchedOn(t *testing.T) {
+	a := newAsked(t)
+	a.leaseAll()
+	repeated := Request{Kind: SetFloor, Nodes: "n[001-500]", Watts: 150}
+	for a.Check(&repeated) == nil {
+		a.ask(repeated, "")
+	}
+	a.ask(Request{Kind: NodesOn, Nodes: "n512"}, "")
+}
+
 func TestARecoveryPublishesNoFloorThatADeviceLacks(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: SetFloor, Nodes: "n[001-002]", Watts: 250}, "")

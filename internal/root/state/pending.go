@@ -65,12 +65,9 @@ func (s *State) checkPending(r *Request) *Refusal {
 	if s.format1 || !mayWait {
 		return nil
 	}
-	allowance := 1
-	if r.Kind == NodesOff { // it is what ends a wait for dead nodes
-		allowance = 2
-	}
+	maxChanges, maxNames := s.allowance(r.Kind, MaxPending), s.allowance(r.Kind, s.maxPendingNames())
 	awaited := s.pendingNames()
-	if awaited >= allowance*s.maxPendingNames() {
+	if awaited >= maxNames {
 		awaited = 0
 		for _, p := range s.Pending {
 			if s.countsTowardsBounds(p) {
@@ -79,7 +76,7 @@ func (s *State) checkPending(r *Request) *Refusal {
 		}
 	}
 	awaited = max(awaited, s.namedByPending()/namedPerAwaited)
-	if s.changesWaiting() < allowance*MaxPending && awaited < allowance*s.maxPendingNames() {
+	if s.changesWaiting() < maxChanges && awaited < maxNames {
 		return nil
 	}
 	return refuse(Conflict, "%d changes are still waiting for nodes; `wattlease status` names those, and `wattlease node off` ends the wait for any that are down", s.changesWaiting())
@@ -89,6 +86,17 @@ func (s *State) checkPending(r *Request) *Refusal {
 // a replayed log replaces some that a snapshot of format 1 has kept, and all roots must refuse the same requests.
 func (s *State) countsTowardsBounds(p Pending) bool {
 	return s.legacy || p.Named != "" || goalsOf(p.Kind) == 0
+}
+
+// allowance returns a bound on waiting changes as it applies to a request of that kind.
+func (s *State) allowance(kind Kind, bound int) int {
+	switch {
+	case kind == NodesOff: // it is what ends a wait for dead nodes
+		return 2 * bound
+	case kind == NodesOn && !s.legacy: // a scheduler must be able to boot nodes while other changes wait for a dead one
+		return bound * 3 / 2
+	}
+	return bound
 }
 
 // pendingIsFull reports whether a new cap, limit or ramp replaces even the higher ones that wait. It is
