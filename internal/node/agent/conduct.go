@@ -12,7 +12,7 @@ const (
 	// caps bound an average, and a jump of demand can pass one for a fifth of a second.
 	briefOvershoot = 250 * time.Millisecond
 	// Real caps are also passed by about 1% for moments. So a reading that is above its bound by no more
-	// than slightOvershoot counts only once all have been above theirs for longer than moment.
+	// than slightOvershoot counts only once readings have been above theirs for a moment longer than within them.
 	slightOvershoot, moment = 0.02, time.Second
 	// probation is how long all readings must be within the bound for earlier ones to be forgiven. Less would
 	// clear a device in each dip of its job, and more keeps a mended one at its floor for longer.
@@ -31,7 +31,8 @@ type conduct struct {
 	judged   clock.Time    // the time of the last reading
 	within   bool          // that run has lasted for a probation
 
-	passing  time.Duration // how long all readings have been above their bounds, however slightly
+	passing  time.Duration // how much longer readings have lately been above their bounds, however slightly, than within them
+	passed   power.Watts   // the last of those that was above its bound
 	forgiven bool          // it was overdrawn before the present run
 	paused   time.Duration // the longest run that ended in a relapse; the next probation outlasts it
 }
@@ -42,8 +43,10 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 		c.obedient = clock.Never
 	}
 	c.judged = at
-	if c.passing += span; drawn <= bound {
-		c.passing = 0
+	if drawn > bound {
+		c.passing, c.passed = min(c.passing, moment)+span, drawn
+	} else {
+		c.passing = max(min(c.passing, moment)-span, 0)
 	}
 	if c.high = c.passing > moment || float64(drawn) > float64(bound)*(1+slightOvershoot); c.high {
 		if c.forgiven {

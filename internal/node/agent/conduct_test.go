@@ -63,7 +63,7 @@ func TestARaiseThatLandedWhileTheAgentWasPausedIsNoOverdraw(t *testing.T) {
 func TestASlightOverdrawCountsOnceItLasts(t *testing.T) {
 	b := newBench()
 	for range 5 {
-		b.drawFor(200*time.Millisecond, 2000)
+		b.drawFor(800*time.Millisecond, 2000)
 		if b.drawFor(800*time.Millisecond, 2020); b.last().Departing {
 			t.Fatalf("%+v", b.last())
 		}
@@ -117,5 +117,16 @@ func TestADeviceIsNotBlamedForAWriteThatItsAgentsPauseHeldUp(t *testing.T) {
 	}
 	if b.call(5); !b.last().Departing {
 		t.Errorf("once the device has had its time: %+v", b.last())
+	}
+}
+
+func TestShortDipsNeitherHideASlightOverdrawNorConfirmACut(t *testing.T) {
+	b := newBench()
+	for second := range 3 {
+		b.drawFor(900*time.Millisecond, 2020)
+		b.drawFor(100*time.Millisecond, 1960)
+		if b.call(5); b.last().Above == 0 || second > 0 && !b.last().Departing {
+			t.Fatalf("after %d s: %+v", second+1, b.last())
+		}
 	}
 }

@@ -108,6 +108,9 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	if m.sampled == 0 {
 		drawn = m.sheet.Max
 	}
+	if m.conduct.passing > 0 { // a dip between high readings confirms nothing
+		drawn = max(drawn, m.conduct.passed)
+	}
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
 	if m.conduct.overdrawn() || !stopped && m.possible() && drawn > bound {
 		return max(drawn, bound)

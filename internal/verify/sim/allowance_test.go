@@ -12,7 +12,12 @@ import (
 
 func TestRampSeeds(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(FirstRampSeed); seed < FirstRampSeed+20; seed++ {
+	offsets := []uint64{2540, 5208, 6768, 9125, 10413, 10452} // these once failed
+	for offset := range uint64(20) {
+		offsets = append(offsets, offset)
+	}
+	for _, offset := range offsets {
+		seed := FirstRampSeed + offset
 		if failure := Run(seed, Trace{}); failure != nil {
 			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
 		}

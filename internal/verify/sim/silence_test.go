@@ -59,3 +59,17 @@ func TestASuccessorWaitsForTheSensorOfANodeThatIsLate(t *testing.T) {
 		})
 	}
 }
+
+func TestASoundNodeWhoseAgentKeepsRestartingLetsALoweringBeEnforced(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, bmc, 3, ample)
+	s.wait(5 * time.Second)
+	for turn := range 8 {
+		s.after(time.Duration(turn)*1500*time.Millisecond, func() { s.node(1).self().down()() })
+	}
+	lowering := s.save(capOf(3000))
+	if !s.await(10*time.Second, func() bool { return s.log.state.Enforced(lowering) }) {
+		t.Error("it still waits")
+	}
+	s.verdict()
+}
