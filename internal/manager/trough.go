@@ -25,6 +25,8 @@ type trough struct {
 
 	jobBegan  clock.Time  // when its job last changed
 	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
+	shown     power.Watts // the most that it has drawn since then, which a later cut does not disprove
+	reported  bool        // this manager has had a report
 	keptFloor power.Watts // the higher floor that it has kept while out of reach; 0 for none
 
 	// A sensor may read low. But a want that is still a guess after a whole measurement shows that the node has drawn its setting.
@@ -32,11 +34,12 @@ type trough struct {
 	tryingFrom       clock.Time
 }
 
-func (t *trough) beginJob(now clock.Time) { t.low, t.jobBegan = 0, now }
+func (t *trough) beginJob(now clock.Time) { t.low, t.shown, t.jobBegan = 0, 0, now }
 
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	t := &n.trough
+	n.followShown(r.Draw)
 	if r.Draw == 0 { // its agent has just started, and has no reading yet
 		return
 	}
@@ -49,6 +52,20 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	}
 	n.followTrial(now, n.Floor+r.Landed)
 	n.followKeptFloor(now, r.Draw)
+}
+
+// followShown takes in a draw, or 0 for none. A node that comes with its want already measured, as after a move, has shown it elsewhere.
+func (n *member) followShown(draw power.Watts) {
+	t := &n.trough
+	switch {
+	case draw == 0 || n.want() < n.Range.Max:
+		t.shown = 0
+	case !t.reported:
+		t.shown = n.Range.Max
+	default:
+		t.shown = max(t.shown, draw)
+	}
+	t.reported = true
 }
 
 // followTrial takes in the setting that is in the node's device.
@@ -80,7 +97,7 @@ func (n *member) noteFall(now clock.Time, level power.Watts) {
 	t, level := &n.trough, max(level, n.Floor)
 	if wire.Fell(n.lastDrawn()-level, n.Range.Span()) {
 		n.enclave.ramp.shed += t.drawn - level
-		t.drawn, t.low, t.at = level, min(level, n.regained(now)), now
+		t.drawn, t.shown, t.low, t.at = level, 0, min(level, n.regained(now)), now
 		n.wake()
 	}
 }
@@ -104,7 +121,7 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	}
 	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
 	if n.wantIsGuessed(now) {
-		need.Want = min(need.Want, max(n.trial()-n.Floor, n.account.Offer()))
+		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.account.Offer()))
 	}
 	return need
 }

@@ -10,7 +10,7 @@ import (
 // not keep it out: an agent that has just started knows none, and the old epoch is the higher if it was made under a fast clock.
 //
 // So an agent takes up an epoch only from the roots in its own cluster file. A call usually shows that, by naming one of them
-// as its leader. A manager may know the roots by other addresses, though. Then the agent asks them, in its next announcement.
+// as its leader. A manager may know the roots by other addresses, though. Then the agent asks them, in its announcements.
 
 // doubt is an agent's question to its roots. Each field is an epoch, or 0.
 type doubt struct {
@@ -34,7 +34,10 @@ func (a *Agent) checkEpoch(call *wire.Call) bool {
 		a.doubt = doubt{} // or a confirmation would still count once its epoch had been replaced
 		return true
 	}
-	a.doubt.asked = epoch
+	first := a.doubt.asked == 0
+	if a.doubt.asked = epoch; first { // its lease may be running out
+		a.tellRoots(a.look(), false)
+	}
 	return false
 }
 

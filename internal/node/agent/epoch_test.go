@@ -72,3 +72,12 @@ func TestALowerEpochIsFollowedOnlyIfTheHigherOneLiesAhead(t *testing.T) {
 		}
 	}
 }
+
+// A restart may have left only some tenths of a second of the lease.
+func TestTheRootsAreAskedAboutAnEpochAtOnce(t *testing.T) {
+	b := newBench()
+	b.restart()
+	if b.follows(3000, unlisted); b.announced.Doubted != 3000 {
+		t.Errorf("it asks its roots about epoch %d", b.announced.Doubted)
+	}
+}

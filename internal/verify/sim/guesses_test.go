@@ -145,3 +145,25 @@ func TestAFallComesOffTheRampThoughItsAgentRestarts(t *testing.T) {
 	s.wait(400 * time.Millisecond)
 	s.demandSlowRise(func() {})
 }
+
+func TestUnderARampAHighJobGetsItsWattsBackAtOnceAfterAPlannedCut(t *testing.T) {
+	for name, change := range map[string]state.Request{"a move": moveOf("n1", "e002"), "a lower floor": floorOf("n1", lowest)} {
+		t.Run(name, func(t *testing.T) {
+			sheet, _ := datasheet.Named("bmc")
+			s := newScriptOn(t, sheet, 3, 3000)
+			high := jobOn("j", "n1")
+			high.Priority = power.High
+			s.save(high)
+			if change.Kind == state.SetFloor {
+				s.enforce(floorOf("n1", 3000))
+			}
+			s.wait(15 * time.Second)
+			s.save(slowRamp)
+			s.wait(3 * time.Second)
+			s.save(change)
+			if s.wait(9 * time.Second); s.node(1).draw() < highest-200 {
+				t.Errorf("it draws %v", s.node(1).draw())
+			}
+		})
+	}
+}
