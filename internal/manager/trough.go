@@ -39,7 +39,7 @@ func (t *trough) beginJob(now clock.Time) { t.low, t.shown, t.jobBegan = 0, 0, n
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	t := &n.trough
-	n.followShown(r.Draw)
+	n.followShown(r)
 	if r.Draw == 0 { // its agent has just started, and has no reading yet
 		return
 	}
@@ -54,16 +54,16 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	n.followKeptFloor(now, r.Draw)
 }
 
-// followShown takes in a draw, or 0 for none. A node that comes with its want already measured, as after a move, has shown it elsewhere.
-func (n *member) followShown(draw power.Watts) {
+// followShown believes the want of a node that has had grants elsewhere, as before a move. One that has just been powered up has had none.
+func (n *member) followShown(r *wire.Report) {
 	t := &n.trough
 	switch {
-	case draw == 0 || n.want() < n.Range.Max:
+	case r.Draw == 0 || n.want() < n.Range.Max:
 		t.shown = 0
-	case !t.reported:
+	case !t.reported && r.Floor != 0:
 		t.shown = n.Range.Max
 	default:
-		t.shown = max(t.shown, draw)
+		t.shown = max(t.shown, r.Draw)
 	}
 	t.reported = true
 }
