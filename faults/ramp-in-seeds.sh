@@ -2,4 +2,4 @@
 # Under `ramp set`, floors change and nodes move while managers and links fail. In a few such seeds, that moves the draw by the size of a change of floors.
 # A change to the simulator may shift what a seed plays. Right: the draw stays where it was.
 . "$(dirname "$0")/simlib.sh"
-seeds 2000000000775 2000000001380 2000000006982 2000000008483 2000000009600
+seeds 2000000000775 2000000006982 2000000010403 2000000012786
