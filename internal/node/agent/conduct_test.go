@@ -130,3 +130,26 @@ func TestShortDipsNeitherHideASlightOverdrawNorConfirmACut(t *testing.T) {
 		}
 	}
 }
+
+// Writes that were asked 400 ms apart land so too, each in good time but for the pause.
+func TestWritesThatWereQueuedBeforeAPauseEachHaveTheirTime(t *testing.T) {
+	bmc, _ := datasheet.Named("bmc")
+	b := benchOf(bmc)
+	b.drawFor(3*time.Second, 1300)
+	b.slow = true
+	const apart = 400 * time.Millisecond
+	grant := func(headroom power.Watts) { b.grant(7, 5, b.Agent.grant.Seq+1, headroom) }
+	for step := range power.Watts(3) {
+		b.wait(apart)
+		grant(400 + step)
+	}
+	b.now = b.now.Add(1600 * time.Millisecond)
+	for step := range power.Watts(6) {
+		grant(500 + step)
+		b.wait(apart)
+		if b.call(5); b.last().Departing {
+			t.Fatalf("at grant %d: %+v", step, b.last())
+		}
+		b.landed++
+	}
+}

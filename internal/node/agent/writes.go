@@ -47,6 +47,7 @@ type write struct {
 	receipt
 	serial   uint64
 	asked    clock.Time
+	owed     clock.Time // asked, but later by the agent's pauses since
 	replaced clock.Time // when a later write was seen to have landed; Never until then
 }
 
@@ -72,7 +73,7 @@ func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 	} else if len(w.recent) < maxWrites && !w.comesTooLate(now, anchor) {
 		// An error changes nothing here: the write may land all the same.
 		serial, _ := w.device.Write(s)
-		w.recent = append(w.recent, write{s, r, serial, now, clock.Never})
+		w.recent = append(w.recent, write{s, r, serial, now, now, clock.Never})
 	}
 }
 
@@ -155,8 +156,8 @@ func (w *writes) noteLag(now clock.Time) {
 	}
 	w.behind = min(w.behind, now)
 	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial && sameWatts(o.Setting, w.landed) })
-	if i >= 0 && i+1 < len(w.recent) && w.behind <= w.recent[i].asked {
-		w.behind = w.recent[i+1].asked
+	if i >= 0 && i+1 < len(w.recent) && w.behind <= w.recent[i].owed {
+		w.behind = w.recent[i+1].owed
 	}
 }
 
@@ -233,6 +234,9 @@ func (w *writes) failing(now clock.Time) bool {
 func (w *writes) excuse(now clock.Time, pause time.Duration) {
 	if w.behind != clock.Never {
 		w.behind = min(w.behind.Add(pause), now)
+	}
+	for i := range w.recent {
+		w.recent[i].owed = min(w.recent[i].owed.Add(pause), now)
 	}
 }
 
