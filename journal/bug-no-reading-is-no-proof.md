@@ -13,5 +13,7 @@
 
 The reverse happened too (`paused-agent-named`): a write that an agent's pause had held up was blamed on its device. That wait now leaves out pauses as well
 (`TestADeviceIsNotBlamedForAWriteThatItsAgentsPauseHeldUp`).
+At first only the oldest owed write was excused, so under a stream of grants those queued behind it were still late (`paused-under-ramp-named`). Each write now leaves
+the pause out (`TestWritesThatWereQueuedBeforeAPauseEachHaveTheirTime`). A first test, with one write under way, passed without the fix.
 
 **Cost.** After a takeover of an enclave with a dead node, a lowering is called enforced up to 2 s later than before. A change waits for the first reading of an agent that has just started.
