@@ -1,5 +1,5 @@
 #!/bin/bash
-# A meter asks for a TTL of 5 s, or else for the shortest that is taken. It falls silent, and all roots die while its reading still counts, or just after.
+# A meter asks for a TTL of 5 s, or else for the shortest that is taken. It falls silent, and all roots die a second before the TTL ends.
 # Right (the help of --ttl): the fallback is in force by the end of the TTL, and a refused TTL saves nothing. CONTROL=1 begins with a TTL of 22 s.
 . "$(dirname "$0")/lib.sh"
 ttl=${TTL:-5}; [ -z "$CONTROL" ] || ttl=22
@@ -9,6 +9,6 @@ until wl load set cooling 5kW --ttl "${ttl}s" --fallback 100kW --no-wait >/dev/n
 	((++ttl <= 13)) || exit 1
 done
 read=$(date +%s%3N)
-(sleep "${DIE:-$((ttl < 11 ? ttl - 1 : ttl - 10))}"; kill -9 "$PID_root1" "$PID_root2" "$PID_root3") &
+(sleep "${DIE:-$((ttl - 1))}"; kill -9 "$PID_root1" "$PID_root2" "$PID_root3") &
 while (($(sum) > 90000)); do sleep .1; done
 took=$(($(date +%s%3N) - read)); echo "the fallback was in force after $took ms, with a TTL of $ttl s"; ((took <= ttl * 1000))
