@@ -12,7 +12,7 @@ import (
 
 func TestRampSeeds(t *testing.T) {
 	t.Parallel()
-	offsets := []uint64{2540, 5208, 6768, 9125, 10413, 10452} // these once failed
+	offsets := []uint64{2540, 5208, 6768, 8483, 9125, 9600, 10413, 10452} // these once failed
 	for offset := range uint64(20) {
 		offsets = append(offsets, offset)
 	}

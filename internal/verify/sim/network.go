@@ -160,6 +160,7 @@ func (w *world) dispatch(k *packet, rules []*rule, duplicate bool) {
 			delay += w.span(0, r.echo)
 		}
 	}
+	k.from.lastDue = max(k.from.lastDue, w.now.Add(delay))
 	w.queue.push(w.now.Add(delay), k)
 }
 

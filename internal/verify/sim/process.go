@@ -43,6 +43,8 @@ type process struct {
 	clock   localClock
 	socket  *socket // nil for a root, and wherever each message travels alone
 
+	lastDue clock.Time // when the last of the messages that it has sent arrives, unless one is held back
+
 	up        bool
 	unpowered bool // its machine is, so it cannot start
 	life      int  // counts its starts

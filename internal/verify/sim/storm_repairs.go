@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root/state"
 )
@@ -71,6 +72,7 @@ func (s *storm) keepRepairing() {
 	}
 	s.repairing = true
 	var off *request
+	var firstOff clock.Time // of those since the last that was not refused
 	var look func()
 	look = func() {
 		s.after(again, look)
@@ -88,6 +90,11 @@ func (s *storm) keepRepairing() {
 		if calledOn && !running {
 			// A late copy of an announcement has this refused for 5 s after it arrives, and the cap need not wait for that.
 			refused := off != nil && off.result.Refusal != nil
+			if !refused {
+				firstOff = s.now
+			} else if quiet := off.answeredAt.Sub(max(firstOff, s.spare().lastDue)); quiet > reuseLimit {
+				s.fail("reuse", "%v after its last message, `node off %s` is still refused: %v", quiet, name, off.result.Refusal)
+			}
 			if off = s.ask(state.Request{Kind: state.NodesOff, Nodes: name}); !refused {
 				return
 			}
