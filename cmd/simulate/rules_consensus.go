@@ -3,6 +3,7 @@ package main
 const (
 	comparisonFile = "root/consensus/comparison.go"
 	durabilityFile = "root/consensus/durability.go"
+	forebearsFile  = "root/consensus/forebears.go"
 	lossFile       = "root/consensus/loss.go"
 	recoveryFile   = "root/consensus/recovery.go"
 	runsFile       = "root/consensus/runs.go"
@@ -34,13 +35,17 @@ var consensusRules = []rule{
 	{"the roots wait when most disks are lost", comparisonFile, "c.whole > r.config.Replicas/2", "c.whole > 0"},
 	{"a lost disk goes on without nobody", comparisonFile, "r.soundness == Lost && len(awaited) < len(r.peers)", "false"},
 	{"a root that knows a cluster creates none", recoveryFile, "if r.lineage == 0 {\n\t\treport.Create", "if true {\n\t\treport.Create"},
-	{"an accepted loss is in every later leader's log", lossFile, "append([]byte{entryProposal}, r.config.LossEntry(acceptance.Terms)...)", "nil"},
+	{"an accepted loss is in every later leader's log", lossFile, "append(binary.BigEndian.AppendUint64([]byte{entryLoss}, from), r.config.LossEntry(acceptance.Terms)...)", "binary.BigEndian.AppendUint64([]byte{0}, from)"},
 	{"an accepted loss starts a new lineage", lossFile, "r.enterLineage(r.config.Rand.Uint64()|1, position)", "r.enterLineage(r.lineage, position)"},
 	{"an acceptance that was not needed is dropped", comparisonFile, "if r.enough(c) {", "if false {"},
 	{"a loss is not accepted again while the new lineage has a leader", lossFile, "r.mayBeCommitting() {", "false {"},
 	{"a loss is accepted on the longest log", lossFile, "c.holder == r.config.ID && ", ""},
 	{"an invitation to a new lineage is for one run", lossFile, "s.From != 0 && m.toRun == r.run", "s.From != 0"},
 	{"a root that has gone on joins no new lineage", lossFile, "r.applied.Index < s.Entry.Index", "true"},
+	{"a root that missed a loss follows into the new lineage", replicaFile, "r.followSuccession(m)", ""},
+	{"a root that missed a loss stays out if its log is longer", forebearsFile, " || f.Last.before(r.last())", ""},
+	{"a root that missed a loss stays out while it takes part", forebearsFile, "r.node == nil && ", ""},
+	{"a root that missed a loss counts as lost", forebearsFile, "r.saved.lineage != 0 && r.saved.lineage != r.lineage", "false"},
 	{"a disk of format 1 with only a term is lost", "root/consensus/store/format.go", "if old.Last > 0 {", "if true {"},
 	{"a mark that cannot be written is not left behind", "root/consensus/store/mark.go", "errors.Is(absent, fs.ErrNotExist)", "absent != err"},
 	{"a damaged meta page takes no disk back", "root/consensus/store/store.go", "boltfile.Check(path)", "boltfile.Check(path); errors.Is(err, errDamaged) {\n\t} else if err := err"},

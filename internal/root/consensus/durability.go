@@ -57,6 +57,7 @@ func (r *Replica) load(stored Stored, disk Disk) {
 	r.term, r.lineage, r.applied = stored.Term, stored.Lineage, stored.Snapshot.Position
 	r.resetLog(stored.Snapshot)
 	must(r.log.Append(stored.Entries))
+	r.forebears = r.forebearsInLog()
 	r.disk, r.spread = disk, r.config.Rand.Float64()
 	r.soundness, r.unsavedFrom = stored.soundness(r.config.Mark), r.last().Index+1
 	r.saved = saved{lineage: r.lineage, term: r.term, soundness: r.soundness, last: r.last()}

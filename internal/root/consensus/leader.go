@@ -12,6 +12,7 @@ import (
 const (
 	entryProposal = 1 // the Machine's data
 	entryLineage  = 2 // a lineage; the first one applied is the cluster's
+	entryLoss     = 3 // the lineage that an accepted loss ends, and then the Machine's data
 )
 
 type leadership struct {
@@ -78,6 +79,8 @@ func (r *Replica) apply(m *raftpb.Message) {
 		case len(data) == 0:
 		case data[0] == entryProposal:
 			r.machine.Apply(e.GetIndex(), data[1:])
+		case data[0] == entryLoss:
+			r.machine.Apply(e.GetIndex(), data[1+8:])
 		case data[0] == entryLineage && r.lineage == 0:
 			r.lineage, r.helloDue = binary.BigEndian.Uint64(data[1:]), true
 		}

@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // Acceptance is an operator's word that the cluster may go on from the longest log,
 // although most disks are lost.
@@ -60,16 +64,17 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 		return
 	}
 	r.leaveOffice()
+	from := r.lineage
 	position := Position{c.term + 1, r.last().Index + 1}
 	must(r.log.Append([]*raftpb.Entry{{
 		Term: new(position.Term), Index: new(position.Index),
-		Data: append([]byte{entryProposal}, r.config.LossEntry(acceptance.Terms)...),
+		Data: append(binary.BigEndian.AppendUint64([]byte{entryLoss}, from), r.config.LossEntry(acceptance.Terms)...),
 	}}))
-	r.succession = succession{r.lineage, position}
 	for _, p := range members {
 		p.invited = true
 	}
 	r.enterLineage(r.config.Rand.Uint64()|1, position)
+	r.succession, r.forebears = succession{from, position}, r.forebearsInLog()
 }
 
 // mayBeCommitting reports whether the lineage that this run has joined may be committing. Just after a succession the reports
@@ -101,11 +106,12 @@ func (r *Replica) joinSuccession(m Message) {
 // enterLineage starts this run afresh in a new lineage. As at a creation, empty disks vote,
 // since they are the majority.
 func (r *Replica) enterLineage(lineage uint64, entry Position) {
-	r.lineage, r.reminder, r.inSuccession = lineage, reminder{}, true
+	r.changeLineage(lineage)
+	r.inSuccession = true
 	if acceptance := r.pendingAcceptance(); acceptance != nil {
 		r.accepted = *acceptance
 	}
 	r.dropAcceptances()
-	r.voter, r.earlyVoter, r.trusted, r.soundness = false, true, false, Lost
+	r.voter, r.earlyVoter, r.trusted = false, true, false
 	r.admit(entry.Term, entry)
 }

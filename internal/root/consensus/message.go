@@ -50,6 +50,7 @@ type hello struct {
 	Committed  Commit     // the latest that the sender knows of
 	Soundness  Soundness  // of the sender's disk
 	Succession succession // one that the receiver may join
+	Forebear   forebear   // the receiver's lineage, if the sender has gone on from it
 
 	// The sender's Config, for as long as it matters.
 	Create     uint64

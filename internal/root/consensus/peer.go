@@ -18,8 +18,9 @@ type peer struct {
 	report  hello  // the last hello of that run
 	lineage uint64 // which came with it
 
-	replicas int  // how many it counts in the cluster; zero before its first message
-	foreign  bool // its disk is another cluster's, or it counts another number of replicas
+	replicas       int    // how many it counts in the cluster; zero before its first message
+	foreign        bool   // its disk is another cluster's, or it counts another number of replicas
+	foreignLineage uint64 // that of its last foreign message
 
 	otherVersionUntil int  // the tick until which it is shown as OtherVersion
 	invited           bool // its run may join this run's succession

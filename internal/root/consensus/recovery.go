@@ -139,7 +139,7 @@ func (r *Replica) report() hello {
 		// Entries that are only in memory are no part of any promise. If they counted, a
 		// root with a full disk would set a bar that no root that can lead would reach.
 		Last: later(r.saved.last, r.applied),
-		Runs: r.runs(), Term: r.term, Soundness: r.saved.soundness, Committed: r.Committed(),
+		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
 		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term,
 	}
@@ -174,6 +174,9 @@ func (r *Replica) sendHellos() {
 		// A crash before the new lineage is saved would leave its other members without a log.
 		if p.invited && r.saved.lineage == r.lineage {
 			m.hello.Succession = r.succession
+		}
+		if p.foreign && r.saved.lineage == r.lineage {
+			m.hello.Forebear = r.forebearOf(p)
 		}
 		r.network.Send(m)
 	}

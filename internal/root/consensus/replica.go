@@ -10,7 +10,7 @@
 //
 //   - recovery.go, comparison.go, soundness.go and commits.go decide when a disk may take part;
 //   - seat.go keeps replicas that disagree about their number apart, and runs.go two that have one id;
-//   - loss.go goes on after most disks are lost;
+//   - loss.go goes on after most disks are lost, and forebears.go brings along the replicas that missed that;
 //   - durability.go and deferral.go write the disk;
 //   - election.go and handover.go decide who leads;
 //   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
@@ -111,6 +111,7 @@ type Replica struct {
 	peers   []*peer
 
 	succession succession // zero unless this run began one
+	forebears  []forebear // those in its log when it started, or last accepted a loss
 
 	verdict
 	recovery
@@ -210,10 +211,11 @@ func (r *Replica) Receive(m Message) {
 	p.otherVersionUntil, p.replicas = 0, m.replicas
 	if m.hello != nil && !r.countsOtherwise(p) {
 		r.joinSuccession(m)
+		r.followSuccession(m)
 	}
 	p.foreign = r.countsOtherwise(p) || m.lineage != 0 && r.lineage != 0 && m.lineage != r.lineage
 	if p.foreign {
-		p.quiet, p.absent = 0, false
+		p.quiet, p.absent, p.foreignLineage = 0, false, m.lineage
 		return
 	}
 	if m.raft == nil {
