@@ -64,6 +64,12 @@ func (d *Detail) after(r *state.Request, names []string) *model {
 		after.cap = r.Watts
 	case state.StartJob:
 		job = d.startedJob(r)
+		if old := d.repeatedRun(r, names); old != nil { // managers see no new start, so only its priority can change
+			if old.Priority != job.Priority {
+				after.replaceJob(r.Name, job)
+			}
+			return after
+		}
 		after.replaceJob(r.Name, nil) // it leaves the nodes that are not named
 	case state.EndJob:
 		after.replaceJob(r.Name, nil)
@@ -110,6 +116,24 @@ func (d *Detail) startedJob(r *state.Request) *state.Job {
 		}
 	}
 	return &state.Job{Name: r.Name, Title: r.Title, Priority: r.Priority}
+}
+
+// repeatedRun returns the running job that a start names again on the same nodes, or nil.
+func (d *Detail) repeatedRun(r *state.Request, names []string) *state.Job {
+	named := map[*member]bool{}
+	for _, name := range names {
+		if m := d.node(name); m != nil {
+			named[m] = true
+		}
+	}
+	for _, old := range d.jobsCalled(r.Name) {
+		members := d.inJob[old]
+		sameNodes := len(members) == len(named) && !slices.ContainsFunc(members, func(m *member) bool { return !named[m] })
+		if old.Name == r.Name && r.Owner.MayBe(old.Owner) && sameNodes {
+			return old
+		}
+	}
+	return nil
 }
 
 func (d *Detail) newCircuit(name, nodes string, limit power.Watts) *modelCircuit {

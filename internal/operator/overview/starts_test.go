@@ -37,6 +37,22 @@ func TestAStartsPreviewLeavesAPinnedPriority(t *testing.T) {
 	}
 }
 
+func TestARepeatedStartsPreviewAssumesNoNewDemand(t *testing.T) {
+	d, nodes := twoHungryJobs(false), []string{}
+	for i := 10; i < 20; i++ {
+		d.members[i].Want, nodes = 1500, append(nodes, d.members[i].name)
+	}
+	start := &state.Request{Kind: state.StartJob, Name: "0", Priority: d.members[10].job.Priority}
+	for _, start.Priority = range []power.Priority{start.Priority, power.High} {
+		if got := d.Preview(start, nodes).Effects; len(got) != 0 {
+			t.Errorf("as %v, a job that has all that it wants has the effects %+v", start.Priority, got)
+		}
+	}
+	if got := d.Preview(start, nodes[1:]).Effects; len(got) == 0 {
+		t.Error("a new run on other nodes is not assumed to want more")
+	}
+}
+
 func TestAStartsPreviewTakesTheJobFromItsOldNodes(t *testing.T) {
 	d := twoHungryJobs(false)
 	d.members[10].job.Priority = power.High // of job 0
