@@ -132,6 +132,14 @@ func TestPageExpandsHostlistsAsTheServerDoes(t *testing.T) {
 	}
 }
 
+func TestARevokedTokensDataGoThoughThePageCannotReload(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	browsertest.Eval[bool](tab, `navigation.addEventListener("navigate", (event) => event.preventDefault()), true`)
+	s.on("/v1/status", always(api.Problem{Status: http.StatusUnauthorized, Code: api.CodeUnauthorized, Message: "the token is revoked"}))
+	tab.Await(`!document.querySelector("#cap").checkVisibility()`)
+}
+
 func TestOldDataIsStaleEvenWhileARootAnswers(t *testing.T) {
 	t.Parallel()
 	s, tab := openScripted(t)

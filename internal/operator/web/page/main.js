@@ -6,8 +6,14 @@ import { byId, element, setText } from "./dom.js";
 const TOKEN = "token";
 const SIGNED_OUT = "signed-out";
 
-/** Reloading leaves nothing of the last account's data behind. @param {string} why */
+/**
+ * Reloading leaves nothing of the last account's data behind. The page's own root may be slow to
+ * serve it again, so the data is hidden first, and no later refusal starts the reload anew.
+ * @param {string} why
+ */
 function signOut(why) {
+  if (document.body.hidden) return;
+  document.body.hidden = true;
   sessionStorage.removeItem(TOKEN);
   sessionStorage.setItem(SIGNED_OUT, why);
   location.reload();
