@@ -167,9 +167,11 @@ func (s *State) beginEpoch(clock, index, kept uint64) {
 
 // epochAfter returns the time, unless that is before the last epoch. It then still rises with the time, for a day at once:
 // two restores of one backup must differ, or the second would meet the first one's fences and revisions as its own.
+//
+// A right clock can be a few seconds before the last epoch, since each recovery takes a second of its own.
 func epochAfter(last, clock uint64) uint64 {
-	const day = 24 * 60 * 60
-	if clock >= last { // they are equal in a cluster that is created again
+	const day, fewSeconds = 24 * 60 * 60, 10
+	if clock+fewSeconds >= last {
 		return max(clock, last+1)
 	}
 	return last + 1 + clock%day

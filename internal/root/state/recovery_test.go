@@ -190,6 +190,17 @@ func TestARecoveryInTheSecondOfTheLastEpochIsNotDatedAhead(t *testing.T) {
 	}
 }
 
+// A loss that is accepted again and again, faster than once a second, takes the epoch past the clock.
+func TestARecoveryJustBeforeTheLastEpochIsNotDatedAhead(t *testing.T) {
+	const noon = 1_800_014_400
+	backup := restoredFrom(t, Genesis{Epoch: noon, Limits: Limits{Min: 100, Max: 300}, Cap: 9000, Nodes: "n[01-64]"}).Snapshot()
+	for _, clock := range []uint64{noon - 1, noon - 2} {
+		if a := restoredFrom(t, Genesis{Epoch: clock, Backup: backup}); a.Epoch != noon+1 {
+			t.Errorf("restored at %d, it has the epoch %d", clock, a.Epoch)
+		}
+	}
+}
+
 func TestTheOnlyAdminThatWorksAfterARecoveryCannotRevokeItself(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: AddToken, Account: &Account{Name: "doubted", Role: AdminRole, Hash: [32]byte{1}}}, "")
