@@ -53,11 +53,11 @@ func (s *State) setLimits(kind Kind, limits []AwaitedLimit) {
 	s.Pending = append(s.Pending, Pending{Revision: s.Revision, Kind: kind, Limits: limits})
 }
 
-// replaceLimits marks the changes that still wait for a limit which this entry undoes. The others
-// forget such a limit: it has been in force, and they would wait for it again once the circuit drew more.
+// replaceLimits marks the pending changes that set a limit which this entry undoes, even if that circuit fits it:
+// there is then no moment at which all their limits held. In the older formats they forgot such a limit instead.
 func (s *State) replaceLimits(undone func(AwaitedLimit) bool) {
 	for i, p := range s.Pending {
-		if p.Fitted == 0 && slices.ContainsFunc(p.Limits, undone) {
+		if s.legacy && slices.ContainsFunc(p.Limits, undone) {
 			s.Pending[i].Limits = s.WaitingLimits(p)
 		}
 	}

@@ -108,14 +108,14 @@ func TestWhatUndoesAWaitingLimitReplacesIt(t *testing.T) {
 	}
 }
 
-func TestAnImportDoesNotWaitAgainForALimitThatWasInForce(t *testing.T) {
+func TestAnImportIsReplacedThoughTheRaisedCircuitHadObeyed(t *testing.T) {
 	a, rack := newWired(t)
 	row := a.Circuit("row")
 	imported := a.ask(importOf("rack n[119-138] 2500", "row n[101-140] 5000"), "")
 	a.lease(row, 500, 500)
-	a.ask(Request{Kind: SetLimit, Name: "row", Watts: 8000}, "")
+	raised := a.ask(Request{Kind: SetLimit, Name: "row", Watts: 8000}, "")
 	a.lease(row, 2000, 2000)
-	if a.lease(rack, 250, 250); !a.Enforced(imported) {
+	if a.lease(rack, 250, 250); a.Outcome(imported) != (Outcome{ReplacedBy: raised}) || len(a.Pending) != 0 {
 		t.Fatalf("outcome %+v, pending %+v", a.Outcome(imported), a.Pending)
 	}
 }
