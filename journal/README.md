@@ -133,6 +133,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A recovery brought revoked tokens and keys back](bug-recovery-revives-access.md)
 - [A recovery did not end while leaders kept changing](bug-recovery-never-ends.md)
 - [A recovery dropped limits without asking](bug-recovery-drops-limits.md)
+- [A recovery just before the last epoch was dated up to a day ahead](bug-epoch-a-second-ahead.md)
 - [A recovery never ended while all nodes were dark](bug-dark-recovery-never-ends.md)
 - [A recovery's end cut short the wait of a `node off`](bug-off-just-after-recovery.md)
 - [A registered settle was not waited for](bug-registered-settle-ignored.md)
@@ -144,6 +145,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A restore waited for ever, left records behind, or could not be confirmed](bug-restore-that-fails.md)
 - [A restored job was billed on if its agents had restarted](bug-restored-job-billed-after-reboot.md)
 - [A retry after a failed sync could damage `root.db`](bug-failed-sync.md)
+- [A revoked token's page could stay up](bug-signed-out-page-stays.md)
 - [A right `node on` was refused, or with no warning and no reason](bug-node-on-refused.md)
 - [A root that had been replaced came back and made a second majority](bug-replaced-root-returns.md)
 - [A root that lagged billed a guest's time to its host too](bug-guest-billed-twice.md)
@@ -171,6 +173,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [An abandoned `node off` was saved after a later `node on`](bug-off-after-giving-up.md)
 - [An agent on IPv6 called the roots' IPv4 addresses](bug-listen-ipv6-dual-name.md)
 - [An enclave's shares could pass its budget by a few watts](bug-pool-past-its-budget.md)
+- [An import of circuits that was partly undone was "enforced"](bug-import-partly-undone.md)
 - [An import passed both a circuit's old and its new limit](bug-import-passes-both-limits.md)
 - [An older reading replaced a newer one](bug-old-reading-lands-last.md)
 - [An outdated reading set a load's TTL and fallback](bug-old-reading-sets-terms.md)
@@ -242,6 +245,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [The manual and the help contradicted each other](bug-documents-contradict.md)
 - [The page showed five states that were not so](bug-page-false-states.md)
 - [The preview of a list of jobs showed no effect](bug-reconcile-preview.md)
+- [The preview of a repeated start showed losses](bug-repeated-start-preview.md)
 - [The prolog ran `squeue`](bug-prolog-runs-squeue.md)
 - [The ramp took bookkeeping for demand](bug-ramp-mistakes-bookkeeping.md)
 - [The ramp took guesses for facts](bug-ramp-took-guesses-for-facts.md)

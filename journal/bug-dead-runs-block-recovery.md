@@ -22,4 +22,4 @@ takes up the operator's word again, after a second in which any leader would hav
 **Tests.** `TestEmptyReplicasThatHaveHeardDeadRunsOfEachOtherFindEachOther`, the two `TestALossIsAcceptedAgain…` and `TestWordThatWasTakenUpAgainEndsWithItsLoss`. They are scripts, which do not drift.
 
 **Left.** With five roots, a second whole disk that misses its invitation is `foreign`, like one that was down. If no majority has joined, the roots wait until it is emptied, and say so.
-That took 21 of 3,000 runs in which half of many dead runs' hellos arrived. With three roots, none of 3,000 waited.
+That took 21 of 3,000 runs in which half of many dead runs' hellos arrived. With three roots, none of 3,000 waited. Such a disk now [follows when it next starts](bug-accepted-loss-turns-foreign.md).
