@@ -149,6 +149,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A right `node on` was refused, or with no warning and no reason](bug-node-on-refused.md)
 - [A root that had been replaced came back and made a second majority](bug-replaced-root-returns.md)
 - [A root that lagged billed a guest's time to its host too](bug-guest-billed-twice.md)
+- [A root that was short of CPU dated changes in the past](bug-starved-root-misdates.md)
 - [A root with another cluster's data was called missing](bug-foreign-root-misnamed.md)
 - [A saved change exited "nothing changed", or was in no log](bug-saved-but-said-unchanged.md)
 - [A second `node on` was enforced with no floor reserved](bug-node-on-twice.md)

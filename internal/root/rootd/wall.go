@@ -15,6 +15,11 @@ const (
 	wallTolerance = 100 * time.Millisecond
 	// leastStep is the least jump of the agreed time that counts as a step of the clocks. Smaller ones come of comparing them.
 	leastStep = 500 * time.Millisecond
+	// longestReading is how long it may take to read all the clocks for one check. After a stall they would not show one moment.
+	longestReading = 10 * time.Millisecond
+	// lateChecks is how many checks in a row must find the majority a little behind before the agreed time goes back.
+	// Hellos that have waited on roots that are short of CPU look the same, but not for long.
+	lateChecks = 10
 )
 
 // agreedWall is this root's wall clock, put right if a majority says that it is wrong. A leader whose
@@ -28,6 +33,7 @@ type wallCheck struct {
 	agreed time.Time
 	at     time.Time
 	sure   bool // it goes back to a check at which a majority agreed
+	late   int  // how many checks in a row have found the majority a little behind
 
 	// Once any check has been sure, a jump of the agreed time is a step, and no correction of this root's own clock.
 	everSure bool
@@ -35,22 +41,53 @@ type wallCheck struct {
 	uptime   clock.Time    // which, unlike at, goes on during a suspend
 }
 
-// check is called on the loop. own is what this root's wall clock says.
-func (w *agreedWall) check(own time.Time, majority consensus.Time, uptime clock.Time) {
+// clocks is what all of them say at one moment.
+type clocks struct {
+	own      time.Time // this root's wall clock
+	majority consensus.Time
+	uptime   clock.Time
+}
+
+// compare is called on the loop. It reads the clocks again if the process stalled meanwhile.
+func (w *agreedWall) compare(read func() (clocks, bool)) {
+	for range 3 {
+		at := time.Now()
+		c, known := read()
+		if !known {
+			return
+		}
+		if time.Since(at) <= longestReading {
+			w.check(c, at)
+			return
+		}
+	}
+}
+
+// check takes the clocks as they were at that moment of the steady one, and reads none itself.
+func (w *agreedWall) check(c clocks, at time.Time) {
+	own, majority, uptime := c.own, c.majority, c.uptime
 	fits := func(t time.Time) bool {
 		return majority.Earliest.Sub(t) <= wallTolerance && t.Sub(majority.Latest) <= wallTolerance
 	}
-	agreed, last := w.now(own), w.last.Load()
+	agreed, last, late := own, w.last.Load(), 0
+	if last != nil {
+		agreed = last.agreed.Add(at.Sub(last.at))
+	}
 	decided := majority.Latest.Sub(majority.Earliest) <= 2*consensus.ClockError
 	stays := last != nil && last.sure && fits(agreed)
+	if ahead := agreed.Sub(majority.Latest); last != nil && last.sure && wallTolerance < ahead && ahead <= 2*consensus.ClockError {
+		late = last.late + 1
+	}
 	switch {
 	case stays && !decided: // two clocks disagree, and the third, which had decided between them, is silent
 	case fits(own):
 		agreed = own
+	case 0 < late && late < lateChecks:
+		stays = true
 	case !fits(agreed): // otherwise it stays, as the bounds move with every hello
 		agreed = majority.Earliest.Add(majority.Latest.Sub(majority.Earliest) / 2)
 	}
-	next := &wallCheck{agreed: agreed.Round(0), at: time.Now(), sure: decided || stays, everSure: decided, uptime: uptime}
+	next := &wallCheck{agreed: agreed.Round(0), at: at, sure: decided || stays, late: late, everSure: decided, uptime: uptime}
 	if last != nil && last.everSure {
 		next.everSure, next.stepped = true, last.stepped
 		if jump := next.agreed.Sub(last.agreed) - uptime.Sub(last.uptime); jump.Abs() >= leastStep {
@@ -88,9 +125,10 @@ func (s *Server) checkWall() {
 	if !s.wall.due() {
 		return
 	}
-	if majority, known := s.replica.Time(); known {
-		s.wall.check(s.ownWall(), majority, clock.Uptime{}.Now())
-	}
+	s.wall.compare(func() (clocks, bool) {
+		majority, known := s.replica.Time()
+		return clocks{s.ownWall(), majority, clock.Uptime{}.Now()}, known
+	})
 }
 
 // Now returns the time by a majority of the roots' wall clocks. Requests and the records of jobs are dated by it.
