@@ -240,6 +240,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [The cap could not be lowered from a machine that reached only the followers](bug-leader-out-of-reach.md)
 - [The first cap after a recovery ignored its ramp](bug-first-cap-ignores-ramp.md)
 - [The history missed a fall during an election](bug-fall-during-election.md)
+- [The key of a node that 0.2.0 had removed could not be revoked](bug-old-removal-keeps-key.md)
 - [The lab failed two kinds of run that broke nothing](bug-lab-fails-right-runs.md)
 - [The lack of a reading passed for a good one](bug-no-reading-is-no-proof.md)
 - [The leader's other work cost it the lead, and nodes their leases](bug-work-delays-heartbeats.md)

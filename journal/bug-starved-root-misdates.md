@@ -13,6 +13,6 @@
 
 **An option that lost.** Timing each hello's arrival exactly would also change the round trips that elections go by.
 
-**Tests.** `TestAStallWhileTheClocksAreReadMovesNoTime` and `TestLateHellosTakeTheTimeBackOnlyIfTheyLast`, each seen to fail without its rule.
+**Tests.** `TestAStallWhileTheClocksAreReadMovesNoTime` and `TestLateHellosTakeTheTimeBackOnlyIfTheyLast`, each seen to fail without its rule. The script is a rare race: three runs passed with the fix, but so did three without it.
 
 **Cost.** If only the other roots' clocks are set back by under 2 s, a root follows about a second later.

@@ -215,6 +215,7 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 		done(state.Result{}, err)
 		return
 	}
+	r.state.FindRemovals(&request)
 	isNew := request.Denied == "" && !r.state.Answered(request.ID)
 	switch {
 	case isNew && request.Kind == state.NodesOff:

@@ -29,6 +29,7 @@ func (s *server) check(ctx context.Context, q *queued) (now checked, _ error) {
 	err := s.visit(ctx, q, func(r *root.Root, done func()) {
 		defer done()
 		failure = cmp.Or(callerOf(ctx).recheck(r), r.Date(&q.Request))
+		r.State().FindRemovals(&q.Request)
 		now = checked{overview.CaptureStamp(r.State()), r.State().Check(&q.Request), overview.Caution(r.State(), &q.Request)}
 	})
 	return now, cmp.Or(err, failure)

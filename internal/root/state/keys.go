@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"wattlease/internal/base/hostlist"
 )
 
 // NodeKey records that the key which `init` gave a node has been revoked or replaced, or that its node was removed. It outlives
@@ -41,11 +43,12 @@ func (s *State) UnusedKeys() []NodeKey {
 
 // planEndKeys ends the keys of some nodes. The names may be those of removed or unknown machines too.
 // Any other name is taken for a slip, except while lost revocations are being repeated: the name may have been lost with them.
-func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
+func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	var members []*Node
+	kind := r.Kind
 	for _, name := range names {
 		_, hadKey := s.keys[name]
-		mayHaveKey := hadKey || s.KeysInDoubt && kind == RevokeKeys
+		mayHaveKey := hadKey || r.WereRemoved || s.KeysInDoubt && kind == RevokeKeys
 		if (!mayHaveKey || s.legacy) && s.registered(name) == nil && !s.HasFloor(name) {
 			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
 		}
@@ -71,6 +74,28 @@ func (s *State) planEndKeys(names []string, kind Kind) (func(), *Refusal) {
 func (s *State) rememberKey(name string) {
 	if _, known := s.keys[name]; !known && !s.legacy {
 		s.keys[name] = NodeKey{Node: name}
+	}
+}
+
+// FindRemovals sets r.WereRemoved on the leader. The older formats kept no record of a removed node's key, so only
+// the history knows such a name. Apply must not look there, as upgraded roots may hold different parts of it.
+func (s *State) FindRemovals(r *Request) {
+	if r.Kind != RevokeKeys {
+		return
+	}
+	unknown := map[string]bool{}
+	_ = hostlist.Each(r.Nodes, func(text []byte) { // Apply refuses a bad list
+		name := string(text)
+		if _, hadKey := s.keys[name]; !hadKey && s.registered(name) == nil && !s.HasFloor(name) {
+			unknown[name] = true
+		}
+	})
+	for _, c := range s.History {
+		whole := len(c.Request.Nodes) <= maxRecordedNodes
+		if len(unknown) > 0 && c.Request.Kind == RemoveNodes && c.Result.Refusal == nil && whole {
+			_ = hostlist.Each(c.Request.Nodes, func(name []byte) { delete(unknown, string(name)) }) // it was saved
+			r.WereRemoved = len(unknown) == 0
+		}
 	}
 }
 

@@ -171,6 +171,22 @@ func TestARemovedNodesKeyCanBeRevokedBeforeItIsUsed(t *testing.T) {
 	}
 }
 
+func TestAKeyCanBeRevokedThoughAnOlderFormatRemovedItsNode(t *testing.T) {
+	a := newAsked(t)
+	a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
+	a.release("n001")
+	a.Apply(a.Revision+1, Command{Request: &Request{Kind: RemoveNodes, Nodes: "n001"}, legacy: true})
+	a = a.restored()
+	slip, revocation := Request{Kind: RevokeKeys, Nodes: "n001,m001"}, Request{Kind: RevokeKeys, Nodes: "n[001-002]"}
+	a.FindRemovals(&slip)
+	a.ask(slip, NotFound)
+	a.FindRemovals(&revocation)
+	a.ask(revocation, "")
+	if a.hear(machine("n001", 1, 1, 100)); a.HasFloor("n001") {
+		t.Fatal("the key has claimed a floor")
+	}
+}
+
 func TestTwoRestoresDifferThoughTheClockIsBehindTheBackup(t *testing.T) {
 	backup := restoredFrom(t, Genesis{Epoch: 3600, Limits: Limits{Min: 100, Max: 300}, Cap: 9000, Nodes: "n[01-64]"}).Snapshot()
 	first := restoredFrom(t, Genesis{Epoch: 10, Backup: backup, Cap: 9000})

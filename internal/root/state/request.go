@@ -100,7 +100,8 @@ type Request struct {
 	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
 	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
 
-	Overtaken string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
+	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
+	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
 
 	format1 bool   // it was read from a log entry of format 1
 	was     string // for its Change; set while it is applied
@@ -257,7 +258,7 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	case NodesOff:
 		return s.planOff(names, r)
 	case RevokeKeys, RotateKey:
-		return s.planEndKeys(names, r.Kind)
+		return s.planEndKeys(names, r)
 	}
 	nodes, find := make([]*Node, len(names)), finder{state: s}
 	for i, name := range names {
