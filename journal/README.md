@@ -205,6 +205,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [Nodes and time were in no record and no gap](bug-nodes-in-no-record.md)
 - [Nodes that were off did not count as registered](bug-off-nodes-shrink-limits.md)
 - [Nothing named an ended key that was back in use, and a removed node's key could not be ended](bug-ended-key-unnoticed.md)
+- [On a poor sensor, a large rise was climbed margin by margin](bug-level-climbs-its-margin.md)
 - [One account paid for another's nodes](bug-run-without-identity.md)
 - [One distant root blocked usage and backups after a restore](bug-far-root-blocks-records.md)
 - [One flipped bit deleted every job's record](bug-flipped-bit-in-records.md)

@@ -117,3 +117,20 @@ func TestAFallFromASettingThatWasDrawnWholeStartsNoSearch(t *testing.T) {
 		}
 	}
 }
+
+// On a wide range, the least step to a new level is more than a margin. The level must not follow that margin up, or it is never outgrown.
+func TestALargeRiseOnAPoorSensorIsNotClimbedMarginByMargin(t *testing.T) {
+	longWindow, longSettle := poor(0, 30*milli, 20*milli), poor(5*milli, 2*second, second)
+	longWindow.Window, longSettle.Bias = second, 0.002
+	for name, d := range map[string]datasheet.Device{"a long window": longWindow, "a long settle": longSettle} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(200) {
+				rise := 3*second + time.Duration(seed)*120*milli
+				r := newRigWithin(datasheet.Range{Min: 1500, Max: 6000}, d, seed, changing(1500, change{rise, 6000}))
+				if r.run(rise + 10*second); r.granted < 5000 {
+					t.Errorf("seed %d: after 10 s it has %v", seed, r.granted)
+				}
+			}
+		})
+	}
+}

@@ -36,12 +36,16 @@ type rig struct {
 type outcome struct{ lacked, wasted, writes float64 }
 
 func newRig(d datasheet.Device, seed uint64, demand demand) *rig {
-	r := &rig{sheet: datasheet.Sheet{Range: gpu, Device: d}, limit: gpu.Max}
+	return newRigWithin(gpu, d, seed, demand)
+}
+
+func newRigWithin(within datasheet.Range, d datasheet.Device, seed uint64, demand demand) *rig {
+	r := &rig{sheet: datasheet.Sheet{Range: within, Device: d}, limit: within.Max}
 	config := model.Config{Device: d, Dial: model.Exact{}, Seed: seed, Demand: func(at clock.Time) (power.Watts, clock.Time) {
 		at = max(at, 0)
 		return demand(at.Sub(0)), at.Add(tick - at.Sub(0)%tick)
 	}}
-	r.device = model.New(config, model.Write{Setting: device.Setting{Cap: gpu.Min, Floor: gpu.Min}})
+	r.device = model.New(config, model.Write{Setting: device.Setting{Cap: within.Min, Floor: within.Min}})
 	r.Gauge = NewGauge(0, r.sheet)
 	r.SetJob(0, 1)
 	return r
@@ -60,9 +64,9 @@ func (r *rig) run(d time.Duration) (o outcome) {
 				Lowest: slices.Min(r.recent(r.sheet.Window)), Highest: slices.Max(r.recent(r.sheet.Window + r.sheet.Settle)),
 			})
 		}
-		if want := min(max(r.pooledWant(), gpu.Min), r.limit); want != r.granted {
+		if want := min(max(r.pooledWant(), r.sheet.Min), r.limit); want != r.granted {
 			r.granted, o.writes = want, o.writes+1/d.Seconds()
-			r.device.Write(r.now, model.Write{Setting: device.Setting{Cap: want, Floor: gpu.Min, Until: clock.Never}})
+			r.device.Write(r.now, model.Write{Setting: device.Setting{Cap: want, Floor: r.sheet.Min, Until: clock.Never}})
 			r.device.Land(r.now)
 		}
 		gap := float64(r.device.Demand(r.now)-r.device.Bound(r.now)) * tick.Seconds() / d.Seconds()

@@ -200,7 +200,8 @@ func (p *phases) learn(r, last reading) {
 	// A level that followed its margin up would keep the margin from ever being whole.
 	underMargin := r.highest > halfFree(l.mean, p.sheet.Sensor)+amplitude/2
 	// But a poor sensor's high readings are pinned by its error alone, and the level would be too low without them.
-	byError := p.poorSensor() && r.setting > l.mean
+	// Those of a node that draws its whole margin are further up, and would have the level climb margin by margin.
+	byError := p.poorSensor() && r.setting > l.mean && r.watts <= l.mean+phaseStep*amplitude
 	if weight <= 0 || r.pinned && underMargin && !byError {
 		return
 	}
