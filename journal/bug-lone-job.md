@@ -30,6 +30,19 @@ These are from one simulated run each, of 70 s.
 - Having every unmeasured node go 2% down to learn its gain lifted the 1,226 W only to 1,266, and cost 0.1 of `misplaced_pct` on the `bmc` shapes.
 - In `low-job-on-crumbs`, where 0.86% is stranded and 0.3% may be: probes that first try a third of their margin left 0.78%, and probes 3 to 10 times as far apart 0.61%. Both would find a rise of the large job too late.
   Holding the large job 0.5% under its level left 1.00%.
+- A second attempt, on the same file run for 180 s, measured what the low job gets of the 1,900 W that each node could have:
+
+  | The large job's nodes | Low job, W | `stranded_pct` |
+  |---|---|---|
+  | as they are | 18 | 0.70 |
+  | first try only the setting under which half of their readings are free | 97 | 0.77 |
+  | probe all at once, every 10 s | 27 | 0.68 |
+  | do both | 139 | 0.73 |
+  | probe a quarter as often | 1,053 | 0.43 |
+  | never probe | 1,670 | 0.22 |
+
+  Only rarer probes help, since each holds its watts through two writes and a `settle`, however small it is. They would leave a rise unseen for 25 s, and `reuse` promises 10.
+  A job's nodes could probe in turns and answer for each other, but a rise of a few of them would then be late too.
 
 **What is left.** That 1,226 W. A `bmc` sensor cannot tell a node that is 0.6% above its demand from one that is throttled, so the probes that must find a rise in time take more than those 0.6%. `reuse` does not promise a job those last crumbs. `faults/low-job-on-crumbs.sh` shows it.
 
