@@ -48,9 +48,14 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 			s.Leaving += min(max(n.want()-n.Floor, 0), n.most())
 		}
 	}
-	if now.Sub(e.confirmed.Sent) < lease.NodeTerm {
+	if e.confirmedLately(now) {
 		s.Allowance = r.allowance
 	}
+}
+
+// confirmedLately reports whether a root has answered within the term of a node's lease.
+func (e *enclave) confirmedLately(now clock.Time) bool {
+	return now.Sub(e.confirmed.Sent) < lease.NodeTerm
 }
 
 // setRampRate lets each node keep what it has regained at the old rate.

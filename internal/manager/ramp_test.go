@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -79,5 +80,20 @@ func TestUnderARampANodeWhoseSensorReadsLowStillClimbs(t *testing.T) {
 	}
 	if trial := d.members["n1"].trial(); trial <= 1400 {
 		t.Errorf("it may take only %v from others", trial)
+	}
+}
+
+// A short wait must leave its want alone, or the root would give its enclave's share to others at each change of a floor.
+func TestANodeThatCannotBeRaisedUntilTheRootsAreBackTakesNothingFromOthers(t *testing.T) {
+	d := newServingDesk(0)
+	d.offer.Ramp = someRamp
+	d.lower(200)
+	d.draws(1400, false)
+	n := d.members["n1"]
+	n.enclave.giveUp(d.now, 50)
+	for silence, want := range map[time.Duration]power.Watts{0: 295, lease.NodeTerm: 200} {
+		if need := n.underRamp(d.now.Add(silence), allocate.Need{Want: 295}); need.Want != want || need.Peak != 295 {
+			t.Errorf("with 200 W, and %v after the root's last word, it needs %+v", silence, need)
+		}
 	}
 }

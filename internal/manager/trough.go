@@ -123,6 +123,10 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	if n.wantIsGuessed(now) {
 		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.account.Offer()))
 	}
+	// No raise can come until the roots are back. Watts that others lost to this node would be drawn by nobody, and yet stay on the ramp.
+	if n.enclave.awaitsRamp() && !n.enclave.confirmedLately(now) {
+		need.Want = min(need.Want, n.account.Offer())
+	}
 	return need
 }
 

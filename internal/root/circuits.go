@@ -75,7 +75,7 @@ func (l *leader) syncCircuits(now clock.Time) {
 func (e *enclave) syncParts(lines map[*state.Part]*line) {
 	kept := slices.EqualFunc(e.lines[1:], e.Parts, func(n *line, p *state.Part) bool { return n.part == p.ID })
 	if !kept {
-		e.rewired = e.Roster
+		e.rewired, e.rewiredAfter = e.Roster, e.leader.seq
 	}
 	e.lines = e.lines[:1]
 	for _, p := range e.Parts {
@@ -156,8 +156,13 @@ func (c *circuit) measure(now clock.Time) bool {
 }
 
 // wantsAreWhole reports whether the last summary was made for the parts that the enclave has now. A shared part's
-// wants are not among its enclave's, so an older one may lack those of a part that has ended.
-func (e *enclave) wantsAreWhole() bool { return e.tenure.summary.Roster >= e.rewired }
+// wants are not among its enclave's, so an older one may lack those of a part that has ended. Nor are they whole
+// while a shared part's are unknown: the summary that first had them may have been lost, and later ones have only news.
+func (e *enclave) wantsAreWhole() bool { return e.tenure.summary.Roster >= e.rewired && !e.partUnheard }
+
+// knowsItsOffers reports whether the last summary was made under an offer for each part. Until a new part has
+// had one, its wants count only up to what the enclave held when it was made.
+func (e *enclave) knowsItsOffers() bool { return e.tenure.summary.Seen > e.rewiredAfter }
 
 // suffices reports whether the parts' shares fit the circuit and hold nobody back. While a limit
 // further out binds first, new ones would cost offers and log entries, and move no watts.
@@ -177,8 +182,10 @@ func (e *enclave) gatherZones() {
 	for _, n := range e.lines {
 		n.zones = n.zones[:0]
 	}
+	e.partUnheard = false
 	for _, n := range e.lines {
 		if n.use.Wants == nil {
+			e.partUnheard = e.partUnheard || n.shared
 			continue
 		}
 		n.zone = allocate.Zone{Wants: n.use.Wants, Top: water.Top}

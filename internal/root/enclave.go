@@ -32,6 +32,8 @@ type enclave struct {
 	measured       uint64     // the roster that their most is for
 	renewed        clock.Time // when the newest confirmed renewal arrived, under any fence
 	rewired        uint64     // the roster with which it last gained or lost a part
+	rewiredAfter   uint64     // the leader's last offer before that
+	partUnheard    bool       // at the last rebalance, the wants of a shared part were unknown
 	floorSum       floorSum
 	surveyBackoff  surveyBackoff
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never

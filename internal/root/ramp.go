@@ -136,8 +136,23 @@ func (l *leader) beginRamp(now clock.Time) {
 	}
 	// Watts that were cut for waiting floors stay in the allowance until managers grant those.
 	waiting := max(l.neededFloors()-l.state.Floors(), 0)
-	allowed := max(offers, min(l.state.Allowance.Headroom, offers+waiting))
-	l.ramp = ramp{allowed: float64(allowed), inherited: wire.Allowance{Headroom: allowed}, logged: l.state.Allowance, raised: now, floors: l.state.Floors()}
+	inTransit := l.loggedTransits()
+	allowed := max(offers, min(l.state.Allowance.Headroom, offers+waiting+inTransit))
+	l.ramp = ramp{
+		allowed: float64(allowed), raised: now, floors: l.state.Floors(),
+		inherited: wire.Allowance{Headroom: allowed, InTransit: inTransit}, logged: l.state.Allowance,
+	}
+	l.ramp.transits.add(now, inTransit)
+}
+
+// loggedTransits returns the watts that were in transit at the log's last entry, since every manager that knew of them may have
+// died with the leader. It returns none after a longer outage, in which nobody has drawn them.
+func (l *leader) loggedTransits() power.Watts {
+	now, known := l.root.Now()
+	if age := time.Duration(now.Until-l.state.Schedule.Now.Until) * time.Second; !known || age > transitTime {
+		return 0
+	}
+	return l.state.Allowance.InTransit
 }
 
 // followRamp takes in a summary before it becomes the tenure's newest.
@@ -216,7 +231,7 @@ func (l *leader) sumClaims(now clock.Time) (wanted, unheard, lapsed power.Watts)
 		claim, e := &l.cap.claims[i], n.enclave
 		e.lapsed = min(e.lapsed, claim.Fixed)
 		wanted, lapsed = wanted+claim.Wanted()-e.lapsed, lapsed+e.lapsed
-		if claim.Fixed == 0 && len(claim.Zones) > 0 {
+		if claim.Fixed == 0 && len(claim.Zones) > 0 && e.knowsItsOffers() {
 			e.wanted = timedWatts{claim.Wanted(), now}
 		} else if e.wanted.at >= l.handoverBegan(now) {
 			unheard += max(e.wanted.watts-claim.Wanted(), 0)

@@ -76,3 +76,16 @@ func TestANewLeaderCountsTheWattsThatWereCutForAWaitingFloor(t *testing.T) {
 		t.Errorf("with an offer of %v, it goes on from %+v", d.state.Enclaves[0].Offer, d.leader.allowance())
 	}
 }
+
+func TestANewLeaderKeepsTheLogsWattsInTransitOnlyAfterAShortOutage(t *testing.T) {
+	for outage, want := range map[time.Duration]power.Watts{time.Second: 3000, 4 * time.Second: 2000} {
+		d := newRampDesk()
+		d.wait(time.Second)
+		d.leadership.propose(state.Command{Update: &state.Update{Allowance: wire.Allowance{Headroom: 3000, InTransit: 1000}}}, nil)
+		d.commit()
+		d.now = d.now.Add(outage)
+		if d.elect(); d.leader.allowance().Headroom != want {
+			t.Errorf("after %v, it goes on from %+v", outage, d.leader.allowance())
+		}
+	}
+}

@@ -12,7 +12,7 @@ import (
 
 func TestRampSeeds(t *testing.T) {
 	t.Parallel()
-	offsets := []uint64{2540, 5208, 6768, 8483, 9125, 9600, 10413, 10452} // these once failed
+	offsets := []uint64{775, 1380, 2540, 5208, 6768, 8483, 9125, 9600, 10413, 10452, 12786, 18286} // these once failed
 	for offset := range uint64(20) {
 		offsets = append(offsets, offset)
 	}
@@ -152,6 +152,33 @@ func TestAMoveJustAfterAJobsStartCostsNothingUnderARamp(t *testing.T) {
 				s.save(state.Request{Kind: state.StartJob, Name: "j", Nodes: "n1"})
 				s.wait(gap)
 				s.save(moveOf("n1", "e002"))
+			})
+		})
+	}
+}
+
+// The managers that had the leader's allowance die with it, while the node is at its floor between two enclaves.
+func TestAMoveCostsNothingUnderARampThoughTheLeaderAndAllManagersDie(t *testing.T) {
+	s := underSlowRamp(t, "bmc", 9000, 1900, 1900, 1900, 1900)
+	s.demandDrawBack(func() {
+		s.save(moveOf("n1", "e002"))
+		s.wait(1900 * time.Millisecond)
+		s.leader().down()
+		for _, m := range s.managers {
+			s.restart(m.self())
+		}
+	})
+}
+
+// The new circuit's parts begin with what their enclaves hold, which leaves out the watts that are passing between them.
+func TestACircuitThatIsAddedAsAJobStartsCostsNothingUnderARamp(t *testing.T) {
+	for gap := time.Duration(0); gap < 8*time.Millisecond; gap += time.Millisecond {
+		t.Run(gap.String(), func(t *testing.T) {
+			s := underSlowRamp(t, "ideal", 3800, 1900, 1900, 1900, 1900)
+			s.demandDrawBack(func() {
+				s.ask(state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[1-2]", Priority: power.High})
+				s.wait(gap)
+				s.save(rack("n[1-4]", 4, 7500))
 			})
 		})
 	}

@@ -167,3 +167,21 @@ func TestUnderARampAHighJobGetsItsWattsBackAtOnceAfterAPlannedCut(t *testing.T) 
 		})
 	}
 }
+
+// Such a node wants its highest setting and has a reading, like one that has moved, but it has never been let draw more than its floor.
+func TestUnderARampOthersAreNotCutForIdleNodesThatArePoweredUp(t *testing.T) {
+	s := underSlowRamp(t, "bmc", 8000, 0, 0, 1800, 1800)
+	idle := s.world.nodes[:2]
+	for _, n := range idle {
+		s.powerDown(n)
+	}
+	s.wait(7 * time.Second)
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n[1-2]"})
+	s.wait(8 * time.Second)
+	s.demandSteady(350, func() {
+		s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n[1-2]"})
+		for _, n := range idle {
+			s.powerUp(n)
+		}
+	}, 3, 4)
+}

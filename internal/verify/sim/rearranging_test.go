@@ -6,6 +6,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -85,6 +86,28 @@ func TestACircuitThatBindsNobodyCutsNobodyWhenItIsAdded(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The manager's next summary has only news, and so lacks the part, whose wants are no longer among the enclave's.
+func TestANewCircuitCutsNobodyThoughItsPartsFirstWantsAreLost(t *testing.T) {
+	s := newScript(t, 3, 4200)
+	before, lost := s.node(1).limit(), false
+	s.lose(func(_, _ *process, m wire.Message) bool {
+		summary, ok := m.(*wire.Summary)
+		first := ok && !lost && summary.Enclave == "e001" && len(summary.Uses) > 1 && summary.Uses[1].Wants != nil
+		lost = lost || first
+		return first
+	})
+	s.save(rack("n[1-4]", 4, 7000))
+	s.save(capOf(4100)) // which is news of the whole enclave
+	s.watchUntil(s.seconds()+2, func() {
+		if s.node(1).limit() < before-100 {
+			t.Fatalf("n1 fell from %v to %v", before, s.node(1).limit())
+		}
+	})
+	if !lost {
+		t.Error("no summary was lost")
+	}
 }
 
 // The leases run out just before a successor or a new leader could have renewed them.
