@@ -85,6 +85,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A change that left the history was no longer overdue](bug-pending-outlives-history.md)
 - [A cluster that a restore had replaced took the nodes back](bug-old-cluster-returns.md)
 - [A cluster that was created again had an epoch up to a day ahead](bug-recreate-dates-epoch-ahead.md)
+- [A machine that was cut from the roots and its copy counted as one](bug-copy-of-machine-cut-from-roots.md)
 - [A copied machine at its original's IP address counted as one machine](bug-copy-on-same-host.md)
 - [A crash loop just after an accepted loss splits the lineage](bug-accepted-loss-turns-foreign.md)
 - [A damaged page killed its root at every start](bug-branch-page-loop.md)
@@ -114,7 +115,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A killed agent lost up to 5 s of its job's energy](bug-agent-killed-bill.md)
 - [A lagging root was sent ten times what it lacked](bug-narrow-catch-up.md)
 - [A large body under a new token stalled for 10 s](bug-large-body-stalls.md)
-- [A late announcement of an old agent counts as a second machine](bug-late-old-announcement-twin.md)
+- [A late announcement of an old agent counted as a second machine](bug-late-old-announcement-twin.md)
 - [A late hook undid the priority of a QOS](bug-late-hook-undoes-qos.md)
 - [A leader that heard no agent stayed](bug-deaf-leader-stays.md)
 - [A log that nobody read stopped the leader's answers](bug-log-stalls.md)

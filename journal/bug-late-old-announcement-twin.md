@@ -1,4 +1,4 @@
-# A late announcement of an old agent counts as a second machine
+# A late announcement of an old agent counted as a second machine
 
 **Found by** an independent test of the fix for copied machines, by a model. That fix caused it, and was kept, since its bug passed the cap.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `countCopy` proves that the machine at the known address is alive, but not that the newcomer is. An agent of 0.2.0 echoes nothing.
 
-**Why it is open.** No fix has been tried yet. The newcomer could be probed too, and have to answer twice, as an old agent at the former address must.
+**Fix.** A newcomer of 0.2.0 is probed too, and must answer twice, as an old agent at the former address must. If it does not, its announcement is dropped.
 
-**Test.** `faults/late-old-announcement-twin.sh`, which is expected to fail.
+**Tests.** `TestACopyIsCountedThoughAgentsAreOfTheLastRelease` and `faults/late-old-announcement-twin.sh`.
+
+**Cost.** A copy with an agent of 0.2.0 is counted 0.16 s later.

@@ -14,7 +14,7 @@ take another ID, and is then an ordinary twin. Each root also remembers where it
 another ID, and its floor was never reserved again. Now whichever run the leader names gives way. An independent test, by a model, met the same after a restore (`faults/copy-during-restore.sh`).
 
 That test also gave one of the two machines an agent of 0.2.0, which neither echoes a probe nor takes another ID (`faults/copy-with-old-agent.sh`). Such an original now counts as alive once it has answered
-twice, and such a copy is recorded under an ID of the leader's making (`TestACopyIsCountedThoughOneAgentIsOfTheLastRelease`).
+twice, and such a copy is recorded under an ID of the leader's making (`TestACopyIsCountedThoughAgentsAreOfTheLastRelease`).
 
 A further test found two faults beside that. A manager switched between the runs of an original and its copy, and renewed both from one account (`faults/copy-and-original-both-served.sh`). While one run
 is heard, it now takes another only from the roots' address for the node (`TestOfTwoLiveRunsOnlyTheListedOneIsServed`). And a copy under a made-up ID was never noted as heard, so `node off --spare` was saved while it ran (`faults/old-copy-said-off.sh`).
@@ -24,4 +24,4 @@ is heard, it now takes another only from the roots' address for the node (`TestO
 **Tests.** `root/addresses_test.go`, `TestTheRunThatIsToldSoTakesAnotherIDEvenIfItHasHadGrants`, and `faults/copied-machine.sh`, `copy-of-silent-machine.sh` and `own-twin-by-family.sh`.
 
 **Cost.** The roots learn a node's new IP address a third of a second later. Announcements gain the agent's run, and probes a flag. A copy that is first heard while its original is
-silent counts as a move until the original is heard again, and the two can both hold the lease for its last 3 s. Two agents of 0.2.0 look like one on two networks, and still count as one. A leader that has restarted since a node last announced itself does not know its own view of that address.
+silent counts as a move until the original is heard again. [A later fix](bug-copy-of-machine-cut-from-roots.md) covers an original that the roots cannot reach, and two agents of 0.2.0. A leader that has restarted since a node last announced itself does not know its own view of that address.

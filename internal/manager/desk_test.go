@@ -26,6 +26,9 @@ type desk struct {
 	progress wire.Step
 	steps    int // in all
 	reading  wire.Reading
+	copied   wire.Copied
+	ping     wire.Ping
+	pinged   netip.AddrPort
 }
 
 var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
@@ -66,12 +69,18 @@ func newServingDesk(settle time.Duration) *desk {
 	return d
 }
 
-func (d *desk) Send(_ netip.AddrPort, m wire.Message) {
+func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Grant:
 		d.grants = append(d.grants, *m)
 	case *wire.Summary:
 		d.summary = *m
+	case *wire.Copied:
+		d.copied = *m
+	case *wire.Ping:
+		if m.Survey == wire.CopyCheck {
+			d.ping, d.pinged = *m, to
+		}
 	case *wire.Call:
 		d.call = *m
 	case *wire.Readings:

@@ -123,10 +123,14 @@ func (m *Manager) ping(s *wire.Survey) {
 }
 
 func (m *Manager) receivePong(now clock.Time, p *wire.Pong) {
-	if p.Survey != 0 {
+	switch n := m.members[p.Node]; {
+	case p.Survey != 0 && p.Survey != wire.CopyCheck:
 		p.Padding = 0
 		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *p})
-	} else if n := m.members[p.Node]; n != nil && p.Serial == n.Serial {
+	case n == nil || p.Serial != n.Serial:
+	case p.Survey == wire.CopyCheck:
+		n.continueCopyCheck(now, p)
+	default:
 		n.enclave.congestion.link.answer(now, p.Beat, m.pacer.turn)
 	}
 }

@@ -37,7 +37,8 @@ type Manager struct {
 	contact
 	// renewals counts the summaries of all enclaves. It never starts again, so an
 	// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
-	renewals uint64
+	renewals  uint64
+	questions uint64 // the pings of all copyChecks
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence

@@ -1,8 +1,8 @@
 package manager
 
 import (
-	"net/netip"
 	"testing"
+	"time"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -55,7 +55,7 @@ func TestOfTwoLiveRunsOnlyTheListedOneIsServed(t *testing.T) {
 	d.list(4, wire.Member{Floor: 1200})
 	n := d.members["n1"]
 	reportFromElsewhere := func() {
-		d.Receive(d.now, netip.MustParseAddrPort("127.0.0.9:9"), &wire.Report{Node: "n1", Run: 2, Fence: d.tenure.Fence, Clock: d.now})
+		d.reportFrom(unlisted, 2, d.now.Add(time.Second))
 	}
 	d.report()
 	if reportFromElsewhere(); n.run != 1 {
@@ -65,7 +65,7 @@ func TestOfTwoLiveRunsOnlyTheListedOneIsServed(t *testing.T) {
 	if reportFromElsewhere(); n.run != 2 {
 		t.Error("the other run is not served once the listed one is silent")
 	}
-	if d.report(); n.run != 1 {
+	if d.reportFrom(somewhere, 1, d.now.Add(time.Second)); n.run != 1 {
 		t.Error("the listed run is not served again")
 	}
 }

@@ -54,6 +54,8 @@ type member struct {
 
 	run       uint64 // 0 until it has answered
 	heard     clock.Time
+	heardFrom netip.AddrPort
+	copies    *copyCheck                // nil while all its reports have come from the listed address
 	anchors   lease.Anchors[clock.Time] // readings of its device's clock, in this run
 	claimed   clock.Time                // the deadline in its first report
 	claimedAt clock.Time                // its device's clock in that report
@@ -110,7 +112,10 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	if n.released {
 		return
 	}
+	n.checkForCopy(now, from, r)
 	switch {
+	case n.isSecondMachine(now, from), n.awaitsOtherLease(from, r):
+		return
 	case n.run == 0 && r.Unsure:
 		// An agent that restarted just after a cut from 3 kW to 2 kW would claim 2 kW, and the
 		// difference would be given away while its node still draws it. Its sensor counts all the same.
@@ -126,7 +131,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	case !n.answering(now):
 		n.wake()
 	}
-	n.Addr, n.heard, n.callGap = from, now, 0
+	n.Addr, n.heardFrom, n.heard, n.callGap = from, from, now, 0
 	n.draw, n.departing, n.excused, n.within = r.Draw, r.Departing, r.Excused, r.Within
 	n.followDelivery(now, r)
 	n.reprieves.hear(r)

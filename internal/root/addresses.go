@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"hash/crc32"
 	"maps"
 	"net/netip"
@@ -17,7 +18,8 @@ import (
 //
 // Two machines may have one ID, if one is a copy of the other. A node's ID is therefore believed at another
 // address, or another port, only once the first has been probed. If another agent answers there, the newcomer is told to take
-// another ID, and is from then on a second machine like any other.
+// another ID, and is from then on a second machine like any other. A machine that the
+// roots cannot reach fails that probe. Its manager then finds it: see manager/copies.go.
 
 // moveProbes, probeGap apart, go to a node's address before it counts as having moved. Its lease must outlast them.
 const moveProbes = 4
@@ -33,7 +35,8 @@ type seenMachine struct {
 // move is a node's ID that has been announced from another address than its own.
 type move struct {
 	announcement state.Announcement
-	run          uint64
+	run          uint64 // 0 for an agent of 0.2.0
+	process      wire.Process
 	former       netip.AddrPort
 	probes       int
 	nextProbe    clock.Time // on the hearing's listeningClock
@@ -42,22 +45,41 @@ type move struct {
 	// this one began. Any other announcement from there may be a late one of the run that this one follows.
 	answered bool
 
-	unechoed int // the number of the first probe that was followed by an announcement of 0.2.0 from there; 0 for none
+	oldFormer, oldNewcomer oldAnswers
 }
 
-// hearFormer takes an announcement from the former address. An agent of 0.2.0 has no run and echoes
-// nothing, so it shows that it is alive by answering twice, with at least a probeGap in between.
-func (m *move) hearFormer(run, echo uint64) {
+// oldAnswers are those of an agent of 0.2.0. It has no run and echoes nothing, so it shows
+// that it is alive by answering twice, with at least a probeGap in between.
+type oldAnswers struct {
+	first int // the number of the first probe that was followed by one; 0 for none
+	alive bool
+}
+
+func (o *oldAnswers) hear(probes int) {
+	o.first = cmp.Or(o.first, probes)
+	o.alive = o.alive || probes > o.first+1
+}
+
+// echo is the number that names the newcomer in probes.
+func (m *move) echo() uint64 { return cmp.Or(m.run, uint64(m.process)) }
+
+// hear takes an announcement of the same ID.
+func (m *move) hear(from netip.AddrPort, a *wire.Announce) {
 	switch {
-	case run == m.run: // one agent on two networks; or two of 0.2.0, which look the same
-	case run != 0:
-		m.answered = m.answered || echo == m.run
-	case m.unechoed == 0:
-		m.unechoed = m.probes
-	case m.probes > m.unechoed+1:
-		m.answered = true
+	case a.Run == m.run && a.Process == m.process: // the newcomer, on any of its networks
+		m.oldNewcomer.hear(m.probes)
+	case from != m.former:
+	case a.Run != 0:
+		m.answered = m.answered || a.Echo == m.echo()
+	default:
+		m.oldFormer.hear(m.probes)
+		m.answered = m.answered || m.oldFormer.alive
 	}
 }
+
+// mayCount reports whether countCopy would do no harm if the announcement was a dead run's, come late.
+// Such a run takes no other ID. But an agent of 0.2.0 is recorded unasked, so it must have answered too.
+func (m *move) mayCount() bool { return m.run != 0 || m.oldNewcomer.alive }
 
 // checkAddress reports whether an announcement is to be taken in now. One that is not comes again, or is taken in by probeMoves.
 func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce) bool {
@@ -67,7 +89,7 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce) bool {
 	}
 	r.noteCopy(n, a)
 	own := r.state.Speaker(a) == state.OwnMachine
-	if l := r.leader; l != nil && (own && l.holdsMove(n, a, m.Run, m.Echo) || !own && l.correctsAddress(n, a)) {
+	if l := r.leader; l != nil && (own && l.holdsMove(n, a, m) || !own && l.correctsAddress(n, a)) {
 		return false
 	}
 	if own {
@@ -95,10 +117,10 @@ func (l *leader) correctsAddress(n *state.Node, a *state.Announcement) bool {
 }
 
 // holdsMove reports whether an announcement of the node's own ID must wait for the probes of its former address.
-func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run, echo uint64) bool {
+func (l *leader) holdsMove(n *state.Node, a *state.Announcement, heard *wire.Announce) bool {
 	m, former := l.moves[n.Name], l.addressOf(n, a.Hardware.ID)
-	if m != nil && a.Addr == m.former {
-		m.hearFormer(run, echo)
+	if m != nil {
+		m.hear(a.Addr, heard)
 	}
 	if !former.IsValid() || former == a.Addr {
 		return false
@@ -107,7 +129,7 @@ func (l *leader) holdsMove(n *state.Node, a *state.Announcement, run, echo uint6
 		if l.moves == nil {
 			l.moves = map[string]*move{}
 		}
-		l.moves[n.Name] = &move{announcement: *a, run: run, former: former}
+		l.moves[n.Name] = &move{announcement: *a, run: heard.Run, process: heard.Process, former: former}
 	}
 	return true
 }
@@ -136,15 +158,20 @@ func (l *leader) probeMoves(now clock.Time) {
 		switch {
 		case l.hearing.time < m.nextProbe:
 			continue
-		case m.answered:
+		case m.answered && m.mayCount():
 			l.countCopy(now, m)
+			delete(l.moves, name)
+		case m.answered && m.probes == moveProbes:
 			delete(l.moves, name)
 		case m.probes == moveProbes:
 			l.hearing.seeOwn(a)
 			l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
 			delete(l.moves, name)
 		default:
-			l.root.out.Send(m.former, &wire.Probe{Node: name, Serial: a.Serial, Echo: m.run})
+			l.root.out.Send(m.former, &wire.Probe{Node: name, Serial: a.Serial, Echo: m.echo()})
+			if m.run == 0 {
+				l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial})
+			}
 			m.probes, m.nextProbe = m.probes+1, l.hearing.time.Add(probeGap)
 		}
 		if allowance--; allowance == 0 {
@@ -162,6 +189,21 @@ func (l *leader) countCopy(now clock.Time, m *move) {
 		return
 	}
 	a.Hardware.ID = madeUpID(&a)
+	l.takeAnnouncement(now, a, true, false)
+}
+
+// receiveCopied records a machine that only a manager may hear, as countCopy does one that cannot take another ID.
+func (l *leader) receiveCopied(now clock.Time, m *wire.Copied) {
+	n := l.state.Node(m.Node)
+	if l.served(m.Tenure) == nil || n == nil || n.Hardware == nil {
+		return
+	}
+	if n.Hardware.Key() != m.Hardware || n.Addr != m.Listed || l.state.KeySerial(m.Node) != m.Serial { // its roster was old
+		return
+	}
+	a := state.Announcement{Node: m.Node, Addr: m.Addr, Hardware: *n.Hardware, Floor: m.Floor, Serial: m.Serial, Version: n.Version}
+	a.Hardware.ID = madeUpID(&a)
+	l.hearing.note(speaker{m.Node, true}, a.Hardware.ID)
 	l.takeAnnouncement(now, a, true, false)
 }
 

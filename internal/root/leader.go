@@ -170,6 +170,8 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		})
 	case *wire.Reached:
 		l.receiveReached(m)
+	case *wire.Copied:
+		l.receiveCopied(now, m)
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)

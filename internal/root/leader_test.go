@@ -24,11 +24,12 @@ type desk struct {
 	proposed [][]byte
 	barrier  uint64
 	reminded consensus.Commit
-	copies   []netip.AddrPort // that were told to take another ID
-	probed   []string         // the node of each probe
-	probe    wire.Probe       // the last one sent
-	offerTo  netip.AddrPort   // where the last offer went
-	offer    wire.Offer       // the last one sent
+	copies   []netip.AddrPort              // that were told to take another ID
+	probed   []string                      // the node of each probe
+	probe    wire.Probe                    // the last one sent
+	probes   map[netip.AddrPort]wire.Probe // the last one to each address, unless it is nil
+	offerTo  netip.AddrPort                // where the last offer went
+	offer    wire.Offer                    // the last one sent
 }
 
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
@@ -46,6 +47,9 @@ func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 	}
 	if probe, ok := m.(*wire.Probe); ok {
 		d.probed, d.probe = append(d.probed, probe.Node), *probe
+		if d.probes != nil {
+			d.probes[to] = *probe
+		}
 		if probe.Copy {
 			d.copies = append(d.copies, to)
 		}

@@ -213,6 +213,7 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	if !c.heard.of(run, limits).admit(counter) {
 		return nil, ErrReplayed
 	}
+	wire.Process(run).Sent(m)
 	return m, nil
 }
 

@@ -28,6 +28,7 @@ const (
 	KindPartDraws
 	KindTallied
 	KindReceipt
+	KindCopied
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -39,6 +40,7 @@ func blanks() []Message {
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindTallied: &Tallied{}, KindReceipt: &Receipt{},
+		KindCopied: &Copied{},
 	}
 }
 

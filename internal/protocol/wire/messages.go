@@ -19,6 +19,20 @@ type Outbox interface {
 	Send(to netip.AddrPort, m Message)
 }
 
+// Process names the process that sent a message, which tells two agents of any version apart. It is
+// no part of the message's encoding: the receiver takes it from the seal.
+type Process uint64
+
+// Sent notes the process in a message that it has sent, if that has a place for it.
+func (p Process) Sent(m Message) {
+	switch m := m.(type) {
+	case *Announce:
+		m.Process = p
+	case *Pong:
+		m.Process = p
+	}
+}
+
 // Announce tells the roots where a node that hears from no manager can be called.
 type Announce struct {
 	Node     string
@@ -33,6 +47,8 @@ type Announce struct {
 	Echo              uint64 // that of the Probe which it answers, or 0
 
 	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
+
+	Process Process
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.
