@@ -116,6 +116,7 @@ var stateRules = []rule{
 	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
 	{"a successor waits for the sensors of nodes that are late", "manager/evidence.go", "now.Sub(n.enclave.began) < lease.NodeTerm", "now.Sub(n.enclave.began) < silence"},
 	{"the sensor of an agent that cannot claim yet counts", "manager/member.go", "n.hearEvidence(now, r)\n\t\treturn", "return"},
+	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "m.dips.drawnBefore(now)", "0"},
 	{"a copy that only a manager hears has a floor", "root/leader.go", "l.receiveCopied(now, m)", ""},
 	{"a second machine is not served beside the listed one", "manager/copies.go", "now < c.copyUntil", "false"},
 	{"a lease passes to another machine only once it has run out", "manager/copies.go", "another && r.Until <= r.Clock", "another && false"},

@@ -31,6 +31,7 @@ type meter struct {
 	bound   power.Watts // that draw was read under
 	mayLack power.Watts // the most that the node can have lacked since the reading before
 	conduct conduct
+	dips    dips
 }
 
 func newMeter(now clock.Time, dev device.Device) meter {
@@ -40,7 +41,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
-		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
+		began: now, awaited: now, dips: dips{history{{now, 0}}}, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -70,6 +71,7 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
 		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
 	}
+	m.dips.note(r.At.Add(-m.sheet.Sample), m.leastDrawn(), m.showsHeld(r, sample.Lowest))
 	sample.Departing = m.conduct.departs()
 	m.gauge.Observe(sample)
 }
@@ -98,6 +100,14 @@ func (m *meter) leastDrawn() power.Watts {
 	return m.draw - power.Watts(math.Ceil(doubt)) - rounding
 }
 
+// showsHeld reports whether the last reading is that of a node which is held at a setting, as far as the sensor can tell.
+func (m *meter) showsHeld(r device.Reading, setting power.Watts) bool {
+	if m.sheet.Flag {
+		return r.Throttled
+	}
+	return float64(m.draw+1) >= float64(setting)*(1-m.sheet.Error)*(1-m.sheet.Bias)
+}
+
 // possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's.
 func (m *meter) possible() bool { return m.draw <= 2*m.sheet.Max }
 
@@ -111,6 +121,7 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	if m.conduct.passing > 0 { // a dip between high readings confirms nothing
 		drawn = max(drawn, m.conduct.passed)
 	}
+	drawn = max(drawn, min(m.dips.drawnBefore(now), m.gauge.Belief().Peak)) // a job that has ended has no Peak to come back to
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
 	if m.conduct.overdrawn() || !stopped && m.possible() && drawn > bound {
 		return max(drawn, bound)

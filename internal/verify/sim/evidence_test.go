@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -189,5 +190,27 @@ func TestSensorsConfirmOlderCutsWhileNewerOnesKeepComing(t *testing.T) {
 	}
 	if !s.log.state.Enforced(awaited) {
 		t.Error("a lowering of 7 s ago still waits")
+	}
+}
+
+func TestADipAsACutLandsDoesNotConfirmIt(t *testing.T) {
+	for _, depth := range []power.Watts{60, 300, 1500} {
+		for _, lead := range []time.Duration{0, 50 * time.Millisecond, 100 * time.Millisecond} {
+			t.Run(fmt.Sprint(depth, " from ", lead, " before"), func(t *testing.T) {
+				s := newScript(t, 3, 4*(highest-lowest)+200)
+				s.wait(5 * time.Second)
+				for _, n := range s.world.nodes {
+					s.disobey(n)
+					s.setDemand(n, highest-depth)
+				}
+				s.wait(lead)
+				revision := s.save(capOf(4*(highest-lowest) - 50))
+				s.wait(200*time.Millisecond - lead)
+				for _, n := range s.world.nodes {
+					s.setDemand(n, highest)
+				}
+				s.demandNeverEnforced(revision)
+			})
+		}
 	}
 }
