@@ -9,9 +9,10 @@
 | A job that had ended before a restore got a run of a few seconds after it | The kept book reopened the run, and could not date its end before that | That end is a guess, so the kept record stands | `TestARunThatHadEndedInAKeptBookGetsNoRunAfterARestore` |
 | `job show` lacked a run that `usage` counted | After a step back, a run that spanned a restore seemed to have ended before it | Its length is compared too | `TestARunThatSpansARestoreAndAStepBackDoesNotOutliveItself` |
 | After all roots restarted, a bill was 1.8% too high | A clock's late pace was carried back past the job's start | No tally opens earlier than the start for that reason | `TestAPaceThatBeganLateIsNotCarriedBackPastTheStart` |
+| A host's bill was 4% too low, which its gap did not explain | A root with an old file had missed a step back. It moved each tally to the run's start, also those after a guest, and so cut none at the end | All of a run's tallies move by as much as the earliest | `TestARootThatMissedAStepBackMovesAllOfARunsTalliesAlike` |
 
 **Fixes that failed.** Believing a step only with half of the job measured, or with a last tally heard, left out true witnesses, and made bills worse after they were read.
 
 **A wrong guess.** A review suspected that a guess at the draw after an end is taken off twice by mistake. The second time is the gap that shows the guess. Taking off the node's highest setting instead gave a short job a mean of 7 kW.
 
-**Left.** A step that no root has on its disk counts as time, as after a restore with new files. Of the first 600 seeds two fail: one as [a host's](bug-host-pays-for-guest.md), and one whose bill shows a gap and is 1.6% lower than that gap explains.
+**Left.** A step that no root has on its disk counts as time, as after a restore with new files. Of the first 600 seeds one fails, as [a host's](bug-host-pays-for-guest.md).

@@ -12,6 +12,8 @@
 
 **Test.** `TestAHostDoesNotPayForAGuestThatItsNodeNeverHeardOf`; `host-pays-for-guest`.
 
-**Left.** If every root skips the guest's entries too, none leaves its time out. One billing seed in 600 showed that, for a guest of 80 ms.
+**Left.** If every root skips the guest's entries too, none leaves its time out. Nor does any if the notices are retried, and the host's end is saved before the guest's start:
+the log then never has both on one node. Billing seed 471 shows that, for a guest of 80 ms, whose own record is a gap. Slurm's hook retries for 0.5 s at most.
+To mend it the records would need every ended run's nodes, of which they keep only 400 bytes.
 
 **Cost.** A tally does not name its node, so the excess comes off at the job's mean draw. It shows as a gap.

@@ -181,7 +181,7 @@ func (r *run) fit(slot uint64) counts {
 	// A clock whose pace has changed seems to have opened its tally too early, if only its late pace was seen.
 	from = max(from, min(r.Started, h.Opening.At-h.Opening.Age))
 	// No node hears of a start before its notice, and no root does: if one seems to, this root's clock is behind.
-	shift := max(r.Started-min(from, r.Opened), 0)
+	shift := max(r.Started-min(from, r.Opened), r.Behind)
 	from, until = from+shift, until+shift
 	pace := float64(until-from) / float64(max(h.span(), 1))
 	missed := int64(pace * float64(t.Missed))

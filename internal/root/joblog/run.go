@@ -41,6 +41,9 @@ type run struct {
 
 	Loans loans `cbor:",omitzero"`
 
+	// Behind is by how much a tally has shown this root's clock to be behind the one that dated the start; see noteOpening.
+	Behind int64 `cbor:",omitempty"`
+
 	// Counted is the time after which its tallies are not believed, since it was suspended for an unknown part of the rest.
 	Counted int64 `cbor:",omitempty"`
 
@@ -180,6 +183,9 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) (clos
 		return false
 	}
 	r.weighRevival(&t, from, until)
+	if !known {
+		r.noteOpening(from)
+	}
 	if !old.Tally.Closed() && t.Millis >= old.Tally.Millis {
 		t.Run = max(t.Run, old.Tally.Run)
 		heard.Tally, heard.At = t, now
@@ -203,6 +209,14 @@ func (r *run) hearTally(now int64, t wire.Tally, free int64, limit string) (clos
 	}
 	r.Tallies[slot], r.archived = heard, r.archived && heard == old
 	return heard.Tally.Closed() && !old.Tally.Closed()
+}
+
+// noteOpening follows the first word of a tally. A root whose clock is behind may also have learned of the start late,
+// as after a restart. The earliest tally then shows best how far behind it is, and the later ones must move by as much.
+func (r *run) noteOpening(from int64) {
+	if r.Started-r.Opened > together {
+		r.Behind = max(r.Behind, r.Started-from)
+	}
 }
 
 // noteSilence follows a tally that covers a long time in which this root heard nothing of it.

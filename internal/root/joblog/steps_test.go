@@ -3,6 +3,7 @@ package joblog
 import (
 	"testing"
 
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -53,5 +54,20 @@ func TestARunThatSpansARestoreAndAStepBackDoesNotOutliveItself(t *testing.T) {
 	r := Record{Key: Key{"7", hourMillis}, Ended: 60_000, Lasted: 60_000, Afterwards: &Record{Key: Key{"7", hourMillis + 30_000}}}
 	if r.outlives(&r) {
 		t.Error("its part before the restore would be dropped")
+	}
+}
+
+func TestARootThatMissedAStepBackMovesAllOfARunsTalliesAlike(t *testing.T) {
+	d := &desk{Book: NewBook(), state: newCluster(), now: 30_000} // it replays a run from 1 s to 21 s, whose dates are an hour ahead
+	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.StartJob, Name: "7", Nodes: "n[1-2]", At: hourMillis + 1000}})
+	d.follow()
+	first, second := closed(d.tag(), 1, 5000, 1000), closed(d.tag(), 2, 8000, 1000)
+	d.state.Apply(d.state.Revision+1, state.Command{Request: &state.Request{Kind: state.EndJob, Name: "7", At: hourMillis + 21_000}})
+	d.follow()
+	first.Age, second.Age = 29_000, 12_000 // the second opened at 18 s, after a guest, and went on for 5 s past the end
+	second.Edges.Opening = wire.Recent{}
+	d.tell(second, first)
+	if got := d.record(); got.Measured != 8000 || got.Sums.Joules != 8000 {
+		t.Errorf("%+v", got)
 	}
 }
