@@ -39,6 +39,7 @@ type Keeper struct {
 	unfinished *Period // what a new file lacks, until the first entry gives that an end; it belongs to the loop
 
 	follower Follower // belongs to the loop
+	stalls   stalls   // belongs to the loop
 	inbox    chan func(*Book)
 	receipts chan func()
 	file     file
@@ -102,7 +103,7 @@ func (k *Keeper) Applied(s *state.State) {
 
 // Tallied takes a wire.Tallies, a wire.Draws or a wire.PartDraws, on the loop. acknowledge may be nil; see SendReceipts.
 func (k *Keeper) Tallied(m wire.Message, acknowledge func([]wire.TallyName)) {
-	if len(k.inbox) >= maxWaiting/2 { // they are repeated, and changes are not
+	if len(k.inbox) >= maxWaiting/2 || k.stalls.mayHaveWaited(k.steadyTime()) { // they are repeated, and changes are not
 		return
 	}
 	switch original := m.(type) {

@@ -64,8 +64,9 @@ func (b *Book) hearTallies(now int64, tallies []wire.Tally) (done []wire.TallyNa
 	return done
 }
 
-// SendReceipts makes the calls of acknowledge that Tallied was asked for. It must be called on the loop, now and then.
+// SendReceipts makes the calls of acknowledge that Tallied was asked for. It must be called at each turn of the loop, which also shows that the loop runs.
 func (k *Keeper) SendReceipts() {
+	k.stalls.noteTurn(k.steadyTime())
 	for range len(k.receipts) {
 		(<-k.receipts)()
 	}

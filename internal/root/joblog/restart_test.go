@@ -70,7 +70,7 @@ func (s *site) lastTallies(millis uint64) []wire.Tally {
 
 // tell returns how many of the tallies are acknowledged.
 func (s *site) tell(tallies ...wire.Tally) int {
-	s.acknowledged = nil
+	s.acknowledged, s.stalls = nil, stalls{} // the loop has not stood still, though the test has skipped its turns
 	s.Tallied(&wire.Tallies{List: tallies}, func(names []wire.TallyName) { s.acknowledged = append(s.acknowledged, names...) })
 	s.withBook(func(*Book, int64) {})
 	s.SendReceipts()
