@@ -213,12 +213,15 @@ type ReconcileJobs struct {
 	Held      []JobNotice `json:"held,omitempty" doc:"Jobs that were suspended by hand, or cancelled while so. The time for which one then runs before the next list is recorded as a gap"`
 	Ended     []EndedJob  `json:"ended,omitempty" maxItems:"50000" doc:"Dates the ends of jobs that the list no longer has"`
 	Ran       []RunTime   `json:"ran,omitempty" maxItems:"50000" doc:"Of the jobs that have ever been suspended, ended ones too. Without it, a suspension lasts from the list that shows it to the last that does"`
+	TurnMS    int64       `json:"turn_ms,omitempty" minimum:"0" maximum:"86400000" doc:"How long each turn lasts, if the scheduler has jobs take turns on their nodes"`
 }
 
 // RunTime says for how long a job has run since it was started or requeued, without the time for which it was suspended.
 type RunTime struct {
 	ID string `json:"id" minLength:"1" maxLength:"128"`
 	MS int64  `json:"ms" minimum:"1" maximum:"31622400000"`
+
+	AgeMS int64 `json:"age_ms,omitempty" minimum:"0" maximum:"31622400000" doc:"How long ago the scheduler began to count ms, which may be after the job's nodes had booted"`
 }
 
 // EndedJob says when a job ended whose notice may have been lost.

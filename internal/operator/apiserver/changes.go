@@ -113,7 +113,7 @@ func fillHardware(in api.HardwareChange, r *state.Request) {
 }
 
 func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
-	notes := state.ListNotes{Suspended: len(in.Suspended), Held: len(in.Held)}
+	notes := state.ListNotes{Suspended: len(in.Suspended), Held: len(in.Held), Turn: in.TurnMS}
 	if len(in.Ended) > 0 {
 		notes.Ended = make(map[string]int64, len(in.Ended))
 	}
@@ -121,10 +121,12 @@ func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
 		notes.Ended[j.ID] = at - j.AgoMS
 	}
 	if len(in.Ran) > 0 {
-		notes.Ran = make(map[string]int64, len(in.Ran))
+		notes.Ran, notes.Began = make(map[string]int64, len(in.Ran)), make(map[string]int64, len(in.Ran))
 	}
 	for _, j := range in.Ran {
-		notes.Ran[j.ID] = j.MS
+		if notes.Ran[j.ID] = j.MS; j.AgeMS != 0 {
+			notes.Began[j.ID] = at - j.AgeMS
+		}
 	}
 	return notes
 }

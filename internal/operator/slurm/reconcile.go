@@ -64,11 +64,15 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	if err != nil {
 		return Reconciled{}, fmt.Errorf("squeue failed, so no job was changed: %w", err)
 	}
+	var turn time.Duration
+	if strings.Contains(listing, separator+"SUSPENDED"+separator) {
+		turn = askTurn(ctx)
+	}
 	list, err := parseListing(listing, separator, priorities, asked, time.Now())
 	if err != nil {
 		return Reconciled{}, err
 	}
-	list.AsOf = known.Revision
+	list.AsOf, list.TurnMS = known.Revision, turn.Milliseconds()
 	anyKnown := omitKnown(&list, known.Jobs)
 	done := Reconciled{Jobs: len(list.Jobs), listed: map[string]string{}}
 	for _, j := range list.Jobs {
@@ -140,7 +144,7 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 		state, end := f[4], f[6]
 		held := f[5] == "0" // a job's rank is 0 from `scontrol suspend` until `scontrol resume`
 		if ran, ok := ranIfSuspended(state, f[13], end, f[14], asked); ok {
-			list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: ran.Milliseconds()})
+			list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: ran.Milliseconds(), AgeMS: age(f[13], now).Milliseconds()})
 		}
 		switch {
 		case slices.Contains(endedStates, state):

@@ -25,6 +25,15 @@ func ranIfSuspended(state, start, end, used string, asked time.Time) (time.Durat
 	return max(ran, time.Millisecond), state == "SUSPENDED" || until-started > int64(ran.Seconds())
 }
 
+// age returns the time since a start that squeue has printed, or 0.
+func age(start string, now time.Time) time.Duration {
+	started, err := strconv.ParseInt(start, 10, 64)
+	if since := now.Sub(time.Unix(started, 0)); err == nil && since > 0 && since <= longestRun {
+		return since
+	}
+	return 0
+}
+
 // parseUsed reads [[days-]hours:]minutes:seconds.
 func parseUsed(text string) (used time.Duration, ok bool) {
 	units := []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second}

@@ -76,7 +76,8 @@ func TestOnlyJobsThatWereEverSuspendedAreListedWithTheirRunTimes(t *testing.T) {
 		fmt.Fprintf(&listing, "%d##N/A##%s#9#%s##n1#####%s#%s#\n", i, j.state, j.end, j.start, j.used)
 	}
 	got, err := parseListing(listing.String(), "#", Priorities{}, time.Unix(100_000, 0), time.Unix(100_002, 0))
-	if want := []api.RunTime{{ID: "1", MS: 93_784_000}, {ID: "2", MS: 1}, {ID: "3", MS: 3_600_000}}; err != nil || !reflect.DeepEqual(got.Ran, want) {
+	want := []api.RunTime{{ID: "1", MS: 93_784_000, AgeMS: 99_002_000}, {ID: "2", MS: 1, AgeMS: 2000}, {ID: "3", MS: 3_600_000, AgeMS: 10_002_000}}
+	if err != nil || !reflect.DeepEqual(got.Ran, want) {
 		t.Errorf("got %+v, %v", got.Ran, err)
 	}
 }
@@ -106,6 +107,22 @@ func TestAUserFromWhomSlurmHidesJobsReconcilesNothing(t *testing.T) {
 		if err := checkPrivacy(t.Context(), 64030); (err != nil) != hides {
 			t.Errorf("%q: %v", config, err)
 		}
+	}
+}
+
+func TestAGangsTurnIsSlurmsTimeSliceOrElseTheShortest(t *testing.T) {
+	for config, want := range map[string]time.Duration{
+		"PreemptMode  = GANG,SUSPEND\nSchedulerTimeSlice  = 30 sec\n": 30 * time.Second,
+		"PreemptMode  = OFF\nSchedulerTimeSlice  = 30 sec\n":          0,
+		"PreemptMode  = GANG\n":                                       shortestTurn,
+	} {
+		if got := turnIn(config); got != want {
+			t.Errorf("%q gives %v", config, got)
+		}
+	}
+	t.Setenv("PATH", t.TempDir())
+	if got := askTurn(t.Context()); got != shortestTurn {
+		t.Errorf("with no scontrol it is %v", got)
 	}
 }
 

@@ -169,6 +169,54 @@ func TestEnergyIsNotBilledForAPeriodWithAnUndatedSuspension(t *testing.T) {
 	}
 }
 
+func TestAJobWhoseSuspensionWasTooShortForItsSchedulersTimesLosesNoTime(t *testing.T) {
+	d := newDesk()
+	d.listAt(31_000, "held", 30_000)
+	d.listAt(61_000, "running", 0)
+	d.now = 91_000
+	notes := state.ListNotes{Held: 1, Ran: map[string]int64{"7": 70_000}, Began: map[string]int64{"7": 1000}}
+	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "7", Nodes: "n[1-2]"}}, Notes: notes})
+	var had int64
+	for _, r := range d.Records(d.now, "7") {
+		had += r.Sums.Had
+	}
+	if had != 2*70_000 {
+		t.Errorf("it ran for 70 s, and has %+v", d.Records(d.now, "7"))
+	}
+}
+
+// suspendedAt61 has job 7 run at 31 s, and be suspended at 61 s with these notes. Its nodes have counted for it throughout.
+func suspendedAt61(notes state.ListNotes) Sums {
+	d := newDesk()
+	tag := d.tag()
+	d.listAt(31_000, "running", 0)
+	d.now, notes.Suspended = 61_000, 1
+	d.ask(state.Request{Kind: state.ReconcileJobs, Jobs: []state.ListedJob{{Name: "8", Nodes: "n[1-2]"}, {Name: "7", Nodes: "n[1-2]"}}, Notes: notes})
+	d.tell(closed(tag, 1, 60_000, 1000), closed(tag, 2, 60_000, 1000))
+	return d.record().Sums
+}
+
+func TestTurnsInAGangAreNotMeasuredAsOneStretch(t *testing.T) {
+	for turn, want := range map[int64]Sums{
+		0:      {Jobs: 1, Joules: 90_000, Had: 90_000},
+		30_000: {Jobs: 1, Joules: 90_000, Had: 90_000},
+		10_000: {Jobs: 1, Joules: 60_000, Had: 90_000, Gap: 30_000}, // the other job had a turn within its 15 s
+	} {
+		if got := suspendedAt61(state.ListNotes{Ran: map[string]int64{"7": 45_000}, Turn: turn}); got != want {
+			t.Errorf("with turns of %d ms it has %+v", turn, got)
+		}
+	}
+}
+
+func TestAJobThatWaitedForABootRunsUntilItsSuspension(t *testing.T) {
+	for began, want := range map[int64]int64{300: 32_000, 21_000: 52_000} {
+		notes := state.ListNotes{Ran: map[string]int64{"7": 32_000}, Began: map[string]int64{"7": began}}
+		if got := suspendedAt61(notes); got != (Sums{Jobs: 1, Joules: 2 * want, Had: 2 * want}) {
+			t.Errorf("counted from %d ms, it has %+v", began, got)
+		}
+	}
+}
+
 // A recovery's epoch must outrank the one before, and so lies in the future if that was misdated.
 func restoredWithAFutureEpoch(backup *state.State, now int64) *desk {
 	misdated, restored := state.New(), state.New()

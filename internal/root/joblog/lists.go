@@ -8,27 +8,39 @@ import (
 
 // A scheduler's list tells afterwards when a job stopped running, if no notice did at the time.
 
+// rounding is by how many milliseconds the difference of two of a scheduler's times may be wrong.
+const rounding = 1500
+
 // endByList returns when a run ended that was over at some time, going by how long a list says that its job has run.
-// Slurm leaves the wait for nodes to boot out of that, so it cannot take back what the list before has shown.
+// That cannot take back what the list before has shown.
 func (b *Book) endByList(r *run, list *state.ListTimes, over int64) int64 {
 	ran, timed := list.Ran[r.ID]
-	end, running := r.Started+ran-r.RanBefore, max(b.Listed, r.Started)
+	end, running := b.countedFrom(r, list)+ran-r.RanBefore, max(b.Listed, r.Started)
+	oneTurn := list.Turn == 0 || end-running < list.Turn-rounding // only the rest of one, and not a whole one after another job's
 	switch {
 	case !timed || r.Revived != nil:
 		return over
-	case list.Suspended[r.ID]:
+	case list.Suspended[r.ID] && oneTurn:
 	case end < over-state.UnnoticedPause:
 		r.Counted = running // it ran again, and nobody knows which part of the time since was its own
-	default:
+	case !list.Suspended[r.ID]:
 		return over
 	}
 	return min(max(end, running), over)
 }
 
+// countedFrom returns when the scheduler began to count a run's time. Slurm begins once the nodes have booted, and a
+// run whose start notice was lost begins only with a list. Its dates are in whole seconds, so the run's own start is better where the two agree.
+func (b *Book) countedFrom(r *run, list *state.ListTimes) int64 {
+	if began := b.timeOf(list.Began[r.ID]); began != 0 && r.RanBefore == 0 && abs(began-r.Started) > state.UnnoticedPause {
+		return began
+	}
+	return r.Started
+}
+
 // addEarlierTurns follows the first list after an end notice has resumed a job. If that has run for longer than since
 // then, it had turns in a gang before, which become a run that nobody measured. A root that missed part of the run cannot tell.
 func (b *Book) addEarlierTurns(now, at int64, r *run, ran int64) {
-	const rounding = 1500
 	turns := min(ran-r.RanBefore-(cmp.Or(r.Ended, at)-r.Started), r.Started-b.Listed)
 	if turns <= rounding || r.RanBefore == 0 || b.Listed == 0 || r.Unseen != 0 || r.Revived != nil {
 		return

@@ -41,11 +41,10 @@ func (r *Request) TextSize() int {
 	for _, j := range r.Jobs {
 		size += len(j.Name) + len(j.Title) + len(j.Nodes) + j.Owner.textSize()
 	}
-	for name := range r.Notes.Ended {
-		size += len(name)
-	}
-	for name := range r.Notes.Ran {
-		size += len(name)
+	for _, times := range []map[string]int64{r.Notes.Ended, r.Notes.Ran, r.Notes.Began} {
+		for name := range times {
+			size += len(name)
+		}
 	}
 	for _, c := range r.Circuits {
 		size += len(c.Name) + len(c.Nodes)

@@ -17,12 +17,13 @@ type UnseenRun struct {
 
 // ListTimes is what a list says of the times at which jobs ran.
 type ListTimes struct {
-	Ends, Ran map[string]int64 // as in ListNotes
-	Suspended map[string]bool  // by hand or not
+	Ends, Ran, Began map[string]int64 // as in ListNotes
+	Turn             int64            // as in ListNotes
+	Suspended        map[string]bool  // by hand or not
 }
 
 func (r *Request) listTimes() ListTimes {
-	times := ListTimes{Ends: r.Notes.Ended, Ran: r.Notes.Ran, Suspended: map[string]bool{}}
+	times := ListTimes{Ends: r.Notes.Ended, Ran: r.Notes.Ran, Began: r.Notes.Began, Turn: r.Notes.Turn, Suspended: map[string]bool{}}
 	for _, line := range r.Jobs[len(r.Running()):] {
 		times.Suspended[line.Name] = true
 	}
@@ -67,15 +68,17 @@ func (s *State) noteUnseenRuns(replaced []deferredJob, list *Request) {
 }
 
 // unseenPeriod returns when a job ran that the last list had as suspended. If its scheduler gives no times, that
-// is all the time in which it can have. If it gave one and now has none or less, the job was cancelled or requeued.
+// is all the time in which it can have. If it gave one and now has none or less, the job was cancelled or requeued,
+// unless it runs on with no end notice: a suspension of a second or two does not show in Slurm's times.
 func (s *State) unseenPeriod(d deferredJob, list *Request) (from, until int64) {
-	until = d.Ended
-	if j := s.jobs[d.Line.Name]; j != nil && until == 0 {
+	j, ran := s.jobs[d.Line.Name], list.Notes.Ran[d.Line.Name]
+	runsOn := j != nil && d.Ended == 0
+	if until = d.Ended; runsOn {
 		until = j.At
 	}
-	if d.Ran != 0 {
+	if d.Ran != 0 && (ran != 0 || !runsOn) {
 		until = cmp.Or(until, list.At)
-		return until - (list.Notes.Ran[d.Line.Name] - d.Ran), until
+		return until - (ran - d.Ran), until
 	}
 	if d.Held == 0 || s.jobChanges.Suspended[d.Line.Name] {
 		return 0, 0
