@@ -74,3 +74,18 @@ func TestAHostlistWithoutRanges(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAHeterogeneousJobIsNotCalledUnknown(t *testing.T) {
+	r, ctx := start(t), t.Context()
+	for _, id := range []string{"50+0", "50+1"} {
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Nodes: "n001"}}))
+		must(r.Admin.EndJob(ctx, api.EndJob{ID: id}))
+	}
+	_, shown := r.Admin.Job(ctx, "50")
+	_, explained := r.Admin.Why(ctx, "50")
+	for _, err := range []error{shown, explained} {
+		if err == nil || !strings.Contains(err.Error(), "50+0, 50+1") {
+			t.Errorf("the answer is %v", err)
+		}
+	}
+}

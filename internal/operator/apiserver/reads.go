@@ -142,6 +142,9 @@ func (s *server) why(ctx context.Context, in *struct {
 		if problem, failed := errors.AsType[*api.Problem](err); failed && problem.Code != api.CodeNotFound {
 			return nil, problem // it may be a job whose record is out of reach
 		}
+		if parts := s.nameParts(in.Subject); parts != nil && unknown != nil {
+			return nil, parts
+		}
 	}
 	if unknown != nil {
 		return nil, problemf(api.CodeNotFound, "%v", unknown)

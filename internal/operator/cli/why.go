@@ -16,7 +16,11 @@ func (cmd *whyCmd) Run(ctx context.Context) error {
 	fetch := func(c *client.Client, ctx context.Context) (api.Why, error) { return c.Why(ctx, cmd.Subject) }
 	return query(ctx, &cmd.common, fetch, func(p printer, why api.Why) {
 		if why.Ended != nil {
-			p.linef("job %s has ended. It ran from %s; energy %s", brief(why.Subject), describeSpan(why.Ended.JobRun), describeEnergy(why.Ended.JobRun))
+			ran := "It ran"
+			if len(why.Ended.Earlier) > 0 {
+				ran = "Its last run lasted"
+			}
+			p.linef("job %s has ended. %s from %s; energy %s", brief(why.Subject), ran, describeSpan(why.Ended.JobRun), describeEnergy(why.Ended.JobRun))
 			for _, limit := range why.Limits {
 				p.linef("%s", limit.Text)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/state"
 )
 
 // DescribeJob takes a job's runs, the newest first.
@@ -61,24 +62,51 @@ func describeHold(h joblog.Hold, held float64) api.Hold {
 	return hold
 }
 
-// WhyEnded says what limited a job that has ended.
+// sumRuns adds a job's earlier runs to its last, but for those of other owners' jobs that had its id. It sums only what WhyEnded reads.
+func sumRuns(job api.JobReport) (sum api.JobRun, runs int) {
+	owner := func(r api.JobRun) state.Owner { return state.Owner{User: r.User, Account: r.Account} }
+	for _, r := range append([]api.JobRun{job.JobRun}, job.Earlier...) {
+		if !owner(r).MayBe(owner(job.JobRun)) {
+			continue
+		}
+		runs, sum.MeasuredS, sum.GapS = runs+1, sum.MeasuredS+r.MeasuredS, sum.GapS+r.GapS
+		if r.WithheldJ != nil {
+			sum.WithheldJ = new(*cmp.Or(sum.WithheldJ, new(int64)) + *r.WithheldJ)
+		}
+		for _, h := range r.ThrottledBy {
+			if i := slices.IndexFunc(sum.ThrottledBy, func(other api.Hold) bool { return other.Text == h.Text }); i >= 0 {
+				sum.ThrottledBy[i].Seconds += h.Seconds
+			} else {
+				sum.ThrottledBy = append(sum.ThrottledBy, h)
+			}
+		}
+	}
+	slices.SortStableFunc(sum.ThrottledBy, func(a, b api.Hold) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	return sum, runs
+}
+
+// WhyEnded says what limited a job that has ended, in all of its runs that the report has.
 func WhyEnded(job api.JobReport) api.Why {
 	why := api.Why{Subject: job.ID, Kind: "job", Members: job.Members, Usage: api.Usage{Nodes: job.Nodes}, Ended: &job}
 	add := func(h api.Hold, text string) {
 		why.Limits = append(why.Limits, api.Limit{Code: h.Code, Limit: h.Limit, Circuits: h.Circuit, Nodes: job.Members, Count: job.Nodes, Text: text})
 	}
-	lasted := job.MeasuredS + job.GapS
-	for _, h := range job.ThrottledBy {
-		add(h, fmt.Sprintf("throttled for %s of its %s by %s", api.Seconds(h.Seconds), api.Seconds(lasted), h.Text))
+	sum, runs := sumRuns(job)
+	measured, lasted := sum.WithheldJ != nil, api.Seconds(sum.MeasuredS+sum.GapS)
+	if runs > 1 {
+		lasted += fmt.Sprintf(" in %d runs", runs)
 	}
-	if len(job.ThrottledBy) == 0 && job.EnergyJ != nil {
+	for _, h := range sum.ThrottledBy {
+		add(h, fmt.Sprintf("throttled for %s of its %s by %s", api.Seconds(h.Seconds), lasted, h.Text))
+	}
+	if len(sum.ThrottledBy) == 0 && measured {
 		add(api.Hold{Code: "none"}, "not limited by power while it was measured")
-		if *job.WithheldJ > 0 {
+		if *sum.WithheldJ > 0 {
 			why.Limits[0].Uncertain, why.Limits[0].Text = true, unseenText
 		}
 	}
-	if job.GapS > 0 || job.EnergyJ == nil {
-		add(api.Hold{Code: "silent"}, fmt.Sprintf("nothing is known of %s of its %s: agents did not answer, or the nodes counted for another job", api.Seconds(job.GapS), api.Seconds(lasted)))
+	if sum.GapS > 0 || !measured {
+		add(api.Hold{Code: "silent"}, fmt.Sprintf("nothing is known of %s of its %s: agents did not answer, or the nodes counted for another job", api.Seconds(sum.GapS), lasted))
 	}
 	return why
 }

@@ -45,3 +45,17 @@ func TestAnEndedJobIsCalledFreeOnlyIfNothingCanHaveBeenWithheld(t *testing.T) {
 		}
 	}
 }
+
+func TestWhyCoversAllOfAnEndedJobsOwnRuns(t *testing.T) {
+	run := func(user string, throttled float64) api.JobRun {
+		r := api.JobRun{JobOwner: api.JobOwner{User: user}, EnergyJ: new(int64(9000)), WithheldJ: new(int64), MeasuredS: 10}
+		if throttled > 0 {
+			r.ThrottledBy = []api.Hold{{Code: "cap", Text: "the cap", Seconds: throttled}}
+		}
+		return r
+	}
+	why := WhyEnded(api.JobReport{JobRun: run("ana", 0), Earlier: []api.JobRun{run("ana", 3), run("ana", 5), run("bob", 9)}})
+	if len(why.Limits) != 1 || why.Limits[0].Text != "throttled for 8s of its 30s in 3 runs by the cap" {
+		t.Errorf("%+v", why.Limits)
+	}
+}
