@@ -98,6 +98,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A half-failed manager kept its nodes at their floors, and looked well](bug-half-failed-managers.md)
 - [A healthy ramp paged an operator](bug-ramp-pages.md)
 - [A job at a registered maximum was recorded as waiting for watts](bug-max-recorded-as-catching-up.md)
+- [A job in a gang was billed another's energy](bug-gang-bills-others-energy.md)
 - [A job paid for another that shared its cut-off node](bug-host-pays-for-guest.md)
 - [A job that Slurm resumed was in no record until the next list](bug-resumed-unseen.md)
 - [A job that ran on through a restore lost its bill](bug-revived-end-unbilled.md)
@@ -127,6 +128,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A mended device stayed at its floor](bug-gain-learned-from-disobedience.md)
 - [A mended rule would have undone saved changes](bug-rules-rewrite-the-past.md)
 - [A node that was added lost its type, and so did all when keys were changed](bug-added-node-ignores-type.md)
+- [A paused root billed a job the draw before it](bug-paused-root-misdates-tallies.md)
 - [A rack's draw left out silent devices that ignore their grants](bug-silent-overdraw-not-in-draw.md)
 - [A ramp was called enforced over devices that ignore their grants](bug-ramp-skips-sensors.md)
 - [A ramp, and a priority given at a start, were enforced once saved](bug-enforced-once-saved.md)
@@ -139,6 +141,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A recovery's end cut short the wait of a `node off`](bug-off-just-after-recovery.md)
 - [A registered settle was not waited for](bug-registered-settle-ignored.md)
 - [A rehearsed restore took over the machine, and a real one could lose to it](bug-rehearsal-takes-over.md)
+- [A requeue hides a suspension or a resume (open)](bug-requeue-hides-suspension.md)
 - [A restarted agent asked about its epoch too late](bug-restart-waits-for-epoch.md)
 - [A restarted agent followed the cluster that a restore had replaced](bug-restarted-agent-old-cluster.md)
 - [A restore counted refitted nodes by their old hardware](bug-restore-forgets-refit.md)
@@ -165,6 +168,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A start's preview left the job on its old nodes](bug-replaced-start-preview.md)
 - [A step of all roots' clocks changed bills, or dropped a job](bug-all-clocks-step.md)
 - [A stray's reserve, or a recovery's guess, counted as room](bug-reserve-taken-for-room.md)
+- [A suspended job lost up to 30 s of its bill](bug-booted-job-loses-time.md)
 - [A throttled job was called free, and its withheld energy was a guess](bug-throttled-job-called-free.md)
 - [A wrapped `squeue` outlasted its deadline](bug-wrapped-squeue.md)
 - [After a root moved, the others could not pass calls to it](bug-root-moved.md)
@@ -247,6 +251,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [The lack of a reading passed for a good one](bug-no-reading-is-no-proof.md)
 - [The leader's other work cost it the lead, and nodes their leases](bug-work-delays-heartbeats.md)
 - [The manual and the help contradicted each other](bug-documents-contradict.md)
+- [The manual's restore dropped what running jobs had drawn](bug-running-bill-lost-by-manual.md)
 - [The page showed five states that were not so](bug-page-false-states.md)
 - [The preview of a list of jobs showed no effect](bug-reconcile-preview.md)
 - [The preview of a repeated start showed losses](bug-repeated-start-preview.md)
@@ -282,6 +287,8 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [`root replace` set aside the last copy of a change](bug-replace-last-copy.md)
 - [`slurm off` exited "bad input" for nodes that still ran](bug-slurm-off-called-bad-input.md)
 - [`status` hid pending changes, and called a limit in effect "coming"](bug-status-hides-what-waits.md)
+- [`usage` fails while the leader reads a long feed (open)](bug-usage-waits-for-copy.md)
+- [`why` and `job show` missed parts of a job](bug-ended-job-half-answered.md)
 - [`why` answered for a running job that was named after an ended one's id](bug-why-answers-for-namesake.md)
 - [`why` blamed a manager during a recovery](bug-why-blames-manager-in-recovery.md)
 - [`why`, `status` and `circuit list` named the wrong cause](bug-wrong-cause-named.md)

@@ -27,7 +27,6 @@ Guessing which job of a gang resumes: the list corrects a wrong guess either way
 
 **Test.** `TestASuspendedJobIsBilledTheTimeThatItsSchedulerCounts` and the three after it, and `TestOnlyJobsThatWereEverSuspendedAreListedWithTheirRunTimes`; `suspended-time-billed`, `gang-time-billed`.
 
-**Left.** A job that is suspended and requeued between two lists: `suspended-then-requeued`. After the requeue `squeue` and `scontrol show job` both have its times at 0, and the hook may not ask before.
-If a job is resumed and then requeued between two lists, that time is not billed.
+**Left.** [A requeue hides a suspension or a resume](bug-requeue-hides-suspension.md).
 
 **Cost.** A bill that is read within 30 s of a suspended job's end can still fall. Jobs in a gang have many runs, and much of their energy is a gap. Roots must be upgraded before the reconciliation, which sends `ran`.

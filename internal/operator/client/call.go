@@ -114,16 +114,24 @@ func (r *call) unanswered(cause string) error {
 // failures are the tries of a call that were not final.
 type failures struct {
 	latest    string       // in words
+	leader    int          // the id of the root that gave latest as its own reason for not answering, or 0
 	untrusted map[int]bool // the roots whose certificates are another cluster's
 }
 
+// add keeps a leader's own reason until that root fails otherwise. That another root is down, or does not lead, says less.
 func (f *failures) add(t try) {
-	f.latest = t.err.Error()
-	if _, answered := errors.AsType[*api.Problem](t.err); !answered {
-		f.latest = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err))
-	}
 	if untrusted(t.err) {
 		f.untrusted[t.root] = true
+	}
+	problem, answered := errors.AsType[*api.Problem](t.err)
+	switch {
+	case answered && problem.Code != api.CodeNotLeader:
+		f.latest, f.leader = t.err.Error(), t.root+1
+	case f.leader != 0 && f.leader != t.root+1:
+	case answered:
+		f.latest, f.leader = t.err.Error(), 0
+	default:
+		f.latest, f.leader = fmt.Sprintf("root %d: %s", t.root+1, describeSilence(t.err)), 0
 	}
 }
 

@@ -1,0 +1,14 @@
+# A requeue hides a suspension or a resume (open)
+
+**Found** by reading the code, by a model, and shown on Slurm 22.05.8: `suspended-then-requeued` and `resumed-then-requeued`.
+
+**How it shows.** A job that is suspended and requeued between two lists is billed the suspension. One that is resumed and requeued is not billed what it ran. Each is up to 30 s, with no gap.
+
+**Cause.** Slurm runs no hook at a suspension or a resume, and a requeue clears the job's times.
+
+**Tried.** Three jobs were requeued at once: one suspended, one resumed, and one that was never suspended. The epilog's environment and the times in `squeue` and `scontrol show job` were alike for all.
+One trace is left: a job that was suspended by hand keeps its priority of 0. But it lasts only until `scontrol release`, which that job needs to run again, and a hold sets the same priority.
+So the sequences "suspend, requeue, release" and "resume, requeue" look the same to the next list.
+
+**Rejected.** A gap wherever it may have happened. For the first case that drops up to 30 s of measured energy from every requeued job, and the node time is still billed. For the second it bills node time
+to each job that is requeued while suspended. `sacct` should have the times, but needs a database that wattlease does not otherwise use; that was not tried.

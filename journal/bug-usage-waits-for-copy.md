@@ -1,0 +1,15 @@
+# `usage` fails while the leader reads a long feed (open)
+
+**Found by** one failed run of `long-gone-root-rebills` on a crowded host, whose first `usage` got no answer, and by measuring the upgrade.
+
+**Cause.** An answer has the best record that a majority has, so the leader first reads another root's feed to its end. It reads 512 kB at a time and then rests as long, to leave the disk and a core to the log.
+That script ends 74,000 jobs in 30 s. With 100 ms added to each sync of `jobs.db`, the leader's reading fell behind and `usage` failed for over a minute. With one core shared with three busy loops it took 9 of its 10 s.
+After the upgrade every feed is new: 400,000 jobs took 59 s (`usage-waits-for-copy`). No answer was wrong.
+
+**A wrong guess.** `inherit.go` was suspected, as it was new. The failure needs only the backlog, which a log of each batch showed.
+
+**Fixed on the way.** The error named only the last root that had failed, "root 3: nothing listens there", which hid the leader's own reason. The client now keeps that: `TestARootThatIsDownDoesNotHideTheLeadersReason`.
+
+**A fix that failed.** Not writing the batches that bring nothing new. With slow syncs `usage` still failed for 22 s and for over 40 s, and the upgrade took 57 s.
+
+**Rejected.** Keeping the cursors through the upgrade: the new reading is what mends a record that 0.2.0 skipped. Reading with no rest risks the leases for the sake of a report.
