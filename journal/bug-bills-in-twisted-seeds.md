@@ -15,4 +15,4 @@
 
 **A wrong guess.** A review suspected that a guess at the draw after an end is taken off twice by mistake. The second time is the gap that shows the guess. Taking off the node's highest setting instead gave a short job a mean of 7 kW.
 
-**Left.** A step that no root has on its disk counts as time, as after a restore with new files. Of the first 600 seeds one fails, as [a host's](bug-host-pays-for-guest.md).
+**Left.** A step that no root has on its disk counts as time, as after a restore with new files. Of the first 600 seeds one fails, as [a host's](bug-host-pays-for-guest.md). Of the next 600, seven do, with and without the last fix: 615, 714, 745, 774, 783, 976 and 1089.
