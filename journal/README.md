@@ -80,9 +80,11 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A backup dropped records that were removed but still open](bug-removed-records-dropped.md)
 - [A backup that did not arrive looked as if it had](bug-backup-not-delivered.md)
 - [A backup without its records replaced a good one](bug-backup-lacks-records.md)
+- [A cancelled array with a long list of tasks failed every reconciliation](bug-long-array-blocks-lists.md)
 - [A cap was said to wait for nodes that had long made room](bug-waits-for-healthy-nodes.md)
 - [A change of range, or a reboot, took a node under its floor](bug-floor-lost.md)
 - [A change that left the history was no longer overdue](bug-pending-outlives-history.md)
+- [A circuit was said to bind while no manager ran](bug-binds-with-no-manager.md)
 - [A cluster that a restore had replaced took the nodes back](bug-old-cluster-returns.md)
 - [A cluster that was created again had an epoch up to a day ahead](bug-recreate-dates-epoch-ahead.md)
 - [A machine that was cut from the roots and its copy counted as one](bug-copy-of-machine-cut-from-roots.md)
@@ -213,6 +215,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [On a poor sensor, a large rise was climbed margin by margin](bug-level-climbs-its-margin.md)
 - [One account paid for another's nodes](bug-run-without-identity.md)
 - [One distant root blocked usage and backups after a restore](bug-far-root-blocks-records.md)
+- [One failed lookup of a user split every job's run](bug-name-lookup-splits-job.md)
 - [One flipped bit deleted every job's record](bug-flipped-bit-in-records.md)
 - [One machine that was rolled back lost a saved lowering](bug-machine-rolled-back.md)
 - [One node that was off allowed enclaves of one node](bug-tiny-enclaves.md)
@@ -279,6 +282,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [`audit --watch` missed an excess while the cap kept changing, and counted removed nodes](bug-watch-grace.md)
 - [`circuit import` dropped rows and nodes in silence](bug-import-drops-rows.md)
 - [`floors_assumed` was shown with no recovery](bug-assumed-without-recovery.md)
+- [`lab import` dropped an unfinished job's preemptor, and played a step as a job](bug-import-drops-preemptor.md)
 - [`lab import` misread files that sites export](bug-import-misreads.md)
 - [`node off` freed the floors of agents that the roots could not read](bug-off-while-unreadable.md)
 - [`root list` called a distant root missing](bug-far-root-listed-missing.md)

@@ -1,6 +1,8 @@
 package root
 
 import (
+	"slices"
+
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -104,14 +106,16 @@ func (r *Root) HearsStray(node string) bool {
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or
 // water.Top. It binds if that is under the machine's level and those of the circuits around it.
-func (r *Root) CircuitLevel(saved *state.Circuit) water.Level {
+func (r *Root) CircuitLevel(now clock.Time, saved *state.Circuit) water.Level {
 	if r.leader == nil {
 		return water.Top
 	}
 	switch c := r.leader.circuits.known[saved]; {
-	case c != nil && c.shared:
+	case c == nil || !slices.ContainsFunc(c.lines, func(n *line) bool { return n.enclave.heardLately(now) }):
+		return water.Top // with no manager, its last level holds nobody
+	case c.shared:
 		return c.level
-	case c != nil && len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
+	case len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
 		return c.lines[0].use.Level
 	}
 	return water.Top

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/water"
@@ -25,7 +26,7 @@ type circuit struct {
 	overdraws state.Overdraws
 }
 
-func captureCircuit(r *root.Root, c *state.Circuit, machine water.Level) circuit {
+func captureCircuit(now clock.Time, r *root.Root, c *state.Circuit, machine water.Level) circuit {
 	captured := circuit{
 		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
 		overdraws: c.Overdraws(),
@@ -33,7 +34,7 @@ func captureCircuit(r *root.Root, c *state.Circuit, machine water.Level) circuit
 	lowest := water.Top
 	for around := range c.Outward() {
 		// Of two at one level, the outer holds the inner there.
-		if level := r.CircuitLevel(around); level < min(machine, water.TierPeak) && level <= lowest {
+		if level := r.CircuitLevel(now, around); level < min(machine, water.TierPeak) && level <= lowest {
 			captured.level, captured.binder, lowest = level, around, level
 		}
 	}
@@ -50,17 +51,17 @@ type circuitCounts struct {
 }
 
 // countCircuits costs a step for each circuit.
-func countCircuits(r *root.Root, machine water.Level) (counts circuitCounts) {
+func countCircuits(now clock.Time, r *root.Root, machine water.Level) (counts circuitCounts) {
 	counts.circuits = len(r.State().Circuits)
 	for _, original := range r.State().Circuits {
-		if r.CircuitLevel(original) < water.TierPeak && captureCircuit(r, original, machine).binds() {
+		if r.CircuitLevel(now, original) < water.TierPeak && captureCircuit(now, r, original, machine).binds() {
 			counts.binding++
 		}
 		if original.Floors()+original.Held() > original.Limit || original.Overdraws().Machines > 0 {
 			counts.unenforced++
 		}
 		if original.Excess() > 0 {
-			counts.overLimit = append(counts.overLimit, captureCircuit(r, original, machine))
+			counts.overLimit = append(counts.overLimit, captureCircuit(now, r, original, machine))
 		}
 	}
 	return counts

@@ -90,7 +90,7 @@ func (d *Detail) Capture(now clock.Time, r *root.Root) {
 	d.JobsRevision = d.Revision
 	d.circuitCopies = make([]circuit, len(r.State().Circuits))
 	for i, c := range r.State().Circuits {
-		d.circuitCopies[i] = captureCircuit(r, c, d.view.Level)
+		d.circuitCopies[i] = captureCircuit(now, r, c, d.view.Level)
 	}
 	for _, e := range r.State().Enclaves {
 		readings := fresh(now, r.Readings(e.Name))

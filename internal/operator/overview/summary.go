@@ -101,7 +101,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.now, summary.stalled = clocks, s.Schedule.Active() && !s.Covers(clocks)
 	}
 	summary.capacity = summary.capacity.update(s)
-	summary.circuitCounts = countCircuits(r, summary.view.Level)
+	summary.circuitCounts = countCircuits(now, r, summary.view.Level)
 	summary.addStraysDepartures()
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {

@@ -35,6 +35,9 @@ func (j job) id() string {
 
 func (j job) notice(priorities Priorities) api.JobNotice {
 	owner := api.JobOwner{User: ownerField(j.user), Account: ownerField(j.account), QOS: ownerField(j.qos), Partition: ownerField(j.partition)}
+	if owner.User == "nobody" { // as Slurm 22.05 calls a user whom it cannot look up. A later list may have the name
+		owner.User = ""
+	}
 	return api.JobNotice{ID: j.id(), Name: shorten(j.name, maxName), Nodes: j.nodes, Priority: priorities.of(owner).String(), JobOwner: owner}
 }
 
@@ -44,6 +47,8 @@ func ownerField(value string) string {
 	}
 	return shorten(value, maxOwner)
 }
+
+func onlyDigits(s string) bool { return strings.Trim(s, "0123456789") == "" }
 
 func shorten(value string, most int) string {
 	value = strings.ToValidUTF8(value, string(utf8.RuneError))

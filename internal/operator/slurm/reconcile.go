@@ -136,7 +136,7 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 	var completing []string // the hostlists of jobs whose nodes are in their epilogs
 	for rest := listing; rest != ""; {
 		f := strings.SplitN(rest, separator, len(squeueFields)+1)
-		if len(f) <= len(squeueFields) || strings.Trim(f[0], "0123456789") != "" {
+		if len(f) <= len(squeueFields) || !onlyDigits(f[0]) {
 			return list, fmt.Errorf("squeue printed %.80q, not the fields that it was asked for, so no job was changed", rest)
 		}
 		rest = strings.TrimPrefix(f[len(squeueFields)], "\n")
@@ -147,6 +147,7 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 			list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: ran.Milliseconds(), AgeMS: age(f[13], now).Milliseconds()})
 		}
 		switch {
+		case strings.ContainsAny(j.task, ",-"): // an array's tasks are listed together only if they never started
 		case slices.Contains(endedStates, state):
 			if seconds, err := strconv.ParseInt(end, 10, 64); err == nil {
 				lastMoment := time.Unix(seconds+1, 0) // Slurm drops the fraction
@@ -181,6 +182,9 @@ func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 	for i, j := range list.Jobs {
 		old := byID[j.ID]
 		anyKnown = anyKnown || old != nil
+		if old != nil && old.User != "" && onlyDigits(j.User) { // Slurm could not look the user up, and has printed a number
+			j.User, list.Jobs[i].User = old.User, old.User
+		}
 		if old != nil && old.Name == j.Name && old.JobOwner == j.JobOwner {
 			list.Jobs[i].Name, list.Jobs[i].JobOwner = "", api.JobOwner{}
 		}

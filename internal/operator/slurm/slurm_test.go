@@ -175,3 +175,27 @@ func TestAMisspeltFileOfPrioritiesIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAUserWhomSlurmCannotLookUpIsNoOtherUser(t *testing.T) {
+	known := []api.Job{{ID: "1", JobOwner: api.JobOwner{User: "ana"}}, {ID: "2", JobOwner: api.JobOwner{User: "ana"}}, {ID: "3", JobOwner: api.JobOwner{User: "ana"}}}
+	var listing strings.Builder
+	for i, user := range []string{"nobody", "1007", "bo", "nobody", "20250117"} {
+		fmt.Fprintf(&listing, "%d##N/A##RUNNING#9#N/A##n1#%s######\n", i+1, user)
+	}
+	list, err := parseListing(listing.String(), "#", Priorities{}, time.Now(), time.Now())
+	omitKnown(&list, known)
+	var users []string
+	for _, j := range list.Jobs {
+		users = append(users, j.User)
+	}
+	if want := []string{"", "", "bo", "", "20250117"}; err != nil || !reflect.DeepEqual(users, want) {
+		t.Errorf("got %q, %v", users, err)
+	}
+}
+
+func TestTasksThatNeverStartedAreNotListedAsEnded(t *testing.T) {
+	listing := "7#7#" + strings.Repeat("103,", 60) + "999#7_[103]#CANCELLED#0#979#########\n"
+	if got, err := parseListing(listing, "#", Priorities{}, time.Unix(1000, 0), time.Unix(1000, 0)); err != nil || len(got.Ended) > 0 {
+		t.Errorf("got %+v, %v", got.Ended, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/root/state"
 )
 
@@ -132,5 +133,26 @@ func TestARampBoundsTheRiseAfterAnOutageOfAnyLength(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestACircuitWithNoManagerBindsNobody(t *testing.T) {
+	for nodes, count := range map[string]power.Watts{"n[1-2]": 2, "n[1-4]": 4} { // within an enclave, and across two
+		onEachDevice(t, 20_000, func(s *script) {
+			binds := func() bool {
+				r := s.leader()
+				return r.root.CircuitLevel(r.now(), r.root.State().Circuit("rack")) < water.TierPeak
+			}
+			s.enforce(rack(nodes, count, 1500))
+			s.wait(8 * time.Second)
+			before := binds()
+			for _, m := range s.managers {
+				m.kill()
+			}
+			s.wait(5 * time.Second)
+			if !before || binds() {
+				s.t.Errorf("%s: it binds with managers: %v, and with none: %v", nodes, before, binds())
+			}
+		})
 	}
 }

@@ -114,6 +114,19 @@ func TestFilesOfRealTools(t *testing.T) {
 			content: "JobID|Start|End|NNodes|Suspended\n1|" + day + "00:00|" + day + "12:00|64|02:00:00\n2|" + day + "01:00|" + day + "07:00|32|00:00:00",
 			want:    []string{"2 jobs, 96 nodes, 832 node-hours"},
 		},
+		{ // and has not ended
+			content: "JobID|Start|End|NNodes|Suspended|NodeList\n1|" + day + "00:00|Unknown|64|06:00:00|c[1-64]\n2|" + day + "01:00|" + day + "07:00|64|00:00:00|c[1-64]",
+			want:    []string{"3 jobs, 64 nodes, 1536 node-hours"},
+		},
+		{ // and has ended by the second export
+			content: "JobID|Start|End|NNodes|Suspended\n1|" + day + "00:00|Unknown|64|06:00:00\n1|" + day + "00:00|" + day + "12:00|64|06:00:00",
+			want:    []string{"1 jobs, 64 nodes, 384 node-hours"},
+		},
+		{ // steps, sorted away from their jobs
+			content: "JobID|Start|End|NNodes\n6.0|" + day + "00:00|" + day + "06:00|64\n5|" + day + "00:00|" + day + "06:00|64\n" +
+				"6|" + day + "00:00|" + day + "06:00|64\n5.0|" + day + "00:01|" + day + "06:00|64",
+			want: []string{"2 jobs, 128 nodes"},
+		},
 		{ // taking turns
 			content: "JobID|Start|End|NNodes|Suspended\n1|" + day + "00:00|" + day + "12:00|64|06:00:00\n2|" + day + "00:00|" + day + "12:00|64|06:00:00",
 			want:    []string{"2 jobs, 64 nodes, 768 node-hours"},

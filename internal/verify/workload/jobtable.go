@@ -63,17 +63,17 @@ func (c jobColumns) missing(hints Hints) string {
 type jobReader struct {
 	jobColumns
 	*table.Table
-	coresPerNode         float64
-	dates                dateReader
-	log                  Log
-	partitions, clusters map[string]bool // those seen so far
-	lastID               string
+	coresPerNode              float64
+	dates                     dateReader
+	log                       Log
+	ids, partitions, clusters map[string]bool // those seen so far
 	// These count the jobs whose length is not from their start to their end.
 	resized, backwards int
 }
 
 func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
-	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1, partitions: map[string]bool{}, clusters: map[string]bool{}}
+	r := &jobReader{jobColumns: findJobColumns(t.Header), Table: t, coresPerNode: 1}
+	r.ids, r.partitions, r.clusters = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	if missing := r.missing(hints); missing != "" {
 		return nil, fmt.Errorf("a column is missing: %s. From Slurm, export with: %s", missing, sacctCommand)
 	}
@@ -87,6 +87,7 @@ func readJobs(t *table.Table, hints Hints, n *notes) (*Log, error) {
 	if err := t.Rows(r.row); err != nil {
 		return nil, r.blameLineBreak(err)
 	}
+	r.log.jobs = slices.DeleteFunc(r.log.jobs, func(job logJob) bool { return r.isStep(job.id) }) // those that came before their jobs
 	if len(r.clusters) > 1 {
 		n.note("the jobs of the %d clusters in %s are played on one machine", len(r.clusters), columnNames(t.Header, r.cluster))
 	}
@@ -131,7 +132,7 @@ func (r *jobReader) row(cells []string) (err error) {
 	if isStep {
 		return nil
 	}
-	r.lastID, r.partitions[job.partition] = job.id, true
+	r.ids[job.id], r.partitions[job.partition] = true, true
 	job.cluster, job.export = cellAt(cells, r.cluster), int32(r.Repeats)
 	r.clusters[job.cluster] = true
 	if task := cellAt(cells, r.task); !table.IsAbsent(task) && !strings.Contains(job.id, "_") {
@@ -154,14 +155,16 @@ func (r *jobReader) row(cells []string) (err error) {
 	}
 	job.nodes = math.Ceil(job.nodes / r.coresPerNode)
 	elapsed, known := r.elapsedOf(cells)
+	suspended, _ := parseClock(cellAt(cells, r.suspended))
 	switch {
 	case r.end < 0 && !known:
 		return fmt.Errorf("%s: %.40q is not a length like 1-04:30:00", r.Names[r.elapsed], cells[r.elapsed])
 	case r.end < 0:
 		job.end = job.start + elapsed
 	case !math.IsInf(job.end, 1):
-		suspended, _ := parseClock(cellAt(cells, r.suspended))
 		r.resize(&job, elapsed, suspended)
+	case suspended > roundingSeconds:
+		job.suspend(suspended)
 	}
 	r.log.add(job)
 	return nil
@@ -174,7 +177,7 @@ func (r *jobReader) isStep(id string) bool {
 	if !found {
 		return false
 	}
-	if job == r.lastID || step == "batch" || step == "extern" {
+	if r.ids[job] || step == "batch" || step == "extern" {
 		return true
 	}
 	return r.log.sacctHeaders && step != "0"

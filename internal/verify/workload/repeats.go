@@ -78,8 +78,8 @@ func join(rows []*logJob) {
 	job := rows[0]
 	for _, row := range rows[1:] {
 		job.end = laterEnd(job.end, row.end)
-		if row.suspended > job.suspended {
-			job.suspend(row.suspended)
+		if suspended := max(job.suspended, row.suspended); suspended > 0 {
+			job.suspend(suspended)
 		}
 		row.nodes = 0
 	}
