@@ -11,3 +11,6 @@
 **Test.** `TestTheRootsAreAskedAboutAnEpochAtOnce`, seen to fail.
 
 **Cost.** One more announcement.
+
+**What is left.** On a busy host the script still fails in about one run of three, with a few nodes at their floors. So it does when the agents are of 0.2.0 too (3 runs of 9), and
+it never did under a manager of this version (15 runs, 9 of them with `HOW=network`). That points to the old manager, which the upgrade replaces before the agents.
