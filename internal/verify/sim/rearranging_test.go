@@ -6,8 +6,8 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/wire"
 	"wattlease/internal/protocol/water"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
