@@ -1,10 +1,13 @@
-# Example alert rules, for a Prometheus that scrapes every root.
+# Example alert rules, for a Prometheus of 2.42 or later that scrapes every root every 15 s or more often.
 #
-# Only the leader describes the cluster. So that an election restarts no alert, the rules drop the label
-# "instance", and pages go on firing through a short gap. That needs Prometheus 2.42 or later.
+# Only the leader describes the cluster, and each root is scraped at another moment. So after an election, the old
+# leader's series may end before the new one's begin. So that this restarts no alert, each condition is recorded
+# without the label "instance", and keeps its last value while no root describes the cluster, for up to 2 minutes.
 groups:
   - name: wattlease
     rules:
+      - record: wattlease:between_leaders
+        expr: absent(wattlease_cap_watts) and on () last_over_time(wattlease_cap_watts[2m])
       - alert: WattleaseNoLeader
         expr: absent(wattlease_root_leading == 1)
         for: 15s
@@ -12,8 +15,12 @@ groups:
         annotations:
           summary: No root leads, so nodes are at their floors and the cap cannot be changed.
           action: Run "wattlease root list", and start the roots that are missing.
+      - record: wattlease:cap_not_enforced
+        expr: >-
+          max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0)
+          or wattlease:cap_not_enforced and on () wattlease:between_leaders
       - alert: WattleaseCapNotEnforced
-        expr: max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0)
+        expr: wattlease:cap_not_enforced
         for: 30s
         keep_firing_for: 30s
         labels: {severity: page}
@@ -21,10 +28,13 @@ groups:
           summary: The nodes may take {{ $value | humanize }}W more than the cap.
           action: Run "wattlease status", which says why and names the nodes.
       # A ramp or a meter lowers the ceiling every second, and slow devices are always a step behind. So this goes by the last minute's highest.
-      - alert: WattleaseCeilingNotEnforced
+      - record: wattlease:ceiling_not_enforced
         expr: >-
           max without (instance) (wattlease_cap_enforced_watts and wattlease_ceiling_watts < wattlease_cap_watts)
           - max without (instance) (max_over_time(wattlease_ceiling_watts[70s])) > 0
+          or wattlease:ceiling_not_enforced and on () wattlease:between_leaders
+      - alert: WattleaseCeilingNotEnforced
+        expr: wattlease:ceiling_not_enforced
         for: 1m
         keep_firing_for: 30s
         labels: {severity: page}
@@ -32,16 +42,24 @@ groups:
           summary: The nodes may take {{ $value | humanize }}W more than a named limit or other loads leave.
           action: Run "wattlease status", which says why and names the nodes.
       # Devices that ignore their grants keep a lowering from being enforced, even once the other nodes have made room.
+      - record: wattlease:lowering_overdue
+        expr: >-
+          max without (instance) (wattlease_warnings{code="cap_overdue"} > 0 unless on () wattlease_cap_enforced_watts > wattlease_ceiling_watts)
+          or wattlease:lowering_overdue and on () wattlease:between_leaders
       - alert: WattleaseLoweringOverdue
-        expr: max without (instance) (wattlease_warnings{code="cap_overdue"} > 0 unless on () wattlease_cap_enforced_watts > wattlease_ceiling_watts)
+        expr: wattlease:lowering_overdue
         for: 30s
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: A lower cap or a named limit is saved, but not enforced.
           action: Run "wattlease status", which says why and names the nodes.
+      - record: wattlease:limit_not_enforced
+        expr: >-
+          max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0)
+          or wattlease:limit_not_enforced and on () wattlease:between_leaders
       - alert: WattleaseLimitNotEnforced
-        expr: max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0)
+        expr: wattlease:limit_not_enforced
         for: 30s
         keep_firing_for: 30s
         labels: {severity: page}
@@ -49,40 +67,60 @@ groups:
           summary: The nodes of {{ $labels.circuit }} may take {{ $value | humanize }}W more than its limit.
           action: Run "wattlease status", which says why and names the nodes.
       # This one also covers the circuits that have no series of their own.
+      - record: wattlease:circuits_need_attention
+        expr: >-
+          max without (instance) (wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts)
+          or wattlease:circuits_need_attention and on () wattlease:between_leaders
       - alert: WattleaseCircuitsNeedAttention
-        expr: max without (instance) (wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts)
+        expr: wattlease:circuits_need_attention
         for: 30s
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Some circuits may be over their limits ({{ $labels.code }}).
           action: Run "wattlease status", which names them.
+      - record: wattlease:held_at_floors
+        expr: >-
+          max without (instance) (wattlease_warnings{code=~"cap_unnamed|.*_in_doubt|hold_off"} > 0)
+          or wattlease:held_at_floors and on () wattlease:between_leaders
       - alert: WattleaseHeldAtFloors
-        expr: max without (instance) (wattlease_warnings{code=~"cap_unnamed|.*_in_doubt|hold_off"} > 0)
+        expr: wattlease:held_at_floors
         for: 1m
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: The roots were recovered, and every node is held at its floor.
           action: Run "wattlease status". It may be waiting for "wattlease cap set" or for a confirmation.
+      - record: wattlease:cannot_save
+        expr: >-
+          max without (instance) (wattlease_warnings{code=~"cannot_save|leases_stopped"} > 0)
+          or wattlease:cannot_save and on () wattlease:between_leaders
       - alert: WattleaseCannotSave
-        expr: max without (instance) (wattlease_warnings{code=~"cannot_save|leases_stopped"} > 0)
+        expr: wattlease:cannot_save
         for: 15s
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Most roots cannot write their disks, so the cap cannot be lowered.
           action: Make room in the data directories that "wattlease status" names.
+      - record: wattlease:enclaves_unserved
+        expr: >-
+          max without (instance) (wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0)
+          or wattlease:enclaves_unserved and on () wattlease:between_leaders
       - alert: WattleaseEnclavesUnserved
-        expr: max without (instance) (wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0)
+        expr: wattlease:enclaves_unserved
         for: 30s
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Some enclaves have no manager, so their nodes are at their floors.
           action: Start "wattlease manager".
+      - record: wattlease:root_missing
+        expr: >-
+          min by (root) (wattlease_root_trusted) == 0
+          or wattlease:root_missing and on () wattlease:between_leaders
       - alert: WattleaseRootMissing
-        expr: min by (root) (wattlease_root_trusted) == 0
+        expr: wattlease:root_missing
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -94,30 +132,46 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The disk of {{ $labels.instance }} is full or has stalled.
+      - record: wattlease:nodes_silent
+        expr: >-
+          max without (instance) (wattlease_nodes - wattlease_nodes_answering > 0)
+          or wattlease:nodes_silent and on () wattlease:between_leaders
       - alert: WattleaseNodesSilent
-        expr: max without (instance) (wattlease_nodes - wattlease_nodes_answering > 0)
+        expr: wattlease:nodes_silent
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes do not answer, and stay at their floors."
           action: Run "wattlease node list --state silent".
       # This one takes every warning that no other rule covers.
+      - record: wattlease:nodes_need_attention
+        expr: >-
+          max without (instance) (wattlease_warnings{code!~"cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off"} > 0)
+          or wattlease:nodes_need_attention and on () wattlease:between_leaders
       - alert: WattleaseNodesNeedAttention
-        expr: max without (instance) (wattlease_warnings{code!~"cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off"} > 0)
+        expr: wattlease:nodes_need_attention
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: The roots warn of something that needs attention ({{ $labels.code }}).
           action: Run "wattlease status", which says what to do.
+      - record: wattlease:floors_stranded
+        expr: >-
+          max without (instance) (wattlease_warnings{code="node_removed_not_off"} > 0)
+          or wattlease:floors_stranded and on () wattlease:between_leaders
       - alert: WattleaseFloorsStranded
-        expr: max without (instance) (wattlease_warnings{code="node_removed_not_off"} > 0)
+        expr: wattlease:floors_stranded
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: Floors are still reserved for nodes that were removed.
           action: Once they are powered down, run "wattlease node off".
+      - record: wattlease:watts_stranded
+        expr: >-
+          max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0)
+          or wattlease:watts_stranded and on () wattlease:between_leaders
       - alert: WattleaseWattsStranded
-        expr: max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0)
+        expr: wattlease:watts_stranded
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -110,3 +110,35 @@ tests:
       - {series: 'wattlease_want_watts', values: 179000x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+  - name: an election restarts no ticket and no pending page, and keeps no condition that has ended
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 128000x43 stale}
+      - {series: 'wattlease_nodes{instance="a"}', values: 64x43 stale}
+      - {series: 'wattlease_nodes_answering{instance="a"}', values: 60x43 stale}
+      - {series: 'wattlease_warnings{instance="a",code="hold_off"}', values: _x42 1x1 stale}
+      - {series: 'wattlease_warnings{instance="a",code="no_managers"}', values: _x42 1 stale}
+      - {series: 'wattlease_cap_watts{instance="b"}', values: _x46 128000x10}
+      - {series: 'wattlease_nodes{instance="b"}', values: _x46 64x10}
+      - {series: 'wattlease_nodes_answering{instance="b"}', values: _x46 60x3 64x6}
+      - {series: 'wattlease_warnings{instance="b",code="hold_off"}', values: _x46 1x10}
+    alert_rule_test:
+      - eval_time: 11m15s
+        alertname: WattleaseNodesSilent
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: 4 nodes do not answer, and stay at their floors.
+              action: Run "wattlease node list --state silent".
+      - {eval_time: 12m30s, alertname: WattleaseNodesSilent, exp_alerts: []}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="WattleaseNodesSilent",alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count by (code) (ALERTS{alertstate="firing",code!=""})', eval_time: 11m30s, exp_samples: [{labels: '{code="hold_off"}', value: 1}]}
+  - name: a condition is not kept for good when no root leads
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_cap_watts{instance="a"}', values: 128000x3 stale}
+      - {series: 'wattlease_warnings{instance="a",code="node_removed_not_off"}', values: 1x3 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="WattleaseFloorsStranded"})', eval_time: 2m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="WattleaseFloorsStranded"})', eval_time: 3m, exp_samples: []}
