@@ -178,9 +178,11 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [An "at most" draw was far under the truth](bug-totals-miss-nodes.md)
 - [An abandoned `node off` was saved after a later `node on`](bug-off-after-giving-up.md)
 - [An agent on IPv6 called the roots' IPv4 addresses](bug-listen-ipv6-dual-name.md)
+- [An election restarted tickets and pending alerts](bug-election-restarts-tickets.md)
 - [An enclave's shares could pass its budget by a few watts](bug-pool-past-its-budget.md)
 - [An import of circuits that was partly undone was "enforced"](bug-import-partly-undone.md)
 - [An import passed both a circuit's old and its new limit](bug-import-passes-both-limits.md)
+- [An old `slurm off` freed the floor of a node that was booting again](bug-boot-failure-undoes-on.md)
 - [An older reading replaced a newer one](bug-old-reading-lands-last.md)
 - [An outdated reading set a load's TTL and fallback](bug-old-reading-sets-terms.md)
 - [Another meter's readings replaced a load that stood](bug-load-replaced-by-crowd.md)

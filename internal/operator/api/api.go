@@ -17,6 +17,7 @@ const HeaderDirect = "Wattlease-Direct"
 
 // HeaderWaited gives the milliseconds for which a client has been trying a call. A job's notice is
 // dated that much earlier, up to MaxWaited, so that an election does not shift the job's energy.
+// A request to switch nodes off is refused if one of them was switched on in that time, however long it is.
 const (
 	HeaderWaited = "Wattlease-Waited-Ms"
 	MaxWaited    = 30_000
@@ -59,7 +60,8 @@ type Problem struct { //nolint:errname // the published schema's name for it
 	Circuit      string `json:"circuit,omitempty" doc:"With under_floors, in place of lowest_cap_w: the circuit that the floors do not fit"`
 	LowestLimitW int64  `json:"lowest_limit_w,omitempty" doc:"The lowest limit of that circuit that would fit"`
 
-	Heard string `json:"heard,omitempty" doc:"With still_heard: some of the nodes whose agents were heard"`
+	Heard      string `json:"heard,omitempty" doc:"With still_heard: some of the nodes whose agents were heard"`
+	SwitchedOn string `json:"switched_on,omitempty" doc:"With conflict: the nodes that were switched on after the caller began to switch them off"`
 
 	Revision uint64 `json:"revision,omitempty" doc:"Set when the refusal is saved, so that no other try with this request_id can succeed"`
 	Roots    []Root `json:"roots,omitempty" doc:"With not_leader: the replicas, as this one sees them"`

@@ -116,7 +116,7 @@ type caller struct {
 	state.Account
 	seen   overview.Stamp // for a read, taken after a barrier that began after it arrived
 	bill   bill           // for a change
-	waited int64          // for a notice, as in api.HeaderWaited
+	waited int64          // for a change, as in api.HeaderWaited
 	began  int64          // for a reading, as in api.HeaderBegan
 }
 

@@ -83,7 +83,7 @@ func refusalProblem(refusal *state.Refusal, revision uint64) *api.Problem {
 	problem := problemf(code, "%s", refusal.Message)
 	problem.Revision, problem.Cause, problem.LowestCapW = revision, string(refusal.Code), int64(refusal.LowestCap)
 	problem.Circuit, problem.LowestLimitW = refusal.Circuit, int64(refusal.LowestLimit)
-	problem.Heard = refusal.Heard
+	problem.Heard, problem.SwitchedOn = refusal.Heard, refusal.SwitchedOn
 	return problem
 }
 

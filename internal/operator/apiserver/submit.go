@@ -32,7 +32,12 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	})
 	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
-		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli() - callerOf(ctx).waited}
+		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
+		if kind.IsNotice() {
+			request.At -= min(callerOf(ctx).waited, api.MaxWaited)
+		} else if kind == state.NodesOff {
+			request.Waited = callerOf(ctx).waited
+		}
 		request.Taken = callerOf(ctx).began
 		fill(body, &request)
 		return request
@@ -40,8 +45,8 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		ctx, c := r.Context(), callerOf(r.Context())
 		c.bill = bill{lane: s.laneOf(who), account: c.Name}
-		if waited, err := strconv.ParseInt(r.Header.Get(api.HeaderWaited), 10, 64); err == nil && kind.IsNotice() {
-			c.waited = min(max(waited, 0), api.MaxWaited)
+		if waited, err := strconv.ParseInt(r.Header.Get(api.HeaderWaited), 10, 64); err == nil {
+			c.waited = max(waited, 0)
 		}
 		if began, err := strconv.ParseInt(r.Header.Get(api.HeaderBegan), 10, 64); err == nil && kind == state.SetLoad {
 			c.began = began

@@ -34,7 +34,7 @@ type call struct {
 	method, path string
 	body         []byte
 	change       bool
-	began        time.Time
+	began        time.Time    // of a change: when its caller began to try
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
 }
 
@@ -51,7 +51,6 @@ type try struct {
 func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	r.began = time.Now()
 	tries := make(chan try)
 	presumed := int(c.leader.Load())
 	go c.pursue(ctx, r, presumed, true, tries)

@@ -17,6 +17,10 @@ const pollWait = 5 * time.Second
 
 // change returns once a change is saved or refused. OutcomeOf classifies its error.
 func (c *Client) change(ctx context.Context, path string, body interface{ Common() *api.Change }) (api.Saved, error) {
+	return c.changeSince(ctx, time.Now(), path, body)
+}
+
+func (c *Client) changeSince(ctx context.Context, began time.Time, path string, body interface{ Common() *api.Change }) (api.Saved, error) {
 	common := body.Common()
 	if common.RequestID == "" {
 		common.RequestID = rand.Text()
@@ -25,7 +29,7 @@ func (c *Client) change(ctx context.Context, path string, body interface{ Common
 	if err != nil {
 		return api.Saved{}, err
 	}
-	request := &call{method: http.MethodPost, path: path, body: data, change: !common.DryRun}
+	request := &call{method: http.MethodPost, path: path, body: data, change: !common.DryRun, began: began}
 	answer, err := c.do(ctx, request, c.config.Timeout)
 	if err == nil && request.change {
 		c.saved.Store(true)
@@ -97,7 +101,12 @@ func (c *Client) SetNodes(ctx context.Context, r api.SetNodes) (api.Saved, error
 
 // NodesOff frees the floors of nodes that have been powered down.
 func (c *Client) NodesOff(ctx context.Context, r api.NodesOff) (api.Saved, error) {
-	return c.change(ctx, "/v1/nodes/off", &r)
+	return c.NodesOffSince(ctx, time.Now(), r)
+}
+
+// NodesOffSince is NodesOff for a caller that began earlier. It is refused if one of the nodes has been switched on since.
+func (c *Client) NodesOffSince(ctx context.Context, began time.Time, r api.NodesOff) (api.Saved, error) {
+	return c.changeSince(ctx, began, "/v1/nodes/off", &r)
 }
 
 // NodesOn reserves the floors of nodes that are off, before they are powered up.

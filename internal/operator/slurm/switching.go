@@ -18,14 +18,16 @@ const lookPeriod = 2 * time.Second
 
 // SwitchOff says `node off` for each of these nodes once it has fallen silent, so that one which
 // stays up keeps no other's floor reserved. It goes on until all are off or ctx ends.
+// A node that is switched on meanwhile stays on: Slurm may boot it while its ResumeFailProgram still runs.
 func SwitchOff(ctx context.Context, roots *client.Client, list string) error {
 	if _, err := hostlist.Count(list); err != nil {
 		return err
 	}
+	began := time.Now()
 	var last error
 	for {
-		err := switchOffSilent(ctx, roots, list)
-		refused := client.OutcomeOf(err) == client.Refused && !isStillHeard(err)
+		err := switchOffSilent(ctx, roots, began, list)
+		refused := client.OutcomeOf(err) == client.Refused && !mayPass(err)
 		if err == nil || refused {
 			return err
 		}
@@ -50,13 +52,17 @@ var errNoValidKey = &api.Problem{
 // stillHeard is the cause of a refusal that ends once the agents have stopped.
 const stillHeard = "still_heard"
 
-func isStillHeard(err error) bool {
+// overtaken is the cause of a refusal for a `node on` that is not yet saved. The next refusal names its nodes.
+const overtaken = "conflict"
+
+// mayPass reports whether a refusal is worth another try.
+func mayPass(err error) bool {
 	problem, ok := errors.AsType[*api.Problem](err)
-	return ok && problem.Cause == stillHeard
+	return ok && (problem.Cause == stillHeard || problem.Cause == overtaken)
 }
 
-// switchOffSilent returns nil if all the nodes are now off.
-func switchOffSilent(ctx context.Context, roots *client.Client, list string) error {
+// switchOffSilent returns nil if all the nodes are now off, but for silent ones that were switched on after began.
+func switchOffSilent(ctx context.Context, roots *client.Client, began time.Time, list string) error {
 	nodes, err := managed(ctx, roots, list)
 	if err != nil {
 		return err
@@ -73,7 +79,7 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) err
 			answering = append(answering, n.Name)
 		}
 	}
-	err = switchOffUnheard(ctx, roots, silent)
+	err = switchOffUnheard(ctx, roots, began, silent)
 	switch {
 	case err != nil:
 		return err
@@ -85,21 +91,24 @@ func switchOffSilent(ctx context.Context, roots *client.Client, list string) err
 	return nil
 }
 
-// switchOffUnheard says `node off`, and says it again without the nodes that the roots hear. A node
-// is listed as silent when its manager does not hear it, though the leader may. It returns the last refusal.
-func switchOffUnheard(ctx context.Context, roots *client.Client, names []string) (refusal error) {
+// switchOffUnheard says `node off`, and says it again without the nodes that the roots hear, or that were switched on after began.
+// A node is listed as silent when its manager does not hear it, though the leader may. It returns the last refusal for a node that is heard.
+func switchOffUnheard(ctx context.Context, roots *client.Client, began time.Time, names []string) (refusal error) {
 	for len(names) > 0 {
-		_, err := roots.NodesOff(ctx, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(names)})
+		_, err := roots.NodesOffSince(ctx, began, api.NodesOff{Change: api.Change{Reason: reason}, Nodes: hostlist.Compress(names)})
 		problem, ok := errors.AsType[*api.Problem](err)
-		if !ok || problem.Heard == "" {
+		if !ok || problem.Heard == "" && problem.SwitchedOn == "" {
 			return cmp.Or(err, refusal)
 		}
-		heard, _ := hostlist.Expand(problem.Heard) // the roots wrote it
-		rest := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(heard, name) })
+		staying := map[string]bool{}
+		_ = hostlist.Each(cmp.Or(problem.Heard, problem.SwitchedOn), func(name []byte) { staying[string(name)] = true }) // the roots wrote it
+		rest := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return staying[name] })
 		if len(rest) == len(names) {
 			return err
 		}
-		names, refusal = rest, err
+		if names = rest; problem.Heard != "" {
+			refusal = err
+		}
 	}
 	return refusal
 }

@@ -114,7 +114,7 @@ func (r Result) textSize() int {
 	if r.Refusal == nil {
 		return 0
 	}
-	return len(r.Refusal.Message)
+	return len(r.Refusal.Message) + len(r.Refusal.SwitchedOn)
 }
 
 func record(r *Request, result Result) *Change {

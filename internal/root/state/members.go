@@ -38,6 +38,7 @@ func (s *State) planAdd(names []string, r *Request) (func(), *Refusal) {
 			sheet := sheetOf(m.Node)
 			n := &Node{Name: m.Node, Sheet: sheet, Floor: sheet.Min, Circuit: s.vacant[m.Node]}
 			delete(s.vacant, m.Node)
+			s.dateOn(n, r)
 			s.enter(n, m.To)
 		}
 	}), cmp.Or(s.checkGrowth(growth), s.checkSizes(moves))

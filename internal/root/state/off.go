@@ -5,6 +5,8 @@ import (
 	"iter"
 	"maps"
 	"strings"
+
+	"wattlease/internal/base/hostlist"
 )
 
 // OffNode returns the node with that name if it is off, and otherwise nil.
@@ -38,8 +40,13 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 			members = append(members, s.nodes[name])
 		}
 	}
+	if later := switchedOnSince(members, r); len(later) > 0 && !s.legacy {
+		refusal := refuseOvertaken(hostlist.Brief(later))
+		refusal.SwitchedOn = hostlist.Compress(later)
+		return nil, refusal
+	}
 	if r.Overtaken != "" {
-		return nil, refuse(Conflict, "%s were switched on or added while this request waited; say it again if they are to stay off", r.Overtaken)
+		return nil, refuseOvertaken(r.Overtaken)
 	}
 	if r.Heard != "" {
 		refusal := refuse(StillHeard, "agents were heard in the last few seconds on %s; power those down first, or try again shortly", r.Heard)
@@ -60,6 +67,31 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		}
 		s.move(movesTo("", members))
 	}), nil
+}
+
+func refuseOvertaken(nodes string) *Refusal {
+	return refuse(Conflict, "%s were switched on or added while this request waited; say it again if they are to stay off", nodes)
+}
+
+// switchedOnSince returns the nodes that were switched on after the caller of r began to switch them off.
+// They may be booting, so their silence does not show that they are down.
+func switchedOnSince(nodes []*Node, r *Request) (names []string) {
+	// A date further ahead of the request's, in milliseconds, is from before the clocks were set back.
+	// Believing it would keep the node on until they had caught up.
+	const furthestAhead = 60_000
+	for _, n := range nodes {
+		if r.At-r.Waited < n.OnAt && n.OnAt <= r.At+furthestAhead {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// dateOn notes that r lets the node be powered.
+func (s *State) dateOn(n *Node, r *Request) {
+	if !s.legacy {
+		n.OnAt = r.At
+	}
 }
 
 // forgetStrays frees the floors of the machines under those names that get no lease.
@@ -99,7 +131,7 @@ func (s *State) depart(n *Node) {
 
 // planOn reserves the floors of nodes that are off, before they are powered. Those that
 // are on already are left as they are, but are awaited too: their floors may still be waiting for room.
-func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
+func (s *State) planOn(nodes []*Node, r *Request) (func(), *Refusal) {
 	var returning []*Node
 	var growth growth
 	for _, n := range nodes {
@@ -117,6 +149,9 @@ func (s *State) planOn(nodes []*Node) (func(), *Refusal) {
 		nodes = returning
 	}
 	return s.pursue(Pending{Kind: NodesOn}, namesOf(nodes), func() {
+		for _, n := range nodes {
+			s.dateOn(n, r)
+		}
 		s.replaceAsFormat2(NodesOff, returning, func(*Node) bool { return true })
 		for i, m := range s.placeAtHome(returning) {
 			n := returning[i]

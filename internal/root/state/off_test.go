@@ -85,3 +85,21 @@ func TestANodeWhoseNeighboursWereRemovedFoundsNoEnclave(t *testing.T) {
 		t.Errorf("n001 is in %s", home)
 	}
 }
+
+func TestARequestToSwitchOffSparesNodesThatWereSwitchedOnSinceItBegan(t *testing.T) {
+	const hour = 3_600_000
+	a := newAsked(t)
+	a.switchOff("n002")
+	a.ask(Request{Kind: NodesOn, Nodes: "n003", At: hour - 1}, "")
+	a.ask(Request{Kind: NodesOn, Nodes: "n[001-002]", At: hour + 5000}, "") // n001 is on already
+	a.ask(Request{Kind: AddNodes, Nodes: "x1", At: hour + 6000}, "")
+	a.ask(Request{Kind: NodesOn, Nodes: "n004", At: 2 * hour}, "") // the clocks are then set back
+	a = a.restored()
+	a.ask(Request{Kind: NodesOff, Nodes: "n[001-005],x1", At: hour + 9000, Waited: 9000}, Conflict)
+	if named := a.History[len(a.History)-1].Result.Refusal.SwitchedOn; named != "n[001-002],x1" {
+		t.Errorf("the refusal names %q", named)
+	}
+	a.ask(Request{Kind: NodesOff, Nodes: "n[003-005]", At: hour + 9100, Waited: 9100}, "")
+	a.ask(Request{Kind: NodesOff, Nodes: "n001", At: hour + 4999}, Conflict) // it arrived first, and was queued for longer
+	a.ask(Request{Kind: NodesOff, Nodes: "n[001-002],x1", At: hour + 9200}, "")
+}

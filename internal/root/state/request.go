@@ -64,7 +64,7 @@ type Request struct {
 	Kind       Kind
 	Actor      string `cbor:",omitempty"`
 	Reason     string `cbor:",omitempty"`
-	At         int64  `cbor:",omitempty"` // Unix milliseconds, for people only
+	At         int64  `cbor:",omitempty"` // Unix milliseconds, by the roots' clocks
 	IfRevision uint64 `cbor:",omitempty"` // refuse if an operator has changed anything since
 	Denied     string `cbor:",omitempty"` // why Actor may not ask for this; the request is only recorded
 	Token      uint64 `cbor:",omitempty"` // the Fingerprint of Actor's token, if the request came with one
@@ -99,6 +99,7 @@ type Request struct {
 	Types  []NodeType        `cbor:",omitempty"` // set by the leader: of the nodes to add
 	Spare  bool              `cbor:",omitempty"` // only the strays under these names are off
 	Heard  string            `cbor:",omitempty"` // set by the leader: some of Nodes that are not off
+	Waited int64             `cbor:",omitempty"` // for how many milliseconds before At the caller had been trying to switch Nodes off
 
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
@@ -127,7 +128,8 @@ type Refusal struct {
 	Circuit     string      `cbor:",omitempty"` // with UnderFloors, if they do not fit this one's limit
 	LowestLimit power.Watts `cbor:",omitempty"`
 
-	Heard string `cbor:",omitempty"` // with StillHeard: a hostlist of some of those that were
+	Heard      string `cbor:",omitempty"` // with StillHeard: a hostlist of some of those that were
+	SwitchedOn string `cbor:",omitempty"` // with Conflict: a hostlist of the nodes that were switched on after a request to switch them off began
 }
 
 // Code is the stable name of a cause for refusal.
@@ -277,7 +279,7 @@ func (s *State) planForNodes(r *Request) (func(), *Refusal) {
 	case RemoveNodes:
 		return s.planRemove(nodes)
 	case NodesOn:
-		return s.planOn(nodes)
+		return s.planOn(nodes, r)
 	default:
 		return s.planCreate(nodes, r.To)
 	}

@@ -160,6 +160,7 @@ type Node struct {
 	Home      string `cbor:",omitempty"` // where it returns to, if it is off or being switched off
 	Down      bool   `cbor:",omitempty"` // an operator says that it is powered down, and it has not been heard since
 	WasDown   bool   `cbor:",omitempty"` // it was Down when it was switched on, and has since been neither heard nor released
+	OnAt      int64  `cbor:",omitempty"` // the At of the last request that added it or switched it on, even if it was on already
 
 	// See floors.go.
 	Floor        power.Watts // as last asked

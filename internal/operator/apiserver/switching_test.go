@@ -1,0 +1,19 @@
+package apiserver_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+func TestARequestToSwitchOffIsDatedFromItsFirstTry(t *testing.T) {
+	r := start(t)
+	began := time.Now().Add(-time.Hour)
+	must(r.Admin.NodesOn(t.Context(), api.NodesOn{Nodes: "n002"}))
+	_, err := r.Admin.NodesOffSince(t.Context(), began, api.NodesOff{Nodes: "n[001-003]"})
+	if problem, refused := errors.AsType[*api.Problem](err); !refused || problem.SwitchedOn != "n002" {
+		t.Errorf("the answer is %#v", err)
+	}
+}
