@@ -103,6 +103,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A job in a gang was billed another's energy](bug-gang-bills-others-energy.md)
 - [A job paid for another that shared its cut-off node](bug-host-pays-for-guest.md)
 - [A job that Slurm resumed was in no record until the next list](bug-resumed-unseen.md)
+- [A job that a list found lost its first time, and paid for suspensions](bug-found-late-misbilled.md)
 - [A job that ran on through a restore lost its bill](bug-revived-end-unbilled.md)
 - [A job that stayed suspended paid for the one that resumed](bug-stacked-preemption-bill.md)
 - [A job was billed for time after its end](bug-billed-after-the-end.md)
@@ -110,10 +111,12 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [A job was dated an hour ahead, and lasted 3 ms](bug-job-dated-by-fast-clock.md)
 - [A job was missing from `usage`, with no note](bug-job-missing-with-no-note.md)
 - [A job whose end came in a late list was billed at the wrong mean](bug-late-list-billed-at-mean.md)
+- [A job whose requeue was missed paid for the next job](bug-requeued-in-outage-billed.md)
 - [A job with a rhythm was billed 10% wrong](bug-rhythm-misbilled.md)
 - [A job with quick dips was cut down to them](bug-hidden-peaks.md)
 - [A job's dips hid a device that ignored its grants](bug-swinging-overdraw.md)
 - [A job's first dip comes back at once](bug-first-dip.md)
+- [A job's start and end between two lists were both missed (open)](bug-both-notices-lost.md)
 - [A job's total had another owner's energy](bug-reused-id-total.md)
 - [A killed agent lost up to 5 s of its job's energy](bug-agent-killed-bill.md)
 - [A lagging root was sent ten times what it lacked](bug-narrow-catch-up.md)

@@ -214,6 +214,14 @@ type ReconcileJobs struct {
 	Ended     []EndedJob  `json:"ended,omitempty" maxItems:"50000" doc:"Dates the ends of jobs that the list no longer has"`
 	Ran       []RunTime   `json:"ran,omitempty" maxItems:"50000" doc:"Of the jobs that have ever been suspended, ended ones too. Without it, a suspension lasts from the list that shows it to the last that does"`
 	TurnMS    int64       `json:"turn_ms,omitempty" minimum:"0" maximum:"86400000" doc:"How long each turn lasts, if the scheduler has jobs take turns on their nodes"`
+
+	Started []StartedJob `json:"started,omitempty" maxItems:"50000" doc:"Dates the starts of running jobs that the roots lack, and that were never suspended. If one started since the last list, its time until this list is recorded as a gap"`
+}
+
+// StartedJob says when a job started whose notice may have been lost.
+type StartedJob struct {
+	ID    string `json:"id" minLength:"1" maxLength:"128"`
+	AgoMS int64  `json:"ago_ms" minimum:"0" maximum:"31622400000"`
 }
 
 // RunTime says for how long a job has run since it was started or requeued, without the time for which it was suspended.

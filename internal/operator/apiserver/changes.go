@@ -120,8 +120,11 @@ func listNotes(in *api.ReconcileJobs, at int64) state.ListNotes {
 	for _, j := range in.Ended {
 		notes.Ended[j.ID] = at - j.AgoMS
 	}
-	if len(in.Ran) > 0 {
-		notes.Ran, notes.Began = make(map[string]int64, len(in.Ran)), make(map[string]int64, len(in.Ran))
+	if count := len(in.Ran) + len(in.Started); count > 0 {
+		notes.Ran, notes.Began = make(map[string]int64, len(in.Ran)), make(map[string]int64, count)
+	}
+	for _, j := range in.Started {
+		notes.Began[j.ID] = at - j.AgoMS
 	}
 	for _, j := range in.Ran {
 		if notes.Ran[j.ID] = j.MS; j.AgeMS != 0 {

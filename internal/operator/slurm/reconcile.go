@@ -24,12 +24,15 @@ const squeueDeadline = 20 * time.Second
 // cancelled while suspended at the suspension, and its hook runs later. Those that started first are the likeliest.
 const maxNoticedEnds = 1000
 
+// maxMissedStarts is how many starts a list dates. The roots use only those since the last list, so the newest are kept.
+const maxMissedStarts = 10_000
+
 // squeueArgs lists jobs in every state, since a flag such as STOPPED, which any user can set, hides a job from a
 // filter for RUNNING. They are in the order of their starts, as the roots take later lines for newer jobs.
 var squeueArgs = []string{"--all", "--local", "--noheader", "--states=all", "--sort=S,i"}
 
 // squeueFields are in the order in which parseListing reads them.
-var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j", "%S", "%M"}
+var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j", "%S", "%M", "%V"}
 
 // A job runs unless it is in one of these states or SUSPENDED, so one that Slurm may add ends nothing.
 var (
@@ -68,23 +71,36 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	if strings.Contains(listing, separator+"SUSPENDED"+separator) {
 		turn = askTurn(ctx)
 	}
-	list, err := parseListing(listing, separator, priorities, asked, time.Now())
+	byID := make(map[string]*api.Job, len(known.Jobs))
+	for i := range known.Jobs {
+		byID[known.Jobs[i].ID] = &known.Jobs[i]
+	}
+	list, err := parseListing(listing, separator, priorities, byID, asked, time.Now())
 	if err != nil {
 		return Reconciled{}, err
 	}
 	list.AsOf, list.TurnMS = known.Revision, turn.Milliseconds()
-	anyKnown := omitKnown(&list, known.Jobs)
+	anyKnown := omitKnown(&list, byID)
 	done := Reconciled{Jobs: len(list.Jobs), listed: map[string]string{}}
 	for _, j := range list.Jobs {
 		done.listed[j.ID] = j.Priority
 	}
-	if _, err := roots.ReconcileJobs(ctx, list); err != nil || anyKnown || done.Jobs == 0 {
+	if err := send(ctx, roots, list); err != nil || anyKnown || done.Jobs == 0 {
 		return done, err
 	}
 	if after, err := roots.Jobs(ctx); err == nil && len(after.Jobs) == 0 {
 		done.Unmatched = list.Jobs[0].Nodes
 	}
 	return done, nil
+}
+
+// send gives the roots a list. Those of 0.2.0 refuse all but its running jobs, and then get only these.
+func send(ctx context.Context, roots Roots, list api.ReconcileJobs) error {
+	_, err := roots.ReconcileJobs(ctx, list)
+	if problem := new(api.Problem); errors.As(err, &problem) && strings.Contains(problem.Message, "unexpected property") {
+		_, err = roots.ReconcileJobs(ctx, api.ReconcileJobs{Jobs: list.Jobs, AsOf: list.AsOf})
+	}
+	return err
 }
 
 var (
@@ -131,7 +147,8 @@ func run(ctx context.Context, variables []string, program string, args ...string
 }
 
 // parseListing reads lines in which each field, the last included, ends with the separator. They were printed between asked and now.
-func parseListing(listing, separator string, priorities Priorities, asked, now time.Time) (api.ReconcileJobs, error) {
+// known has the jobs that the roots took to be running before that.
+func parseListing(listing, separator string, priorities Priorities, known map[string]*api.Job, asked, now time.Time) (api.ReconcileJobs, error) {
 	list := api.ReconcileJobs{Jobs: []api.JobNotice{}}
 	var completing []string // the hostlists of jobs whose nodes are in their epilogs
 	for rest := listing; rest != ""; {
@@ -143,7 +160,8 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 		j := job{number: f[0], array: f[1], task: f[2], part: f[3], partition: f[7], nodes: f[8], user: f[9], account: f[10], qos: f[11], name: f[12]}
 		state, end := f[4], f[6]
 		held := f[5] == "0" // a job's rank is 0 from `scontrol suspend` until `scontrol resume`
-		if ran, ok := ranIfSuspended(state, f[13], end, f[14], asked); ok {
+		ran, wasSuspended := ranIfSuspended(state, f[13], end, f[14], asked)
+		if wasSuspended {
 			list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: ran.Milliseconds(), AgeMS: age(f[13], now).Milliseconds()})
 		}
 		switch {
@@ -151,7 +169,7 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 		case slices.Contains(endedStates, state):
 			if seconds, err := strconv.ParseInt(end, 10, 64); err == nil {
 				lastMoment := time.Unix(seconds+1, 0) // Slurm drops the fraction
-				list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: min(max(now.Sub(lastMoment), 0), 24*time.Hour).Milliseconds()})
+				list.Ended = append(list.Ended, endedAt(j.id(), lastMoment, now))
 				if state == "COMPLETING" && now.Sub(lastMoment) < longestEpilog {
 					completing = append(completing, j.nodes)
 				}
@@ -159,9 +177,17 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 			if held && j.nodes != "" {
 				list.Held = append(list.Held, j.notice(priorities))
 			}
-		case j.nodes == "" || slices.Contains(waitingStates, state):
+		case slices.Contains(waitingStates, state):
+			if at, ok := requeuedAt(known[j.id()], f[15]); ok {
+				list.Ended = append(list.Ended, endedAt(j.id(), at, now))
+			}
+		case j.nodes == "":
 		case state != "SUSPENDED":
 			list.Jobs = append(list.Jobs, j.notice(priorities))
+			// Slurm drops the fraction, so the job may have started up to a second later than it says.
+			if since := age(f[13], now) - time.Second; since > 0 && known[j.id()] == nil && !wasSuspended {
+				list.Started = append(list.Started, api.StartedJob{ID: j.id(), AgoMS: since.Milliseconds()})
+			}
 		case held:
 			list.Held = append(list.Held, j.notice(priorities))
 		default:
@@ -169,18 +195,15 @@ func parseListing(listing, separator string, priorities Priorities, asked, now t
 		}
 	}
 	presumeResumed(&list, completing)
+	list.Started = list.Started[max(len(list.Started)-maxMissedStarts, 0):]
 	return list, nil
 }
 
 // omitKnown leaves out the names and owners that the roots have, and a flood of ends that they do not await, so
 // that these are not in their log every 30 s. It reports whether the roots have any of the running jobs.
-func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
-	byID := make(map[string]*api.Job, len(known))
-	for i := range known {
-		byID[known[i].ID] = &known[i]
-	}
+func omitKnown(list *api.ReconcileJobs, known map[string]*api.Job) (anyKnown bool) {
 	for i, j := range list.Jobs {
-		old := byID[j.ID]
+		old := known[j.ID]
 		anyKnown = anyKnown || old != nil
 		if old != nil && old.User != "" && onlyDigits(j.User) { // Slurm could not look the user up, and has printed a number
 			j.User, list.Jobs[i].User = old.User, old.User
@@ -191,7 +214,7 @@ func omitKnown(list *api.ReconcileJobs, known []api.Job) (anyKnown bool) {
 	}
 	noticed := 0
 	list.Ended = slices.DeleteFunc(list.Ended, func(j api.EndedJob) bool {
-		if byID[j.ID] != nil {
+		if known[j.ID] != nil {
 			return false
 		}
 		noticed++

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"wattlease/internal/operator/api"
 )
 
 // longestRun is the most that the roots take.
@@ -32,6 +34,18 @@ func age(start string, now time.Time) time.Duration {
 		return since
 	}
 	return 0
+}
+
+// requeuedAt returns when a job that waits left its nodes, if the roots have it running. Slurm clears the times of a job
+// that it requeues, but dates its submission anew. A submission from before the run says nothing of its end.
+func requeuedAt(running *api.Job, submitted string) (time.Time, bool) {
+	seconds, err := strconv.ParseInt(submitted, 10, 64)
+	at := time.Unix(seconds, 0)
+	return at, err == nil && running != nil && at.After(running.Started)
+}
+
+func endedAt(id string, end, now time.Time) api.EndedJob {
+	return api.EndedJob{ID: id, AgoMS: min(max(now.Sub(end), 0), 24*time.Hour).Milliseconds()}
 }
 
 // parseUsed reads [[days-]hours:]minutes:seconds.

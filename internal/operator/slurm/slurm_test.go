@@ -17,11 +17,11 @@ import (
 
 func TestListingTakesPrioritiesFromQOSThenPartition(t *testing.T) {
 	priorities := Priorities{classes{"urgent": power.High}, classes{"spare": power.Low, "plain": power.Normal}}
-	listing := "1#1#N/A#1#RUNNING#9#N/A#urgent#n[1-2]#ana#(null)#(null)#x\n9|urgent|n1\n###\n" +
-		"12#11#1#11_1#RUNNING#9#N/A#urgent#n2#bo#physics#spare####\n" +
-		"3#3#N/A#3#RUNNING#9#N/A#urgent#n2#bo#physics#plain#y###\n" +
-		"4#4#N/A#4#RUNNING#9#N/A#batch##bo#physics#plain#z###\n"
-	got, err := parseListing(listing, "#", priorities, time.Now(), time.Now())
+	listing := "1#1#N/A#1#RUNNING#9#N/A#urgent#n[1-2]#ana#(null)#(null)#x\n9|urgent|n1\n####\n" +
+		"12#11#1#11_1#RUNNING#9#N/A#urgent#n2#bo#physics#spare#####\n" +
+		"3#3#N/A#3#RUNNING#9#N/A#urgent#n2#bo#physics#plain#y####\n" +
+		"4#4#N/A#4#RUNNING#9#N/A#batch##bo#physics#plain#z####\n"
+	got, err := parseListing(listing, "#", priorities, nil, time.Now(), time.Now())
 	want := []api.JobNotice{
 		{ID: "1", Name: "x\n9|urgent|n1\n", Nodes: "n[1-2]", Priority: "high", JobOwner: api.JobOwner{User: "ana", Partition: "urgent"}},
 		{ID: "11_1", Nodes: "n2", Priority: "low", JobOwner: api.JobOwner{User: "bo", Account: "physics", QOS: "spare", Partition: "urgent"}},
@@ -31,7 +31,7 @@ func TestListingTakesPrioritiesFromQOSThenPartition(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 	for _, other := range []string{"CLUSTER: other\n" + listing, listing + "5#5#", "1 batch n1\n"} {
-		if _, err := parseListing(other, "#", priorities, time.Now(), time.Now()); err == nil {
+		if _, err := parseListing(other, "#", priorities, nil, time.Now(), time.Now()); err == nil {
 			t.Errorf("%q was taken", other)
 		}
 	}
@@ -41,9 +41,9 @@ func TestOnlyAStateThatIsKnownToBeOverEndsAJob(t *testing.T) {
 	var listing strings.Builder
 	for _, line := range []string{"1#1#N/A#1#STOPPED#9#N/A", "51#51#N/A#50+1#SOMETHING_NEW#9#N/A", "3#3#N/A#3#COMPLETED#9#979",
 		"4#4#N/A#4#SUSPENDED#9#N/A", "5#5#N/A#5#SUSPENDED#0#N/A", "6#6#N/A#6#REQUEUED#9#N/A", "7#7#N/A#7#CANCELLED#0#N/A"} {
-		listing.WriteString(line + "##n1#######\n")
+		listing.WriteString(line + "##n1########\n")
 	}
-	got, err := parseListing(listing.String(), "#", Priorities{}, time.Unix(1000, 0), time.Unix(1000, 0))
+	got, err := parseListing(listing.String(), "#", Priorities{}, nil, time.Unix(1000, 0), time.Unix(1000, 0))
 	notice := func(id string) api.JobNotice { return api.JobNotice{ID: id, Nodes: "n1", Priority: "normal"} }
 	want := api.ReconcileJobs{Jobs: []api.JobNotice{notice("1"), notice("50+1")}, Suspended: []api.JobNotice{notice("4")}, Ended: []api.EndedJob{{ID: "3", AgoMS: 20_000}}}
 	want.Held = []api.JobNotice{notice("5"), notice("7")}
@@ -53,9 +53,9 @@ func TestOnlyAStateThatIsKnownToBeOverEndsAJob(t *testing.T) {
 }
 
 func TestAJobThatWaitsOnlyForAnEpilogIsListedAsRunning(t *testing.T) {
-	listing := "1#1#N/A#1#SUSPENDED#9#N/A##n[1-2]#######\n2#2#N/A#2#SUSPENDED#9#N/A##n[3-4]#######\n3#3#N/A#3#SUSPENDED#9#N/A##n5#######\n" +
-		"4#4#N/A#4#COMPLETING#9#995##n[2-3]#######\n5#5#N/A#5#RUNNING#9#N/A##n4#######\n6#6#N/A#6#COMPLETING#9#5##n5#######\n"
-	got, err := parseListing(listing, "#", Priorities{}, time.Unix(1000, 0), time.Unix(1000, 0))
+	listing := "1#1#N/A#1#SUSPENDED#9#N/A##n[1-2]########\n2#2#N/A#2#SUSPENDED#9#N/A##n[3-4]########\n3#3#N/A#3#SUSPENDED#9#N/A##n5########\n" +
+		"4#4#N/A#4#COMPLETING#9#995##n[2-3]########\n5#5#N/A#5#RUNNING#9#N/A##n4########\n6#6#N/A#6#COMPLETING#9#5##n5########\n"
+	got, err := parseListing(listing, "#", Priorities{}, nil, time.Unix(1000, 0), time.Unix(1000, 0))
 	if err != nil || len(got.Jobs) != 2 || got.Jobs[1].ID != "1" || len(got.Suspended) != 2 {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -73,9 +73,9 @@ func TestOnlyJobsThatWereEverSuspendedAreListedWithTheirRunTimes(t *testing.T) {
 		{"PENDING", "99000", "N/A", "0:00"},
 		{"RUNNING", "99000", "N/A", "INVALID"},
 	} {
-		fmt.Fprintf(&listing, "%d##N/A##%s#9#%s##n1#####%s#%s#\n", i, j.state, j.end, j.start, j.used)
+		fmt.Fprintf(&listing, "%d##N/A##%s#9#%s##n1#####%s#%s##\n", i, j.state, j.end, j.start, j.used)
 	}
-	got, err := parseListing(listing.String(), "#", Priorities{}, time.Unix(100_000, 0), time.Unix(100_002, 0))
+	got, err := parseListing(listing.String(), "#", Priorities{}, nil, time.Unix(100_000, 0), time.Unix(100_002, 0))
 	want := []api.RunTime{{ID: "1", MS: 93_784_000, AgeMS: 99_002_000}, {ID: "2", MS: 1, AgeMS: 2000}, {ID: "3", MS: 3_600_000, AgeMS: 10_002_000}}
 	if err != nil || !reflect.DeepEqual(got.Ran, want) {
 		t.Errorf("got %+v, %v", got.Ran, err)
@@ -87,7 +87,7 @@ func TestAListDatesOnlySoManyEndsThatTheRootsHaveHad(t *testing.T) {
 	for i := range 20_000 {
 		list.Ended = append(list.Ended, api.EndedJob{ID: fmt.Sprint(i), AgoMS: int64(i)})
 	}
-	omitKnown(&list, []api.Job{{ID: "19999"}})
+	omitKnown(&list, map[string]*api.Job{"19999": {}})
 	if len(list.Ended) != maxNoticedEnds+1 || list.Ended[maxNoticedEnds].ID != "19999" {
 		t.Errorf("%d are left", len(list.Ended))
 	}
@@ -177,12 +177,13 @@ func TestAMisspeltFileOfPrioritiesIsNamed(t *testing.T) {
 }
 
 func TestAUserWhomSlurmCannotLookUpIsNoOtherUser(t *testing.T) {
-	known := []api.Job{{ID: "1", JobOwner: api.JobOwner{User: "ana"}}, {ID: "2", JobOwner: api.JobOwner{User: "ana"}}, {ID: "3", JobOwner: api.JobOwner{User: "ana"}}}
+	anas := &api.Job{JobOwner: api.JobOwner{User: "ana"}}
+	known := map[string]*api.Job{"1": anas, "2": anas, "3": anas}
 	var listing strings.Builder
 	for i, user := range []string{"nobody", "1007", "bo", "nobody", "20250117"} {
-		fmt.Fprintf(&listing, "%d##N/A##RUNNING#9#N/A##n1#%s######\n", i+1, user)
+		fmt.Fprintf(&listing, "%d##N/A##RUNNING#9#N/A##n1#%s#######\n", i+1, user)
 	}
-	list, err := parseListing(listing.String(), "#", Priorities{}, time.Now(), time.Now())
+	list, err := parseListing(listing.String(), "#", Priorities{}, nil, time.Now(), time.Now())
 	omitKnown(&list, known)
 	var users []string
 	for _, j := range list.Jobs {
@@ -194,8 +195,8 @@ func TestAUserWhomSlurmCannotLookUpIsNoOtherUser(t *testing.T) {
 }
 
 func TestTasksThatNeverStartedAreNotListedAsEnded(t *testing.T) {
-	listing := "7#7#" + strings.Repeat("103,", 60) + "999#7_[103]#CANCELLED#0#979#########\n"
-	if got, err := parseListing(listing, "#", Priorities{}, time.Unix(1000, 0), time.Unix(1000, 0)); err != nil || len(got.Ended) > 0 {
+	listing := "7#7#" + strings.Repeat("103,", 60) + "999#7_[103]#CANCELLED#0#979##########\n"
+	if got, err := parseListing(listing, "#", Priorities{}, nil, time.Unix(1000, 0), time.Unix(1000, 0)); err != nil || len(got.Ended) > 0 {
 		t.Errorf("got %+v, %v", got.Ended, err)
 	}
 }

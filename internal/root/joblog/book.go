@@ -114,6 +114,7 @@ func (b *Book) Apply(now int64, c Changes) {
 	at := cmp.Or(b.timeOf(c.at), now)
 	if c.listed {
 		b.correctEnds(now, at, &c.times)
+		b.addMissedStarts(now, at, &c)
 	}
 	// A job that changes is replaced by another under the same key, in any order.
 	sizes := make(map[*run]int, len(c.jobs))

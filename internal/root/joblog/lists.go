@@ -76,3 +76,26 @@ func (b *Book) correctEnds(now, at int64, list *state.ListTimes) {
 		}
 	}
 }
+
+// addMissedStarts records what the jobs that a list is about to start had run before it, as runs that nobody measured.
+// It takes only jobs that began since the last list, and only if it is sure that no other run has any of that time.
+func (b *Book) addMissedStarts(now, at int64, c *Changes) {
+	if b.Listed == 0 || c.skipped || len(c.times.Began) == 0 {
+		return
+	}
+	recordedUntil := map[string]int64{}
+	for _, r := range b.Runs {
+		recordedUntil[r.ID] = max(recordedUntil[r.ID], cmp.Or(r.Ended, never))
+	}
+	for _, j := range c.jobs {
+		began := c.times.Began[j.Name]
+		if j.size == 0 || j.At != c.at || began == 0 || c.times.Ran[j.Name] != 0 {
+			continue
+		}
+		if from := b.timeOf(began); from < at-rounding && from >= max(b.Listed-rounding, b.Known, recordedUntil[j.Name]) {
+			line := state.ListedJob{Name: j.Name, Title: j.Title, Nodes: j.hostlist(), Priority: j.Priority, Owner: j.Owner}
+			b.addUnseen(now, state.UnseenRun{Line: line, Size: j.size, From: began, Until: c.at})
+			recordedUntil[j.Name] = never
+		}
+	}
+}

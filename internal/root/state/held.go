@@ -32,8 +32,12 @@ func (r *Request) listTimes() ListTimes {
 
 // wasPaused reports whether a list shows that a running job has been suspended and resumed.
 func (j *Job) wasPaused(list *Request) bool {
-	ran := list.Notes.Ran[j.Name]
-	return ran != 0 && list.At-j.At > ran-j.RanBefore+UnnoticedPause
+	ran, since := list.Notes.Ran[j.Name], j.At
+	// A job may have run before a list found it. A run of format 1 or 2 has no tag, and may also follow earlier suspensions.
+	if began := list.Notes.Began[j.Name]; began != 0 && j.RanBefore == 0 && j.Tag != 0 {
+		since = min(since, began)
+	}
+	return ran != 0 && list.At-since > ran-j.RanBefore+UnnoticedPause
 }
 
 // holdJobs defers the jobs that a list has as suspended until further notice.

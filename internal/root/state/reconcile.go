@@ -39,7 +39,7 @@ type ListNotes struct {
 	Held      int              `cbor:",omitempty"` // so many of the list's last lines are of jobs that were suspended by hand
 	Ended     map[string]int64 `cbor:",omitempty"` // when some that have ended did, in Unix milliseconds
 	Ran       map[string]int64 `cbor:",omitempty"` // for how many milliseconds in all those have run that were ever suspended
-	Began     map[string]int64 `cbor:",omitempty"` // when the scheduler began to count those, in Unix milliseconds
+	Began     map[string]int64 `cbor:",omitempty"` // when the scheduler began to count those, and jobs that the roots lacked, in Unix milliseconds
 	Turn      int64            `cbor:",omitempty"` // for how many milliseconds a job runs at a time, if jobs take turns in gangs
 }
 
