@@ -198,6 +198,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [Energy was dropped for good](bug-tallies-unacknowledged.md)
 - [Floors stayed reserved for machines that were off](bug-floors-of-nodes-that-are-off.md)
 - [Four more ways past a device that ignores its grants](bug-enforced-before-sensors-again.md)
+- [Frequent lists billed a job half of its suspension](bug-watch-bills-suspension.md)
 - [Going back to 0.1.0 by the manual undid a lowering](bug-going-back-raises-cap.md)
 - [Guesses that overshot kept watts from waiting jobs](bug-guesses-overshoot.md)
 - [Harmless changes moved the draw under a ramp](bug-ramp-in-seeds.md)
@@ -280,6 +281,7 @@ One entry for each bug that was fixed: who found it, how it showed, its cause, t
 - [Two records were wrong after a recovery](bug-restored-run-had-ended.md)
 - [Under a ramp, a moved job had to earn its watts again](bug-moved-high-job-climbs-slowly.md)
 - [Under distant roots, a survey outlasted the leases that it was to save](bug-survey-waits-out-the-distance.md)
+- [Upgraded clusters misjudged which records were lost](bug-lost-periods-after-upgrade.md)
 - [Watts were kept for floors that could not be reserved](bug-watts-kept-for-no-floor.md)
 - [With distant roots, one death dropped most leases](bug-distant-roots-and-a-kill.md)
 - [Wrong bills after a restore or a step of the clocks](bug-bills-in-twisted-seeds.md)

@@ -55,6 +55,11 @@ func (k *Keeper) Import(batches io.Reader) error {
 	if k.unfinished != nil {
 		k.unfinished.From = cmp.Or(taken, newest)
 	}
+	k.withBook(func(b *Book, _ int64) {
+		if !b.Exact && k.unfinished == nil { // a file of format 1 was put back, whose book will not note what it has skipped
+			k.unfinished = &Period{From: max(cmp.Or(taken, newest), b.Seen)}
+		}
+	})
 	return nil
 }
 

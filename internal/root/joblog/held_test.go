@@ -185,6 +185,21 @@ func TestAJobWhoseSuspensionWasTooShortForItsSchedulersTimesLosesNoTime(t *testi
 	}
 }
 
+func TestFrequentListsBillNothingToAJobThatIsOnlyPresumedToRun(t *testing.T) {
+	d := newDesk()
+	d.listAt(11_000, "preempted", 10_000)
+	for at := int64(13_000); at <= 53_000; at += 2000 {
+		d.listAt(at, "running", 10_000)
+	}
+	var had int64
+	for _, r := range d.Records(d.now, "7") {
+		had += r.Sums.Had
+	}
+	if had != 2*10_000 {
+		t.Errorf("it ran for 10 s, and has %d ms of each node", had/2)
+	}
+}
+
 // suspendedAt61 has job 7 run at 31 s, and be suspended at 61 s with these notes. Its nodes have counted for it throughout.
 func suspendedAt61(notes state.ListNotes) Sums {
 	d := newDesk()

@@ -21,11 +21,17 @@ type Period struct {
 type lack struct {
 	Periods []Period // in order, and apart
 	Sought  bool     // another root may yet have those jobs, so nothing is answered from this archive
+
+	// PastGivenUp says that a period from 0 had been accepted as lost before others were sought. No later damage is its cause.
+	PastGivenUp bool `cbor:",omitempty"`
 }
+
+func (l *lack) beginsAtZero() bool { return len(l.Periods) > 0 && l.Periods[0].From == 0 }
 
 func (l *lack) add(periods ...Period) {
 	for _, p := range periods {
 		if p.From < p.Until {
+			l.PastGivenUp = l.PastGivenUp || !l.Sought && l.beginsAtZero()
 			l.Periods, l.Sought = append(l.Periods, p), true
 		}
 	}
@@ -45,6 +51,7 @@ func (l *lack) add(periods ...Period) {
 func (l *lack) fill(other lack) {
 	l.Periods = overlap(l.Periods, other.Periods)
 	l.Sought = l.Sought && other.Sought && len(l.Periods) > 0
+	l.PastGivenUp = l.PastGivenUp || other.PastGivenUp
 }
 
 func (l *lack) check() error {
@@ -67,5 +74,5 @@ func overlap(some, others []Period) (both []Period) {
 }
 
 func (l *lack) equal(other lack) bool {
-	return l.Sought == other.Sought && slices.Equal(l.Periods, other.Periods)
+	return l.Sought == other.Sought && l.PastGivenUp == other.PastGivenUp && slices.Equal(l.Periods, other.Periods)
 }

@@ -12,11 +12,14 @@ import (
 const rounding = 1500
 
 // endByList returns when a run ended that was over at some time, going by how long a list says that its job has run.
-// That cannot take back what the list before has shown.
+// That cannot take back what the list before has shown, but for the pause that it may have let pass in a resumed run.
 func (b *Book) endByList(r *run, list *state.ListTimes, over int64) int64 {
 	ran, timed := list.Ran[r.ID]
 	end, running := b.countedFrom(r, list)+ran-r.RanBefore, max(b.Listed, r.Started)
 	oneTurn := list.Turn == 0 || end-running < list.Turn-rounding // only the rest of one, and not a whole one after another job's
+	if r.RanBefore != 0 {
+		running = min(running, max(end, b.Listed-state.UnnoticedPause, r.Started))
+	}
 	switch {
 	case !timed || r.Revived != nil:
 		return over

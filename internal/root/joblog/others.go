@@ -237,7 +237,7 @@ func (k *Keeper) conclude(read []batch, roots, foreign int) error {
 			return err
 		case len(read)+1+foreign < roots || slices.ContainsFunc(read, lags):
 			return errCopying
-		case h.Lacks.Periods[0].From == 0 && (k.file.wasDamaged() || slices.ContainsFunc(read, func(b batch) bool { return b.Damaged })):
+		case h.Lacks.beginsAtZero() && !h.Lacks.PastGivenUp && (k.file.wasDamaged() || slices.ContainsFunc(read, func(b batch) bool { return b.Damaged })):
 			return ErrAllDamaged
 		}
 		return a.update(func(c *change) error {

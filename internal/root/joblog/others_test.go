@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -276,4 +277,35 @@ func TestARootWithANewDiskSaysThatItIsCopyingUntilItHasAll(t *testing.T) {
 			t.Error("it is still copying")
 		}
 	})
+}
+
+func TestDamageThatWasHealedIsNotBlamedForAPastThatWasGivenUp(t *testing.T) {
+	k, a := newKeeper(t)
+	must(a.save(nil, nil, Period{0, 1000}))
+	must(0, k.GatherFrom(nil))
+	touch(k.file.path + damagedSuffix)
+	must(a.save(nil, nil, Period{5000, 6000}))
+	if err := k.GatherFrom(nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARestoreOverABookOfFormat1NamesTheTimeThatItLost(t *testing.T) {
+	s := newSite(t)
+	taken := s.date()
+	backup, _, err := s.Export(new(Cursor))
+	must(0, err)
+	s.withBook(func(b *Book, _ int64) { b.Exact = false })
+	must(0, s.Save(true))
+	s.now += 60_000
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, FileName), must(os.ReadFile(s.file.path)), 0o600))
+	s.open(dir, false)
+	must(0, s.Import(bytes.NewReader(backup)))
+	s.Applied(newCluster())
+	must(0, s.Save(false))
+	must(0, s.GatherFrom(nil))
+	if lost := must(s.Usage(ByUser, 0, 1000)).Lost; !slices.Equal(lost, []Period{{taken, s.date()}}) {
+		t.Errorf("%v is called lost", lost)
+	}
 }
