@@ -71,4 +71,7 @@ var consensusRules = []rule{
 	{"a disk keeps its id and its number of roots", replicaFile, "stored.Seat.admits(config.seat())", "config.check()"},
 	{"a root that counts another number of roots is ignored", replicaFile, "r.countsOtherwise(p) || ", ""},
 	{"another cluster's disk is ignored", replicaFile, "if p.foreign {", "if false {"},
+	{"a minority of clocks ends no limit", "root/consensus/time.go", "earliest = votes[mayBeWrong].earliest", "earliest = votes[0].earliest"},
+	{"a minority of clocks delays no limit", "root/consensus/time.go", "latest = votes[mayBeWrong].latest", "latest = votes[0].latest"},
+	{"an outvoted clock stays so when a root dies", "root/consensus/time.go", "return slices.Contains(r.outvoted, v.id)", "return false"},
 }

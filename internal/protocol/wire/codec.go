@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
 )
 
@@ -276,4 +278,27 @@ func framed[T any, P item[T]](c *codec, item P) {
 	}
 	var length [binary.MaxVarintLen16]byte
 	c.buf = slices.Replace(c.buf, start, start+1, binary.AppendUvarint(length[:0], uint64(n))...)
+}
+
+// node codes what every message to or from a node starts with.
+func (c *codec) node(name *string, serial *uint64) {
+	c.name(name)
+	number(c, serial)
+}
+
+func (c *codec) fence(f *lease.Fence) {
+	number(c, &f.Epoch)
+	number(c, &f.Revision)
+}
+
+func (c *codec) settings(r *datasheet.Range) {
+	c.watts(&r.Min)
+	c.watts(&r.Max)
+}
+
+func (c *codec) timing(t *datasheet.Timing) {
+	number(c, &t.Write)
+	number(c, &t.Settle)
+	number(c, &t.Sample)
+	number(c, &t.Window)
 }

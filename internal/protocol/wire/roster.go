@@ -1,18 +1,61 @@
 package wire
 
-import "wattlease/internal/base/datasheet"
+import (
+	"net/netip"
 
-// common is what neighbours in a roster nearly always have in common.
-type common struct {
-	settings datasheet.Range
-	timing   datasheet.Timing
-	parts    Parts
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
+
+// Page places a message in a list that is too long for one datagram.
+type Page struct {
+	Version uint64 // of the roster that the list follows
+	First   uint32 // position of the page's first item
+	Total   uint32 // items in the whole list
 }
+
+func (p *Page) fields(c *codec) {
+	number(c, &p.Version)
+	number(c, &p.First)
+	number(c, &p.Total)
+}
+
+// Roster is a page of an enclave's members.
+type Roster struct {
+	Tenure
+	Page
+	Members []Member
+}
+
+// Route implements Message.
+func (m *Roster) Route() Route { return m.down(KindRoster) }
 
 func (m *Roster) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Page.fields(c)
 	list(c, &m.Members)
+}
+
+// Member is what a manager must know of one node.
+type Member struct {
+	Node         string
+	Addr         netip.AddrPort // invalid until the node has announced itself
+	Joined       uint64         // revision
+	Leaving      uint64         // revision; 0 while it stays
+	Floor        power.Watts
+	FloorVersion uint64
+	FloorPending bool   // the root waits for the node to acknowledge FloorVersion
+	Job          uint64 // the same for the nodes of one announced job; 0 for none
+	Priority     power.Priority
+	Parts        Parts
+	Serial       uint64 // of its valid key
+
+	// Only the agent whose Report has this key is served, so one name has one lease.
+	// It is 0 until an agent has announced itself.
+	Hardware uint32
+	Range    datasheet.Range  // grants stay within it, and none is sent while Floor is under it
+	Timing   datasheet.Timing // of that hardware, or slower
 }
 
 // A member has its range, timing and parts only if they differ from those of the one before it.
@@ -41,6 +84,18 @@ func (m *Member) fields(c *codec) {
 	}
 }
 
+// Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the
+// Roster of its Version, which is twenty times as long, if nothing else has changed.
+type Jobs struct {
+	Tenure
+	Page
+	Since uint64 // the oldest version of the roster that differs only in jobs
+	Runs  []JobRun
+}
+
+// Route implements Message.
+func (m *Jobs) Route() Route { return m.down(KindJobs) }
+
 func (m *Jobs) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Page.fields(c)
@@ -48,8 +103,25 @@ func (m *Jobs) fields(c *codec) {
 	list(c, &m.Runs)
 }
 
+// JobRun gives the same Job and Priority to the next members.
+type JobRun struct {
+	Members  uint32
+	Job      uint64
+	Priority power.Priority
+}
+
 func (r *JobRun) fields(c *codec) {
 	number(c, &r.Members)
 	number(c, &r.Job)
 	number(c, &r.Priority)
+}
+
+// Parts are those that a node lies in, the outermost first. The rest are 0.
+type Parts [lease.MaxCircuitDepth]uint32
+
+// common is what neighbours in a roster nearly always have in common.
+type common struct {
+	settings datasheet.Range
+	timing   datasheet.Timing
+	parts    Parts
 }

@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"net/netip"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
+
+// Announce tells the roots where a node that hears from no manager can be called.
+type Announce struct {
+	Node     string
+	Serial   uint64
+	Orphaned bool // its grants have stopped
+	Hardware datasheet.Hardware
+	Floor    power.Watts // the highest floor that its device has, or may come to have with no new grant
+	Version  string      // of its program, for people
+
+	Overdrawn, Within bool   // as in Reading, for a machine that has no manager to tell
+	Run               uint64 // as in Report
+	Echo              uint64 // that of the Probe which it answers, or 0
+
+	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
+
+	Process Process
+}
+
+// Route implements Message.
+func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot, m.Node, m.Serial, 0} }
+
+func (m *Announce) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within)
+	number(c, &m.Hardware.ID)
+	c.settings(&m.Hardware.Range)
+	c.timing(&m.Hardware.Timing)
+	c.float(&m.Hardware.Error)
+	c.float(&m.Hardware.Bias)
+	c.watts(&m.Floor)
+	c.name(&m.Version)
+	number(c, &m.Run)
+	number(c, &m.Echo)
+	number(c, &m.Doubted)
+}
+
+// Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.
+type Probe struct {
+	Node   string
+	Serial uint64
+	Copy   bool   // another machine has its ID, so the run that Echo names is to take another
+	Echo   uint64 // comes back in the answer, to tell that from a late announcement
+	Epoch  uint64 // the Announce.Doubted that it answers, which is this root's epoch; otherwise 0
+}
+
+// Route implements Message.
+func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.Node, m.Serial, 0} }
+
+func (m *Probe) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	c.flags(&m.Copy)
+	number(c, &m.Echo)
+	number(c, &m.Epoch)
+}
+
+// Call asks a node to adopt a fence and to report to the caller.
+type Call struct {
+	Node   string
+	Serial uint64
+	Fence  lease.Fence
+	Timing datasheet.Timing // as in Grant
+	Wall   uint64           // as in the manager's newest Welcome
+	Root   netip.AddrPort   // the manager's leader, as its cluster file lists it; invalid from an older manager
+}
+
+// Route implements Message.
+func (m *Call) Route() Route { return Route{KindCall, RoleManager, RoleNode, m.Node, m.Serial, 0} }
+
+func (m *Call) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	c.fence(&m.Fence)
+	c.timing(&m.Timing)
+	number(c, &m.Wall)
+	c.addr(&m.Root)
+}

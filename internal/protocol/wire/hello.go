@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+)
+
+// Session names one run of one manager. A restarted manager is a new one.
+type Session struct {
+	Manager uint32
+	Run     uint64
+}
+
+func (s Session) up(k Kind) Route { return Route{k, RoleManager, RoleRoot, "", 0, s.Manager} }
+
+func (s Session) down(k Kind) Route { return Route{k, RoleRoot, RoleManager, "", 0, s.Manager} }
+
+func (s *Session) fields(c *codec) {
+	number(c, &s.Manager)
+	number(c, &s.Run)
+}
+
+// Hello is a manager's heartbeat. It echoes the newest Welcome, to show that
+// messages pass both ways.
+type Hello struct {
+	Session
+	Leader lease.Fence
+	Stamp  clock.Time
+
+	NeighbourLimit uint64 // the size of its machine's neighbour table, if that is too small
+
+	Beat
+	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
+	Pace     time.Duration // as in Grant
+	Favoured bool          // this root answers, and no other is clearly quicker
+
+	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
+
+	Version string // of its program, for people
+}
+
+// Route implements Message.
+func (m *Hello) Route() Route { return m.up(KindHello) }
+
+func (m *Hello) fields(c *codec) {
+	m.Session.fields(c)
+	c.fence(&m.Leader)
+	number(c, &m.Stamp)
+	number(c, &m.NeighbourLimit)
+	m.Beat.fields(c)
+	number(c, &m.Lag)
+	number(c, &m.Pace)
+	c.flags(&m.Favoured)
+	m.Saved.fields(c)
+	c.name(&m.Version)
+}
+
+// Commit names an entry of the roots' log that has been saved.
+type Commit struct {
+	Lineage, Term, Index uint64
+}
+
+func (m *Commit) fields(c *codec) {
+	number(c, &m.Lineage)
+	number(c, &m.Term)
+	number(c, &m.Index)
+}
+
+// Beat names one heartbeat to one root.
+type Beat struct {
+	Root   uint8 // its place in the manager's list
+	Number uint64
+}
+
+func (b *Beat) fields(c *codec) {
+	number(c, &b.Root)
+	number(c, &b.Number)
+}
+
+// Welcome is a root's answer to a Hello.
+type Welcome struct {
+	Session
+	Leader lease.Fence
+	Stamp  clock.Time
+
+	Beat          // the Hello's
+	Follower bool // it does not lead, and answers only so that the way to it can be measured
+
+	Saved Commit // the latest, from a leader
+	Wall  uint64 // the time by a leader's roots, in the seconds that epochs count; 0 if it is unknown
+}
+
+// Route implements Message.
+func (m *Welcome) Route() Route { return m.down(KindWelcome) }
+
+func (m *Welcome) fields(c *codec) {
+	m.Session.fields(c)
+	c.fence(&m.Leader)
+	number(c, &m.Stamp)
+	m.Beat.fields(c)
+	c.flags(&m.Follower)
+	m.Saved.fields(c)
+	number(c, &m.Wall)
+}

@@ -1,0 +1,45 @@
+package wire
+
+import "wattlease/internal/base/power"
+
+// Readings is a page of node readings, in roster order, for operators.
+type Readings struct {
+	Tenure
+	Page
+	Nodes []Reading
+}
+
+// Route implements Message.
+func (m *Readings) Route() Route { return m.up(KindReadings) }
+
+func (m *Readings) fields(c *codec) {
+	m.Tenure.fields(c)
+	m.Page.fields(c)
+	list(c, &m.Nodes)
+}
+
+// Reading is a manager's view of one node. All powers include the floor.
+type Reading struct {
+	Setting   power.Watts // as granted; for a node that does not answer, the most that it may have
+	Draw      power.Watts // what its sensor says; 0 for unknown if it does not answer
+	Want      power.Watts // as last known; 0 if it never answered this manager
+	Throttled bool
+	Answering bool // it is heard, and its grants arrive
+	OneWay    bool // it is heard, and its grants do not arrive
+	Departing bool // its device does not follow its grants: it draws more, or takes no writes
+	Excused   bool // it departs, but is not known to draw more: it takes no writes, or its sensor reads the impossible
+	Within    bool // for some seconds its sensor has shown no more than its settings allow. A new agent cannot tell yet
+}
+
+// Heard reports whether the node's agent is known to be running.
+func (r Reading) Heard() bool { return r.Answering || r.OneWay }
+
+// Overdrawn reports whether the node has lately drawn more than its settings allow.
+func (r Reading) Overdrawn() bool { return r.Departing && !r.Excused && !r.Within }
+
+func (r *Reading) fields(c *codec) {
+	c.watts(&r.Setting)
+	c.watts(&r.Draw)
+	c.watts(&r.Want)
+	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay)
+}

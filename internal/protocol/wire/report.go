@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+)
+
+// Report is a node's state, sent to its manager.
+type Report struct {
+	Node         string
+	Serial       uint64
+	Run          uint64
+	Hardware     uint32 // datasheet.Hardware.Key
+	Fence        lease.Fence
+	Clock        clock.Time  // the device's, now
+	Acked        uint64      // newest grant under Fence that has landed in this run, with all before it settled
+	Holding      power.Watts // the most above its floor that it may draw without a newer grant
+	Landed       power.Watts // its setting now, above its floor
+	Until        clock.Time  // the deadline in the device
+	FloorVersion uint64      // carried by the grant Acked
+	Draw         power.Watts // the sensor's latest
+	Belief       Belief
+	Departing    bool // as in Reading
+	Excused      bool // as in Reading
+	Within       bool // as in Reading
+	Fell         bool // under a ramp: Draw has fallen by more than the sensor's noise, and no grant shows that this was heard
+	Renew        bool // answer with a grant
+	Obeying      bool // Landed is that of a grant under Fence, which has not run out
+	Unsure       bool // Holding may be too low: what an earlier agent replaced may still be settling
+
+	Above power.Watts // the least that it drew by the latest reading, if that is more than it may draw now; otherwise 0
+
+	Floor power.Watts // of its last grant, unless it is Obeying; 0 from an older agent
+
+	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
+	Missed bool   // the grant before that one was lost
+
+	Tallies []Tally // one report every few seconds has those that are due
+	SoFar   bool    // Tallies has only the open one, as other renewals do. The manager passes it on only if this agent is not heard again
+}
+
+// Route implements Message.
+func (m *Report) Route() Route { return Route{KindReport, RoleNode, RoleManager, m.Node, m.Serial, 0} }
+
+func (m *Report) fields(c *codec) {
+	c.node(&m.Node, &m.Serial)
+	number(c, &m.Run)
+	number(c, &m.Hardware)
+	c.fence(&m.Fence)
+	number(c, &m.Clock)
+	number(c, &m.Acked)
+	c.watts(&m.Holding)
+	c.watts(&m.Landed)
+	number(c, &m.Until)
+	number(c, &m.FloorVersion)
+	c.watts(&m.Draw)
+	number(c, &m.Belief.Job)
+	c.watts(&m.Belief.Want)
+	c.watts(&m.Belief.Peak)
+	c.watts(&m.Belief.Watch)
+	c.watts(&m.Belief.Idle)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, &m.SoFar)
+	list(c, &m.Tallies)
+	number(c, &m.Awaits)
+	c.watts(&m.Above)
+	c.watts(&m.Floor)
+	c.watts(&m.Belief.Start)
+}
+
+// Belief is an agent's estimate of what its node would draw with no limit. All powers
+// include the floor.
+type Belief struct {
+	Job      uint32 // the Grant.Job that it is for
+	Want     power.Watts
+	Peak     power.Watts // the most that it is likely to want soon
+	Watch    power.Watts // the part of Want that is there only to see a dip end
+	Idle     power.Watts // what the node wants with no job
+	Start    power.Watts // what it wants when its next job starts; 0 for its highest setting
+	Dip      bool        // its demand has fallen from Peak, and is expected back
+	FirstDip bool        // and its job has had no dip before, so nothing says for how long
+}
