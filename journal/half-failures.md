@@ -72,7 +72,7 @@ The wider margin keeps a leader whose traffic takes 10 ms, which costs about 0.7
 A leader that yields now waits one longest election timeout more than the others. It is not barred, since it may have the only log that can win.
 
 **Agents get no vote.** A leader that hears no agent cannot record a new address, so we let a follower that kept hearing one take over (`ecc07ec`). One agent with a lossy link then caused an election
-every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out, and [a rule with probes](bug-deaf-leader-stays.md) has its place.
+every 2 s, and each restarted the listening after a recovery (2 of 30,000 seeds). It was taken out, and [a rule with probes](bugs/roots/deaf-leader-stays.md) has its place.
 
 ## Distant roots
 

@@ -26,7 +26,7 @@ with a change of leader in its log.
 | A slow clock for the tests' roots | Not tried: the same clock times the leases |
 | `consensus.Config.Patient`: 50 times the silence for a peer that has not hung up | Chosen (f2bddd3). It costs about 15 lines. A root that a test stops is still replaced at once |
 
-A timeout, `Config.Grace`, has since [taken its place](bug-work-delays-heartbeats.md). Only the clusters inside a test's process have one. The tests of `rootd`, those with real processes and the seeds keep the real timeouts.
+A timeout, `Config.Grace`, has since [taken its place](bugs/roots/work-delays-heartbeats.md). Only the clusters inside a test's process have one. The tests of `rootd`, those with real processes and the seeds keep the real timeouts.
 
 `.ci/test` also runs the packages that only compute first. Under the race detector four of them run seeds for one to two minutes each.
 
@@ -44,7 +44,7 @@ would explain it, and it did not recur in 116 runs. It now prints the status if 
 
 | Test | Cause | Change |
 |---|---|---|
-| All that use rapid | Each run drew new cases. 20,000 fresh ones for each property, or as many as 8 minutes allowed, failed two: [a small job](bug-full-enclaves-gather-nothing.md), and a pool that passed its budget by 2 W, which the ledger refuses | One fixed seed |
+| All that use rapid | Each run drew new cases. 20,000 fresh ones for each property, or as many as 8 minutes allowed, failed two: [a small job](bugs/sharing/full-enclaves-gather-nothing.md), and a pool that passed its budget by 2 W, which the ledger refuses | One fixed seed |
 | Three of the demo | Their commands raced its own events and its end | The day begins once the commands are through |
 | `TestARecoverySaysWhatItWaitsFor` | On two cores, the first restore met an old root that was yet to be killed | All are killed first |
 | Two of jobs' records | A root that stalls just as a job starts rightly leaves that moment as a gap, in 1 run of 96 under heavy stalls | A gap may be as long as the stalls that the test has measured, and no longer |

@@ -1,19 +1,0 @@
-# Roots built again from the safe copy admit a revoked admin token (open)
-
-**Found by** a model, by reading the code. It was then shown on real processes.
-
-**How it shows.** `admin.token` is revoked. Every root's machine is lost, and built again from the copy of the cluster directory that was put away after `init`.
-The revoked token works (`faults/safe-copy-revives-admin.sh`).
-
-**Cause.** The revocation was in the roots' logs and in notes beside them, and all of those are lost.
-
-**Why no fix is possible.** When the script starts the new roots, no process runs, no data directory is left, and `diff -r` finds the cluster directory the same as on the day of `init`.
-A site that never revoked the token has the same bytes, and there the token must work, as it is the only one. With a plain `--create`, even the first day looks the same.
-
-**Options that lost.**
-
-- `--accept-loss` and `restore` could refuse the file's token and make a new one, for the operator to fetch from a root's machine. That refuses the token of every site that never
-  revoked it, in the middle of a disaster, and a plain `--create` would still admit the old one.
-- Managers could remember revoked tokens. They keep nothing on disk, so that helps only while one runs on, and only from its first heartbeat. No promise could rest on it.
-
-**What avoids it.** Name another admin in the copy when the token is revoked, as [security.md](../docs/security.md#after-a-recovery) says.
