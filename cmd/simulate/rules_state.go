@@ -87,7 +87,7 @@ var stateRules = []rule{
 	{"no earlier ceiling counts while overdrawn nodes leave the floors no room", "root/state/turns.go", "b.needed+s.aside(b.floorSums) <= b.limit", "b.needed <= b.limit"},
 	{"no node is called on into what an overdrawn node may draw", "root/state/overdraws.go", "aside > 0 &&", "false &&"},
 	{"an overdraw outlives its node's removal", "root/state/strays.go", " Overdraw: n.Overdraw,", ""},
-	{"an overdraw outlives a root's restart", "root/state/snapshot.go", "s.setOverdraw(n, n.Overdraw)", ""},
+	{"an overdraw outlives a root's restart", "root/state/snapshot_nodes.go", "s.setOverdraw(n, n.Overdraw)", ""},
 	{"a recovery raises the epoch", "root/state/recovery.go", "s.Epoch, s.Revision = epoch, s.Base+index", "s.Revision = s.Base + index"},
 	{"a recovery has only the cap that is named", "root/state/recovery.go", "s.setCap(Restored, g.Cap)", "s.setCap(Restored, cmp.Or(g.Cap, s.Cap))"},
 	{"a recovery trusts no feed", "root/state/recovery.go", "s.Feed, s.FeedInDoubt = feed, true", "s.Feed = feed"},
@@ -120,5 +120,5 @@ var stateRules = []rule{
 	{"a key has ended only once its lease has", "root/state/keys.go", "n.MoveSince = cmp.Or(n.MoveSince, s.Revision)", "_ = cmp.Or(0)"},
 	{"the manager of a leaving node learns of its key's end", "root/state/keys.go", "s.touch(n)", ""},
 	{"a key that is newer than the record ends those before it", "root/state/keys.go", "s.setKey(NodeKey{Node: a.Node, Serial: a.Serial})", ""},
-	{"an ended key outlives a restore", "root/state/snapshot.go", "s.restoreKeys(img.Keys)", ""},
+	{"an ended key outlives a restore", "root/state/snapshot_nodes.go", "s.restoreKeys(img.Keys)", ""},
 }

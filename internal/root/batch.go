@@ -61,7 +61,7 @@ func (l *leader) propose(now clock.Time) {
 	if l.lowering() {
 		due = now
 	}
-	idle := u.Empty() && !l.timeIsNews()
+	idle := u.Empty() && !l.timeIsNews() && !l.root.leadership.switchIsDue()
 	if (!differs || now < due) && idle {
 		if differs {
 			l.due = min(l.due, due)

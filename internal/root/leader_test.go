@@ -36,6 +36,7 @@ func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
 func (d *desk) Barrier(id uint64)   { d.barrier = id }
 
 func (d *desk) Stand(consensus.Standing) {}
+func (d *desk) CommonFormat() uint8      { return uint8(state.Newest) }
 func (d *desk) NewcomerElsewhere() bool  { return false }
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }

@@ -24,6 +24,8 @@ type leadership struct {
 	index    uint64 // as given to Lead
 	creating bool   // the Genesis has been proposed
 
+	format state.Format // of the last entry proposed
+
 	recovering bool // a recovery has been proposed, since an earlier cluster has shown itself
 
 	proposals []func(state.Result, error) // applied in this order; nil for the leader's own
@@ -50,7 +52,7 @@ func (ls *leadership) create() {
 
 func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.proposals = append(ls.proposals, done)
-	c.Saved = ls.root.state.Revision
+	c.Format, c.Saved = ls.entryFormat(), ls.root.state.Revision
 	ls.root.log.Propose(c.Encode())
 }
 

@@ -215,6 +215,10 @@ func (r *Root) Submit(request state.Request, done func(state.Result, error)) {
 		done(state.Result{}, err)
 		return
 	}
+	if refusal := r.state.CheckFormat(&request); refusal != nil && request.Denied == "" {
+		done(state.Result{Refusal: refusal}, nil)
+		return
+	}
 	r.state.FindRemovals(&request)
 	isNew := request.Denied == "" && !r.state.Answered(request.ID)
 	switch {

@@ -50,6 +50,9 @@ type Log interface {
 
 	// NewcomerElsewhere reports whether a follower's Standing has Newcomer set.
 	NewcomerElsewhere() bool
+
+	// CommonFormat returns the lowest Config.Format of all replicas. It is zero while some replica has named none.
+	CommonFormat() uint8
 }
 
 // Standing is how well the Machine's clients reach one replica.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -56,7 +57,13 @@ type hello struct {
 	Create     uint64
 	Without    replicaSet
 	Acceptance Acceptance
+
+	// A reader skips the fields at the end that it does not know, and takes those that are missing for zero.
+	Format uint8 // the sender's Config.Format
 }
+
+// optionalHelloBytes is the size of the fields that the hellos of format 3 lack.
+const optionalHelloBytes = 1
 
 // Position is a place in a log.
 type Position struct{ Term, Index uint64 }
@@ -144,7 +151,7 @@ func (m *Message) UnmarshalBinary(b []byte) error {
 	*m = Message{From: int(h.From), To: int(h.To), replicas: int(h.Replicas), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
 	if h.Hello {
 		m.hello = new(hello)
-		_, err = binary.Decode(b[n:], binary.BigEndian, m.hello)
+		_, err = binary.Decode(slices.Concat(b[n:], make([]byte, optionalHelloBytes)), binary.BigEndian, m.hello)
 		return err
 	}
 	m.raft = new(raftpb.Message)

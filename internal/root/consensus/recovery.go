@@ -141,7 +141,7 @@ func (r *Replica) report() hello {
 		Last: later(r.saved.last, r.applied),
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), Yielded: r.ticks < r.yieldedUntil,
-		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term,
+		Votes: r.voter || r.earlyVoter, SavingTerm: r.saved.term < r.term, Format: r.config.Format,
 	}
 	if r.mayLead() {
 		report.Favour, report.Newcomer = uint32(r.standing.Favour), r.standing.Newcomer

@@ -59,6 +59,9 @@ type Config struct {
 	// One is made only if no replica knows of a cluster, and all have the same value here.
 	Create uint64
 
+	// Format is the newest format of entries and snapshots that the Machine can apply.
+	Format uint8
+
 	// Mark is the stamp of the last Write that reached the disk's mark, or zero if
 	// there is no mark.
 	Mark uint64

@@ -60,7 +60,7 @@ func (s *Server) genesis() state.Genesis {
 // lossEntry has the state go on from an accepted loss as it would from a backup.
 func (s *Server) lossEntry(namedCap uint64) []byte {
 	g := state.Genesis{Epoch: uint64(s.epochTime().Unix()), Recover: true, Cap: power.Watts(namedCap), Feed: s.config.Cluster.Feed}
-	return state.Command{Genesis: &g}.Encode()
+	return state.Command{Format: s.root.State().Format(), Genesis: &g}.Encode()
 }
 
 // creation returns the replica's Config.Create. It is a digest of the first

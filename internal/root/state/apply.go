@@ -1,10 +1,14 @@
 package state
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+)
 
 // Command is one log entry. One of its pointers is set.
 type Command struct {
-	Format  int      `cbor:",omitempty"` // set by Encode; format 1 had no such field
+	Format  Format   `cbor:",omitempty"` // zero means Newest, but in the log it means format 1, which had no such field
 	Genesis *Genesis `cbor:",omitempty"`
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
@@ -17,7 +21,7 @@ type Command struct {
 
 // Encode returns the command as it is stored in the log.
 func (c Command) Encode() []byte {
-	c.Format = Format
+	c.Format = cmp.Or(c.Format, Newest)
 	return encode(c)
 }
 
@@ -27,10 +31,14 @@ func DecodeCommand(data []byte) (Command, error) {
 	if err := decoder.Unmarshal(data, &c); err != nil {
 		return c, fmt.Errorf("log entry: %w", err)
 	}
-	if c.Format > Format {
-		return c, fmt.Errorf("the log entry has format %d, and this version reads formats 1 to %d", c.Format, Format)
+	if c.Format > Newest {
+		return c, fmt.Errorf("the log entry has format %d, and this version reads formats 1 to %d", c.Format, Newest)
 	}
-	c.format1, c.legacy = c.Format == 0, c.Format < 3
+	c.Format = cmp.Or(c.Format, Format1)
+	if c.Format < Format4 {
+		dropFormat4(reflect.ValueOf(&c))
+	}
+	c.format1, c.legacy = c.Format == Format1, c.Format < Format3
 	if c.Request != nil {
 		c.Request.format1 = c.format1
 	}
@@ -48,7 +56,12 @@ func DecodeCommand(data []byte) (Command, error) {
 func (s *State) Apply(index uint64, c Command) Result {
 	s.legacy = c.legacy
 	defer func() { s.legacy = false }()
+	format := cmp.Or(c.Format, Newest)
+	if s.Created() {
+		s.raiseFormat(format)
+	}
 	if c.Genesis != nil {
+		c.Genesis.format = format
 		s.begin(index, c.Genesis)
 	}
 	if !s.Created() {

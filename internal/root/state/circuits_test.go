@@ -266,7 +266,7 @@ func TestAnImportRemovesOtherCircuitsOnlyIfAsked(t *testing.T) {
 }
 
 func TestASnapshotMayHaveMoreNamesInCircuitsThanOneRequest(t *testing.T) {
-	img := image{Format: Format, Wiring: storedWiring{Circuits: importOf("removed r[1-200000] 1", "later n[1-60000] 1").Circuits}}
+	img := image{Format: Newest, Wiring: storedWiring{Circuits: importOf("removed r[1-200000] 1", "later n[1-60000] 1").Circuits}}
 	s, err := Restore(encode(img))
 	if err != nil || s.CircuitOf("n60000").Name != "later" {
 		t.Fatal(err)

@@ -1,7 +1,5 @@
 package state
 
-import "slices"
-
 // The kinds of event. An event is a Request in which the leader says, in Title, what
 // happened with nobody asking. It changes nothing.
 const (
@@ -11,8 +9,20 @@ const (
 	Returned Kind = "return" // many nodes, from their floors
 )
 
+var eventKinds = kindTable{
+	Elected:  {plan: planEvent},
+	TookOver: {plan: planEvent},
+	Fell:     {plan: planEvent},
+	Returned: {plan: planEvent},
+}
+
+func planEvent(*State, *Request) (func(), *Refusal) { return func() {}, nil }
+
 // MaxEvents are kept apart from the history, so that a night of failovers cannot push operators' changes out of it.
 const MaxEvents = 5000
 
 // IsEvent reports whether the cluster sends this kind itself.
-func (k Kind) IsEvent() bool { return slices.Contains([]Kind{Elected, TookOver, Fell, Returned}, k) }
+func (k Kind) IsEvent() bool {
+	_, found := eventKinds[k]
+	return found
+}

@@ -64,7 +64,7 @@ func TestLogsOfFormat2GiveTheStateThatTheyGave(t *testing.T) {
 }
 
 func TestAnEntryOfALaterFormatIsNotRead(t *testing.T) {
-	if _, err := DecodeCommand(encode(Command{Format: Format + 1, Update: &Update{}})); err == nil {
+	if _, err := DecodeCommand(encode(Command{Format: Newest + 1, Update: &Update{}})); err == nil {
 		t.Fatal("it would be applied by rules that are not its own")
 	}
 }

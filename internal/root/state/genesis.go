@@ -44,8 +44,9 @@ type Genesis struct {
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 
-	format1 bool // it was read from a log entry of that format
-	legacy  bool // it was read from a log entry of format 1 or 2
+	format  Format // of its entry; zero means Newest
+	format1 bool   // it was read from a log entry of that format
+	legacy  bool   // it was read from a log entry of format 1 or 2
 }
 
 // NodeType gives some of a new cluster's nodes their own hardware.
@@ -113,7 +114,7 @@ func (g *Genesis) build(index uint64) (*State, error) {
 		return g.restore(index)
 	}
 	s := New()
-	s.legacy = g.legacy
+	s.format, s.legacy = cmp.Or(g.format, Newest), g.legacy
 	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)

@@ -33,6 +33,7 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	if !s.Created() {
 		return nil, errors.New("the backup holds no cluster")
 	}
+	s.raiseFormat(cmp.Or(g.format, Newest))
 	s.legacy = g.legacy
 	if g.format1 {
 		s.restoreAsFormat1(g.Epoch, index)

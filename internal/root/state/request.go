@@ -1,64 +1,13 @@
 package state
 
 import (
-	"cmp"
-	"fmt"
-
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
-// Kind says what a Request asks for.
-type Kind string
-
-// The kinds of request. Their values are stored on disk.
-const (
-	SetCap   Kind = "set_cap"  // Watts, Ramp
-	SetFeed  Kind = "set_feed" // Watts
-	Restored Kind = "restore"  // not a request, but a recovery's line in the history; Watts is its cap
-
-	AddLimit      Kind = "add_limit"      // Name, Watts, Times, Ramp
-	RemoveLimit   Kind = "remove_limit"   // Name
-	ConfirmLimits Kind = "confirm_limits" // after a recovery
-	SetLoad       Kind = "set_load"       // Name, Watts, Terms
-	RemoveLoad    Kind = "remove_load"    // Name
-	SetRamp       Kind = "set_ramp"       // Ramp
-
-	SetFloor    Kind = "set_floor"    // Nodes, Watts
-	SetHardware Kind = "set_hardware" // Nodes, and any of Min, Max and Device
-	MoveNodes   Kind = "move"         // Nodes, To
-	AddNodes    Kind = "add_nodes"    // Nodes, and any of To, Min, Max and Device
-	RemoveNodes Kind = "remove_nodes" // Nodes
-	NodesOff    Kind = "nodes_off"    // Nodes, Spare
-	NodesOn     Kind = "nodes_on"     // Nodes
-	RevokeKeys  Kind = "revoke_keys"  // Nodes
-	RotateKey   Kind = "rotate_key"   // Nodes, of which there is one
-
-	CreateEnclave Kind = "create_enclave" // Nodes, To
-	SplitEnclave  Kind = "split_enclave"  // Name, To
-	MergeEnclaves Kind = "merge_enclaves" // Names, To
-	EndEnclave    Kind = "end_enclave"    // Name
-
-	AddCircuit      Kind = "add_circuit"      // Name, Nodes, Watts
-	SetLimit        Kind = "set_limit"        // Name, Watts
-	RemoveCircuit   Kind = "remove_circuit"   // Name
-	ImportCircuits  Kind = "import_circuits"  // Circuits, Prune
-	ConfirmCircuits Kind = "confirm_circuits" // after a recovery
-
-	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority
-	EndJob        Kind = "end_job"        // Name
-	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Notes, AsOf
-
-	SetJobPriority Kind = "set_job_priority" // Name, Priority
-
-	AddToken    Kind = "add_token"    // Account
-	RevokeToken Kind = "revoke_token" // Name
-
-	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery
-)
-
-// Request is a change that a client asks for. It is checked when it is applied.
+// Request is a change that a client asks for. It is checked when it is applied. Its Kind says
+// which fields count. A new field needs the tag that Format describes.
 type Request struct {
 	ID         string `cbor:",omitempty"` // a retry with the same ID gets the first result
 	Kind       Kind
@@ -112,46 +61,6 @@ type Request struct {
 	sheets map[string]*datasheet.Sheet // by node, from a Genesis
 }
 
-// Result is a request's outcome.
-type Result struct {
-	Revision uint64
-	Refusal  *Refusal `cbor:",omitempty"` // nil if the change is saved
-	Serial   uint64   `cbor:",omitempty"` // of the key that RotateKey has made, if that is not Revision
-}
-
-// Refusal says why a request changed nothing.
-type Refusal struct {
-	Code      Code
-	Message   string
-	LowestCap power.Watts `cbor:",omitempty"` // with UnderFloors, if they do not fit the cap
-
-	Circuit     string      `cbor:",omitempty"` // with UnderFloors, if they do not fit this one's limit
-	LowestLimit power.Watts `cbor:",omitempty"`
-
-	Heard      string `cbor:",omitempty"` // with StillHeard: a hostlist of some of those that were
-	SwitchedOn string `cbor:",omitempty"` // with Conflict: a hostlist of the nodes that were switched on after a request to switch them off began
-}
-
-// Code is the stable name of a cause for refusal.
-type Code string
-
-// The causes for refusal.
-const (
-	Invalid     Code = "invalid"
-	NotFound    Code = "not_found"
-	UnderFloors Code = "under_floors"
-	EnclaveSize Code = "enclave_size"
-	Overlap     Code = "overlap"
-	AboveFeed   Code = "above_feed"
-	StillHeard  Code = "still_heard"
-	Conflict    Code = "conflict"
-	Denied      Code = "denied"
-)
-
-func refuse(code Code, format string, args ...any) *Refusal {
-	return &Refusal{Code: code, Message: fmt.Sprintf(format, args...)}
-}
-
 // Check returns why r would be refused now, or nil. It changes nothing.
 func (s *State) Check(r *Request) *Refusal {
 	_, refusal := s.plan(r)
@@ -202,85 +111,12 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 	if refusal := s.checkPending(r); refusal != nil {
 		return nil, refusal
 	}
-	switch r.Kind {
-	case Elected, TookOver, Fell, Returned:
-		return func() {}, nil
-	case SetCap:
-		return s.planCap(r)
-	case AddLimit, RemoveLimit, ConfirmLimits, SetLoad, RemoveLoad, SetRamp:
-		return s.planSchedule(r)
-	case SetFeed:
-		return s.planFeed(r.Watts)
-	case AddCircuit, ImportCircuits:
-		return s.planCircuits(r)
-	case SetLimit:
-		return s.planLimit(r.Name, r.Watts)
-	case RemoveCircuit:
-		return s.planRemoveCircuit(r.Name)
-	case ConfirmCircuits:
-		return s.confirmCircuits, nil
-	case SplitEnclave:
-		return s.planSplit(r.Name, r.To)
-	case MergeEnclaves:
-		return s.planMerge(r.Names, r.To)
-	case EndEnclave:
-		return s.planEnd(r.Name)
-	case StartJob:
-		return s.planStartJob(r)
-	case ReconcileJobs:
-		return s.planReconcile(r)
-	case SetJobPriority:
-		return s.planJobPriority(r.Name, r.Priority)
-	case EndJob:
-		return func() { s.noteEnd(r.Name) }, nil
-	case AddToken:
-		return s.planAddToken(r.Account)
-	case ConfirmTokens:
-		return s.confirmTokens, nil
-	case RevokeToken:
-		return s.planRevokeToken(r.Name, r.Actor)
-	case SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNodes, NodesOff, NodesOn, RevokeKeys, RotateKey, CreateEnclave:
-		return s.planForNodes(r)
+	kind, known := kinds[r.Kind]
+	if !known {
+		return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
 	}
-	return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
-}
-
-func (s *State) planForNodes(r *Request) (func(), *Refusal) {
-	names, refusal := expand(r.Nodes)
-	namesEnclave := r.Kind == MoveNodes || r.Kind == CreateEnclave || r.To != ""
-	if refusal == nil && namesEnclave {
-		refusal = checkEnclaveName(r.To)
-	}
-	if refusal != nil {
+	if refusal := s.CheckFormat(r); refusal != nil {
 		return nil, refusal
 	}
-	switch r.Kind {
-	case AddNodes:
-		return s.planAdd(names, r)
-	case NodesOff:
-		return s.planOff(names, r)
-	case RevokeKeys, RotateKey:
-		return s.planEndKeys(names, r)
-	}
-	nodes, find := make([]*Node, len(names)), finder{state: s}
-	for i, name := range names {
-		nodes[i] = cmp.Or(find.member(name), s.off[name])
-		if nodes[i] == nil {
-			return nil, refuse(NotFound, "node %s is not registered", name)
-		}
-	}
-	switch r.Kind {
-	case SetFloor:
-		return s.planFloor(nodes, r.Watts)
-	case SetHardware:
-		return s.planHardware(nodes, r)
-	case MoveNodes:
-		return s.planMove(nodes, r.To)
-	case RemoveNodes:
-		return s.planRemove(nodes)
-	case NodesOn:
-		return s.planOn(nodes, r)
-	default:
-		return s.planCreate(nodes, r.To)
-	}
+	return kind.plan(s, r)
 }

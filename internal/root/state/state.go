@@ -56,6 +56,7 @@ type State struct {
 	turns       []*turn             // the nodes that wait for a floor to be reserved, oldest first
 	mismatches  map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn   map[string]*Node    // those that have an Overdraw
+	format      Format              // see State.Format
 	format1     bool                // the entry being applied has that format
 	legacy      bool                // the entry being applied has format 1 or 2; see Apply
 }

@@ -70,3 +70,8 @@ func (s *State) restoreWiring(stored storedWiring) error {
 	w.countMembers()
 	return nil
 }
+
+var wiringSection = section{
+	store:   func(s *State, img *image) { img.Wiring = s.storeWiring() },
+	restore: func(s *State, img *image) error { return s.restoreWiring(img.Wiring) },
+}

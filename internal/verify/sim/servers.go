@@ -70,7 +70,7 @@ func (r *rootProcess) boot() {
 	config := consensus.Config{
 		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
 		Acceptance: w.acceptance(), LossEntry: w.lossEntry, Wall: func() time.Time { return w.wallTime().Add(r.clockError) },
-		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
+		Format: uint8(state.Newest), Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {

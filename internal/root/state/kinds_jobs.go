@@ -1,0 +1,17 @@
+package state
+
+// The kinds of request about jobs.
+const (
+	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority
+	EndJob        Kind = "end_job"        // Name
+	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Notes, AsOf
+
+	SetJobPriority Kind = "set_job_priority" // Name, Priority
+)
+
+var jobKinds = kindTable{
+	StartJob:       {plan: (*State).planStartJob},
+	EndJob:         {plan: func(s *State, r *Request) (func(), *Refusal) { return func() { s.noteEnd(r.Name) }, nil }},
+	ReconcileJobs:  {plan: (*State).planReconcile},
+	SetJobPriority: {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planJobPriority(r.Name, r.Priority) }},
+}

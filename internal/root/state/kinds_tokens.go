@@ -1,0 +1,15 @@
+package state
+
+// The kinds of request about who may call the API.
+const (
+	AddToken    Kind = "add_token"    // Account
+	RevokeToken Kind = "revoke_token" // Name
+
+	ConfirmTokens Kind = "confirm_tokens" // and nodes' keys, after a recovery
+)
+
+var tokenKinds = kindTable{
+	AddToken:      {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planAddToken(r.Account) }},
+	RevokeToken:   {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planRevokeToken(r.Name, r.Actor) }},
+	ConfirmTokens: {plan: always((*State).confirmTokens)},
+}
