@@ -21,7 +21,7 @@ type importCommand struct {
 	Shape        string        `placeholder:"CSV" help:"Measured power for a log's jobs to follow. Default: steady power."`
 	PowerColumn  string        `placeholder:"NAME" help:"The CSV's column with a whole node's power, if its name does not say so."`
 	NodeColumn   string        `placeholder:"NAME" help:"The CSV's column that says which node a reading is from, if its name does not say so."`
-	TimeUnit     string        `placeholder:"UNIT" enum:",s,ms,us,ns" default:"" help:"The unit of the CSV's times, if its header does not say: s, ms, us or ns."`
+	TimeUnit     string        `placeholder:"UNIT" enum:",days,h,min,s,ms,us,ns" default:"" help:"The unit of the CSV's times, if its header does not say: days, h, min, s, ms, us or ns."`
 	CoresPerNode int           `placeholder:"N" help:"How many of the log's processors make a node, if it does not say."`
 	Nodes        int           `placeholder:"N" help:"Scale the jobs to a machine of this size."`
 	Cap          power.Watts   `placeholder:"POWER" help:"The cap. Default: one that the jobs' mean demand just exceeds."`

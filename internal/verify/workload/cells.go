@@ -30,22 +30,6 @@ func parseNumber(s string) (float64, error) {
 	}
 }
 
-var wattsIn = map[string]float64{"w": 1, "watt": 1, "watts": 1, "kw": 1e3, "mW": 1e-3, "MW": 1e6, "uw": 1e-6}
-
-// parseReading reads a number, with or without a unit of power. Zero and negative ones are the caller's to judge.
-func parseReading(s string) (float64, error) {
-	digits := strings.TrimRight(s, "WwAaTtSsKkMmu")
-	scale, known := wattsIn[s[len(digits):]]
-	if !known {
-		scale, known = wattsIn[strings.ToLower(s[len(digits):])]
-	}
-	if !known {
-		return parseNumber(s)
-	}
-	n, err := parseNumber(strings.TrimSpace(digits))
-	return n * scale, err
-}
-
 // pointUse tells whether the points in a column mark thousands, as they do in 950 and 1.200. Read as decimals, the
 // highest readings would become the lowest.
 type pointUse struct {
@@ -77,7 +61,7 @@ func (p *pointUse) check() error {
 
 // dateLayouts are those in which day and month cannot be confused, the commonest first. With points, the day is always first.
 var dateLayouts = func() (layouts []string) {
-	for _, day := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006/1/2T", "2.1.2006 ", "2 Jan 2006 ", "2-Jan-2006 ", "Jan 2, 2006 ", "Jan 2 2006 "} {
+	for _, day := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006/1/2T", "20060102 ", "2.1.2006 ", "2 Jan 2006 ", "2-Jan-2006 ", "Jan 2, 2006 ", "Jan 2 2006 "} {
 		for _, clock := range []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM"} {
 			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07", " UTC", " GMT", " Z0700 UTC"} {
 				layouts = append(layouts, day+clock+zone)

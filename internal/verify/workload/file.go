@@ -28,7 +28,7 @@ type File struct {
 // Hints settle what a file does not say itself. Each zero value leaves that to its content.
 type Hints struct {
 	PowerColumn, NodeColumn string
-	// TimeUnit is that of a time column with bare numbers: s, ms, us or ns.
+	// TimeUnit is that of a time column with bare numbers: days, h, min, s, ms, us or ns.
 	TimeUnit     string
 	CoresPerNode int
 }

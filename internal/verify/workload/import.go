@@ -111,7 +111,9 @@ func (im *importer) jobsInWindow(log *Log) ([]logJob, error) {
 		return nil, err
 	}
 	inWindow := log.within(from, im.Window.Seconds())
-	jobs, sharing, err := unshare(inWindow)
+	im.note("%d of the log's %d jobs run in the %v from %s, played at %g times their speed",
+		len(inWindow), len(log.jobs)+log.neverRan, im.Window, log.date(from), im.SpeedUp)
+	jobs, err := unshare(inWindow, &im.notes)
 	if err != nil {
 		return nil, err
 	}
@@ -121,11 +123,6 @@ func (im *importer) jobsInWindow(log *Log) ([]logJob, error) {
 		return nil, fmt.Errorf("no job runs in that window; jobs start from %s to %s", log.date(log.jobs[0].start), log.date(log.jobs[len(log.jobs)-1].start))
 	case len(jobs) > maxJobs:
 		return nil, fmt.Errorf("%d jobs or more run in that window, and the limit is %d; choose a shorter --window", len(jobs), maxJobs)
-	}
-	im.note("%d of the log's %d jobs run in the %v from %s, played at %g times their speed",
-		len(inWindow), len(log.jobs)+log.neverRan, im.Window, log.date(from), im.SpeedUp)
-	if sharing > 0 {
-		im.note("%d of them shared nodes; each node counts once, for the job that had it first", sharing)
 	}
 	if slices.ContainsFunc(inWindow, func(job logJob) bool { return job.suspended > 0 }) {
 		im.note("a job that was suspended runs from its start for as long as it ran, and pauses while others need its nodes")

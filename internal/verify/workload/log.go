@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type logJob struct {
 	nodes         float64
 	nodelist      string // "" if the log does not say
 	astray        bool   // it is not known when it had those nodes
+	unfinished    bool   // the log has no end for it, and it has been given the window's
 	// These count the rows of jobs above it in the file, and the repeats of the header, each of which starts another export.
 	row, export int32
 
@@ -69,8 +71,37 @@ func (l *Log) finish(n *notes) error {
 	if rows > len(l.jobs) {
 		n.note("%s an earlier one's job, which counts once", text.Count(rows-len(l.jobs), "row repeats", "rows repeat"))
 	}
+	l.dropRunaways(n)
 	l.zone = cmp.Or(l.zone, time.UTC)
 	return nil
+}
+
+// dropRunaways leaves out the jobs whose end never reached the scheduler's database, which lists them as running for ever.
+// They are known by their age: over a month, and over twice as long as any job that has ended.
+func (l *Log) dropRunaways(n *notes) {
+	oldest, latest := float64(31*day), l.jobs[len(l.jobs)-1].start
+	for _, job := range l.jobs {
+		if !math.IsInf(job.end, 1) {
+			oldest = max(oldest, 2*(job.end-job.start))
+		}
+	}
+	var ids []string
+	l.jobs = slices.DeleteFunc(l.jobs, func(job logJob) bool {
+		runaway := math.IsInf(job.end, 1) && latest-job.start > oldest
+		if runaway {
+			ids = append(ids, job.id)
+		}
+		return runaway
+	})
+	if len(ids) > 0 {
+		n.note("jobs that have no end after over %.0f days, so that it was probably lost, and are left out: %s", oldest/day, someOf(ids))
+	}
+}
+
+// someOf counts jobs, and names the first few.
+func someOf(ids []string) string {
+	const most = 10
+	return fmt.Sprintf("%d, such as %.40q", len(ids), ids[:min(len(ids), most)])
 }
 
 // date writes Unix seconds in the log's zone.
@@ -99,6 +130,7 @@ func (l *Log) busiest(window float64) (from float64) {
 // within returns the parts of jobs that lie in a window, timed from its start.
 func (l *Log) within(from, window float64) (jobs []logJob) {
 	for _, job := range l.jobs {
+		job.unfinished = math.IsInf(job.end, 1)
 		job.start, job.end = max(0, job.start-from), min(window, job.end-from)
 		if job.start < job.end {
 			jobs = append(jobs, job)
@@ -108,11 +140,16 @@ func (l *Log) within(from, window float64) (jobs []logJob) {
 }
 
 // unshare counts a node that several jobs use at once for the one that started first. A later job gets it
-// when that one has ended, as a job of its own. It also returns how many jobs had to give up nodes.
-func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
+// when that one has ended, as a job of its own.
+func unshare(jobs []logJob, n *notes) (alone []logJob, _ error) {
 	type node struct{ cluster, name string }
-	busyUntil, named := map[node]float64{}, 0
-	for _, job := range jobs {
+	type use struct {
+		job   int
+		until float64
+	}
+	latest, named, sharing := map[node]use{}, 0, 0
+	suspects := map[string]bool{} // unfinished jobs that kept nodes from others
+	for i, job := range jobs {
 		count, err := hostlist.Count(job.nodelist)
 		if job.astray || err != nil || count != int(job.nodes) { // the list may be absent, or cut short
 			alone = append(alone, job)
@@ -120,13 +157,17 @@ func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
 		}
 		named += count
 		if named > maxJobNodes {
-			return nil, 0, fmt.Errorf("the jobs name over %d nodes in all; choose a shorter --window", maxJobNodes)
+			return nil, fmt.Errorf("the jobs name over %d nodes in all; choose a shorter --window", maxJobNodes)
 		}
 		freeFrom := map[float64]float64{}                   // nodes, by time
 		_ = hostlist.Each(job.nodelist, func(name []byte) { // it has been counted
-			if from := max(job.start, busyUntil[node{job.cluster, string(name)}]); from < job.end {
+			before := latest[node{job.cluster, string(name)}]
+			if before.until > job.start && jobs[before.job].unfinished {
+				suspects[jobs[before.job].id] = true
+			}
+			if from := max(job.start, before.until); from < job.end {
 				freeFrom[from]++
-				busyUntil[node{job.cluster, string(name)}] = job.end
+				latest[node{job.cluster, string(name)}] = use{i, job.end}
 			}
 		})
 		if freeFrom[job.start] < job.nodes {
@@ -138,5 +179,11 @@ func unshare(jobs []logJob) (alone []logJob, sharing int, _ error) {
 		}
 	}
 	slices.SortStableFunc(alone, func(a, b logJob) int { return cmp.Compare(a.start, b.start) })
-	return alone, sharing, nil
+	if sharing > 0 {
+		n.note("%d of them shared nodes; each node counts once, for the job that had it first", sharing)
+	}
+	if len(suspects) > 0 {
+		n.note("jobs that have no end, and keep nodes from later jobs: %s. Remove the rows of any that no longer run", someOf(slices.Sorted(maps.Keys(suspects))))
+	}
+	return alone, nil
 }

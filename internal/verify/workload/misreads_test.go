@@ -40,6 +40,27 @@ func TestAFileIsReadRightOrRefusedForItsCause(t *testing.T) {
 		{rows("time_s,power_supply_temp", "%s,%w"), "", "--power-column"},
 		{rows("time_s,watt_hours,psu_watts", "%s,%s,%w"), "", half},
 
+		{rows("time_s,power_mW", "%s,15000") + "\n10,300000\n11,300000", "", "160 to 3100 W"},
+		{rows("time_s,power", "%s,30000") + "\n10,600000\n11,600000", "", "160 to 3100 W"},
+		{rows("time_s,power", "%s,15000") + "\n10,300000\n11,300000", "", "line 12: 300000 W is more than a node draws"},
+		{rows("time_s,power (kW)", "%s,2.0", "%s.5,1000 W"), "", half},
+		{rows("time_s,power", "%s,2.0", "%s.5,1000 W"), "", "line 2: 2 has no unit"},
+		{rows("time_s,power", "%s,2000", "%s.5,1 kW"), "", half},
+		{rows("#Date Time gpu pwr\n#YYYYMMDD HH:MM:SS Idx W", "20250203 08:00:0%s 0 %w"), "", half},
+		{rows("time,power\n[ms],[kW]", "%s000,0.%w"), "", "peak of 200 "},
+		{rows("time,watts", "23:59:5%s,%w") + "\n00:00:00,200\n00:00:01,100", "", "runs in the power trace: 1;"},
+		{rows("timestamp,watts", "46085.0%s,%w"), "", "--time-unit days"},
+		{rows("time,watts", "0.%s1,%w"), "", "--time-unit days"},
+		{rows("time (days),watts", "46085.%s,%w"), "", half},
+		{rows("timestamp,watts", "2026030408000%s,%w"), "", "may be a date"},
+
+		{rows("time_s,node,watts", "%s,a,%w", "%s,b,0", "%s,c,0"), "", "left out: 20, the first on line 3"},
+		{rows("time_s,node,watts", "%s,a,%w", "%s,b,%w", "%s,c,1"), "", "left out: 10, the first on line 4"},
+		{rows("time_s,node,watts", "%s,a,200", "%s,b,200") + "\n10,a,200\n10,b,0", "", "3100 to 3100 W"},
+
+		{"JobID|Start|End|NNodes|NodeList\n1|2024-01-01T00:00|Unknown|64|n[1-64]\n7" + hours + "|n[1-64]", "", "1 jobs, 64 nodes, 384 node-hours"},
+		{"JobID|Start|End|NNodes|NodeList\n1|2025-02-02T20:00|Unknown|64|n[1-64]\n7" + hours + "|n[1-64]", "", `from later jobs: 1, such as ["1"]`},
+
 		{"value-column.csv", "", "--power-column"},
 		{"value-column.csv", "value", half},
 		{"two-tables.txt", "Load.kW", half},

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +32,7 @@ func lastWord(key string) string { return key[strings.LastIndex(key, "_")+1:] }
 
 func mayBePower(key string) bool {
 	named := strings.Contains(key, "power") || strings.Contains(key, "watt") || hasWord(key, []string{"draw", "pwr"})
-	hasUnit := slices.Contains([]string{"w", "kw", "mw"}, lastWord(key))
-	return named || hasUnit
+	return named || wattsIn(lastWord(key)) != 0
 }
 
 // namesNode takes node_name and compute_node, but not node_power_w or node_temp.
@@ -86,6 +86,12 @@ type powerReader struct {
 	*table.Table
 	day, when, watts, node, device int
 
+	// These are the units of bare numbers. Each is zero if the file has not named it.
+	powerUnit float64
+	timeUnit  string
+	units     unitUse
+
+	clockOnly       bool // the times are times of day, with no date
 	dates           dateReader
 	inSeconds, bare bool // some times are dates or have a unit; some are bare numbers
 	nodes, devices  labels
@@ -111,6 +117,7 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 	if r.watts, err = findPower(t.Header, hints.PowerColumn); err != nil {
 		return nil, err
 	}
+	r.powerUnit = wattsInColumn(t.Names[r.watts])
 	r.node = slices.IndexFunc(t.Keys, namesNode)
 	if hints.NodeColumn != "" {
 		r.node = t.Column(table.Key(hints.NodeColumn))
@@ -128,20 +135,25 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 	if r.inSeconds && r.bare {
 		return nil, fmt.Errorf("the column %.40q has both bare numbers and dates or units; keep to one", t.Names[r.when])
 	}
-	if err := r.points.check(); err != nil {
+	if err := cmp.Or(r.points.check(), r.units.check()); err != nil {
 		return nil, err
 	}
 	sensors := bySensor(r.readings, r.sumsDevices())
 	n.note("%s", r.describe())
+	if r.clockOnly {
+		passMidnights(sensors)
+	}
 	if r.bare {
-		if err := toSeconds(sensors, t.Names[r.when], hints.TimeUnit, n); err != nil {
+		if err := toSeconds(sensors, t.Names[r.when], cmp.Or(hints.TimeUnit, r.timeUnit), n); err != nil {
 			return nil, err
 		}
 	}
 	if err := r.checkParts(sensors); err != nil {
 		return nil, err
 	}
-	dropAbsurd(sensors, n)
+	if err := dropFaulty(sensors, n); err != nil {
+		return nil, err
+	}
 	joinInstants(sensors, n)
 	if i := slices.IndexFunc(sensors, isLone); i >= 0 {
 		n.note("a node or device with only one reading is left out; the first is on line %d", sensors[i][0].line)
@@ -150,7 +162,7 @@ func readPower(t *table.Table, hints Hints, n *notes) (_ *Shape, err error) {
 }
 
 func (r *powerReader) row(cells []string) (err error) {
-	if table.IsAbsent(cells[r.watts]) {
+	if table.IsAbsent(cells[r.watts]) || r.takeUnits(cells) {
 		return nil
 	}
 	node := cellAt(cells, r.node)
@@ -161,15 +173,33 @@ func (r *powerReader) row(cells []string) (err error) {
 	if next.at, err = r.time(cells); err != nil {
 		return err
 	}
-	if next.watts, err = parseReading(cells[r.watts]); err != nil {
+	number, unit, err := parseReading(cells[r.watts])
+	if err != nil {
 		return err
 	}
+	unit = cmp.Or(unit, r.powerUnit)
+	next.watts = number * cmp.Or(unit, 1)
+	r.units.see(next, unit != 0)
 	for _, c := range r.texts {
 		c.see(cells[c.column], r.Line)
 	}
 	r.points.see(cells[r.watts], r.Line)
 	r.readings = append(r.readings, next)
 	return nil
+}
+
+// takeUnits reads a row that gives the columns' units, as nvidia-smi dmon and data loggers
+// print under their names. It reports whether the row is one.
+func (r *powerReader) takeUnits(cells []string) bool {
+	unit := wattsIn(strings.Trim(cells[r.watts], "#[]()"))
+	if unit == 0 {
+		return false
+	}
+	r.powerUnit = unit
+	if name := table.Key(cells[r.when]); secondsIn[name] != 0 {
+		r.timeUnit = name
+	}
+	return true
 }
 
 // time reads a date as seconds, and leaves a number in its own unit.
@@ -181,6 +211,7 @@ func (r *powerReader) time(cells []string) (float64, error) {
 	r.inSeconds = true
 	if seconds, isClock := parseClock(cell); isClock {
 		if r.day < 0 || r.day == r.when {
+			r.clockOnly = true
 			return seconds, nil
 		}
 		cell = cells[r.day] + " " + cell

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -22,14 +21,12 @@ var otherQuantities = []struct {
 // shortUnits could mean anything, except in a column of units.
 var shortUnits = map[string]string{"c": "temperature", "f": "temperature", "v": "voltage", "mv": "voltage", "a": "current", "ma": "current"}
 
-var powerUnits = strings.Fields("w kw mw watt watts kilowatt kilowatts")
-
 // powerTimesTime matches a unit of energy in a folded name, however it is spelt: kwh, whr, watt_secs, kilowatthours.
 var powerTimesTime = regexp.MustCompile(`(^|_)(([km]?w|(kilo|mega)?watts?)(_?(h|hrs?|hours?|secs?|seconds?)|_s)|k?ws)(_|$)`)
 
 // otherQuantity says what a folded name measures if that is not power, as with watt_hours, and otherwise returns "".
 func otherQuantity(key string) string {
-	if last := lastWord(key); last == "power" || slices.Contains(powerUnits, last) {
+	if last := lastWord(key); last == "power" || wattsIn(last) != 0 {
 		return ""
 	}
 	if powerTimesTime.MatchString(key) {
