@@ -1,90 +1,116 @@
 package manager
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
-// A machine and a whole copy of it have one ID. If the roots cannot reach the one, they take the other for the
-// node at a new address, and reserve one floor for the two. Only the manager may then hear both.
+// A machine and a whole copy of it have one name, one key and one ID. Only the root leader decides which is
+// which (root/addresses.go). A manager keeps two rules, so that neither machine can answer for the other:
 //
-// So when reports come from another address than the roster's, it pings that address, then the roster's, and then the
-// first again. If one process answers the first and the last ping, and another the one in between, both ran at once.
-// Neither a restart, nor a late datagram, nor one agent on two networks can look like that.
+//   - It serves only the run that answers at the roster's address. That is the machine whose floor the
+//     roots have reserved for the node, and the one that a successor will call.
+//   - It introduces to the leader every agent that it hears and does not serve, since the leader may not hear it.
 
 const (
-	// Checks that find no copy back off from the first gap to the second, as a machine may be on two networks for good.
-	minCopyGap, maxCopyGap = 500 * time.Millisecond, 16 * time.Second
-	// copyMemory is how long a finding counts. It outlasts the gap between two reports, and is short
-	// enough that the second machine is served soon after the listed one has stopped.
-	copyMemory = 2 * time.Second
+	// unservedGap spaces the introductions of one agent. The leader takes a machine for silent after 5 s.
+	unservedGap = 2 * time.Second
+	// elsewhereGap spaces those of a served agent whose reports come from another address than the roster's.
+	// It is long, because all of a cluster's machines may be on two networks for good.
+	elsewhereGap = 16 * time.Second
 )
 
-// copyCheck compares the agent at one address with the one at the roster's.
-type copyCheck struct {
-	addr, listed netip.AddrPort
-	floor        power.Watts // of the machine at addr
-
-	began     clock.Time // the latest check
-	gap       time.Duration
-	question  uint64         // the number of the ping that waits for its answer
-	answers   []wire.Process // to the pings of the latest check
-	copyUntil clock.Time     // until then, addr is known to be a second machine
+// resident is what a manager knows of the agent at the roster's address for a node.
+type resident struct {
+	run      uint64 // the last to be heard from there, or to answer a probe that was sent there; 0 for none
+	question uint64 // the number that such probes carry; 0 until one is needed
 }
 
-// checkForCopy takes in a report, and begins a check if one is due.
-func (n *member) checkForCopy(now clock.Time, from netip.AddrPort, r *wire.Report) {
-	if from == n.listed || !n.listed.IsValid() {
-		return
+// introductions remembers which agents have lately been asked to announce themselves.
+type introductions struct {
+	unserved, elsewhere recentAgents
+	questions           uint64 // counts the residents' questions
+}
+
+// recentAgents is a set that is emptied at intervals.
+type recentAgents struct {
+	agents  map[agentAt]bool
+	emptied clock.Time
+}
+
+type agentAt struct {
+	node string
+	addr netip.AddrPort
+}
+
+// add reports whether the agent is new in this interval.
+func (r *recentAgents) add(now clock.Time, interval time.Duration, agent agentAt) bool {
+	if r.agents == nil || now.Sub(r.emptied) >= interval {
+		r.agents, r.emptied = map[agentAt]bool{}, now
 	}
-	if c := n.copies; c == nil || c.addr != from || c.listed != n.listed {
-		n.copies = &copyCheck{addr: from, listed: n.listed}
+	known := r.agents[agent]
+	r.agents[agent] = true
+	return !known
+}
+
+// senderOf returns the member that a report speaks for, or nil.
+func (m *Manager) senderOf(now clock.Time, from netip.AddrPort, r *wire.Report) *member {
+	introduce := func(recent *recentAgents, gap time.Duration) {
+		ourEpoch := r.Fence.Epoch == m.welcome.Leader.Epoch // restored roots may reach only the agents that list them
+		if ourEpoch && recent.add(now, gap, agentAt{r.Node, from}) {
+			m.out.Send(from, &wire.Probe{Node: r.Node, Serial: r.Serial})
+		}
 	}
-	c := n.copies
-	c.floor = cmp.Or(r.Floor, n.Floor)
-	if now.Sub(c.began) >= c.gap {
-		c.began, c.gap, c.answers = now, min(max(2*c.gap, minCopyGap), maxCopyGap), nil
-		n.askWhoAnswers(from)
+	switch n := m.members[r.Node]; {
+	case n == nil || !n.accepts(r):
+	case from == n.listed:
+		n.resident.run = r.Run
+		return n
+	case r.Run == n.resident.run: // its machine has a second network, or a new address
+		introduce(&m.introductions.elsewhere, elsewhereGap)
+		return n
+	default:
+		n.askWhoResides()
+	}
+	introduce(&m.introductions.unserved, unservedGap)
+	return nil
+}
+
+// relist takes a new address from the roster. A run that was heard anywhere else gets no grant until it has answered there.
+func (n *member) relist(addr netip.AddrPort) {
+	n.listed, n.callGap, n.resident = addr, 0, resident{}
+	if n.heardFrom == addr {
+		n.resident.run = n.run
 	}
 }
 
-func (n *member) askWhoAnswers(at netip.AddrPort) {
+func (n *member) askWhoResides() {
 	m := n.enclave.manager
-	m.questions++
-	n.copies.question = m.questions
-	m.out.Send(at, &wire.Ping{Node: n.Node, Serial: n.Serial, Survey: wire.CopyCheck, Beat: m.questions})
+	if n.resident.question == 0 {
+		m.introductions.questions++
+		n.resident.question = m.introductions.questions
+	}
+	if n.listed.IsValid() {
+		m.out.Send(n.listed, &wire.Probe{Node: n.Node, Serial: n.Serial, Echo: n.resident.question})
+	}
 }
 
-// continueCopyCheck takes in the answer to one of a check's pings.
-func (n *member) continueCopyCheck(now clock.Time, p *wire.Pong) {
-	c, e := n.copies, n.enclave
-	if c == nil || c.question == 0 || p.Beat != c.question || c.listed != n.listed {
+// receiveAnnounce takes in the answer to a probe. All but those to askWhoResides are for the leader.
+func (m *Manager) receiveAnnounce(from netip.AddrPort, a *wire.Announce) {
+	if n := m.members[a.Node]; n != nil && a.Echo != 0 && a.Echo == n.resident.question {
+		n.resident.run = a.Run
 		return
 	}
-	c.question, c.answers = 0, append(c.answers, p.Process)
-	switch same := p.Process == c.answers[0]; {
-	case len(c.answers) == 1:
-		n.askWhoAnswers(c.listed)
-	case len(c.answers) == 2 && !same:
-		n.askWhoAnswers(c.addr)
-	case len(c.answers) == 3 && same:
-		c.copyUntil, c.gap = now.Add(copyMemory), minCopyGap
-		e.manager.out.Send(e.manager.root, &wire.Copied{
-			Tenure: e.tenure, Node: n.Node, Serial: n.Serial, Hardware: n.Hardware, Listed: c.listed, Addr: c.addr, Floor: c.floor,
-		})
-	}
+	m.out.Send(m.root, &wire.RelayedAnnounce{Session: m.config.Session, From: from, Announce: *a})
 }
 
-// isSecondMachine reports whether an address is known to be that of a machine beside the listed one. Such a
-// machine gets no lease: a successor would call only the listed one, and give away the watts that it holds.
-func (n *member) isSecondMachine(now clock.Time, from netip.AddrPort) bool {
-	c := n.copies
-	return c != nil && c.addr == from && c.listed == n.listed && now < c.copyUntil
+func (m *Manager) relayProbe(p *wire.RelayedProbe) {
+	if p.Session == m.config.Session {
+		m.out.Send(p.To, &p.Probe)
+	}
 }
 
 // awaitsOtherLease reports whether a new run at a new address must wait until the last one's lease has run out. An agent

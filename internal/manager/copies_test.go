@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -17,74 +16,79 @@ func (d *desk) reportFrom(from netip.AddrPort, run uint64, until clock.Time) {
 	d.Receive(d.now, from, &wire.Report{Node: "n1", Run: run, Fence: d.tenure.Fence, Clock: d.now, Until: until, Renew: true, Belief: wire.Belief{Want: 3100}})
 }
 
-// answerPings has those processes answer the pings of a check in turn, and returns where the pings went.
-func (d *desk) answerPings(processes ...wire.Process) (asked []netip.AddrPort) {
-	for _, p := range processes {
-		if !d.pinged.IsValid() {
-			break
-		}
-		from, pong := d.pinged, wire.Pong(d.ping)
-		asked, pong.Process, d.pinged = append(asked, from), p, netip.AddrPort{}
-		d.Receive(d.now, from, &pong)
-		d.Receive(d.now, from, &pong) // a duplicate answers no later ping
-	}
-	return asked
+// relist gives the node another address in the roster.
+func (d *desk) relist(addr netip.AddrPort) {
+	m := d.members["n1"].Member
+	m.Addr = addr
+	d.hear(&wire.Roster{Tenure: d.tenure, Page: wire.Page{Version: 9, Total: 1}, Members: []wire.Member{m}})
 }
 
-func TestOnlyTwoAgentsThatRunAtOnceAreAMachineAndItsCopy(t *testing.T) {
+// isRenewed reports whether a run that asks from an address gets a grant.
+func (d *desk) isRenewed(from netip.AddrPort, run uint64) bool {
+	d.grants, d.probes = nil, map[netip.AddrPort]wire.Probe{}
+	d.reportFrom(from, run, d.now.Add(time.Second))
+	d.wait(resendGap + sweep)
+	return len(d.grants) > 0 && d.granted().Run == run
+}
+
+func TestOnlyTheRunThatAnswersAtTheRostersAddressIsServed(t *testing.T) {
 	for name, c := range map[string]struct {
-		answers []wire.Process
-		copied  bool
+		resident uint64
+		served   bool
 	}{
-		"a copy":                      {[]wire.Process{1, 2, 1}, true},
-		"one agent on two networks":   {[]wire.Process{1, 1, 1}, false},
-		"a restart during the check":  {[]wire.Process{1, 2, 2}, false},
-		"two restarts":                {[]wire.Process{1, 2, 3}, false},
-		"a restart at another port":   {[]wire.Process{1, 2}, false},
-		"an address that is outdated": {[]wire.Process{1}, false},
+		"a copy is listed":          {2, false},
+		"a dead copy is listed":     {0, false},
+		"one agent on two networks": {1, true},
 	} {
 		d := newServingDesk(0)
-		d.reportFrom(unlisted, 1, d.now.Add(time.Second))
-		asked := d.answerPings(c.answers...)
-		want := wire.Copied{}
-		if c.copied {
-			want = wire.Copied{Tenure: d.tenure, Node: "n1", Listed: somewhere, Addr: unlisted, Floor: 1200}
+		if d.relist(unlisted); d.isRenewed(somewhere, 1) {
+			t.Errorf("%s: it is served before it has answered there", name)
 		}
-		if d.copied != want || len(asked) == 0 || asked[0] != unlisted || len(asked) > 1 && asked[1] != somewhere {
-			t.Errorf("%s: it pinged %v, and told the leader %+v", name, asked, d.copied)
+		if c.resident != 0 {
+			d.hear(&wire.Announce{Node: "n1", Run: c.resident, Echo: d.probes[unlisted].Echo})
 		}
+		if served := d.isRenewed(somewhere, 1); served != c.served {
+			t.Errorf("%s: served: %v", name, served)
+		}
+	}
+}
+
+func TestARunKeepsItsLeaseWhenItsAddressChanges(t *testing.T) {
+	if d := newServingDesk(0); !d.isRenewed(unlisted, 1) || !d.granted().Moved {
+		t.Errorf("its grants are %+v", d.grants)
+	}
+}
+
+func TestAnAgentThatIsNotServedIsIntroducedToTheLeader(t *testing.T) {
+	d := newServingDesk(0)
+	introduced := func() bool {
+		d.isRenewed(unlisted, 2)
+		_, probed := d.probes[unlisted]
+		return probed
+	}
+	first, atOnce := introduced(), introduced()
+	d.wait(unservedGap)
+	if later := introduced(); !first || atOnce || !later {
+		t.Errorf("probed at first: %v; again at once: %v; later: %v", first, atOnce, later)
+	}
+	answer := wire.Announce{Node: "n1", Run: 2, Floor: 2500, Overdrawn: true}
+	if d.Receive(d.now, unlisted, &answer); d.relayed.From != unlisted || d.relayed.Announce != answer {
+		t.Errorf("the leader is told %+v", d.relayed)
 	}
 }
 
 func TestALeaseMovesToTheListedMachineOnlyOnceTheOthersHasRunOut(t *testing.T) {
 	d := newServingDesk(0)
-	var ends clock.Time // the last lease of run 1
+	ends := d.granted().Until
+	d.relist(unlisted)
 	for range 50 {
-		d.reportFrom(unlisted, 1, d.now.Add(time.Second))
-		d.answerPings(1, 2, 1)
+		d.reportFrom(somewhere, 1, ends)
 		d.wait(50 * time.Millisecond)
-		d.reportFrom(somewhere, 2, 0)
-		d.wait(50 * time.Millisecond)
-		g := d.granted()
-		if g.Run == 1 {
-			ends = g.Until
-		} else if d.now < ends {
-			t.Fatalf("both have a lease for %v", ends.Sub(d.now))
-		}
-	}
-	if g := d.granted(); g.Run != 2 || ends == 0 {
-		t.Errorf("the last grant is %+v", g)
-	}
-}
-
-func TestASecondMachineIsServedOnceTheListedOneHasStopped(t *testing.T) {
-	d := newServingDesk(0)
-	d.reportFrom(unlisted, 2, 0)
-	d.answerPings(2, 1, 2)
-	for range 2 * lease.NodeTerm / minCopyGap {
-		d.wait(minCopyGap)
 		d.reportFrom(unlisted, 2, 0)
-		d.answerPings(2)
+		d.wait(50 * time.Millisecond)
+		if g := d.granted(); g.Run == 1 && g.Until > ends || g.Run == 2 && d.now < ends {
+			t.Fatalf("%v before the first lease ends, the last grant is %+v", ends.Sub(d.now), g)
+		}
 	}
 	if g := d.granted(); g.Run != 2 {
 		t.Errorf("the last grant is %+v", g)
@@ -95,6 +99,7 @@ func TestAnAgentThatRestartsAtAnotherPortKeepsItsLease(t *testing.T) {
 	d := newServingDesk(0)
 	until := d.granted().Until
 	d.wait(silence + tick)
+	d.relist(unlisted)
 	d.reportFrom(unlisted, 2, until)
 	if d.wait(4 * tick); d.granted().Run != 2 {
 		t.Errorf("the last grant is %+v", d.granted())

@@ -26,9 +26,8 @@ type desk struct {
 	progress wire.Step
 	steps    int // in all
 	reading  wire.Reading
-	copied   wire.Copied
-	ping     wire.Ping
-	pinged   netip.AddrPort
+	probes   map[netip.AddrPort]wire.Probe // the last to each address, unless it is nil
+	relayed  wire.RelayedAnnounce
 }
 
 var somewhere = netip.MustParseAddrPort("127.0.0.1:1")
@@ -75,11 +74,11 @@ func (d *desk) Send(to netip.AddrPort, m wire.Message) {
 		d.grants = append(d.grants, *m)
 	case *wire.Summary:
 		d.summary = *m
-	case *wire.Copied:
-		d.copied = *m
-	case *wire.Ping:
-		if m.Survey == wire.CopyCheck {
-			d.ping, d.pinged = *m, to
+	case *wire.RelayedAnnounce:
+		d.relayed = *m
+	case *wire.Probe:
+		if d.probes != nil {
+			d.probes[to] = *m
 		}
 	case *wire.Call:
 		d.call = *m

@@ -57,7 +57,7 @@ func (m *Manager) hello(now clock.Time) {
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
-			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork),
+			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Relays: true,
 		})
 	}
 }
@@ -124,12 +124,10 @@ func (m *Manager) ping(s *wire.Survey) {
 
 func (m *Manager) receivePong(now clock.Time, p *wire.Pong) {
 	switch n := m.members[p.Node]; {
-	case p.Survey != 0 && p.Survey != wire.CopyCheck:
+	case p.Survey != 0:
 		p.Padding = 0
 		m.out.Send(m.root, &wire.Reached{Session: m.config.Session, Pong: *p})
 	case n == nil || p.Serial != n.Serial:
-	case p.Survey == wire.CopyCheck:
-		n.continueCopyCheck(now, p)
 	default:
 		n.enclave.congestion.link.answer(now, p.Beat, m.pacer.turn)
 	}

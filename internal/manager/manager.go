@@ -37,8 +37,7 @@ type Manager struct {
 	contact
 	// renewals counts the summaries of all enclaves. It never starts again, so an
 	// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
-	renewals  uint64
-	questions uint64 // the pings of all copyChecks
+	renewals uint64
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
@@ -47,6 +46,8 @@ type Manager struct {
 	backlog  backlog
 	relay    relay
 	grant    wire.Grant
+
+	introductions introductions
 }
 
 // New returns a manager that serves no enclave yet.
@@ -61,10 +62,14 @@ func New(config Config, out wire.Outbox) *Manager {
 func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message) {
 	switch msg := msg.(type) {
 	case *wire.Report:
-		if n := m.members[msg.Node]; n != nil && n.accepts(msg) {
+		if n := m.senderOf(now, from, msg); n != nil {
 			n.receive(now, from, msg)
 			m.receiveTallies(now, from, n, msg)
 		}
+	case *wire.Announce:
+		m.receiveAnnounce(from, msg)
+	case *wire.RelayedProbe:
+		m.relayProbe(msg)
 	case *wire.Tallied:
 		m.relay.noteTaken(now, msg.List)
 	case *wire.Welcome:

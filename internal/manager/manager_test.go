@@ -2,7 +2,6 @@ package manager
 
 import (
 	"testing"
-	"time"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -46,26 +45,5 @@ func TestARenewalBetweenPassesKeepsUnderTheHighestSetting(t *testing.T) {
 	d.report()
 	if g := d.grants[len(d.grants)-1]; g.Floor != 1600 || g.Headroom != 1500 {
 		t.Fatalf("granted %d W above %d W", g.Headroom, g.Floor)
-	}
-}
-
-// A machine and its copy have one ID, and each has adopted the fence.
-func TestOfTwoLiveRunsOnlyTheListedOneIsServed(t *testing.T) {
-	d := newServingDesk(0)
-	d.list(4, wire.Member{Floor: 1200})
-	n := d.members["n1"]
-	reportFromElsewhere := func() {
-		d.reportFrom(unlisted, 2, d.now.Add(time.Second))
-	}
-	d.report()
-	if reportFromElsewhere(); n.run != 1 {
-		t.Error("the other run is served while the listed one is heard")
-	}
-	d.wait(2 * silence)
-	if reportFromElsewhere(); n.run != 2 {
-		t.Error("the other run is not served once the listed one is silent")
-	}
-	if d.reportFrom(somewhere, 1, d.now.Add(time.Second)); n.run != 1 {
-		t.Error("the listed run is not served again")
 	}
 }

@@ -55,7 +55,7 @@ type member struct {
 	run       uint64 // 0 until it has answered
 	heard     clock.Time
 	heardFrom netip.AddrPort
-	copies    *copyCheck                // nil while all its reports have come from the listed address
+	resident  resident
 	anchors   lease.Anchors[clock.Time] // readings of its device's clock, in this run
 	claimed   clock.Time                // the deadline in its first report
 	claimedAt clock.Time                // its device's clock in that report
@@ -109,20 +109,13 @@ func (n *member) accepts(r *wire.Report) bool {
 
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	e := n.enclave
-	if n.released {
-		return
-	}
-	n.checkForCopy(now, from, r)
 	switch {
-	case n.isSecondMachine(now, from), n.awaitsOtherLease(from, r):
+	case n.released, n.awaitsOtherLease(from, r):
 		return
 	case n.run == 0 && r.Unsure:
 		// An agent that restarted just after a cut from 3 kW to 2 kW would claim 2 kW, and the
 		// difference would be given away while its node still draws it. Its sensor counts all the same.
 		n.hearEvidence(now, r)
-		return
-	case r.Run != n.run && from != n.listed && n.heardLately(now):
-		// Two runs are alive, as on a machine and its copy. If they took turns, both would be renewed from one account.
 		return
 	case r.Run != n.run:
 		n.meet(now, r)
@@ -205,7 +198,7 @@ func (n *member) owesAck() bool {
 }
 
 func (n *member) heardLately(now clock.Time) bool {
-	return n.run != 0 && now.Sub(n.heard) < silence+n.sent.pace
+	return n.run != 0 && n.run == n.resident.run && now.Sub(n.heard) < silence+n.sent.pace
 }
 
 // lost reports whether the node has been unserved, or has owed an acknowledgement,

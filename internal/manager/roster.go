@@ -139,7 +139,7 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		n.heard = n.heard.Add(-lease.NodeTerm)
 	}
 	if m.Addr != n.listed {
-		n.listed, n.callGap = m.Addr, 0
+		n.relist(m.Addr)
 	} else {
 		m.Addr = n.Addr
 	}

@@ -1,114 +1,129 @@
 package root
 
 import (
-	"cmp"
-	"hash/crc32"
-	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
-// The state tells machines apart by their IDs and addresses. This file covers the two cases in which those mislead.
+// The state counts one machine for each ID under a name, but a whole copy of a machine has its original's ID.
+// So an ID that turns up at another address than the one on record is not believed at once, be it a node's or a
+// stray's. The leader probes the address on record, directly and through managers, and decides:
 //
-// One machine may have an address for each root, on different networks. Each root therefore remembers the one that it sees.
+//	the newcomer itself answers there       one machine on two networks    the record moves
+//	another run has echoed the newcomer     a copy (see sightings.go)      it is told to take its own ID
+//	silence, under a name with twins        perhaps one of those           it is told to take its own ID
+//	silence, under any other name           a new address                  the record moves
 //
-// Two machines may have one ID, if one is a copy of the other. A node's ID is therefore believed at another
-// address, or another port, only once the first has been probed. If another agent answers there, the newcomer is told to take
-// another ID, and is from then on a second machine like any other. A machine that the
-// roots cannot reach fails that probe. Its manager then finds it: see manager/copies.go.
+// With its own ID a copy is a second machine like any other, with its own floor and its own record of overdraws.
 
-// moveProbes, probeGap apart, go to a node's address before it counts as having moved. Its lease must outlast them.
-const moveProbes = 4
+const (
+	// moveProbes, probeGap apart, go to a machine's address before it counts as having moved. Its lease must outlast them.
+	moveProbes = 4
+	// slowProbeGap spaces any further ones.
+	slowProbeGap = 400 * time.Millisecond
+)
 
-// lastSeen is where this root last heard each node's own machine.
-type lastSeen map[string]seenMachine
-
-type seenMachine struct {
-	id   uint64
-	addr netip.AddrPort
+// moves are the IDs that have been announced from another address than the one on record.
+type moves struct {
+	queue     []*move // the next to be probed first
+	byMachine map[machineID]*move
+	probed    clock.Time
 }
 
-// move is a node's ID that has been announced from another address than its own.
+type machineID struct {
+	node string
+	id   uint64
+}
+
+// move is one announcement that waits for the probes of the address on record. Its times are on the hearing's listeningClock.
 type move struct {
 	announcement state.Announcement
-	run          uint64 // 0 for an agent of 0.2.0
-	process      wire.Process
+	newcomer     *sighting
+	relayed      bool // its address is the one that a manager sees
 	former       netip.AddrPort
-	probes       int
-	nextProbe    clock.Time // on the hearing's listeningClock
 
-	// answered says that another run at the former address has echoed this one's number, and so was alive after
-	// this one began. Any other announcement from there may be a late one of the run that this one follows.
-	answered bool
-
-	oldFormer, oldNewcomer oldAnswers
+	probes     int
+	nextProbe  clock.Time
+	probeUntil clock.Time // 0 if moveProbes are enough
 }
 
-// oldAnswers are those of an agent of 0.2.0. It has no run and echoes nothing, so it shows
-// that it is alive by answering twice, with at least a probeGap in between.
-type oldAnswers struct {
-	first int // the number of the first probe that was followed by one; 0 for none
-	alive bool
-}
-
-func (o *oldAnswers) hear(probes int) {
-	o.first = cmp.Or(o.first, probes)
-	o.alive = o.alive || probes > o.first+1
-}
-
-// echo is the number that names the newcomer in probes.
-func (m *move) echo() uint64 { return cmp.Or(m.run, uint64(m.process)) }
-
-// hear takes an announcement of the same ID.
-func (m *move) hear(from netip.AddrPort, a *wire.Announce) {
-	switch {
-	case a.Run == m.run && a.Process == m.process: // the newcomer, on any of its networks
-		m.oldNewcomer.hear(m.probes)
-	case from != m.former:
-	case a.Run != 0:
-		m.answered = m.answered || a.Echo == m.echo()
-	default:
-		m.oldFormer.hear(m.probes)
-		m.answered = m.answered || m.oldFormer.alive
+// recordedAddress returns where the machine with an announcement's ID is known to be, if anywhere.
+func (r *Root) recordedAddress(a *state.Announcement) netip.AddrPort {
+	if addr := r.state.AddressOf(a); addr.IsValid() {
+		return addr
 	}
+	for _, s := range r.hearing.sightings.withID(a.Node, a.Hardware.ID) { // its first announcement may not have been applied yet
+		if s.home.IsValid() {
+			return s.home
+		}
+	}
+	return netip.AddrPort{}
 }
 
-// mayCount reports whether countCopy would do no harm if the announcement was a dead run's, come late.
-// Such a run takes no other ID. But an agent of 0.2.0 is recorded unasked, so it must have answered too.
-func (m *move) mayCount() bool { return m.run != 0 || m.oldNewcomer.alive }
-
-// checkAddress reports whether an announcement is to be taken in now. One that is not comes again, or is taken in by probeMoves.
-func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce) bool {
-	n := r.state.Node(a.Node)
-	if n == nil {
-		return true
+// checkAddress reports whether this root leads, and is to take an announcement in now. Otherwise that comes again, or is taken in
+// by probeMoves. If a manager has only heard a known machine on another network, the address on record is put in.
+func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) bool {
+	if r.hearing.sightings == nil {
+		r.hearing.sightings = sightings{}
 	}
-	r.noteCopy(n, a)
-	own := r.state.Speaker(a) == state.OwnMachine
-	if l := r.leader; l != nil && (own && l.holdsMove(n, a, m) || !own && l.correctsAddress(n, a)) {
+	all, l, relayed := r.hearing.sightings, r.leader, came == throughManager
+	seen := all.see(m)
+	if seen == nil {
 		return false
 	}
-	if own {
-		r.hearing.seeOwn(a)
+	if !relayed {
+		seen.addr = a.Addr
 	}
-	return true
+	r.askForEcho(a, seen, came)
+	answersMove := m.Echo != 0 && m.Echo == m.Run
+	if l != nil && answersMove {
+		if pending := l.moves.byMachine[machineID{a.Node, seen.id}]; pending != nil && pending.newcomer == seen {
+			all.settle(a.Node, seen, pending.former)
+		}
+	}
+	switch recorded := r.recordedAddress(a); {
+	case !recorded.IsValid() || recorded == a.Addr:
+		all.settle(a.Node, seen, a.Addr)
+	case seen.home == recorded && (relayed || answersMove):
+		a.Addr = recorded
+	default:
+		if l != nil && !answersMove {
+			l.beginMove(&move{announcement: *a, newcomer: seen, relayed: relayed, former: recorded}, m)
+		}
+		return false
+	}
+	return l != nil && !l.correctsAddress(a)
 }
 
-func (h *hearing) seeOwn(a *state.Announcement) {
-	if h.lastSeen == nil {
-		h.lastSeen = lastSeen{}
+// askForEcho has a run echo the number of another with its ID. That one may only be paused, and return after this one has ended.
+func (r *Root) askForEcho(a *state.Announcement, seen *sighting, came way) {
+	other := r.hearing.sightings.unechoed(a.Node, seen)
+	if other == 0 {
+		return
 	}
-	h.lastSeen[a.Node] = seenMachine{a.Hardware.ID, a.Addr}
+	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: other}); came == throughManager {
+		r.leader.relayProbe(a.Addr, p)
+	} else {
+		r.out.Send(a.Addr, &p)
+	}
 }
 
-// correctsAddress is for a new ID from where this root has seen the node's own machine, while the state has the address
+// correctsAddress is for a new ID from where this root has seen the node's only machine, while the state has the address
 // that an earlier leader saw. Unless that is corrected first, the reboot is taken for a second machine.
-func (l *leader) correctsAddress(n *state.Node, a *state.Announcement) bool {
-	if n.Hardware == nil || n.Addr == a.Addr || n.Unheard() || l.hearing.lastSeen[n.Name] != (seenMachine{n.Hardware.ID, a.Addr}) {
+func (l *leader) correctsAddress(a *state.Announcement) bool {
+	n := l.state.Node(a.Node)
+	if n == nil || n.Hardware == nil || n.Hardware.ID == a.Hardware.ID || n.Addr == a.Addr || n.Unheard() {
+		return false
+	}
+	before := l.hearing.sightings.withID(n.Name, n.Hardware.ID)
+	elsewhere := func(s *sighting) bool { return s.addr != a.Addr }
+	if len(before) == 0 || slices.ContainsFunc(before, elsewhere) || len(l.state.StraysOf(n.Name)) > 0 {
 		return false
 	}
 	l.heard.enqueue(n.Enclave, state.Announcement{Node: n.Name, Addr: a.Addr, Hardware: *n.Hardware, Floor: n.Published, Serial: a.Serial, Version: n.Version})
@@ -116,106 +131,67 @@ func (l *leader) correctsAddress(n *state.Node, a *state.Announcement) bool {
 	return true
 }
 
-// holdsMove reports whether an announcement of the node's own ID must wait for the probes of its former address.
-func (l *leader) holdsMove(n *state.Node, a *state.Announcement, heard *wire.Announce) bool {
-	m, former := l.moves[n.Name], l.addressOf(n, a.Hardware.ID)
-	if m != nil {
-		m.hear(a.Addr, heard)
+// beginMove begins to probe, unless another newcomer with the same ID is waiting.
+func (l *leader) beginMove(m *move, heard *wire.Announce) {
+	a, ms := &m.announcement, &l.moves
+	key := machineID{a.Node, a.Hardware.ID}
+	if ms.byMachine[key] != nil {
+		return
 	}
-	if !former.IsValid() || former == a.Addr {
+	// A newcomer with no lease in its device loses only time by waiting. The machine on record may have a lease, and be paused
+	// or between two managers. If the record moved, a successor would hear that the node holds nothing, and give those watts away.
+	if heard.Unleased && a.Addr.Addr() != m.former.Addr() && l.state.Speaker(a) == state.OwnMachine && l.state.AddressOf(a).IsValid() {
+		m.probeUntil = l.hearing.time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
+	}
+	if ms.byMachine == nil {
+		ms.byMachine = map[machineID]*move{}
+	}
+	ms.byMachine[key], ms.queue = m, append(ms.queue, m)
+}
+
+// probeMoves sends the probes that are due, and ends each move that can be decided.
+func (l *leader) probeMoves(now clock.Time) {
+	ms := &l.moves
+	if len(ms.queue) == 0 || now.Sub(ms.probed) < sweep {
+		return
+	}
+	ms.probed = now
+	allowance := probesPerSweep
+	ms.queue = slices.DeleteFunc(ms.queue, func(m *move) bool {
+		if allowance == 0 || l.hearing.time < m.nextProbe {
+			return false
+		}
+		allowance--
+		a := &m.announcement
+		if l.decideMove(now, m) {
+			delete(ms.byMachine, machineID{a.Node, a.Hardware.ID})
+			return true
+		}
+		l.root.probe(m.former, wire.Probe{Node: a.Node, Serial: a.Serial, Echo: m.newcomer.run})
+		m.probes, m.nextProbe = m.probes+1, l.hearing.time.Add(probeGap)
+		if m.probes > moveProbes {
+			m.nextProbe = l.hearing.time.Add(slowProbeGap)
+		}
+		return false
+	})
+}
+
+// decideMove follows the table at the top of this file, and reports whether the move is over.
+func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
+	a, silent := &m.announcement, m.probes >= moveProbes
+	sameMachine := m.newcomer.home == m.former || m.newcomer.hasOwnID()
+	switch {
+	case l.root.recordedAddress(a) != m.former, !slices.Contains(l.hearing.sightings[a.Node], m.newcomer):
+		// The record has moved meanwhile, or the newcomer has taken its own ID.
+	case m.newcomer.home == m.former && m.relayed:
+		// The address on record still works, and is the one by which the roots know a reboot.
+	case !sameMachine && (m.newcomer.echoedBy != 0 || silent && l.state.MayBeAnotherTwin(a)):
+		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
+	case sameMachine || silent && l.hearing.time >= m.probeUntil:
+		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
+		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
+	default:
 		return false
 	}
-	if m == nil {
-		if l.moves == nil {
-			l.moves = map[string]*move{}
-		}
-		l.moves[n.Name] = &move{announcement: *a, run: heard.Run, process: heard.Process, former: former}
-	}
 	return true
-}
-
-// addressOf returns where the machine with that ID is known to be. Its first announcement may not have been applied yet.
-func (l *leader) addressOf(n *state.Node, id uint64) netip.AddrPort {
-	if n.Hardware != nil && l.state.MayCall(n.FoundIn) {
-		return n.Addr
-	}
-	if seen := l.hearing.lastSeen[n.Name]; seen.id == id {
-		return seen.addr
-	}
-	return netip.AddrPort{}
-}
-
-// probeMoves sends the probes that are due, and decides each move that has had them all.
-func (l *leader) probeMoves(now clock.Time) {
-	if len(l.moves) == 0 || now.Sub(l.movesProbed) < sweep {
-		return
-	}
-	l.movesProbed = now
-	allowance := probesPerSweep
-	for _, name := range slices.Sorted(maps.Keys(l.moves)) {
-		m := l.moves[name]
-		a := &m.announcement
-		switch {
-		case l.hearing.time < m.nextProbe:
-			continue
-		case m.answered && m.mayCount():
-			l.countCopy(now, m)
-			delete(l.moves, name)
-		case m.answered && m.probes == moveProbes:
-			delete(l.moves, name)
-		case m.probes == moveProbes:
-			l.hearing.seeOwn(a)
-			l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
-			delete(l.moves, name)
-		default:
-			l.root.out.Send(m.former, &wire.Probe{Node: name, Serial: a.Serial, Echo: m.echo()})
-			if m.run == 0 {
-				l.root.out.Send(a.Addr, &wire.Probe{Node: name, Serial: a.Serial})
-			}
-			m.probes, m.nextProbe = m.probes+1, l.hearing.time.Add(probeGap)
-		}
-		if allowance--; allowance == 0 {
-			return
-		}
-	}
-}
-
-// countCopy has the newcomer take another ID. An agent of 0.2.0 cannot, so it is recorded under one that
-// follows from its address. Its floor is then reserved, and its manager prefers the other machine.
-func (l *leader) countCopy(now clock.Time, m *move) {
-	a := m.announcement
-	if m.run != 0 {
-		l.root.out.Send(a.Addr, &wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.run})
-		return
-	}
-	a.Hardware.ID = madeUpID(&a)
-	l.takeAnnouncement(now, a, true, false)
-}
-
-// receiveCopied records a machine that only a manager may hear, as countCopy does one that cannot take another ID.
-func (l *leader) receiveCopied(now clock.Time, m *wire.Copied) {
-	n := l.state.Node(m.Node)
-	if l.served(m.Tenure) == nil || n == nil || n.Hardware == nil {
-		return
-	}
-	if n.Hardware.Key() != m.Hardware || n.Addr != m.Listed || l.state.KeySerial(m.Node) != m.Serial { // its roster was old
-		return
-	}
-	a := state.Announcement{Node: m.Node, Addr: m.Addr, Hardware: *n.Hardware, Floor: m.Floor, Serial: m.Serial, Version: n.Version}
-	a.Hardware.ID = madeUpID(&a)
-	l.hearing.note(speaker{m.Node, true}, a.Hardware.ID)
-	l.takeAnnouncement(now, a, true, false)
-}
-
-func madeUpID(a *state.Announcement) uint64 {
-	return a.Hardware.ID ^ (uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2)
-}
-
-// noteCopy takes an announcement for a sign of life of any machine that countCopy has recorded at its address.
-func (r *Root) noteCopy(n *state.Node, a *state.Announcement) {
-	for _, stray := range r.state.StraysOf(a.Node) {
-		if a.Addr != n.Addr && stray.Hardware != nil && stray.Hardware.ID == madeUpID(a) {
-			r.hearing.note(speaker{a.Node, true}, stray.Hardware.ID)
-		}
-	}
 }

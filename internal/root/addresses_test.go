@@ -105,68 +105,7 @@ func TestOffersFollowTheHeartbeatsOfAManagerThatSendsNoSummary(t *testing.T) {
 	}
 }
 
-// speaking is an agent of the machine with ID 7.
-type speaking struct {
-	run     uint64 // 0 for one of 0.2.0, which also echoes nothing and takes no other ID
-	process wire.Process
-	answers int // how many probes of each move
-}
-
-func (d *desk) speak(from netip.AddrPort, s speaking, echo uint64) {
-	hardware := datasheet.Hardware{ID: 7, Sheet: *d.state.Node("n1").Sheet}
-	d.Receive(d.now, from, &wire.Announce{Node: "n1", Run: s.run, Echo: echo * min(s.run, 1), Process: s.process, Floor: 1200, Hardware: hardware})
-}
-
-// answerProbes has the agents at two addresses answer until the leader has decided.
-func (d *desk) answerProbes(agents map[netip.AddrPort]speaking) {
-	for len(d.leader.moves) > 0 {
-		d.probes = map[netip.AddrPort]wire.Probe{}
-		d.wait(sweep)
-		for _, addr := range []netip.AddrPort{agentAddr, otherAddr} {
-			if p, probed := d.probes[addr]; probed && !p.Copy && agents[addr].answers > 0 {
-				s := agents[addr]
-				s.answers--
-				agents[addr] = s
-				d.speak(addr, s, p.Echo)
-			}
-		}
-	}
-}
-
-func TestACopyIsCountedThoughAgentsAreOfTheLastRelease(t *testing.T) {
-	const all = moveProbes
-	for name, c := range map[string]struct {
-		original, newcomer speaking
-		told, moved        bool
-		floors             power.Watts
-	}{
-		"an old copy":                     {speaking{1, 1, all}, speaking{0, 2, all}, false, false, 3600},
-		"an old original":                 {speaking{0, 1, all}, speaking{2, 2, all}, true, false, 2400}, // the third comes with the copy's new ID
-		"both old":                        {speaking{0, 1, all}, speaking{0, 2, all}, false, false, 3600},
-		"an upgrade, and a late datagram": {speaking{0, 1, 1}, speaking{2, 2, all}, false, true, 2400},
-		"an upgrade, and then late ones":  {speaking{1, 1, all}, speaking{0, 2, 1}, false, false, 2400},
-		"an old agent at another port":    {speaking{0, 1, 1}, speaking{0, 2, all}, false, true, 2400},
-		"an old agent on two networks":    {speaking{0, 1, all}, speaking{0, 1, all}, false, true, 2400},
-	} {
-		d := newDesk(datasheet.Ideal)
-		d.speak(agentAddr, c.original, 0)
-		d.wait(time.Second)
-		for range 2 {
-			d.speak(otherAddr, c.newcomer, 0)
-			d.answerProbes(map[netip.AddrPort]speaking{agentAddr: c.original, otherAddr: c.newcomer})
-			d.wait(time.Second)
-		}
-		told, moved := len(d.copies) > 0, d.state.Node("n1").Addr == otherAddr
-		if told != c.told || moved != c.moved || d.state.Floors() != c.floors {
-			t.Errorf("%s: told to take another ID: %v; moved: %v; floors of %v", name, told, moved, d.state.Floors())
-		}
-		if _, heard := d.hearing.recently(speaker{"n1", true}); heard != (len(d.state.StraysOf("n1")) > 0) {
-			t.Errorf("%s: a second machine is heard: %v", name, heard)
-		}
-	}
-}
-
-func TestASecondMachineThatOnlyItsManagerHearsHasAFloor(t *testing.T) {
+func TestASecondMachineThatOnlyAManagerOfTheLastReleaseHearsHasAFloor(t *testing.T) {
 	for name, c := range map[string]struct {
 		listed, second netip.AddrPort
 		floors         power.Watts

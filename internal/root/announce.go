@@ -35,7 +35,19 @@ type source struct {
 	addr netip.AddrPort
 }
 
+// way is how an announcement has reached this root.
+type way int
+
+const (
+	directly way = iota
+	throughManager
+)
+
 func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Announce) {
+	r.hearAgent(now, from, m, directly)
+}
+
+func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, came way) {
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
 		r.overhear(outsider{a.Node, true})
@@ -48,12 +60,14 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 		r.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Epoch: m.Doubted})
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
-	r.hearing.newcomers.hear(r.hearing.time, r.state, a)
+	if came == directly {
+		r.hearing.newcomers.hear(r.hearing.time, r.state, a)
+	}
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.state.Recovering && r.state.IsNews(&a) {
 		r.hearing.recovery.noteNews(stray)
 	}
-	if r.checkAddress(&a, m) && r.leader != nil {
+	if r.checkAddress(&a, m, came) {
 		r.leader.takeAnnouncement(now, a, stray, m.Orphaned)
 		r.leader.noteAnnouncedOverdraw(m)
 	}

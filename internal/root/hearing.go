@@ -25,10 +25,10 @@ type hearing struct {
 	listeningClock // advanced by each of the root's steps
 
 	// Who was heard, in two generations so that old names are dropped in one step.
-	current, previous map[speaker]sighting
+	current, previous map[speaker]lastHeard
 	rotated           clock.Time
 
-	lastSeen lastSeen
+	sightings sightings
 
 	released    map[string]clock.Time // when running nodes left their enclaves, and so had their last grants
 	lastRelease clock.Time
@@ -44,7 +44,7 @@ type speaker struct {
 	stray bool
 }
 
-type sighting struct {
+type lastHeard struct {
 	at clock.Time
 	id uint64
 }
@@ -59,9 +59,9 @@ func (h *hearing) step(now clock.Time) {
 
 func (h *hearing) note(who speaker, id uint64) {
 	if h.current == nil || h.since(h.rotated) > heardFor {
-		h.previous, h.current, h.rotated = h.current, map[speaker]sighting{}, h.time
+		h.previous, h.current, h.rotated = h.current, map[speaker]lastHeard{}, h.time
 	}
-	h.current[who] = sighting{h.time, id}
+	h.current[who] = lastHeard{h.time, id}
 }
 
 // recently returns the ID of the machine that was last heard, if that was within heardFor.

@@ -54,8 +54,8 @@ type leader struct {
 	ramp     ramp
 	newRamp  newRamp
 
-	moves       map[string]*move // by node
-	movesProbed clock.Time
+	moves  moves
+	relays relays
 
 	passed    clock.Time
 	due       clock.Time
@@ -170,8 +170,10 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		})
 	case *wire.Reached:
 		l.receiveReached(m)
+	case *wire.RelayedAnnounce:
+		l.root.hearAgent(now, m.From, &m.Announce, throughManager)
 	case *wire.Copied:
-		l.receiveCopied(now, m)
+		l.receiveCopied(m)
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)
@@ -203,6 +205,7 @@ func (l *leader) step(now clock.Time) clock.Time {
 	l.syncCircuits(now)
 	l.checkOff(now)
 	l.probeMoves(now)
+	l.probeStrays(now)
 	l.testHearing()
 	l.watchOverdrawn(now)
 	if l.dirty {

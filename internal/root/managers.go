@@ -49,8 +49,10 @@ type manager struct {
 	load      int        // nodes
 	health
 
-	neighbourLimit uint64 // from its last heartbeat
-	version        string // too
+	// These are from its last heartbeat.
+	neighbourLimit uint64
+	version        string
+	relays         bool
 }
 
 // hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
@@ -60,7 +62,7 @@ func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, first: now, health: health{probation: minProbation}}
 		ms.list = append(ms.list, m)
 	}
-	m.addr, m.neighbourLimit, m.version = from, h.NeighbourLimit, h.Version
+	m.addr, m.neighbourLimit, m.version, m.relays = from, h.NeighbourLimit, h.Version, h.Relays
 	if h.Leader != leader || h.Stamp <= m.echoed {
 		return
 	}

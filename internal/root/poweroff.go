@@ -63,7 +63,7 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 		l.beginOff(now, c)
 	}
 	if c.probing.sent > 0 || now.Sub(c.asked) >= probeDelay {
-		l.probes.send(l.hearing.time, c.probing, l.root.out)
+		l.probes.send(l.hearing.time, c.probing, l.root.probe)
 	}
 	mayWait := now.Sub(c.asked) < offTimeout
 	tooSoon := now.Sub(max(c.asked, c.looked)) < offLookGap

@@ -78,7 +78,7 @@ func newProbing(s *state.State, names []string, spare bool) *probing {
 }
 
 // send sends the probes that are due, as far as the allowance goes.
-func (ps *probes) send(now clock.Time, p *probing, out wire.Outbox) {
+func (ps *probes) send(now clock.Time, p *probing, probe func(netip.AddrPort, wire.Probe)) {
 	if now >= ps.refillAt {
 		ps.allowance, ps.refillAt = probesPerSweep, now.Add(sweep)
 	}
@@ -92,7 +92,7 @@ func (ps *probes) send(now clock.Time, p *probing, out wire.Outbox) {
 			p.nextRound = now.Add(probeGap)
 		}
 		machine := p.machines[next]
-		out.Send(machine.Addr, &wire.Probe{Node: machine.Node, Serial: machine.Serial})
+		probe(machine.Addr, wire.Probe{Node: machine.Node, Serial: machine.Serial})
 		p.sent++
 	}
 }

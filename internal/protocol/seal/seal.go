@@ -131,7 +131,7 @@ func newSealer(role wire.Role, secret *Key) *Sealer {
 func (s *Sealer) Seal(buf []byte, m wire.Message) ([]byte, error) {
 	route := m.Route()
 	c, known := channelOf(s, route, route.Node)
-	if c == nil || route.From != s.role {
+	if c == nil || !route.SentBy(s.role) {
 		return buf, ErrMisaddressed
 	}
 	if !known {
@@ -213,7 +213,6 @@ func (s *Sealer) Open(sealed []byte) (wire.Message, error) {
 	if !c.heard.of(run, limits).admit(counter) {
 		return nil, ErrReplayed
 	}
-	wire.Process(run).Sent(m)
 	return m, nil
 }
 
@@ -227,7 +226,7 @@ func (s *Sealer) verify(sealed []byte) (wire.Route, *channel, error) {
 		return route, nil, ErrKind
 	case err != nil:
 		return route, nil, ErrMalformed
-	case route.To != s.role:
+	case !route.ReadBy(s.role):
 		return route, nil, ErrMisaddressed
 	}
 	if sealed[0] == 1 { // that version had no serials

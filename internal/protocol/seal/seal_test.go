@@ -41,21 +41,6 @@ func expect(t *testing.T, s *Sealer, data []byte, want error) {
 	}
 }
 
-func TestTwoAgentsWithOneKeyAreToldApart(t *testing.T) {
-	manager, first, second := ForManager(secret, 1), node("a"), node("a")
-	var heard []wire.Process
-	for _, agent := range []*Sealer{first, second, first} {
-		m, err := manager.Open(sealed(t, agent, &wire.Pong{Node: "a"}))
-		if err != nil {
-			t.Fatal(err)
-		}
-		heard = append(heard, m.(*wire.Pong).Process)
-	}
-	if heard[0] == heard[1] || heard[0] != heard[2] {
-		t.Errorf("the senders are %v", heard)
-	}
-}
-
 func TestOnlyTheAddresseeOpensAMessage(t *testing.T) {
 	parties := map[string]*Sealer{
 		"a": node("a"), "b": node("b"), "m1": ForManager(secret, 1), "m2": ForManager(secret, 2), "root": ForRoot(secret),
@@ -66,7 +51,9 @@ func TestOnlyTheAddresseeOpensAMessage(t *testing.T) {
 		message wire.Message
 		to      []string
 	}{
-		{"a", &wire.Announce{Node: "a", Process: wire.Process(parties["a"].run)}, []string{"root"}},
+		{"a", &wire.Announce{Node: "a"}, []string{"root", "m1", "m2"}},
+		{"root", &wire.Probe{Node: "a"}, []string{"a"}},
+		{"m1", &wire.Probe{Node: "a"}, []string{"a"}},
 		{"a", &wire.Report{Node: "a", Draw: 2000}, []string{"m1", "m2"}},
 		{"m1", &wire.Grant{Node: "a", Headroom: 500}, []string{"a"}},
 		{"m1", &wire.Hello{Session: session}, []string{"root"}},

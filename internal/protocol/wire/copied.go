@@ -1,16 +1,12 @@
 package wire
 
 import (
-	"math"
 	"net/netip"
 
 	"wattlease/internal/base/power"
 )
 
-// CopyCheck is the Ping.Survey of a manager that asks whether two addresses are two machines. Ping.Beat then numbers its question.
-const CopyCheck = math.MaxUint64
-
-// Copied tells the leader that a node's ID is on two running machines.
+// Copied tells the leader that a node's ID is on two running machines. Only managers of the last release send it.
 type Copied struct {
 	Tenure
 	Node     string

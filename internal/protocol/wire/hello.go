@@ -35,6 +35,7 @@ type Hello struct {
 	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
 	Pace     time.Duration // as in Grant
 	Favoured bool          // this root answers, and no other is clearly quicker
+	Relays   bool          // it knows RelayedProbe, which a manager of the last release does not
 
 	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
 
@@ -52,7 +53,7 @@ func (m *Hello) fields(c *codec) {
 	m.Beat.fields(c)
 	number(c, &m.Lag)
 	number(c, &m.Pace)
-	c.flags(&m.Favoured)
+	c.flags(&m.Favoured, &m.Relays)
 	m.Saved.fields(c)
 	c.name(&m.Version)
 }

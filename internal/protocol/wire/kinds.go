@@ -29,6 +29,8 @@ const (
 	KindTallied
 	KindReceipt
 	KindCopied
+	KindRelayedProbe
+	KindRelayedAnnounce
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -40,7 +42,7 @@ func blanks() []Message {
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindTallied: &Tallied{}, KindReceipt: &Receipt{},
-		KindCopied: &Copied{},
+		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{},
 	}
 }
 

@@ -28,8 +28,6 @@ type Ping struct {
 	Beat   uint64 // and then the number of its heartbeat
 
 	Padding Padding // its Pong has the same
-
-	Process Process // only in a Pong
 }
 
 // Padding is a number of bytes that only make a message longer.

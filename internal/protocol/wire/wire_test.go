@@ -34,7 +34,6 @@ func (f filler) fill(v reflect.Value) {
 	switch p := v.Addr().Interface().(type) {
 	case *power.Watts:
 		*p = power.Watts(f.upTo(maxWatts - 1))
-	case *Process: // it is in the seal
 	case *Padding: // Ping.Pad takes only the room that is left
 		*p = Padding(f.upTo(1<<9 - 1))
 	case *water.Level:
@@ -95,6 +94,7 @@ func (f filler) messages() []Message {
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
 		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f), filled[Tallied](f), filled[Receipt](f), filled[Copied](f),
+		filled[RelayedProbe](f), filled[RelayedAnnounce](f),
 	}
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"net/netip"
+	"slices"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -194,4 +195,28 @@ func (s *State) reserveFoundFloor(n *Node, floor power.Watts) {
 	if floor != n.Published { // an acknowledgement on its way may be from before the device had this floor
 		s.awaitConfirmation(n)
 	}
+}
+
+// AddressOf returns the address on record for the machine with an announcement's ID, if the roots may send to it.
+func (s *State) AddressOf(a *Announcement) netip.AddrPort {
+	n, speaker, i := s.nodes[a.Node], s.Speaker(a), s.strayWithID(a.Node, a.Hardware.ID)
+	switch {
+	case speaker == OwnMachine && n.Hardware != nil && s.MayCall(n.FoundIn):
+		return n.Addr
+	case speaker == StrayMachine && i >= 0 && s.MayCall(s.strays[a.Node][i].FoundIn):
+		return s.strays[a.Node][i].Addr
+	}
+	return netip.AddrPort{}
+}
+
+// MayBeAnotherTwin reports whether a known ID at a new address may come from another of the name's machines. A copy has
+// its original's ID again whenever its agent restarts. Only a new port that none of the others has is taken for the same machine.
+func (s *State) MayBeAnotherTwin(a *Announcement) bool {
+	recorded := s.AddressOf(a)
+	mayBeAt := func(other netip.AddrPort) bool {
+		return other.IsValid() && other != recorded && (other == a.Addr || a.Addr.Addr() != recorded.Addr())
+	}
+	n := s.nodes[a.Node]
+	amongStrays := slices.ContainsFunc(s.strays[a.Node], func(stray Stray) bool { return mayBeAt(stray.Addr) })
+	return recorded.IsValid() && (amongStrays || n != nil && mayBeAt(n.Addr))
 }

@@ -16,7 +16,7 @@ import (
 // node's lease is for this machine.
 func (n *node) reserve(s *state.State) (power.Watts, *state.Node) {
 	saved := s.Node(n.name)
-	if saved != nil && saved.Hardware != nil && saved.Hardware.ID == n.id {
+	if n.hasLeaseOf(saved) {
 		return saved.Reserved, saved
 	}
 	var reserved power.Watts
@@ -40,6 +40,9 @@ func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Wa
 	if c.now < n.outdated { // no lease from before a restore is in the ledger
 		drawn = max(drawn, most.setting)
 	}
+	if n.missable && reserved == 0 {
+		n.counted = false
+	}
 	if n.counted && drawn > reserved {
 		c.fail("cap", "%s may have %d W with no new lease, but only %d W is reserved", n, drawn, reserved)
 	}
@@ -55,7 +58,7 @@ func (c *checker) replaced(p *node) {
 }
 
 func (n *node) is(stray state.Stray) bool {
-	return stray.Hardware != nil && stray.Hardware.ID == n.id && !stray.Assumed
+	return stray.Hardware != nil && stray.Hardware.ID == n.knownAs() && !stray.Assumed
 }
 
 // checkAnnounced demands that a floor is reserved by the entry that records it.
@@ -67,7 +70,7 @@ func (c *checker) checkAnnounced(u *state.Update) {
 		}
 		n := c.watched(p)
 		reserved, _ := n.reserve(c.state)
-		if n.id == a.Hardware.ID && reserved < max(a.Floor, a.Hardware.Min) && !c.confirms(u, n.name) {
+		if n.knownAs() == a.Hardware.ID && reserved < max(a.Floor, a.Hardware.Min) && !c.confirms(u, n.name) {
 			c.fail("cap", "%s announced a floor of %d W, but only %d W is reserved", n, a.Floor, reserved)
 		}
 	}

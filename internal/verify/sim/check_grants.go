@@ -64,6 +64,8 @@ func (c *checker) sent(from, to *process, message wire.Message) {
 	case *wire.Report:
 		n := c.watched(from)
 		n.reportedRun, n.reportedFence, n.reportedSeq = m.Run, m.Fence, m.Acked
+	case *wire.Announce:
+		c.watched(from).noteAnnounced(m)
 	case *wire.Grant:
 		if to == nil {
 			return

@@ -48,7 +48,6 @@ func (r *rule) String() string {
 type packet struct {
 	from, to     *process
 	source, dest netip.AddrPort
-	sender       wire.Process
 	data         []byte
 	peer         consensus.Message
 	call         func()
@@ -138,7 +137,6 @@ func (w *world) carry(from, to *process, m wire.Message, data []byte, peer conse
 	for i := range copies {
 		k := recycle(&w.packets)
 		*k = packet{from: from, to: to, source: from.addr, dest: to.addr, data: append(k.data[:0], data...), peer: peer}
-		k.sender = wire.Process(uint64(from.life)<<32 | uint64(from.addr.Port())<<16 | uint64(from.index))
 		w.dispatch(k, matched, i > 0)
 	}
 }
@@ -184,8 +182,7 @@ func (w *world) open(k *packet, p *process, now clock.Time) {
 		decoder := recycle(&w.decoders)
 		if m, err := decoder.Decode(k.data); err != nil {
 			w.fail("wire", "%s cannot read a message of kind %d from %s: %v", p, k.data[0], k.from, err)
-		} else if m.Route().To == p.role {
-			k.sender.Sent(m)
+		} else if m.Route().ReadBy(p.role) {
 			for _, o := range w.observers {
 				o.received(k.from, p, m)
 			}

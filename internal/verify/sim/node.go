@@ -39,6 +39,8 @@ type node struct {
 	disobeys    bool     // its device is held at its highest setting
 	exposure    exposure // of that
 	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
+
+	likeness
 }
 
 // install gives the node its hardware, at that floor.

@@ -68,6 +68,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.fail("reuse", "a healthy cluster did not start")
 	}
 	switch kind, half := s.rng.IntN(10), drawHalfKind(seed); {
+	case isCopySeed(seed):
+		s.runStormWithCopy()
 	case drawsDisobedience(seed):
 		s.runDisobedience()
 	case drawsFalling(seed):
@@ -86,6 +88,8 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.runStormWithSchedule()
 	case drawsSwitching(seed):
 		s.runStormWithSwitching()
+	case drawsCopy(seed):
+		s.runStormWithCopy()
 	default:
 		s.runStorm()
 	}

@@ -34,7 +34,7 @@ func (s *storm) awaitsLease(n *node) bool {
 	if n.unpowered || saved == nil || saved.Hardware == nil {
 		return false
 	}
-	return saved.Hardware.ID != n.id || saved.Successor != nil
+	return !n.hasLeaseOf(saved) || saved.Successor != nil
 }
 
 // missing names a running machine that the roots have not reserved for or do not serve, if there is one.
@@ -46,7 +46,7 @@ func (s *storm) missing(faulty *node) string {
 	for i := range s.nodes {
 		n := &s.nodes[i]
 		_, own := n.reserve(s.state)
-		if own != nil && own.Successor == nil && !n.unpowered {
+		if own != nil && own.Successor == nil && !n.unpowered && !n.restartedAsAnother(own) {
 			served[n.name] = true
 		}
 	}

@@ -1,0 +1,108 @@
+package root
+
+import (
+	"cmp"
+	"hash/crc32"
+	"net/netip"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// A machine that is cut off from the roots may still be heard by a manager. So the leader's probes
+// also go through managers, which pass the answers back. A machine that any of them hears is thus counted.
+
+const (
+	// strayRound is the least time between two probes of one stray. Its overdraw may go unnoticed for that long.
+	strayRound = time.Second
+	// straysPerSweep bounds that work where thousands of nodes have been removed.
+	straysPerSweep = 16
+)
+
+// relays is what the leader needs to reach machines through managers.
+type relays struct {
+	turn int // counts the probes, so that each goes through another manager
+
+	strays       []state.Stray // that this round has yet to probe
+	round, swept clock.Time
+}
+
+// probe sends a probe directly and, on the leader, through managers too.
+func (r *Root) probe(to netip.AddrPort, p wire.Probe) {
+	r.out.Send(to, &p)
+	if r.leader != nil {
+		r.leader.relayProbe(to, p)
+	}
+}
+
+// relayProbe sends a probe through the node's manager, and through one that is drawn anew each time.
+func (l *leader) relayProbe(to netip.AddrPort, p wire.Probe) {
+	var own *manager
+	if n := l.state.Node(p.Node); n != nil {
+		own = l.managers.find(l.byName[n.Enclave].Manager)
+	}
+	for _, m := range []*manager{own, l.otherRelay(own)} {
+		if m != nil && m.canRelay() {
+			l.root.out.Send(m.addr, &wire.RelayedProbe{Session: m.Session, To: to, Probe: p})
+		}
+	}
+}
+
+func (m *manager) canRelay() bool { return m.up && m.relays }
+
+// otherRelay returns a manager that can relay, other than own, or nil. The turns are scrambled: in a
+// plain rotation, as many machines as there are managers would each meet the same one in every round.
+func (l *leader) otherRelay(own *manager) *manager {
+	const golden = 0x9e3779b97f4a7c15
+	l.relays.turn++
+	list, first := l.managers.list, int(uint64(l.relays.turn)*golden>>48)
+	for i := range list {
+		if m := list[(first*len(list)>>16+i)%len(list)]; m != own && m.canRelay() {
+			return m
+		}
+	}
+	return nil
+}
+
+// probeStrays asks the machines that have no lease for their floors and their conduct. No manager calls them, so
+// after a takeover nobody else would hear one that is cut off from the roots.
+func (l *leader) probeStrays(now clock.Time) {
+	r := &l.relays
+	if now.Sub(r.swept) < sweep {
+		return
+	}
+	r.swept = now
+	if len(r.strays) == 0 && now.Sub(r.round) >= strayRound {
+		r.strays, r.round = l.state.Strays(), now
+		slices.SortStableFunc(r.strays, func(a, b state.Stray) int { return cmp.Compare(a.Node, b.Node) })
+	}
+	due := min(len(r.strays), straysPerSweep)
+	for _, stray := range r.strays[:due] {
+		if stray.Addr.IsValid() && l.state.MayCall(stray.FoundIn) {
+			l.relayProbe(stray.Addr, wire.Probe{Node: stray.Node, Serial: l.state.KeySerial(stray.Node)})
+		}
+	}
+	r.strays = r.strays[due:]
+}
+
+// receiveCopied takes the word of a manager of the last release, which relays nothing, that it hears a second machine.
+// That machine's floor is reserved under an ID that follows from its address, until it can be told to take its own.
+func (l *leader) receiveCopied(m *wire.Copied) {
+	n := l.state.Node(m.Node)
+	if l.served(m.Tenure) == nil || n == nil || n.Hardware == nil {
+		return
+	}
+	if n.Hardware.Key() != m.Hardware || n.Addr != m.Listed || l.state.KeySerial(m.Node) != m.Serial { // its roster was old
+		return
+	}
+	a := state.Announcement{Node: m.Node, Addr: m.Addr, Hardware: *n.Hardware, Floor: m.Floor, Serial: m.Serial, Version: n.Version}
+	a.Hardware.ID ^= uint64(crc32.ChecksumIEEE([]byte(a.Addr.String())))<<1 | 2
+	l.hearing.note(speaker{m.Node, true}, a.Hardware.ID)
+	if l.state.IsNews(&a) { // it is not watched as a twin, since no agent could take a lease under that ID
+		l.heard.enqueue(n.Enclave, a)
+		l.news = true
+	}
+}

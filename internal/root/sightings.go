@@ -1,0 +1,83 @@
+package root
+
+import (
+	"net/netip"
+	"slices"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// maxSightings bounds the runs that are remembered under one name. Those heard longest ago are forgotten.
+const maxSightings = 8
+
+// sightings are the runs of agents that this root has heard, by node, the most recently heard last.
+//
+// They prove that two machines have one ID. A device has one agent at a time, so two runs that were
+// alive at once are on two machines. A run shows that it was alive after another began by echoing
+// that one's number. If the other is still alive after that, the two have overlapped.
+type sightings map[string][]*sighting
+
+// sighting is one run of an agent.
+type sighting struct {
+	run, id uint64
+	addr    netip.AddrPort // where this root last heard it, without a manager's help
+	// home is the address on record for its ID, if the run is known to answer there. It may be heard
+	// from another, since a machine can have one address for each root and manager.
+	home     netip.AddrPort
+	echoedBy uint64 // another run with the same ID that has echoed this one's number, or 0
+}
+
+// see notes an announcement, and returns the sighting of its run. It returns nil for a
+// late one, from before that run took its own ID.
+func (all sightings) see(m *wire.Announce) *sighting {
+	runs, seen := all[m.Node], &sighting{run: m.Run, id: m.Hardware.ID}
+	if i := slices.IndexFunc(runs, func(s *sighting) bool { return s.run == m.Run }); i >= 0 {
+		if runs[i].id == seen.id {
+			seen = runs[i]
+		} else if runs[i].hasOwnID() {
+			return nil
+		}
+		runs = slices.Delete(runs, i, i+1)
+	}
+	for _, other := range runs {
+		switch sameID := other.id == seen.id; {
+		case sameID && other.run == m.Echo:
+			other.echoedBy = seen.run
+		case !sameID && other.echoedBy == seen.run: // it has since taken its own ID, and is counted
+			other.echoedBy = 0
+		}
+	}
+	all[m.Node] = append(slices.Delete(runs, 0, max(len(runs)+1-maxSightings, 0)), seen)
+	return seen
+}
+
+// hasOwnID reports whether the run has been told that it is on a copy. Its number is then its ID.
+func (s *sighting) hasOwnID() bool { return s.run != 0 && s.id == s.run }
+
+// withID returns the runs under a name that have that ID.
+func (all sightings) withID(node string, id uint64) (runs []*sighting) {
+	for _, s := range all[node] {
+		if s.id == id {
+			runs = append(runs, s)
+		}
+	}
+	return runs
+}
+
+// settle notes that a run, and so no other, answers at the address on record for its ID.
+func (all sightings) settle(node string, resident *sighting, home netip.AddrPort) {
+	for _, s := range all.withID(node, resident.id) {
+		s.home = netip.AddrPort{}
+	}
+	resident.home = home
+}
+
+// unechoed returns a run with the same ID that was heard somewhere else, and that no other has echoed yet, or 0.
+func (all sightings) unechoed(node string, seen *sighting) uint64 {
+	for _, s := range all.withID(node, seen.id) {
+		if s.addr != seen.addr && s.echoedBy == 0 && seen.run != 0 {
+			return s.run
+		}
+	}
+	return 0
+}

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// twinScript is a script in which n1 is cut off from the roots, and has or gets a copy.
+type twinScript struct {
+	*script
+	original, twin *node
+}
+
+func newTwinScript(t *testing.T) *twinScript {
+	t.Helper()
+	s := newScript(t, 3, 7000)
+	s.lose(s.between([]*process{s.node(1).self()}, processesOf(s.roots), false))
+	return &twinScript{script: s, original: s.node(1)}
+}
+
+func (s *twinScript) startCopy() { s.twin = s.copyMachine(s.original) }
+
+func (s *twinScript) untilCounted() {
+	s.t.Helper()
+	s.until("both are counted", func() bool { return s.bothCounted(s.original, s.twin) })
+}
+
+// untilServed waits for the lease to pass to a machine.
+func (s *twinScript) untilServed(n *node) {
+	s.t.Helper()
+	s.setDemand(n, highest)
+	served := func() bool { return n.limit() > n.setting.Floor }
+	s.await(findingLimit, served)
+	s.until("the lease has passed on", served)
+}
+
+func TestAMachineThatOnlyManagersHearKeepsItsLeaseWhenItIsCopied(t *testing.T) {
+	s := newTwinScript(t)
+	s.startCopy()
+	if s.await(10*time.Second, s.original.lapsed) {
+		t.Error("its lease ran out")
+	}
+	s.untilCounted()
+	s.finish()
+}
+
+func TestACopyIsCountedThoughItsOriginalsManagerDiesAsItStarts(t *testing.T) {
+	s := newTwinScript(t)
+	s.takeDown(s.managerFor(s.original), forGood)
+	s.lasting(time.Second, s.original.pause())
+	s.startCopy()
+	s.untilCounted()
+	s.finish()
+}
+
+func TestNeitherTwinAcknowledgesAFloorForTheOther(t *testing.T) {
+	s := newTwinScript(t)
+	s.startCopy()
+	s.untilCounted()
+	resume := s.original.pause()
+	s.untilServed(s.twin)
+	s.enforce(floorOf("n1", 2500))
+	restart := s.twin.down()
+	resume()
+	s.untilServed(s.original)
+	s.enforce(floorOf("n1", lowest))
+	if floors := s.log.state.Floors(); floors != 4*lowest+2500 {
+		t.Errorf("floors of %v are reserved", floors)
+	}
+	s.takeDown(s.managerFor(s.original), forGood) // its successor must not take the copy's word either
+	restart()
+	s.finish()
+}
+
+func TestAnOverdrawIsSeenOnATwinThatNoManagerHasCalled(t *testing.T) {
+	s := newTwinScript(t)
+	s.startCopy()
+	s.untilCounted()
+	resume := s.original.pause()
+	s.untilServed(s.twin)
+	s.takeDown(s.managerFor(s.twin), forGood)
+	resume()
+	s.disobey(s.original)
+	s.until("its range is set aside", func() bool { return s.log.state.Overdraws().SetAside == highest-lowest })
+}
+
+// A copy has its original's ID again whenever its agent restarts.
+func TestARestartedCopyDoesNotPassForItsSilentOriginal(t *testing.T) {
+	for name, copyHasLease := range map[string]bool{"with the lease": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newTwinScript(t)
+			s.startCopy()
+			s.untilCounted()
+			s.lasting(forGood, s.original.pause())
+			if copyHasLease {
+				s.untilServed(s.twin)
+			}
+			s.restart(s.twin.self())
+			s.finish()
+			if floors := s.log.state.Floors(); floors != 5*lowest {
+				t.Errorf("floors of %v are reserved", floors)
+			}
+		})
+	}
+}
+
+// The two are never heard at once. But the original's run has outlasted the copy's, so it is on another machine.
+func TestACopyThatRanOnlyWhileItsOriginalWasPausedKeepsItsFloor(t *testing.T) {
+	s := newTwinScript(t)
+	resume := s.original.pause()
+	s.original.missable = true
+	s.startCopy()
+	s.untilServed(s.twin)
+	s.enforce(floorOf("n1", 2500))
+	s.takeDown(s.twin.self(), forGood)
+	s.takeDown(s.leader().self(), forGood)
+	s.wait(time.Second)
+	resume()
+	s.untilCounted()
+	s.untilServed(s.original)
+	s.enforce(floorOf("n1", lowest))
+	s.finish()
+}
