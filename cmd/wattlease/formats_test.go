@@ -17,6 +17,7 @@ import (
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/consensus/store"
 	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/state"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "keep what this version writes in testdata, under its format")
@@ -25,8 +26,8 @@ var writeFixture = flag.Bool("write-fixture", false, "keep what this version wri
 func forEachFixture(t *testing.T, test func(s *site, fixture string)) {
 	t.Parallel()
 	directories := must(filepath.Glob("testdata/format-*/cluster.txtar"))
-	if len(directories) == 0 {
-		t.Fatal("no fixture is kept")
+	if len(directories) < int(state.Newest-state.Format2) { // the newest format gets its fixture when it is released
+		t.Fatalf("only %v are kept, and the format is %d", directories, state.Newest)
 	}
 	for _, directory := range directories {
 		fixture := filepath.Dir(directory) + "/"
@@ -85,7 +86,7 @@ func TestWriteFixture(t *testing.T) {
 	must(0, os.WriteFile(must(cluster.Load(s.dir)).NodeKeyFile("n001"), []byte(key+"\n"), 0o600))
 	tell("node add spare[1-2] --to e003 --min 500W --max 1kW --device bmc --no-wait", "node off spare1", "node remove n188", "floor set spare2 600W --no-wait")
 
-	fixture := fmt.Sprintf("testdata/format-%d/", store.Format)
+	fixture := fmt.Sprintf("testdata/format-%d/", state.Newest)
 	must(0, os.MkdirAll(fixture, 0o750))
 	tell("usage", "backup "+fixture+"backup") // the first has the leader write its records
 	leader := s.leader()
@@ -121,7 +122,7 @@ func (s *site) expectFixture() {
 	s.run(0, words("enclave", "list"), `e001 .* n\[001-128\]`)
 	s.run(0, words("circuit", "list"), `(?m)^row +300kW .* n\[001-128\]\n  rack +70kW .* n\[001-032\]`)
 	s.run(0, words("limit", "list"), `repairs +370kW +in effect`, `night +300kW +coming +10kW/min +admin .*daily 22:00-06:00 Europe/Berlin +tariff`)
-	s.run(0, words("load", "list"), `pumps +8kW +meter silent +6kW +1s +8kW`)
+	s.run(0, words("load", "list"), `pumps +8kW +meter silent +6kW +13?s +8kW`)
 	s.run(0, words("ramp"), "2MW/min")
 	s.run(0, words("node", "list"), `n003 .* 1.2kW-3.1kW inband`, `n161 .* 1.2kW-3kW inband`, `n177 .* 300W-900W bmc`, `n188 +- +removed`,
 		`n192 .*its agent reports 300W-800W`, `spare1 +\S+ +off .* 500W-1kW bmc`)

@@ -36,8 +36,8 @@ func TestOpensEveryFormat(t *testing.T) {
 	}
 	paths, err := filepath.Glob("testdata/format-*.db.gz")
 	check(t, err)
-	if len(paths) < store.Format-1 { // the present format gets its file when it is released
-		t.Fatalf("only %v are kept, and the format is %d", paths, store.Format)
+	if len(paths) < int(state.Newest)-1 { // the present format gets its file when it is released
+		t.Fatalf("only %v are kept, and the format is %d", paths, state.Newest)
 	}
 	for _, path := range paths {
 		packed, err := os.ReadFile(path)
@@ -62,7 +62,7 @@ func TestOpensEveryFormat(t *testing.T) {
 	}
 }
 
-func fixturePath(format int) string {
+func fixturePath(format state.Format) string {
 	return filepath.Join("testdata", fmt.Sprintf("format-%d.db.gz", format))
 }
 
@@ -84,7 +84,7 @@ func makeFixture(t *testing.T) {
 	check(t, errors.Join(disk.Write(consensus.Write{Label: stored.Label, From: next}), disk.Close()))
 	data, err := os.ReadFile(r.file(leader))
 	check(t, err)
-	file, err := os.OpenFile(fixturePath(store.Format), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(fixturePath(state.Newest), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	check(t, err)
 	zip := gzip.NewWriter(file)
 	_, err = zip.Write(data)

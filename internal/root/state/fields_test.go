@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "replace testdata/format-2-fields.cbor")
+var writeFixture = flag.Bool("write-fixture", false, "keep the fields of the newest format in testdata")
 
 // everyField is a snapshot and a log entry with a value in every field that is stored. They
 // make no sense as a cluster, but have the fields that last only for moments in a real one.
@@ -19,21 +19,35 @@ type everyField struct {
 }
 
 // A field that is renamed, removed or given another type would be dropped from stored data without a word.
-func TestEveryFieldOfFormat2IsRead(t *testing.T) {
-	const path = "testdata/format-2-fields.cbor"
+func TestEveryFieldOfEachFormatIsRead(t *testing.T) {
 	if *writeFixture {
 		var filled everyField
 		fill(reflect.ValueOf(&filled).Elem())
-		must(0, os.WriteFile(path, encode(filled), 0o600))
+		must(0, os.WriteFile(fmt.Sprintf("testdata/format-%d-fields.cbor", Newest), encode(filled), 0o600))
 	}
-	stored := must(os.ReadFile(path))
-	var read everyField
-	var before, after any
-	must(0, decoder.Unmarshal(stored, &read))
-	must(0, decoder.Unmarshal(stored, &before))
-	must(0, decoder.Unmarshal(encode(read), &after))
-	for _, field := range lostFields("", before, after) {
-		t.Errorf("%s is no longer read", field)
+	for _, path := range []string{"testdata/format-2-fields.cbor", "testdata/format-3-fields.cbor"} {
+		stored := must(os.ReadFile(path))
+		var read everyField
+		must(0, decoder.Unmarshal(stored, &read))
+		for _, field := range lostFields("", fieldsOf(stored), fieldsOf(encode(read))) {
+			t.Errorf("%s of %s is no longer read", field, path)
+		}
+	}
+}
+
+// A root of format 3 skips the fields that it does not know. If a newer root acted on one, their states would differ.
+func TestAnEntryOfFormat3HasOnlyTheFieldsOfThatFormat(t *testing.T) {
+	var filled Command
+	fill(reflect.ValueOf(&filled).Elem())
+	filled.Format = Format3
+	read := fieldsOf(must(DecodeCommand(filled.Encode())).Encode())
+	released := fieldsOf(must(os.ReadFile("testdata/format-3-fields.cbor")))["Entry"].(map[any]any)
+	delete(released, "Format")
+	for _, field := range lostFields("", read, released) {
+		t.Errorf("%s is new, so it needs the tags `cbor:\",omitzero\" format:\"4\"`", field)
+	}
+	for _, field := range lostFields("", released, read) {
+		t.Errorf("%s is dropped, although format 3 has it", field)
 	}
 }
 
@@ -78,6 +92,12 @@ func fill(v reflect.Value) {
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		fill(v.Index(0))
+	case v.Kind() == reflect.Map:
+		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		fill(key)
+		fill(value)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(key, value)
 	case v.Kind() == reflect.Array:
 		fill(v.Index(0))
 	case v.Kind() == reflect.Bool:

@@ -1,0 +1,111 @@
+package state
+
+import (
+	"compress/gzip"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// releasedEntry is what a release made of one entry: commit 541ef50 for format 2, and f1db4f7 for format 3. Each
+// fixture has logs of that release's making: those of some of its simulator's seeds, and random ones.
+type releasedEntry struct {
+	Index    uint64
+	Entry    []byte
+	Refusal  Code
+	Digest   uint32 // of the snapshot after it, if that was taken
+	Snapshot []byte // after some entries, and after the last
+}
+
+func readReleasedLogs(path string) (logs [][]releasedEntry) {
+	file := must(os.Open(path))
+	defer file.Close()
+	must(0, decoder.NewDecoder(must(gzip.NewReader(file))).Decode(&logs))
+	return logs
+}
+
+// fieldsOf decodes a snapshot without today's types, and leaves out its format.
+func fieldsOf(snapshot []byte) (fields map[any]any) {
+	must(0, decoder.Unmarshal(snapshot, &fields))
+	delete(fields, "Format")
+	return fields
+}
+
+var sortingEncoder = must(cbor.CanonicalEncOptions().EncMode())
+
+// digest does not depend on the order of fields.
+func digest(s *State) uint32 {
+	return crc32.ChecksumIEEE(must(sortingEncoder.Marshal(fieldsOf(s.Snapshot()))))
+}
+
+// Roots that are upgraded replay the old log from snapshots at different places, and beside roots that are
+// not. If an entry did anything else than it did then, they would differ, or undo a saved change.
+func TestReleasedLogsGiveTheStateThatTheyGave(t *testing.T) {
+	for _, format := range []Format{Format2, Format3} {
+		for number, log := range readReleasedLogs(fmt.Sprintf("testdata/format-%d-logs.cbor.gz", format)) {
+			t.Run(fmt.Sprintf("format %d log %d", format, number), func(t *testing.T) {
+				t.Parallel()
+				replayReleased(t, log)
+			})
+		}
+	}
+}
+
+func replayReleased(t *testing.T, log []releasedEntry) {
+	replicas := []*State{New()}
+	for _, old := range log {
+		for _, s := range replicas {
+			var got Code
+			if refusal := s.Apply(old.Index, must(DecodeCommand(old.Entry))).Refusal; refusal != nil {
+				got = refusal.Code
+			}
+			if got != old.Refusal {
+				t.Fatalf("entry %d: the refusal is %q, and was %q: %s", old.Index, got, old.Refusal, must(cbor.Diagnose(old.Entry)))
+			}
+		}
+		if old.Digest != 0 && !t.Failed() && digest(replicas[0]) != old.Digest {
+			t.Errorf("the state is first seen to differ after entry %d", old.Index)
+		}
+		if old.Snapshot == nil {
+			continue
+		}
+		restored := must(Restore(old.Snapshot))
+		want := fieldsOf(restored.Snapshot())
+		if lost := lostFields("", fieldsOf(old.Snapshot), want); lost != nil {
+			t.Fatalf("entry %d: reading the snapshot changes %v", old.Index, lost)
+		}
+		for _, s := range replicas {
+			got := fieldsOf(s.Snapshot())
+			if differ := append(lostFields("", want, got), lostFields("", got, want)...); differ != nil || s.Format() != Format3 {
+				t.Fatalf("entry %d: the replayed state has format %d, and differs from the snapshot in %v", old.Index, s.Format(), differ)
+			}
+		}
+		replicas = append(replicas, restored)
+	}
+}
+
+// A kind that format 3 lacks must say so in its table, or it would reach roots that refuse it.
+func TestTheLogsOfFormat3SaveEveryKindThatIsNotNewer(t *testing.T) {
+	saved := map[Kind]bool{}
+	for _, log := range readReleasedLogs("testdata/format-3-logs.cbor.gz") {
+		for _, old := range log {
+			if r := must(DecodeCommand(old.Entry)).Request; r != nil && old.Refusal == "" {
+				saved[r.Kind] = true
+			}
+		}
+	}
+	for name, kind := range kinds {
+		if saved[name] == (kind.format >= Format4) {
+			t.Errorf("%s is declared with format %d, and its presence in format 3 is %v", name, kind.format, saved[name])
+		}
+	}
+}
+
+func TestAnEntryOfALaterFormatIsNotRead(t *testing.T) {
+	if _, err := DecodeCommand(encode(Command{Format: Newest + 1, Update: &Update{}})); err == nil {
+		t.Fatal("it would be applied by rules that are not its own")
+	}
+}
