@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Copies the licences and notices of all that is built into wattlease to a directory.
+# Copies the licences and notices of all that is built into the two programs to a directory.
 # It fails if a module has none.
 set -euo pipefail
 out=$(realpath -m "$1")
@@ -19,9 +19,13 @@ copy() {
 	done <<<"$files"
 }
 
-CGO_ENABLED=0 GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/wattlease |
+CGO_ENABLED=1 GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/wattlease ./cmd/wattlease-guard |
 	sort -u | while read -r module dir; do copy "$module" "$dir"; done
 copy uplot internal/operator/web/plot/uplot
+
+# NVIDIA's header asks that its opening notice be in the documentation of whatever is built with it.
+nvml=github.com/NVIDIA/go-nvml
+sed '/^ \*\//q' "$(go list -m -f '{{.Dir}}' $nvml)/pkg/nvml/nvml.h" >"$out/$nvml/NOTICE.nvml.h"
 
 # Debian's Go has no LICENSE in GOROOT. Go's own libraries have the same text.
 go_licence=$(go env GOROOT)/LICENSE

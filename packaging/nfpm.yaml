@@ -12,8 +12,9 @@ description: |
   busy jobs the watts that idle ones do not need.
 depends:
   - systemd | systemd-sysusers
+  - ${LIBC}
 contents:
-  - {src: dist/stage, dst: /usr, type: tree}
+  - {src: "${STAGE}", dst: /usr, type: tree, expand: true}
 scripts:
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh

@@ -51,9 +51,17 @@ func install(t *testing.T) (prefix, binary string) {
 	return prefix, binary
 }
 
+// installGuard builds the guard beside the binary.
+func installGuard(t *testing.T, binary string) string {
+	t.Helper()
+	run(t, "go", "build", "-o", binary+"-guard", "wattlease/cmd/wattlease-guard")
+	return binary + "-guard"
+}
+
 func TestUnitsAreValidAndNameRealCommands(t *testing.T) {
 	analyze := installed.Program(t, "systemd-analyze")
 	prefix, binary := install(t)
+	installGuard(t, binary)
 	units, _ := filepath.Glob(filepath.Join(prefix, "lib/systemd/system/*"))
 	if len(units) == 0 {
 		t.Fatal("no units")
@@ -95,16 +103,22 @@ func TestHookSucceedsWhateverTheBinaryDoes(t *testing.T) {
 	}
 }
 
-func TestEveryModuleInTheBinaryHasItsLicence(t *testing.T) {
+func TestEveryModuleInTheBinariesHasItsLicence(t *testing.T) {
 	prefix, binary := install(t)
 	run(t, "./licences.sh", prefix)
-	info, err := buildinfo.ReadFile(binary)
-	if err != nil || len(info.Deps) == 0 {
-		t.Fatalf("the binary lists no modules: %v", err)
-	}
 	names := []string{"go", "uplot"}
-	for _, module := range info.Deps {
-		names = append(names, module.Path)
+	for _, path := range []string{binary, installGuard(t, binary)} {
+		info, err := buildinfo.ReadFile(path)
+		if err != nil || len(info.Deps) == 0 {
+			t.Fatalf("%s lists no modules: %v", path, err)
+		}
+		for _, module := range info.Deps {
+			names = append(names, module.Path)
+		}
+	}
+	notice, err := os.ReadFile(filepath.Join(prefix, "github.com/NVIDIA/go-nvml/NOTICE.nvml.h"))
+	if !strings.Contains(string(notice), "U.S. Government End Users Notice") {
+		t.Errorf("the notice of NVIDIA's header is missing: %v", err)
 	}
 	for _, name := range names {
 		if found, _ := filepath.Glob(filepath.Join(prefix, name, "[LC][IO][CP]*")); len(found) == 0 { // LICENSE or COPYING

@@ -29,10 +29,11 @@ type commands struct {
 	Audit  auditCommand `cmd:"" group:"Trying and testing" help:"Check a run's record against the promises, and score it. Exits 0 if they held, 1 if one broke or a request missed its expect, and 2 if it cannot be judged."`
 	Demo   demoCommand  `cmd:"" group:"Trying and testing" help:"Start a real cluster on this machine, play a day on it, and audit it."`
 	Device struct {
+		Check   deviceCheckCommand   `cmd:"" passthrough:"" help:"Find a real node's parts, and print its type for the cluster file. It only reads."`
 		Show    deviceShowCommand    `cmd:"" help:"Print devices' settings, whether their agents run or not."`
 		Hold    deviceHoldCommand    `cmd:"" help:"Make nodes obey this limit and not their grants, as if another controller had taken them over."`
 		Release deviceReleaseCommand `cmd:"" help:"Make held nodes obey their grants again."`
-	} `cmd:"" group:"Trying and testing" help:"Read or override this machine's simulated power hardware from outside."`
+	} `cmd:"" group:"Trying and testing" help:"Check this machine's real power hardware, or read and override the simulated."`
 	Lab struct {
 		Generate generateCommand   `cmd:"" help:"Print a scenario drawn from a seed: a named day, or jobs with operators' requests and faults."`
 		Import   importCommand     `cmd:"" help:"Print a scenario made from an SWF log, a table of jobs such as sacct --parsable2 prints, or a power CSV."`

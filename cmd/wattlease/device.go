@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -116,4 +119,21 @@ func (c devicesFlag) read(nodes string) (_ []hardware.State, err error) {
 		}
 	}
 	return states, nil
+}
+
+// deviceCheckCommand hands over to the guard, which alone has the drivers.
+type deviceCheckCommand struct {
+	Args []string `arg:"" optional:"" help:"The flags of wattlease-guard check, which --help lists."`
+}
+
+func (c *deviceCheckCommand) Run() error {
+	const guard = "wattlease-guard"
+	self, _ := os.Executable()
+	path, err := exec.LookPath(filepath.Join(filepath.Dir(self), guard))
+	if err != nil {
+		if path, err = exec.LookPath(guard); err != nil {
+			return fmt.Errorf("%s is neither beside this program nor on PATH; install it on this node", guard)
+		}
+	}
+	return syscall.Exec(path, append([]string{guard, "check"}, c.Args...), os.Environ())
 }

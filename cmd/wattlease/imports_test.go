@@ -25,6 +25,7 @@ var importRules = []struct {
 	{[]string{"verify/audit"}, controller, "a judge that shared the protocol's code would share its mistakes"},
 	{controller, []string{"node/hardware"}, "it knows demand; a controller sees only readings"},
 	{[]string{"node/agentd", "node/device"}, []string{"node/hardware"}, "an agent must run on any driver"},
+	{[]string{"wattlease/cmd/wattlease", "verify/", "node/agentd"}, []string{"node/parts/", "github.com/NVIDIA/"}, "only wattlease-guard touches hardware, and only it is built with cgo"},
 	{[]string{"verify/baseline"}, controller, "a model that borrowed from wattlease would not be something to compare it with"},
 	{[]string{"policy/"}, []string{"protocol/ledger"}, "a bad policy may waste watts, but must have no way to over-grant them"},
 	{[]string{"wattlease/cmd/wattlease"}, []string{"verify/baseline", "verify/sim", "testutil/", "testing"}, "models, the simulator and tests' helpers are no part of a release"},

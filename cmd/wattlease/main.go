@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
+	"wattlease/internal/base/flags"
 	"wattlease/internal/base/logqueue"
 	"wattlease/internal/operator/cli"
 )
@@ -34,7 +35,7 @@ func run() int {
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser)
 	args := expandShorthand(os.Args[1:])
-	command, err := parse(parser, args)
+	command, err := flags.Parse(parser, args)
 	if usage, ok := errors.AsType[*kong.ParseError](err); ok {
 		err = advise(usage, args)
 	}

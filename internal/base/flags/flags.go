@@ -1,4 +1,5 @@
-package main
+// Package flags holds the rules that the project's command lines share.
+package flags
 
 import (
 	"fmt"
@@ -8,9 +9,9 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// parse also refuses what kong would take in silence. Of a flag that is given twice it keeps the
+// Parse also refuses what kong would take in silence. Of a flag that is given twice it keeps the
 // last, and an empty value, as from a script's unset variable, looks like one that was left out.
-func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
+func Parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 	command, err := parser.Parse(args)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,48 @@
+// Command wattlease-guard does all reading and writing of a real node's power hardware,
+// so that the agent needs no privilege.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"wattlease/internal/base/flags"
+	"wattlease/internal/base/version"
+)
+
+type commands struct {
+	Check   checkCommand     `cmd:"" help:"Find the parts of this node, and print its type for the cluster file. It only reads."`
+	Version kong.VersionFlag `help:"Print the version."`
+}
+
+const exitFailed, exitBadInput = 1, 2
+
+func main() { os.Exit(run()) }
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command, err := flags.Parse(newParser(ctx, &commands{}), os.Args[1:])
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "wattlease-guard: %v; see --help\n", err)
+		return exitBadInput
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "wattlease-guard:", err)
+		return exitFailed
+	}
+	return 0
+}
+
+func newParser(ctx context.Context, line *commands) *kong.Kong {
+	return kong.Must(line,
+		kong.Name("wattlease-guard"),
+		kong.Description("Drives a real node's power hardware."),
+		kong.Vars{"version": version.String()},
+		kong.BindTo(ctx, (*context.Context)(nil)))
+}

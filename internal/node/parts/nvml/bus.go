@@ -1,0 +1,28 @@
+// Package nvml drives NVIDIA's GPUs through NVIDIA's management library, which is loaded
+// only if the machine has it. The package needs cgo, so only wattlease-guard imports it.
+package nvml
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"wattlease/internal/node/parts/attr"
+)
+
+// allFound returns an error if the PCI bus has more of NVIDIA's compute GPUs than were found.
+// One that the library cannot reach would be neither capped nor counted.
+func allFound(sysfs string, found int, remedy string) error {
+	const nvidia, computeGPU = "0x10de", "0x0302"
+	devices, _ := filepath.Glob(filepath.Join(sysfs, "bus/pci/devices/*"))
+	present := 0
+	for _, path := range devices {
+		if dir := attr.Dir(path); dir.Text("vendor") == nvidia && strings.HasPrefix(dir.Text("class"), computeGPU) {
+			present++
+		}
+	}
+	if present > found {
+		return fmt.Errorf("only %d of the machine's %d NVIDIA GPUs can be reached: %s", found, present, remedy)
+	}
+	return nil
+}
