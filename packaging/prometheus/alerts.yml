@@ -1,4 +1,5 @@
 # Example alert rules, for a Prometheus of 2.42 or later that scrapes every root every 15 s or more often.
+# Clusters that share a Prometheus must differ in the label "job" or "cluster".
 #
 # Only the leader describes the cluster, and each root is scraped at another moment. So after an election, the old
 # leader's series may end before the new one's begin. So that this restarts no alert, each condition is recorded
@@ -6,10 +7,15 @@
 groups:
   - name: wattlease
     rules:
+      # Roots with no leader answer no scrape. So a cluster that was once seen is remembered for as long as its job has targets.
+      - record: wattlease:cluster
+        expr: >-
+          group by (job, cluster) (wattlease_root_leading or up{job="wattlease"}
+          or last_over_time(wattlease:cluster[7d]) and on (job, cluster) up)
       - record: wattlease:between_leaders
-        expr: absent(wattlease_cap_watts) and on () last_over_time(wattlease_cap_watts[2m])
+        expr: group by (job, cluster) (last_over_time(wattlease_cap_watts[2m])) unless on (job, cluster) wattlease_cap_watts
       - alert: WattleaseNoLeader
-        expr: absent(wattlease_root_leading == 1)
+        expr: wattlease:cluster unless on (job, cluster) wattlease_root_leading == 1 or absent(wattlease:cluster)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -18,7 +24,7 @@ groups:
       - record: wattlease:cap_not_enforced
         expr: >-
           max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0)
-          or wattlease:cap_not_enforced and on () wattlease:between_leaders
+          or wattlease:cap_not_enforced and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCapNotEnforced
         expr: wattlease:cap_not_enforced
         for: 30s
@@ -32,7 +38,7 @@ groups:
         expr: >-
           max without (instance) (wattlease_cap_enforced_watts and wattlease_ceiling_watts < wattlease_cap_watts)
           - max without (instance) (max_over_time(wattlease_ceiling_watts[70s])) > 0
-          or wattlease:ceiling_not_enforced and on () wattlease:between_leaders
+          or wattlease:ceiling_not_enforced and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCeilingNotEnforced
         expr: wattlease:ceiling_not_enforced
         for: 1m
@@ -44,8 +50,8 @@ groups:
       # Devices that ignore their grants keep a lowering from being enforced, even once the other nodes have made room.
       - record: wattlease:lowering_overdue
         expr: >-
-          max without (instance) (wattlease_warnings{code="cap_overdue"} > 0 unless on () wattlease_cap_enforced_watts > wattlease_ceiling_watts)
-          or wattlease:lowering_overdue and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code="cap_overdue",part_of=""} > 0 unless on (job, cluster) wattlease_cap_enforced_watts > wattlease_ceiling_watts)
+          or wattlease:lowering_overdue and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseLoweringOverdue
         expr: wattlease:lowering_overdue
         for: 30s
@@ -57,7 +63,7 @@ groups:
       - record: wattlease:limit_not_enforced
         expr: >-
           max without (instance) (wattlease_circuit_enforced_watts - wattlease_circuit_limit_watts > 0)
-          or wattlease:limit_not_enforced and on () wattlease:between_leaders
+          or wattlease:limit_not_enforced and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseLimitNotEnforced
         expr: wattlease:limit_not_enforced
         for: 30s
@@ -69,8 +75,9 @@ groups:
       # This one also covers the circuits that have no series of their own.
       - record: wattlease:circuits_need_attention
         expr: >-
-          max without (instance) (wattlease_warnings{code=~"floors_over_limit|limit_overdue"} > 0 unless on () wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts)
-          or wattlease:circuits_need_attention and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code=~"overdraws_over_limit|floors_over_limit|limit_overdue",part_of=""} > 0
+          unless on (job, cluster) (wattlease_circuit_enforced_watts > wattlease_circuit_limit_watts or wattlease:cap_not_enforced or wattlease:ceiling_not_enforced))
+          or wattlease:circuits_need_attention and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCircuitsNeedAttention
         expr: wattlease:circuits_need_attention
         for: 30s
@@ -81,8 +88,8 @@ groups:
           action: Run "wattlease status", which names them.
       - record: wattlease:held_at_floors
         expr: >-
-          max without (instance) (wattlease_warnings{code=~"cap_unnamed|.*_in_doubt|hold_off"} > 0)
-          or wattlease:held_at_floors and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code=~"cap_unnamed|.*_in_doubt|hold_off",part_of=""} > 0)
+          or wattlease:held_at_floors and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseHeldAtFloors
         expr: wattlease:held_at_floors
         for: 1m
@@ -93,8 +100,8 @@ groups:
           action: Run "wattlease status". It may be waiting for "wattlease cap set" or for a confirmation.
       - record: wattlease:cannot_save
         expr: >-
-          max without (instance) (wattlease_warnings{code=~"cannot_save|leases_stopped"} > 0)
-          or wattlease:cannot_save and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code=~"cannot_save|leases_stopped",part_of=""} > 0)
+          or wattlease:cannot_save and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseCannotSave
         expr: wattlease:cannot_save
         for: 15s
@@ -105,8 +112,8 @@ groups:
           action: Make room in the data directories that "wattlease status" names.
       - record: wattlease:enclaves_unserved
         expr: >-
-          max without (instance) (wattlease_warnings{code=~"no_managers|enclaves_unserved"} > 0)
-          or wattlease:enclaves_unserved and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code=~"no_managers|enclaves_unserved",part_of=""} > 0)
+          or wattlease:enclaves_unserved and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseEnclavesUnserved
         expr: wattlease:enclaves_unserved
         for: 30s
@@ -117,8 +124,8 @@ groups:
           action: Start "wattlease manager".
       - record: wattlease:root_missing
         expr: >-
-          min by (root) (wattlease_root_trusted) == 0
-          or wattlease:root_missing and on () wattlease:between_leaders
+          min without (instance) (wattlease_root_trusted) == 0
+          or wattlease:root_missing and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseRootMissing
         expr: wattlease:root_missing
         for: 2m
@@ -135,7 +142,7 @@ groups:
       - record: wattlease:nodes_silent
         expr: >-
           max without (instance) (wattlease_nodes - wattlease_nodes_answering > 0)
-          or wattlease:nodes_silent and on () wattlease:between_leaders
+          or wattlease:nodes_silent and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseNodesSilent
         expr: wattlease:nodes_silent
         for: 10m
@@ -146,8 +153,8 @@ groups:
       # This one takes every warning that no other rule covers.
       - record: wattlease:nodes_need_attention
         expr: >-
-          max without (instance) (wattlease_warnings{code!~"cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off"} > 0)
-          or wattlease:nodes_need_attention and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code!~"overdraws_over_limit|cap_overdue|floors_over_cap|floors_over_limit|limit_overdue|cap_unnamed|.*_in_doubt|hold_off|cannot_save|leases_stopped|no_managers|enclaves_unserved|root_missing|root_recovering|root_foreign|root_other_version|root_disk_stalled|nodes_silent|node_removed_not_off",part_of=""} > 0)
+          or wattlease:nodes_need_attention and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseNodesNeedAttention
         expr: wattlease:nodes_need_attention
         for: 2m
@@ -157,8 +164,8 @@ groups:
           action: Run "wattlease status", which says what to do.
       - record: wattlease:floors_stranded
         expr: >-
-          max without (instance) (wattlease_warnings{code="node_removed_not_off"} > 0)
-          or wattlease:floors_stranded and on () wattlease:between_leaders
+          max without (instance) (wattlease_warnings{code="node_removed_not_off",part_of=""} > 0)
+          or wattlease:floors_stranded and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseFloorsStranded
         expr: wattlease:floors_stranded
         for: 1h
@@ -169,7 +176,7 @@ groups:
       - record: wattlease:watts_stranded
         expr: >-
           max without (instance) (wattlease_want_watts > wattlease_ceiling_watts and wattlease_draw_watts < 0.95 * wattlease_ceiling_watts unless wattlease_circuits_binding > 0 unless wattlease_ramp_binds > 0)
-          or wattlease:watts_stranded and on () wattlease:between_leaders
+          or wattlease:watts_stranded and on (job, cluster) wattlease:between_leaders
       - alert: WattleaseWattsStranded
         expr: wattlease:watts_stranded
         for: 5m

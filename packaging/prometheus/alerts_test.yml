@@ -142,3 +142,23 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="WattleaseFloorsStranded"})', eval_time: 2m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="WattleaseFloorsStranded"})', eval_time: 3m, exp_samples: []}
+  - name: each cluster is judged alone, whether it differs by job or by label, and one that is no longer scraped is forgotten
+    interval: 1m
+    input_series:
+      - {series: 'up{job="power",cluster="dead",instance="a"}', values: 1x2 0x30}
+      - {series: 'wattlease_root_leading{job="power",cluster="dead",instance="a"}', values: 1x2 stale}
+      - {series: 'up{job="retired",instance="b"}', values: 1x2 stale}
+      - {series: 'wattlease_root_leading{job="retired",instance="b"}', values: 1x2 stale}
+      - {series: 'wattlease_root_leading{job="power",cluster="overdue",instance="c"}', values: 1x30}
+      - {series: 'wattlease_warnings{job="power",cluster="overdue",instance="c",code="cap_overdue"}', values: 1x30}
+      - {series: 'wattlease_root_leading{job="test",instance="d"}', values: 1x30}
+      - {series: 'wattlease_cap_watts{job="test",instance="d"}', values: 100x30}
+      - {series: 'wattlease_ceiling_watts{job="test",instance="d"}', values: 100x30}
+      - {series: 'wattlease_cap_enforced_watts{job="test",instance="d"}', values: 120x30}
+    promql_expr_test:
+      - expr: count by (alertname, job, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="WattleaseNoLeader",job="power",cluster="dead"}', value: 1}
+          - {labels: '{alertname="WattleaseLoweringOverdue",job="power",cluster="overdue"}', value: 1}
+          - {labels: '{alertname="WattleaseCapNotEnforced",job="test"}', value: 1}

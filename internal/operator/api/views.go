@@ -62,7 +62,7 @@ type Status struct {
 	Managers []Manager `json:"managers"`
 	Agents   []Agents  `json:"agents" doc:"The commonest versions first, and at most 20"`
 	Pending  []Pending `json:"pending" doc:"Changes that are saved but not yet enforced"`
-	Warnings []Warning `json:"warnings"`
+	Warnings []Warning `json:"warnings" doc:"The gravest first"`
 }
 
 // Manager is a manager that the leader hears.
@@ -84,13 +84,6 @@ type Pending struct {
 	Entry
 	WaitingFor string `json:"waiting_for" doc:"The nodes that it waits for"`
 	Circuits   string `json:"circuits,omitempty" doc:"Those whose new limits are not yet enforced"`
-}
-
-// Warning is something that an operator should look at. Its code is stable.
-type Warning struct {
-	Code  string `json:"code"`
-	Text  string `json:"text"`
-	Nodes string `json:"nodes,omitempty" doc:"The nodes that it is about, where the text may have room only for some"`
 }
 
 // Sample is one point of the recent past.

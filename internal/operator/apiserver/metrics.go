@@ -134,7 +134,7 @@ func (scrape) Describe(chan<- *prometheus.Desc) {}
 
 type emitter chan<- prometheus.Metric
 
-// emit takes the name and value of at most one label.
+// emit takes the names of the labels, and then their values.
 func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("wattlease_"+name, help, label[:half], nil), kind, value, label[half:]...)
@@ -235,11 +235,19 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 		}
 	}
 	gauge(out, "oldest_pending_change_seconds", "Age of the oldest change that is saved but not enforced, or 0.", age.Seconds())
-	warnings := map[string]int{}
-	for _, w := range s.Warnings {
-		warnings[w.Code]++
+	collectWarnings(out, s.Warnings)
+}
+
+func collectWarnings(out emitter, warnings []api.Warning) {
+	counts := map[api.Warning]int{}
+	for _, w := range warnings {
+		counts[api.Warning{Code: w.Code, PartOf: w.PartOf}]++
 	}
-	for code, n := range warnings {
-		gauge(out, "warnings", "Warnings that `wattlease status` shows.", n, "code", code)
+	for w, n := range counts {
+		labels := []string{"code", w.Code}
+		if w.PartOf != "" {
+			labels = []string{"code", "part_of", w.Code, w.PartOf}
+		}
+		gauge(out, "warnings", "Warnings that `wattlease status` shows.", n, labels...)
 	}
 }

@@ -81,8 +81,25 @@ func printStatus(p printer, s api.Status) {
 		}
 		p.row("pending", line)
 	}
-	for _, warning := range s.Warnings {
-		p.row("warning", fmt.Sprintf("%s [%s]", warning.Text, warning.Code))
+	printWarnings(p, s.Warnings)
+}
+
+// printWarnings has one row called "warning" for each trouble, with all of its codes. The warnings that are part of it come beneath.
+func printWarnings(p printer, warnings []api.Warning) {
+	parts := map[string][]api.Warning{}
+	for _, w := range warnings {
+		parts[w.PartOf] = append(parts[w.PartOf], w)
+	}
+	for _, head := range parts[""] {
+		codes := []string{head.Code}
+		for _, part := range parts[head.Code] {
+			codes = append(codes, part.Code)
+		}
+		p.row("warning", fmt.Sprintf("%s [%s]", head.Text, strings.Join(slices.Compact(codes), "] [")))
+		for _, part := range parts[head.Code] {
+			p.row("  and", part.Text)
+		}
+		delete(parts, head.Code)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/state"
 )
 
@@ -38,16 +39,16 @@ func (a agents) describeVersions() []api.Agents {
 	return described[:min(len(described), maxVersions)]
 }
 
-func (s *Summary) warnOfKeys(w *warnings) {
+func (s *Summary) warnOfKeys(w *warning.List) {
 	if s.KeysInDoubt {
-		w.add("tokens_in_doubt", "the roots were recovered and may have lost a revocation, so all nodes stay at their floors and other tokens do not work: "+
+		w.Add(warning.TokensInDoubt, "the roots were recovered and may have lost a revocation, so all nodes stay at their floors and other tokens do not work: "+
 			"revoke again each token and node's key that had been revoked, rotate again the keys of any nodes that are down and had new ones, and then say `wattlease token confirm`")
 	}
 	names := map[string][]string{}
 	for node, key := range s.keys {
 		names[key] = append(names[key], node)
 	}
-	w.about(names[api.KeyRevoked], "key_revoked", "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")
-	w.about(names[api.KeyUnused], "key_unused", "the key was replaced, and no agent has been heard with the new one. "+
+	w.About(names[api.KeyRevoked], warning.KeyRevoked, "the key is revoked, so the node gets nothing above its floor. `wattlease node rotate-key` makes a new one")
+	w.About(names[api.KeyUnused], warning.KeyUnused, "the key was replaced, and no agent has been heard with the new one. "+
 		"Put it on the node and restart the agent, or make another with `wattlease node rotate-key`")
 }

@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
@@ -78,11 +79,11 @@ func TestTwoManagersWithOneIDAreBothListed(t *testing.T) {
 }
 
 func TestAMachineThatIsNotHeardIsNotSaidToRun(t *testing.T) {
-	s, w := &Summary{}, warnings{}
+	s, w := &Summary{}, warning.List{}
 	s.strays = []state.Stray{{Node: "n1", Cause: state.StrayTwin, Heard: true, Floor: 1200}}
 	s.twins = []twin{{node: "n1", served: netip.MustParseAddrPort("10.0.0.1:1"), other: netip.MustParseAddrPort("10.0.0.2:1")}}
 	s.warnOfStrays(&w)
-	if got := w[0].Text; strings.Contains(got, "runs at") || strings.Contains(got, "Power") || !strings.Contains(got, "10.0.0.2:1") {
+	if got := w.Describe()[0].Text; strings.Contains(got, "runs at") || strings.Contains(got, "Power") || !strings.Contains(got, "10.0.0.2:1") {
 		t.Errorf("got %q", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
@@ -97,9 +98,9 @@ func waitingForLimits(s *state.State, limits []state.AwaitedLimit) (nodes []stri
 	return nodes
 }
 
-func (s *Summary) warnOfCircuits(w *warnings) {
+func (s *Summary) warnOfCircuits(w *warning.List) {
 	if s.CircuitsInDoubt {
-		w.add("circuits_in_doubt", "the roots were recovered and may have lost a circuit or a lowering of one, so all nodes stay at their floors: "+
+		w.Add(warning.CircuitsInDoubt, "the roots were recovered and may have lost a circuit or a lowering of one, so all nodes stay at their floors: "+
 			"check `wattlease circuit list`, import what is missing, and then say `wattlease circuit confirm`")
 	}
 	if len(s.overLimit) == 0 || s.Recovering {
@@ -116,7 +117,7 @@ func (s *Summary) warnOfCircuits(w *warnings) {
 	if len(others) > 0 {
 		also = ". The same goes for " + briefList(others)
 	}
-	w.add("floors_over_limit", "the reserved floors in circuit %s, %v, pass its limit by %v, so its nodes stay at their floors: "+
+	w.Add(warning.FloorsOverLimit, "the reserved floors in circuit %s, %v, pass its limit by %v, so its nodes stay at their floors: "+
 		"lower some floors, power nodes down and say `wattlease node off`, or raise the limit%s", worst.original.Name, worst.floors, worst.floors-worst.limit, also)
 }
 

@@ -9,6 +9,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/state"
@@ -19,6 +20,7 @@ type surprises struct {
 	strays     []state.Stray
 	twins      []twin
 	mismatches []mismatch
+	breaches   []breach
 	foundFloor []string // nodes whose devices still have a higher floor than they should
 	unheard    []string // nodes that have not announced themselves since a recovery
 }
@@ -32,7 +34,7 @@ type mismatch struct {
 // captureSurprises costs a step for each of them. The enclaves add theirs afterwards.
 func captureSurprises(r *root.Root) surprises {
 	s := r.State()
-	found := surprises{strays: s.Strays()}
+	found := surprises{strays: s.Strays(), breaches: captureBreaches(s)}
 	found.twins = captureTwins(r, found.strays)
 	for n := range s.Mismatched() {
 		if n.FoundFloor != 0 {
@@ -67,49 +69,52 @@ func (s *Summary) addUnconfirmed(e *state.Enclave, totals *wire.Totals) {
 }
 
 // strayAdvice has the warning for each kind of stray but twins. Each text takes their floors.
-var strayAdvice = []struct{ code, format string }{
-	{"node_heard_off", "said to be off, but an agent was heard, so %v is reserved. Say `wattlease node on`, or power down and say `wattlease node off` again"},
-	{"node_heard_removed", "removed, but an agent was heard, so %v stays reserved. Power down and say `wattlease node off`, or `wattlease node add` again"},
-	{"node_heard_unknown", "not registered, but an agent with a valid key was heard, so %v is reserved. Say `wattlease node add`, or power down and say `wattlease node off`"},
-	{"node_removed_not_off", "removed, but %v stays reserved until you have powered down and said `wattlease node off`"},
-	{"hardware_refused", "an agent describes hardware that cannot be served, so it gets no lease and %v is reserved. Mend it, then say `wattlease node off --spare`"},
+var strayAdvice = []struct {
+	kind   *warning.Kind
+	format string
+}{
+	{warning.NodeHeardOff, "said to be off, but an agent was heard, so %v is reserved. Say `wattlease node on`, or power down and say `wattlease node off` again"},
+	{warning.NodeHeardRemoved, "removed, but an agent was heard, so %v stays reserved. Power down and say `wattlease node off`, or `wattlease node add` again"},
+	{warning.NodeHeardUnknown, "not registered, but an agent with a valid key was heard, so %v is reserved. Say `wattlease node add`, or power down and say `wattlease node off`"},
+	{warning.NodeRemovedNotOff, "removed, but %v stays reserved until you have powered down and said `wattlease node off`"},
+	{warning.HardwareRefused, "an agent describes hardware that cannot be served, so it gets no lease and %v is reserved. Mend it, then say `wattlease node off --spare`"},
 }
 
-func strayCode(stray state.Stray) string {
+func strayWarning(stray state.Stray) *warning.Kind {
 	switch {
 	case stray.Assumed && !stray.Heard && !stray.Overheard:
-		return "floors_assumed"
+		return warning.FloorsAssumed
 	case stray.Cause == state.StrayTwin:
-		return "node_twins"
+		return warning.NodeTwins
 	case stray.Cause == state.StrayRefused:
-		return "hardware_refused"
+		return warning.HardwareRefused
 	case stray.Cause == state.StrayOff:
-		return "node_heard_off"
+		return warning.NodeHeardOff
 	case stray.Cause == state.StrayUnknown:
-		return "node_heard_unknown"
+		return warning.NodeHeardUnknown
 	case stray.Heard:
-		return "node_heard_removed"
+		return warning.NodeHeardRemoved
 	}
-	return "node_removed_not_off"
+	return warning.NodeRemovedNotOff
 }
 
-func (s *Summary) warnOfStrays(w *warnings) {
-	names, floors := map[string][]string{}, map[string]power.Watts{}
+func (s *Summary) warnOfStrays(w *warning.List) {
+	names, floors := map[*warning.Kind][]string{}, map[*warning.Kind]power.Watts{}
 	for _, stray := range s.strays {
-		code := strayCode(stray)
-		names[code] = append(names[code], stray.Node)
-		floors[code] += stray.Floor
+		kind := strayWarning(stray)
+		names[kind] = append(names[kind], stray.Node)
+		floors[kind] += stray.Floor
 	}
-	w.about(names["node_twins"], "node_twins", "%s", describeTwins(s.twins, floors["node_twins"]))
+	w.About(names[warning.NodeTwins], warning.NodeTwins, "%s", describeTwins(s.twins, floors[warning.NodeTwins]))
 	for _, advice := range strayAdvice {
-		w.about(names[advice.code], advice.code, advice.format, floors[advice.code])
+		w.About(names[advice.kind], advice.kind, advice.format, floors[advice.kind])
 	}
-	w.about(slices.Concat(s.unheard, names["floors_assumed"]), "floors_assumed",
+	w.About(slices.Concat(s.unheard, names[warning.FloorsAssumed]), warning.FloorsAssumed,
 		"not heard since the recovery, so each counts at the highest setting of any node. Start the agents, or say `wattlease node off` for any that are down")
 }
 
-func (s *Summary) warnOfHardware(w *warnings) {
-	w.about(s.foundFloor, "floor_found", "the devices were found with higher floors than is registered. Those are reserved until the agents have lowered them")
+func (s *Summary) warnOfHardware(w *warning.List) {
+	w.About(s.foundFloor, warning.FloorFound, "the devices were found with higher floors than is registered. Those are reserved until the agents have lowered them")
 	if len(s.mismatches) == 0 {
 		return
 	}
@@ -118,11 +123,11 @@ func (s *Summary) warnOfHardware(w *warnings) {
 		names[i] = m.node
 	}
 	first := slices.MinFunc(s.mismatches, func(a, b mismatch) int { return cmp.Compare(a.node, b.node) })
-	w.about(names, "hardware_mismatch", "the hardware is not as registered: %s reports %v, and is registered as %v. The safer of each figure is used; "+
+	w.About(names, warning.HardwareMismatch, "the hardware is not as registered: %s reports %v, and is registered as %v. The safer of each figure is used; "+
 		"`wattlease node list` shows both, and `wattlease node set` corrects the record", first.node, describeSheet(*first.reported).Describe(), describeSheet(*first.registered).Describe())
 }
 
-func (s *Summary) warnOfDepartures(w *warnings, status api.Status) {
+func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 	if status.Departing == 0 {
 		return
 	}
@@ -131,9 +136,9 @@ func (s *Summary) warnOfDepartures(w *warnings, status api.Status) {
 		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
 	}
 	if len(s.departing) == 0 {
-		w.add("devices_departing", "%s not follow what was granted, and %s", text.Count(status.Departing, "device does", "devices do"), effect)
+		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(status.Departing, "device does", "devices do"), effect)
 	}
-	w.about(s.departing, "devices_departing", "the devices do not follow what was granted, and %s", effect)
+	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
 }
 
 func describeSheet(sheet datasheet.Sheet) api.Hardware {

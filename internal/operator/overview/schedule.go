@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/root/state"
 )
 
@@ -114,35 +115,35 @@ func describePeriod(p calendar.Period, zone string) string {
 	return from + " until " + calendar.Format(inZone(p.Until, zone))
 }
 
-func (s *Summary) warnOfSchedule(w *warnings) {
+func (s *Summary) warnOfSchedule(w *warning.List) {
 	sc, clocks := &s.Schedule, s.view.Clocks
 	if sc.InDoubt {
-		w.add("limits_in_doubt", "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
+		w.Add(warning.LimitsInDoubt, "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
 			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease limit confirm`")
 	}
 	if !sc.Active() {
 		return
 	}
 	if s.stalled {
-		w.add("leases_stopped", "a limit or a load's fallback is due, and the roots have not been able to save that, so they renew no lease and all nodes fall to their floors: check the roots' disks")
+		w.Add(warning.LeasesStopped, "a limit or a load's fallback is due, and the roots have not been able to save that, so they renew no lease and all nodes fall to their floors: check the roots' disks")
 	}
 	name, limit, loads := s.Tightest()
 	fitsNow := s.Floors <= s.Ceiling()
 	if over := s.Floors + loads - limit; over > 0 && fitsNow && !s.Recovering {
-		w.add("floors_over_coming_limit", "the reserved floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
+		w.Add(warning.FloorsOverComingLimit, "the reserved floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
 			s.Floors, loads, cmp.Or(name, "the cap"), limit, over)
 	}
 	for _, l := range sc.Loads {
 		if l.Silent(sc.Window) {
-			w.add("load_silent", "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
+			w.Add(warning.LoadSilent, "the meter of %s has sent nothing since %s, so that load counts for %v", l.Name, calendar.Format(inZone(l.Read, "")), l.WhenSilent())
 		}
 	}
 	for _, id := range clocks.Outvoted {
-		w.add("root_clock_wrong", "the clock of root %d is wrong, so limits go by the others: set it, and check its time service", id)
+		w.Add(warning.RootClockWrong, "the clock of root %d is wrong, so limits go by the others: set it, and check its time service", id)
 	}
 	const wide = 5 * time.Second
 	if apart := clocks.Latest.Sub(clocks.Earliest); apart > wide {
-		w.add("clocks_disagree", "the roots' clocks are %v apart and no majority agrees, so every limit holds that is in effect at any time between them: "+
+		w.Add(warning.ClocksDisagree, "the roots' clocks are %v apart and no majority agrees, so every limit holds that is in effect at any time between them: "+
 			"set the clocks, or start the missing root", apart.Round(time.Second))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/seal"
 	"wattlease/internal/protocol/wire"
@@ -106,9 +107,9 @@ func TestSchedulerIsMissedOnlyWhileItHasAToken(t *testing.T) {
 	}{{"slurm", 90 * time.Second, false}, {"slurm", 3 * time.Minute, true}, {"other", 3 * time.Minute, false}} {
 		s := &Summary{Time: reconciled.Add(c.age)}
 		s.Reconciled, s.Accounts = state.Reconciliation{Actor: "slurm", At: reconciled.UnixMilli()}, []state.Account{{Name: c.token}}
-		var w warnings
+		var w warning.List
 		s.warnOfScheduler(&w)
-		if warned := len(w) == 1 && w[0].Code == "scheduler_quiet"; warned != c.warned {
+		if warned := len(w.Describe()) == 1 && w.Describe()[0].Code == "scheduler_quiet"; warned != c.warned {
 			t.Errorf("%+v: got %v", c, w)
 		}
 	}

@@ -2,7 +2,7 @@
 import { timeOfDay } from "../plot/format.js";
 import { messageOf, sleep } from "./api.js";
 import { byId, setText } from "./dom.js";
-import { waitingFor } from "./status.js";
+import { waitingFor } from "./warnings.js";
 
 const WAIT_MS = 1000;
 

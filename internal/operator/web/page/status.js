@@ -1,7 +1,8 @@
 // The figures at the top, and the cluster's health.
 import { count, counted, exactWatts, watts } from "../plot/format.js";
-import { byId, setItems, setRows, setText, shorten, userText } from "./dom.js";
+import { byId, setItems, setRows, setText, userText } from "./dom.js";
 import { capHeading, ceilingSource, presentCap, showSchedule } from "./schedule.js";
+import { showWarnings } from "./warnings.js";
 
 /** @param {number} part @param {number} whole */
 const percent = (part, whole) => `${whole ? ((100 * part) / whole).toFixed(1) : 0}%`;
@@ -37,15 +38,7 @@ export function showStatus(s) {
   const silent = s.nodes - s.answering;
   figure("answering", count(s.answering), silent ? `${count(silent)} silent` : "none is silent", silent ? "bad" : "good");
 
-  const troubles = [
-    ...s.warnings.map((warning) => warning.text),
-    ...s.pending.map((change) => `Saved, not yet enforced: ${change.summary}. ${waitingFor(change.waiting_for)}`),
-  ];
-  setText(byId("trouble-count"), troubles.length ? counted(troubles.length, "warning") : "", troubles.length ? "bad" : "");
-  setItems(byId("warnings"), troubles.length
-    ? troubles.map((text) => ({ text, className: "bad" }))
-    : [{ text: "No warnings, and every saved change is enforced.", className: "good" }]);
-  showAlarm(s.warnings);
+  showWarnings(s);
   setRows(byId("roots"), s.roots.map((root) => ({
     key: root.id,
     cells: [`Root ${root.id}`, userText(root.address), rootState(root)],
@@ -66,13 +59,6 @@ function describeVersions(s) {
   });
 }
 
-/** The gravest is first. @param {{text: string}[]} warnings */
-function showAlarm(warnings) {
-  byId("alarm").hidden = !warnings.length;
-  const others = warnings.length > 1 ? ` 1 of ${warnings.length}` : "";
-  if (warnings.length) setText(byId("alarm"), `▲ Warning${others}: ${shorten(warnings[0].text, 200)}`);
-}
-
 /**
  * Counts the map's own cells. The status is of another instant, and also counts silent nodes that want more.
  * @param {import("./types").EnclaveReadings[]} enclaves
@@ -87,9 +73,4 @@ export function showThrottled(enclaves) {
 function rootState({ state, disk_stalled: stalled }) {
   if (stalled) return { text: `${state}, disk stalled`, className: "bad" };
   return { text: state, className: ["leader", "follower"].includes(state) ? "" : "bad" };
-}
-
-/** @param {string} [nodes] */
-export function waitingFor(nodes) {
-  return nodes ? `Waiting for ${shorten(nodes)}.` : "";
 }

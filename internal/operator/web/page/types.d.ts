@@ -9,12 +9,13 @@ export interface NamedLimit {
   name: string; limit_w: number; state: string; now_w?: number; binds: boolean; when: string; daily?: string; ramp_w_per_min?: number; actor: string; reason?: string;
 }
 export interface Load { name: string; load_w: number; reading_w: number; read: string; ttl_s?: number; fallback_w?: number; silent: boolean }
+export interface Warning { code: string; text: string; severity: string; part_of?: string }
 export interface Status extends Usage {
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
   time: string; cap_w: number; enforced_w: number; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number;
   recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
-  agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: { text: string }[];
+  agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: Warning[];
 }
 export interface Sample { unix_ms: number; cap_w: number; enforced_w: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Enclave extends Usage { name: string; members: string; manager: number; floors_w: number; offer_w: number; held_w: number }

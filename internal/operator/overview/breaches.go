@@ -1,0 +1,58 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/operator/warning"
+	"wattlease/internal/root/state"
+)
+
+// breach is a limit that devices which ignore their grants can pass, although all other nodes are at their floors.
+type breach struct {
+	circuit     string // empty for the ceiling
+	limit, most power.Watts
+}
+
+// captureBreaches costs a step for each circuit. The limit that is passed by the largest share comes first.
+func captureBreaches(s *state.State) (found []breach) {
+	check := func(circuit string, limit, floors power.Watts, overdraws state.Overdraws) {
+		if most := floors + overdraws.SetAside; floors <= limit && most > limit {
+			found = append(found, breach{circuit, limit, most})
+		}
+	}
+	check("", s.Ceiling(), s.Floors(), s.Overdraws())
+	for _, c := range s.Circuits {
+		check(c.Name, c.Limit, c.Floors(), c.Overdraws())
+	}
+	slices.SortStableFunc(found, func(a, b breach) int { return cmp.Compare(b.percent(), a.percent()) })
+	return found
+}
+
+func (b breach) percent() float64 { return 100 * float64(b.most) / float64(b.limit) }
+
+func (s *Summary) warnOfBreaches(w *warning.List) {
+	if len(s.breaches) == 0 {
+		return
+	}
+	worst := s.breaches[0]
+	said := fmt.Sprintf("circuit %s may draw %v, which is %.0f%% of its limit", worst.circuit, worst.most, worst.percent())
+	if worst.circuit == "" {
+		said = fmt.Sprintf("the machine may draw %v, which is %.0f%% of %s", worst.most, worst.percent(), s.describeCeiling())
+	}
+	said += fmt.Sprintf(", since the devices of %s ignore their grants and the other nodes can be cut no further: mend them, or power them down", briefList(s.departing))
+	var others []string
+	for _, b := range s.breaches[1:] {
+		if b.circuit == "" {
+			said += ". The whole machine may pass " + s.describeCeiling()
+		} else {
+			others = append(others, b.circuit)
+		}
+	}
+	if len(others) > 0 {
+		said += ". The same goes for " + briefList(others)
+	}
+	w.Add(warning.OverdrawsOverLimit, "%s", said)
+}
