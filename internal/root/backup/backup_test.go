@@ -44,9 +44,15 @@ func TestNoFlippedBitChangesWhatAFileHolds(t *testing.T) {
 	}
 }
 
-// Commit 541ef50 wrote the file, after a job on each of 38 days. The first three have only their totals.
-func TestABackupOfFormat2HasAllItsRecords(t *testing.T) {
-	file, err := os.ReadFile("testdata/format2.backup")
+// Commits 541ef50 and f1db4f7 wrote the files, with a job on each of 38 days. The first three have only their totals.
+func TestABackupOfEachFormatHasAllItsRecords(t *testing.T) {
+	for _, name := range []string{"format2.backup", "format3.backup"} {
+		t.Run(name, func(t *testing.T) { expectAllRecords(t, "testdata/"+name) })
+	}
+}
+
+func expectAllRecords(t *testing.T, path string) {
+	file, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
