@@ -1,5 +1,5 @@
 #!/bin/bash
-# Small drawn clusters, some after faults, in which watts stay owed for over 10 s.
-# A change to the simulator may shift what a seed plays. Right: every check holds.
-. "$(dirname "$0")/../lib/simlib.sh"
-seeds 6429 9248
+# Two clusters of four nodes with poor sensors, in which watts stay unused for over 10 s. The simulator's seeds found them.
+# It needs Go, and runs the source and not $WL. Right: every check holds.
+cd "$(dirname "$0")/../.." || exit 2
+go test ./internal/verify/sim -run FourNodesWithPoorSensors -reuse.open

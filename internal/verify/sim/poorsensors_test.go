@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+var openReuse = flag.Bool("reuse.open", false, "also run the cases in which reuse is known to break")
+
+// Four nodes have sensors that err by 2%, and each watt that the lighter ones leave unused is lacked by another.
+// Whether reuse holds depends on the sensors' errors, so each case is begun at many instants.
+func TestFourNodesWithPoorSensorsLeaveFewWattsUnused(t *testing.T) {
+	if !*openReuse {
+		t.Skip("a known issue; faults/run reuse-in-seeds runs it")
+	}
+	for name, c := range map[string]struct {
+		device   string
+		headroom power.Watts
+		demands  [4]power.Watts
+	}{
+		"long window": {"write=150ms,settle=450ms,sample=20ms,window=1s,error=0.02,bias=0.01,flag=false", 4144, [4]power.Watts{1326, 2954, 1567, 3100}},
+		"slow writes": {"write=500ms,settle=30ms,sample=1s,window=1s,error=0.02,bias=0.002,flag=false", 2436, [4]power.Watts{2285, 3100, 1200, 1200}},
+	} {
+		device, err := datasheet.Parse(c.device)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := range 40 {
+			delay := time.Duration(i) * 137 * time.Millisecond
+			t.Run(fmt.Sprint(name, " after ", delay), func(t *testing.T) {
+				s := newScriptOn(t, device, 3, c.headroom)
+				s.wait(delay)
+				for node, demand := range c.demands {
+					s.setDemand(s.node(node+1), demand)
+				}
+				s.demandRecovery()
+				s.verdict()
+			})
+		}
+	}
+}
