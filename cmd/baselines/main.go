@@ -49,7 +49,7 @@ func compare(path string, noPriorities bool) error {
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "controller\tmisplaced_pct\tstranded_pct\treuse_ms max\tstart_ms p99\tchanges_per_s\t")
+	fmt.Fprintln(table, "controller\tmisplaced_pct\twork_lost_pct\tstranded_pct\treuse_ms max\tstart_ms p99\tchanges_per_s\t")
 	for i, c := range baseline.Controllers {
 		note := "model"
 		if c.Poll > 0 {
@@ -82,5 +82,5 @@ func load(path string) (*scenario.Scenario, *audit.Report, error) {
 }
 
 func printRow(w io.Writer, name string, s audit.Scores, note string) {
-	fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.0f\t%.0f\t%.0f\t%s\n", name, s.MisplacedPct, s.StrandedPct, s.ReuseMS.Max, s.StartMS.P99, s.ChangesPerS, note)
+	fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.2f\t%.0f\t%.0f\t%.0f\t%s\n", name, s.MisplacedPct, s.WorkLostPct, s.StrandedPct, s.ReuseMS.Max, s.StartMS.P99, s.ChangesPerS, note)
 }

@@ -14,12 +14,12 @@ import (
 
 type generateCommand struct {
 	Seed   uint64 `help:"The same seed and options give the same scenario." default:"1"`
-	Day    string `help:"Draw a named scenario, such as small-day, inband-day, bmc-day, mixed-day, wired-day, big-job-ends or three-failures." placeholder:"NAME" xor:"source"`
+	Day    string `help:"Draw a named scenario, such as small-day, inband-day, bmc-day, mixed-day, lockstep-day, wired-day, big-job-ends or three-failures." placeholder:"NAME" xor:"source"`
 	Device string `help:"The nodes' hardware: ideal, inband, bmc, fields such as write=20ms,settle=100ms, or mixed for three types of node. Default: the day's own, or ideal." placeholder:"DEVICE" xor:"hardware"`
 
 	Nodes      int           `group:"A drawn schedule" help:"Size of the machine." default:"960"`
 	Duration   time.Duration `group:"A drawn schedule" help:"Length of the run. No fault lasts into its final 12s, unless it lasts for good." default:"40s"`
-	Workload   string        `group:"A drawn schedule" help:"Kind of jobs: ${enum}." enum:"mixed,hover,swing,tight,unannounced,aperiodic" default:"mixed"`
+	Workload   string        `group:"A drawn schedule" help:"Kind of jobs: ${enum}." enum:"mixed,hover,swing,tight,unannounced,aperiodic,lockstep" default:"mixed"`
 	FollowJobs bool          `group:"A drawn schedule" help:"Have the root regroup enclaves as jobs start and end."`
 	Circuits   bool          `group:"A drawn schedule" help:"Wire the machine with nested circuits, whose limits the operators change too."`
 	Operators  int           `group:"A drawn schedule" help:"How many change caps and floors, twice at the same instant and once alone." default:"3"`

@@ -39,10 +39,26 @@ func (r *Report) Print(w io.Writer) {
 	for _, request := range r.Unexpected[:min(len(r.Unexpected), violationsShown)] {
 		fmt.Fprintf(w, "%-16s %s\n", "UNEXPECTED", request.What)
 	}
-	s := r.Scores
-	fmt.Fprintf(w, "\nmisplaced_pct    %.2f\nstranded_pct     %.2f\nowed_pct         %.2f\nowed_job_pct     %.2f\nreuse_ms         %v\nstart_ms         %v\nlower_ms         %v\n"+
-		"limit_ms         %v\nfloor_drops      %d\nspread_w         %.0f\nchanges_per_s    %.0f\n",
-		s.MisplacedPct, s.StrandedPct, s.OwedPct, s.OwedJobPct, s.ReuseMS, s.StartMS, s.LowerMS, s.LimitMS, s.FloorDrops, s.SpreadW, s.ChangesPerS)
+	fmt.Fprintln(w)
+	r.Scores.print(w)
+}
+
+// print writes each score on a line that begins with its key.
+func (s *Scores) print(w io.Writer) {
+	line := func(key, format string, value any) { fmt.Fprintf(w, "%-16s "+format+"\n", key, value) }
+	line("misplaced_pct", "%.2f", s.MisplacedPct)
+	line("work_lost_pct", "%.2f", s.WorkLostPct)
+	line("stranded_pct", "%.2f", s.StrandedPct)
+	line("withheld_pct", "%.2f", s.WithheldPct)
+	line("owed_pct", "%.2f", s.OwedPct)
+	line("owed_job_pct", "%.2f", s.OwedJobPct)
+	line("reuse_ms", "%v", s.ReuseMS)
+	line("start_ms", "%v", s.StartMS)
+	line("lower_ms", "%v", s.LowerMS)
+	line("limit_ms", "%v", s.LimitMS)
+	line("floor_drops", "%d", s.FloorDrops)
+	line("spread_w", "%.0f", s.SpreadW)
+	line("changes_per_s", "%.0f", s.ChangesPerS)
 }
 
 func printSome(w io.Writer, prefix string, list []Violation) {

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/reuse"
 	"wattlease/internal/verify/scenario"
 )
@@ -23,12 +24,12 @@ type nodeNow struct {
 type sampler struct {
 	*auditor
 	rule    *reuse.Rule
-	traces  []scenario.Trace
+	demand  *lockstep.Run
 	changes []*change // of the cap, limits and floors, by the time applied
 }
 
 func (a *auditor) sampler() *sampler {
-	w := &sampler{auditor: a, rule: reuse.NewRule(a.wiring, a.sheets), traces: a.Scenario.Traces(1, a.machine.Nodes)}
+	w := &sampler{auditor: a, rule: reuse.NewRule(a.wiring, a.sheets), demand: a.replayWork()}
 	for _, c := range a.saved {
 		if c.do != scenario.Move {
 			w.changes = append(w.changes, c)
@@ -108,19 +109,19 @@ func (r *replay) read(at int64) {
 	for i := range r.nodes {
 		if n := &r.nodes[i]; at >= n.until {
 			if at >= n.demandUntil {
-				r.readDemand(n, &r.traces[i], at)
+				r.readDemand(n, r.demand.Span(i, duration(at-r.zero)))
 			}
 			n.readLevel(r.levels[i], at)
 		}
 	}
 }
 
-func (r *replay) readDemand(n *nodeNow, trace *scenario.Trace, at int64) {
-	span := trace.Span(duration(at - r.zero))
+func (r *replay) readDemand(n *nodeNow, span scenario.Span) {
 	n.Demand, n.demandUntil = int32(span.Demand), r.instant(span.Until)
-	n.Job, n.Class = int32(span.Job), power.Normal
+	n.Job, n.Class, n.Synchronous = int32(span.Job), power.Normal, false
 	if span.Job >= 0 {
-		n.Class = r.Scenario.Jobs[span.Job].Class()
+		job := &r.Scenario.Jobs[span.Job]
+		n.Class, n.Synchronous = job.Class(), job.Synchronous()
 	}
 }
 

@@ -55,8 +55,12 @@ func marks[T any](samples []T, isBad func(T) bool) []bool {
 	return bad
 }
 
-// checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device.
+// checkOwed checks that a healthy cluster leaves nobody waiting for watts, on any device. It looks
+// at each node alone, which says nothing about a job whose nodes wait for each other.
 func (w *sampler) checkOwed() {
+	if w.Scenario.Synchronous() {
+		return
+	}
 	owed, allowed := w.sampleOwed(), AllowedOwed(w.machine.Slowest().Settle)
 	w.checkDoesNotLast(condition{
 		job: reuse.Machine, what: fmt.Sprintf("its nodes stay owed more than %.1f%% of the cap", 100*allowed),
@@ -84,7 +88,7 @@ func (w *sampler) checkOwed() {
 func (a *auditor) checkShortfall(scored *Analysis) {
 	hasRealDevice := slices.ContainsFunc(a.sheets, func(s datasheet.Sheet) bool { return s.Device != datasheet.Ideal })
 	isNoisy := slices.ContainsFunc(a.Scenario.Jobs, func(j scenario.Job) bool { return j.Noise > calmNoise })
-	if hasRealDevice || isNoisy {
+	if hasRealDevice || isNoisy || a.Scenario.Synchronous() {
 		return
 	}
 	a.checkDoesNotLast(condition{

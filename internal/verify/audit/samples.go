@@ -27,7 +27,7 @@ func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) ma
 			r.read(at)
 			r.gauge.Sample(r.asSaved, &ticks[k%samplesPerSecond/reuse.SamplesPerTick])
 		}
-		settings, bounds := r.addUp(groups)
+		settings, bounds, demand := r.addUp(groups)
 		var all totals
 		for g := range groups {
 			t := &groups[g]
@@ -43,15 +43,15 @@ func (w *sampler) sampleSecond(number int, out *Analysis, ticks []reuse.Tick) ma
 			}
 		}
 		out.Series[k] = Sample{
-			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds,
+			At: time.Duration(k) * SamplePeriod, Cap: r.cap(), Settings: settings, Bounds: bounds, Demand: demand,
 			Draw: power.Watts(all.draw), Ideal: power.Watts(math.Round(all.ideal)), Misplaced: power.Watts(math.Round(all.misplaced)),
 		}
 	}
 	return scores
 }
 
-// addUp totals the nodes by job, and returns the sums of their settings and bounds.
-func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
+// addUp totals the nodes by job, and returns the sums of their settings, bounds and demands.
+func (r *replay) addUp(groups []totals) (settings, bounds, demand power.Watts) {
 	for g := range groups {
 		groups[g] = totals{lowest: math.MaxInt32}
 	}
@@ -60,6 +60,7 @@ func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
 		t, draw, ideal, floor := &groups[n.Job+1], n.Draw(), n.Ideal, float64(n.Floor)
 		settings += power.Watts(n.setting)
 		bounds += power.Watts(n.Bound)
+		demand += power.Watts(n.Demand)
 		t.draw += draw
 		t.ideal += ideal
 		t.misplaced += positive(ideal - draw)
@@ -70,7 +71,7 @@ func (r *replay) addUp(groups []totals) (settings, bounds power.Watts) {
 			t.lowest = min(t.lowest, n.setting)
 		}
 	}
-	return settings, bounds
+	return settings, bounds, demand
 }
 
 // positive is max(x, 0) without a branch.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/reuse"
 )
@@ -20,6 +21,8 @@ const startedShare = 0.95
 type Scores struct {
 	MisplacedPct float64 `json:"misplaced_pct"`
 	StrandedPct  float64 `json:"stranded_pct"`
+	WorkLostPct  float64 `json:"work_lost_pct"` // by synchronous jobs; 0 if there are none
+	WithheldPct  float64 `json:"withheld_pct"`
 	OwedPct      float64 `json:"owed_pct"`     // the most that the machine was owed for 10 s of a healthy 20, of the cap
 	OwedJobPct   float64 `json:"owed_job_pct"` // the same for any job, of its ranges
 	ReuseMS      Waits   `json:"reuse_ms"`
@@ -44,7 +47,7 @@ type Analysis struct {
 type Sample struct {
 	At                         time.Duration
 	Cap, Settings, Draw, Ideal power.Watts // Cap is the last one saved
-	Bounds, Misplaced          power.Watts
+	Bounds, Misplaced, Demand  power.Watts
 }
 
 // Shortfall is how far the machine's draw is under its ideal.
@@ -54,6 +57,7 @@ func (s Sample) Shortfall() power.Watts { return max(s.Ideal-s.Draw, 0) }
 type JobScore struct {
 	ID                        string
 	DrawJ, IdealJ, MisplacedJ float64
+	Work, DueWork             float64       // in node-seconds; 0 unless the job is synchronous
 	Throttled                 time.Duration // for how long any of its nodes was
 	// SpreadW is how far its lowest throttled node was set under its highest
 	// node, on average while throttled. The slowest node sets a job's pace.
@@ -86,6 +90,8 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 		count := w.samplesBefore(w.instant(job.End), SamplePeriod) - first
 		out.Jobs[i].ID, out.jobs[i] = job.ID, jobSamples{first: first, started: make([]bool, count), short: make([]bool, count)}
 	}
+	due := make(chan *lockstep.Run, 1)
+	go func() { due <- w.dueWork() }()
 	// Each second is replayed on its own, and they are added up in order so that
 	// the scores do not depend on the number of cores.
 	parallelThenInOrder((len(out.Series)+samplesPerSecond-1)/samplesPerSecond, func(second int) func() {
@@ -103,22 +109,27 @@ func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 			}
 		}
 	})
+	ideally := <-due
 	var spread, throttled float64 // both summed over nodes and samples
 	for i := range out.Jobs {
 		job, nodes := &out.Jobs[i], float64(len(jobs[i].Nodes))
+		job.Work, job.DueWork = w.demand.Work(i), ideally.Work(i)
 		samples := float64(job.Throttled / SamplePeriod)
 		spread += nodes * job.SpreadW
 		throttled += nodes * samples
 		job.SpreadW /= max(samples, 1) // from a sum to a mean
 	}
-	var ideal, misplaced, stranded float64
+	var ideal, misplaced, stranded, demand, withheld float64
 	for _, s := range out.Series {
 		ideal += float64(s.Ideal)
 		misplaced += float64(s.Misplaced)
 		stranded += float64(s.Shortfall())
+		demand += float64(s.Demand)
+		withheld += float64(s.Demand - s.Draw)
 	}
 	out.Scores = Scores{
 		MisplacedPct: 100 * misplaced / max(ideal, 1), StrandedPct: 100 * stranded / max(ideal, 1),
+		WorkLostPct: WorkLostPct(out.Jobs), WithheldPct: 100 * withheld / max(demand, 1),
 		ReuseMS: w.reuseWaits(), StartMS: w.startWaits(out), SpreadW: spread / max(throttled, 1),
 		LowerMS: w.lowerWaits(w.limits[:1]), LimitMS: w.lowerWaits(w.limits[1:]),
 	}

@@ -52,24 +52,67 @@ type Result struct {
 	audit.Scores
 }
 
-// Best tunes a controller on the scenario itself, one value at a time, until no change of one
-// misplaces less. No real controller could be tuned with such hindsight.
-func (c Controller) Best(s *scenario.Scenario) (best Result, err error) {
-	tried := map[Tuning]bool{}
-	try := func(tuning Tuning) {
-		if tried[tuning] || err != nil {
+// Loss returns the score by which controllers are compared on a scenario, and its key: the work
+// lost if any job is synchronous, and otherwise the energy misplaced.
+func Loss(s *scenario.Scenario, scores *audit.Scores) (key string, loss float64) {
+	if s.Synchronous() {
+		return "work_lost_pct", scores.WorkLostPct
+	}
+	return "misplaced_pct", scores.MisplacedPct
+}
+
+// Best tunes a controller on the scenario itself for the least Loss. No real controller
+// could be tuned with such hindsight.
+func (c Controller) Best(s *scenario.Scenario) (Result, error) {
+	best := Tuning{Margin: 0.025, Raise: 0.3}
+	scored, err := audit.Score(c.Play(s, best))
+	if err != nil {
+		return Result{}, err
+	}
+	if c.Poll == 0 {
+		return Result{best, scored.Scores}, nil
+	}
+	best, err = descend(best, func(t Tuning) (float64, error) { return c.loss(s, t, scored.Jobs) })
+	if err != nil {
+		return Result{}, err
+	}
+	if scored, err = audit.Score(c.Play(s, best)); err != nil {
+		return Result{}, err
+	}
+	return Result{best, scored.Scores}, nil
+}
+
+// loss plays one tuning. The jobs come from the audit of another: their due work is the
+// same for all, so the work lost needs no further audit.
+func (c Controller) loss(s *scenario.Scenario, t Tuning, jobs []audit.JobScore) (float64, error) {
+	p := c.play(s, t)
+	if s.Synchronous() {
+		for i := range jobs {
+			jobs[i].Work = p.demand.Work(i)
+		}
+		return audit.WorkLostPct(jobs), nil
+	}
+	scored, err := audit.Score(p.Record)
+	if err != nil {
+		return 0, err
+	}
+	return scored.Scores.MisplacedPct, nil
+}
+
+// descend changes one value of a tuning at a time, until no change of one loses less.
+func descend(best Tuning, loss func(Tuning) (float64, error)) (_ Tuning, err error) {
+	losses := map[Tuning]float64{}
+	try := func(t Tuning) {
+		if _, tried := losses[t]; tried || err != nil {
 			return
 		}
-		var scored *audit.Analysis
-		scored, err = audit.Score(c.Play(s, tuning))
-		if err == nil && (len(tried) == 0 || scored.Scores.MisplacedPct < best.MisplacedPct) {
-			best = Result{tuning, scored.Scores}
+		if losses[t], err = loss(t); losses[t] < losses[best] {
+			best = t
 		}
-		tried[tuning] = true
 	}
-	try(Tuning{Margin: 0.025, Raise: 0.3})
-	for before := 0; c.Poll > 0 && len(tried) > before; {
-		before = len(tried)
+	try(best)
+	for before := 0; len(losses) > before; {
+		before = len(losses)
 		for _, memory := range memories {
 			try(Tuning{best.Margin, best.Raise, memory})
 		}

@@ -11,7 +11,6 @@ import (
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/verify/record"
-	"wattlease/internal/verify/scenario"
 )
 
 // forEver is the deadline of every setting: these controllers have no leases.
@@ -33,8 +32,7 @@ type node struct {
 	held   power.Watts // the most that it may draw with no further write
 }
 
-func newNode(number int, sheet datasheet.Sheet, trace *scenario.Trace, rows *[]record.Row) node {
-	demand := func(at clock.Time) (power.Watts, clock.Time) { return trace.DemandAt(0, at) }
+func newNode(number int, sheet datasheet.Sheet, demand model.Demand, rows *[]record.Row) node {
 	config := model.Config{Device: sheet.Device, Dial: model.Exact{}, Demand: demand, Seed: uint64(number)}
 	lowest := model.Write{Setting: device.Setting{Cap: sheet.Min, Floor: sheet.Min}}
 	return node{sheet: sheet, device: model.New(config, lowest), rows: rows, floor: sheet.Min, peaks: []power.Watts{0}}

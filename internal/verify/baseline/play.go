@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -21,7 +22,7 @@ type play struct {
 	Tuning
 	*record.Record
 	machine *scenario.Machine
-	traces  []scenario.Trace
+	demand  *lockstep.Run
 	events  []scenario.Event // still to come
 	wiring  *scenario.Wiring
 	nodes   []node
@@ -33,11 +34,16 @@ type play struct {
 
 // Play runs a controller through a scenario, and returns its settings and requests.
 func (c Controller) Play(s *scenario.Scenario, tuning Tuning) *record.Record {
+	return c.play(s, tuning).Record
+}
+
+func (c Controller) play(s *scenario.Scenario, tuning Tuning) *play {
 	p := newPlay(c, s, tuning)
 	period := cmp.Or(c.Poll, splitPoll)
 	first, retries := p.timing(period)
 	for since := time.Duration(0); first+since < s.Duration; since += period {
 		now := clock.Time(first + since)
+		p.workUntil(now)
 		p.takeRequests(first + since)
 		p.poll(now, c.Rebalance == 0 || since%c.Rebalance == 0)
 		for _, retry := range retries {
@@ -46,19 +52,31 @@ func (c Controller) Play(s *scenario.Scenario, tuning Tuning) *record.Record {
 		}
 		p.senseUntil(now, period)
 	}
+	p.workUntil(clock.Time(s.Duration))
 	for i := range p.nodes {
 		p.nodes[i].advance(clock.Time(s.Duration))
 	}
-	return p.Record
+	return p
+}
+
+// workUntil plays the synchronous jobs' ticks that begin before a time.
+func (p *play) workUntil(end clock.Time) {
+	for !p.demand.Over() && p.demand.Now() < min(time.Duration(end), p.Scenario.Duration) {
+		at := clock.Time(p.demand.Now())
+		p.demand.Step(func(i int) float64 {
+			p.nodes[i].advance(at)
+			return float64(p.nodes[i].device.Bound(at))
+		})
+	}
 }
 
 func newPlay(c Controller, s *scenario.Scenario, tuning Tuning) *play {
 	m := &s.Machine
-	p := &play{Controller: c, Tuning: tuning, Record: record.New(s), machine: m, traces: s.Traces(1, m.Nodes), events: s.Events, wiring: m.Wiring()}
+	p := &play{Controller: c, Tuning: tuning, Record: record.New(s), machine: m, demand: lockstep.New(s), events: s.Events, wiring: m.Wiring()}
 	p.Run.EndUS = s.Duration.Microseconds()
 	p.Settings.EnclaveIndex("")
-	for i := range p.traces {
-		p.nodes = append(p.nodes, newNode(i+1, m.Sheet(i+1), &p.traces[i], &p.Settings.Rows[i]))
+	for i := range m.Nodes {
+		p.nodes = append(p.nodes, newNode(i+1, m.Sheet(i+1), p.demand.Demand(i, 0), &p.Settings.Rows[i]))
 	}
 	p.whole = p.newGroup(0, m.Nodes)
 	p.breakerOf(scenario.WholeMachine).limit = m.Cap
@@ -113,14 +131,15 @@ func (p *play) learnWants(now clock.Time) {
 		n.sense(now, p.Tuning)
 		n.decide(p.Tuning)
 		n.class, n.sensed = power.Normal, 0
-		if job := p.traces[i].Span(time.Duration(now)).Job; p.Priorities && job >= 0 {
+		if job := p.demand.Span(i, time.Duration(now)).Job; p.Priorities && job >= 0 {
 			n.class = p.Scenario.Jobs[job].Class()
 		}
 	}
 }
 
-// senseUntil takes the samples that fall before some time after a poll, if they are heeded.
+// senseUntil takes the samples that fall before some time after a poll, if they are heeded. The jobs work until then.
 func (p *play) senseUntil(poll clock.Time, end time.Duration) {
+	p.workUntil(poll.Add(end))
 	if p.Poll == 0 || p.Memory == 0 {
 		return
 	}

@@ -91,4 +91,20 @@ func (g *generator) roughen() {
 	}
 }
 
+// synchronize makes the big jobs synchronous, and four in five of the others.
+func (g *generator) synchronize() {
+	for i := range g.Jobs {
+		if j := &g.Jobs[i]; len(j.Nodes) > g.Machine.Nodes/4 || g.chance(0.8) {
+			g.barriers(j)
+			j.Wait = scale(j.Wait, g.Machine.Sheet(j.Nodes[0]).Range)
+		}
+	}
+}
+
+// barriers makes a job synchronous, at a pace of its own. The ranges are assumptions, not measurements.
+func (g *generator) barriers(j *scenario.Job) {
+	j.Skew, j.Sync = 0, pick(g, 60*ms, 110*ms, 250*ms, 600*ms, 1300*ms, 4100*ms)
+	j.Wait, j.Curve = pick(g, 1500, 1800, 2200, usual.Max), pick(g, 1, 0.7, 0.5)
+}
+
 func (g *generator) skew() time.Duration { return pick(g, 0, 50*ms, 150*ms, 400*ms) }

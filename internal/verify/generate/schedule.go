@@ -59,6 +59,9 @@ func (g *generator) addJob(p scenario.Type, job scenario.Job, shape shape) {
 	for i := range job.Power {
 		job.Power[i].Power = scale(job.Power[i].Power, p.Range)
 	}
+	if job.Wait > 0 {
+		job.Wait = scale(job.Wait, p.Range)
+	}
 	g.Jobs = append(g.Jobs, job)
 }
 

@@ -19,6 +19,7 @@ const (
 	Tight       Workload = "tight"       // the cap is barely above the floors
 	Unannounced Workload = "unannounced" // the cluster is told of no job
 	Aperiodic   Workload = "aperiodic"   // phases of any length and height, never repeated
+	Lockstep    Workload = "lockstep"    // every job advances at its slowest node's pace
 )
 
 // workloads shape one job of each family.
@@ -41,6 +42,10 @@ var workloads = map[Workload]func(*generator, *scenario.Job){
 	Aperiodic: func(g *generator, j *scenario.Job) {
 		j.Priority = g.priority()
 		g.aperiodic(j)
+	},
+	Lockstep: func(g *generator, j *scenario.Job) {
+		g.anyJob(j)
+		g.barriers(j)
 	},
 }
 

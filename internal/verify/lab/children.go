@@ -149,7 +149,7 @@ func (r *run) newProcess(first layout.Endpoint, secret seal.Key, drifting layout
 	case layout.Node:
 		spec.Name = m.NodeName(n)
 		_, last := m.NodesOf(m.ProcessOf(n))
-		plan.Share, plan.Devices = r.Scenario.Share(n, last), r.devices()
+		plan.Share, plan.Devices, plan.Paced = r.Scenario.Share(n, last), r.devices(), r.Scenario.Synchronous()
 		plan.Record = filepath.Join(r.record, record.SettingsDir, spec.Name+".csv")
 		for node := n; node <= last; node++ {
 			plan.Keys = append(plan.Keys, secret.Node(m.NodeName(node)))

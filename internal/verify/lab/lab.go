@@ -137,7 +137,11 @@ func (r *run) alone(ctx context.Context) error {
 	if err := r.assemble(ctx); err != nil {
 		return err
 	}
-	cues := r.cues(ctx)
+	cues, err := r.workCues()
+	if err != nil {
+		return err
+	}
+	cues = append(cues, r.cues(ctx)...)
 	if err := r.keepOldDisks(); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ type Span struct {
 // Prepare writes the cluster directory of which every machine needs a copy, and
 // prints what will run where.
 func Prepare(ctx context.Context, s *scenario.Scenario, machines Machines, out io.Writer) error {
-	l, err := machines.layout(ctx, &s.Machine)
+	l, err := machines.layout(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -60,8 +60,11 @@ func Prepare(ctx context.Context, s *scenario.Scenario, machines Machines, out i
 	return nil
 }
 
-func (m Machines) layout(ctx context.Context, machine *scenario.Machine) (layout.Layout, error) {
-	l := player.Layout(machine)
+func (m Machines) layout(ctx context.Context, s *scenario.Scenario) (layout.Layout, error) {
+	l := player.Layout(&s.Machine)
+	if s.Synchronous() {
+		return l, errSyncAcrossMachines
+	}
 	l.FirstPort, l.Ports = m.FirstPort, lastPort+1-m.FirstPort
 	if len(m.Hosts) < 2 || m.FirstPort < 1 || l.Ports < 1 {
 		return l, fmt.Errorf("a run that spans machines needs two or more of them, and a --first-port from 1 to %d", lastPort)
@@ -127,7 +130,7 @@ func (r *run) spanning(ctx context.Context) (err error) {
 // takePlace checks what this machine was given, and makes the directory of its part.
 func (r *run) takePlace(ctx context.Context) (info part.Info, err error) {
 	span := r.Span
-	if r.layout, err = span.layout(ctx, &r.Scenario.Machine); err != nil {
+	if r.layout, err = span.layout(ctx, r.Scenario); err != nil {
 		return info, err
 	}
 	r.machine = span.Place - 1

@@ -67,6 +67,7 @@ type job struct {
 	Priority                   power.Priority
 	Start, End                 float64 // seconds
 	Drawn, Ideal, Short, Share float64 // Share is Short in percent of Ideal
+	WorkLost                   float64 // in percent of its due work
 }
 
 // Write saves the report of a judged record in dir, and returns its path.
@@ -100,7 +101,7 @@ func jobs(r *record.Record, analysis *audit.Analysis) []job {
 			JobScore: score, Nodes: len(planned.Nodes), Priority: planned.Class(),
 			Start: planned.Start.Seconds(), End: min(planned.End, r.Scenario.Duration).Seconds(),
 			Drawn: score.DrawJ / joulesPerKWh, Ideal: score.IdealJ / joulesPerKWh, Short: score.MisplacedJ / joulesPerKWh,
-			Share: 100 * score.MisplacedJ / max(score.IdealJ, 1),
+			Share: 100 * score.MisplacedJ / max(score.IdealJ, 1), WorkLost: audit.WorkLostPct(analysis.Jobs[i : i+1]),
 		}
 	}
 	slices.SortStableFunc(list, func(a, b job) int { return cmp.Compare(b.Short, a.Short) })

@@ -13,6 +13,9 @@ type Node struct {
 	ideal.Node
 	Bound int32
 	Job   int32 // from 0, or -1 on a node that has none
+
+	// Synchronous says that its job advances at its slowest node's pace, and so is judged as one node.
+	Synchronous bool
 }
 
 // Draw is the node's demand, up to its bound.
@@ -29,7 +32,10 @@ type Tick struct {
 // ideals are a node's ideal, and what that would be with every limit lowered by its allowance.
 type ideals struct{ whole, lowered float32 }
 
-type standing struct{ bound, span, job int32 }
+type standing struct {
+	bound     float32
+	span, job int32
+}
 
 // Gauge samples some nodes, which its owner keeps up to date. It is not safe for concurrent use.
 type Gauge struct {
@@ -37,7 +43,10 @@ type Gauge struct {
 	nodes   []*Node
 	solver  *ideal.Solver
 	lowered []power.Watts
+	jobs    []jobSums // by job, as of the last solution; only synchronous jobs are summed
 }
+
+type jobSums struct{ ideal, bound, nodes float64 }
 
 // NewGauge takes the nodes in the order of the rule's sheets.
 func (r *Rule) NewGauge(nodes []*Node) *Gauge {
@@ -45,7 +54,7 @@ func (r *Rule) NewGauge(nodes []*Node) *Gauge {
 	for i, n := range nodes {
 		inner[i] = &n.Node
 	}
-	return &Gauge{r, nodes, ideal.New(r.wiring, inner), make([]power.Watts, len(r.shares))}
+	return &Gauge{rule: r, nodes: nodes, solver: ideal.New(r.wiring, inner), lowered: make([]power.Watts, len(r.shares))}
 }
 
 // Solve sets every node's Ideal. limits holds the cap, and then each circuit's limit.
@@ -60,25 +69,52 @@ func (g *Gauge) Sample(limits []power.Watts, t *Tick) {
 	for c, limit := range limits {
 		g.lowered[c] = g.rule.lower(c, limit)
 	}
-	g.Solve(g.lowered)
+	g.solveAndSum(g.lowered)
 	for i, n := range g.nodes {
-		if low := &t.lowest[i].lowered; first || float32(n.Ideal) < *low {
-			*low = float32(n.Ideal)
+		if ideal, _ := g.judged(n); first || ideal < t.lowest[i].lowered {
+			t.lowest[i].lowered = ideal
 		}
 	}
-	g.Solve(limits)
+	g.solveAndSum(limits)
 	for i, n := range g.nodes {
-		if low := &t.lowest[i].whole; first || float32(n.Ideal) < *low {
-			*low = float32(n.Ideal)
+		if ideal, _ := g.judged(n); first || ideal < t.lowest[i].whole {
+			t.lowest[i].whole = ideal
 		}
 	}
 	t.cap = limits[0]
 	if t.samples++; t.Full() {
 		t.last = make([]standing, len(g.nodes))
 		for i, n := range g.nodes {
-			t.last[i] = standing{n.Bound, n.Span, n.Job}
+			_, bound := g.judged(n)
+			t.last[i] = standing{bound, n.Span, n.Job}
 		}
 	}
+}
+
+// solveAndSum does what Solve does, and adds up each synchronous job.
+func (g *Gauge) solveAndSum(limits []power.Watts) {
+	g.Solve(limits)
+	clear(g.jobs)
+	for _, n := range g.nodes {
+		if !n.Synchronous {
+			continue
+		}
+		for len(g.jobs) <= int(n.Job) {
+			g.jobs = append(g.jobs, jobSums{})
+		}
+		job := &g.jobs[n.Job]
+		job.ideal, job.bound, job.nodes = job.ideal+n.Ideal, job.bound+float64(n.Bound), job.nodes+1
+	}
+}
+
+// judged returns the ideal and the bound by which a node is judged. Each node of a synchronous job
+// has the job's means, so that together they are owed what one node with their sums would be.
+func (g *Gauge) judged(n *Node) (ideal, bound float32) {
+	if n.Synchronous {
+		job := &g.jobs[n.Job]
+		return float32(job.ideal / job.nodes), float32(job.bound / job.nodes)
+	}
+	return float32(n.Ideal), float32(n.Bound)
 }
 
 // Full reports whether the tick has all its samples.

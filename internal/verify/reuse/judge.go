@@ -80,7 +80,7 @@ func (j *Judge) addUp(t *Tick) {
 	for i, n := range t.last {
 		var lowest ideals // before the run, the ideal is 0
 		if len(j.memory) == length {
-			lowest = j.lowestAbove(i, float32(n.bound))
+			lowest = j.lowestAbove(i, n.bound)
 		}
 		machine.watts += max(float64(lowest.whole)-float64(n.bound), 0)
 		if n.job >= 0 {

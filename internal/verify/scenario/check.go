@@ -146,6 +146,11 @@ func (p *parser) job(node *yaml.Node) {
 	m.require(job.Period == 0 || job.Period > last, "period", "%s must be longer than the time of the last step, %s", job.Period, last)
 	m.fraction("spread", job.Spread)
 	m.fraction("noise", job.Noise)
+	m.require(!m.has("sync") || job.Sync >= MinSync, "sync", "must be %s or more, not %s", MinSync, job.Sync)
+	m.require(!m.has("curve") || 0 < job.Curve && job.Curve <= 1, "curve", "must be above 0 and at most 1, not %v", job.Curve)
+	for _, key := range []string{"wait", "curve"} {
+		m.require(m.has("sync") || !m.has(key), key, "means nothing without sync: add sync, or take it out")
+	}
 	p.s.Jobs = append(p.s.Jobs, job)
 }
 

@@ -72,18 +72,21 @@ type Span struct {
 	Until  time.Duration // when the demand or the job may next change
 }
 
+// On returns the demand at a reading of the clock that showed zero at time zero, and
+// a later reading before which it stays the same.
+func (s Span) On(zero, at clock.Time) (power.Watts, clock.Time) {
+	since := at.Sub(zero)
+	return s.Demand, at.Add(min(s.Until, since+time.Hour) - since) // a span may last for ever
+}
+
+// Idle is the node's demand while it has no job.
+func (t *Trace) Idle() power.Watts { return t.idle }
+
 // Demand is what the node would draw at a time if nothing limited it.
 func (t *Trace) Demand(at time.Duration) power.Watts { return t.Span(at).Demand }
 
-// DemandAt returns the demand at a reading of the clock that showed zero at time zero, and
-// a later reading before which it stays the same.
-func (t *Trace) DemandAt(zero, at clock.Time) (power.Watts, clock.Time) {
-	since := at.Sub(zero)
-	span := t.Span(since)
-	return span.Demand, at.Add(min(span.Until, since+time.Hour) - since) // a span may last for ever
-}
-
-// Span returns the stretch that holds a time.
+// Span returns the stretch that holds a time. It takes a synchronous job to run at full
+// speed; package lockstep knows how far one has really got.
 func (t *Trace) Span(at time.Duration) Span {
 	next := sort.Search(len(t.mine), func(i int) bool { return t.jobs[t.mine[i]].End > at })
 	if next == len(t.mine) {
@@ -93,16 +96,34 @@ func (t *Trace) Span(at time.Duration) Span {
 	if at < job.Start {
 		return Span{t.idle, -1, job.Start}
 	}
-	step, until := job.step(at, job.lateness(t.node))
+	phase := t.Phase(job, at-job.Start, at)
+	return Span{phase.Demand, t.mine[next], min(job.Start+min(phase.doneUntil, job.End-job.Start), phase.until)}
+}
+
+// Phase is a node's demand for as long as its job stays at one step, and its noise stays the same.
+type Phase struct {
+	Demand              power.Watts
+	doneFrom, doneUntil time.Duration // on the work clock
+	until               time.Duration // in true time
+}
+
+// Holds reports whether the phase still applies at a later time, with so much of the job done.
+func (p *Phase) Holds(done, at time.Duration) bool {
+	return p.doneFrom <= done && done < p.doneUntil && at < p.until
+}
+
+// Phase returns the node's demand at a time, when it has done so much of a job.
+func (t *Trace) Phase(job *Job, done, at time.Duration) Phase {
+	step, doneUntil := job.step(done, job.lateness(t.node))
 	// The conversions forbid fused multiply-adds, so that all processors agree.
-	factor := 1 + float64(job.Spread*uniform(t.node, 0))
+	factor, until := 1+float64(job.Spread*uniform(t.node, 0)), forever
 	if job.Noise != 0 {
 		phase := time.Duration(t.node*137%500) * time.Millisecond
 		factor += float64(job.Noise * uniform(t.node, uint64(1+(at+phase)/noiseSlot)))
-		until = min(until, at+noiseSlot-(at+phase)%noiseSlot)
+		until = at + noiseSlot - (at+phase)%noiseSlot
 	}
 	demand := power.Watts(math.Round(float64(step) * factor))
-	return Span{min(max(demand, t.idle), t.max), t.mine[next], until}
+	return Phase{min(max(demand, t.idle), t.max), done, doneUntil, until}
 }
 
 // lateness is how long after its job a node takes each step, in the record's whole microseconds.
@@ -113,17 +134,18 @@ func (j *Job) lateness(node int) time.Duration {
 	return time.Duration(float64(j.Skew) * (uniform(node, 1<<31) + 1) / 2).Round(time.Microsecond)
 }
 
-// step returns the job's power at a time on a node that is late, and when that step ends.
-func (j *Job) step(at, late time.Duration) (power.Watts, time.Duration) {
-	at = max(at, j.Start+late) // until then the node is at the first step
-	into, until := at-late-j.Start, j.End
+// step returns the job's power on a node that is late and has done so much of it, and how much
+// the node will have done when that step ends.
+func (j *Job) step(done, late time.Duration) (power.Watts, time.Duration) {
+	done = max(done, late) // until then the node is at the first step
+	into, until := done-late, forever
 	if j.Period > 0 {
 		into %= j.Period
-		until = min(until, at-into+j.Period)
+		until = done - into + j.Period
 	}
 	next := sort.Search(len(j.Power), func(i int) bool { return j.Power[i].At > into })
 	if next < len(j.Power) {
-		until = min(until, at-into+j.Power[next].At)
+		until = done - into + j.Power[next].At
 	}
 	return j.Power[next-1].Power, until
 }

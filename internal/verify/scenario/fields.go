@@ -84,6 +84,9 @@ func (j *Job) fields() []field {
 		{"spread", &j.Spread, optional},
 		{"noise", &j.Noise, optional},
 		{"skew", &j.Skew, optional},
+		{"sync", &j.Sync, optional},
+		{"wait", &j.Wait, optional},
+		{"curve", &j.Curve, optional},
 		{"nodes", &j.Nodes, required},
 	}
 }

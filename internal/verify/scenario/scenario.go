@@ -32,6 +32,21 @@ type Job struct {
 	Spread      float64       // fixed difference between nodes, as a fraction
 	Noise       float64       // difference that changes every 500 ms, as a fraction
 	Skew        time.Duration // its nodes take each step up to this much late
+
+	Sync  time.Duration // the work between two barriers; 0 if its demand follows the clock
+	Wait  power.Watts   // the most that a node demands while it waits at a barrier; 0 for no limit
+	Curve float64       // a node's speed is the fed part of its demand above idle, to this power; 0 stands for 1
+}
+
+// MinSync is the least work between two barriers.
+const MinSync = 50 * time.Millisecond
+
+// Synchronous reports whether the job advances at its slowest node's pace.
+func (j *Job) Synchronous() bool { return j.Sync > 0 }
+
+// Synchronous reports whether any job is.
+func (s *Scenario) Synchronous() bool {
+	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Synchronous() })
 }
 
 // Class is the priority that the job is served at: the cluster cannot know that

@@ -35,7 +35,7 @@ jobs:
     spread: 0.03
     noise: 0.02
     skew: 150ms
-  - {<<: *first, id: 2, nodes: n0011}
+  - {<<: *first, id: 2, nodes: n0011, sync: 200ms, wait: 1.5kW, curve: 0.5}
   - {id: flat, nodes: n0001, start: 20s, power: 9kW}
 events:
   - {at: 9s, do: set_cap, cap: 700kW, expect: ok}
@@ -159,6 +159,9 @@ func TestMistakes(t *testing.T) {
 		{"[4s, 1600]", "[0s, 1600]", 19, "later"},
 		{"period: 5s", "period: 4s", 20, "longer"},
 		{"spread: 0.03", "spread: 3", 21, "fraction"},
+		{"sync: 200ms", "sync: 0s", 24, "50ms or more"},
+		{"sync: 200ms", "sync: null", 24, "without sync"},
+		{"curve: 0.5", "curve: 0", 24, "above 0"},
 		{"start: 20s", "start: 19s", 25, `job "null" has until 20s`},
 		{"at: 9s", "at: 61s", 27, "after the end"},
 		{"expect: ok", "for: 1s", 27, `no key "for"`},

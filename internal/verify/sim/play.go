@@ -64,7 +64,7 @@ func newPlayback(s *scenario.Scenario, seed uint64, trace io.Writer) *playback {
 	}
 	p.observers, p.trace = []observer{p}, trace
 	for i, trace := range s.Traces(1, m.Nodes) {
-		p.nodes[i].device.SetDemand(0, model.Steady(trace.Demand(-1))) // idle
+		p.nodes[i].device.SetDemand(0, model.Steady(trace.Idle()))
 	}
 	return p
 }
@@ -97,10 +97,7 @@ func (p *playback) begin() {
 	for _, r := range p.roots {
 		r.oldDisk = r.disk
 	}
-	traces := p.scenario.Traces(1, len(p.nodes))
-	for i, n := range p.nodes {
-		n.device.SetDemand(p.zero, func(at clock.Time) (power.Watts, clock.Time) { return traces[i].DemandAt(p.zero, at) })
-	}
+	p.startJobs()
 	p.scheduleNotices()
 	for _, e := range p.scenario.Events {
 		p.after(e.At, func() {

@@ -36,6 +36,7 @@ type Plan struct {
 	Share    *scenario.Scenario // an agent's, as are the fields below
 	Devices  string             // directory
 	Drifting []bool             // which nodes' clocks the scenario ever drifts
+	Paced    bool               // some job is synchronous, so the lab works out the demand
 }
 
 // child is a Plan in action.

@@ -11,6 +11,8 @@ import (
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
 	"wattlease/internal/verify/lab/layout"
+	"wattlease/internal/verify/lab/pace"
+	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/scenario"
 )
@@ -20,11 +22,20 @@ const zeroPoll = 10 * time.Millisecond
 
 func (c *child) nodes(ctx context.Context) error {
 	m := &c.Share.Machine
+	var paced pace.Table
+	if c.Paced {
+		var err error
+		if paced, err = pace.Open(c.Board, m.Nodes); err != nil {
+			return err
+		}
+	}
+	indexes := map[string]int{}
 	var nodes []hardware.Node
 	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs()}
 	for i, trace := range c.Share.Traces(c.n, c.n+len(c.Keys)-1) {
 		e := c.First + layout.Endpoint(i)
-		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace)}
+		node := hardware.Node{Name: m.NodeName(c.n + i), Sheet: m.Sheet(c.n + i), Demand: c.demand(&trace, paced, c.n+i-1)}
+		indexes[node.Name] = c.n + i - 1
 		if c.Drifting[i] {
 			node.Dial = c.board.Clock(e)
 		}
@@ -32,6 +43,12 @@ func (c *child) nodes(ctx context.Context) error {
 		agents.Nodes = append(agents.Nodes, agentd.Node{Name: node.Name, Key: c.Keys[i]})
 	}
 	settings := &hardware.SettingsFile{Open: func() (*os.File, error) { return record.OpenSettings(c.Record) }, Append: appendRow}
+	if c.Paced {
+		settings.Append = func(rows []byte, r hardware.Row) []byte {
+			paced.Landed(indexes[r.Node], pace.Setting{At: r.At, Expires: r.Expires, Cap: r.Setting.Cap, Floor: r.Setting.Floor})
+			return appendRow(rows, r)
+		}
+	}
 	rack, err := hardware.Open(hardware.Config{Dir: c.Devices, Nodes: nodes, Settings: settings})
 	if err != nil {
 		return err
@@ -41,14 +58,18 @@ func (c *child) nodes(ctx context.Context) error {
 	return agentd.Run(ctx, agents)
 }
 
-// demand is idle until time zero, which is not known in advance.
-func (c *child) demand(trace *scenario.Trace) model.Demand {
+// demand is idle until time zero, which is not known in advance. Then it comes from the table, if there is one.
+func (c *child) demand(trace *scenario.Trace, paced pace.Table, index int) model.Demand {
 	return func(at clock.Time) (power.Watts, clock.Time) {
 		zero := c.board.Zero()
 		if at < zero {
-			return trace.Demand(-1), min(zero, at.Add(zeroPoll))
+			return trace.Idle(), min(zero, at.Add(zeroPoll))
 		}
-		return trace.DemandAt(zero, at)
+		since := at.Sub(zero)
+		if paced != nil {
+			return paced.Demand(index, since), at.Add(lockstep.Tick - since%lockstep.Tick)
+		}
+		return trace.Span(since).On(zero, at)
 	}
 }
 
