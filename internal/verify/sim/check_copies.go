@@ -39,7 +39,7 @@ func (n *node) hasLeaseOf(saved *state.Node) bool {
 	return saved.Hardware.ID == n.id
 }
 
-// restartedAsAnother reports whether a copy has its node's lease under an ID that it lost when its agent restarted.
+// restartedAsAnother reports whether a copy has its node's lease under an ID or a port that it lost when its agent restarted.
 func (n *node) restartedAsAnother(own *state.Node) bool {
-	return n.copied && own.Hardware.ID != n.knownAs()
+	return n.copied && (own.Hardware.ID != n.knownAs() || own.Addr != n.addr)
 }
