@@ -39,7 +39,7 @@ var rootRules = []rule{
 	{"a run that another has echoed is on a copy", "root/addresses.go", "m.newcomer.echoedBy != 0", "false"},
 	{"a new run echoes the last one", "root/addresses.go", "r.askForEcho(a, seen, came)", ""},
 	{"a name with twins has no moves", "root/addresses.go", "l.state.MayBeAnotherTwin(a)", "false"},
-	{"a newcomer with no lease waits the node's lease out", "root/addresses.go", "l.hearing.time >= m.probeUntil", "true"},
+	{"a newcomer with no lease waits the node's lease out", "root/addresses.go", "l.managers.time >= m.probeUntil", "true"},
 	{"a stray's ID is checked as a node's is", "root/state/announcements.go", "speaker == StrayMachine && i >= 0", "false && i >= 0"},
 	{"a copy that only a manager of the last release hears has a floor", "root/leader.go", "l.receiveCopied(m)", ""},
 	{"a recovery listens for longer than agents are silent", "root/recovery.go", "w.sinceFound < needed", "w.sinceFound < min(needed, 1)"},

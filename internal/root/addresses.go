@@ -41,16 +41,17 @@ type machineID struct {
 	id   uint64
 }
 
-// move is one announcement that waits for the probes of the address on record. Its times are on the hearing's listeningClock.
+// move is one announcement that waits for the probes of the address on record.
 type move struct {
 	announcement state.Announcement
 	newcomer     *sighting
 	relayed      bool // its address is the one that a manager sees
 	former       netip.AddrPort
 
-	probes     int
-	nextProbe  clock.Time
-	probeUntil clock.Time // 0 if moveProbes are enough
+	probes    int
+	nextProbe clock.Time // on the hearing's listeningClock
+	// probeUntil is 0 if moveProbes are enough. It is on the managers' listeningClock, since silence shows little while none can relay.
+	probeUntil clock.Time
 }
 
 // recordedAddress returns where the machine with an announcement's ID is known to be, if anywhere.
@@ -141,7 +142,7 @@ func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	// A newcomer with no lease in its device loses only time by waiting. The machine on record may have a lease, and be paused
 	// or between two managers. If the record moved, a successor would hear that the node holds nothing, and give those watts away.
 	if heard.Unleased && a.Addr.Addr() != m.former.Addr() && l.state.Speaker(a) == state.OwnMachine && l.state.AddressOf(a).IsValid() {
-		m.probeUntil = l.hearing.time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
+		m.probeUntil = l.managers.time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
 	}
 	if ms.byMachine == nil {
 		ms.byMachine = map[machineID]*move{}
@@ -187,7 +188,7 @@ func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
 		// The address on record still works, and is the one by which the roots know a reboot.
 	case !sameMachine && (m.newcomer.echoedBy != 0 || silent && l.state.MayBeAnotherTwin(a)):
 		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
-	case sameMachine || silent && l.hearing.time >= m.probeUntil:
+	case sameMachine || silent && l.managers.time >= m.probeUntil:
 		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
 		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
 	default:

@@ -53,6 +53,16 @@ func TestACopyIsCountedThoughItsOriginalsManagerDiesAsItStarts(t *testing.T) {
 	s.finish()
 }
 
+func TestAnOriginalIsNotTakenForSilentWhileNoManagerCanRelay(t *testing.T) {
+	s := newTwinScript(t)
+	reconnect := s.lose(s.between(processesOf(s.managers), processesOf(s.roots), false))
+	s.startCopy()
+	s.wait(8 * time.Second)
+	reconnect()
+	s.untilCounted()
+	s.finish()
+}
+
 func TestNeitherTwinAcknowledgesAFloorForTheOther(t *testing.T) {
 	s := newTwinScript(t)
 	s.startCopy()
