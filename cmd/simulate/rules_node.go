@@ -2,6 +2,7 @@ package main
 
 // nodeRules are those of the agent and its device.
 var nodeRules = []rule{
+	{"a short dip lowers every reading whose window it touches", "node/agent/dips.go", "at.Sub(l.firstLow)-sensor.Window", "at.Sub(l.firstLow)+sensor.Window"},
 	{"a device falls to its floor at the deadline", "node/device/device.go", "if t < s.Until {", "if s.Until != 0 {"},
 	{"an agent refuses a call under a lower fence", "node/agent/agent.go", "!m.Fence.Less(a.fence)", "true"},
 	{"an agent takes an epoch only from its own roots", "node/agent/agent.go", "a.checkEpoch(m)", "true"},
@@ -23,7 +24,7 @@ var nodeRules = []rule{
 	{"a pause is no part of a probation", "node/agent/conduct.go", "at.Sub(c.judged) > span+stalledAfter", "false"},
 	{"an agent's pause is no word from its sensor", "node/agent/agent.go", "a.meter.awaited = a.meter.awaited.Add(pause)", ""},
 	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
-	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "m.dips.drawnBefore(now)", "0"},
-	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= max(probation, 2*c.paused)", "true"},
+	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "m.dips.drawnBefore()", "0"},
+	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation+c.extension", "true"},
 	{"under a ramp, an agent gives nothing back on a guess", "node/agent/reports.go", "if a.grant.Ramped {", "if false {"},
 }

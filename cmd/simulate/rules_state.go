@@ -2,13 +2,14 @@ package main
 
 // stateRules are those of the replicated state.
 var stateRules = []rule{
+	{"status calls a limit enforced only once the sensors agree", "root/state/enforcement.go", "len(falls) > 0 {", "false {"},
 	{"a node is called on only once the sensors confirm its room", "root/state/evidence.go", "(setsLimit || p.needsRoom())", "(setsLimit || p.RaisesFloor)"},
 	{"a higher floor is enforced only once the sensors confirm its room", "root/state/evidence.go", " || p.RaisesFloor", ""},
 	{"a reading is enforced only once the sensors agree", "root/state/readings.go", " || s.unconfirmed(r.Fitted)", ""},
 	{"the entry that lowers the cap lowers the offers", "root/state/apply.go", "fitOffers(s.Enclaves, s.Headroom())\n", "\n"},
 	{"a raise is checked again when it is applied", "root/state/leases.go", "machine.overruns(s.Held(), s.Headroom())", "false"},
 	{"a raised floor is published only once it is reserved", "root/state/turns.go", "s.hasRoom(machine, s.ceilingFor(t.since), later)", "s.hasRoom(machine, power.Max, later)"},
-	{"a lowering is met only with room for the floors that came before it", "root/state/ceilings.go", "+s.raisesAbove(ceiling) >", " >"},
+	{"a lowering is met only with room for the floors that came before it", "root/state/ceilings.go", "ceiling-s.raisesAbove(ceiling),", "ceiling,"},
 	{"a floor that rises further goes to the back", "root/state/turns.go", " || n.sums().needed > neededBefore", ""},
 	{"no earlier ceiling counts once floors or overdraws are found", "root/state/ceilings.go", "case found ||", "case found && false ||"},
 	{"no earlier ceiling counts once the floors have not fitted", "root/state/ceilings.go", "|| unfit ||", "|| unfit && false ||"},
@@ -25,7 +26,7 @@ var stateRules = []rule{
 	{"a cap in a recovery must fit the strays that are known", "root/state/budget.go", "return floors.lasting()", "return floors.asked"},
 	{"a highest setting must not be under a floor", "root/state/hardware.go", "sheet.Max < floor", "floor < 0"},
 	{"an enclave waits out the device of a machine that it takes over", "root/state/strays.go", "s.touch(n)", ""},
-	{"no limit is enforced while a device ignores its grants", "root/state/budget.go", "b.overdrawn == 0", "true"},
+	{"no limit is enforced while a device ignores its grants", "root/state/enforcement.go", "b.overdrawn == 0", "true"},
 	{"a floor's answer names its version (trap 5)", "root/state/update.go", "p.Step.Floor == n.FloorVersion", "p.Step.Floor != 0"},
 	{"a release names its entry (trap 5)", "root/state/update.go", "p.Step.Released == n.Leaving", "p.Step.Released != 0"},
 	{"progress counts only under the enclave's fence", "root/state/update.go", "|| s.Enclave(n.Enclave).Fence != p.Fence", ""},

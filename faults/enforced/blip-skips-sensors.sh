@@ -9,7 +9,7 @@ CAP=200kW; roots --device bmc; bg manager "$WL" manager --id 1 --listen "$NET.10
 nft "add table ip t; add chain ip t i { type filter hook input priority 0; }" || exit 2
 wl device hold "$NODES" 3.1kW >/dev/null; sleep 1
 wl cap set 150kW --wait 8s & setter=$!
-for _ in {1..500}; do wl cap --json | grep -Eq '"enforced_w":1[45]' && break; sleep 0.01; done # until the ledger has the cuts
+for _ in {1..500}; do wl cap --json | grep -q '"standing":"unconfirmed"' && break; sleep 0.01; done # until the ledger has the cuts
 [ -n "${CONTROL:-}" ] || nft "add rule ip t i ip saddr $NET.20 ip daddr $NET.10 drop"
 sleep 1.2; nft flush chain ip t i
 wait "$setter"; code=$?; ((code == 5)) && exit 0; ((code == 0)) || exit 2

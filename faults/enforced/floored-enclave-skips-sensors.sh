@@ -9,7 +9,7 @@ bg spare "$WL" manager --id 2 --listen "$NET.11:0"; sleep 5
 (($(sum) == 198400)) || exit 2
 wl device hold "$NODES" 3.1kW >/dev/null; sleep 1; victim=${FAULT:-root$(leader)}
 wl cap set "${TO:-76.8kW}" --wait 8s & setter=$!
-for _ in {1..500}; do wl cap --json | grep -Eq '"enforced_w":[78][0-9]{4},' && break; sleep 0.01; done # until the ledger has the cuts
+for _ in {1..500}; do wl cap --json | grep -q '"standing":"unconfirmed"' && break; sleep 0.01; done # until the ledger has the cuts
 [ -n "${CONTROL:-}" ] || stop "$victim"
 wait "$setter"; code=$?; ((code == 5)) && exit 0; ((code == 0)) || exit 2
 sleep 4; s=$(sum); echo "enforced, and the machine has $s W under a cap of 76800 W"; ((s <= 76800))

@@ -8,7 +8,7 @@ CAP=200kW roots --device "${DEVICE:-inband}"; bg manager "$WL" manager --id 1 --
 (($(sum) == 198400)) || exit 2
 wl device hold "$NODES" 3.1kW >/dev/null; sleep 1
 wl cap set 150kW --wait 6s & setter=$!
-for _ in {1..500}; do wl cap --json | grep -Eq '"enforced_w":1[45]' && break; sleep 0.01; done # until the ledger has the cuts
+for _ in {1..500}; do wl cap --json | grep -q '"standing":"unconfirmed"' && break; sleep 0.01; done # until the ledger has the cuts
 pause=${PAUSE:-1.8}; [ -z "${CONTROL:-}" ] || pause=0.6
 # shellcheck disable=SC2154
 kill -STOP "$PID_agent"; sleep "$pause"; kill -CONT "$PID_agent"

@@ -10,7 +10,7 @@ CAP=200kW roots --device "${DEVICE:-bmc}"; bg manager "$WL" manager --id 1 --lis
 (($(sum) == 198400)) || exit 2
 wl device hold "$NODES" 3.1kW >/dev/null; sleep 1
 wl cap set 150kW --wait 8s & setter=$!
-for _ in {1..500}; do wl cap --json | grep -Eq '"enforced_w":1[45]' && break; sleep 0.01; done # until the ledger has the cuts
+for _ in {1..500}; do wl cap --json | grep -q '"standing":"unconfirmed"' && break; sleep 0.01; done # until the ledger has the cuts
 stop agent
 if [ -n "${CONTROL:-}" ]; then sleep 0.9; start; else start strace -D -f --seccomp-bpf -o /dev/null -e trace=bind -e inject=bind:delay_exit=900000; fi
 wait "$setter"; code=$?; ((code == 5)) && exit 0; ((code == 0)) || exit 2

@@ -8,7 +8,7 @@ CAP=200kW; roots --device "${DEVICE:-bmc}"; bg manager "$WL" manager --id 1 --li
 wl device hold "$NODES" 3.1kW >/dev/null; sleep 1
 if [ -z "${CONTROL:-}" ]; then
 	wl cap set 120kW --no-wait || exit 2
-	for _ in {1..500}; do wl cap --json | grep -Eq '"enforced_w":1[0-4]' && break; sleep 0.01; done # until the ledger has the cuts: about 1.5 s on bmc
+	for _ in {1..500}; do wl cap --json | grep -q '"standing":"unconfirmed"' && break; sleep 0.01; done # until the ledger has the cuts: about 1.5 s on bmc
 fi
 wl cap set 150kW --wait 6s; code=$?; ((code == 5)) && exit 0; ((code == 0)) || exit 2
 sleep 4; s=$(sum); echo "enforced, and the machine has $s W under a cap of 150000 W"; ((s <= 150000))

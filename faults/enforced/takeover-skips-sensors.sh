@@ -9,7 +9,7 @@ CAP=200kW roots --device bmc; bg manager "$WL" manager --id 1 --listen "$NET.10:
 (($(sum) == 198400)) || exit 2
 wl device hold "$NODES" 3.1kW >/dev/null; sleep 1
 wl cap set 150kW --wait 8s & setter=$!
-for _ in {1..500}; do wl cap --json | grep -Eq '"enforced_w":1[45]' && break; sleep 0.01; done # until the ledger has the cuts
+for _ in {1..500}; do wl cap --json | grep -q '"standing":"unconfirmed"' && break; sleep 0.01; done # until the ledger has the cuts
 # shellcheck disable=SC2154
 kill -KILL "$PID_manager"; [ -n "${CONTROL:-}" ] || { sleep 0.2; stop agent; start; }
 wait "$setter"; code=$?; ((code == 5)) && exit 0; ((code == 0)) || exit 2

@@ -34,6 +34,7 @@ type enclave struct {
 	ramp       ramp
 	congestion congestion
 	unproven   uint64  // as in wire.Summary
+	doubted    int     // about how many nodes have such a cut
 	proving    bool    // as in wire.Offer
 	lossShare  float64 // of its recent grants
 

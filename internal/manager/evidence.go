@@ -1,7 +1,7 @@
 package manager
 
 import (
-	"cmp"
+	"slices"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -13,37 +13,64 @@ import (
 // sensors agree, since a device that ignores its grants cannot be told from a sound one until it is cut.
 
 // evidence is what a node's sensor has yet to show. Under a falling ceiling it is always behind the
-// newest cut, so each reading is also compared with the bound that the older cuts left.
+// newest cut, so each reading is compared with the bound that each cut left.
 type evidence struct {
 	above power.Watts // as in wire.Report
-	since uint64      // the first renewal after the oldest cut that it has yet to show
-	bound power.Watts // a reading within this confirms the cuts before next
-	next  uint64      // the first renewal after a cut under bound; 0 if there has been none
+	cuts  []cut       // that it has yet to show, oldest and highest first
+	asked bool        // its agent has been called, and so reports as soon as the sensor has shown them
 	heard clock.Time  // when this manager last had a report; 0 for never
+}
+
+type cut struct {
+	renewal uint64      // the first after it
+	bound   power.Watts // a reading within this confirms it
+}
+
+// maxCuts bounds a node's list. Beyond it, the last one stands for the later cuts too.
+const maxCuts = 16
+
+// since returns the first renewal after the oldest cut that the sensor has yet to show, or 0.
+func (ev *evidence) since() uint64 {
+	if len(ev.cuts) == 0 {
+		return 0
+	}
+	return ev.cuts[0].renewal
+}
+
+// hear takes in a report, and the node's bound by it.
+func (ev *evidence) hear(now clock.Time, r *wire.Report, newest cut) {
+	ev.above, ev.heard = r.Above, now
+	if r.Above == 0 {
+		ev.cuts, ev.asked = ev.cuts[:0], false
+		return
+	}
+	ev.cuts = slices.DeleteFunc(ev.cuts, func(c cut) bool { return r.Above <= c.bound && !r.Departing })
+	switch last := len(ev.cuts) - 1; {
+	case last >= 0 && newest.bound >= ev.cuts[last].bound:
+	case len(ev.cuts) == maxCuts:
+		ev.cuts[last].bound = newest.bound
+	default:
+		ev.cuts = append(ev.cuts, newest)
+	}
 }
 
 // hearEvidence takes in a report.
 func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
-	e, was := n.enclave, n.evidence
-	renewal, bound := e.manager.renewals+1, n.Floor+r.Holding
-	switch {
-	case r.Above == 0:
-		n.evidence = evidence{}
-	case was.heard == 0 && n.inherited: // the cut is a predecessor's, of any age
-		n.evidence = evidence{since: 1, bound: bound}
-	case was.above == 0:
-		n.evidence = evidence{since: renewal, bound: bound}
-	case r.Above <= was.bound && !r.Departing:
-		n.evidence = evidence{since: cmp.Or(was.next, renewal), bound: bound}
-	case bound < was.bound:
-		n.evidence.next = cmp.Or(was.next, renewal)
+	e, doubted := n.enclave, n.evidence.above > 0
+	newest := cut{renewal: e.manager.renewals + 1, bound: n.Floor + r.Holding}
+	if n.evidence.heard == 0 && n.inherited { // the cut is a predecessor's, of any age
+		newest.renewal = 1
 	}
-	n.evidence.above, n.evidence.heard = r.Above, now
-	if was.above == 0 && e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
-		e.unproven = n.evidence.since
+	n.evidence.hear(now, r, newest)
+	if !doubted && e.unproven == 0 { // the summary that frees its cut must say so, and may have no new totals
+		e.unproven = n.evidence.since()
 	}
-	if was.above > 0 && r.Above == 0 && n.inProgress() {
-		n.wake()
+	if doubted && r.Above == 0 {
+		e.doubted--
+		e.urgent = e.urgent || e.proving && e.doubted == 0
+		if n.inProgress() {
+			n.wake()
+		}
 	}
 }
 
@@ -70,19 +97,21 @@ func (n *member) aboveRange(now clock.Time) bool {
 }
 
 // gatherEvidence brings the enclave's unproven up to date. While the root or a move waits for
-// that, it also asks the nodes whose sensors are quicker than their renewals.
+// that, it also asks the nodes not to wait for their renewals.
 func (e *enclave) gatherEvidence(now clock.Time) {
-	e.unproven = 0
+	e.unproven, e.doubted = 0, 0
 	for _, n := range e.members {
-		since := n.evidence.since
+		since := n.evidence.since()
 		switch {
 		case n.mayHaveBeenDoubted(now):
 			since = 1
 		case !n.unproven(now):
 			continue
-		case (e.proving || n.Leaving != 0) && n.Timing.Sample < lease.NodeRenewal && now.Sub(n.heard) >= n.Timing.Sample+e.pace():
+		case (e.proving || n.Leaving != 0) && !n.evidence.asked && e.pace() == 0:
+			n.evidence.asked = true
 			n.call(now)
 		}
+		e.doubted++
 		if e.unproven == 0 || since < e.unproven {
 			e.unproven = since
 		}

@@ -172,7 +172,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	}
 	confirmed, _ := t.anchors.Confirmed(e.leader.answered)
 	news := t.offer.Seq == 0 || t.offer.Ramp != e.leader.rampPerNode() || slices.ContainsFunc(e.lines, (*line).hasNews)
-	if news || t.evidence.asked != 0 && !t.offer.Proving || e.offerMaybeLost(now) || e.confirmationDue(now, confirmed) {
+	if news || t.evidence.waits() && !t.offer.Proving || e.offerMaybeLost(now) || e.confirmationDue(now, confirmed) {
 		e.sendOffer(now, confirmed, news)
 	}
 	return e.serveRoster(now)
@@ -218,7 +218,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 	t.offer, t.offered = wire.Offer{
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
 		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
-		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Scarce: whole.Scarce, Tight: l.cap.tight, Proving: t.evidence.asked != 0, Since: since,
+		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Scarce: whole.Scarce, Tight: l.cap.tight, Proving: t.evidence.waits(), Since: since,
 	}, now
 	t.offer.Allowance = l.allowance()
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {

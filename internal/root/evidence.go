@@ -8,14 +8,40 @@ import (
 // evidence is how far one enclave's sensors have shown that its cuts took effect. Some
 // node has nearly always just been cut, so it waits only for those that had been when it asked.
 type evidence struct {
-	proven  uint64 // the cuts that were committed up to this revision
-	asked   uint64 // the revision that proven rises to next; 0 if nothing waits
-	renewal uint64 // the newest summary then
+	proven uint64     // the cuts that were committed up to this revision
+	asked  []question // oldest first
 }
+
+// question asks whether the cuts up to a revision are confirmed. The manager had told of all of them by that renewal.
+type question struct{ revision, renewal uint64 }
+
+// maxQuestions bounds those that wait for one enclave. Beyond it, a new question takes the place of the last.
+const maxQuestions = 64
+
+// ask adds a question, unless an earlier one covers the revision that is awaited.
+func (ev *evidence) ask(awaited uint64, q question) {
+	covered := ev.proven
+	if len(ev.asked) > 0 {
+		covered = ev.asked[len(ev.asked)-1].revision
+	}
+	if awaited > covered {
+		ev.asked = append(ev.asked[:min(len(ev.asked), maxQuestions-1)], q)
+	}
+}
+
+// answer takes in a manager's word that the cuts before a renewal are confirmed.
+func (ev *evidence) answer(unproven uint64) {
+	for len(ev.asked) > 0 && ev.asked[0].renewal < unproven {
+		ev.proven, ev.asked = ev.asked[0].revision, ev.asked[1:]
+	}
+}
+
+// waits reports whether a question is open.
+func (ev *evidence) waits() bool { return len(ev.asked) > 0 }
 
 // gatherEvidence has the next entry say which cuts the sensors have yet to confirm. It must come before each is proposed.
 func (l *leader) gatherEvidence(now clock.Time) {
-	oldest, newest := l.state.AwaitingSensors()
+	oldest, newest := l.state.AwaitingProof()
 	proven := l.state.Revision
 	unproven := false
 	for _, e := range l.enclaves {
@@ -35,15 +61,15 @@ func (l *leader) gatherEvidence(now clock.Time) {
 func (e *enclave) followEvidence(now clock.Time, awaited uint64) bool {
 	summary, ev, revision := &e.tenure.summary, &e.tenure.evidence, e.leader.state.Revision
 	lapsed := e.Held == 0 && e.abandoned(now)
-	switch {
-	case lapsed || summary.Roster != 0 && summary.Unproven == 0:
+	if lapsed || summary.Roster != 0 && summary.Unproven == 0 {
 		*ev = evidence{proven: revision}
 		return false
-	case summary.Roster == 0: // a new manager has yet to say
-	case ev.asked != 0 && summary.Unproven > ev.renewal:
-		*ev = evidence{proven: ev.asked}
-	case ev.asked == 0 && awaited > ev.proven:
-		ev.asked, ev.renewal, e.leader.news = revision, summary.Renewal.Number, true
+	}
+	if summary.Roster != 0 { // or a new manager has yet to say
+		waited := ev.waits()
+		ev.answer(summary.Unproven)
+		ev.ask(awaited, question{revision, summary.Renewal.Number})
+		e.leader.news = e.leader.news || ev.waits() && !waited
 	}
 	return true
 }

@@ -17,24 +17,36 @@ const (
 	// probation is how long all readings must be within the bound for earlier ones to be forgiven. Less would
 	// clear a device in each dip of its job, and more keeps a mended one at its floor for longer.
 	probation = 5 * time.Second
-	// A device that relapses within maxRelapse of its last high reading was not mended, and its job had only paused.
+	// A device that relapses within maxRelapse of its last high reading may never have been mended, so its next probation is longer.
 	maxRelapse = 5 * time.Minute
 )
 
 // conduct is what the readings say of whether the device obeys its settings. It adds up the high ones,
 // so that a job which dips now and then cannot hide a device that ignores its grants.
 type conduct struct {
-	high     bool          // the last reading was above its bound
 	overshot time.Duration // how long readings have been so, since the last probation was served
 	credible bool          // one of those readings was one that the hardware can draw
 	obedient clock.Time    // when the present run of readings within their bounds began; Never if there is none
 	judged   clock.Time    // the time of the last reading
 	within   bool          // that run has lasted for a probation
 
-	passing  time.Duration // how much longer readings have lately been above their bounds, however slightly, than within them
-	passed   power.Watts   // the last of those that was above its bound
-	forgiven bool          // it was overdrawn before the present run
-	paused   time.Duration // the longest run that ended in a relapse; the next probation outlasts it
+	passing time.Duration // how much longer readings have lately been above their bounds, however slightly, than within them
+	passed  power.Watts   // the last of those that was above its bound
+
+	extension time.Duration // by how much relapses have lengthened the probation
+	pardon    *pardon       // nil unless it was overdrawn before the present run
+}
+
+// pardon describes a probation that has been served. An idle node serves one whether or not it obeys.
+type pardon struct {
+	bound   power.Watts // that it was served under
+	resumed clock.Time  // when the node first drew more than that again; Never until then
+}
+
+// relapse doubles the probation. If the job was idle for longer than that, and may so have hidden the device, the next outlasts such a pause.
+func (c *conduct) relapse() {
+	pause := c.pardon.resumed.Sub(c.obedient)
+	c.extension = min(max(2*(probation+c.extension), pause*5/4)-probation, maxRelapse)
 }
 
 // judge takes in a reading that stands for some time, and by which the node drew at least so much.
@@ -48,21 +60,27 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 	} else {
 		c.passing = max(min(c.passing, moment)-span, 0)
 	}
-	if c.high = c.passing > moment || float64(drawn) > float64(bound)*(1+slightOvershoot); c.high {
-		if c.forgiven {
-			c.paused = max(c.paused, at.Sub(c.obedient))
+	high := c.passing > moment || float64(drawn) > float64(bound)*(1+slightOvershoot)
+	if c.pardon != nil && (high || drawn > c.pardon.bound) {
+		c.pardon.resumed = min(c.pardon.resumed, at)
+	}
+	if high {
+		if c.pardon != nil {
+			c.relapse()
 		}
 		c.overshot, c.credible = c.overshot+span, c.credible || possible
-		c.obedient, c.within, c.forgiven = clock.Never, false, false
+		c.obedient, c.within, c.pardon = clock.Never, false, nil
 		return
 	}
 	c.obedient = min(c.obedient, at)
-	if at.Sub(c.obedient) >= max(probation, 2*c.paused) {
-		c.forgiven = c.forgiven || c.overdrawn()
+	if at.Sub(c.obedient) >= probation+c.extension {
+		if c.overdrawn() {
+			c.pardon = &pardon{bound, clock.Never}
+		}
 		c.within, c.overshot, c.credible = true, 0, false
 	}
 	if c.within && at.Sub(c.obedient) > maxRelapse {
-		c.forgiven, c.paused = false, 0
+		c.pardon, c.extension = nil, 0
 	}
 }
 

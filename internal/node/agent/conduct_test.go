@@ -153,3 +153,21 @@ func TestWritesThatWereQueuedBeforeAPauseEachHaveTheirTime(t *testing.T) {
 		b.landed++
 	}
 }
+
+func TestEachRelapseDoublesTheProbation(t *testing.T) {
+	b := newBench()
+	for _, length := range []time.Duration{probation, 2 * probation, 4 * probation} {
+		b.drawFor(3*time.Second, 3100)
+		if b.drawFor(length-time.Second, 2000); !b.last().Departing {
+			t.Fatalf("it is forgiven in under %v", length)
+		}
+		if b.drawFor(2*time.Second, 2000); b.last().Departing {
+			t.Fatalf("it is not forgiven after %v", length)
+		}
+		b.reading.Draw = 2500
+		for range 40 * time.Second / period {
+			b.grant(7, 5, b.Agent.grant.Seq+1, 1500)
+			b.tick()
+		}
+	}
+}

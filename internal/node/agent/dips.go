@@ -1,32 +1,61 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
 
-// shortDip is how long a job must have drawn less, before a low reading confirms a cut by itself. More finds out
-// a device whose job has longer dips. But in a large machine some job has always just dipped, so each lowering waits about this long.
+// shortDip is the longest dip of a job that cannot pass for a cut taking effect. More finds out a device whose
+// job has longer dips. But in a large machine some job has always just dipped, so each lowering waits about this long.
 const shortDip = 250 * time.Millisecond
 
-// dips remembers what a node drew before its job eased. A reading in a dip is within a cut whether
-// or not the device obeys, so it proves nothing. One that shows the node held at its setting does.
+// dips remembers the levels that a node may be about to draw again. A reading in a dip is within a cut whether or not
+// the device obeys, so a level is forgotten only once no short dip could explain the lower readings since.
+//
+// Take a sensor that gives the mean of each second. A dip of 0.2 s can lower two readings in a row, by a fifth in all.
+// So it takes a third low reading, or a deeper fall, to show that the level is gone.
 type dips struct {
-	drawn history // since the node was last seen to be held
+	levels []level     // oldest and highest first
+	last   power.Watts // the reading before
 }
 
-// note takes in a reading, which stands for the time from when the one before was made.
-func (d *dips) note(from clock.Time, drawn power.Watts, held bool) {
-	if held {
-		d.drawn = append(d.drawn[:0], change{from, drawn})
+type level struct {
+	watts    power.Watts   // the least that the node drew by the reading
+	firstLow clock.Time    // of the reading after it; Never until then
+	lacking  time.Duration // for how long a node at this level would have had to draw nothing, to give the readings since
+}
+
+// note takes in a reading.
+func (d *dips) note(at clock.Time, reading power.Watts, throttled bool, sensor datasheet.Device) {
+	least, most := sensor.LeastDrawn(reading), sensor.MostDrawn(reading)
+	for i := range d.levels {
+		l := &d.levels[i]
+		l.firstLow = min(l.firstLow, at)
+		if most < l.watts {
+			l.lacking += time.Duration(float64(min(sensor.Window, sensor.Sample)) * (1 - float64(most)/float64(l.watts)))
+		}
 	}
-	d.drawn.note(from, drawn, shortDip)
+	// A mean can be at the setting by chance. Only a flag that is read at an instant proves that the job is in no dip.
+	noDip := throttled && sensor.Flag && sensor.Window == 0
+	d.levels = slices.DeleteFunc(d.levels, func(l level) bool {
+		shortest := max(at.Sub(l.firstLow)-sensor.Window, l.lacking) // of the dips that would explain the readings
+		return l.watts <= least || shortest >= shortDip || noDip
+	})
+	// A mean that is clearly under the one before has part of each of two levels, and is no level itself.
+	falling := sensor.Window > 0 && float64(reading) < float64(d.last)*(1-2*sensor.Error)
+	if d.last = reading; !falling {
+		d.levels = append(d.levels, level{watts: least, firstLow: clock.Never})
+	}
 }
 
 // drawnBefore returns the most that the node drew before any dip that may still be a short one.
-func (d *dips) drawnBefore(now clock.Time) power.Watts {
-	_, most := d.drawn.between(now.Add(-shortDip), now)
-	return most
+func (d *dips) drawnBefore() power.Watts {
+	if len(d.levels) == 0 {
+		return 0
+	}
+	return d.levels[0].watts
 }

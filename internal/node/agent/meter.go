@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -26,9 +25,9 @@ type meter struct {
 	began   clock.Time
 	sampled clock.Time // 0 until there is a reading
 	awaited clock.Time // since when the next reading has been waited for, less the agent's pauses
+	doubted clock.Time // since when every report has said that the sensor has yet to show a cut
 	draw    power.Watts
 	counted power.Watts // as in device.Reading
-	bound   power.Watts // that draw was read under
 	mayLack power.Watts // the most that the node can have lacked since the reading before
 	conduct conduct
 	dips    dips
@@ -41,7 +40,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		device: dev, sheet: sheet, gauge: estimate.NewGauge(now, sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{{now, sheet.Max}, {now, landed.At(now)}}, ceilings: history{{now, sheet.Max}},
-		began: now, awaited: now, dips: dips{history{{now, 0}}}, conduct: conduct{obedient: clock.Never},
+		began: now, awaited: now, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -64,14 +63,13 @@ func (m *meter) read(now clock.Time, landed device.Setting, ceiling power.Watts)
 	m.sampled, m.draw, m.counted = r.At, min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	sample := estimate.Sample{At: r.At, Draw: m.draw, Throttled: r.Throttled}
 	sample.Lowest, _ = m.settings.between(r.At.Add(-window), r.At)
-	_, m.bound = m.settings.between(r.At.Add(-reach), r.At)
 	_, sample.Highest = m.ceilings.between(r.At.Add(-window), now+1)
 	if m.began < r.At.Add(-reach) { // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(r.At, window, now) + m.mostDrawn(r.At, window/2, now) + 1) / 2
 		m.conduct.judge(r.At, m.sheet.Sample, m.leastDrawn(), mean, m.possible())
 	}
-	m.dips.note(r.At.Add(-m.sheet.Sample), m.leastDrawn(), m.showsHeld(r, sample.Lowest))
+	m.dips.note(r.At, m.draw, r.Throttled, m.sheet.Device)
 	sample.Departing = m.conduct.departs()
 	m.gauge.Observe(sample)
 }
@@ -94,19 +92,7 @@ func (m *meter) mostLacked(r device.Reading) power.Watts {
 }
 
 // leastDrawn returns the least that the node can have drawn, by the last reading and the sensor's figures.
-func (m *meter) leastDrawn() power.Watts {
-	doubt := float64(m.draw) * (1 - 1/((1+m.sheet.Error)*(1+m.sheet.Bias)))
-	const rounding = 1
-	return m.draw - power.Watts(math.Ceil(doubt)) - rounding
-}
-
-// showsHeld reports whether the last reading is that of a node which is held at a setting, as far as the sensor can tell.
-func (m *meter) showsHeld(r device.Reading, setting power.Watts) bool {
-	if m.sheet.Flag {
-		return r.Throttled
-	}
-	return float64(m.draw+1) >= float64(setting)*(1-m.sheet.Error)*(1-m.sheet.Bias)
-}
+func (m *meter) leastDrawn() power.Watts { return m.sheet.LeastDrawn(m.draw) }
 
 // possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's.
 func (m *meter) possible() bool { return m.draw <= 2*m.sheet.Max }
@@ -121,22 +107,12 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	if m.conduct.passing > 0 { // a dip between high readings confirms nothing
 		drawn = max(drawn, m.conduct.passed)
 	}
-	drawn = max(drawn, min(m.dips.drawnBefore(now), m.gauge.Belief().Peak)) // a job that has ended has no Peak to come back to
+	drawn = max(drawn, m.dips.drawnBefore())
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
 	if m.conduct.overdrawn() || !stopped && m.possible() && drawn > bound {
 		return max(drawn, bound)
 	}
 	return 0
-}
-
-// present returns the last reading, unless the node kept to its bound then and a cut has settled since.
-// Summed with the readings of the nodes that got those watts, it would show a draw above the cap.
-func (m *meter) present(now clock.Time) power.Watts {
-	_, bound := m.settings.between(now.Add(1-lease.Settling(m.sheet.Settle)), now+1)
-	if !m.conduct.high && bound < m.bound {
-		return min(m.draw, bound)
-	}
-	return m.draw
 }
 
 // readingBegan returns from when the last reading is likely to have held, given the time of the one before. A sensor

@@ -27,15 +27,16 @@ func TestADeviceThatDepartsFromItsGrantsIsReported(t *testing.T) {
 	}
 }
 
-func TestAReadingFromBeforeACutIsNotReportedAfterIt(t *testing.T) {
+func TestTheReportedDrawIsTheSensorsWhateverWasGranted(t *testing.T) {
 	b := newBench()
 	b.grant(7, 5, 1, 800)
 	b.wait(200 * time.Millisecond)
-	if b.grant(7, 5, 2, 300); b.last().Acked != 2 || b.last().Draw != 1500 {
+	if b.grant(7, 5, 2, 300); b.last().Acked != 2 || b.last().Draw != 2000 {
 		t.Fatalf("reported %+v", b.last())
 	}
-	if b.wait(time.Second); b.last().Draw != 2000 {
-		t.Fatalf("reported %v, though the sensor still says 2 kW", b.last().Draw)
+	b.reading.Draw = 1500
+	if b.tick(); b.last().Draw != 1500 {
+		t.Fatalf("the last report has %v, though the sensor has shown the cut", b.last().Draw)
 	}
 }
 

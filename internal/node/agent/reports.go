@@ -29,6 +29,9 @@ const (
 	// Under a pace, a want that has moved by one in largeNewsPart of the range waits only one in largeNewsHaste of it.
 	// More of either strands fewer watts, and gives an overloaded manager less relief.
 	largeNewsPart, largeNewsHaste = 8, 4
+	// A draw that a cut has lowered by one in shownCutPart of the range is worth a report. More keeps the
+	// sum of the readings nearer to the machine's draw, and costs more reports.
+	shownCutPart = 32
 	// leeway is how early or late a report may go, to share a wake-up with a sample.
 	leeway = 25 * time.Millisecond
 )
@@ -45,7 +48,7 @@ func (a *Agent) reportIfDue(now clock.Time) clock.Time {
 		return now.Add(firstGap) // or sooner, when the write lands
 	case renew || tell:
 		a.send(now, renew || now.Sub(a.grant.Anchor) > renewWithNewsAfter)
-	case canAck, mayTell && a.landingAwaited(now):
+	case canAck, mayTell && (a.landingAwaited(now) || a.cutShows(now)):
 		a.send(now, false)
 	}
 	next := a.nextRenewal(now).Add(leeway)
@@ -100,6 +103,21 @@ func (a *Agent) landingAwaited(now clock.Time) bool {
 	return short && untold && w.obeying(now)
 }
 
+// cutShows reports whether the sensor now shows a cut that the last report's reading did not, and that cannot wait for a renewal.
+func (a *Agent) cutShows(now clock.Time) bool {
+	w := &a.writes
+	if a.report.Above == 0 {
+		return false
+	}
+	// A manager calls a node whose sensor it waits for.
+	if a.called >= a.meter.doubted && a.meter.above(now, w.highestFloor()+w.holding(now)) == 0 {
+		return true
+	}
+	// If watts move faster than the sensor reads, the old reading is summed with those of the nodes that got them.
+	outrun := w.timing.Write+w.timing.Settle < w.timing.Sample
+	return outrun && a.report.Draw-max(a.meter.draw, w.landed.Cap) >= a.hardware.Span()/shownCutPart
+}
+
 // hasNews reports whether a manager that knows of that want should be told the new one.
 func (a *Agent) hasNews(known power.Watts) bool {
 	return a.meter.gauge.News(known, a.writes.granted.Cap)
@@ -145,11 +163,14 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	if a.fellUnderRamp() {
 		a.fell = now
 	}
+	if a.report.Above == 0 {
+		a.meter.doubted = now
+	}
 	fallUnheard := a.fell == now || a.grant.Anchor < a.fell // a grant names the newest report that has arrived
 	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
 		Acked: w.acked.seq, FloorVersion: w.acked.floorVersion, Holding: w.holding(now), Landed: w.landed.At(now) - w.landed.Floor, Until: w.landed.Until,
-		Draw: a.meter.present(now), Belief: a.meter.gauge.Belief(), Renew: renew,
+		Draw: a.meter.draw, Belief: a.meter.gauge.Belief(), Renew: renew,
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within,
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),

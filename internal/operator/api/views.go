@@ -10,10 +10,12 @@ import (
 // Cap tells the cap that was asked for apart from the one that is enforced.
 type Cap struct {
 	CapW      int64  `json:"cap_w" doc:"As last saved; 0 after a recovery that named none"`
-	EnforcedW int64  `json:"enforced_w" doc:"The most that the nodes can be set to now. The cap and the limits are enforced only while this is not above ceiling_w, and overdrawn is 0"`
+	EnforcedW int64  `json:"enforced_w" doc:"The lowest ceiling that is known to hold, and at least ceiling_w. It follows a lowering once the sensors have confirmed that"`
 	FeedW     int64  `json:"feed_w" doc:"What the building delivers, and so the highest cap"`
 	LowestW   int64  `json:"lowest_w" doc:"The lowest cap that the floors and the other loads fit"`
 	Revision  uint64 `json:"revision" doc:"Of the last change by an operator; pass it as if_revision"`
+
+	Standing Standing `json:"standing" enum:"enforced,over,disobeyed,probation,recovering,unconfirmed" doc:"Whether ceiling_w is enforced, or else why not"`
 
 	CeilingW     int64  `json:"ceiling_w" doc:"What the machine is held under: the lowest of the cap and the limits in effect, less loads_w"`
 	BindingLimit string `json:"binding_limit,omitempty" doc:"The limit that is lowest, if it is under the cap"`
@@ -228,7 +230,7 @@ type Why struct {
 
 // Limit is one thing that holds some nodes back. Its code is stable.
 type Limit struct {
-	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,silent,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
+	Code  string `json:"code" enum:"none,cap,limit,ramp,circuit,floors,hardware,catching_up,departing,probation,silent,key,off,unregistered,no_manager,moving,hold_off,stalled,no_lease"`
 	Nodes string `json:"nodes"`
 	Count int    `json:"count"`
 	Text  string `json:"text"`

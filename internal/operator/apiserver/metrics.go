@@ -184,7 +184,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 	collectCluster(out, summary.described(), summary.AgreedTime())
 	collectEnclaves(out, summary.EnclaveTotals())
 	collectPriorities(out, c.root.Jobs().Classes())
-	gauge(out, "circuits_unenforced", "Circuits whose nodes may be set to more than their limits.", summary.UnenforcedCircuits())
+	gauge(out, "circuits_unenforced", "Circuits whose limits are not enforced.", summary.UnenforcedCircuits())
 	if c.detail != nil {
 		collectCircuits(out, c.detail.AllCircuits().Circuits, counted.ByCircuit)
 	}
@@ -199,7 +199,8 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 	for _, circuit := range circuits[:min(len(circuits), maxCircuitSeries)] {
 		label := []string{"circuit", circuit.Name}
 		gauge(out, "circuit_limit_watts", "A circuit's limit as last saved.", circuit.LimitW, label...)
-		gauge(out, "circuit_enforced_watts", "The most that a circuit's nodes can be set to now.", circuit.EnforcedW, label...)
+		gauge(out, "circuit_enforced_watts", "The lowest limit that is known to hold for a circuit, and at least its own.", circuit.EnforcedW, label...)
+		flag(out, "circuit_in_force", "Whether a circuit's limit is enforced.", circuit.Standing == api.Enforced, label...)
 		gauge(out, "circuit_draw_watts", "A circuit's draw, with each node that does not answer at its setting.", circuit.DrawW, label...)
 		gauge(out, "circuit_draw_unmeasured_watts", "The part of a circuit's draw that no sensor has read.", circuit.UnmeasuredW, label...)
 		collectCircuitEnergy(out, circuit.Name, joules[circuit.Name])
@@ -209,7 +210,8 @@ func collectCircuits(out emitter, circuits []api.Circuit, joules map[string]uint
 
 func collectCluster(out emitter, s api.Status, now time.Time) {
 	gauge(out, "cap_watts", "The cap as last saved.", s.CapW)
-	gauge(out, "cap_enforced_watts", "The most that the nodes can be set to now.", s.EnforcedW)
+	gauge(out, "cap_enforced_watts", "The lowest ceiling that is known to hold, and at least the present one.", s.EnforcedW)
+	flag(out, "ceiling_in_force", "Whether the cap and the named limits are enforced.", s.Standing == api.Enforced)
 	collectSchedule(out, s)
 	gauge(out, "feed_watts", "What the building delivers, and so the highest cap.", s.FeedW)
 	gauge(out, "floors_watts", "Reserved for floors.", s.FloorsW)

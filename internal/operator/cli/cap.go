@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -53,21 +52,16 @@ func printCap(p printer, c api.Cap) {
 }
 
 func describeCeiling(c api.Cap) string {
-	switch {
-	case c.FormerW != 0:
+	if c.FormerW != 0 {
 		return fmt.Sprintf("none named since the recovery; the nodes are held at their floors, and may take %s", about(c.EnforcedW))
-	case c.EnforcedW > c.CeilingW:
-		return fmt.Sprintf("%s saved, but NOT in force: the nodes may take %s, which is %s over", exact(c.CeilingW), about(c.EnforcedW), about(c.EnforcedW-c.CeilingW))
-	case c.Overdrawn > 0:
-		return fmt.Sprintf("%s saved, but NOT in force: %s, and the others are cut to make room", exact(c.CeilingW), ignoring(c.Overdrawn))
-	case c.Recovering:
-		return fmt.Sprintf("%s saved, but not yet known to be in force: the roots are listening for machines that they may have lost", exact(c.CeilingW))
+	}
+	if c.Standing == "" && c.Recovering { // from a leader of the last release
+		c.Standing = api.Recovering
+	}
+	if why := whyUnenforced(c.Standing, c.CeilingW, c.EnforcedW, c.Overdrawn); why != "" {
+		return fmt.Sprintf("%s saved, but %s", exact(c.CeilingW), why)
 	}
 	return fmt.Sprintf("%s, enforced", exact(c.CeilingW))
-}
-
-func ignoring(devices int) string {
-	return text.Count(devices, "device ignores its grants", "devices ignore their grants")
 }
 
 // capChange holds the flags of every command that changes the cap.

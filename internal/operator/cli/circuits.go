@@ -47,11 +47,9 @@ func marginOf(c api.Circuit) string {
 }
 
 func stateOf(c api.Circuit) string {
-	switch {
-	case c.EnforcedW > c.LimitW:
-		return fmt.Sprintf("NOT in force: may take %s", about(c.EnforcedW))
-	case c.Overdrawn > 0:
-		return "NOT in force: " + ignoring(c.Overdrawn)
+	switch why := whyUnenforced(c.Standing, c.LimitW, c.EnforcedW, c.Overdrawn); {
+	case why != "":
+		return why
 	case c.Binds:
 		return "binds"
 	}

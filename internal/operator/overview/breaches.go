@@ -17,15 +17,15 @@ type breach struct {
 }
 
 // captureBreaches costs a step for each circuit. The limit that is passed by the largest share comes first.
-func captureBreaches(s *state.State) (found []breach) {
-	check := func(circuit string, limit, floors power.Watts, overdraws state.Overdraws) {
-		if most := floors + overdraws.SetAside; floors <= limit && most > limit {
+func (s *Summary) captureBreaches(saved *state.State) (found []breach) {
+	check := func(circuit string, limit, floors power.Watts, overdraws state.Overdraws, mended int) {
+		if most := floors + overdraws.SetAside; floors <= limit && most > limit && mended < overdraws.Machines {
 			found = append(found, breach{circuit, limit, most})
 		}
 	}
-	check("", s.Ceiling(), s.Floors(), s.Overdraws())
-	for _, c := range s.Circuits {
-		check(c.Name, c.Limit, c.Floors(), c.Overdraws())
+	check("", saved.Ceiling(), saved.Floors(), saved.Overdraws(), len(s.mended))
+	for _, c := range saved.Circuits {
+		check(c.Name, c.Limit, c.Floors(), c.Overdraws(), s.sightings[c].Mended)
 	}
 	slices.SortStableFunc(found, func(a, b breach) int { return cmp.Compare(b.percent(), a.percent()) })
 	return found

@@ -24,13 +24,14 @@ type circuit struct {
 	level  water.Level
 	binder *state.Circuit
 
-	overdraws state.Overdraws
+	overdraws   state.Overdraws
+	enforcement state.Enforcement
 }
 
 func captureCircuit(now clock.Time, r *root.Root, c *state.Circuit, machine water.Level) circuit {
 	captured := circuit{
 		original: c, parent: c.Parent, limit: c.Limit, floors: c.Floors(), lowest: r.State().LowestLimit(c), held: c.Held(), level: machine,
-		overdraws: c.Overdraws(),
+		overdraws: c.Overdraws(), enforcement: r.State().CircuitEnforcement(c),
 	}
 	lowest := water.Top
 	for around := range c.Outward() {
@@ -52,13 +53,13 @@ type circuitCounts struct {
 }
 
 // countCircuits costs a step for each circuit.
-func countCircuits(now clock.Time, r *root.Root, machine water.Level) (counts circuitCounts) {
+func countCircuits(now clock.Time, r *root.Root, machine water.Level, seen sightings) (counts circuitCounts) {
 	counts.circuits = len(r.State().Circuits)
 	for _, original := range r.State().Circuits {
 		if r.CircuitLevel(now, original) < water.TierPeak && captureCircuit(now, r, original, machine).binds() {
 			counts.binding++
 		}
-		if original.Floors()+original.Held() > original.Limit || original.Overdraws().Machines > 0 {
+		if r.State().CircuitEnforcement(original).With(seen[original]).Standing != state.InForce {
 			counts.unenforced++
 		}
 		if original.Excess() > 0 {
@@ -68,7 +69,7 @@ func countCircuits(now clock.Time, r *root.Root, machine water.Level) (counts ci
 	return counts
 }
 
-// UnenforcedCircuits counts those whose nodes may still be set to more than their limits.
+// UnenforcedCircuits counts those whose limits are not enforced.
 func (s *Summary) UnenforcedCircuits() int { return s.unenforced }
 
 // waitingForLimits lists the nodes of the parts that still hold too much of the limits that a change has set.
@@ -201,9 +202,10 @@ func (d *Detail) describeCircuit(b *branch) api.Circuit {
 		membersFloors += m.reserved
 	}
 	totals := d.boundedTotals(b.members, membersFloors+b.held)
+	verdict := b.enforcement.With(d.sightings[b.original])
 	described := api.Circuit{
 		Name: b.original.Name, Depth: b.depth, Members: b.original.Nodes, Binds: b.binds(), Overdrawn: b.overdraws.Machines,
-		LimitW: int64(b.limit), EnforcedW: int64(max(b.limit, b.floors+b.held+max(totals.Excess, b.overdraws.SetAside))), FloorsW: int64(b.floors), HeldW: int64(b.held),
+		LimitW: int64(b.limit), EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FloorsW: int64(b.floors), HeldW: int64(b.held),
 		Usage: usageOf(len(b.members), totals),
 	}
 	addUsage(&described.Usage, unleased(b.floors-membersFloors))

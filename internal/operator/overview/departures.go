@@ -1,7 +1,15 @@
 package overview
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/text"
+	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/state"
@@ -83,14 +91,55 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 		if !reading.Departing && n.Overdraw == 0 {
 			continue
 		}
-		s.departing = append(s.departing, n.Name)
 		departing++
-		draw := n.Overdraw
-		if reading.Departing && reading.Answering {
-			draw = reading.Draw
-		}
-		excess += max(draw-reading.Setting, 0)
+		excess += s.addDeparture(n, reading)
 		totals.Unmeasured += s.unseenDraw(n.Name, reading)
 	}
-	totals.Departing, totals.Excess = max(totals.Departing, departing), max(totals.Excess, excess)
+	if departing < totals.Departing { // the readings are older than the totals
+		excess = max(excess, totals.Excess)
+	}
+	totals.Departing, totals.Excess = max(totals.Departing, departing), excess
+}
+
+// sightings has what the readings say of the departing nodes in each circuit.
+type sightings map[*state.Circuit]state.Sighting
+
+// addDeparture names one departing node, and returns what it draws above its grant.
+func (s *Summary) addDeparture(n *state.Node, reading wire.Reading) power.Watts {
+	if s.sightings == nil {
+		s.sightings, s.mended = sightings{}, map[string]bool{}
+	}
+	var seen state.Sighting
+	switch {
+	case n.Overdraw != 0 && withinGrant(reading, n.Hardware):
+		s.mended[n.Name], seen.Mended = true, 1
+	case reading.Overdrawn() && reading.Answering:
+		s.departing, seen.Excess = append(s.departing, n.Name), max(reading.Draw-reading.Setting, 0)
+	default:
+		s.departing, seen.Excess = append(s.departing, n.Name), max(n.Overdraw-reading.Setting, 0)
+	}
+	for c := range n.Circuit.Outward() {
+		s.sightings[c] = state.Sighting{Excess: s.sightings[c].Excess + seen.Excess, Mended: s.sightings[c].Mended + seen.Mended}
+	}
+	return seen.Excess
+}
+
+// withinGrant reports whether a node has a reading, and one that its sensor could give for a device that obeys.
+func withinGrant(r wire.Reading, h *datasheet.Hardware) bool {
+	return r.Draw > 0 && h != nil && h.LeastDrawn(r.Draw) <= r.Setting
+}
+
+func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
+	if status.Departing == 0 {
+		return
+	}
+	effect := "their agents' logs say why"
+	if s.Excess > 0 {
+		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
+	}
+	if unnamed := status.Departing - len(s.mended); unnamed > 0 && len(s.departing) == 0 {
+		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(unnamed, "device does", "devices do"), effect)
+	}
+	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
+	w.About(slices.Sorted(maps.Keys(s.mended)), warning.DevicesDeparting, "the devices are within their grants again, and stay at their floors until their probation ends")
 }

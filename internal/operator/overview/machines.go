@@ -2,12 +2,10 @@ package overview
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/wire"
@@ -34,7 +32,7 @@ type mismatch struct {
 // captureSurprises costs a step for each of them. The enclaves add theirs afterwards.
 func captureSurprises(r *root.Root) surprises {
 	s := r.State()
-	found := surprises{strays: s.Strays(), breaches: captureBreaches(s)}
+	found := surprises{strays: s.Strays()}
 	found.twins = captureTwins(r, found.strays)
 	for n := range s.Mismatched() {
 		if n.FoundFloor != 0 {
@@ -125,20 +123,6 @@ func (s *Summary) warnOfHardware(w *warning.List) {
 	first := slices.MinFunc(s.mismatches, func(a, b mismatch) int { return cmp.Compare(a.node, b.node) })
 	w.About(names, warning.HardwareMismatch, "the hardware is not as registered: %s reports %v, and is registered as %v. The safer of each figure is used; "+
 		"`wattlease node list` shows both, and `wattlease node set` corrects the record", first.node, describeSheet(*first.reported).Describe(), describeSheet(*first.registered).Describe())
-}
-
-func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
-	if status.Departing == 0 {
-		return
-	}
-	effect := "their agents' logs say why"
-	if s.Excess > 0 {
-		effect = fmt.Sprintf("they draw %v more than that; look for another program that sets their limits", s.Excess.Round())
-	}
-	if len(s.departing) == 0 {
-		w.Add(warning.DevicesDeparting, "%s not follow what was granted, and %s", text.Count(status.Departing, "device does", "devices do"), effect)
-	}
-	w.About(s.departing, warning.DevicesDeparting, "the devices do not follow what was granted, and %s", effect)
 }
 
 func describeSheet(sheet datasheet.Sheet) api.Hardware {

@@ -22,9 +22,10 @@ type Stamp struct {
 	Overdrawn bool // some node was last seen above its grant
 
 	overdraws        state.Overdraws
-	promised         power.Watts // to floors that are not yet reserved
+	enforcement      state.Enforcement
+	mended           map[string]bool // the overdrawn nodes whose readings are within their grants again
 	capUnnamed       bool
-	departing        []string // the nodes that readings or the state name
+	departing        []string // the nodes that readings or the state name, but for the mended ones
 	history, denials []*state.Change
 	events           []*state.Change
 	outcomes         *state.Outcomes
@@ -35,7 +36,7 @@ func CaptureStamp(s *state.State) Stamp {
 	return Stamp{
 		Machine: s.Machine, Floors: s.Floors(), Lowest: s.LowestCap(), Held: s.Held(),
 		Noticed: s.Noticed(), Metered: s.Metered(), NodeCount: s.NodeCount() + s.OffCount(), JobsPerNode: s.JobsPerNode(),
-		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), promised: s.Promised(), capUnnamed: s.CapUnnamed(),
+		Accounts: s.Accounts, Overdrawn: s.AnyOverdrawn(), overdraws: s.Overdraws(), enforcement: s.CeilingEnforcement(), capUnnamed: s.CapUnnamed(),
 		history: s.History, denials: s.Denials, events: s.Events, outcomes: s.Outcomes(),
 	}
 }
@@ -56,7 +57,7 @@ func (s Stamp) lastRequest() uint64 {
 
 // WithDepartures adds what a recent summary knows of devices that do not follow their grants.
 func (s Stamp) WithDepartures(recent *Summary) Stamp {
-	s.Excess = recent.Excess
+	s.Excess, s.mended = recent.Excess, recent.mended
 	return s
 }
 
@@ -72,11 +73,11 @@ func (s Stamp) Saved(revision uint64) bool {
 	return revision <= s.Revision && !s.outcomes.Of(revision).Unsaved
 }
 
-// DescribeCap takes the enforced cap from the ledger, which bounds every setting
-// of a device that obeys, and adds what the others are seen to draw beyond that.
+// DescribeCap describes the cap and the ceiling, and says whether they are enforced.
 func (s Stamp) DescribeCap() api.Cap {
+	verdict := s.enforcement.With(state.Sighting{Excess: s.Excess, Mended: len(s.mended)})
 	c := api.Cap{
-		CapW: int64(s.Cap), EnforcedW: int64(max(s.Ceiling(), s.Floors+s.promised+s.Held+max(s.Excess, s.overdraws.SetAside))), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
+		CapW: int64(s.Cap), EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FeedW: int64(s.Feed), LowestW: int64(s.Lowest),
 		Revision: s.Changed, Recovering: s.Recovering, Overdrawn: s.overdraws.Machines,
 		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
 	}

@@ -37,6 +37,7 @@ type Summary struct {
 	capacity         capacity
 	pending          []pending
 	asides           map[string]power.Watts // what each overdrawn node can draw above its floor
+	sightings        sightings
 	agents
 	surprises
 	circuitCounts
@@ -101,7 +102,6 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.now, summary.stalled = clocks, s.Schedule.Active() && !s.Covers(clocks)
 	}
 	summary.capacity = summary.capacity.update(s)
-	summary.circuitCounts = countCircuits(now, r, summary.view.Level)
 	summary.addStraysDepartures()
 	overdrawn := withOverdraws(s)
 	for i, e := range s.Enclaves {
@@ -114,6 +114,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 		summary.Excess += view.Totals.Excess
 		summary.enclaves = append(summary.enclaves, enclave{view, e.Manager, e.Offer, e.Held, len(e.Members), summary.Time})
 	}
+	summary.circuitCounts, summary.breaches = countCircuits(now, r, summary.view.Level, summary.sightings), summary.captureBreaches(s)
 	for _, p := range listedPending(s) {
 		captured := pending{Pending: p, waiting: CaptureWaiting(s, p.Revision)}
 		for _, l := range s.WaitingLimits(p) {

@@ -92,8 +92,15 @@ func TestHavingNoManagerIsWarnedOf(t *testing.T) {
 }
 
 func TestAnExcessOnNodesLargerThanTheDefaultIsShown(t *testing.T) {
-	s := Stamp{Machine: state.Machine{Limits: state.Limits{Max: 900}, Cap: 100_000}, NodeCount: 64, Floors: 76_800, Held: 60_000}
-	if got := s.DescribeCap().EnforcedW; got != 136_800 {
+	s := state.New()
+	apply := func(c state.Command) { s.Apply(s.Revision+1, c) }
+	sheet := datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}, Device: datasheet.Ideal}
+	apply(state.Command{Genesis: &state.Genesis{
+		Epoch: 1, Limits: state.Limits{Min: 300, Max: 900}, Cap: 200_000, Nodes: "n[1-64]", Types: []state.NodeType{{Nodes: "n[1-64]", Sheet: sheet}},
+	}})
+	apply(state.Command{Update: &state.Update{Leases: []state.Lease{{Enclave: "e001", Offer: 60_000, Held: 60_000}}}})
+	apply(state.Command{Request: &state.Request{Kind: state.SetCap, Watts: 100_000}})
+	if got := CaptureStamp(s).DescribeCap().EnforcedW; got != 136_800 {
 		t.Errorf("%d W are called enforced", got)
 	}
 }

@@ -113,6 +113,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "moving"
 	case !m.Answering:
 		return "silent"
+	case m.Overdrawn() && withinGrant(m.Reading, m.reported):
+		return "probation"
 	case m.Departing:
 		return "departing"
 	case atHighest(min(m.Setting, m.Want), m.limits):
@@ -154,6 +156,7 @@ func (d *Detail) explain(l limit) string {
 			"key":          "at the floor because its key was revoked or replaced, and no agent runs with a new one; see `wattlease node rotate-key`",
 			"hardware":     fmt.Sprintf("at about the hardware's highest setting, %v; a higher cap would not help", l.limits.Max),
 			"departing":    "the device does not follow its grants; look for another program that sets its limit, and read the agent's log",
+			"probation":    "at the floor for now: the device drew more than it was granted, and has yet to obey for long enough",
 			"floors":       fmt.Sprintf("at the floor because the floors, %v, leave nothing of %s. For more, raise %s or lower other nodes' floors", d.neededFloors(), d.describeCeiling(), d.grossNoun()),
 			"ramp":         fmt.Sprintf("throttled for now: the machine's draw may rise by only %v; see `wattlease ramp`", d.Schedule.Ramp),
 			"hold_off":     "at the floor after a recovery of the roots; `wattlease status` says what ends that",

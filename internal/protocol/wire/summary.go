@@ -141,7 +141,7 @@ type Totals struct {
 	Throttled  uint32
 	Departing  uint32
 	Unmeasured power.Watts // the settings of the nodes that do not answer
-	Excess     power.Watts // what departing nodes draw above their settings
+	Excess     power.Watts // what overdrawn nodes draw above their settings
 	Floors     power.Watts // of the nodes that are counted; 0 from an older manager
 }
 
@@ -160,6 +160,8 @@ func (t *Totals) Add(r Reading) {
 	}
 	if r.Departing {
 		t.Departing++
+	}
+	if r.Overdrawn() {
 		t.Excess += max(r.Draw-r.Setting, 0)
 	}
 }

@@ -91,6 +91,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 		s.reserveFloors()
 	}
 	s.prunePending()
+	s.followBounds(s.touched)
 	s.touched = nil
 	return result
 }

@@ -16,6 +16,7 @@ type floorSums struct {
 	asked    power.Watts // what operators have asked for; strays have none
 	found    power.Watts // what strays are known to have, without a recovery's guesses, and what Dormant adds to asked
 	unmade   power.Watts // the part of needed that is raises which their devices are known not to have
+	capacity power.Watts // the most that their devices can be set to
 
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
@@ -25,11 +26,11 @@ type floorSums struct {
 func (f floorSums) lasting() power.Watts { return f.asked + f.found }
 
 func (f *floorSums) add(more floorSums) {
-	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.overdrawn + more.overdrawn, f.aside + more.aside}
+	*f = floorSums{f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.capacity + more.capacity, f.overdrawn + more.overdrawn, f.aside + more.aside}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.overdrawn, -f.aside}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.capacity, -f.overdrawn, -f.aside}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -84,14 +85,6 @@ func (s *State) lowestLimit(floors floorSums) power.Watts {
 	}
 	return floors.needed
 }
-
-// holds reports whether a circuit's limit is in force. None is during a recovery.
-func (s *State) holds(limit power.Watts, b budget) bool {
-	return !s.Recovering && b.committed() <= limit && s.obeyed(b)
-}
-
-// obeyed reports whether the ledger bounds what is drawn under a limit. It does not while a device ignores its grants.
-func (s *State) obeyed(b budget) bool { return b.overdrawn == 0 || s.legacy }
 
 // Line is a line of a ledger: an enclave's under the cap, or a part's under a circuit's limit.
 type Line struct {

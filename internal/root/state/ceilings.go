@@ -96,7 +96,7 @@ func (s *State) Promised() power.Watts {
 
 // meet reports whether the ledger fits a ceiling, and if so keeps it from ever passing that for an earlier change.
 func (s *State) meet(ceiling power.Watts, machine budget) bool {
-	if machine.committed()+s.raisesAbove(ceiling) > ceiling || !s.obeyed(machine) {
+	if standing := s.ledgerStanding(ceiling-s.raisesAbove(ceiling), machine); standing == Over || standing == Disobeyed {
 		return false
 	}
 	if above := len(s.ceilingsAbove(ceiling)); above > 0 {

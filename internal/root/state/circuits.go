@@ -37,6 +37,7 @@ type Circuit struct {
 
 	floors floorSums
 	held   power.Watts // sum of Part.Held
+	proof  proof
 }
 
 // Outward yields the circuit, and then those around it. It yields nothing for nil.

@@ -25,8 +25,14 @@ func (s *State) AwaitingSensors() (oldest, newest uint64) {
 	return oldest, newest
 }
 
-// unconfirmed reports whether the sensors have yet to confirm some cut up to that revision.
-func (s *State) unconfirmed(revision uint64) bool { return s.Unproven != 0 && revision >= s.Unproven }
+// AwaitingProof is like AwaitingSensors, and adds the falls of limits that no change waits for.
+func (s *State) AwaitingProof() (oldest, newest uint64) {
+	oldest, newest = s.AwaitingSensors()
+	if next := s.proofs.confirmed + 1; next <= s.proofs.lastFall {
+		return min(cmp.Or(oldest, next), next), max(newest, s.proofs.lastFall)
+	}
+	return oldest, newest
+}
 
 // awaitsSensors takes a change that waits for nothing else.
 func (s *State) awaitsSensors(p *Pending) bool {

@@ -40,7 +40,7 @@ func (s *State) count(n *Node) {
 
 // sums returns a member's share of the totals.
 func (n *Node) sums() floorSums {
-	sums := floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.reserveGoal()), asked: n.TargetFloor()}
+	sums := floorSums{reserved: n.Reserved, needed: max(n.Reserved, n.reserveGoal()), asked: n.TargetFloor(), capacity: n.Sheet.Max}
 	sums.found = n.reserveGoal() - n.TargetFloor()
 	if !n.Clamped {
 		sums.needed = max(sums.needed, n.Floor)

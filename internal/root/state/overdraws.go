@@ -44,14 +44,14 @@ func (n *Node) SetAside() power.Watts { return n.counted.aside }
 
 // withOverdraw completes one machine's sums. It counts at its device's highest setting, since a lower registered one does not hold it.
 func (f floorSums) withOverdraw(draw power.Watts, h *datasheet.Hardware) floorSums {
-	if draw == 0 {
-		return f
-	}
 	highest := draw
 	if h != nil {
-		highest = h.Max
+		highest, f.capacity = h.Max, h.Max
 	}
-	f.overdrawn, f.aside = 1, max(highest-f.needed, 0)
+	f.capacity = max(f.capacity, f.needed, highest)
+	if draw != 0 {
+		f.overdrawn, f.aside = 1, max(highest-f.needed, 0)
+	}
 	return f
 }
 
@@ -113,7 +113,7 @@ func (s *State) recordStrayOverdraws(overdraws []StrayOverdraw) {
 func (s *State) setOverdraw(n *Node, draw power.Watts) {
 	n.Overdraw = draw
 	sums := n.sums()
-	more := floorSums{overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
+	more := floorSums{capacity: sums.capacity - n.counted.capacity, overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
 	n.counted.add(more)
 	s.floors.add(more)
 	for c := range n.Circuit.Outward() {

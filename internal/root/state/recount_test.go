@@ -58,6 +58,7 @@ func recount(t *rapid.T, s *State, c *Circuit) {
 			members[n.Enclave]++
 		}
 	}
+	floors.capacity = capacityOf(s, names)
 	var offered, held power.Watts
 	for _, p := range c.Parts {
 		offered, held = offered+p.Offer, held+p.Held
@@ -128,4 +129,16 @@ func TestCircuitsAgreeWithAPlainRecount(t *testing.T) {
 			recountNesting(t, restored)
 		}
 	})
+}
+
+func capacityOf(s *State, names []string) (capacity power.Watts) {
+	for _, name := range names {
+		for _, stray := range s.StraysOf(name) {
+			capacity += stray.sums().capacity
+		}
+		if n := s.Node(name); n != nil {
+			capacity += n.sums().capacity
+		}
+	}
+	return capacity
 }

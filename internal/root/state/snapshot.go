@@ -112,6 +112,7 @@ func Restore(data []byte) (*State, error) {
 			return nil, err
 		}
 	}
+	s.followBounds(s.Circuits)
 	return s, nil
 }
 

@@ -57,8 +57,9 @@ type State struct {
 	mismatches  map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn   map[string]*Node    // those that have an Overdraw
 	format      Format              // see State.Format
-	format1     bool                // the entry being applied has that format
-	legacy      bool                // the entry being applied has format 1 or 2; see Apply
+	proofs      proofs
+	format1     bool // the entry being applied has that format
+	legacy      bool // the entry being applied has format 1 or 2; see Apply
 }
 
 // Machine holds the state's single values.

@@ -1,6 +1,7 @@
 // The circuits as a tree. Only the rows that are unfolded or found are in the document, since there may be 10,000.
 import { count, counted, watts } from "../plot/format.js";
 import { byId, element, number, setRows, setText } from "./dom.js";
+import { standingOf } from "./standing.js";
 import { drawOf, marginOf } from "./readings.js";
 
 /** @typedef {import("./types").Circuit} Circuit */
@@ -12,7 +13,7 @@ const ROWS = 200;
 const FIRST_ROWS = 40;
 
 /** @param {Circuit} c */
-const isOver = (c) => c.enforced_w > c.limit_w || Boolean(c.overdrawn);
+const isOver = (c) => standingOf(c, c.limit_w) !== "enforced";
 
 /** @param {Circuit} c @param {Inside} [inside] Of a circuit that is folded. @returns {import("./dom.js").Cell} */
 export function circuitState(c, inside) {

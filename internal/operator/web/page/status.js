@@ -2,6 +2,7 @@
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, userText } from "./dom.js";
 import { capHeading, ceilingSource, presentCap, showSchedule } from "./schedule.js";
+import { standingOf } from "./standing.js";
 import { showWarnings } from "./warnings.js";
 
 /** @param {number} part @param {number} whole */
@@ -12,6 +13,20 @@ const ceilingNoun = (s) => (s.ceiling_w < s.cap_w ? "the ceiling" : "the cap");
 
 /** @param {number} w @param {import("./types").Status} s */
 const shareOfCeiling = (w, s) => (s.ceiling_w ? `${percent(w, s.ceiling_w)} of ${ceilingNoun(s)}` : "");
+
+/** @param {import("./types").Status} s */
+function standingNote(s) {
+  if (s.former_w) return "floors only, since the recovery";
+  const over = s.enforced_w > s.ceiling_w ? `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}` : "";
+  return {
+    enforced: s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node",
+    over: over || "the cuts are under way",
+    disobeyed: over || "not on devices that ignore their grants",
+    probation: "mended devices are on probation",
+    recovering: "on the nodes that are known so far",
+    unconfirmed: "the sensors have yet to show the cuts",
+  }[standingOf(s, s.ceiling_w)];
+}
 
 /** @param {string} id @param {string} value @param {string} note @param {string} [className] */
 function figure(id, value, note, className) {
@@ -25,11 +40,8 @@ export function showStatus(s) {
   setText(byId("machine"), [counted(s.nodes, "node") + (s.off ? ` and ${count(s.off)} off` : ""), counted(s.enclaves, "enclave"), ...circuits, counted(s.jobs, "job")].join(" · "));
   const capNotes = [capHeading(s), `feed ${exactWatts(s.feed_w)}`, `floors take ${watts(s.floors_w)}`];
   figure("cap", s.former_w ? "none named" : presentCap(s), capNotes.filter(Boolean).join("; "));
-  if (s.former_w) figure("enforced", exactWatts(s.enforced_w), "floors only, since the recovery", "bad");
-  else if (s.enforced_w > s.ceiling_w) figure("enforced", exactWatts(Number(s.enforced_w.toPrecision(4))), `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}`, "bad");
-  else if (s.overdrawn) figure("enforced", exactWatts(s.enforced_w), "not on devices that ignore their grants", "bad");
-  else if (s.recovering) figure("enforced", exactWatts(s.enforced_w), "on the nodes that are known so far", "bad");
-  else figure("enforced", exactWatts(s.enforced_w), s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node", "good");
+  const enforced = s.enforced_w > s.ceiling_w && !s.former_w ? Number(s.enforced_w.toPrecision(4)) : s.enforced_w;
+  figure("enforced", exactWatts(enforced), standingNote(s), standingOf(s, s.ceiling_w) === "enforced" ? "good" : "bad");
   showSchedule(s);
   figure("settings", watts(s.setting_w), shareOfCeiling(s.setting_w, s));
   const measured = s.draw_w - s.unmeasured_w;

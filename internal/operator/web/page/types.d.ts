@@ -1,5 +1,6 @@
 // The fields of internal/operator/api's types that the page reads.
 
+export type Standing = "enforced" | "over" | "disobeyed" | "probation" | "recovering" | "unconfirmed";
 export interface Usage { nodes: number; answering: number; throttled: number; setting_w: number; draw_w: number; unmeasured_w: number }
 export interface Account { name: string; role: string }
 export interface Root { id: number; address: string; state: string; version?: string; disk_stalled?: boolean }
@@ -12,7 +13,7 @@ export interface Load { name: string; load_w: number; reading_w: number; read: s
 export interface Warning { code: string; text: string; severity: string; part_of?: string }
 export interface Status extends Usage {
   ceiling_w: number; binding_limit?: string; loads_w?: number; limits: NamedLimit[]; loads: Load[]; ramp_w_per_min?: number; ramping?: boolean;
-  time: string; cap_w: number; enforced_w: number; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number;
+  time: string; cap_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; feed_w: number; lowest_w: number; floors_w: number;
   recovering?: boolean; former_w?: number; cap_ramp_at_w?: number; falling_to_w?: number; off: number;
   enclaves: number; circuits: number; jobs: number; roots: Root[]; managers: { id: number; version?: string }[];
   agents: { version: string; nodes: number }[]; pending: Pending[]; warnings: Warning[];
@@ -28,7 +29,7 @@ export interface Node extends Hardware {
 }
 export interface Job extends Usage { id: string; name?: string; priority: string; pinned?: boolean; members: string; started: string }
 export interface Circuit extends Usage {
-  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; overdrawn?: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
+  name: string; parent?: string; depth: number; limit_w: number; enforced_w: number; standing?: Standing; overdrawn?: number; floors_w: number; held_w: number; margin_w: number; binds: boolean;
 }
 export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
 export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
