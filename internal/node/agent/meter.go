@@ -104,12 +104,13 @@ func (m *meter) above(now clock.Time, bound power.Watts) power.Watts {
 	if m.sampled == 0 {
 		drawn = m.sheet.Max
 	}
-	if m.conduct.passing > 0 { // a dip between high readings confirms nothing
+	suspect := m.conduct.passing > 0 // neither a dip between high readings nor a raise after one confirms anything
+	if suspect {
 		drawn = max(drawn, m.conduct.passed)
 	}
 	drawn = max(drawn, m.dips.drawnBefore())
 	stopped := now.Sub(m.awaited) >= 2*m.sheet.Sample+stalledAfter
-	if m.conduct.overdrawn() || !stopped && m.possible() && drawn > bound {
+	if m.conduct.overdrawn() || !stopped && m.possible() && (drawn > bound || suspect) {
 		return max(drawn, bound)
 	}
 	return 0
