@@ -3,6 +3,7 @@ package api
 // Standing says whether the ceiling or a circuit's limit is enforced, or else why it is not.
 type Standing string
 
+// The standings of a limit.
 const (
 	Enforced    Standing = "enforced"
 	Over        Standing = "over"        // floors and leases add up to more

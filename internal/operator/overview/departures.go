@@ -129,6 +129,14 @@ func withinGrant(r wire.Reading, h *datasheet.Hardware) bool {
 	return r.Draw > 0 && h != nil && h.LeastDrawn(r.Draw) <= r.Setting
 }
 
+// departureCode says why a departing node is limited.
+func (m *member) departureCode() string {
+	if m.Overdrawn() && withinGrant(m.Reading, m.reported) {
+		return "probation"
+	}
+	return "departing"
+}
+
 func (s *Summary) warnOfDepartures(w *warning.List, status api.Status) {
 	if status.Departing == 0 {
 		return

@@ -113,10 +113,8 @@ func (d *Detail) limitCode(m *member) string {
 		return "moving"
 	case !m.Answering:
 		return "silent"
-	case m.Overdrawn() && withinGrant(m.Reading, m.reported):
-		return "probation"
 	case m.Departing:
-		return "departing"
+		return m.departureCode()
 	case atHighest(min(m.Setting, m.Want), m.limits):
 		return "hardware"
 	case !m.Throttled:

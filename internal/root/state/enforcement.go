@@ -9,6 +9,7 @@ import "wattlease/internal/base/power"
 // Standing says whether a limit is enforced, or else the first reason why it is not. The API shows these words.
 type Standing string
 
+// The standings of a limit.
 const (
 	Over        Standing = "over"        // the floors and leases under it add up to more
 	Disobeyed   Standing = "disobeyed"   // some device under it draws more than it was granted, or has fallen silent since it did
