@@ -3,6 +3,7 @@ package packaging_test
 
 import (
 	"debug/buildinfo"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,6 +101,18 @@ func TestHookSucceedsWhateverTheBinaryDoes(t *testing.T) {
 			}
 			run(t, "timeout", "30", "env", "-i", filepath.Join(prefix, "lib/wattlease/slurm-hook"))
 		})
+	}
+}
+
+func TestHookFindsTheBinaryWhenItIsCalledThroughALink(t *testing.T) {
+	prefix, link := copyLib(t), filepath.Join(t.TempDir(), "50-wattlease")
+	if err := errors.Join(os.Mkdir(filepath.Join(prefix, "bin"), 0o700), os.Symlink(filepath.Join(prefix, "lib/wattlease/slurm-hook"), link)); err != nil {
+		t.Fatal(err)
+	}
+	write(t, filepath.Join(prefix, "bin", "wattlease"), "#!/bin/sh\n")
+	// The shell's trace shows the call even if a busy machine lets the hook's deadline pass.
+	if trace := run(t, "sh", "-c", `sh -x "$0" 2>&1`, link); !strings.Contains(trace, prefix+"/lib/wattlease/../../bin/wattlease") {
+		t.Errorf("the hook does not call the binary of its package:\n%s", trace)
 	}
 }
 

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"wattlease/internal/config/cluster"
@@ -47,24 +49,36 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// What needs slurmdbd runs beside the lists, so that a database that hangs delays none of them.
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { warn(priorities.Check(ctx)...) })
 	done, err := slurm.Reconcile(ctx, roots, priorities)
-	switch {
-	case err != nil:
-	case c.JSON:
-		fmt.Printf("{\"jobs\":%d}\n", done.Jobs)
-	default:
-		fmt.Println("running jobs:", done.Jobs)
-	}
-	if done.Unmatched != "" {
-		fmt.Fprintf(os.Stderr, "warning: no job was saved, since none has a registered node; Slurm names such as %.60s, and `wattlease node list` must have the same names\n", done.Unmatched)
-	}
 	if err != nil {
 		return err
 	}
-	for _, warning := range priorities.Check(ctx) {
+	c.print(done)
+	return slurm.Watch(ctx, roots, priorities, done, began.Add(c.Watch))
+}
+
+func (c *slurmReconcileCommand) print(done slurm.Reconciled) {
+	switch {
+	case c.JSON:
+		_ = json.NewEncoder(os.Stdout).Encode(done) // as with Println, a closed output stops nothing
+	case done.Ignored > 0:
+		fmt.Printf("running jobs: %d, and %d ignored\n", done.Jobs, done.Ignored)
+	default:
+		fmt.Println("running jobs:", done.Jobs)
+	}
+	if done.Warning != "" {
+		warn(done.Warning)
+	}
+}
+
+func warn(warnings ...string) {
+	for _, warning := range warnings {
 		fmt.Fprintln(os.Stderr, "warning:", warning)
 	}
-	return slurm.Watch(ctx, roots, priorities, done, began.Add(c.Watch))
 }
 
 // slurmSwitch holds what both commands of power saving take.

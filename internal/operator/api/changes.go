@@ -265,6 +265,7 @@ type Saved struct {
 	Preview  *Preview `json:"preview,omitempty" doc:"Set for a dry run, which saves nothing"`
 	Note     string   `json:"note,omitempty" doc:"Set if the request looks like a slip, though it is valid"`
 	Key      string   `json:"key,omitempty" doc:"Set for a rotation: the text of the node's new key file"`
+	Ignored  int      `json:"ignored,omitempty" doc:"Set for a list of jobs: how many of those that run have no registered node"`
 }
 
 // Preview estimates what a change would do if the nodes' wants stayed as they are.

@@ -89,3 +89,32 @@ func TestAHeterogeneousJobIsNotCalledUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobIsFoundByItsNameAndAnArrayNamesItsTasks(t *testing.T) {
+	r, ctx := start(t), t.Context()
+	for id, name := range map[string]string{"11_10": "sweep", "11_9": "sweep", "12": "hpl", "13": "12"} {
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: id, Name: name, Nodes: "n001"}}))
+	}
+	for _, word := range []string{"hpl", "12"} {
+		if job, err := r.Admin.Job(ctx, word); err != nil || job.ID != "12" {
+			t.Errorf("%s finds %q: %v", word, job.ID, err)
+		}
+	}
+	for word, want := range map[string]string{"11": "tasks; ask for one of 11_9, 11_10", "sweep": "2 jobs are named", "1": "no job"} {
+		if _, err := r.Admin.Job(ctx, word); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the answer for %s is %v", word, err)
+		}
+	}
+}
+
+func TestAListIsToldOfItsNodesThatAreNotRegistered(t *testing.T) {
+	r := start(t)
+	jobs := []api.JobNotice{{ID: "1", Nodes: "n[001-004]"}, {ID: "2", Nodes: "n005,gpu1"}, {ID: "3", Nodes: "gpu[2-3]"}}
+	saved := must(r.Admin.ReconcileJobs(t.Context(), api.ReconcileJobs{Jobs: jobs}))
+	if saved.Ignored != 1 || !strings.Contains(saved.Note, "2 running jobs") || !strings.Contains(saved.Note, "gpu[1-3]") {
+		t.Errorf("the answer is %+v", saved)
+	}
+	if saved := must(r.Admin.ReconcileJobs(t.Context(), api.ReconcileJobs{Jobs: jobs[:1]})); saved.Note != "" {
+		t.Errorf("a right list gets the note %q", saved.Note)
+	}
+}

@@ -3,8 +3,6 @@ package apiserver
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"wattlease/internal/operator/api"
@@ -13,9 +11,12 @@ import (
 )
 
 func (s *server) job(ctx context.Context, in *struct {
-	ID string `query:"id" required:"true" minLength:"1" maxLength:"128"`
+	ID string `query:"id" required:"true" minLength:"1" maxLength:"256" doc:"A job's id, or else a running job's name"`
 }) (*answer[api.JobReport], error) {
 	report, err := s.findJob(ctx, in.ID)
+	if problem, failed := errors.AsType[*api.Problem](err); failed && problem.Code == api.CodeNotFound {
+		report, err = s.findJobByName(ctx, in.ID)
+	}
 	return encode(report), err
 }
 
@@ -27,27 +28,7 @@ func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) 
 	case len(runs) > 0:
 		return overview.DescribeJob(runs), nil
 	}
-	if parts := s.nameParts(id); parts != nil {
-		return api.JobReport{}, parts
-	}
-	return api.JobReport{}, problemf(api.CodeNotFound, "no job %q is running, or has ended in the last %d days; see `wattlease job list`", id, joblog.JobDays)
-}
-
-// nameParts returns nil unless the id is that of a heterogeneous job, whose parts have a record each.
-func (s *server) nameParts(id string) *api.Problem {
-	const mostParts = 128 // as in Slurm
-	var parts []string
-	for len(parts) < mostParts {
-		part := fmt.Sprintf("%s+%d", id, len(parts))
-		if runs, _ := s.root.Jobs().Runs(part); len(runs) == 0 { // the caller has reported a file that cannot be read
-			break
-		}
-		parts = append(parts, part)
-	}
-	if parts == nil {
-		return nil
-	}
-	return problemf(api.CodeNotFound, "job %q has a record for each of its parts; ask for one of %s", id, strings.Join(parts, ", "))
+	return api.JobReport{}, noSuchJob(id)
 }
 
 func unreadable(err error) *api.Problem {

@@ -80,6 +80,9 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		if err != nil {
 			return nil, s.undone(err)
 		}
+		if list, isList := any(body).(*api.ReconcileJobs); isList {
+			_ = s.noteUnregistered(ctx, list.Jobs, &saved) // the list is saved even if the note cannot be made
+		}
 		return encode(saved).response(), nil
 	})
 }

@@ -18,7 +18,7 @@ import (
 
 type jobShowCmd struct {
 	common
-	ID string `arg:"" help:"The job's id."`
+	ID string `arg:"" help:"The job's id, or a running job's name."`
 }
 
 func (cmd *jobShowCmd) Run(ctx context.Context) error {

@@ -22,10 +22,8 @@ func (d *Detail) find(subject, kind string) (api.Why, group, error) {
 		}
 	}
 	var ids []string
-	for j := range d.inJob {
-		if j.Title == subject && kind == "" {
-			ids = append(ids, j.Name)
-		}
+	if kind == "" {
+		ids = d.JobsNamed(subject)
 	}
 	switch len(ids) {
 	case 0:
@@ -33,8 +31,18 @@ func (d *Detail) find(subject, kind string) (api.Why, group, error) {
 	case 1:
 		return d.find(ids[0], "job")
 	}
-	slices.Sort(ids)
 	return api.Why{}, nil, fmt.Errorf("%d jobs are named %.100q; ask for one by its id: %s", len(ids), subject, shorten(strings.Join(ids, ", ")))
+}
+
+// JobsNamed returns the ids of the running jobs that have a name, in order.
+func (d *Detail) JobsNamed(name string) (ids []string) {
+	for j := range d.inJob {
+		if j.Title == name {
+			ids = append(ids, j.Name)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (d *Detail) jobsCalled(name string) []*state.Job {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.yaml.in/yaml/v4"
 
@@ -96,27 +97,34 @@ func (c classes) add(names, priorityName string) error {
 
 // Check warns of the names that Slurm does not know, since the jobs that they were meant for miss their priority.
 func (p Priorities) Check(ctx context.Context) []string {
-	return slices.Concat(
-		p.partitions.check(ctx, partitionsFile, "sinfo", "--all", "--local", "--noheader", "--format=%R"),
-		p.qos.check(ctx, qosFile, "sacctmgr", "--noheader", "--parsable2", "show", "qos", "format=name"),
-	)
+	var ofQOSs []string
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		ofQOSs = p.qos.check(ctx, qosFile, "sacctmgr", "--noheader", "--parsable2", "show", "qos", "format=name")
+	})
+	ofPartitions := p.partitions.check(ctx, partitionsFile, "sinfo", "--all", "--local", "--noheader", "--format=%R")
+	asking.Wait()
+	return append(ofPartitions, ofQOSs...)
 }
 
-func (c classes) check(ctx context.Context, file, program string, args ...string) (warnings []string) {
+func (c classes) check(ctx context.Context, file string, args ...string) (warnings []string) {
 	if len(c) == 0 {
 		return nil
 	}
-	listing, err := run(ctx, nil, program, args...)
+	var known []string
+	err := command{args: args}.read(ctx, func(line string) error {
+		known = append(known, strings.Fields(line)...)
+		return nil
+	})
 	if err != nil {
 		warnings = append(warnings, fmt.Sprintf("the names in %s are not checked: %v", file, err))
 	}
-	known := strings.Fields(listing)
 	for _, name := range slices.Sorted(maps.Keys(c)) {
 		switch {
 		case strings.Contains(name, "*"):
 			warnings = append(warnings, fmt.Sprintf("%s names %q, which matches no job: there are no patterns, and sinfo's * only marks the default partition", file, name))
 		case err == nil && !slices.Contains(known, name):
-			warnings = append(warnings, fmt.Sprintf("%s names %q, which `%s` does not list", file, name, program))
+			warnings = append(warnings, fmt.Sprintf("%s names %q, which `%s` does not list", file, name, args[0]))
 		}
 	}
 	return warnings

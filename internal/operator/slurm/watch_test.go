@@ -2,8 +2,6 @@ package slurm
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,14 +36,7 @@ func (r *lateRoots) ReconcileJobs(_ context.Context, list api.ReconcileJobs) (ap
 }
 
 func TestAJobWithNoQOSFromTheHookIsReconciledSoonAndOnce(t *testing.T) {
-	dir := t.TempDir()
-	t.Setenv("PATH", dir)
-	const squeue = `s=${SQUEUE_FORMAT##*%V}; printf "%s$s" 7 7 N/A 7 RUNNING 9 N/A batch n1 ana physics rush x N/A 0:01 N/A`
-	for name, script := range map[string]string{"squeue": squeue, "scontrol": ""} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte("#!/bin/sh\n"+script+"\n"), 0o700); err != nil {
-			t.Fatal(err)
-		}
-	}
+	standInQueue(t, "A=7 q=rush")
 	// In the second case a list had the job before its hook fired.
 	for qos, last := range map[string]Reconciled{"": {}, "rush": {listed: map[string]string{"7": "high"}}} {
 		synctest.Test(t, func(t *testing.T) {

@@ -22,7 +22,7 @@ func TestAWrappersChildDoesNotOutlastTheDeadline(t *testing.T) {
 		}
 		cancel()
 	}()
-	if _, err := run(ctx, nil, "sh", "-c", `cat "$0"; true`, pipe); err == nil {
+	if err := (command{args: []string{"sh", "-c", `cat "$0"; true`, pipe}}).read(ctx, func(string) error { return nil }); err == nil {
 		t.Error("a listing that was cut off is taken for whole")
 	}
 }

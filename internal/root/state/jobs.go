@@ -173,7 +173,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	}, refusal
 }
 
-// jobsCalled is JobsCalled for the running jobs. The old rules know no parts.
+// jobsCalled is JobsCalled for the running jobs. Formats 1 and 2 know no parts, and format 3 knows no tasks.
 func (s *State) jobsCalled(name string) []*Job {
 	if j := s.jobs[name]; j != nil {
 		return []*Job{j}
@@ -181,12 +181,19 @@ func (s *State) jobsCalled(name string) []*Job {
 	if s.legacy {
 		return nil
 	}
-	return JobsCalled(maps.Values(s.jobs), name)
+	members := JobsCalled(maps.Values(s.jobs), name)
+	if s.Format() < Format4 {
+		return slices.DeleteFunc(members, func(j *Job) bool { return !isPartOf(j, name) })
+	}
+	return members
 }
 
 func (s *State) planJobPriority(name string, priority power.Priority) (func(), *Refusal) {
 	parts := s.jobsCalled(name)
 	if len(parts) == 0 {
+		if s.Format() >= Format4 && slices.ContainsFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return j.Title == name }) {
+			return nil, refuse(NotFound, "%q is a job's name; give its id, which `wattlease job list` shows", name)
+		}
 		return nil, refuse(NotFound, "no job %q is running; see `wattlease job list`", name)
 	}
 	return func() {

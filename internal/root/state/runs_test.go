@@ -153,3 +153,12 @@ func TestAPriorityCoversEveryPartOfAHeterogeneousJob(t *testing.T) {
 		t.Error("the wrong jobs are pinned")
 	}
 }
+
+func TestAPriorityCoversTheRunningTasksOfAnArray(t *testing.T) {
+	a := newAsked(t)
+	a.ask(listOf(ListedJob{Name: "11_1", Nodes: "n001"}, ListedJob{Name: "11_20", Nodes: "n002"}, ListedJob{Name: "11_b", Nodes: "n003"}), "")
+	a.ask(Request{Kind: SetJobPriority, Name: "11", Priority: power.High}, "")
+	if !a.Job("11_1").Pinned || !a.Job("11_20").Pinned || a.Job("11_b").Pinned {
+		t.Error("the wrong jobs are pinned")
+	}
+}

@@ -1,0 +1,115 @@
+package slurm
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+// squeueArgs lists jobs in every state, since a flag such as STOPPED, which any user can set, hides a job from a
+// filter for RUNNING. They are in the order of their starts, as the roots take later lines for newer jobs.
+// Without --array, a task that was requeued would vanish into the line of the tasks that have not started.
+var squeueArgs = []string{"squeue", "--all", "--array", "--local", "--noheader", "--states=all", "--sort=S,i"}
+
+// squeueFields are in the order in which parseQueued reads them.
+var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j", "%S", "%M", "%V"}
+
+// A job that has nodes runs unless it is in one of these states or SUSPENDED, so a state that Slurm may add ends nothing.
+var (
+	endedStates   = strings.Fields("COMPLETING COMPLETED CANCELLED FAILED TIMEOUT NODE_FAIL PREEMPTED BOOT_FAIL DEADLINE OUT_OF_MEMORY STAGE_OUT")
+	waitingStates = strings.Fields("PENDING EXPEDITING REQUEUED REQUEUE_FED REQUEUE_HOLD RESV_DEL_HOLD SPECIAL_EXIT REVOKED")
+)
+
+// phase is what matters here of a job's state.
+type phase int
+
+const (
+	waiting phase = iota // it has not run since it was submitted or requeued, though it may have been cancelled
+	running
+	suspended
+	ended
+)
+
+// queuedJob is a line of squeue. A time that squeue does not give is zero.
+type queuedJob struct {
+	job
+	phase                  phase
+	held                   bool // it was suspended by hand
+	completing             bool // its nodes are in their epilogs, and squeue names only those that still are
+	submitted, start, stop time.Time
+	used                   time.Duration // leaves out suspensions; it is negative if squeue does not give it
+}
+
+// newSecret returns a word with which to mark the output's structure. Slurm prints jobs' names raw, so a user who knew the word
+// could forge a line. It is therefore drawn anew each time, and kept off the command line, which other users can read.
+func newSecret() string { return rand.Text()[:12] }
+
+// readQueue returns the jobs that squeue lists. Of those that wait, it keeps only the ones that the roots take to be running.
+func readQueue(ctx context.Context, known map[string]*api.Job) ([]queuedJob, error) {
+	separator := "|" + newSecret()
+	format := "SQUEUE_FORMAT=" + strings.Join(squeueFields, separator) + separator
+	var jobs []queuedJob
+	var fields []string
+	err := command{args: squeueArgs, variables: []string{format, "SLURM_TIME_FORMAT=%s"}, recordEnd: separator}.read(ctx, func(field string) error {
+		if len(fields) == 0 {
+			if field = strings.TrimPrefix(field, "\n"); !onlyDigits(field) {
+				return fmt.Errorf("it printed %.80q, not the fields that it was asked for", field)
+			}
+		}
+		if fields = append(fields, field); len(fields) < len(squeueFields) {
+			return nil
+		}
+		if j := parseQueued(fields, time.Now()); j.phase != waiting || known[j.id()] != nil {
+			jobs = append(jobs, j)
+		}
+		fields = fields[:0]
+		return nil
+	})
+	if rest := strings.Join(fields, " "); err == nil && rest != "" {
+		err = fmt.Errorf("its output ends in the middle of a line, at %.80q", rest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("squeue failed, so no job was changed: %w", err)
+	}
+	return jobs, nil
+}
+
+func parseQueued(f []string, now time.Time) queuedJob {
+	j := queuedJob{
+		job:       job{number: f[0], array: f[1], task: f[2], part: f[3], partition: f[7], nodes: f[8], user: f[9], account: f[10], qos: f[11], name: f[12]},
+		submitted: parseTime(f[15]), start: parseTime(f[13]), stop: parseTime(f[6]), used: parseDuration(f[14]),
+		held: f[5] == "0", // a job's rank is 0 from `scontrol suspend` until `scontrol resume`
+	}
+	state := f[4]
+	j.completing = state == "COMPLETING"
+	// While a requeued job's nodes are in their epilogs, squeue gives the times that Slurm expects of its next run, or none.
+	requeued := j.completing && (j.stop.IsZero() || j.stop.After(now.Add(time.Second)))
+	switch {
+	case j.nodes == "" || requeued || slices.Contains(waitingStates, state):
+		j.phase = waiting
+	case slices.Contains(endedStates, state):
+		j.phase = ended
+	case state == "SUSPENDED":
+		j.phase = suspended
+	default:
+		j.phase = running
+	}
+	return j
+}
+
+// wasSuspended reports whether the job is suspended or ever was, if squeue has given its times. It takes a time before they were printed.
+func (j queuedJob) wasSuspended(asked time.Time) bool {
+	if j.phase == waiting || j.start.IsZero() || j.used < 0 || j.used > longestRun {
+		return false
+	}
+	until := asked.Truncate(time.Second)
+	if j.phase == ended {
+		until = j.stop
+	}
+	return j.phase == suspended || until.Sub(j.start) > j.used
+}
