@@ -1,0 +1,119 @@
+// Package ranges has sets of numbers that mostly lie in long runs. An operation costs a step for each run, whatever its length.
+package ranges
+
+import (
+	"iter"
+	"slices"
+)
+
+// Set lists the first number of each run and then the number after its last, in rising order. So {1, 4, 9, 10}
+// has 1, 2, 3 and 9. No operation changes a set, so sets may be shared.
+type Set []uint32
+
+// Of returns the set of some numbers, which it sorts.
+func Of(numbers ...uint32) (s Set) {
+	slices.Sort(numbers)
+	for _, n := range numbers {
+		if last := len(s) - 1; last > 0 && n <= s[last] {
+			s[last] = n + 1
+		} else {
+			s = append(s, n, n+1)
+		}
+	}
+	return s
+}
+
+// Valid reports whether a list that was read from elsewhere is a set.
+func (s Set) Valid() bool {
+	for i := 1; i < len(s); i++ {
+		if s[i] <= s[i-1] {
+			return false
+		}
+	}
+	return len(s)%2 == 0
+}
+
+// Runs yields the first number of each run, and the number after its last.
+func (s Set) Runs(yield func(first, end uint32) bool) {
+	for i := 0; i < len(s); i += 2 {
+		if !yield(s[i], s[i+1]) {
+			return
+		}
+	}
+}
+
+// All yields the numbers in rising order.
+func (s Set) All(yield func(uint32) bool) {
+	for first, end := range s.Runs {
+		for n := first; n < end; n++ {
+			if !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+// Size counts the numbers.
+func (s Set) Size() (size int) {
+	for first, end := range s.Runs {
+		size += int(end - first)
+	}
+	return size
+}
+
+// Chunks divides the set into sets of at most that many numbers.
+func (s Set) Chunks(size uint32) iter.Seq[Set] {
+	return func(yield func(Set) bool) {
+		var chunk Set
+		room := size
+		for first, end := range s.Runs {
+			for first < end {
+				taken := min(end-first, room)
+				chunk, first, room = append(chunk, first, first+taken), first+taken, room-taken
+				if room > 0 {
+					continue
+				}
+				if !yield(chunk) {
+					return
+				}
+				chunk, room = nil, size
+			}
+		}
+		if chunk != nil {
+			yield(chunk)
+		}
+	}
+}
+
+// Union returns the numbers that are in either set.
+func (s Set) Union(other Set) Set { return combine(s, other, func(a, b bool) bool { return a || b }) }
+
+// Common returns the numbers that are in both sets.
+func (s Set) Common(other Set) Set {
+	if len(s) == 0 || len(other) == 0 || s[len(s)-1] <= other[0] || other[len(other)-1] <= s[0] {
+		return nil
+	}
+	return combine(s, other, func(a, b bool) bool { return a && b })
+}
+
+// Without returns the numbers of s that are not in the other set.
+func (s Set) Without(other Set) Set { return combine(s, other, func(a, b bool) bool { return a && !b }) }
+
+// combine walks both lists. A number is in a set if an odd count of that list's entries are at or below it.
+func combine(a, b Set, keep func(inA, inB bool) bool) (result Set) {
+	for i, j := 0, 0; i < len(a) || j < len(b); {
+		var at uint32
+		switch {
+		case j == len(b) || i < len(a) && a[i] < b[j]:
+			at, i = a[i], i+1
+		case i == len(a) || b[j] < a[i]:
+			at, j = b[j], j+1
+		default:
+			at, i, j = a[i], i+1, j+1
+		}
+		if keep(i%2 == 1, j%2 == 1) != (len(result)%2 == 1) {
+			result = append(result, at)
+		}
+	}
+	return result
+}

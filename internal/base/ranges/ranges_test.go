@@ -1,0 +1,47 @@
+package ranges
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func fromBits(mask uint32) Set {
+	var numbers []uint32
+	for n := range uint32(32) {
+		if mask>>n&1 == 1 {
+			numbers = append([]uint32{n, n}, numbers...)
+		}
+	}
+	return Of(numbers...)
+}
+
+func TestSetsAgreeWithBitmaps(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		x, y := rng.Uint32()>>rng.IntN(33), rng.Uint32()<<rng.IntN(33)
+		a, b := fromBits(x), fromBits(y)
+		if !slices.Equal(a.Union(b), fromBits(x|y)) || !slices.Equal(a.Common(b), fromBits(x&y)) || !slices.Equal(a.Without(b), fromBits(x&^y)) {
+			t.Fatalf("%v and %v give %v, %v and %v", a, b, a.Union(b), a.Common(b), a.Without(b))
+		}
+		var chunked []uint32
+		for chunk := range a.Chunks(5) {
+			if !chunk.Valid() || chunk.Size() != min(5, bits.OnesCount32(x)-len(chunked)) {
+				t.Fatalf("%v has the chunk %v", a, chunk)
+			}
+			chunked = slices.AppendSeq(chunked, chunk.All)
+		}
+		if !slices.Equal(Of(chunked...), a) {
+			t.Fatalf("the chunks of %v have %v", a, chunked)
+		}
+	}
+}
+
+func TestListsThatAreNoSets(t *testing.T) {
+	for _, s := range []Set{{1}, {2, 2}, {1, 5, 4, 9}} {
+		if s.Valid() {
+			t.Errorf("%v passes for a set", s)
+		}
+	}
+}

@@ -1,0 +1,284 @@
+// Package billing works out what each run of a job has drawn. It does no I/O, and no lease depends on it.
+//
+// The Book is part of the roots' replicated state. It knows which nodes each run had at which times, and which of
+// that time is still owed a measurement. The leader's Collector asks managers for those, by nodes and period. Agents
+// cut their counters at the period's ends, a manager adds up its nodes, and the leader puts the sum into an Entry of the log.
+//
+// An answer is a fact about some nodes in some period, so it does not matter who gives it, when it comes or how often:
+// the book takes it once. When a run has ended, an entry saves its Record, which package joblog keeps.
+package billing
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/ranges"
+)
+
+const (
+	// Memory is for how long a run stays in the book after its end, and so can be corrected.
+	Memory = time.Hour
+
+	// Ended runs may weigh this much, which is about 10,000 small ones. Past it the oldest are forgotten early,
+	// and past mostWeight even those that still wait for their last counts. A flood of notices must not fill memory.
+	usualWeight, mostWeight = 120_000, 720_000
+
+	maxMembers  = 400 // bytes
+	maxBindings = 64
+)
+
+// Head holds the book's single values.
+type Head struct {
+	Clock
+	LastStep step `cbor:",omitzero"`
+
+	LastNode   uint32 // the highest number that a node has been given
+	LastRun    uint64 // the highest Run.Serial
+	LastRecord uint64 // the last Record.Number, or the epoch alone; 0 until the book is opened
+
+	KnownSince int64  // it has every run that ended after this time
+	Forgotten  uint64 // the highest Number of any record whose run it no longer has
+
+	// Converted is when the book took over a state of format 3, or 0. What the running jobs had drawn by then comes as Entry.Inherited.
+	Converted int64 `cbor:",omitempty"`
+
+	Bindings []binding `cbor:",omitempty"` // the oldest first
+}
+
+// binding says which named limit has set the machine's ceiling from some time on. An empty name is the cap.
+type binding struct {
+	From  int64
+	Limit string
+}
+
+// Book has the running jobs, and those that have lately ended. Its zero value is empty. Only entries of the log change it.
+type Book struct {
+	Head
+
+	running  map[Key]*Run
+	ended    []*Run // in the order of Run.Closed
+	weight   int    // theirs
+	bySerial map[uint64]*Run
+	byID     map[string][]*Run
+	index    index
+
+	// These are what the last entry did.
+	changed []*Run
+	saved   []Record
+}
+
+// Image is a Book as it is stored.
+type Image struct {
+	Head Head
+	Runs   []*Run
+}
+
+// Image shares the book's runs.
+func (b *Book) Image() Image { return Image{b.Head, b.runs()} }
+
+// Load fills an empty book.
+func (b *Book) Load(img Image) {
+	b.Head = img.Head
+	for _, r := range img.Runs {
+		b.insert(r)
+	}
+}
+
+func (b *Book) runs() []*Run {
+	running := slices.SortedFunc(maps.Values(b.running), func(a, b *Run) int { return cmp.Compare(a.Serial, b.Serial) })
+	return append(running, b.ended...)
+}
+
+func (b *Book) insert(r *Run) {
+	if b.running == nil {
+		b.running, b.bySerial, b.byID, b.index = map[Key]*Run{}, map[uint64]*Run{}, map[string][]*Run{}, newIndex()
+	}
+	b.bySerial[r.Serial], b.byID[r.ID] = r, append(b.byID[r.ID], r)
+	b.index.add(r)
+	if r.Ended == 0 {
+		b.running[r.Key] = r
+	} else {
+		b.ended, b.weight = append(b.ended, r), b.weight+b.index.weight(r)
+	}
+}
+
+func (b *Book) remove(r *Run) {
+	if r.Ended == 0 {
+		delete(b.running, r.Key)
+	} else {
+		b.ended, b.weight = withoutRun(b.ended, r), b.weight-b.index.weight(r)
+	}
+	b.index.remove(r)
+	delete(b.bySerial, r.Serial)
+	if b.byID[r.ID] = withoutRun(b.byID[r.ID], r); len(b.byID[r.ID]) == 0 {
+		delete(b.byID, r.ID)
+	}
+}
+
+// NumberNode returns a number that no node has had.
+func (b *Book) NumberNode() uint32 {
+	b.LastNode++
+	return b.LastNode
+}
+
+// Find returns the run with that key, or nil.
+func (b *Book) Find(key Key) *Run {
+	for _, r := range slices.Backward(b.byID[key.ID]) {
+		if r.Key == key {
+			return r
+		}
+	}
+	return nil
+}
+
+// RunsOf returns a job's runs, the oldest first.
+func (b *Book) RunsOf(id string) []*Run {
+	return slices.SortedFunc(slices.Values(b.byID[id]), func(a, b *Run) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Serial, b.Serial)) })
+}
+
+// Placement says where a run is.
+type Placement struct {
+	Label    // without Members
+	Tag      uint32
+	Order    int
+	Nodes    ranges.Set    // not empty
+	Hostlist func() string // names them
+}
+
+// Place begins a run at the date in its key. If that runs already, it is changed from another date on.
+func (b *Book) Place(p Placement, date int64) *Run {
+	r, at := b.Find(p.Key), b.timeOf(date)
+	if r == nil {
+		b.LastRun, at = b.LastRun+1, b.timeOf(p.Started)
+		r = &Run{Serial: b.LastRun, Tag: p.Tag, Order: p.Order, Period: Period{at, Forever}}
+		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
+	} else {
+		b.remove(r)
+	}
+	if r.Ended != 0 { // a start with the very date of an ended run, which therefore goes on
+		r.endAt(Forever)
+		r.Ended, r.EndGuessed, r.Closed, r.Stale = 0, false, 0, 0
+	}
+	p.Members, p.Repeat = r.Members, p.Repeat || r.Repeat
+	if p.Nodes.Size() >= r.mostNodes() && (r.Stays == nil || !slices.Equal(p.Nodes, r.Stays[len(r.Stays)-1].Nodes)) {
+		p.Members = Shorten(p.Hostlist())
+	}
+	r.Label = p.Label
+	r.stay(at, p.Nodes, p.Priority)
+	b.insert(r)
+	b.note(r)
+	return r
+}
+
+// MayBe reports whether neither the user nor the account is known to differ.
+func (o Owner) MayBe(other Owner) bool {
+	agree := func(a, b string) bool { return a == b || a == "" || b == "" }
+	return agree(o.User, other.User) && agree(o.Account, other.Account)
+}
+
+// Shorten returns a hostlist as a record has it.
+func Shorten(list string) string {
+	if len(list) > maxMembers {
+		return strings.Clone(list[:maxMembers]) + "..."
+	}
+	return list
+}
+
+// Open follows the first entry of format 4, once the jobs that run have been placed. If there were entries before, their time is not owed.
+func (b *Book) Open(epoch uint64, converted bool) {
+	b.LastRecord = epoch << 32
+	if !converted {
+		return
+	}
+	b.Converted, b.KnownSince = b.Now, b.Now
+	for _, r := range b.running {
+		r.Owed, r.Disturbed = r.Owed.during(Period{b.Now, Forever}), Region{}
+	}
+}
+
+// Evidence says how the end of a run became known.
+type Evidence uint8
+
+// The kinds of evidence.
+const (
+	Missing Evidence = iota // a list lacks it, or it has lost its nodes
+	Noticed                 // its end notice has come
+	Dated                   // its scheduler says when it ended
+)
+
+// End ends a run at a date, or moves the end that it has.
+func (b *Book) End(r *Run, date int64, by Evidence) {
+	at, guessed := b.timeOf(date), r.inDoubt() && by != Dated && (by == Missing || r.Revival.Fate == Over)
+	if guessed {
+		at = min(at, r.lastKnown())
+	} else {
+		r.Confirm()
+	}
+	if at = max(at, r.From); at == r.Until && guessed == r.EndGuessed {
+		return
+	}
+	if date == 0 || at != b.timeOf(date) {
+		date = b.DateOf(at)
+	}
+	b.remove(r)
+	r.endAt(at)
+	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
+	b.insert(r)
+	b.note(r)
+}
+
+// SetUndated replaces Run.Undated with the time between two dates. If those are equal, there is none.
+func (b *Book) SetUndated(r *Run, from, until int64) {
+	var undated Period
+	if from < until {
+		undated = Period{b.timeOf(max(from, 1)), b.timeOf(until)}
+	}
+	old := r.Undated
+	if undated == old {
+		return
+	}
+	if old.Overlaps(undated) {
+		r.recount(Period{min(old.From, undated.From), max(old.From, undated.From)})
+		r.recount(Period{min(old.Until, undated.Until), max(old.Until, undated.Until)})
+	} else {
+		r.recount(old)
+		r.recount(undated)
+	}
+	r.Undated = undated
+	b.note(r)
+}
+
+func (b *Book) note(r *Run) {
+	b.changed = append(b.changed, r)
+	if r.Ended != 0 {
+		r.Stale = cmp.Or(r.Stale, b.Now)
+	}
+}
+
+// Finish comes after everything else that an entry does to the book. It takes the named limit that now sets the ceiling, or "".
+func (b *Book) Finish(limit string) {
+	if limit != b.limitAt(Forever) {
+		b.Bindings = append(slices.Clip(b.Bindings[max(len(b.Bindings)+1-maxBindings, 0):]), binding{b.Now, limit})
+	}
+	for len(b.ended) > 0 {
+		r := b.ended[0]
+		if b.Now-r.Closed < Memory.Milliseconds() && b.weight <= mostWeight && (b.weight <= usualWeight || r.Stale != 0) {
+			return
+		}
+		b.save(r)
+		b.remove(r)
+		b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number)
+	}
+}
+
+func (b *Book) limitAt(at int64) string {
+	for _, binding := range slices.Backward(b.Bindings) {
+		if binding.From <= at {
+			return binding.Limit
+		}
+	}
+	return ""
+}

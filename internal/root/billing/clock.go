@@ -1,0 +1,47 @@
+package billing
+
+// The book has a time of its own: Unix milliseconds, less all the steps that the roots' wall clocks have made. So a step
+// shows in a job's dates, and changes neither its length nor its energy. Agents date their readings by this time too.
+
+// ClockSlack is by how many milliseconds two leaders' clocks may differ with no step between them.
+const ClockSlack = 2000
+
+// Clock is what the leader puts on each entry.
+type Clock struct {
+	Now     int64 `cbor:"1,keyasint,omitempty"` // the book's time
+	Stepped int64 `cbor:"2,keyasint,omitempty"` // the date less that time
+}
+
+// step is the last change of Clock.Stepped.
+type step struct {
+	Period       // it was made at some time in this
+	Before int64 // Clock.Stepped until then
+}
+
+// Advance comes before anything else that an entry does to the book. An entry whose leader had not heard the time has only its date, or 0.
+func (b *Book) Advance(c Clock, date int64) {
+	b.changed, b.saved = nil, nil
+	if c.Now == 0 {
+		c = Clock{date - b.Stepped, b.Stepped}
+	}
+	if c.Stepped != b.Stepped {
+		b.LastStep = step{Period{b.Now, c.Now}, b.Stepped}
+	}
+	b.Clock = Clock{max(b.Now, c.Now, 1), c.Stepped}
+}
+
+// DateOf returns the date of one of the book's times, as the clocks stand now.
+func (b *Book) DateOf(at int64) int64 { return at + b.Stepped }
+
+// timeOf returns the book's time at a date, which may have been read before the last step. No date, or one to come, means the present.
+func (b *Book) timeOf(date int64) int64 {
+	if date == 0 {
+		return b.Now
+	}
+	at, unstepped := date-b.Stepped, date-b.LastStep.Before
+	sinceStep := b.LastStep.From-ClockSlack <= at && at <= b.Now+ClockSlack
+	if !sinceStep && unstepped <= b.LastStep.Until {
+		at = unstepped
+	}
+	return max(min(at, b.Now), 1)
+}

@@ -1,0 +1,128 @@
+package billing
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+)
+
+// Entry is what the leader adds to the book at one time. Its parts take effect in this order.
+type Entry struct {
+	Recounts  []Recount     `cbor:",omitempty"`
+	Settled   []Settlement  `cbor:",omitempty"`
+	Counts    []Count       `cbor:",omitempty"`
+	Inherited []Inheritance `cbor:",omitempty"`
+	Save      []uint64      `cbor:",omitempty"` // the serials of ended runs whose records are to be saved
+}
+
+// Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
+type Recount struct {
+	Run uint64 `cbor:"1,keyasint"`
+	Period
+}
+
+// Settlement says that all the recounts have been made which a run's Disturbed called for, when it was this.
+type Settlement struct {
+	Run uint64 `cbor:"1,keyasint"`
+	Region
+}
+
+// Count is all that was measured for a run in one region. It is empty for one that the run does not pay for.
+type Count struct {
+	Run  uint64 `cbor:"1,keyasint"`
+	Fate Fate   `cbor:"2,keyasint,omitempty"` // what these nodes show, if the run was revived
+	Region
+	Measurement
+}
+
+// Inheritance is what a root of format 3 had measured for a run that was still running.
+type Inheritance struct {
+	Key
+	Measurement
+}
+
+// Apply carries out an entry. It skips whatever names a run that has been forgotten.
+func (b *Book) Apply(e *Entry) {
+	for _, c := range e.Recounts {
+		if r := b.bySerial[c.Run]; r != nil {
+			r.recount(c.Period)
+			b.note(r)
+		}
+	}
+	for _, s := range e.Settled {
+		if r := b.bySerial[s.Run]; r != nil {
+			if (regions{s.Region}).covers(r.Disturbed) {
+				r.Disturbed = Region{}
+			}
+			b.changed = append(b.changed, r)
+		}
+	}
+	for _, c := range e.Counts {
+		if r := b.bySerial[c.Run]; r != nil && r.count(b.Now, &c) {
+			if r.Revival != nil && r.Revival.Fate == Unknown {
+				r.Revival.Fate = c.Fate
+			}
+			b.note(r)
+		}
+	}
+	for _, i := range e.Inherited {
+		if r := b.heir(i); r != nil {
+			r.Inherited = i.Measurement
+			b.note(r)
+		}
+	}
+	for _, serial := range e.Save {
+		if r := b.bySerial[serial]; r != nil {
+			b.save(r)
+		}
+	}
+}
+
+// heir returns the run that would gain by an inheritance, or nil. Each root of format 3 had counted for itself, and the longest count is kept.
+func (b *Book) heir(i Inheritance) *Run {
+	if r := b.Find(i.Key); r != nil && r.From < b.Converted && r.Inherited.Millis < i.Millis {
+		return r
+	}
+	return nil
+}
+
+// save makes an ended run's first record, or a correction if the last one no longer holds.
+func (b *Book) save(r *Run) {
+	if r.Stale == 0 {
+		return
+	}
+	record := r.record(r.Period)
+	record.Afterwards, r.Stale = r.afterwards(), 0
+	if old := r.Saved; old != nil {
+		unnumbered := *old
+		unnumbered.Number, unnumbered.Corrects, unnumbered.Afterwards = 0, 0, record.Afterwards
+		if reflect.DeepEqual(unnumbered, record) {
+			return
+		}
+		record.Corrects = old.First()
+	}
+	if part := record.Afterwards; part != nil {
+		b.LastRecord++
+		part.Number = b.LastRecord
+		if r.Saved != nil && r.Saved.Afterwards != nil {
+			part.Corrects = r.Saved.Afterwards.First()
+		}
+	}
+	b.LastRecord++
+	record.Number = b.LastRecord
+	r.Saved, b.saved = &record, append(b.saved, record)
+}
+
+// Saved returns the records that the last entry saved. A reader may keep them.
+func (b *Book) Saved() []Record { return b.saved }
+
+// AllSaved returns the last record of each run in the book that has one, in the order of their numbers.
+func (b *Book) AllSaved() (records []Record) {
+	for _, r := range b.ended {
+		if r.Saved != nil {
+			records = append(records, *r.Saved)
+		}
+	}
+	slices.SortFunc(records, func(a, b Record) int { return cmp.Compare(a.Number, b.Number) })
+	return records
+}

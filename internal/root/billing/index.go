@@ -1,0 +1,106 @@
+package billing
+
+import (
+	"iter"
+	"slices"
+
+	"wattlease/internal/base/ranges"
+)
+
+// blockSize is how many neighbouring nodes share one list of runs.
+const blockSize = 32
+
+// index finds the runs that may have had some nodes at some time.
+type index struct {
+	blocks   map[uint32]*block
+	blocksOf map[*Run]ranges.Set
+}
+
+type block struct {
+	running []*Run
+	ended   []*Run // in the order of Run.Closed
+}
+
+func newIndex() index { return index{map[uint32]*block{}, map[*Run]ranges.Set{}} }
+
+func blocksOf(nodes ranges.Set) ranges.Set {
+	var blocks []uint32
+	for first, end := range nodes.Runs {
+		for n := first / blockSize; n <= (end-1)/blockSize; n++ {
+			blocks = append(blocks, n)
+		}
+	}
+	return ranges.Of(blocks...)
+}
+
+func (b *block) listFor(r *Run) *[]*Run {
+	if r.Ended == 0 {
+		return &b.running
+	}
+	return &b.ended
+}
+
+func (x index) add(r *Run) {
+	var nodes ranges.Set
+	for _, s := range r.Stays {
+		nodes = nodes.Union(s.Nodes)
+	}
+	x.blocksOf[r] = blocksOf(nodes)
+	for n := range x.blocksOf[r].All {
+		if x.blocks[n] == nil {
+			x.blocks[n] = new(block)
+		}
+		list := x.blocks[n].listFor(r)
+		*list = append(*list, r)
+	}
+}
+
+func (x index) remove(r *Run) {
+	for n := range x.blocksOf[r].All {
+		list := x.blocks[n].listFor(r)
+		*list = withoutRun(*list, r)
+	}
+	delete(x.blocksOf, r)
+}
+
+// weight is about in proportion to the memory that a run takes.
+func (x index) weight(r *Run) int {
+	weight := 10 + x.blocksOf[r].Size()/8
+	for _, s := range r.Stays {
+		weight += 2 + len(s.Nodes)/16
+	}
+	return weight
+}
+
+// near yields every run that has any of a region, and some others. It may yield one several times.
+func (x index) near(region Region) iter.Seq[*Run] {
+	return func(yield func(*Run) bool) {
+		for n := range blocksOf(region.Nodes).All {
+			b := x.blocks[n]
+			if b == nil {
+				continue
+			}
+			recent := len(b.ended)
+			for recent > 0 && b.ended[recent-1].Closed > region.From {
+				recent--
+			}
+			for _, list := range [][]*Run{b.running, b.ended[recent:]} {
+				for _, r := range list {
+					if !yield(r) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// withoutRun is quick for the first of a list, which is the usual case.
+func withoutRun(list []*Run, r *Run) []*Run {
+	i := slices.Index(list, r)
+	if i == 0 {
+		list[0] = nil
+		return list[1:]
+	}
+	return slices.Delete(list, i, i+1)
+}

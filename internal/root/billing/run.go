@@ -1,0 +1,198 @@
+package billing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/water"
+)
+
+const (
+	// maxSlices is how many sums a run keeps apart. With more, less is asked for again when a date changes.
+	maxSlices = 10
+
+	// maxOwed bounds a run's list of owed regions. Past it the oldest is given up, and stays a gap.
+	maxOwed = 256
+)
+
+// Run is one run of a job in the book. Each node-millisecond of its stays is owed at first, and then moves to one of its slices.
+type Run struct {
+	Label
+	Serial uint64 // names it in entries
+	Tag    uint32 `cbor:",omitempty"` // names it in grants
+	Order  int    `cbor:",omitempty"` // of runs that began together on one node, the highest counts as the newest
+
+	Period           // in the book's time
+	Ended      int64 `cbor:",omitempty"` // the date of its end, or 0
+	EndGuessed bool  `cbor:",omitempty"`
+	Closed     int64 `cbor:",omitempty"` // when the book learned of that end
+
+	Stays   []Stay  // they follow each other, and fill the Period
+	Undated Period  `cbor:",omitzero"` // nobody knows when in this time the job really ran, so none of it is charged
+	Owed    regions `cbor:",omitempty"`
+	Slices  []Slice `cbor:",omitempty"` // in order, and apart
+
+	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.
+	// Nothing is counted for it until the leader has had those counted again.
+	Disturbed Region `cbor:",omitzero"`
+
+	Revival   *Revival    `cbor:",omitempty"`
+	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted
+
+	Saved *Record `cbor:",omitempty"` // its last record
+	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
+}
+
+// Stay is a time in which a run had the same nodes and the same priority.
+type Stay struct {
+	Region
+	Priority power.Priority `cbor:"33,keyasint,omitempty"`
+}
+
+// Slice sums all that has been counted for a run within one period.
+type Slice struct {
+	Period
+	Measurement
+}
+
+// outranks reports whether a node that is in both stays counts for r: the newest run of the highest priority.
+func (r *Run) outranks(own Stay, other *Run, theirs Stay) bool {
+	return cmp.Or(
+		cmp.Compare(water.TierOf(theirs.Priority), water.TierOf(own.Priority)),
+		cmp.Compare(r.From, other.From), cmp.Compare(r.Order, other.Order), cmp.Compare(r.Serial, other.Serial),
+	) > 0
+}
+
+func (r *Run) stayed(p Period) (list regions) {
+	for _, s := range r.Stays {
+		if s.Overlaps(p) {
+			list = append(list, Region{s.Nodes, s.Period.common(p)})
+		}
+	}
+	return list
+}
+
+// stay gives a running run other nodes, or another priority, from some time on.
+func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
+	if len(r.Stays) > 0 {
+		last := r.Stays[len(r.Stays)-1]
+		if last.Priority == priority && slices.Equal(last.Nodes, nodes) {
+			return
+		}
+		at = max(at, last.From)
+		r.endAt(at)
+	}
+	region := Region{nodes, Period{at, Forever}}
+	r.Stays, r.Until, r.Owed = append(r.Stays, Stay{region, priority}), Forever, r.Owed.with(region)
+	r.disturb(region)
+}
+
+// endAt moves the run's end, in either direction.
+func (r *Run) endAt(at int64) {
+	at = max(at, r.From)
+	if at > r.Until {
+		gained := Region{r.Stays[len(r.Stays)-1].Nodes, Period{r.Until, at}}
+		r.Owed = r.Owed.with(gained)
+		r.disturb(gained)
+	}
+	lost := Period{at, r.Until}
+	r.disturb(r.stayed(lost)...)
+	r.recount(lost)
+	for len(r.Stays) > 1 && r.Stays[len(r.Stays)-1].From >= at {
+		r.Stays = r.Stays[:len(r.Stays)-1]
+	}
+	r.Until, r.Stays[len(r.Stays)-1].Until = at, at
+	r.Owed = r.Owed.during(r.Period)
+}
+
+func (r *Run) disturb(changed ...Region) {
+	for _, c := range changed {
+		r.Disturbed = Region{r.Disturbed.Nodes.Union(c.Nodes), r.Disturbed.covering(c.Period)}
+	}
+}
+
+// recount drops the slices that have any time of a period, and owes all their time again. Nothing is ever
+// subtracted from a sum, so if a node cannot answer a second time, the result is a gap and never a wrong charge.
+func (r *Run) recount(p Period) {
+	var dropped Period
+	r.Slices = slices.DeleteFunc(r.Slices, func(s Slice) bool {
+		if s.Overlaps(p) {
+			dropped = dropped.covering(s.Period)
+		}
+		return s.Overlaps(p)
+	})
+	for _, region := range r.stayed(dropped) {
+		r.Owed = r.Owed.without(region).with(region)
+	}
+}
+
+// count takes a measurement only if all of its region is owed. So no node's time is counted twice, whoever repeats an answer.
+func (r *Run) count(now int64, c *Count) (taken bool) {
+	if c.empty() || !r.Owed.covers(c.Region) || c.Millis > 0 && c.Overlaps(r.Undated) {
+		return false
+	}
+	r.Owed = r.Owed.without(c.Region)
+	if len(r.Owed) > maxOwed {
+		slices.SortStableFunc(r.Owed, func(a, b Region) int { return cmp.Compare(b.Until, a.Until) })
+		r.Owed = r.Owed[:maxOwed]
+	}
+	sum := Slice{c.Period, c.Measurement}
+	r.Slices = slices.DeleteFunc(r.Slices, func(s Slice) bool {
+		if s.Overlaps(c.Period) {
+			sum.join(s)
+		}
+		return s.Overlaps(c.Period)
+	})
+	place, _ := slices.BinarySearchFunc(r.Slices, sum.From, func(s Slice, from int64) int { return cmp.Compare(s.From, from) })
+	r.Slices = slices.Insert(r.Slices, place, sum)
+	if len(r.Slices) > maxSlices {
+		r.thin(now)
+	}
+	return true
+}
+
+func (s *Slice) join(other Slice) {
+	s.Period = s.covering(other.Period)
+	s.add(other.Measurement)
+}
+
+// thin joins the two neighbours that are shortest for their age, since recent dates are the likeliest to change.
+func (r *Run) thin(now int64) {
+	best, least := 0, math.Inf(1)
+	for i, second := range r.Slices[1:] {
+		both := r.Slices[i].covering(second.Period)
+		spansRecovery := r.Revival != nil && both.From < r.Revival.Lost.Until && r.Revival.Lost.Until < both.Until
+		if cost := float64(both.Length()) / float64(max(now-both.Until, 1)); cost < least && !spansRecovery {
+			best, least = i, cost
+		}
+	}
+	r.Slices[best].join(r.Slices[best+1])
+	r.Slices = slices.Delete(r.Slices, best+1, best+2)
+}
+
+// record describes the part of the run that lies in a period.
+func (r *Run) record(p Period) Record {
+	record := Record{Label: r.Label, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.mostNodes(), Lasted: r.common(p).Length()}
+	record.Sums.Had = r.stayed(p).nodeMillis(p)
+	var sum Measurement
+	for _, s := range r.Slices {
+		if s.Overlaps(p) {
+			sum.add(s.Measurement)
+		}
+	}
+	if p.From <= r.From {
+		sum.add(r.Inherited.AtMost(record.Sums.Had - sum.Millis))
+	}
+	record.Charge(sum)
+	return record
+}
+
+func (r *Run) mostNodes() (most int) {
+	for _, s := range r.Stays {
+		most = max(most, s.Nodes.Size())
+	}
+	return most
+}
