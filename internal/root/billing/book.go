@@ -73,11 +73,24 @@ type Book struct {
 // Image is a Book as it is stored.
 type Image struct {
 	Head Head
-	Runs   []*Run
+	Runs []*Run
 }
 
 // Image shares the book's runs.
 func (b *Book) Image() Image { return Image{b.Head, b.runs()} }
+
+// RoomNeeded returns a little more than the image usually takes when it is encoded.
+func (img *Image) RoomNeeded() (bytes int) {
+	const runSize, partSize = 300, 60 // without their texts and nodes
+	for _, r := range img.Runs {
+		texts := len(r.ID) + len(r.Title) + len(r.Members) + len(r.Owner.User) + len(r.Owner.Account) + len(r.Owner.QOS) + len(r.Owner.Partition)
+		bytes += runSize + 2*texts + partSize*(len(r.Slices)+len(r.Owed))
+		for _, s := range r.Stays {
+			bytes += partSize + 12*len(s.Nodes)
+		}
+	}
+	return bytes
+}
 
 // Load fills an empty book.
 func (b *Book) Load(img Image) {
@@ -153,7 +166,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	r, at := b.Find(p.Key), b.timeOf(date)
 	if r == nil {
 		b.LastRun, at = b.LastRun+1, b.timeOf(p.Started)
-		r = &Run{Serial: b.LastRun, Tag: p.Tag, Order: p.Order, Period: Period{at, Forever}}
+		r = &Run{Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
 		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
 	} else {
 		b.remove(r)

@@ -21,10 +21,10 @@ type Recount struct {
 	Period
 }
 
-// Settlement says that all the recounts have been made which a run's Disturbed called for, when it was this.
+// Settlement says that all the recounts have been made which a run's Disturbed called for, after that many edits.
 type Settlement struct {
-	Run uint64 `cbor:"1,keyasint"`
-	Region
+	_          struct{} `cbor:",toarray"`
+	Run, Edits uint64
 }
 
 // Count is all that was measured for a run in one region. It is empty for one that the run does not pay for.
@@ -51,7 +51,7 @@ func (b *Book) Apply(e *Entry) {
 	}
 	for _, s := range e.Settled {
 		if r := b.bySerial[s.Run]; r != nil {
-			if (regions{s.Region}).covers(r.Disturbed) {
+			if s.Edits == r.Edits {
 				r.Disturbed = Region{}
 			}
 			b.changed = append(b.changed, r)

@@ -21,9 +21,10 @@ const (
 // Run is one run of a job in the book. Each node-millisecond of its stays is owed at first, and then moves to one of its slices.
 type Run struct {
 	Label
-	Serial uint64 // names it in entries
-	Tag    uint32 `cbor:",omitempty"` // names it in grants
-	Order  int    `cbor:",omitempty"` // of runs that began together on one node, the highest counts as the newest
+	Serial  uint64 // names it in entries
+	Tag     uint32 `cbor:",omitempty"` // names it in grants
+	Resumed bool   `cbor:",omitempty"` // its scheduler said that it goes on from a suspension
+	Order   int    `cbor:",omitempty"` // of runs that began together on one node, the highest counts as the newest
 
 	Period           // in the book's time
 	Ended      int64 `cbor:",omitempty"` // the date of its end, or 0
@@ -38,6 +39,7 @@ type Run struct {
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.
 	// Nothing is counted for it until the leader has had those counted again.
 	Disturbed Region `cbor:",omitzero"`
+	Edits     uint64 // counts the changes of its stays
 
 	Revival   *Revival    `cbor:",omitempty"`
 	Inherited Measurement `cbor:",omitzero"` // of its time before Head.Converted
@@ -109,6 +111,7 @@ func (r *Run) endAt(at int64) {
 }
 
 func (r *Run) disturb(changed ...Region) {
+	r.Edits++
 	for _, c := range changed {
 		r.Disturbed = Region{r.Disturbed.Nodes.Union(c.Nodes), r.Disturbed.covering(c.Period)}
 	}
