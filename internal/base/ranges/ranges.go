@@ -97,7 +97,9 @@ func (s Set) Common(other Set) Set {
 }
 
 // Without returns the numbers of s that are not in the other set.
-func (s Set) Without(other Set) Set { return combine(s, other, func(a, b bool) bool { return a && !b }) }
+func (s Set) Without(other Set) Set {
+	return combine(s, other, func(a, b bool) bool { return a && !b })
+}
 
 // combine walks both lists. A number is in a set if an odd count of that list's entries are at or below it.
 func combine(a, b Set, keep func(inA, inB bool) bool) (result Set) {

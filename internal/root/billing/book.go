@@ -59,6 +59,7 @@ type Book struct {
 	Head
 
 	running  map[Key]*Run
+	jobs     [3]int // counts them by priority
 	ended    []*Run // in the order of Run.Closed
 	weight   int    // theirs
 	bySerial map[uint64]*Run
@@ -66,8 +67,9 @@ type Book struct {
 	index    index
 
 	// These are what the last entry did.
-	changed []*Run
-	saved   []Record
+	changed   []*Run
+	saved     []Record
+	forgotten []*Run
 }
 
 // Image is a Book as it is stored.
@@ -113,6 +115,7 @@ func (b *Book) insert(r *Run) {
 	b.index.add(r)
 	if r.Ended == 0 {
 		b.running[r.Key] = r
+		b.jobs[r.Priority]++
 	} else {
 		b.ended, b.weight = append(b.ended, r), b.weight+b.index.weight(r)
 	}
@@ -121,6 +124,7 @@ func (b *Book) insert(r *Run) {
 func (b *Book) remove(r *Run) {
 	if r.Ended == 0 {
 		delete(b.running, r.Key)
+		b.jobs[r.Priority]--
 	} else {
 		b.ended, b.weight = withoutRun(b.ended, r), b.weight-b.index.weight(r)
 	}
@@ -130,6 +134,9 @@ func (b *Book) remove(r *Run) {
 		delete(b.byID, r.ID)
 	}
 }
+
+// Running counts the running jobs by priority.
+func (b *Book) Running() [3]int { return b.jobs }
 
 // NumberNode returns a number that no node has had.
 func (b *Book) NumberNode() uint32 {
@@ -283,6 +290,7 @@ func (b *Book) Finish(limit string) {
 		}
 		b.save(r)
 		b.remove(r)
+		b.forgotten = append(b.forgotten, r)
 		b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number)
 	}
 }

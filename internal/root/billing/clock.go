@@ -20,7 +20,7 @@ type step struct {
 
 // Advance comes before anything else that an entry does to the book. An entry whose leader had not heard the time has only its date, or 0.
 func (b *Book) Advance(c Clock, date int64) {
-	b.changed, b.saved = nil, nil
+	b.changed, b.saved, b.forgotten = nil, nil, nil
 	if c.Now == 0 {
 		c = Clock{date - b.Stepped, b.Stepped}
 	}

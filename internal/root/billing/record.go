@@ -29,7 +29,7 @@ type Label struct {
 }
 
 // Record is what one run of a job got. Once it is saved it never changes: later knowledge makes another, which names it.
-// The keys 14, 19, 20 and 21 are taken, by fields that only format 3 has.
+// The keys 14, 19 and 20 are taken, by fields that only format 3 has.
 type Record struct {
 	Label
 	Nodes int `cbor:"7,keyasint"` // the most that it had
@@ -51,6 +51,9 @@ type Record struct {
 
 	// Booked is the day that it counts for, if wrong clocks have dated its end on a day that has only totals left. An archive sets it.
 	Booked uint32 `cbor:"16,keyasint,omitempty"`
+
+	// Shortened is only in a record of format 3 whose run a list had shortened. It is a little more than what Measured was before.
+	Shortened int64 `cbor:"21,keyasint,omitempty"`
 
 	// Afterwards is the part that follows a recovery. The run may have ended in the changes that were lost, and its job may
 	// have started again. An archive that was kept then has the run's true record, and takes only this part, as another run.
@@ -82,6 +85,9 @@ func (r *Record) Charge(m Measurement) {
 	r.Sums = Sums{Runs: 1, Joules: m.Joules, Withheld: m.Withheld, Had: r.Sums.Had, Gap: r.Sums.Had - r.Measured}
 	for _, h := range m.Holds {
 		r.Sums.Throttled += h.NodeMillis
+	}
+	if r.Repeat && r.Sums.Had == 0 { // it was taken to have resumed, and had not
+		r.Sums.Runs = 0
 	}
 	r.Peak = max(m.Peak, r.Mean())
 }

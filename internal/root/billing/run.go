@@ -31,10 +31,11 @@ type Run struct {
 	EndGuessed bool  `cbor:",omitempty"`
 	Closed     int64 `cbor:",omitempty"` // when the book learned of that end
 
-	Stays   []Stay  // they follow each other, and fill the Period
-	Undated Period  `cbor:",omitzero"` // nobody knows when in this time the job really ran, so none of it is charged
-	Owed    regions `cbor:",omitempty"`
-	Slices  []Slice `cbor:",omitempty"` // in order, and apart
+	Stays   []Stay         // they follow each other, and fill the Period
+	Highest power.Priority `cbor:",omitempty"` // of all its stays, and of those that an earlier end has removed
+	Undated Period         `cbor:",omitzero"`  // nobody knows when in this time the job really ran, so none of it is charged
+	Owed    regions        `cbor:",omitempty"`
+	Slices  []Slice        `cbor:",omitempty"` // in order, and apart
 
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.
 	// Nothing is counted for it until the leader has had those counted again.
@@ -60,10 +61,15 @@ type Slice struct {
 	Measurement
 }
 
-// outranks reports whether a node that is in both stays counts for r: the newest run of the highest priority.
-func (r *Run) outranks(own Stay, other *Run, theirs Stay) bool {
+// everOutranks reports whether r outranks another run at any priorities that the two have had.
+func (r *Run) everOutranks(other *Run) bool {
+	return slices.ContainsFunc(other.Stays, func(theirs Stay) bool { return r.outranks(r.Highest, other, theirs.Priority) })
+}
+
+// outranks reports whether a node that both runs have, at these priorities, counts for r: the newest run of the highest priority.
+func (r *Run) outranks(own power.Priority, other *Run, theirs power.Priority) bool {
 	return cmp.Or(
-		cmp.Compare(water.TierOf(theirs.Priority), water.TierOf(own.Priority)),
+		cmp.Compare(water.TierOf(theirs), water.TierOf(own)),
 		cmp.Compare(r.From, other.From), cmp.Compare(r.Order, other.Order), cmp.Compare(r.Serial, other.Serial),
 	) > 0
 }
@@ -79,6 +85,9 @@ func (r *Run) stayed(p Period) (list regions) {
 
 // stay gives a running run other nodes, or another priority, from some time on.
 func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
+	if len(r.Stays) == 0 || water.TierOf(priority) < water.TierOf(r.Highest) {
+		r.Highest = priority
+	}
 	if len(r.Stays) > 0 {
 		last := r.Stays[len(r.Stays)-1]
 		if last.Priority == priority && slices.Equal(last.Nodes, nodes) {

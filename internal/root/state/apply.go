@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+
+	"wattlease/internal/root/billing"
 )
 
 // Command is one log entry. One of its pointers is set.
@@ -12,6 +14,9 @@ type Command struct {
 	Genesis *Genesis `cbor:",omitempty"`
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
+
+	Bills *billing.Entry `cbor:",omitempty" format:"4"`
+	Clock billing.Clock  `cbor:",omitzero" format:"4"` // zero if the leader had not heard the time
 
 	Saved uint64 `cbor:",omitempty"` // the last revision that its leader knew to be saved
 
@@ -92,6 +97,7 @@ func (s *State) Apply(index uint64, c Command) Result {
 	}
 	s.prunePending()
 	s.followBounds(s.touched)
+	s.keepBook(&c)
 	s.touched = nil
 	return result
 }

@@ -12,6 +12,7 @@ import (
 
 // addMember puts a node among those that are in an enclave.
 func (s *State) addMember(n *Node) {
+	s.numberNode(n)
 	n.place = len(s.ordered)
 	s.nodes[n.Name], s.ordered = n, append(s.ordered, n)
 	s.names = append(s.names, n.Name)

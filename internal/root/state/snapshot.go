@@ -10,6 +10,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
 )
 
 // image is a State as it is stored.
@@ -34,6 +35,7 @@ type image struct {
 	Readings []notice `cbor:",omitempty"`
 	Fitted   []uint64 `cbor:",omitempty"` // of the unmet readings, up to the last that has one
 	Accounts []Account
+	Bills    billing.Image `cbor:",omitzero"`
 }
 
 // section copies one feature's part of the state to its fields of an image, and back. A single value needs
@@ -50,6 +52,7 @@ var sections = []section{
 	nodeSection,
 	wiringSection,
 	jobSection,
+	billSection,
 }
 
 // Names and reasons are stored as given, so the decoder takes any bytes as text.
@@ -93,7 +96,7 @@ func (img *image) roomNeeded() int {
 	for _, n := range img.Notices {
 		room += noticeSize + len(n.Ended) + n.Result.textSize()
 	}
-	return room + img.Wiring.roomNeeded()
+	return room + img.Wiring.roomNeeded() + img.Bills.RoomNeeded()
 }
 
 // Restore reads a snapshot.

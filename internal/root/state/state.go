@@ -20,6 +20,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
 )
 
 // State is the replicated state. Only Apply changes it; everyone else reads.
@@ -33,6 +34,9 @@ type State struct {
 	Events   []*Change  // what the leader has seen happen, oldest first
 	Accounts []Account  // by name; replaced whole, so a reader may keep it
 	Gaps     []Gap      // oldest first
+
+	Bills       billing.Book
+	corrections []func() // that the entry being applied makes to Bills
 
 	nodes       map[string]*Node // the members of enclaves
 	ordered     []*Node          // the same; see order.go
@@ -141,7 +145,8 @@ type Node struct {
 	// A job notice visits only these, so they lie together in memory.
 	Name    string
 	place   int    // in State.ordered, while it is a member
-	Job     *Job   `cbor:"-"` // the one that it counts for
+	Number  uint32 `cbor:",omitempty"` // names it in bills; 0 before format 4
+	Job     *Job   `cbor:"-"`          // the one that it counts for
 	sharing []*Job // all its jobs, the oldest first, if it has several; replaced whole
 	Enclave string // it draws from this one; empty while it is off
 

@@ -1,0 +1,214 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
+)
+
+// From format 4 on, the state keeps a billing.Book. This file tells it what each entry has done to the jobs.
+// All dates here are Unix milliseconds.
+
+var billSection = section{
+	store: func(s *State, img *image) { img.Bills = s.Bills.Image() },
+	restore: func(s *State, img *image) error {
+		s.Bills.Load(img.Bills)
+		return nil
+	},
+}
+
+// numberNode gives a node that becomes a member the number by which bills name it.
+func (s *State) numberNode(n *Node) {
+	if n.Number == 0 && s.Format() >= Format4 {
+		n.Number = s.Bills.NumberNode()
+	}
+}
+
+// numberAllNodes is for a state of format 3. The order of the names keeps the nodes of most jobs together.
+func (s *State) numberAllNodes() {
+	for _, n := range slices.SortedFunc(slices.Values(s.ordered), func(a, b *Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	}) {
+		s.numberNode(n)
+	}
+	for _, e := range s.Enclaves {
+		e.Roster = s.Revision // so that managers learn the numbers
+	}
+}
+
+// keepBook comes at the end of each entry.
+func (s *State) keepBook(c *Command) {
+	corrections := s.corrections
+	if s.corrections = nil; s.Format() < Format4 {
+		return
+	}
+	book, kept := &s.Bills, s.Bills.Now
+	book.Advance(c.Clock, s.jobChanges.At)
+	if c.Genesis != nil && c.Clock.Now == 0 {
+		book.Advance(c.Clock, int64(c.Genesis.Epoch)*1000)
+	}
+	if book.LastRecord == 0 {
+		s.openBook(c.Genesis == nil || s.JobCount() > 0 || slices.ContainsFunc(s.ordered, func(n *Node) bool { return n.Number == 0 }))
+		kept = s.Reconciled.At
+	}
+	if len(s.Gaps) > 0 && s.Gaps[len(s.Gaps)-1].Recovery == s.Revision {
+		book.Recover(s.Epoch, kept)
+	}
+	s.followJobs()
+	for _, correct := range corrections {
+		correct()
+	}
+	if r := c.Request; r != nil && r.Kind == StartJob {
+		s.confirmRun(s.jobs[r.Name])
+	}
+	if s.jobChanges.Listed {
+		book.ConfirmAll()
+	}
+	if c.Bills != nil {
+		book.Apply(c.Bills)
+	}
+	book.Finish(s.BindingLimit())
+}
+
+func (s *State) openBook(converted bool) {
+	if converted {
+		s.numberAllNodes()
+	}
+	for _, j := range slices.SortedFunc(s.Jobs(), func(a, b *Job) int { return cmp.Compare(a.Name, b.Name) }) {
+		s.placeRun(j)
+	}
+	s.Bills.Open(s.Epoch, converted)
+}
+
+// followJobs takes in the entry's JobChanges. A job that changes is replaced by another with the same name and date.
+func (s *State) followJobs() {
+	changes, evidence := &s.jobChanges, billing.Missing
+	if changes.Noticed {
+		evidence = billing.Noticed
+	}
+	// Their order may differ between a replica that started from a snapshot and one that did not.
+	for _, j := range slices.SortedFunc(slices.Values(changes.Jobs), func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.At, b.At)) }) {
+		switch present, run := s.jobs[j.Name], s.Bills.Find(j.Label().Key); {
+		case present == j:
+			s.placeRun(j)
+		case present != nil && present.At == j.At || run == nil || run.Ended != 0:
+		case changes.Ends[j.Name] != 0:
+			s.Bills.End(run, changes.Ends[j.Name], billing.Dated)
+		default:
+			s.Bills.End(run, changes.At, evidence)
+		}
+	}
+}
+
+// confirmRun follows a start notice, which may have been refused.
+func (s *State) confirmRun(j *Job) {
+	if j != nil && j.Started == s.Revision {
+		s.Bills.Find(j.Label().Key).Confirm()
+	}
+}
+
+// Label describes the job as its record does, but for its nodes.
+func (j *Job) Label() billing.Label {
+	return billing.Label{
+		Key: billing.Key{ID: j.Name, Started: j.At}, Title: j.Title, Priority: j.Priority, Repeat: j.RanBefore != 0,
+		Owner: billing.Owner{User: j.Owner.User, Account: j.Owner.Account, QOS: j.Owner.QOS, Partition: j.Owner.Partition},
+	}
+}
+
+func (s *State) placeRun(j *Job) {
+	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key()), Hostlist: j.Hostlist()}
+	numbers := make([]uint32, 0, j.has)
+	for n := range j.AllNodes() {
+		if numbers = append(numbers, n.Number); len(numbers) == 1 {
+			p.Order = max(slices.Index(n.sharing, j), 0)
+		}
+	}
+	p.Nodes = ranges.Of(numbers...)
+	s.Bills.Place(p, s.jobChanges.At)
+}
+
+// CircuitOfPart names the circuit of one of an enclave's parts, or returns "" if either has ended.
+func (s *State) CircuitOfPart(enclave string, part uint32) string {
+	if e := s.Enclave(enclave); e != nil && e.PartByID(part) != nil {
+		return e.PartByID(part).Circuit.Name
+	}
+	return ""
+}
+
+// KnownRun is a run that the book still has, and that can therefore be corrected.
+type KnownRun struct {
+	Started, Ended            int64 // Ended is 0 while it runs
+	UndatedFrom, UndatedUntil int64 // as given to setUndated
+	Owner                     Owner
+	Resumed                   bool // it was said to go on from a suspension
+}
+
+// RunsOf returns a job's runs as they were before the entry that is being applied, the oldest first.
+func (s *State) RunsOf(id string) (runs []KnownRun) {
+	for _, r := range s.Bills.RunsOf(id) {
+		owner := Owner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}
+		known := KnownRun{Started: r.Started, Ended: r.Ended, Owner: owner, Resumed: r.Resumed}
+		if r.Undated.Length() > 0 {
+			known.UndatedFrom, known.UndatedUntil = s.Bills.DateOf(r.Undated.From), s.Bills.DateOf(r.Undated.Until)
+		}
+		runs = append(runs, known)
+	}
+	return runs
+}
+
+// RunsKnownSince returns a date after which no run has ended that RunsOf lacks.
+func (s *State) RunsKnownSince() int64 { return s.Bills.DateOf(s.Bills.KnownSince) }
+
+// correctRun has a run changed at the end of the entry, if the book has it then.
+func (s *State) correctRun(id string, started int64, change func(*billing.Run)) {
+	s.corrections = append(s.corrections, func() {
+		if run := s.Bills.Find(billing.Key{ID: id, Started: started}); run != nil {
+			change(run)
+		}
+	})
+}
+
+// redateEnd says when a run really ended. It is for one that has ended, in this entry or before.
+func (s *State) redateEnd(id string, started, ended int64) {
+	s.correctRun(id, started, func(run *billing.Run) {
+		if run.Ended != 0 {
+			s.Bills.End(run, ended, billing.Dated)
+		}
+	})
+}
+
+// setUndated names the part of a run in which nobody knows when its job really ran. That is a gap, and never a charge.
+func (s *State) setUndated(id string, started, from, until int64) {
+	s.correctRun(id, started, func(run *billing.Run) { s.Bills.SetUndated(run, from, until) })
+}
+
+// addRun adds an ended run that no notice announced. A line that names no nodes stands for the job's newest run.
+func (s *State) addRun(line ListedJob, from, until int64, resumed bool) {
+	s.corrections = append(s.corrections, func() {
+		p := s.placementOf(line)
+		p.Started, p.Repeat = from, resumed
+		if len(p.Nodes) > 0 && s.Bills.Find(p.Key) == nil {
+			s.Bills.End(s.Bills.Place(p, from), until, billing.Dated)
+		}
+	})
+}
+
+func (s *State) placementOf(line ListedJob) billing.Placement {
+	if runs := s.Bills.RunsOf(line.Name); line.Nodes == "" && len(runs) > 0 {
+		last := runs[len(runs)-1]
+		return billing.Placement{Label: last.Label, Nodes: last.Stays[len(last.Stays)-1].Nodes, Hostlist: func() string { return last.Members }}
+	}
+	names, _ := expand(line.Nodes) // a list that cannot be read names no node
+	var numbers []uint32
+	for _, name := range names {
+		if n := s.registered(name); n != nil {
+			s.numberNode(n) // it may have been off since before the book was opened
+			numbers = append(numbers, n.Number)
+		}
+	}
+	job := Job{Name: line.Name, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
+	return billing.Placement{Label: job.Label(), Nodes: ranges.Of(numbers...), Hostlist: func() string { return line.Nodes }}
+}
