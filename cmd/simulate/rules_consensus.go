@@ -53,7 +53,7 @@ var consensusRules = []rule{
 	{"a root is replaced only beside a majority that has caught up", "operator/cli/replace.go", "case health.Ready:", "default:"},
 	{"a new leader's recovery waits for news that was never saved", "root/recovery.go", "min(w.sinceFound, w.sinceNews)", "w.sinceFound"},
 	{"a run is admitted only once a majority knows it", recoveryFile, " || !r.isKnownToMajority(p)", ""},
-	{"a root saves the runs that it knows", durabilityFile, "stamps, r.runs()}", "stamps, Runs{}}"},
+	{"a root saves the runs that it knows", durabilityFile, "stamps, r.runs(),", "stamps, Runs{},"},
 	{"a run that another has overtaken must be admitted again", runsFile, "if r.node != nil {\n\t\tr.drain()", "if false {\n\t\tr.drain()"},
 	{"a root never goes back to a peer's earlier run", recoveryFile, "if m.run < p.run {\n\t\tr.hearEarlierRun(m.hello.Runs)\n\t\treturn", "if m.run < p.run {\n\t\tr.switchRun(p, m.run)"},
 	{"a run that is not admitted takes an earlier run's word of a rival", runsFile, "rival > r.run && r.node == nil", "rival > r.run && false"},
@@ -74,4 +74,7 @@ var consensusRules = []rule{
 	{"a minority of clocks ends no limit", "root/consensus/time.go", "earliest = votes[mayBeWrong].earliest", "earliest = votes[0].earliest"},
 	{"a minority of clocks delays no limit", "root/consensus/time.go", "latest = votes[mayBeWrong].latest", "latest = votes[0].latest"},
 	{"an outvoted clock stays so when a root dies", "root/consensus/time.go", "return slices.Contains(r.outvoted, v.id)", "return false"},
+	{"a root that cannot read the log is not admitted", replicaFile, " || r.shutsOut(p, m)", ""},
+	{"no entry goes to a root that has not named its format", "root/consensus/peer.go", "out.Appends() && p.report.Format < r.format", "false"},
+	{"the format rises only once every root knows it", "root/consensus/formats.go", "min(common, p.format(r.ticks))", "max(common, p.format(r.ticks))"},
 }

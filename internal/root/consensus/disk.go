@@ -31,6 +31,7 @@ type Label struct {
 	Soundness     Soundness // at the time of writing
 	Stamps        Stamps
 	Runs          Runs
+	Format        uint8 // the highest that the log has held; a disk may give zero for one that every replica knows
 }
 
 // Write is one change to a disk. Nothing that it points to is changed later.

@@ -54,7 +54,7 @@ type saved struct {
 
 func (r *Replica) load(stored Stored, disk Disk) {
 	r.log = raft.NewMemoryStorage()
-	r.term, r.lineage, r.applied = stored.Term, stored.Lineage, stored.Snapshot.Position
+	r.term, r.lineage, r.format, r.applied = stored.Term, stored.Lineage, stored.Format, stored.Snapshot.Position
 	r.resetLog(stored.Snapshot)
 	must(r.log.Append(stored.Entries))
 	r.forebears = r.forebearsInLog()
@@ -95,11 +95,12 @@ func (r *Replica) append(m *raftpb.Message) {
 	if s := m.GetSnapshot(); s != nil {
 		r.resetLog(Snapshot{Position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}, s.GetData()})
 		r.unsavedSnapshot, r.unsavedFrom = true, r.snapshot.Index+1
+		r.noteFormat(r.snapshot.Data)
 		r.restoreMachine()
 		r.reach(r.snapshot.Position)
 	}
 	if entries := m.GetEntries(); len(entries) > 0 {
-		must(r.log.Append(entries))
+		r.appendToLog(entries)
 		r.unsavedFrom = min(r.unsavedFrom, entries[0].GetIndex())
 	}
 	for _, response := range m.GetResponses() {
@@ -150,7 +151,7 @@ func (r *Replica) labelIsStale() bool {
 
 func (r *Replica) startWrite(last uint64) {
 	stamps := Stamps{Latest: r.config.Rand.Uint64() | 1, Previous: r.write.Stamps.Latest}
-	r.write, r.writeLast = Write{Label: Label{r.config.seat(), r.lineage, r.term, r.soundness, stamps, r.runs()}, From: r.unsavedFrom}, r.last()
+	r.write, r.writeLast = Write{Label: Label{r.config.seat(), r.lineage, r.term, r.soundness, stamps, r.runs(), r.format}, From: r.unsavedFrom}, r.last()
 	if r.unsavedSnapshot {
 		r.write.Snapshot = new(r.snapshot)
 	}

@@ -15,6 +15,20 @@ const (
 	entryLoss     = 3 // the lineage that an accepted loss ends, and then the Machine's data
 )
 
+// proposalIn returns the Machine's data in an entry, or nil.
+func proposalIn(e *raftpb.Entry) []byte {
+	switch data := e.GetData(); {
+	case len(data) == 0:
+		return nil
+	case data[0] == entryProposal:
+		return data[1:]
+	case data[0] == entryLoss:
+		return data[1+8:]
+	default:
+		return nil
+	}
+}
+
 type leadership struct {
 	leadTerm        uint64 // the term in which raft has this replica lead, or zero
 	leading         bool   // the Machine has been told
@@ -75,13 +89,9 @@ func (r *Replica) apply(m *raftpb.Message) {
 	for _, e := range m.GetEntries() {
 		r.reach(Position{e.GetTerm(), e.GetIndex()})
 		r.growth += entryOverhead + len(e.GetData())
-		switch data := e.GetData(); {
-		case len(data) == 0:
-		case data[0] == entryProposal:
-			r.machine.Apply(e.GetIndex(), data[1:])
-		case data[0] == entryLoss:
-			r.machine.Apply(e.GetIndex(), data[1+8:])
-		case data[0] == entryLineage && r.lineage == 0:
+		if proposal := proposalIn(e); proposal != nil {
+			r.machine.Apply(e.GetIndex(), proposal)
+		} else if data := e.GetData(); len(data) > 0 && data[0] == entryLineage && r.lineage == 0 {
 			r.lineage, r.helloDue = binary.BigEndian.Uint64(data[1:]), true
 		}
 		if e.GetTerm() == r.leadTerm && !r.leading {

@@ -66,10 +66,10 @@ func (r *Replica) acceptLoss(c comparison, members []*peer) {
 	r.leaveOffice()
 	from := r.lineage
 	position := Position{c.term + 1, r.last().Index + 1}
-	must(r.log.Append([]*raftpb.Entry{{
+	r.appendToLog([]*raftpb.Entry{{
 		Term: new(position.Term), Index: new(position.Index),
 		Data: append(binary.BigEndian.AppendUint64([]byte{entryLoss}, from), r.config.LossEntry(acceptance.Terms)...),
-	}}))
+	}})
 	for _, p := range members {
 		p.invited = true
 	}

@@ -58,12 +58,9 @@ type hello struct {
 	Without    replicaSet
 	Acceptance Acceptance
 
-	// A reader skips the fields at the end that it does not know, and takes those that are missing for zero.
+	// A hello gains fields only at its end, where an older reader skips them.
 	Format uint8 // the sender's Config.Format
 }
-
-// optionalHelloBytes is the size of the fields that the hellos of format 3 lack.
-const optionalHelloBytes = 1
 
 // Position is a place in a log.
 type Position struct{ Term, Index uint64 }
@@ -151,7 +148,7 @@ func (m *Message) UnmarshalBinary(b []byte) error {
 	*m = Message{From: int(h.From), To: int(h.To), replicas: int(h.Replicas), run: h.Run, toRun: h.ToRun, lineage: h.Lineage, clock: h.Clock}
 	if h.Hello {
 		m.hello = new(hello)
-		_, err = binary.Decode(slices.Concat(b[n:], make([]byte, optionalHelloBytes)), binary.BigEndian, m.hello)
+		_, err = binary.Decode(slices.Concat(b[n:], []byte{unnamedFormat}), binary.BigEndian, m.hello)
 		return err
 	}
 	m.raft = new(raftpb.Message)

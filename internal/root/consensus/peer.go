@@ -119,6 +119,9 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	out := r.address(p)
 	out.raft = m
+	if out.Appends() && p.report.Format < r.format {
+		return
+	}
 	if p.lazy && len(m.GetEntries()) > 0 {
 		p.held = append(p.held, out)
 		return

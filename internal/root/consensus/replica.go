@@ -12,6 +12,7 @@
 //   - seat.go keeps replicas that disagree about their number apart, and runs.go two that have one id;
 //   - loss.go goes on after most disks are lost, and forebears.go brings along the replicas that missed that;
 //   - durability.go and deferral.go write the disk;
+//   - formats.go lets replicas be upgraded one at a time;
 //   - election.go and handover.go decide who leads;
 //   - time.go agrees on the wall time, and status.go and waiting.go tell operators.
 //
@@ -59,8 +60,10 @@ type Config struct {
 	// One is made only if no replica knows of a cluster, and all have the same value here.
 	Create uint64
 
-	// Format is the newest format of entries and snapshots that the Machine can apply.
-	Format uint8
+	// Format is the newest format of entries and snapshots that the Machine can apply, and
+	// FormatOf returns that of a proposal or a snapshot.
+	Format   uint8
+	FormatOf func(data []byte) uint8
 
 	// Mark is the stamp of the last Write that reached the disk's mark, or zero if
 	// there is no mark.
@@ -110,6 +113,7 @@ type Replica struct {
 	log     *raft.MemoryStorage
 	term    uint64
 	lineage uint64 // tells this cluster from any other; zero until known
+	format  uint8  // the highest that the log has held
 	applied Position
 	peers   []*peer
 
@@ -208,7 +212,7 @@ func (r *Replica) Pending() bool {
 // Receive takes a message from another replica.
 func (r *Replica) Receive(m Message) {
 	p := r.peer(m.From)
-	if p == nil || m.To != r.config.ID || r.err != nil {
+	if p == nil || m.To != r.config.ID || r.err != nil || r.shutsOut(p, m) {
 		return
 	}
 	p.otherVersionUntil, p.replicas = 0, m.replicas

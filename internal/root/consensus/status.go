@@ -8,7 +8,7 @@ type Phase uint8
 // The phases of a replica, as another sees it.
 const (
 	Missing      Phase = iota // not heard from for a second, or its clock has stopped
-	OtherVersion              // it runs a version whose messages this one cannot read
+	OtherVersion              // it does not know the format of this replica's log, so it is ignored
 	Foreign                   // its disk belongs to another cluster, or it counts another number of replicas, so it is ignored
 	Recovering                // not yet admitted: it takes no part
 	CatchingUp                // admitted, but its state may be old
@@ -54,6 +54,8 @@ type Member struct {
 	// Slow means that it is much further away than the nearest majority, or that it gave up
 	// the lead in the last 30 s because clients found another replica quicker.
 	Slow bool
+
+	Format uint8 // its Config.Format; zero unless its Phase is at least Recovering
 }
 
 // CanCommit reports whether a majority of the replicas take part and can write
@@ -82,23 +84,15 @@ func (r *Replica) HungUp(id int) {
 	}
 }
 
-// CalledByOtherVersion says that a replica has called with another version of the
-// messages. It changes only Status.
-func (r *Replica) CalledByOtherVersion(id int) {
-	if p := r.peer(id); p != nil {
-		p.otherVersionUntil = r.ticks + missingTicks
-	}
-}
-
 // Status describes the cluster.
 func (r *Replica) Status() Status {
 	status := Status{ID: r.config.ID, Leading: r.leading, Lineage: r.lineage, Term: r.term, Applied: r.applied.Index, Stalled: r.stalled()}
 	for _, p := range r.peers {
 		phase := p.phase(r.ticks)
 		running := phase >= Recovering
-		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running})
+		status.Replicas = append(status.Replicas, Member{p.id, phase, p.report.Last.Index, p.report.Soundness, p.report.Stalled && running, r.slow(p) && running, p.format(r.ticks)})
 	}
-	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.shownPhase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil})
+	status.Replicas = slices.Insert(status.Replicas, r.config.ID-1, Member{r.config.ID, r.shownPhase(), r.last().Index, r.saved.soundness, r.stalled(), r.ticks < r.yieldedUntil, r.config.Format})
 	switch {
 	case r.node == nil || r.ticks < r.twinUntil && !r.trusted || r.leadTerm == 0 && r.silence >= missingTicks:
 		status.Waiting = r.waiting(status.Replicas)

@@ -35,7 +35,7 @@ func (r *Replica) unableToTakePart(members []Member) string {
 	case r.ticks < r.twinUntil:
 		return fmt.Sprintf("another process has started as root %d, on this machine or another: stop one of the two", r.config.ID)
 	case len(otherVersion) > 0:
-		return fmt.Sprintf("roots %v run another version of wattlease than root %d: upgrade and restart every root", otherVersion, r.config.ID)
+		return fmt.Sprintf("roots %v run an older version of wattlease than root %d, and cannot read its log: upgrade and restart them", otherVersion, r.config.ID)
 	case len(miscounting) > 0:
 		return fmt.Sprintf("root %d's cluster file lists %d roots, and those of roots %v list another number: correct the file that was changed, and restart its root",
 			r.config.ID, r.config.Replicas, miscounting)

@@ -60,8 +60,6 @@ func (r receiver) Receive(m consensus.Message) {
 	r.post(func() { r.filter(m, m.From, false, r.replica.Receive) })
 }
 
-func (r receiver) CalledByOtherVersion(id int) { r.post(func() { r.replica.CalledByOtherVersion(id) }) }
-
 func (r receiver) HungUp(id int) { r.post(func() { r.replica.HungUp(id) }) }
 
 // filter passes m on as Config.PeerFilter says.

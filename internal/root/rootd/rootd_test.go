@@ -150,35 +150,6 @@ func TestRestoreThatWasStoppedDoesNotBringBackTheFirstCap(t *testing.T) {
 	r.await("the roots to say so", func() bool { return strings.Contains(r.log.String(), "stopped half-way") })
 }
 
-// Each release applies the log by other rules, so roots of two releases must not replicate.
-func TestRootOfAnotherVersionIsNamed(t *testing.T) {
-	for _, protocol := range []string{"wattlease-root/1", "wattlease-root/2"} {
-		t.Run(protocol, func(t *testing.T) { callAsAnotherVersion(t, protocol) })
-	}
-}
-
-func callAsAnotherVersion(t *testing.T, protocol string) {
-	r := newRoots(t, 3, nil)
-	r.start(1)
-	file := r.configs[1].Cluster
-	ca, err := file.CA()
-	check(t, err)
-	certificate, err := file.RootCertificate()
-	check(t, err)
-	conn, err := tls.Dial("tcp", file.Roots[0], &tls.Config{
-		RootCAs: ca, ServerName: cluster.ServerName, NextProtos: []string{protocol}, Certificates: []tls.Certificate{certificate},
-	})
-	check(t, err)
-	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "2 %s\n", file.Roots[1])
-	check(t, err)
-	r.await("the mismatch to be named", func() bool {
-		_, err := io.WriteString(conn, "\x00\x00\x00\x05hello")
-		check(t, err)
-		return strings.Contains(r.servers[1].Replicas().Waiting, "roots [2] run another version")
-	})
-}
-
 func TestRootMovesToNewAddress(t *testing.T) {
 	r := startRoots(t, 3, nil)
 	r.setCap(200_000)

@@ -35,6 +35,13 @@ const (
 // Format returns the format whose rules are in force, and in which the state's snapshots are written.
 func (s *State) Format() Format { return max(s.format, Format3) }
 
+// FormatOf returns the Format of an encoded entry or snapshot, as package consensus takes it.
+func FormatOf(data []byte) uint8 {
+	var stored struct{ Format uint8 }
+	_ = decoder.Unmarshal(data, &stored) // whoever applies the data reports any error
+	return stored.Format
+}
+
 // raiseFormat comes before anything else that an entry does.
 func (s *State) raiseFormat(to Format) {
 	if to <= s.Format() {

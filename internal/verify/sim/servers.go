@@ -70,7 +70,7 @@ func (r *rootProcess) boot() {
 	config := consensus.Config{
 		ID: r.id, Replicas: len(w.roots), Create: w.genesis.Epoch, Mark: r.mark, SnapshotAfter: w.snapshotAfter,
 		Acceptance: w.acceptance(), LossEntry: w.lossEntry, Wall: func() time.Time { return w.wallTime().Add(r.clockError) },
-		Format: uint8(state.Newest), Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
+		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
@@ -78,7 +78,7 @@ func (r *rootProcess) boot() {
 		if r.equip != nil {
 			r.equip(&own)
 		}
-		r.root = root.New(own, r.replica, &r.process)
+		r.root = root.New(own, upgradingLog{r.replica, w}, &r.process)
 		err = r.replica.Start(watchedMachine{r.root, r})
 	}
 	if err != nil {

@@ -112,7 +112,7 @@ func (w *world) acceptance() consensus.Acceptance {
 
 func (w *world) lossEntry(namedCap uint64) []byte {
 	w.genesis.Epoch++
-	return state.Command{Genesis: &state.Genesis{Epoch: w.genesis.Epoch, Recover: true, Cap: power.Watts(namedCap)}}.Encode()
+	return state.Command{Format: w.knownFormat(), Genesis: &state.Genesis{Epoch: w.genesis.Epoch, Recover: true, Cap: power.Watts(namedCap)}}.Encode()
 }
 
 // goOnFrom has the committed log begin again at an accepted loss, from the state of the first

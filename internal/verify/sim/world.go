@@ -69,6 +69,8 @@ type world struct {
 	nodes     []*node
 	rootAddrs []netip.AddrPort
 
+	upgradedAt clock.Time // until then the roots keep to format 3
+
 	log       committedLog
 	requests  []*request
 	observers []observer

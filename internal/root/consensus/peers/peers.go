@@ -24,7 +24,7 @@ import (
 
 const (
 	// protocol is the ALPN name that tells a root from an API client. Its number is the version of the
-	// messages, and of the rules by which the log's entries are applied: roots with other rules would diverge.
+	// messages. Roots with different numbers cannot talk, so a new format of the log keeps it.
 	protocol = "wattlease-root/3"
 
 	// A connection begins with a line that gives the caller's id and address. Then
@@ -36,9 +36,6 @@ const (
 
 	bypassFor = 30 * time.Second
 )
-
-// answered are the protocols in which a root takes calls. It answers the earlier ones only to learn which roots still speak them.
-var answered = []string{protocol, "wattlease-root/2", "wattlease-root/1"}
 
 // Config describes one root's links.
 type Config struct {
@@ -128,7 +125,6 @@ func (l *Links) Close() {
 // Receiver is told what other roots send, on one goroutine for each connection.
 type Receiver interface {
 	Receive(m consensus.Message)
-	CalledByOtherVersion(id int) // for each message that cannot be read for that reason
 	HungUp(id int)
 }
 
@@ -138,12 +134,12 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,
-		NextProtos: answered, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
 	}
 	server.TLSConfig = &tls.Config{
 		Certificates: certificates, MinVersion: tls.VersionTLS12,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
-			if slices.ContainsFunc(answered, func(name string) bool { return slices.Contains(hello.SupportedProtos, name) }) {
+			if slices.Contains(hello.SupportedProtos, protocol) {
 				config = mutual
 			}
 			return config, nil
@@ -159,15 +155,12 @@ func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver R
 		err := l.receive(conn, receiver)
 		l.config.Log.Debug("a root hung up", "from", conn.RemoteAddr(), "cause", err)
 	}
-	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
-	for _, name := range answered {
-		server.TLSNextProto[name] = serveRoot
-	}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocol: serveRoot}
 	return server.ServeTLS(limit.Connections(server, streamListener{listener}, passes), "", "")
 }
 
 func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
-	from, readable := bufio.NewReader(conn), conn.ConnectionState().NegotiatedProtocol == protocol
+	from := bufio.NewReader(conn)
 	var id int
 	var claimed string
 	if _, err := fmt.Fscanf(from, prefaceFormat, &id, &claimed); err != nil {
@@ -192,10 +185,6 @@ func (l *Links) receive(conn *tls.Conn, receiver Receiver) error {
 		}
 		if caller != nil {
 			caller.claimed.Store(&claimed) // at each message, since another machine may have called under that id meanwhile
-		}
-		if !readable {
-			receiver.CalledByOtherVersion(id)
-			continue
 		}
 		var m consensus.Message
 		if err := m.UnmarshalBinary(frame); err != nil {

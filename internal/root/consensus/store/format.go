@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -13,13 +14,18 @@ import (
 	"wattlease/internal/root/consensus"
 )
 
-// Format is the version of the layout in this file, and of the entries and
-// snapshots in it. Every later version must keep the "format" record as it is.
-const Format = 3
+// A file's format is that of its layout or of its newest entry, whichever is higher. So an older program can
+// open it until it gets an entry that is new to that program. Every later version must keep the "format" record as it is.
+const (
+	layoutFormat = 3
+
+	// Format is the highest that this version reads.
+	Format = 4
+)
 
 var (
 	metaBucket = []byte("meta")
-	formatKey  = []byte("format") // Format
+	formatKey  = []byte("format") // a number
 	headKey    = []byte("head")   // head
 
 	logBucket      = []byte("log")      // index: term, data
@@ -101,7 +107,7 @@ func initialize(tx *bbolt.Tx) error {
 			return err
 		}
 	}
-	return put(tx.Bucket(metaBucket), formatKey, number(Format))
+	return nil
 }
 
 // after returns the head once w is stored.
@@ -142,7 +148,8 @@ func write(tx *bbolt.Tx, old head, w consensus.Write) error {
 	if err != nil {
 		return err
 	}
-	return put(tx.Bucket(metaBucket), headKey, encoded)
+	meta := tx.Bucket(metaBucket)
+	return errors.Join(put(meta, formatKey, number(uint64(max(w.Format, layoutFormat)))), put(meta, headKey, encoded))
 }
 
 func writeSnapshot(tx *bbolt.Tx, data []byte) error {
@@ -157,11 +164,18 @@ func writeSnapshot(tx *bbolt.Tx, data []byte) error {
 }
 
 func read(tx *bbolt.Tx) (stored consensus.Stored, err error) {
-	h, err := readHead(tx.Bucket(metaBucket))
+	format, err := readFormat(tx.Bucket(metaBucket))
+	if err != nil {
+		return stored, err
+	}
+	h, err := readHead(tx.Bucket(metaBucket), format)
 	if err != nil {
 		return stored, err
 	}
 	stored = consensus.Stored{Label: h.label(), Snapshot: consensus.Snapshot{Position: h.Snapshot}}
+	if format > layoutFormat {
+		stored.Format = format
+	}
 	for chunks := tx.Bucket(snapshotBucket); uint64(len(stored.Snapshot.Data)) < h.SnapshotSize; {
 		chunk, err := get(chunks, number(uint64(len(stored.Snapshot.Data))))
 		if err != nil {
@@ -180,16 +194,21 @@ func read(tx *bbolt.Tx) (stored consensus.Stored, err error) {
 	return stored, nil
 }
 
-func readHead(meta *bbolt.Bucket) (h head, err error) {
+func readFormat(meta *bbolt.Bucket) (uint8, error) {
 	value, err := get(meta, formatKey)
 	if err != nil {
-		return h, err
+		return 0, err
 	}
 	format := order.Uint64(value)
 	if format > Format {
-		return h, fmt.Errorf("it has format %d, and this program reads up to format %d: run a newer wattlease", format, Format)
+		return 0, fmt.Errorf("it has format %d, and this program reads up to format %d: run a newer wattlease", format, Format)
 	}
-	if value, err = get(meta, headKey); err != nil {
+	return uint8(format), nil
+}
+
+func readHead(meta *bbolt.Bucket, format uint8) (h head, err error) {
+	value, err := get(meta, headKey)
+	if err != nil {
 		return h, err
 	}
 	if format == 1 {
