@@ -3,7 +3,7 @@
 # Right (security.md, Limits: "Revoke it, before or after the removal"): `node revoke-key` ends its key, and an agent with that key is ignored.
 # Wrong (8c6eea0): it is refused with exit 1 ("not registered"), and the key still has a floor reserved when it is used. The same goes for every node removed before the upgrade.
 # CONTROL=1 removes the node after the upgrade.
-NEW=$WL WL=$RELEASED NODES='n[01-65]'; . "$(dirname "$0")/../lib/lib.sh"
+NEW=$WL WL=$FORMAT2 NODES='n[01-65]'; . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[01-64]'; sleep 8
 remove() { wl node off n65 --timeout 30s && wl node remove n65 || exit 2; }
 [ -n "${CONTROL:-}" ] || remove

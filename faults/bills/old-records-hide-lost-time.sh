@@ -4,7 +4,7 @@
 # Right (past.md: "usage names each period for which no root has records"): usage has a `lost` period that covers job 2's end.
 # 8c6eea0: job 2 is missing, and usage names no lost period on any root, so the bill passes for whole. Every later backup says the same.
 # CONTROL=1 does not put the file back.
-NEW=$WL WL=$RELEASED; . "$(dirname "$0")/../lib/lib.sh"
+NEW=$WL WL=$FORMAT2; . "$(dirname "$0")/../lib/lib.sh"
 job() { wl job start "$1" 'n[01-08]' --account "$2" >/dev/null && sleep 2 && wl job end "$1" >/dev/null || exit 2; sleep 4; }
 CAP=190kW; up; cd "$D" || exit 2
 job 1 ana; wl backup b || exit 2; for n in 3 1 2; do stop root$n; done

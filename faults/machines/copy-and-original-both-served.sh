@@ -1,6 +1,6 @@
 #!/bin/bash
 # Eight machines are copied whole, as in copy-of-silent-machine. The originals are paused for 1 s as the copies start, so the copies become the nodes.
-# The originals' agents are of 0.2.0 ($RELEASED), and so take no other ID.
+# The originals' agents are of the last release ($RELEASED).
 # Right (B1, C24): one of each pair has the lease. Wrong: the manager renews both under one account, for good. CONTROL=1 leaves the pause out.
 . "$(dirname "$0")/../lib/lib.sh"
 CAP=120kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[09-64]'

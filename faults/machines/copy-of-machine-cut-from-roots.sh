@@ -1,7 +1,7 @@
 #!/bin/bash
 # Needs root and nft. Eight machines are cut from all roots, but not from their manager. They are copied whole, as in copied-machine, and the copies start.
 # Right (B1, C24): both floors of each pair are reserved, `status` names them, and only one has a lease. Wrong: 129.5 kW for good under a cap of 120 that is "enforced".
-# HOW=paused also stops the originals for 4 s as the copies start. HOW=old gives all 16 agents of 0.2.0 ($RELEASED). CONTROL=1 leaves the cut out.
+# HOW=paused also stops the originals for 4 s as the copies start. HOW=old gives all 16 agents of the last release ($RELEASED). CONTROL=1 leaves the cut out.
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"
 ip link set lo up; . "$(dirname "$0")/../lib/lib.sh"
 program=$WL; [ "$HOW" != old ] || program=$RELEASED

@@ -1,7 +1,7 @@
 #!/bin/bash
-# The roots and the manager are upgraded, and some agents still are of 0.2.0 ($RELEASED). Eight machines are copied whole, as in copied-machine.
+# The roots and the manager are upgraded, and some agents still are of the last release ($RELEASED). Eight machines are copied whole, as in copied-machine.
 # ORIGINAL=old|new and COPY=old|new choose the agents; by default the originals are new and the copies, as from an older image, are old.
-# Right (B1, C24; deploying.md: agents of 0.2.0 work with this version): the copies' floors are reserved, and `status` names them.
+# Right (B1, C24; deploying.md: agents of the last release work with this version): the copies' floors are reserved, and `status` names them.
 # Wrong: 129.5 kW for good under a cap of 120 that is "enforced", with no warning. CONTROL=1: both are new.
 . "$(dirname "$0")/../lib/lib.sh"
 declare -A binary=([old]=$RELEASED [new]=$WL); [ -z "$CONTROL" ] || binary[old]=$WL

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Eight agents of 0.2.0 ($RELEASED) are replaced by new ones at another port. The old ones' last announcements reach the roots 2 s late, through a relay.
+# Eight agents of the last release ($RELEASED) are replaced by new ones at another port. The old ones' last announcements reach the roots 2 s late, through a relay.
 # Right (C18: reordering costs only time): no machine but the 64 is counted. Wrong: eight twins that do not exist have 9.6 kW reserved for good.
 # CONTROL=1: the agents that are replaced are of this version.
 . "$(dirname "$0")/../lib/lib.sh"

@@ -4,7 +4,7 @@
 # Right (past.md: they fail only if "no root has the past"): usage has job 1, and a backup can be taken.
 # 8c6eea0: usage, job show and backup fail for good with "no root has whole records ... Restore a backup", until the old jobs.db.damaged is removed.
 # CONTROL=1 leaves the damage out.
-NEW=$WL WL=$OLD; . "$(dirname "$0")/../lib/lib.sh"
+NEW=$WL WL=$FORMAT1; . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; roots; cd "$D" || exit 2
 for n in 1 2 3; do stop root$n; done; WL=$NEW; for n in 1 2 3; do root $n; done; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 4
 wl job start 1 'n[01-08]' --account ana >/dev/null && sleep 2 && wl job end 1 >/dev/null || exit 2; sleep 4

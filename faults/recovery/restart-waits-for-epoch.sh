@@ -1,6 +1,6 @@
 #!/bin/bash
-# Agents on `bmc` devices restart within 0.9 s, ten times. Their manager cannot name a root of their cluster file: it is of 0.2.0 ($RELEASED), or with HOW=network
-# (needs nft and a network namespace) it is of this version and knows the roots by other addresses. Each agent puts the first call off until its next announcement, 500 ms later.
+# Agents on `bmc` devices restart within 0.9 s, ten times. Their manager is of the last release ($RELEASED), or with HOW=network
+# (needs nft and a network namespace) it is of this version and knows the roots by other addresses. Wrong: each agent puts the first call off until its next announcement, 500 ms later.
 # Right (C16; deploying.md: "One that is back within a second keeps its lease"): no node falls to its floor. CONTROL=1: a manager of this version with the agents' file.
 . "$(dirname "$0")/../lib/lib.sh"
 nodes() { bg agent "$WL" node --name "$NODES" --listen "$NET.20:7401" --demand 2.5kW; }

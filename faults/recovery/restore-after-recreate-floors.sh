@@ -1,5 +1,5 @@
 #!/bin/bash
-# All disks are lost, and the cluster is created again by roots.md. Then a backup turns up, and is restored. All clocks are right. The agents still are of 0.2.0 ($RELEASED).
+# All disks are lost, and the cluster is created again by roots.md. Then a backup turns up, and is restored. All clocks are right. The agents still are of the last release ($RELEASED).
 # The re-creation's epoch lies up to 24 h ahead, so the restore's is lower, and those agents never follow it.
 # Right (deploying.md: "Managers and agents can keep running"): the nodes have their watts after about 16 s. CONTROL=1: the first recovery is a restore too.
 . "$(dirname "$0")/../lib/lib.sh"

@@ -1,8 +1,8 @@
 #!/bin/bash
-# Not a bug: a guard, which is right on 541ef50 and must stay so. That release, in $RELEASED, saves changes that stricter rules would refuse
+# Not a bug: a guard, which is right on 541ef50 and must stay so. That release, in $FORMAT2, saves changes that stricter rules would refuse
 # or treat otherwise. All its roots are killed, and the new ones replay its log.
 # Right: every node, circuit, limit, job, bill and line of the history is as it was, and the old backup opens.
-NEW=$WL WL=$RELEASED; . "$(dirname "$0")/../lib/lib.sh"
+NEW=$WL WL=$FORMAT2; . "$(dirname "$0")/../lib/lib.sh"
 CAP=190kW; up; cd "$D" || exit 2
 { wl floor set 'n[01-08]' 2kW; wl node set 'n[01-08]' --max 1.5kW; wl circuit add rack 'n[17-32]' 45kW
   wl limit add summer 150kW --from '2031-07-14 14:00' --for 2h; wl load set cooling 10kW; wl cap set 180kW --reason kept

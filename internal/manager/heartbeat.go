@@ -57,7 +57,7 @@ func (m *Manager) hello(now clock.Time) {
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: m.welcome.Leader, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved,
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats}, Lag: m.links[i].lag(now, 0), Pace: m.pacer.pace(),
-			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Relays: true,
+			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Rules: wire.NewestRules,
 		})
 	}
 }

@@ -52,7 +52,7 @@ type manager struct {
 	// These are from its last heartbeat.
 	neighbourLimit uint64
 	version        string
-	relays         bool
+	rules          wire.Rules
 }
 
 // hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
@@ -62,7 +62,7 @@ func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, first: now, health: health{probation: minProbation}}
 		ms.list = append(ms.list, m)
 	}
-	m.addr, m.neighbourLimit, m.version, m.relays = from, h.NeighbourLimit, h.Version, h.Relays
+	m.addr, m.neighbourLimit, m.version, m.rules = from, h.NeighbourLimit, h.Version, h.Rules
 	if h.Leader != leader || h.Stamp <= m.echoed {
 		return
 	}

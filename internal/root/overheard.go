@@ -87,10 +87,5 @@ func (h *hearing) overheardUnder(node string, spare bool) bool {
 
 // mayYetBeOverheard reports whether the node may have such an agent, which has not had time to be heard.
 func (l *leader) mayYetBeOverheard(name string) bool {
-	if l.state.KeyIsUnused(name) {
-		return l.hearing.since(l.hearing.overheard.keyEnded) < firstOverheard
-	}
-	n := l.state.Node(name)
-	lastHeardByOldVersion := n != nil && n.Addr.IsValid() && n.Hardware == nil
-	return lastHeardByOldVersion && l.hearing.since(0) < firstOverheard
+	return l.state.KeyIsUnused(name) && l.hearing.since(l.hearing.overheard.keyEnded) < firstOverheard
 }

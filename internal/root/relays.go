@@ -51,7 +51,7 @@ func (l *leader) relayProbe(to netip.AddrPort, p wire.Probe) {
 	}
 }
 
-func (m *manager) canRelay() bool { return m.up && m.relays }
+func (m *manager) canRelay() bool { return m.up && m.rules >= wire.RelayRules }
 
 // otherRelay returns a manager that can relay, other than own, or nil. The turns are scrambled: in a
 // plain rotation, as many machines as there are managers would each meet the same one in every round.

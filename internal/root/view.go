@@ -15,6 +15,7 @@ import (
 
 // View is what the leader knows beyond the replicated state.
 type View struct {
+	Format   state.Format // of the entries that it writes
 	Level    water.Level
 	Lag      time.Duration  // between it and a third of the managers, as in wire.Hello
 	Ramping  bool           // the ramp holds nodes under their wants
@@ -34,6 +35,7 @@ type ManagerView struct {
 
 	NeighbourLimit uint64 // see wire.Hello
 	Version        string
+	Rules          wire.Rules
 }
 
 // EnclaveView describes an enclave as its manager last reported it.
@@ -52,11 +54,11 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	v.Level, v.Ramping = l.cap.level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
-	v.Lag = l.managers.usualLag
+	v.Format, v.Lag = r.state.Format(), l.managers.usualLag
 	for _, m := range l.managers.list {
 		// The managers' clock stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion && !l.managers.restarted(m)
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version})
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version, m.rules})
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
@@ -70,8 +72,7 @@ func (r *Root) View(now clock.Time) (v View) {
 func (e *enclave) totals() wire.Totals {
 	t := e.tenure.summary.Totals
 	most, joined := e.floors()+e.Held, e.floors()-t.Floors
-	switch older := t.Floors == 0 && t.Setting > 0; {
-	case older: // its manager does not say whose floors it has counted
+	switch {
 	case joined > 0:
 		t.Setting, t.Want, t.Unmeasured = t.Setting+joined, t.Want+joined, t.Unmeasured+joined
 	case joined < 0: // those that have left count in another enclave by now

@@ -89,7 +89,7 @@ const (
 	RootRecovering   = "recovering" // running, but not caught up
 	RootMissing      = "missing"
 	RootForeign      = "foreign"       // its disk holds another cluster
-	RootOtherVersion = "other-version" // it runs a version that this root cannot talk to
+	RootOtherVersion = "other-version" // it runs a version that cannot read this root's log
 )
 
 // Root is one replica, as another sees it.
@@ -99,6 +99,7 @@ type Root struct {
 	State   string `json:"state" enum:"leader,follower,recovering,missing,foreign,other-version"`
 	Note    string `json:"note,omitempty" doc:"What keeps it from taking part, and what to do; a root knows this only of itself"`
 	Version string `json:"version,omitempty" doc:"Of its program. The leader asks the others every 5 s"`
+	Format  int    `json:"format,omitempty" doc:"The newest format of saved data that it knows, if it takes part. The cluster uses the lowest"`
 
 	DiskStalled bool `json:"disk_stalled,omitempty" doc:"Its disk is full, or has been at one write for a second"`
 	Slow        bool `json:"slow,omitempty" doc:"It answers far later than the others, or lately gave up the lead because managers reached them better"`

@@ -79,6 +79,7 @@ func (s *server) roots(status consensus.Status) []api.Root {
 	roots := make([]api.Root, len(status.Replicas))
 	for i, replica := range status.Replicas {
 		roots[i] = api.Root{ID: replica.ID, Address: s.root.Find(replica.ID).Address, State: api.RootRecovering, DiskStalled: replica.Stalled, Slow: replica.Slow}
+		roots[i].Format = int(replica.Format)
 		switch {
 		case replica.Phase == consensus.Missing:
 			roots[i].State = api.RootMissing

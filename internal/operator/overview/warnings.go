@@ -31,6 +31,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	warnOfNetwork(&w, around.Datagrams)
 	s.warnOfNeighbourTables(&w, around.Datagrams.NeighbourLimit)
 	s.warnOfManagers(&w)
+	warnOfUpgrade(&w, s.view, around.Roots)
 	s.warnOfSilence(&w, status)
 	s.warnOfChanges(&w, status)
 	s.warnOfScheduler(&w)

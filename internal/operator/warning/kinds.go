@@ -62,6 +62,7 @@ var (
 	ManagerSlow        = declare("manager_slow", ticket)
 	RootSlow           = declare("root_slow", ticket)
 	RootsDistant       = declare("roots_distant", ticket, ManagerSlow)
+	UpgradeUnfinished  = declare("upgrade_unfinished", ticket)
 	SchedulerQuiet     = declare("scheduler_quiet", ticket, LeasesStopped, CannotSave)
 	HardwareMismatch   = declare("hardware_mismatch", ticket)
 	FloorFound         = declare("floor_found", ticket, HardwareMismatch)

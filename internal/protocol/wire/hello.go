@@ -35,11 +35,11 @@ type Hello struct {
 	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
 	Pace     time.Duration // as in Grant
 	Favoured bool          // this root answers, and no other is clearly quicker
-	Relays   bool          // it knows RelayedProbe, which a manager of the last release does not
 
 	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
 
 	Version string // of its program, for people
+	Rules   Rules  // the newest that it knows
 }
 
 // Route implements Message.
@@ -53,9 +53,10 @@ func (m *Hello) fields(c *codec) {
 	m.Beat.fields(c)
 	number(c, &m.Lag)
 	number(c, &m.Pace)
-	c.flags(&m.Favoured, &m.Relays)
+	c.flags(&m.Favoured)
 	m.Saved.fields(c)
 	c.name(&m.Version)
+	number(c, &m.Rules)
 }
 
 // Commit names an entry of the roots' log that has been saved.

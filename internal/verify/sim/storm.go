@@ -59,6 +59,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.note("%s limits %s to %d W", c.Name, c.Nodes, c.Limit)
 	}
 	s.drawConditions()
+	s.drawUpgrade(seed)
 	if seed >= FirstRampSeed {
 		s.runUnderRamp()
 		return nil
@@ -193,7 +194,7 @@ func (s *storm) lasting(d time.Duration, lift func()) {
 
 func (s *storm) heal() {
 	s.note("the faults end")
-	s.healed = true
+	s.healed, s.upgradedAt = true, 0
 	for _, lift := range s.lifts {
 		lift()
 	}
