@@ -132,12 +132,13 @@ func (u *upgradingSite) tell(command string) {
 	u.startAs(words(u.released, os.Args[0])[len(u.jobs)%2], strings.Fields(command)...).finish(0)
 }
 
-// watchLeases fails the test if any node is at its floor before it ends.
+// watchLeases fails the test if a lease runs out, or a node of the long job is at its floor. The
+// other nodes may rightly be given nothing when their jobs end.
 func (u *upgradingSite) watchLeases() {
 	least := lease.NodeTerm
 	for ; u.t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 		for _, d := range readDevices(u.devices) {
-			if d.LeftUS == 0 || d.Setting <= d.Floor {
+			if d.LeftUS == 0 || d.Node <= "n064" && d.Setting <= d.Floor {
 				u.t.Errorf("at %s a node is at its floor: %+v", time.Now().Format(time.StampMilli), d)
 				return
 			}
@@ -147,18 +148,19 @@ func (u *upgradingSite) watchLeases() {
 	u.t.Logf("no lease had less than %v left", least)
 }
 
-// awaitWhole waits until every daemon takes part, and every device has been written since.
+// awaitWhole waits until every daemon takes part, and every lease has been renewed since.
 func (u *upgradingSite) awaitWhole() {
 	u.leader()
 	u.awaitStatus("all managers and nodes answer", func(s api.Status) bool { return len(s.Managers) == len(u.managers) && s.Answering == s.Nodes })
-	before := readDevices(u.devices)
+	before, renewed := readDevices(u.devices), map[string]bool{}
 	eventually(u.t, "every lease is renewed", func() bool {
 		for i, d := range readDevices(u.devices) {
-			if d.Serial == before[i].Serial {
-				return false
+			if d.LeftUS > before[i].LeftUS {
+				renewed[d.Node] = true
 			}
+			before[i] = d
 		}
-		return true
+		return len(renewed) == len(before)
 	})
 }
 

@@ -15,13 +15,13 @@ import (
 
 // View is what the leader knows beyond the replicated state.
 type View struct {
-	Format   state.Format // of the entries that it writes
-	Level    water.Level
-	Lag      time.Duration  // between it and a third of the managers, as in wire.Hello
-	Ramping  bool           // the ramp holds nodes under their wants
-	Clocks   consensus.Time // zero unless a majority's have been heard
-	Managers []ManagerView
-	Enclaves []EnclaveView // in the state's order
+	Upgrading bool // the log is still in an older format
+	Level     water.Level
+	Lag       time.Duration  // between it and a third of the managers, as in wire.Hello
+	Ramping   bool           // the ramp holds nodes under their wants
+	Clocks    consensus.Time // zero unless a majority's have been heard
+	Managers  []ManagerView
+	Enclaves  []EnclaveView // in the state's order
 }
 
 // ManagerView describes one run of a manager.
@@ -35,7 +35,7 @@ type ManagerView struct {
 
 	NeighbourLimit uint64 // see wire.Hello
 	Version        string
-	Rules          wire.Rules
+	Outdated       bool // it lacks the newest wire.Rules
 }
 
 // EnclaveView describes an enclave as its manager last reported it.
@@ -54,11 +54,11 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	v.Level, v.Ramping = l.cap.level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
-	v.Format, v.Lag = r.state.Format(), l.managers.usualLag
+	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.managers.usualLag
 	for _, m := range l.managers.list {
 		// The managers' clock stands still when none is heard.
 		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion && !l.managers.restarted(m)
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version, m.rules})
+		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version, m.rules < wire.NewestRules})
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node

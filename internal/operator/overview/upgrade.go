@@ -6,7 +6,6 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
-	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 )
@@ -16,7 +15,7 @@ func warnOfUpgrade(w *warning.List, view root.View, roots []api.Root) {
 	var older, absent []string
 	for _, r := range roots {
 		switch {
-		case view.Format == state.Newest:
+		case !view.Upgrading:
 		case r.Format == 0:
 			absent = append(absent, fmt.Sprint("root ", r.ID))
 		case r.Format < int(state.Newest):
@@ -24,7 +23,7 @@ func warnOfUpgrade(w *warning.List, view root.View, roots []api.Root) {
 		}
 	}
 	for _, m := range view.Managers {
-		if m.Up && m.Rules < wire.NewestRules {
+		if m.Up && m.Outdated {
 			older = append(older, fmt.Sprint("manager ", m.Manager))
 		}
 	}
