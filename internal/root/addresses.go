@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -27,6 +28,9 @@ const (
 	moveProbes = 4
 	// slowProbeGap spaces any further ones.
 	slowProbeGap = 400 * time.Millisecond
+	// deafCopyWait is how long a copy may go on announcing its original's ID before it is counted all the same.
+	// With less, the late datagrams of an agent that has restarted would reserve a second floor.
+	deafCopyWait = 8 * time.Second
 )
 
 // moves are the IDs that have been announced from another address than the one on record.
@@ -67,6 +71,18 @@ func (r *Root) recordedAddress(a *state.Announcement) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+// renameCopy gives an announcement the ID that its run has been told to take, if it is a late one from
+// before that, or if the run seems to hear nothing. A machine that can only send draws its floor too.
+func (r *Root) renameCopy(from netip.AddrPort, m *wire.Announce) {
+	for _, s := range r.hearing.sightings[m.Node] {
+		deaf := s.told != 0 && r.hearing.since(s.told) > deafCopyWait
+		if s.run == m.Run && m.Hardware.ID != m.Run && (s.hasOwnID() || deaf) {
+			m.Hardware.ID = m.Run
+			r.probe(from, wire.Probe{Node: m.Node, Serial: m.Serial, Copy: true, Echo: m.Run})
+		}
+	}
+}
+
 // checkAddress reports whether this root leads, and is to take an announcement in now. Otherwise that comes again, or is taken in
 // by probeMoves. If a manager has only heard a known machine on another network, the address on record is put in.
 func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) bool {
@@ -75,9 +91,6 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) b
 	}
 	all, l, relayed := r.hearing.sightings, r.leader, came == throughManager
 	seen := all.see(m)
-	if seen == nil {
-		return false
-	}
 	if !relayed {
 		seen.addr = a.Addr
 	}
@@ -186,8 +199,9 @@ func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
 		// The record has moved meanwhile, or the newcomer has taken its own ID.
 	case m.newcomer.home == m.former && m.relayed:
 		// The address on record still works, and is the one by which the roots know a reboot.
-	case !sameMachine && (m.newcomer.echoedBy != 0 || silent && l.state.MayBeAnotherTwin(a)):
+	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && l.state.MayBeAnotherTwin(a)):
 		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
+		m.newcomer.told = cmp.Or(m.newcomer.told, l.hearing.time)
 	case sameMachine || silent && l.managers.time >= m.probeUntil:
 		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
 		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)

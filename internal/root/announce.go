@@ -48,6 +48,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 }
 
 func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, came way) {
+	r.renameCopy(from, m)
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
 		r.overhear(outsider{a.Node, true})

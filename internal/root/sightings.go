@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -24,18 +25,16 @@ type sighting struct {
 	// home is the address on record for its ID, if the run is known to answer there. It may be heard
 	// from another, since a machine can have one address for each root and manager.
 	home     netip.AddrPort
-	echoedBy uint64 // another run with the same ID that has echoed this one's number, or 0
+	echoedBy uint64     // another run with the same ID that has echoed this one's number, or 0
+	told     clock.Time // when it was first told to take its own ID, on the hearing's clock; 0 for never
 }
 
-// see notes an announcement, and returns the sighting of its run. It returns nil for a
-// late one, from before that run took its own ID.
+// see notes an announcement, and returns the sighting of its run.
 func (all sightings) see(m *wire.Announce) *sighting {
 	runs, seen := all[m.Node], &sighting{run: m.Run, id: m.Hardware.ID}
 	if i := slices.IndexFunc(runs, func(s *sighting) bool { return s.run == m.Run }); i >= 0 {
 		if runs[i].id == seen.id {
 			seen = runs[i]
-		} else if runs[i].hasOwnID() {
-			return nil
 		}
 		runs = slices.Delete(runs, i, i+1)
 	}

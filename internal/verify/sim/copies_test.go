@@ -63,6 +63,17 @@ func TestAnOriginalIsNotTakenForSilentWhileNoManagerCanRelay(t *testing.T) {
 	s.finish()
 }
 
+func TestACopyThatHearsNothingIsCounted(t *testing.T) {
+	s := newTwinScript(t)
+	s.lose(traffic(nil, s.spare().self()))
+	s.startCopy()
+	s.wait(5 * time.Second)
+	s.until("it has a floor", func() bool { return s.log.state.Floors() == 5*lowest })
+	if s.finish(); s.log.state.Floors() != 5*lowest {
+		t.Errorf("once it hears, floors of %v are reserved", s.log.state.Floors())
+	}
+}
+
 func TestNeitherTwinAcknowledgesAFloorForTheOther(t *testing.T) {
 	s := newTwinScript(t)
 	s.startCopy()
