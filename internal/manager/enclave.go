@@ -53,7 +53,7 @@ func newEnclave(m *Manager, now clock.Time, o *wire.Offer) *enclave {
 	for _, p := range o.Parts {
 		e.addLimit(p.Part, min(p.Held, o.Held))
 	}
-	e.due = now
+	e.due, e.ramp.floorsCounted = now, o.FloorsCounted
 	return e
 }
 

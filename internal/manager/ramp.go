@@ -17,7 +17,8 @@ type ramp struct {
 	allowance               wire.Allowance
 	unheard                 wire.Unheard
 
-	changed clock.Time // when unheard last rose
+	floorsCounted uint64     // as in the tenure's first offer
+	changed       clock.Time // when unheard last rose
 
 	awaited bool       // watts were given up that the root's offers may still have
 	gaveUp  clock.Time // when that last happened
@@ -92,37 +93,6 @@ func (n *member) giveUpIfFallen(now clock.Time) {
 	}
 }
 
-// followNewFloor is called once the roster has given the node a floor in place of another. A lower one uncovers only
-// what the node still draws and wants, and nothing until it can reach the node.
-func (n *member) followNewFloor(now clock.Time, from power.Watts) {
-	draw := min(n.draw, n.want())
-	if n.Floor < from && n.run != 0 && !n.served(now) {
-		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
-	}
-	n.followFloor(now, from, n.Floor, draw)
-}
-
-// followKeptFloor takes in the draw of a node whose floor was lowered while it was out of reach.
-func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
-	if t := &n.trough; t.keptFloor != 0 && n.served(now) {
-		n.enclave.uncover(now, min(t.keptFloor, draw)-n.Floor)
-		t.keptFloor = 0
-	}
-}
-
-// followFloor keeps a change of a node's floor from moving the ramp, which bounds whole settings. A higher
-// floor takes the place of headroom, and a lower one needs more of it for the same draw.
-func (n *member) followFloor(now clock.Time, from, to, draw power.Watts) {
-	if !n.enclave.ramped() {
-		return
-	}
-	n.enclave.uncover(now, min(from, draw)-to)
-	if covered := min(to-from, n.account.Offer()); covered > 0 {
-		n.account.Lower(n.account.Offer() - covered)
-		n.enclave.giveUp(now, covered)
-	}
-}
-
 // followClaimUnderRamp takes in what has happened to a node since its last manager served it.
 func (n *member) followClaimUnderRamp(now clock.Time, r *wire.Report) {
 	e, t := n.enclave, &n.enclave.whole().takeover
@@ -133,7 +103,7 @@ func (n *member) followClaimUnderRamp(now clock.Time, r *wire.Report) {
 		t.lapsed += max(n.most()-r.Holding, 0)
 		e.giveUpUnclaimed(now, r.Holding)
 	case r.Until > r.Clock && r.Floor != 0:
-		n.followFloor(now, r.Floor, n.Floor, r.Draw)
+		n.followClaimedFloor(now, r)
 	}
 }
 

@@ -39,8 +39,9 @@ type enclave struct {
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 
-	lapsed power.Watts // is still held for leases that have run out, so a ramp does not count it
-	wanted timedWatts  // under a ramp, when all its nodes last answered
+	lapsed        power.Watts // is still held for leases that have run out, so a ramp does not count it
+	floorsCounted uint64      // as in wire.Offer
+	wanted        timedWatts  // under a ramp, when all its nodes last answered
 }
 
 // tenure is what the leader knows of an enclave under its present fence.
@@ -219,6 +220,7 @@ func (e *enclave) sendOffer(now clock.Time, confirmed heardRenewal, news bool) {
 		Tenure: t.Tenure, Leader: l.fence, Seq: l.seq, Headroom: whole.Headroom, Share: whole.Share, Held: whole.Held,
 		Confirmed: confirmed.Renewal, Level: l.cap.level, Inspect: e.inspect(now), Wired: e.Wired, Total: uint32(len(parts)),
 		Ramp: l.rampPerNode(), Ramping: l.ramp.binds, Scarce: whole.Scarce, Tight: l.cap.tight, Proving: t.evidence.waits(), Since: since,
+		FloorsCounted: e.floorsCounted,
 	}, now
 	t.offer.Allowance = l.allowance()
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {

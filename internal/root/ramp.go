@@ -158,6 +158,9 @@ func (l *leader) loggedTransits() power.Watts {
 // followRamp takes in a summary before it becomes the tenure's newest.
 func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
+	if s.Totals.Answering > 0 { // or its manager cannot have told of any floor yet
+		e.floorsCounted = s.Roster
+	}
 	if !e.inheritedUnheard() {
 		r.extend(now, s.Uncovered-last.Uncovered)
 		e.fall(now, s.Fallen-last.Fallen)

@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
@@ -37,6 +38,8 @@ type Agent struct {
 	pace    time.Duration
 	ackOwed bool
 	missed  bool // the grant before the newest
+
+	formerFloor power.Watts // as in wire.Report
 
 	looked    clock.Time // when the device was last read
 	writes    writes
@@ -149,6 +152,9 @@ func (a *Agent) take(g *wire.Grant) {
 	a.missed = a.grant.Seq > 0 && g.Seq > a.grant.Seq+1
 	if a.missed {
 		a.lossy = now.Add(lossMemory)
+	}
+	if g.FloorVersion != a.grant.FloorVersion {
+		a.formerFloor = a.grant.Floor
 	}
 	a.grant, a.ackOwed = *g, g.Ack
 	a.pace = min(g.Pace, lease.NodeTerm/2)

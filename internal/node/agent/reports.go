@@ -176,7 +176,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+w.holding(now)),
 	}
 	if !a.report.Obeying {
-		a.report.Floor = a.grant.Floor
+		a.report.Floor, a.report.FormerFloor = a.grant.Floor, a.formerFloor
 	}
 	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
 		a.report.Tallies = a.tallies.report(now)

@@ -30,7 +30,8 @@ type Offer struct {
 
 	Ramp power.Rate // one node's even part of how fast the machine's draw may rise; 0 for no ramp
 
-	Allowance Allowance // zero for no ramp
+	Allowance     Allowance // zero for no ramp
+	FloorsCounted uint64    // the ramp has counted the changes of floors up to this version of the roster; 0 if that is unknown
 }
 
 // Route implements Message.
@@ -53,6 +54,7 @@ func (m *Offer) fields(c *codec) {
 	number(c, &m.Ramp)
 	number(c, &m.Since)
 	m.Allowance.fields(c)
+	number(c, &m.FloorsCounted)
 }
 
 // PartOffer is a part's lease from its circuit. Its watts mean what an Offer's do.

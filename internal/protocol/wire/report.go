@@ -31,7 +31,8 @@ type Report struct {
 
 	Above power.Watts // the least that it drew by the latest reading, if that is more than it may draw now; otherwise 0
 
-	Floor power.Watts // of its last grant, unless it is Obeying; 0 from an older agent
+	Floor       power.Watts // of its last grant, unless it is Obeying
+	FormerFloor power.Watts // with Floor, that of the FloorVersion before; 0 if it is unknown
 
 	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
 	Missed bool   // the grant before that one was lost
@@ -66,6 +67,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Above)
 	c.watts(&m.Floor)
 	c.watts(&m.Belief.Start)
+	c.watts(&m.FormerFloor)
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+)
+
+// The cuts that make room for the higher floors are still settling when the successor comes, so it takes n3 and n4 almost to their old floors.
+func TestFloorsThatRiseWhileATakeoverHasCutTheirNodesDoNotMoveARamp(t *testing.T) {
+	for gap := 200 * time.Millisecond; gap < 1500*time.Millisecond; gap += 200 * time.Millisecond {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) {
+			bmc, _ := datasheet.Named("bmc")
+			s := newScriptOn(t, bmc, 3, 3400)
+			s.demand(50, 1900, 1900, 1900)
+			s.enforce(floorOf("n[1,3]", lowest+600))
+			s.wait(12 * time.Second)
+			s.enforce(slowRamp)
+			s.demandSlowRise(func() {
+				s.save(floorOf("n4", lowest+700))
+				s.wait(gap)
+				s.save(floorOf("n[1,3]", lowest))
+				s.wait(90 * time.Millisecond)
+				s.managerFor(s.node(4)).down()
+			})
+		})
+	}
+}
+
+// withRaisedFloors returns a cluster under a slow ramp that holds all nodes under their wants. n1 and n2 have floors of 1.9 kW.
+func withRaisedFloors(t *testing.T, device string) *script {
+	s := underSlowRamp(t, device, 4000, 1900, 1900, 1900, 1900)
+	s.enforce(floorOf("n[1-2]", lowest+700))
+	s.save(capOf(9000))
+	s.wait(5 * time.Second)
+	return s
+}
+
+func TestAChangeOfFloorsCountsOnceOnARampThoughItsManagerIsReplaced(t *testing.T) {
+	unreached := map[string]func(*script) []*process{
+		"the roots": func(s *script) []*process { return processesOf(s.roots) },
+		"its nodes": func(s *script) []*process { return processesOf(s.world.nodes) },
+	}
+	for name, peers := range unreached {
+		for _, device := range datasheet.Names() {
+			t.Run(fmt.Sprint("it does not reach ", name, " on ", device), func(t *testing.T) {
+				s := withRaisedFloors(t, device)
+				replaced := s.managerFor(s.node(1))
+				s.demandDrawBack(func() {
+					s.demandSlowRise(func() {
+						s.lose(s.between([]*process{replaced}, peers(s), true))
+						s.enforce(floorOf("n[1-2]", lowest))
+					})
+				})
+				if s.managerFor(s.node(1)) == replaced {
+					t.Error("the manager was not replaced")
+				}
+			})
+		}
+	}
+}
