@@ -39,7 +39,8 @@ type Agent struct {
 	ackOwed bool
 	missed  bool // the grant before the newest
 
-	formerFloor power.Watts // as in wire.Report
+	sensorAwaited bool        // the manager waits to hear that the sensor has shown a cut
+	formerFloor   power.Watts // as in wire.Report
 
 	looked    clock.Time // when the device was last read
 	writes    writes
@@ -140,6 +141,7 @@ func (a *Agent) answerCall(from netip.AddrPort, fence lease.Fence) {
 		a.writes.disown()
 	}
 	a.manager, a.called = from, now
+	a.sensorAwaited = a.grant.Seq != 0 // a manager that already serves the node calls for its sensor
 	a.send(now, true)
 }
 

@@ -25,7 +25,6 @@ type meter struct {
 	began   clock.Time
 	sampled clock.Time // 0 until there is a reading
 	awaited clock.Time // since when the next reading has been waited for, less the agent's pauses
-	doubted clock.Time // since when every report has said that the sensor has yet to show a cut
 	draw    power.Watts
 	counted power.Watts // as in device.Reading
 	mayLack power.Watts // the most that the node can have lacked since the reading before

@@ -109,8 +109,7 @@ func (a *Agent) cutShows(now clock.Time) bool {
 	if a.report.Above == 0 {
 		return false
 	}
-	// A manager calls a node whose sensor it waits for.
-	if a.called >= a.meter.doubted && a.meter.above(now, w.highestFloor()+w.holding(now)) == 0 {
+	if a.sensorAwaited && a.meter.above(now, w.highestFloor()+w.holding(now)) == 0 {
 		return true
 	}
 	// If watts move faster than the sensor reads, the old reading is summed with those of the nodes that got them.
@@ -163,9 +162,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	if a.fellUnderRamp() {
 		a.fell = now
 	}
-	if a.report.Above == 0 {
-		a.meter.doubted = now
-	}
+	a.sensorAwaited = a.sensorAwaited && a.report.Above > 0
 	fallUnheard := a.fell == now || a.grant.Anchor < a.fell // a grant names the newest report that has arrived
 	a.report = wire.Report{
 		Node: a.config.Node, Serial: a.config.Serial, Run: a.config.Run, Hardware: a.hardwareKey, Fence: a.fence, Clock: now,
