@@ -17,6 +17,8 @@ import (
 
 type commands struct {
 	Check   checkCommand     `cmd:"" help:"Find the parts of this node, and print its type for the cluster file. It only reads."`
+	Enforce enforceCommand   `cmd:"" help:"Put this node at its floor, and keep it there but for a lease. No agent brings one yet."`
+	Restore restoreCommand   `cmd:"" help:"Give a retired node the limits that it had before the first guard ran."`
 	Version kong.VersionFlag `help:"Print the version."`
 }
 

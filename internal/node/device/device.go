@@ -34,6 +34,10 @@ type Reading struct {
 	// Counted is the mean draw since the sample before, by the device's energy counter, or 0 if it has none. A sensor
 	// whose window is shorter than its sample needs one for jobs' energy, since a job's rhythm can fall in step with it.
 	Counted power.Watts
+
+	// Only a node that is made of parts sets these two, and the agent does not use them yet.
+	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
+	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit
 }
 
 // Device is one node's power hardware, as the lease loop sees it: no call blocks.

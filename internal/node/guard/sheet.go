@@ -1,4 +1,3 @@
-// Package guard makes one device out of the parts of a real node.
 package guard
 
 import (

@@ -1,0 +1,94 @@
+package guard
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
+	"wattlease/internal/node/parts"
+)
+
+// unread stands for a sample that fails.
+const unread = -1
+
+// read has the sensors give some draws, and returns the node's reading of them.
+func (n *node) read(draws ...power.Watts) device.Reading {
+	for range 2 { // The first round may complete a reading that other samples began.
+		n.now++
+		for i, draw := range draws {
+			var err error
+			if draw == unread {
+				err = errSilent
+			}
+			n.Sampled(n.now, i, parts.Reading{Draw: draw}, err)
+		}
+	}
+	return n.Sense()
+}
+
+func TestADrawIsNeverClippedAndCountsWhatIsUnreadAtItsWorst(t *testing.T) {
+	boosted := gpu
+	boosted.Boost = 100
+	metered, alone := mixed, Config{Parts: []parts.Rating{boosted}}
+	metered.Meter = &cpu.Device
+	for name, c := range map[string]struct {
+		config Config
+		draws  []power.Watts
+		want   power.Watts
+	}{
+		"each part a little high":     {mixed, []power.Watts{101, 202, 202, 50}, 705},
+		"a part ignores its limit":    {mixed, []power.Watts{100, 700, 200, 50}, 1200},
+		"and another's sensor failed": {mixed, []power.Watts{unread, 700, 200, 50}, 1500},
+		"a meter":                     {metered, []power.Watts{unread, 200, 200, 50, 610}, 610},
+		"a meter that failed":         {metered, []power.Watts{100, 200, 200, 50, unread}, 700},
+		"one part":                    {alone, []power.Watts{204}, 204},
+		"one part that failed":        {alone, []power.Watts{unread}, 800},
+	} {
+		if r := guarded(t, c.config).read(c.draws...); r.Draw != c.want {
+			t.Errorf("%s: the node reads %+v", name, r)
+		}
+	}
+}
+
+func TestReadingsGoOnWhileASensorFailsOrHangs(t *testing.T) {
+	for _, fault := range []fault{lost, hangs} {
+		n := guarded(t, mixed)
+		n.fakes[1].sensorFault = fault
+		n.run(2*gpu.Sample + sampleGrace)
+		n.renewFor(3*time.Second, func() {
+			if r := n.Sense(); n.now.Sub(r.At) > gpu.Sample || r.Draw != 700+gpu.Span() || r.Counted != 350 || !r.Incomplete {
+				t.Fatalf("with fault %d, the reading at %d is %+v", fault, n.now, r)
+			}
+		})
+		n.fakes[1].sensorFault = sound
+		n.renewFor(time.Second, func() {
+			if r := n.Sense(); r.Counted > 550 || r.Counted < 550 && !r.Incomplete {
+				t.Fatalf("after fault %d, the node reads %+v", fault, r)
+			}
+		})
+		if r := n.Sense(); r.Draw != 700 || r.Incomplete {
+			t.Errorf("after fault %d, the node reads %+v", fault, r)
+		}
+	}
+}
+
+func TestTheEnergyIsThePartsAndNoneOfTheRests(t *testing.T) {
+	n, _ := leased(t)
+	drawn := func() (joules float64) {
+		for _, p := range n.fakes {
+			joules += p.joules
+		}
+		return joules
+	}
+	billed, last := drawn(), n.Sense().At
+	n.renewFor(time.Minute, func() {
+		n.fakes[1].demand = [...]power.Watts{33, 700, 0}[time.Duration(n.now)/(37*ms)%3]
+		r := n.Sense()
+		billed, last = billed+float64(r.Counted)*r.At.Sub(last).Seconds(), r.At
+	})
+	if math.Abs(billed-drawn()) > 0.1 {
+		t.Errorf("%.1f J were billed, and %.1f J drawn", billed, drawn())
+	}
+}
