@@ -28,7 +28,6 @@ func TestGuestIsCheckedGuardedAndRetired(t *testing.T) {
 	onEachModel(t, func(t *testing.T, m model) {
 		n := bootAlone(t, m, "")
 		report := n.run(fmt.Sprintf("dpkg -i /root/*.deb; wattlease device check --boot %v %s", m.floor, m.guardOptions))
-		t.Log(report)
 		expect(t, report, fmt.Sprintf("min: %v\n    max: %v", m.floor, m.max))
 		if len(n.limits()) > 1 || strings.Contains(report, "Before this node") {
 			t.Fatalf("the check found an obstacle, or wrote: %v", n.limits())

@@ -37,6 +37,9 @@ func (g *Guard) Sense() device.Reading { return g.reading }
 // Sampled takes in a sample of a part or of the meter, or the reason that there is none. The node has a new reading once all have.
 func (g *Guard) Sampled(now clock.Time, index int, r parts.Reading, err error) {
 	s := &g.sensors[index]
+	if s.overdue != 0 && now >= s.overdue { // The guard was paused, perhaps after the sample was taken.
+		err = errSilent
+	}
 	if err == nil {
 		// The readings during a failure said that energy was missing, so it is not made up for afterwards.
 		if s.failure == nil {

@@ -92,3 +92,12 @@ func TestTheEnergyIsThePartsAndNoneOfTheRests(t *testing.T) {
 		t.Errorf("%.1f J were billed, and %.1f J drawn", billed, drawn())
 	}
 }
+
+func TestASampleFromBeforeAPauseIsNotPassedOffAsFresh(t *testing.T) {
+	n := guarded(t, Config{Parts: []parts.Rating{gpu}})
+	n.hung = true
+	n.run(5 * time.Second)
+	if n.Sampled(n.now, 0, parts.Reading{Draw: 90}, nil); n.Sense().Draw != gpu.Max || !n.Sense().Incomplete {
+		t.Errorf("the node reads %+v", n.Sense())
+	}
+}

@@ -90,10 +90,10 @@ func TestAMomentsSpikeIsAveraged(t *testing.T) {
 
 func TestAValueThatTheKernelRepeatsIsAnError(t *testing.T) {
 	for line, want := range map[string]struct{ draw, limit bool }{
-		`4,90,7,-;ACPI: \_SB_.PMI0: _PMM evaluation failed: AE_ERROR`:   {draw: true},
-		`4,90,7,-;ACPI: \_SB_.PMI0: _GHL evaluation failed: AE_TIME`:    {limit: true},
-		`3,90,7,-;ACPI Error: AE_NOT_EXIST, Evaluating _PMM (20190816)`: {draw: true},
-		`4,90,7,-;ACPI: \_SB_.PMI1: _PMM evaluation failed: AE_ERROR`:   {},
+		`4,90,7,-;ACPI: \x5c_SB_.PMI0: _PMM evaluation failed: AE_ERROR`: {draw: true},
+		`4,90,7,-;ACPI: \x5c_SB_.PMI0: _GHL evaluation failed: AE_TIME`:  {limit: true},
+		`3,90,7,-;ACPI Error: AE_NOT_EXIST, Evaluating _PMM (20190816)`:  {draw: true},
+		`4,90,7,-;ACPI: \x5c_SB_.PMI1: _PMM evaluation failed: AE_ERROR`: {},
 	} {
 		tree := fakesys.New(t)
 		tree.Meter(0, "", 1200, 3100)

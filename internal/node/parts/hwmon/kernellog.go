@@ -14,7 +14,7 @@ import (
 // logs that and then answers with the value that it had before, so the log alone shows that the value is stale.
 type firmwareLog struct {
 	fd     int    // os.File would wait for the next line
-	device string // its ACPI path, such as \_SB_.PMI0
+	device string // its ACPI path as the log spells it, such as \x5c_SB_.PMI0
 	method string
 }
 
@@ -26,7 +26,7 @@ func openFirmwareLog(sysfs, device, method string) (*firmwareLog, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	_, _ = unix.Seek(fd, 0, io.SeekEnd) // If this fails, an old line costs one reading.
-	return &firmwareLog{fd, device, method}, nil
+	return &firmwareLog{fd, strings.ReplaceAll(device, `\`, `\x5c`), method}, nil
 }
 
 // check returns an error if the method has failed since the last check. The kernel has stored
