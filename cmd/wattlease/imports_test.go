@@ -14,7 +14,7 @@ var layers = [][]string{
 }
 
 // The folders and packages that decide where watts go.
-var controller = []string{"protocol/", "policy/", "node/agent", "manager", "root", "root/state", "root/consensus"}
+var controller = []string{"protocol/", "policy/", "node/agent", "manager", "root", "root/offers", "root/state", "root/consensus"}
 
 // Each rule forbids imports, direct or not, that the layers would allow. Names are
 // relative to internal/, and one that ends in a slash stands for a whole folder.
@@ -66,6 +66,20 @@ func TestForbiddenImports(t *testing.T) {
 		if checked < len(rule.packages) {
 			t.Errorf("some of %v do not exist", rule.packages)
 		}
+	}
+}
+
+// Whoever else could change a ledger would be part of the argument that the cap holds.
+func TestInTheRootOnlyTheLeaseKernelAndTheStateImportTheLedger(t *testing.T) {
+	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "wattlease/internal/root/...").Output())
+	var importers []string
+	for line := range strings.Lines(strings.ReplaceAll(string(listing), "wattlease/internal/", "")) {
+		if names := strings.Fields(line); slices.Contains(names, "protocol/ledger") {
+			importers = append(importers, names[0])
+		}
+	}
+	if !slices.Equal(importers, []string{"root/offers", "root/state"}) {
+		t.Errorf("the ledger is imported by %v", importers)
 	}
 }
 

@@ -1,7 +1,6 @@
 package root
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/base/calendar"
@@ -23,7 +22,6 @@ type batch struct {
 	update   state.Update
 	steps    map[state.Progress]bool // those in update
 	time     calendar.Period         // by the roots' clocks; zero if the state needs none, or they have not been heard
-	open     bool
 	proposed clock.Time
 }
 
@@ -47,7 +45,7 @@ func (l *leader) propose(now clock.Time) {
 	b := &l.next
 	u := &b.update
 	u.Assignments = append(u.Assignments, l.assign(now)...)
-	if b.open {
+	if l.books.Proposing() {
 		return
 	}
 	u.Moves = l.regroup.plan(l, now)
@@ -56,9 +54,9 @@ func (l *leader) propose(now clock.Time) {
 	if l.state.Feed == 0 { // the state is from a version that had none
 		u.Feed = max(l.root.config.Genesis().Feed, l.state.Cap)
 	}
-	differs, raises := l.uncommitted()
+	differs, raises := l.books.Uncommitted()
 	due := b.proposed.Add(min(allocate.Worth(raises, l.cap.claims), lazy))
-	if l.lowering() {
+	if l.books.Lowering() {
 		due = now
 	}
 	idle := u.Empty() && !l.timeIsNews() && !l.root.leadership.switchIsDue()
@@ -68,27 +66,8 @@ func (l *leader) propose(now clock.Time) {
 		}
 		return
 	}
-	for n := range l.lines {
-		n.propose(u)
-	}
-	u.Now, u.Allowance = b.time, l.allowance()
+	l.books.Propose(u)
+	u.Now, u.Allowance = b.time, l.allowance(l.books.Seq())
 	l.root.leadership.propose(state.Command{Update: u}, nil)
-	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, open: true, proposed: now}
-}
-
-// lowering reports whether the state holds more than the cap or a circuit has room for.
-func (l *leader) lowering() bool {
-	over := func(c *circuit) bool { return c.Held() > c.ledger.Limit() }
-	return l.state.Held() > l.cap.headroom || slices.ContainsFunc(l.circuits.list, over)
-}
-
-func (n *line) propose(u *state.Update) {
-	n.proposed = n.account.Offer()
-	switch name, held := n.enclave.Name, n.account.Held(); {
-	case !n.uncommitted():
-	case n.part == wire.Whole:
-		u.Leases = append(u.Leases, state.Lease{Enclave: name, Offer: n.proposed, Held: held})
-	default:
-		u.PartLeases = append(u.PartLeases, state.PartLease{Enclave: name, Part: n.part, Offer: n.proposed, Held: held})
-	}
+	*b = batch{update: state.Update{Leases: u.Leases[:0], PartLeases: u.PartLeases[:0]}, proposed: now}
 }

@@ -11,71 +11,57 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// circuit is the leader's view of one circuit. It is leased to its parts as the cap is to enclaves.
+// circuit is the sharing of one circuit. It is Shared if its parts compete for it. Otherwise
+// each has a constant offer, which its manager splits with no word from the root.
 type circuit struct {
-	*state.Circuit
 	budget
-	// shared is set if its parts compete for it. Otherwise each has a constant offer, which its
-	// manager splits with no word from the root.
-	shared bool
+	depth int
 }
 
 // circuits follows the state's circuits and their parts.
 type circuits struct {
-	list   []*circuit // each before those around it
-	known  map[*state.Circuit]*circuit
-	lines  map[*state.Part]*line
-	wiring uint64 // the state's, when they were last followed
+	list  []*circuit // each before those around it
+	known map[*state.Circuit]*circuit
+	lines map[*state.Part]*line
 
 	sharedParts int // of all shared circuits
 }
 
 // syncCircuits must come before anything is sent or proposed under a new state.
 func (l *leader) syncCircuits(now clock.Time) {
-	cs := &l.circuits
-	if cs.known != nil && cs.wiring == l.state.Wiring {
+	if !l.books.FollowCircuits(now) {
 		return
 	}
-	old := *cs
-	*cs = circuits{list: old.list[:0], known: map[*state.Circuit]*circuit{}, lines: map[*state.Part]*line{}, wiring: l.state.Wiring}
+	cs, old := &l.circuits, l.circuits
+	*cs = circuits{list: old.list[:0], known: map[*state.Circuit]*circuit{}, lines: map[*state.Part]*line{}}
 	for _, saved := range l.state.Circuits {
-		c := cmp.Or(old.known[saved], &circuit{Circuit: saved})
-		if old.known != nil && old.known[saved] == nil && len(saved.Parts) > 1 {
-			c.measuring = now.Add(silence)
-		}
-		cs.list, cs.known[saved], c.lines = append(cs.list, c), c, c.lines[:0]
+		c := cmp.Or(old.known[saved], &circuit{budget: budget{Limit: l.books.Circuit(saved)}})
+		cs.list, cs.known[saved], c.lines, c.depth = append(cs.list, c), c, c.lines[:0], saved.Depth()
 		for _, p := range saved.Parts {
 			n := old.lines[p]
 			if n == nil {
-				n = c.open(l.byName[p.Enclave.Name], p.ID, &p.Line)
-				n.inherit(now)
+				n = &line{Line: l.books.Part(p), budget: &c.budget, enclave: l.byName[p.Enclave.Name]}
 			}
 			c.lines, cs.lines[p] = append(c.lines, n), n
-		}
-	}
-	for p, n := range old.lines { // in any order
-		if cs.lines[p] == nil {
-			n.account.Close()
 		}
 	}
 	for _, e := range l.enclaves {
 		e.syncParts(cs.lines)
 	}
 	for _, c := range cs.list {
-		c.setHeadroom(l.state.CircuitHeadroom(c.Circuit))
 		c.delegate()
-		if c.shared {
+		if c.Shared {
 			cs.sharedParts += len(c.lines)
 		}
 	}
-	slices.SortStableFunc(cs.list, func(a, b *circuit) int { return b.Depth() - a.Depth() })
+	slices.SortStableFunc(cs.list, func(a, b *circuit) int { return b.depth - a.depth })
 	l.rebalanceSoon()
 }
 
 func (e *enclave) syncParts(lines map[*state.Part]*line) {
-	kept := slices.EqualFunc(e.lines[1:], e.Parts, func(n *line, p *state.Part) bool { return n.part == p.ID })
+	kept := slices.EqualFunc(e.lines[1:], e.Parts, func(n *line, p *state.Part) bool { return n.Part() == p.ID })
 	if !kept {
-		e.rewired, e.rewiredAfter = e.Roster, e.leader.seq
+		e.rewired, e.rewiredAfter = e.Roster, e.leader.books.Seq()
 	}
 	e.lines = e.lines[:1]
 	for _, p := range e.Parts {
@@ -111,48 +97,24 @@ func (c *circuit) delegate() {
 	for _, n := range c.lines {
 		most += n.most
 	}
-	c.shared = len(c.lines) > 1 && most > c.ledger.Limit()
-	for _, n := range c.lines {
-		n.shared = c.shared
-	}
+	c.Shared = len(c.lines) > 1 && most > c.Headroom()
 }
 
-// rebalance makes the circuit's cuts, once it and all around it have been divided.
-func (c *circuit) rebalance(now clock.Time) {
-	if c.measure(now) {
-		return
-	}
-	if c.shared {
+// aim sets the targets of the circuit's parts, once it and all around it have been divided.
+func (c *circuit) aim(now clock.Time) {
+	if c.Shared {
 		if !c.suffices() {
-			c.cut()
+			c.aimAtShares()
 		}
 		return
 	}
 	for _, n := range c.lines {
 		if n.enclave.heardLately(now) {
-			n.give(min(n.most, c.ledger.Limit()))
+			n.Aim(min(n.most, c.Headroom()))
 		} else {
-			n.give(min(n.most, n.account.Offer()))
+			n.Aim(min(n.most, n.Offer()))
 		}
 	}
-}
-
-// measure reports whether a new circuit's offers must still be kept back. They are a guess by the parts' ranges, and would cut
-// a busy part of a circuit that binds nobody. So they first follow what each part says that it holds, if all of that fits.
-func (c *circuit) measure(now clock.Time) bool {
-	if c.measuring == 0 {
-		return false
-	}
-	reported := !slices.ContainsFunc(c.lines, func(n *line) bool { return n.use.Part != n.part })
-	cutsNobody := !slices.ContainsFunc(c.lines, func(n *line) bool { return n.sendable() < n.account.Held() })
-	if now >= c.measuring || reported && (cutsNobody || !c.ledger.Fits()) {
-		c.measuring = 0
-		return false
-	}
-	for _, n := range c.lines {
-		n.share = n.account.Held()
-	}
-	return true
 }
 
 // wantsAreWhole reports whether the last summary was made for the parts that the enclave has now. A shared part's
@@ -169,12 +131,12 @@ func (e *enclave) knowsItsOffers() bool { return e.tenure.summary.Seen > e.rewir
 func (c *circuit) suffices() bool {
 	var shares power.Watts
 	for i, n := range c.lines {
-		if claim := &c.claims[i]; len(claim.Zones) == 0 || !claim.Suffices(n.share) {
+		if claim := &c.claims[i]; len(claim.Zones) == 0 || !claim.Suffices(n.Target()) {
 			return false
 		}
-		shares += n.share
+		shares += n.Target()
 	}
-	return shares <= c.ledger.Limit()
+	return shares <= c.Headroom()
 }
 
 // gatherZones lists under each of the enclave's lines the wants that count against it.
@@ -185,7 +147,7 @@ func (e *enclave) gatherZones() {
 	e.partUnheard = false
 	for _, n := range e.lines {
 		if n.use.Wants == nil {
-			e.partUnheard = e.partUnheard || n.shared
+			e.partUnheard = e.partUnheard || n.budget.Shared
 			continue
 		}
 		n.zone = allocate.Zone{Wants: n.use.Wants, Top: water.Top}

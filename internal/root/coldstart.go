@@ -17,7 +17,7 @@ type coldStart struct {
 
 // highestLevel returns how far the level may rise for now.
 func (l *leader) highestLevel(now clock.Time) water.Level {
-	c, cold := &l.cold, l.cap.ledger.Held() == 0
+	c, cold := &l.cold, l.cap.Held() == 0
 	if cold && !c.cold {
 		*c = coldStart{until: clock.Never}
 	}
@@ -29,7 +29,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 	for _, e := range l.enclaves {
 		answering += e.answering()
 	}
-	if answering == 0 || l.cap.headroom == 0 {
+	if answering == 0 || l.cap.Headroom() == 0 {
 		return water.Top
 	}
 	// The wait cannot count from the first lease: if only low jobs run, none is made during it.
@@ -38,7 +38,7 @@ func (l *leader) highestLevel(now clock.Time) water.Level {
 		return water.Top
 	}
 	if c.even == 0 {
-		c.even = water.TierNormal + water.Level(l.cap.headroom)/water.Level(l.spans())
+		c.even = water.TierNormal + water.Level(l.cap.Headroom())/water.Level(l.spans())
 	}
 	return min(c.even, water.Top)
 }

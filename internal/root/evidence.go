@@ -2,7 +2,7 @@ package root
 
 import (
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/offers"
 )
 
 // evidence is how far one enclave's sensors have shown that its cuts took effect. Some
@@ -50,7 +50,7 @@ func (l *leader) gatherEvidence(now clock.Time) {
 		}
 	}
 	u := &l.next.update
-	u.Unproven, u.Proves = 0, oldest != 0 && oldest <= proven && !l.next.open
+	u.Unproven, u.Proves = 0, oldest != 0 && oldest <= proven && !l.books.Proposing()
 	if unproven {
 		u.Unproven = proven + 1
 	}
@@ -77,5 +77,5 @@ func (e *enclave) followEvidence(now clock.Time, awaited uint64) bool {
 // abandoned reports whether no manager has been reading the enclave's sensors for as long as a lease lasts. A
 // shorter silence is that of a takeover or an election, after which the sensors may yet object.
 func (e *enclave) abandoned(now clock.Time) bool {
-	return e.renewed != 0 && now.Sub(e.renewed) > lease.Stretch(lease.RootTerm) && !e.heardLately(now)
+	return e.lease.Contact(now) == offers.Abandoned
 }

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/ledger"
-	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -21,25 +19,19 @@ const coalesce, sweep = 2 * time.Millisecond, 20 * time.Millisecond
 // a part takes, so that renewals have most of the loop however many there are. A new limit does not wait for it.
 const restPerPart = 15 * time.Microsecond
 
-// leader is what a replica knows only while it leads.
-//
-// Its ledger runs ahead of the committed one. A cut is sent at once, since it is
-// safe whoever leads next. A raise is sent only once it is committed, in the same
-// entry as the cuts that paid for it.
+// leader is what a replica knows only while it leads. Its books hold the cap, and all the rest only advises them.
 type leader struct {
 	root  *Root
 	state *state.State
 	fence lease.Fence
+	books *offers.Books
 
 	cap      budget
 	circuits circuits
 	enclaves []*enclave // as in the state
 	byName   map[string]*enclave
-	raises   ledger.Raises
 	rosters  rosters
-	seq      uint64 // of the newest offer to any enclave
 	barrier  uint64 // the newest confirmed
-	answered uint64 // the newest of those that may confirm renewals; see watchTime
 
 	managers managers
 	assigner assigner
@@ -71,10 +63,9 @@ func newLeader(r *Root, now clock.Time) *leader {
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
 		passed: now, due: now, inspected: now, hearing: &r.hearing,
 	}
+	l.books = offers.Open(now, l.state, l.fence, r.out)
+	l.cap.Limit = l.books.Cap()
 	l.sync()
-	for _, n := range l.cap.lines {
-		n.inherit(now)
-	}
 	l.regroup.begin(l.state)
 	l.beginRamp(now)
 	return l
@@ -82,10 +73,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 
 func (l *leader) applied(c state.Command, result state.Result) {
 	if c.Update != nil {
-		l.next.open = false
-		for n := range l.lines {
-			n.proposed = unlimited
-		}
+		l.books.Applied()
 	}
 	r := c.Request
 	if r != nil && r.Kind == state.StartJob && result.Refusal == nil {
@@ -99,10 +87,12 @@ func (l *leader) applied(c state.Command, result state.Result) {
 
 // sync follows the state's enclaves, their managers and the headroom.
 func (l *leader) sync() {
-	for i, e := range l.enclaves {
-		inPlace := i < len(l.state.Enclaves) && l.state.Enclaves[i] == e.Enclave
-		if !inPlace && l.state.Enclave(e.Name) != e.Enclave {
-			e.whole().account.Close()
+	if l.cap.Headroom() != l.state.Headroom() {
+		l.rebalanceSoon()
+	}
+	l.books.Follow()
+	for _, e := range l.enclaves {
+		if l.books.Enclave(e.Name) != e.lease {
 			delete(l.byName, e.Name)
 		}
 	}
@@ -110,51 +100,21 @@ func (l *leader) sync() {
 	for _, saved := range l.state.Enclaves {
 		e := l.byName[saved.Name]
 		if e == nil {
-			e = &enclave{Enclave: saved, leader: l}
-			e.lines = []*line{l.cap.open(e, wire.Whole, &saved.Line)}
-			e.whole().shared = true
+			e = &enclave{Enclave: saved, leader: l, lease: l.books.Enclave(saved.Name)}
+			e.lines = []*line{{Line: e.lease.Whole(), budget: &l.cap, enclave: e}}
 			l.byName[e.Name] = e
 		}
 		if e.tenure.Fence.Revision != e.Fence {
-			e.tenure = tenure{Tenure: wire.Tenure{Session: e.Manager, Enclave: e.Name, Fence: l.state.FenceAt(e.Fence)}}
+			e.tenure = tenure{Tenure: e.lease.Tenure()}
 			l.rebalanceSoon()
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
 	}
-	if l.cap.headroom != l.state.Headroom() {
-		l.rebalanceSoon()
-	}
-	l.cap.setHeadroom(l.state.Headroom())
-	l.followRampInLedger()
+	l.restrainRaises()
 }
 
 // rebalanceSoon is for a change that must not wait for the rest between rebalances.
 func (l *leader) rebalanceSoon() { l.dirty, l.rested = true, 0 }
-
-// lines yields all enclaves' lines.
-func (l *leader) lines(yield func(*line) bool) {
-	for _, e := range l.enclaves {
-		for _, n := range e.lines {
-			if !yield(n) {
-				return
-			}
-		}
-	}
-}
-
-// uncommitted reports whether any line differs from the log, and about how many watts wait for it. Those
-// that an enclave and its parts both wait for are the same watts, and count once.
-func (l *leader) uncommitted() (differs bool, raises power.Watts) {
-	for _, e := range l.enclaves {
-		var largest power.Watts
-		for _, n := range e.lines {
-			differs = differs || n.uncommitted()
-			largest = max(largest, n.account.Offer()-n.saved.Offer)
-		}
-		raises += largest
-	}
-	return differs, raises
-}
 
 func (l *leader) confirmed(barrier uint64) {
 	l.barrier, l.news = max(l.barrier, barrier), true
@@ -195,8 +155,8 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 }
 
 func (l *leader) served(t wire.Tenure) *enclave {
-	if e := l.byName[t.Enclave]; e != nil && e.tenure.Tenure == t {
-		return e
+	if l.books.InOffice(t) {
+		return l.byName[t.Enclave]
 	}
 	return nil
 }
@@ -221,38 +181,11 @@ func (l *leader) step(now clock.Time) clock.Time {
 	if l.news {
 		l.news = false
 		l.watchTime()
-		for n := range l.lines {
-			l.raises.Add(n.account, n.share)
-		}
-		l.raises.Make()
+		l.books.Raise()
 		l.propose(now)
 		for _, e := range l.enclaves {
 			l.due = min(l.due, e.serve(now))
 		}
 	}
 	return l.due
-}
-
-// rebalance divides the circuits from the innermost outwards, and then the cap. So the watts
-// that a full circuit cannot use go to nodes elsewhere.
-func (l *leader) rebalance(now clock.Time) {
-	for _, e := range l.enclaves {
-		e.reclaim(now)
-		e.gatherZones()
-	}
-	for _, c := range l.circuits.list {
-		if c.shared {
-			c.gather(now)
-			c.divide(c.headroom, water.Top)
-		}
-	}
-	l.cap.gather(now)
-	allowed := l.rampedHeadroom(now)
-	l.followRampInLedger()
-	l.cap.divide(allowed, l.highestLevel(now))
-	l.cap.cut()
-	l.followTightness(now)
-	for _, c := range l.circuits.list {
-		c.rebalance(now)
-	}
 }

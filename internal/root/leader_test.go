@@ -215,8 +215,8 @@ func TestALoweringCutsTheOfferOfASilentEnclave(t *testing.T) {
 	if saved := d.state.Enclaves[0].Offer; saved != 500 {
 		t.Fatalf("the entry that lowered the cap left an offer of %v", saved)
 	}
-	if d.step(); d.leader.cap.ledger.Offered() != 500 {
-		t.Fatalf("the leader offers %v", d.leader.cap.ledger.Offered())
+	if d.step(); d.leader.enclaves[0].whole().Offer() != 500 {
+		t.Fatalf("the leader offers %v", d.leader.enclaves[0].whole().Offer())
 	}
 }
 

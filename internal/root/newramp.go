@@ -20,7 +20,7 @@ func (l *leader) watchNewRamp(now clock.Time) {
 	w := &l.newRamp
 	// A later ramp does not restart the watch, or a script that repeats one would never see any enforced.
 	if oldest, newest := l.state.AwaitedRamps(); oldest == 0 || oldest > w.revision {
-		*w = newRamp{revision: newest, offer: l.seq, told: clock.Never}
+		*w = newRamp{revision: newest, offer: l.books.Seq(), told: clock.Never}
 	}
 	if w.revision == 0 {
 		return
@@ -31,7 +31,7 @@ func (l *leader) watchNewRamp(now clock.Time) {
 	if !slices.ContainsFunc(l.enclaves, untold) {
 		w.told = min(w.told, now)
 	}
-	if l.passed <= w.told || l.next.open {
+	if l.passed <= w.told || l.books.Proposing() {
 		return
 	}
 	if w.allowed = max(w.allowed, power.Watts(l.ramp.allowed)); l.state.Held() <= w.allowed {

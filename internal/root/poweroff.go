@@ -152,7 +152,7 @@ func (e *enclave) wouldHaveHeard(now, asked clock.Time) bool {
 		return t.readings.whole.At >= max(asked, t.inTouch.Add(callsAnswered))
 	}
 	// A silent manager may still be serving its nodes, which then announce nothing until its lease has run out.
-	return now.Sub(e.renewed) > lease.Stretch(lease.RootTerm)+firstAnnouncement
+	return now.Sub(e.lease.Renewed()) > lease.Stretch(lease.RootTerm)+firstAnnouncement
 }
 
 // heardOf returns a hostlist of some of the request's nodes that a manager or the leader hears.

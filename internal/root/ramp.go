@@ -89,14 +89,14 @@ func (l *leader) followTransits(now clock.Time) {
 	// A higher floor leaves the headroom before it is granted, and only then does its manager say how much headroom it replaces.
 	r.transits.add(now, l.neededFloors()-r.floors)
 	r.leaving, r.floors = leaving, l.neededFloors()
-	if l.cap.headroom == 0 { // all nodes go to their floors, as in a recovery
+	if l.cap.Headroom() == 0 { // all nodes go to their floors, as in a recovery
 		r.transits = nil
 	}
 	r.inTransit = leaving + r.transits.sumSince(l.handoverBegan(now))
 }
 
 // neededFloors counts those that wait to be reserved too.
-func (l *leader) neededFloors() power.Watts { return l.state.Ceiling() - l.cap.headroom }
+func (l *leader) neededFloors() power.Watts { return l.state.Ceiling() - l.cap.Headroom() }
 
 // lower takes off watts that nodes have stopped drawing.
 func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fallen), 0) }
@@ -120,12 +120,12 @@ func (l *leader) rampPerNode() power.Rate {
 	return (l.state.Schedule.Ramp + nodes - 1) / nodes
 }
 
-// allowance returns what managers keep for the next leader, or nothing if there is no ramp.
-func (l *leader) allowance() wire.Allowance {
+// allowance returns what managers keep for the next leader as of the offer with that number, or nothing if there is no ramp.
+func (l *leader) allowance(seq uint64) wire.Allowance {
 	if l.state.Schedule.Ramp == 0 {
 		return wire.Allowance{}
 	}
-	return wire.Allowance{Leader: l.fence.Revision, Seq: l.seq, Headroom: power.Watts(l.ramp.allowed), InTransit: l.ramp.inTransit}
+	return wire.Allowance{Leader: l.fence.Revision, Seq: seq, Headroom: power.Watts(l.ramp.allowed), InTransit: l.ramp.inTransit}
 }
 
 // beginRamp goes on from the last leader's offers, until a manager tells of its allowance.
@@ -189,20 +189,20 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 // fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the ramp counts for the
 // enclave, because the root and a manager may each tell of the same fall.
 func (e *enclave) fall(now clock.Time, watts power.Watts) {
-	watts = min(watts, max(e.whole().account.Offer()-e.lapsed, 0))
+	watts = min(watts, max(e.whole().Offer()-e.lapsed, 0))
 	e.leader.ramp.lower(watts)
 	e.leader.ramp.falls.add(now, watts)
 }
 
 // lapse takes a whole enclave off the ramp, once its lease has run out.
 func (e *enclave) lapse(now clock.Time) {
-	e.fall(now, e.whole().account.Offer())
-	e.lapsed = e.whole().account.Held()
+	e.fall(now, e.whole().Offer())
+	e.lapsed = e.whole().Held()
 }
 
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.
 func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
-	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.headroom
+	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.cap.Headroom()
 	if rate == 0 {
 		*r = ramp{allowed: float64(headroom), raised: now, floors: l.neededFloors(), shared: headroom}
 		return headroom
@@ -213,7 +213,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r.passable = min(r.passable+passing*elapsed.Seconds(), passing)
 	rise := perSecond * min(elapsed, rampLead).Seconds()
 	// Time in which no raise can be committed must not be saved up for a jump.
-	if l.next.open && now.Sub(l.next.proposed) > rampLead {
+	if l.books.Proposing() && now.Sub(l.next.proposed) > rampLead {
 		rise = 0
 	}
 
@@ -243,16 +243,16 @@ func (l *leader) sumClaims(now clock.Time) (wanted, unheard, lapsed power.Watts)
 	return wanted, unheard, lapsed
 }
 
-// followRampInLedger sets the limit under which offers are raised. What is held above a ramp stops only the total from rising, since
+// restrainRaises sets the limit under which offers are raised. What is held above a ramp stops only the total from rising, since
 // a ledger that is over its limit moves no watts at all. That will not do after a large fall, whose watts are held but not
 // drawn. Raises into those would be drawn before the cuts that pay for them had settled.
-func (l *leader) followRampInLedger() {
-	r, limit := &l.ramp, l.cap.headroom
+func (l *leader) restrainRaises() {
+	r, limit := &l.ramp, l.cap.Headroom()
 	if l.state.Schedule.Ramp != 0 {
-		limit = min(limit, max(r.shared, l.cap.ledger.Held()))
+		limit = min(limit, max(r.shared, l.cap.Held()))
 	}
 	if r.fellFar {
 		limit = min(limit, r.shared)
 	}
-	l.cap.ledger.SetLimit(limit)
+	l.books.Restrain(limit)
 }

@@ -31,7 +31,7 @@ func newRampDesk() *desk {
 func TestAMetersReadingDoesNotLiftTheRampUntilTheNextRebalance(t *testing.T) {
 	d := newRampDesk()
 	d.save(state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 1})
-	if limit := d.leader.cap.ledger.Limit(); limit > 2010 {
+	if limit := d.leader.cap.RaiseLimit(); limit > 2010 {
 		t.Errorf("offers may rise to %v", limit)
 	}
 }
@@ -41,8 +41,8 @@ func TestWattsThatAreHeldAfterALapseMakeNoRoomForRaises(t *testing.T) {
 	d := newRampDesk()
 	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(500), Fallen: 1500})
 	d.wait(2 * sweep)
-	if ledger := &d.leader.cap.ledger; ledger.Held() != 2000 || ledger.Limit() > 510 {
-		t.Errorf("with %v held, offers may rise to %v", ledger.Held(), ledger.Limit())
+	if ledger := d.leader.cap; ledger.Held() != 2000 || ledger.RaiseLimit() > 510 {
+		t.Errorf("with %v held, offers may rise to %v", ledger.Held(), ledger.RaiseLimit())
 	}
 }
 
@@ -59,8 +59,8 @@ func TestANewLeaderTakesTheNewerOfTheLogsAllowanceAndAManagers(t *testing.T) {
 		d.elect()
 		told := wire.Allowance{Leader: logged.Leader, Seq: seq, Headroom: 800}
 		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Uses: stuck(2000), Allowance: told})
-		if d.wait(2 * sweep); d.leader.allowance().Headroom != want {
-			t.Errorf("after a manager's %+v, it goes on from %+v", told, d.leader.allowance())
+		if d.wait(2 * sweep); d.leader.allowance(0).Headroom != want {
+			t.Errorf("after a manager's %+v, it goes on from %+v", told, d.leader.allowance(0))
 		}
 	}
 }
@@ -72,8 +72,8 @@ func TestANewLeaderCountsTheWattsThatWereCutForAWaitingFloor(t *testing.T) {
 	d.wait(time.Second)
 	d.save(state.Request{Kind: state.SetFloor, Nodes: "n1", Watts: 1700})
 	d.elect()
-	if d.wait(2 * sweep); d.state.Enclaves[0].Offer != 1500 || d.leader.allowance().Headroom != 2000 {
-		t.Errorf("with an offer of %v, it goes on from %+v", d.state.Enclaves[0].Offer, d.leader.allowance())
+	if d.wait(2 * sweep); d.state.Enclaves[0].Offer != 1500 || d.leader.allowance(0).Headroom != 2000 {
+		t.Errorf("with an offer of %v, it goes on from %+v", d.state.Enclaves[0].Offer, d.leader.allowance(0))
 	}
 }
 
@@ -84,8 +84,8 @@ func TestANewLeaderKeepsTheLogsWattsInTransitOnlyAfterAShortOutage(t *testing.T)
 		d.leadership.propose(state.Command{Update: &state.Update{Allowance: wire.Allowance{Headroom: 3000, InTransit: 1000}}}, nil)
 		d.commit()
 		d.now = d.now.Add(outage)
-		if d.elect(); d.leader.allowance().Headroom != want {
-			t.Errorf("after %v, it goes on from %+v", outage, d.leader.allowance())
+		if d.elect(); d.leader.allowance(0).Headroom != want {
+			t.Errorf("after %v, it goes on from %+v", outage, d.leader.allowance(0))
 		}
 	}
 }

@@ -4,11 +4,11 @@
 // also keeps a ledger that runs ahead of the committed one. Each Step of the leader divides the headroom
 // among the enclaves, puts what has changed into one log entry, and sends each manager its offer and roster.
 //
-// Start with leader.go, line.go, enclave.go, batch.go and leadership.go, which hold the cap. The rest is:
+// That ledger is in package offers, which alone holds the cap. leader.go, enclave.go, batch.go and leadership.go drive it. The rest is:
 //
 //   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
-//   - which machines run: announce.go, addresses.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
-//   - other limits: circuits.go, time.go and ramp.go;
+//   - which machines run: announce.go, addresses.go, sightings.go, relays.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
+//   - what each enclave should have: shares.go, circuits.go and ramp.go;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
 //   - what operators see: view.go, readings.go and overdraws.go.
 //

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -99,7 +100,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.roster.version != version:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
-		return t.roster.at.Add(resend + min(t.lag, silence)) // sooner, and copies could fill a narrow link
+		return t.roster.at.Add(offers.Resend + min(t.lag, offers.Silence)) // sooner, and copies could fill a narrow link
 	}
 	return clock.Never
 }

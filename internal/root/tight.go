@@ -20,7 +20,7 @@ type tightness struct {
 
 func (l *leader) followTightness(now clock.Time) {
 	t := &l.cap.tightness
-	if l.cap.scarce && now >= t.nextLook {
+	if l.cap.Scarce && now >= t.nextLook {
 		t.under, t.nextLook = 0, now.Add(tightnessAge)
 		for _, e := range l.enclaves {
 			for _, n := range e.Members {
@@ -28,5 +28,5 @@ func (l *leader) followTightness(now clock.Time) {
 			}
 		}
 	}
-	t.tight = l.cap.scarce && l.cap.headroom < t.under
+	t.tight = l.cap.Scarce && l.cap.Headroom() < t.under
 }

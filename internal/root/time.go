@@ -48,24 +48,16 @@ func (r *Root) Date(request *state.Request) error {
 	return nil
 }
 
-// watchTime has the log told the time once a second, and stops all renewals while a limit is near that
-// the state has not yet applied. Say one starts at 14:00:00, and the disks stall at 13:59:50: leases
-// that were renewed under the old ceiling until 13:59:59 would outlast it by 4 s.
+// watchTime has the log told the time once a second. It tells the books too, which confirm no renewal while a limit is near that the log lacks.
 func (l *leader) watchTime() {
-	sc := &l.state.Schedule
+	wall := calendar.Period{Until: calendar.Forever}
 	l.next.time = calendar.Period{}
-	if sc.Active() {
-		now, known := l.root.Now()
-		if known {
-			l.next.time = now
-		} else {
-			now.Until = calendar.Forever
-		}
-		if !l.state.Covers(now) {
-			return
+	if l.state.Schedule.Active() {
+		if now, known := l.root.Now(); known {
+			wall, l.next.time = now, now
 		}
 	}
-	l.answered = l.barrier
+	l.books.Confirm(l.barrier, wall)
 }
 
 // timeIsNews reports whether the time alone is worth an entry.

@@ -52,7 +52,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level, v.Ramping = l.cap.level, l.ramp.binds
+	v.Level, v.Ramping = l.cap.Level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
 	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.managers.usualLag
 	for _, m := range l.managers.list {
@@ -114,8 +114,8 @@ func (r *Root) CircuitLevel(now clock.Time, saved *state.Circuit) water.Level {
 	switch c := r.leader.circuits.known[saved]; {
 	case c == nil || !slices.ContainsFunc(c.lines, func(n *line) bool { return n.enclave.heardLately(now) }):
 		return water.Top // with no manager, its last level holds nobody
-	case c.shared:
-		return c.level
+	case c.Shared:
+		return c.Level
 	case len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
 		return c.lines[0].use.Level
 	}

@@ -1,0 +1,140 @@
+package offers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// Silence is how long an enclave may be unheard before its watts count as stuck. Less cuts others
+// for a mere hiccup, and more waits longer for watts that will not come.
+const Silence = 250 * time.Millisecond
+
+// Enclave is one enclave's lease: its lines, which each offer renews together.
+type Enclave struct {
+	books   *Books
+	saved   *state.Enclave
+	lines   []*Line    // its own, and then its parts' by ID
+	renewed clock.Time // when the newest confirmed renewal arrived, under any fence
+	tenure  tenure
+}
+
+// tenure is what has passed between the leader and the enclave's manager under its present fence.
+type tenure struct {
+	wire.Tenure
+	anchors lease.Anchors[heardRenewal]
+	urgent  uint64 // the newest renewal that something waits for
+
+	// The newest summary names the newest offer that the manager has, by its leader and its number.
+	seenLeader lease.Fence
+	seen       uint64
+
+	offer   wire.Offer // the last one sent
+	offered clock.Time
+	changed uint64 // the first offer that carried its watts
+}
+
+type heardRenewal struct {
+	wire.Renewal
+	at clock.Time
+}
+
+// Contact says how lately an enclave's manager has renewed its lease.
+//
+//	InTouch ── no summary for Silence ──▶ Silent ── none confirmed for a root term ──▶ Abandoned
+//	   ▲                                    │                                              │
+//	   └────────────────────────────────────┴───────────────── a summary ──────────────────┘
+type Contact uint8
+
+// The states of contact.
+const (
+	InTouch   Contact = iota // its watts can be moved
+	Silent                   // its nodes may still be drawing them
+	Abandoned                // every lease of its nodes has run out, and its offers are cut to nothing
+)
+
+// Contact returns the enclave's state. A new manager begins as Silent or Abandoned.
+func (e *Enclave) Contact(now clock.Time) Contact {
+	switch heard := e.tenure.anchors.Newest(); {
+	case heard.Number != 0 && now.Sub(heard.at) < Silence:
+		return InTouch
+	case e.renewed != 0 && now.Sub(e.renewed) > lease.Stretch(lease.RootTerm):
+		return Abandoned
+	}
+	return Silent
+}
+
+// Tenure names the manager that serves the enclave.
+func (e *Enclave) Tenure() wire.Tenure { return e.tenure.Tenure }
+
+// Whole returns the enclave's line under the cap.
+func (e *Enclave) Whole() *Line { return e.lines[0] }
+
+// Renewed returns when the newest confirmed renewal arrived, under any fence.
+func (e *Enclave) Renewed() clock.Time { return e.renewed }
+
+// Heard says what a summary was to the books. It is zero for one that a newer has overtaken.
+type Heard struct {
+	Current bool // it belongs to the newest renewal
+	First   bool // it is the first of that renewal, and not another page or a copy
+	Urgent  bool // something waits for it to be confirmed, so the next read barrier should hurry
+	Freed   bool // it has acknowledged a cut
+}
+
+// Hear takes in a summary of the manager in office. nextBarrier is the number that the leader's next read barrier will have.
+func (e *Enclave) Hear(now clock.Time, s *wire.Summary, nextBarrier uint64) Heard {
+	t := &e.tenure
+	assert(s.Tenure == t.Tenure, "only the manager in office is heard")
+	newest := t.anchors.Newest().Number
+	if s.Renewal.Number < newest {
+		return Heard{}
+	}
+	heard := Heard{Current: true, First: s.Renewal.Number != newest}
+	for i := range s.Uses {
+		heard.Freed = e.hearUse(s, &s.Uses[i]) || heard.Freed
+	}
+	if !heard.First {
+		return heard
+	}
+	t.seenLeader, t.seen = s.Leader, s.Seen
+	t.anchors.Hear(heardRenewal{s.Renewal, now}, nextBarrier, e.books.answered)
+	if s.Urgent || t.offer.Confirmed.Number == 0 {
+		t.urgent, heard.Urgent = s.Renewal.Number, true
+	}
+	return heard
+}
+
+func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed bool) {
+	i, found := slices.BinarySearchFunc(e.lines, use.Part, func(n *Line, part uint32) int { return cmp.Compare(n.part, part) })
+	if !found {
+		return false
+	}
+	n := e.lines[i]
+	n.reported = true
+	if n.beingMeasured() {
+		n.account.Lower(use.Holding)
+	}
+	held := n.Held()
+	if s.Leader == e.books.fence { // each leader numbers its offers from 1
+		n.account.Ack(s.Seen, use.Holding)
+	}
+	return n.Held() < held
+}
+
+func (e *Enclave) reclaim(now clock.Time) {
+	e.renewed = cmp.Or(e.renewed, now)
+	abandoned := e.Contact(now) == Abandoned
+	// Its nodes go on drawing leases that have run out, until they have settled.
+	settled := now.Add(-lease.Aftermath(e.saved.Settle()))
+	for _, n := range e.lines {
+		if abandoned {
+			n.account.Lower(0)
+		}
+		n.account.Lapse(settled)
+	}
+}

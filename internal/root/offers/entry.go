@@ -1,0 +1,72 @@
+package offers
+
+import (
+	"slices"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// entryStage says whether the books have an entry on its way into the log. They have one at a time,
+// so that each line has just two offers that the log may come to hold: the saved one and the proposed one.
+//
+//	noEntry ── Propose ──▶ underWay ── Applied ──▶ noEntry
+type entryStage uint8
+
+const (
+	noEntry entryStage = iota
+	underWay
+)
+
+// Proposing reports whether an entry is under way.
+func (b *Books) Proposing() bool { return b.entry == underWay }
+
+// Uncommitted reports whether any line differs from the log, and about how many watts wait for it. Those
+// that an enclave and its parts both wait for are the same watts, and count once.
+func (b *Books) Uncommitted() (differs bool, raises power.Watts) {
+	for _, e := range b.enclaves {
+		var largest power.Watts
+		for _, n := range e.lines {
+			differs = differs || n.uncommitted()
+			largest = max(largest, n.Offer()-n.saved.Offer)
+		}
+		raises += largest
+	}
+	return differs, raises
+}
+
+// Lowering reports whether the log holds more than the cap or a circuit has room for.
+func (b *Books) Lowering() bool {
+	over := func(l *Limit) bool { return l.circuit.Held() > l.headroom }
+	return b.state.Held() > b.Cap().headroom || slices.ContainsFunc(b.limits[1:], over)
+}
+
+// Propose puts every line that differs from the log into an entry, which the caller must propose.
+func (b *Books) Propose(u *state.Update) {
+	assert(b.entry == noEntry, "only one entry is under way")
+	assert(b.followsCircuits(), "entries are made under the committed circuits")
+	b.entry = underWay
+	for _, e := range b.enclaves {
+		for _, n := range e.lines {
+			n.proposed = n.Offer()
+			switch {
+			case !n.uncommitted():
+			case n.part == wire.Whole:
+				u.Leases = append(u.Leases, state.Lease{Enclave: e.saved.Name, Offer: n.proposed, Held: n.Held()})
+			default:
+				u.PartLeases = append(u.PartLeases, state.PartLease{Enclave: e.saved.Name, Part: n.part, Offer: n.proposed, Held: n.Held()})
+			}
+		}
+	}
+}
+
+// Applied takes in that the entry is in the state, which may have refused its lines.
+func (b *Books) Applied() {
+	b.entry = noEntry
+	for _, e := range b.enclaves {
+		for _, n := range e.lines {
+			n.proposed = unlimited
+		}
+	}
+}

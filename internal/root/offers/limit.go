@@ -1,0 +1,96 @@
+package offers
+
+import (
+	"slices"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/root/state"
+)
+
+// Limit is what the leader leases out under the cap, or under one circuit's limit.
+type Limit struct {
+	Advice
+
+	circuit    *state.Circuit // nil for the cap
+	headroom   power.Watts    // the ledger's limit, unless Restrain holds that lower
+	ledger     ledger.Ledger
+	lines      []*Line
+	heldBefore power.Watts // what the lines held before the last raises
+
+	stage        limitStage
+	measureUntil clock.Time
+}
+
+// Advice is what the sharing policy tells the managers, as in wire.PartOffer. It passes through with the offers, and allows nothing.
+type Advice struct {
+	Shared bool // the lines' targets follow what they want
+	Level  water.Level
+	Scarce bool
+}
+
+// sendableLevel returns the level as an offer can carry it. A manager would
+// refuse one that is negative or no number, and lose its renewal with it.
+func (a Advice) sendableLevel() water.Level {
+	if a.Level >= 0 {
+		return min(a.Level, water.Top)
+	}
+	return 0
+}
+
+// limitStage says whether a limit's offers go out.
+//
+// The first offers of a new circuit that spans enclaves are a guess by its parts' ranges. They would cut a busy part, even if
+// the circuit binds nobody. So they are kept back, with the rest of those enclaves' offers, and follow what each part says that it holds.
+//
+//	measuring ── every part has reported, or Silence has passed ──▶ leasing
+type limitStage uint8
+
+const (
+	leasing limitStage = iota
+	measuring
+)
+
+// Headroom returns the watts that the committed state leaves above the floors.
+func (l *Limit) Headroom() power.Watts { return l.headroom }
+
+// RaiseLimit returns how much the lines may come to hold by raises: the headroom, or less under Restrain.
+func (l *Limit) RaiseLimit() power.Watts { return l.ledger.Limit() }
+
+// Held returns the most that the lines may have together.
+func (l *Limit) Held() power.Watts { return l.ledger.Held() }
+
+func (l *Limit) open(part uint32, saved *state.Line) *Line {
+	return &Line{limit: l, part: part, saved: saved, account: l.ledger.Open(), proposed: unlimited}
+}
+
+// setHeadroom takes the room of raises that were not committed, if it is a change. The entry that
+// lowered the headroom has fitted the saved offers to it.
+func (l *Limit) setHeadroom(headroom power.Watts) {
+	if headroom == l.headroom {
+		return
+	}
+	l.headroom = headroom
+	l.ledger.SetLimit(headroom)
+	for _, n := range l.lines {
+		n.account.Lower(n.sendable())
+	}
+}
+
+// measure ends the measuring once the log has what each part holds, or once it is clear that not all of that fits.
+func (l *Limit) measure(now clock.Time) {
+	if l.stage != measuring {
+		return
+	}
+	reported := !slices.ContainsFunc(l.lines, func(n *Line) bool { return !n.reported })
+	cutsNobody := !slices.ContainsFunc(l.lines, func(n *Line) bool { return n.sendable() < n.Held() })
+	if now >= l.measureUntil || reported && (cutsNobody || !l.ledger.Fits()) {
+		l.stage = leasing
+		return
+	}
+	for _, n := range l.lines {
+		n.target = n.Held()
+	}
+}
