@@ -128,7 +128,7 @@ func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 }
 
 func (n *member) reading(now clock.Time) wire.Reading {
-	r := wire.Reading{Setting: n.Floor + n.account.Held()}
+	r := wire.Reading{Setting: n.Floor + n.account.Held(), Swing: n.trough.swing.reading(now)}
 	switch reserve := n.enclave.whole().takeover.reserve.Held(); {
 	case n.unclaimed() && n.FloorPending: // its range may have been wider, and only the root knows its hardware's
 		r.Setting += reserve

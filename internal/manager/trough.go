@@ -32,6 +32,8 @@ type trough struct {
 	// A sensor may read low. But a want that is still a guess after a whole measurement shows that the node has drawn its setting.
 	trying, outgrown power.Watts // the lowest setting of this measurement, and of the last
 	tryingFrom       clock.Time
+
+	swing swing
 }
 
 func (t *trough) beginJob(now clock.Time) { t.low, t.shown, t.jobBegan = 0, 0, now }
@@ -47,6 +49,7 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 		n.noteFall(now, r.Draw)
 	}
 	t.drawn, t.run = r.Draw, r.Run
+	n.watchSwing(now, r)
 	if level := max(r.Draw, n.Floor); t.base == 0 || level < t.base || !n.wantIsGuessed(now) {
 		t.base = level
 	}

@@ -22,6 +22,7 @@ const (
 // whichever jobs were in the middle of a swing.
 func (d *Detail) Preview(r *state.Request, names []string) *api.Preview {
 	before, after := d.model(), d.after(r, names)
+	d.compareRamps(before, after, r)
 	preview := &api.Preview{Summary: Describe(r), CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.floors), Effects: []api.Effect{}}
 	preview.DrawBeforeW, preview.DrawAfterW = int64(before.outside), int64(after.outside)
 	old, changed := before.draws(), after.draws()

@@ -52,3 +52,16 @@ func TestAPreviewLeavesRoomForDevicesThatIgnoreTheirGrants(t *testing.T) {
 	expectAfter(t, d, state.Request{Kind: state.SetCap, Watts: 56_000}, map[string]int64{"1": 13_000, "2": 13_000})
 	expectAfter(t, d, state.Request{Kind: state.AddCircuit, Name: "rack", Nodes: "n[000000-000019]", Watts: 42_000}, map[string]int64{"1": 18_000, "2": 12_000})
 }
+
+func TestARampsPreviewHoldsAJobThatDipsNearItsDips(t *testing.T) {
+	d := crowded("steady", "between dips", "in a dip")
+	d.Cap = 90_000
+	for i := 10; i < 20; i++ {
+		d.members[i].Swing = wire.Swing{From: 3000, To: 1400, SecondsAgo: 5}
+		d.members[i+10].Swing, d.members[i+10].Want = wire.Swing{From: 3000, To: 1400}, 1400
+	}
+	expectAfter(t, d, state.Request{Kind: state.SetRamp, Ramp: 12_000}, map[string]int64{"between dips": 14_600, "in a dip": 14_100})
+	expectAfter(t, d, state.Request{Kind: state.SetRamp, Ramp: 12_000_000}, nil)
+	d.Schedule.Ramp = 12_000
+	expectAfter(t, d, state.Request{Kind: state.SetRamp}, map[string]int64{"between dips": 30_000, "in a dip": 30_000})
+}

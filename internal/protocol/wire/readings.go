@@ -29,6 +29,14 @@ type Reading struct {
 	Departing bool // its device does not follow its grants: it draws more, or takes no writes
 	Excused   bool // it departs, but is not known to draw more: it takes no writes, or its sensor reads the impossible
 	Within    bool // for some seconds its sensor has shown no more than its settings allow. A new agent cannot tell yet
+
+	Swing Swing
+}
+
+// Swing is a node's last dip, if it has had one lately in its present job.
+type Swing struct {
+	From, To   power.Watts // its highest draw before a dip, and its draw in the last one
+	SecondsAgo uint32
 }
 
 // Heard reports whether the node's agent is known to be running.
@@ -42,4 +50,7 @@ func (r *Reading) fields(c *codec) {
 	c.watts(&r.Draw)
 	c.watts(&r.Want)
 	c.flags(&r.Throttled, &r.Answering, &r.Departing, &r.Within, &r.Excused, &r.OneWay)
+	c.watts(&r.Swing.From)
+	c.watts(&r.Swing.To)
+	number(c, &r.Swing.SecondsAgo)
 }
