@@ -28,6 +28,9 @@ var (
 	// amount matches a number, with or without a unit.
 	amount = regexp.MustCompile(`^\d+([.,' ]\d{3})*([.,]\d+)?[\s\pZ]*\pL{0,5}$`)
 
+	// numberRange matches the start of a hostlist's brackets, and not a unit such as [kW].
+	numberRange = regexp.MustCompile(`\[\d`)
+
 	// decimalComma cannot mark thousands, which takes three digits.
 	decimalComma = regexp.MustCompile(`^(\d+),(\d{1,2}(?:\D*))$`)
 )
@@ -57,8 +60,14 @@ type circuitReader struct {
 }
 
 func readCircuits(file io.Reader) (circuitFile, error) {
-	lacking := columns // in the line that is most like a header
+	lacking := columns   // in the line that is most like a header
+	var foreign []string // the last line that is wide enough for a header, above any that is like a circuit
+	aboveCircuits := true
 	isHeader := func(h table.Header) bool {
+		aboveCircuits = aboveCircuits && !slices.ContainsFunc(h.Names, isHostlistOrAmount)
+		if aboveCircuits && len(h.Names) >= len(columns) {
+			foreign = h.Names
+		}
 		missing := missingColumns(h)
 		if len(missing) < len(lacking) {
 			lacking = missing
@@ -78,12 +87,18 @@ func readCircuits(file io.Reader) (circuitFile, error) {
 	switch unread := len(r.circuits) == 0; {
 	case err != nil && unread && t.Assumed && 0 < len(lacking) && len(lacking) < len(columns):
 		err = fmt.Errorf("the header has no column %s; give each circuit one row, under a header such as name,nodes,limit (kW)", strings.Join(lacking, " and no column "))
+	case err != nil && unread && t.Assumed && foreign != nil && !aboveCircuits:
+		err = fmt.Errorf("the header has the columns %.100q, and none of them is known; it must name the columns name, nodes and limit, as in name,nodes,limit (kW)", strings.Join(foreign, ", "))
 	case err != nil && unread && t.Assumed:
 		err = fmt.Errorf("%w; the header, if any, must name the columns name, nodes and limit", err)
 	case err == nil && unread:
 		err = errors.New("no row has a circuit, such as rack001,n[0001-0064],178kW")
 	}
 	return r.circuitFile, err
+}
+
+func isHostlistOrAmount(cell string) bool {
+	return amount.MatchString(cell) || numberRange.MatchString(cell)
 }
 
 func missingColumns(h table.Header) (missing []string) {
@@ -132,7 +147,7 @@ func (r *circuitReader) findLimit() error {
 		if match == nil {
 			continue
 		}
-		if unit, inWatts := headerUnits[match[1]]; inWatts {
+		if unit, inWatts := headerUnits[strings.ReplaceAll(match[1], "_", "")]; inWatts {
 			r.limit, r.unit = i, unit
 			found = append(found, r.Names[i])
 		} else {
@@ -150,6 +165,12 @@ func (r *circuitReader) findLimit() error {
 
 func (r *circuitReader) read(cells []string) error {
 	name, nodes := strings.Join(strings.Fields(cells[r.name]), "-"), cells[r.nodes] // "Rack 7" is Rack-7
+	if nodes == "" && (table.Key(name) == "total" || name == "" && table.IsAbsent(cells[r.limit])) {
+		return nil // a sheet's sum, or a row of placeholders
+	}
+	if name == "" {
+		return errors.New("the circuit has no name")
+	}
 	if refusal := state.CheckCircuit(name, nodes); refusal != nil {
 		return errors.New(refusal.Message)
 	}
