@@ -19,12 +19,11 @@ func Caution(s *state.State, r *state.Request) string {
 	if r.Denied != "" { // it is only recorded, and nothing has bounded what it names
 		return ""
 	}
-	note := cmp.Or(cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r))
-	command := awaitedConfirmation(s, r.Kind)
-	if command == "" {
-		return note
+	notes := []string{cautionOfMachine(s, r), cautionOfJob(s.Job(r.Name), r), cautionOfSchedule(s, r), cautionOfOffNodes(s, r)}
+	if command := awaitedConfirmation(s, r.Kind); command != "" {
+		notes = slices.Insert(notes, 0, fmt.Sprintf("since the recovery, nodes stay at their floors until `wattlease %s`", command))
 	}
-	return strings.TrimSuffix(fmt.Sprintf("since the recovery, nodes stay at their floors until `wattlease %s`; %s", command, note), "; ")
+	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
 }
 
 // awaitedConfirmation returns the command without which a change of that kind has no effect, or "".
@@ -110,8 +109,8 @@ func cautionOfSchedule(s *state.State, r *state.Request) string {
 		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)
 	case r.Kind == state.AddLimit && r.Ramp != 0 && rampBeginsAt(r) < s.Gross():
 		return fmt.Sprintf("the limit starts too soon for its ramp, so what the machine may take falls at once from %v to %v, and only then at %v", s.Gross(), rampBeginsAt(r), r.Ramp)
-	case r.Kind == state.AddLimit && s.OffCount() > 0 && r.Watts < lowestWithAllOn(s):
-		return fmt.Sprintf("from now until the limit has ended, the nodes that are off cannot all be switched on; their floors would need a limit of %v", lowestWithAllOn(s))
+	case r.Kind == state.SetRamp && r.Ramp != 0 && s.Schedule.Ramp == 0:
+		return "under a ramp, a job whose draw swings stays near the level of its dips, and a new job gets its power only at that rate"
 	case r.Kind == state.SetLoad && load.KeepsTerms(r):
 		return fmt.Sprintf("load %s gets no longer TTL and no lower fallback, since terms that were sent later have come first; if none were, check the senders' clocks", r.Name)
 	case r.Kind == state.SetLoad && load.Outdates(r) && r.Watts < load.Watts:
@@ -132,12 +131,25 @@ func rampBeginsAt(r *state.Request) power.Watts {
 	return l.Lowest(r.Now)
 }
 
-// lowestWithAllOn returns the lowest limit under which every node that is off could be switched on.
+// cautionOfOffNodes is for a limit that will have `node on` refused. That holds from now, however far off the limit's start is.
+func cautionOfOffNodes(s *state.State, r *state.Request) string {
+	if r.Kind != state.AddLimit || s.OffCount() == 0 {
+		return ""
+	}
+	lowest := lowestWithAllOn(s)
+	if r.Watts >= lowest {
+		return ""
+	}
+	return fmt.Sprintf("from now until the limit has ended, the nodes that are off cannot all be switched on, by you or by Slurm; their floors would need a limit of %v", lowest)
+}
+
+// lowestWithAllOn returns the lowest limit under which every node that is off could be switched on. Other loads count at their fallbacks, as they will then.
 func lowestWithAllOn(s *state.State) power.Watts {
-	lowest := s.LowestCap()
+	_, _, loads := s.Tightest()
+	lowest := s.LowestCap() - s.Schedule.Loaded + loads
 	for n := range s.OffNodes() {
 		if !s.HasFloor(n.Name) {
-			lowest += max(n.Floor, n.Dormant)
+			lowest += max(n.TargetFloor(), n.Dormant)
 		}
 	}
 	return lowest

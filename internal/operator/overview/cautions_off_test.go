@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"wattlease/internal/base/calendar"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -18,5 +20,17 @@ func TestALimitThatKeepsNodesOffSaysSo(t *testing.T) {
 	}
 	if note := Caution(s, &state.Request{Kind: state.AddLimit, Watts: 76_800}); note != "" {
 		t.Errorf("a limit that all floors fit gets the note %q", note)
+	}
+	now := calendar.Period{From: 1e9, Until: 1e9 + 1}
+	load := &state.Request{Kind: state.SetLoad, Name: "cooling", Watts: 1000, Terms: state.LoadTerms{TTL: new(int64(3600)), Fallback: new(power.Watts(5000))}, At: 1e12, Now: now}
+	if result := s.Apply(4, state.Command{Request: load}); result.Refusal != nil {
+		t.Fatal(result.Refusal)
+	}
+	if note := Caution(s, &state.Request{Kind: state.AddLimit, Watts: 81_000}); !strings.Contains(note, "a limit of 81.8kW") {
+		t.Errorf("with a load's fallback, the note is %q", note)
+	}
+	hasty := &state.Request{Kind: state.AddLimit, Watts: 81_000, Ramp: 1, Times: &state.Times{From: 1e9 + 86400, Until: calendar.Forever}, Now: now}
+	if note := Caution(s, hasty); !strings.Contains(note, "too soon") || !strings.Contains(note, "a limit of 81.8kW") {
+		t.Errorf("with two things to say, the note is %q", note)
 	}
 }
