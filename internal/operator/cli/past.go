@@ -152,7 +152,13 @@ func parseDay(day string) (time.Time, error) {
 	if day == "" {
 		return time.Time{}, nil
 	}
-	return calendar.ParsePast(day, time.Now().UTC())
+	now := time.Now().UTC()
+	t, err := calendar.ParsePast(day, now)
+	// 7d names a day, although it is read as the present time of that day.
+	if whole := 24 * time.Hour; err == nil && !t.Equal(t.Truncate(whole)) && now.Sub(t)%whole != 0 {
+		err = fmt.Errorf("usage is summed by whole days in UTC, and %.40q has a time of day; give a day, such as %s", day, t.UTC().Format(time.DateOnly))
+	}
+	return t, err
 }
 
 func (cmd *usageCmd) Run(ctx context.Context) error {
