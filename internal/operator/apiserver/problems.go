@@ -96,6 +96,9 @@ func (s *server) undone(err error) *api.Problem {
 		return problemf(api.CodeRateLimited, "%v; try again", err)
 	}
 	status := s.root.Replicas()
+	if errors.Is(err, context.DeadlineExceeded) && status.Leading {
+		return problemf(api.CodeRateLimited, "root %d was too busy to answer in time; try again", status.ID)
+	}
 	problem := problemf(api.CodeNotLeader, "root %d knows no leader that a majority follows", status.ID)
 	if status.Waiting != "" {
 		problem.Message = fmt.Sprintf("root %d is not ready: %s", status.ID, status.Waiting)

@@ -55,7 +55,7 @@ func ReportAfter(c *client.Client, err error, asJSON bool) error {
 	}
 	cause := err.Error()
 	if silence, ok := errors.AsType[*client.NoAnswerError](err); ok {
-		cause = "no leading root answered (" + silence.Cause + ")"
+		cause = silence.Silence() + " (" + silence.Cause + ")"
 	}
 	switch saved, doubted := c.Changed(); {
 	case saved:

@@ -41,7 +41,9 @@ func (cmd *statusCmd) Run(ctx context.Context) error {
 		}
 		roots := c.Roots(ctx, given)
 		down = &exitError{exitNoAnswer, "no root leads, so nodes fall to their floors and no change can be saved"}
-		if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
+		if i := slices.IndexFunc(roots, func(r api.Root) bool { return r.State == api.RootLeader }); i >= 0 {
+			down.Message = fmt.Sprintf("root %d leads, but gave no status in time; try again, or give a longer --timeout", roots[i].ID)
+		} else if !slices.ContainsFunc(roots, func(r api.Root) bool { return r.State != api.RootMissing }) {
 			down.Message = "no root can be reached from this machine; if none runs, nodes are at their floors"
 		}
 		return show(&cmd.common, outage{down, roots}, func(p printer, o outage) { printRoots(p, o.Roots) })

@@ -36,6 +36,7 @@ type call struct {
 	change       bool
 	began        time.Time    // of a change: when its caller began to try
 	open         atomic.Int32 // tries that were sent and not answered with a clear no
+	slowLeader   atomic.Int32 // the id of a root that said that it leads, shortly before the call's time was up
 }
 
 // try is the result of sending a call to one root.
@@ -51,6 +52,9 @@ type try struct {
 func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	deadline, _ := ctx.Deadline()
+	lastLook := time.AfterFunc(max(time.Until(deadline)-probeWait, time.Until(deadline)/2), func() { c.findSlowLeader(ctx, r) })
+	defer lastLook.Stop()
 	tries := make(chan try)
 	presumed := int(c.leader.Load())
 	go c.pursue(ctx, r, presumed, true, tries)
@@ -61,7 +65,7 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, r.unanswered(failed.latest)
+			return nil, r.unanswered(failed)
 		case <-search.C:
 			searching = true
 			for root := range c.config.Roots {
@@ -77,7 +81,7 @@ func (c *Client) do(ctx context.Context, r *call, timeout time.Duration) ([]byte
 			}
 			failed.add(t)
 			if len(failed.untrusted) == len(c.config.Roots) {
-				return nil, r.unanswered(failed.latest)
+				return nil, r.unanswered(failed)
 			}
 			if !searching {
 				search.Reset(0)
@@ -106,8 +110,23 @@ func (r *call) result(t try) ([]byte, error) {
 
 func (r *call) maybeSaved() bool { return r.change && r.open.Load() > 0 }
 
-func (r *call) unanswered(cause string) error {
-	return &NoAnswerError{MaybeSaved: r.maybeSaved(), Cause: cause}
+func (r *call) unanswered(failed failures) error {
+	err := &NoAnswerError{MaybeSaved: r.maybeSaved(), Cause: failed.latest, Leader: int(r.slowLeader.Load())}
+	if err.Leader != 0 && err.Leader != failed.leader { // what another root said does not explain it
+		err.Cause = "a longer --timeout may help"
+	}
+	return err
+}
+
+// findSlowLeader asks every root whether it leads, so that a call which is only slow is not taken for an outage.
+func (c *Client) findSlowLeader(ctx context.Context, r *call) {
+	for root := range c.config.Roots {
+		go func() {
+			if health, _ := c.health(ctx, root, 0); health.Leading { // a root that does not answer does not lead
+				r.slowLeader.Store(int32(root + 1))
+			}
+		}()
+	}
 }
 
 // failures are the tries of a call that were not final.

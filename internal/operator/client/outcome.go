@@ -36,13 +36,25 @@ func OutcomeOf(err error) Outcome {
 type NoAnswerError struct {
 	MaybeSaved bool   // a try of a change may have reached a leader
 	Cause      string // of the most telling failure; text, so that it cannot pass for a refusal
+	Leader     int    // the id of the root that was known to lead all the same, or 0
+}
+
+// Silence says who did not answer.
+func (e *NoAnswerError) Silence() string {
+	if e.Leader != 0 {
+		return fmt.Sprintf("root %d leads, but did not finish its answer in time", e.Leader)
+	}
+	return "no leading root answered"
 }
 
 func (e *NoAnswerError) Error() string {
 	if e.MaybeSaved {
 		return fmt.Sprintf("the change may or may not be saved; `wattlease history` will show (%s)", e.Cause)
 	}
-	return fmt.Sprintf("no leading root answered, and nothing was changed; try `wattlease root list` (%s)", e.Cause)
+	if e.Leader != 0 {
+		return fmt.Sprintf("%s, and nothing was changed (%s)", e.Silence(), e.Cause)
+	}
+	return fmt.Sprintf("%s, and nothing was changed; try `wattlease root list` (%s)", e.Silence(), e.Cause)
 }
 
 // UnenforcedError says that a change is saved, but had not been enforced when the wait for it ended.

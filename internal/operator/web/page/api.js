@@ -5,6 +5,8 @@
 const ANSWER_MS = 2000;
 const BODY_MS = 15000;
 
+const TIMED_OUT = "timed out";
+
 /** How long a change is retried, as by the command line. */
 const CHANGE_MS = 10000;
 
@@ -55,6 +57,8 @@ export class Client {
   async call(path, { body, waitMs = 0, onDoubt } = {}) {
     const first = this.#current;
     let cause = "";
+    let slow = false;
+    let leaderless = false;
     for (let tried = 0; tried < this.#bases.length; tried++) {
       const root = (first + tried) % this.#bases.length;
       try {
@@ -65,9 +69,11 @@ export class Client {
         if (error instanceof Problem && !PASSING.includes(error.code)) throw error;
         if (!(error instanceof Problem) || error.code === "unknown") onDoubt?.();
         if (error instanceof Problem || !cause) cause = messageOf(error); // a root's own words say most
+        slow ||= error instanceof Problem ? error.code === "rate_limited" : messageOf(error) === TIMED_OUT;
+        leaderless ||= error instanceof Problem && error.code === "not_leader";
       }
     }
-    throw new Error(`No leading root answered (${cause}).`);
+    throw new Error(slow && !leaderless ? `No answer came in time (${cause}).` : `No leading root answered (${cause}).`);
   }
 
   /**
@@ -96,7 +102,7 @@ export class Client {
   /** @param {string} url @param {object | undefined} body @param {number} waitMs */
   async #send(url, body, waitMs) {
     const abort = new AbortController();
-    const giveUp = () => abort.abort(new Error("timed out"));
+    const giveUp = () => abort.abort(new Error(TIMED_OUT));
     let timer = setTimeout(giveUp, ANSWER_MS + waitMs);
     try {
       const response = await fetch(url, {
