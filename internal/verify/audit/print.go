@@ -21,10 +21,13 @@ func (r *Report) Print(w io.Writer) {
 	for _, key := range Keys {
 		p := r.Promises[key]
 		verdict := "held"
-		if p.Unjudged {
+		switch {
+		case p.Unjudged:
 			verdict = fmt.Sprintf("NOT JUDGED (%d)", p.Count)
-		} else if !p.OK {
+		case !p.OK:
 			verdict = fmt.Sprintf("BROKEN (%d)", p.Count)
+		case !r.Judged():
+			verdict = "held as far as the record shows"
 		}
 		fmt.Fprintf(w, "%-16s %s\n", key, verdict)
 		printSome(w, "", p.Violations)

@@ -83,6 +83,9 @@ func (e *UnexpectedError) Error() string {
 // ExitCode is that of a broken promise.
 func (*UnexpectedError) ExitCode() int { return 1 }
 
+// Judged reports whether the record is whole and leaves no doubt. If not, a promise with no violation may still have been broken.
+func (r *Report) Judged() bool { return len(r.Incomplete) == 0 && len(r.Doubts) == 0 }
+
 // Err returns nil if the run passed, a *BrokenError if it broke a promise, an *UnexpectedError
 // if only a request ended wrongly, and another error if its record is incomplete or leaves a doubt.
 func (r *Report) Err() error {

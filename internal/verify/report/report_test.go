@@ -58,6 +58,7 @@ func TestReportShowsABrokenRunInABrowser(t *testing.T) {
 	tab := open(t, halfServed(t))
 	tab.See("#verdict", "the run broke reuse")
 	tab.See("#promises", "broken")
+	tab.See("#promises .good", "held")
 	tab.See("#events", "pause root:2")
 	tab.See("#events", "job modest ends on 28 nodes")
 	tab.See("#power .u-legend", "233.6 kW") // the last draw: 100 nodes at 2 kW, and 28 idle
@@ -75,6 +76,17 @@ func TestReportShowsABrokenRunInABrowser(t *testing.T) {
 	tab.Click("#jobs th:nth-child(3) button")
 	tab.Click("#jobs th:nth-child(3) button")
 	tab.See("#jobs tbody tr", "modest")
+}
+
+func TestARunThatCannotBeJudgedHasNoGreenTick(t *testing.T) {
+	r := halfServed(t)
+	r.Run.DevicesHeld = true
+	tab := open(t, r)
+	tab.See("#verdict", "cannot be judged")
+	tab.See("#promises tr", "not judged")
+	if tab.Shown(".good") {
+		t.Error("a promise is said to have held")
+	}
 }
 
 func TestReportShowsBoundsThatHaveNotSettled(t *testing.T) {
