@@ -22,6 +22,8 @@ type Cap struct {
 	LoadsW       int64  `json:"loads_w,omitempty" doc:"What other loads take"`
 	FallingToW   int64  `json:"falling_to_w,omitempty" doc:"The lower cap that a ramp is on its way to"`
 
+	Approaching bool `json:"approaching,omitempty" doc:"The ceiling is falling ahead of a limit's start, or on a ramp of the cap, so the nodes are not yet due to be under it"`
+
 	CapRampAtW     int64 `json:"cap_ramp_at_w,omitempty" doc:"Where the cap has got to, while it is on a ramp. cap_w is then the ramp's higher end"`
 	CapRampWPerMin int64 `json:"cap_ramp_w_per_min,omitempty" doc:"The rate of that ramp"`
 
@@ -91,7 +93,7 @@ type Pending struct {
 // Sample is one point of the recent past.
 type Sample struct {
 	UnixMS    int64 `json:"unix_ms"`
-	CapW      int64 `json:"cap_w"`
+	CapW      int64 `json:"cap_w" doc:"On a ramp, where the cap had got to"`
 	CeilingW  int64 `json:"ceiling_w"`
 	EnforcedW int64 `json:"enforced_w"`
 	SettingW  int64 `json:"setting_w"`

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -32,7 +33,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 	})
 	toRequest := func(ctx context.Context, body P) state.Request {
 		common, actor := body.Common(), callerOf(ctx).Name
-		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: common.Reason, IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
+		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).Fingerprint(), Reason: strings.TrimSpace(common.Reason), IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
 		if kind.IsNotice() {
 			request.At -= min(callerOf(ctx).waited, api.MaxWaited)
 		} else if kind == state.NodesOff {

@@ -58,6 +58,9 @@ func describeCeiling(c api.Cap) string {
 	if c.Standing == "" && c.Recovering { // from a leader of the last release
 		c.Standing = api.Recovering
 	}
+	if c.Approaching && (c.Standing == api.Over || c.Standing == api.Unconfirmed) {
+		return fmt.Sprintf("%s, and the nodes are being cut to that ahead of time", exact(c.CeilingW))
+	}
 	if why := whyUnenforced(c.Standing, c.CeilingW, c.EnforcedW, c.Overdrawn); why != "" {
 		return fmt.Sprintf("%s saved, but %s", exact(c.CeilingW), why)
 	}

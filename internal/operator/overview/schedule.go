@@ -33,6 +33,13 @@ func (s Stamp) describeCeiling() string {
 	return described
 }
 
+// approaching reports whether the limit that sets the ceiling has yet to start, and the floors fit it.
+func (s Stamp) approaching() bool {
+	l, binds := s.Schedule.Limit(s.BindingLimit())
+	next, found := l.Next(s.Schedule.Now.From)
+	return binds && found && next.From >= s.Schedule.Now.Until && s.Floors <= s.Ceiling()
+}
+
 func (s Stamp) grossNoun() string {
 	if name := s.BindingLimit(); name != "" && name != state.CapRamp {
 		return "the limit"

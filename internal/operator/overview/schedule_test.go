@@ -45,3 +45,22 @@ func TestACrowdOfPendingChangesHidesNoOtherKind(t *testing.T) {
 		t.Errorf("listed are %+v", listed)
 	}
 }
+
+func TestTheCeilingIsApproachingOnlyUntilItsLimitStarts(t *testing.T) {
+	s := stateAfter(t, state.Request{Kind: state.AddLimit, Name: "dr", Watts: 150_000, Now: secondsIn(0), Times: &state.Times{From: secondsIn(100).From}})
+	for i, seconds := range []int64{50, 97, 100} {
+		s.Apply(uint64(i+3), state.Command{Update: &state.Update{Now: secondsIn(seconds)}})
+		if got := CaptureStamp(s).DescribeCap(); got.Approaching != (seconds == 97) {
+			t.Errorf("at %d s: got %+v", seconds, got)
+		}
+	}
+}
+
+func TestThePlotsCapFollowsItsRamp(t *testing.T) {
+	s := stateAfter(t, state.Request{Kind: state.SetCap, Watts: 150_000, Ramp: 6000, Now: secondsIn(0)})
+	s.Apply(3, state.Command{Update: &state.Update{Now: secondsIn(100)}})
+	summary := &Summary{Stamp: CaptureStamp(s)}
+	if got := summary.Sample().CapW; got != summary.DescribeCap().CapRampAtW || got >= 200_000 {
+		t.Errorf("the plot has %d W, and the figure %+v", got, summary.DescribeCap())
+	}
+}

@@ -89,6 +89,7 @@ func (s Stamp) DescribeCap() api.Cap {
 			c.CapRampAtW, c.CapRampWPerMin = int64(s.CapNow()), int64(ramp.Ramp)
 		}
 	}
+	c.Approaching = s.approaching()
 	if s.capUnnamed {
 		c.FormerW = int64(s.FormerCap)
 	}

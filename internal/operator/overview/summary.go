@@ -3,6 +3,7 @@
 package overview
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -251,7 +252,7 @@ func (s *Summary) EnclaveTotals() []api.Enclave {
 func (s *Summary) Sample() api.Sample {
 	c, u := s.DescribeCap(), s.Usage()
 	return api.Sample{
-		UnixMS: s.Time.UnixMilli(), CapW: c.CapW, CeilingW: c.CeilingW, EnforcedW: c.EnforcedW,
+		UnixMS: s.Time.UnixMilli(), CapW: cmp.Or(c.CapRampAtW, c.CapW), CeilingW: c.CeilingW, EnforcedW: c.EnforcedW,
 		SettingW: u.SettingW, DrawW: u.DrawW, WantW: u.WantW, UnmeasuredW: u.UnmeasuredW, Nodes: u.Nodes, Answering: u.Answering,
 	}
 }

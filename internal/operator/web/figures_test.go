@@ -39,3 +39,22 @@ func TestASlowFeedThatHasFailedIsTriedAgainSoon(t *testing.T) {
 		t.Errorf("it loaded at try %d", tries)
 	}
 }
+
+func TestARackOverItsLimitHasARedBar(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	rack := api.Circuit{Name: "rack1", LimitW: 20_000, Standing: api.Disobeyed, Usage: api.Usage{DrawW: 30_000}}
+	s.on("/v1/circuits", func(*http.Request) any { return api.Circuits{Time: time.Now(), Circuits: []api.Circuit{rack}} })
+	s.onStatus(func(wired *api.Status) { wired.Circuits = 1 })
+	tab.See("#circuits .bad", "draws 150% of its limit")
+	tab.Await(`(style => style.getPropertyValue("--bar") === style.getPropertyValue("--red"))(getComputedStyle(document.querySelector(".gauge")))`)
+}
+
+func TestALimitThatHasYetToStartIsNotSaidToBePassed(t *testing.T) {
+	t.Parallel()
+	s, tab := openScripted(t)
+	s.onStatus(func(early *api.Status) {
+		early.CeilingW, early.BindingLimit, early.Standing, early.Approaching = 18e6, "dr", api.Over, true
+	})
+	tab.See("#enforced-note.muted", "falling on schedule, for limit dr")
+}

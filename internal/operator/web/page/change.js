@@ -3,7 +3,7 @@ import { count, counted, exactWatts, unitOf, watts } from "../plot/format.js";
 import { messageOf, Problem } from "./api.js";
 import { byId, element, number, setItems, setRows, setText, userText } from "./dom.js";
 import { shortJobLabel } from "./jobs.js";
-import { follow } from "./progress.js";
+import { follow, showNotice } from "./progress.js";
 import { capHeading, presentCap } from "./schedule.js";
 
 const EFFECT_ROWS = 8;
@@ -131,7 +131,7 @@ export class ChangeDialog {
       await work();
     } catch (error) {
       if (this.#dialog.open) setText(byId("change-problem"), messageOf(error));
-      else setText(byId("progress"), messageOf(error), "notice");
+      else showNotice(messageOf(error));
     }
     lock(false);
     this.#nextFocus().focus();
@@ -148,7 +148,9 @@ export class ChangeDialog {
     const target = this.#target;
     if (!target) return;
     const w = readWatts(this.#amount.value.trim(), this.#unit.value);
-    const change = { ...target.body(w), reason: element("change-reason", HTMLInputElement).value.trim() };
+    const reason = element("change-reason", HTMLInputElement).value.trim();
+    if (!/[^\s\p{C}]/u.test(reason)) throw new Error("Give a reason, so that others can tell from the history why this was changed.");
+    const change = { ...target.body(w), reason };
     /** @type {Required<import("./types").Saved>} */
     const { revision, preview, note } = await this.#client.call(target.path, { body: { ...change, dry_run: true } });
     const body = { ...change, if_revision: revision, request_id: crypto.randomUUID() };

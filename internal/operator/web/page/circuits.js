@@ -15,9 +15,16 @@ const FIRST_ROWS = 40;
 /** @param {Circuit} c */
 const isOver = (c) => standingOf(c, c.limit_w) !== "enforced";
 
+/**
+ * Sensors are read at different instants, so their sum may pass a limit that is enforced while watts move.
+ * @param {Circuit} c
+ */
+const drawsTooMuch = (c) => isOver(c) && c.draw_w - c.unmeasured_w > c.limit_w;
+
 /** @param {Circuit} c @param {Inside} [inside] Of a circuit that is folded. @returns {import("./dom.js").Cell} */
 export function circuitState(c, inside) {
   if (c.floors_w > c.limit_w) return { text: "floors pass the limit", className: "bad" };
+  if (drawsTooMuch(c)) return { text: `draws ${Math.ceil((100 * (c.draw_w - c.unmeasured_w)) / c.limit_w)}% of its limit`, className: "bad" };
   if (isOver(c)) return { text: "not yet enforced", className: "bad" };
   if (inside?.over) return { text: `${count(inside.over)} inside not enforced`, className: "bad" };
   if (c.binds) return { text: "binds", className: "binds" };
@@ -97,7 +104,7 @@ export class CircuitTree {
       { text: c.name, className: "text nested", style: { "--depth": String(asTree ? c.depth : 0) }, onClick: () => this.#onSelect(c.name) },
       {
         text: `${drawOf(c)} of ${watts(c.limit_w)}`,
-        className: c.binds ? "gauge full" : "gauge",
+        className: `gauge${c.binds ? " full" : ""}${drawsTooMuch(c) ? " over" : ""}`,
         style: { "--measured": share(c.draw_w - c.unmeasured_w), "--most": share(c.draw_w) },
       },
       ...[marginOf(c), watts(c.floors_w), watts(c.held_w), count(c.nodes)].map(number),

@@ -1,5 +1,5 @@
 // What the page loads and how often, and which part shows it.
-import { timeOfDay } from "../plot/format.js";
+import { zonedTime } from "../plot/format.js";
 import { ChangeDialog } from "./change.js";
 import { Chart } from "./chart.js";
 import { CircuitTree } from "./circuits.js";
@@ -10,6 +10,7 @@ import { loadHistory } from "./history.js";
 import { showJobs } from "./jobs.js";
 import { NodeMap } from "./map.js";
 import { loadUsage } from "./past.js";
+import { compareNoticeWith } from "./progress.js";
 import { showStatus, showThrottled } from "./status.js";
 
 /** The map is refreshed less often on a large machine, so that one page reads at most this many nodes a second. So are the circuits. */
@@ -51,6 +52,7 @@ export function startDashboard(client, mayChange, onError) {
     const first = !status;
     status = /** @type {import("./types").Status} */ (await client.call("/v1/status"));
     showStatus(status);
+    compareNoticeWith(status);
     dialog?.offerCap(status);
     circuitFeed.everyMs = 1000 * Math.max(2, status.circuits / CIRCUITS_A_SECOND);
     mapFeed.everyMs = 1000 * Math.max(2, status.nodes / NODES_A_SECOND);
@@ -111,5 +113,5 @@ function showFreshness(statusFeed, feeds) {
   const what = statusFeed.stale ? "This page has" : `These parts (${stale.map((feed) => feed.name).join(", ")}) have`;
   const why = stale.find((feed) => feed.problem)?.problem ?? "";
   setText(byId("freshness"), `Stale for ${Math.round((Date.now() - since) / 1000)} s`, "bad");
-  setText(byId("stale"), `${what} had no new data since ${timeOfDay(new Date(since))}. ${why} Still trying.`);
+  setText(byId("stale"), `${what} had no new data since ${zonedTime(new Date(since))}. ${why} Still trying.`);
 }

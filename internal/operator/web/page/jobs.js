@@ -20,13 +20,15 @@ export function showJobs(jobs, onSelect) {
   const throttled = jobs.filter((job) => job.throttled > 0);
   const listed = element("all-jobs", HTMLInputElement).checked ? jobs : throttled;
   const cut = listed.length > JOB_ROWS ? `; the largest ${JOB_ROWS} are listed` : "";
-  setText(byId("jobs-note"), `${count(throttled.length)} of ${counted(jobs.length, "job")}${cut}`);
+  const silent = throttled.filter((job) => !job.answering).length;
+  const unknown = silent ? `, and perhaps ${count(silent)} whose nodes are all silent` : "";
+  setText(byId("jobs-note"), `${count(throttled.length - silent)} of ${counted(jobs.length, "job")}${unknown}${cut}`);
   setRows(byId("jobs"), listed.toSorted((a, b) => b.nodes - a.nodes || a.id.localeCompare(b.id)).slice(0, JOB_ROWS).map((job) => ({
     key: job.id,
     cells: [
       userText(shortJobLabel(job.id, job.name), () => onSelect(job.id)),
       job.pinned ? `${job.priority} (pinned)` : job.priority,
-      number(`${count(job.throttled)} of ${count(job.nodes)}`),
+      number(job.answering ? `${count(job.throttled)} of ${count(job.nodes)}` : `${count(job.nodes)} silent`),
       number(drawOf(job)),
       number(watts(job.setting_w / Math.max(job.nodes, 1))),
     ],

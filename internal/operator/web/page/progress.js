@@ -1,5 +1,5 @@
 // The notice that follows a saved change until it is enforced or replaced.
-import { timeOfDay } from "../plot/format.js";
+import { zonedTime } from "../plot/format.js";
 import { messageOf, sleep } from "./api.js";
 import { byId, setText } from "./dom.js";
 import { waitingFor } from "./warnings.js";
@@ -12,6 +12,37 @@ const NOTICE_MS = 60000;
 /** The revision that the notice is about. A later change takes it over. */
 let followed = 0;
 
+/** The newest status. @type {import("./types").Status | undefined} */
+let present;
+
+/** @param {import("./types").Status} status */
+export function compareNoticeWith(status) {
+  present = status;
+}
+
+/** @param {string} text Empty for no notice. @param {string} [className] */
+export function showNotice(text, className = "notice") {
+  setText(byId("progress"), text, className);
+}
+
+byId("progress-close").onclick = () => {
+  followed = 0;
+  showNotice("");
+};
+
+/**
+ * That a change was once enforced is good news only while nothing says that it may no longer hold.
+ * @param {number} revision
+ * @param {string} news
+ * @returns {[text: string, className?: string]}
+ */
+function enforcedNotice(revision, news) {
+  if (!present || present.revision < revision) return [news, "notice good"];
+  if (present.revision > revision) return [""];
+  const troubled = present.overdrawn || present.warnings.some((warning) => warning.severity === "page");
+  return troubled ? [`${news} It may not hold now: see the warnings.`] : [news, "notice good"];
+}
+
 /** @param {import("./types").Progress} progress @returns {string | undefined} What became of the change, if it will not be called enforced. */
 function ending(progress) {
   if (progress.lost) return ", but the roots have lost it in a recovery. Make the change again.";
@@ -23,7 +54,7 @@ function ending(progress) {
 export async function follow(client, revision, what) {
   followed = revision;
   const show = (/** @type {string} */ text, className = "notice") => {
-    if (followed === revision) setText(byId("progress"), text, className);
+    if (followed === revision) showNotice(text, className);
   };
   const saved = `${what} was saved as revision ${revision}`;
   show(`${saved}, and is not yet enforced.`);
@@ -38,7 +69,7 @@ export async function follow(client, revision, what) {
       if (end) return show(saved + end);
       if (progress.enforced) {
         enforcedAt ??= new Date();
-        show(`${saved}, and was enforced on every node by ${timeOfDay(enforcedAt)}.`, "notice good");
+        show(...enforcedNotice(revision, `${saved}, and was enforced on every node by ${zonedTime(enforcedAt)}.`));
       } else {
         show(`${saved}, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
       }

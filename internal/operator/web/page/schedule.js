@@ -1,5 +1,5 @@
 // Named limits, other loads and the ramp: all that holds the machine under less than its cap.
-import { exactWatts, timeOfDay, watts } from "../plot/format.js";
+import { exactWatts, watts, zonedTime } from "../plot/format.js";
 import { byId, number, setRows, setText, userText } from "./dom.js";
 
 /** The API's name for a cap that is on its way to another value. */
@@ -56,7 +56,7 @@ function loadRow(l) {
       userText(`load ${l.name}`),
       number(`−${watts(l.load_w)}`),
       l.silent ? { text: "meter silent", className: "bad" } : { text: l.ttl_s ? "metered" : "fixed", className: "muted" },
-      userText(`read ${watts(l.reading_w)} at ${timeOfDay(new Date(l.read))}${fallback}`),
+      userText(`read ${watts(l.reading_w)} at ${zonedTime(new Date(l.read))}${fallback}`),
     ],
   };
 }

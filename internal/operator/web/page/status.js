@@ -41,7 +41,9 @@ export function showStatus(s) {
   const capNotes = [capHeading(s), `feed ${exactWatts(s.feed_w)}`, `floors take ${watts(s.floors_w)}`];
   figure("cap", s.former_w ? "none named" : presentCap(s), capNotes.filter(Boolean).join("; "));
   const enforced = s.enforced_w > s.ceiling_w && !s.former_w ? Number(s.enforced_w.toPrecision(4)) : s.enforced_w;
-  figure("enforced", exactWatts(enforced), standingNote(s), standingOf(s, s.ceiling_w) === "enforced" ? "good" : "bad");
+  const standing = standingOf(s, s.ceiling_w);
+  if (s.approaching && ["over", "unconfirmed"].includes(standing)) figure("enforced", exactWatts(enforced), `falling on schedule, for ${ceilingSource(s)}`, "muted");
+  else figure("enforced", exactWatts(enforced), standingNote(s), standing === "enforced" ? "good" : "bad");
   showSchedule(s);
   figure("settings", watts(s.setting_w), shareOfCeiling(s.setting_w, s));
   const measured = s.draw_w - s.unmeasured_w;
@@ -78,7 +80,8 @@ function describeVersions(s) {
 export function showThrottled(enclaves) {
   const states = enclaves.map((enclave) => enclave.states).join("");
   const throttled = states.split("t").length - 1;
-  figure("throttled", count(throttled), `${percent(throttled, states.length)} seen to want more${states.includes("s") ? ", besides silent ones" : ""}`);
+  if (/^s+$/.test(states)) figure("throttled", "unknown", "no node answers");
+  else figure("throttled", count(throttled), `${percent(throttled, states.length)} seen to want more${states.includes("s") ? ", besides silent ones" : ""}`);
 }
 
 /** @param {import("./types").Root} root */

@@ -36,9 +36,14 @@ export function timeOfDay(date) {
   return date.toLocaleTimeString("en-GB");
 }
 
+/** The browser's time zone may not be that of a limit or of the roots, so a time that stands alone names it. @param {Date} date */
+export function zonedTime(date) {
+  return date.toLocaleTimeString("en-GB", { timeZoneName: "short" });
+}
+
 /** With its date, unless that is today. @param {string} time */
 export function when(time) {
   const date = new Date(time);
   const today = date.toDateString() === new Date().toDateString();
-  return today ? timeOfDay(date) : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${timeOfDay(date)}`;
+  return today ? zonedTime(date) : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${zonedTime(date)}`;
 }
