@@ -80,6 +80,8 @@ type Health struct {
 	Created bool   `json:"created" doc:"It holds a cluster that has been created or restored"`
 	Copying bool   `json:"copying,omitempty" doc:"It has yet to copy some of the other roots' records of jobs. A follower calls itself recovering meanwhile"`
 	Roots   []Root `json:"roots"`
+
+	MayRestart bool `json:"may_restart" doc:"It is ready, and a majority would go on without it, so restarting it costs no lease"`
 }
 
 // The states of a root replica.

@@ -39,7 +39,7 @@ func (s *server) registerHealth() {
 			health := s.health(s.await(waiting, func(now consensus.Status) bool { return now.Leading }))
 			// What a stuck loop last published says nothing of the present.
 			if _, err := s.applied.fresh(ctx); err != nil {
-				health.Ready, health.Leading = false, false
+				health.Ready, health.Leading, health.MayRestart = false, false, false
 				return &healthResponse{http.StatusServiceUnavailable, health}, nil
 			}
 			if !good(health) {
@@ -50,6 +50,7 @@ func (s *server) registerHealth() {
 	}
 	register("/healthz", "200 while this root's loop runs, and otherwise 503", func(api.Health) bool { return true })
 	register("/readyz", "200 while this root has caught up, knows a leader, and it and a majority can write their disks, and otherwise 503", func(h api.Health) bool { return h.Ready })
+	register("/restartz", "200 while this root is ready and a majority would go on without it, and otherwise 503", func(h api.Health) bool { return h.MayRestart })
 }
 
 func (s *server) health(status consensus.Status) api.Health {
@@ -63,7 +64,19 @@ func (s *server) health(status consensus.Status) api.Health {
 			self.State = api.RootRecovering
 		}
 	}
+	health.MayRestart = ready && othersAreAMajority(status)
 	return health
+}
+
+// othersAreAMajority leaves this root out, since one that has restarted counts only once a majority of the others has admitted it.
+func othersAreAMajority(status consensus.Status) bool {
+	others := 0
+	for _, replica := range status.Replicas {
+		if replica.ID != status.ID && replica.Phase == consensus.Trusted && !replica.Stalled {
+			others++
+		}
+	}
+	return others > len(status.Replicas)/2
 }
 
 // surroundings is what a status needs that is not on the root's loop.

@@ -116,6 +116,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", operations)
 	mux.Handle("GET /readyz", operations)
+	mux.Handle("GET /restartz", operations)
 	mux.HandleFunc("GET /metrics", s.serveMetrics)
 	s.serveRoots(mux)
 	mux.Handle("/", s.atLeader(s.authenticated(operations)))
