@@ -52,6 +52,7 @@ type tenure struct {
 	roster    sentRoster
 	inspected clock.Time
 	readings  readings
+	lapses    lapses
 	evidence  evidence
 }
 

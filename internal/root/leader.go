@@ -147,6 +147,10 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			l.next.addProgress(l.state, m)
 			l.news = true
 		}
+	case *wire.Lapses:
+		if e := l.served(m.Tenure); e != nil {
+			e.tenure.lapses.hear(now, m)
+		}
 	case *wire.Readings:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveReadings(now, m)

@@ -44,6 +44,7 @@ type EnclaveView struct {
 	Answering bool // if not, Totals are old or zero
 	Totals    wire.Totals
 	Stuck     power.Watts
+	Lapses    Lapses
 }
 
 // View returns the leader's view, or an empty one if this replica does not lead.
@@ -62,7 +63,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck()})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.tenure.lapses.view(now)})
 	}
 	return v
 }

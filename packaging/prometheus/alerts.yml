@@ -21,6 +21,23 @@ groups:
         annotations:
           summary: No root leads, so nodes are at their floors and the cap cannot be changed.
           action: Run "wattlease root list", and start the roots that are missing.
+      # A fall may be over before a scrape sees it, so these two go by the history. Machines that are powered down count as a fall too.
+      - record: wattlease:fell
+        expr: >-
+          min without (instance) (wattlease_last_fall_age_seconds < 600)
+          or wattlease:fell and on (job, cluster) wattlease:between_leaders
+      - alert: WattleaseMachineFell
+        expr: wattlease:fell{nodes="most"}
+        labels: {severity: page}
+        annotations:
+          summary: Most nodes fell to their floors within the last 10 minutes.
+          action: Run "wattlease history", which says why and whether they are back.
+      - alert: WattleaseNodesFell
+        expr: wattlease:fell{nodes="some"} unless on (job, cluster) wattlease:fell{nodes="most"}
+        labels: {severity: ticket}
+        annotations:
+          summary: At least 64 nodes fell to their floors within the last 10 minutes.
+          action: Run "wattlease history", which says why and whether they are back.
       - record: wattlease:cap_not_enforced
         expr: >-
           max without (instance) (wattlease_cap_enforced_watts - (wattlease_cap_watts > 0) > 0)

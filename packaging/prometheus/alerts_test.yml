@@ -162,3 +162,13 @@ tests:
           - {labels: '{alertname="WattleaseNoLeader",job="power",cluster="dead"}', value: 1}
           - {labels: '{alertname="WattleaseLoweringOverdue",job="power",cluster="overdue"}', value: 1}
           - {labels: '{alertname="WattleaseCapNotEnforced",job="test"}', value: 1}
+  - name: a fall between two scrapes pages for 10 minutes, under whichever root leads afterwards
+    interval: 15s
+    input_series:
+      - {series: 'wattlease_root_leading{instance="a"}', values: 1x3 0x60}
+      - {series: 'wattlease_root_leading{instance="b"}', values: 0x3 1x60}
+      - {series: 'wattlease_last_fall_age_seconds{instance="b",nodes="most"}', values: _x4 2+15x60}
+      - {series: 'wattlease_last_fall_age_seconds{instance="b",nodes="some"}', values: _x30 2+15x34}
+    promql_expr_test:
+      - {expr: 'count by (alertname, severity) (ALERTS{alertstate="firing"})', eval_time: 1m, exp_samples: [{labels: '{alertname="WattleaseMachineFell",severity="page"}', value: 1}]}
+      - {expr: 'count by (alertname, severity) (ALERTS{alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{alertname="WattleaseNodesFell",severity="ticket"}', value: 1}]}

@@ -46,6 +46,7 @@ type Agent struct {
 	writes    writes
 	meter     meter
 	announcer announcer
+	lapses    lapses
 	tallies   tallies
 
 	report     wire.Report // the last one sent
@@ -86,6 +87,7 @@ func (a *Agent) look() clock.Time {
 		a.meter.awaited = a.meter.awaited.Add(pause)
 	}
 	a.looked = now
+	a.lapses.follow(now, a.writes.serial, a.writes.landed.Until)
 	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now))
 	if a.meter.sampled > a.tallies.counted {
 		a.countReading(now)

@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,7 @@ func TestTheHistoryHasElectionsAndFallsAndTakesFilters(t *testing.T) {
 	awaitEvent("fall", "64 of 256 nodes fell to their floors, as agents did not answer in e001")
 	r.StartRack(1)
 	awaitEvent("return", "nodes answer again")
+	r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, `wattlease_last_fall_age_seconds{nodes="some"}`)
 
 	if got := must(r.Admin.History(ctx, api.HistoryQuery{Limit: 100, Since: since, Who: "admin"})); len(got) != 0 {
 		t.Errorf("since the last change: %+v", got)

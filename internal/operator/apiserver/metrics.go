@@ -182,6 +182,7 @@ func (c scrape) Collect(metrics chan<- prometheus.Metric) {
 		flag(out, "root_trusted", "Whether a root has caught up and counts towards a majority.", replica.Phase == consensus.Trusted, "root", strconv.Itoa(replica.ID))
 	}
 	collectCluster(out, summary.described(), summary.AgreedTime())
+	collectFalls(out, summary)
 	collectEnclaves(out, summary.EnclaveTotals())
 	collectPriorities(out, c.root.Jobs().Classes())
 	gauge(out, "circuits_unenforced", "Circuits whose limits are not enforced.", summary.UnenforcedCircuits())
@@ -238,6 +239,15 @@ func collectCluster(out emitter, s api.Status, now time.Time) {
 	}
 	gauge(out, "oldest_pending_change_seconds", "Age of the oldest change that is saved but not enforced, or 0.", age.Seconds())
 	collectWarnings(out, s.Warnings)
+}
+
+func collectFalls(out emitter, s *summary) {
+	ofMost, ofSome := s.LastFalls()
+	for nodes, at := range map[string]time.Time{"most": ofMost, "some": ofSome} {
+		if !at.IsZero() {
+			gauge(out, "last_fall_age_seconds", "Age of the newest fall to the floors in the history.", s.AgreedTime().Sub(at).Seconds(), "nodes", nodes)
+		}
+	}
 }
 
 func collectWarnings(out emitter, warnings []api.Warning) {

@@ -40,6 +40,15 @@ func TestRootWithoutAMajoritySaysOnlyWhatItIs(t *testing.T) {
 	r.want(leader, r.AdminToken, "/v1/status", "", http.StatusServiceUnavailable, `"state":"missing"`)
 }
 
+func TestARootThatTheMajorityNeedsIsReadyButMayNotRestart(t *testing.T) {
+	r := start(t)
+	leader := r.leader()
+	r.want(leader, "", "/restartz", "", http.StatusOK, `"may_restart":true`)
+	r.StopRoot(1 + leader%3)
+	r.Await("the root to be missed", func(s api.Status) bool { return s.Roots[leader%3].State == api.RootMissing })
+	r.want(r.leader(), "", "/restartz", "", http.StatusServiceUnavailable, `"ready":true`)
+}
+
 func TestMetricsAndAlertRules(t *testing.T) {
 	promtool := installed.Program(t, "promtool")
 	r := start(t)
@@ -62,7 +71,7 @@ func TestMetricsAndAlertRules(t *testing.T) {
 		}
 	}
 	for _, name := range regexp.MustCompile(`wattlease_\w+`).FindAllString(string(must(os.ReadFile(rules+"alerts.yml"))), -1) {
-		if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "wattlease_datagrams_dropped_total" { // appears with the first drop
+		if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "wattlease_datagrams_dropped_total" && name != "wattlease_last_fall_age_seconds" { // these appear with the first drop or fall
 			t.Errorf("an alert uses %s, which no root exports", name)
 		}
 	}
@@ -74,7 +83,7 @@ func TestTheSchemaDescribesFailedHealthChecks(t *testing.T) {
 		Paths map[string]map[string]struct{ Responses map[string]any }
 	}
 	paths := parse[schema](r.want(1, r.Token("ana", api.RoleViewer), "/openapi.json", "", http.StatusOK, "")).Paths
-	for _, path := range []string{"/healthz", "/readyz"} {
+	for _, path := range []string{"/healthz", "/readyz", "/restartz"} {
 		if failed := fmt.Sprint(paths[path]["get"].Responses["503"]); !strings.Contains(failed, "schemas/Health") {
 			t.Errorf("%s describes its 503 as %s", path, failed)
 		}

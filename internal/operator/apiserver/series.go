@@ -39,7 +39,7 @@ func (s *server) sample() {
 		case status.Leading:
 			s.sampleAsLeader(ctx, status.ID)
 		case canForward(status):
-			_ = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { s.watcher.Follow(time.Now(), status.Leader, r.State()) }) // it has stopped
+			_ = s.root.Do(ctx, func(_ clock.Time, r *root.Root) { s.watcher.Follow(status.Leader, r.State()) }) // it has stopped
 		}
 	}
 }

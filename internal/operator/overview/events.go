@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,12 +19,12 @@ import (
 type Watcher struct {
 	managers map[string]wire.Session // by enclave
 	leader   int                     // the last root that was known to lead; 0 for none
-	led      time.Time               // when
 	term     uint64                  // in which this root last led
 
 	elected time.Time
+	told    []int64 // the times of the falls that are in the history or on their way there, in order
 
-	counts []answering // of the last lease term
+	counts []answering // of the last root term
 	served int         // nodes that had leases, at the last event or the highest since
 	fallen bool        // many were said to have fallen, and not to be back
 }
@@ -32,11 +33,13 @@ type answering struct {
 	at    time.Time
 	nodes int
 	cause string // of the others' silence
+
+	reported bool // every enclave's manager was heard
 }
 
 // Follow is called on the loop of a root that knows another to lead. It costs a step for each enclave.
-func (w *Watcher) Follow(now time.Time, leader int, s *state.State) {
-	*w = Watcher{managers: make(map[string]wire.Session, len(s.Enclaves)), leader: leader, led: now}
+func (w *Watcher) Follow(leader int, s *state.State) {
+	*w = Watcher{managers: make(map[string]wire.Session, len(s.Enclaves)), leader: leader}
 	for _, e := range s.Enclaves {
 		w.managers[e.Name] = e.Manager
 	}
@@ -45,34 +48,41 @@ func (w *Watcher) Follow(now time.Time, leader int, s *state.State) {
 // Lead returns what has happened since the last call, on a root that leads. The samples are those
 // from before the summary, earlier leaders' included.
 func (w *Watcher) Lead(id int, term uint64, s *Summary, samples []api.Sample) (events []state.Request) {
-	add := func(kind state.Kind, text string) {
-		if text != "" {
-			events = append(events, state.Request{Kind: kind, Title: text, At: s.AgreedTime().UnixMilli()})
+	add := func(event state.Request) {
+		if event.Title == "" {
+			return
+		}
+		event.At = cmp.Or(event.At, s.AgreedTime().UnixMilli())
+		events = append(events, event)
+		if event.Kind == state.Fell {
+			w.told = append(w.told[max(len(w.told)-state.MaxEvents, 0):], event.At)
+			slices.Sort(w.told)
 		}
 	}
 	if term != w.term {
-		add(state.Fell, w.leaderless(s.Time))
-		if len(events) > 0 { // that says it of all nodes
-			samples = nil
-		}
-		add(state.Elected, w.election(id, term))
+		add(state.Request{Kind: state.Elected, Title: w.election(id, term)})
 		w.resume(s, samples)
 	}
-	w.leader, w.led, w.term = id, s.Time, term
-	add(state.TookOver, w.takeovers(s))
+	w.leader, w.term = id, term
+	add(state.Request{Kind: state.TookOver, Title: w.takeovers(s)})
 	add(w.falls(s))
+	add(w.pastFall(s))
 	return events
 }
 
 // resume works out what the last leader knew, so that a fall or a return during an election is still told.
 func (w *Watcher) resume(s *Summary, samples []api.Sample) {
-	w.elected, w.served, w.fallen = s.Time, 0, false
+	w.elected, w.served, w.fallen, w.told = s.Time, 0, false, nil
 	var told state.Request
 	for _, e := range s.events {
 		if e.Request.Kind == state.Fell || e.Request.Kind == state.Returned {
 			told = e.Request
 		}
+		if e.Request.Kind == state.Fell {
+			w.told = append(w.told, e.Request.At)
+		}
 	}
+	slices.Sort(w.told)
 	for _, sample := range samples {
 		if sample.UnixMS-s.Ahead.Milliseconds() >= told.At {
 			w.served = min(max(w.served, sample.Answering), sample.Nodes)
@@ -89,14 +99,6 @@ func (w *Watcher) election(id int, term uint64) string {
 		return fmt.Sprintf("root %d was elected, in term %d", id, term)
 	}
 	return fmt.Sprintf("root %d was elected after root %d, in term %d", id, w.leader, term)
-}
-
-func (w *Watcher) leaderless(now time.Time) string {
-	gap := now.Sub(w.led)
-	if w.leader == 0 || gap <= lease.Stretch(lease.RootTerm) {
-		return ""
-	}
-	return fmt.Sprintf("all nodes fell to their floors, as no root led for about %v", gap.Round(time.Second))
 }
 
 func (w *Watcher) takeovers(s *Summary) string {
@@ -123,35 +125,54 @@ func (w *Watcher) takeovers(s *Summary) string {
 	return shorten(strings.Join(parts, "; "))
 }
 
-// falls takes a node that has not answered for a whole lease to be at its floor.
-func (w *Watcher) falls(s *Summary) (state.Kind, string) {
+// falls takes a node to be at its floor if it has not answered for a whole lease, or has said for that long that it has none.
+func (w *Watcher) falls(s *Summary) state.Request {
 	u := s.Usage()
-	w.counts = slices.DeleteFunc(w.counts, func(a answering) bool { return s.Time.Sub(a.at) > lease.NodeTerm })
-	w.counts = append(w.counts, answering{s.Time, u.Answering, s.silence()})
+	leased := u.Answering
+	for _, e := range s.enclaves {
+		leased -= min(e.Lapses.Unleased, e.usage().Answering)
+	}
+	w.counts = append(w.countsOver(s.Time, lease.Stretch(lease.RootTerm)), answering{s.Time, leased, s.silence(), s.Reported()})
 	// The cause is that of the best moment too. A manager that is late just now did not make them fall.
-	best := slices.MaxFunc(w.counts, func(a, b answering) int { return a.nodes - b.nodes })
+	byNodes := func(a, b answering) int { return a.nodes - b.nodes }
+	best := slices.MaxFunc(w.countsOver(s.Time, lease.NodeTerm), byNodes)
+	if !best.reported { // a manager that this root does not hear may go on renewing leases for longer
+		best = slices.MaxFunc(w.counts, byNodes)
+	}
 	served := best.nodes
 	lost, silent := w.served-served, u.Nodes-served
 	switch {
 	case min(lost, silent) >= many(u.Nodes) && s.Time.Sub(w.elected) >= lease.NodeTerm: // a new leader has yet to hear them
 		w.served, w.fallen = served, true
-		return state.Fell, fmt.Sprintf("%d of %d nodes fell to their floors, as %s", min(lost, silent), u.Nodes, best.cause)
+		return fallEvent(min(lost, silent), u.Nodes, best.cause)
 	case w.fallen && silent < many(u.Nodes):
 		w.served, w.fallen = served, false
-		return state.Returned, fmt.Sprintf("%d of %d nodes answer again", served, u.Nodes)
+		return state.Request{Kind: state.Returned, Title: fmt.Sprintf("%d of %d nodes answer again", served, u.Nodes)}
 	}
 	w.served = min(max(w.served, served), u.Nodes)
-	return "", ""
+	return state.Request{}
 }
 
-// silence says where nodes do not answer.
+// countsOver returns the newest counts that span at least that time, so that a gap between two is not taken for silence.
+func (w *Watcher) countsOver(now time.Time, span time.Duration) []answering {
+	counts := w.counts
+	for len(counts) > 1 && now.Sub(counts[1].at) >= span {
+		counts = counts[1:]
+	}
+	return counts
+}
+
+// silence says why nodes have no leases.
 func (s *Summary) silence() string {
-	var unserved, partly []string
+	var unserved, partly, unleased []string
 	for _, e := range s.enclaves {
 		if !e.Answering {
 			unserved = append(unserved, e.Name)
 		} else if int(e.Totals.Answering) < e.nodes {
 			partly = append(partly, e.Name)
+		}
+		if e.Lapses.Unleased > 0 {
+			unleased = append(unleased, e.Name)
 		}
 	}
 	var causes []string
@@ -160,6 +181,9 @@ func (s *Summary) silence() string {
 	}
 	if len(partly) > 0 {
 		causes = append(causes, "agents did not answer in "+briefList(partly))
+	}
+	if len(unleased) > 0 {
+		causes = append(causes, "leases were not renewed in "+briefList(unleased))
 	}
 	return strings.Join(causes, ", and ")
 }

@@ -14,7 +14,7 @@ import (
 func TestAWatcherTellsEachEventOnce(t *testing.T) {
 	var w Watcher
 	now := time.Unix(1e9, 0)
-	w.Follow(now, 1, &state.State{Enclaves: []*state.Enclave{{Name: "e001", Manager: wire.Session{Manager: 1, Run: 1}}}})
+	w.Follow(1, &state.State{Enclaves: []*state.Enclave{{Name: "e001", Manager: wire.Session{Manager: 1, Run: 1}}}})
 	for _, step := range []struct {
 		after            time.Duration
 		seconds          int
@@ -30,7 +30,7 @@ func TestAWatcherTellsEachEventOnce(t *testing.T) {
 		{0, 5, 2, wire.Session{Manager: 2, Run: 2}, 200, 200, nil}, // and removed
 		{0, 9, 2, wire.Session{Manager: 2, Run: 2}, 200, 100, []string{"100 of 200 nodes fell to their floors, as agents did not answer in e001"}},
 		{0, 5, 2, wire.Session{Manager: 2, Run: 2}, 200, 199, []string{"199 of 200 nodes answer again"}},
-		{time.Minute, 5, 4, wire.Session{Manager: 2, Run: 2}, 200, 199, []string{"all nodes fell to their floors, as no root led for about 1m1s", "root 3 was elected, in term 4"}},
+		{time.Minute, 5, 4, wire.Session{Manager: 2, Run: 2}, 200, 199, []string{"root 3 was elected, in term 4"}},
 	} {
 		var got []string
 		now = now.Add(step.after)
@@ -65,7 +65,7 @@ func TestAFallOrAReturnDuringAnElectionIsToldOnce(t *testing.T) {
 		samples := []api.Sample{{UnixMS: start.UnixMilli(), Nodes: 200, Answering: c.before}}
 		told := Stamp{events: []*state.Change{{Request: state.Request{Kind: c.told, At: start.UnixMilli()}}}}
 		var w Watcher
-		w.Follow(start, 1, &state.State{})
+		w.Follow(1, &state.State{})
 		var got []string
 		for step := range 20 {
 			view := root.EnclaveView{Name: "e001", Answering: true}

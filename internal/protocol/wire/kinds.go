@@ -31,6 +31,7 @@ const (
 	KindCopied
 	KindRelayedProbe
 	KindRelayedAnnounce
+	KindLapses
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -42,7 +43,7 @@ func blanks() []Message {
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
 		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindTallied: &Tallied{}, KindReceipt: &Receipt{},
-		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{},
+		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 	}
 }
 

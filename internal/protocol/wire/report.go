@@ -39,6 +39,8 @@ type Report struct {
 
 	Tallies []Tally // one report every few seconds has those that are due
 	SoFar   bool    // Tallies has only the open one, as other renewals do. The manager passes it on only if this agent is not heard again
+
+	Lapses []OwnLapse // its recent ones, the oldest first
 }
 
 // Route implements Message.
@@ -68,6 +70,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Floor)
 	c.watts(&m.Belief.Start)
 	c.watts(&m.FormerFloor)
+	list(c, &m.Lapses)
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

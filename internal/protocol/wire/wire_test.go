@@ -94,7 +94,7 @@ func (f filler) messages() []Message {
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
 		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f), filled[Tallied](f), filled[Receipt](f), filled[Copied](f),
-		filled[RelayedProbe](f), filled[RelayedAnnounce](f),
+		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f),
 	}
 }
 

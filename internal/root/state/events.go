@@ -9,6 +9,9 @@ const (
 	Returned Kind = "return" // many nodes, from their floors
 )
 
+// MostNodes is the Name of a fall of more than half of the nodes.
+const MostNodes = "most"
+
 var eventKinds = kindTable{
 	Elected:  {plan: planEvent},
 	TookOver: {plan: planEvent},
