@@ -119,9 +119,12 @@ func (c *checker) check() {
 		set := n.potential()
 		most := n.withSettling(set)
 		reserved, own := n.reserve(c.state)
-		c.checkEnclave(n, most, own)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
+		if c.now < n.missedUntil {
+			own = c.state.Node(n.name) // its last lease must stay in the ledger, beside any that its copy gets
+		}
+		c.checkEnclave(n, most, own)
 		if c.now < n.outdated {
 			own = nil // its grants may be in no ledger
 		}

@@ -1,0 +1,29 @@
+# The root's lease kernel
+
+**Problem.** Six files of the leader changed its ledgers, and the same files divided watts and followed ramps. The ramp, a policy, set the ledger's limit itself.
+To see that no mistake of sharing could break the cap, a reader had to read the whole package. Division cannot leave the leader's loop until something small stays there.
+
+**Decision.** `root/offers` holds the lines, confirming, reclaiming and the lines of the log entry, in about 700 lines. In `internal/root` only it and `state` import
+the ledger, which a test checks. Policy has three ways in, and none can raise a limit:
+
+| Call | What the kernel makes of nonsense |
+|---|---|
+| `Line.Aim` | A target is at least 0, and is reached only as room appears |
+| `Books.Restrain`, for ramps | It is at most the committed headroom, and stops only raises |
+| `Advice`, and the draft of an offer | The lease's fields are overwritten. A level that no manager could decode becomes one that it can |
+
+`TestNoTargetsCanBreakALimitOrStrandItsWatts` feeds it such values among commits, lowerings and silences.
+
+| Option | Outcome |
+|---|---|
+| Take the kernel of 0b43656 | Lost. It lacks `OverLimit`, the measuring of new circuits and `Since`, and it changes the protocol, so no trace could have checked it |
+| Leave the measuring of a new circuit to the policy | Lost. It withholds offers, and so renewals, and a stalled policy would never end it |
+| Let the caller fill in the kernel's offer afterwards, as 0b43656 did | Lost. The caller could then change its watts. The kernel now completes the caller's draft, and sends it |
+| Express the ramp by targets alone | Not tried. After a large fall, watts that are held and not drawn must make no room for raises, which targets cannot say |
+| Move today's code | Chosen |
+
+**Check.** `simulate replay --messages` gave byte for byte the same trace before and after, for 400 seeds, 70 of them under ramps. So the move gains and costs nothing in watts.
+
+Placement followed into `policy/placement`, checked in the same way. It sees an enclave only through a `Source`, and returns assignments.
+
+**What is left.** The kernel still runs on one loop with the division, and `Reclaim` is called only by a rebalance. Each step still visits every line: 0b43656's resting lines are not here.
