@@ -1,6 +1,6 @@
 # The root's lease kernel
 
-**Problem.** Six files of the leader changed its ledgers, and the same files divided watts and followed ramps. The ramp, a policy, set the ledger's limit itself.
+**Problem.** Five files of the leader changed its ledgers, and the same files divided watts and followed ramps. The ramp, a policy, set the ledger's limit itself.
 To see that no mistake of sharing could break the cap, a reader had to read the whole package. Division cannot leave the leader's loop until something small stays there.
 
 **Decision.** `root/offers` holds the lines, confirming, reclaiming and the lines of the log entry, in about 700 lines. In `internal/root` only it and `state` import

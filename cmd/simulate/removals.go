@@ -77,10 +77,14 @@ func (c *removalsCommand) tryEach(chosen []rule, dir string) error {
 	return errors.Join(problems...)
 }
 
-// testedPackages returns the packages that the rules are in, and then the simulator.
+// testedPackages returns the packages that the rules are in, those around them, which drive the lease kernels, and then the simulator.
 func testedPackages(edits []rule) (packages []string) {
 	for _, r := range edits {
-		packages = append(packages, "./internal/"+filepath.Dir(r.file))
+		for dir := filepath.Dir(r.file); dir != "."; dir = filepath.Dir(dir) {
+			if tests, _ := filepath.Glob("internal/" + dir + "/*_test.go"); len(tests) > 0 { // the pattern is well formed
+				packages = append(packages, "./internal/"+dir)
+			}
+		}
 	}
 	slices.Sort(packages)
 	return append(slices.Compact(packages), simPackage)
