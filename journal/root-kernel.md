@@ -24,6 +24,6 @@ the ledger, which a test checks. Policy has three ways in, and none can raise a 
 
 **Check.** `simulate replay --messages` gave byte for byte the same trace before and after, for 400 seeds, 70 of them under ramps. So the move gains and costs nothing in watts.
 
-Placement followed into `policy/placement`, checked in the same way. It sees an enclave only through a `Source`, and returns assignments.
+Placement followed into `policy/placement`, checked in the same way on 200 seeds, once both sides drew a probe's second relay alike. It sees an enclave only through a `Source`, and returns assignments.
 
 **What is left.** The kernel still runs on one loop with the division, and `Reclaim` is called only by a rebalance. Each step still visits every line: 0b43656's resting lines are not here.

@@ -53,8 +53,8 @@ type move struct {
 	former       netip.AddrPort
 
 	probes    int
-	nextProbe clock.Time // on the hearing's listeningClock
-	// probeUntil is 0 if moveProbes are enough. It is on the managers' listeningClock, since silence shows little while none can relay.
+	nextProbe clock.Time // on the hearing's listening clock
+	// probeUntil is 0 if moveProbes are enough. It is on the managers' listening clock, since silence shows little while none can relay.
 	probeUntil clock.Time
 }
 
@@ -75,7 +75,7 @@ func (r *Root) recordedAddress(a *state.Announcement) netip.AddrPort {
 // before that, or if the run seems to hear nothing. A machine that can only send draws its floor too.
 func (r *Root) renameCopy(from netip.AddrPort, m *wire.Announce) {
 	for _, s := range r.hearing.sightings[m.Node] {
-		deaf := s.told != 0 && r.hearing.since(s.told) > deafCopyWait
+		deaf := s.told != 0 && r.hearing.Since(s.told) > deafCopyWait
 		if s.run == m.Run && m.Hardware.ID != m.Run && (s.hasOwnID() || deaf) {
 			m.Hardware.ID = m.Run
 			r.probe(from, wire.Probe{Node: m.Node, Serial: m.Serial, Copy: true, Echo: m.Run})
@@ -155,7 +155,7 @@ func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	// A newcomer with no lease in its device loses only time by waiting. The machine on record may have a lease, and be paused
 	// or between two managers. If the record moved, a successor would hear that the node holds nothing, and give those watts away.
 	if heard.Unleased && a.Addr.Addr() != m.former.Addr() && l.state.Speaker(a) == state.OwnMachine && l.state.AddressOf(a).IsValid() {
-		m.probeUntil = l.managers.time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
+		m.probeUntil = l.placer.Managers.Time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
 	}
 	if ms.byMachine == nil {
 		ms.byMachine = map[machineID]*move{}
@@ -172,7 +172,7 @@ func (l *leader) probeMoves(now clock.Time) {
 	ms.probed = now
 	allowance := probesPerSweep
 	ms.queue = slices.DeleteFunc(ms.queue, func(m *move) bool {
-		if allowance == 0 || l.hearing.time < m.nextProbe {
+		if allowance == 0 || l.hearing.Time < m.nextProbe {
 			return false
 		}
 		allowance--
@@ -182,9 +182,9 @@ func (l *leader) probeMoves(now clock.Time) {
 			return true
 		}
 		l.root.probe(m.former, wire.Probe{Node: a.Node, Serial: a.Serial, Echo: m.newcomer.run})
-		m.probes, m.nextProbe = m.probes+1, l.hearing.time.Add(probeGap)
+		m.probes, m.nextProbe = m.probes+1, l.hearing.Time.Add(probeGap)
 		if m.probes > moveProbes {
-			m.nextProbe = l.hearing.time.Add(slowProbeGap)
+			m.nextProbe = l.hearing.Time.Add(slowProbeGap)
 		}
 		return false
 	})
@@ -201,8 +201,8 @@ func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
 		// The address on record still works, and is the one by which the roots know a reboot.
 	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && l.state.MayBeAnotherTwin(a)):
 		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
-		m.newcomer.told = cmp.Or(m.newcomer.told, l.hearing.time)
-	case sameMachine || silent && l.managers.time >= m.probeUntil:
+		m.newcomer.told = cmp.Or(m.newcomer.told, l.hearing.Time)
+	case sameMachine || silent && l.placer.Managers.Time >= m.probeUntil:
 		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
 		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
 	default:

@@ -62,7 +62,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	if came == directly {
-		r.hearing.newcomers.hear(r.hearing.time, r.state, a)
+		r.hearing.newcomers.hear(r.hearing.Time, r.state, a)
 	}
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.state.Recovering && r.state.IsNews(&a) {
@@ -85,7 +85,7 @@ func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, o
 		l.heard.enqueue(enclave, a)
 		l.news = true
 	case !stray && orphaned && n.Leaving == 0:
-		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
+		l.byName[n.Enclave].placed.HearOrphan(now, n.Name)
 	}
 	if stray && n != nil {
 		l.twins.watch(n.Name)

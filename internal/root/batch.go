@@ -44,7 +44,9 @@ func (b *batch) addProgress(s *state.State, m *wire.Progress) {
 func (l *leader) propose(now clock.Time) {
 	b := &l.next
 	u := &b.update
-	u.Assignments = append(u.Assignments, l.assign(now)...)
+	for _, a := range l.placer.Assign(now) {
+		u.Assignments = append(u.Assignments, state.Assignment(a))
+	}
 	if l.books.Proposing() {
 		return
 	}

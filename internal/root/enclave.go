@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
@@ -24,7 +24,7 @@ type enclave struct {
 	rewiredAfter   uint64  // the leader's last offer before that
 	partUnheard    bool    // at the last rebalance, the wants of a shared part were unknown
 	floorSum       floorSum
-	surveyBackoff  surveyBackoff
+	placed         *placement.Enclave
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
 	tenure         tenure
 
@@ -36,17 +36,11 @@ type enclave struct {
 // tenure is what the leader knows of an enclave under its present fence.
 type tenure struct {
 	wire.Tenure
-	since     clock.Time // of the first offer that confirmed a renewal
-	inTouch   clock.Time // since when its summaries have come with no break
-	addr      netip.AddrPort
-	summary   wire.Summary  // the newest, less its uses
-	stuck     clock.Time    // when a summary last showed stuck watts
-	lag       time.Duration // its manager's
-	reported  clock.Time    // when it was last in touch and had its roster, on the managers' time
-	hadRoster uint64        // the version that it had then
-	successor *manager      // chosen, and on its way to the log
-	orphans   orphans
-	survey    *survey // nil unless one is under way
+	since   clock.Time // of the first offer that confirmed a renewal
+	inTouch clock.Time // since when its summaries have come with no break
+	addr    netip.AddrPort
+	summary wire.Summary // the newest, less its uses
+	stuck   clock.Time   // when a summary last showed stuck watts
 
 	offer     wire.Offer // the last one sent, less its parts
 	roster    sentRoster
@@ -116,7 +110,7 @@ func (e *enclave) heardLately(now clock.Time) bool {
 func (e *enclave) serve(now clock.Time) clock.Time {
 	t := &e.tenure
 	if !e.heardLately(now) { // a manager that its offers have never reached sends no summary to correct the address
-		t.addr = cmp.Or(e.leader.managers.addr(e.Manager), t.addr)
+		t.addr = cmp.Or(e.leader.placer.Managers.Addr(e.Manager), t.addr)
 	}
 	if !t.addr.IsValid() {
 		return clock.Never

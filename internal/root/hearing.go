@@ -22,7 +22,7 @@ const (
 // hearing records which agents have announced themselves to this root. Followers listen too,
 // so that an election does not begin the wait for a `node off` anew.
 type hearing struct {
-	listeningClock // advanced by each of the root's steps
+	clock.Listening // advanced by each of the root's steps
 
 	// Who was heard, in two generations so that old names are dropped in one step.
 	current, previous map[speaker]lastHeard
@@ -50,18 +50,18 @@ type lastHeard struct {
 }
 
 func (h *hearing) step(now clock.Time) {
-	h.advanced = cmp.Or(h.advanced, now)
-	h.advance(now)
-	if h.since(h.lastRelease) >= firstAnnouncement {
+	h.Advanced = cmp.Or(h.Advanced, now)
+	h.Advance(now)
+	if h.Since(h.lastRelease) >= firstAnnouncement {
 		h.released = nil
 	}
 }
 
 func (h *hearing) note(who speaker, id uint64) {
-	if h.current == nil || h.since(h.rotated) > heardFor {
-		h.previous, h.current, h.rotated = h.current, map[speaker]lastHeard{}, h.time
+	if h.current == nil || h.Since(h.rotated) > heardFor {
+		h.previous, h.current, h.rotated = h.current, map[speaker]lastHeard{}, h.Time
 	}
-	h.current[who] = lastHeard{h.time, id}
+	h.current[who] = lastHeard{h.Time, id}
 }
 
 // recently returns the ID of the machine that was last heard, if that was within heardFor.
@@ -70,13 +70,13 @@ func (h *hearing) recently(who speaker) (id uint64, heard bool) {
 	if !heard {
 		last, heard = h.previous[who]
 	}
-	return last.id, heard && h.since(last.at) < heardFor
+	return last.id, heard && h.Since(last.at) < heardFor
 }
 
 // noteRequest takes a request that has been applied.
 func (h *hearing) noteRequest(r *state.Request, result state.Result) {
 	if (r.Kind == state.RevokeKeys || r.Kind == state.RotateKey) && result.Refusal == nil {
-		h.overheard.keyEnded = h.time
+		h.overheard.keyEnded = h.Time
 	}
 }
 
@@ -89,7 +89,7 @@ func (h *hearing) noteReleases(steps []state.Progress) {
 		if h.released == nil {
 			h.released = map[string]clock.Time{}
 		}
-		h.released[p.Step.Node], h.lastRelease = h.time, h.time
+		h.released[p.Step.Node], h.lastRelease = h.Time, h.Time
 	}
 }
 
@@ -97,7 +97,7 @@ func (h *hearing) noteReleases(steps []state.Progress) {
 // announced itself yet. Neither a manager nor the leader hears it in between.
 func (h *hearing) justReleased(node string) bool {
 	at, released := h.released[node]
-	return released && h.since(at) < firstAnnouncement
+	return released && h.Since(at) < firstAnnouncement
 }
 
 // longEnough reports whether each running agent with no manager has announced itself to this root. After a
@@ -105,7 +105,7 @@ func (h *hearing) justReleased(node string) bool {
 // That wait runs from the recovery's entry, which resets the hearing, and may outlast the recovery's own.
 func (h *hearing) longEnough(recovering bool) bool {
 	if recovering || h.recovery.begun() {
-		return h.since(0) >= afterRecovery
+		return h.Since(0) >= afterRecovery
 	}
-	return h.since(0) >= firstAnnouncement
+	return h.Since(0) >= firstAnnouncement
 }

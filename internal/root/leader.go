@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
@@ -33,18 +34,16 @@ type leader struct {
 	rosters  rosters
 	barrier  uint64 // the newest confirmed
 
-	managers managers
-	assigner assigner
-	surveys  uint64 // counts them
-	next     batch
-	heard    announcements
-	hearing  *hearing // the root's
-	probes   probes
-	twins    twins
-	regroup  regrouper
-	cold     coldStart
-	ramp     ramp
-	newRamp  newRamp
+	placer  placement.Placer
+	next    batch
+	heard   announcements
+	hearing *hearing // the root's
+	probes  probes
+	twins   twins
+	regroup regrouper
+	cold    coldStart
+	ramp    ramp
+	newRamp newRamp
 
 	moves  moves
 	relays relays
@@ -61,7 +60,7 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now, hearing: &r.hearing,
+		passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out},
 	}
 	l.books = offers.Open(now, l.state, l.fence, r.out)
 	l.cap.Limit = l.books.Cap()
@@ -97,18 +96,22 @@ func (l *leader) sync() {
 		}
 	}
 	l.enclaves, l.cap.lines = l.enclaves[:0], l.cap.lines[:0]
+	l.placer.Enclaves = l.placer.Enclaves[:0]
 	for _, saved := range l.state.Enclaves {
 		e := l.byName[saved.Name]
 		if e == nil {
 			e = &enclave{Enclave: saved, leader: l, lease: l.books.Enclave(saved.Name)}
 			e.lines = []*line{{Line: e.lease.Whole(), budget: &l.cap, enclave: e}}
+			e.placed = placement.NewEnclave(placementSource{e})
 			l.byName[e.Name] = e
 		}
 		if e.tenure.Fence.Revision != e.Fence {
 			e.tenure = tenure{Tenure: e.lease.Tenure()}
+			e.placed.BeginTenure()
 			l.rebalanceSoon()
 		}
 		l.enclaves, l.cap.lines = append(l.enclaves, e), append(l.cap.lines, e.whole())
+		l.placer.Enclaves = append(l.placer.Enclaves, e.placed)
 	}
 	l.restrainRaises()
 }
@@ -123,13 +126,15 @@ func (l *leader) confirmed(barrier uint64) {
 func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		l.managers.hear(now, from, m, l.fence)
+		l.placer.Managers.Hear(now, from, m, l.fence)
 		wall, _ := l.root.Now() // zero if it is unknown
 		l.root.out.Send(from, &wire.Welcome{
 			Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
 		})
 	case *wire.Reached:
-		l.receiveReached(m)
+		if m.Serial == l.state.KeySerial(m.Node) {
+			l.placer.HearReached(m)
+		}
 	case *wire.RelayedAnnounce:
 		l.root.hearAgent(now, m.From, &m.Announce, throughManager)
 	case *wire.Copied:

@@ -12,7 +12,7 @@ import (
 // that hears no agent hands over to a follower that hears such a newcomer. One agent's word is not enough, since its
 // own link may be lossy: the leader first probes other agents, and stays if any answers.
 //
-// All times are on the hearing's listeningClock, so a root's own pause counts for nothing.
+// All times are on the hearing's listening clock, so a root's own pause counts for nothing.
 const (
 	// neglect is how long a newcomer may stay out of the log before a follower says so. It says so until newcomerLasts after hearing it.
 	neglect, newcomerLasts = 300 * time.Millisecond, 750 * time.Millisecond
@@ -64,7 +64,7 @@ func (l *leader) callNewcomer() {
 
 // testHearing probes a few agents while a follower hears a newcomer, and this leader has not lately heard anyone.
 func (l *leader) testHearing() {
-	c, now := &l.hearing.newcomers, l.hearing.time
+	c, now := &l.hearing.newcomers, l.hearing.Time
 	if now < c.nextRound || now.Sub(c.anyHeard) < deafAfter/2 || !l.root.log.NewcomerElsewhere() {
 		return
 	}

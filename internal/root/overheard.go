@@ -19,7 +19,7 @@ const (
 	firstOverheard = firstAnnouncement + 8*time.Second
 )
 
-// overhearing records those agents. Its times are on the hearing's listeningClock.
+// overhearing records those agents. Its times are on the hearing's listening clock.
 type overhearing struct {
 	last     map[outsider]clock.Time
 	pruned   clock.Time
@@ -55,7 +55,7 @@ func (r *Root) HeardOtherVersion(node string, serial uint64) {
 // overhear has a floor reserved for the machine, if there is none under its name. An ended key can do
 // that only for a registered node, so that an admin can always be rid of its thief by removing the node.
 func (r *Root) overhear(who outsider) {
-	r.hearing.overheard.note(r.hearing.time, who)
+	r.hearing.overheard.note(r.hearing.Time, who)
 	mayReserve := !who.endedKey || r.state.OffNode(who.node) != nil
 	if r.leader == nil || r.state.HasFloor(who.node) || !mayReserve {
 		return
@@ -82,10 +82,10 @@ func (l *leader) watchEndedKey(now clock.Time, name string) {
 // overheardUnder reports whether such an agent runs under a name. An ended key does not count against
 // `node off --spare`, or its thief could keep all the floors that it had claimed for second machines.
 func (h *hearing) overheardUnder(node string, spare bool) bool {
-	return h.overheard.recently(h.time, outsider{node, false}) || !spare && h.overheard.recently(h.time, outsider{node, true})
+	return h.overheard.recently(h.Time, outsider{node, false}) || !spare && h.overheard.recently(h.Time, outsider{node, true})
 }
 
 // mayYetBeOverheard reports whether the node may have such an agent, which has not had time to be heard.
 func (l *leader) mayYetBeOverheard(name string) bool {
-	return l.state.KeyIsUnused(name) && l.hearing.since(l.hearing.overheard.keyEnded) < firstOverheard
+	return l.state.KeyIsUnused(name) && l.hearing.Since(l.hearing.overheard.keyEnded) < firstOverheard
 }

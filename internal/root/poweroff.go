@@ -54,7 +54,7 @@ func (l *leader) submitOff(request state.Request, done func(state.Result, error)
 func (l *leader) checkOff(now clock.Time) {
 	s := l.root.leadership
 	s.offChecks = slices.DeleteFunc(s.offChecks, func(c *offCheck) bool { return l.decideOff(now, c) })
-	l.probes.dropUnwanted(l.hearing.time)
+	l.probes.dropUnwanted(l.hearing.Time)
 }
 
 // decideOff reports whether it has proposed the request or answered it.
@@ -63,7 +63,7 @@ func (l *leader) decideOff(now clock.Time, c *offCheck) bool {
 		l.beginOff(now, c)
 	}
 	if c.probing.sent > 0 || now.Sub(c.asked) >= probeDelay {
-		l.probes.send(l.hearing.time, c.probing, l.root.probe)
+		l.probes.send(l.hearing.Time, c.probing, l.root.probe)
 	}
 	mayWait := now.Sub(c.asked) < offTimeout
 	tooSoon := now.Sub(max(c.asked, c.looked)) < offLookGap
@@ -92,7 +92,7 @@ func (l *leader) beginOff(now clock.Time, c *offCheck) {
 			c.probing.enclaves[n.Enclave] = true
 		}
 	}
-	c.probing.wanted = l.hearing.time
+	c.probing.wanted = l.hearing.Time
 	l.askForReadings(now, c)
 }
 

@@ -253,7 +253,7 @@ func TestAnEnclaveIsNotMovedForBalanceWhileItsNodeIsSaidToBeOff(t *testing.T) {
 	d.manageSilent(2 * time.Second)
 	movable := func() bool {
 		d.summarize(wire.Summary{Renewal: wire.Renewal{Number: uint64(d.now)}, Roster: 1})
-		return d.leader.enclaves[0].movable(d.now)
+		return d.leader.enclaves[0].placed.Movable(d.now)
 	}
 	if got := d.off("n1", d.manageSilent); got != "listening" || movable() {
 		t.Fatalf("%s, and movable is %v", got, movable())

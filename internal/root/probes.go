@@ -25,7 +25,7 @@ const (
 // announces itself only every few seconds, so one lost datagram would otherwise make it look
 // silent, and the floor that it draws would be leased to others until its next.
 //
-// All times are on the hearing's listeningClock, so its own pause is not a wait for answers.
+// All times are on the hearing's listening clock, so its own pause is not a wait for answers.
 type probes struct {
 	byRequest map[probingKey]*probing
 	allowance int // probes that may be sent until refillAt

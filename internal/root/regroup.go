@@ -62,7 +62,7 @@ func (m plannerView) Enclaves() []regroup.Enclave {
 	enclaves := make([]regroup.Enclave, len(m.enclaves))
 	for i, e := range m.enclaves {
 		moving := e.Size != len(e.Members) || e.hasLeavers()
-		busy := moving || !e.runsSmoothly(m.now) || e.answering() != e.Size
+		busy := moving || !placementSource{e}.Status(m.now).RunsSmoothly() || e.answering() != e.Size
 		enclaves[i] = regroup.Enclave{Name: e.Name, Size: e.Size, Busy: busy}
 	}
 	return enclaves

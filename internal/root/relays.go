@@ -38,33 +38,32 @@ func (r *Root) probe(to netip.AddrPort, p wire.Probe) {
 	}
 }
 
-// relayProbe sends a probe through the node's manager, and through one that is drawn anew each time.
+// relayProbe sends a probe through the node's manager, and through one other. The turns of the others are scrambled:
+// in a plain rotation, as many machines as there are managers would each meet the same one in every round.
 func (l *leader) relayProbe(to netip.AddrPort, p wire.Probe) {
-	var own *manager
-	if n := l.state.Node(p.Node); n != nil {
-		own = l.managers.find(l.byName[n.Enclave].Manager)
+	type relay struct {
+		addr    netip.AddrPort
+		session wire.Session
 	}
-	for _, m := range []*manager{own, l.otherRelay(own)} {
-		if m != nil && m.canRelay() {
-			l.root.out.Send(m.addr, &wire.RelayedProbe{Session: m.Session, To: to, Probe: p})
+	var chosen, others []relay
+	n := l.state.Node(p.Node)
+	for addr, h := range l.placer.Managers.Up {
+		switch canRelay := h.Rules >= wire.RelayRules; {
+		case !canRelay:
+		case n != nil && h.Session == l.byName[n.Enclave].Manager:
+			chosen = append(chosen, relay{addr, h.Session})
+		default:
+			others = append(others, relay{addr, h.Session})
 		}
 	}
-}
-
-func (m *manager) canRelay() bool { return m.up && m.rules >= wire.RelayRules }
-
-// otherRelay returns a manager that can relay, other than own, or nil. The turns are scrambled: in a
-// plain rotation, as many machines as there are managers would each meet the same one in every round.
-func (l *leader) otherRelay(own *manager) *manager {
-	const golden = 0x9e3779b97f4a7c15
+	const golden = 0x9e3779b97f4a7c15 // as in Fibonacci hashing
 	l.relays.turn++
-	list, first := l.managers.list, int(uint64(l.relays.turn)*golden>>48)
-	for i := range list {
-		if m := list[(first*len(list)>>16+i)%len(list)]; m != own && m.canRelay() {
-			return m
-		}
+	if len(others) > 0 {
+		chosen = append(chosen, others[int(uint64(l.relays.turn)*golden>>48)*len(others)>>16])
 	}
-	return nil
+	for _, m := range chosen {
+		l.root.out.Send(m.addr, &wire.RelayedProbe{Session: m.session, To: to, Probe: p})
+	}
 }
 
 // probeStrays asks the machines that have no lease for their floors and their conduct. No manager calls them, so

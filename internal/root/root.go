@@ -6,7 +6,7 @@
 //
 // That ledger is in package offers, which alone holds the cap. leader.go, enclave.go, batch.go and leadership.go drive it. The rest is:
 //
-//   - who serves which enclave: assign.go, on what managers.go, health.go, unserved.go and survey.go find;
+//   - who serves which enclave: placing.go, which informs package placement;
 //   - which machines run: announce.go, addresses.go, sightings.go, relays.go, hearing.go, newcomers.go, overheard.go, poweroff.go, probes.go, twins.go, earlier.go and recovery.go;
 //   - what each enclave should have: shares.go, circuits.go and ramp.go;
 //   - policy that only saves watts: coldstart.go, distant.go and regroup.go;
@@ -21,6 +21,7 @@ import (
 	"net/netip"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
@@ -76,7 +77,7 @@ type Root struct {
 	leadership *leadership // nil unless it leads
 	leader     *leader     // nil until its first Step as the leader of a created cluster
 	barriers   uint64      // counts those of all its leaderships
-	favour     favour
+	favour     placement.Favour
 }
 
 // New returns a replica with an empty state.
@@ -174,7 +175,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	}
 	hello, isHello := m.(*wire.Hello)
 	if isHello {
-		r.favour.hear(now, hello)
+		r.favour.Hear(now, hello)
 		r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
 	}
 	if r.leader != nil {
@@ -190,7 +191,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 	r.hearing.step(now)
 	agents := &r.hearing.newcomers
 	r.log.Stand(consensus.Standing{
-		Favour: r.favour.count(now), Newcomer: agents.neglected(r.hearing.time, r.state), Deaf: agents.deaf(r.hearing.time),
+		Favour: r.favour.Count(now), Newcomer: agents.neglected(r.hearing.Time, r.state), Deaf: agents.deaf(r.hearing.Time),
 	})
 	s := r.leadership
 	if s == nil {

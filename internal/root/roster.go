@@ -100,7 +100,7 @@ func (e *enclave) rosterDue(now clock.Time) clock.Time {
 	case t.roster.version != version:
 		return t.roster.at.Add(rosterGap)
 	case e.heardLately(now):
-		return t.roster.at.Add(offers.Resend + min(t.lag, offers.Silence)) // sooner, and copies could fill a narrow link
+		return t.roster.at.Add(offers.Resend + min(e.placed.Lag(), offers.Silence)) // sooner, and copies could fill a narrow link
 	}
 	return clock.Never
 }

@@ -55,11 +55,10 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	v.Level, v.Ramping = l.cap.Level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
-	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.managers.usualLag
-	for _, m := range l.managers.list {
-		// The managers' clock stands still when none is heard.
-		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion && !l.managers.restarted(m)
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version, m.rules < wire.NewestRules})
+	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.placer.Managers.UsualLag()
+	for _, m := range l.placer.Managers.Describe(now) {
+		h := &m.Hello
+		v.Managers = append(v.Managers, ManagerView{h.Session, m.Addr.String(), m.Up, m.Slow, m.Unreached, h.NeighbourLimit, h.Version, h.Rules < wire.NewestRules})
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
@@ -103,7 +102,7 @@ type floorSum struct {
 // HearsStray reports whether a machine with no lease has lately announced itself under a name, or this root cannot tell yet.
 func (r *Root) HearsStray(node string) bool {
 	_, heard := r.hearing.recently(speaker{node, true})
-	return heard || r.hearing.since(0) < firstAnnouncement
+	return heard || r.hearing.Since(0) < firstAnnouncement
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or

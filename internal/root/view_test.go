@@ -23,7 +23,7 @@ func TestAManagersEarlierRunIsUpOnlyIfItIsHeardAfterTheLater(t *testing.T) {
 	heartbeat := func(run uint64) {
 		d.step()
 		hello := wire.Hello{Session: wire.Session{Manager: 1, Run: run}, Stamp: d.now}
-		d.leader.managers.hear(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &hello, hello.Leader)
+		d.leader.placer.Managers.Hear(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &hello, hello.Leader)
 	}
 	heartbeat(1)
 	heartbeat(2)

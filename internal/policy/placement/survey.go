@@ -1,4 +1,4 @@
-package root
+package placement
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/state"
 )
 
 const (
@@ -70,44 +69,41 @@ func (u *unreached) names() (names []string) {
 	return names
 }
 
-func (e *enclave) beginSurvey(from *manager, rivals []*manager) {
+func (p *Placer) beginSurvey(e *Enclave, from *manager, rivals []*manager) {
 	if len(rivals) == 0 {
 		return
 	}
-	l := e.leader
-	l.surveys++
-	s := &survey{number: l.surveys, answered: l.managers.time}
-	s.measuresLoss = e.tenure.summary.Lossy && e.surveyBackoff.rounds%2 == 0 // the other rounds look for long datagrams being lost
+	p.surveys++
+	s := &survey{number: p.surveys, answered: p.Managers.Time}
+	s.measuresLoss = e.status.Lossy && e.surveyBackoff.rounds%2 == 0 // the other rounds look for long datagrams being lost
 	unserved := e.unserved()
-	s.addSample(e.unservedNodes(), unserved)
+	names := e.unservedNodes()
+	s.addSample(e, len(names), func(i int) string { return names[i] }, unserved)
 	for _, m := range slices.Insert(slices.Clone(rivals), 0, from) {
 		s.entrants = append(s.entrants, &entrant{manager: m})
-		if m.unreached == nil || m.unreached.enclave != e.Name {
+		if m.unreached == nil || m.unreached.enclave != e.status.Name {
 			continue
 		}
 		s.measuresLoss = s.measuresLoss || m.unreached.lossy
 		for _, missed := range m.unreached.nodes {
-			s.add(l.state.Node(missed.Node), missed.weight)
+			s.add(e, missed.Node, missed.weight)
 		}
 	}
-	s.addSample(e.Members, len(e.Members)-unserved)
-	for i, n := range s.sample {
-		s.sample[i].Serial = l.state.KeySerial(n.Node)
-	}
+	s.addSample(e, e.status.Members, e.source.MemberName, e.status.Members-unserved)
 	e.tenure.survey = s
 }
 
-// addSample adds some of the nodes, evenly spaced and not the same each time, to stand for that many.
-func (s *survey) addSample(nodes []*state.Node, standFor int) {
-	count := min(len(nodes), sampleSize)
+// addSample adds some of a list of nodes, evenly spaced and not the same each time, to stand for that many.
+func (s *survey) addSample(e *Enclave, length int, name func(i int) string, standFor int) {
+	count := min(length, sampleSize)
 	for i := range count {
-		s.add(nodes[(i*len(nodes)/count+int(s.number))%len(nodes)], max(standFor/count, 1))
+		s.add(e, name((i*length/count+int(s.number))%length), max(standFor/count, 1))
 	}
 }
 
-func (s *survey) add(n *state.Node, weight int) {
-	if n != nil && n.Addr.IsValid() && s.place(n.Name) < 0 {
-		s.sample = append(s.sample, sampled{wire.Target{Node: n.Name, Addr: n.Addr}, weight})
+func (s *survey) add(e *Enclave, node string, weight int) {
+	if target, _ := e.source.Target(node); target.Addr.IsValid() && s.place(node) < 0 {
+		s.sample = append(s.sample, sampled{target, weight})
 	}
 }
 
@@ -191,12 +187,13 @@ func (s *survey) enough() uint8 {
 	return proofAnswers
 }
 
-func (l *leader) receiveReached(r *wire.Reached) {
-	i := slices.IndexFunc(l.enclaves, func(e *enclave) bool { return e.tenure.survey != nil && e.tenure.survey.number == r.Survey })
-	if i < 0 || r.Serial != l.state.KeySerial(r.Node) {
+// HearReached takes in a node's answer to a survey, which the caller has found to be under its valid key.
+func (p *Placer) HearReached(r *wire.Reached) {
+	i := slices.IndexFunc(p.Enclaves, func(e *Enclave) bool { return e.tenure.survey != nil && e.tenure.survey.number == r.Survey })
+	if i < 0 {
 		return
 	}
-	s := l.enclaves[i].tenure.survey
+	s := p.Enclaves[i].tenure.survey
 	m, place := s.entrant(r.Session), s.place(r.Node)
 	if m == nil || place < 0 || m.answers[place] == s.enough() {
 		return
@@ -206,7 +203,7 @@ func (l *leader) receiveReached(r *wire.Reached) {
 	if m.answers[place] == proofAnswers {
 		m.proved |= 1 << place
 	}
-	s.answered = l.managers.time
+	s.answered = p.Managers.Time
 }
 
 // ownLag returns by how much the enclave's manager lags behind the quickest entrant. The

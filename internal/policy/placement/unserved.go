@@ -1,4 +1,4 @@
-package root
+package placement
 
 import (
 	"maps"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/root/state"
 )
 
 const (
@@ -21,17 +20,6 @@ const (
 	// that comes and goes would be surveyed at the highest rate.
 	backoffReset = 500 * time.Millisecond
 )
-
-// orphans are an enclave's nodes that reach the root but get no grants, and when each last said so.
-// Their manager may well hear them.
-type orphans map[string]clock.Time
-
-func (o *orphans) add(now clock.Time, node string) {
-	if *o == nil {
-		*o = orphans{}
-	}
-	(*o)[node] = now
-}
 
 // surveyBackoff times the surveys of an enclave that has unserved nodes. It outlasts a takeover.
 type surveyBackoff struct {
@@ -61,18 +49,18 @@ func (b *surveyBackoff) begun(now clock.Time, unserved int) {
 }
 
 // unserved returns about how many of the enclave's nodes are not being served.
-func (e *enclave) unserved() int {
-	unserved := max(len(e.Members)-e.answering(), len(e.tenure.orphans))
-	if e.stuck() > 0 || e.tenure.summary.Lossy { // these show sooner than silence does
+func (e *Enclave) unserved() int {
+	unserved := max(e.status.Members-e.status.Answering, len(e.tenure.orphans))
+	if e.status.Stuck || e.status.Lossy { // these show sooner than silence does
 		return max(unserved, 1)
 	}
 	return unserved
 }
 
 // surveyUnserved asks, if that is due, whether another manager would serve more of the enclave's nodes.
-func (l *leader) surveyUnserved(now clock.Time, e *enclave, from *manager) {
+func (p *Placer) surveyUnserved(now clock.Time, e *Enclave, from *manager) {
 	t, backoff := &e.tenure, &e.surveyBackoff
-	if t.since == 0 || now.Sub(t.since) < firstCalls+t.lag {
+	if e.status.Confirmed == 0 || now.Sub(e.status.Confirmed) < firstCalls+t.lag {
 		t.orphans = nil // they were waiting for the root, or for this manager to begin
 		return
 	}
@@ -81,27 +69,21 @@ func (l *leader) surveyUnserved(now clock.Time, e *enclave, from *manager) {
 	if !due {
 		return
 	}
-	e.wantReadings(now) // which name the silent nodes, for the next survey
-	e.beginSurvey(from, chooseRivals(l.managers.candidates(from), backoff.rounds))
+	e.source.WantReadings(now) // which name the silent nodes, for the next survey
+	p.beginSurvey(e, from, chooseRivals(p.Managers.candidates(from), backoff.rounds))
 	backoff.begun(now, e.unserved())
-	l.assigner.surveys++
+	p.surveysInReview++
 }
 
 // unservedNodes returns the members that are known, or were lately, to be unserved.
-func (e *enclave) unservedNodes() (nodes []*state.Node) {
+func (e *Enclave) unservedNodes() (nodes []string) {
 	t := &e.tenure
 	if e.unserved() == 0 {
 		return nil
 	}
-	names := slices.Sorted(maps.Keys(t.orphans))
-	for i, r := range t.readings.whole.Nodes {
-		if !r.Answering {
-			names = append(names, t.readings.whole.Names[i])
-		}
-	}
-	for _, name := range names {
-		if n := e.leader.state.Node(name); n != nil && n.Enclave == e.Name {
-			nodes = append(nodes, n)
+	for _, name := range append(slices.Sorted(maps.Keys(t.orphans)), e.source.SilentNames()...) {
+		if _, member := e.source.Target(name); member {
+			nodes = append(nodes, name)
 		}
 	}
 	return nodes

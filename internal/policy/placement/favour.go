@@ -1,4 +1,4 @@
-package root
+package placement
 
 import (
 	"time"
@@ -10,9 +10,9 @@ import (
 // voteLasts is how long a manager's vote counts. It outlasts a few lost heartbeats; longer would keep a leader that has been cut off.
 const voteLasts = 200 * time.Millisecond
 
-// favour counts the managers that have found no root clearly quicker to reach than this one.
+// Favour counts the managers that have found no root clearly quicker to reach than this one.
 // The replicas compare their counts, and a leader hands over to a follower that has far more.
-type favour struct {
+type Favour struct {
 	votes   map[uint32]vote // by manager, so that a dead run's late heartbeats do not count it twice
 	total   int
 	counted clock.Time
@@ -25,7 +25,8 @@ type vote struct {
 	at        clock.Time
 }
 
-func (f *favour) hear(now clock.Time, h *wire.Hello) {
+// Hear takes in a heartbeat.
+func (f *Favour) Hear(now clock.Time, h *wire.Hello) {
 	if f.votes == nil {
 		f.votes = map[uint32]vote{}
 	}
@@ -34,7 +35,8 @@ func (f *favour) hear(now clock.Time, h *wire.Hello) {
 	}
 }
 
-func (f *favour) count(now clock.Time) int {
+// Count returns how many managers favour this root now.
+func (f *Favour) Count(now clock.Time) int {
 	if now.Sub(f.counted) < reviewGap {
 		return f.total
 	}

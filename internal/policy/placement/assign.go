@@ -1,11 +1,15 @@
-package root
+// Package placement decides which manager serves which enclave. It is policy alone: it returns assignments, which
+// the leader commits under new fences. A wrong one costs time, and cannot break the cap.
+//
+// Start with Placer.Assign. It acts on what managers.go, health.go, unserved.go and survey.go find.
+package placement
 
 import (
 	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/root/state"
+	"wattlease/internal/protocol/wire"
 )
 
 const (
@@ -26,27 +30,38 @@ const (
 	afterStuck = time.Second
 )
 
-// assigner paces the decisions of who serves what.
-type assigner struct {
-	reviewed clock.Time
-	surveys  int        // of unserved nodes, begun in that review
-	relieved clock.Time // when relief was last sought, on the managers' clock
+// Placer lasts for as long as its root leads.
+type Placer struct {
+	Out      wire.Outbox // for surveys
+	Enclaves []*Enclave  // all that there are, in the order in which they are reviewed
+	Managers Managers
+
+	reviewed        clock.Time
+	surveysInReview int        // of unserved nodes, begun in that review
+	relieved        clock.Time // when relief was last sought, on the managers' clock
+	surveys         uint64     // counts them all
 }
 
-// assign decides who serves what. An enclave whose manager has fallen silent goes to the most
+// Assignment gives an enclave to a manager.
+type Assignment struct {
+	Enclave string
+	Manager wire.Session
+}
+
+// Assign decides who serves what. An enclave whose manager has fallen silent goes to the most
 // promising of the others. Any other enclave moves only when a survey has shown a better manager.
-func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
-	if now.Sub(l.assigner.reviewed) < reviewGap {
+func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
+	if now.Sub(p.reviewed) < reviewGap {
 		return nil
 	}
-	l.assigner.reviewed, l.assigner.surveys = now, 0
-	l.managers.refresh(now, l.enclaves)
-	for _, e := range l.enclaves {
+	p.reviewed, p.surveysInReview = now, 0
+	p.Managers.refresh(now, p.Enclaves)
+	for _, e := range p.Enclaves {
 		if e.tenure.successor != nil {
 			continue
 		}
-		from := l.managers.find(e.Manager)
-		to := l.review(now, e, from)
+		from := p.Managers.find(e.status.Manager)
+		to := p.review(now, e, from)
 		if to == nil {
 			continue
 		}
@@ -55,18 +70,18 @@ func (l *leader) assign(now clock.Time) (assignments []state.Assignment) {
 		}
 		to.load += e.weight()
 		e.tenure.successor = to
-		assignments = append(assignments, state.Assignment{Enclave: e.Name, Manager: to.Session})
+		assignments = append(assignments, Assignment{Enclave: e.status.Name, Manager: to.Session})
 	}
 	if len(assignments) == 0 {
-		l.surveyMissedNodes()
-		l.surveyForRelief(now)
+		p.surveyMissedNodes()
+		p.surveyForRelief(now)
 	}
 	return assignments
 }
 
 // review takes an enclave's survey a step further, and returns the manager that it should go to now, or nil.
-func (l *leader) review(now clock.Time, e *enclave, from *manager) *manager {
-	ms, t := &l.managers, &e.tenure
+func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
+	ms, t := &p.Managers, &e.tenure
 	if ms.lacksManager(e, from) {
 		if others := ms.candidates(from); len(others) > 0 {
 			return others[0]
@@ -76,21 +91,21 @@ func (l *leader) review(now clock.Time, e *enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
-	if t.survey == nil && l.assigner.surveys < surveysPerReview {
-		l.surveyUnserved(now, e, from)
+	if t.survey == nil && p.surveysInReview < surveysPerReview {
+		p.surveyUnserved(now, e, from)
 	}
 	s := t.survey
 	if s == nil {
 		return nil
 	}
 	if !s.over() {
-		s.ask(now, l.root.out)
+		s.ask(now, p.Out)
 		return nil
 	}
 	t.survey = nil
 	s.discountLosses()
-	s.noteUnreached(e.Name)
-	return l.winner(now, e, s)
+	s.noteUnreached(e.status.Name)
+	return p.winner(now, e, s)
 }
 
 // chooseRivals returns the most promising candidate, and the next few others in turn. So later
@@ -110,15 +125,15 @@ func chooseRivals(candidates []*manager, round int) []*manager {
 // clearly more of its nodes, or else to one that reaches as many and is quicker or idler.
 //
 // So nodes that no manager reaches move nothing. Each move would reserve their watts anew.
-func (l *leader) winner(now clock.Time, e *enclave, s *survey) (best *manager) {
+func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 	from, bestGain := s.entrants[0], -1
-	for _, m := range l.managers.candidates(from.manager) {
+	for _, m := range p.Managers.candidates(from.manager) {
 		rival := s.entrant(m.Session)
 		if rival == nil {
 			continue
 		}
 		gain, loss := s.weigh(rival.proved&^from.reached), s.weigh(from.reached&^rival.reached)
-		better := gain > 2*loss || loss == 0 && l.relieves(now, e, from.manager, m)
+		better := gain > 2*loss || loss == 0 && p.relieves(now, e, from.manager, m)
 		if better && gain-loss > bestGain {
 			best, bestGain = m, gain-loss
 		}
@@ -128,56 +143,57 @@ func (l *leader) winner(now clock.Time, e *enclave, s *survey) (best *manager) {
 
 // relieves reports whether a move would take an enclave from a slow manager, or even the load. The loads
 // must differ by clearly more than the enclave, or it would soon be moved back.
-func (l *leader) relieves(now clock.Time, e *enclave, from, to *manager) bool {
-	if !l.managers.pastProbation(to) {
+func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
+	if !p.Managers.pastProbation(to) {
 		return false
 	}
 	uneven := from.load-to.load > e.weight()*5/4
-	return from.slow || uneven && e.movable(now)
+	return from.slow || uneven && e.Movable(now)
 }
 
 // surveyForRelief surveys one enclave that the idlest sound manager could relieve another of.
-func (l *leader) surveyForRelief(now clock.Time) {
-	ms := &l.managers
-	if ms.since(l.assigner.relieved) < reliefGap {
+func (p *Placer) surveyForRelief(now clock.Time) {
+	ms := &p.Managers
+	if ms.Since(p.relieved) < reliefGap {
 		return
 	}
-	l.assigner.relieved = ms.time
+	p.relieved = ms.Time
 	sound := slices.DeleteFunc(ms.candidates(nil), func(m *manager) bool { return !ms.pastProbation(m) })
 	if len(sound) == 0 {
 		return
 	}
-	var chosen *enclave
+	var chosen *Enclave
 	var busiest *manager
-	for _, e := range l.enclaves {
-		m := ms.find(e.Manager)
+	for _, e := range p.Enclaves {
+		m := ms.find(e.status.Manager)
 		if m == nil || e.tenure.survey != nil {
 			continue
 		}
-		if (busiest == nil || m.load > busiest.load) && l.relieves(now, e, m, sound[0]) {
+		if (busiest == nil || m.load > busiest.load) && p.relieves(now, e, m, sound[0]) {
 			chosen, busiest = e, m
 		}
 	}
 	if chosen != nil {
 		others := slices.DeleteFunc(sound, func(m *manager) bool { return m == busiest })
-		chosen.beginSurvey(busiest, chooseRivals(others, 0))
+		p.beginSurvey(chosen, busiest, chooseRivals(others, 0))
 	}
 }
 
 // surveyMissedNodes has each manager that missed some nodes try them again now and then.
-func (l *leader) surveyMissedNodes() {
-	ms := &l.managers
+func (p *Placer) surveyMissedNodes() {
+	ms := &p.Managers
 	for _, m := range ms.list {
 		u := m.unreached
-		if u == nil || ms.since(u.checked) < recheckGap {
+		if u == nil || ms.Since(u.checked) < recheckGap {
 			continue
 		}
-		e := l.byName[u.enclave]
-		if e == nil {
+		i := slices.IndexFunc(p.Enclaves, func(e *Enclave) bool { return e.status.Name == u.enclave })
+		if i < 0 {
 			m.unreached = nil
 			continue
 		}
-		from := ms.find(e.Manager)
+		e := p.Enclaves[i]
+		from := ms.find(e.status.Manager)
 		if from == nil || !m.up || e.tenure.survey != nil {
 			continue
 		}
@@ -185,32 +201,7 @@ func (l *leader) surveyMissedNodes() {
 		if from == m {
 			rivals = chooseRivals(ms.candidates(m), 0)
 		}
-		u.checked = ms.time
-		e.beginSurvey(from, rivals)
+		u.checked = ms.Time
+		p.beginSurvey(e, from, rivals)
 	}
-}
-
-// weight returns what the enclave adds to its manager's load.
-func (e *enclave) weight() int { return max(e.Size, 1) }
-
-// movable reports whether an enclave may be moved just to even the load. If a node does not
-// answer, a successor keeps every unclaimed watt reserved. So such an enclave is left alone
-// until its stuck watts have been freed and handed on.
-func (e *enclave) movable(now clock.Time) bool {
-	if e.hasLeavers() || e.leader.probes.concern(e.Name) { // a successor would begin the wait for a silent one anew
-		return false
-	}
-	return e.runsSmoothly(now) && (e.answering() == len(e.Members) || now.Sub(e.tenure.stuck) > afterStuck)
-}
-
-// answering returns how many of the enclave's nodes its manager last said that it hears.
-func (e *enclave) answering() int { return int(e.tenure.summary.Totals.Answering) }
-
-func (e *enclave) hasLeavers() bool {
-	return slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.Leaving != 0 })
-}
-
-// runsSmoothly reports whether the enclave's manager is heard, has a roster, and has no watts stuck.
-func (e *enclave) runsSmoothly(now clock.Time) bool {
-	return e.heardLately(now) && e.stuck() == 0 && e.tenure.summary.Roster != 0
 }

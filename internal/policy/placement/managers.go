@@ -1,4 +1,4 @@
-package root
+package placement
 
 import (
 	"cmp"
@@ -24,11 +24,11 @@ const (
 	paceShare = 10
 )
 
-// managers tracks which managers are up. health.go judges how well each is doing.
-type managers struct {
+// Managers tracks which managers are up. health.go judges how well each is doing.
+type Managers struct {
 	// This is advanced by any manager's heartbeat, so a leader that is itself cut off suspects nobody.
 	// All times here and in manager are on it, unless they say otherwise.
-	listeningClock
+	clock.Listening
 
 	list     []*manager    // in order of first hearing
 	usualLag time.Duration // see usual
@@ -49,46 +49,43 @@ type manager struct {
 	load      int        // nodes
 	health
 
-	// These are from its last heartbeat.
-	neighbourLimit uint64
-	version        string
-	rules          wire.Rules
+	hello wire.Hello // its last heartbeat
 }
 
-// hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
-func (ms *managers) hear(now clock.Time, from netip.AddrPort, h *wire.Hello, leader lease.Fence) {
+// Hear takes in a heartbeat. Only one that echoes a newer answer shows that messages pass both ways.
+func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, leader lease.Fence) {
 	m := ms.find(h.Session)
 	if m == nil {
-		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.time, first: now, health: health{probation: minProbation}}
+		m = &manager{Session: h.Session, echoed: -clock.Never, heard: ms.Time, first: now, health: health{probation: minProbation}}
 		ms.list = append(ms.list, m)
 	}
-	m.addr, m.neighbourLimit, m.version, m.rules = from, h.NeighbourLimit, h.Version, h.Rules
+	m.addr, m.hello = from, *h
 	if h.Leader != leader || h.Stamp <= m.echoed {
 		return
 	}
-	ms.advance(now)
+	ms.Advance(now)
 	// A manager that is back after much longer was really gone, and no wait would have kept it.
-	if m.suspected && ms.since(m.heard) < ms.suspicion()+maxSuspicion {
-		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), maxSuspicion), ms.time
+	if m.suspected && ms.Since(m.heard) < ms.suspicion()+maxSuspicion {
+		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), maxSuspicion), ms.Time
 	}
 	if !m.up {
-		m.up, m.suspected, m.wellSince, m.keptUp = true, false, ms.time, ms.time
+		m.up, m.suspected, m.wellSince, m.keptUp = true, false, ms.Time, ms.Time
 	}
-	m.echoed, m.heard, m.lag = h.Stamp, ms.time, h.Lag+h.Pace/paceShare
+	m.echoed, m.heard, m.lag = h.Stamp, ms.Time, h.Lag+h.Pace/paceShare
 }
 
 // suspicion returns the silence after which a manager is suspected. It is a little longer if all lag.
-func (ms *managers) suspicion() time.Duration {
+func (ms *Managers) suspicion() time.Duration {
 	least := minSuspicion + min(ms.usualLag, minSuspicion/3)
-	if ms.since(ms.lastMistake) < backoffMemory {
+	if ms.Since(ms.lastMistake) < backoffMemory {
 		return max(ms.longSuspicion, least)
 	}
 	return least
 }
 
-func (ms *managers) silent(heard clock.Time) bool { return ms.since(heard) > ms.suspicion() }
+func (ms *Managers) silent(heard clock.Time) bool { return ms.Since(heard) > ms.suspicion() }
 
-func (ms *managers) find(s wire.Session) *manager {
+func (ms *Managers) find(s wire.Session) *manager {
 	if i := slices.IndexFunc(ms.list, func(m *manager) bool { return m.Session == s }); i >= 0 {
 		return ms.list[i]
 	}
@@ -96,11 +93,12 @@ func (ms *managers) find(s wire.Session) *manager {
 }
 
 // restarted reports whether a later run with a manager's id has taken its place. If both go on answering, they are two managers.
-func (ms *managers) restarted(m *manager) bool {
+func (ms *Managers) restarted(m *manager) bool {
 	return slices.ContainsFunc(ms.list, func(later *manager) bool { return later.Manager == m.Manager && later.first > max(m.first, m.echoed) })
 }
 
-func (ms *managers) addr(s wire.Session) netip.AddrPort {
+// Addr returns where a manager's heartbeats come from. It is invalid for one that has not been heard.
+func (ms *Managers) Addr(s wire.Session) netip.AddrPort {
 	if m := ms.find(s); m != nil {
 		return m.addr
 	}
@@ -108,8 +106,8 @@ func (ms *managers) addr(s wire.Session) netip.AddrPort {
 }
 
 // refresh notes who is up, how many nodes each manager serves, and how well.
-func (ms *managers) refresh(now clock.Time, enclaves []*enclave) {
-	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.since(m.heard) > unlistedAfter })
+func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
+	ms.list = slices.DeleteFunc(ms.list, func(m *manager) bool { return ms.Since(m.heard) > unlistedAfter })
 	for _, m := range ms.list {
 		m.load, m.overdue = 0, 0
 		if m.up && ms.silent(m.heard) {
@@ -118,14 +116,15 @@ func (ms *managers) refresh(now clock.Time, enclaves []*enclave) {
 	}
 	for _, e := range enclaves {
 		t := &e.tenure
+		e.status = e.source.Status(now)
 		// While jobs keep changing a sound manager may never have the newest roster, but it keeps getting newer ones.
-		getsRosters := t.summary.Roster >= max(t.roster.version, 1) || t.summary.Roster > t.hadRoster
-		if t.reported == 0 || e.heardLately(now) && getsRosters {
-			t.reported, t.hadRoster = ms.time, t.summary.Roster
+		getsRosters := e.status.Roster >= max(e.status.SentRoster, 1) || e.status.Roster > t.hadRoster
+		if t.reported == 0 || e.status.InTouch && getsRosters {
+			t.reported, t.hadRoster = ms.Time, e.status.Roster
 		}
-		if m := cmp.Or(t.successor, ms.find(e.Manager)); m != nil {
+		if m := cmp.Or(t.successor, ms.find(e.status.Manager)); m != nil {
 			m.load += e.weight()
-			m.overdue = max(m.overdue, ms.since(t.reported)-reportGrace)
+			m.overdue = max(m.overdue, ms.Since(t.reported)-reportGrace)
 			t.lag = m.lag
 		}
 	}
@@ -137,11 +136,42 @@ func (ms *managers) refresh(now clock.Time, enclaves []*enclave) {
 }
 
 // lacksManager reports whether an enclave needs another manager than m, which is nil if the leader has not heard it.
-func (ms *managers) lacksManager(e *enclave, m *manager) bool {
+func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	if m != nil {
 		return ms.silent(m.heard)
 	}
 	// A new leader gives a manager that it has not heard the usual wait, from its own start. An enclave that never
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.
-	return ms.silent(0) || e.Fence == 0 && ms.since(0) > 2*maxListeningStep
+	return ms.silent(0) || !e.status.Assigned && ms.Since(0) > 2*clock.MaxListeningStep
+}
+
+// UsualLag returns the lag that a third of the managers match or beat, as in wire.Hello.
+func (ms *Managers) UsualLag() time.Duration { return ms.usualLag }
+
+// Up yields the address and the last heartbeat of each manager that is up.
+func (ms *Managers) Up(yield func(netip.AddrPort, *wire.Hello) bool) {
+	for _, m := range ms.list {
+		if m.up && !yield(m.addr, &m.hello) {
+			return
+		}
+	}
+}
+
+// Description is what operators are told of one run of a manager.
+type Description struct {
+	Hello     wire.Hello // its last heartbeat
+	Addr      netip.AddrPort
+	Up        bool
+	Slow      bool     // it lags far behind the others
+	Unreached []string // some nodes that it misses and another manager reaches
+}
+
+// Describe lists the managers that have lately been heard.
+func (ms *Managers) Describe(now clock.Time) (all []Description) {
+	for _, m := range ms.list {
+		// The managers' clock stands still when none is heard.
+		up := m.up && now.Sub(ms.Advanced) < maxSuspicion && !ms.restarted(m)
+		all = append(all, Description{m.hello, m.addr, up, m.slow, m.unreached.names()})
+	}
+	return all
 }

@@ -1,4 +1,4 @@
-package root
+package placement
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ func (m *manager) delay() time.Duration { return m.lag + m.overdue }
 
 // usual returns the figure that a third of the managers match or beat. With the best as the
 // measure, one quick manager could be left with the whole machine.
-func (ms *managers) usual(figure func(*manager) time.Duration) time.Duration {
+func (ms *Managers) usual(figure func(*manager) time.Duration) time.Duration {
 	var figures []time.Duration
 	for _, m := range ms.list {
 		if m.up {
@@ -55,34 +55,34 @@ func (ms *managers) usual(figure func(*manager) time.Duration) time.Duration {
 }
 
 // judge brings a manager's health up to date.
-func (ms *managers) judge(m *manager, usualDelay time.Duration) {
+func (ms *Managers) judge(m *manager, usualDelay time.Duration) {
 	if !m.up || !lease.ClearlySlower(m.delay(), usualDelay) {
-		m.keptUp = ms.time
+		m.keptUp = ms.Time
 	}
-	m.slow = ms.since(m.keptUp) > slowAfter
+	m.slow = ms.Since(m.keptUp) > slowAfter
 	wasWell := !m.unwell
 	m.unwell = m.suspected || m.slow || m.unreached != nil
 	if !m.unwell {
 		return
 	}
 	if wasWell {
-		relapsed := ms.since(m.wellSince) <= m.probation+backoffMemory
+		relapsed := ms.Since(m.wellSince) <= m.probation+backoffMemory
 		if relapsed {
 			m.probation = min(2*m.probation, maxProbation)
 		} else {
 			m.probation = minProbation
 		}
 	}
-	m.wellSince = ms.time
+	m.wellSince = ms.Time
 }
 
 // pastProbation reports whether a manager may be given enclaves that others serve.
-func (ms *managers) pastProbation(m *manager) bool {
-	return m.up && !m.unwell && ms.since(m.wellSince) >= m.probation
+func (ms *Managers) pastProbation(m *manager) bool {
+	return m.up && !m.unwell && ms.Since(m.wellSince) >= m.probation
 }
 
 // risk orders managers by how likely they are to serve an enclave badly.
-func (ms *managers) risk(m *manager) int {
+func (ms *Managers) risk(m *manager) int {
 	switch {
 	case m.unreached != nil:
 		return 3
@@ -96,9 +96,9 @@ func (ms *managers) risk(m *manager) int {
 
 // candidates returns the managers that could take an enclave from this one, the most promising first.
 // One that is halfway to being suspected is left out, as it may have died at the same time.
-func (ms *managers) candidates(from *manager) (others []*manager) {
+func (ms *Managers) candidates(from *manager) (others []*manager) {
 	for _, m := range ms.list {
-		if m.up && m != from && ms.since(m.heard) < ms.suspicion()/2 {
+		if m.up && m != from && ms.Since(m.heard) < ms.suspicion()/2 {
 			others = append(others, m)
 		}
 	}
