@@ -49,6 +49,8 @@ type member struct {
 	corrected bool // its need is not what its agent believes
 	sharing   bool // its watts can be moved, as of the last pass that looked at it
 	seat      allocate.Seat
+	kept      power.Watts // outside the sharing, for its own use; see underFormerFloor
+	uncovered power.Watts // by its last change of floor, under a ramp
 	stuck     power.Watts // what its limits count for it
 	short     clock.Time  // since when it has been below its share; 0 if it is not
 

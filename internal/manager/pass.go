@@ -146,8 +146,13 @@ func (n *member) review(now clock.Time) {
 	case !n.answering(now) && !n.hasFallen(now):
 		stuck = n.account.Held()
 	}
-	n.seat.Set(need)
 	n.corrected = n.Floor+need.Want != n.want()
+	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
+		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept
+	} else if !n.hasFallen(now) {
+		stuck = max(stuck, n.underFormerFloor())
+	}
+	n.seat.Set(need)
 	if stuck != n.stuck {
 		for _, l := range n.limits {
 			l.stuck += stuck - n.stuck
@@ -187,7 +192,7 @@ func (e *enclave) cut(now clock.Time) {
 	}
 	for _, n := range e.awake {
 		if n.sharing {
-			n.account.Lower(n.seat.Share())
+			n.account.Lower(n.share())
 		}
 	}
 }
@@ -207,12 +212,12 @@ func (e *enclave) raise(now clock.Time) {
 	// settling, and until it comes its node cannot show that it wants more.
 	for _, n := range e.awake {
 		if n.nearlySatisfied() && !n.mustSettle() {
-			n.account.Raise(n.seat.Share())
+			n.account.Raise(n.share())
 		}
 	}
 	for _, n := range e.awake {
 		if !n.mustSettle() {
-			e.raises.Add(n.account, n.seat.Share())
+			e.raises.Add(n.account, n.share())
 		}
 	}
 	e.raises.Make()
@@ -222,11 +227,14 @@ func (e *enclave) raise(now clock.Time) {
 	e.raiseWaits = slices.ContainsFunc(e.awake, (*member).belowShare)
 }
 
-func (n *member) belowShare() bool { return n.account.Offer() < n.seat.Share() }
+// share returns the headroom that the node is to have.
+func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
+
+func (n *member) belowShare() bool { return n.account.Offer() < n.share() }
 
 // nearlySatisfied reports whether a small raise would give the node all that it wants.
 func (n *member) nearlySatisfied() bool {
-	share := n.seat.Share()
+	share := n.share()
 	return n.belowShare() && share-n.account.Offer() < n.Range.Span()/8 && n.Floor+share == n.want()
 }
 

@@ -20,6 +20,7 @@ func (n *member) followNewFloor(now clock.Time, from power.Watts) {
 		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
 	}
 	if n.run != 0 { // or its claim will tell
+		n.noteUncovered(from, draw)
 		n.countFloor(now, from, draw)
 	}
 	n.keepSetting(from)
@@ -36,17 +37,23 @@ func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
 // followClaimedFloor counts a change that no predecessor has told the root of. One may have granted the floor
 // and not reached the root, or the other way round. If the root cannot say, a floor that was granted is taken to be counted.
 func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
-	switch counted := n.enclave.ramp.floorsCounted; {
-	case counted == 0 || !n.inherited:
-		n.countFloor(now, r.Floor, r.Draw)
-	case n.FloorVersion <= counted:
-	case r.Floor != n.Floor:
-		n.countFloor(now, r.Floor, r.Draw)
-	default: // its setting has moved with its floor, and so may its draw
-		from := cmp.Or(r.FormerFloor, r.Floor)
-		n.countFloor(now, from, min(r.Draw+from-n.Floor, r.Belief.Want))
+	from, draw, upTo := r.Floor, r.Draw, n.enclave.ramp.floorsCounted
+	known := upTo != 0 && n.inherited
+	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
+		from = cmp.Or(r.FormerFloor, from)
+		draw = min(draw+from-n.Floor, r.Belief.Want)
+	}
+	n.noteUncovered(from, draw)
+	if !known || n.FloorVersion > upTo {
+		n.countFloor(now, from, draw)
 	}
 	n.keepSetting(r.Floor)
+}
+
+func (n *member) noteUncovered(from, draw power.Watts) {
+	if from != n.Floor {
+		n.uncovered = max(min(from, draw)-n.Floor, 0)
+	}
 }
 
 // countFloor tells the root how much more or less headroom the node needs for the same draw.
@@ -72,4 +79,13 @@ func (n *member) keepSetting(from power.Watts) {
 	if n.enclave.ramped() && n.Floor > from {
 		n.account.Lower(max(n.account.Offer()+from-n.Floor, 0))
 	}
+}
+
+// underFormerFloor returns the watts that the ramp has gained for the node's lower floor, while the node may
+// still draw them under the old one. They are kept out of the sharing, or other nodes would draw them too.
+func (n *member) underFormerFloor() power.Watts {
+	if !n.enclave.ramped() || !n.FloorPending || n.floorAcked == n.FloorVersion {
+		n.uncovered = 0
+	}
+	return n.uncovered
 }

@@ -23,7 +23,7 @@ func (e *enclave) raiseStarving(now clock.Time) {
 	}
 	slices.SortStableFunc(starving, func(a, b *member) int { return cmp.Compare(a.short, b.short) })
 	for _, n := range starving {
-		if n.account.Raise(n.seat.Share()); !n.belowShare() {
+		if n.account.Raise(n.share()); !n.belowShare() {
 			continue
 		}
 		for _, l := range n.limits {

@@ -51,7 +51,7 @@ func TestAChangeOfFloorsCountsOnceOnARampThoughItsManagerIsReplaced(t *testing.T
 				s.demandDrawBack(func() {
 					s.demandSlowRise(func() {
 						s.lose(s.between([]*process{replaced}, peers(s), true))
-						s.enforce(floorOf("n[1-2]", lowest))
+						s.save(floorOf("n[1-2]", lowest))
 					})
 				})
 				if s.managerFor(s.node(1)) == replaced {
