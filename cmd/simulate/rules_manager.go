@@ -71,7 +71,7 @@ var managerRules = []rule{
 	{"a floor that replaces headroom comes off the ramp", "manager/rampfloors.go", "n.enclave.giveUp(now, covered)", ""},
 	{"a dip's watts come off the ramp", "manager/trough.go", "n.enclave.ramp.shed += t.drawn - level", ""},
 	{"under a ramp, a node is held where it dipped to", "manager/trough.go", "min(need.Want, n.regained(now)-n.Floor)", "need.Want"},
-	{"an idle node's lower floor adds nothing to the ramp", "manager/rampfloors.go", "min(from, draw)", "from"},
+	{"an idle node's lower floor adds nothing to the ramp", "manager/rampfloors.go", "uncover(now, min(from, draw)", "uncover(now, from"},
 	{"a takeover takes off the ramp only what nodes have lost", "manager/ramp.go", "min(t.reserve.Held(), t.lapsed)", "t.reserve.Held()"},
 	{"under a ramp, only a reading cuts a node", "manager/trough.go", "need.Want = drawn", ""},
 	{"under a ramp, a guess takes only a trial from others", "manager/trough.go", "newJob || n.want() >= n.Range.Max", "newJob && false"},
