@@ -27,6 +27,7 @@ var importRules = []struct {
 	{[]string{"node/agentd", "node/device"}, []string{"node/hardware"}, "an agent must run on any driver"},
 	{[]string{"wattlease/cmd/wattlease", "verify/", "node/agentd"}, []string{"node/parts/", "github.com/NVIDIA/"}, "only wattlease-guard touches hardware, and only it is built with cgo"},
 	{[]string{"verify/baseline"}, controller, "a model that borrowed from wattlease would not be something to compare it with"},
+	{[]string{"manager/grants"}, []string{"policy/"}, "the cap must hold whatever the policy does"},
 	{[]string{"policy/"}, []string{"protocol/ledger"}, "a bad policy may waste watts, but must have no way to over-grant them"},
 	{[]string{"wattlease/cmd/wattlease"}, []string{"verify/baseline", "verify/sim", "testutil/", "testing"}, "models, the simulator and tests' helpers are no part of a release"},
 }
@@ -70,15 +71,15 @@ func TestForbiddenImports(t *testing.T) {
 }
 
 // Whoever else could change a ledger would be part of the argument that the cap holds.
-func TestInTheRootOnlyTheLeaseKernelAndTheStateImportTheLedger(t *testing.T) {
-	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "wattlease/internal/root/...").Output())
+func TestOnlyTheLeaseKernelsAndTheStateImportTheLedger(t *testing.T) {
+	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "wattlease/...").Output())
 	var importers []string
 	for line := range strings.Lines(strings.ReplaceAll(string(listing), "wattlease/internal/", "")) {
 		if names := strings.Fields(line); slices.Contains(names, "protocol/ledger") {
 			importers = append(importers, names[0])
 		}
 	}
-	if !slices.Equal(importers, []string{"root/offers", "root/state"}) {
+	if !slices.Equal(importers, []string{"manager/grants", "root/offers", "root/state"}) {
 		t.Errorf("the ledger is imported by %v", importers)
 	}
 }

@@ -37,7 +37,7 @@ func (b *backlog) add(now clock.Time, e *enclave) {
 	e.worth = 0
 	for _, n := range e.awake {
 		// A raise counts double: it ends a loss, where a cut only makes room for one.
-		change := n.account.Offer() - n.sent.headroom
+		change := n.lease.Offer() - n.sent.headroom
 		e.worth += max(2*change, -change)
 	}
 }

@@ -65,7 +65,7 @@ func (m *Manager) senderOf(now clock.Time, from netip.AddrPort, r *wire.Report) 
 		}
 	}
 	switch n := m.members[r.Node]; {
-	case n == nil || !n.accepts(r):
+	case n == nil || !n.lease.Accepts(r):
 	case from == n.listed:
 		n.resident.run = r.Run
 		return n
@@ -83,7 +83,7 @@ func (m *Manager) senderOf(now clock.Time, from netip.AddrPort, r *wire.Report) 
 func (n *member) relist(addr netip.AddrPort) {
 	n.listed, n.callGap, n.resident = addr, 0, resident{}
 	if n.heardFrom == addr {
-		n.resident.run = n.run
+		n.resident.run = n.lease.Run()
 	}
 }
 
@@ -116,6 +116,6 @@ func (m *Manager) relayProbe(p *wire.RelayedProbe) {
 // awaitsOtherLease reports whether a new run at a new address must wait until the last one's lease has run out. An agent
 // that has restarted finds that lease in its device. One that does not may be on another machine, and both would hold the same watts.
 func (n *member) awaitsOtherLease(from netip.AddrPort, r *wire.Report) bool {
-	another := n.run != 0 && r.Run != n.run && from != n.heardFrom
-	return another && r.Until <= r.Clock && n.account.Sent() > 0
+	another := n.lease.Run() != 0 && r.Run != n.lease.Run() && from != n.heardFrom
+	return another && r.Until <= r.Clock && n.lease.Granted() > 0
 }

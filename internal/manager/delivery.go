@@ -65,5 +65,5 @@ func (n *member) lastServed() clock.Time {
 	if n.delivery.cutOff {
 		return n.delivery.owedFrom
 	}
-	return n.heard
+	return n.lease.Heard()
 }

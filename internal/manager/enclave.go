@@ -1,10 +1,8 @@
 package manager
 
 import (
-	"time"
-
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/lease"
+	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
@@ -15,15 +13,8 @@ type enclave struct {
 	tenure  wire.Tenure
 	began   clock.Time
 
-	// From the root's newest offer.
-	offers    uint64 // how many have been taken in
-	leader    lease.Fence
-	seen      uint64
-	wiredAt   uint64
-	level     water.Level // the machine's
-	confirmed wire.Renewal
-
-	reclaimed clock.Time // what had lapsed by then has been freed
+	grants *grants.Tenure
+	level  water.Level // the machine's, by the newest offer
 
 	limits  []*limit // the enclave's own is the first
 	byPart  map[uint32]*limit
@@ -48,56 +39,32 @@ type enclave struct {
 
 // newEnclave begins a tenure with its first offer.
 func newEnclave(m *Manager, now clock.Time, o *wire.Offer) *enclave {
-	e := &enclave{manager: m, tenure: o.Tenure, began: now, byPart: map[uint32]*limit{}}
-	e.addLimit(wire.Whole, o.Held).takeover.firstOffer = o.Headroom
-	for _, p := range o.Parts {
-		e.addLimit(p.Part, min(p.Held, o.Held))
-	}
-	e.due, e.ramp.floorsCounted = now, o.FloorsCounted
+	e := &enclave{manager: m, tenure: o.Tenure, began: now, grants: grants.Begin(now, o, &m.renewals)}
+	e.followLimits()
+	e.due, e.ramp.floorsCounted, e.ramp.inherited.firstOffer = now, o.FloorsCounted, o.Headroom
 	return e
 }
 
 func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
-	if o.Leader.Less(e.leader) || o.Leader == e.leader && o.Seq <= e.seen {
+	accepted := e.grants.Accept(o)
+	if !accepted.Newest {
 		return
 	}
-	e.offers, e.ramp.binds = e.offers+1, o.Ramping
+	e.followLimits()
+	e.ramp.binds, e.dirty = o.Ramping, true
 	e.setRampRate(now, o.Ramp)
-	e.leader, e.seen, e.wiredAt, e.dirty = o.Leader, o.Seq, o.Wired, true
 	e.level, e.proving, e.tight = o.Level, o.Proving, o.Tight
-	e.accept(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
+	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce})
 	for _, p := range o.Parts {
-		e.accept(p)
+		e.followOffer(p)
 	}
-	e.dropEndedLimits()
-	if o.Confirmed.Number > e.confirmed.Number {
-		e.confirmed = o.Confirmed
+	if accepted.Confirms {
 		e.ramp.confirm(o)
-		e.reclaim()
-		e.confirmTakeovers(now)
+	}
+	if accepted.Unclaimed > 0 {
+		e.endTakeoverUnderRamp(now, accepted.Unclaimed)
 	}
 	if o.Inspect {
 		e.sendReadings(now)
 	}
-}
-
-// reclaim frees what had lapsed when the root last confirmed this manager. Any
-// later, and a deposed manager could hand out watts that its successor is renewing.
-func (e *enclave) reclaim() {
-	if e.confirmed.Sent.Sub(e.reclaimed) < sweep { // it takes a walk over all members
-		return
-	}
-	e.reclaimed = e.confirmed.Sent
-	for _, n := range e.members {
-		// A node goes on drawing a lease that has run out, until it has settled.
-		n.account.Lapse(e.confirmed.Sent.Add(-lease.Aftermath(n.Timing.Settle)))
-	}
-}
-
-// slowestSettle returns the longest that a member goes on drawing a setting that has fallen.
-func (e *enclave) slowestSettle() (slowest time.Duration) {
-	for _, n := range e.members {
-		slowest = max(slowest, n.Timing.Settle)
-	}
-	return slowest
 }

@@ -12,6 +12,13 @@ import (
 // A cut frees its watts once it has settled, on the device's word. But a lowering is called enforced only once the
 // sensors agree, since a device that ignores its grants cannot be told from a sound one until it is cut.
 
+// sensor is what a node's reports say of its draw.
+type sensor struct {
+	draw                       power.Watts
+	departing, excused, within bool // as in wire.Reading
+	evidence                   evidence
+}
+
 // evidence is what a node's sensor has yet to show. Under a falling ceiling it is always behind the
 // newest cut, so each reading is compared with the bound that each cut left.
 type evidence struct {
@@ -57,8 +64,8 @@ func (ev *evidence) hear(now clock.Time, r *wire.Report, newest cut) {
 // hearEvidence takes in a report.
 func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
 	e, doubted := n.enclave, n.evidence.above > 0
-	newest := cut{renewal: e.manager.renewals + 1, bound: n.Floor + r.Holding}
-	if n.evidence.heard == 0 && n.inherited { // the cut is a predecessor's, of any age
+	newest := cut{renewal: e.manager.renewals.Next(), bound: n.Floor + r.Holding}
+	if n.evidence.heard == 0 && n.lease.Inherited() { // the cut is a predecessor's, of any age
 		newest.renewal = 1
 	}
 	n.evidence.hear(now, r, newest)
@@ -77,7 +84,7 @@ func (n *member) hearEvidence(now clock.Time, r *wire.Report) {
 // unproven reports whether the roots should wait for the node's sensor. They
 // do not once they have it on record as overdrawn, which leaves it no range. A sound node may have none either.
 func (n *member) unproven(now clock.Time) bool {
-	onRecord := n.departing && n.most() == 0
+	onRecord := n.departing && n.lease.Most() == 0
 	return n.evidence.above > 0 && n.awaitedSensor(now) && !onRecord
 }
 
@@ -88,7 +95,7 @@ func (n *member) awaitedSensor(now clock.Time) bool {
 
 // mayHaveBeenDoubted reports whether a predecessor may have been waiting for the node's sensor. That wait goes on for as long as any other.
 func (n *member) mayHaveBeenDoubted(now clock.Time) bool {
-	return n.inherited && n.Addr.IsValid() && n.evidence.heard == 0 && now.Sub(n.enclave.began) < lease.NodeTerm
+	return n.lease.Inherited() && n.Addr.IsValid() && n.evidence.heard == 0 && now.Sub(n.enclave.began) < lease.NodeTerm
 }
 
 // aboveRange reports whether its sensor has yet to show the node under a maximum that was lowered.

@@ -9,6 +9,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -35,13 +36,11 @@ type Manager struct {
 	out    wire.Outbox
 
 	contact
-	// renewals counts the summaries of all enclaves. It never starts again, so an
-	// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
-	renewals uint64
+	renewals grants.Renewals
 
 	enclaves []*enclave
 	members  map[string]*member // under its highest fence
-	paged    pagedOffers
+	paged    grants.PagedOffers
 	pacer    pacer
 	backlog  backlog
 	relay    relay
@@ -53,7 +52,7 @@ type Manager struct {
 // New returns a manager that serves no enclave yet.
 func New(config Config, out wire.Outbox) *Manager {
 	return &Manager{
-		config: config, out: out, members: map[string]*member{}, paged: pagedOffers{},
+		config: config, out: out, members: map[string]*member{}, paged: grants.PagedOffers{},
 		contact: contact{nextHello: -clock.Never, links: make([]link, len(config.Roots))},
 	}
 }
@@ -126,8 +125,8 @@ func (m *Manager) Stats() Stats {
 	for _, e := range m.enclaves {
 		s.Nodes += len(e.members)
 		s.Answering += int(e.summary.Totals.Answering)
-		s.Offer += e.whole().ledger.Limit()
-		s.Held += e.whole().ledger.Held()
+		s.Offer += e.whole().Offer()
+		s.Held += e.whole().Held()
 	}
 	return s
 }
@@ -142,7 +141,7 @@ func (m *Manager) serving(t wire.Tenure) *enclave {
 }
 
 func (m *Manager) receiveOffer(now clock.Time, page *wire.Offer) {
-	o := m.paged.complete(page)
+	o := m.paged.Complete(page)
 	if o == nil {
 		return
 	}

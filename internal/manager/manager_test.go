@@ -32,7 +32,7 @@ func TestAReportWithNoRunIsIgnored(t *testing.T) {
 	for range 2 { // it would make each later report a claim
 		d.hear(&wire.Report{Node: "n1", Fence: d.tenure.Fence, Clock: d.now, Holding: 1000})
 	}
-	if held, unclaimed := d.Stats().Held, d.members["n1"].unclaimed(); held != 1900 || unclaimed {
+	if held, unclaimed := d.Stats().Held, d.members["n1"].lease.Unclaimed(); held != 1900 || unclaimed {
 		t.Fatalf("held %d; unclaimed: %v", held, unclaimed)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/ledger"
 )
 
 const (
@@ -21,6 +20,9 @@ const (
 	recheck = 25 * time.Millisecond
 	// A pace of p also keeps an enclave's passes p/passesPerPace apart. Fewer save CPU, and delay each hop of a handover.
 	passesPerPace = 15
+	// claimWait is how long a successor waits for claims before it shares its offer out. Less cuts prompt
+	// nodes for the sake of late ones, and more leaves less of their leases for the cuts to land in.
+	claimWait = 200 * time.Millisecond
 )
 
 // passes is what an enclave keeps from one pass to the next. A pass looks only at the members
@@ -28,9 +30,8 @@ const (
 type passes struct {
 	awake      []*member
 	watched    []*member // for the next recheck
-	raises     ledger.Raises
-	tight      bool // as in wire.Grant
-	raiseWaits bool // for room
+	tight      bool      // as in wire.Grant
+	raiseWaits bool      // for room
 
 	queued clock.Time  // since when it has been in the backlog; 0 if it is not
 	worth  power.Watts // of serving it, as of the last pass
@@ -89,7 +90,7 @@ func (e *enclave) nextPass() clock.Time {
 
 // pass shares the offer out again, tells the root, and queues the enclave to tell its nodes.
 func (e *enclave) pass(now clock.Time) {
-	if now >= e.swept.Add(sweep) || !allFitted(e.limits) { // a takeover may move on without any news of a node
+	if now >= e.swept.Add(sweep) || !e.grants.Fitted() { // a takeover may move on without any news of a node
 		e.swept = now
 		e.followScarcity()
 		e.listAll()
@@ -105,7 +106,8 @@ func (e *enclave) pass(now clock.Time) {
 	}
 	e.lower(now)
 	e.raise(now)
-	e.advanceTakeovers(now)
+	fitted, awaitsRoot := e.grants.Advance(now)
+	e.dirty, e.urgent = e.dirty || fitted, e.urgent || awaitsRoot
 	e.summarize(now)
 	e.manager.backlog.add(now, e)
 }
@@ -128,39 +130,6 @@ func (e *enclave) serve(now clock.Time) {
 	})
 }
 
-// review decides whether the node shares in the offer, or its watts are stuck.
-func (n *member) review(now clock.Time) {
-	n.giveUpIfFallen(now)
-	most := n.most()
-	if n.Leaving != 0 || n.lost(now) {
-		most = 0
-	}
-	n.account.Lower(most)
-
-	var stuck power.Watts
-	var need allocate.Need
-	n.sharing = n.answering(now) && n.Leaving == 0
-	switch {
-	case n.sharing:
-		need = n.underRamp(now, n.need(now, most))
-	case !n.answering(now) && !n.hasFallen(now):
-		stuck = n.account.Held()
-	}
-	n.corrected = n.Floor+need.Want != n.want()
-	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
-		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept
-	} else if !n.hasFallen(now) {
-		stuck = max(stuck, n.underFormerFloor())
-	}
-	n.seat.Set(need)
-	if stuck != n.stuck {
-		for _, l := range n.limits {
-			l.stuck += stuck - n.stuck
-		}
-		n.stuck = stuck
-	}
-}
-
 // lower finds the level and makes its cuts. Afterwards the offers fit under every limit.
 func (e *enclave) lower(now clock.Time) {
 	for _, l := range e.limits {
@@ -169,7 +138,7 @@ func (e *enclave) lower(now clock.Time) {
 	e.cut(now)
 	hurried := false
 	for _, l := range e.limits {
-		if l.ledger.OverOffered() {
+		if l.OverOffered() {
 			l.pool.Hurry(now)
 			hurried = true
 		}
@@ -177,11 +146,8 @@ func (e *enclave) lower(now clock.Time) {
 	if hurried { // the policy's cuts are better than Fit's
 		e.cut(now)
 	}
-	for _, l := range e.limits {
-		if l.ledger.OverOffered() {
-			l.ledger.Fit()
-			e.listAll()
-		}
+	if e.grants.Fit() {
+		e.listAll()
 	}
 }
 
@@ -192,16 +158,20 @@ func (e *enclave) cut(now clock.Time) {
 	}
 	for _, n := range e.awake {
 		if n.sharing {
-			n.account.Lower(n.share())
+			n.lease.Lower(n.share())
 		}
 	}
 }
 
-// raise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
-// all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
-// once the roster arrived, before the cuts that make room for it in that part have landed.
+// collecting reports whether the sharing should wait for the nodes' claims, and for the root's answer to them. The
+// reserve begins as all that the root counts, with watts that have settled since, and the first to answer would pay for those.
+func (e *enclave) collecting(now clock.Time) bool {
+	return e.whole().Reserve() > 0 && now.Sub(e.began) < claimWait
+}
+
+// raise hands out the room that there is, to the nodes that are below their shares.
 func (e *enclave) raise(now clock.Time) {
-	if !e.wired() {
+	if !e.grants.Wired() {
 		return
 	}
 	if e.awaitsRamp() {
@@ -212,30 +182,19 @@ func (e *enclave) raise(now clock.Time) {
 	// settling, and until it comes its node cannot show that it wants more.
 	for _, n := range e.awake {
 		if n.nearlySatisfied() && !n.mustSettle() {
-			n.account.Raise(n.share())
+			n.lease.Raise(n.share())
 		}
 	}
 	for _, n := range e.awake {
 		if !n.mustSettle() {
-			e.raises.Add(n.account, n.share())
+			n.lease.QueueRaise(n.share())
 		}
 	}
-	e.raises.Make()
+	e.grants.MakeRaises()
 	for _, n := range e.awake {
 		n.noteWait(now)
 	}
 	e.raiseWaits = slices.ContainsFunc(e.awake, (*member).belowShare)
-}
-
-// share returns the headroom that the node is to have.
-func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
-
-func (n *member) belowShare() bool { return n.account.Offer() < n.share() }
-
-// nearlySatisfied reports whether a small raise would give the node all that it wants.
-func (n *member) nearlySatisfied() bool {
-	share := n.share()
-	return n.belowShare() && share-n.account.Offer() < n.Range.Span()/8 && n.Floor+share == n.want()
 }
 
 // unfinished reports whether the node waits for room, for a grant or to be reported to the root.

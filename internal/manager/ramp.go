@@ -17,6 +17,7 @@ type ramp struct {
 	allowance               wire.Allowance
 	unheard                 wire.Unheard
 
+	inherited     inheritance
 	floorsCounted uint64     // as in the tenure's first offer
 	changed       clock.Time // when unheard last rose
 
@@ -24,6 +25,10 @@ type ramp struct {
 	gaveUp  clock.Time // when that last happened
 	told    clock.Time // when the first summary was sent that the leader has confirmed since then
 }
+
+// inheritance follows a takeover. What the first offer had beyond the settings that nodes claimed has fallen to
+// the floors, as far as the nodes whose leases had run out can have had it. The rest was on its way to other nodes.
+type inheritance struct{ firstOffer, claimed, lapsed power.Watts }
 
 // confirm takes in an offer that confirms a renewal, and so comes from a leader that has followed that summary.
 func (r *ramp) confirm(o *wire.Offer) {
@@ -46,7 +51,7 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 	}
 	for _, n := range e.members {
 		if n.Leaving != 0 && !n.hasFallen(now) {
-			s.Leaving += min(max(n.want()-n.Floor, 0), n.most())
+			s.Leaving += min(max(n.want()-n.Floor, 0), n.lease.Most())
 		}
 	}
 	if e.confirmedLately(now) {
@@ -56,7 +61,7 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 
 // confirmedLately reports whether a root has answered within the term of a node's lease.
 func (e *enclave) confirmedLately(now clock.Time) bool {
-	return now.Sub(e.confirmed.Sent) < lease.NodeTerm
+	return now.Sub(e.grants.Confirmed().Sent) < lease.NodeTerm
 }
 
 // setRampRate lets each node keep what it has regained at the old rate.
@@ -76,7 +81,7 @@ func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
 
 // hasFallen reports whether, under a ramp, the node's lease has run out.
 func (n *member) hasFallen(now clock.Time) bool {
-	if !n.enclave.ramped() || n.run == 0 {
+	if !n.enclave.ramped() || n.lease.Run() == 0 {
 		return false
 	}
 	return now >= n.sent.ends || n.delivery.cutOff && now.Sub(n.lastServed()) > lease.NodeTerm
@@ -86,7 +91,7 @@ func (n *member) hasFallen(now clock.Time) bool {
 // otherwise be drawn again in one jump: by the node if it came back, or else by others. It must come before any grant.
 func (n *member) giveUpIfFallen(now clock.Time) {
 	if n.sent.headroom > 0 && n.hasFallen(now) {
-		n.account.Lower(0)
+		n.lease.Lower(0)
 		n.enclave.giveUp(now, n.sent.headroom)
 		n.sent.headroom = 0
 		n.wake()
@@ -95,34 +100,34 @@ func (n *member) giveUpIfFallen(now clock.Time) {
 
 // followClaimUnderRamp takes in what has happened to a node since its last manager served it.
 func (n *member) followClaimUnderRamp(now clock.Time, r *wire.Report) {
-	e, t := n.enclave, &n.enclave.whole().takeover
+	e, t := n.enclave, &n.enclave.ramp.inherited
 	t.claimed += n.sent.headroom
 	switch {
-	case n.inherited && r.Until <= r.Clock:
+	case n.lease.Inherited() && r.Until <= r.Clock:
 		// Its watts may still be settling, and so be held for it. It could be raised to those at once.
-		t.lapsed += max(n.most()-r.Holding, 0)
+		t.lapsed += max(n.lease.Most()-r.Holding, 0)
 		e.giveUpUnclaimed(now, r.Holding)
 	case r.Until > r.Clock && r.Floor != 0:
 		n.followClaimedFloor(now, r)
 	}
 }
 
-// endTakeoverUnderRamp gives up what is left in the reserve, as far as nodes have lost it.
-func (e *enclave) endTakeoverUnderRamp(now clock.Time) {
-	t := &e.whole().takeover
+// endTakeoverUnderRamp gives up what was left in the reserve, as far as nodes have lost it.
+func (e *enclave) endTakeoverUnderRamp(now clock.Time, reserve power.Watts) {
+	t := &e.ramp.inherited
 	for _, n := range e.members {
-		if n.unclaimed() {
-			t.lapsed += n.most()
+		if n.lease.Unclaimed() {
+			t.lapsed += n.lease.Most()
 		}
 	}
 	if t.lapsed > 0 {
-		e.giveUpUnclaimed(now, min(t.reserve.Held(), t.lapsed))
+		e.giveUpUnclaimed(now, min(reserve, t.lapsed))
 	}
 }
 
 // giveUpUnclaimed gives up at most so many of the watts that the enclave had when the takeover began, and that no node has now.
 func (e *enclave) giveUpUnclaimed(now clock.Time, most power.Watts) {
-	t := &e.whole().takeover
+	t := &e.ramp.inherited
 	watts := min(most, max(t.firstOffer-t.claimed, 0))
 	t.claimed += watts
 	e.giveUp(now, watts)

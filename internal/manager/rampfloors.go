@@ -16,10 +16,10 @@ import (
 // what the node still draws and wants, and nothing until it can reach the node.
 func (n *member) followNewFloor(now clock.Time, from power.Watts) {
 	draw := min(n.draw, n.want())
-	if n.Floor < from && n.run != 0 && !n.served(now) {
+	if n.Floor < from && n.lease.Run() != 0 && !n.served(now) {
 		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
 	}
-	if n.run != 0 { // or its claim will tell
+	if n.lease.Run() != 0 { // or its claim will tell
 		n.noteUncovered(from, draw)
 		n.countFloor(now, from, draw)
 	}
@@ -38,7 +38,7 @@ func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
 // and not reached the root, or the other way round. If the root cannot say, a floor that was granted is taken to be counted.
 func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
 	from, draw, upTo := r.Floor, r.Draw, n.enclave.ramp.floorsCounted
-	known := upTo != 0 && n.inherited
+	known := upTo != 0 && n.lease.Inherited()
 	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
 		from = cmp.Or(r.FormerFloor, from)
 		draw = min(draw+from-n.Floor, r.Belief.Want)
@@ -60,7 +60,7 @@ func (n *member) noteUncovered(from, draw power.Watts) {
 func (n *member) countFloor(now clock.Time, from, draw power.Watts) {
 	n.enclave.uncover(now, min(from, draw)-n.Floor)
 	// The node's setting alone would not do. It may be cut for a moment, while the allowance still has its watts.
-	used := max(from+n.account.Offer(), draw, n.knownDemand(now))
+	used := max(from+n.lease.Offer(), draw, n.knownDemand(now))
 	if covered := min(n.Floor, used) - from; covered > 0 {
 		n.enclave.giveUp(now, covered)
 	}
@@ -77,14 +77,14 @@ func (n *member) knownDemand(now clock.Time) power.Watts {
 // keepSetting lets a higher floor take the place of headroom.
 func (n *member) keepSetting(from power.Watts) {
 	if n.enclave.ramped() && n.Floor > from {
-		n.account.Lower(max(n.account.Offer()+from-n.Floor, 0))
+		n.lease.Lower(n.lease.Offer() + from - n.Floor)
 	}
 }
 
 // underFormerFloor returns the watts that the ramp has gained for the node's lower floor, while the node may
 // still draw them under the old one. They are kept out of the sharing, or other nodes would draw them too.
 func (n *member) underFormerFloor() power.Watts {
-	if !n.enclave.ramped() || !n.FloorPending || n.floorAcked == n.FloorVersion {
+	if !n.enclave.ramped() || !n.lease.OwesFloor() {
 		n.uncovered = 0
 	}
 	return n.uncovered

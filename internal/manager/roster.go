@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/manager/grants"
 	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -14,7 +14,6 @@ const maxRoster = 1 << 18
 
 // roster is what a manager has been told of an enclave's members.
 type roster struct {
-	version uint64 // of the list in use
 	members pages[wire.Member]
 	jobs    pages[wire.JobRun]
 }
@@ -52,10 +51,10 @@ func (p *pages[T]) add(page wire.Page, items []T, inUse uint64) bool {
 // never send the changes that it had missed, such as a node's move.
 func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 	r := &e.roster
-	if r.version < page.Since {
+	if e.grants.Roster() < page.Since {
 		return
 	}
-	complete := r.jobs.add(page.Page, page.Runs, r.version)
+	complete := r.jobs.add(page.Page, page.Runs, e.grants.Roster())
 	if !complete {
 		return
 	}
@@ -72,19 +71,20 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 		}
 		rest = rest[count:]
 	}
-	r.version, e.dirty = page.Version, true
+	e.grants.KeepRoster(page.Version)
+	e.dirty = true
 	e.groupByJob()
 }
 
 func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
-	complete := e.roster.members.add(page.Page, page.Members, e.roster.version)
+	complete := e.roster.members.add(page.Page, page.Members, e.grants.Roster())
 	if !complete {
 		return
 	}
-	e.roster.version = page.Version
 	listed := e.roster.members.items
 	// Both lists are in order of joining, so one walk matches them.
 	old, members := e.members, make([]*member, 0, len(listed))
+	leases := make([]*grants.Lease, 0, len(listed))
 	for _, m := range listed {
 		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
 			e.dismiss(old[0])
@@ -99,21 +99,20 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 			n.jobStarted = now
 		}
 		n.witness = len(members)%max(len(listed)/lease.Witnesses, 1) == 0
-		members = append(members, n)
+		members, leases = append(members, n), append(leases, n.lease)
 	}
 	for _, n := range old {
 		e.dismiss(n)
 	}
 	e.members = members
-	e.rewire()
+	e.grants.SetRoster(page.Version, leases)
+	e.reseat()
 	e.groupByJob()
 }
 
 func (e *enclave) admit(m wire.Member) *member {
-	n := &member{Member: m, listed: m.Addr, enclave: e, fence: e.tenure.Fence, account: new(ledger.Account)}
-	n.fence.Revision = max(n.fence.Revision, m.Joined)
-	n.inherited = m.Joined <= e.tenure.Fence.Revision
-	if other := e.manager.members[m.Node]; other == nil || other.fence.Less(n.fence) {
+	n := &member{Member: m, listed: m.Addr, enclave: e, lease: e.grants.Admit(m)}
+	if other := e.manager.members[m.Node]; other == nil || other.lease.Fence().Less(n.lease.Fence()) {
 		e.manager.members[m.Node] = n
 	}
 	return n
@@ -121,7 +120,7 @@ func (e *enclave) admit(m wire.Member) *member {
 
 // dismiss forgets a node that this manager has released.
 func (e *enclave) dismiss(n *member) {
-	n.account.Close()
+	n.lease.Dismiss()
 	e.manager.forget(n)
 }
 
@@ -134,10 +133,7 @@ func (n *member) update(now clock.Time, m wire.Member) {
 	if !m.FloorPending {
 		n.formerFloor = 0
 	}
-	if m.Hardware != n.Hardware || m.Serial != n.Serial {
-		// The agent that was heard may not take the new range, and lacks the new key, so it counts as silent.
-		n.heard = n.heard.Add(-lease.NodeTerm)
-	}
+	n.lease.SetTerms(m)
 	if m.Addr != n.listed {
 		n.relist(m.Addr)
 	} else {

@@ -23,11 +23,11 @@ func (e *enclave) raiseStarving(now clock.Time) {
 	}
 	slices.SortStableFunc(starving, func(a, b *member) int { return cmp.Compare(a.short, b.short) })
 	for _, n := range starving {
-		if n.account.Raise(n.share()); !n.belowShare() {
+		if n.lease.Raise(n.share()); !n.belowShare() {
 			continue
 		}
 		for _, l := range n.limits {
-			l.starves = l.starves || l.ledger.Held() >= l.ledger.Limit()
+			l.starves = l.starves || l.Held() >= l.Offer()
 		}
 	}
 }
@@ -35,7 +35,7 @@ func (e *enclave) raiseStarving(now clock.Time) {
 // mustSettle reports whether a starving node waits for this node's last cut. A raise back into watts that are still
 // held needs no room, so nodes that dip and rise faster than their cuts settle could keep their peaks for good.
 func (n *member) mustSettle() bool {
-	return n.account.OwesAck() && slices.ContainsFunc(n.limits, func(l *limit) bool { return l.starves })
+	return n.lease.OwesCut() && slices.ContainsFunc(n.limits, func(l *limit) bool { return l.starves })
 }
 
 // noteWait keeps the time since which the node has been below its share.

@@ -73,18 +73,6 @@ func TestASuccessorRevivesNoLeaseOnTheWordOfALateClaim(t *testing.T) {
 	}
 }
 
-// The takeover had fitted before the offer fell, so the node's next grant would have a full term.
-func TestALateClaimGetsNoOfferUnderALimitThatIsExceeded(t *testing.T) {
-	d := newDeskUnder(1000, 1900)
-	d.list(2, wire.Member{Floor: 1200})
-	e := d.enclaves[0]
-	e.whole().takeover.fitted = true
-	d.reportThat(wire.Report{Landed: 500, Holding: 1900, Until: claimed, Obeying: true})
-	if account := e.members[0].account; account.Offer() != 0 || account.Held() != 1900 {
-		t.Errorf("it is offered %v and holds %v", account.Offer(), account.Held())
-	}
-}
-
 // The root's answer to a renewal from before the last claim comes late. The manager may have been
 // deposed since, and the claim be that of an agent which restarted and forgot the successor.
 func TestASuccessorKeepsItsReserveUntilALaterRenewalIsConfirmed(t *testing.T) {

@@ -109,7 +109,7 @@ func (m *Manager) jobDraws(now clock.Time) (draws []wire.JobDraw) {
 
 // readsForJob reports whether the node's draw is known, and cannot be that of the job before.
 func (n *member) readsForJob(now clock.Time) bool {
-	return n.job != nil && n.heardLately(now) && n.heard.Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
+	return n.job != nil && n.heardLately(now) && n.lease.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
 }
 
 // tellOfParts gives the leader the energy of the enclave's parts over some time, and all roots the jobs that they hold back.
@@ -124,7 +124,7 @@ func (e *enclave) tellOfParts(now clock.Time, span time.Duration) {
 				draw += n.draw
 			}
 		}
-		energy = append(energy, wire.PartEnergy{Part: l.part, Joules: uint64(float64(draw) * span.Seconds())})
+		energy = append(energy, wire.PartEnergy{Part: l.Part(), Joules: uint64(float64(draw) * span.Seconds())})
 		holds = append(holds, l.holds(now)...)
 	}
 	for _, page := range wire.Pages(energy) {
@@ -148,7 +148,7 @@ func (l *limit) holds(now clock.Time) (holds []wire.PartHold) {
 			continue
 		}
 		if len(holds) == 0 || holds[len(holds)-1].Job != n.jobTag() { // a job's nodes are mostly neighbours
-			holds = append(holds, wire.PartHold{Part: l.part, Job: n.jobTag()})
+			holds = append(holds, wire.PartHold{Part: l.Part(), Job: n.jobTag()})
 		}
 		holds[len(holds)-1].Nodes++
 	}

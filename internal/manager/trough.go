@@ -91,7 +91,7 @@ func (n *member) measuring() time.Duration {
 // lastDrawn returns what the node was last known to draw, or its setting if it has been cut below that since.
 func (n *member) lastDrawn() power.Watts {
 	t := &n.trough
-	t.drawn = min(t.drawn, n.Floor+n.account.Offer())
+	t.drawn = min(t.drawn, n.Floor+n.lease.Offer())
 	return t.drawn
 }
 
@@ -124,11 +124,11 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	}
 	need.Want, need.Peak = min(need.Want, n.regained(now)-n.Floor), need.Want
 	if n.wantIsGuessed(now) {
-		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.account.Offer()))
+		need.Want = min(need.Want, max(n.trial()-n.Floor, n.trough.shown-n.Floor, n.lease.Offer()))
 	}
 	// No raise can come until the roots are back. Watts that others lost to this node would be drawn by nobody, and yet stay on the ramp.
 	if n.enclave.awaitsRamp() && !n.enclave.confirmedLately(now) {
-		need.Want = min(need.Want, n.account.Offer())
+		need.Want = min(need.Want, n.lease.Offer())
 	}
 	return need
 }
@@ -136,7 +136,7 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 // trial returns the setting under which a node may show that it would draw more. That is a twentieth
 // of its range above its draw, or as far again as it has risen.
 func (n *member) trial() power.Watts {
-	level := max(n.lastDrawn(), min(n.trough.outgrown, n.Floor+n.account.Offer()), n.Floor)
+	level := max(n.lastDrawn(), min(n.trough.outgrown, n.Floor+n.lease.Offer()), n.Floor)
 	return level + max(n.Range.Span()/20, level-cmp.Or(n.trough.base, level))
 }
 

@@ -106,7 +106,7 @@ func (n *member) fallFrom(now clock.Time, want power.Watts) estimate.Fall {
 	if n.job != nil {
 		peers = n.job.Nodes
 	}
-	return estimate.NewFall(now, min(want, n.Floor+n.account.Offer()), peers, n.Range, n.Timing)
+	return estimate.NewFall(now, min(want, n.Floor+n.lease.Offer()), peers, n.Range, n.Timing)
 }
 
 // believed returns the agent's belief, or what it will be once it has heard of the node's job.

@@ -1,4 +1,4 @@
-package manager
+package grants
 
 import (
 	"cmp"
@@ -8,8 +8,11 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// pagedOffers holds the parts of each enclave whose offers take several pages.
-type pagedOffers map[string]*pagedOffer
+// maxParts is well above what an enclave can have.
+const maxParts = 1 << 18
+
+// PagedOffers holds the parts of each enclave whose offers take several pages.
+type PagedOffers map[string]*pagedOffer
 
 // pagedOffer has each part as it last came. Pages add up across offers while no part is cut. Otherwise
 // every page of one offer would have to arrive together, and loss would stop the renewals of a large enclave.
@@ -20,8 +23,8 @@ type pagedOffer struct {
 	from   []uint64 // the Seq that each part came in
 }
 
-// complete returns the whole offer once this page completes it, and otherwise nil.
-func (p pagedOffers) complete(page *wire.Offer) *wire.Offer {
+// Complete returns the whole offer once this page completes it, and otherwise nil.
+func (p PagedOffers) Complete(page *wire.Offer) *wire.Offer {
 	if int(page.Total) == len(page.Parts) {
 		return page
 	}
@@ -31,7 +34,7 @@ func (p pagedOffers) complete(page *wire.Offer) *wire.Offer {
 		p[page.Enclave] = paged
 	}
 	end := int(page.First) + len(page.Parts)
-	if paged.leader != page.Leader || page.Seq < paged.seq || page.Total > maxRoster || end > int(page.Total) {
+	if paged.leader != page.Leader || page.Seq < paged.seq || page.Total > maxParts || end > int(page.Total) {
 		return nil
 	}
 	if len(paged.parts) != int(page.Total) {

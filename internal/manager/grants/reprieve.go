@@ -1,4 +1,4 @@
-package manager
+package grants
 
 import (
 	"slices"
@@ -45,13 +45,13 @@ func (p *reprieves) note(headroom power.Watts, allowed, over clock.Time) {
 }
 
 // reprieve is called as a grant is made, with its headroom, its deadline, and when that is sure to have passed.
-func (n *member) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire.Reprieve) {
-	if n.Timing.Write == 0 {
+func (n *Lease) reprieve(headroom power.Watts, until, expiry clock.Time) (r wire.Reprieve) {
+	if n.terms.Timing.Write == 0 {
 		return r
 	}
 	p := &n.reprieves
 	p.note(headroom, n.latestDeadline(), n.heard.Add(lease.Stretch(lease.RootTerm)))
-	replaced := headroom < p.landed || n.FloorPending
+	replaced := headroom < p.landed || n.terms.FloorPending
 	if !replaced || n.account.Sent() < p.landed {
 		return r
 	}

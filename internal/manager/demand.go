@@ -1,0 +1,66 @@
+package manager
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/policy/allocate"
+)
+
+// demand is a node's part in the sharing, which ends in a target for its lease.
+type demand struct {
+	outlook
+	trough trough
+	limits []*limit // the enclave's own first, and the innermost last
+	seat   allocate.Seat
+
+	sharing   bool        // its watts can be moved, as of the last pass that looked at it
+	corrected bool        // its need is not what its agent believes
+	stuck     power.Watts // what its limits count for it outside the sharing
+	kept      power.Watts // the part of stuck that it may be granted; see underFormerFloor
+	uncovered power.Watts // what its last change of floor added to a ramp
+	short     clock.Time  // since when it has been below its share; 0 if it is not
+}
+
+// review decides whether the node shares in the offer, or its watts are stuck.
+func (n *member) review(now clock.Time) {
+	n.giveUpIfFallen(now)
+	most := n.lease.Most()
+	if n.Leaving != 0 || n.lost(now) {
+		most = 0
+	}
+	n.lease.Lower(most)
+
+	var stuck power.Watts
+	var need allocate.Need
+	n.sharing = n.answering(now) && n.Leaving == 0
+	switch {
+	case n.sharing:
+		need = n.underRamp(now, n.need(now, most))
+	case !n.answering(now) && !n.hasFallen(now):
+		stuck = n.lease.Held()
+	}
+	n.corrected = n.Floor+need.Want != n.want()
+	if n.kept = min(n.underFormerFloor(), max(need.Want, 0), need.Most); n.kept > 0 {
+		need.Want, need.Peak, need.Most, stuck = need.Want-n.kept, need.Peak-n.kept, need.Most-n.kept, n.kept
+	} else if !n.hasFallen(now) {
+		stuck = max(stuck, n.underFormerFloor())
+	}
+	n.seat.Set(need)
+	if stuck != n.stuck {
+		for _, l := range n.limits {
+			l.stuck += stuck - n.stuck
+		}
+		n.stuck = stuck
+	}
+}
+
+// share returns the headroom that the node is to have.
+func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
+
+func (n *member) belowShare() bool { return n.lease.Offer() < n.share() }
+
+// nearlySatisfied reports whether a small raise would give the node all that it wants.
+func (n *member) nearlySatisfied() bool {
+	share := n.share()
+	return n.belowShare() && share-n.lease.Offer() < n.Range.Span()/8 && n.Floor+share == n.want()
+}

@@ -1,0 +1,159 @@
+package grants
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+	_ "wattlease/internal/testutil/fixedseed"
+)
+
+// bench plays the root and the nodes to one tenure. All clocks agree.
+type bench struct {
+	*Tenure
+	now   clock.Time
+	offer wire.Offer
+}
+
+// newBench begins a tenure of some nodes, for which the root counts inherited watts as held.
+func newBench(nodes int, offer, inherited power.Watts) *bench {
+	b := &bench{now: 1e9, offer: wire.Offer{Tenure: wire.Tenure{Fence: lease.Fence{Revision: 5}}, Held: inherited}}
+	b.Tenure = Begin(b.now, &b.offer, new(Renewals))
+	b.confirm(offer)
+	var leases []*Lease
+	for i := range nodes {
+		leases = append(leases, b.Admit(wire.Member{Node: fmt.Sprint("n", i), Floor: 1200, Range: datasheet.Range{Min: 1200, Max: 3100}}))
+	}
+	b.SetRoster(1, leases)
+	return b
+}
+
+// confirm renews the tenure, and answers with an offer.
+func (b *bench) confirm(offer power.Watts) {
+	b.offer.Seq, b.offer.Headroom, b.offer.Confirmed = b.offer.Seq+1, offer, b.Renew(b.now).Renewal
+	b.Accept(&b.offer)
+}
+
+func (b *bench) report(node int, r wire.Report) {
+	r.Run, r.Fence, r.Clock = 7, b.name.Fence, b.now
+	b.leases[node].Hear(b.now, &r)
+}
+
+// newServingBench has nodes that have claimed nothing, and may be granted their floors.
+func newServingBench(nodes int, offer power.Watts) *bench {
+	b := newBench(nodes, offer, 0)
+	for node := range nodes {
+		b.report(node, wire.Report{})
+	}
+	b.Advance(b.now)
+	b.confirm(offer)
+	return b
+}
+
+// The takeover had fitted before the offer fell, so the node's next grant would have a full term.
+func TestALateClaimGetsNoOfferUnderALimitThatIsExceeded(t *testing.T) {
+	b := newBench(1, 1000, 1900)
+	b.whole().takeover.fitted = true
+	b.report(0, wire.Report{Landed: 500, Holding: 1900, Until: b.now.Add(time.Second), Obeying: true})
+	if n := b.leases[0]; n.Offer() != 0 || n.Held() != 1900 {
+		t.Errorf("it is offered %v and holds %v", n.Offer(), n.Held())
+	}
+}
+
+func TestNoTargetRaisesANodeUntilTheRosterHasANewCircuit(t *testing.T) {
+	b := newServingBench(1, 1000)
+	b.offer.Wired = 2
+	b.confirm(1000)
+	n := b.leases[0]
+	n.Raise(500)
+	n.QueueRaise(500)
+	if b.MakeRaises(); n.Offer() != 0 {
+		t.Fatalf("it is offered %v", n.Offer())
+	}
+	b.KeepRoster(2)
+	if n.Raise(500); n.Offer() != 500 {
+		t.Errorf("with the roster it is offered %v", n.Offer())
+	}
+}
+
+func TestAReleasedNodeCanBeNeitherRaisedNorGranted(t *testing.T) {
+	b := newServingBench(1, 1000)
+	n := b.leases[0]
+	terms := n.terms
+	terms.Leaving = 9
+	n.SetTerms(terms)
+	if _, ok := n.Deadline(b.now); !ok {
+		t.Fatal("it may have no grant before its release")
+	}
+	n.Release()
+	n.Raise(500)
+	if _, ok := n.Deadline(b.now); ok || n.Offer() != 0 {
+		t.Errorf("a grant is allowed: %v; it is offered %v", ok, n.Offer())
+	}
+}
+
+// Targets are drawn with no regard to the offer, and grants are lost, late and out of order.
+func TestNoTargetsTakeTheNodesPastWhatTheRootIsToldToCount(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const nodes = 3
+		b := newServingBench(nodes, 2000)
+		var taken [nodes]wire.Grant
+		var sent [nodes][]wire.Grant
+		counted := b.whole().Holding()
+		for range 200 {
+			node, watts := rapid.IntRange(0, nodes-1).Draw(t, "node"), power.Watts(500*rapid.IntRange(-2, 8).Draw(t, "watts"))
+			n := b.leases[node]
+			switch rapid.SampledFrom([]string{"lower", "raise", "fit", "offer", "grant", "deliver", "wait"}).Draw(t, "step") {
+			case "lower":
+				n.Lower(watts)
+			case "raise":
+				n.Raise(watts)
+			case "fit":
+				b.Fit()
+			case "offer":
+				counted = max(b.whole().Holding(), watts)
+				b.confirm(max(watts, 0))
+			case "grant":
+				if _, ok := n.Deadline(b.now); ok {
+					var g wire.Grant
+					n.Grant(b.now, &g)
+					sent[node] = append(sent[node], g)
+				}
+			case "deliver":
+				if len(sent[node]) > 0 {
+					if g := rapid.SampledFrom(sent[node]).Draw(t, "grant"); g.Seq > taken[node].Seq {
+						taken[node] = g
+					}
+				}
+				g := &taken[node]
+				b.report(node, wire.Report{Acked: g.Seq, Holding: g.Headroom, Landed: g.Headroom, Until: g.Until})
+			case "wait":
+				b.now = b.now.Add(400 * time.Millisecond)
+			}
+			var possible power.Watts
+			for node := range nodes {
+				possible += mostLive(sent[node], taken[node].Seq, b.now)
+			}
+			if possible > b.whole().Held() || b.whole().Held() > counted {
+				t.Fatalf("the nodes may have %v, the manager holds %v, and the root counts %v", possible, b.whole().Held(), counted)
+			}
+		}
+	})
+}
+
+// mostLive returns the highest of the grants that a node has or would still take.
+func mostLive(grants []wire.Grant, taken uint64, now clock.Time) (most power.Watts) {
+	for _, g := range grants {
+		if g.Seq >= taken && g.Until > now {
+			most = max(most, g.Headroom)
+		}
+	}
+	return most
+}

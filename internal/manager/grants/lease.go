@@ -1,0 +1,175 @@
+package grants
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
+)
+
+// A lease goes through these stages:
+//
+//	unclaimed ─┬─ first report ─▶ served ─ leaving, and holds nothing ─▶ released
+//	unheard ───┘
+//
+// A leaving node that never reports is released too: at once if it is unheard, and once the takeover is over if it is unclaimed.
+type leaseStage uint8
+
+const (
+	unclaimed leaseStage = iota // it may have watts from a predecessor, which the reserve covers
+	unheard                     // it joined in this tenure, and so with nothing
+	served                      // its account has all that it may hold
+	released                    // it gets no more grants, not even of its floor, which its next enclave may change
+)
+
+// Lease is what one node may hold, and until when.
+type Lease struct {
+	tenure  *Tenure
+	stage   leaseStage
+	account ledger.Account
+	limits  []*Limit   // the enclave's own first, and the innermost last
+	parts   wire.Parts // the parts that limits was made from
+
+	run        uint64                    // of the agent that is served; 0 until one has reported
+	heard      clock.Time                // when its newest report came
+	anchors    lease.Anchors[clock.Time] // readings of its device's clock, in this run
+	seq        uint64                    // of the last grant
+	floorAcked uint64                    // the newest version of its floor that its device has taken
+
+	fence     lease.Fence
+	terms     wire.Member // as the roster lists the node
+	claim     claim
+	reprieves reprieves
+}
+
+// Admit returns the lease of a node that is new in the roster. Pass it to SetRoster.
+func (t *Tenure) Admit(m wire.Member) *Lease {
+	n := &Lease{tenure: t, terms: m, fence: t.name.Fence, stage: unheard}
+	n.fence.Revision = max(n.fence.Revision, m.Joined)
+	if n.Inherited() {
+		n.stage = unclaimed
+	}
+	return n
+}
+
+// SetTerms takes in a newer roster's line for the node.
+func (n *Lease) SetTerms(m wire.Member) {
+	if m.Hardware != n.terms.Hardware || m.Serial != n.terms.Serial {
+		// The agent that was heard may not take the new range, and lacks the new key, so it counts as silent.
+		n.heard = n.heard.Add(-lease.NodeTerm)
+	}
+	n.terms = m
+}
+
+// Dismiss forgets a node that has left the roster, and so has been released.
+func (n *Lease) Dismiss() { n.account.Close() }
+
+// Fence returns the fence under which the node is served.
+func (n *Lease) Fence() lease.Fence { return n.fence }
+
+// Limits returns those that the node is under, the enclave's own first and the innermost last.
+func (n *Lease) Limits() []*Limit { return n.limits }
+
+// Inherited reports whether the node was in the enclave before this tenure began.
+func (n *Lease) Inherited() bool { return n.terms.Joined <= n.tenure.name.Fence.Revision }
+
+// Unclaimed reports whether the node may have watts from a predecessor that it has not told of.
+func (n *Lease) Unclaimed() bool { return n.stage == unclaimed }
+
+// Released reports whether the node may join another enclave.
+func (n *Lease) Released() bool { return n.stage == released }
+
+// Run returns the run of the agent that is served, or 0 if none has reported.
+func (n *Lease) Run() uint64 { return n.run }
+
+// Heard returns when that agent last reported.
+func (n *Lease) Heard() clock.Time { return n.heard }
+
+// Offer returns the headroom that the node's next grant may carry.
+func (n *Lease) Offer() power.Watts { return n.account.Offer() }
+
+// Granted returns the most that the node may have from the grants so far.
+func (n *Lease) Granted() power.Watts { return n.account.Sent() }
+
+// Held returns the more of Offer and Granted.
+func (n *Lease) Held() power.Watts { return n.account.Held() }
+
+// Most returns the headroom that takes the node to its highest setting.
+func (n *Lease) Most() power.Watts { return max(n.terms.Range.Max-n.terms.Floor, 0) }
+
+// OwesCut reports whether the node may have watts that it has been asked to give up.
+func (n *Lease) OwesCut() bool { return n.account.OwesAck() }
+
+// OwesFloor reports whether the root waits for a floor that the node has yet to acknowledge.
+func (n *Lease) OwesFloor() bool { return n.terms.FloorPending && n.floorAcked != n.terms.FloorVersion }
+
+// Lower cuts the node's offer to a target, if it is above that. What it was granted stays held.
+func (n *Lease) Lower(target power.Watts) { n.account.Lower(max(target, 0)) }
+
+// Raise lifts the node's offer towards a target, as far as there is room.
+func (n *Lease) Raise(target power.Watts) {
+	if n.mayRise() {
+		n.account.Raise(target)
+	}
+}
+
+// QueueRaise is like Raise, but waits for Tenure.MakeRaises, which must come before any message is taken in.
+func (n *Lease) QueueRaise(target power.Watts) {
+	if n.mayRise() {
+		n.tenure.raises.Add(&n.account, target)
+	}
+}
+
+// mayRise waits for the roster that has a new circuit's nodes. The root counts 1.5 kW for the new part,
+// all that the enclave held then. A raise into an offer of 3 kW that came since would be granted
+// once the roster arrived, before the cuts that make room for it in that part have landed.
+func (n *Lease) mayRise() bool { return n.stage == served && n.tenure.Wired() }
+
+// Deadline returns how far a grant made now would run, on the device's clock, and whether one may be made.
+func (n *Lease) Deadline(now clock.Time) (until clock.Time, ok bool) {
+	// An offer that has come since the last Fit may be lower than the nodes' offers together.
+	// Renewing those would let a lowering's old watts outlast its 5 s.
+	if n.stage != served || now.Sub(n.heard) >= lease.NodeTerm || !n.account.Sendable() {
+		return 0, false
+	}
+	_, confirmed := n.anchors.Confirmed(n.tenure.confirmed.Number)
+	until = min(n.anchors.Newest().Add(lease.NodeTerm), n.latestDeadline())
+	floorFits := n.terms.Floor >= n.terms.Range.Min // or its device takes no floor that low, and a higher one is not yet reserved
+	return until, confirmed && n.tenure.Wired() && floorFits && until > n.anchors.Newest()
+}
+
+// latestDeadline returns how far the root's word lets the node's lease run, however lately the node was heard.
+func (n *Lease) latestDeadline() clock.Time {
+	confirmed, _ := n.anchors.Confirmed(n.tenure.confirmed.Number)
+	until := confirmed.Add(lease.RootTerm)
+	if !allFitted(n.limits) {
+		until = min(until, n.claim.until)
+	}
+	return until
+}
+
+// Grant counts the node's offer as granted, and sets g to the grant. Deadline must have allowed one.
+func (n *Lease) Grant(now clock.Time, g *wire.Grant) {
+	until, ok := n.Deadline(now)
+	assert(ok, "a grant is made only when its deadline allows one")
+	owed, expiry := n.OwesCut() || n.OwesFloor(), n.heard.Add(lease.Stretch(lease.NodeTerm))
+	n.seq++
+	headroom := n.account.Send(n.seq, n.Most(), expiry)
+	assert(headroom <= n.account.Sent(), "granted watts are held")
+	m := &n.terms
+	*g = wire.Grant{
+		Node: m.Node, Serial: m.Serial, Run: n.run, Fence: n.fence, Seq: n.seq, Enclave: n.tenure.name.Enclave, Manager: n.tenure.name.Manager,
+		Floor: m.Floor, FloorVersion: m.FloorVersion, Headroom: headroom, Timing: m.Timing,
+		Until: until, Anchor: n.anchors.Newest(), Ack: owed, Reprieve: n.reprieve(headroom, until, expiry),
+	}
+	assert(g.Reprieve.Headroom <= n.account.Sent(), "reprieved watts are held")
+}
+
+// Release lets a leaving node go, if it is known to hold nothing.
+func (n *Lease) Release() {
+	known := n.stage != unclaimed || n.tenure.whole().takeover.stage == over
+	if n.terms.Leaving != 0 && known && n.account.Held() == 0 {
+		n.stage = released
+	}
+}

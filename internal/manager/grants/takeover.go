@@ -1,0 +1,180 @@
+package grants
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
+)
+
+// A takeover goes through these stages:
+//
+//	collecting ─ all have claimed ─▶ awaitingRoot ─ a later renewal is confirmed ─▶ over
+//	    └────── a renewal is confirmed that was sent after predecessorsEnd ──────────┘
+type takeoverStage uint8
+
+const (
+	collecting   takeoverStage = iota // some node may have watts that it has not claimed
+	awaitingRoot                      // a restarted agent answers a deposed manager's call too, so the claims prove nothing yet
+	over                              // the reserve is empty
+)
+
+// takeover accounts for the watts that a predecessor left with the nodes under one limit.
+type takeover struct {
+	stage   takeoverStage
+	awaited uint64 // in awaitingRoot, the first renewal that was sent with no node unclaimed
+	// reserve holds what no node has claimed yet. Once the takeover has fitted it has an offer
+	// too, which is cut with all others, and keeps room for the nodes that claim late.
+	reserve *ledger.Account
+	// fitted is set, in any stage, once all that nodes may be set to has been within highest. Before
+	// that, renewing one node could prolong watts that another still holds. It does not wait
+	// for cuts to settle, as on a slow device every lease would run out first.
+	fitted bool
+	// highest is the highest offer of this tenure. It obeys every lowering from before the
+	// takeover, and no grant of a predecessor outlasts the 5 s of a later one. The newest
+	// offer would not do: one that keeps falling stays ahead of a slow device's cuts.
+	highest power.Watts
+}
+
+// claim is what a node had from a predecessor. It matters only until the takeovers of its limits have fitted.
+type claim struct {
+	at, until clock.Time  // its device's clock and deadline, in its first report
+	setting   power.Watts // the most above its floor that it may be set to; no grant is above the one before
+}
+
+// predecessorsEnd returns the time by which every grant of a predecessor has run out.
+func (t *Tenure) predecessorsEnd() clock.Time { return t.began.Add(lease.Stretch(lease.RootTerm)) }
+
+// shrink records that at most w is left unclaimed.
+func (k *takeover) shrink(w power.Watts) {
+	k.reserve.Ack(0, max(w, 0))
+	k.reserve.Lower(max(w, 0))
+}
+
+func (k *takeover) end() {
+	k.stage = over
+	k.shrink(0)
+}
+
+// handOver takes a claim out of the reserve, and returns its part of the reserve's offer.
+func (k *takeover) handOver(setting, holding power.Watts) (room power.Watts) {
+	offer, held := k.reserve.Offer(), k.reserve.Held()
+	room = min(setting, held)
+	if offer < held {
+		room = ledger.Scale(room, offer, held)
+	}
+	k.reserve.Lower(offer - room)
+	k.shrink(held - holding)
+	return room
+}
+
+// Fitted reports whether all nodes' deadlines may be extended.
+func (t *Tenure) Fitted() bool { return allFitted(t.limits) }
+
+func allFitted(limits []*Limit) bool {
+	return !slices.ContainsFunc(limits, func(l *Limit) bool { return !l.takeover.fitted })
+}
+
+// Advance moves the takeovers on. It reports whether one has fitted, so that
+// the offers need another Fit, and whether one has begun to wait for the next renewal.
+func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
+	for _, l := range t.limits {
+		k := &l.takeover
+		k.shrink(t.whole().Reserve()) // a part's nodes are among the enclave's
+		if !k.fitted && !l.ledger.Fits() {
+			t.dropEndedClaims(now, l.leases)
+		}
+		if !k.fitted && l.Held()-settling(l.leases) <= k.highest {
+			k.fitted, fitted = true, true
+			k.reserve.Inherit(k.reserve.Held(), k.reserve.Held(), t.predecessorsEnd())
+		}
+		if k.stage == collecting && t.Wired() && !slices.ContainsFunc(l.leases, (*Lease).Unclaimed) {
+			k.stage, k.awaited, awaitsRoot = awaitingRoot, t.renewals.Next(), true
+		}
+		assert(k.stage != over || l.Reserve() == 0, "a takeover that is over has no reserve")
+	}
+	return fitted, awaitsRoot
+}
+
+// takeClaim moves what a node's first report says it holds from the reserves to its account, and returns its setting.
+func (n *Lease) takeClaim(now clock.Time, r *wire.Report) (setting power.Watts) {
+	// Its range may have been narrowed since its last grant, so that alone is no limit.
+	holding := min(r.Holding, max(n.terms.Range.Span(), n.tenure.whole().Reserve()))
+	// Only the setting in the device may be renewed, not a higher one that is settling. That
+	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
+	setting = min(r.Landed, holding)
+	n.account.Inherit(setting, holding, now.Add(lease.Stretch(lease.NodeTerm)))
+	for _, l := range n.limits {
+		var room power.Watts
+		if n.Inherited() {
+			room = l.takeover.handOver(setting, holding)
+		}
+		if l.takeover.fitted && !l.ledger.Fits() {
+			n.account.Lower(room) // any more would be a raise, under a limit that may only lower
+		}
+	}
+	n.claim = claim{at: r.Clock, until: r.Until, setting: holding}
+	return setting
+}
+
+// followClaim takes in the writes that have landed since the claim, and reports whether one was a cut.
+func (n *Lease) followClaim(r *wire.Report) (cut bool) {
+	if cut = r.Obeying && r.Landed < n.claim.setting; cut {
+		n.claim.setting = r.Landed
+	}
+	// A predecessor's last write may bring a later deadline. A grant that is no higher
+	// prolongs nothing by taking it, and without it a cut might not be sent at all.
+	if n.account.Offer() <= r.Landed {
+		n.claim.until = max(n.claim.until, r.Until)
+	}
+	return cut
+}
+
+// dropEndedClaims makes a node whose lease has run out wait for room, like any raise. The root
+// may have freed those watts since. Renewed while a neighbour's cut settles, they would be drawn twice.
+func (t *Tenure) dropEndedClaims(now clock.Time, leases []*Lease) {
+	// A claim may have been long on its way, but it was not made before the takeover began.
+	sinceClaim := lease.Stretch(now.Sub(t.began))
+	for _, n := range leases {
+		if n.stage == served && n.claim.at.Add(sinceClaim) >= n.claim.until {
+			n.account.Lower(0)
+		}
+	}
+}
+
+// settling returns the watts that are held only because cuts which have landed have not settled.
+func settling(leases []*Lease) (watts power.Watts) {
+	for _, n := range leases {
+		watts += max(n.account.Held()-max(n.claim.setting, n.account.Offer()), 0)
+	}
+	return watts
+}
+
+// confirmTakeovers ends a takeover only on the root's word that this manager was still in charge afterwards.
+func (t *Tenure) confirmTakeovers() {
+	if t.whole().takeover.stage == over {
+		return
+	}
+	lapsed := t.confirmed.Sent > t.predecessorsEnd().Add(lease.Aftermath(t.slowestSettle()))
+	for _, l := range t.limits {
+		if k := &l.takeover; lapsed || k.stage == awaitingRoot && t.confirmed.Number >= k.awaited {
+			k.end()
+		}
+	}
+}
+
+// slowestSettle returns the longest that a member may go on drawing a setting that has fallen.
+func (t *Tenure) slowestSettle() (slowest time.Duration) {
+	if t.roster == 0 {
+		return datasheet.MaxSettle
+	}
+	for _, n := range t.leases {
+		slowest = max(slowest, n.terms.Timing.Settle)
+	}
+	return slowest
+}

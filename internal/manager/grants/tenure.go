@@ -1,0 +1,170 @@
+// Package grants is a manager's lease kernel: the rules that keep an enclave's nodes within the leases that the
+// root has given it. It does no I/O, and nothing else in the manager can reach a ledger.
+//
+// A Tenure has one Limit for the enclave, one for each of its parts of a circuit, and one Lease for each node. Three
+// kinds of message change them: offers and rosters from the root, and reports from the nodes. The rest of the manager
+// decides who should have the watts and when to send. It says so with Lease.Lower and Lease.Raise, which take any
+// target, so a mistake there can waste watts and cannot grant too many.
+//
+// The invariants are these:
+//
+//   - Watts are counted as held before they are granted, and until the node has acknowledged a cut or its lease has run out.
+//   - An offer rises only into room under all of its node's limits, and no grant is made while the offers pass one of them.
+//   - A deadline is extended, and a lapsed lease reclaimed, only as far as the root has confirmed this manager.
+package grants
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/ledger"
+	"wattlease/internal/protocol/wire"
+)
+
+// reclaimGap spaces the walks over all leases that free the lapsed ones. More saves CPU, and frees their watts later.
+const reclaimGap = 100 * time.Millisecond
+
+// assert stops the manager if an invariant is broken. That is safe, since another then takes its enclaves over.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("grants: it must be true that " + invariant)
+	}
+}
+
+// Renewals numbers the renewals of all of a manager's tenures. It never starts again, so an
+// old confirmation cannot pass for one of an enclave that was dropped and taken up again.
+type Renewals struct{ last uint64 }
+
+// Next returns the number that the next renewal will have.
+func (r *Renewals) Next() uint64 { return r.last + 1 }
+
+// Tenure is one manager's charge of one enclave, under one fence.
+type Tenure struct {
+	name     wire.Tenure
+	began    clock.Time
+	renewals *Renewals
+
+	offers    uint64       // how many offers have been taken in
+	leader    lease.Fence  // the sender of the newest offer
+	seen      uint64       // that offer's sequence number
+	wiredAt   uint64       // the oldest roster that says which nodes are in that offer's parts
+	confirmed wire.Renewal // the newest renewal that the root has confirmed
+	reclaimed clock.Time   // what had lapsed by then has been freed
+
+	roster uint64   // the version of the list that leases follows; 0 until one has come
+	leases []*Lease // in that list's order
+	limits []*Limit // the enclave's own is the first
+	byPart map[uint32]*Limit
+	raises ledger.Raises
+}
+
+// Begin starts a tenure, with all that its first offer says a predecessor may have granted. Accept that offer next.
+func Begin(now clock.Time, first *wire.Offer, renewals *Renewals) *Tenure {
+	t := &Tenure{name: first.Tenure, began: now, renewals: renewals, byPart: map[uint32]*Limit{}}
+	t.addLimit(wire.Whole, first.Held)
+	for _, p := range first.Parts {
+		t.addLimit(p.Part, min(p.Held, first.Held))
+	}
+	return t
+}
+
+// Acceptance says what an offer has changed.
+type Acceptance struct {
+	Newest    bool        // otherwise the offer was ignored
+	Confirms  bool        // it confirms a later renewal than any offer before
+	Unclaimed power.Watts // what it has freed of the enclave's reserve, by ending the takeover
+}
+
+// Accept takes in a whole offer. If that lowers a limit, the limit's nodes get no grant until their offers fit again.
+func (t *Tenure) Accept(o *wire.Offer) Acceptance {
+	if o.Leader.Less(t.leader) || o.Leader == t.leader && o.Seq <= t.seen {
+		return Acceptance{}
+	}
+	t.offers, t.leader, t.seen, t.wiredAt = t.offers+1, o.Leader, o.Seq, o.Wired
+	t.acceptPart(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom})
+	for _, p := range o.Parts {
+		t.acceptPart(p)
+	}
+	t.dropEndedLimits()
+	if o.Confirmed.Number <= t.confirmed.Number {
+		return Acceptance{Newest: true}
+	}
+	t.confirmed = o.Confirmed
+	t.reclaim()
+	reserve := t.whole().Reserve()
+	t.confirmTakeovers()
+	return Acceptance{Newest: true, Confirms: true, Unclaimed: reserve - t.whole().Reserve()}
+}
+
+// reclaim frees what had lapsed when the root last confirmed this manager. Any
+// later, and a deposed manager could hand out watts that its successor is renewing.
+func (t *Tenure) reclaim() {
+	if t.confirmed.Sent.Sub(t.reclaimed) < reclaimGap {
+		return
+	}
+	t.reclaimed = t.confirmed.Sent
+	for _, n := range t.leases {
+		// A node goes on drawing a lease that has run out, until it has settled.
+		n.account.Lapse(t.confirmed.Sent.Add(-lease.Aftermath(n.terms.Timing.Settle)))
+	}
+}
+
+// Renew returns the start of the next summary, which asks the root to confirm this manager.
+func (t *Tenure) Renew(now clock.Time) wire.Summary {
+	t.renewals.last++
+	return wire.Summary{Tenure: t.name, Renewal: wire.Renewal{Number: t.renewals.last, Sent: now}, Leader: t.leader, Seen: t.seen, Roster: t.roster}
+}
+
+// Confirmed returns the newest renewal that the root has confirmed.
+func (t *Tenure) Confirmed() wire.Renewal { return t.confirmed }
+
+// Roster returns the version of the roster in use, or 0.
+func (t *Tenure) Roster() uint64 { return t.roster }
+
+// SetRoster takes the leases of a newer roster's members, and puts each under the limits of the parts that its terms name.
+func (t *Tenure) SetRoster(version uint64, leases []*Lease) {
+	t.KeepRoster(version)
+	t.leases = leases
+	for _, l := range t.limits {
+		l.leases = l.leases[:0]
+	}
+	for _, n := range leases {
+		n.enterLimits()
+		for _, l := range n.limits {
+			l.leases = append(l.leases, n)
+		}
+	}
+	for _, l := range t.limits {
+		if !l.Offered() { // until the root has said more, its nodes keep what they have
+			l.ledger.SetLimit(l.ledger.Held())
+			l.ledger.BarRaises(true)
+		}
+	}
+	t.dropEndedLimits()
+}
+
+// KeepRoster takes the version of a newer roster that differs only in its jobs.
+func (t *Tenure) KeepRoster(version uint64) {
+	assert(version > t.roster, "rosters are taken in order")
+	t.roster = version
+}
+
+// Wired reports whether the roster says which nodes each offered part has. Until it does nothing is
+// raised or granted, since that might raise or prolong watts in a circuit that has just been added.
+func (t *Tenure) Wired() bool { return t.roster != 0 && t.roster >= t.wiredAt }
+
+// Fit lowers the nodes' offers in proportion under each limit that they pass, and reports whether there was one.
+func (t *Tenure) Fit() (lowered bool) {
+	for _, l := range t.limits {
+		lowered = lowered || l.OverOffered()
+		l.ledger.Fit()
+	}
+	assert(!lowered || !slices.ContainsFunc(t.limits, (*Limit).OverOffered), "offers fit once they have been fitted")
+	return lowered
+}
+
+// MakeRaises gives the queued raises as much as there is room for, the largest first.
+func (t *Tenure) MakeRaises() { t.raises.Make() }

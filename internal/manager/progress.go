@@ -1,0 +1,81 @@
+package manager
+
+import (
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// progressGap spaces reports of progress. More delays moves and floors, and less sends more messages for the same steps.
+	progressGap = 5 * time.Millisecond
+	// Steps are repeated after repeatPerStep for each of them. When all of a large machine gets a new
+	// floor, quicker repeats would bury the leader, and the renewals with it.
+	repeatPerStep = time.Millisecond
+)
+
+// progress follows a node's move or change of floor, for which the root waits.
+type progress struct {
+	step        wire.Step
+	stepSent    bool
+	formerFloor power.Watts // the highest that its lease may have been granted above, until it has acknowledged the present one
+}
+
+// release reports whether a leaving node may go. It waits for the node's sensor, as no other manager would know to.
+func (n *member) release(now clock.Time) bool {
+	if !n.unproven(now) {
+		n.lease.Release()
+	}
+	return n.lease.Released()
+}
+
+// inProgress reports whether the root waits for a step of the node's.
+func (n *member) inProgress() bool { return n.Leaving != 0 || n.FloorPending }
+
+func (e *enclave) reportProgress(now clock.Time) {
+	var all, unsent []*member
+	for _, n := range e.awake {
+		if !n.inProgress() {
+			continue
+		}
+		step := wire.Step{Node: n.Node}
+		if n.release(now) {
+			step.Released, step.Answering = n.Leaving, n.heardLately(now)
+		}
+		if n.FloorPending && !n.lease.OwesFloor() && !n.aboveRange(now) {
+			step.Floor = n.FloorVersion
+		}
+		if step.Released != 0 || step.Floor != 0 {
+			all = append(all, n)
+			if step != n.step {
+				n.step, n.stepSent = step, false
+			}
+			if !n.stepSent {
+				unsent = append(unsent, n)
+			}
+		}
+	}
+	if now.Sub(e.repeated) >= time.Duration(len(all))*repeatPerStep {
+		unsent = all
+	}
+	if len(unsent) == 0 {
+		return
+	}
+	if next := e.progressed.Add(progressGap); now < next {
+		e.due = min(e.due, next)
+		return
+	}
+	e.progressed = now
+	if len(unsent) == len(all) {
+		e.repeated = now
+	}
+	steps := make([]wire.Step, len(unsent))
+	for i, n := range unsent {
+		steps[i], n.stepSent = n.step, true
+	}
+	for _, page := range wire.Pages(steps) {
+		e.manager.out.Send(e.manager.root, &wire.Progress{Tenure: e.tenure, Steps: page})
+	}
+}
