@@ -16,10 +16,11 @@ import (
 // what the node still draws and wants, and nothing until it can reach the node.
 func (n *member) followNewFloor(now clock.Time, from power.Watts) {
 	draw := min(n.draw, n.want())
-	if n.Floor < from && n.run != 0 && !n.served(now) {
+	if n.Floor < from && n.lease.Run() != 0 && !n.served(now) {
 		n.trough.keptFloor, draw = max(n.trough.keptFloor, from), 0
 	}
-	if n.run != 0 { // or its claim will tell
+	if n.lease.Run() != 0 { // or its claim will tell
+		n.noteUncovered(from, draw)
 		n.countFloor(now, from, draw)
 	}
 	n.keepSetting(from)
@@ -36,24 +37,30 @@ func (n *member) followKeptFloor(now clock.Time, draw power.Watts) {
 // followClaimedFloor counts a change that no predecessor has told the root of. One may have granted the floor
 // and not reached the root, or the other way round. If the root cannot say, a floor that was granted is taken to be counted.
 func (n *member) followClaimedFloor(now clock.Time, r *wire.Report) {
-	switch counted := n.enclave.ramp.floorsCounted; {
-	case counted == 0 || !n.inherited:
-		n.countFloor(now, r.Floor, r.Draw)
-	case n.FloorVersion <= counted:
-	case r.Floor != n.Floor:
-		n.countFloor(now, r.Floor, r.Draw)
-	default: // its setting has moved with its floor, and so may its draw
-		from := cmp.Or(r.FormerFloor, r.Floor)
-		n.countFloor(now, from, min(r.Draw+from-n.Floor, r.Belief.Want))
+	from, draw, upTo := r.Floor, r.Draw, n.enclave.ramp.floorsCounted
+	known := upTo != 0 && n.lease.Inherited()
+	if known && from == n.Floor { // its setting has moved with its floor, and so may its draw
+		from = cmp.Or(r.FormerFloor, from)
+		draw = min(draw+from-n.Floor, r.Belief.Want)
+	}
+	n.noteUncovered(from, draw)
+	if !known || n.FloorVersion > upTo {
+		n.countFloor(now, from, draw)
 	}
 	n.keepSetting(r.Floor)
+}
+
+func (n *member) noteUncovered(from, draw power.Watts) {
+	if from != n.Floor {
+		n.uncovered = max(min(from, draw)-n.Floor, 0)
+	}
 }
 
 // countFloor tells the root how much more or less headroom the node needs for the same draw.
 func (n *member) countFloor(now clock.Time, from, draw power.Watts) {
 	n.enclave.uncover(now, min(from, draw)-n.Floor)
 	// The node's setting alone would not do. It may be cut for a moment, while the allowance still has its watts.
-	used := max(from+n.account.Offer(), draw, n.knownDemand(now))
+	used := max(from+n.lease.Offer(), draw, n.knownDemand(now))
 	if covered := min(n.Floor, used) - from; covered > 0 {
 		n.enclave.giveUp(now, covered)
 	}
@@ -70,6 +77,15 @@ func (n *member) knownDemand(now clock.Time) power.Watts {
 // keepSetting lets a higher floor take the place of headroom.
 func (n *member) keepSetting(from power.Watts) {
 	if n.enclave.ramped() && n.Floor > from {
-		n.account.Lower(max(n.account.Offer()+from-n.Floor, 0))
+		n.lease.Lower(n.lease.Offer() + from - n.Floor)
 	}
+}
+
+// underFormerFloor returns the watts that the ramp has gained for the node's lower floor, while the node may
+// still draw them under the old one. They are kept out of the sharing, or other nodes would draw them too.
+func (n *member) underFormerFloor() power.Watts {
+	if !n.enclave.ramped() || !n.lease.OwesFloor() {
+		n.uncovered = 0
+	}
+	return n.uncovered
 }
