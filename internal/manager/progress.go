@@ -25,7 +25,7 @@ type progress struct {
 
 // release reports whether a leaving node may go. It waits for the node's sensor, as no other manager would know to.
 func (n *member) release(now clock.Time) bool {
-	if !n.unproven(now) {
+	if !n.unproven(now) && !n.floorIsOwedUnderRamp(now) {
 		n.lease.Release()
 	}
 	return n.lease.Released()

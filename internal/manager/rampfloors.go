@@ -89,3 +89,10 @@ func (n *member) underFormerFloor() power.Watts {
 	}
 	return n.uncovered
 }
+
+// floorIsOwedUnderRamp reports whether the node is about to be granted a floor that has been counted.
+// If it left with the old one, its next enclave would count the change again.
+func (n *member) floorIsOwedUnderRamp(now clock.Time) bool {
+	ungranted := n.FloorPending && n.sent.floorVersion != n.FloorVersion
+	return n.enclave.ramped() && ungranted && n.served(now) && n.Floor >= n.Range.Min
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
@@ -151,10 +152,13 @@ func (s *Summary) warnOfSilence(w *warning.List, status api.Status) {
 }
 
 func (s *Summary) warnOfChanges(w *warning.List, status api.Status) {
-	for _, p := range status.Pending {
-		age := s.AgreedTime().Sub(p.Time)
+	for i, p := range status.Pending {
+		age, allowed := s.AgreedTime().Sub(p.Time), overdue+s.settle
+		if s.pending[i].Fitted != 0 { // it waits only for the sensors, which may need three more readings to rule out a dip
+			allowed += 3 * datasheet.MaxSample
+		}
 		isRecovery := p.Time.IsZero() || p.Action == string(state.Restored) // which has warnings of its own
-		if isRecovery || age <= overdue+s.settle {
+		if isRecovery || age <= allowed {
 			continue
 		}
 		said := fmt.Sprintf("revision %d was saved %s ago and is not yet enforced", p.Revision, age.Round(time.Second))

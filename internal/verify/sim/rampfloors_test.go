@@ -61,3 +61,16 @@ func TestAChangeOfFloorsCountsOnceOnARampThoughItsManagerIsReplaced(t *testing.T
 		}
 	}
 }
+
+// The successor could release the node before it may grant anything, and the next enclave would see the old floor too.
+func TestTheFloorOfANodeThatMovesInATakeoverCountsOnceOnARamp(t *testing.T) {
+	s := withRaisedFloors(t, "inband")
+	before := s.draw()
+	s.save(moveOf("n1", "e002"))
+	s.wait(450 * time.Millisecond)
+	s.managerFor(s.node(1)).down()
+	s.save(floorOf("n1", lowest))
+	if s.wait(8 * time.Second); s.draw() > before+300 || s.draw() < before-100 {
+		t.Errorf("the draw went from %v to %v", before, s.draw())
+	}
+}

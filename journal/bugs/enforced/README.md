@@ -8,3 +8,5 @@
   Comparing what is asked of each node before and after [replaced such a list](undone-change-enforced.md) with one rule.
 - **Add up the time; do not ask for an unbroken run.** "A second of high readings in a row" never comes from [a job that dips](swinging-overdraw.md).
 - **Delay the word and not the watts.** Making every handover wait for a sensor would have slowed the main job for the sake of a message.
+- **One word needs one rule.** Outcomes learned to wait for sensors while `status`, the page and the metrics [each went by the ledger](shown-before-sensors.md).
+- **Count in readings, and not in seconds.** A memory of 250 ms [holds nothing](short-dip-on-slow-sensor.md) on a sensor that reads once a second.

@@ -1,6 +1,6 @@
 # Harmless changes moved the draw under a ramp
 
-**Found by** the simulator's ramp seeds, about 1 in 1,000 of which failed (`faults/ramps/ramp-in-seeds.sh`). It is partly open.
+**Found by** the simulator's ramp seeds, about 1 in 1,000 of which failed (`faults/ramps/ramp-in-seeds.sh`).
 
 | Seed ends in | Cause | Fix | Test |
 |---|---|---|---|
@@ -18,11 +18,6 @@ Seed 775 began to fail with [the fix for moved jobs](moved-high-job-climbs-slowl
 **A fix that failed.** For 12786, a node first took nothing from others during any wait for the root. A floor that changes every second starts such a wait each time.
 The root then gave that enclave's share away before its raises could be made, and seed 6086 lost 1 kW.
 
-**Open.** 2 of the first 22,000 seeds fail, by 0.5 and 1.1 kW on 8 nodes.
-
-| Seed ends in | Cause | Why it stays |
-|---|---|---|
-| 6982 | A takeover had cut nodes almost to their floors for a second, just as their floors rose. The new floors replaced only the 20 W that were left, and the rest came back on top of them | A manager cannot tell such a cut from one that the allowance has followed. Going by the earlier setting would take the second kind off twice |
-| 10403 | A manager granted a lower floor while it was cut off from the roots, and was replaced | Its successor cannot know whether the roots heard what that floor uncovered. [Limits](../../../docs/limits.md#ramps) lists it |
+The last 2 of 22,000 seeds, 6982 and 10403, [counted a change of floors wrongly](floors-counted-once.md).
 
 Three other seeds failed before [the ramp went by readings](ramp-took-guesses-for-facts.md), each with floors raised within 2 s of a merge or of an agent's restart. They pass now, perhaps only by their timing.
