@@ -92,10 +92,10 @@ func TestGuestAcknowledgesNoCutThatItsHardwareRefuses(t *testing.T) {
 			n.lease(n.max)
 			cut := n.floor + 10
 			n.run(breakHardware(c.fault) + ask(cut) + "; sleep 5")
-			n.awaitLine("test: refused")
 			if _, acknowledged := n.when(fmt.Sprintf("test: has %d W", cut)); acknowledged || n.limitNow() != n.max {
-				t.Errorf("the cut was acknowledged with the hardware at %v", n.limitNow())
+				t.Fatalf("the cut was acknowledged with the hardware at %v", n.limitNow())
 			}
+			n.awaitLine("test: refused")
 			if draw, _ := n.lastReading(); draw < n.max {
 				t.Errorf("the node is stuck at %v, and reads %v", n.limitNow(), draw)
 			}
