@@ -44,6 +44,7 @@ type EnclaveView struct {
 	Answering bool // if not, Totals are old or zero
 	Totals    wire.Totals
 	Stuck     power.Watts
+	Lapses    Lapses
 }
 
 // View returns the leader's view, or an empty one if this replica does not lead.
@@ -52,7 +53,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level, v.Ramping = l.cap.level, l.ramp.binds
+	v.Level, v.Ramping = l.cap.Level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
 	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.managers.usualLag
 	for _, m := range l.managers.list {
@@ -62,7 +63,7 @@ func (r *Root) View(now clock.Time) (v View) {
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck()})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.tenure.lapses.view(now)})
 	}
 	return v
 }
@@ -114,8 +115,8 @@ func (r *Root) CircuitLevel(now clock.Time, saved *state.Circuit) water.Level {
 	switch c := r.leader.circuits.known[saved]; {
 	case c == nil || !slices.ContainsFunc(c.lines, func(n *line) bool { return n.enclave.heardLately(now) }):
 		return water.Top // with no manager, its last level holds nobody
-	case c.shared:
-		return c.level
+	case c.Shared:
+		return c.Level
 	case len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
 		return c.lines[0].use.Level
 	}
