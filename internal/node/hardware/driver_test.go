@@ -37,7 +37,7 @@ func TestTheSimulatedDeviceIsADriver(t *testing.T) {
 					return lowest
 				}
 				last := all[len(all)-1]
-				if config.Clock.Now().Microseconds() < last.UntilUS {
+				if (drivertest.Clock{}).Now().Microseconds() < last.UntilUS {
 					return last.Cap
 				}
 				return last.Floor
