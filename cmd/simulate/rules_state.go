@@ -55,7 +55,7 @@ var stateRules = []rule{
 	{"a recovery trusts no unsaved revision", "root/state/recovery.go", "g.Recover && s.Saved != 0", "false"},
 	{"a revocation ends the keys of earlier clusters", "root/state/keys.go", " || a.Serial > key.Serial && key.Latest", ""},
 	{"a cap must fit the feed", "root/state/cap.go", "limit > s.Feed", "false"},
-	{"an old entry keeps the outcome that it had", "root/state/apply.go", "s.Base+index, c.format1", "s.Base+index, false"},
+	{"an old entry keeps the outcome that it had", "root/state/apply.go", "if format == Format1 {", "if false {"},
 	{"a feed must cover the cap", "root/state/cap.go", "feed < s.Cap", "false"},
 	{"a lowering that a raise overtakes is replaced", "root/state/cap.go", "p.Cap < next.Cap", "false"},
 	{"a change that has left the history is not called enforced", "root/state/outcome.go", "until := s.Dropped", "until := uint64(0)"},

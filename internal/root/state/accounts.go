@@ -59,9 +59,13 @@ func (s *State) planAddToken(a *Account) (func(), *Refusal) {
 	if a == nil {
 		return nil, refuse(Invalid, "the request has no account")
 	}
-	if len(s.Accounts) >= maxAccounts && !s.format1 {
+	if len(s.Accounts) >= maxAccounts {
 		return nil, refuse(Conflict, "a cluster has at most %d tokens; revoke one first", maxAccounts)
 	}
+	return s.planAccount(a)
+}
+
+func (s *State) planAccount(a *Account) (func(), *Refusal) {
 	if a.Expired(time.UnixMilli(a.At)) {
 		return nil, refuse(Invalid, "the token would have expired already; name a later time")
 	}

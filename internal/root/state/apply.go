@@ -20,8 +20,6 @@ type Command struct {
 
 	Saved uint64 `cbor:",omitempty"` // the last revision that its leader knew to be saved
 
-	format1 bool // it was read from a log entry of that format
-	legacy  bool // it was read from a log entry of format 1 or 2
 }
 
 // Encode returns the command as it is stored in the log.
@@ -43,36 +41,38 @@ func DecodeCommand(data []byte) (Command, error) {
 	if c.Format < Format4 {
 		dropFormat4(reflect.ValueOf(&c))
 	}
-	c.format1, c.legacy = c.Format == Format1, c.Format < Format3
-	if c.Request != nil {
-		c.Request.format1 = c.format1
-	}
-	if c.Genesis != nil {
-		c.Genesis.format1, c.Genesis.legacy = c.format1, c.legacy
-	}
 	return c, nil
 }
 
 // Apply carries out the log entry at index. The result is a Request's.
 //
 // Roots replay their logs, so an entry must always do what it did when it was written: a stricter
-// rule would otherwise undo a saved change. Each entry is therefore applied by the rules of its own
-// format. A change of the rules needs a new Format, and a branch that keeps the old ones for older entries.
+// rule would otherwise undo a saved change. Each entry is therefore applied by the rules of its own Format.
 func (s *State) Apply(index uint64, c Command) Result {
-	s.legacy = c.legacy
-	defer func() { s.legacy = false }()
 	format := cmp.Or(c.Format, Newest)
+	s.legacy = format < Format3
+	defer func() { s.legacy = false }()
+	if c.Genesis != nil {
+		c.Genesis.format = format
+	}
+	if format == Format1 {
+		return s.applyAsFormat1(index, c)
+	}
 	if s.Created() {
 		s.raiseFormat(format)
 	}
 	if c.Genesis != nil {
-		c.Genesis.format = format
 		s.begin(index, c.Genesis)
 	}
+	return s.enact(index, c, s.request, s.update)
+}
+
+// enact gives the entry to one of the two functions, and then brings all that follows from it up to date.
+func (s *State) enact(index uint64, c Command, request func(*Request) Result, update func(*Update)) Result {
 	if !s.Created() {
 		return Result{Refusal: refuse(Invalid, "the cluster has not been created yet")}
 	}
-	s.Revision, s.format1 = s.Base+index, c.format1
+	s.Revision = s.Base + index
 	s.Saved, s.jobChanges = max(s.Saved, c.Saved), JobChanges{Began: c.Genesis != nil && !c.Genesis.Again}
 	var result Result
 	before, loaded := s.capBudget(), s.Schedule.Loaded
@@ -80,12 +80,11 @@ func (s *State) Apply(index uint64, c Command) Result {
 	case c.Request != nil:
 		s.advanceTime(c.Request.Now)
 		s.jobChanges.At = c.Request.At
-		result = s.request(c.Request)
+		result = request(c.Request)
 	case c.Update != nil:
 		s.advanceTime(c.Update.Now)
-		s.update(c.Update)
+		update(c.Update)
 	}
-	s.format1 = false
 	// The entry that takes headroom away lowers the offers too. If the leader did so afterwards, and died
 	// first, its successor would renew the old offers under a cap that was reported saved.
 	fitOffers(s.Enclaves, s.Headroom())

@@ -4,13 +4,10 @@ import "wattlease/internal/base/power"
 
 func (s *State) planCap(r *Request) (func(), *Refusal) {
 	limit := r.Watts
-	if limit > s.Feed && !s.format1 {
+	if limit > s.Feed {
 		return nil, aboveFeed(limit, s.Feed)
 	}
-	lowest := s.LowestCap()
-	if !s.format1 {
-		lowest = max(lowest, 1) // 0 stands for a cap that nobody has named
-	}
+	lowest := max(s.LowestCap(), 1) // 0 stands for a cap that nobody has named
 	if limit < lowest {
 		return nil, underFloors("", limit, lowest-s.Schedule.Loaded, s.Schedule.Loaded)
 	}

@@ -108,7 +108,7 @@ func (s *State) floorAsked(n *Node) {
 	if n.FloorSince == 0 {
 		n.FloorSince = s.Revision
 	}
-	if n.Hardware == nil && !n.Unconfirmed && !s.format1 { // nobody knows yet what floor its device has
+	if n.Hardware == nil && !n.Unconfirmed { // nobody knows yet what floor its device has
 		s.awaitConfirmation(n)
 	}
 	s.publishIfReserved(n)

@@ -9,9 +9,9 @@ import (
 	"wattlease/internal/base/power"
 )
 
-// An entry of format 1 must do what it did when it was written. If it left more reserved
-// now, a lowering after it that was reported saved could be refused on replay. This file and
-// format1history.go have what only that format needs; State.format1 marks the other differences.
+// An entry of format 1 must do what it did when it was written. If it left more reserved now, a lowering after
+// it that was reported saved could be refused on replay. This file has all that such an entry does differently from one of
+// format 2, and with format1history.go it converts that format's snapshots. The live rules know nothing of either.
 
 // Address says where a node can be called.
 type Address struct {
@@ -26,6 +26,33 @@ type storedFloor struct {
 	Floor power.Watts
 }
 
+// UnmarshalCBOR also reads a line of format 1, which ends before the owner.
+func (j *ListedJob) UnmarshalCBOR(data []byte) error {
+	const arrayOfFour, arrayOfFive, null = 0x84, 0x85, 0xf6
+	if data[0] == arrayOfFour {
+		data = slices.Concat([]byte{arrayOfFive}, data[1:], []byte{null})
+	}
+	type plain ListedJob
+	return decoder.Unmarshal(data, (*plain)(j))
+}
+
+func (s *State) applyAsFormat1(index uint64, c Command) Result {
+	switch g := c.Genesis; {
+	case g == nil || s.Created():
+	case g.Backup == nil:
+		s.begin(index, g)
+		s.Feed = 0 // the first leader of a later format takes it from its cluster file
+	default:
+		if backup, err := Restore(g.Backup); err == nil && backup.Created() {
+			*s = *backup
+			s.legacy = true
+			s.restoreAsFormat1(g.Epoch, index)
+		}
+	}
+	return s.enact(index, c, s.requestAsFormat1, s.updateAsFormat1)
+}
+
+// restoreAsFormat1 trusts the backup's cap, and sends every node to the lowest setting first.
 func (s *State) restoreAsFormat1(epoch, index uint64) {
 	s.Epoch, s.Base = max(epoch, s.Epoch+1), s.Revision
 	s.Revision += index
@@ -44,11 +71,135 @@ func (s *State) restoreAsFormat1(epoch, index uint64) {
 	s.await(SetFloor, nodes)
 }
 
-func (s *State) strayAsFormat1(n *Node) Stray {
-	if s.floors.needed > s.Cap {
-		return Stray{Node: n.Name, Floor: min(n.Reserved, n.Floor)}
+// requestAsFormat1 records no Change.Was, and lets a change of tokens refuse an earlier IfRevision.
+func (s *State) requestAsFormat1(r *Request) Result {
+	if result, seen := s.results[r.ID]; seen {
+		return result
 	}
-	return Stray{Node: n.Name, Floor: n.Reserved}
+	change, refusal := s.planAsFormat1(r)
+	if refusal == nil {
+		change()
+	}
+	if refusal == nil && !r.Kind.IsNotice() {
+		s.Changed = s.Revision
+	}
+	result := Result{Revision: s.Revision, Refusal: refusal}
+	s.remember(r, result)
+	return result
+}
+
+// planAsFormat1 knows no feed, no shared nodes, and no bound on tokens, jobs or pending changes.
+func (s *State) planAsFormat1(r *Request) (func(), *Refusal) {
+	if refusal := s.checkConditions(r); refusal != nil {
+		return nil, refusal
+	}
+	r.exclusive = true
+	change, refusal := s.planKind(r)
+	switch {
+	case r.Kind == SetCap:
+		return func() { s.setCap(SetCap, r.Watts) }, refuseUnlessFit(s.floors.needed, r.Watts)
+	case r.Kind == AddToken && r.Account != nil:
+		return s.planAccount(r.Account)
+	case change == nil || r.Kind == RevokeToken:
+		return change, refusal
+	case r.Kind.IsNotice():
+		return change, nil // the only refusal that comes with a change is for too many jobs
+	case r.Kind == SetFloor:
+		return s.planFloorAsFormat1(r)
+	case refusal != nil && refusal.Code != EnclaveSize:
+		return nil, refusal
+	case r.Kind == AddNodes && s.floors.needed > s.Cap: // even if strays have reserved all that it asks for
+		return nil, refuseUnlessFit(s.floors.needed, s.Cap)
+	}
+	return change, cmp.Or(s.checkSizesAsFormat1([]string{r.To}, func(trial *State) {
+		change, _ := trial.planKind(r)
+		change()
+	}), refusal)
+}
+
+func refuseUnlessFit(floors, limit power.Watts) *Refusal {
+	if floors > limit {
+		return underFloors("", limit, floors, 0)
+	}
+	return nil
+}
+
+// planFloorAsFormat1 takes a valid request. It refuses even a lowering if the floors
+// will not fit after it, and it waits for no device that has the floor already.
+func (s *State) planFloorAsFormat1(r *Request) (func(), *Refusal) {
+	names, _ := expand(r.Nodes)
+	nodes, needed := make([]*Node, len(names)), s.floors.needed
+	for i, name := range names {
+		nodes[i] = s.nodes[name]
+		needed += max(nodes[i].Reserved, r.Watts) - nodes[i].counted.needed
+	}
+	return func() {
+		s.replaceAsFormat2(SetFloor, nodes, func(n *Node) bool { return n.Floor != r.Watts })
+		for _, n := range nodes {
+			n.Floor, n.FloorSince = r.Watts, cmp.Or(n.FloorSince, s.Revision)
+			s.publishIfReserved(n)
+		}
+		s.await(SetFloor, nodes)
+	}, refuseUnlessFit(needed, s.Cap)
+}
+
+// checkSizesAsFormat1 makes no exception for an enclave that is too small already. Only a cluster
+// that began with few nodes has such an enclave, so the change is simply tried on a copy.
+func (s *State) checkSizesAsFormat1(named []string, change func(trial *State)) *Refusal {
+	if !slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return 0 < e.Size && e.Size < s.MinEnclave }) {
+		return nil
+	}
+	trial, total := must(Restore(s.Snapshot())), 0
+	trial.legacy = true
+	change(trial)
+	for _, e := range trial.Enclaves {
+		total += e.Size
+	}
+	for _, e := range trial.Enclaves {
+		before := s.Enclave(e.Name)
+		concerned := before == nil || before.Size != e.Size || slices.Contains(named, e.Name)
+		if concerned && e.Size != 0 && (e.Size < min(s.MinEnclave, total) || e.Size > s.MaxEnclave) {
+			return s.refuseSize(e.Name, e.Size)
+		}
+	}
+	return nil
+}
+
+func (s *State) updateAsFormat1(u *Update) {
+	s.update(&Update{Leases: u.Leases, Gone: u.Gone})
+	for _, n := range s.progress(u.Progress) {
+		s.transferAsFormat1(n)
+	}
+	s.assign(u.Assignments)
+	for _, a := range u.Addresses {
+		if n := s.nodes[a.Node]; n != nil && n.Addr != a.Addr {
+			n.Addr = a.Addr
+			s.touch(n)
+		}
+	}
+	var named []string
+	for _, m := range u.Moves {
+		if n := s.nodes[m.Node]; n != nil {
+			named = append(named, n.Target, m.To)
+		}
+	}
+	if len(named) > 0 && s.checkSizesAsFormat1(named, func(trial *State) { trial.regroup(u.Moves) }) == nil {
+		s.regroup(u.Moves)
+	}
+}
+
+// transferAsFormat1 keeps nothing of a removed node but its reserve. While the floors
+// pass the cap, as they do after a restore, it keeps no more than the node's own floor.
+func (s *State) transferAsFormat1(n *Node) {
+	kept := Stray{Node: n.Name, Floor: n.Reserved}
+	if s.floors.needed > s.Cap {
+		kept.Floor = min(n.Reserved, n.Floor)
+	}
+	s.transfer([]*Node{n})
+	if !n.member() && kept.Floor > 0 {
+		s.dropStrays(n.Name)
+		s.addStray(kept)
+	}
 }
 
 // migrate fills in what a snapshot of format 1 lacks, but for the feed: the first leader

@@ -128,7 +128,7 @@ func TestWaitingChangesOfOlderFormatsRefuseNoNewOne(t *testing.T) {
 	a := newAsked(t)
 	floor := Request{Kind: SetFloor, Nodes: "n001", Watts: 150}
 	for range MaxPending {
-		a.Apply(a.Revision+1, Command{Request: new(floor), format1: true, legacy: true})
+		a.Apply(a.Revision+1, Command{Request: new(floor), Format: Format1})
 	}
 	if len(a.Pending) < MaxPending {
 		t.Fatalf("only %d changes wait", len(a.Pending))

@@ -44,9 +44,7 @@ type Genesis struct {
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 
-	format  Format // of its entry; zero means Newest
-	format1 bool   // it was read from a log entry of that format
-	legacy  bool   // it was read from a log entry of format 1 or 2
+	format Format // of its entry; zero means Newest
 }
 
 // NodeType gives some of a new cluster's nodes their own hardware.
@@ -114,16 +112,14 @@ func (g *Genesis) build(index uint64) (*State, error) {
 		return g.restore(index)
 	}
 	s := New()
-	s.format, s.legacy = cmp.Or(g.format, Newest), g.legacy
+	s.format = cmp.Or(g.format, Newest)
+	s.legacy = s.format < Format3
 	s.Machine = Machine{Limits: g.Limits, Epoch: max(g.Epoch, 1), Revision: index, Changed: index, Cap: g.Cap}
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)
 	s.Feed, s.Device = cmp.Or(g.Feed, g.Cap), cmp.Or(g.Device, datasheet.Ideal)
 	if s.Cap > s.Feed {
 		return nil, fmt.Errorf("the cap of %v is above the feed of %v", s.Cap, s.Feed)
-	}
-	if g.format1 {
-		s.Feed = 0
 	}
 	sheets, err := g.sheets()
 	if err = errors.Join(err, s.defaultSheet().Check()); err != nil {

@@ -71,7 +71,7 @@ func (s *State) unmetNeed(b budget, r rise) power.Watts {
 	after := b.floorSums
 	after.add(r.more)
 	guessed := s.Recovering || s.CapUnnamed()
-	reservesMustFit := r.more.needed > 0 && !guessed || s.format1
+	reservesMustFit := r.more.needed > 0 && !guessed
 	lastingMustFit := (r.more.asked > 0 || r.asksFloor) && !s.legacy
 	switch {
 	case reservesMustFit && after.needed > b.limit:

@@ -88,7 +88,7 @@ func (s *State) remember(r *Request, result Result) {
 		}
 	default:
 		s.index(r.ID, result)
-		if result.Refusal == nil && (r.Kind.Conflicts() || s.format1) { // in format 1 tokens did, and its log must replay as it was decided
+		if result.Refusal == nil && r.Kind.Conflicts() {
 			s.Changed = s.Revision
 		}
 		s.addToHistory(record(r, result))

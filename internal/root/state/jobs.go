@@ -136,7 +136,7 @@ func (f *finder) placesOfJob(job, list string) ([]int, *Refusal) {
 func MostJobs(nodes int) int { return min(nodes+spareJobs, maxJobs) }
 
 func (s *State) checkJobCount(jobs int) *Refusal {
-	if most := MostJobs(len(s.nodes)); jobs > most && !s.format1 {
+	if most := MostJobs(len(s.nodes)); jobs > most {
 		return refuse(Conflict, "this cluster takes at most %d running jobs; end those that are over, or reconcile the list", most)
 	}
 	return nil

@@ -67,7 +67,7 @@ func TestAMeterThatGotAShortTTLUnderFormat2KeepsWorking(t *testing.T) {
 	a := newAsked(t)
 	first := sentAt(0, 0, termsOf(5, 200))
 	first.Taken = 0
-	a.Apply(a.Revision-a.Base+1, Command{Request: &first, legacy: true})
+	a.Apply(a.Revision-a.Base+1, Command{Request: &first, Format: Format2})
 	a = a.restored()
 	a.ask(sentAt(4, 4, termsOf(5, 300)), "")
 	a.wantCeiling(9, 990)

@@ -56,14 +56,18 @@ func (s *State) checkSizes(moves []Move) *Refusal {
 		size := before + growth[name]
 		whole := size + off[name] - forgotten[name]
 		// One that is too small already may grow by less than it lacks. Format 2 let it shrink too.
-		if before != 0 && before < least && !s.format1 && (whole >= before+off[name] || s.legacy) {
+		if before != 0 && before < least && (whole >= before+off[name] || s.legacy) {
 			least = 1
 		}
 		if size != 0 && (whole < least || size > s.MaxEnclave) {
-			return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", name, whole, s.MinEnclave, s.MaxEnclave)
+			return s.refuseSize(name, whole)
 		}
 	}
 	return nil
+}
+
+func (s *State) refuseSize(enclave string, size int) *Refusal {
+	return refuse(EnclaveSize, "enclave %s would have %d nodes; an enclave has %d to %d", enclave, size, s.MinEnclave, s.MaxEnclave)
 }
 
 func (s *State) planMove(nodes []*Node, to string) (func(), *Refusal) {

@@ -107,9 +107,6 @@ func (s *State) forgetStrays(names []string) {
 // depart takes a released node out of the cluster.
 func (s *State) depart(n *Node) {
 	stray := n.asStray()
-	if s.format1 {
-		stray = s.strayAsFormat1(n)
-	}
 	s.unreserve(n)
 	s.setJobs(n, nil)
 	s.dropMember(n)

@@ -62,7 +62,7 @@ var waitingKinds = []Kind{SetFloor, SetHardware, MoveNodes, AddNodes, RemoveNode
 // checkPending refuses a change that might wait while too many do, as each entry looks at them all.
 func (s *State) checkPending(r *Request) *Refusal {
 	mayWait := slices.Contains(waitingKinds, r.Kind) || r.setsPriority() && !s.legacy
-	if s.format1 || !mayWait {
+	if !mayWait {
 		return nil
 	}
 	maxChanges, maxNames := s.allowance(r.Kind, MaxPending), s.allowance(r.Kind, s.maxPendingNames())

@@ -23,16 +23,6 @@ type Reconciliation struct {
 	At    int64 // Unix milliseconds
 }
 
-// UnmarshalCBOR also reads a line of format 1, which ends before the owner.
-func (j *ListedJob) UnmarshalCBOR(data []byte) error {
-	const arrayOfFour, arrayOfFive, null = 0x84, 0x85, 0xf6
-	if data[0] == arrayOfFour {
-		data = slices.Concat([]byte{arrayOfFive}, data[1:], []byte{null})
-	}
-	type plain ListedJob
-	return decoder.Unmarshal(data, (*plain)(j))
-}
-
 // ListNotes is what a scheduler knows of the jobs that do not run, or have not always.
 type ListNotes struct {
 	Suspended int              `cbor:",omitempty"` // so many lines before the held ones are of jobs that were suspended for others

@@ -33,12 +33,9 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	if !s.Created() {
 		return nil, errors.New("the backup holds no cluster")
 	}
-	s.raiseFormat(cmp.Or(g.format, Newest))
-	s.legacy = g.legacy
-	if g.format1 {
-		s.restoreAsFormat1(g.Epoch, index)
-		return s, nil
-	}
+	format := cmp.Or(g.format, Newest)
+	s.raiseFormat(format)
+	s.legacy = format < Format3
 	return s, s.recover(g, index)
 }
 

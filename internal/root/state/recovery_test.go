@@ -175,7 +175,7 @@ func TestAKeyCanBeRevokedThoughAnOlderFormatRemovedItsNode(t *testing.T) {
 	a := newAsked(t)
 	a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
 	a.release("n001")
-	a.Apply(a.Revision+1, Command{Request: &Request{Kind: RemoveNodes, Nodes: "n001"}, legacy: true})
+	a.Apply(a.Revision+1, Command{Request: &Request{Kind: RemoveNodes, Nodes: "n001"}, Format: Format2})
 	a = a.restored()
 	slip, revocation := Request{Kind: RevokeKeys, Nodes: "n001,m001"}, Request{Kind: RevokeKeys, Nodes: "n[001-002]"}
 	a.FindRemovals(&slip)

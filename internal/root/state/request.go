@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
@@ -53,8 +55,8 @@ type Request struct {
 	Overtaken   string `cbor:",omitempty"` // set by the leader: some of Nodes that a later request switches on
 	WereRemoved bool   `cbor:",omitempty"` // set by the leader: its history has the removal of all of Nodes that the state does not know
 
-	format1 bool   // it was read from a log entry of format 1
-	was     string // for its Change; set while it is applied
+	exclusive bool   // its jobs share no node; see jobsPerNode
+	was       string // for its Change; set while it is applied
 
 	newTerms bool // for its Change too
 
@@ -99,18 +101,13 @@ func (s *State) request(r *Request) Result {
 
 // plan checks a request and returns the function that carries it out.
 func (s *State) plan(r *Request) (func(), *Refusal) {
-	if r.Denied != "" {
-		return nil, refuse(Denied, "%s", r.Denied)
-	}
-	if r.IfRevision > s.Revision { // or a mistyped number would guard against nothing
-		return nil, refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)
-	}
-	if r.IfRevision != 0 && s.Changed > r.IfRevision {
-		return nil, refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
-	}
-	if refusal := s.checkPending(r); refusal != nil {
+	if refusal := cmp.Or(s.checkConditions(r), s.checkPending(r)); refusal != nil {
 		return nil, refusal
 	}
+	return s.planKind(r)
+}
+
+func (s *State) planKind(r *Request) (func(), *Refusal) {
 	kind, known := kinds[r.Kind]
 	if !known {
 		return nil, refuse(Invalid, "unknown kind of request %q", r.Kind)
@@ -119,4 +116,18 @@ func (s *State) plan(r *Request) (func(), *Refusal) {
 		return nil, refusal
 	}
 	return kind.plan(s, r)
+}
+
+// checkConditions refuses a request that its actor may not make, or whose IfRevision does not hold.
+func (s *State) checkConditions(r *Request) *Refusal {
+	if r.Denied != "" {
+		return refuse(Denied, "%s", r.Denied)
+	}
+	if r.IfRevision > s.Revision { // or a mistyped number would guard against nothing
+		return refuse(Conflict, "there is no revision %d yet; the last change was revision %d", r.IfRevision, s.Changed)
+	}
+	if r.IfRevision != 0 && s.Changed > r.IfRevision {
+		return refuse(Conflict, "revision %d changed the cluster after revision %d; read the history and try again", s.Changed, r.IfRevision)
+	}
+	return nil
 }

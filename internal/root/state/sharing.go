@@ -12,10 +12,9 @@ import (
 // oldest, whose end notice was most likely lost.
 const MaxJobsPerNode = 32
 
-// jobsPerNode applies an entry of format 1 as the version that wrote it did. Or a
-// root that replays the entry would keep a job that another's snapshot has ended.
+// jobsPerNode returns how many jobs the request may leave on a node.
 func (r *Request) jobsPerNode() int {
-	if r.format1 {
+	if r.exclusive {
 		return 1
 	}
 	return MaxJobsPerNode

@@ -62,7 +62,6 @@ type State struct {
 	overdrawn   map[string]*Node    // those that have an Overdraw
 	format      Format              // see State.Format
 	proofs      proofs
-	format1     bool // the entry being applied has that format
 	legacy      bool // the entry being applied has format 1 or 2; see Apply
 }
 

@@ -70,18 +70,8 @@ func (s *State) update(u *Update) {
 	for _, name := range u.KeysUnused {
 		s.unusedKeys[name] = true
 	}
-	s.progress(u.Progress)
-	for _, a := range u.Assignments {
-		if e := s.Enclave(a.Enclave); e != nil {
-			e.Manager, e.Fence, e.Roster = a.Manager, s.Revision, s.Revision
-		}
-	}
-	for _, a := range u.Addresses {
-		if n := s.nodes[a.Node]; n != nil && n.Addr != a.Addr {
-			n.Addr = a.Addr
-			s.touch(n)
-		}
-	}
+	s.transfer(s.progress(u.Progress))
+	s.assign(u.Assignments)
 	for _, h := range u.Handovers {
 		s.handOverToStray(h)
 	}
@@ -100,6 +90,14 @@ func (s *State) update(u *Update) {
 	}
 }
 
+func (s *State) assign(assignments []Assignment) {
+	for _, a := range assignments {
+		if e := s.Enclave(a.Enclave); e != nil {
+			e.Manager, e.Fence, e.Roster = a.Manager, s.Revision, s.Revision
+		}
+	}
+}
+
 // Awaits reports whether the state is waiting for a step. Steps name the revision
 // that they answer. Otherwise a late release, from before a node left and came back, would
 // let it join its next enclave while it has a lease from this one.
@@ -115,8 +113,8 @@ func (s *State) Awaits(p Progress) (floor, release bool) {
 	return pending && p.Step.Floor == n.FloorVersion, n.Leaving != 0 && p.Step.Released == n.Leaving
 }
 
-func (s *State) progress(steps []Progress) {
-	var released []*Node
+// progress takes the steps that are awaited, and returns the nodes that they release.
+func (s *State) progress(steps []Progress) (released []*Node) {
 	for _, p := range steps {
 		floor, release := s.Awaits(p)
 		n := s.nodes[p.Step.Node]
@@ -128,5 +126,5 @@ func (s *State) progress(steps []Progress) {
 			released = append(released, n)
 		}
 	}
-	s.transfer(released)
+	return released
 }

@@ -14,9 +14,6 @@ import (
 
 // former returns Change.Was: what a request is about to replace, in words, or "".
 func (s *State) former(r *Request) string {
-	if r.format1 { // or a root that replays the entry would differ from one whose snapshot has it
-		return ""
-	}
 	switch r.Kind {
 	case SetCap:
 		return wattsIfAny(s.Cap)
