@@ -48,6 +48,7 @@ func (r *Root) receiveAnnounce(now clock.Time, from netip.AddrPort, m *wire.Anno
 }
 
 func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, came way) {
+	r.renameCopy(from, m)
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}
 	if r.state.HasEndedKey(&a) {
 		r.overhear(outsider{a.Node, true})
@@ -61,7 +62,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	if came == directly {
-		r.hearing.newcomers.hear(r.hearing.time, r.state, a)
+		r.hearing.newcomers.hear(r.hearing.Time, r.state, a)
 	}
 	r.hearing.note(speaker{a.Node, stray}, a.Hardware.ID)
 	if r.state.Recovering && r.state.IsNews(&a) {
@@ -84,7 +85,7 @@ func (l *leader) takeAnnouncement(now clock.Time, a state.Announcement, stray, o
 		l.heard.enqueue(enclave, a)
 		l.news = true
 	case !stray && orphaned && n.Leaving == 0:
-		l.byName[n.Enclave].tenure.orphans.add(now, n.Name)
+		l.byName[n.Enclave].placed.HearOrphan(now, n.Name)
 	}
 	if stray && n != nil {
 		l.twins.watch(n.Name)

@@ -44,6 +44,7 @@ type EnclaveView struct {
 	Answering bool // if not, Totals are old or zero
 	Totals    wire.Totals
 	Stuck     power.Watts
+	Lapses    Lapses
 }
 
 // View returns the leader's view, or an empty one if this replica does not lead.
@@ -52,17 +53,16 @@ func (r *Root) View(now clock.Time) (v View) {
 	if l == nil {
 		return v
 	}
-	v.Level, v.Ramping = l.cap.level, l.ramp.binds
+	v.Level, v.Ramping = l.cap.Level, l.ramp.binds
 	v.Clocks, _ = r.clocks()
-	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.managers.usualLag
-	for _, m := range l.managers.list {
-		// The managers' clock stands still when none is heard.
-		up := m.up && now.Sub(l.managers.advanced) < maxSuspicion && !l.managers.restarted(m)
-		v.Managers = append(v.Managers, ManagerView{m.Session, m.addr.String(), up, m.slow, m.unreached.names(), m.neighbourLimit, m.version, m.rules < wire.NewestRules})
+	v.Upgrading, v.Lag = r.state.Format() < state.Newest, l.placer.Managers.UsualLag()
+	for _, m := range l.placer.Managers.Describe(now) {
+		h := &m.Hello
+		v.Managers = append(v.Managers, ManagerView{h.Session, m.Addr.String(), m.Up, m.Slow, m.Unreached, h.NeighbourLimit, h.Version, h.Rules < wire.NewestRules})
 	}
 	for _, e := range l.enclaves {
 		reported := e.heardLately(now) && e.tenure.summary.Roster != 0 // without a roster, its totals have no node
-		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck()})
+		v.Enclaves = append(v.Enclaves, EnclaveView{e.Name, reported, e.totals(), e.stuck(), e.tenure.lapses.view(now)})
 	}
 	return v
 }
@@ -102,7 +102,7 @@ type floorSum struct {
 // HearsStray reports whether a machine with no lease has lately announced itself under a name, or this root cannot tell yet.
 func (r *Root) HearsStray(node string) bool {
 	_, heard := r.hearing.recently(speaker{node, true})
-	return heard || r.hearing.since(0) < firstAnnouncement
+	return heard || r.hearing.Since(0) < firstAnnouncement
 }
 
 // CircuitLevel returns the level at which a circuit's own limit would hold its nodes back, or
@@ -114,8 +114,8 @@ func (r *Root) CircuitLevel(now clock.Time, saved *state.Circuit) water.Level {
 	switch c := r.leader.circuits.known[saved]; {
 	case c == nil || !slices.ContainsFunc(c.lines, func(n *line) bool { return n.enclave.heardLately(now) }):
 		return water.Top // with no manager, its last level holds nobody
-	case c.shared:
-		return c.level
+	case c.Shared:
+		return c.Level
 	case len(c.lines) == 1 && c.lines[0].use.Part != wire.Whole:
 		return c.lines[0].use.Level
 	}
