@@ -24,6 +24,7 @@ type enclave struct {
 	passes
 	ramp       ramp
 	congestion congestion
+	questions  questions
 	unproven   uint64  // as in wire.Summary
 	doubted    int     // about how many nodes have such a cut
 	proving    bool    // as in wire.Offer

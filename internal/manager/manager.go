@@ -43,8 +43,8 @@ type Manager struct {
 	paged    grants.PagedOffers
 	pacer    pacer
 	backlog  backlog
-	relay    relay
-	grant    wire.Grant
+	metering
+	grant wire.Grant
 
 	introductions introductions
 }
@@ -63,16 +63,17 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.Report:
 		if n := m.senderOf(now, from, msg); n != nil {
 			n.receive(now, from, msg)
-			m.receiveTallies(now, from, n, msg)
+			n.receiveTallies(now, msg)
 		}
 	case *wire.Announce:
 		m.receiveAnnounce(from, msg)
 	case *wire.RelayedProbe:
 		m.relayProbe(msg)
-	case *wire.Tallied:
-		m.relay.noteTaken(now, msg.List)
+	case *wire.Questions:
+		m.receiveQuestions(now, msg)
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
+		m.noteLeaderTime(now, msg)
 	case *wire.Survey:
 		m.ping(msg)
 	case *wire.Pong:

@@ -36,7 +36,7 @@ type member struct {
 	awake   bool // the enclave's next pass looks at it
 	watched bool // the enclave's next recheck looks at it
 
-	soFar heardTally // its agent's last word of the open tally, unless that has been passed on
+	tallies nodeTallies
 }
 
 // receive takes in a report of the node's agent.

@@ -82,6 +82,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 		return
 	}
 	listed := e.roster.members.items
+	e.questions.byNumber = nil
 	// Both lists are in order of joining, so one walk matches them.
 	old, members := e.members, make([]*member, 0, len(listed))
 	leases := make([]*grants.Lease, 0, len(listed))

@@ -1,158 +1,126 @@
 package manager
 
 import (
-	"net/netip"
-	"time"
+	"cmp"
+	"slices"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 )
 
-// The roots get the jobs' draws this often.
-const drawsGap = time.Second
+const (
+	// asksPerGrant is how many spans a grant names. Their answers must fit one report.
+	asksPerGrant = 6
 
-// maxUntold is for how long the present draw may stand. With no leader for longer, nodes have fallen to their floors.
-const maxUntold = 5 * time.Second
+	// So many counters are kept of each of that many agents of one node.
+	maxCounters, maxAgents = 12, 5
+)
 
-// receiveTallies keeps a report's for the roots, and tells the agent of those that the leader has already.
-func (m *Manager) receiveTallies(now clock.Time, from netip.AddrPort, n *member, report *wire.Report) {
-	if n.soFar.Run != wire.TallyRun(report.Run) {
-		m.passOnSoFar(n)
-	}
-	if len(report.Tallies) == 0 {
-		return
-	}
-	if report.SoFar {
-		n.soFar = heardTally{report.Tallies[0], now}
-		return
-	}
-	n.soFar = heardTally{}
-	if taken := m.relay.keep(now, report.Tallies); len(taken) > 0 {
-		m.out.Send(from, &wire.Receipt{Node: report.Node, Serial: report.Serial, List: taken})
-	}
+// nodeTallies is a manager's part in measuring one node's energy.
+type nodeTallies struct {
+	dating    nodeDating
+	questions []*question // that it has yet to answer, the oldest first
+	binder    uint32      // the part that last held it back, or wire.Whole
+
+	agents   []heardAgent // the newest last; the others can no longer answer for their time
+	answered int64        // where the latest span that it has answered for ends
 }
 
-// passOnSoFar is for a node whose agent has been replaced, or is silent. An agent has no disk, so one that was killed will never send that count.
-func (m *Manager) passOnSoFar(n *member) {
-	if n.soFar.Job != 0 {
-		m.relay.keep(n.soFar.at, []wire.Tally{n.soFar.Tally})
-		n.soFar = heardTally{}
-	}
+type heardAgent struct {
+	run uint64
+	counters
 }
 
-// tellRoots is called with each heartbeat. Every root keeps its own records of jobs, so all are told.
-func (m *Manager) tellRoots(now clock.Time) {
-	r, nodes := &m.relay, 0
-	for _, e := range m.enclaves {
-		nodes += len(e.members)
+// counters are from one run of an agent, in order.
+type counters []wire.Counter
+
+// with adds one. It keeps the one at which the next question will begin.
+func (list counters) with(c wire.Counter, answered int64) counters {
+	place, found := slices.BinarySearchFunc(list, c.At, func(other wire.Counter, at int64) int { return cmp.Compare(other.At, at) })
+	switch {
+	case found:
+		return list
+	case place < len(list) && list[place].Millis < c.Millis: // the leader's clock has gone back
+		return append(list[:0], c)
 	}
-	if tallies := r.take(now, nodes); len(tallies) > 0 {
-		for _, page := range wire.Pages(tallies) {
-			m.sendToAll(&wire.Tallies{Session: m.config.Session, List: page})
+	if list = slices.Insert(list, place, c); len(list) < maxCounters {
+		return list
+	}
+	if list[0].At == answered {
+		return slices.Delete(list, 1, 2)
+	}
+	return slices.Delete(list, 0, 1)
+}
+
+// within returns what the counters show of a span, and the part of it that they reach over.
+func (list counters) within(span wire.Span) (counts wire.Counts, from, until int64) {
+	var first, last *wire.Counter
+	for i := range list {
+		if c := &list[i]; span.From <= c.At && c.At <= span.Until && span.Job == 0 {
+			first, last = cmp.Or(first, c), c
 		}
 	}
-	if now < r.drawsDue {
-		return
+	if first == nil {
+		return counts, 0, 0
 	}
-	r.untold = min(r.untold+drawsGap+min(now.Sub(r.drawsDue), drawsGap), maxUntold)
-	var span time.Duration
-	if now.Sub(m.welcomed) < heartbeat*3/2 { // or the leader may be dead, and the next one is told
-		span, r.untold = r.untold, 0
+	counts = last.Counts
+	counts.Add(first.Counts, -1)
+	return counts, first.At, last.At
+}
+
+// receiveTallies takes in what a report says of the node's energy.
+func (n *member) receiveTallies(now clock.Time, r *wire.Report) {
+	t, m := &n.tallies, n.enclave.manager
+	if t.dating.hear(now, r) {
+		m.undated = append(m.undated, &t.dating)
 	}
-	r.drawsDue = now.Add(drawsGap)
-	for _, e := range m.enclaves {
-		for _, n := range e.members {
-			if !n.heardLately(now) {
-				m.passOnSoFar(n)
+	for _, tally := range r.Tallies {
+		t.addStopped(r.Run, &tally)
+		t.answered = max(t.answered, tally.Until)
+		t.questions = slices.DeleteFunc(t.questions, func(q *question) bool {
+			if q.Span == tally.Span {
+				q.hear(now, n, &tally)
 			}
-		}
-		if len(e.limits) > 1 {
-			e.tellOfParts(now, span)
-		}
+			return q.Span == tally.Span
+		})
 	}
-	if draws := m.jobDraws(now); len(draws) > 0 {
-		for _, page := range wire.Pages(draws) {
-			m.sendToAll(&wire.Draws{Session: m.config.Session, Jobs: page})
+	for _, c := range r.Counters {
+		agent := t.agent(r.Run)
+		agent.counters = agent.with(c, t.answered)
+	}
+}
+
+func (t *nodeTallies) agent(run uint64) *heardAgent {
+	if i := slices.IndexFunc(t.agents, func(a heardAgent) bool { return a.run == run }); i >= 0 {
+		return &t.agents[i]
+	}
+	t.agents = append(t.agents[max(len(t.agents)+1-maxAgents, 0):], heardAgent{run: run})
+	return &t.agents[len(t.agents)-1]
+}
+
+// addStopped adds what earlier agents had measured of the tally's span. It leaves out a machine that ran beside this one under the same name.
+func (t *nodeTallies) addStopped(run uint64, tally *wire.Tally) {
+	const overlap = 50 // by how many milliseconds two agents' dates may differ
+	for _, agent := range t.agents {
+		if counts, _, _ := agent.within(tally.Span); agent.run != run && tally.Millis+counts.Millis <= tally.Until-tally.From+overlap {
+			tally.Add(counts, 1)
 		}
 	}
 }
 
-func (m *Manager) sendToAll(message wire.Message) {
-	for _, root := range m.config.Roots {
-		m.out.Send(root, message)
+// askInGrant adds the leader's time and its questions to a grant.
+func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
+	t, m := &n.tallies, n.enclave.manager
+	if g.Cause == wire.ByCircuit {
+		t.binder = n.binder().Part()
 	}
-}
-
-func (m *Manager) jobDraws(now clock.Time) (draws []wire.JobDraw) {
-	places := map[uint64]int{}
-	for _, e := range m.enclaves {
-		for _, n := range e.members {
-			if !n.readsForJob(now) {
-				continue
-			}
-			place, seen := places[n.Job]
-			if !seen {
-				place, places[n.Job] = len(draws), len(draws)
-				draws = append(draws, wire.JobDraw{Job: n.jobTag()})
-			}
-			draws[place].Nodes++
-			draws[place].Draw += n.draw
-			if n.reading(now).Throttled {
-				draws[place].Throttled++
-			}
-		}
+	t.questions = slices.DeleteFunc(t.questions, (*question).isClosed)
+	m.asks = m.asks[:0]
+	for _, q := range t.questions[:min(len(t.questions), asksPerGrant)] {
+		m.asks = append(m.asks, q.Span)
 	}
-	return draws
-}
-
-// readsForJob reports whether the node's draw is known, and cannot be that of the job before.
-func (n *member) readsForJob(now clock.Time) bool {
-	return n.job != nil && n.heardLately(now) && n.lease.Heard().Sub(n.jobStarted) > n.Timing.Window+n.Timing.Sample
-}
-
-// tellOfParts gives the leader the energy of the enclave's parts over some time, and all roots the jobs that they hold back.
-func (e *enclave) tellOfParts(now clock.Time, span time.Duration) {
-	m := e.manager
-	var energy []wire.PartEnergy
-	var holds []wire.PartHold
-	for _, l := range e.limits[1:] {
-		var draw power.Watts
-		for _, n := range l.members {
-			if n.heardLately(now) {
-				draw += n.draw
-			}
-		}
-		energy = append(energy, wire.PartEnergy{Part: l.Part(), Joules: uint64(float64(draw) * span.Seconds())})
-		holds = append(holds, l.holds(now)...)
-	}
-	for _, page := range wire.Pages(energy) {
-		m.out.Send(m.root, &wire.PartDraws{Session: m.config.Session, Enclave: e.tenure.Enclave, Energy: page})
-	}
-	if len(holds) == 0 {
-		return
-	}
-	for _, page := range wire.Pages(holds) {
-		m.sendToAll(&wire.PartDraws{Session: m.config.Session, Enclave: e.tenure.Enclave, Holds: page})
-	}
-}
-
-// holds counts, job by job, the nodes that a part's limit throttles.
-func (l *limit) holds(now clock.Time) (holds []wire.PartHold) {
-	if l.pool.Binds() >= water.TierPeak {
-		return nil
-	}
-	for _, n := range l.members {
-		if n.Job == 0 || n.binder() != l || !n.reading(now).Throttled {
-			continue
-		}
-		if len(holds) == 0 || holds[len(holds)-1].Job != n.jobTag() { // a job's nodes are mostly neighbours
-			holds = append(holds, wire.PartHold{Part: l.Part(), Job: n.jobTag()})
-		}
-		holds[len(holds)-1].Nodes++
-	}
-	return holds
+	g.Dating, g.Asks = t.dating.forGrant(now, m.leaderTime), m.asks
 }
 
 // met returns the level at which the node has its want.
@@ -173,6 +141,8 @@ func (n *member) binder() (binder *limit) {
 func (n *member) cause() wire.Cause {
 	e := n.enclave
 	switch {
+	case n.departing:
+		return wire.Departing
 	case n.binder() != nil:
 		return wire.ByCircuit
 	case e.level < n.met() && !e.ramp.binds:
@@ -181,4 +151,12 @@ func (n *member) cause() wire.Cause {
 		return wire.ByRamp
 	}
 	return wire.CatchingUp
+}
+
+// metering is what a manager keeps for bills and metrics, apart from its enclaves' and nodes' own.
+type metering struct {
+	leaderTime leaderTime
+	undated    []*nodeDating // those that wait for the next reading of the leader's clock
+	draws      drawReports
+	asks       []wire.Span // storage for a grant's
 }

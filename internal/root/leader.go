@@ -44,6 +44,7 @@ type leader struct {
 	cold    coldStart
 	ramp    ramp
 	newRamp newRamp
+	bills   *bills
 
 	moves  moves
 	relays relays
@@ -60,7 +61,7 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out},
+		passed: now, due: now, inspected: now, hearing: &r.hearing, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
 	}
 	l.books = offers.Open(now, l.state, l.fence, r.out)
 	l.cap.Limit = l.books.Cap()
@@ -71,6 +72,7 @@ func newLeader(r *Root, now clock.Time) *leader {
 }
 
 func (l *leader) applied(c state.Command, result state.Result) {
+	l.bills.collector.Applied()
 	if c.Update != nil {
 		l.books.Applied()
 	}
@@ -130,6 +132,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		wall, _ := l.root.Now() // zero if it is unknown
 		l.root.out.Send(from, &wire.Welcome{
 			Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
+			Millis: l.root.BillClock().Now,
 		})
 	case *wire.Reached:
 		if m.Serial == l.state.KeySerial(m.Node) {
@@ -196,5 +199,5 @@ func (l *leader) step(now clock.Time) clock.Time {
 			l.due = min(l.due, e.serve(now))
 		}
 	}
-	return l.due
+	return min(l.due, l.bills.step(now, l))
 }

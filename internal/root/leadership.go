@@ -53,6 +53,9 @@ func (ls *leadership) create() {
 func (ls *leadership) propose(c state.Command, done func(state.Result, error)) {
 	ls.proposals = append(ls.proposals, done)
 	c.Format, c.Saved = ls.entryFormat(), ls.root.state.Revision
+	if c.Format >= state.Format4 {
+		c.Clock = ls.root.BillClock()
+	}
 	ls.root.log.Propose(c.Encode())
 }
 

@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"errors"
 	"net/netip"
+	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/policy/placement"
@@ -53,9 +54,11 @@ type Config struct {
 	// that depends on the change is sent.
 	Applied func(*state.State)
 
-	// Tallied, if set, gets each wire.Tallies, wire.Draws and wire.PartDraws, and must not keep it. On the leader, tallies
-	// come with a function that acknowledges some. It may be called later, on the loop.
-	Tallied func(m wire.Message, acknowledge func([]wire.TallyName))
+	// Draws, if set, gets each wire.Draws and wire.PartDraws, and must not keep it.
+	Draws func(wire.Message)
+
+	// Date is what requests are dated by, with the sum of the steps that it has made since the root started. Without it, no job is measured.
+	Date func() (date time.Time, stepped time.Duration)
 
 	// Admin is the hash of the one token that works straight after a recovery.
 	Admin [32]byte
@@ -78,6 +81,7 @@ type Root struct {
 	leader     *leader     // nil until its first Step as the leader of a created cluster
 	barriers   uint64      // counts those of all its leaderships
 	favour     placement.Favour
+	billClock  billClock
 }
 
 // New returns a replica with an empty state.
@@ -137,6 +141,7 @@ func (r *Root) Restore(data []byte) error {
 }
 
 func (r *Root) applied() {
+	r.followBillClock()
 	if r.config.Applied != nil && r.state.Created() {
 		r.config.Applied(r.state)
 	}
@@ -169,8 +174,8 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.Announce:
 		r.receiveAnnounce(now, from, m)
 		return
-	case *wire.Tallies, *wire.Draws, *wire.PartDraws:
-		r.receiveCounts(from, m)
+	case *wire.Answers, *wire.Draws, *wire.PartDraws:
+		r.receiveCounts(now, m)
 		return
 	}
 	hello, isHello := m.(*wire.Hello)

@@ -109,7 +109,7 @@ func (e *enclave) sendMembers() {
 	t, members := &e.tenure, e.leader.rosters.members[:0]
 	for _, n := range e.Members {
 		m := wire.Member{
-			Node: n.Name, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
+			Node: n.Name, Number: n.Number, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed,
 			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Range: n.Grantable(), Timing: n.Timing(),
 		}

@@ -1,19 +1,162 @@
 package root
 
 import (
-	"net/netip"
+	"cmp"
+	"slices"
+	"time"
 
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/billing"
+	"wattlease/internal/root/state"
 )
 
-// receiveCounts passes on a message for the records of jobs. The leader also lets those acknowledge closed tallies.
-func (r *Root) receiveCounts(from netip.AddrPort, m wire.Message) {
-	var acknowledge func([]wire.TallyName)
-	if tallies, areTallies := m.(*wire.Tallies); areTallies && r.leader != nil {
-		session := tallies.Session
-		acknowledge = func(names []wire.TallyName) { r.out.Send(from, &wire.Tallied{Session: session, List: names}) }
+// billsYield is for how long entries for bills stay out of the log while a lowering is under way.
+const billsYield = time.Second
+
+// bills connects a leader's billing.Collector to the managers and to the log.
+type bills struct {
+	root      *Root
+	collector *billing.Collector
+	directory directory
+	asked     []*listing // those that have questions to send
+
+	turn     clock.Time // the last
+	proposed bool       // an entry is on its way
+}
+
+func newBills(r *Root, now clock.Time) *bills {
+	b := &bills{root: r, turn: now}
+	b.collector = billing.NewCollector(&r.state.Bills, b.route)
+	return b
+}
+
+// step comes after the leader's own, so that its entry follows that of the leases.
+func (b *bills) step(now clock.Time, l *leader) clock.Time {
+	if b.proposed || b.root.config.Date == nil || b.root.state.Format() < state.Format4 {
+		return clock.Never
 	}
-	if r.config.Tallied != nil {
-		r.config.Tallied(m, acknowledge)
+	if next := b.turn.Add(billing.Tick); now < next {
+		return next
 	}
+	if next := b.turn.Add(billsYield); now < next && l.books.Lowering() {
+		return next
+	}
+	b.turn = now
+	b.directory.follow(b.root.state)
+	present := b.root.BillClock()
+	entry := b.collector.Turn(now, present.Now)
+	if entry != nil || present.Stepped != b.root.state.Bills.Stepped { // a step of the clocks that no entry has is lost if all roots restart
+		b.proposed = true
+		b.root.leadership.propose(state.Command{Bills: entry}, func(state.Result, error) { b.proposed = false })
+	}
+	for _, listed := range b.asked {
+		if t := &l.byName[listed.enclave.Name].tenure; t.addr.IsValid() {
+			for _, page := range wire.Pages(listed.questions) {
+				b.root.out.Send(t.addr, &wire.Questions{Session: t.Session, Enclave: t.Enclave, List: page})
+			}
+		}
+		listed.questions = nil
+	}
+	b.asked = b.asked[:0]
+	return now.Add(billing.Tick)
+}
+
+// route divides a question among the enclaves of its nodes. It leaves out nodes that are in none.
+func (b *bills) route(q wire.Question) {
+	for _, listed := range b.directory.enclavesOf(q.Nodes) {
+		if listed.questions == nil {
+			b.asked = append(b.asked, listed)
+		}
+		for nodes := range q.Nodes.Common(listed.nodes).Chunks(wire.MaxAsked) {
+			listed.questions = append(listed.questions, wire.Question{Run: q.Run, Nodes: nodes, Span: q.Span})
+		}
+	}
+}
+
+// receive takes answers from any manager, since they stay true after a takeover or a move.
+func (b *bills) receive(now clock.Time, m *wire.Answers) {
+	for i := range m.List {
+		var circuits []billing.Hold
+		for _, h := range m.List[i].Parts {
+			if name := b.root.state.CircuitOfPart(m.Enclave, h.Part); name != "" {
+				circuits = append(circuits, billing.Hold{Code: billing.ByCircuit, Name: name, NodeMillis: max(h.Millis, 0)})
+			}
+		}
+		b.collector.Hear(now, &m.List[i], circuits)
+	}
+}
+
+func (r *Root) receiveCounts(now clock.Time, m wire.Message) {
+	switch answers, areAnswers := m.(*wire.Answers); {
+	case areAnswers && r.leader != nil:
+		r.leader.bills.receive(now, answers)
+	case !areAnswers && r.config.Draws != nil:
+		r.config.Draws(m)
+	}
+}
+
+// Inherit offers a leader what roots of format 3 had measured for the jobs that ran through the upgrade.
+func (r *Root) Inherit(all []billing.Inheritance) {
+	if r.leader != nil {
+		r.leader.bills.collector.Inherit(all)
+	}
+}
+
+// directory finds the enclaves of nodes by their numbers.
+type directory struct {
+	listings []*listing // as the state's enclaves
+	runs     []numberRun
+}
+
+type listing struct {
+	enclave   *state.Enclave
+	roster    uint64 // the version that nodes follows
+	nodes     ranges.Set
+	questions []wire.Question // of this turn
+}
+
+// numberRun is some consecutive numbers that are all in one enclave.
+type numberRun struct {
+	first, end uint32
+	*listing
+}
+
+// follow visits only the nodes of enclaves whose rosters have changed.
+func (d *directory) follow(s *state.State) {
+	current := func(l *listing, e *state.Enclave) bool { return l.enclave == e && l.roster == e.Roster }
+	if slices.EqualFunc(d.listings, s.Enclaves, current) {
+		return
+	}
+	old := d.listings
+	d.listings, d.runs = nil, d.runs[:0]
+	for i, e := range s.Enclaves {
+		listed := &listing{enclave: e, roster: e.Roster}
+		if i < len(old) && current(old[i], e) {
+			listed = old[i]
+		} else {
+			numbers := make([]uint32, len(e.Members))
+			for i, n := range e.Members {
+				numbers[i] = n.Number
+			}
+			listed.nodes = ranges.Of(numbers...)
+		}
+		d.listings = append(d.listings, listed)
+		for first, end := range listed.nodes.Runs {
+			d.runs = append(d.runs, numberRun{first, end, listed})
+		}
+	}
+	slices.SortFunc(d.runs, func(a, b numberRun) int { return cmp.Compare(a.first, b.first) })
+}
+
+func (d *directory) enclavesOf(nodes ranges.Set) (found []*listing) {
+	for first, end := range nodes.Runs {
+		i, _ := slices.BinarySearchFunc(d.runs, first, func(r numberRun, first uint32) int { return cmp.Compare(r.end, first+1) })
+		for ; i < len(d.runs) && d.runs[i].first < end; i++ {
+			found = append(found, d.runs[i].listing)
+		}
+	}
+	slices.SortFunc(found, func(a, b *listing) int { return cmp.Compare(a.nodes[0], b.nodes[0]) })
+	return slices.Compact(found)
 }

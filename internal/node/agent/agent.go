@@ -63,7 +63,7 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 	now := dev.Now()
 	return &Agent{
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
-		looked: now, writes: writes, meter: newMeter(now, dev), tallies: newTallies(config.Run),
+		looked: now, writes: writes, meter: newMeter(now, dev), tallies: newTallies(now),
 	}
 }
 
@@ -89,9 +89,7 @@ func (a *Agent) look() clock.Time {
 	a.looked = now
 	a.lapses.follow(now, a.writes.serial, a.writes.landed.Until)
 	a.meter.read(now, a.writes.landed, a.writes.highestFloor()+a.writes.holding(now))
-	if a.meter.sampled > a.tallies.counted {
-		a.countReading(now)
-	}
+	a.countReading(now)
 	return now
 }
 
@@ -114,8 +112,6 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.setTiming(a.writes.timing.Slower(m.Timing)) // calls come in any order, so none makes it quicker
 			a.answerCall(from, m.Fence)
 		}
-	case *wire.Receipt:
-		a.tallies.acknowledge(m.List)
 	case *wire.Ping:
 		a.out.Send(from, (*wire.Pong)(m))
 	case *wire.Grant:
@@ -171,7 +167,7 @@ func (a *Agent) take(g *wire.Grant) {
 	a.meter.gauge.SetJob(now, g.Job)
 	a.meter.gauge.SetCycle(now, time.Duration(g.RootTicks)*wire.RootTick)
 	a.meter.gauge.SetScarcity(g)
-	a.tallies.setJob(now, a.hardware.Sample, g.Job)
+	a.tallies.hear(now, g, a.sensorLag())
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	a.writes.reprieve = g.Reprieve
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)

@@ -176,12 +176,7 @@ func (a *Agent) send(now clock.Time, renew bool) {
 	if !a.report.Obeying {
 		a.report.Floor, a.report.FormerFloor = a.grant.Floor, a.formerFloor
 	}
-	if a.unanswered == 0 { // or they would be spent on a manager that may be dead
-		a.report.Tallies = a.tallies.report(now)
-	}
-	if renew && len(a.report.Tallies) == 0 {
-		a.report.Tallies, a.report.SoFar = a.tallies.soFar(now), true
-	}
+	a.tallies.fill(&a.report)
 	a.ackOwed = a.ackOwed && a.report.Acked != a.grant.Seq
 	if renew {
 		a.reported = now

@@ -8,188 +8,206 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
+// These are milliseconds.
 const (
-	// A report carries the tallies at most this often, and as often as that while its job is young.
-	minTallyGap, maxTallyGap = time.Second, 5 * time.Second
+	// The readings on either side stand for those that the agent was too late for, up to this much time, if they are about alike.
+	longestGuess = 250
 
-	// A closed tally is sent until a root has it, or wire.TallyLife has passed, at least maxTallyGap apart. It is sent this many
-	// times even so, for roots that missed it, and since an older leader acknowledges what it has not written.
-	closedSends = 3
-	// This many closed tallies fit a report, and that many are kept.
-	closedPerReport, maxClosed = 3, 64
+	// Counters are reported as of multiples of this, so that nodes which fall silent together can be answered for together.
+	counterStep = 100
 
-	// A reading stands for the time since the one before, unless it is this much overdue. That time is then left uncounted.
-	overdueReading = time.Second
+	// The leader's next question begins within keptBefore of the last grant. A job is counted for that long after its last grant, too.
+	keptBefore, keptAfter = 3500, 1000
 )
 
-// tallies counts energy and time throttled for the node's job, and for those that it has just had.
+// maxStints is how many of its jobs an agent remembers.
+const maxStints = 32
+
+// tallies answers the leader's questions about what the node has drawn.
 type tallies struct {
-	run, nextID uint32
-	open        tally
-	closed      []tally // oldest first
-	due         clock.Time
-	sent        []wire.Tally // storage for a report's
+	past   past
+	dating dating
+	total  sums  // of all the past
+	last   usage // at the last reading
+	stints []stint
 
-	counted clock.Time // how far the open tally goes
-	last    usage
-	recent  recent
+	asked     []wire.Span // by the last grant
+	stopping  bool        // the next report is the last
+	startSent bool        // a report has had the counter of the agent's start
+
+	// These are storage for a report's.
+	answers  []wire.Tally
+	counters []wire.Counter
 }
 
-func newTallies(run uint64) tallies {
-	return tallies{run: wire.TallyRun(run), nextID: uint32(run)}
+// stint is a time in which the node's grants, with no break, named one job or none.
+type stint struct {
+	job         uint32
+	from, until float64 // as dating.elapsed
 }
 
-// usage is how a node stands at one reading.
-type usage struct {
-	draw      power.Watts
-	mayLack   power.Watts // the most that its demand can have been above its setting
-	throttled bool        // the readings show that it lacks watts
-	cause     wire.Cause
-}
-
-type tally struct {
-	name            wire.TallyName
-	previous        uint32
-	began           clock.Time
-	edges           wire.Edges
-	sends           int
-	resend, expires clock.Time // once it is closed
-	acknowledged    bool
-
-	measured, missed time.Duration
-	joules, withheld float64
-	throttled        [wire.Causes]time.Duration
-}
+func newTallies(now clock.Time) tallies { return tallies{dating: dating{read: now, pace: 1}} }
 
 // count takes in a reading from a sensor that gives one each period. It stands for the time since from, and the last one for any before.
 func (t *tallies) count(from, at clock.Time, period time.Duration, u usage) {
-	from = max(from, t.counted)
-	if at.Sub(t.counted) > period+overdueReading {
-		from = at.Add(-period)
-		t.miss(from.Sub(t.counted))
-	} else {
-		t.add(from.Sub(t.counted), t.last)
-	}
-	t.add(at.Sub(from), u)
-	t.counted, t.last = at, u
-}
-
-func (t *tallies) miss(span time.Duration) { t.open.missed, t.recent = t.open.missed+span, recent{} }
-
-func (t *tallies) add(span time.Duration, u usage) {
-	t.recent.add(span, u)
-	t.open.measured += span
-	t.open.joules += float64(u.draw) * span.Seconds()
-	t.open.withheld += float64(u.mayLack) * span.Seconds()
-	if u.throttled {
-		t.open.throttled[u.cause] += span
-	}
-}
-
-// setJob closes the open tally if the job has changed. Its last reading stands for the time since.
-func (t *tallies) setJob(now clock.Time, period time.Duration, job uint32) {
-	if job == t.open.name.Job {
-		return
-	}
-	since := max(now.Sub(t.counted), 0)
-	if t.last.draw > 0 && since <= period+overdueReading {
-		t.add(since, t.last)
-	} else {
-		t.miss(since)
-	}
-	edge := t.recent.onWire()
-	if t.open.name.Job != 0 {
-		t.open.edges.Closing, t.open.expires = edge, now.Add(wire.TallyLife)
-		t.closed, t.due = append(t.closed[max(0, len(t.closed)+1-maxClosed):], t.open), now
-	} else {
-		t.due = now.Add(minTallyGap / 2)
-	}
-	t.nextID++
-	name := wire.TallyName{Job: job, ID: t.nextID, Run: t.run}
-	edges := wire.Edges{Opening: edge, Timed: true, MayLack: t.recent.mayLack()}
-	t.open, t.counted = tally{name: name, previous: cmp.Or(t.open.name.Job, t.open.previous), began: now, edges: edges}, now
-}
-
-// report returns the tallies that are due, which are valid until the next call.
-func (t *tallies) report(now clock.Time) []wire.Tally {
-	if now < t.due {
-		return nil
-	}
-	t.sent, t.due = t.sent[:0], now.Add(maxTallyGap)
-	if t.open.name.Job != 0 {
-		t.due = now.Add(min(max(now.Sub(t.open.began), minTallyGap), maxTallyGap))
-		t.sent = append(t.sent, t.open.onWire(now, nil))
-	}
-	crowded := len(t.closed) > closedPerReport
-	t.closed = slices.DeleteFunc(t.closed, func(c tally) bool {
-		return now > c.expires || c.acknowledged && (c.sends >= closedSends || crowded)
-	})
-	room := closedPerReport
-	for _, repeats := range []bool{false, true} {
-		for i := range t.closed {
-			switch c := &t.closed[i]; {
-			case now < c.resend || repeats != (c.sends > 0):
-			case room == 0:
-				t.due = now
-			default:
-				t.sent = append(t.sent, c.onWire(now, new(c.edges)))
-				c.sends, c.resend, room = c.sends+1, now.Add(maxTallyGap), room-1
-			}
+	earlier := float64(max(from.Sub(t.dating.read), 0)) / float64(at.Sub(t.dating.read))
+	span := t.dating.advance(at, period)
+	before, missed := cmp.Or(t.last, u), span-millis(period)
+	if earlier *= span; missed > millis(period)/2 {
+		// A guess may cost half the energy of one reading, which is 0.5% of a job of 100.
+		doubt := missed * math.Abs(float64(before.draw-u.draw))
+		if earlier = missed / 2; missed > longestGuess || doubt > millis(period)*float64(min(before.draw, u.draw)) {
+			earlier, before = missed, usage{}
 		}
 	}
-	return t.sent
+	t.add(earlier, before)
+	t.add(span-earlier, u)
+	t.last = u
 }
 
-// soFar returns the open tally, if the node has a job. It is valid until the next call of either this or report.
-func (t *tallies) soFar(now clock.Time) []wire.Tally {
-	if t.open.name.Job == 0 {
-		return nil
-	}
-	t.sent = append(t.sent[:0], t.open.onWire(now, nil))
-	return t.sent
+func (t *tallies) add(millis float64, u usage) {
+	t.past.add(millis, u)
+	t.total.add(millis, u)
 }
 
-// acknowledge takes tallies that a root has.
-func (t *tallies) acknowledge(names []wire.TallyName) {
-	for i := range t.closed {
-		c := &t.closed[i]
-		c.acknowledged = c.acknowledged || slices.Contains(names, c.name)
+// hear takes in a grant. lag is by how long the sensor's readings trail the draw.
+func (t *tallies) hear(now clock.Time, g *wire.Grant, lag time.Duration) {
+	if said := g.Dating; said.Earliest != 0 {
+		said.Earliest, said.Latest = said.Earliest-lag.Milliseconds(), said.Latest-lag.Milliseconds()
+		t.dating.check(now, said, &t.past)
 	}
+	t.asked = append(t.asked[:0], g.Asks...)
+	t.past.keepFrom, t.past.keepUntil = t.past.end()-keptBefore, t.past.end()+keptAfter
+	at := t.dating.elapsed
+	if i := len(t.stints) - 1; i >= 0 && t.stints[i].job == g.Job && at-t.stints[i].until < millis(lease.NodeTerm) {
+		t.stints[i].until = at
+		return
+	}
+	t.stints = append(slices.Delete(t.stints, 0, max(len(t.stints)+1-maxStints, 0)), stint{g.Job, at, at})
 }
 
-func (t *tally) onWire(now clock.Time, edges *wire.Edges) wire.Tally {
-	w := wire.Tally{
-		Job: t.name.Job, ID: t.name.ID, Run: t.name.Run, Previous: t.previous, Edges: edges,
-		Age: uint64(now.Sub(t.began).Milliseconds()), Missed: uint64(t.missed.Milliseconds()),
-		Millis: uint64(t.measured.Milliseconds()), Joules: uint64(math.Round(t.joules)), Withheld: uint64(math.Round(t.withheld)),
+// fill gives a report the answers that are ready, and perhaps the node's counter. They are valid until the next call.
+func (t *tallies) fill(r *wire.Report) {
+	if r.Renew {
+		t.dating.noteReport(r.Clock)
 	}
-	for cause, span := range t.throttled {
-		w.Throttled[cause] = uint64(span.Milliseconds())
+	if !t.dating.found {
+		return
 	}
-	return w
+	t.answers, t.counters = t.answers[:0], t.counters[:0]
+	if !t.startSent {
+		t.counters, t.startSent = append(t.counters, t.counterAt(int64(t.past.start))), true
+	}
+	for _, span := range t.asked {
+		if float64(span.Until) <= t.past.end() {
+			t.answers = append(t.answers, t.tally(span))
+		}
+	}
+	if len(t.answers) > 0 { // the next question will begin where the last of these ends
+		latest := slices.MaxFunc(t.answers, func(a, b wire.Tally) int { return cmp.Compare(a.Until, b.Until) })
+		t.counters = append(t.counters, t.counterAt(latest.Until))
+	}
+	if (r.Renew || t.stopping) && t.latelyHadJob() {
+		t.counters = append(t.counters, t.counterAt(int64(t.past.end())/counterStep*counterStep))
+	}
+	r.Tallies, r.Counters = t.answers, t.counters
+}
+
+func (t *tallies) latelyHadJob() bool {
+	for _, s := range slices.Backward(t.stints) {
+		if s.job != 0 {
+			return t.dating.elapsed-s.until < keptBefore
+		}
+	}
+	return false
+}
+
+func (t *tallies) counterAt(at int64) wire.Counter {
+	s := t.total
+	t.past.sum(&s, float64(at), t.past.end(), math.MaxFloat32, -1)
+	return wire.Counter{At: at, Counts: s.onWire()}
+}
+
+func (t *tallies) tally(span wire.Span) wire.Tally {
+	from, until, slack := float64(span.From), float64(span.Until), float64(span.Slack)
+	tally := wire.Tally{Span: span}
+	var s sums
+	if span.Job == 0 {
+		t.past.sum(&s, from, until, slack, 1)
+	}
+	for _, stint := range t.stints {
+		began, ended := stint.from+t.dating.offset(), stint.until+t.dating.offset()
+		switch {
+		case span.Job == 0 || began >= until:
+		case stint.job == span.Job:
+			t.past.sum(&s, max(from, began), min(until, ended), slack, 1)
+			tally.Kept, tally.Left = 1, 0
+		case ended > from:
+			tally.Kept, tally.Left = 0, 1
+		}
+	}
+	if tally.Counts = s.onWire(); tally.Millis == span.Until-span.From { // or a draw might be a mean that reaches beyond the span
+		for i := range tally.Draws {
+			tally.Draws[i] = power.Watts(t.past.drawAt(from+(until-from)*(float64(i)+0.5)/float64(len(tally.Draws))) + 0.5)
+		}
+	}
+	return tally
 }
 
 // SendLastTallies is for an agent that is about to stop. It has no disk, so what it has not sent would be lost.
 func (a *Agent) SendLastTallies() {
-	if a.tallies.open.name.Job == 0 || !a.manager.IsValid() {
+	if !a.tallies.latelyHadJob() || !a.manager.IsValid() {
 		return
 	}
-	now := a.look()
-	a.tallies.setJob(now, a.hardware.Sample, 0)
-	a.unanswered = 0 // there is no later chance
-	a.send(now, false)
+	a.tallies.stopping = true
+	a.send(a.look(), false)
 }
 
-// countReading adds the sensor's new reading to the job's tally.
+// sensorLag returns by how long the middle of a reading's window lies before the middle of the time since the reading before.
+func (a *Agent) sensorLag() time.Duration {
+	if a.meter.counted > 0 {
+		return 0
+	}
+	return max(a.hardware.Window-a.hardware.Sample, 0) / 2
+}
+
+// countReading adds the sensor's reading to the node's past, if it is new.
 func (a *Agent) countReading(now clock.Time) {
-	u := usage{draw: cmp.Or(a.meter.counted, a.meter.draw), mayLack: a.meter.mayLack, throttled: a.meter.gauge.Throttled(), cause: min(a.grant.Cause, wire.NoLease)}
+	m := &a.meter
+	if m.sampled <= a.tallies.dating.read {
+		return
+	}
+	u := usage{draw: float32(cmp.Or(m.counted, m.draw)), mayLack: float32(m.mayLack), measured: 1, cause: min(a.grant.Cause, wire.Departing)}
 	if now >= a.writes.landed.Until {
 		u.cause = wire.NoLease
-	} else if a.grant.AtMax && a.writes.landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
-		u.throttled = false
 	}
-	a.tallies.count(a.meter.readingBegan(a.tallies.counted), a.meter.sampled, a.hardware.Sample, u)
+	if a.isThrottled(now, u.cause) {
+		u.throttled = 1
+	}
+	a.tallies.count(m.readingBegan(a.tallies.dating.read), m.sampled, a.hardware.Sample, u)
+}
+
+// isThrottled reports whether the last reading shows the node held under its demand. The gauge learns that demand by being
+// given more. A node at its floor or under a ramp is not given more, so there it is enough that it draws all of its setting.
+func (a *Agent) isThrottled(now clock.Time, cause wire.Cause) bool {
+	landed, span := a.writes.landed, a.hardware.Span()
+	if cause != wire.NoLease && a.grant.AtMax && landed.Cap >= a.grant.Floor+a.grant.Headroom { // as at the hardware's own highest setting
+		return false
+	}
+	setting := landed.At(now)
+	untried := !wire.Throttled(setting-landed.Floor, span) || cause == wire.ByRamp
+	return a.meter.gauge.Throttled() || untried && wire.Throttled(a.hardware.Max-setting, span) && a.meter.drawsAllOfSetting()
+}
+
+// drawsAllOfSetting reports whether the last reading is that of a node which is held back.
+func (m *meter) drawsAllOfSetting() bool {
+	if m.sheet.Flag {
+		return m.device.Sense().Throttled
+	}
+	lowest, _ := m.settings.between(m.sampled.Add(-lease.Settling(m.sheet.Window)), m.sampled)
+	return math.Abs(float64(m.draw-lowest)) <= float64(lowest)*(m.sheet.Error+m.sheet.Bias)+1
 }

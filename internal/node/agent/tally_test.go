@@ -6,120 +6,130 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
-func TestATallyLeavesOutAPauseAndIsSentThreeTimesOnceClosed(t *testing.T) {
-	const period = 100 * time.Millisecond
-	var counts tallies
-	var now clock.Time
-	read := func(samples int, u usage) {
-		for range samples {
-			now = now.Add(period)
-			counts.count(now.Add(-period), now, period, u)
+const leadersZero = 1_800_000_000_000
+
+// metered is an agent's tallies, with a sensor, a clock that may drift, and a leader some way off. Its times are true milliseconds.
+type metered struct {
+	tallies
+	now, leaderAhead int64
+	clock            clock.Time
+	drift            float64
+	out, back        int64 // the delays to the leader and from it
+	cut              bool
+	job              uint32
+	paused           bool
+}
+
+func newMetered() *metered {
+	m := &metered{tallies: newTallies(1), clock: 1}
+	m.draw(1000, 1000)
+	return m
+}
+
+// draw lets time pass at some watts, with a grant twice a second.
+func (m *metered) draw(watts float32, millis int64) {
+	for range millis / 50 {
+		m.now, m.clock = m.now+50, m.clock.Add(time.Duration(float64(period)*(1+m.drift)))
+		if m.paused {
+			continue
+		}
+		m.count(m.dating.read, m.clock, period, usage{draw: watts, measured: 1})
+		if leader := leadersZero + m.leaderAhead + m.now; m.now%500 == 0 && !m.cut {
+			m.fill(&wire.Report{Clock: m.clock, Renew: true})
+			m.hear(m.clock, &wire.Grant{Job: m.job, Dating: wire.Dating{Earliest: leader - m.back, Report: m.clock, Latest: leader + m.out}}, 0)
 		}
 	}
-	read(3, usage{draw: 1200})
-	counts.setJob(now, period, 7)
-	read(10, usage{draw: 2000, mayLack: 500, throttled: true, cause: wire.ByCircuit})
-	now = now.Add(time.Minute)
-	read(10, usage{draw: 3000})
-	now = now.Add(period / 2)
-	counts.setJob(now, period, 0)
+}
 
-	want := wire.Tally{Job: 7, ID: 1, Age: 62_050, Millis: 2050, Missed: 60_000, Joules: 5150, Withheld: 500, Throttled: [wire.Causes]uint64{wire.ByCircuit: 1000}}
-	sends := 0
-	for range 600 {
-		for _, got := range counts.report(now) {
-			if want.Edges = got.Edges; got != want || !got.Closed() {
-				t.Fatalf("got %+v, want %+v", got, want)
+func (m *metered) ask(from, until int64, job uint32) wire.Tally {
+	return m.tally(wire.Span{From: leadersZero + from, Until: leadersZero + until, Slack: 12, Job: job})
+}
+
+func wantTally(t *testing.T, got wire.Tally, millis, joules int64) {
+	t.Helper()
+	if got.Millis != millis || math.Abs(float64(got.Joules-joules)) > 0.002*float64(joules) {
+		t.Errorf("want %d J in %d ms, and the tally is %+v", joules, millis, got)
+	}
+}
+
+func TestEnergyIsCutAtTheLeadersDates(t *testing.T) {
+	for name, trouble := range map[string]func(*metered){
+		"nothing":            func(*metered) {},
+		"a delay one way":    func(m *metered) { m.back = 400 },
+		"a cut, with drift":  func(m *metered) { m.cut, m.drift = true, 0.05 },
+		"roots that are far": func(m *metered) { m.tallies, m.out, m.back = newTallies(m.clock), 300, 300 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMetered()
+			trouble(m)
+			m.draw(3100, 9000)
+			m.draw(1200, 6000)
+			for range 60 { // so the question comes two minutes late
+				m.draw(3100, 1000)
+				m.draw(1300, 1000)
 			}
-			sends++
-			counts.acknowledge([]wire.TallyName{got.Name()})
-		}
-		want.Age += 100
-		read(1, usage{draw: 1200})
-	}
-	if sends != closedSends {
-		t.Errorf("it was sent %d times", sends)
-	}
-}
-
-func TestTheRecentDrawKeepsItsStepsThroughNoiseAndOlderSwings(t *testing.T) {
-	var r recent
-	draw := func(samples int, level power.Watts) {
-		for i := range samples {
-			r.add(50*time.Millisecond, usage{draw: level + power.Watts(i%3-1)*40})
-		}
-	}
-	for range 100 {
-		draw(46, 3000)
-		draw(9, 1900)
-	}
-	draw(20, 1200)
-	draw(30, 2800)
-	joules, left := 0.0, 2500.0
-	for _, s := range r.onWire() {
-		part := min(float64(s.Millis), left)
-		joules, left = joules+part*float64(s.Watts)/1000, left-part
-	}
-	if want := 1200 + 1.5*2800; math.Abs(joules-want) > 10 {
-		t.Errorf("the last 2.5 s had %.0f J, want %.0f: %+v", joules, want, r.onWire())
-	}
-}
-
-func TestAClosedTallyIsStillSentTenSecondsIntoTheNextJob(t *testing.T) {
-	const period = 100 * time.Millisecond
-	var counts tallies
-	var lastSent clock.Time
-	counts.setJob(0, period, 7)
-	counts.setJob(0, period, 8)
-	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(period) {
-		for _, sent := range counts.report(now) {
-			if sent.Closed() {
-				lastSent = now
-				counts.acknowledge([]wire.TallyName{sent.Name()})
+			got := m.ask(10_000, 16_000, 0)
+			if wantTally(t, got, 6000, 7200); got.Draws[3] != 1200 {
+				t.Errorf("its draws are %v", got.Draws)
 			}
-		}
-	}
-	if since := lastSent.Sub(0); since < 10*time.Second || since > 20*time.Second {
-		t.Errorf("it was last sent after %v", since)
+		})
 	}
 }
 
-func TestAClosedTallyIsSentUntilARootHasIt(t *testing.T) {
-	const period, jobs = 100 * time.Millisecond, 40
-	counts := newTallies(1)
-	for job := range uint32(jobs + 1) {
-		counts.setJob(0, period, jobs-job)
+func TestAPauseIsNotMeasured(t *testing.T) {
+	m := newMetered()
+	m.paused = true
+	m.draw(1000, 2000)
+	m.paused = false
+	m.draw(1000, 2000)
+	wantTally(t, m.ask(0, 5000, 0), 3000, 3000)
+}
+
+func TestAnEndThatIsRememberedOnlyCoarselyLeavesAGap(t *testing.T) {
+	m := newMetered()
+	for range 2000 {
+		m.draw(3000, 1000)
+		m.draw(1000, 1000)
 	}
-	taken := map[uint32]bool{}
-	for now := clock.Time(0); now < clock.Time(3*time.Minute); now = now.Add(time.Second) {
-		for _, sent := range counts.report(now) {
-			if now > clock.Time(2*time.Minute) { // all before were lost
-				taken[sent.Job] = true
-				counts.acknowledge([]wire.TallyName{sent.Name()})
-			}
-		}
+	if got := m.ask(100_000, 101_000, 0); got.Millis != 0 || len(m.past.stretches) > maxStretches {
+		t.Errorf("%d stretches give %+v", len(m.past.stretches), got)
 	}
-	if len(taken) != jobs || len(counts.closed) > 0 {
-		t.Errorf("%d of %d arrived, and %d are still kept", len(taken), jobs, len(counts.closed))
+	wantTally(t, m.ask(0, 4_001_000, 0), 4_001_000, 8_001_000)
+}
+
+func TestAJumpOfTheLeadersClockChargesNothingTwice(t *testing.T) {
+	for ahead, measured := range map[int64]int64{800: 5000, -800: 4200} {
+		m := newMetered()
+		m.draw(1000, 1000)
+		m.leaderAhead = ahead
+		m.draw(1000, 3000)
+		wantTally(t, m.ask(0, 5000+ahead, 0), measured, measured)
 	}
 }
 
-func TestAnAgentThatStopsSendsAllThatItHasCounted(t *testing.T) {
-	b := newBench()
-	b.tallies.setJob(b.now, b.hardware.Sample, 7)
-	began := b.now
-	for range 10 {
-		b.tick()
+func TestASpanThatNamesAJobCountsOnlyWhileGrantsDid(t *testing.T) {
+	m := newMetered()
+	for _, m.job = range []uint32{7, 8} {
+		m.draw(1000, 5000)
 	}
+	left, kept := m.ask(3000, 11_000, 7), m.ask(8000, 11_000, 8)
+	if wantTally(t, left, 3000, 3000); left.Left != 1 || kept.Kept != 1 {
+		t.Errorf("the tallies are %+v and %+v", left, kept)
+	}
+}
+
+func TestAnAgentThatStopsSendsItsCounter(t *testing.T) {
+	b, m := newBench(), newMetered()
+	m.job = 7
+	m.draw(1000, 1300)
+	b.tallies, b.tallies.dating.read = m.tallies, b.now
 	b.SendLastTallies()
-	got := b.last().Tallies
-	if len(got) != 1 || !got[0].Closed() || int64(got[0].Millis+got[0].Missed) != b.now.Sub(began).Milliseconds() {
-		t.Errorf("after %v it sent %+v", b.now.Sub(began), got)
+	if got := b.last().Counters; len(got) != 1 || got[0].At != leadersZero+2300 || got[0].Joules != 2300 {
+		t.Errorf("it sent %+v", got)
 	}
 }
 
@@ -132,7 +142,7 @@ func TestANodeAtItsRegisteredMaximumIsNotCountedAsWaitingForWatts(t *testing.T) 
 			Anchor: b.now, Until: b.now.Add(lease.NodeTerm),
 		})
 		b.wait(time.Second)
-		if waited := b.tallies.open.throttled[wire.CatchingUp]; (waited > 100*time.Millisecond) == atMax {
+		if waited := b.tallies.total.throttled[wire.CatchingUp]; (waited > 100) == atMax {
 			t.Errorf("at its maximum: %v; it waited for %v", atMax, waited)
 		}
 	}

@@ -20,11 +20,12 @@ type JobRun struct {
 	Running    bool      `json:"running"`
 	Started    time.Time `json:"started"`
 	Ended      time.Time `json:"ended,omitzero"`
-	EndGuessed bool      `json:"end_guessed,omitempty" doc:"No root saw it end, and ended is when one last knew it to run"`
+	EndGuessed bool      `json:"end_guessed,omitempty" doc:"Its end was lost, as in a restore, and ended is when it was last known to run"`
+	Corrected  bool      `json:"corrected,omitempty" doc:"This record has replaced an earlier one, since a date was put right or more nodes have answered"`
 
 	EnergyJ   *int64  `json:"energy_j" doc:"What the sensors measured, which leaves out gap_s; null if they measured nothing"`
 	MeanDrawW *int64  `json:"mean_draw_w" doc:"Of the whole job, while it was measured"`
-	PeakDrawW *int64  `json:"peak_draw_w" doc:"The highest of its draws, taken once a second"`
+	PeakDrawW *int64  `json:"peak_draw_w" doc:"The highest of its draws, taken twice a second"`
 	MeasuredS float64 `json:"measured_s" doc:"The time that energy_j covers. While the job runs it is up to 6 s behind"`
 	GapS      float64 `json:"gap_s" doc:"The time in which it had its nodes and nothing was measured"`
 
@@ -35,9 +36,9 @@ type JobRun struct {
 
 // Hold is how long one thing throttled a job.
 type Hold struct {
-	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease"`
+	Code    string  `json:"code" enum:"cap,limit,circuit,ramp,catching_up,no_lease,departing"`
 	Limit   string  `json:"limit,omitempty" doc:"With the code limit: its name"`
-	Circuit string  `json:"circuit,omitempty" doc:"With the code circuit: its name. Empty for all beyond the five that throttled the job most"`
+	Circuit string  `json:"circuit,omitempty" doc:"With the code circuit: its name. Empty for all beyond the first eight that throttled the job"`
 	Seconds float64 `json:"seconds"`
 	Text    string  `json:"text"`
 }
@@ -70,7 +71,8 @@ type Period struct {
 type UsageRow struct {
 	Name   string `json:"name" doc:"Empty for the jobs that gave none"`
 	Others bool   `json:"others,omitempty" doc:"It stands for the names that there was no room for"`
-	Jobs   int64  `json:"jobs" doc:"Each run counts"`
+	Jobs   int64  `json:"jobs" doc:"A job counts once, on the day on which its first run ended"`
+	Runs   int64  `json:"runs" doc:"A job that was suspended or requeued has several"`
 
 	EnergyJ   *int64 `json:"energy_j" doc:"As measured, which leaves out gap_node_s; null if nothing was"`
 	WithheldJ *int64 `json:"withheld_j" doc:"An upper bound. The truth is anywhere from 0 to this"`

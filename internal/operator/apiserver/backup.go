@@ -42,7 +42,7 @@ func (s *server) backup(ctx context.Context, in *struct {
 // followWithRecords returns what writes a whole file. It takes a turn for each batch, so that neither a full archive nor a slow
 // caller holds up others. The first is read now, while a failure can still be explained; a later one aborts the answer.
 func (s *server) followWithRecords(ctx context.Context, start []byte) (func(io.Writer) error, error) {
-	if err := s.root.Jobs().Gather(ctx); err != nil {
+	if err := s.root.AwaitRecords(ctx); err != nil {
 		return nil, withoutRecords(err)
 	}
 	var cursor joblog.Cursor

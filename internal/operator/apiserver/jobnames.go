@@ -14,7 +14,7 @@ const mostIDs = 20
 
 // findJobByName is for a word that is no job's id. It finds the one running job of that name, or says which ids to ask for.
 func (s *server) findJobByName(ctx context.Context, name string) (api.JobReport, error) {
-	if parts := s.nameParts(name); parts != nil {
+	if parts := s.nameParts(ctx, name); parts != nil {
 		return api.JobReport{}, parts
 	}
 	var ids []string
@@ -38,9 +38,9 @@ func noSuchJob(id string) *api.Problem {
 }
 
 // nameParts returns nil unless the id is that of a heterogeneous job or of an array, whose parts and tasks have a record each.
-func (s *server) nameParts(id string) *api.Problem {
+func (s *server) nameParts(ctx context.Context, id string) *api.Problem {
 	for _, kind := range []struct{ mark, members string }{{"+", "parts"}, {"_", "tasks"}} {
-		if ids := s.root.Jobs().IDsWithPrefix(id+kind.mark, mostIDs+1); len(ids) > 0 {
+		if ids := s.root.JobIDs(ctx, id+kind.mark, mostIDs+1); len(ids) > 0 {
 			return problemf(api.CodeNotFound, "job %q has a record for each of its %s; ask for one of %s", id, kind.members, listIDs(ids))
 		}
 	}

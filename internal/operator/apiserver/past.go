@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
+	"wattlease/internal/root"
 	"wattlease/internal/root/joblog"
 )
 
@@ -21,7 +22,10 @@ func (s *server) job(ctx context.Context, in *struct {
 }
 
 func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) {
-	runs, err := s.root.Jobs().Job(ctx, id)
+	if err := s.barrier(ctx); err != nil {
+		return api.JobReport{}, err
+	}
+	runs, err := s.root.JobRuns(ctx, id)
 	switch {
 	case err != nil:
 		return api.JobReport{}, unreadable(err)
@@ -29,6 +33,12 @@ func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) 
 		return overview.DescribeJob(runs), nil
 	}
 	return api.JobReport{}, noSuchJob(id)
+}
+
+// barrier returns nil once this root has applied every change that was saved before the call. A leader that has been deposed lacks its successor's records.
+func (s *server) barrier(ctx context.Context) error {
+	_, err := afterBarrier(ctx, s, func(*root.Root) none { return none{} })
+	return err
 }
 
 func unreadable(err error) *api.Problem {
@@ -51,7 +61,10 @@ func (s *server) usage(ctx context.Context, in *api.UsageQuery) (a *answer[api.U
 		return nil, problemf(api.CodeInvalid, "the first day, %s, is after the last, %s; days are in UTC", q.Since.Format(time.DateOnly), q.Until.Format(time.DateOnly))
 	}
 	by := map[string]joblog.Grouping{"account": joblog.ByAccount, "user": joblog.ByUser, "partition": joblog.ByPartition}[q.By]
-	if err := s.root.Jobs().Gather(ctx); err != nil {
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.root.AwaitRecords(ctx); err != nil {
 		return nil, unreadable(err)
 	}
 	err := s.inTurn(ctx, func() error {

@@ -142,7 +142,7 @@ func (s *server) why(ctx context.Context, in *struct {
 		if problem, failed := errors.AsType[*api.Problem](err); failed && problem.Code != api.CodeNotFound {
 			return nil, problem // it may be a job whose record is out of reach
 		}
-		if parts := s.nameParts(in.Subject); parts != nil && unknown != nil {
+		if parts := s.nameParts(ctx, in.Subject); parts != nil && unknown != nil {
 			return nil, parts
 		}
 	}

@@ -115,6 +115,9 @@ func describeEnergy(run api.JobRun) string {
 	if run.GapS > 0 {
 		described = fmt.Sprintf("at least %s, with a gap: %s of the average node's time was not measured", described, api.Seconds(run.GapS))
 	}
+	if run.Corrected {
+		described += " (corrected)"
+	}
 	return described
 }
 
@@ -191,9 +194,9 @@ func rowName(row api.UsageRow) string {
 }
 
 func printUsage(p printer, report api.UsageReport) {
-	p.row(strings.ToUpper(report.By), "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED")
+	p.row(strings.ToUpper(report.By), "JOBS", "RUNS", "NODE-HOURS", "ENERGY", "SEEN-THROTTLED", "MAX-WITHHELD", "UNMEASURED")
 	for _, row := range report.Rows {
-		p.row(rowName(row), row.Jobs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
+		p.row(rowName(row), row.Jobs, row.Runs, fmt.Sprintf("%.1f", row.NodeS/3600), energy(row.EnergyJ),
 			share(row.ThrottledNodeS, row.NodeS), energy(row.WithheldJ), share(row.GapNodeS, row.NodeS))
 	}
 	footer := fmt.Sprintf("jobs that ended from %s to %s, in UTC", report.Since, report.Until)

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
 
 // DescribeJob takes a job's runs, the newest first.
-func DescribeJob(runs []joblog.Record) api.JobReport {
+func DescribeJob(runs []billing.Record) api.JobReport {
 	report := api.JobReport{JobRun: describeRun(&runs[0])}
 	for _, r := range runs[1:] {
 		report.Earlier = append(report.Earlier, describeRun(&r))
@@ -20,11 +21,11 @@ func DescribeJob(runs []joblog.Record) api.JobReport {
 	return report
 }
 
-func describeRun(r *joblog.Record) api.JobRun {
+func describeRun(r *billing.Record) api.JobRun {
 	perNode := func(nodeMillis int64) float64 { return seconds(int64(float64(nodeMillis) / r.MeanNodes())) }
 	run := api.JobRun{
-		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: describeOwner(r.Owner), Nodes: r.Nodes, Members: r.Members,
-		Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed,
+		ID: r.ID, Name: r.Title, Priority: r.Priority.String(), JobOwner: api.JobOwner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}, Nodes: r.Nodes, Members: r.Members,
+		Running: r.Ended == 0, Started: fromMillis(r.Started), Ended: fromMillis(r.Ended), EndGuessed: r.EndGuessed, Corrected: r.Corrects != 0,
 		MeasuredS: perNode(r.Measured), GapS: perNode(r.Sums.Gap), ThrottledS: perNode(r.Sums.Throttled), ThrottledBy: []api.Hold{},
 	}
 	if r.Measured > 0 {
@@ -47,9 +48,10 @@ var holdTexts = map[string]string{
 	"ramp":        "the ramp on the machine's draw",
 	"catching_up": "waits for watts that were on their way",
 	"no_lease":    "leases that ran out, leaving nodes at their floors",
+	"departing":   "devices that had not followed their grants, and were kept at their floors",
 }
 
-func describeHold(h joblog.Hold, held float64) api.Hold {
+func describeHold(h billing.Hold, held float64) api.Hold {
 	hold := api.Hold{Code: h.Code, Seconds: held, Text: holdTexts[h.Code]}
 	switch {
 	case h.Code == "limit" && h.Name == api.CapRamp:
@@ -121,23 +123,23 @@ func DescribeUsage(q api.UsageQuery, usage joblog.Usage) api.UsageReport {
 		report.Lost = append(report.Lost, api.Period{From: time.UnixMilli(p.From).UTC(), Until: time.UnixMilli(p.Until).UTC()})
 	}
 	for name, sums := range usage.Names {
-		if sums.Jobs > 0 {
-			report.Rows = append(report.Rows, usageRow(name, sums))
+		if sums.Runs > 0 {
+			report.Rows = append(report.Rows, usageRow(name, sums, usage.Repeats[name]))
 		}
 	}
 	slices.SortFunc(report.Rows, func(a, b api.UsageRow) int {
 		return cmp.Or(cmp.Compare(usage.Names[b.Name].Joules, usage.Names[a.Name].Joules), cmp.Compare(a.Name, b.Name))
 	})
-	if usage.Others.Jobs > 0 {
-		others := usageRow("", usage.Others)
+	if usage.Others.Runs > 0 {
+		others := usageRow("", usage.Others, usage.OtherRepeats)
 		others.Others = true
 		report.Rows = append(report.Rows, others)
 	}
 	return report
 }
 
-func usageRow(name string, s joblog.Sums) api.UsageRow {
-	row := api.UsageRow{Name: name, Jobs: s.Jobs, NodeS: seconds(s.Had), ThrottledNodeS: seconds(s.Throttled), GapNodeS: seconds(s.Gap)}
+func usageRow(name string, s billing.Sums, repeats int64) api.UsageRow {
+	row := api.UsageRow{Name: name, Jobs: s.Runs - repeats, Runs: s.Runs, NodeS: seconds(s.Had), ThrottledNodeS: seconds(s.Throttled), GapNodeS: seconds(s.Gap)}
 	if s.Gap < s.Had {
 		row.EnergyJ, row.WithheldJ = &s.Joules, &s.Withheld
 	}

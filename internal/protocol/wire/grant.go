@@ -39,6 +39,9 @@ type Grant struct {
 
 	Reprieve Reprieve // zero for none
 	Moved    bool     // the roots have another address for the node than its reports come from
+
+	Dating Dating
+	Asks   []Span // answer each with a Tally
 }
 
 // Route implements Message.
@@ -60,7 +63,8 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Anchor)
 	number(c, &m.Pace)
 	reprieved := m.Reprieve != Reprieve{} // few grants have one
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight, &m.AtMax)
+	metered := m.Dating != Dating{} || len(m.Asks) > 0
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight, &m.AtMax, &metered)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 	c.timing(&m.Timing)
@@ -69,6 +73,12 @@ func (m *Grant) fields(c *codec) {
 		number(c, &m.Reprieve.Until)
 	} else if c.decoding {
 		m.Reprieve = Reprieve{}
+	}
+	if metered {
+		m.Dating.fields(c)
+		list(c, &m.Asks)
+	} else if c.decoding {
+		m.Dating, m.Asks = Dating{}, m.Asks[:0]
 	}
 }
 

@@ -92,6 +92,8 @@ type Welcome struct {
 
 	Saved Commit // the latest, from a leader
 	Wall  uint64 // the time by a leader's roots, in the seconds that epochs count; 0 if it is unknown
+
+	Millis int64 // the time on a leader's clock for bills
 }
 
 // Route implements Message.
@@ -105,4 +107,5 @@ func (m *Welcome) fields(c *codec) {
 	c.flags(&m.Follower)
 	m.Saved.fields(c)
 	number(c, &m.Wall)
+	number(c, &m.Millis)
 }

@@ -23,15 +23,17 @@ const (
 	KindPing
 	KindPong
 	KindReached
-	KindTallies
+	_ // format 3 uses this number, and the two below
 	KindDraws
 	KindPartDraws
-	KindTallied
-	KindReceipt
+	_
+	_
 	KindCopied
 	KindRelayedProbe
 	KindRelayedAnnounce
 	KindLapses
+	KindQuestions
+	KindAnswers
 )
 
 // blanks returns a new message of each kind, indexed by it.
@@ -42,7 +44,7 @@ func blanks() []Message {
 		KindRevoke: &Revoke{}, KindRoster: &Roster{}, KindProgress: &Progress{}, KindReadings: &Readings{},
 		KindJobs: &Jobs{}, KindProbe: &Probe{},
 		KindSurvey: &Survey{}, KindPing: &Ping{}, KindPong: &Pong{}, KindReached: &Reached{},
-		KindTallies: &Tallies{}, KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindTallied: &Tallied{}, KindReceipt: &Receipt{},
+		KindDraws: &Draws{}, KindPartDraws: &PartDraws{}, KindQuestions: &Questions{}, KindAnswers: &Answers{},
 		KindCopied: &Copied{}, KindRelayedProbe: &RelayedProbe{}, KindRelayedAnnounce: &RelayedAnnounce{}, KindLapses: &Lapses{},
 	}
 }

@@ -37,8 +37,8 @@ type Report struct {
 	Awaits uint64 // one more than the Seq of the newest grant that has arrived under Fence; 0 from an older agent
 	Missed bool   // the grant before that one was lost
 
-	Tallies []Tally // one report every few seconds has those that are due
-	SoFar   bool    // Tallies has only the open one, as other renewals do. The manager passes it on only if this agent is not heard again
+	Tallies  []Tally   // for those of the last grant's Asks that it has the readings for
+	Counters []Counter // in the order of their times
 
 	Lapses []OwnLapse // its recent ones, the oldest first
 }
@@ -63,14 +63,16 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, &m.SoFar)
-	list(c, &m.Tallies)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool))
+	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
 	c.watts(&m.Floor)
 	c.watts(&m.Belief.Start)
 	c.watts(&m.FormerFloor)
 	list(c, &m.Lapses)
+	list(c, &m.Tallies)
+	list(c, &m.Counters)
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

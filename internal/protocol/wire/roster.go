@@ -50,6 +50,7 @@ type Member struct {
 	Priority     power.Priority
 	Parts        Parts
 	Serial       uint64 // of its valid key
+	Number       uint32 // names it in a Question
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -82,6 +83,7 @@ func (m *Member) fields(c *codec) {
 	} else if c.decoding {
 		m.Range, m.Timing, m.Parts = c.previous.settings, c.previous.timing, c.previous.parts
 	}
+	number(c, &m.Number)
 }
 
 // Jobs is a page of the jobs of an enclave's members, in roster order. It stands for the

@@ -1,18 +1,19 @@
 package wire
 
 import (
-	"cmp"
-	"fmt"
 	"math"
-	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/ranges"
 )
 
-// Agents count what their nodes draw for each job, and managers pass that on to every root.
-// No lease depends on any of it.
+// The root leader asks what some nodes drew in some span of time. Their manager passes the span on in its grants, each
+// agent answers in a report, and the manager returns the sum. No lease depends on any of it.
+//
+// All times in this file are milliseconds on the leader's clock for bills; see package billing.
 
-// JobTag returns the short form of a job's key that grants and tallies carry. It is 0 for no job.
+// JobTag returns the short form of a job's key that grants carry. It is 0 for no job.
 func JobTag(key uint64) uint32 { return uint32(min(key, 1+key%math.MaxUint32)) }
 
 // Cause says what holds a node under its want.
@@ -25,7 +26,8 @@ const (
 	ByCircuit
 	ByRamp
 	NoLease
-	Causes // counts them
+	Departing // it is kept at its floor, since its device has not followed its grants
+	Causes    // counts them
 )
 
 // Throttled reports whether a node lacks more than the steps that shares move in.
@@ -34,233 +36,205 @@ func Throttled(lacks, span power.Watts) bool { return lacks > span/50 }
 // Fell reports whether a node's draw has fallen by enough for a ramp to take note.
 func Fell(by, span power.Watts) bool { return by > span/20 }
 
-// Tally is all that one run of an agent has counted since its node was given a job.
-// So the newest stands for all before it, whichever manager passed them on.
+// Dating tells an agent the leader's time. Both bounds hold however long any message was on its way.
+type Dating struct {
+	Earliest int64      // the time as the grant was sent is no earlier; 0 in a grant that says nothing of it
+	Report   clock.Time // the Clock of an earlier report
+	Latest   int64      // the time as that report was sent is no later
+}
+
+// Span is a time that nodes are asked about.
+type Span struct {
+	From, Until int64
+
+	// Slack is by how many milliseconds of its draw a node's energy may be wrong at each end. If
+	// the agent no longer remembers its draw there so finely, it leaves that time unmeasured.
+	Slack uint32
+
+	Job uint32 // if it is not 0, only the time counts in which the node's grants named this job
+}
+
+// Counts is what nodes' sensors have shown over some time.
+type Counts struct {
+	Millis    int64 // for which they were read
+	Joules    int64
+	Withheld  int64 // the most joules that their settings can have kept from them
+	Throttled [Causes]int64
+}
+
+// Add takes a sign of 1 or -1. No count falls below 0.
+func (c *Counts) Add(other Counts, sign int64) {
+	add := func(to *int64, more int64) { *to = max(*to+sign*more, 0) }
+	add(&c.Millis, other.Millis)
+	add(&c.Joules, other.Joules)
+	add(&c.Withheld, other.Withheld)
+	for cause, millis := range other.Throttled {
+		add(&c.Throttled[cause], millis)
+	}
+}
+
+// Tally is the answer for a Span, of one node or summed over several.
 type Tally struct {
-	Job      uint32 // as in Grant
-	Previous uint32 // the job that the node had before
-	ID       uint32 // tells it from the job's other tallies
-	Run      uint32 // tells its agent from another that has chosen the same ID; 0 from an older agent or manager
+	Span
+	Counts
+	Draws [4]power.Watts // at evenly spaced instants of the span
 
-	// Times are milliseconds on the node's clock.
-	Age       uint64 // since it opened. A manager adds the time for which it has kept it
-	Millis    uint64 // for which the sensor was read
-	Missed    uint64 // for which it was not
-	Joules    uint64
-	Withheld  uint64 // the most joules that its settings can have kept from it; a guess from an older agent
-	Throttled [Causes]uint64
-
-	Edges *Edges // nil until it is closed
+	// If the span names a job, these count the nodes whose last grant before its end named that job, and those whose last named another or none.
+	Kept, Left uint32
 }
 
-// TallyRun returns the short form of an agent's run that its tallies carry. It is not 0.
-func TallyRun(run uint64) uint32 { return max(uint32(run>>32), 1) }
-
-// TallyLife is how long an agent repeats a closed tally that no root has acknowledged.
-const TallyLife = 5 * time.Minute
-
-// Closed reports whether the node has left the job.
-func (t *Tally) Closed() bool { return t.Edges != nil }
-
-// Edges says what a node drew just before it heard of its job's start, and of its end.
-type Edges struct {
-	Opening, Closing Recent
-
-	Timed   bool        // the stretches have their time throttled, as an older agent's or manager's do not
-	MayLack power.Watts // the most that its setting can have kept from it during Opening
+// Join adds other nodes' tally for the same span.
+func (t *Tally) Join(other *Tally) {
+	t.Add(other.Counts, 1)
+	t.Kept, t.Left = t.Kept+other.Kept, t.Left+other.Left
+	for i, draw := range other.Draws {
+		t.Draws[i] += draw
+	}
 }
 
-// String keeps addresses out of the simulator's traces.
-func (e *Edges) String() string { return fmt.Sprint(*e) }
-
-// Stretches is how many a Recent has.
-const Stretches = 8
-
-// Recent is a node's draw, going back from some time as far as it was measured with no break.
-type Recent [Stretches]Stretch
-
-// Stretch is a time of about even draw.
-type Stretch struct {
-	Millis, Watts uint32
-	Uneven        uint32 // about how many joules the mean misplaces within it; 0 from an older agent or manager
-
-	Throttled uint8 // percent of its time
-	Cause     Cause // of most of that
+// Counter is all that one run of an agent had counted by some time. An agent has no disk, so its manager keeps the last few in case it dies.
+type Counter struct {
+	At int64
+	Counts
 }
 
-// Tallies passes some on to a root.
-type Tallies struct {
-	Session
-	List []Tally
+// MaxAsked is how many nodes one Question names, so that it and its Answer fit a datagram however their numbers are scattered.
+const MaxAsked = 128
+
+// Question asks for the Tally of some nodes, by their Member.Number.
+type Question struct {
+	Run   uint64 // comes back in the answer
+	Nodes ranges.Set
+	Span
 }
 
-// TallyName tells a tally from all others.
-type TallyName struct {
-	Job, ID, Run uint32
-}
-
-// Name returns the tally's.
-func (t *Tally) Name() TallyName { return TallyName{t.Job, t.ID, t.Run} }
-
-// Tallied tells a manager of closed tallies that the leading root has on its disk.
-type Tallied struct {
-	Session
-	List []TallyName
-}
-
-// Receipt passes that on to an agent that has sent those tallies again.
-type Receipt struct {
-	Node   string
-	Serial uint64
-	List   []TallyName
-}
-
-// Draws tells a root what jobs draw at one instant, on all of a manager's nodes.
-type Draws struct {
-	Session
-	Jobs []JobDraw
-}
-
-// JobDraw sums the readings of some of a job's nodes.
-type JobDraw struct {
-	Job              uint32
-	Nodes, Throttled uint32
-	Draw             power.Watts
-}
-
-// PartDraws tells a root, once a second, how the parts of circuits in one enclave stand.
-type PartDraws struct {
+// Questions go from the leader to an enclave's manager, and are repeated until they are answered.
+type Questions struct {
 	Session
 	Enclave string
-	Energy  []PartEnergy // only the leader is told
-	Holds   []PartHold
+	List    []Question
 }
 
-// PartEnergy is what a part's nodes that answer have drawn since the last word of it.
-type PartEnergy struct {
-	Part   uint32
-	Joules uint64
+// Answer is for some or all of a Question's nodes. Its span may end sooner than was asked.
+type Answer struct {
+	Run   uint64
+	Nodes ranges.Set
+	Tally
+	Parts []PartHold // divide its time throttled by circuits
 }
 
-// PartHold counts the nodes of one job that a part's circuit throttles.
+// PartHold is for how many node-milliseconds a part's circuit throttled some nodes.
 type PartHold struct {
-	Part, Job, Nodes uint32
+	Part   uint32
+	Millis int64
+}
+
+// Answers go from an enclave's manager to the leader.
+type Answers struct {
+	Session
+	Enclave string
+	List    []Answer
 }
 
 // Route implements Message.
-func (m *PartDraws) Route() Route { return m.up(KindPartDraws) }
+func (m *Questions) Route() Route { return m.down(KindQuestions) }
 
 // Route implements Message.
-func (m *Tallies) Route() Route { return m.up(KindTallies) }
+func (m *Answers) Route() Route { return m.up(KindAnswers) }
 
-// Route implements Message.
-func (m *Draws) Route() Route { return m.up(KindDraws) }
-
-// Route implements Message.
-func (m *Tallied) Route() Route { return m.down(KindTallied) }
-
-// Route implements Message.
-func (m *Receipt) Route() Route {
-	return Route{KindReceipt, RoleManager, RoleNode, m.Node, m.Serial, 0}
+func (d *Dating) fields(c *codec) {
+	if number(c, &d.Earliest); d.Earliest != 0 {
+		number(c, &d.Report)
+		number(c, &d.Latest)
+	} else if c.decoding {
+		*d = Dating{}
+	}
 }
 
-func (n *TallyName) fields(c *codec) {
-	number(c, &n.Job)
-	number(c, &n.ID)
-	number(c, &n.Run)
+func (s *Span) fields(c *codec) {
+	number(c, &s.From)
+	number(c, &s.Until)
+	number(c, &s.Slack)
+	number(c, &s.Job)
 }
 
-func (m *Tallied) fields(c *codec) {
-	m.Session.fields(c)
-	list(c, &m.List)
-}
-
-func (m *Receipt) fields(c *codec) {
-	c.node(&m.Node, &m.Serial)
-	list(c, &m.List)
+func (c *codec) counts(n *Counts) {
+	number(c, &n.Millis)
+	number(c, &n.Joules)
+	number(c, &n.Withheld)
+	for i := range n.Throttled {
+		number(c, &n.Throttled[i])
+	}
 }
 
 func (t *Tally) fields(c *codec) {
-	number(c, &t.Job)
-	number(c, &t.ID)
-	number(c, &t.Previous)
-	number(c, &t.Age)
-	number(c, &t.Missed)
-	number(c, &t.Millis)
-	number(c, &t.Joules)
-	number(c, &t.Withheld)
-	for i := range t.Throttled {
-		number(c, &t.Throttled[i])
+	t.Span.fields(c)
+	c.counts(&t.Counts)
+	for i := range t.Draws {
+		c.watts(&t.Draws[i])
 	}
-	closed := t.Closed()
-	c.flags(&closed)
-	if c.decoding {
-		t.Edges = nil // whoever got the last may have kept it
-	}
-	if closed {
-		t.Edges = cmp.Or(t.Edges, new(Edges))
-		t.Edges.Opening.fields(c)
-		t.Edges.Closing.fields(c)
-	}
-	number(c, &t.Run)
-	for i := 0; closed && i < Stretches; i++ {
-		number(c, &t.Edges.Opening[i].Uneven)
-		number(c, &t.Edges.Closing[i].Uneven)
-	}
-	if closed {
-		t.Edges.throttleFields(c)
-	}
+	number(c, &t.Kept)
+	number(c, &t.Left)
 }
 
-func (e *Edges) throttleFields(c *codec) {
-	c.flags(&e.Timed)
-	c.watts(&e.MayLack)
-	for _, recent := range []*Recent{&e.Opening, &e.Closing} {
-		for i := range recent {
-			number(c, &recent[i].Throttled)
-			number(c, &recent[i].Cause)
+func (n *Counter) fields(c *codec) {
+	number(c, &n.At)
+	c.counts(&n.Counts)
+}
+
+// set codes each entry as its distance from the one before. A decoded set has storage of its own, and may be kept.
+func (c *codec) set(s *ranges.Set) {
+	if n := c.length(len(*s), 2*MaxAsked); c.decoding {
+		*s = append(ranges.Set(nil), make(ranges.Set, n)...)
+	}
+	var last uint32
+	for i, entry := range *s {
+		distance := entry - last
+		number(c, &distance)
+		if last += distance; c.decoding {
+			(*s)[i] = last
 		}
 	}
 }
 
-func (r *Recent) fields(c *codec) {
-	for i := range r {
-		number(c, &r[i].Millis)
-		number(c, &r[i].Watts)
-	}
+// IsAskable reports whether a decoded list is a set that a Question or an Answer may have.
+func IsAskable(nodes ranges.Set) bool {
+	return len(nodes) > 0 && nodes.Valid() && nodes.Size() <= MaxAsked
 }
 
-func (m *Tallies) fields(c *codec) {
+func (q *Question) fields(c *codec) {
+	number(c, &q.Run)
+	c.set(&q.Nodes)
+	q.Span.fields(c)
+}
+
+func (m *Questions) fields(c *codec) {
 	m.Session.fields(c)
+	c.name(&m.Enclave)
 	list(c, &m.List)
 }
 
-func (m *Draws) fields(c *codec) {
-	m.Session.fields(c)
-	list(c, &m.Jobs)
-}
-
-func (d *JobDraw) fields(c *codec) {
-	number(c, &d.Job)
-	number(c, &d.Nodes)
-	number(c, &d.Throttled)
-	c.watts(&d.Draw)
-}
-
-func (m *PartDraws) fields(c *codec) {
-	m.Session.fields(c)
-	c.name(&m.Enclave)
-	list(c, &m.Energy)
-	list(c, &m.Holds)
-}
-
-func (e *PartEnergy) fields(c *codec) {
-	number(c, &e.Part)
-	number(c, &e.Joules)
+func (a *Answer) fields(c *codec) {
+	number(c, &a.Run)
+	c.set(&a.Nodes)
+	a.Tally.fields(c)
+	list(c, &a.Parts)
 }
 
 func (h *PartHold) fields(c *codec) {
 	number(c, &h.Part)
-	number(c, &h.Job)
-	number(c, &h.Nodes)
+	number(c, &h.Millis)
+}
+
+func (m *Answers) fields(c *codec) {
+	m.Session.fields(c)
+	c.name(&m.Enclave)
+	list(c, &m.List)
+}
+
+// skipList stands in the place of a list that the last release sends and this one does not use.
+func (c *codec) skipList() {
+	for range c.length(0, MaxMessage) {
+		c.take(c.length(0, MaxMessage))
+	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/water"
 )
 
@@ -46,8 +47,19 @@ func (f filler) fill(v reflect.Value) {
 			c[i] = c[max(0, i-1)] + int64(f.upTo(1<<29-1)*f.upTo(1))
 		}
 		*p = []*water.Curve{nil, c, c, c}[f.upTo(3)]
-	case **Edges:
-		*p = []*Edges{nil, filled[Edges](f)}[f.upTo(1)]
+	case *ranges.Set: // as scattered as a set can be among four million nodes
+		*p = nil
+		for i := range uint32(f.upTo(MaxAsked-1) + 1) {
+			*p = append(*p, i<<15, i<<15+1)
+		}
+	case *[]Question: // one may fill most of a page
+		*p = []Question{*filled[Question](f)}
+	case *[]Answer:
+		*p = []Answer{*filled[Answer](f)}
+	case *Dating:
+		if f.fillKind(v); p.Earliest == 0 {
+			*p = Dating{}
+		}
 	case *netip.AddrPort:
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
 	case *float64:
@@ -93,7 +105,7 @@ func (f filler) messages() []Message {
 		filled[Announce](f), filled[Probe](f), filled[Call](f), filled[Report](f), filled[Grant](f), filled[Hello](f), filled[Welcome](f),
 		filled[Summary](f), filled[Offer](f), filled[Revoke](f), filled[Roster](f), filled[Progress](f), filled[Readings](f),
 		filled[Survey](f), filled[Ping](f), filled[Pong](f), filled[Reached](f),
-		filled[Jobs](f), filled[Tallies](f), filled[Draws](f), filled[PartDraws](f), filled[Tallied](f), filled[Receipt](f), filled[Copied](f),
+		filled[Jobs](f), filled[Draws](f), filled[PartDraws](f), filled[Questions](f), filled[Answers](f), filled[Copied](f),
 		filled[RelayedProbe](f), filled[RelayedAnnounce](f), filled[Lapses](f),
 	}
 }
@@ -110,7 +122,7 @@ func TestEveryFieldSurvivesARoundTrip(t *testing.T) {
 			}
 		}
 	}
-	if len(f.messages()) != len(d.messages)-1 {
+	if len(f.messages()) != len(slices.DeleteFunc(d.messages, func(m Message) bool { return m == nil })) {
 		t.Error("a kind of message is not tested")
 	}
 }
@@ -151,6 +163,8 @@ func TestPagesFitBesideTheLongestHeader(t *testing.T) {
 		checkPages(t, f, func(p []Member) Message { return &Roster{Tenure: tenure, Page: page, Members: p} })
 		checkPages(t, f, func(p []Step) Message { return &Progress{Tenure: tenure, Steps: p} })
 		checkPages(t, f, func(p []Reading) Message { return &Readings{Tenure: tenure, Page: page, Nodes: p} })
+		checkPages(t, f, func(p []Question) Message { return &Questions{tenure.Session, tenure.Enclave, p} })
+		checkPages(t, f, func(p []Answer) Message { return &Answers{tenure.Session, tenure.Enclave, p} })
 		summary, offer := filled[Summary](filler{}), filled[Offer](filler{})
 		checkPages(t, f, func(p []Use) Message { summary.Uses = p; return summary })
 		checkPages(t, f, func(p []PartOffer) Message { offer.Parts = p; return offer })

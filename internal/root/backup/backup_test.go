@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
@@ -66,7 +67,7 @@ func expectAllRecords(t *testing.T, path string) {
 		t.Fatal(err)
 	}
 	usage, err := jobs.Usage(joblog.ByAccount, 0, joblog.DayOf(b.Taken))
-	if want := (joblog.Sums{Jobs: 38, Joules: 1_101_538, Withheld: 248_347, Had: 470_200, Throttled: 327_456}); usage.Names["physics"] != want {
+	if want := (billing.Sums{Runs: 38, Joules: 1_101_538, Withheld: 248_347, Had: 470_200, Throttled: 327_456}); usage.Names["physics"] != want {
 		t.Errorf("%+v, and the error %v", usage, err)
 	}
 	file[29] ^= 1 // in the comment

@@ -19,6 +19,7 @@ const maxNamed = 8
 
 var codes = [wire.Causes]string{
 	wire.CatchingUp: "catching_up", wire.ByCap: "cap", wire.ByCircuit: ByCircuit, wire.ByRamp: "ramp", wire.NoLease: "no_lease",
+	wire.Departing: "departing",
 }
 
 // Hold is how long one thing throttled a job.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+
+	"wattlease/internal/root/billing"
 )
 
 // An archive goes by the days that it has, and not by a clock, so a wrong one deletes nothing.
@@ -21,31 +23,34 @@ const (
 	// maxBytes bounds the records. Past it the oldest days go early, and a day that has it all takes no more.
 	maxBytes = 256 << 20
 
-	// format is that of the file. Format 1 had no checksums; see upgrade.
-	format = 2
+	// A file has the first of these formats until its log has format 4, so that the last release can read it. Format 1 had no checksums; see upgrade.
+	formerFormat, format = 2, 3
 )
 
-var (
-	bookBucket = []byte("book")
-	headKey    = []byte("head")
-)
+var headKey = []byte("head")
 
 type head struct {
 	Format int
 	ID     uint64 // random, so that others can tell a new file from the one that they were copying; see branch
 	Sealed Day    // the days up to this one have only their totals
 	Bytes  int    // of the records
-	Place  uint64 // the last that the feed has given out
+	Place  uint64 // the last that the feed has given out to anything but a numbered record
 
-	Cursors map[int]Cursor // how far each other root's feed has been copied
+	position
+	Dropped uint64 `cbor:",omitempty"` // the highest number of any record that has gone with its day
 	Lacks   lack
-	Earlier []Cursor `cbor:",omitempty"` // its former IDs, each with the last place that was given out under it
+
+	// These are for the records of format 3; see format3.go.
+	Cursors map[int]Cursor // how far each other root's have been copied
+	Merged  []int          `cbor:",omitempty"` // the roots whose records have all been
+	Native  bool           `cbor:",omitempty"` // it began with all of them, if there were any
+	Earlier []Cursor       `cbor:",omitempty"` // its former IDs, each with the last place that was given out under it
 }
 
 type storedRecord struct {
 	_      struct{} `cbor:",toarray"`
 	Place  uint64   // in the feed
-	Record Record
+	Record billing.Record
 }
 
 // archive holds the records of ended jobs, and their totals by day, in one bbolt file.
@@ -64,7 +69,7 @@ type contents struct {
 	ended  table // the day, then jobKey, to nothing
 	totals table // totalsKey to storedTotals
 	feed   table // a place to 'j' and a jobKey, or 't' and a totalsKey
-	book   table // a sequence number to one of Book.pieces
+	book   table // a sequence number to one of formerBook.pieces
 	meta   table // headKey to the head
 }
 
@@ -103,7 +108,7 @@ func openBolt(path string) (*archive, error) {
 }
 
 // createArchive gives the file its name only once fill has succeeded, so that a file with that name has all its parts.
-func createArchive(path string, lacks lack, fill func(*archive) error) error {
+func createArchive(path string, h head, fill func(*archive) error) error {
 	draft := path + ".new"
 	defer os.Remove(draft)
 	if err := os.RemoveAll(draft); err != nil {
@@ -122,7 +127,8 @@ func createArchive(path string, lacks lack, fill func(*archive) error) error {
 				return err
 			}
 		}
-		return c.meta.put(headKey, encode(head{Format: format, ID: rand.Uint64(), Cursors: map[int]Cursor{}, Lacks: lacks}))
+		h.Format, h.ID, h.Cursors = formerFormat, rand.Uint64(), map[int]Cursor{}
+		return c.meta.put(headKey, encode(h))
 	})
 	if err != nil {
 		return err
@@ -186,42 +192,59 @@ func (a *archive) update(edit func(*change) error) error {
 
 func idPrefix(id string) []byte { return append(binary.AppendUvarint(nil, uint64(len(id))), id...) }
 
-func jobKey(k Key) []byte { return binary.BigEndian.AppendUint64(idPrefix(k.ID), uint64(k.Started)) }
+func jobKey(k billing.Key) []byte {
+	return binary.BigEndian.AppendUint64(idPrefix(k.ID), uint64(k.Started))
+}
 
-func endedKey(r *Record) []byte {
-	return append(binary.BigEndian.AppendUint32(nil, uint32(r.day())), jobKey(r.Key)...)
+func endedKey(r *billing.Record) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(dayOf(r))), jobKey(r.Key)...)
 }
 
 func placeKey(place uint64) []byte { return binary.BigEndian.AppendUint64(nil, place) }
 
-// put keeps a record, unless it has one as good. The totals of a sealed day may have it already.
-func (c *change) put(r Record) error {
+// put keeps a record, unless it has a later one of the same run. The totals of a sealed day may have it already.
+func (c *change) put(r billing.Record) error {
 	key := jobKey(r.Key)
 	var old *storedRecord
 	oldSize, err := c.jobs.get(key, &old)
-	if err != nil {
-		return err
-	}
 	switch {
-	case old != nil && r.outlives(&old.Record):
-		return c.put(*r.Afterwards)
-	case old != nil && old.Record.outlives(&r):
-		if err := errors.Join(c.count(&old.Record, -1), c.remove(old, oldSize)); err != nil {
-			return err
-		}
-		return errors.Join(c.put(r), c.put(*old.Record.Afterwards))
-	case r.day() <= c.Sealed || old != nil && !r.better(&old.Record):
-		return nil
-	case old == nil && c.Bytes > c.maxBytes && r.day() == c.oldestDay():
+	case err != nil || dayOf(&r) <= c.Sealed:
+		c.Dropped = max(c.Dropped, r.Number)
+		return err
+	case old == nil && c.Bytes > c.maxBytes && dayOf(&r) == c.oldestDay():
 		c.refused++
 		return nil
+	case old == nil:
+		return c.insert(key, r)
+	case !replaces(&r, &old.Record):
+		return c.putAfterwards(&r, &old.Record)
 	}
-	if old != nil {
-		if err := errors.Join(c.count(&old.Record, -1), c.remove(old, oldSize)); err != nil {
-			return err
-		}
+	return errors.Join(c.count(&old.Record, -1), c.remove(old, oldSize), c.insert(key, r), c.putAfterwards(&old.Record, &r))
+}
+
+// replaces compares two records of one run. A correction replaces what came before it. Otherwise a
+// recovery has lost the first record and the run has been recorded again, and then the first one stands.
+func replaces(r, old *billing.Record) bool {
+	switch {
+	case r.Number == 0 && old.Number == 0:
+		return fuller(r, old)
+	case r.First() == old.First():
+		return r.Number > old.Number
 	}
-	place, err := c.publish('j', key)
+	return r.First() < old.First()
+}
+
+// putAfterwards keeps the part of a dropped record that follows a recovery, if the run had ended before that.
+func (c *change) putAfterwards(dropped, kept *billing.Record) error {
+	again := dropped.First() != kept.First() || dropped.Number == 0 && kept.Afterwards == nil
+	if dropped.Afterwards == nil || !again || kept.Ended > dropped.Afterwards.Started {
+		return nil
+	}
+	return c.put(*dropped.Afterwards)
+}
+
+func (c *change) insert(key []byte, r billing.Record) error {
+	place, err := c.publish('j', key, r.Number)
 	value := encode(storedRecord{Place: place, Record: r})
 	c.Bytes += len(value)
 	return errors.Join(err, c.jobs.put(key, value), c.ended.put(endedKey(&r), nil), c.count(&r, 1))
@@ -282,6 +305,7 @@ func (c *change) seal(last Day) error {
 	for _, key := range keys {
 		var stored storedRecord
 		size, err := c.jobs.get(key, &stored)
+		c.Dropped = max(c.Dropped, stored.Record.Number)
 		if err := errors.Join(err, c.remove(&stored, size)); err != nil {
 			return err
 		}
@@ -290,10 +314,10 @@ func (c *change) seal(last Day) error {
 }
 
 // records returns a job's last runs, the newest first.
-func (a *archive) records(id string, most int) (records []Record, _ error) {
+func (a *archive) records(id string, most int) (records []billing.Record, _ error) {
 	err := a.view(func(c *contents) error {
 		cursor, prefix := c.jobs.bucket.Cursor(), idPrefix(id)
-		cursor.Seek(jobKey(Key{id, -1})) // past them all
+		cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past them all
 		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < most; key, value = cursor.Prev() {
 			var stored storedRecord
 			if _, err := c.jobs.read(key, value, &stored); err != nil {
@@ -306,23 +330,25 @@ func (a *archive) records(id string, most int) (records []Record, _ error) {
 	return records, err
 }
 
-// save takes nil for no book, and returns how many records there was no room for.
-func (a *archive) save(records []Record, book [][]byte, missed ...Period) (refused int, _ error) {
+// save returns how many records there was no room for.
+func (a *archive) save(n news, now int64) (refused int, _ error) {
 	err := a.update(func(c *change) error {
-		c.Lacks.add(missed...)
-		for _, r := range records {
-			if r.prompt && r.day() <= c.Sealed {
-				r.Booked = c.dayInPlaceOf(r.day())
+		c.Lacks.add(n.missed.After, n.missed.Periods...)
+		for _, r := range n.records {
+			if justEnded := max(now-r.Ended, r.Ended-now) < dayMillis; justEnded && dayOf(&r) <= c.Sealed {
+				r.Booked = uint32(c.dayInPlaceOf(dayOf(&r)))
 			}
 			if err := c.put(r); err != nil {
 				return err
 			}
 		}
-		refused = c.refused
-		if book == nil {
+		if refused, c.position = c.refused, n.position; c.Last != 0 {
+			c.Format = format
+		}
+		if c.Native = c.Native && !n.converts; n.book == nil {
 			return nil
 		}
-		return c.putBook(book)
+		return c.putBook(n.book)
 	})
 	return refused, err
 }
@@ -335,44 +361,4 @@ func (c *change) dayInPlaceOf(sealed Day) Day {
 		return 0
 	}
 	return max(days[len(days)-1], c.Sealed+1)
-}
-
-func (c *change) putBook(pieces [][]byte) (err error) {
-	tx := c.book.bucket.Tx()
-	if err := tx.DeleteBucket(bookBucket); err != nil {
-		return err
-	}
-	if c.book.bucket, err = tx.CreateBucket(bookBucket); err != nil {
-		return err
-	}
-	c.book.bucket.FillPercent = 1
-	for i, piece := range pieces {
-		if err := c.book.put(placeKey(uint64(i)), piece); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// book returns the one that was last saved, or an empty one.
-func (a *archive) book() (*Book, error) {
-	book := NewBook()
-	err := a.view(func(c *contents) error {
-		if c.book.bucket == nil {
-			book.Exact = false
-			return nil
-		}
-		return c.book.bucket.ForEach(func(place, piece []byte) error {
-			var into any = book
-			if bytes.Equal(place, placeKey(0)) {
-				book.Exact = false // unless the piece says so
-			} else {
-				r := new(run)
-				book.Runs, into = append(book.Runs, r), r
-			}
-			_, err := c.book.read(place, piece, into)
-			return err
-		})
-	})
-	return book.index(), err
 }

@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"wattlease/internal/root/state"
+	"wattlease/internal/root/billing"
 	_ "wattlease/internal/testutil/fixedseed"
 )
 
@@ -30,66 +31,84 @@ func feedOf(k *Keeper) Fetch {
 	return func(after Cursor) ([]byte, error) { return k.Feed(after), nil }
 }
 
-func ended(id string, day Day, user string, joules int64) Record {
-	return Record{
-		Key: Key{id, 1}, Ended: day.Time().UnixMilli() + 1, Owner: state.Owner{User: user},
-		Nodes: 1, Measured: joules, Sums: Sums{Jobs: 1, Joules: joules},
+func ended(id string, day Day, user string, joules int64) billing.Record {
+	return billing.Record{
+		Label: billing.Label{Key: billing.Key{ID: id, Started: 1}, Owner: billing.Owner{User: user}}, Ended: day.Time().UnixMilli() + 1,
+		Nodes: 1, Measured: joules, Sums: billing.Sums{Runs: 1, Joules: joules},
 	}
 }
 
-func TestRootsThatCopyEachOtherCountEachJobOnceAtItsBest(t *testing.T) {
+// copyAll fetches the records after a number.
+func copyAll(to, from *Keeper, after uint64) {
+	must(0, to.fetchRange(feedOf(from), must(to.head()), Cursor{Place: after}, func(*change, Cursor) bool { return true }))
+}
+
+func numbered(r billing.Record, number, corrects uint64) billing.Record {
+	r.Number, r.Corrects = number, corrects
+	return r
+}
+
+// Job 7 is recorded and corrected. A restore loses both records, and it runs on, and is recorded and corrected again.
+func TestRecordsGiveTheSameTotalsInAnyOrder(t *testing.T) {
+	const first, second = 1 << 32, 2 << 32
+	again := func(joules int64, number, corrects, partCorrects uint64) billing.Record {
+		r, part := ended("7", 102, "ana", 1000), ended("7", 102, "ana", joules)
+		part.Started, part.Repeat = Day(101).Time().UnixMilli(), true
+		r.Afterwards = new(numbered(part, number-1, partCorrects))
+		return numbered(r, number, corrects)
+	}
+	records := []billing.Record{
+		numbered(ended("7", 100, "ana", 9), first+1, 0), numbered(ended("7", 100, "ana", 5), first+2, first+1),
+		again(30, second+2, 0, 0), again(20, second+4, second+2, second+1),
+		ended("from format 3", 100, "ana", 100), ended("from format 3", 100, "ana", 300),
+	}
 	rapid.Check(t, func(r *rapid.T) {
-		var roots [3]*Keeper
-		for i := range roots {
-			roots[i], _ = newKeeper(t)
-			defer roots[i].Close()
+		k, a := newKeeper(t)
+		other, _ := newKeeper(t)
+		defer k.Close()
+		defer other.Close()
+		for _, record := range rapid.Permutation(slices.Repeat(records, 2)).Draw(r, "records") {
+			must(a.save(news{records: []billing.Record{record}}, 0))
 		}
-		best, root := map[string]Record{}, rapid.IntRange(0, 2)
-		copyFrom := func(to, from int) { must(roots[to].copyAll(from, feedOf(roots[from]))) }
-		r.Repeat(map[string]func(*rapid.T){
-			"end": func(r *rapid.T) {
-				id := rapid.SampledFrom([]string{"1", "11", "1\x00", "2"}).Draw(r, "id")
-				record := ended(id, Day(rapid.IntRange(100, 102).Draw(r, "day")), "user"+id[:1], rapid.Int64Range(1, 9).Draw(r, "joules"))
-				must(roots[root.Draw(r, "root")].file.archive.save([]Record{record}, nil))
-				if old, known := best[id]; !known || record.better(&old) {
-					best[id] = record
-				}
-			},
-			"copy": func(r *rapid.T) { copyFrom(root.Draw(r, "to"), root.Draw(r, "from")) },
-		})
-		want := Totals{Names: map[string]Sums{}}
-		for _, record := range best {
-			want.add(record.Owner.User, record.Sums, 1, maxRows)
-		}
-		for to, k := range roots {
-			copyFrom(to, (to+1)%3)
-			copyFrom(to, (to+2)%3)
+		copyAll(other, k, 0)
+		want := Totals{Names: map[string]billing.Sums{"ana": {Runs: 3, Joules: 325}}, Repeats: map[string]int64{"ana": 1}}
+		for _, k := range []*Keeper{k, other} {
 			if got := must(k.Usage(ByUser, 0, 1000)).Totals; !reflect.DeepEqual(got, want) {
-				r.Fatalf("root %d has %+v, want %+v", to, got, want)
-			}
-			for id, record := range best {
-				if got := must(k.Runs(id)); !reflect.DeepEqual(got, []Record{record}) {
-					r.Fatalf("root %d has %+v, want %+v", to, got, record)
-				}
+				r.Fatalf("it has %+v", got)
 			}
 		}
 	})
+}
+
+func TestARangeWhoseRecordsHaveGoneBringsTheirTotals(t *testing.T) {
+	old, a := newKeeper(t)
+	const days = JobDays + 5
+	for day := Day(1); day <= days; day++ {
+		must(a.save(news{records: []billing.Record{numbered(ended(fmt.Sprint(day), day, "ana", 1), firstNumber+uint64(day), 0)}}, 0))
+	}
+	for after, want := range map[uint64]int64{2: days, 30: 10} {
+		fresh, _ := newKeeper(t)
+		copyAll(fresh, old, firstNumber+after)
+		if got := must(fresh.Usage(ByUser, 0, days)).Names["ana"].Runs; got != want {
+			t.Errorf("the range after %d brings %d runs", after, got)
+		}
+	}
 }
 
 func TestJobsAreKeptForAMonthAndTotalsForThirteen(t *testing.T) {
 	old, a := newKeeper(t)
 	const days = totalDays + 20
 	for day := Day(1); day <= days; day++ {
-		must(a.save([]Record{ended(fmt.Sprint(day), day, "ana", 1)}, nil))
+		must(a.save(news{records: []billing.Record{ended(fmt.Sprint(day), day, "ana", 1)}}, 0))
 	}
-	must(a.save([]Record{ended("100", 100, "ana", 5)}, nil)) // a late copy of a job that its day's totals have
+	must(a.save(news{records: []billing.Record{ended("100", 100, "ana", 5)}}, 0)) // a late copy of a job that its day's totals have
 	fresh, _ := newKeeper(t)
-	must(fresh.copyAll(1, feedOf(old)))
+	copyAll(fresh, old, 0)
 	for _, k := range []*Keeper{old, fresh} {
-		if got := must(k.Usage(ByUser, 0, days)); got.Names["ana"] != (Sums{Jobs: totalDays, Joules: totalDays}) || got.Oldest != 21 {
+		if got := must(k.Usage(ByUser, 0, days)); got.Names["ana"] != (billing.Sums{Runs: totalDays, Joules: totalDays}) || got.Oldest != 21 {
 			t.Errorf("%+v", got)
 		}
-		if got := must(k.Usage(ByAccount, 30, 39)).Names[""].Jobs; got != 10 {
+		if got := must(k.Usage(ByAccount, 30, 39)).Names[""].Runs; got != 10 {
 			t.Errorf("ten days had %d jobs", got)
 		}
 		kept, gone := must(k.Runs(fmt.Sprint(days-JobDays+1))), must(k.Runs(fmt.Sprint(days-JobDays)))
@@ -106,18 +125,18 @@ func TestAFloodOfJobsOrNamesTakesBoundedRoom(t *testing.T) {
 	k, a := newKeeper(t)
 	a.maxBytes = 200_000
 	flood := func(day Day, jobs int) (refused int) {
-		var records []Record
+		var records []billing.Record
 		for i := range jobs {
 			records = append(records, ended(fmt.Sprint(day, "-", i), day, fmt.Sprint(i), 1))
 		}
-		return must(a.save(records, nil))
+		return must(a.save(news{records: records}, 0))
 	}
 	flood(1, maxNames+100)
-	if got := must(k.Usage(ByUser, 1, 1)); len(got.Names) != maxNames || got.Others.Jobs != 100 {
-		t.Errorf("%d names, and %d jobs of others", len(got.Names), got.Others.Jobs)
+	if got := must(k.Usage(ByUser, 1, 1)); len(got.Names) != maxNames || got.Others.Runs != 100 {
+		t.Errorf("%d names, and %d jobs of others", len(got.Names), got.Others.Runs)
 	}
 	flood(2, 3000)
-	if len(must(k.Runs("1-0"))) != 0 || must(k.Usage(ByAccount, 1, 2)).Names[""].Jobs != maxNames+3100 {
+	if len(must(k.Runs("1-0"))) != 0 || must(k.Usage(ByAccount, 1, 2)).Names[""].Runs != maxNames+3100 {
 		t.Error("the older day should have only its totals left")
 	}
 	if flood(2, 10_000) == 0 {

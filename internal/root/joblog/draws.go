@@ -1,37 +1,33 @@
 package joblog
 
 import (
+	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
 )
 
-// drawAge is for how many milliseconds a manager's word on a job's draw stands.
-const drawAge = 1500
+// drawAge is for how long a manager's word on the jobs' draw stands.
+const drawAge = 1500 * time.Millisecond
 
-// heardDraw is what a job draws on one manager's nodes.
-type heardDraw struct {
-	wire.JobDraw
-	manager uint32
-	at      int64
+// Draws sums what managers say that jobs and circuits draw, for the metrics. No record depends on it.
+type Draws struct {
+	state *state.State // belongs to the loop
+
+	mu            sync.Mutex
+	served        state.Served
+	jobs          [3]int       // by priority
+	heard         []heardDraws // one for each manager, the newest last
+	circuitJoules map[string]uint64
 }
 
-func (r *run) hearDraw(now int64, manager uint32, d wire.JobDraw) {
-	r.draws = slices.DeleteFunc(r.draws, func(h heardDraw) bool { return h.manager == manager || now-h.at > drawAge })
-	r.draws = append(r.draws, heardDraw{d, manager, now})
-	r.Peak = max(r.Peak, r.present(now).Draw)
-}
-
-// present sums the managers' last words, the newest first. After a move or a takeover two may
-// have counted the same nodes, so it stops at the job's size.
-func (r *run) present(now int64) (sum wire.JobDraw) {
-	for _, h := range slices.Backward(r.draws) {
-		if now-h.at <= drawAge && int(sum.Nodes+h.Nodes) <= r.Size {
-			sum.Nodes, sum.Throttled, sum.Draw = sum.Nodes+h.Nodes, sum.Throttled+h.Throttled, sum.Draw+h.Draw
-		}
-	}
-	return sum
+type heardDraws struct {
+	wire.Draws
+	at time.Time
 }
 
 // Class describes the running jobs of one priority.
@@ -40,14 +36,75 @@ type Class struct {
 	Draw                   power.Watts // of the nodes that managers hear
 }
 
-// Classes sums the running jobs by priority.
-func (b *Book) Classes(now int64) map[power.Priority]Class {
-	classes := map[power.Priority]Class{power.High: {}, power.Normal: {}, power.Low: {}}
-	for _, r := range b.Runs {
-		if r.Ended == 0 {
-			c, present := classes[r.Priority], r.present(now)
-			classes[r.Priority] = Class{c.Jobs + 1, b.served[r.Priority], c.Throttled + int(present.Throttled), c.Draw + present.Draw}
+func (d *Draws) countJobs(s *state.State) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s.Format() >= state.Format4 {
+		d.jobs = s.Bills.Running()
+	} else if s != d.state || len(s.JobChanges().Jobs) > 0 {
+		d.jobs = [3]int{}
+		for j := range s.Jobs() {
+			d.jobs[j.Priority]++
 		}
 	}
+	d.state, d.served = s, s.Served()
+}
+
+// Hear takes a wire.Draws or a wire.PartDraws, on the loop.
+func (d *Draws) Hear(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Draws:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.heard = slices.DeleteFunc(d.heard, func(h heardDraws) bool { return h.Manager == m.Manager })
+		d.heard = append(d.heard, heardDraws{*m, time.Now()})
+	case *wire.PartDraws:
+		if d.state == nil {
+			return
+		}
+		joules := map[string]uint64{}
+		for _, e := range m.Energy {
+			if name := d.state.CircuitOfPart(m.Enclave, e.Part); name != "" {
+				joules[name] += e.Joules
+			}
+		}
+		d.AddCircuitJoules(joules)
+	}
+}
+
+// Classes sums the running jobs by priority. After a move or a takeover two managers may have counted the same
+// nodes, so it takes their words from the newest on, and stops at the number of nodes that there are.
+func (d *Draws) Classes() map[power.Priority]Class {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	classes := map[power.Priority]Class{}
+	for _, priority := range []power.Priority{power.High, power.Normal, power.Low} {
+		class, counted := Class{Jobs: d.jobs[priority], Nodes: d.served[priority]}, 0
+		for _, h := range slices.Backward(d.heard) {
+			if said := h.Classes[priority]; time.Since(h.at) <= drawAge && counted+int(said.Nodes) <= class.Nodes {
+				counted, class.Throttled, class.Draw = counted+int(said.Nodes), class.Throttled+int(said.Throttled), class.Draw+said.Draw
+			}
+		}
+		classes[priority] = class
+	}
 	return classes
+}
+
+// CircuitJoules returns what each circuit's sensors have measured while this root led.
+func (d *Draws) CircuitJoules() map[string]uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return maps.Clone(d.circuitJoules)
+}
+
+// AddCircuitJoules also takes in what an earlier run of this root has counted.
+func (d *Draws) AddCircuitJoules(joules map[string]uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.circuitJoules == nil || len(d.circuitJoules) > 2*state.MaxCircuits { // most are of circuits that have been removed
+		d.circuitJoules = map[string]uint64{}
+	}
+	for circuit, more := range joules {
+		d.circuitJoules[circuit] += more
+	}
 }

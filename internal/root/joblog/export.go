@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -13,7 +14,7 @@ import (
 
 // A backup holds an archive as the batches of its feed, one after another.
 
-// Export returns the batch that follows a cursor, and moves that on. The zero cursor is the start. Call Gather first.
+// Export returns the batch that follows a cursor, and moves that on. The zero cursor is the start. Call AwaitWhole first.
 func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
 	b, err := k.read(*cursor)
 	if err == nil && cursor.Archive != 0 && b.anew {
@@ -26,41 +27,46 @@ func (k *Keeper) Export(cursor *Cursor) (data []byte, more bool, _ error) {
 	return encode(b), b.More, nil
 }
 
-// Import adds all the batches that Export gave to the archive. Of two records of one run, the better stays.
-// It comes before any call of Applied.
+// Import adds all the batches that Export gave to the archive, or none if that is nil. It is for a restore, and comes before any call of Applied.
 func (k *Keeper) Import(batches io.Reader) error {
-	k.follower.Since = lease.Fence{} // the log begins anew, perhaps in a lower epoch than that of a file that was kept
+	var backup position
+	var newest int64
 	stream := decoder.NewDecoder(batches)
-	var taken, newest int64
-	for more := true; more; {
+	for more := batches != nil; more; {
 		var b batch
 		if err := stream.Decode(&b); err != nil {
 			return err
 		}
-		taken, more = cmp.Or(taken, b.At), b.More
+		backup, more = cmp.Or(backup, position{b.Last, b.At}), b.More
 		for _, r := range b.Records {
 			newest = max(newest, r.Ended)
 		}
 		put := func(c *change) error {
 			if !more {
-				b.Lacks.add(Period{cmp.Or(taken, newest), never}) // a backup of format 1 has no date here
-				c.Lacks.fill(b.Lacks)
+				backup.Seen = cmp.Or(backup.Seen, newest) // a backup of format 1 has no date here
+				c.takeBackup(backup, b.Lacks)
 			}
-			return b.putInto(c)
+			return c.putAll(&b)
 		}
 		if err := k.file.use(func(a *archive) error { return a.update(put) }); err != nil {
 			return fmt.Errorf("%s: %w", k.file.path, err)
 		}
 	}
-	if k.unfinished != nil {
-		k.unfinished.From = cmp.Or(taken, newest)
-	}
-	k.withBook(func(b *Book, _ int64) {
-		if !b.Exact && k.unfinished == nil { // a file of format 1 was put back, whose book will not note what it has skipped
-			k.unfinished = &Period{From: max(cmp.Or(taken, newest), b.Seen)}
-		}
+	// The log begins anew, perhaps in a lower epoch than that of a file that was kept.
+	k.withFollower(func(f *follower) {
+		f.position, f.former.Fence = position{backup.Last, max(f.Seen, backup.Seen)}, lease.Fence{}
 	})
 	return nil
+}
+
+// takeBackup notes that the archive has all that one had which got as far as some position.
+func (c *change) takeBackup(backup position, lacks lack) {
+	if len(lacks.Periods) == 0 {
+		c.Lacks.After = max(c.Lacks.After, backup.Last)
+	}
+	lacks.add(0, Period{backup.Seen, math.MaxInt64})
+	c.Lacks.fill(lacks)
+	c.Native = c.Native || backup.Last != 0
 }
 
 // CountExported checks that no batch is missing at the end, and returns how many runs of jobs they hold.

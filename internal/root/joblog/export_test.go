@@ -6,17 +6,19 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"wattlease/internal/root/billing"
 )
 
 func TestAnExportBringsBackJobsAndOldTotalsAndIsCheckedToItsEnd(t *testing.T) {
 	old, a := newKeeper(t)
 	const days, perDay = JobDays + 5, 400
 	for day := Day(1); day <= days; day++ {
-		var records []Record
+		var records []billing.Record
 		for i := range perDay {
 			records = append(records, ended(fmt.Sprint(day, "-", i), day, "ana", 1))
 		}
-		must(a.save(records, nil))
+		must(a.save(news{records: records}, 0))
 	}
 	var batches [][]byte
 	var cursor Cursor

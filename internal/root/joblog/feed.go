@@ -2,49 +2,71 @@ package joblog
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/billing"
 )
 
-// An archive's feed lists its records and sealed totals in the order in which they last changed.
-// Another root reads on from where it stopped, so one that was down or is new catches up in the same way.
+// An archive's feed lists all that another root or a backup may need. First come the totals of sealed days and the records
+// of format 3, at places that only this file gives them. Then come the other records, each at its number.
 
 // batchBytes is about the most that one read of a feed returns.
 const batchBytes = 512 << 10
 
-// Cursor is a place in one archive's feed.
+// Cursor is a place in one archive's feed. With no archive it is a record's number, which is the same in all.
 type Cursor struct {
 	Archive, Place uint64
 }
 
-type batch struct {
+// These cursors ask for no records.
+var standingOnly, runningOnly = Cursor{math.MaxUint64, 0}, Cursor{math.MaxUint64, 1}
+
+// batchOf is one read of a feed.
+type batchOf[Record, Totals any] struct {
 	Next    Cursor
 	More    bool
 	Records []Record
-	Totals  []sealedTotals
-
-	// These say how the archive and its root stood. Format 1 had none of them.
-	Lacks   lack        `cbor:",omitzero"`
-	At      int64       `cbor:",omitempty"` // when the batch was read
-	Fence   lease.Fence `cbor:",omitzero"`  // Lacks is true as of this entry of the log
-	Damaged bool        `cbor:",omitempty"` // a file that was set aside is still there
-	Problem string      `cbor:",omitempty"` // why the root cannot write its records
-	Ending  []Record    `cbor:",omitempty"` // of the jobs up to Fence that are not in the feed yet, since they await their last tallies
+	Totals  []sealed[Totals]
+	Running []billing.Inheritance `cbor:",omitempty"`
+	standing
 
 	anew bool // it begins at the start of the feed, whatever the cursor was
 }
 
-type sealedTotals struct {
+// A batch is sent as it is stored, since decoding and encoding it took most of a backup's time.
+type (
+	batch    = batchOf[billing.Record, Totals]
+	rawBatch = batchOf[cbor.RawMessage, cbor.RawMessage]
+)
+
+// standing says how an archive and its root stood. Format 1 had none of it.
+type standing struct {
+	Lacks   lack        `cbor:",omitzero"`
+	Last    uint64      `cbor:",omitempty"` // as in position
+	Dropped uint64      `cbor:",omitempty"` // as in head
+	At      int64       `cbor:",omitempty"` // when the batch was read
+	Fence   lease.Fence `cbor:",omitzero"`  // Lacks is true as of this entry of the log
+	Damaged bool        `cbor:",omitempty"` // a file that was set aside is still there
+	Problem string      `cbor:",omitempty"` // why the root cannot write its records
+}
+
+type sealed[Totals any] struct {
 	Key    totalsKey
 	Totals Totals
 }
 
-// publish puts something at the end of the feed.
-func (c *change) publish(kind byte, key []byte) (place uint64, err error) {
-	c.Place++
-	return c.Place, c.feed.put(placeKey(c.Place), append([]byte{kind}, key...))
+// publish puts something into the feed: at its number, or if that is 0 at the next place.
+func (c *change) publish(kind byte, key []byte, number uint64) (place uint64, err error) {
+	if place = number; number == 0 {
+		c.Place++
+		place = c.Place
+	}
+	return place, c.feed.put(placeKey(place), append([]byte{kind}, key...))
 }
 
 func (a *archive) head() (h head, _ error) {
@@ -67,15 +89,22 @@ func (h *head) branch() {
 
 // has reports whether a cursor is a place in this file's own past.
 func (h *head) has(c Cursor) bool {
-	covers := func(end Cursor) bool { return c.Archive == end.Archive && c.Place <= end.Place }
+	covers := func(end Cursor) bool {
+		return c.Archive == end.Archive && (c.Place <= end.Place || c.Place >= firstNumber)
+	}
 	return covers(Cursor{h.ID, h.Place}) || slices.ContainsFunc(h.Earlier, covers)
 }
 
 // read returns what follows a cursor. One from another file, or from this one before it was rolled back, is the start.
-func (a *archive) read(after Cursor) (b batch, _ error) {
+func (a *archive) read(after Cursor) (b rawBatch, _ error) {
 	err := a.view(func(c *contents) error {
-		b.Next, b.Lacks = Cursor{c.ID, after.Place}, c.Lacks
-		if !c.has(after) && (!a.plain || after.Archive != c.ID) { // the head of format 1 has no place
+		b.Next, b.standing = Cursor{c.ID, after.Place}, standing{Lacks: c.Lacks, Last: c.Last, Dropped: c.Dropped}
+		if after == standingOnly || after == runningOnly {
+			return nil
+		}
+		// If records of the range have been dropped, the reader needs the totals that stand for them.
+		isRange := after.Archive == 0 && after.Place >= max(firstNumber, c.Dropped)
+		if !isRange && !c.has(after) && (!a.plain || after.Archive != c.ID) { // the head of format 1 has no place
 			b.Next.Place, b.anew = 0, true
 		}
 		cursor, size := c.feed.bucket.Cursor(), 0
@@ -89,7 +118,7 @@ func (a *archive) read(after Cursor) (b batch, _ error) {
 				return err
 			}
 			b.Next.Place = binary.BigEndian.Uint64(place)
-			added, err := b.add(c, item)
+			added, err := c.addItem(&b, item)
 			if err != nil {
 				return err
 			}
@@ -100,18 +129,25 @@ func (a *archive) read(after Cursor) (b batch, _ error) {
 	return b, err
 }
 
-// add takes the item at the place b.Next. What it names must name that place in turn, which is all that guards a file of format 1.
-func (b *batch) add(c *contents, item []byte) (size int, err error) {
+// addItem takes the item at the place b.Next. What it names must name that place in turn, which is all that guards a file of format 1.
+func (c *contents) addItem(b *rawBatch, item []byte) (size int, err error) {
 	var place uint64
 	switch kind, key := item[0], item[1:]; kind {
 	case 'j':
-		var stored storedRecord
+		var stored struct {
+			_      struct{} `cbor:",toarray"`
+			Place  uint64
+			Record cbor.RawMessage
+		}
 		size, err = c.jobs.get(key, &stored)
 		b.Records, place = append(b.Records, stored.Record), stored.Place
 	case 't':
-		var stored storedTotals
-		size, err = c.totals.get(key, &stored)
-		b.Totals, place = append(b.Totals, sealedTotals{parseTotalsKey(key), stored.Totals}), stored.Place
+		var raw cbor.RawMessage
+		var stored struct{ Place uint64 }
+		if size, err = c.totals.get(key, &raw); err == nil {
+			err = decode(raw, &stored)
+		}
+		b.Totals, place = append(b.Totals, sealed[cbor.RawMessage]{parseTotalsKey(key), raw}), stored.Place
 	}
 	if err == nil && place != b.Next.Place {
 		err = damaged("place %d of the feed names nothing", b.Next.Place)
@@ -119,7 +155,7 @@ func (b *batch) add(c *contents, item []byte) (size int, err error) {
 	return size, err
 }
 
-func (b *batch) putInto(c *change) error {
+func (c *change) putAll(b *batch) error {
 	for _, r := range b.Records {
 		if err := c.put(r); err != nil {
 			return err
@@ -129,6 +165,7 @@ func (b *batch) putInto(c *change) error {
 		if err := c.putTotals(t.Key, t.Totals); err != nil {
 			return err
 		}
+		c.Dropped = max(c.Dropped, b.Dropped)
 	}
 	return nil
 }

@@ -62,20 +62,20 @@ func touch(path string) {
 	}
 }
 
-// start returns the book that was saved, or an empty one. It leaves an upgrade, which may take long, to the first use.
-func (f *file) start(creating bool) (book *Book) {
+// start returns a follower that goes on from where the file has got to. It leaves an upgrade, which may take long, to the first use.
+func (f *file) start(creating bool) (found follower) {
 	defer touch(filepath.Join(filepath.Dir(f.path), witnessName))
 	if creating && !exists(f.path) {
-		_ = createArchive(f.path, lack{}, leaveEmpty) // the next use tries again, and reports
+		_ = createArchive(f.path, head{Native: true}, leaveEmpty) // the next use tries again, and reports
 	}
 	err := f.attempt(func(a *archive) (err error) {
-		book, err = a.book()
+		found, err = a.follower()
 		return err
 	})
 	if err != nil {
-		return NewBook()
+		return follower{former: newFormerBook()}
 	}
-	return book
+	return found
 }
 
 func leaveEmpty(*archive) error { return nil }
@@ -173,8 +173,8 @@ func (f *file) open() error {
 		return err
 	}
 	var past lack
-	past.add(Period{0, f.now()})
-	if err := createArchive(f.path, past, leaveEmpty); err != nil {
+	past.add(0, Period{0, f.now()})
+	if err := createArchive(f.path, head{Lacks: past}, leaveEmpty); err != nil {
 		return err
 	}
 	return f.openChecked()

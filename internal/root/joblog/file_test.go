@@ -13,6 +13,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"wattlease/internal/root/billing"
 )
 
 // keeperOf opens a data directory whose archive has these bytes.
@@ -26,13 +28,13 @@ func keeperOf(t *testing.T, data []byte) *Keeper {
 
 // held is all that a keeper would answer or pass on.
 type held struct {
-	records []Record
-	totals  []sealedTotals
+	records []billing.Record
+	totals  []sealed[Totals]
 	usage   Usage
 }
 
 func heldBy(k *Keeper) (h held, _ error) {
-	b, err := k.read(Cursor{})
+	b, err := feedOf(k).batch(Cursor{})
 	if err != nil {
 		return h, err
 	}
@@ -44,11 +46,11 @@ func heldBy(k *Keeper) (h held, _ error) {
 // sealedArchive returns a file with a job on each of 37 days.
 func sealedArchive(t *testing.T) []byte {
 	k, a := newKeeper(t)
-	var records []Record
+	var records []billing.Record
 	for day := range Day(JobDays + 2) {
 		records = append(records, ended(fmt.Sprint(4700+day), day+100, "ana", 1_000_000))
 	}
-	must(a.save(records, nil))
+	must(a.save(news{records: records}, 0))
 	must(0, k.Close())
 	again := Open(filepath.Dir(k.file.path), k.file.log, false)
 	must(0, again.Close()) // a damaged meta page may take the file back by one write
@@ -120,13 +122,13 @@ func format1() []byte {
 func TestAFileOfFormat1OpensWhole(t *testing.T) {
 	k := keeperOf(t, format1())
 	for range 2 {
-		k.Clock = func() (time.Time, time.Duration) { return time.UnixMilli(1_802_484_346_000), 0 } // when it was written
+		k.Clock = func() time.Time { return time.UnixMilli(1_802_484_346_000) } // when it was written
 		got := must(heldBy(k))
-		want := Sums{Jobs: 38, Joules: 1_101_538, Withheld: 248_347, Had: 470_200, Throttled: 327_456}
+		want := billing.Sums{Runs: 38, Joules: 1_101_538, Withheld: 248_347, Had: 470_200, Throttled: 327_456}
 		if got.usage.Names["ana"] != want || got.usage.Lost != nil || len(got.records) != JobDays || len(got.totals) != 9 {
 			t.Errorf("%+v", got)
 		}
-		last, running := must(k.Runs("j37"))[0], must(k.Runs("running"))[0]
+		last, running := must(k.Runs("j37"))[0], k.FormerRun(k.Inheritances()[0].Key)[0]
 		if last.Sums.Joules != 29_393 || last.Holds[0].Code != "cap" || running.Ended != 0 || running.Sums.Joules == 0 {
 			t.Errorf("the last job is %+v, and the running one %+v", last, running)
 		}

@@ -1,100 +1,89 @@
 package joblog
 
 import (
-	"cmp"
 	"slices"
 
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/state"
 )
 
-// Follower copies what a Book needs out of each state that a root applies. It belongs to the root's loop.
-type Follower struct {
-	Since lease.Fence // the book has seen all entries up to this one, which a restarted root applies again
+// maxUnwritten bounds the records that wait for a disk that has stalled. Any more are fetched afterwards.
+const maxUnwritten = 200_000
 
-	state *state.State
-	last  Changes
+// position says how far a root has followed the log.
+type position struct {
+	Last uint64 `cbor:",omitempty"` // the book's LastRecord; 0 until the log has format 4
+	Seen int64  `cbor:",omitempty"` // the date of the last entry that had one
 }
 
-// Changes is what one entry of the log means to a Book.
-type Changes struct {
-	fence     lease.Fence
-	at        int64 // 0 if the entry does not say
-	jobs      []changedJob
-	lent      []lentJob
-	times     state.ListTimes
-	unseen    []state.UnseenRun
-	skipped   bool  // entries before it were not followed, so jobs has all that run
-	began     bool  // as in state.JobChanges
-	listed    bool  // the entry is a scheduler's list, so each job that it leaves does run
-	noticed   bool  // the entry is a job's end notice
-	recovered int64 // the date of the last recovery, or 0
-	ceiling   ceiling
-	served    state.Served
-
-	replayed bool // the book has seen the entry, and needs only those two, which it does not save
+// follower takes the new records out of each state that a root applies, and notices when it has missed some.
+type follower struct {
+	news
+	state  *state.State
+	fence  lease.Fence // of the last entry
+	former formerBook
 }
 
-type changedJob struct {
-	*state.Job // only the fields that never change are read
-	size       int
-	hostlist   func() string
-	ended      int64    // the date of its end, if that is earlier than the entry
-	revived    *revival // if a recovery that was not followed may have lost its end
+// news is what the archive has yet to be told.
+type news struct {
+	position
+	records  []billing.Record
+	missed   lack
+	newEpoch bool
+	converts bool     // the log had format 3
+	book     [][]byte // of format 3, if that is to be written
 }
 
-// lentJob says how many of a running job's nodes count for others.
-type lentJob struct {
-	Key
-	nodes int
-}
+func epochOf(number uint64) uint64 { return number >> 32 }
 
-// ceiling is what the whole machine is held under.
-type ceiling struct {
-	watts power.Watts
-	limit string // "" for the cap
-}
-
-// Follow must be called after each change to the state. It costs a step for each job that has changed.
-func (f *Follower) Follow(s *state.State) (_ Changes, changed bool) {
-	c := Changes{fence: s.FenceAt(s.Revision), ceiling: ceiling{s.Gross(), s.BindingLimit()}, served: s.Served()}
-	changes := s.JobChanges()
-	c.at, c.began, c.listed, c.noticed = changes.At, changes.Began, changes.Listed, changes.Noticed
-	c.times, c.unseen, c.skipped = changes.ListTimes, changes.Unseen, s != f.state || c.fence.Epoch != f.last.fence.Epoch
-	same := c.ceiling == f.last.ceiling && c.served == f.last.served
-	f.state, f.last = s, c
-	if !f.Since.Less(c.fence) {
-		return Changes{ceiling: c.ceiling, served: c.served, replayed: true}, !same
+func (f *follower) follow(s *state.State, now func() int64) {
+	jumped := s != f.state || s.Epoch != f.fence.Epoch // from a snapshot, or to a recovery
+	f.state, f.fence = s, s.FenceAt(s.Revision)
+	book := &s.Bills
+	if f.Last == 0 && (book.LastRecord == 0 || !jumped) {
+		f.followFormer(s, jumped, now)
+		f.converts = true
+		f.Last, f.newEpoch = epochOf(book.LastRecord)<<32, book.LastRecord != 0
 	}
-	if len(s.Gaps) > 0 {
-		c.recovered = cmp.Or(s.Runs.RecoveredAt, int64(s.Epoch)*1000) // formats 1 and 2 have only the epoch
+	if book.LastRecord == 0 || book.LastRecord < f.Last { // a root that restarts applies old entries again
+		return
 	}
-	if c.skipped {
-		changes.Jobs = append(slices.Collect(s.Jobs()), changes.Jobs...)
+	saved := book.Saved()
+	if jumped {
+		saved = book.AllSaved()
 	}
-	for _, j := range changes.Jobs {
-		changed := changedJob{Job: j, size: j.Size(), hostlist: j.Hostlist(), ended: changes.Ends[j.Name]}
-		if c.skipped {
-			changed.revived = revivalOf(s, j, c.recovered)
-		}
-		c.jobs = append(c.jobs, changed)
+	newEpoch, first := epochOf(book.LastRecord) != epochOf(f.Last), f.position == position{} && s.JobChanges().Began && len(s.Gaps) == 0
+	full := len(f.records) >= maxUnwritten && len(saved) > 0
+	if newEpoch && !first || jumped && book.Forgotten > f.Last || full {
+		f.miss(max(now(), book.DateOf(book.Now)))
 	}
-	for _, j := range slices.Concat(changes.Jobs, changes.Recounted) {
-		if j.Size() > 0 {
-			c.lent = append(c.lent, lentJob{Key{j.Name, j.At}, j.Lent()})
+	for _, r := range saved {
+		if r.Number > f.Last && !full {
+			f.records = append(f.records, r)
 		}
 	}
-	return c, c.skipped || c.listed || len(c.jobs) > 0 || !same
+	f.position, f.newEpoch = position{book.LastRecord, book.DateOf(book.Now)}, f.newEpoch || newEpoch
 }
 
-// revivalOf returns nil if the job has started since the last recovery.
-func revivalOf(s *state.State, j *state.Job, recovered int64) *revival {
-	if len(s.Gaps) == 0 || j.Started > s.Gaps[len(s.Gaps)-1].After {
-		return nil
+// miss notes that the archive may lack the records since the last entry that was followed. The present may seem earlier, by a clock that is behind.
+func (f *follower) miss(now int64) { f.missed.add(f.Last, Period{f.Seen, max(now, f.Seen+1)}) }
+
+// take returns what is to be written. Call settle afterwards.
+func (f *follower) take(withBook bool) news {
+	taken := f.news
+	if f.Last == 0 && f.state != nil && (withBook || f.missed.Sought) { // or a restart would miss the same entries again
+		taken.book = f.former.pieces()
 	}
-	return &revival{At: recovered, Known: max(j.At, s.Reconciled.At)}
+	f.missed, f.newEpoch = lack{}, false
+	return taken
 }
 
-// Forget makes the next Changes list all jobs, after one was dropped.
-func (f *Follower) Forget() { f.state = nil }
+func (f *follower) settle(taken news, written bool) {
+	if written {
+		f.records = slices.Clone(f.records[len(taken.records):])
+	} else {
+		f.missed.add(taken.missed.After, taken.missed.Periods...)
+		f.newEpoch = f.newEpoch || taken.newEpoch
+	}
+}

@@ -2,33 +2,24 @@ package joblog
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
+
+	"wattlease/internal/root/billing"
 )
 
 // longestSuffix is how many bytes an id may have after the prefix by which it is found. Slurm's task numbers have at most 10.
 const longestSuffix = 16
 
-// IDsWithPrefix returns the first ids of running or recorded jobs that go on from a prefix, the shortest first.
+// IDsWithPrefix returns the first ids of recorded jobs that go on from a prefix, the shortest first.
 func (k *Keeper) IDsWithPrefix(prefix string, most int) (ids []string) {
-	k.withBook(func(b *Book, _ int64) {
-		for _, r := range b.Runs {
-			if strings.HasPrefix(r.ID, prefix) {
-				ids = append(ids, r.ID)
-			}
-		}
-	})
 	_ = k.file.use(func(a *archive) error { // whoever asks for a job's runs hears of a file that cannot be read
 		return a.view(func(c *contents) error {
-			ids = append(ids, c.idsWithPrefix(prefix, most)...)
+			ids = c.idsWithPrefix(prefix, most)
 			return nil
 		})
 	})
-	slices.SortFunc(ids, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-	ids = slices.Compact(ids)
-	return ids[:min(len(ids), most)]
+	return ids
 }
 
 // idsWithPrefix seeks once for each length of id, since a key begins with that length.
@@ -40,7 +31,7 @@ func (c *contents) idsWithPrefix(prefix string, most int) (ids []string) {
 		for key, _ := cursor.Seek(wanted); bytes.HasPrefix(key, wanted) && len(key) > len(header)+length && len(ids) < most; {
 			id := string(key[len(header):][:length])
 			ids = append(ids, id)
-			key, _ = cursor.Seek(jobKey(Key{id, -1})) // past its other runs
+			key, _ = cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past its other runs
 		}
 	}
 	return ids

@@ -16,11 +16,12 @@ type Period struct {
 	From, Until int64
 }
 
-// lack says which jobs an archive may be missing: those that ended while its root skipped entries of the
+// lack says which jobs an archive may be missing: those that were recorded while its root skipped entries of the
 // log, or before its file was made. Copying another archive to its end leaves what both are missing.
 type lack struct {
 	Periods []Period // in order, and apart
 	Sought  bool     // another root may yet have those jobs, so nothing is answered from this archive
+	After   uint64   `cbor:",omitempty"` // the records that are sought all have higher numbers
 
 	// PastGivenUp says that a period from 0 had been accepted as lost before others were sought. No later damage is its cause.
 	PastGivenUp bool `cbor:",omitempty"`
@@ -28,9 +29,12 @@ type lack struct {
 
 func (l *lack) beginsAtZero() bool { return len(l.Periods) > 0 && l.Periods[0].From == 0 }
 
-func (l *lack) add(periods ...Period) {
+func (l *lack) add(after uint64, periods ...Period) {
 	for _, p := range periods {
 		if p.From < p.Until {
+			if !l.Sought || after < l.After {
+				l.After = after
+			}
 			l.PastGivenUp = l.PastGivenUp || !l.Sought && l.beginsAtZero()
 			l.Periods, l.Sought = append(l.Periods, p), true
 		}
@@ -73,6 +77,11 @@ func overlap(some, others []Period) (both []Period) {
 	return both
 }
 
-func (l *lack) equal(other lack) bool {
-	return l.Sought == other.Sought && l.PastGivenUp == other.PastGivenUp && slices.Equal(l.Periods, other.Periods)
+// covers reports whether a search for l has been one for all that another lack seeks.
+func (l *lack) covers(other lack) bool {
+	return !other.Sought || l.Sought && l.After <= other.After && l.includes(other.Periods)
+}
+
+func (l *lack) includes(periods []Period) bool {
+	return slices.Equal(overlap(l.Periods, periods), periods)
 }

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"wattlease/internal/root/billing"
 )
 
 var (
@@ -71,24 +73,24 @@ func median[T float64 | time.Duration](values []T) T {
 func fill(a *archive, last Day) {
 	id := 1_000_000
 	for day := last - totalDays + 1; day <= last; day++ {
-		records := make([]Record, 2000) // are enough for the totals of a day whose jobs are gone
+		records := make([]billing.Record, 2000) // are enough for the totals of a day whose jobs are gone
 		if day > last-JobDays {
-			records = make([]Record, 20_000)
+			records = make([]billing.Record, 20_000)
 		}
 		for i := range records {
 			id++
 			r := ended(fmt.Sprint(id), day, fmt.Sprint("user", i%2000), 3e10)
 			r.Started, r.Title, r.Members, r.Nodes, r.Peak = r.Ended-1e6, "ocean-ensemble-member", "n[0001-0008,0100-0107]", 16, 48_000
 			r.Owner.Account, r.Owner.Partition, r.Owner.QOS = fmt.Sprint("project", i%400), "gpu", "normal"
-			r.Holds = []Hold{{Code: "cap", NodeMillis: 1e7}, {Code: "catching_up", NodeMillis: 1e4}}
+			r.Holds = []billing.Hold{{Code: "cap", NodeMillis: 1e7}, {Code: "catching_up", NodeMillis: 1e4}}
 			r.Sums.Had, r.Sums.Throttled, r.Sums.Withheld = 16e6, 1e7, 1e9
-			records[i] = r
+			records[i] = numbered(r, firstNumber+uint64(id), 0)
 		}
-		must(a.save(records, nil))
+		must(a.save(news{records: records}, 0))
 	}
 }
 
-// fillDisks gives each root a full archive that ends yesterday, in which it has read all of the others'.
+// fillDisks gives each root a full archive that ends yesterday.
 func fillDisks(b *testing.B, disks string, roots int) {
 	first := b.TempDir()
 	k := Open(first, slog.New(slog.DiscardHandler), true)
@@ -99,15 +101,6 @@ func fillDisks(b *testing.B, disks string, roots int) {
 	for root := 1; root <= roots; root++ {
 		dir := filepath.Join(disks, fmt.Sprint("root-", root))
 		must(0, os.CopyFS(dir, os.DirFS(first)))
-		a := must(openBolt(filepath.Join(dir, FileName)))
-		must(0, a.update(func(c *change) error {
-			c.ID = uint64(root)
-			for other := 1; other <= roots; other++ {
-				c.Cursors[other] = Cursor{Archive: uint64(other), Place: c.Place}
-			}
-			return nil
-		}))
-		must(0, a.db.Close())
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,11 +13,11 @@ import (
 )
 
 const (
-	// copyGap is how often a root reads each other's feed, unless a question is waiting.
-	copyGap = 3 * time.Second
+	// A root asks each other how it stands this often, and that often while it lacks records.
+	pollGap, seekGap = 3 * time.Second, 100 * time.Millisecond
 
-	// Gather waits this long for a majority of the roots, and that long for the rest.
-	majorityWait, restWait = 4 * time.Second, 300 * time.Millisecond
+	// wholeWait is for how long a reader waits for records that are being fetched.
+	wholeWait = 4 * time.Second
 )
 
 // ErrAllDamaged lasts until an operator acts, so that no backup without the past replaces one that has it.
@@ -34,34 +33,68 @@ type Fetch func(Cursor) ([]byte, error)
 // others is what a keeper knows of the other roots' archives.
 type others struct {
 	mu    sync.Mutex
-	roots map[int]*other
+	roots map[int]other
 	whole atomic.Bool // as the head was last read: they have no job that this archive lacks
 }
 
-// other describes the last round of copying from one root. Rounds are numbered as they begin.
+// other describes one root, as it was last asked.
 type other struct {
-	wake         chan struct{}
-	begun, ended int
-	err          error // why the round that ended did not get all that root's records
-	last         batch // the last of that round, without its records
+	standing
+	foreign, unreachable bool
 
-	inherited atomic.Uint64 // the book's lapses when that root was last asked for its running jobs
+	// This archive has had that lack since it followed this entry, so a root that has come as far knows what it lacks of that time itself.
+	lack  lack
+	since lease.Fence
+	tried bool // all that the other root has of that lack has been fetched
 }
 
-func (o *others) with(f func(map[int]*other)) {
+func (o *others) all() map[int]other {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	f(o.roots)
+	return maps.Clone(o.roots)
+}
+
+func (o *others) set(id int, root other) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.roots == nil {
+		o.roots = map[int]other{}
+	}
+	o.roots[id] = root
+}
+
+// Meet names the other roots. It comes before any other use of the keeper that needs them.
+func (k *Keeper) Meet(ids ...int) {
+	for _, id := range ids {
+		k.others.set(id, other{})
+	}
+}
+
+// Feed returns this root's records that follow a cursor, and how it stands.
+func (k *Keeper) Feed(after Cursor) []byte {
+	fence := k.fence()
+	unwritten := k.Save(false)
+	b, err := k.read(after)
+	if err != nil {
+		return encode(rawBatch{Next: after, standing: standing{Problem: err.Error()}})
+	}
+	b.Damaged, b.Problem = k.file.wasDamaged(), k.ownProblem()
+	if unwritten == nil {
+		b.Fence = fence
+	}
+	if after == runningOnly {
+		b.Running = k.Inheritances()
+	}
+	return encode(b)
 }
 
 // read checks the whole file before anyone begins to copy it.
-func (k *Keeper) read(after Cursor) (b batch, err error) {
+func (k *Keeper) read(after Cursor) (b rawBatch, err error) {
 	at := k.date()
-	readBatch := func(a *archive) (err error) {
+	err = k.file.use(func(a *archive) (err error) {
 		b, err = a.read(after)
 		return err
-	}
-	err = k.file.use(readBatch)
+	})
 	if err == nil && b.anew {
 		err = k.file.check()
 	}
@@ -69,66 +102,9 @@ func (k *Keeper) read(after Cursor) (b batch, err error) {
 	return b, err
 }
 
-// Feed returns what another root lacks. That includes the jobs that have only just ended.
-func (k *Keeper) Feed(after Cursor) (data []byte) {
-	if after == runningFeed {
-		k.withBook(func(b *Book, now int64) { data = b.running(now) })
-		return data
-	}
-	var fence lease.Fence
-	var ending []Record
-	k.withBook(func(b *Book, now int64) {
-		k.collect(b, now)
-		fence, ending = b.Fence, b.ending(now)
-	})
-	unwritten := k.Save(false)
-	b, err := k.read(after)
-	if err != nil {
-		return encode(batch{Next: after, Problem: err.Error()})
-	}
-	b.Damaged, b.Problem = k.file.wasDamaged(), k.ownProblem()
-	if unwritten == nil {
-		b.Fence, b.Ending = fence, ending
-	}
-	return encode(b)
-}
-
 func (k *Keeper) fence() (fence lease.Fence) {
-	k.withBook(func(b *Book, _ int64) { fence = b.Fence })
+	k.withFollower(func(f *follower) { fence = f.fence })
 	return fence
-}
-
-// Copy follows the other roots' archives until ctx ends. It returns at once.
-func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
-	k.others.mu.Lock()
-	defer k.others.mu.Unlock()
-	k.others.roots = map[int]*other{}
-	for id, fetch := range roots {
-		o := &other{wake: make(chan struct{}, 1)}
-		k.others.roots[id] = o
-		go k.follow(ctx, id, fetch, o)
-	}
-	go repeat(ctx, time.Second, func() {
-		if h, err := k.head(); err == nil && h.Lacks.Sought {
-			_ = k.gather(ctx) // now, since a root may be down by the time that somebody asks
-		}
-	})
-}
-
-func (k *Keeper) follow(ctx context.Context, id int, fetch Fetch, o *other) {
-	for gap := time.Duration(0); ; gap = min(2*gap+100*time.Millisecond, copyGap) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(gap):
-		case <-o.wake:
-		}
-		k.others.with(func(map[int]*other) { o.begun++ })
-		_ = k.inheritFrom(id, fetch, o) // the next round tries again
-		last, err := k.copyAll(id, fetch)
-		last.Records, last.Totals, last.Ending = nil, nil, nil
-		k.others.with(func(map[int]*other) { o.ended, o.last, o.err = o.begun, last, err })
-	}
 }
 
 func (k *Keeper) head() (h head, _ error) {
@@ -140,146 +116,178 @@ func (k *Keeper) head() (h head, _ error) {
 	return h, err
 }
 
-// Copying reports whether other roots may have jobs, or parts of running ones, that this one has yet to copy. It is up to a second old, and never waits for the disk.
-func (k *Keeper) Copying() bool { return !k.others.whole.Load() || k.awaitsInheritance() }
-
-// copyAll takes in all that is new in another root's archive, and returns the last batch. That has no Fence unless
-// it says what the other archive lacks as of an entry that this root had seen: a root that lags does not know what it will skip.
-func (k *Keeper) copyAll(root int, fetch Fetch) (batch, error) {
-	for {
-		began, fence := time.Now(), k.fence()
-		_ = k.Save(false) // so that the head has what the book has missed; it logs its errors
-		before, err := k.head()
-		if err != nil {
-			return batch{}, err
-		}
-		data, err := fetch(before.Cursors[root])
-		if err != nil {
-			return batch{}, err
-		}
-		var b batch
-		if err := decoder.Unmarshal(data, &b); err != nil {
-			return batch{}, fmt.Errorf("root %d's records: %w", root, err)
-		}
-		if b.More || fence == (lease.Fence{}) || b.Fence.Less(fence) {
-			b.Fence = lease.Fence{}
-		}
-		if err := k.file.use(func(a *archive) error { return a.copy(root, &b, before) }); err != nil || !b.More {
-			return b, err
-		}
-		time.Sleep(min(time.Since(began), time.Second)) // which leaves the disk and a core to the log
-	}
+// Copying reports whether other roots may have records that this one has yet to fetch. It is up to 3 s old, and never waits for the disk.
+func (k *Keeper) Copying() (copying bool) {
+	k.withFollower(func(f *follower) { copying = f.missed.Sought })
+	return copying || !k.others.whole.Load()
 }
 
-// copy takes the head as it was when the batch was asked for.
-func (a *archive) copy(root int, b *batch, before head) error {
-	filled := before.Lacks
-	if b.Fence != (lease.Fence{}) {
-		filled.fill(b.Lacks)
+// Copy watches the other roots, and fetches from them what this one lacks, until ctx ends. It returns at once.
+func (k *Keeper) Copy(ctx context.Context, roots map[int]Fetch) {
+	for id := range roots {
+		k.Meet(id)
 	}
-	if !filled.equal(before.Lacks) { // this root may have skipped those jobs, and from now on answers for their time
-		b.Records = append(b.Records, b.Ending...)
+	for id, fetch := range roots {
+		var polled time.Time
+		go repeat(ctx, seekGap, func() {
+			if time.Since(polled) >= pollGap || k.wantsFrom(id) {
+				polled, _ = time.Now(), k.CopyFrom(id, fetch) // the next round tries again
+			}
+		})
 	}
-	if b.Next == before.Cursors[root] && filled.equal(before.Lacks) {
-		return nil
-	}
-	return a.update(func(c *change) error {
-		if !c.has(Cursor{before.ID, before.Place}) {
-			return errCopying
+	go repeat(ctx, 3*seekGap, func() {
+		if k.Copying() {
+			_ = k.Whole() // now, since a root may be down by the time that somebody asks
 		}
-		c.Cursors[root] = b.Next
-		if c.Lacks.equal(before.Lacks) {
-			c.Lacks = filled
-		}
-		return b.putInto(c)
 	})
 }
 
-// Gather returns nil once the archive has every job that had ended when it was called, with the best record that a
-// majority of the roots had. No mark of an earlier copy would do, as this root may have been cut off since.
-func (k *Keeper) Gather(ctx context.Context) error {
-	k.awaitTallies(ctx, "")
-	return k.gather(ctx)
+func (k *Keeper) wantsFrom(id int) bool {
+	h, err := k.head()
+	o := k.others.all()[id]
+	return err == nil && !o.foreign && (o.mayHave(h.Lacks) || h.Last != 0 && !h.hasMerged(id))
 }
 
-func (k *Keeper) gather(ctx context.Context) error {
-	if err := k.Save(false); err != nil {
-		return fmt.Errorf("the newest cannot be written, and would be missing: %w", err)
-	}
-	before, err := k.head()
+func (o other) mayHave(l lack) bool { return l.Sought && (!o.tried || !o.lack.covers(l)) }
+
+// CopyFrom asks one root how it stands, and fetches any records that it may have and this one lacks.
+func (k *Keeper) CopyFrom(id int, fetch Fetch) error {
+	o, fence := k.others.all()[id], k.fence()
+	_ = k.Save(false) // so that the head has all that was missed; it logs its errors
+	h, err := k.head()
 	if err != nil {
 		return err
 	}
-	return k.conclude(k.readOthers(ctx, before.Lacks.Sought))
-}
-
-// GatherFrom copies once from each other root in turn, and answers as Gather does. It is for a simulator, which keeps its own time and so cannot use Copy.
-func (k *Keeper) GatherFrom(roots []Fetch) error {
-	var read []batch
-	for id, fetch := range roots {
-		if last, err := k.copyAll(id, fetch); err == nil && last.Problem == "" {
-			read = append(read, last)
-		}
+	if !o.lack.covers(h.Lacks) || o.since == (lease.Fence{}) {
+		o.since, o.tried = fence, false
 	}
-	return k.conclude(read, len(roots)+1, 0)
-}
-
-// conclude takes the last batches of the other roots that have just been copied, the number of all roots, and that of the foreign ones.
-func (k *Keeper) conclude(read []batch, roots, foreign int) error {
-	if 2*(len(read)+1) <= roots {
-		return errCopying
+	status, err := fetch.batch(standingOnly)
+	o.lack, o.standing, o.foreign = h.Lacks, status.standing, errors.Is(err, ErrForeign)
+	o.unreachable = err != nil || status.Problem != ""
+	defer func() { k.others.set(id, o) }()
+	if o.unreachable {
+		return err
 	}
-	return k.file.use(func(a *archive) error {
-		h, err := a.head()
-		lags := func(b batch) bool { return b.Fence == lease.Fence{} }
-		switch {
-		case err != nil || !h.Lacks.Sought:
-			return err
-		case len(read)+1+foreign < roots || slices.ContainsFunc(read, lags):
-			return errCopying
-		case h.Lacks.beginsAtZero() && !h.Lacks.PastGivenUp && (k.file.wasDamaged() || slices.ContainsFunc(read, func(b batch) bool { return b.Damaged })):
-			return ErrAllDamaged
-		}
-		return a.update(func(c *change) error {
-			c.Lacks.Sought = false // no root has those jobs, so answers name the periods from now on
+	if err := k.mergeFormer(id, fetch, h, status.standing); err != nil {
+		return err
+	}
+	if !h.Lacks.Sought && !status.Lacks.Sought && !status.Fence.Less(fence) && !status.Lacks.includes(h.Lacks.Periods) {
+		return k.amend(h, func(c *change) error { // a file has turned up with records that had been given up
+			c.Lacks.add(0, c.Lacks.Periods[0])
 			return nil
 		})
+	}
+	if !o.mayHave(h.Lacks) || o.since == (lease.Fence{}) || status.Fence.Less(o.since) {
+		return nil
+	}
+	if err := k.fetchLack(id, fetch); err != nil {
+		return err
+	}
+	o.tried = true
+	return k.amend(h, func(c *change) error {
+		if h.Lacks.covers(c.Lacks) {
+			c.Lacks.fill(status.Lacks)
+		}
+		return nil
 	})
 }
 
-// readOthers has a new round of copying begin with each other root. It returns the last batches of those that succeed in time.
-// If all are needed, it waits as long for the last as for a majority.
-func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, roots, foreign int) {
-	earlier := map[*other]int{}
-	k.others.with(func(all map[int]*other) {
-		for _, o := range all {
-			earlier[o] = o.begun
-			select {
-			case o.wake <- struct{}{}:
-			default:
-			}
+func (fetch Fetch) batch(after Cursor) (b batch, _ error) {
+	data, err := fetch(after)
+	if err == nil {
+		err = decoder.Unmarshal(data, &b)
+	}
+	return b, err
+}
+
+func (k *Keeper) fetchLack(id int, fetch Fetch) error {
+	h, err := k.head()
+	if err != nil {
+		return err
+	}
+	start := Cursor{Place: h.Lacks.After}
+	if h.Lacks.After == 0 {
+		start = h.Cursors[id]
+	}
+	return k.fetchRange(fetch, h, start, func(*change, Cursor) bool { return true })
+}
+
+// fetchRange copies another root's records from a cursor on, for as long as goOn says. That is called within each batch's transaction.
+func (k *Keeper) fetchRange(fetch Fetch, h head, after Cursor, goOn func(c *change, next Cursor) bool) error {
+	for more := true; more; {
+		began := time.Now()
+		b, err := fetch.batch(after)
+		if err != nil || b.Problem != "" {
+			return errors.Join(err, errCopying)
 		}
-	})
-	roots = len(earlier) + 1
-	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
-		read, foreign = nil, 0
-		waiting, wait := false, majorityWait
-		k.others.with(func(map[int]*other) {
-			for o, round := range earlier {
-				waiting = waiting || o.ended <= round
-				if o.ended > round && o.err == nil && o.last.Problem == "" {
-					read = append(read, o.last)
-				}
-				if o.ended > round && errors.Is(o.err, ErrForeign) {
-					foreign++
-				}
-			}
+		err = k.amend(h, func(c *change) error {
+			after, more = b.Next, goOn(c, b.Next) && b.More
+			return c.putAll(&b)
 		})
-		if !needsAll && 2*(len(read)+1) > roots {
-			wait = restWait
+		if err != nil {
+			return err
 		}
-		if !waiting || ctx.Err() != nil || time.Since(began) > wait {
-			return read, roots, foreign
+		if more {
+			time.Sleep(min(time.Since(began)/2, time.Second)) // which leaves the disk and a core to the log
+		}
+	}
+	return nil
+}
+
+// amend changes the archive, unless its file has been replaced since it had that head.
+func (k *Keeper) amend(h head, edit func(*change) error) error {
+	return k.file.use(func(a *archive) error {
+		return a.update(func(c *change) error {
+			if !c.has(Cursor{h.ID, h.Place}) {
+				return errCopying
+			}
+			return edit(c)
+		})
+	})
+}
+
+// Whole returns nil if the archive has every record that this root's log has brought, but for periods that it names as lost.
+func (k *Keeper) Whole() error {
+	if err := k.Save(false); err != nil {
+		return fmt.Errorf("the newest cannot be written, and would be missing: %w", err)
+	}
+	h, err := k.head()
+	roots, damaged := k.others.all(), k.file.wasDamaged()
+	switch {
+	case err != nil:
+		return err
+	case h.Last != 0 && !h.hasMergedEnough(roots):
+		return errCopying
+	case !h.Lacks.Sought:
+		return nil
+	}
+	for _, o := range roots {
+		if !o.foreign && (!o.tried || !o.lack.covers(h.Lacks)) {
+			return errCopying
+		}
+		damaged = damaged || o.Damaged
+	}
+	if h.Lacks.beginsAtZero() && !h.Lacks.PastGivenUp && damaged {
+		return ErrAllDamaged
+	}
+	err = k.amend(h, func(c *change) error {
+		if !h.Lacks.covers(c.Lacks) {
+			return errCopying
+		}
+		c.Lacks.Sought = false // no root has those jobs, so answers name the periods from now on
+		return nil
+	})
+	k.others.whole.Store(err == nil)
+	return err
+}
+
+// AwaitWhole is Whole, but waits a few seconds for records that are being fetched.
+func (k *Keeper) AwaitWhole(ctx context.Context) error {
+	for began := time.Now(); ; time.Sleep(seekGap / 4) {
+		err := k.Whole()
+		mayPass := errors.Is(err, errCopying) || errors.Is(err, ErrAllDamaged) && !k.file.wasDamaged() // the others' word may be old
+		if !mayPass || ctx.Err() != nil || time.Since(began) > wholeWait {
+			return err
 		}
 	}
 }
@@ -287,11 +295,9 @@ func (k *Keeper) readOthers(ctx context.Context, needsAll bool) (read []batch, r
 // Problems says why roots cannot write their records, with this one's under 0.
 func (k *Keeper) Problems() map[int]string {
 	problems := map[int]string{0: k.ownProblem()}
-	k.others.with(func(all map[int]*other) {
-		for id, o := range all {
-			problems[id] = o.last.Problem
-		}
-	})
+	for id, o := range k.others.all() {
+		problems[id] = o.Problem
+	}
 	maps.DeleteFunc(problems, func(_ int, problem string) bool { return problem == "" })
 	return problems
 }

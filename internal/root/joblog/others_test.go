@@ -6,13 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/state"
 )
 
@@ -20,6 +20,7 @@ import (
 type trio struct {
 	t       *testing.T
 	state   *state.State
+	format  state.Format // of the next entry
 	dirs    [3]string
 	keepers [3]atomic.Pointer[Keeper] // nil while the root is down
 	cut     [3]atomic.Bool
@@ -28,9 +29,11 @@ type trio struct {
 	far     [3]time.Duration // what each adds to a round trip
 }
 
-func withTrio(t *testing.T, test func(*trio)) {
+func withTrio(t *testing.T, test func(*trio)) { withTrioOf(t, state.Newest, test) }
+
+func withTrioOf(t *testing.T, format state.Format, test func(*trio)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &trio{t: t, state: newDesk().state}
+		r := &trio{t: t, state: newCluster(format), format: format}
 		for i := range r.dirs {
 			r.dirs[i] = t.TempDir()
 			r.start(i, true)
@@ -40,15 +43,51 @@ func withTrio(t *testing.T, test func(*trio)) {
 	})
 }
 
-// start gives the root a snapshot. A new or restored one has its first entry before that, and perhaps the records of a backup.
+const epoch = 946_684_800 // the date in virtual time
+
+func newCluster(format state.Format) *state.State {
+	s := state.New()
+	s.Apply(1, state.Command{Format: format, Genesis: &state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 200_000, Nodes: "n[1-64]"}})
+	return s
+}
+
+// apply gives an entry to the roots that run.
+func (r *trio) apply(c state.Command) {
+	c.Format, c.Clock.Now = r.format, time.Now().UnixMilli()
+	r.state.Apply(r.state.Revision-r.state.Base+1, c)
+	for i := range r.keepers {
+		if k := r.keepers[i].Load(); k != nil {
+			k.Applied(r.state)
+		}
+	}
+}
+
+func (r *trio) notice(kind state.Kind, id string) {
+	r.apply(state.Command{Request: &state.Request{Kind: kind, Name: id, Nodes: "n1", Owner: state.Owner{User: "ana"}, At: time.Now().UnixMilli()}})
+}
+
+// run has the log save the record of a job that lasts a second.
+func (r *trio) run(id string, joules int64) {
+	r.notice(state.StartJob, id)
+	time.Sleep(time.Second)
+	r.notice(state.EndJob, id)
+	run := r.state.Bills.RunsOf(id)[0]
+	count := billing.Count{Run: run.Serial, Region: run.Owed[0], Measurement: billing.Measurement{Millis: 1000, Joules: joules}}
+	r.apply(state.Command{Bills: &billing.Entry{Counts: []billing.Count{count}, Save: []uint64{run.Serial}}})
+}
+
+// forget lets so much time pass that no snapshot has the records so far.
+func (r *trio) forget() {
+	r.state.Bills.Now += billing.Memory.Milliseconds()
+	r.apply(state.Command{})
+	r.state.Bills.Now -= billing.Memory.Milliseconds()
+}
+
+// start gives the root a snapshot, and before that perhaps the records of a backup.
 func (r *trio) start(i int, creating bool, backup ...byte) *Keeper {
 	k := Open(r.dirs[i], slog.New(slog.DiscardHandler), creating)
 	if backup != nil {
 		must(0, k.Import(bytes.NewReader(backup)))
-	}
-	if creating || backup != nil {
-		k.Applied(newCluster())
-		k.follower.state = r.state // as if that had followed from it
 	}
 	k.Applied(r.state)
 	others := map[int]Fetch{}
@@ -81,20 +120,19 @@ func (r *trio) stop(i int) {
 	}
 }
 
-// give puts a record into some roots' archives.
-func (r *trio) give(record Record, roots ...int) {
-	for _, i := range roots {
-		must(0, r.keepers[i].Load().file.use(func(a *archive) error {
-			_, err := a.save([]Record{record}, nil)
-			return err
-		}))
+// restore begins the log anew from a snapshot.
+func (r *trio) restore(snapshot []byte) {
+	for i := range r.dirs {
+		r.stop(i)
 	}
+	r.state = state.New()
+	r.apply(state.Command{Genesis: &state.Genesis{Epoch: uint64(time.Now().Unix()), Backup: snapshot}})
 }
 
 // usage is what a root answers.
 func (r *trio) usage(i int) (Usage, error) {
 	k := r.keepers[i].Load()
-	if err := k.Gather(r.t.Context()); err != nil {
+	if err := k.AwaitWhole(r.t.Context()); err != nil {
 		return Usage{}, err
 	}
 	return k.Usage(ByUser, 0, 50_000)
@@ -122,22 +160,40 @@ func (r *trio) damage(i int) {
 	must(0, os.Truncate(path, 9000))
 }
 
-func TestARootThatWasCutOffAnswersOnlyWithTheOthersRecords(t *testing.T) {
+func TestARootThatSkippedRecordsAnswersOnlyOnceItHasFetchedThem(t *testing.T) {
 	withTrio(t, func(r *trio) {
-		r.wantJoules(2, 0)
+		r.run("1", 500)
+		r.stop(2)
+		r.run("2", 30)
+		r.forget()
 		r.cut[2].Store(true)
-		r.give(ended("1", 100, "ana", 500), 0, 1)
-		r.give(ended("1", 100, "ana", 0), 2)
+		r.start(2, false)
 		r.wantError(2, errCopying)
 		r.cut[2].Store(false)
 		r.cut[0].Store(true)
-		r.wantJoules(2, 500)
+		if usage := r.wantJoules(2, 530); usage.Lost != nil {
+			t.Errorf("%v is called lost", usage.Lost)
+		}
+	})
+}
+
+func TestRecordsThatNoFileHadAreTakenFromASnapshot(t *testing.T) {
+	withTrio(t, func(r *trio) {
+		for i := range r.dirs {
+			r.stop(i)
+		}
+		r.run("1", 500)
+		r.start(0, false)
+		if usage := r.wantJoules(0, 500); usage.Lost != nil {
+			t.Errorf("%v is called lost", usage.Lost)
+		}
 	})
 }
 
 func TestTwoEmptyRootsDoNotAnswerForOneThatIsDown(t *testing.T) {
 	withTrio(t, func(r *trio) {
-		r.give(ended("1", 100, "ana", 500), 0, 1, 2)
+		r.run("1", 500)
+		r.forget()
 		r.stop(0)
 		r.damage(1)
 		r.damage(2)
@@ -159,7 +215,7 @@ func TestRecordsAreNotSoughtOnAForeignRoot(t *testing.T) {
 			r.dirs[i] = t.TempDir()
 		}
 		r.start(0, false)
-		r.wantError(0, errCopying) // nor does it make a majority
+		r.wantError(0, errCopying)
 		r.start(1, false)
 		if usage := r.wantJoules(0, 0); len(usage.Lost) != 1 {
 			t.Errorf("%v is called lost", usage.Lost)
@@ -178,7 +234,8 @@ func TestARestoreNamesTheTimeThatItLostThoughItsFileWasMadeUnderASlowClock(t *te
 		taken := time.Now().UnixMilli()
 		time.Sleep(time.Minute)
 		must(0, opened.Import(bytes.NewReader(backup)))
-		opened.Applied(newCluster())
+		r.restore(r.state.Snapshot())
+		opened.Applied(r.state)
 		must(0, opened.Save(false))
 		h, err := opened.head()
 		if want := []Period{{taken, time.Now().UnixMilli()}}; err != nil || !slices.Equal(h.Lacks.Periods, want) {
@@ -209,37 +266,44 @@ func TestARootThatCannotWriteAnswersNothingAndIsNamed(t *testing.T) {
 	withTrio(t, func(r *trio) {
 		full := r.keepers[0].Load()
 		must(0, full.file.use(func(a *archive) error { return a.db.Close() }))
-		full.withBook(func(*Book, int64) { full.unwritten = []Record{ended("1", 100, "ana", 500)} })
+		r.run("1", 500)
+		time.Sleep(2 * pollGap)
 		if _, err := r.usage(0); err == nil || full.Problems()[0] == "" {
 			t.Errorf("the error is %v, and the problems are %v", err, full.Problems())
 		}
-		if r.wantJoules(1, 0); r.keepers[1].Load().Problems()[1] == "" {
+		if r.wantJoules(1, 500); r.keepers[1].Load().Problems()[1] == "" {
 			t.Error("another root does not know")
 		}
 	})
 }
 
-func TestARestoreNamesTheTimeThatItLost(t *testing.T) {
-	withTrio(t, func(r *trio) {
-		r.give(ended("1", 100, "ana", 500), 0)
-		backup, _, err := r.keepers[0].Load().Export(new(Cursor))
-		must(0, err)
-		taken := time.Now().UnixMilli()
-		time.Sleep(time.Hour)
-		for i := range r.dirs {
-			r.stop(i)
-			r.dirs[i] = t.TempDir()
-		}
-		for i := range r.dirs {
-			r.start(i, false, backup...)
-		}
-		want := []Period{{taken, time.Now().UnixMilli()}}
-		time.Sleep(5 * time.Second)
-		r.stop(2)
-		if usage := r.wantJoules(0, 500); !slices.Equal(usage.Lost, want) {
-			t.Errorf("%v is called lost, want %v", usage.Lost, want)
-		}
-	})
+func TestARestoreNamesTheTimeThatNoFileHas(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		withTrio(t, func(r *trio) {
+			r.run("1", 500)
+			r.wantJoules(0, 500)
+			backup, _, err := r.keepers[0].Load().Export(new(Cursor))
+			must(0, err)
+			snapshot, lostFrom, joules := r.state.Snapshot(), time.Now().UnixMilli(), int64(500)
+			if r.run("2", 30); kept {
+				lostFrom, joules = time.Now().UnixMilli(), 530
+			}
+			time.Sleep(time.Minute)
+			r.restore(snapshot)
+			for i := range r.dirs {
+				if i < 2 || !kept {
+					r.dirs[i] = t.TempDir()
+				}
+				r.start(i, false, backup...)
+			}
+			want := []Period{{lostFrom, time.Now().UnixMilli()}}
+			time.Sleep(5 * time.Second)
+			r.stop(2)
+			if usage := r.wantJoules(0, joules); !slices.Equal(usage.Lost, want) {
+				t.Errorf("%v is called lost, want %v", usage.Lost, want)
+			}
+		})
+	}
 }
 
 func TestAFarRootIsAwaitedWhileRecordsAreSought(t *testing.T) {
@@ -281,31 +345,11 @@ func TestARootWithANewDiskSaysThatItIsCopyingUntilItHasAll(t *testing.T) {
 
 func TestDamageThatWasHealedIsNotBlamedForAPastThatWasGivenUp(t *testing.T) {
 	k, a := newKeeper(t)
-	must(a.save(nil, nil, Period{0, 1000}))
-	must(0, k.GatherFrom(nil))
+	must(a.save(news{missed: lack{Periods: []Period{{0, 1000}}}}, 0))
+	must(0, k.Whole())
 	touch(k.file.path + damagedSuffix)
-	must(a.save(nil, nil, Period{5000, 6000}))
-	if err := k.GatherFrom(nil); err != nil {
+	must(a.save(news{missed: lack{Periods: []Period{{5000, 6000}}}}, 0))
+	if err := k.Whole(); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestARestoreOverABookOfFormat1NamesTheTimeThatItLost(t *testing.T) {
-	s := newSite(t)
-	taken := s.date()
-	backup, _, err := s.Export(new(Cursor))
-	must(0, err)
-	s.withBook(func(b *Book, _ int64) { b.Exact = false })
-	must(0, s.Save(true))
-	s.now += 60_000
-	dir := t.TempDir()
-	must(0, os.WriteFile(filepath.Join(dir, FileName), must(os.ReadFile(s.file.path)), 0o600))
-	s.open(dir, false)
-	must(0, s.Import(bytes.NewReader(backup)))
-	s.Applied(newCluster())
-	must(0, s.Save(false))
-	must(0, s.GatherFrom(nil))
-	if lost := must(s.Usage(ByUser, 0, 1000)).Lost; !slices.Equal(lost, []Period{{taken, s.date()}}) {
-		t.Errorf("%v is called lost", lost)
 	}
 }

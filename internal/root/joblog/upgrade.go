@@ -1,9 +1,14 @@
 package joblog
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/boltfile"
 )
 
@@ -16,7 +21,7 @@ func (a *archive) hasFormat1() bool {
 // upgrade replaces a file of format 1 with a copy that has checksums. Until the copy is whole, the old file stays as it is.
 func (f *file) upgrade() error {
 	old := f.archive
-	err := guard(func() error { return createArchive(f.path, lack{}, old.copyTo) })
+	err := guard(func() error { return createArchive(f.path, head{}, old.copyTo) })
 	switch {
 	case errors.Is(err, boltfile.ErrDamaged):
 		_ = f.setAside(err) // if it stays, the next use tries again
@@ -29,16 +34,19 @@ func (f *file) upgrade() error {
 	return f.open()
 }
 
-// copyTo sums the records anew. The old totals then stand in for the checksums that the records lacked.
+// copyTo keeps the file's ID and its places, so that no root has to read another's records again. It sums
+// the records anew. The old totals then stand in for the checksums that the records lacked.
 func (a *archive) copyTo(fresh *archive) error {
-	for b := (batch{More: true}); b.More; {
+	for b := (rawBatch{More: true}); b.More; { // which checks the feed
 		var err error
 		if b, err = a.read(b.Next); err != nil {
 			return err
 		}
-		if err := fresh.update(b.putInto); err != nil {
-			return err
-		}
+	}
+	fresh.branched = true
+	err := a.view(func(old *contents) error { return fresh.update(func(c *change) error { return c.copyFormat1(old) }) })
+	if err != nil {
+		return err
 	}
 	for _, by := range groupings {
 		before, err := a.usage(by, 0, math.MaxInt32)
@@ -50,16 +58,48 @@ func (a *archive) copyTo(fresh *archive) error {
 			return damaged("the records do not add up to their totals")
 		}
 	}
-	book, err := a.book()
-	if err == nil {
-		_, err = fresh.save(nil, book.pieces())
+	return nil
+}
+
+// copyFormat1 puts keys in their order, since that is many times quicker.
+func (c *change) copyFormat1(old *contents) error {
+	c.ID, c.Sealed = old.ID, old.Sealed
+	maps.Copy(c.Cursors, old.Cursors)
+	var ended [][]byte
+	err := old.jobs.bucket.ForEach(func(key, value []byte) error {
+		var stored storedRecord
+		if err := decode(value, &stored); err != nil || !bytes.Equal(key, jobKey(stored.Record.Key)) {
+			return damaged("the record under the key %.40q is not that job's", key)
+		}
+		ended, c.Bytes = append(ended, endedKey(&stored.Record)), c.Bytes+len(value)
+		return errors.Join(c.jobs.put(key, value), c.count(&stored.Record, 1))
+	})
+	slices.SortFunc(ended, bytes.Compare)
+	for _, key := range ended {
+		err = errors.Join(err, c.ended.put(key, nil))
+	}
+	err = errors.Join(err, old.totals.bucket.ForEach(func(key, value []byte) error {
+		if parseTotalsKey(key).Day > old.Sealed {
+			return nil
+		}
+		return c.totals.put(key, value)
+	}))
+	err = errors.Join(err, old.feed.bucket.ForEach(func(place, item []byte) error {
+		c.Place = max(binary.BigEndian.Uint64(place), old.feed.bucket.Sequence())
+		return c.feed.put(place, item)
+	}))
+	if old.book.bucket != nil {
+		err = errors.Join(err, old.book.bucket.ForEach(c.book.put))
+	}
+	if c.oldestDay() != 0 && c.oldestDay() <= c.Sealed {
+		return damaged("it has records of a sealed day")
 	}
 	return err
 }
 
 // agrees compares the names too, unless the order of the jobs has decided which of them there was room for.
 func (t *Totals) agrees(other *Totals) bool {
-	if t.Others != (Sums{}) || other.Others != (Sums{}) {
+	if t.Others != (billing.Sums{}) || other.Others != (billing.Sums{}) {
 		return t.sum() == other.sum()
 	}
 	for name, sums := range t.Names {

@@ -125,7 +125,7 @@ func (s *Server) followFounding() error {
 	if !founded {
 		return nil
 	}
-	if s.config.Records != nil {
+	if s.config.Backup != nil {
 		s.config.Log.Info("restoring the records of jobs")
 		if err := s.jobs.Import(s.config.Records); err != nil {
 			return fmt.Errorf("the records of jobs cannot be restored: %w", err)

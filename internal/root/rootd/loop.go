@@ -31,7 +31,6 @@ func (h handler) Step(now clock.Time) (next clock.Time) {
 		next = min(next, h.root.Step(now))
 	}
 	h.checkWall()
-	h.jobs.SendReceipts()
 	h.publish()
 	return next
 }

@@ -124,7 +124,8 @@ func (s *Server) load() (err error) {
 		joblog.NoteIfDeleted(c.DataDir, c.Log)
 	}
 	s.jobs = joblog.Open(c.DataDir, c.Log, create != 0 && c.Backup == nil)
-	s.jobs.Clock = func() (time.Time, time.Duration) { return s.wall.read(s.ownWall()) }
+	s.jobs.Clock = s.Now
+	date := func() (time.Time, time.Duration) { return s.wall.read(s.ownWall()) }
 	firstApplied := sync.OnceFunc(s.firstApplied)
 	applied := func(current *state.State) {
 		firstApplied()
@@ -134,7 +135,7 @@ func (s *Server) load() (err error) {
 			c.Applied(current)
 		}
 	}
-	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Tallied: s.jobs.Tallied, Time: s.replica.Time, Admin: c.trustedAdmin()}, s.replica, s.loop)
+	s.root = root.New(root.Config{Genesis: s.genesis, Applied: applied, Draws: s.jobs.Hear, Date: date, Time: s.replica.Time, Admin: c.trustedAdmin()}, s.replica, s.loop)
 	s.withReplica(func() { err = s.replica.Start(machine{s.root, &s.pulse}) })
 	return err
 }

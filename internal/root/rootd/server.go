@@ -196,8 +196,6 @@ func (s *Server) start() error {
 	return nil
 }
 
-func (s *Server) keepRecords() { s.work.Go(func() { s.jobs.Run(s.ctx) }) }
-
 // Do runs f on the loop, where it holds up leases for as long as it takes. If Do
 // returns an error, f has not run and never will.
 func (s *Server) Do(ctx context.Context, f func(now clock.Time, r *root.Root)) error {

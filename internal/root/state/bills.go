@@ -12,9 +12,6 @@ import (
 // From format 4 on, the state keeps a billing.Book. This file tells it what each entry has done to the jobs.
 // All dates here are Unix milliseconds.
 
-// bookKept is off outside this package's tests until records are made from the book, since it would only enlarge snapshots.
-var bookKept = false
-
 var billSection = section{
 	store: func(s *State, img *image) { img.Bills = s.Bills.Image() },
 	restore: func(s *State, img *image) error {
@@ -25,7 +22,7 @@ var billSection = section{
 
 // numberNode gives a node that becomes a member the number by which bills name it.
 func (s *State) numberNode(n *Node) {
-	if n.Number == 0 && s.Format() >= Format4 && bookKept {
+	if n.Number == 0 && s.Format() >= Format4 {
 		n.Number = s.Bills.NumberNode()
 	}
 }
@@ -45,7 +42,7 @@ func (s *State) numberAllNodes() {
 // keepBook comes at the end of each entry.
 func (s *State) keepBook(c *Command) {
 	corrections := s.corrections
-	if s.corrections = nil; s.Format() < Format4 || !bookKept {
+	if s.corrections = nil; s.Format() < Format4 {
 		return
 	}
 	book, kept := &s.Bills, s.Bills.Now

@@ -6,8 +6,6 @@ import (
 	"testing"
 )
 
-func init() { bookKept = true }
-
 func TestCorrectionsReachTheBookAndOutlastASnapshot(t *testing.T) {
 	const noon = 1_800_000_000_000
 	s := New()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -9,13 +8,14 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
-	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/root"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/generate"
@@ -34,30 +34,28 @@ const (
 	meterGap              = 10 * time.Millisecond
 )
 
-// billing plays a drawn day in which each root keeps its records in a real file. Beside the day's faults, it loses
+// billingRun plays a drawn day in which each root keeps its records in a real file. Beside the day's faults, it loses
 // notices, damages files and cuts all roots' power. A user reads the bills throughout, and each is checked against the devices.
-type billing struct {
+type billingRun struct {
 	*playback
 	t       *testing.T
 	jobs    []scenario.Job // the day's, and their guests
 	step    time.Duration  // that the roots' clocks have made
 	clerks  []*clerk
-	drawn   [][]float64                  // by node, the joules up to each meterGap
-	started map[string]bool              // the jobs that the log has had
-	read    map[joblog.Key]joblog.Record // the last bill of each ended run
+	drawn   [][]float64                    // by node, the joules up to each meterGap
+	stopped []bool                         // by node, whether its agent has been killed or paused
+	started map[string]bool                // the jobs that the log has had
+	read    map[billing.Key]billing.Record // the last bill of each ended run
 }
 
 // clerk is one root's records.
 type clerk struct {
 	*joblog.Keeper
-	root      *rootProcess
-	dir       string
-	told      map[string]clock.Time // when it last learned of a change of each job
-	early     []byte                // an old copy of its file
-	wroteBook bool
-	diedYoung bool                // it was killed before its first regular write of the book, and there has been no answer since
-	damage    func([]byte) []byte // befalls the file at the next start
-	records   io.Reader           // a backup's, for the next start
+	root    *rootProcess
+	dir     string
+	early   []byte              // an old copy of its file
+	damage  func([]byte) []byte // befalls the file at the next start
+	records io.Reader           // a backup's, for the next start
 }
 
 func TestBillingSeeds(t *testing.T) {
@@ -89,13 +87,14 @@ func TestBillingSeeds(t *testing.T) {
 				t.Fatal(b.failure)
 			}
 			b.checkUsage()
-			b.checkGuests()
+			b.checkSharing()
+			b.checkRootsAgree()
 			b.checkTwistsHappened(seed)
 		})
 	}
 }
 
-func newBilling(t *testing.T, seed uint64) *billing {
+func newBilling(t *testing.T, seed uint64) *billingRun {
 	nodes := 128
 	if twistsOf(seed) != (twists{}) {
 		nodes = 64 // which halves the cost
@@ -115,22 +114,22 @@ func newBilling(t *testing.T, seed uint64) *billing {
 			day.Events[i].For = billingDay - e.At // all faults end with the day
 		}
 	}
-	b := &billing{playback: newPlayback(day, seed, nil), t: t, jobs: slices.Clone(day.Jobs), started: map[string]bool{}, read: map[joblog.Key]joblog.Record{}}
+	b := &billingRun{playback: newPlayback(day, seed, nil), t: t, jobs: slices.Clone(day.Jobs), started: map[string]bool{}, read: map[billing.Key]billing.Record{}}
 	if testing.Verbose() && *billingSeeds == 1 {
 		b.trace = os.Stdout
 	}
 	b.snapshotAfter, b.drawn = pick(b.world, 0, 2000), make([][]float64, len(b.nodes))
+	b.stopped = make([]bool, len(b.nodes))
 	for _, r := range b.roots {
-		c := &clerk{root: r, told: map[string]clock.Time{}}
+		c := &clerk{root: r}
 		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
-		b.every(100*time.Millisecond, c.whileRunning(func() { c.Classes(); c.SendReceipts() }))
 		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c) }))
-		b.every(30*time.Second, c.whileRunning(func() { c.wroteBook = c.Save(true) == nil || c.wroteBook }))
+		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
 	}
 	return b
 }
 
-func (b *billing) every(gap time.Duration, f func()) {
+func (b *billingRun) every(gap time.Duration, f func()) {
 	var again func()
 	again = func() {
 		f()
@@ -148,11 +147,10 @@ func (c *clerk) whileRunning(f func()) func() {
 }
 
 // open gives a root that starts a copy of its file as it is, so that it keeps nothing that it had not written.
-func (b *billing) open(c *clerk, config *root.Config) {
+func (b *billingRun) open(c *clerk, config *root.Config) {
 	dir, creating := b.t.TempDir(), c.Keeper == nil
 	if !creating {
 		file := c.file()
-		c.diedYoung = c.diedYoung || !c.wroteBook
 		_ = c.Close() // what that saves is not used
 		if c.damage != nil {
 			file, c.damage = c.damage(file), nil
@@ -162,21 +160,23 @@ func (b *billing) open(c *clerk, config *root.Config) {
 		}
 	}
 	k := joblog.Open(dir, slog.New(slog.DiscardHandler), creating)
-	before := b.step
-	k.Clock = func() (time.Time, time.Duration) { return b.wallTime().Add(b.step), b.step - before }
+	for id := range len(b.clerks) - 1 {
+		k.Meet(id)
+	}
+	k.Clock = func() time.Time { return b.wallTime().Add(b.step) }
+	// Nothing can make up for a step that is on no disk, so until the log has it, a root that starts is taken to have seen it.
+	before := time.Duration(b.log.state.Bills.Stepped) * time.Millisecond
+	config.Date = func() (time.Time, time.Duration) { return k.Clock(), b.step - before }
 	if c.records != nil && k.Import(c.records) != nil {
 		b.t.Fatal("a backup's records cannot be restored")
 	}
 	c.records = nil
 	b.t.Cleanup(func() { k.Close() })
-	c.Keeper, c.dir, config.Tallied = k, dir, k.Tallied
+	c.Keeper, c.dir = k, dir
 	config.Applied = func(s *state.State) {
 		k.Applied(s)
 		for j := range s.Jobs() {
 			b.started[j.Name] = true
-		}
-		for _, j := range s.JobChanges().Jobs {
-			c.told[j.Name] = b.now
 		}
 	}
 }
@@ -187,7 +187,7 @@ func (c *clerk) file() []byte {
 }
 
 // gather copies from the roots that c can reach.
-func (b *billing) gather(c *clerk) error {
+func (b *billingRun) gather(c *clerk) error {
 	var others []joblog.Fetch
 	for _, other := range b.clerks {
 		cuts := func(r *rule) bool {
@@ -203,11 +203,14 @@ func (b *billing) gather(c *clerk) error {
 			others = append(others, fetch)
 		}
 	}
-	return c.GatherFrom(others)
+	for id, fetch := range others {
+		_ = c.CopyFrom(id, fetch) // Whole says what is still missing
+	}
+	return c.Whole()
 }
 
 // playScheduler sends notices as Slurm's hook does, but for some that it loses, and a list every listGap.
-func (b *billing) playScheduler() {
+func (b *billingRun) playScheduler() {
 	loss := pick(b.world, 0, 0.2, 0.5)
 	send := func(r state.Request) {
 		q := b.ask(r)
@@ -240,16 +243,16 @@ func (b *billing) playScheduler() {
 
 func endOf(job scenario.Job) time.Duration { return min(job.End, billingDay) }
 
-func (b *billing) lineOf(job scenario.Job) state.ListedJob {
+func (b *billingRun) lineOf(job scenario.Job) state.ListedJob {
 	return state.ListedJob{Name: job.ID, Nodes: b.scenario.Machine.Hostlist(job.Nodes), Priority: job.Priority}
 }
 
-func (b *billing) dateOf(at time.Duration) int64 {
+func (b *billingRun) dateOf(at time.Duration) int64 {
 	return firstWallTime.Add(time.Duration(b.zero) + at).UnixMilli()
 }
 
 // drawDiskFaults damages one root's file twice, and may cut the power of all.
-func (b *billing) drawDiskFaults() {
+func (b *billingRun) drawDiskFaults() {
 	c := pick(b.world, b.clerks...)
 	b.after(b.span(0, 10*time.Second), func() { c.early = c.file() })
 	for range 2 {
@@ -276,18 +279,18 @@ func (b *billing) drawDiskFaults() {
 	}
 }
 
-func (b *billing) meter() {
+func (b *billingRun) meter() {
 	for i, n := range b.nodes {
 		sum := float64(min(n.device.Demand(b.now), n.device.Bound(b.now))) * meterGap.Seconds()
 		if before := b.drawn[i]; len(before) > 0 {
 			sum += before[len(before)-1]
 		}
-		b.drawn[i] = append(b.drawn[i], sum)
+		b.drawn[i], b.stopped[i] = append(b.drawn[i], sum), b.stopped[i] || !n.running()
 	}
 }
 
 // joules returns what some nodes drew between two dates.
-func (b *billing) joules(nodes []int, from, until int64) (sum float64) {
+func (b *billingRun) joules(nodes []int, from, until int64) (sum float64) {
 	place := func(date int64) int {
 		return min(max(int((date-b.dateOf(0))/meterGap.Milliseconds())-1, 0), len(b.drawn[0])-1)
 	}
@@ -298,7 +301,7 @@ func (b *billing) joules(nodes []int, from, until int64) (sum float64) {
 }
 
 // readBills asks the leader for every job, as `job show` does. It reports whether it got an answer.
-func (b *billing) readBills() (usage joblog.Usage, answered bool) {
+func (b *billingRun) readBills() (usage joblog.Usage, answered bool) {
 	c := b.clerks[b.log.leader]
 	if !c.root.running() || !c.root.root.Leading() || c.root.root.State().Revision < b.log.state.Revision || b.gather(c) != nil {
 		return usage, false
@@ -307,21 +310,16 @@ func (b *billing) readBills() (usage joblog.Usage, answered bool) {
 	if err != nil {
 		return usage, false
 	}
-	for _, c := range b.clerks {
-		c.diedYoung = false // that has cost no answer
-	}
 	for _, job := range b.jobs {
-		if b.now.Sub(c.told[job.ID]) <= time.Second {
-			continue // `job show` would wait that long for its last tallies
+		if c.root.root.State().Bills.Saving(job.ID, billing.Forever) {
+			continue // `job show` would wait for that
 		}
 		runs, _ := c.Runs(job.ID) // Usage has just read the file
 		for _, r := range runs {
-			if r.Ended != 0 {
-				b.checkBill(job, r)
-			}
+			b.checkBill(job, r)
 		}
 		for key := range b.read {
-			if key.ID == job.ID && !slices.ContainsFunc(runs, func(r joblog.Record) bool { return r.Key == key }) {
+			if key.ID == job.ID && !slices.ContainsFunc(runs, func(r billing.Record) bool { return r.Key == key }) {
 				b.fail("bill", "%v was read, and is gone", key)
 			}
 		}
@@ -329,50 +327,47 @@ func (b *billing) readBills() (usage joblog.Usage, answered bool) {
 	return usage, true
 }
 
-func (b *billing) checkBill(job scenario.Job, r joblog.Record) {
-	key := r.Key
-	sheet, earlier := b.scenario.Machine.Sheet(job.Nodes[0]), b.read[key]
+// tolerance is 1% plus the sensor's bias, of all that a run's nodes drew, or of 100 samples of that if the run is shorter.
+func (b *billingRun) tolerance(job scenario.Job, r billing.Record) float64 {
+	sheet, drawn := b.scenario.Machine.Sheet(job.Nodes[0]), b.joules(job.Nodes, b.trueDate(r.Started), b.trueDate(r.Ended))
+	if r.Lasted < meterGap.Milliseconds() { // the meter is too slow for it
+		return float64(r.Sums.Had)*float64(sheet.Max)/1000 + 1
+	}
+	return (0.01 + sheet.Bias) * drawn * max(1, 100*sheet.Sample.Seconds()*1000/float64(r.Lasted))
+}
+
+func (b *billingRun) checkBill(job scenario.Job, saved billing.Record) {
+	r, sheet, earlier, allowed := saved, b.scenario.Machine.Sheet(job.Nodes[0]), b.read[saved.Key], b.tolerance(job, saved)
 	r.Started, r.Ended = b.trueDate(r.Started), b.trueDate(r.Ended)
 	drawn, billed := b.joules(job.Nodes, r.Started, r.Ended), float64(r.Sums.Joules)
-	allowed := (0.01 + sheet.Bias) * max(drawn, float64(len(job.Nodes))*100*sheet.Sample.Seconds()*drawn*1000/float64(max(r.Lasted, 1)*int64(r.Nodes)))
-	most := drawn + allowed
-	if r.Lasted < meterGap.Milliseconds() { // the meter is too slow for it
-		most = max(most, float64(r.Sums.Had)*float64(sheet.Max)/1000+1)
-	}
-	switch b.read[key] = r; {
+	switch b.read[saved.Key] = saved; {
 	case r.Started < b.dateOf(job.Start) || r.Ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
 		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)
-	case billed > most:
+	case billed > drawn+allowed:
 		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", drawn, r)
 	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
 		b.fail("bill", "%.0f J were drawn, and its gap does not explain the bill: %+v", drawn, r)
-	case earlier.Ended != 0 && !earlier.EndGuessed && (r.EndGuessed || r.Measured < earlier.Measured*97/100):
+	case earlier.Number != 0 && !reflect.DeepEqual(earlier, saved) && (r.Number <= earlier.Number || r.Corrects != earlier.First()):
 		b.fail("bill", "%+v was read, and is now %+v", earlier, r)
 	}
 }
 
 // checkUsage demands that the totals are those of the bills, and that no job is missing without a word.
-func (b *billing) checkUsage() {
-	// If all roots were killed before they had first written their books, and one's file was damaged, none has the past. An operator must then accept that.
-	if leader := b.clerks[b.log.leader]; errors.Is(b.gather(leader), joblog.ErrAllDamaged) && !slices.ContainsFunc(b.clerks, func(c *clerk) bool { return !c.diedYoung }) {
-		for _, c := range b.clerks {
-			_ = os.Remove(filepath.Join(c.dir, joblog.FileName+".damaged")) // most have none
-		}
-	}
+func (b *billingRun) checkUsage() {
 	usage, answered := b.readBills()
 	if b.failure != nil || !answered {
 		b.t.Fatalf("after the faults, there is an answer is %v, and the failure is %v", answered, b.failure)
 	}
-	var sum joblog.Sums
+	var sum billing.Sums
 	for key, r := range b.read {
-		sum.Jobs, sum.Joules, sum.Had, sum.Gap = sum.Jobs+1, sum.Joules+r.Sums.Joules, sum.Had+r.Sums.Had, sum.Gap+r.Sums.Gap
+		sum.Runs, sum.Joules, sum.Had, sum.Gap = sum.Runs+r.Sums.Runs, sum.Joules+r.Sums.Joules, sum.Had+r.Sums.Had, sum.Gap+r.Sums.Gap
 		delete(b.started, key.ID)
 	}
-	if got := usage.Names[""]; got.Jobs != sum.Jobs || got.Joules != sum.Joules || sum.Joules == 0 {
+	if got := usage.Names[""]; got.Runs != sum.Runs || got.Joules != sum.Joules || sum.Joules == 0 {
 		b.t.Errorf("the usage is %+v, and the bills add up to %+v", got, sum)
 	}
 	if len(b.started) > 0 {
 		b.t.Errorf("the jobs %v have no bill", b.started)
 	}
-	b.t.Logf("%d runs, with %.1f%% of their time in gaps", sum.Jobs, 100*float64(sum.Gap)/float64(sum.Had))
+	b.t.Logf("%d runs, with %.1f%% of their time in gaps", sum.Runs, 100*float64(sum.Gap)/float64(sum.Had))
 }

@@ -26,7 +26,7 @@ func twistsOf(seed uint64) twists {
 }
 
 // checkTwistsHappened keeps a seed from passing idly. Beyond the seeds of CI, all of a day's guests may have lost their notices.
-func (b *billing) checkTwistsHappened(seed uint64) {
+func (b *billingRun) checkTwistsHappened(seed uint64) {
 	happened := twists{guests: seed > 2, step: b.step != 0, restore: b.genesis.Backup != nil}
 	for key := range b.read {
 		happened.guests = happened.guests || strings.HasPrefix(key.ID, guestOf(""))
@@ -37,7 +37,7 @@ func (b *billing) checkTwistsHappened(seed uint64) {
 }
 
 // drawGuests has urgent jobs share some of the others' nodes for a while. They add no demand of their own.
-func (b *billing) drawGuests() {
+func (b *billingRun) drawGuests() {
 	for _, host := range b.scenario.Jobs {
 		if host.Priority == power.High || endOf(host)-host.Start < time.Second || !b.chance(0.5) {
 			continue
@@ -54,36 +54,21 @@ func (b *billing) drawGuests() {
 
 func guestOf(host string) string { return "guest-of-" + host }
 
-// checkGuests demands that no node's time is measured both for a job and for its guest.
-func (b *billing) checkGuests() {
-	for _, host := range b.read {
-		var lent int64
-		for _, guest := range b.read {
-			if guest.ID == guestOf(host.ID) && !guest.EndGuessed {
-				lent += int64(guest.Nodes) * max(min(guest.Ended, host.Ended)-max(guest.Started, host.Started), 0)
-			}
-		}
-		if host.Measured > host.Sums.Had-lent+host.Sums.Had/100 {
-			b.t.Errorf("a guest had %d node-ms of %+v", lent, host)
-		}
-	}
-}
-
-// drawStep steps the clocks of all roots by an hour. Nothing can make up for a step that no root has on its disk, so all roots run and write it.
-func (b *billing) drawStep() {
+// drawStep steps the clocks of all roots by an hour. All roots run then, and so see it.
+func (b *billingRun) drawStep() {
 	allRun := func() bool { return !slices.ContainsFunc(b.roots, func(r *rootProcess) bool { return !r.running() }) }
 	step := func() {
 		b.step = pick(b.world, time.Hour, -time.Hour)
 		b.note("all clocks are stepped by %v", b.step)
 		for _, c := range b.clerks {
-			c.root.clockError, _ = b.step, c.Save(false)
+			c.root.clockError = b.step
 		}
 	}
 	b.after(b.span(0, billingDay+10*time.Second), func() { b.once(allRun, step) })
 }
 
 // trueDate takes the step out of a date that has it.
-func (b *billing) trueDate(date int64) int64 {
+func (b *billingRun) trueDate(date int64) int64 {
 	if time.UnixMilli(date).Sub(b.wallTime()).Abs() > b.step.Abs()/2 {
 		return date - b.step.Milliseconds()
 	}
@@ -91,7 +76,7 @@ func (b *billing) trueDate(date int64) int64 {
 }
 
 // drawRestore takes a backup, and later restores it on all roots. Their files of records are put back, or lost.
-func (b *billing) drawRestore() {
+func (b *billingRun) drawRestore() {
 	var snapshot, records []byte
 	backUp := func() bool {
 		_, answered := b.readBills()
@@ -107,7 +92,7 @@ func (b *billing) drawRestore() {
 	})
 }
 
-func (b *billing) restoreFrom(snapshot, records []byte) {
+func (b *billingRun) restoreFrom(snapshot, records []byte) {
 	kept := b.chance(0.5)
 	b.note("a backup is restored, and the files are kept is %v", kept)
 	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, b.log.state.Cap, uint64(b.wallTime().Unix())

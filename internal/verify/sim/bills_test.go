@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/verify/generate"
 )
 
@@ -21,7 +21,7 @@ func TestUnderDrawnFaultsABillIsRightOrShowsItsGap(t *testing.T) {
 				t.Fatal(err)
 			}
 			judged := 0
-			energyErrors(t, day, func(r joblog.Record, off float64) {
+			energyErrors(t, day, func(r billing.Record, off float64) {
 				judged++
 				unmeasured := float64(r.Sums.Gap) / float64(r.Sums.Had)
 				if off > 0.01+3*unmeasured { // a node draws under three times as much at one time as at another

@@ -6,34 +6,27 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/joblog"
-	"wattlease/internal/root/state"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/scenario"
 )
 
-// bookkeeper keeps a book from the committed log, and from the tallies that reach any root.
-type bookkeeper struct {
-	*playback
-	follower joblog.Follower
-	book     *joblog.Book
-}
-
-func (k *bookkeeper) handled(_ *process, m wire.Message) { k.book.Hear(k.wallTime().UnixMilli(), m) }
-
-func (k *bookkeeper) committed(c state.Command, result state.Result) {
-	k.playback.committed(c, result)
-	if changes, changed := k.follower.Follow(k.log.state); changed {
-		k.book.Apply(k.wallTime().UnixMilli(), changes)
+// recordsOf describes a job's runs as the committed log has them.
+func (w *world) recordsOf(id string) []billing.Record {
+	book := &w.log.state.Bills
+	records := book.Unsaved(id, book.Now)
+	for _, r := range book.RunsOf(id) {
+		if r.Ended != 0 && r.Stale == 0 {
+			records = append(records, *r.Saved)
+		}
 	}
+	return records
 }
 
 // energyErrors plays a day. For each job of 100 samples or more that ended 11 s before the day did,
 // it gives the record, and by how much that is off the auditor's energy, beyond the device's bias.
-func energyErrors(t *testing.T, s *scenario.Scenario, each func(r joblog.Record, off float64)) {
-	k := &bookkeeper{playback: newPlayback(s, 1, nil), book: joblog.NewBook()}
-	k.observers = []observer{k}
+func energyErrors(t *testing.T, s *scenario.Scenario, each func(r billing.Record, off float64)) {
+	k := newPlayback(s, 1, nil)
 	record, _, err := k.play()
 	if err != nil {
 		t.Fatal(err)
@@ -43,7 +36,7 @@ func energyErrors(t *testing.T, s *scenario.Scenario, each func(r joblog.Record,
 		t.Fatal(err)
 	}
 	for i, job := range s.Jobs {
-		sheet, records := s.Machine.Sheet(job.Nodes[0]), k.book.Records(k.wallTime().UnixMilli(), job.ID)
+		sheet, records := s.Machine.Sheet(job.Nodes[0]), k.recordsOf(job.ID)
 		if job.End-job.Start >= 100*sheet.Sample && job.End < s.Duration-11*time.Second && len(records) > 0 {
 			each(records[0], math.Abs(float64(records[0].Sums.Joules)/analysis.Jobs[i].DrawJ-1)-sheet.Bias)
 		}
@@ -112,7 +105,7 @@ func checkEnergy(t *testing.T, text string) {
 				t.Fatal(err)
 			}
 			judged := 0
-			energyErrors(t, day, func(r joblog.Record, off float64) {
+			energyErrors(t, day, func(r billing.Record, off float64) {
 				judged++
 				t.Logf("job %s is off by %.2f%%, and was throttled by %v", r.ID, 100*off, r.Holds)
 				if off > 0.01 || r.Sums.Gap > 0 {
@@ -155,13 +148,12 @@ func TestTimeThrottledIsThatBetweenTheNotices(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	k := &bookkeeper{playback: newPlayback(day, 1, nil), book: joblog.NewBook()}
-	k.observers = []observer{k}
+	k := newPlayback(day, 1, nil)
 	if _, _, err := k.play(); err != nil {
 		t.Fatal(err)
 	}
 	for id, want := range map[string]float64{"a": 11, "b": 10, "c": 6} {
-		r := k.book.Records(k.wallTime().UnixMilli(), id)[0]
+		r := k.recordsOf(id)[0]
 		if got := float64(r.Sums.Throttled) / 64_000; math.Abs(got-want) > 0.3 {
 			t.Errorf("job %s was throttled for %v s, and has %.2f s: %+v", id, want, got, r.Holds)
 		}
@@ -186,7 +178,7 @@ func TestAKilledAgentLosesOnlyWhatItCountedSinceItsLastRenewal(t *testing.T) {
 		t.Fatal(err)
 	}
 	judged := 0
-	energyErrors(t, day, func(r joblog.Record, _ float64) {
+	energyErrors(t, day, func(r billing.Record, _ float64) {
 		if judged++; r.Measured < 32*15_400 {
 			t.Errorf("job %s has %d ms of each node's first 16 s", r.ID, r.Measured/32)
 		}

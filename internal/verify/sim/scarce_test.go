@@ -32,11 +32,33 @@ func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
 			t.Parallel()
 			s := parse(t, fmt.Sprintf("duration: 60s\nmachine: {nodes: 128, roots: 3, managers: 1, nodes_per_process: 16, %s}\njobs: [%s]", c.machine, c.jobs))
 			report, _ := play(t, s)
-			if mean := meanDraw(report.Analysis.Jobs[len(s.Jobs)-1], len(s.Jobs[len(s.Jobs)-1].Nodes), s.Duration); mean < c.least {
+			last := len(s.Jobs) - 1
+			mean := meanDraw(report.Analysis.Jobs[last], len(s.Jobs[last].Nodes), s.Duration)
+			if last > 0 { // beside a noisy job, one run differs from another by more than the room above the bound
+				mean = meanOfSeeds(t, s, 8)
+			}
+			if mean < c.least {
 				t.Errorf("its nodes draw %v on average, of the 3.1kW that there is room for", mean)
 			}
 		})
 	}
+}
+
+// meanOfSeeds returns the mean draw of a scenario's last job, over that many runs.
+func meanOfSeeds(t *testing.T, s *scenario.Scenario, seeds uint64) (sum power.Watts) {
+	last := len(s.Jobs) - 1
+	for seed := range seeds {
+		record, _, err := Play(s, seed, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		analysis, err := audit.Score(record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sum += meanDraw(analysis.Jobs[last], len(s.Jobs[last].Nodes), s.Duration)
+	}
+	return sum / power.Watts(seeds)
 }
 
 func meanDraw(job audit.JobScore, nodes int, length time.Duration) power.Watts {

@@ -49,21 +49,8 @@ type rootProcess struct {
 	equip func(*root.Config) // if set, it is called at each start
 }
 
-// acknowledgeAtOnce stands in for the records of jobs, which most runs do not keep.
-func acknowledgeAtOnce(m wire.Message, acknowledge func([]wire.TallyName)) {
-	if acknowledge == nil {
-		return
-	}
-	var names []wire.TallyName
-	for _, t := range m.(*wire.Tallies).List {
-		if t.Closed() {
-			names = append(names, t.Name())
-		}
-	}
-	if len(names) > 0 {
-		acknowledge(names)
-	}
-}
+// date stands in for the time that a root's daemon takes from a majority of the clocks.
+func (r *rootProcess) date() (time.Time, time.Duration) { return r.w.wallTime(), 0 }
 
 func (r *rootProcess) boot() {
 	w := r.w
@@ -74,7 +61,7 @@ func (r *rootProcess) boot() {
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Tallied: acknowledgeAtOnce}
+		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date}
 		if r.equip != nil {
 			r.equip(&own)
 		}

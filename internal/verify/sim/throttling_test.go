@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/protocol/wire"
-	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/billing"
 	"wattlease/internal/verify/scenario"
 )
 
@@ -15,10 +15,9 @@ import (
 type lack struct{ joules, nodeSeconds float64 }
 
 // playLacks plays a scenario, and gives each job's record with the truth.
-func playLacks(t *testing.T, s *scenario.Scenario, each func(r joblog.Record, truth lack)) {
+func playLacks(t *testing.T, s *scenario.Scenario, each func(r billing.Record, truth lack)) {
 	const step = 7 * time.Millisecond // in step with no job's rhythm
-	k := &bookkeeper{playback: newPlayback(s, 1, nil), book: joblog.NewBook()}
-	k.observers = []observer{k}
+	k := newPlayback(s, 1, nil)
 	truths := make([]lack, len(s.Jobs))
 	var look func()
 	look = func() {
@@ -42,7 +41,7 @@ func playLacks(t *testing.T, s *scenario.Scenario, each func(r joblog.Record, tr
 		t.Fatal(err)
 	}
 	for i, job := range s.Jobs {
-		each(k.book.Records(k.wallTime().UnixMilli(), job.ID)[0], truths[i])
+		each(k.recordsOf(job.ID)[0], truths[i])
 	}
 }
 
@@ -65,7 +64,7 @@ func TestARecordSaysOnlyWhatTheReadingsShowOfThrottling(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			playLacks(t, day, func(r joblog.Record, truth lack) {
+			playLacks(t, day, func(r billing.Record, truth lack) {
 				seen, had := float64(r.Sums.Throttled)/1000, float64(r.Sums.Had)/1000
 				t.Logf("%s: seen throttled for %.0f of %.0f node-seconds, truly %.0f; at most %d J withheld, truly %.0f",
 					r.ID, seen, had, truth.nodeSeconds, r.Sums.Withheld, truth.joules)

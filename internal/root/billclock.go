@@ -1,0 +1,35 @@
+package root
+
+import "wattlease/internal/root/billing"
+
+// billClock lets a root go on with the book's time when it comes to lead, whatever steps the wall clocks have made since the last entry.
+type billClock struct {
+	base int64 // billing.Clock.Stepped, less the steps that this root has seen
+}
+
+// BillClock returns the book's time by this root's clock, or zero if it has none.
+func (r *Root) BillClock() billing.Clock {
+	if r.config.Date == nil {
+		return billing.Clock{}
+	}
+	date, seen := r.config.Date()
+	stepped := r.billClock.base + seen.Milliseconds()
+	// The clocks may have been set back while no root ran. The book's time must not go through the same hours again.
+	if behind := r.state.Bills.Now - (date.UnixMilli() - stepped); behind > billing.ClockSlack {
+		r.billClock.base, stepped = r.billClock.base-behind, stepped-behind
+	}
+	return billing.Clock{Now: date.UnixMilli() - stepped, Stepped: stepped}
+}
+
+// followBillClock comes after each change to the state. A leader's own clock is the one that counts. A follower takes
+// over the log's steps, unless it has seen one of its own that the log may not have yet.
+func (r *Root) followBillClock() {
+	if r.config.Date == nil || r.leader != nil {
+		return
+	}
+	date, seen := r.config.Date()
+	book := &r.state.Bills
+	if off := date.UnixMilli() - book.DateOf(book.Now); seen == 0 || max(off, -off) <= billing.ClockSlack {
+		r.billClock.base = book.Stepped - seen.Milliseconds()
+	}
+}

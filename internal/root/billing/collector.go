@@ -1,0 +1,267 @@
+package billing
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/wire"
+)
+
+const (
+	// Tick is how often the collector takes a turn, and so the least time between two of its entries.
+	Tick = 100 * time.Millisecond
+
+	// Patience is for how long an ended run waits for its last counts. Its record is then saved with a gap, and corrected if they come.
+	Patience = 3 * time.Second
+
+	// A turn stops after this much work, which takes about 2 ms. Its unit is a look at one run that may share a node.
+	turnWork, visitWork = 200_000, 300
+
+	// A question is repeated after an eighth of the time since it was first asked, within these bounds.
+	leastRepeat, mostRepeat = 500 * time.Millisecond, 30 * time.Second
+
+	// gathering is for how long answers wait for the others to the same question, so that they share one count and one peak.
+	gathering = 800 * time.Millisecond
+
+	// maxQuestions is how many may be open for one run.
+	maxQuestions = 64
+)
+
+// Collector is the leader's side of the book: it asks for what is owed, and makes entries of the answers. It
+// holds nothing that matters, so a new leader begins with an empty one and asks again.
+type Collector struct {
+	book *Book
+	ask  func(wire.Question) // may be given any number of nodes
+
+	accounts  map[uint64]*account // by Run.Serial, for the runs that need anything
+	rota      rota
+	inherited []Inheritance
+
+	// These belong to the present turn.
+	now   clock.Time
+	time  int64 // the book's
+	work  int
+	entry Entry
+}
+
+// account is what the collector is doing for one run.
+type account struct {
+	run       *Run
+	questions []*question
+	due       clock.Time
+	place     int // in the rota
+}
+
+// question is for one region that is owed.
+type question struct {
+	wire.Span
+	missing regions    // not answered yet
+	answers []answer   // not in an entry yet; one for each period
+	began   clock.Time // when it was first asked
+	repeat  clock.Time
+	heard   clock.Time // when the first of answers came
+}
+
+type answer struct {
+	Region
+	tally    wire.Tally
+	circuits []Hold
+}
+
+// NewCollector returns one for a root that has begun to lead.
+func NewCollector(book *Book, ask func(wire.Question)) *Collector {
+	c := &Collector{book: book, ask: ask, accounts: map[uint64]*account{}}
+	for _, r := range book.runs() {
+		c.wake(r)
+	}
+	return c
+}
+
+// Applied must be called after each entry of the log.
+func (c *Collector) Applied() {
+	for _, r := range c.book.changed {
+		c.wake(r)
+	}
+	for _, r := range c.book.forgotten {
+		if a := c.accounts[r.Serial]; a != nil {
+			c.drop(a)
+		}
+	}
+}
+
+func (c *Collector) wake(r *Run) {
+	a := c.accounts[r.Serial]
+	if a == nil {
+		a = &account{run: r, due: c.now}
+		c.accounts[r.Serial] = a
+		heap.Push(&c.rota, a)
+	}
+	a.due = min(a.due, c.now)
+	heap.Fix(&c.rota, a.place)
+}
+
+func (c *Collector) drop(a *account) {
+	heap.Remove(&c.rota, a.place)
+	delete(c.accounts, a.run.Serial)
+}
+
+// Inherit has the next entries carry those of these that the book still lacks.
+func (c *Collector) Inherit(all []Inheritance) {
+	c.inherited = slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return c.book.heir(i) == nil })
+}
+
+// Hear takes in a manager's answer, with the circuits that it names. It ignores one for any node or time that is no longer missing.
+func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
+	a, region := c.accounts[said.Run], Region{said.Nodes, Period{said.From, said.Until}}
+	if a == nil || !wire.IsAskable(said.Nodes) || region.empty() {
+		return
+	}
+	i := slices.IndexFunc(a.questions, func(q *question) bool { return q.Job == said.Job && q.missing.covers(region) })
+	if i < 0 {
+		return
+	}
+	q := a.questions[i]
+	if q.missing = q.missing.without(region); len(q.answers) == 0 {
+		q.heard = now
+	}
+	i = slices.IndexFunc(q.answers, func(other answer) bool { return other.Period == region.Period })
+	if i < 0 {
+		i, q.answers = len(q.answers), append(q.answers, answer{Region: region})
+	}
+	sum := &q.answers[i]
+	sum.Nodes, sum.circuits = sum.Nodes.Union(said.Nodes), append(sum.circuits, circuits...)
+	sum.tally.Join(&said.Tally)
+	for _, other := range a.questions { // nodes that have been away may be back
+		other.repeat = min(other.repeat, now.Add(leastRepeat))
+	}
+	c.wake(a.run)
+}
+
+// Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.
+func (c *Collector) Turn(now clock.Time, at int64) *Entry {
+	const inheritedPerEntry = 500
+	c.now, c.time, c.work = now, at, 0
+	first := min(len(c.inherited), inheritedPerEntry)
+	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
+	for len(c.rota) > 0 && c.rota[0].due <= now && c.work < turnWork {
+		a := c.rota[0]
+		c.work += visitWork
+		if a.due = max(c.visit(a), now+1); a.due == clock.Never {
+			c.drop(a)
+		} else {
+			heap.Fix(&c.rota, a.place)
+		}
+	}
+	e := &c.entry
+	// A run may have been visited before the neighbour whose change voids its answers.
+	recounts := map[uint64]Period{}
+	for _, r := range e.Recounts {
+		recounts[r.Run] = recounts[r.Run].covering(r.Period)
+	}
+	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
+	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
+	if len(e.Settled)+len(e.Counts)+len(e.Inherited)+len(e.Save) == 0 {
+		return nil
+	}
+	return e
+}
+
+// visit does what a run needs, and returns when it will next need anything.
+func (c *Collector) visit(a *account) clock.Time {
+	r, due := a.run, clock.Never
+	owed := r.Owed // as it will be after this entry
+	settled := r.Disturbed.empty()
+	if !settled {
+		c.settle(a)
+	}
+	a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return !q.isOwed(r) })
+	for _, q := range a.questions {
+		if len(q.answers) > 0 && (len(q.missing) == 0 || c.now.Sub(q.heard) >= gathering) {
+			owed = c.count(r, q, owed)
+		}
+	}
+	a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return len(q.missing)+len(q.answers) == 0 })
+	owed = c.plan(a, owed)
+	for _, q := range a.questions {
+		due = min(due, c.pursue(r, q))
+	}
+	switch {
+	case r.Ended == 0:
+		due = min(due, c.now.Add(time.Duration(c.nextCheckpoint(r)-c.time)*time.Millisecond))
+	case r.Stale != 0 && (len(owed) == 0 || c.time-r.Stale >= Patience.Milliseconds()):
+		c.entry.Save = append(c.entry.Save, r.Serial)
+	case r.Stale != 0:
+		due = min(due, c.now.Add(time.Duration(r.Stale-c.time)*time.Millisecond+Patience))
+	}
+	return due
+}
+
+// isOwed reports whether the question is still about time that the run has yet to be charged for.
+func (q *question) isOwed(r *Run) bool {
+	return !r.Undated.Overlaps(Period{q.From, q.Until}) &&
+		!slices.ContainsFunc(q.missing, func(m Region) bool { return !r.Owed.covers(m) }) &&
+		!slices.ContainsFunc(q.answers, func(a answer) bool { return !r.Owed.covers(a.Region) })
+}
+
+// count puts a question's answers into the entry, and returns what is then still owed.
+func (c *Collector) count(r *Run, q *question, owed regions) regions {
+	for _, a := range q.answers {
+		t, named := &a.tally, a.circuits
+		if limit := c.book.limitAt(a.From); limit != "" {
+			named = append(named, Hold{Code: ByLimit, Name: limit, NodeMillis: t.Throttled[wire.ByCap]})
+		}
+		count := Count{Run: r.Serial, Region: a.Region, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), HoldsOf(t.Throttled, named)}}
+		switch {
+		case r.Revival == nil || a.Until != r.Revival.Lost.Until:
+		case t.Kept > t.Left:
+			count.Fate = RanOn
+		case t.Left > 0:
+			count.Fate = Over
+		}
+		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
+	}
+	q.answers, q.began, q.repeat = nil, c.now, c.now
+	return owed
+}
+
+// pursue asks a question if that is due, and returns when it next needs a visit.
+func (c *Collector) pursue(r *Run, q *question) clock.Time {
+	if c.now >= q.repeat {
+		for _, m := range q.missing {
+			c.work += visitWork * (1 + m.Nodes.Size()/wire.MaxAsked)
+			c.ask(wire.Question{Run: r.Serial, Nodes: m.Nodes, Span: wire.Span{From: m.From, Until: m.Until, Slack: q.Slack, Job: q.Job}})
+		}
+		q.repeat = c.now.Add(min(max(c.now.Sub(q.began)/8, leastRepeat), mostRepeat))
+	}
+	if len(q.answers) > 0 {
+		return min(q.repeat, q.heard.Add(gathering))
+	}
+	return q.repeat
+}
+
+// rota is a heap of accounts, with the one that is due first on top.
+type rota []*account
+
+func (r rota) Len() int { return len(r) }
+
+func (r rota) Less(i, j int) bool {
+	return r[i].due < r[j].due || r[i].due == r[j].due && r[i].run.Serial < r[j].run.Serial
+}
+
+func (r rota) Swap(i, j int) {
+	r[i], r[j] = r[j], r[i]
+	r[i].place, r[j].place = i, j
+}
+
+func (r *rota) Push(a any) {
+	a.(*account).place = len(*r)
+	*r = append(*r, a.(*account))
+}
+
+func (r *rota) Pop() any {
+	last := (*r)[len(*r)-1]
+	*r = slices.Delete(*r, len(*r)-1, len(*r))
+	return last
+}

@@ -1,0 +1,175 @@
+package billing
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/protocol/wire"
+)
+
+// This file decides who pays for a node's time, and how that time is divided into questions. Its times are the book's.
+
+const (
+	// Running jobs are counted up to multiples of leastGap. With many jobs the gap grows, so that about jobsPerSecond are counted in a second.
+	leastGap, jobsPerSecond = 2000, 1000
+
+	// firstCheckpoint is how long after its start a run is first counted.
+	firstCheckpoint = 400
+
+	// A node's energy may be wrong at each end of a span by one in slackPart of the run's, or by leastSlack milliseconds of its draw.
+	slackPart, leastSlack = 400, 12
+
+	// lateCount is the age at which a count must fit into one slice, or it would join all that it spans.
+	lateCount = 60_000
+)
+
+// checkpointGap doubles, so that the checkpoints stay where they are when it changes.
+func (b *Book) checkpointGap() int64 {
+	gap := int64(leastGap)
+	for gap*jobsPerSecond < int64(len(b.running))*1000 {
+		gap *= 2
+	}
+	return gap
+}
+
+// lastCheckpoint returns up to when a running run is to be counted by now.
+func (c *Collector) lastCheckpoint(r *Run) int64 {
+	if c.time < r.From+firstCheckpoint {
+		return 0
+	}
+	gap := c.book.checkpointGap()
+	return max(c.time/gap*gap, r.From+firstCheckpoint)
+}
+
+func (c *Collector) nextCheckpoint(r *Run) int64 {
+	if c.time < r.From+firstCheckpoint {
+		return r.From + firstCheckpoint
+	}
+	gap := c.book.checkpointGap()
+	return (c.time/gap + 1) * gap
+}
+
+// neighbours returns the other runs that had any of a region.
+func (c *Collector) neighbours(r *Run, region Region) (found []*Run) {
+	for other := range c.book.index.near(region) {
+		if c.work++; other != r && other.Overlaps(region.Period) {
+			found = append(found, other)
+		}
+	}
+	shares := func(s Stay) bool { return !s.common(region).empty() }
+	if len(region.Nodes) > 0 && region.Nodes[0]/blockSize != (region.Nodes[len(region.Nodes)-1]-1)/blockSize { // so some are listed several times
+		c.work += 8 * len(found)
+		found = sortedOnce(found)
+	}
+	return sortedOnce(slices.DeleteFunc(found, func(other *Run) bool { return !slices.ContainsFunc(other.Stays, shares) }))
+}
+
+func sortedOnce(runs []*Run) []*Run {
+	slices.SortFunc(runs, func(a, b *Run) int { return cmp.Compare(a.Serial, b.Serial) })
+	return slices.Compact(runs)
+}
+
+// settle follows a change of a run's stays. The neighbours that it outranks have gained or lost that time, and are counted again.
+func (c *Collector) settle(a *account) {
+	r := a.run
+	c.withdraw(r, r.Disturbed.Period)
+	for _, other := range c.neighbours(r, r.Disturbed) {
+		if r.everOutranks(other) {
+			c.work += visitWork
+			c.entry.Recounts = append(c.entry.Recounts, Recount{other.Serial, r.Disturbed.Period})
+			c.withdraw(other, r.Disturbed.Period)
+		}
+	}
+	c.entry.Settled = append(c.entry.Settled, Settlement{Run: r.Serial, Edits: r.Edits})
+}
+
+// withdraw drops the questions about some of a run's time, with their answers.
+func (c *Collector) withdraw(r *Run, p Period) {
+	if a := c.accounts[r.Serial]; a != nil {
+		a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return p.Overlaps(Period{q.From, q.Until}) })
+	}
+}
+
+// plan opens questions for the time that is owed and past. Time that the run does not pay for is counted
+// as unmeasured at once. It takes and returns what will be owed after this entry.
+func (c *Collector) plan(a *account, owed regions) regions {
+	r := a.run
+	for _, region := range c.unasked(a, owed) {
+		if len(a.questions) >= maxQuestions {
+			break
+		}
+		own := regions{region}
+		for _, free := range c.notCharged(r, region) {
+			for _, part := range own {
+				if part = part.common(free); !part.empty() {
+					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Region: part}), owed.without(part)
+				}
+			}
+			own, c.work = own.without(free), c.work+visitWork
+		}
+		for _, part := range c.divide(r, own) {
+			span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
+			if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
+				span.Job = r.Tag
+			}
+			a.questions = append(a.questions, &question{Span: span, missing: regions{part}, began: c.now, repeat: c.now})
+		}
+	}
+	return owed
+}
+
+// unasked returns what is owed, is ready to be counted, and is in no question yet.
+func (c *Collector) unasked(a *account, owed regions) (ready regions) {
+	var lasting regions
+	for _, region := range owed {
+		if region.Until == Forever {
+			lasting = append(lasting, region)
+		} else {
+			ready = append(ready, region)
+		}
+	}
+	for _, q := range a.questions {
+		for _, m := range q.missing { // a node that has yet to answer is not asked about the next checkpoint
+			ready, lasting = ready.without(m), lasting.without(Region{m.Nodes, Period{0, Forever}})
+		}
+		for _, heard := range q.answers {
+			ready, lasting = ready.without(heard.Region), lasting.without(heard.Region)
+		}
+	}
+	ready = ready.with(lasting.during(Period{0, c.lastCheckpoint(a.run)})...)
+	if a.run.inDoubt() {
+		return ready.during(Period{0, a.run.Revival.Lost.Until})
+	}
+	return ready
+}
+
+// notCharged returns the parts of a region that a run does not pay for. They may overlap.
+func (c *Collector) notCharged(r *Run, region Region) []Region {
+	free := []Region{{region.Nodes, r.Undated}}
+	for _, other := range c.neighbours(r, region) {
+		for _, own := range r.Stays {
+			for _, theirs := range other.Stays {
+				if own.Overlaps(region.Period) && own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
+					free = append(free, Region{theirs.Nodes, theirs.Period.common(own.Period)})
+				}
+			}
+		}
+	}
+	return free
+}
+
+// divide cuts regions wherever their time must be told apart: at a change of the binding limit, around a recovery, and between old slices.
+func (c *Collector) divide(r *Run, list regions) regions {
+	for _, b := range c.book.Bindings {
+		list = list.cutAt(b.From)
+	}
+	if r.Revival != nil {
+		list = list.cutAt(r.Revival.Lost.From).cutAt(r.Revival.Lost.Until)
+	}
+	for _, s := range r.Slices {
+		if s.Until < c.time-lateCount {
+			list = list.cutAt(s.Until)
+		}
+	}
+	return list
+}

@@ -1,0 +1,119 @@
+package rootd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/root"
+	"wattlease/internal/root/billing"
+	"wattlease/internal/root/joblog"
+	"wattlease/internal/root/state"
+)
+
+var errUnsaved = errors.New("the records of jobs that have just ended are still being saved; try again in a moment")
+
+func (s *Server) keepRecords() {
+	s.work.Go(func() { s.jobs.Run(s.ctx) })
+	s.work.Go(s.offerInheritances)
+}
+
+// awaitSaved waits for the records of jobs that have only just ended, so that a reader finds every job whose end was
+// confirmed before it asked. That takes about a second, and no time if none has. An empty id is any job's.
+func (s *Server) awaitSaved(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, billing.Patience+2*time.Second, errUnsaved)
+	defer cancel()
+	var asked int64
+	for saving := true; ; time.Sleep(billing.Tick / 5) {
+		err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
+			asked = cmp.Or(asked, r.State().Bills.Now)
+			saving = r.State().Bills.Saving(id, asked)
+		})
+		if err == nil && !saving {
+			return nil
+		}
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			return err
+		}
+	}
+}
+
+// AwaitRecords returns nil once this root's archive has the record of every job that has ended in its state.
+func (s *Server) AwaitRecords(ctx context.Context) error {
+	if err := s.awaitSaved(ctx, ""); err != nil {
+		return err
+	}
+	return s.jobs.AwaitWhole(ctx)
+}
+
+// JobRuns returns a job's last runs, the newest first. Only a running job is answered for while the archive lacks records.
+func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record, _ error) {
+	_ = s.awaitSaved(ctx, id) // the book can describe a run that has no record yet
+	err := s.Do(ctx, func(_ clock.Time, r *root.Root) {
+		runs = r.State().Bills.Unsaved(id, r.BillClock().Now)
+		if j := r.State().Job(id); j != nil && r.State().Format() < state.Format4 {
+			runs = s.jobs.FormerRun(j.Label().Key)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	running := slices.ContainsFunc(runs, func(r billing.Record) bool { return r.Ended == 0 })
+	if running {
+		_ = s.jobs.Save(false) // it logs its errors
+	} else if err := s.jobs.AwaitWhole(ctx); err != nil {
+		return nil, err
+	}
+	saved, err := s.jobs.Runs(id)
+	if err != nil && !running {
+		return nil, err
+	}
+	return newestRuns(append(runs, saved...)), nil
+}
+
+// newestRuns keeps the first record of each run. It leaves out runs that turned out to have had no time, if there are others.
+func newestRuns(runs []billing.Record) []billing.Record {
+	slices.SortStableFunc(runs, func(a, b billing.Record) int { return cmp.Compare(b.Started, a.Started) })
+	runs = slices.CompactFunc(runs, func(a, b billing.Record) bool { return a.Key == b.Key })
+	if timed := slices.DeleteFunc(slices.Clone(runs), func(r billing.Record) bool { return r.Ended != 0 && r.Sums.Had == 0 }); len(timed) > 0 {
+		runs = timed
+	}
+	return runs[:min(len(runs), joblog.MaxRuns)]
+}
+
+// JobIDs returns up to most of the ids that begin with a prefix, of jobs that run or have a record. The shortest come first.
+func (s *Server) JobIDs(ctx context.Context, prefix string, most int) []string {
+	ids := s.jobs.IDsWithPrefix(prefix, most)
+	_ = s.Do(ctx, func(_ clock.Time, r *root.Root) {
+		for id := range r.State().Bills.IDs {
+			if strings.HasPrefix(id, prefix) {
+				ids = append(ids, id)
+			}
+		}
+	})
+	slices.SortFunc(ids, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
+	ids = slices.Compact(ids)
+	return ids[:min(len(ids), most)]
+}
+
+// offerInheritances hands on what was measured in format 3, for an hour after the switch. Whichever root leads puts it into the log.
+func (s *Server) offerInheritances() {
+	for converting := true; converting; {
+		all := s.jobs.Inheritances()
+		err := s.Do(s.ctx, func(_ clock.Time, r *root.Root) {
+			r.Inherit(all)
+			book := &r.State().Bills
+			converting = book.LastRecord == 0 || book.Now-book.Converted < billing.Memory.Milliseconds()
+		})
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(500 * time.Millisecond):
+			converting = converting && err == nil
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+
+	"wattlease/internal/root/billing"
+	"wattlease/internal/verify/scenario"
+)
+
+// These checks are made once a billing seed's faults are over, and its corrections have been saved.
+
+// checkSharing works out from the records' dates alone which run each node counted for, and holds each bill to that. So no joule is
+// billed twice. And all of that time must be measured, unless one of the run's agents has stopped or a restore has lost some of the log.
+func (b *billingRun) checkSharing() {
+	for _, r := range b.read {
+		job := b.jobOf(r.ID)
+		var own int64
+		var drawn float64
+		for _, node := range job.Nodes {
+			for _, p := range b.countedFor(r, node) {
+				own, drawn = own+p.Length(), drawn+b.joules([]int{node}, p.From, p.Until)
+			}
+		}
+		unwatched := b.genesis.Backup != nil || slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
+		switch rounding := int64(r.Nodes) * (2 + r.Lasted/1000); {
+		case r.Measured > own+rounding || float64(r.Sums.Joules) > drawn+b.tolerance(job, r):
+			b.t.Errorf("a run had %d node-ms and %.0f J to itself, and the record %+v", own, drawn, r)
+		case r.Measured < own*98/100-rounding && !unwatched:
+			b.t.Errorf("a run had %d node-ms to itself, and nothing explains the gap of %+v", own, r)
+		}
+	}
+}
+
+func (b *billingRun) jobOf(id string) scenario.Job {
+	return b.jobs[slices.IndexFunc(b.jobs, func(j scenario.Job) bool { return j.ID == id })]
+}
+
+// countedFor returns the times in which no guest had taken a node from a run.
+func (b *billingRun) countedFor(r billing.Record, node int) []billing.Period {
+	own := []billing.Period{{From: b.trueDate(r.Started), Until: b.trueDate(r.Ended)}}
+	for _, guest := range b.read {
+		if guest.ID != guestOf(r.ID) || !slices.Contains(b.jobOf(guest.ID).Nodes, node) {
+			continue
+		}
+		var rest []billing.Period
+		for _, p := range own {
+			rest = append(rest, billing.Period{From: p.From, Until: min(p.Until, b.trueDate(guest.Started))}, billing.Period{From: max(p.From, b.trueDate(guest.Ended)), Until: p.Until})
+		}
+		own = slices.DeleteFunc(rest, func(p billing.Period) bool { return p.Length() == 0 })
+	}
+	return own
+}
+
+// checkRootsAgree demands that every root has the records that the leader gave.
+func (b *billingRun) checkRootsAgree() {
+	for _, c := range b.clerks {
+		if err := b.gather(c); err != nil {
+			b.t.Errorf("%s cannot answer: %v", c.root, err)
+		}
+		for key, r := range b.read {
+			if runs, _ := c.Runs(key.ID); !slices.ContainsFunc(runs, func(own billing.Record) bool { return reflect.DeepEqual(own, r) }) {
+				b.t.Errorf("%s has %+v, and the leader %+v", c.root, runs, r)
+			}
+		}
+	}
+}
