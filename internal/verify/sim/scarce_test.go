@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/verify/audit"
+	"wattlease/internal/verify/scenario"
 )
 
 // Each limit has just the headroom that the jobs want, so whatever the other nodes leave unused is taken from the last job.
