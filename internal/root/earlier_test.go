@@ -49,7 +49,7 @@ func TestANewClusterThatHearsOfAnEarlierOneDoesNotTrustItsFile(t *testing.T) {
 			d.Receive(d.now, agentAddr, c.message)
 			d.Receive(d.now, agentAddr, c.message)
 		}
-		if s := d.state; s.CapUnnamed() != c.recovers || s.KeysInDoubt != c.recovers || len(s.Gaps) > 1 {
+		if s := d.state; s.CapUnnamed() != c.recovers || s.Doubts.Has(state.DoubtKeys) != c.recovers || len(s.Gaps) > 1 {
 			t.Errorf("%s: the cap is %v, after %d recoveries", name, s.Cap, len(s.Gaps))
 		}
 	}

@@ -29,11 +29,11 @@ func Caution(s *state.State, r *state.Request) string {
 // awaitedConfirmation returns the command without which a change of that kind has no effect, or "".
 func awaitedConfirmation(s *state.State, kind state.Kind) string {
 	switch {
-	case s.CircuitsInDoubt && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, kind):
+	case s.Doubts.Has(state.DoubtCircuits) && slices.Contains([]state.Kind{state.SetCap, state.SetLimit, state.AddCircuit, state.ImportCircuits}, kind):
 		return "circuit confirm"
-	case s.Schedule.InDoubt && slices.Contains([]state.Kind{state.SetCap, state.AddLimit}, kind):
+	case s.Doubts.Has(state.DoubtLimits) && slices.Contains([]state.Kind{state.SetCap, state.AddLimit}, kind):
 		return "limit confirm"
-	case s.KeysInDoubt && kind == state.SetCap:
+	case s.Doubts.Has(state.DoubtKeys) && kind == state.SetCap:
 		return "token confirm"
 	}
 	return ""
@@ -41,11 +41,11 @@ func awaitedConfirmation(s *state.State, kind state.Kind) string {
 
 func cautionOfMachine(s *state.State, r *state.Request) string {
 	switch {
-	case r.Kind == state.ConfirmCircuits && !s.CircuitsInDoubt:
+	case r.Kind == state.ConfirmCircuits && !s.Doubts.Has(state.DoubtCircuits):
 		return "no recovery has put the circuits in doubt"
-	case r.Kind == state.ConfirmTokens && !s.KeysInDoubt:
+	case r.Kind == state.ConfirmTokens && !s.Doubts.Has(state.DoubtKeys):
 		return "no recovery has put the tokens in doubt"
-	case r.Kind == state.SetCap && s.FeedInDoubt:
+	case r.Kind == state.SetCap && s.Doubts.Has(state.DoubtFeed):
 		return "the first cap after a recovery is also the feed; if the building delivers more, an admin can say so with `wattlease feed set`"
 	case r.Kind == state.SetCap && r.Watts > s.Cap: // a lowering must not wait for the sum
 		if most := sumOfMaxima(s); r.Watts > most {
@@ -103,7 +103,7 @@ func namesMember(s *state.State, nodes string) (found bool) {
 func cautionOfSchedule(s *state.State, r *state.Request) string {
 	load, _ := s.Schedule.Load(r.Name)
 	switch {
-	case r.Kind == state.ConfirmLimits && !s.Schedule.InDoubt:
+	case r.Kind == state.ConfirmLimits && !s.Doubts.Has(state.DoubtLimits):
 		return "no recovery has put the limits in doubt"
 	case r.Kind == state.AddLimit && r.Watts >= s.Cap && !s.CapUnnamed():
 		return fmt.Sprintf("a limit of %v holds nothing back while the cap is %v", r.Watts, s.Cap)

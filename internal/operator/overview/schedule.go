@@ -124,7 +124,7 @@ func describePeriod(p calendar.Period, zone string) string {
 
 func (s *Summary) warnOfSchedule(w *warning.List) {
 	sc, clocks := &s.Schedule, s.view.Clocks
-	if sc.InDoubt {
+	if s.Doubts.Has(state.DoubtLimits) {
 		w.Add(warning.LimitsInDoubt, "the roots were recovered and may have lost a limit or a load, so all nodes stay at their floors "+
 			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease limit confirm`")
 	}

@@ -41,7 +41,7 @@ func TestWarningsNameTheirCauseAndAreDocumented(t *testing.T) {
 	rack := func(name string, floors power.Watts) circuit {
 		return circuit{original: &state.Circuit{ListedCircuit: state.ListedCircuit{Name: name}}, limit: 5000, floors: floors}
 	}
-	s.CircuitsInDoubt, s.overLimit = true, []circuit{rack("r1", 5500), rack("r2", 7000)}
+	s.Doubts, s.overLimit = state.DoubtCircuits, []circuit{rack("r1", 5500), rack("r2", 7000)}
 	s.Time, s.history = time.UnixMilli(7000), []*state.Change{{Request: state.Request{Kind: state.SetLimit, At: 1000}, Result: state.Result{Revision: 4}}}
 	s.pending = []pending{{Pending: state.Pending{Revision: 4}, circuits: []string{"r3"}}}
 	status := s.Status(Surroundings{

@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/water"
+	"wattlease/internal/root/state"
 )
 
 // Why says what limits a node, a job, an enclave, a circuit or the nodes of a hostlist. kind may say which of those the subject is.
@@ -90,7 +91,7 @@ func servedBefore(a, b power.Priority) bool {
 func floorsTakeAll(limit, floors power.Watts) bool { return limit-floors < limit/1000 }
 
 func (s Stamp) heldByRecovery() bool {
-	return s.Recovering || s.capUnnamed || s.CircuitsInDoubt || s.Schedule.InDoubt || s.KeysInDoubt
+	return s.Recovering || s.capUnnamed || s.Doubts.Has(state.DoubtsThatFreeze)
 }
 
 func (d *Detail) limitCode(m *member) string {

@@ -28,7 +28,7 @@ func (c Config) trustedAdmin() (hash [32]byte) {
 func (c Config) checkAdmin(recovered *state.State) error {
 	admin, found := recovered.Admin(c.Cluster.AdminHash)
 	switch {
-	case !recovered.KeysInDoubt:
+	case !recovered.Doubts.Has(state.DoubtKeys):
 		return nil
 	case c.Cluster.AdminRevoked():
 		return fmt.Errorf("%s says that the token of admin_token_sha256 was revoked: %s", c.Cluster.AdminRevokedFile(), adminAdvice)
@@ -44,8 +44,8 @@ func (c Config) checkAdmin(recovered *state.State) error {
 func (s *Server) watchAdmin(current *state.State) {
 	c, before, epoch := s.config, s.accounts, s.epoch
 	s.accounts, s.epoch = current.Accounts, current.Epoch
-	s.tokensInDoubt.Store(current.KeysInDoubt)
-	if current.KeysInDoubt && current.Epoch != epoch {
+	s.tokensInDoubt.Store(current.Doubts.Has(state.DoubtKeys))
+	if current.Doubts.Has(state.DoubtKeys) && current.Epoch != epoch {
 		s.root.TrustAdmin(c.reread().trustedAdmin())
 	}
 	if !slices.EqualFunc(before, s.accounts, func(a, b state.Account) bool { return a.Hash == b.Hash }) && !c.Disposable {

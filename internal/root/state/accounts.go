@@ -90,7 +90,7 @@ func (s *State) planRevokeToken(name, actor string) (func(), *Refusal) {
 		return nil, refuse(Conflict, "%q is the last admin token that never expires; create another first", name)
 	}
 	works := func(a Account) bool { return isAdmin(a) && !a.InDoubt }
-	if s.Accounts[i].Role == AdminRole && name == actor && s.KeysInDoubt && !slices.ContainsFunc(rest, works) {
+	if s.Accounts[i].Role == AdminRole && name == actor && s.Doubts.Has(DoubtKeys) && !slices.ContainsFunc(rest, works) {
 		return nil, refuse(Conflict, "no other admin's token works yet; create one first, and use that to revoke %q and to confirm", name)
 	}
 	return func() { s.Accounts = rest }, nil

@@ -59,7 +59,7 @@ func (s *State) countFloors(innermost *Circuit, change floorSums) {
 // frozen reports whether nothing may be leased and no floor may rise. A node that was added
 // after a backup may be drawing any of the headroom, and a circuit's limit or the ceiling may have been lower.
 func (s *State) frozen() bool {
-	return s.Recovering || s.CircuitsInDoubt || s.Schedule.InDoubt || s.KeysInDoubt
+	return s.Recovering || s.Doubts.Has(DoubtsThatFreeze)
 }
 
 func (s *State) headroom(limit power.Watts, floors floorSums) power.Watts {

@@ -25,8 +25,8 @@ func (s *State) setCap(kind Kind, limit power.Watts) {
 	s.endCapRamp(limit)
 	s.Cap = limit
 	// A backup from before a lowering of the feed would otherwise let the next cap pass the true one.
-	if s.FeedInDoubt && limit != 0 {
-		s.Feed, s.FeedInDoubt = limit, false
+	if s.Doubts.Has(DoubtFeed) && limit != 0 {
+		s.Feed, s.Doubts = limit, s.Doubts&^DoubtFeed
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 	case feed < s.Cap:
 		return nil, refuse(AboveFeed, "a feed of %v is under the cap of %v; lower the cap first", feed, s.Cap)
 	}
-	return func() { s.Feed, s.FeedInDoubt = feed, false }, nil
+	return func() { s.Feed, s.Doubts = feed, s.Doubts&^DoubtFeed }, nil
 }
 
 // LowestCap returns the lowest cap or named limit that a request may set.

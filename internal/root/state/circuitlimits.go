@@ -82,6 +82,6 @@ func (s *State) WaitingLimits(p Pending) []AwaitedLimit {
 
 // confirmCircuits takes an operator's word that a recovery has left the circuits as they should be.
 func (s *State) confirmCircuits() {
-	s.CircuitsInDoubt = false
+	s.Doubts &^= DoubtCircuits
 	s.touchAllCircuits()
 }

@@ -2,14 +2,69 @@ package state
 
 import "slices"
 
+// Doubts is the set of things of which a recovery may have lost a change, and which no operator has confirmed since.
+type Doubts uint8
+
+// The things that can be in doubt.
+const (
+	DoubtFeed     Doubts = 1 << iota // it ends once a cap or a feed is named
+	DoubtCircuits                    // ConfirmCircuits ends it
+	DoubtLimits                      // it covers the whole Schedule, and ConfirmLimits ends it
+	DoubtKeys                        // it covers tokens and nodes' keys, and ConfirmTokens ends it
+
+	// DoubtsThatFreeze are those under which nothing is leased.
+	DoubtsThatFreeze = DoubtCircuits | DoubtLimits | DoubtKeys
+)
+
+// Has reports whether any of those things is in doubt.
+func (d Doubts) Has(things Doubts) bool { return d&things != 0 }
+
+// storedMachine is a Machine as snapshots have it, with a flag for each of its Doubts.
+type storedMachine struct {
+	Machine
+	FeedInDoubt, CircuitsInDoubt, KeysInDoubt bool `cbor:",omitempty"`
+
+	Schedule struct {
+		Schedule
+		InDoubt bool `cbor:",omitempty"`
+	} `cbor:",omitempty"`
+}
+
+func (m *storedMachine) flags() map[Doubts]*bool {
+	return map[Doubts]*bool{DoubtFeed: &m.FeedInDoubt, DoubtCircuits: &m.CircuitsInDoubt, DoubtLimits: &m.Schedule.InDoubt, DoubtKeys: &m.KeysInDoubt}
+}
+
+func (m *storedMachine) store(machine Machine) {
+	m.Machine, m.Schedule.Schedule = machine, machine.Schedule
+	for thing, flag := range m.flags() {
+		*flag = machine.Doubts.Has(thing)
+	}
+}
+
+func (m *storedMachine) restore() Machine {
+	machine := m.Machine
+	machine.Schedule = m.Schedule.Schedule
+	for thing, flag := range m.flags() {
+		if *flag {
+			machine.Doubts |= thing
+		}
+	}
+	return machine
+}
+
 // doubtWhatWasKept holds every node at its floor until operators have checked what a recovery has kept.
 // A state with no circuit, limit or revocation is doubted like any other, since the first of each may have been lost.
 func (s *State) doubtWhatWasKept() {
 	if s.legacy {
-		s.CircuitsInDoubt, s.Schedule.InDoubt = s.CircuitsInDoubt || len(s.Circuits) > 0, s.Schedule.Used()
+		if len(s.Circuits) > 0 {
+			s.Doubts |= DoubtCircuits
+		}
+		if s.Schedule.Used() {
+			s.Doubts |= DoubtLimits
+		}
 		return
 	}
-	s.CircuitsInDoubt, s.Schedule.InDoubt, s.KeysInDoubt = true, true, true
+	s.Doubts |= DoubtsThatFreeze
 	s.setAccountsInDoubt(true)
 	for name, key := range s.keys {
 		key.Latest = false
@@ -19,7 +74,7 @@ func (s *State) doubtWhatWasKept() {
 
 // confirmTokens takes an admin's word that no token or node's key is left that had been revoked.
 func (s *State) confirmTokens() {
-	s.KeysInDoubt = false
+	s.Doubts &^= DoubtKeys
 	s.setAccountsInDoubt(false)
 	s.touchAllCircuits()
 }

@@ -79,7 +79,7 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 		if r := n.Range(); floor < r.Min || floor > r.Max {
 			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
 		}
-		if n.beingRemoved() && !s.legacy {
+		if n.Stage() == BeingRemoved && !s.legacy {
 			return nil, refuseRemoved(n)
 		}
 		if n.member() {

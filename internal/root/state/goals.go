@@ -34,13 +34,11 @@ type wishes struct {
 
 func (s *State) wishesOf(name string) wishes {
 	n := s.registered(name)
-	if n == nil || n.beingRemoved() {
+	if n == nil || n.Stage() == BeingRemoved {
 		return wishes{}
 	}
 	return wishes{n.Floor, *n.Sheet, n.Target}
 }
-
-func (n *Node) beingRemoved() bool { return n.Target == "" && n.Home == "" }
 
 // undoneBy returns the goals that no longer stand once the wishes have become next.
 func (w wishes) undoneBy(next wishes) Goals {

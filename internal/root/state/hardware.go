@@ -150,7 +150,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 
 // refuseSheet refuses a sheet that would push the node below its floor, or that the node would never take.
 func (n *Node) refuseSheet(sheet *datasheet.Sheet) *Refusal {
-	if n.beingRemoved() {
+	if n.Stage() == BeingRemoved {
 		return refuseRemoved(n)
 	}
 	if floor := n.ownFloor(); sheet.Max < floor {

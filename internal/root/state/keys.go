@@ -48,7 +48,7 @@ func (s *State) planEndKeys(names []string, r *Request) (func(), *Refusal) {
 	kind := r.Kind
 	for _, name := range names {
 		_, hadKey := s.keys[name]
-		mayHaveKey := hadKey || r.WereRemoved || s.KeysInDoubt && kind == RevokeKeys
+		mayHaveKey := hadKey || r.WereRemoved || s.Doubts.Has(DoubtKeys) && kind == RevokeKeys
 		if (!mayHaveKey || s.legacy) && s.registered(name) == nil && !s.HasFloor(name) {
 			return nil, refuse(NotFound, "node %s is not registered, and no floor is reserved for it", name)
 		}

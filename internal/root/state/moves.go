@@ -85,7 +85,7 @@ func movesTo(enclave string, nodes []*Node) []Move {
 // planMoves takes a move for each of the nodes, in the same order.
 func (s *State) planMoves(nodes []*Node, moves []Move) (func(), *Refusal) {
 	for _, n := range nodes {
-		if n.Home != "" || n.Down {
+		if n.Stage().IsSaidOff() || n.Down {
 			return nil, refuse(Conflict, "node %s is off; `wattlease node on` brings it back", n.Name)
 		}
 	}

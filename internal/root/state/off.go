@@ -132,13 +132,14 @@ func (s *State) planOn(nodes []*Node, r *Request) (func(), *Refusal) {
 	var returning []*Node
 	var growth growth
 	for _, n := range nodes {
-		switch {
-		case n.beingRemoved():
+		switch n.Stage() {
+		case BeingRemoved:
 			return nil, refuseRemoved(n)
-		case n.Home == "":
+		case Entering, On:
 			continue
-		case !n.member():
+		case Off:
 			s.countEntry(&growth, n)
+		case GoingOff: // its floor is still reserved
 		}
 		returning = append(returning, n)
 	}

@@ -56,7 +56,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads && !s.legacy {
 		return errors.New(underFloors("", g.Cap, floors, loads).Message)
 	}
-	s.Feed, s.FeedInDoubt = feed, true
+	s.Feed, s.Doubts = feed, s.Doubts|DoubtFeed
 	s.beginEpoch(g.Epoch, index, s.lastKnownSaved(g))
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.doubtWhatWasKept()

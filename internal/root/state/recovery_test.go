@@ -123,7 +123,7 @@ func TestAnOlderBackupReusesNoRevisionOfANewerOnesRestore(t *testing.T) {
 
 func TestACreationInThePlaceOfAnotherClusterIsARecovery(t *testing.T) {
 	a := restoredFrom(t, Genesis{Epoch: 9, Limits: Limits{Min: 100, Max: 300}, Cap: 9000, Nodes: "n[01-64]", Again: true, NamedCap: 8000})
-	if a.Cap != 8000 || a.Floors() != 64*300 || !a.Recovering || !a.KeysInDoubt {
+	if a.Cap != 8000 || a.Floors() != 64*300 || !a.Recovering || !a.Doubts.Has(DoubtKeys) {
 		t.Errorf("the floors are %v in %+v", a.Floors(), a.Machine)
 	}
 	a.wantLost(1)

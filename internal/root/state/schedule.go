@@ -25,8 +25,6 @@ type Schedule struct {
 	Loaded  power.Watts `cbor:",omitempty"` // the most that the loads take in Window
 
 	Outcomes ReadingOutcomes `cbor:",omitempty"`
-
-	InDoubt bool `cbor:",omitempty"` // a change may have been lost, so nothing is leased until an operator confirms it
 }
 
 // Active reports whether the state needs to know the time.
@@ -150,7 +148,7 @@ func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 
 // confirmLimits takes an operator's word that a recovery has left the schedule as it should be.
 func (s *State) confirmLimits() {
-	s.Schedule.InDoubt = false
+	s.Doubts &^= DoubtLimits
 	s.touchAllCircuits()
 }
 

@@ -16,7 +16,7 @@ import (
 // image is a State as it is stored.
 type image struct {
 	Format   Format
-	Machine  Machine
+	Machine  storedMachine
 	Enclaves []Enclave
 	Sheets   []datasheet.Sheet // each once
 	Nodes    []storedNode      // by enclave, in order of joining
@@ -120,12 +120,13 @@ func Restore(data []byte) (*State, error) {
 }
 
 func (s *State) storeMachine(img *image) {
-	img.Machine, img.Pending, img.Accounts, img.Gaps = s.Machine, s.Pending, s.Accounts, s.Gaps
+	img.Machine.store(s.Machine)
+	img.Pending, img.Accounts, img.Gaps = s.Pending, s.Accounts, s.Gaps
 	img.storeFitted()
 }
 
 func (s *State) restoreMachine(img *image) error {
 	err := img.restoreFitted()
-	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine, img.Pending, img.Accounts, img.Gaps
+	s.Machine, s.Pending, s.Accounts, s.Gaps = img.Machine.restore(), img.Pending, img.Accounts, img.Gaps
 	return err
 }

@@ -89,13 +89,10 @@ type Machine struct {
 	Runs runs `cbor:",omitzero"`
 
 	// What a recovery leaves; see State.recover.
-	Recovering  bool        // nothing is leased, as machines may be running that nobody has heard
-	LastFound   uint64      // revision that last recorded a machine not heard since; 0 for none
-	FormerCap   power.Watts // the last that was known before it
-	FeedInDoubt bool        `cbor:",omitempty"` // a lowering of it may have been lost, and no cap or feed has been named since
-
-	CircuitsInDoubt bool `cbor:",omitempty"` // a change of them may have been lost, so nothing is leased until an operator confirms them
-	KeysInDoubt     bool `cbor:",omitempty"` // a revocation may have been lost, so nothing is leased until an admin confirms tokens and keys
+	Recovering bool        // nothing is leased, as machines may be running that nobody has heard
+	LastFound  uint64      // revision that last recorded a machine not heard since; 0 for none
+	FormerCap  power.Watts // the last that was known before it
+	Doubts     Doubts      `cbor:"-"` // see storedMachine
 
 	RecoveredIn uint64 `cbor:",omitempty"` // the epoch of the last recovery; see MayCall
 	Saved       uint64 `cbor:",omitempty"` // the highest Command.Saved
@@ -188,9 +185,6 @@ type Node struct {
 
 	Circuit *Circuit `cbor:"-"` // the innermost that it lies in, or nil
 }
-
-// member reports whether the node is in an enclave, rather than off.
-func (n *Node) member() bool { return n.Enclave != "" }
 
 // New returns the state before the first entry.
 func New() *State {

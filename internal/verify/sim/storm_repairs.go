@@ -82,7 +82,7 @@ func (s *storm) keepRepairing() {
 		}
 		s.repairCircuits()
 		s.repairSchedule()
-		if saved.KeysInDoubt {
+		if saved.Doubts.Has(state.DoubtKeys) {
 			s.ask(state.Request{Kind: state.ConfirmTokens})
 		}
 		calledOn := saved.Node(name) != nil && !saved.Node(name).Down
@@ -118,7 +118,7 @@ func (s *storm) repairCircuits() {
 			s.ask(state.Request{Kind: state.SetLimit, Name: c.Name, Watts: lowest + s.watts(0, 3000)})
 		}
 	}
-	if saved.CircuitsInDoubt {
+	if saved.Doubts.Has(state.DoubtCircuits) {
 		s.ask(state.Request{Kind: state.ConfirmCircuits})
 	}
 }
@@ -135,7 +135,7 @@ func (s *storm) repairSchedule() {
 	if sc.Ramp != 0 {
 		s.ask(state.Request{Kind: state.SetRamp})
 	}
-	if sc.InDoubt {
+	if s.log.state.Doubts.Has(state.DoubtLimits) {
 		s.ask(state.Request{Kind: state.ConfirmLimits})
 	}
 }

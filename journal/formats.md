@@ -1,0 +1,67 @@
+# Changing the log's rules while roots run
+
+## The problem
+
+Roots replay one log, so all of them must apply each entry alike. Formats 2 and 3 ensured that by refusing to talk to each other.
+An upgrade then meant restarting all roots within about 3 s, or every node fell to its floor. Nothing that format 3 wrote was kept as a fixture,
+so a change to its rules would have passed every test.
+
+## When to switch
+
+Only the last of these was built.
+
+| Option | Why not |
+|---|---|
+| A new protocol number between roots, as before | The roots split in two, and leases are lost while the majority changes sides |
+| An operator's command that ends the upgrade | It would keep the way back open for longer. But it is a step to forget, and every fix behind the gate waits for it |
+| Switch once a majority is new | The old root could not apply the log, so the cluster would run on two roots without saying so |
+| **Each entry has the newest format that all running roots name** | Entries had that number already. The first of format 4 switches every replica at one index, and a new cluster begins with it |
+
+The number is one byte at the end of the hello, which f1db4f7 skips. A root that is down counts as old, even if it was new when it was last heard.
+My first version remembered its word. But the next leader would not have, and the root may be down because somebody is taking it back.
+
+## Keeping an old root out
+
+f1db4f7 panics at an entry that it cannot read, so three things keep it away.
+
+- `root.db` takes the number 4 in the write that stores its first such entry. Until then a root can go back. Files used to convert at start.
+- A root whose log has held format 4 ignores older hellos, and shows their sender as `other-version`.
+- Entries go only to a run that has named their format. Ignoring hellos is not enough: a follower that lags tells the leader of the old root's run.
+
+## Fields that an old root skips
+
+An old root skips a field that it does not know. If a new root acted on it, their states would differ, and nothing would show it. Asking each feature to leave its fields
+empty until the switch would be forgotten once. So a field has the tag `format:"4"`, and decoding clears it in older entries. One test fills every field of an entry and
+fails for any that format 3 lacked and that survives. Another replays 10,768 entries that f1db4f7 wrote, with all 37 kinds of request, and compares the state after every fifth.
+
+## Managers
+
+A manager names its rules in each heartbeat, and the leader asks nothing newer of it. Today that decides who relays probes, and whom `status` names.
+No field of a roster that matters to the cap is new since f1db4f7, so no node is unsafe under an old manager, and nothing withholds one yet. The first such field
+must keep its node from managers with older rules. Preferring new managers in a takeover was weighed and dropped: the first one to be upgraded would get the whole machine.
+
+## On real processes
+
+`TestAnUpgradeLosesNoLeaseAndNoRecord` builds f1db4f7 and upgrades 128 nodes in three ways: roots first, roots last, and with a dead root. It lowers the cap, ends jobs and kills
+leaders of both versions on the way, and reads the devices every 20 ms. It passed 20 runs, half of them with the race detector, on a host with a load of 50 to 90, while processes
+were stalled at random for up to 0.4 s. No lease had less than 1.4 s left.
+
+My first version demanded that no node is ever set to its floor, and failed at once. A node whose job has just ended is rightly cut to its floor, with a live lease.
+The test now demands a live lease of every node, and watts above the floor for those of a job that runs throughout.
+
+## Where the old formats' rules live
+
+Thirteen live rules had a branch for format 1, and about 85 have one for format 2.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| Replay old entries by today's rules | Nothing | A stricter rule would refuse a saved change, and roots with snapshots at different places would differ |
+| A frozen copy of the old state machine, which ends in a snapshot | 5,923 lines at 541ef50, before trimming | Not built. The records of jobs follow the state entry by entry, which it could not feed |
+| A frozen copy of only the functions that can reach a branch | By the call graph, 181 of 675 functions and tables, or 2,969 of 7,129 lines | Not built. The branches lie deep, as in `reserve` and `addStray`, so most of the copy would repeat live code, and each later change of `Node` would be made twice |
+| **Format 1 in one file, with a planner and an update that call the live rules** | About 110 lines more | Chosen. Its branches were shallow |
+
+So format 2 stays behind one flag, `State.legacy`. For the move of format 1, f1db4f7 wrote 1,000 random logs of 200 entries that begin in that format, and all replay to its states.
+I expected `Update.Gone` to move too, since no leader of format 2 wrote it. But that release did obey it, and its fixture shows that.
+
+A node's stage is derived, not stored. Being released is no stage of its own: a node that is entering, on or going off can each be in the middle of a move.
+The four doubts after a recovery are one set in memory, and still four flags in snapshots, which an old root must read.
