@@ -79,7 +79,7 @@ func (s *State) planFloor(nodes []*Node, floor power.Watts) (func(), *Refusal) {
 		if r := n.Range(); floor < r.Min || floor > r.Max {
 			return nil, refuse(Invalid, "a floor must be from %v to %v for %s, not %v", r.Min, r.Max, n.Name, floor)
 		}
-		if n.beingRemoved() && !s.legacy {
+		if n.Stage() == BeingRemoved && !s.legacy {
 			return nil, refuseRemoved(n)
 		}
 		if n.member() {
@@ -108,7 +108,7 @@ func (s *State) floorAsked(n *Node) {
 	if n.FloorSince == 0 {
 		n.FloorSince = s.Revision
 	}
-	if n.Hardware == nil && !n.Unconfirmed && !s.format1 { // nobody knows yet what floor its device has
+	if n.Hardware == nil && !n.Unconfirmed { // nobody knows yet what floor its device has
 		s.awaitConfirmation(n)
 	}
 	s.publishIfReserved(n)

@@ -33,12 +33,9 @@ func (g *Genesis) restore(index uint64) (*State, error) {
 	if !s.Created() {
 		return nil, errors.New("the backup holds no cluster")
 	}
-	s.raiseFormat(cmp.Or(g.format, Newest))
-	s.legacy = g.legacy
-	if g.format1 {
-		s.restoreAsFormat1(g.Epoch, index)
-		return s, nil
-	}
+	format := cmp.Or(g.format, Newest)
+	s.raiseFormat(format)
+	s.legacy = format < Format3
 	return s, s.recover(g, index)
 }
 
@@ -59,7 +56,7 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	if floors, loads := s.floors.lasting(), s.Schedule.Loaded; g.Cap != 0 && g.Cap < floors+loads && !s.legacy {
 		return errors.New(underFloors("", g.Cap, floors, loads).Message)
 	}
-	s.Feed, s.FeedInDoubt = feed, true
+	s.Feed, s.Doubts = feed, s.Doubts|DoubtFeed
 	s.beginEpoch(g.Epoch, index, s.lastKnownSaved(g))
 	s.Recovering, s.LastFound, s.FormerCap = true, 0, cmp.Or(s.Cap, s.FormerCap)
 	s.doubtWhatWasKept()
