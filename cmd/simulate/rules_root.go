@@ -44,7 +44,7 @@ var rootRules = []rule{
 	{"a new run echoes the last one", "root/addresses.go", "r.askForEcho(a, seen, came)", ""},
 	{"a copy that hears nothing is counted", "root/announce.go", "r.renameCopy(from, m)", ""},
 	{"a name with twins has no moves", "root/addresses.go", "l.state.MayBeAnotherTwin(a)", "false"},
-	{"a newcomer with no lease waits the node's lease out", "root/addresses.go", "l.placer.Managers.Time >= m.probeUntil", "true"},
+	{"a new run at a new IP address is a second machine", "root/addresses.go", "mayBeAnother := m.stranger", "mayBeAnother := false"},
 	{"a stray's ID is checked as a node's is", "root/state/announcements.go", "speaker == StrayMachine && i >= 0", "false && i >= 0"},
 	{"a copy that only a manager of the last release hears has a floor", "root/leader.go", "l.receiveCopied(m)", ""},
 	{"a recovery listens for longer than agents are silent", "root/recovery.go", "w.sinceFound < needed", "w.sinceFound < min(needed, 1)"},

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -19,7 +18,8 @@ import (
 //	the newcomer itself answers there       one machine on two networks    the record moves
 //	another run has echoed the newcomer     a copy (see sightings.go)      it is told to take its own ID
 //	silence, under a name with twins        perhaps one of those           it is told to take its own ID
-//	silence, under any other name           a new address                  the record moves
+//	silence, and a new run at a new IP      perhaps a paused one's copy    it is told to take its own ID
+//	any other silence                       a new port or address          the record moves
 //
 // With its own ID a copy is a second machine like any other, with its own floor and its own record of overdraws.
 
@@ -28,6 +28,9 @@ const (
 	moveProbes = 4
 	// slowProbeGap spaces any further ones.
 	slowProbeGap = 400 * time.Millisecond
+	// strangerWait is how long a new run at a new IP address has to answer at the old one too. More leaves a copy's floor
+	// unreserved for longer, and with less a slow machine on two networks would have a second floor reserved.
+	strangerWait = 2 * time.Second
 	// deafCopyWait is how long a copy may go on announcing its original's ID before it is counted all the same.
 	// With less, the late datagrams of an agent that has restarted would reserve a second floor.
 	deafCopyWait = 8 * time.Second
@@ -51,6 +54,8 @@ type move struct {
 	newcomer     *sighting
 	relayed      bool // its address is the one that a manager sees
 	former       netip.AddrPort
+	// stranger says that the newcomer is at another IP address and has never had a grant. Nothing can tell its machine from a copy.
+	stranger bool
 
 	probes    int
 	nextProbe clock.Time // on the hearing's listening clock
@@ -152,11 +157,10 @@ func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	if ms.byMachine[key] != nil {
 		return
 	}
-	// A newcomer with no lease in its device loses only time by waiting. The machine on record may have a lease, and be paused
-	// or between two managers. If the record moved, a successor would hear that the node holds nothing, and give those watts away.
-	if heard.Unleased && a.Addr.Addr() != m.former.Addr() && l.state.Speaker(a) == state.OwnMachine && l.state.AddressOf(a).IsValid() {
-		m.probeUntil = l.placer.Managers.Time.Add(lease.Stretch(lease.RootTerm) + lease.Aftermath(l.state.Node(a.Node).Timing().Settle))
+	if m.stranger = !heard.Served && a.Addr.Addr() != m.former.Addr(); m.stranger && l.state.AddressOf(a).IsValid() {
+		m.probeUntil = l.placer.Managers.Time.Add(strangerWait)
 	}
+	l.hearing.sightings.await(a.Node, m.newcomer)
 	if ms.byMachine == nil {
 		ms.byMachine = map[machineID]*move{}
 	}
@@ -192,17 +196,18 @@ func (l *leader) probeMoves(now clock.Time) {
 
 // decideMove follows the table at the top of this file, and reports whether the move is over.
 func (l *leader) decideMove(now clock.Time, m *move) (over bool) {
-	a, silent := &m.announcement, m.probes >= moveProbes
+	a, silent := &m.announcement, m.probes >= moveProbes && l.placer.Managers.Time >= m.probeUntil
+	mayBeAnother := m.stranger && l.state.AddressOf(a).IsValid() || l.state.MayBeAnotherTwin(a)
 	sameMachine := m.newcomer.home == m.former || m.newcomer.hasOwnID()
 	switch {
 	case l.root.recordedAddress(a) != m.former, !slices.Contains(l.hearing.sightings[a.Node], m.newcomer):
 		// The record has moved meanwhile, or the newcomer has taken its own ID.
 	case m.newcomer.home == m.former && m.relayed:
 		// The address on record still works, and is the one by which the roots know a reboot.
-	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && l.state.MayBeAnotherTwin(a)):
+	case !sameMachine && (m.newcomer.echoedBy != 0 || m.newcomer.told != 0 || silent && mayBeAnother):
 		l.root.probe(a.Addr, wire.Probe{Node: a.Node, Serial: a.Serial, Copy: true, Echo: m.newcomer.run})
 		m.newcomer.told = cmp.Or(m.newcomer.told, l.hearing.Time)
-	case sameMachine || silent && l.placer.Managers.Time >= m.probeUntil:
+	case sameMachine || silent:
 		l.hearing.sightings.settle(a.Node, m.newcomer, a.Addr)
 		l.takeAnnouncement(now, *a, l.state.Speaker(a) == state.StrayMachine, false)
 	default:

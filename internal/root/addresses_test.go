@@ -30,7 +30,6 @@ func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testi
 		"a copy at another port":    {time.Second, 1, true, otherPort},
 		"a restart at another port": {time.Second, 0, false, otherPort},
 		"a copy that boots with it": {0, 1, true, otherAddr},
-		"a move":                    {time.Second, 0, false, otherAddr},
 		"one agent on two networks": {time.Second, 2, false, otherAddr},
 	} {
 		d := newDesk(datasheet.Ideal)
@@ -47,6 +46,55 @@ func TestAnIDAtASecondAddressIsACopyOnlyIfAnotherAgentAnswersAtTheFirst(t *testi
 		if told != c.isCopy || moved == c.isCopy || told && d.probe.Echo != 2 {
 			t.Errorf("%s: told to take another ID: %v; the lease is for %v", name, told, d.state.Node("n1").Addr)
 		}
+	}
+}
+
+// waitWithManager lets time pass in which a manager is heard, and so could relay probes.
+func (d *desk) waitWithManager(length time.Duration) {
+	for range length / sweep {
+		d.Receive(d.now, agentAddr, &wire.Hello{Session: wire.Session{Manager: 1, Run: 1}, Leader: d.leader.fence, Stamp: d.now})
+		d.wait(sweep)
+	}
+}
+
+func TestOnlyARunThatWasServedTakesASilentMachinesRecordToAnotherIPAddress(t *testing.T) {
+	for _, served := range []bool{true, false} {
+		d := newDesk(datasheet.Ideal)
+		d.announceFrom(agentAddr, 7, 1)
+		d.waitWithManager(time.Second)
+		d.Receive(d.now, otherAddr, &wire.Announce{Node: "n1", Run: 2, Served: served, Floor: 1200, Hardware: *d.state.Node("n1").Hardware})
+		d.waitWithManager(6 * time.Second)
+		if told, moved := slices.Contains(d.copies, otherAddr), d.state.Node("n1").Addr == otherAddr; told == served || moved != served {
+			t.Errorf("served: %v; told to take another ID: %v; the record has moved: %v", served, told, moved)
+		}
+	}
+}
+
+func TestManyCopiesOfASilentMachineDoNotCrowdEachOtherOut(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	for range 5 {
+		d.waitWithManager(time.Second)
+		for i := range uint16(2 * maxSightings) {
+			d.announceFrom(netip.AddrPortFrom(otherAddr.Addr(), 100+i), 7, 100+uint64(i))
+		}
+	}
+	if len(d.copies) == 0 {
+		t.Error("none was told to take another ID")
+	}
+}
+
+// The two are never heard at once. But the first run has outlasted the second, so it is on another machine.
+func TestARunThatReturnsAfterItsCopyAtAnotherPortHasEndedIsASecondMachine(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.wait(time.Second)
+	d.announceFrom(otherPort, 7, 2)
+	d.answerFrom(otherPort, 7, 2, d.probe.Echo)
+	d.wait(time.Second)
+	d.announceFrom(agentAddr, 7, 1)
+	if d.wait(time.Second); !slices.Contains(d.copies, agentAddr) {
+		t.Errorf("it was not told to take another ID, and the lease is for %v", d.state.Node("n1").Addr)
 	}
 }
 

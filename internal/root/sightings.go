@@ -27,6 +27,7 @@ type sighting struct {
 	home     netip.AddrPort
 	echoedBy uint64     // another run with the same ID that has echoed this one's number, or 0
 	told     clock.Time // when it was first told to take its own ID, on the hearing's clock; 0 for never
+	awaited  bool       // it is the last run under its name for which this root has begun a move, so it is not forgotten
 }
 
 // see notes an announcement, and returns the sighting of its run.
@@ -46,8 +47,19 @@ func (all sightings) see(m *wire.Announce) *sighting {
 			other.echoedBy = 0
 		}
 	}
-	all[m.Node] = append(slices.Delete(runs, 0, max(len(runs)+1-maxSightings, 0)), seen)
+	if len(runs) == maxSightings {
+		oldest := slices.IndexFunc(runs, func(s *sighting) bool { return !s.awaited })
+		runs = slices.Delete(runs, oldest, oldest+1)
+	}
+	all[m.Node] = append(runs, seen)
 	return seen
+}
+
+// await keeps a run's sighting while it is being checked. Many copies would otherwise crowd each other out, and none be counted.
+func (all sightings) await(node string, newcomer *sighting) {
+	for _, s := range all[node] {
+		s.awaited = s == newcomer
+	}
 }
 
 // hasOwnID reports whether the run has been told that it is on a copy. Its number is then its ID.

@@ -103,7 +103,7 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 	return &wire.Announce{
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(),
-		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, Unleased: a.writes.landed.Until <= a.looked,
+		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, Served: a.announcer.served,
 	}
 }
 

@@ -23,7 +23,7 @@ type Announce struct {
 
 	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
 
-	Unleased bool // its device has no lease that has yet to run out
+	Served bool // this run has had a grant, so it has answered at its node's address on record
 }
 
 // Route implements Message.
@@ -31,7 +31,7 @@ func (m *Announce) Route() Route { return Route{KindAnnounce, RoleNode, RoleRoot
 
 func (m *Announce) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Unleased)
+	c.flags(&m.Orphaned, &m.Hardware.Flag, &m.Overdrawn, &m.Within, &m.Served)
 	number(c, &m.Hardware.ID)
 	c.settings(&m.Hardware.Range)
 	c.timing(&m.Hardware.Timing)

@@ -121,9 +121,6 @@ func (c *checker) check() {
 		reserved, own := n.reserve(c.state)
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
-		if c.now < n.missedUntil {
-			own = c.state.Node(n.name) // its last lease must stay in the ledger, beside any that its copy gets
-		}
 		c.checkEnclave(n, most, own)
 		if c.now < n.outdated {
 			own = nil // its grants may be in no ledger

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -10,10 +9,6 @@ import (
 type likeness struct {
 	copied  bool   // it is a copy, or has one. The checker then tells it by its IP address, which never changes
 	renamed uint64 // the last run of its agent that took its own ID
-	// missable says that the roots may take the other machine for this one at a new address, since one of the two
-	// was silenced before both had been counted. Once both have been, nothing but `node off` may free either's floor.
-	missable    bool
-	missedUntil clock.Time // if that has happened, when the last lease of this machine must have run out and settled
 }
 
 // knownAs returns the ID that the machine's agent announces.

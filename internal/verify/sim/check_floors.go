@@ -40,9 +40,6 @@ func (c *checker) checkReserve(n *watchedNode, most potential, reserved power.Wa
 	if c.now < n.outdated { // no lease from before a restore is in the ledger
 		drawn = max(drawn, most.setting)
 	}
-	if n.missable && n.counted && reserved == 0 {
-		n.counted, n.missedUntil = false, c.now.Add(cutoffLimit+n.sheet.Settle)
-	}
 	if n.counted && drawn > reserved {
 		c.fail("cap", "%s may have %d W with no new lease, but only %d W is reserved", n, drawn, reserved)
 	}

@@ -63,6 +63,20 @@ func TestAnOriginalIsNotTakenForSilentWhileNoManagerCanRelay(t *testing.T) {
 	s.finish()
 }
 
+func TestTheCopyOfASilentMachineIsCountedBesideIt(t *testing.T) {
+	for pause := time.Second; pause < 8*time.Second; pause += 700 * time.Millisecond {
+		s := newTwinScript(t)
+		resume := s.original.pause()
+		s.startCopy()
+		s.wait(pause)
+		resume()
+		s.wait(300 * time.Millisecond)
+		s.takeDown(s.managerFor(s.original), forGood)
+		s.untilCounted()
+		s.finish()
+	}
+}
+
 func TestACopyThatHearsNothingIsCounted(t *testing.T) {
 	s := newTwinScript(t)
 	s.lose(traffic(nil, s.spare().self()))
@@ -129,7 +143,6 @@ func TestARestartedCopyDoesNotPassForItsSilentOriginal(t *testing.T) {
 func TestACopyThatRanOnlyWhileItsOriginalWasPausedKeepsItsFloor(t *testing.T) {
 	s := newTwinScript(t)
 	resume := s.original.pause()
-	s.original.missable = true
 	s.startCopy()
 	s.untilServed(s.twin)
 	s.enforce(floorOf("n1", 2500))

@@ -53,7 +53,6 @@ func (s *storm) runStormWithCopy() {
 	twin := s.copyMachine(original)
 	if silenced {
 		pick(s.world, silencings...)(s, original)
-		s.excuseUntilCounted(original, twin)
 	} else if !s.await(reuseLimit, func() bool { return s.bothCounted(original, twin) }) {
 		s.fail("cap", "the copy of %s is not counted, though both can be heard", original)
 	}
@@ -68,14 +67,6 @@ func (s *storm) runStormWithCopy() {
 	s.run(length)
 	if s.chance(0.3) {
 		s.disobeyOutOfReach(pick(s.world, original, twin))
-	}
-}
-
-// excuseUntilCounted lets the roots take two machines for one, until they have once counted both.
-func (s *storm) excuseUntilCounted(original, twin *node) {
-	missable := !s.bothCounted(original, twin)
-	if original.missable, twin.missable = missable, missable; missable {
-		s.after(exposurePoll, func() { s.excuseUntilCounted(original, twin) })
 	}
 }
 
