@@ -87,5 +87,5 @@ func TestATimeInTheHistoryNamesItsZone(t *testing.T) {
 	s.on("/v1/history", always([]api.Entry{{Time: time.Date(2020, 1, 1, 13, 0, 0, 0, time.UTC)}}))
 	address := browsertest.Eval[string](tab, "location.href")
 	inBerlin := browsertest.Open(t, address+"#token=any", chromedp.Env("TZ=Europe/Berlin"))
-	inBerlin.See("#history td", "14:00:00 CET")
+	inBerlin.See("#history td", "14:00:00\u00a0CET")
 }

@@ -38,7 +38,7 @@ export function timeOfDay(date) {
 
 /** The browser's time zone may not be that of a limit or of the roots, so a time that stands alone names it. @param {Date} date */
 export function zonedTime(date) {
-  return date.toLocaleTimeString("en-GB", { timeZoneName: "short" });
+  return date.toLocaleTimeString("en-GB", { timeStyle: "long" }).replace(" ", "\u00a0");
 }
 
 /** With its date, unless that is today. @param {string} time */
