@@ -25,6 +25,7 @@ type enclave struct {
 	ramp       ramp
 	congestion congestion
 	questions  questions
+	lapses     lapses
 	unproven   uint64  // as in wire.Summary
 	doubted    int     // about how many nodes have such a cut
 	proving    bool    // as in wire.Offer

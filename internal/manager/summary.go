@@ -52,6 +52,7 @@ func (e *enclave) summarize(now clock.Time) {
 		m.out.Send(m.root, last)
 	}
 	last.Uses, e.urgent = uses, false
+	e.reportLapses(now)
 }
 
 // restParts begins the time in which summaries leave out the parts, if those are many.
