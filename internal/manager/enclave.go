@@ -24,6 +24,8 @@ type enclave struct {
 	passes
 	ramp       ramp
 	congestion congestion
+	questions  questions
+	lapses     lapses
 	unproven   uint64  // as in wire.Summary
 	doubted    int     // about how many nodes have such a cut
 	proving    bool    // as in wire.Offer
