@@ -58,6 +58,11 @@ func (c *slurmReconcileCommand) reconcile(ctx context.Context) error {
 		return err
 	}
 	c.print(done)
+	beside.Go(func() {
+		if err := slurm.DateRuns(ctx, roots, priorities, done); err != nil {
+			warn(err.Error())
+		}
+	})
 	return slurm.Watch(ctx, roots, priorities, done, began.Add(c.Watch))
 }
 

@@ -210,12 +210,12 @@ type ReconcileJobs struct {
 	AsOf uint64      `json:"as_of,omitempty" doc:"A revision read before the list was made. Notices saved after it win over the list"`
 
 	Suspended []JobNotice `json:"suspended,omitempty" doc:"Jobs that resume when the jobs now on their nodes have ended"`
-	Held      []JobNotice `json:"held,omitempty" doc:"Jobs that were suspended by hand, or cancelled while so. The time for which one then runs before the next list is recorded as a gap"`
+	Held      []JobNotice `json:"held,omitempty" doc:"Jobs that were suspended by hand, and wait for a list that has them run"`
 	Ended     []EndedJob  `json:"ended,omitempty" maxItems:"50000" doc:"Dates the ends of jobs that the list no longer has"`
-	Ran       []RunTime   `json:"ran,omitempty" maxItems:"50000" doc:"Of the jobs that have ever been suspended, ended ones too. Without it, a suspension lasts from the list that shows it to the last that does"`
-	TurnMS    int64       `json:"turn_ms,omitempty" minimum:"0" maximum:"86400000" doc:"How long each turn lasts, if the scheduler has jobs take turns on their nodes"`
+	Ran       []RunTime   `json:"ran,omitempty" maxItems:"50000" doc:"Of the jobs that have ever been suspended, ended ones too. It gives them their node time, which is a gap until /v1/jobs/dates has dated it"`
+	TurnMS    int64       `json:"turn_ms,omitempty" minimum:"0" maximum:"86400000" deprecated:"true" doc:"Has no effect once all roots are upgraded"`
 
-	Started []StartedJob `json:"started,omitempty" maxItems:"50000" doc:"Dates the starts of running jobs that the roots lack, and that were never suspended. If one started since the last list, its time until this list is recorded as a gap"`
+	Started []StartedJob `json:"started,omitempty" maxItems:"50000" doc:"Dates the starts of running jobs that the roots lack, and that were never suspended."`
 }
 
 // StartedJob says when a job started whose notice may have been lost.

@@ -67,7 +67,7 @@ func (s *server) checkValues(ctx context.Context, kind state.Kind, objects, valu
 		return nil
 	case kind == state.ImportCircuits:
 		return problemf(api.CodeInvalid, "the body lists about %d circuits, and a cluster takes at most %d", needed, state.MaxCircuits)
-	case kind != state.ReconcileJobs:
+	case kind != state.ReconcileJobs && kind != state.DateRuns:
 		return problemf(api.CodeInvalid, "the body has about %d values, far more than this call takes", values)
 	}
 	nodes, err := s.nodeCount(ctx, func(nodes int) bool { return needed <= state.MostJobs(nodes) })

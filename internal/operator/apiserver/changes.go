@@ -18,6 +18,7 @@ func (s *server) registerChanges() {
 		r.Watts, r.Ramp = power.Watts(in.CapW), power.Rate(in.RampWPerMin)
 	})
 	s.registerSchedule()
+	s.registerRuns()
 	post(s, "/v1/feed", state.SetFeed, "Say what the building delivers, which no cap may pass", admins, func(in *api.SetFeed, r *state.Request) {
 		r.Watts = power.Watts(in.FeedW)
 	})
@@ -85,7 +86,7 @@ func (s *server) registerChanges() {
 	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", notifiers, func(in *api.ReconcileJobs, r *state.Request) {
 		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
 		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {
-			r.Jobs = append(r.Jobs, state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)})
+			r.Jobs = append(r.Jobs, listedJob(j))
 		}
 	})
 	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", operators, func(in *api.SetJobPriority, r *state.Request) {

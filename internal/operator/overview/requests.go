@@ -34,6 +34,8 @@ func Describe(r *state.Request) string {
 		return fmt.Sprintf("give job %s %v priority", r.Name, r.Priority)
 	case state.ReconcileJobs:
 		return "replace the list of jobs"
+	case state.DateRuns:
+		return "date the runs of jobs"
 	case state.AddToken:
 		return fmt.Sprintf("create the %s token %s%s", r.Account.Role, r.Account.Name, describeExpiry(r.Account))
 	case state.ConfirmTokens:

@@ -23,6 +23,8 @@ const (
 	longestRecord = 16 << 20
 )
 
+var errTooSlow = fmt.Errorf("no answer in %v", commandDeadline)
+
 // errEnough ends a command early and without an error, when a reader of its output returns it.
 var errEnough = errors.New("the rest of the output is not needed")
 
@@ -38,7 +40,7 @@ type command struct {
 
 // read gives each record of the command's output to visit, as it arrives. It stops at visit's first error.
 func (c command) read(ctx context.Context, visit func(record string) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, commandDeadline, fmt.Errorf("no answer in %v", commandDeadline))
+	ctx, cancel := context.WithTimeoutCause(ctx, commandDeadline, errTooSlow)
 	defer cancel()
 	process := c.process(ctx)
 	var complaint strings.Builder

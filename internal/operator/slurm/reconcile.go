@@ -25,6 +25,7 @@ type Reconciled struct {
 	Warning string `json:"-"`                 // names the nodes that are not registered
 
 	listed map[string]string // the priorities of those that run, by id
+	queue  []queuedJob
 }
 
 // Reconcile makes the roots' list of jobs that of squeue. If squeue fails or may hide jobs, nothing is changed.
@@ -49,15 +50,11 @@ func Reconcile(ctx context.Context, roots Roots, priorities Priorities) (Reconci
 	if err := commands.Wait(); err != nil {
 		return Reconciled{}, err
 	}
-	var turn time.Duration
-	if slices.ContainsFunc(queue, func(j queuedJob) bool { return j.phase == suspended }) {
-		turn = askTurn(ctx)
-	}
 	list := listOf(queue, priorities, known, asked, time.Now())
-	list.AsOf, list.TurnMS = before.Revision, turn.Milliseconds()
+	list.AsOf = before.Revision
 	omitKnown(&list, known)
 	saved, err := roots.ReconcileJobs(ctx, list)
-	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]string{}}
+	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]string{}, queue: queue}
 	for _, j := range list.Jobs {
 		done.listed[j.ID] = j.Priority
 	}
@@ -72,7 +69,7 @@ func listOf(queue []queuedJob, priorities Priorities, known map[string]*api.Job,
 		switch {
 		case j.phase == running:
 			list.Jobs = append(list.Jobs, j.notice(priorities))
-		case j.phase != waiting && j.held:
+		case j.phase == suspended && j.held:
 			list.Held = append(list.Held, j.notice(priorities))
 		case j.phase == suspended:
 			list.Suspended = append(list.Suspended, j.notice(priorities))
@@ -88,12 +85,14 @@ func listOf(queue []queuedJob, priorities Priorities, known map[string]*api.Job,
 
 // addTimes adds those of a job's times that its notices may not have told. announced is the job as the roots have it, or nil.
 func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, now time.Time) {
+	// Slurm clears the times of a job that it requeues, but dates its submission anew.
+	requeued := announced != nil && j.submitted.After(announced.Started)
 	var end time.Time
 	switch {
+	case requeued:
+		end = j.submitted
 	case j.phase == ended:
 		end = j.stop
-	case j.phase == waiting && announced != nil && j.submitted.After(announced.Started):
-		end = j.submitted // Slurm clears the times of a job that it requeues, but dates its submission anew
 	}
 	if !end.IsZero() {
 		list.Ended = append(list.Ended, api.EndedJob{ID: j.id(), AgoMS: millisecondsSince(middleOf(end), now, 24*time.Hour)})
@@ -102,7 +101,7 @@ func addTimes(list *api.ReconcileJobs, j queuedJob, announced *api.Job, asked, n
 	switch {
 	case j.wasSuspended(asked):
 		list.Ran = append(list.Ran, api.RunTime{ID: j.id(), MS: max(j.used.Milliseconds(), 1), AgeMS: age})
-	case j.phase == running && announced == nil && !j.start.IsZero():
+	case j.phase == running && (announced == nil || requeued) && !j.start.IsZero():
 		list.Started = append(list.Started, api.StartedJob{ID: j.id(), AgoMS: age})
 	}
 }

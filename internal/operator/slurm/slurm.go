@@ -1,6 +1,7 @@
 // Package slurm tells the roots which jobs Slurm runs. A hook reports each start
 // and end as it happens, and a periodic comparison with squeue repairs what the
-// hook missed. Both are hints: the cap holds without them. It also tells them
+// hook missed. Slurm's accounting then dates each run for its bill. All of these are
+// hints: the cap holds without them. The package also tells the roots
 // of the nodes that Slurm's power saving switches.
 package slurm
 
@@ -17,6 +18,8 @@ type Roots interface {
 	EndJob(context.Context, api.EndJob) (api.Saved, error)
 	Jobs(context.Context) (api.Jobs, error)
 	ReconcileJobs(context.Context, api.ReconcileJobs) (api.Saved, error)
+	Accounting(context.Context) (api.Accounting, error)
+	DateRuns(context.Context, api.DateRuns) (api.Saved, error)
 }
 
 // Hook reports the start or the end that slurmctld describes in the environment of its prolog or epilog.

@@ -95,8 +95,6 @@ func (s *State) followJobs() {
 		case present == j:
 			s.placeRun(j)
 		case present != nil && present.At == j.At || run == nil || run.Ended != 0:
-		case changes.Ends[j.Name] != 0:
-			s.Bills.End(run, changes.Ends[j.Name], billing.Dated)
 		default:
 			s.Bills.End(run, changes.At, evidence)
 		}
@@ -142,6 +140,7 @@ func (s *State) CircuitOfPart(enclave string, part uint32) string {
 type KnownRun struct {
 	Started, Ended            int64 // Ended is 0 while it runs
 	UndatedFrom, UndatedUntil int64 // as given to setUndated
+	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
 	Owner                     Owner
 	Resumed                   bool // it was said to go on from a suspension
 }
@@ -150,7 +149,10 @@ type KnownRun struct {
 func (s *State) RunsOf(id string) (runs []KnownRun) {
 	for _, r := range s.Bills.RunsOf(id) {
 		owner := Owner{User: r.Owner.User, Account: r.Owner.Account, QOS: r.Owner.QOS, Partition: r.Owner.Partition}
-		known := KnownRun{Started: r.Started, Ended: r.Ended, Owner: owner, Resumed: r.Resumed}
+		known := KnownRun{Started: r.Started, Stepped: s.Bills.DateOf(r.From) - r.Started, Owner: owner, Resumed: r.Resumed}
+		if r.Ended != 0 {
+			known.Ended = s.Bills.DateOf(r.Until)
+		}
 		if r.Undated.Length() > 0 {
 			known.UndatedFrom, known.UndatedUntil = s.Bills.DateOf(r.Undated.From), s.Bills.DateOf(r.Undated.Until)
 		}

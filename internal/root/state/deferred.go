@@ -15,7 +15,7 @@ type deferredJob struct {
 	Ran    int64  `cbor:",omitempty"` // as in the ListNotes of the list that deferred it
 	Epoch  uint64 `cbor:",omitempty"` // that list's
 
-	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run; see UnseenRun.
+	// A job that was suspended by hand, or is behind no other, gets no nodes until a list has it run.
 	Held  int64 `cbor:",omitempty"` // the date of the last list that had it so
 	Ended int64 `cbor:",omitempty"` // the date of an end notice since then
 }
@@ -106,5 +106,23 @@ func (s *State) noteEnd(name string) {
 func (s *State) startDeferred(d deferredJob, places []int) {
 	if len(places) > 0 && s.checkJobCount(len(s.jobs)+1) == nil {
 		s.startJob(s.jobOf(d.Line, places, s.jobChanges.At, d.Ran, true), s.Revision, MaxJobsPerNode)
+	}
+}
+
+// holdJobs defers the jobs that a list has as suspended until further notice.
+func (s *State) holdJobs(held []deferredJob) {
+	for i := range held {
+		held[i].Held = max(s.jobChanges.At, 1)
+	}
+	s.deferJobs(held...)
+}
+
+// endDeferred follows a job's end notice. That of a suspended job is kept for the next list, which tells whether it had been resumed or was cancelled.
+func (s *State) endDeferred(name string) {
+	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Line.Name == name }) {
+		if d.Held != 0 || d.Behind != "" && d.Ran != 0 {
+			d.Behind, d.Held, d.Ended = "", max(d.Held, 1), s.jobChanges.At
+			s.deferJobs(d)
+		}
 	}
 }

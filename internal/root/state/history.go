@@ -67,7 +67,9 @@ func (s *State) keepForRetries(list []notice, most int, n notice) []notice {
 }
 
 // IsNotice reports whether a scheduler sends this kind, rather than an operator.
-func (k Kind) IsNotice() bool { return k == StartJob || k == EndJob || k == ReconcileJobs }
+func (k Kind) IsNotice() bool {
+	return k == StartJob || k == EndJob || k == ReconcileJobs || k == DateRuns
+}
 
 func (s *State) remember(r *Request, result Result) {
 	switch {

@@ -5,6 +5,7 @@ const (
 	StartJob      Kind = "start_job"      // Name, Title, Owner, Nodes, Priority
 	EndJob        Kind = "end_job"        // Name
 	ReconcileJobs Kind = "reconcile_jobs" // Jobs, Notes, AsOf
+	DateRuns      Kind = "date_runs"      // Jobs, Notes
 
 	SetJobPriority Kind = "set_job_priority" // Name, Priority
 )
@@ -13,5 +14,6 @@ var jobKinds = kindTable{
 	StartJob:       {plan: (*State).planStartJob},
 	EndJob:         {plan: func(s *State, r *Request) (func(), *Refusal) { return func() { s.noteEnd(r.Name) }, nil }},
 	ReconcileJobs:  {plan: (*State).planReconcile},
+	DateRuns:       {plan: (*State).planDateRuns, format: Format4},
 	SetJobPriority: {plan: func(s *State, r *Request) (func(), *Refusal) { return s.planJobPriority(r.Name, r.Priority) }},
 }

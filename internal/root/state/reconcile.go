@@ -40,7 +40,9 @@ type ListNotes struct {
 	Ended     map[string]int64 `cbor:",omitempty"` // when some that have ended did, in Unix milliseconds
 	Ran       map[string]int64 `cbor:",omitempty"` // for how many milliseconds in all those have run that were ever suspended
 	Began     map[string]int64 `cbor:",omitempty"` // when the scheduler began to count those, and jobs that the roots lacked, in Unix milliseconds
-	Turn      int64            `cbor:",omitempty"` // for how many milliseconds a job runs at a time, if jobs take turns in gangs
+	Turn      int64            `cbor:",omitempty"` // for how many milliseconds a job runs at a time, if jobs take turns in gangs; only format 3 uses it
+
+	Dates *Dates `cbor:",omitzero" format:"4"` // of DateRuns, which has no other notes
 }
 
 // Running returns the lines of a list whose jobs run.
@@ -50,10 +52,11 @@ func (r *Request) Running() []ListedJob {
 
 // listPlan is what a list would change.
 type listPlan struct {
-	kept    map[*Job]bool // running jobs that have the nodes of their lines
-	amended []*Job        // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
-	starts  []*Job        // the last line first
-	resized map[*Job]bool // running jobs whose runs go on in one of those
+	kept    map[*Job]bool   // running jobs that have the nodes of their lines
+	amended []*Job          // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
+	starts  []*Job          // the last line first
+	resized map[*Job]bool   // running jobs whose runs go on in one of those
+	newer   map[string]bool // jobs that have been started since the list was made
 
 	asleep, suspended, held []deferredJob
 	matched                 bool // a line names a registered node
@@ -77,8 +80,9 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		if s.isScheduler(r.Actor) {
 			s.Reconciled = Reconciliation{r.Actor, r.At}
 		}
-		s.jobChanges.Listed, s.jobChanges.ListTimes = true, r.listTimes()
-		if s.endAll(over) && !s.legacy {
+		s.jobChanges.Listed = true
+		ended := s.endAll(over)
+		if len(ended) > 0 && !s.legacy {
 			s.Runs.Relisted = s.Revision
 		}
 		for _, j := range plan.amended {
@@ -87,7 +91,13 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1), r.jobsPerNode())
 		}
-		s.noteUnseenRuns(s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf }), r)
+		replaced := s.takeDeferred(func(d deferredJob) bool { return d.Since <= asOf })
+		if s.Format() >= Format4 {
+			s.dateListedJobs(r, ended, replaced, plan.newer)
+		} else {
+			s.jobChanges.ListTimes = r.listTimes()
+			s.noteUnseenRuns(replaced, r)
+		}
 		s.deferJobs(plan.asleep...)
 		s.suspendJobs(plan.suspended, func(d deferredJob, _ []int) { plan.held = append(plan.held, d) }) // no end here will resume it
 		s.holdJobs(plan.held)
@@ -102,6 +112,12 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	overtaken := s.Runs.Relisted > asOf // by another list, which may have ended a job that this one would start again
 	find := finder{state: s}
 	plan.kept, plan.resized = make(map[*Job]bool, len(s.jobs)), map[*Job]bool{}
+	plan.newer = map[string]bool{}
+	for j := range s.Jobs() {
+		if newer(j) {
+			plan.newer[j.Name] = true
+		}
+	}
 	for i, line := range slices.Backward(r.Jobs) {
 		places, refusal := find.placesOfJob(line.Name, line.Nodes)
 		if refusal != nil {
@@ -131,7 +147,7 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 		}
 		settled[line.Name] = true
 		j := s.jobOf(line, places, r.At, deferred.Ran, true)
-		if old != nil && old.wasPaused(r) {
+		if old != nil && s.Format() < Format4 && old.wasPaused(r) {
 			j.At, j.Tag, j.RanBefore = r.At, 0, deferred.Ran // it begins another run
 		}
 		if !j.continues(old, s.legacy) {
@@ -147,16 +163,16 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 	return plan, nil
 }
 
-// endAll ends the jobs that are over in one pass over the nodes, and reports whether there
-// were any. A pass for each job would visit a shared node up to MaxJobsPerNode times.
-func (s *State) endAll(over func(*Job) bool) bool {
-	if !slices.ContainsFunc(slices.Collect(s.Jobs()), over) {
-		return false
+// endAll ends the jobs that are over in one pass over the nodes, and returns them in no fixed
+// order. A pass for each job would visit a shared node up to MaxJobsPerNode times.
+func (s *State) endAll(over func(*Job) bool) []*Job {
+	ended := slices.DeleteFunc(slices.Collect(s.Jobs()), func(j *Job) bool { return !over(j) })
+	if len(ended) > 0 {
+		for _, e := range s.Enclaves {
+			s.endJobs(slices.Values(e.Members), over)
+		}
 	}
-	for _, e := range s.Enclaves {
-		s.endJobs(slices.Values(e.Members), over)
-	}
-	return true
+	return ended
 }
 
 // countByPlace counts how many of the wanted jobs each node has.

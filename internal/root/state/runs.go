@@ -25,6 +25,9 @@ type runs struct {
 
 	Relisted uint64        `cbor:",omitempty"` // revision of the last list that ended a job
 	Deferred []deferredJob `cbor:",omitempty"` // replaced whole
+
+	LastList lastList `cbor:",omitzero"`
+	Bookmark string   `cbor:",omitempty"` // how far the scheduler's accounting has been read, in its reader's words
 }
 
 // nextTag returns one that no running job has, and that none has had for four billion starts.

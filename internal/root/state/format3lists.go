@@ -2,8 +2,8 @@ package state
 
 import "cmp"
 
-// Slurm runs no hook when it suspends or resumes a job, so only the next list shows either. That list says for how
-// long the job has run in all, and the difference from the last such figure is the time that the job is billed.
+// These are the rules by which a list of format 3 dates suspensions. Old logs are replayed by them, so they must never
+// change. listdates.go has those of format 4.
 
 // UnnoticedPause is how many milliseconds a run may be longer than its scheduler says, since Slurm counts whole seconds.
 const UnnoticedPause = 3000
@@ -38,24 +38,6 @@ func (j *Job) wasPaused(list *Request) bool {
 		since = min(since, began)
 	}
 	return ran != 0 && list.At-since > ran-j.RanBefore+UnnoticedPause
-}
-
-// holdJobs defers the jobs that a list has as suspended until further notice.
-func (s *State) holdJobs(held []deferredJob) {
-	for i := range held {
-		held[i].Held = max(s.jobChanges.At, 1)
-	}
-	s.deferJobs(held...)
-}
-
-// endDeferred follows a job's end notice. That of a suspended job is kept for the next list, which tells whether it had been resumed or was cancelled.
-func (s *State) endDeferred(name string) {
-	for _, d := range s.takeDeferred(func(d deferredJob) bool { return d.Line.Name == name }) {
-		if d.Held != 0 || d.Behind != "" && d.Ran != 0 {
-			d.Behind, d.Held, d.Ended = "", max(d.Held, 1), s.jobChanges.At
-			s.deferJobs(d)
-		}
-	}
 }
 
 // noteUnseenRuns takes the deferred jobs that a list replaces, once that has started its jobs.

@@ -1,0 +1,43 @@
+package apiserver
+
+import (
+	"context"
+
+	"wattlease/internal/operator/api"
+	"wattlease/internal/root"
+	"wattlease/internal/root/state"
+)
+
+// registerRuns adds the calls by which a scheduler's accounting dates its jobs' runs.
+func (s *server) registerRuns() {
+	get(s, "accounting", "The roots' time, and how far a scheduler's accounting has been read", jobReaders, s.accounting)
+	post(s, "/v1/jobs/dates", state.DateRuns, "Say when jobs really ran", notifiers, fillDates)
+}
+
+func (s *server) accounting(ctx context.Context, _ *none) (*answer[api.Accounting], error) {
+	bookmark, err := afterBarrier(ctx, s, func(r *root.Root) string { return r.State().Runs.Bookmark })
+	return encode(api.Accounting{Now: s.root.Now().UTC(), Bookmark: bookmark}), err
+}
+
+func fillDates(in *api.DateRuns, r *state.Request) {
+	dates := &state.Dates{Period: span(in.Period), Bookmark: in.Bookmark}
+	for _, run := range in.Runs {
+		dated := state.DatedRun{Started: run.Started.UnixMilli()}
+		if !run.Ended.IsZero() {
+			dated.Ended = run.Ended.UnixMilli()
+		}
+		for _, p := range run.Suspended {
+			dated.Suspended = append(dated.Suspended, span(p))
+		}
+		r.Jobs, dates.Runs = append(r.Jobs, listedJob(run.JobNotice)), append(dates.Runs, dated)
+	}
+	r.Notes.Dates = dates
+}
+
+func span(p api.Period) state.Interval {
+	return state.Interval{From: p.From.UnixMilli(), Until: p.Until.UnixMilli()}
+}
+
+func listedJob(j api.JobNotice) state.ListedJob {
+	return state.ListedJob{Name: j.ID, Title: j.Name, Nodes: j.Nodes, Priority: priority(j.Priority), Owner: owner(j.JobOwner)}
+}

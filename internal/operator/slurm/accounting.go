@@ -1,0 +1,187 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"wattlease/internal/operator/api"
+)
+
+const (
+	// longestPeriod is how many seconds one call of sacct covers, so that it answers in time after an outage too.
+	longestPeriod = 3600
+
+	// sdiagDeadline is short, since runs can be dated without its answer.
+	sdiagDeadline = time.Second
+
+	// shortestMemory is the least MinJobAge, in seconds, with which a job's end outlasts one missed reconciliation.
+	shortestMemory = 60
+)
+
+// dater tells the roots when jobs ran.
+type dater struct {
+	roots      Roots
+	priorities Priorities
+	onNodes    map[string]queuedJob // by id: the jobs that squeue has just listed as running or suspended
+	offset     time.Duration        // by how much the roots' clocks are ahead of this machine's
+}
+
+// DateRuns follows a reconciliation. It tells the roots of every start, end and suspension that Slurm's accounting
+// has recorded since the last time. If there is no accounting, or it does not answer, it tells them of the ended jobs that squeue still lists.
+func DateRuns(ctx context.Context, roots Roots, priorities Priorities, last Reconciled) error {
+	asked := time.Now()
+	saved, err := roots.Accounting(ctx)
+	if err != nil {
+		return fmt.Errorf("no run was dated: %w", err)
+	}
+	d := dater{roots: roots, priorities: priorities, onNodes: map[string]queuedJob{}, offset: clockOffset(asked, saved.Now, time.Now())}
+	for _, j := range last.queue {
+		if j.phase == running || j.phase == suspended {
+			d.onNodes[j.id()] = j
+		}
+	}
+	if err = d.catchUp(ctx, parseBookmark(saved.Bookmark, asked.Unix())); err == nil {
+		return nil
+	}
+	if err := d.sendEnded(ctx, last.queue); err != nil {
+		return fmt.Errorf("no run was dated: %w", err)
+	}
+	if errors.Is(err, exec.ErrNotFound) || strings.Contains(err.Error(), "accounting storage is disabled") {
+		return checkMemory(ctx)
+	}
+	return fmt.Errorf("some runs are not dated yet, and the next reconciliation tries again: %w", err)
+}
+
+// clockOffset returns the least difference between the clocks that explains an answer's time. A slow answer therefore moves no date.
+func clockOffset(asked, theirs, answered time.Time) time.Duration {
+	return min(theirs.Sub(asked), max(theirs.Sub(answered), 0))
+}
+
+// catchUp dates the runs from a bookmark to now, one period at a time, or as far as it gets within commandDeadline.
+func (d *dater) catchUp(ctx context.Context, mark bookmark) error {
+	now := time.Now().Unix()
+	current := databaseIsCurrent(ctx)
+	reading, cancel := context.WithTimeoutCause(ctx, commandDeadline, errTooSlow)
+	defer cancel()
+	for {
+		end := min(mark.until+longestPeriod, now)
+		records, err := readRecords(reading, mark, end)
+		if err != nil {
+			return err
+		}
+		until := end
+		if !current {
+			until = min(end, newestDate(records))
+		}
+		if until <= mark.from() {
+			return nil
+		}
+		records = slices.DeleteFunc(records, d.isRunaway)
+		found, searchErr := searchSuspensions(reading, records, mark.from(), until, time.Now().Unix())
+		if mark, err = d.sendRecords(ctx, records, found, mark); err != nil || searchErr != nil || until < end || end == now {
+			return cmp.Or(err, searchErr)
+		}
+	}
+}
+
+// databaseIsCurrent reports whether slurmctld has passed on all that it has to tell slurmdbd. After an outage it
+// works through that in order, so until then the database is known to be whole only up to the newest date in it.
+func databaseIsCurrent(ctx context.Context) (current bool) {
+	ctx, cancel := context.WithTimeout(ctx, sdiagDeadline)
+	defer cancel()
+	err := command{args: []string{"sdiag"}}.read(ctx, func(line string) error {
+		if waiting, found := strings.CutPrefix(line, "DBD Agent queue size:"); found {
+			current = strings.TrimSpace(waiting) == "0"
+			return errEnough
+		}
+		return nil
+	})
+	return current && err == nil
+}
+
+func newestDate(records []record) (newest int64) {
+	for _, r := range records {
+		newest = max(newest, r.end) // starts reach the database by another way, and may overtake the rest
+	}
+	return newest
+}
+
+// isRunaway reports whether the database lacks the end of a run that slurmctld no longer has.
+func (d *dater) isRunaway(r record) bool {
+	j, listed := d.onNodes[r.id()]
+	return r.end == 0 && (!listed || j.submitted.Unix() > r.key.submitted)
+}
+
+// sendRecords sends what the records say of the time from a bookmark to where the search has got, and returns the next bookmark.
+func (d *dater) sendRecords(ctx context.Context, records []record, found *suspensions, mark bookmark) (bookmark, error) {
+	from, until := mark.from(), found.datedUntil()
+	if until == from {
+		return mark, nil
+	}
+	slices.SortFunc(records, func(a, b record) int {
+		return cmp.Or(strings.Compare(a.part, b.part), cmp.Compare(a.key.submitted, b.key.submitted))
+	})
+	next := bookmark{until: max(until, mark.until)}
+	var runs runList
+	for _, r := range records {
+		if r.suspended {
+			next.suspended = append(next.suspended, r.key)
+		}
+		ranThroughout := r.key.submitted < from && r.start < from && r.end == 0 && !r.everSuspended
+		if r.start > until || ranThroughout {
+			continue
+		}
+		run := api.DatedRun{JobNotice: r.notice(d.priorities), Started: d.date(r.start)}
+		last := min(cmp.Or(r.end, until), until)
+		if r.end == last && !r.resized {
+			run.Ended = d.date(r.end)
+		}
+		for _, seconds := range found.of(r, last) {
+			run.Suspended = append(run.Suspended, d.period(seconds[0], seconds[1]))
+		}
+		runs.add(run)
+	}
+	return next, runs.send(ctx, d.roots, d.period(from, until), next.String())
+}
+
+// sendEnded sends the jobs that squeue lists as ended and never suspended, in case both of their notices were lost.
+func (d *dater) sendEnded(ctx context.Context, queue []queuedJob) error {
+	now := time.Now()
+	var runs runList
+	for _, j := range queue {
+		dated := !j.start.IsZero() && !j.stop.Before(j.start) && !j.stop.After(now)
+		if j.phase == ended && dated && !j.completing && !j.wasSuspended(now) {
+			runs.add(api.DatedRun{JobNotice: j.notice(d.priorities), Started: d.date(j.start.Unix()), Ended: d.date(j.stop.Unix())})
+		}
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	return runs.send(ctx, d.roots, d.period(now.Add(-longestRun).Unix(), now.Unix()), "")
+}
+
+// date returns one of Slurm's seconds by the roots' clocks.
+func (d *dater) date(second int64) time.Time {
+	return middleOf(time.Unix(second, 0)).Add(d.offset).UTC()
+}
+
+func (d *dater) period(from, until int64) api.Period {
+	return api.Period{From: d.date(from), Until: d.date(until)}
+}
+
+// checkMemory is for a site with no accounting. It fails if squeue may forget a job before a reconciliation has seen its end.
+func checkMemory(ctx context.Context) error {
+	config, _ := readConfig(ctx, "MinJobAge") // if scontrol fails, there is no setting to warn of
+	seconds, _ := strconv.Atoi(strings.TrimSuffix(config["MinJobAge"], " sec"))
+	if seconds == 0 || seconds >= shortestMemory { // with 0, Slurm never forgets
+		return nil
+	}
+	return fmt.Errorf("with no slurmdbd and MinJobAge=%d, a job that ends soon after a suspension may be billed for it; set MinJobAge to %d or more", seconds, shortestMemory)
+}

@@ -1,0 +1,83 @@
+package state
+
+import "cmp"
+
+// Dates is what a scheduler's accounting says of a period.
+type Dates struct {
+	Period   Interval
+	Runs     []DatedRun `cbor:",omitempty"` // one for each of the request's Jobs; those of one id stand together, the oldest first
+	Bookmark string     `cbor:",omitempty"`
+}
+
+// DatedRun is what a job had from one start to its end or its requeue, in Unix milliseconds.
+type DatedRun struct {
+	_              struct{} `cbor:",toarray"`
+	Started, Ended int64    // Ended is 0 if the run outlasts the period
+	Suspended      []Interval
+}
+
+// planDateRuns corrects the runs that notices and lists have made. It starts no job, since only a list or a notice knows what runs now.
+func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
+	dates := r.Notes.Dates
+	if dates == nil || len(dates.Runs) != len(r.Jobs) {
+		return nil, refuse(Invalid, "each run needs its dates")
+	}
+	if dates.Period.Until > r.At+dateSlack {
+		return nil, refuse(Invalid, "the period ends %d ms in the future by the roots' clocks", dates.Period.Until-r.At)
+	}
+	find := finder{state: s}
+	for _, line := range r.Jobs {
+		if _, refusal := find.placesOfJob(line.Name, line.Nodes); refusal != nil {
+			return nil, refuse(Invalid, "job %.60q: %s", line.Name, refusal.Message)
+		}
+	}
+	return func() {
+		period := between(dates.Period.From, min(dates.Period.Until, r.At))
+		var t *timeline
+		for i, line := range r.Jobs {
+			if t == nil {
+				t = s.timelineOf(line)
+			}
+			t.line = s.withKnownOwner(line, dates.Runs[i])
+			if i+1 < len(r.Jobs) && r.Jobs[i+1].Name == line.Name {
+				t.follow(dates.Runs[i], period, t.asStart(dates.Runs[i+1].Started))
+				continue
+			}
+			t.follow(dates.Runs[i], period, stillRuns)
+			t.save()
+			t = nil
+		}
+		s.Runs.Bookmark = cmp.Or(dates.Bookmark, s.Runs.Bookmark)
+	}, nil
+}
+
+// withKnownOwner prefers the owner that a notice gave, since accounting may have names in lower case. One job's bill would otherwise be split.
+func (s *State) withKnownOwner(line ListedJob, run DatedRun) ListedJob {
+	for _, known := range s.RunsOf(line.Name) {
+		if known.Started >= run.Started-dateSlack && known.Started < cmp.Or(run.Ended, stillRuns) {
+			line.Owner = known.Owner.or(line.Owner)
+		}
+	}
+	return line
+}
+
+// follow applies what accounting says of one run in a period. restart is when the job started next, or stillRuns.
+// Time before the run's start is left as it is: a job holds its nodes while they boot, and Slurm counts only from then.
+func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
+	until := min(cmp.Or(run.Ended, stillRuns), period.Until)
+	if run.Ended != 0 {
+		t.end(t.asEnd(until), restart)
+	}
+	from, resumed := t.asStart(max(run.Started, period.From)), run.Started < period.From
+	for _, p := range run.Suspended {
+		pause := between(t.asEnd(min(p.From, until)), t.asStart(min(p.Until, until)))
+		t.cut(pause)
+		if p.From > period.From {
+			t.fill(between(from, pause.From), resumed)
+		}
+		if from, resumed = pause.Until, true; p.Until >= until {
+			return
+		}
+	}
+	t.fill(between(from, t.asEnd(until)), resumed)
+}

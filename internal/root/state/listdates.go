@@ -1,0 +1,147 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Slurm runs no hook when it suspends or resumes a job, and notices can be lost. A list then shows that something
+// has happened since the list before. What it dates is billed by those dates. Of a suspension it gives only a total,
+// so the job gets that node time, but no energy for it, until accounting has dated it; see dates.go.
+
+// lastList is what is kept of a list for the next one.
+type lastList struct {
+	At    int64
+	Epoch uint64           // a recovery may have lost later lists
+	Ran   map[string]int64 `cbor:",omitempty"` // as in ListNotes; it never changes
+}
+
+// listDater applies the times of one list, once that has started and ended its jobs.
+type listDater struct {
+	*State
+	list         *Request
+	last         lastList               // is zero if no earlier list is known
+	ended        map[string]*Job        // the jobs that this list has ended
+	wasSuspended map[string]deferredJob // at the last list, and not resumed by a notice since
+	suspended    map[string]ListedJob
+}
+
+// dateListedJobs takes the jobs that the list has ended, and the deferred ones that it replaces.
+func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob, newer map[string]bool) {
+	d := listDater{State: s, list: r, ended: map[string]*Job{}, wasSuspended: map[string]deferredJob{}, suspended: map[string]ListedJob{}}
+	if s.Runs.LastList.Epoch == s.Epoch {
+		d.last = s.Runs.LastList
+	}
+	for _, j := range ended {
+		d.ended[j.Name] = j
+	}
+	for _, old := range replaced {
+		if (old.Held != 0 || old.Behind != "") && d.last.At != 0 {
+			d.wasSuspended[old.Line.Name] = old
+		}
+	}
+	for _, line := range r.Jobs[len(r.Running()):] {
+		d.suspended[line.Name] = line
+	}
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(d.ended)), maps.Keys(d.wasSuspended))
+	for _, times := range []map[string]int64{r.Notes.Ended, r.Notes.Ran, r.Notes.Began} {
+		ids = slices.AppendSeq(ids, maps.Keys(times))
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if !newer[id] {
+			d.dateJob(id)
+		}
+	}
+	s.Runs.LastList = lastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran}
+}
+
+func (d *listDater) dateJob(id string) {
+	notes, until := &d.list.Notes, d.list.At
+	t := d.timelineOf(cmp.Or(d.suspended[id], d.wasSuspended[id].Line, ListedJob{Name: id}))
+	began, end := notes.Began[id], notes.Ended[id]
+	if began != 0 {
+		began = t.asStart(began)
+	}
+	if end != 0 {
+		until = d.applyEnd(t, end, began)
+	} else if run := d.ended[id]; run != nil && (notes.Ran[id] == 0 || t.runsNow()) {
+		d.applyUndatedEnd(t, run, began)
+	}
+	waited, wasSuspended := d.wasSuspended[id]
+	_, isSuspended := d.suspended[id]
+	switch {
+	case notes.Ran[id] != 0:
+		d.applyTotal(t, began, until)
+	case began != 0:
+		if d.last.At != 0 && t.runsNow() {
+			t.fill(between(began, until), false)
+		}
+	case wasSuspended && !isSuspended && (t.runsNow() || end != 0 || waited.Ended != 0): // it may have been resumed at any time since
+		t.fillUndated(between(d.last.At, min(until, cmp.Or(waited.Ended, until))), true)
+	}
+	t.save()
+}
+
+// applyEnd ends a run at the list's date, and returns the latest time at which the job may have run.
+func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
+	end = t.asEnd(end)
+	if _, isSuspended := d.suspended[t.line.Name]; t.runsNow() || isSuspended && began > end { // it was requeued, and has started again
+		t.end(end, cmp.Or(began, d.list.At))
+		return d.list.At
+	}
+	if run := d.ended[t.line.Name]; run != nil && run.RanBefore == 0 {
+		end = max(end, run.At)
+	}
+	t.end(end, stillRuns)
+	return end
+}
+
+// applyUndatedEnd is for a run that has stopped at some time since the last list. Another job may have had its id since began.
+func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
+	if began > run.At {
+		t.end(began, d.list.At)
+	}
+	t.undate(between(max(d.last.At, run.At, d.RunsKnownSince()), d.list.At))
+}
+
+// applyTotal gives a job the time by which its total has grown since the last list.
+func (d *listDater) applyTotal(t *timeline, began, until int64) {
+	id := t.line.Name
+	period, ran := between(d.last.At, until), d.list.Notes.Ran[id]
+	for _, run := range t.booked {
+		if d.list.Notes.Began[id] == 0 && !run.resumed {
+			began = run.From
+		}
+	}
+	switch before, listed := d.last.Ran[id]; {
+	case began > d.last.At && (d.last.At != 0 || began >= d.RunsKnownSince()):
+		period.From = began
+	case listed:
+		ran -= before
+	case began != 0 && d.last.At != 0: // it had never been suspended by then
+		ran -= d.last.At - began
+	default:
+		return
+	}
+	t.fit(period, min(max(ran, 0), period.length()), period.From != began || t.runsAt(began-1))
+}
+
+// fit says for how long the job ran in a period. If its runs add up to that, they stand. Otherwise nobody knows which part of the period was the job's.
+func (t *timeline) fit(period Interval, ran int64, resumed bool) {
+	if had := t.timeWithin(period); max(had-ran, ran-had) <= dateSlack {
+		return
+	}
+	part := between(period.Until-ran, period.Until)
+	if t.runsAt(period.From) || !resumed {
+		part = between(period.From, period.From+ran)
+	}
+	t.cut(between(period.From, part.From))
+	t.cut(between(part.Until, period.Until))
+	if ran >= period.length()-dateSlack {
+		t.fill(part, resumed)
+	} else {
+		t.fillUndated(part, resumed)
+	}
+}

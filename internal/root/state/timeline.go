@@ -1,0 +1,272 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// dateSlack is by how many milliseconds two dates of one event may differ. A scheduler counts whole seconds, and a notice takes a moment.
+	dateSlack = 1500
+
+	// youngRun is for how many milliseconds the start of a run may still be moved. That prices its time anew, from
+	// what its agents remember. An older run stays as it is, and the earlier time becomes another.
+	youngRun = 60_000
+
+	// stillRuns is the end, in a timeline, of the run that has none yet.
+	stillRuns = math.MaxInt64
+)
+
+// Interval is the time between two dates, in Unix milliseconds.
+type Interval struct {
+	_           struct{} `cbor:",toarray"`
+	From, Until int64
+}
+
+func between(from, until int64) Interval { return Interval{From: from, Until: until} }
+
+func (p Interval) length() int64 { return max(p.Until-p.From, 0) }
+
+// within returns the part of p that lies in other. If there is none, it returns the zero Interval.
+func (p Interval) within(other Interval) Interval {
+	if part := between(max(p.From, other.From), min(p.Until, other.Until)); part.length() > 0 {
+		return part
+	}
+	return Interval{}
+}
+
+// timeline is a working copy of the runs of one job id. A scheduler's word is applied to it by cutting out time in which
+// the job did not run, and filling in time in which it did. Both leave alone what is right already, so any word may be repeated.
+// save then passes the differences to the book of bills.
+type timeline struct {
+	state  *State
+	line   ListedJob // describes the runs that are added; with no nodes, they are like the job's newest
+	booked []stretch // as the book had them before this entry
+	runs   []stretch // as they should be, the oldest first
+}
+
+// stretch is one run in a timeline. Its start tells it from the others.
+type stretch struct {
+	Interval
+	key     int64     // of a booked run: its KnownRun.Started
+	undated Interval  // the part that has the right length, but may have been at another time
+	resumed bool      // it follows a suspension, and not a start or a requeue
+	line    ListedJob // is set if fill has added it
+}
+
+// timelineOf is called once the entry has started or ended the job.
+func (s *State) timelineOf(line ListedJob) *timeline {
+	t, j := &timeline{state: s, line: line}, s.jobs[line.Name]
+	for _, known := range s.RunsOf(line.Name) {
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed}
+		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
+		t.booked = append(t.booked, run)
+		if run.isOpen() && (j == nil || j.At != run.key) {
+			run.Until = max(s.jobChanges.At, run.From)
+		}
+		if run.length() > 0 {
+			t.runs = append(t.runs, run)
+		}
+	}
+	if j != nil && !t.runsNow() {
+		t.runs = append(t.runs, stretch{Interval: between(j.At, stillRuns), resumed: j.RanBefore != 0})
+	}
+	return t
+}
+
+func (t *timeline) runsNow() bool { return slices.ContainsFunc(t.runs, stretch.isOpen) }
+
+func (r stretch) isOpen() bool { return r.Until == stillRuns }
+
+func (t *timeline) runsAt(date int64) bool { return t.timeWithin(between(date, date+1)) > 0 }
+
+// timeWithin returns for how long the job runs in a period.
+func (t *timeline) timeWithin(p Interval) (sum int64) {
+	for _, run := range t.runs {
+		sum += run.within(p).length()
+	}
+	return sum
+}
+
+func (t *timeline) isBooked(run stretch) bool { return startingAt(t.booked, run.From) >= 0 }
+
+func startingAt(runs []stretch, date int64) int {
+	return slices.IndexFunc(runs, func(run stretch) bool { return run.From == date })
+}
+
+// asStart returns the booked start that a scheduler's date stands for, or else that date. A notice's date is the more exact.
+func (t *timeline) asStart(date int64) int64 {
+	return t.nearest(date, func(run stretch) int64 { return run.From })
+}
+
+// asEnd is asStart for an end.
+func (t *timeline) asEnd(date int64) int64 {
+	return t.nearest(date, func(run stretch) int64 { return run.Until })
+}
+
+func (t *timeline) nearest(date int64, edgeOf func(stretch) int64) int64 {
+	best, least := date, int64(dateSlack)
+	for _, run := range t.booked {
+		edge := edgeOf(run)
+		if distance := max(edge-date, date-edge); distance <= least && run.length() > 0 {
+			best, least = edge, distance
+		}
+	}
+	return best
+}
+
+// cut says that the job did not run in a period. What a run had after that becomes a resumed run.
+func (t *timeline) cut(p Interval) {
+	var kept []stretch
+	for _, run := range t.runs {
+		if run.within(p).length() == 0 {
+			kept = append(kept, run)
+			continue
+		}
+		before, after := run, run
+		before.Until, after.From, after.resumed = p.From, p.Until, true
+		for _, part := range []stretch{before, after} {
+			if part.undated = part.undated.within(part.Interval); part.length() > 0 {
+				kept = append(kept, part)
+			}
+		}
+	}
+	t.runs = kept
+}
+
+// end says that the job ended or was requeued, and did not start again before restart, which may be stillRuns.
+// A job that has ended cannot be resumed, so this cuts all up to the next run that began with a start of its own.
+func (t *timeline) end(date, restart int64) {
+	for _, run := range t.runs {
+		if run.From > date && !run.resumed {
+			restart = min(restart, run.From)
+		}
+	}
+	t.cut(between(date, restart))
+	if i := startingAt(t.runs, restart); i >= 0 {
+		t.runs[i].resumed = false
+	}
+}
+
+// fill says that the job ran throughout a period.
+func (t *timeline) fill(p Interval, resumed bool) {
+	for i := range t.runs {
+		undated := &t.runs[i].undated
+		switch {
+		case undated.within(p).length() == 0:
+		case undated.From < p.From-dateSlack: // a run has one such period, so its middle cannot be taken out
+			if undated.Until <= p.Until+dateSlack {
+				undated.Until = p.From
+			}
+		case undated.Until > p.Until+dateSlack:
+			undated.From = p.Until
+		default:
+			*undated = Interval{}
+		}
+	}
+	t.add(stretch{Interval: p, resumed: resumed})
+}
+
+// fillUndated says that the job ran for as long as a period, but perhaps at other times. That is node time with no energy.
+func (t *timeline) fillUndated(p Interval, resumed bool) {
+	p.From = max(p.From, t.state.RunsKnownSince()) // what is cut before then could not be added again
+	t.cut(p)
+	t.add(stretch{Interval: p, undated: p, resumed: resumed})
+}
+
+// undate says that the job may not have run in a period. Its runs there keep their node time, and get no energy.
+func (t *timeline) undate(p Interval) {
+	for i, run := range slices.Backward(t.runs) {
+		switch part := run.within(p); {
+		case part.length() == 0:
+		case run.undated.length() > 0 && run.undated.From < part.From: // a run has one such period
+			t.runs[i].Until, t.runs[i].undated = part.From, run.undated.within(between(run.From, part.From))
+			t.runs = slices.Insert(t.runs, i+1, stretch{Interval: between(part.From, run.Until), undated: part, resumed: true})
+		default:
+			t.runs[i].undated = part
+		}
+	}
+}
+
+// add takes those parts of a run that no other has. It leaves out time that may be in a record which the book has forgotten.
+func (t *timeline) add(whole stretch) {
+	from := max(whole.From, t.state.RunsKnownSince())
+	if from > whole.From && whole.Until <= from+dateSlack {
+		return
+	}
+	for _, next := range append(slices.Clone(t.runs), stretch{Interval: between(stillRuns, stillRuns)}) {
+		if p := between(from, min(next.From, whole.Until)); p.length() > 0 {
+			t.runs = append(t.runs, stretch{Interval: p, undated: whole.undated.within(p), resumed: whole.resumed || from > whole.From, line: t.line})
+		}
+		from = max(from, next.Until)
+	}
+	slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
+	for i := len(t.runs) - 1; i > 0; i-- {
+		seam := t.runs[i].From
+		if inside := seam > whole.From && seam <= whole.Until || seam == whole.From && whole.resumed; inside {
+			t.join(i)
+		}
+	}
+}
+
+// join makes one run of that at i and the one before, if they touch and nothing that has been measured is lost by it.
+func (t *timeline) join(i int) {
+	first, second := &t.runs[i-1], t.runs[i]
+	young := second.From > t.state.jobChanges.At-youngRun
+	revives := second.isOpen() && t.isBooked(*first) && first.key != t.state.jobs[t.line.Name].At
+	twoUndated := first.undated.length() > 0 && second.undated.length() > 0 && first.undated.Until != second.undated.From
+	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated {
+		return
+	}
+	first.Until = second.Until
+	first.undated = between(cmp.Or(first.undated.From, second.undated.From), cmp.Or(second.undated.Until, first.undated.Until))
+	t.runs = slices.Delete(t.runs, i, i+1)
+}
+
+// save makes the running job and the book agree with the timeline.
+func (t *timeline) save() {
+	if !t.runsNow() {
+		t.state.endJob(t.line.Name)
+	}
+	for _, old := range t.booked {
+		if old.length() > 0 && startingAt(t.runs, old.From) < 0 {
+			t.state.redateEnd(t.line.Name, old.key, old.From)
+		}
+	}
+	for _, run := range t.runs {
+		t.saveRun(run)
+	}
+}
+
+func (t *timeline) saveRun(run stretch) {
+	s, id, old := t.state, t.line.Name, stretch{key: run.From}
+	if i := startingAt(t.booked, run.From); i >= 0 {
+		old = t.booked[i]
+	}
+	switch {
+	case run.isOpen():
+		t.moveStart(s.jobs[id], old.key, run.resumed)
+	case !t.isBooked(run):
+		run.line.Name = id
+		s.addRun(run.line, run.From, run.Until, run.resumed)
+	case old.isOpen() && run.Until == s.jobChanges.At: // the book ends it there by itself, and knows that no scheduler has dated that
+	case run.Until != old.Until:
+		s.redateEnd(id, old.key, run.Until)
+	}
+	if run.undated != old.undated {
+		s.setUndated(id, old.key, run.undated.From, run.undated.Until)
+	}
+}
+
+// moveStart has the running job begin another run at a date, unless its run began then.
+func (t *timeline) moveStart(old *Job, at int64, resumed bool) {
+	if at == old.At {
+		return
+	}
+	j := &Job{Name: old.Name, Title: old.Title, Owner: old.Owner, Priority: old.Priority, Pinned: old.Pinned, At: at, Tag: t.state.nextTag()}
+	if resumed {
+		j.RanBefore = max(t.timeWithin(between(0, at)), 1) // the book may have forgotten the earlier runs
+	}
+	t.state.amendJob(old, j)
+}
