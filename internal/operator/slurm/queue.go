@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,8 +14,7 @@ import (
 
 // squeueArgs lists jobs in every state, since a flag such as STOPPED, which any user can set, hides a job from a
 // filter for RUNNING. They are in the order of their starts, as the roots take later lines for newer jobs.
-// Without --array, a task that was requeued would vanish into the line of the tasks that have not started.
-var squeueArgs = []string{"squeue", "--all", "--array", "--local", "--noheader", "--states=all", "--sort=S,i"}
+var squeueArgs = []string{"squeue", "--all", "--local", "--noheader", "--states=all", "--sort=S,i"}
 
 // squeueFields are in the order in which parseQueued reads them.
 var squeueFields = []string{"%A", "%F", "%K", "%i", "%T", "%Q", "%e", "%P", "%N", "%u", "%a", "%q", "%j", "%S", "%M", "%V"}
@@ -51,11 +51,36 @@ func newSecret() string { return rand.Text()[:12] }
 
 // readQueue returns the jobs that squeue lists. Of those that wait, it keeps only the ones that the roots take to be running.
 func readQueue(ctx context.Context, known map[string]*api.Job) ([]queuedJob, error) {
+	var jobs []queuedJob
+	unlisted, folded := maps.Clone(known), map[string]bool{}
+	keep := func(j queuedJob) {
+		if j.phase != waiting || known[j.id()] != nil {
+			jobs = append(jobs, j)
+		}
+		if delete(unlisted, j.id()); strings.ContainsAny(j.task, ",-%") {
+			folded[j.array] = true
+		}
+	}
+	err := readSqueue(ctx, squeueArgs, keep)
+	for id := range unlisted {
+		// A requeued task vanishes into the line of its array's waiting tasks. Unfolding 100,000 of those takes a second, so it is done only then.
+		if array, _, _ := strings.Cut(id, "_"); folded[array] && err == nil {
+			jobs = nil
+			err = readSqueue(ctx, append(slices.Clip(squeueArgs), "--array"), keep)
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("squeue failed, so no job was changed: %w", err)
+	}
+	return jobs, nil
+}
+
+func readSqueue(ctx context.Context, args []string, visit func(queuedJob)) error {
 	separator := "|" + newSecret()
 	format := "SQUEUE_FORMAT=" + strings.Join(squeueFields, separator) + separator
-	var jobs []queuedJob
 	var fields []string
-	err := command{args: squeueArgs, variables: []string{format, "SLURM_TIME_FORMAT=%s"}, recordEnd: separator}.read(ctx, func(field string) error {
+	err := command{args: args, variables: []string{format, "SLURM_TIME_FORMAT=%s"}, recordEnd: separator}.read(ctx, func(field string) error {
 		if len(fields) == 0 {
 			if field = strings.TrimPrefix(field, "\n"); !onlyDigits(field) {
 				return fmt.Errorf("it printed %.80q, not the fields that it was asked for", field)
@@ -64,19 +89,14 @@ func readQueue(ctx context.Context, known map[string]*api.Job) ([]queuedJob, err
 		if fields = append(fields, field); len(fields) < len(squeueFields) {
 			return nil
 		}
-		if j := parseQueued(fields, time.Now()); j.phase != waiting || known[j.id()] != nil {
-			jobs = append(jobs, j)
-		}
+		visit(parseQueued(fields, time.Now()))
 		fields = fields[:0]
 		return nil
 	})
 	if rest := strings.Join(fields, " "); err == nil && rest != "" {
-		err = fmt.Errorf("its output ends in the middle of a line, at %.80q", rest)
+		return fmt.Errorf("its output ends in the middle of a line, at %.80q", rest)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("squeue failed, so no job was changed: %w", err)
-	}
-	return jobs, nil
+	return err
 }
 
 func parseQueued(f []string, now time.Time) queuedJob {

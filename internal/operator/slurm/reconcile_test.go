@@ -143,3 +143,15 @@ func TestPrivacyIsCheckedWithoutWaitingForScontrolToExit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArrayIsUnfoldedOnlyForATaskThatTheRootsHaveRunning(t *testing.T) {
+	standIns(t, map[string]string{"squeue": `s=${SQUEUE_FORMAT##*%V}; case "$*" in *--array*) task=1; [ "$UNFOLD" ] || exit 1;; *) task=1-5;; esac
+printf "%s$s" 7 7 $task 7 PENDING 9 N/A batch "" ana physics normal x N/A 0:00 970`})
+	if _, err := readQueue(t.Context(), map[string]*api.Job{"8_1": {}}); err != nil {
+		t.Error(err)
+	}
+	t.Setenv("UNFOLD", "yes")
+	if queue, err := readQueue(t.Context(), map[string]*api.Job{"7_1": {}}); len(queue) != 1 || queue[0].submitted.Unix() != 970 {
+		t.Errorf("the queue is %+v: %v", queue, err)
+	}
+}

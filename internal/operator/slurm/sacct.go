@@ -16,7 +16,8 @@ const idsPerCall = 5000
 var sacctArgs = []string{"sacct", "--allusers", "--allocations", "--duplicates", "--local", "--noheader", "--parsable2"}
 
 // recordFields are in the order in which parseRecord reads them. Those that a user can write come last.
-var recordFields = []string{"JobID", "State", "Start", "End", "ElapsedRaw", "Suspended", "NodeList", "Partition", "QOS", "User", "Account", "JobName"}
+// Each date needs a width, or sacct cuts it to 19 characters even in its parsable form.
+var recordFields = []string{"JobID", "State", "Start%32", "End%32", "ElapsedRaw", "Suspended", "NodeList", "Partition", "QOS", "User", "Account", "JobName"}
 
 // recordKey tells one row of Slurm's accounting from all others. A job gets a new row, with a new date
 // of submission, whenever it is requeued or resized.
@@ -44,7 +45,7 @@ type record struct {
 func readSacct(ctx context.Context, fields, options []string, visit func(recordKey, []string)) error {
 	secret := newSecret()
 	sacct := command{
-		args:      slices.Concat(sacctArgs, options, []string{"--format=Submit,JobIDRaw," + strings.Join(fields, ",")}),
+		args:      slices.Concat(sacctArgs, options, []string{"--format=Submit%32,JobIDRaw," + strings.Join(fields, ",")}),
 		variables: []string{"SLURM_TIME_FORMAT=" + secret + "%s", "TZ=UTC0"}, // a local time can be ambiguous
 		recordEnd: "\n" + secret,
 	}
