@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"wattlease/internal/base/hostlist"
 )
 
 // idsPerCall keeps a list of jobs within the 128 KiB that Linux allows one argument.
@@ -114,6 +116,7 @@ func parseRecord(key recordKey, f []string) (_ record, started bool) {
 	r.end, _ = strconv.ParseInt(f[3], 10, 64)
 	r.used, _ = strconv.ParseInt(f[4], 10, 64)
 	r.everSuspended = r.suspended || parseDuration(f[5]) > 0
-	hasNodes := r.nodes != "" && !strings.ContainsAny(r.nodes, " (") // unlike "None assigned" and "(unknown)"
+	count, err := hostlist.Count(r.nodes)
+	hasNodes := err == nil && count > 0 && !strings.ContainsAny(r.nodes, " (") // unlike "None assigned" and "(unknown)"
 	return r, hasNodes && r.start > 0 && (r.end == 0 || r.end >= r.start) && onlyDigits(r.task)
 }

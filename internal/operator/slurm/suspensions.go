@@ -105,6 +105,7 @@ func (s *suspensions) datedUntil() int64 { return s.seconds[s.nextMixed(0)] }
 // of returns a record's suspensions before a second that the search has reached, each as its start and its end.
 func (s *suspensions) of(r record, until int64) (found [][2]int64) {
 	add := func(from, until int64) {
+		from = max(from, r.start)
 		if last := len(found) - 1; last >= 0 && found[last][1] >= from {
 			found[last][1] = until
 		} else if from < until {

@@ -1,0 +1,55 @@
+# Dating runs by Slurm's accounting
+
+**Problem.** Slurm runs no hook at a suspension, and notices get lost. Runs were then dated from `squeue`, which has only a total of time used, and clears even that at a requeue.
+Each wrong bill had added a rule: a gang's time slice, a job's rank, a second guess for a booted node. Ten scripts still failed, two of them with no fault at all. One job paid for 25 s of which it ran 5.
+
+## Where the dates come from
+
+| option | finding |
+|---|---|
+| more rules for `squeue` | cannot work. A job that is requeued while suspended, and one that is resumed and then requeued, give the same two listings |
+| the completion log (`JobCompType`), on paper | it has nothing of a job until that ends, and many sites leave it off |
+| Slurm's `suspend_table`, by SQL, on paper | has every date in one query, but needs the database's password and depends on its schema |
+| **`sacct`, with a search for suspensions** | chosen. `--truncate` gives each job's suspended time up to any second, so halving finds each edge, for all jobs at once |
+
+Whole runs of `slurm reconcile`, against Slurm 22.05.8 and MariaDB, on 32 cores at a load of 70 to 90. Most of a call of `sacct` is a fixed wait: one took 0.19 s, with 0.013 s of CPU.
+
+| case | calls of `sacct` | seconds |
+|---|---|---|
+| no suspension | 1 | 0.31 to 0.44 |
+| the same, with 200,000 older jobs in the database | 1 | 0.31 to 0.43 |
+| and 10,000 open rows | 1 | 0.47 to 0.51 |
+| one suspension and resumption | 7 to 11 | 0.79 to 0.95 |
+| a gang with three changes of turn | not counted | 1.25 |
+| a day's backlog of 21,600 jobs | 29 | 6.8 |
+
+The list is saved before any of that begins.
+
+## What real Slurm did
+
+| expected | found | so |
+|---|---|---|
+| a started job is in the database at once | it appeared after 3 s; `slurmctld` sends starts in batches | each reading overlaps the last by 15 s, and a missing row proves nothing |
+| a database that answers is up to date | `slurmctld` keeps a queue while it is down, and works through it afterwards | unless `sdiag` shows that queue empty, the database is believed only up to its newest end |
+| a job that ended in a period is listed for it | one that is requeued while suspended is dated as ending at its suspension, perhaps days before | the bookmark names the suspended jobs, and those that vanish are asked for by number |
+| `--truncate` counts an open suspension | it counts it as running | its start is the job's start plus its time used plus its closed suspensions |
+| one row for each run | a resize makes another, with the same start | they are joined |
+| a secret `--delimiter` keeps names from forging rows | it would show in `ps` | the secret is in `SLURM_TIME_FORMAT`, and a date begins each row |
+| parsable output is never cut | **wrong**, and the stand-in of the unit tests hid it: dates are cut to 19 characters, so with the secret each was a thousand times too small | each date is given a width |
+| `-A physics` names the account | with a database, an unknown account silently becomes the default one | the scripts create theirs |
+
+`squeue --array` dates the requeue of a task. Used always, it took a reconciliation from 0.3 to 1.2 s with 100,000 waiting tasks. It is now used only when a task that the roots have running is missing.
+
+## How the roots take them
+
+Three first ideas were dropped on paper.
+
+- **Dates inside the list.** The list would wait for the database. They are a request of their own, and the list always says what it knows. So a site with no database, and one whose database is down or hides rows, take the same path.
+- **Ages in place of dates,** as lists have. A request that is held up for 3 s would then move every right date by 3 s. The reader asks for the roots' time, and takes the least offset that its round trip allows.
+- **A rule for each kind of event.** There are two edits of a job's timeline, *cut* and *fill*, and both leave alone what is right already. Any word can therefore be repeated, by either controller.
+
+A total that agrees with the runs, to 1.5 s, confirms them. One that does not gives node time with no energy. The old rules charged that energy if one suspension could explain the total, which is wrong whenever
+there were two. That is the price for a site with no `slurmdbd`: up to 30 s before each suspension is now a gap.
+
+A random test plays 600 s of starts, suspensions and requeues, loses a third of the notices and a third of the readings, and compares each second with the truth. Its seed 9 found that a suspension of no length,
+at the end of a period, kept the time before it undated. With that mended, 3,000 seeds pass.
