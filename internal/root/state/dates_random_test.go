@@ -3,6 +3,7 @@ package state
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -65,7 +66,7 @@ func (s *scheduled) tellDates(now float64) {
 		if run[1] != 0 {
 			dates[1] = wholeSecond(run[1])
 		}
-		for bounds := append(run[2:len(run):len(run)], now); len(bounds) > 1; bounds = bounds[2:] {
+		for bounds := slices.Concat(run[2:], []float64{now}); len(bounds) > 1; bounds = bounds[2:] {
 			if wholeSecond(bounds[1]) > from {
 				dates = append(dates, max(wholeSecond(bounds[0]), from), wholeSecond(bounds[1]))
 			}
