@@ -93,12 +93,11 @@ type JobChanges struct {
 	Jobs      []*Job
 	At        int64  // as in its Request, or 0
 	Recounted []*Job // those for which other nodes count than before
-	Unseen    []UnseenRun
-	Began     bool // the entry is a Genesis, but not one that takes the place of a lost cluster
-	Listed    bool // the entry is a scheduler's list
-	Noticed   bool // the entry is a job's end notice
+	Began     bool   // the entry is a Genesis, but not one that takes the place of a lost cluster
+	Listed    bool   // the entry is a scheduler's list
+	Noticed   bool   // the entry is a job's end notice
 
-	ListTimes
+	Ends map[string]int64 // as in the ListNotes of a list
 }
 
 // JobChanges returns those of the last entry that was applied.
