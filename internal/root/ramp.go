@@ -187,9 +187,9 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 }
 
 // fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the ramp counts for the
-// enclave, because the root and a manager may each tell of the same fall.
+// enclave and its leaving nodes, because the root and a manager may each tell of the same fall.
 func (e *enclave) fall(now clock.Time, watts power.Watts) {
-	watts = min(watts, max(e.whole().Offer()-e.lapsed, 0))
+	watts = min(watts, max(e.whole().Offer()-e.lapsed, 0)+e.tenure.summary.Leaving)
 	e.leader.ramp.lower(watts)
 	e.leader.ramp.falls.add(now, watts)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/root/state"
 )
 
 // The cuts that make room for the higher floors are still settling when the successor comes, so it takes n3 and n4 almost to their old floors.
@@ -71,6 +72,19 @@ func TestTheFloorOfANodeThatMovesInATakeoverCountsOnceOnARamp(t *testing.T) {
 	s.managerFor(s.node(1)).down()
 	s.save(floorOf("n1", lowest))
 	if s.wait(8 * time.Second); s.draw() > before+300 || s.draw() < before-100 {
+		t.Errorf("the draw went from %v to %v", before, s.draw())
+	}
+}
+
+// All of e001's nodes are leaving, so it has no offer. The ramp still counts their watts.
+func TestFloorsThatRiseInAMergeDoNotMoveARamp(t *testing.T) {
+	s := underSlowRamp(t, "bmc", 4000, 1900, 1900, 1900, 1900)
+	s.save(capOf(9000))
+	before := s.draw()
+	s.save(state.Request{Kind: state.MergeEnclaves, Names: []string{"e001"}, To: "e002"})
+	s.wait(100 * time.Millisecond)
+	s.save(floorOf("n[1-2]", lowest+700))
+	if s.wait(10 * time.Second); s.draw() > before+300 || s.draw() < before-100 {
 		t.Errorf("the draw went from %v to %v", before, s.draw())
 	}
 }

@@ -1,6 +1,6 @@
 # A change of floors moved the draw under a ramp
 
-**Found by** 2 of the first 20,000 ramp seeds. Writing them as scripts showed two more causes, and 8,000 new seeds a fifth.
+**Found by** 2 of the first 20,000 ramp seeds. Writing them as scripts showed two more causes, and 18,000 new seeds another two.
 
 The ramp's allowance is for the watts above the floors, so managers tell the root by how much each change of a floor moves it. Nothing made that happen exactly once.
 The figures are from the scripts in `rampfloors_test.go`, on four nodes.
@@ -12,6 +12,7 @@ The figures are from the scripts in `rampfloors_test.go`, on four nodes.
 | A manager tells the root, cannot reach its nodes, and is replaced | +0.7 kW or more | The successor took a floor that was not granted to be uncounted | The same |
 | Lower floors take a while to be granted or to settle | +0.35 to 0.7 kW | Other nodes got the uncovered watts while the old floor still gave them to its node | They stay outside the sharing, for that node alone, until it has acknowledged the floor |
 | A node's floor falls while it moves in a takeover (seed 7719) | +0.77 kW | The successor counted the change and released the node before it could grant anything, so the next enclave counted it too | Under a ramp, a node that is served leaves only once it has been sent its floor |
+| Floors rise on the nodes of an enclave that is being merged (seed 15972) | +1.46 kW | The root took off at most the enclave's offer, which leaves out leaving nodes | It counts their watts too |
 
 **A wrong guess.** The third case still rose by 0.7 kW once it was counted only once. That was the fourth, which hid behind it.
 
