@@ -65,15 +65,17 @@ func TestAnOriginalIsNotTakenForSilentWhileNoManagerCanRelay(t *testing.T) {
 
 func TestTheCopyOfASilentMachineIsCountedBesideIt(t *testing.T) {
 	for pause := time.Second; pause < 8*time.Second; pause += 700 * time.Millisecond {
-		s := newTwinScript(t)
-		resume := s.original.pause()
-		s.startCopy()
-		s.wait(pause)
-		resume()
-		s.wait(300 * time.Millisecond)
-		s.takeDown(s.managerFor(s.original), forGood)
-		s.untilCounted()
-		s.finish()
+		t.Run(pause.String(), func(t *testing.T) {
+			s := newTwinScript(t)
+			resume := s.original.pause()
+			s.startCopy()
+			s.wait(pause)
+			resume()
+			s.wait(300 * time.Millisecond)
+			s.takeDown(s.managerFor(s.original), forGood)
+			s.untilCounted()
+			s.finish()
+		})
 	}
 }
 
