@@ -23,13 +23,14 @@ Whole runs of `slurm reconcile`, against Slurm 22.05.8 and MariaDB, on 32 cores 
 | a gang with three changes of turn | not counted | 1.25 |
 | a day's backlog of 21,600 jobs | 29 | 6.8 |
 
-The list is saved before any of that begins.
+The list is saved before any of that begins. These were timed before all time was read twice, which adds calls for each suspension of the last minute.
 
 ## What real Slurm did
 
 | expected | found | so |
 |---|---|---|
-| a started job is in the database at once | it appeared after 3 s; `slurmctld` sends starts in batches | each reading overlaps the last by 15 s, and a missing row proves nothing |
+| a started job is in the database at once | it appeared after 3 s; `slurmctld` sends starts in batches | a missing row proves nothing |
+| reading the last 15 s again covers that | **wrong**: after an outage, starts of any age arrive seconds after the queue is empty, and a gap stayed for good (`database-outage-leaves-gap`) | all time is read twice, at least 15 s apart |
 | a database that answers is up to date | `slurmctld` keeps a queue while it is down, and works through it afterwards | unless `sdiag` shows that queue empty, the database is believed only up to its newest end |
 | a job that ended in a period is listed for it | one that is requeued while suspended is dated as ending at its suspension, perhaps days before | the bookmark names the suspended jobs, and those that vanish are asked for by number |
 | `--truncate` counts an open suspension | it counts it as running | its start is the job's start plus its time used plus its closed suspensions |

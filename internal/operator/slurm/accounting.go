@@ -65,13 +65,13 @@ func clockOffset(asked, theirs, answered time.Time) time.Duration {
 }
 
 // catchUp dates the runs from a bookmark to now, one period at a time, or as far as it gets within commandDeadline.
-func (d *dater) catchUp(ctx context.Context, mark bookmark) error {
+func (d *dater) catchUp(ctx context.Context, saved bookmark) error {
 	now := time.Now().Unix()
 	current := databaseIsCurrent(ctx)
 	reading, cancel := context.WithTimeoutCause(ctx, commandDeadline, errTooSlow)
 	defer cancel()
-	for {
-		end := min(mark.until+longestPeriod, now)
+	for mark := saved; ; {
+		end := min(mark.from+longestPeriod, now)
 		records, err := readRecords(reading, mark, end)
 		if err != nil {
 			return err
@@ -80,14 +80,20 @@ func (d *dater) catchUp(ctx context.Context, mark bookmark) error {
 		if !current {
 			until = min(end, newestDate(records))
 		}
-		if until <= mark.from() {
+		if until <= mark.from {
 			return nil
 		}
 		records = slices.DeleteFunc(records, d.isRunaway)
-		found, searchErr := searchSuspensions(reading, records, mark.from(), until, time.Now().Unix())
-		if mark, err = d.sendRecords(ctx, records, found, mark); err != nil || searchErr != nil || until < end || end == now {
+		found, searchErr := searchSuspensions(reading, records, mark.from, until, time.Now().Unix())
+		if until = found.datedUntil(); until == mark.from {
+			return searchErr
+		}
+		next := saved.after(now, until, records)
+		runs := d.runsOf(records, found, mark.from, until)
+		if err := runs.send(ctx, d.roots, d.period(mark.from, until), next.String()); err != nil || until < end || end == now {
 			return cmp.Or(err, searchErr)
 		}
+		mark = bookmark{from: until, suspended: next.suspended}
 	}
 }
 
@@ -119,21 +125,12 @@ func (d *dater) isRunaway(r record) bool {
 	return r.end == 0 && (!listed || j.submitted.Unix() > r.key.submitted)
 }
 
-// sendRecords sends what the records say of the time from a bookmark to where the search has got, and returns the next bookmark.
-func (d *dater) sendRecords(ctx context.Context, records []record, found *suspensions, mark bookmark) (bookmark, error) {
-	from, until := mark.from(), found.datedUntil()
-	if until == from {
-		return mark, nil
-	}
+// runsOf returns what the records say of the time between two seconds.
+func (d *dater) runsOf(records []record, found *suspensions, from, until int64) (runs runList) {
 	slices.SortFunc(records, func(a, b record) int {
 		return cmp.Or(strings.Compare(a.part, b.part), cmp.Compare(a.key.submitted, b.key.submitted))
 	})
-	next := bookmark{until: max(until, mark.until)}
-	var runs runList
 	for _, r := range records {
-		if r.suspended {
-			next.suspended = append(next.suspended, r.key)
-		}
 		ranThroughout := r.key.submitted < from && r.start < from && r.end == 0 && !r.everSuspended
 		if r.start > until || ranThroughout {
 			continue
@@ -148,7 +145,7 @@ func (d *dater) sendRecords(ctx context.Context, records []record, found *suspen
 		}
 		runs.add(run)
 	}
-	return next, runs.send(ctx, d.roots, d.period(from, until), next.String())
+	return runs
 }
 
 // sendEnded sends the jobs that squeue lists as ended and never suspended, in case both of their notices were lost.

@@ -48,7 +48,7 @@ type accountedSite struct {
 const siteNow, siteBegin = 10_000, 946_684_800 - 10_000
 
 func newAccountedSite(t *testing.T, readUntil int64, waiting string, rows ...[]any) *accountedSite {
-	s := &accountedSite{t: t, table: filepath.Join(t.TempDir(), "table"), bookmark: fmt.Sprint(siteBegin + readUntil)}
+	s := &accountedSite{t: t, table: filepath.Join(t.TempDir(), "table"), bookmark: bookmark{from: siteBegin + readUntil - 15, asked: siteBegin + readUntil}.String()}
 	var table strings.Builder
 	for _, row := range rows {
 		for _, value := range row {
@@ -191,5 +191,13 @@ func TestWithNoAccountingSqueueDatesTheJobsThatWereNeverSuspended(t *testing.T) 
 			queuedJob{job: job{number: "2"}, phase: ended, start: at(9900), stop: at(9920), used: 5 * time.Second})
 		expect(t, s.told(), []string{"1 9900-9920", "until 10000"})
 		expect(t, err != nil, warns)
+	}
+}
+
+func TestTimeIsReadAgainUntilItsStartsMustHaveArrived(t *testing.T) {
+	mark := bookmark{from: 70, asked: 100}
+	for _, step := range [][2]int64{{500, 100}, {505, 100}, {530, 500}, {560, 530}} { // the database was down until 500
+		mark = parseBookmark(mark.after(step[0], step[0], nil).String(), step[0])
+		expect(t, mark.from, step[1])
 	}
 }

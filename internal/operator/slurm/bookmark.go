@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// overlap is how many seconds are read again each time. slurmctld tells the database of starts only every 5 s.
-	overlap = 15
+	// startDelay is within how many seconds slurmctld tells a database that is up of the jobs that have started. It sends them every 5 s.
+	startDelay = 15
 
 	// firstLookBack is how many seconds are read if there is no bookmark.
 	firstLookBack = 300
@@ -21,16 +21,32 @@ const (
 )
 
 // bookmark says how far Slurm's accounting has been read. The roots keep it, so that either controller can go on from there.
+//
+// A reading may lack starts, and just after an outage it may lack any since that began. So its time is read again until
+// a reading comes startDelay later. The dates are Unix seconds.
 type bookmark struct {
-	until     int64       // Unix seconds
-	suspended []recordKey // the jobs that were suspended then
+	from      int64       // where the next reading begins
+	asked     int64       // when the earliest reading was made whose time is still to be read again
+	suspended []recordKey // the jobs that were suspended at the last reading
 }
 
-func (b bookmark) from() int64 { return b.until - overlap }
+// after returns the bookmark that follows a reading, which was made at asked and has got as far as until.
+func (b bookmark) after(asked, until int64, records []record) bookmark {
+	next := bookmark{from: b.from, asked: b.asked}
+	if asked >= b.asked+startDelay {
+		next = bookmark{from: min(until, b.asked), asked: asked}
+	}
+	for _, r := range records {
+		if r.suspended {
+			next.suspended = append(next.suspended, r.key)
+		}
+	}
+	return next
+}
 
 func (b bookmark) String() string {
 	var text strings.Builder
-	fmt.Fprint(&text, b.until)
+	fmt.Fprint(&text, b.from, "-", b.asked)
 	for _, key := range b.suspended[:min(len(b.suspended), mostSuspended)] {
 		fmt.Fprintf(&text, " %s@%d", key.number, key.submitted)
 	}
@@ -40,11 +56,11 @@ func (b bookmark) String() string {
 // parseBookmark begins afresh if the text is empty, another program's, or from a clock that was ahead.
 func parseBookmark(text string, now int64) bookmark {
 	words := strings.Split(text, " ")
-	until, err := strconv.ParseInt(words[0], 10, 64)
-	if err != nil || until >= now+overlap {
-		return bookmark{until: now - firstLookBack}
+	var b bookmark
+	if _, err := fmt.Sscanf(words[0], "%d-%d", &b.from, &b.asked); err != nil || b.from > b.asked || b.asked > now+startDelay {
+		return bookmark{from: now - firstLookBack, asked: now}
 	}
-	b := bookmark{until: max(until, now-longestLookBack)}
+	b.from, b.asked = max(b.from, now-longestLookBack), max(b.asked, now-longestLookBack)
 	for _, word := range words[1:] {
 		number, date, _ := strings.Cut(word, "@")
 		if submitted, err := strconv.ParseInt(date, 10, 64); err == nil && number != "" && onlyDigits(number) {

@@ -93,7 +93,7 @@ func readRecords(ctx context.Context, mark bookmark, until int64) (records []rec
 		}
 		delete(missing, key)
 	}
-	if err := readSacct(ctx, recordFields, periodOptions(mark.from(), until+1), keep); err != nil {
+	if err := readSacct(ctx, recordFields, periodOptions(mark.from, until+1), keep); err != nil {
 		return nil, err
 	}
 	// Slurm dates the end of a job that is cancelled or requeued while suspended at its suspension, which may be long before the period.
