@@ -30,7 +30,7 @@ The list is saved before any of that begins. These were timed before all time wa
 | expected | found | so |
 |---|---|---|
 | a started job is in the database at once | it appeared after 3 s; `slurmctld` sends starts in batches | a missing row proves nothing |
-| reading the last 15 s again covers that | **wrong**: after an outage, starts of any age arrive seconds after the queue is empty, and a gap stayed for good (`database-outage-leaves-gap`) | all time is read twice, at least 15 s apart |
+| reading the last 15 s again covers that | not after an outage: starts and the queue are sent by two timers. In the run that was traced, the start came 4 s before the queue. The other order was blamed for a failure of `database-outage-leaves-gap`, wrongly: that script had stopped waiting too early. It has not been seen, but nothing rules it out | all time is read twice, at least 15 s apart |
 | a database that answers is up to date | `slurmctld` keeps a queue while it is down, and works through it afterwards | unless `sdiag` shows that queue empty, the database is believed only up to its newest end |
 | a job that ended in a period is listed for it | one that is requeued while suspended is dated as ending at its suspension, perhaps days before | the bookmark names the suspended jobs, and those that vanish are asked for by number |
 | `--truncate` counts an open suspension | it counts it as running | its start is the job's start plus its time used plus its closed suspensions |

@@ -10,5 +10,5 @@ reconcile 2>&1 | tee "$D/said"; [ "$CONTROL" ] || grep -q 'not dated yet' "$D/sa
 sleep 3; scancel "$job"; sleep 20; reconcile || exit 1; sleep 3; try usage --csv
 wl usage --csv | awk -F, '$1 == "ana" && $4 > 2 * 2500 * 14 { bad = 1 } END { exit bad }' || exit 1
 [ "$CONTROL" ] || bg slurmdbd slurmdbd -D
-for _ in $(seq 60); do reconcile; sacct -n -X -P -j "$job" -o State,Eligible,NodeList,JobName | tee -a "$D/rows" | grep -q 'CANCELLED.*wrap' && break; sleep 1; done # some come before slurmctld has caught the database up
-cat "$D/rows"; sleep 2; reconcile; sleep 4; try job show "$job"; as_sacct ana 2500
+for _ in $(seq 60); do reconcile; sacct -n -X -P -j "$job" -o End,JobName | grep -q '[0-9]|wrap' && break; sleep 1; done # some come before slurmctld has caught the database up
+sleep 2; reconcile; sleep 4; try job show "$job"; as_sacct ana 2500

@@ -229,3 +229,13 @@ func TestAnotherOwnersJobUnderTheSameIDGetsNoneOfTheOldOnesTime(t *testing.T) {
 		d.want(want)
 	}
 }
+
+func TestATurnInAGangOutlastsAnEndThatIsDatedAtTheLastSuspension(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(30, "held", 10, 5, 0)
+	d.list(60, "held", 10, 10, 0)
+	d.end(61)
+	d.list(90, "", 10, 10, 45)
+	d.want("10-15[10-15] 30-35[30-35]")
+}

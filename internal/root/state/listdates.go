@@ -133,15 +133,12 @@ func (t *timeline) fit(period Interval, ran int64, resumed bool) {
 	if had := t.timeWithin(period); max(had-ran, ran-had) <= dateSlack {
 		return
 	}
-	part := between(period.Until-ran, period.Until)
-	if t.runsAt(period.From) || !resumed {
-		part = between(period.From, period.From+ran)
+	// The time goes as early as it can, where no end that is dated later will cut it off, unless it can join the present run.
+	part := between(period.From, period.From+ran)
+	if resumed && t.runsNow() && !t.runsAt(period.From) {
+		part = between(period.Until-ran, period.Until)
 	}
 	t.cut(between(period.From, part.From))
 	t.cut(between(part.Until, period.Until))
-	if ran >= period.length()-dateSlack {
-		t.fill(part, resumed)
-	} else {
-		t.fillUndated(part, resumed)
-	}
+	t.fillUndated(part, resumed)
 }
