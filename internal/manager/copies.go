@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -65,7 +66,11 @@ func (m *Manager) senderOf(now clock.Time, from netip.AddrPort, r *wire.Report) 
 		}
 	}
 	switch n := m.members[r.Node]; {
-	case n == nil || !n.lease.Accepts(r):
+	case n == nil:
+	case !n.lease.Accepts(r):
+		if from == n.listed {
+			n.lease.HearSuccessor(now, r)
+		}
 	case from == n.listed:
 		n.resident.run = r.Run
 		return n
@@ -117,5 +122,8 @@ func (m *Manager) relayProbe(p *wire.RelayedProbe) {
 // that has restarted finds that lease in its device. One that does not may be on another machine, and both would hold the same watts.
 func (n *member) awaitsOtherLease(from netip.AddrPort, r *wire.Report) bool {
 	another := n.lease.Run() != 0 && r.Run != n.lease.Run() && from != n.heardFrom
+	if n.Hold != 0 && now.Sub(n.lease.Heard()) > lease.Stretch(lease.NodeTerm)+lease.Aftermath(n.Timing.Settle) {
+		return false // its lease may never run out, so the roots tell another machine apart
+	}
 	return another && r.Until <= r.Clock && n.lease.Granted() > 0
 }

@@ -25,7 +25,7 @@ type demand struct {
 func (n *member) review(now clock.Time) {
 	n.giveUpIfFallen(now)
 	most := n.lease.Most()
-	if n.Leaving != 0 || n.lost(now) {
+	if n.Leaving != 0 || n.lost(now) && !n.Keep { // one that keeps must not be cut just as it returns
 		most = 0
 	}
 	n.lease.Lower(most)

@@ -53,7 +53,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 		n.hearEvidence(now, r)
 		return
 	case grants.Claim:
-		n.sent.headroom, n.sent.ends = heard.Claimed, now.Add(r.Until.Sub(r.Clock))
+		n.sent.headroom, n.sent.ends = heard.Claimed, now.Add(min(r.Until.Sub(r.Clock), lease.RootTerm))
 		n.followClaimUnderRamp(now, r)
 		n.meet()
 	case grants.Restart:

@@ -81,7 +81,7 @@ func (e *enclave) ramped() bool { return e.ramp.rate != 0 }
 
 // hasFallen reports whether, under a ramp, the node's lease has run out.
 func (n *member) hasFallen(now clock.Time) bool {
-	if !n.enclave.ramped() || n.lease.Run() == 0 {
+	if !n.enclave.ramped() || n.lease.Run() == 0 || n.Keep {
 		return false
 	}
 	return now >= n.sent.ends || n.delivery.cutOff && now.Sub(n.lastServed()) > lease.NodeTerm

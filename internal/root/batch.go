@@ -50,6 +50,7 @@ func (l *leader) propose(now clock.Time) {
 	if l.books.Proposing() {
 		return
 	}
+	l.vacate(now, u)
 	u.Moves = l.regroup.plan(l, now)
 	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.twins.handovers(l, now), l.hearing.recovery.quiet(now, l.state)
 	l.due = min(l.due, l.heard.due())

@@ -60,7 +60,7 @@ func (l *leader) gatherEvidence(now clock.Time) {
 // followEvidence takes the newest revision that waits for sensors, and reports whether the enclave has any unconfirmed cut.
 func (e *enclave) followEvidence(now clock.Time, awaited uint64) bool {
 	summary, ev, revision := &e.tenure.summary, &e.tenure.evidence, e.leader.state.Revision
-	lapsed := e.Held == 0 && e.abandoned(now)
+	lapsed := (e.Held == 0 || e.lease.Hold() != 0) && e.abandoned(now) // a hold may never end
 	if lapsed || summary.Roster != 0 && summary.Unproven == 0 {
 		*ev = evidence{proven: revision}
 		return false

@@ -151,7 +151,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 			l.root.out.Send(from, &wire.Revoke{Tenure: m.Tenure})
 		}
 	case *wire.Progress:
-		if l.served(m.Tenure) != nil {
+		if e := l.served(m.Tenure); e != nil && !e.outrunsManager() {
 			l.next.addProgress(l.state, m)
 			l.news = true
 		}

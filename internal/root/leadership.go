@@ -44,8 +44,11 @@ type read struct {
 
 func (ls *leadership) create() {
 	if !ls.creating {
-		ls.creating = true
 		genesis := ls.root.config.Genesis()
+		if genesis.HasHolds() && ls.entryFormat() < state.Format4 { // an older root would drop them
+			return
+		}
+		ls.creating = true
 		ls.propose(state.Command{Genesis: &genesis}, nil)
 	}
 }

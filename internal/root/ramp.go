@@ -194,10 +194,11 @@ func (e *enclave) fall(now clock.Time, watts power.Watts) {
 	e.leader.ramp.falls.add(now, watts)
 }
 
-// lapse takes a whole enclave off the ramp, once its lease has run out.
+// lapse takes an enclave off the ramp once its lease has run out, but for what its nodes keep.
 func (e *enclave) lapse(now clock.Time) {
-	e.fall(now, e.whole().Offer())
-	e.lapsed = e.whole().Held()
+	kept := e.lease.Kept()
+	e.fall(now, e.whole().Offer()-kept)
+	e.lapsed = e.whole().Held() - kept
 }
 
 // rampedHeadroom returns how much of the headroom may be shared out now, among claims that have been gathered.

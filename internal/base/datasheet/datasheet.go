@@ -33,6 +33,9 @@ const maxFraction = 0.5
 type Sheet struct {
 	Range
 	Device
+
+	// Only an operator sets this. No agent reports it.
+	Hold Hold `cbor:",omitempty" json:",omitempty" format:"4"`
 }
 
 // Hardware is one machine's device, as its agent describes it.
@@ -45,7 +48,12 @@ type Hardware struct {
 
 // Key returns a short name for the description, which is never 0.
 func (h Hardware) Key() uint32 {
-	fields, _ := binary.Append(nil, binary.BigEndian, h) // every field has a fixed size
+	described := struct {
+		ID uint64
+		Range
+		Device
+	}{h.ID, h.Range, h.Device}
+	fields, _ := binary.Append(nil, binary.BigEndian, described) // every field has a fixed size
 	return max(crc32.ChecksumIEEE(fields), 1)
 }
 

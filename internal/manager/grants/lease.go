@@ -13,7 +13,7 @@ import (
 //	unclaimed ─┬─ first report ─▶ served ─ leaving, and holds nothing ─▶ released
 //	unheard ───┘
 //
-// A leaving node that never reports is released too: at once if it is unheard, and once the takeover is over if it is unclaimed.
+// A leaving node that never reports is released too: at once if it is unheard, and once a predecessor's grant has ended if it is unclaimed.
 type leaseStage uint8
 
 const (
@@ -36,6 +36,7 @@ type Lease struct {
 	anchors    lease.Anchors[clock.Time] // readings of its device's clock, in this run
 	seq        uint64                    // of the last grant
 	floorAcked uint64                    // the newest version of its floor that its device has taken
+	succeeded  clock.Time                // when the next machine first answered at its address; 0 for never
 
 	fence     lease.Fence
 	terms     wire.Member // as the roster lists the node
@@ -161,14 +162,14 @@ func (n *Lease) Grant(now clock.Time, g *wire.Grant) {
 	*g = wire.Grant{
 		Node: m.Node, Serial: m.Serial, Run: n.run, Fence: n.fence, Seq: n.seq, Enclave: n.tenure.name.Enclave, Manager: n.tenure.name.Manager,
 		Floor: m.Floor, FloorVersion: m.FloorVersion, Headroom: headroom, Timing: m.Timing,
-		Until: until, Anchor: n.anchors.Newest(), Ack: owed, Reprieve: n.reprieve(headroom, until, expiry),
+		Until: until, Anchor: n.anchors.Newest(), Ack: owed, Reprieve: n.reprieve(headroom, until, expiry), Held: m.Hold != 0, Keep: m.Keep,
 	}
 	assert(g.Reprieve.Headroom <= n.account.Sent(), "reprieved watts are held")
 }
 
 // Release lets a leaving node go, if it is known to hold nothing.
 func (n *Lease) Release() {
-	known := n.stage != unclaimed || n.tenure.whole().takeover.stage == over
+	known := n.stage != unclaimed || n.tenure.whole().takeover.stage == over || n.tenure.waitedOut && !n.overstays()
 	if n.terms.Leaving != 0 && known && n.account.Held() == 0 {
 		n.stage = released
 	}

@@ -16,6 +16,8 @@ import (
 //
 //	collecting ─ all have claimed ─▶ awaitingRoot ─ a later renewal is confirmed ─▶ over
 //	    └────── a renewal is confirmed that was sent after predecessorsEnd ──────────┘
+//
+// The second way is closed while a node with a hold may overstay. The reserve then only shrinks to what such nodes can have.
 type takeoverStage uint8
 
 const (
@@ -45,6 +47,7 @@ type takeover struct {
 type claim struct {
 	at, until clock.Time  // its device's clock and deadline, in its first report
 	setting   power.Watts // the most above its floor that it may be set to; no grant is above the one before
+	renewal   uint64      // the first after that report
 }
 
 // predecessorsEnd returns the time by which every grant of a predecessor has run out.
@@ -89,6 +92,8 @@ func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 		if !k.fitted && !l.ledger.Fits() {
 			t.dropEndedClaims(now, l.leases)
 		}
+		// What still does not fit after the deadlines is with silent nodes, and must not stop the others' grants for good.
+		k.fitted = k.fitted || t.waitedOut && t.holds
 		if !k.fitted && l.Held()-settling(l.leases) <= k.highest {
 			k.fitted, fitted = true, true
 			k.reserve.Inherit(k.reserve.Held(), k.reserve.Held(), t.predecessorsEnd())
@@ -108,17 +113,23 @@ func (n *Lease) takeClaim(now clock.Time, r *wire.Report) (setting power.Watts) 
 	// Only the setting in the device may be renewed, not a higher one that is settling. That
 	// would get the deadline of the cut that replaced it, and outlast a lowering's 5 s.
 	setting = min(r.Landed, holding)
-	n.account.Inherit(setting, holding, now.Add(lease.Stretch(lease.NodeTerm)))
+	held := holding
+	if n.terms.Hold != 0 { // only a write shows that it has fallen. Those watts may have been reclaimed, so they do not come out of the reserve
+		held = max(held, min(r.Unreplaced, n.terms.Widest))
+	}
+	n.account.Inherit(setting, held, now.Add(lease.Stretch(lease.NodeTerm)))
+	// A setting that was kept through a recovery or a wrong `node off` is reserved as a floor, and is in no ledger.
+	reserved := n.Inherited() && (!r.Keeps || !n.terms.FloorPending)
 	for _, l := range n.limits {
 		var room power.Watts
-		if n.Inherited() {
+		if reserved {
 			room = l.takeover.handOver(setting, holding)
 		}
 		if l.takeover.fitted && !l.ledger.Fits() {
 			n.account.Lower(room) // any more would be a raise, under a limit that may only lower
 		}
 	}
-	n.claim = claim{at: r.Clock, until: r.Until, setting: holding}
+	n.claim = claim{at: r.Clock, until: r.Until, setting: holding, renewal: n.tenure.renewals.Next()}
 	return setting
 }
 
@@ -161,10 +172,20 @@ func (t *Tenure) confirmTakeovers() {
 		return
 	}
 	lapsed := t.confirmed.Sent > t.predecessorsEnd().Add(lease.Aftermath(t.slowestSettle()))
+	t.waitedOut = lapsed && (t.roster != 0 || !t.holds) // only a roster says which nodes have holds
 	for _, l := range t.limits {
-		if k := &l.takeover; lapsed || k.stage == awaitingRoot && t.confirmed.Number >= k.awaited {
+		if k := &l.takeover; k.stage == awaitingRoot && t.confirmed.Number >= k.awaited {
 			k.end()
+		} else if t.waitedOut {
+			k.keepFor(t.overstaying(l))
 		}
+	}
+}
+
+// keepFor keeps only what overstaying nodes can have, and ends the takeover if there are none.
+func (k *takeover) keepFor(most power.Watts, found bool) {
+	if k.shrink(most); !found {
+		k.end()
 	}
 }
 

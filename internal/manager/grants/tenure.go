@@ -8,7 +8,7 @@
 //
 // The invariants are these:
 //
-//   - Watts are counted as held before they are granted, and until the node has acknowledged a cut or its lease has run out.
+//   - Watts are counted as held before they are granted, and until the node has acknowledged a cut or its lease, and any hold, have run out.
 //   - An offer rises only into room under all of its node's limits, and no grant is made while the offers pass one of them.
 //   - A deadline is extended, and a lapsed lease reclaimed, only as far as the root has confirmed this manager.
 package grants
@@ -53,6 +53,8 @@ type Tenure struct {
 	wiredAt   uint64       // the oldest roster that says which nodes are in that offer's parts
 	confirmed wire.Renewal // the newest renewal that the root has confirmed
 	reclaimed clock.Time   // what had lapsed by then has been freed
+	holds     bool         // as in that offer
+	waitedOut bool         // the root has confirmed this manager since all of a predecessor's deadlines passed
 
 	roster uint64   // the version of the list that leases follows; 0 until one has come
 	leases []*Lease // in that list's order
@@ -84,6 +86,7 @@ func (t *Tenure) Accept(o *wire.Offer) Acceptance {
 		return Acceptance{}
 	}
 	t.offers, t.leader, t.seen, t.wiredAt = t.offers+1, o.Leader, o.Seq, o.Wired
+	t.holds = o.Holds
 	t.acceptPart(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom})
 	for _, p := range o.Parts {
 		t.acceptPart(p)
@@ -107,8 +110,7 @@ func (t *Tenure) reclaim() {
 	}
 	t.reclaimed = t.confirmed.Sent
 	for _, n := range t.leases {
-		// A node goes on drawing a lease that has run out, until it has settled.
-		n.account.Lapse(t.confirmed.Sent.Add(-lease.Aftermath(n.terms.Timing.Settle)))
+		n.account.Lapse(n.endedBy())
 	}
 }
 

@@ -169,6 +169,9 @@ func (a *Agent) take(g *wire.Grant) {
 	a.meter.gauge.SetScarcity(g)
 	a.tallies.hear(now, g, a.sensorLag())
 	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
+	if g.Keep {
+		setting.Until = clock.Never
+	}
 	a.writes.reprieve = g.Reprieve
 	a.writes.take(setting, receipt{g.Seq, g.FloorVersion}, g.Anchor)
 }

@@ -37,6 +37,7 @@ type writes struct {
 	reprieve wire.Reprieve // that came with granted
 	acked    receipt
 	behind   clock.Time // since when the device has owed the oldest grant that it lacks; Never if it has the newest
+	overdue  overdue
 }
 
 // receipt names a grant. Its seq is 0 for none.
@@ -67,6 +68,7 @@ func (w *writes) sure() clock.Time { return w.began.Add(lease.Settling(w.timing.
 func (w *writes) take(s device.Setting, r receipt, anchor clock.Time) {
 	now := w.readBack()
 	w.granted = s
+	w.makeRoom()
 	if last := len(w.recent) - 1; last >= 0 && w.serves(now, &w.recent[last]) {
 		// A renewal must not queue behind the slow write that it repeats.
 		w.recent[last].receipt = r
@@ -94,6 +96,9 @@ func (w *writes) comesTooLate(now, anchor clock.Time) bool {
 
 // serves reports whether a write gives the node its newest grant, or soon will.
 func (w *writes) serves(now clock.Time, o *write) bool {
+	if o.Kept() != w.granted.Kept() {
+		return false
+	}
 	if o.serial == w.serial {
 		return sameWatts(w.landed, w.granted) && now < w.landed.Until
 	}
@@ -136,12 +141,18 @@ func (w *writes) readBack() (now clock.Time) {
 		// lowering of the floor would be acknowledged at once, with the old one still settling.
 		covered := o.serial < newest.serial && o.Floor <= newest.Floor
 		tooLate := o.serial > w.serial && now.Sub(o.Until) >= settle
+		if tooLate && covered {
+			w.overdue = overdue{max(w.overdue.headroom, o.Cap-o.Floor), max(w.overdue.serial, o.serial)}
+		}
 		return tooLate && covered || o.replaced <= now.Add(-settle)
 	})
 	// A grant is acknowledged only when it or a later one has landed, and all before it have settled.
 	// Any sooner, and a lowered floor would be freed while the node still draws the old one.
 	if now >= w.sure() && len(w.recent) > 0 && w.recent[0].serial <= w.serial {
 		w.acked = w.recent[0].receipt
+		if w.recent[0].serial > w.overdue.serial {
+			w.overdue = overdue{}
+		}
 	}
 	w.noteLag(now)
 	return now
@@ -166,6 +177,9 @@ func (w *writes) noteLag(now clock.Time) {
 func (w *writes) extend(now clock.Time) bool {
 	extended := w.granted
 	extended.Until = w.mayLastUntil()
+	if extended.Kept() { // only a write ends a deadline, since an extension is never acknowledged
+		return false
+	}
 	i := slices.IndexFunc(w.recent, func(o write) bool { return o.serial == w.serial })
 	if i < 0 || w.landed.Until <= now || extended.Until <= w.recent[i].Until {
 		return false

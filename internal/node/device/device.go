@@ -11,10 +11,13 @@ import (
 type Setting struct {
 	Cap     power.Watts // in force until Until
 	Floor   power.Watts // in force from Until on, whether or not any process runs
-	Until   clock.Time  // on the device's clock
+	Until   clock.Time  // on the device's clock; clock.Never for no deadline
 	Enclave string      // who granted it, for outside readers
 	Manager uint32
 }
+
+// Kept reports whether the setting has no deadline.
+func (s Setting) Kept() bool { return s.Until == clock.Never }
 
 // At returns the limit in force when the device's clock reads t.
 func (s Setting) At(t clock.Time) power.Watts {

@@ -83,7 +83,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	ms, t := &p.Managers, &e.tenure
 	if ms.lacksManager(e, from) {
-		if others := ms.candidates(from); len(others) > 0 {
+		if others := ms.successors(e, from); len(others) > 0 {
 			return others[0]
 		}
 		return nil
@@ -127,7 +127,7 @@ func chooseRivals(candidates []*manager, round int) []*manager {
 // So nodes that no manager reaches move nothing. Each move would reserve their watts anew.
 func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 	from, bestGain := s.entrants[0], -1
-	for _, m := range p.Managers.candidates(from.manager) {
+	for _, m := range p.Managers.successors(e, from.manager) {
 		rival := s.entrant(m.Session)
 		if rival == nil {
 			continue

@@ -4,6 +4,7 @@ package lease
 import (
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 )
 
@@ -47,6 +48,14 @@ func Landing(t datasheet.Timing) time.Duration { return Settling(2 * t.Write) }
 // own wait on the parent's clock, less the rounding that the lease's stretched term has already.
 func Aftermath(settle time.Duration) time.Duration {
 	return Stretch(Settling(settle)) - Stretch(0)
+}
+
+// EndedBy returns the latest expiry of a lease whose watts are sure to be unused at a time, on the parent's clock.
+func EndedBy(t clock.Time, settle time.Duration, hold datasheet.Hold) clock.Time {
+	if hold.Endless() {
+		return -clock.Never
+	}
+	return t.Add(-Aftermath(settle) - Aftermath(time.Duration(hold)))
 }
 
 // ClearlySlower reports whether one round trip is so much longer than another that

@@ -220,6 +220,9 @@ func (a *Account) Lapse(t clock.Time) {
 	}
 }
 
+// Expiry returns when all the leases that have been sent will have run out.
+func (a *Account) Expiry() clock.Time { return a.expiry }
+
 func (a *Account) record(seq uint64, w power.Watts, expiry clock.Time) {
 	a.expiry = max(a.expiry, expiry)
 	n := len(a.steps)

@@ -40,6 +40,9 @@ type Grant struct {
 	Reprieve Reprieve // zero for none
 	Moved    bool     // the roots have another address for the node than its reports come from
 
+	Held bool // its watts stay reserved after Until, if the node is silent
+	Keep bool // the setting has no deadline. The grant must still be taken before Until
+
 	Dating Dating
 	Asks   []Span // answer each with a Tally
 }
@@ -64,7 +67,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Pace)
 	reprieved := m.Reprieve != Reprieve{} // few grants have one
 	metered := m.Dating != Dating{} || len(m.Asks) > 0
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight, &m.AtMax, &metered)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, &m.Scarce, &m.Moved, &reprieved, &m.Tight, &m.AtMax, &m.Held, &m.Keep, &metered)
 	number(c, &m.Cause)
 	number(c, &m.RootTicks)
 	c.timing(&m.Timing)

@@ -22,6 +22,7 @@ type Offer struct {
 	Ramping   bool // the ramp holds nodes under their wants
 	Scarce    bool // as in a Grant, under the cap
 	Tight     bool // as in a Grant
+	Holds     bool // some member has a Hold
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
 	First, Total uint32 // as in a Page
@@ -46,7 +47,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)

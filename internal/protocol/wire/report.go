@@ -41,6 +41,9 @@ type Report struct {
 	Counters []Counter // in the order of their times
 
 	Lapses []OwnLapse // its recent ones, the oldest first
+
+	Unreplaced power.Watts // what Holding would be if its device missed every deadline; 0 if that is no more
+	Keeps      bool        // Holding covers a setting that has no deadline
 }
 
 // Route implements Message.
@@ -73,6 +76,7 @@ func (m *Report) fields(c *codec) {
 	list(c, &m.Lapses)
 	list(c, &m.Tallies)
 	list(c, &m.Counters)
+	c.watts(&m.Unreplaced)
 }
 
 // Belief is an agent's estimate of what its node would draw with no limit. All powers

@@ -57,6 +57,12 @@ type Member struct {
 	Hardware uint32
 	Range    datasheet.Range  // grants stay within it, and none is sent while Floor is under it
 	Timing   datasheet.Timing // of that hardware, or slower
+
+	// The rest is zero unless the node has a hold.
+	Hold      datasheet.Hold // the more cautious one, while a change of it is not acknowledged
+	Keep      bool           // as in Grant
+	Widest    power.Watts    // the most headroom that any grant can have left it with
+	Successor uint32         // the Hardware of another machine that has been heard at Addr; 0 for none
 }
 
 // A member has its range, timing and parts only if they differ from those of the one before it.
@@ -68,7 +74,8 @@ func (m *Member) fields(c *codec) {
 	c.watts(&m.Floor)
 	number(c, &m.FloorVersion)
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
-	c.flags(&m.FloorPending, &differs)
+	held := m.Hold != 0
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)
@@ -82,6 +89,13 @@ func (m *Member) fields(c *codec) {
 		c.previous = common{m.Range, m.Timing, m.Parts}
 	} else if c.decoding {
 		m.Range, m.Timing, m.Parts = c.previous.settings, c.previous.timing, c.previous.parts
+	}
+	if held {
+		number(c, &m.Hold)
+		c.watts(&m.Widest)
+		number(c, &m.Successor)
+	} else if c.decoding {
+		m.Hold, m.Widest, m.Successor = 0, 0, 0
 	}
 	number(c, &m.Number)
 }

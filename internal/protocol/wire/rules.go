@@ -10,6 +10,8 @@ const (
 	FirstRules Rules = iota
 	// RelayRules add RelayedProbe.
 	RelayRules
+	// HoldRules add Member.Hold.
+	HoldRules
 
-	NewestRules = RelayRules
+	NewestRules = HoldRules
 )

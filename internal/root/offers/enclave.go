@@ -22,11 +22,13 @@ type Enclave struct {
 	lines   []*Line    // its own, and then its parts' by ID
 	renewed clock.Time // when the newest confirmed renewal arrived, under any fence
 	tenure  tenure
+	holds   holds
 }
 
 // tenure is what has passed between the leader and the enclave's manager under its present fence.
 type tenure struct {
 	wire.Tenure
+	began   clock.Time // about when this leader first knew of it
 	anchors lease.Anchors[heardRenewal]
 	urgent  uint64 // the newest renewal that something waits for
 
@@ -55,7 +57,7 @@ type Contact uint8
 const (
 	InTouch   Contact = iota // its watts can be moved
 	Silent                   // its nodes may still be drawing them
-	Abandoned                // every lease of its nodes has run out, and its offers are cut to nothing
+	Abandoned                // every lease of its nodes has run out, and its offers are cut to what they keep
 )
 
 // Contact returns the enclave's state. A new manager begins as Silent or Abandoned.
@@ -128,13 +130,13 @@ func (e *Enclave) hearUse(s *wire.Summary, use *wire.Use) (freed bool) {
 
 func (e *Enclave) reclaim(now clock.Time) {
 	e.renewed = cmp.Or(e.renewed, now)
-	abandoned := e.Contact(now) == Abandoned
-	// Its nodes go on drawing leases that have run out, until they have settled.
-	settled := now.Add(-lease.Aftermath(e.saved.Settle()))
+	e.tenure.began = cmp.Or(e.tenure.began, now)
+	if e.Contact(now) == Abandoned {
+		e.abandon(now)
+	}
+	// Its nodes go on drawing leases that have run out, until their holds have ended and they have settled.
+	settled := lease.EndedBy(now, e.saved.Settle(), e.Hold())
 	for _, n := range e.lines {
-		if abandoned {
-			n.account.Lower(0)
-		}
 		n.account.Lapse(settled)
 	}
 }

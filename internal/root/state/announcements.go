@@ -150,6 +150,9 @@ func (s *State) hear(a *Announcement) {
 		return
 	}
 	n := s.nodes[a.Node]
+	if (n.Down || n.WasDown) && n.hasHoldOnRecord() { // its manager may have freed a setting that it keeps
+		s.awaitConfirmation(n)
+	}
 	n.Down, n.WasDown = false, false // whatever an operator has said, it runs
 	if n.Unheard() || !s.MayCall(n.FoundIn) {
 		n.FoundIn = s.noteFound(n.FoundIn)
@@ -170,6 +173,9 @@ func (s *State) describe(n *Node, a *Announcement) {
 	floor := a.leastDraw()
 	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
 		floor = s.dropStray(a.Node, i).floorWith(floor)
+	}
+	if n.Hardware == nil && n.hasHoldOnRecord() { // it may keep a setting that is in no ledger
+		s.awaitConfirmation(n)
 	}
 	hardware := a.Hardware
 	n.Addr, n.Dormant = a.Addr, 0

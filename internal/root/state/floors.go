@@ -174,6 +174,7 @@ func (s *State) awaitConfirmation(n *Node) {
 // confirmFloor frees an older, higher floor: the node has settled under the published one.
 func (s *State) confirmFloor(n *Node) {
 	n.Unconfirmed, n.Guessed, n.FoundFloor, n.Dormant = false, false, 0, 0
+	n.FormerHold = 0
 	s.reserve(n, min(n.Reserved, n.Published)) // a new node's floor still waits for room
 	n.noteFloorDone()
 	s.touch(n)

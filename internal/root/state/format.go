@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"reflect"
 	"sync"
+
+	"wattlease/internal/base/datasheet"
 )
 
 // Format is a version of the log's entries, of the rules by which they are applied, and of snapshots.
@@ -66,7 +68,12 @@ func (s *State) CheckFormat(r *Request) *Refusal {
 
 // neededFormat returns the oldest format in which the request means what its sender asked for. A new
 // field counts here if the request would do harm without it.
-func (r *Request) neededFormat() Format { return cmp.Or(kinds[r.Kind].format, Format1) }
+func (r *Request) neededFormat() Format {
+	if r.Hold != (datasheet.HoldSpec{}) || anyHold(r.Types) {
+		return Format4
+	}
+	return cmp.Or(kinds[r.Kind].format, Format1)
+}
 
 // dropFormat4 clears every field with the tag `format:"4"`, at any depth.
 func dropFormat4(v reflect.Value) {

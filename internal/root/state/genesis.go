@@ -41,6 +41,7 @@ type Genesis struct {
 	Feed   power.Watts      // 0 means Cap
 	Device datasheet.Device // of nodes with no type; zero means datasheet.Ideal
 	Types  []NodeType       // where two name one node, the later counts
+	Hold   datasheet.Hold   `cbor:",omitempty" json:",omitempty" format:"4"` // of nodes with no type
 
 	Circuits []ListedCircuit `cbor:",omitempty"`
 
@@ -118,6 +119,7 @@ func (g *Genesis) build(index uint64) (*State, error) {
 	s.MinEnclave, s.MaxEnclave = cmp.Or(s.MinEnclave, lease.MinEnclave), cmp.Or(s.MaxEnclave, lease.MaxEnclave)
 	s.EnclaveSize = cmp.Or(s.EnclaveSize, s.MaxEnclave/2)
 	s.Feed, s.Device = cmp.Or(g.Feed, g.Cap), cmp.Or(g.Device, datasheet.Ideal)
+	s.Hold = g.Hold
 	if s.Cap > s.Feed {
 		return nil, fmt.Errorf("the cap of %v is above the feed of %v", s.Cap, s.Feed)
 	}

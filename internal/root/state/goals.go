@@ -19,7 +19,7 @@ const (
 	floorGoal Goals = 1 << iota
 	minGoal
 	maxGoal
-	deviceGoal
+	deviceGoal // its device and its hold
 	enclaveGoal
 	onGoal  // it is registered and on, so it may be powered
 	offGoal // it has not been switched on or added since
@@ -46,7 +46,7 @@ func (w wishes) undoneBy(next wishes) Goals {
 	return floorGoal.when(w.floor != next.floor) |
 		minGoal.when(w.sheet.Min != next.sheet.Min) |
 		maxGoal.when(w.sheet.Max != next.sheet.Max) |
-		deviceGoal.when(w.sheet.Device != next.sheet.Device) |
+		deviceGoal.when(w.sheet.Device != next.sheet.Device || w.sheet.Hold != next.sheet.Hold) |
 		enclaveGoal.when(w.enclave != next.enclave) |
 		onGoal.when(wasOn && !isOn) |
 		offGoal.when(!wasOn && isOn)

@@ -23,6 +23,7 @@ func (s *State) handOverToStray(h Handover) {
 func (s *State) handOver(n *Node, successor Stray) {
 	n.Successor = &successor
 	s.leave(n)
+	s.touchHold(n)
 }
 
 // finishHandover gives a node that has been released to its successor. The former machine becomes

@@ -90,7 +90,7 @@ func (s *State) noteMismatch(n *Node) {
 }
 
 func (s *State) defaultSheet() *datasheet.Sheet {
-	return &datasheet.Sheet{Range: datasheet.Range{Min: s.Min, Max: s.Max}, Device: s.Device}
+	return &datasheet.Sheet{Range: datasheet.Range{Min: s.Min, Max: s.Max}, Device: s.Device, Hold: s.Hold}
 }
 
 // amend returns a sheet with what the request says of hardware.
@@ -98,6 +98,10 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 	sheet.Min, sheet.Max = cmp.Or(r.Min, sheet.Min), cmp.Or(r.Max, sheet.Max)
 	if r.Device != nil {
 		sheet.Device = *r.Device
+	}
+	var err error
+	if sheet.Hold, err = r.Hold.Amend(sheet.Hold); err != nil {
+		return nil, refuse(Invalid, "%v", err)
 	}
 	if sheet.Max > power.Max {
 		return nil, refuse(Invalid, "a node's highest setting is at most %v, not %v", power.Max, sheet.Max)
@@ -109,7 +113,7 @@ func (r *Request) amend(sheet datasheet.Sheet) (*datasheet.Sheet, *Refusal) {
 }
 
 func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
-	if r.Min == 0 && r.Max == 0 && r.Device == nil {
+	if r.Min == 0 && r.Max == 0 && r.Device == nil && r.Hold == (datasheet.HoldSpec{}) {
 		return nil, refuse(Invalid, "the request changes none of min, max and device")
 	}
 	amended := map[*datasheet.Sheet]*datasheet.Sheet{}
@@ -136,7 +140,7 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 	}
 	awaited := Pending{Kind: SetHardware}
 	if !s.legacy {
-		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.Device == nil)
+		awaited.Spared = minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.Device == nil && r.Hold == datasheet.HoldSpec{})
 		awaited.RaisesFloor = r.Min != 0 && growth.shift.raises()
 	}
 	return s.pursue(awaited, namesOf(nodes), func() {
@@ -192,6 +196,7 @@ func (n *Node) floorUnder(sheet *datasheet.Sheet) power.Watts {
 
 func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	highest, timing, own := n.Range().Max, n.Timing(), n.ownFloor()
+	hold := n.Sheet.Hold
 	s.dropDormantIfRefitted(n, sheet)
 	n.Floor, n.Sheet, n.HiddenFloor = n.floorUnder(sheet), sheet, 0
 	if own <= sheet.Min && !s.legacy {
@@ -203,6 +208,10 @@ func (s *State) setSheet(n *Node, sheet *datasheet.Sheet) {
 	// The change is not enforced while an older grant may be above the range, or carry a quicker timing.
 	slower := timing.Slower(n.Timing()) != timing && !s.legacy
 	if n.Range().Max < highest || slower {
+		s.awaitConfirmation(n)
+	}
+	if sheet.Hold != hold {
+		n.FormerHold = max(n.FormerHold, hold)
 		s.awaitConfirmation(n)
 	}
 	s.floorAsked(n)

@@ -64,6 +64,7 @@ func (s *State) planOff(names []string, r *Request) (func(), *Refusal) {
 		s.replaceAsFormat2(NodesOn, members, func(*Node) bool { return true })
 		for _, n := range members {
 			n.Down, n.Home = true, cmp.Or(n.Target, n.Home)
+			s.touchHold(n)
 		}
 		s.move(movesTo("", members))
 	}), nil

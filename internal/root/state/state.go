@@ -78,6 +78,7 @@ type Machine struct {
 	Cap      power.Watts
 	Feed     power.Watts      // what the building delivers; no cap may be higher. 0 in format 1
 	Device   datasheet.Device // of nodes that are added with none
+	Hold     datasheet.Hold   `cbor:",omitempty"` // of those nodes too
 
 	Schedule  Schedule       `cbor:",omitempty"`
 	Allowance wire.Allowance `cbor:",omitzero"` // as in the last Update
@@ -155,6 +156,8 @@ type Node struct {
 	Key       uint32              // of Hardware, or 0
 	FoundIn   uint64              `cbor:",omitempty"` // the epoch of the last recovery that heard its machine
 	Successor *Stray              `cbor:",omitempty"` // the machine that gets its lease once it is released
+
+	FormerHold datasheet.Hold `cbor:",omitempty"` // the most cautious since it last acknowledged one; see holds.go
 
 	Target    string // the enclave that it ends up in; empty if it is being removed or switched off
 	Joined    uint64

@@ -227,7 +227,7 @@ func (s *State) adopt(n *Node, stray Stray) {
 	}
 	s.reserve(n, stray.Floor)
 	s.inheritOverdraw(n, stray)
-	if stray.Floor > n.Published {
+	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}
 	s.noteMismatch(n)

@@ -53,7 +53,11 @@ func (s *State) former(r *Request) string {
 type wordedSheet datasheet.Sheet
 
 func (w wordedSheet) String() string {
-	return fmt.Sprintf("%v-%v %v", w.Min, w.Max, datasheet.Spec(w.Device))
+	words := fmt.Sprintf("%v-%v %v", w.Min, w.Max, datasheet.Spec(w.Device))
+	if w.Hold != 0 {
+		words += fmt.Sprintf(" (%v)", w.Hold)
+	}
+	return words
 }
 
 func wattsIfAny(w power.Watts) string {

@@ -1,0 +1,90 @@
+package datasheet
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+)
+
+// Hold says for how long a node may keep its setting after its deadline, and so how long its watts stay
+// reserved if it is silent. It is a time, or one of two constants. Of two holds, the greater is the more cautious.
+//
+// The zero value is for a device that falls to its floor by itself, even while its machine hangs.
+type Hold time.Duration
+
+// The holds that have no end.
+const (
+	NeverReclaim Hold = math.MaxInt64 - 1 // the node falls at its deadline unless it hangs
+	KeepSetting  Hold = math.MaxInt64     // its settings have no deadline
+)
+
+// MaxReclaimAfter is the longest hold that has an end.
+const MaxReclaimAfter = 24 * time.Hour
+
+// The words of a HoldSpec.
+const (
+	never   = "never"
+	toFloor = "floor"
+	keep    = "keep"
+)
+
+// Endless reports whether no silence is long enough to free the node's watts.
+func (h Hold) Endless() bool { return h > Hold(MaxReclaimAfter) }
+
+// Spec returns the hold as people write it.
+func (h Hold) Spec() HoldSpec {
+	switch {
+	case h == KeepSetting:
+		return HoldSpec{never, keep}
+	case h.Endless():
+		return HoldSpec{never, toFloor}
+	}
+	return HoldSpec{time.Duration(h).String(), toFloor}
+}
+
+// String names the one setting that decides the hold.
+func (h Hold) String() string {
+	if h == KeepSetting {
+		return "when_cut_off: " + keep
+	}
+	return "reclaim_after: " + h.Spec().ReclaimAfter
+}
+
+// HoldSpec is the two settings that make up a Hold, as people write them. An empty one is left as it is.
+type HoldSpec struct {
+	ReclaimAfter string `cbor:",omitempty"` // a time, or "never"
+	WhenCutOff   string `cbor:",omitempty"` // "floor" or "keep"
+}
+
+// Amend returns a hold with these settings changed. A node that stops keeping is still never reclaimed, unless that is said too.
+func (s HoldSpec) Amend(h Hold) (Hold, error) {
+	reclaim, err := parseReclaimAfter(s.ReclaimAfter, min(h, NeverReclaim))
+	if err != nil {
+		return h, err
+	}
+	switch {
+	case s.WhenCutOff == toFloor, s.WhenCutOff == "" && h != KeepSetting:
+		return reclaim, nil
+	case s.WhenCutOff != keep && s.WhenCutOff != "":
+		return h, fmt.Errorf("when_cut_off is floor or keep, not %.40q", s.WhenCutOff)
+	case s.ReclaimAfter == "", reclaim == NeverReclaim, reclaim == 0 && s.WhenCutOff == keep: // 0s only spells the default out
+		return KeepSetting, nil
+	}
+	return h, errors.New("a node that keeps its setting is never reclaimed; leave reclaim_after out, or set when_cut_off to floor")
+}
+
+func parseReclaimAfter(text string, otherwise Hold) (Hold, error) {
+	switch text {
+	case "":
+		return otherwise, nil
+	case never:
+		return NeverReclaim, nil
+	}
+	d, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	if err != nil || d < 0 || d > MaxReclaimAfter {
+		return 0, fmt.Errorf("reclaim_after is never, or a time of up to 24h such as 30s, not %.40q", text)
+	}
+	return Hold(d), nil
+}

@@ -1,0 +1,50 @@
+package grants
+
+import (
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
+)
+
+// A node with a hold may not have fallen at its deadline. It is granted like any other, and only the waits differ:
+// whatever would take a deadline for proof asks endedBy. An operator's word that the node is off comes as a roster without its hold.
+
+// endedBy returns the latest expiry of a lease that the node can no longer have been using when the root last confirmed this manager.
+func (n *Lease) endedBy() clock.Time {
+	confirmed, settle := n.tenure.confirmed.Sent, n.terms.Timing.Settle
+	if settled := lease.EndedBy(confirmed, settle, 0); n.succeeded != 0 && n.succeeded < settled {
+		return settled
+	}
+	return lease.EndedBy(confirmed, settle, n.terms.Hold)
+}
+
+// HearSuccessor takes a report from the node's address that the lease does not accept. If the machine that waits for the lease
+// answers there, the listed one has been rebooted and will never acknowledge, so its hold ends. The roots cannot tell that from an
+// announcement, which may be a late one from before a reboot. A report cannot be, as the node gets a new fence with each machine.
+func (n *Lease) HearSuccessor(now clock.Time, r *wire.Report) {
+	awaited := n.terms.Successor != 0 && r.Hardware == n.terms.Successor && r.Serial == n.terms.Serial
+	if awaited && r.Fence == n.fence && n.succeeded == 0 {
+		n.succeeded = now
+	}
+}
+
+// overstays reports whether a predecessor's grant may outlast its deadline on this node, and its claim does not yet prove otherwise.
+func (n *Lease) overstays() bool {
+	proven := n.stage == served && n.claim.renewal <= n.tenure.confirmed.Number
+	return n.Inherited() && n.stage != released && !proven && n.endedBy() <= n.tenure.predecessorsEnd()
+}
+
+// overstaying returns the most that such nodes can have under a limit, and whether there are any.
+func (t *Tenure) overstaying(l *Limit) (most power.Watts, found bool) {
+	leases := l.leases
+	if !t.Wired() { // any node may be in a new part
+		leases = t.leases
+	}
+	for _, n := range leases {
+		if n.overstays() {
+			most, found = most+n.terms.Widest, true
+		}
+	}
+	return most, found
+}

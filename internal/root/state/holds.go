@@ -1,0 +1,77 @@
+package state
+
+import (
+	"slices"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+)
+
+// The state only records holds. The two lease kernels obey them, and so does every change that waits for a manager to release a node.
+//
+//	                                   Sheet.Hold  FormerHold  Hold()
+//	a node keeps its setting           keep        0           keep
+//	a change to 30 s is saved          30 s        keep        keep      grants have deadlines again
+//	the node acknowledges one          30 s        0           30 s
+//	an operator says that it is off    30 s        0           0
+
+// Hold returns the hold that the kernels must allow for.
+func (n *Node) Hold() datasheet.Hold {
+	if n.Down || n.WasDown || n.Hardware == nil { // a machine that was never heard was never served
+		return 0
+	}
+	return max(n.Sheet.Hold, n.FormerHold)
+}
+
+// Keeps reports whether the node's new grants have no deadline.
+func (n *Node) Keeps() bool { return n.Hold() != 0 && n.Sheet.Hold == datasheet.KeepSetting }
+
+// Widest returns the most headroom that a node with a hold can have from a grant which nobody remembers.
+func (n *Node) Widest() power.Watts {
+	switch {
+	case n.Hold() == 0 || n.Unheard(): // a recovery reserves its highest setting as a floor
+		return 0
+	case n.Unconfirmed: // its floor may have been lower, or its range wider
+		return n.Hardware.Span()
+	}
+	return max(n.Range().Max-n.Published, 0)
+}
+
+// SuccessorKey returns the key of a machine that has been heard at the address of a node with a hold, as after a reboot, or 0.
+func (n *Node) SuccessorKey() uint32 {
+	if n.Hold() == 0 || n.Successor == nil || n.Successor.Addr != n.Addr {
+		return 0
+	}
+	return n.Successor.Hardware.Key()
+}
+
+// LongestHold returns the most cautious hold of the enclave's members. It changes only with Roster.
+func (e *Enclave) LongestHold() (longest datasheet.Hold) {
+	for _, n := range e.Members {
+		longest = max(longest, n.Hold())
+	}
+	return longest
+}
+
+// HasLease reports whether a ledger counts what an announcement's machine has been granted. If none does, a
+// setting that it keeps must be reserved as its floor.
+func (s *State) HasLease(a *Announcement) bool {
+	n := s.nodes[a.Node]
+	return s.Speaker(a) == OwnMachine && n.Hardware != nil && !n.Down && !n.WasDown
+}
+
+func (n *Node) hasHoldOnRecord() bool { return n.Sheet.Hold != 0 || n.FormerHold != 0 }
+
+// touchHold follows a change that managers need to learn only for a node with a hold.
+func (s *State) touchHold(n *Node) {
+	if n.hasHoldOnRecord() {
+		s.touch(n)
+	}
+}
+
+func anyHold(types []NodeType) bool {
+	return slices.ContainsFunc(types, func(t NodeType) bool { return t.Hold != 0 })
+}
+
+// HasHolds reports whether the cluster needs format 4 from its first entry.
+func (g *Genesis) HasHolds() bool { return g.Hold != 0 || anyHold(g.Types) }
