@@ -120,7 +120,7 @@ func (m *Manager) relayProbe(p *wire.RelayedProbe) {
 
 // awaitsOtherLease reports whether a new run at a new address must wait until the last one's lease has run out. An agent
 // that has restarted finds that lease in its device. One that does not may be on another machine, and both would hold the same watts.
-func (n *member) awaitsOtherLease(from netip.AddrPort, r *wire.Report) bool {
+func (n *member) awaitsOtherLease(now clock.Time, from netip.AddrPort, r *wire.Report) bool {
 	another := n.lease.Run() != 0 && r.Run != n.lease.Run() && from != n.heardFrom
 	if n.Hold != 0 && now.Sub(n.lease.Heard()) > lease.Stretch(lease.NodeTerm)+lease.Aftermath(n.Timing.Settle) {
 		return false // its lease may never run out, so the roots tell another machine apart

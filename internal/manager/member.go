@@ -41,7 +41,7 @@ type member struct {
 
 // receive takes in a report of the node's agent.
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
-	if n.awaitsOtherLease(from, r) {
+	if n.awaitsOtherLease(now, from, r) {
 		return
 	}
 	answered := n.answering(now)

@@ -66,7 +66,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Belief.Peak)
 	c.watts(&m.Belief.Watch)
 	c.watts(&m.Belief.Idle)
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool))
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, &m.Belief.Dip, &m.Belief.FirstDip, &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
