@@ -13,7 +13,7 @@ var managerRules = []rule{
 	{"a new run gets no grant until the root has confirmed it", "manager/grants/reports.go", "n.run, n.anchors = r.Run, lease.Anchors[clock.Time]{}", "n.run = r.Run"},
 	{"a manager ignores a report under another fence", "manager/grants/reports.go", "r.Fence == n.fence", "true"},
 	{"a manager hears only the machine that the roster names", "manager/grants/reports.go", "r.Hardware == n.terms.Hardware", "true"},
-	{"a node's lapse frees nothing until it has settled", "manager/grants/tenure.go", "-lease.Aftermath(n.terms.Timing.Settle)", "-lease.Aftermath(0)"},
+	{"a node's lapse frees nothing until it has settled", "manager/grants/holds.go", "n.terms.Timing.Settle", "0*n.terms.Timing.Settle"},
 	{"a manager ignores an older report", "manager/grants/reports.go", "r.Clock < n.anchors.Newest()", "false"},
 	{"a bare report frees nothing", "manager/grants/reports.go", "if r.Acked != 0 {", "if r.Acked == 0 { r.Acked = n.seq }; if true {"},
 	{"a lapse frees nothing until the root has confirmed the manager", "manager/grants/takeover.go", "k := &l.takeover\n", "k := &l.takeover; for _, n := range l.leases { n.account.Lapse(now) }\n"},

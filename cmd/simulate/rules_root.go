@@ -6,7 +6,7 @@ var rootRules = []rule{
 	{"the root answers a renewal only after a read barrier", "root/offers/send.go", "renewal, _ := e.tenure.anchors.Confirmed(e.books.answered)", "renewal := e.tenure.anchors.Newest()"},
 	{"a raise is committed before it is sent", "root/offers/line.go", "min(n.saved.Offer, n.proposed)", "n.proposed"},
 	{"no offer exceeds an entry that may yet commit (trap 2)", "root/offers/line.go", "min(n.saved.Offer, n.proposed)", "n.saved.Offer"},
-	{"an enclave's lapse frees nothing until it has settled", "root/offers/enclave.go", "lease.Aftermath(e.saved.Settle())", "lease.Aftermath(0)"},
+	{"an enclave's lapse frees nothing until it has settled", "root/offers/enclave.go", "e.saved.Settle()", "0"},
 	{"a new leader counts every held as renewed", "root/offers/line.go", "now.Add(lease.Stretch(lease.RootTerm))", "now.Add(lease.Stretch(0))"},
 	{"an acknowledgement counts only under its offer's leader", "root/offers/enclave.go", "if s.Leader == e.books.fence {", "if true {"},
 	{"the root ignores a deposed manager", "root/offers/books.go", "e.tenure.Tenure == t", "true"},

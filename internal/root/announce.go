@@ -60,6 +60,9 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	if m.Doubted != 0 && m.Doubted == r.state.Epoch {
 		r.out.Send(from, &wire.Probe{Node: m.Node, Serial: m.Serial, Epoch: m.Doubted})
 	}
+	if m.Kept != 0 && !r.state.HasLease(&a) {
+		a.Floor = max(a.Floor, m.Kept)
+	}
 	stray := r.state.Speaker(&a) == state.StrayMachine
 	if came == directly {
 		r.hearing.newcomers.hear(r.hearing.Time, r.state, a)

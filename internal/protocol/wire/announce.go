@@ -24,6 +24,8 @@ type Announce struct {
 	Doubted uint64 // the epoch of a call that it will follow only if one of its roots has that epoch, or 0
 
 	Served bool // this run has had a grant, so it has answered at its node's address on record
+
+	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
 }
 
 // Route implements Message.
@@ -42,6 +44,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Run)
 	number(c, &m.Echo)
 	number(c, &m.Doubted)
+	c.watts(&m.Kept)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

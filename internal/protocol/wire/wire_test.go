@@ -62,6 +62,13 @@ func (f filler) fill(v reflect.Value) {
 		}
 	case *netip.AddrPort:
 		*p = []netip.AddrPort{{}, netip.MustParseAddrPort("10.0.0.1:1"), {}, netip.MustParseAddrPort("[2001:db8::1]:65535")}[f.upTo(3)]
+	case *datasheet.Sheet: // no agent reports a hold
+		f.fillKind(v)
+		p.Hold = 0
+	case *Member:
+		if f.fillKind(v); p.Hold == 0 {
+			p.Widest, p.Successor = 0, 0
+		}
 	case *float64:
 		*p = float64(f.upTo(1<<20-1)) / 3
 	case *string:
