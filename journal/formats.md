@@ -46,6 +46,8 @@ must keep its node from managers with older rules. Preferring new managers in a 
 leaders of both versions on the way, and reads the devices every 20 ms. It passed 20 runs, half of them with the race detector, on a host with a load of 50 to 90, while processes
 were stalled at random for up to 0.4 s. No lease had less than 1.4 s left.
 
+One run by hand upgraded 9,600 nodes, 4 managers and 24 agents in 42 s, at a load of 70. No lease had less than 1.8 s left, all 65 jobs had their records, and 0.2% of their time was a gap.
+
 My first version demanded that no node is ever set to its floor, and failed at once. A node whose job has just ended is rightly cut to its floor, with a live lease.
 The test now demands a live lease of every node, and watts above the floor for those of a job that runs throughout.
 

@@ -1,7 +1,9 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"wattlease/internal/operator/api"
@@ -22,7 +24,8 @@ func warnOfUpgrade(w *warning.List, view root.View, roots []api.Root) {
 			older = append(older, fmt.Sprint("root ", r.ID))
 		}
 	}
-	for _, m := range view.Managers {
+	byID := func(a, b root.ManagerView) int { return cmp.Compare(a.Manager, b.Manager) }
+	for _, m := range slices.SortedFunc(slices.Values(view.Managers), byID) {
 		if m.Up && m.Outdated {
 			older = append(older, fmt.Sprint("manager ", m.Manager))
 		}
