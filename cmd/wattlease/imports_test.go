@@ -75,7 +75,7 @@ func TestOnlyTheLeaseKernelsAndTheStateImportTheLedger(t *testing.T) {
 	listing := must(exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "wattlease/...").Output())
 	var importers []string
 	for line := range strings.Lines(strings.ReplaceAll(string(listing), "wattlease/internal/", "")) {
-		if names := strings.Fields(line); slices.Contains(names, "protocol/ledger") {
+		if names := strings.Fields(line); slices.Contains(names[1:], "protocol/ledger") {
 			importers = append(importers, names[0])
 		}
 	}

@@ -79,7 +79,7 @@ func TestFullDisksAreNamedAndTheLeaderIsNotReady(t *testing.T) {
 	}
 	lowering := s.start("cap", "set", "150kW")
 	s.awaitWarning("cannot_save", "")
-	if out := s.run(0, words("status")); strings.Count(out, "[root_disk_stalled]") != 2 || ready() {
+	if out := s.run(0, words("status")); !strings.Contains(out, "[root_disk_stalled]") || strings.Count(out, "is full or has stalled") != 2 || ready() {
 		t.Errorf("the leader is ready, or does not name both disks:\n%s", out)
 	}
 
