@@ -43,6 +43,7 @@ var rootRules = []rule{
 	{"a run that another has echoed is on a copy", "root/addresses.go", "m.newcomer.echoedBy != 0", "false"},
 	{"a new run echoes the last one", "root/addresses.go", "r.askForEcho(a, seen, came)", ""},
 	{"a copy that hears nothing is counted", "root/announce.go", "r.renameCopy(from, m)", ""},
+	{"only a probe to the address on record carries a run's own number", "root/sightings.go", "return ^run", "return run"},
 	{"a name with twins has no moves", "root/addresses.go", "l.state.MayBeAnotherTwin(a)", "false"},
 	{"a new run at a new IP address is a second machine", "root/addresses.go", "mayBeAnother := m.stranger", "mayBeAnother := false"},
 	{"a stray's ID is checked as a node's is", "root/state/announcements.go", "speaker == StrayMachine && i >= 0", "false && i >= 0"},

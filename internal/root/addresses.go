@@ -26,6 +26,8 @@ import (
 const (
 	// moveProbes, probeGap apart, go to a machine's address before it counts as having moved. Its lease must outlast them.
 	moveProbes = 4
+	// maxMoves bounds the newcomers that are checked at once under one name. It must be less than maxSightings.
+	maxMoves = maxSightings - 2
 	// slowProbeGap spaces any further ones.
 	slowProbeGap = 400 * time.Millisecond
 	// strangerWait is how long a new run at a new IP address has to answer at the old one too. More leaves a copy's floor
@@ -38,14 +40,9 @@ const (
 
 // moves are the IDs that have been announced from another address than the one on record.
 type moves struct {
-	queue     []*move // the next to be probed first
-	byMachine map[machineID]*move
-	probed    clock.Time
-}
-
-type machineID struct {
-	node string
-	id   uint64
+	queue      []*move // the next to be probed first
+	byNewcomer map[*sighting]*move
+	probed     clock.Time
 }
 
 // move is one announcement that waits for the probes of the address on record.
@@ -95,16 +92,14 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) b
 		r.hearing.sightings = sightings{}
 	}
 	all, l, relayed := r.hearing.sightings, r.leader, came == throughManager
-	seen := all.see(m)
+	seen := all.see(m, r.isChecking)
 	if !relayed {
 		seen.addr = a.Addr
 	}
 	r.askForEcho(a, seen, came)
 	answersMove := m.Echo != 0 && m.Echo == m.Run
-	if l != nil && answersMove {
-		if pending := l.moves.byMachine[machineID{a.Node, seen.id}]; pending != nil && pending.newcomer == seen {
-			all.settle(a.Node, seen, pending.former)
-		}
+	if answersMove && r.isChecking(seen) {
+		all.settle(a.Node, seen, l.moves.byNewcomer[seen].former)
 	}
 	switch recorded := r.recordedAddress(a); {
 	case !recorded.IsValid() || recorded == a.Addr:
@@ -120,13 +115,18 @@ func (r *Root) checkAddress(a *state.Announcement, m *wire.Announce, came way) b
 	return l != nil && !l.correctsAddress(a)
 }
 
+// isChecking reports whether this root leads, and is probing for a run's sake.
+func (r *Root) isChecking(s *sighting) bool {
+	return r.leader != nil && r.leader.moves.byNewcomer[s] != nil
+}
+
 // askForEcho has a run echo the number of another with its ID. That one may only be paused, and return after this one has ended.
 func (r *Root) askForEcho(a *state.Announcement, seen *sighting, came way) {
 	other := r.hearing.sightings.unechoed(a.Node, seen)
 	if other == 0 {
 		return
 	}
-	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: other}); came == throughManager {
+	if p := (wire.Probe{Node: a.Node, Serial: a.Serial, Echo: mention(other)}); came == throughManager {
 		r.leader.relayProbe(a.Addr, p)
 	} else {
 		r.out.Send(a.Addr, &p)
@@ -150,21 +150,25 @@ func (l *leader) correctsAddress(a *state.Announcement) bool {
 	return true
 }
 
-// beginMove begins to probe, unless another newcomer with the same ID is waiting.
+// beginMove begins to probe, unless that is under way for this newcomer, or for too many others.
 func (l *leader) beginMove(m *move, heard *wire.Announce) {
 	a, ms := &m.announcement, &l.moves
-	key := machineID{a.Node, a.Hardware.ID}
-	if ms.byMachine[key] != nil {
+	checked := 0
+	for _, s := range l.hearing.sightings[a.Node] {
+		if l.root.isChecking(s) {
+			checked++
+		}
+	}
+	if l.root.isChecking(m.newcomer) || checked == maxMoves {
 		return
 	}
 	if m.stranger = !heard.Served && a.Addr.Addr() != m.former.Addr(); m.stranger && l.state.AddressOf(a).IsValid() {
 		m.probeUntil = l.placer.Managers.Time.Add(strangerWait)
 	}
-	l.hearing.sightings.await(a.Node, m.newcomer)
-	if ms.byMachine == nil {
-		ms.byMachine = map[machineID]*move{}
+	if ms.byNewcomer == nil {
+		ms.byNewcomer = map[*sighting]*move{}
 	}
-	ms.byMachine[key], ms.queue = m, append(ms.queue, m)
+	ms.byNewcomer[m.newcomer], ms.queue = m, append(ms.queue, m)
 }
 
 // probeMoves sends the probes that are due, and ends each move that can be decided.
@@ -182,7 +186,7 @@ func (l *leader) probeMoves(now clock.Time) {
 		allowance--
 		a := &m.announcement
 		if l.decideMove(now, m) {
-			delete(ms.byMachine, machineID{a.Node, a.Hardware.ID})
+			delete(ms.byNewcomer, m.newcomer)
 			return true
 		}
 		l.root.probe(m.former, wire.Probe{Node: a.Node, Serial: a.Serial, Echo: m.newcomer.run})

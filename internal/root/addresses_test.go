@@ -98,6 +98,36 @@ func TestARunThatReturnsAfterItsCopyAtAnotherPortHasEndedIsASecondMachine(t *tes
 	}
 }
 
+// The late one is answered at the copy's address, where the new run now listens.
+func TestALateAnnouncementOfARestartedCopyDoesNotMakeItPassForTheOriginal(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.wait(time.Second)
+	d.announceFrom(otherAddr, 7, 2)
+	d.answerFrom(otherAddr, 7, 2, d.probe.Echo)
+	d.waitWithManager(3 * time.Second)
+	d.Receive(d.now, agentAddr, &wire.RelayedAnnounce{From: otherAddr, Announce: wire.Announce{Node: "n1", Run: 3, Floor: 1200, Hardware: *d.state.Node("n1").Hardware}})
+	d.announceFrom(otherAddr, 7, 2)
+	d.answerFrom(otherAddr, 7, 3, d.probe.Echo)
+	d.wait(time.Second)
+	d.announceFrom(otherAddr, 7, 3)
+	if d.wait(time.Second); d.state.Node("n1").Addr != agentAddr {
+		t.Error("the copy has taken the original's record")
+	}
+}
+
+func TestEachOfTwoNewcomersIsCheckedThoughItIsHeardOnlyOnce(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	third := netip.MustParseAddrPort("127.0.0.3:1")
+	d.announceFrom(agentAddr, 7, 1)
+	d.wait(time.Second)
+	d.announceFrom(otherAddr, 7, 2)
+	d.announceFrom(third, 7, 3)
+	if d.waitWithManager(3 * time.Second); !slices.Contains(d.copies, otherAddr) || !slices.Contains(d.copies, third) {
+		t.Errorf("only %v were told to take another ID", d.copies)
+	}
+}
+
 func TestLateAnnouncementsOfADeadRunMakeNoCopyOfTheNext(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announceFrom(agentAddr, 7, 1)

@@ -27,11 +27,11 @@ type sighting struct {
 	home     netip.AddrPort
 	echoedBy uint64     // another run with the same ID that has echoed this one's number, or 0
 	told     clock.Time // when it was first told to take its own ID, on the hearing's clock; 0 for never
-	awaited  bool       // it is the last run under its name for which this root has begun a move, so it is not forgotten
 }
 
-// see notes an announcement, and returns the sighting of its run.
-func (all sightings) see(m *wire.Announce) *sighting {
+// see notes an announcement, and returns the sighting of its run. It forgets none that is being
+// checked, or many copies would crowd each other out before any was counted.
+func (all sightings) see(m *wire.Announce, beingChecked func(*sighting) bool) *sighting {
 	runs, seen := all[m.Node], &sighting{run: m.Run, id: m.Hardware.ID}
 	if i := slices.IndexFunc(runs, func(s *sighting) bool { return s.run == m.Run }); i >= 0 {
 		if runs[i].id == seen.id {
@@ -41,26 +41,23 @@ func (all sightings) see(m *wire.Announce) *sighting {
 	}
 	for _, other := range runs {
 		switch sameID := other.id == seen.id; {
-		case sameID && other.run == m.Echo:
+		case sameID && (m.Echo == other.run || m.Echo == mention(other.run)):
 			other.echoedBy = seen.run
 		case !sameID && other.echoedBy == seen.run: // it has since taken its own ID, and is counted
 			other.echoedBy = 0
 		}
 	}
 	if len(runs) == maxSightings {
-		oldest := slices.IndexFunc(runs, func(s *sighting) bool { return !s.awaited })
+		oldest := slices.IndexFunc(runs, func(s *sighting) bool { return !beingChecked(s) })
 		runs = slices.Delete(runs, oldest, oldest+1)
 	}
 	all[m.Node] = append(runs, seen)
 	return seen
 }
 
-// await keeps a run's sighting while it is being checked. Many copies would otherwise crowd each other out, and none be counted.
-func (all sightings) await(node string, newcomer *sighting) {
-	for _, s := range all[node] {
-		s.awaited = s == newcomer
-	}
-}
+// mention returns the number by which one run is asked to echo another. It is not that run's own number, which only probes
+// to the address on record carry: a restarted copy may get a probe that was meant for its last run, and would seem to be at that address.
+func mention(run uint64) uint64 { return ^run }
 
 // hasOwnID reports whether the run has been told that it is on a copy. Its number is then its ID.
 func (s *sighting) hasOwnID() bool { return s.run != 0 && s.id == s.run }
