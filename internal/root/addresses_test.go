@@ -128,6 +128,18 @@ func TestEachOfTwoNewcomersIsCheckedThoughItIsHeardOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestATwinThatRestartsAtItsOwnPortDoesNotTakeItsSilentOriginalsRecord(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.wait(time.Second)
+	d.announceFrom(otherPort, 2, 2)
+	d.wait(time.Second)
+	d.announceFrom(otherPort, 7, 3)
+	if d.wait(time.Second); !slices.Contains(d.copies, otherPort) || d.state.Node("n1").Addr != agentAddr {
+		t.Errorf("%v were taken for copies, and the lease is for %v", d.copies, d.state.Node("n1").Addr)
+	}
+}
+
 func TestLateAnnouncementsOfADeadRunMakeNoCopyOfTheNext(t *testing.T) {
 	d := newDesk(datasheet.Ideal)
 	d.announceFrom(agentAddr, 7, 1)

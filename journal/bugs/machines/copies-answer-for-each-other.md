@@ -55,5 +55,5 @@ so no probe could have arrived. The wait now counts only time in which managers 
 **Cost.** Two kinds of message, and two relayed probes a second for each stray, up to 800 strays a second. An agent that starts at a new IP address with no lease in its device stays at its floor for 5 s, not 0.3 s.
 A twin whose agent restarts at another port or address may have one more floor reserved, until `node off --spare`.
 
-**What is left.** An original that answers nobody for those 5 s is taken to have moved, and is counted again when it is next heard. If it returns just as the record moves, its last lease stays in its manager's ledger, but a successor within those 3 s would not know of it. If its agent has restarted by then and the copy's is
+**What was left,** and was [closed next](copy-passes-for-a-move.md). An original that answers nobody for those 5 s is taken to have moved, and is counted again when it is next heard. If it returns just as the record moves, its last lease stays in its manager's ledger, but a successor within those 3 s would not know of it. If its agent has restarted by then and the copy's is
 silent, nothing shows that there are two. A copy that starts with a live lease in its device has those watts for up to 3 s.
