@@ -26,7 +26,7 @@ with a change of leader in its log.
 | A slow clock for the tests' roots | Not tried: the same clock times the leases |
 | `consensus.Config.Patient`: 50 times the silence for a peer that has not hung up | Chosen (f2bddd3). It costs about 15 lines. A root that a test stops is still replaced at once |
 
-A timeout, `Config.Grace`, has since [taken its place](bugs/roots/work-delays-heartbeats.md). Only the clusters inside a test's process have one. The tests of `rootd`, those with real processes and the seeds keep the real timeouts.
+A timeout, `Config.Grace`, then [took its place](bugs/roots/work-delays-heartbeats.md), and [virtual time](virtual-time.md) has replaced that.
 
 `.ci/test` also runs the packages that only compute first. Under the race detector four of them run seeds for one to two minutes each.
 

@@ -16,6 +16,9 @@ import (
 // TCP itself would repeat a lost one only after a second.
 const attemptGap = 250 * time.Millisecond
 
+// Func makes a connection, as Dialer.DialContext does.
+type Func = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Dialer remembers the addresses of the names that it has dialled. It is safe for concurrent use.
 type Dialer struct {
 	connectFor time.Duration

@@ -32,9 +32,10 @@ type Config struct {
 	Log     *slog.Logger // nil for none
 
 	// Only the lab and tests set these.
-	Lookup datagram.Lookup
-	Clock  clock.Clock
-	Filter datagram.Filter
+	Lookup  datagram.Lookup
+	Clock   clock.Clock
+	Filter  datagram.Filter
+	Network datagram.Network
 }
 
 // Run serves as a manager until ctx ends.
@@ -44,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	loop, err := datagram.Listen(datagram.Config{
 		Addr: config.Addr, Sealer: seal.ForManager(config.Secret, config.ID),
-		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter,
+		Buffer: datagram.LargeBuffer, Clock: config.Clock, Log: config.Log, Filter: config.Filter, Network: config.Network,
 		Roots: config.Roots, Lookup: config.Lookup, WatchNeighbours: true, TurnGap: manager.TurnGap,
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
 	"wattlease/internal/testutil/poll"
 )
 
@@ -74,120 +75,134 @@ var calls = []struct{ path, body, roles string }{
 }
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
-	r := start(t)
-	saved := must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
-	for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
-		token := r.Token("a-"+role, role)
-		for _, c := range calls {
-			status, answer := r.call(1+i%3, token, strings.Replace(c.path, "{revision}", strconv.FormatUint(saved.Revision, 10), 1), c.body)
-			wanted := []int{http.StatusForbidden}
-			if strings.Contains(c.roles, role[:1]) {
-				wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
-			}
-			if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
-				t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		saved := must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "shown", Nodes: "n256"}}))
+		for i, role := range []string{api.RoleViewer, api.RoleScheduler, api.RolePower, api.RoleMeter, api.RoleOperator, api.RoleAdmin} {
+			token := r.Token("a-"+role, role)
+			for _, c := range calls {
+				status, answer := r.call(1+i%3, token, strings.Replace(c.path, "{revision}", strconv.FormatUint(saved.Revision, 10), 1), c.body)
+				wanted := []int{http.StatusForbidden}
+				if strings.Contains(c.roles, role[:1]) {
+					wanted = []int{http.StatusOK, http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
+				}
+				if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
+					t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)
+				}
 			}
 		}
-	}
-	if !slices.ContainsFunc(must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 200})), func(e api.Entry) bool {
-		return e.Actor == "a-viewer" && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
-	}) {
-		t.Error("the history lacks the viewer's attempt on the cap")
-	}
+		if !slices.ContainsFunc(must(r.Admin.History(t.Context(), api.HistoryQuery{Limit: 200})), func(e api.Entry) bool {
+			return e.Actor == "a-viewer" && e.Action == "set_cap" && strings.Contains(e.Refusal, "has the role viewer")
+		}) {
+			t.Error("the history lacks the viewer's attempt on the cap")
+		}
+	})
 }
 
 func TestTheTableOfCallsIsWhole(t *testing.T) {
-	r := start(t)
-	schema := parse[struct{ Paths map[string]map[string]any }](r.want(1, r.AdminToken, "/openapi.json", "", http.StatusOK, "cap_w"))
-	for _, c := range calls {
-		path, _, _ := strings.Cut(c.path, "?")
-		delete(schema.Paths[path], map[bool]string{true: "get", false: "post"}[c.body == ""])
-	}
-	for path, methods := range schema.Paths {
-		if len(methods) > 0 && path != "/healthz" && path != "/readyz" && path != "/restartz" {
-			t.Errorf("no test says who may call %s", path)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		schema := parse[struct{ Paths map[string]map[string]any }](r.want(1, r.AdminToken, "/openapi.json", "", http.StatusOK, "cap_w"))
+		for _, c := range calls {
+			path, _, _ := strings.Cut(c.path, "?")
+			delete(schema.Paths[path], map[bool]string{true: "get", false: "post"}[c.body == ""])
 		}
-	}
+		for path, methods := range schema.Paths {
+			if len(methods) > 0 && path != "/healthz" && path != "/readyz" && path != "/restartz" {
+				t.Errorf("no test says who may call %s", path)
+			}
+		}
+	})
 }
 
 func TestRevokedTokenIsRefusedOnEveryRoot(t *testing.T) {
-	r := start(t)
-	token := r.Token("leaver", api.RoleAdmin)
-	for root := 1; root <= 3; root++ {
-		r.want(root, token, "/v1/whoami", "", http.StatusOK, "leaver")
-	}
-	must(r.Admin.RevokeToken(t.Context(), api.RevokeToken{Name: "leaver"}))
-	// At once, while the leader's copy of the accounts still has the token.
-	r.want(1, token, "/v1/cap", `{"cap_w":500000}`, http.StatusUnauthorized, "revoked")
-	refusedBy := func(root int) {
-		for _, c := range calls {
-			r.want(root, token, c.path, c.body, http.StatusUnauthorized, "revoked")
-			r.want(root, "", c.path, c.body, http.StatusUnauthorized, "token")
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		token := r.Token("leaver", api.RoleAdmin)
+		for root := 1; root <= 3; root++ {
+			r.want(root, token, "/v1/whoami", "", http.StatusOK, "leaver")
 		}
-	}
-	for root := 1; root <= 3; root++ {
-		refusedBy(root)
-	}
-	r.StopRoot(r.leader())
-	refusedBy(r.leader())
+		must(r.Admin.RevokeToken(t.Context(), api.RevokeToken{Name: "leaver"}))
+		// At once, while the leader's copy of the accounts still has the token.
+		r.want(1, token, "/v1/cap", `{"cap_w":500000}`, http.StatusUnauthorized, "revoked")
+		refusedBy := func(root int) {
+			for _, c := range calls {
+				r.want(root, token, c.path, c.body, http.StatusUnauthorized, "revoked")
+				r.want(root, "", c.path, c.body, http.StatusUnauthorized, "token")
+			}
+		}
+		for root := 1; root <= 3; root++ {
+			refusedBy(root)
+		}
+		r.StopRoot(r.leader())
+		refusedBy(r.leader())
+	})
 }
 
 func TestTokensAreNeitherLoggedNorStored(t *testing.T) {
-	r := start(t)
-	token := r.Token("ana", api.RoleViewer)
-	r.want(1, token, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusForbidden, "")
-	r.want(1, r.AdminToken, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusOK, "")
-	log := r.Log.String()
-	if !strings.Contains(log, `reason="one\nlevel=ERROR \x1b[2J"`) {
-		t.Errorf("the log lacks the quoted reason:\n%s", log)
-	}
-	kept := log + string(must(os.ReadFile(filepath.Join(r.Roots[r.leader()].DataDir, "root.db"))))
-	if strings.Contains(kept, token) || strings.Contains(kept, r.AdminToken) {
-		t.Error("a token is in the log or on the disk")
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		token := r.Token("ana", api.RoleViewer)
+		r.want(1, token, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusForbidden, "")
+		r.want(1, r.AdminToken, "/v1/cap", `{"cap_w":500000,"reason":"one\nlevel=ERROR \u001b[2J"}`, http.StatusOK, "")
+		log := r.Log.String()
+		if !strings.Contains(log, `reason="one\nlevel=ERROR \x1b[2J"`) {
+			t.Errorf("the log lacks the quoted reason:\n%s", log)
+		}
+		kept := log + string(must(os.ReadFile(filepath.Join(r.Roots[r.leader()].DataDir, "root.db"))))
+		if strings.Contains(kept, token) || strings.Contains(kept, r.AdminToken) {
+			t.Error("a token is in the log or on the disk")
+		}
+	})
 }
 
 func TestRateLimit(t *testing.T) {
-	r := start(t)
-	other, leader := r.Token("other", api.RoleAdmin), r.leader()
-	for range 10 {
-		if slices.Contains(r.callAtOnce(500, leader, r.AdminToken, "/v1/tokens/revoke", `{"name":"x","dry_run":true}`), http.StatusTooManyRequests) {
-			r.want(leader, other, "/v1/tokens", "", http.StatusOK, "other")
-			return
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		other, leader := r.Token("other", api.RoleAdmin), r.leader()
+		for range 10 {
+			if slices.Contains(r.callAtOnce(500, leader, r.AdminToken, "/v1/tokens/revoke", `{"name":"x","dry_run":true}`), http.StatusTooManyRequests) {
+				r.want(leader, other, "/v1/tokens", "", http.StatusOK, "other")
+				return
+			}
 		}
-	}
-	t.Error("no call was limited")
+		t.Error("no call was limited")
+	})
 }
 
 func TestARefusalQuotesTheHistoryOnlyToThoseWhoMayReadIt(t *testing.T) {
-	r := start(t)
-	calls := map[string][2]string{
-		api.RoleMeter:     {"/v1/loads/set", `{"name":"x","load_w":0,"dry_run":true,"if_revision":1}`},
-		api.RoleScheduler: {"/v1/jobs/end", `{"id":"x","dry_run":true,"if_revision":1}`},
-		api.RolePower:     {"/v1/nodes/on", `{"nodes":"n001","dry_run":true,"if_revision":1}`},
-		api.RoleOperator:  {"/v1/nodes/on", `{"nodes":"n001","dry_run":true,"if_revision":1}`},
-	}
-	must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000, Change: api.Change{Reason: "contract 77"}}))
-	for role, call := range calls {
-		token := r.Token("a-"+role, role)
-		var status int
-		var answer string
-		poll.Until(func() bool { // a load is not taken until the roots have compared their clocks
-			status, answer = r.call(1, token, call[0], call[1])
-			return status != http.StatusTooManyRequests
-		})
-		if quoted := strings.Contains(answer, "contract 77"); status != http.StatusConflict || quoted != (role == api.RoleOperator) {
-			t.Errorf("%s got %d %s", role, status, answer)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		calls := map[string][2]string{
+			api.RoleMeter:     {"/v1/loads/set", `{"name":"x","load_w":0,"dry_run":true,"if_revision":1}`},
+			api.RoleScheduler: {"/v1/jobs/end", `{"id":"x","dry_run":true,"if_revision":1}`},
+			api.RolePower:     {"/v1/nodes/on", `{"nodes":"n001","dry_run":true,"if_revision":1}`},
+			api.RoleOperator:  {"/v1/nodes/on", `{"nodes":"n001","dry_run":true,"if_revision":1}`},
 		}
-	}
+		must(r.Admin.SetCap(t.Context(), api.SetCap{CapW: 500_000, Change: api.Change{Reason: "contract 77"}}))
+		for role, call := range calls {
+			token := r.Token("a-"+role, role)
+			var status int
+			var answer string
+			poll.Until(func() bool { // a load is not taken until the roots have compared their clocks
+				status, answer = r.call(1, token, call[0], call[1])
+				return status != http.StatusTooManyRequests
+			})
+			if quoted := strings.Contains(answer, "contract 77"); status != http.StatusConflict || quoted != (role == api.RoleOperator) {
+				t.Errorf("%s got %d %s", role, status, answer)
+			}
+		}
+	})
 }
 
 func TestANarrowTokensPreviewSaysThatItHidesJobs(t *testing.T) {
-	r := start(t)
-	for role, hides := range map[string]bool{api.RolePower: true, api.RoleOperator: false} {
-		status, answer := r.call(1, r.Token("a-"+role, role), "/v1/nodes/on", `{"nodes":"n001","dry_run":true}`)
-		if status != http.StatusOK || strings.Contains(answer, `"hidden":true`) != hides {
-			t.Errorf("%s got %d %s", role, status, answer)
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		for role, hides := range map[string]bool{api.RolePower: true, api.RoleOperator: false} {
+			status, answer := r.call(1, r.Token("a-"+role, role), "/v1/nodes/on", `{"nodes":"n001","dry_run":true}`)
+			if status != http.StatusOK || strings.Contains(answer, `"hidden":true`) != hides {
+				t.Errorf("%s got %d %s", role, status, answer)
+			}
 		}
-	}
+	})
 }

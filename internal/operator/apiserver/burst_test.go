@@ -35,10 +35,12 @@ func burst(tb testing.TB, c *client.Client, notices int) int64 {
 }
 
 func TestBurstOfNoticesSharesConnections(t *testing.T) {
-	r := startAlone(t, clustertest.Nodes)
-	if handshakes := burst(t, r.Client(r.AdminToken), 400); handshakes > 30 {
-		t.Errorf("400 notices made %d connections", handshakes)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		if handshakes := burst(t, r.Client(r.AdminToken), 400); handshakes > 30 {
+			t.Errorf("400 notices made %d connections", handshakes)
+		}
+	})
 }
 
 func BenchmarkBurstOf3700Notices(b *testing.B) {

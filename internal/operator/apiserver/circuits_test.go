@@ -109,24 +109,28 @@ func TestALimitDoesWhatItsPreviewSaysAndWhyNamesIt(t *testing.T) {
 }
 
 func TestOnlyTheOutermostCircuitsGetSeries(t *testing.T) {
-	r := startAlone(t, 2560)
-	circuits := []api.ListedCircuit{{Name: "z-hall", Nodes: "n[001-2560]", LimitW: 9e6}}
-	for n := 1; n <= 2500; n++ {
-		circuits = append(circuits, api.ListedCircuit{Name: fmt.Sprint("c", n), Nodes: fmt.Sprintf("n%03d", n), LimitW: 3000})
-	}
-	must(r.Admin.ImportCircuits(t.Context(), api.ImportCircuits{Circuits: circuits}))
-	metrics := r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, `wattlease_circuit_limit_watts{circuit="z-hall"}`)
-	if n := strings.Count(metrics, "wattlease_circuit_draw_watts{"); n != 2000 || !strings.Contains(metrics, "wattlease_circuits 2501\n") {
-		t.Errorf("%d circuits have series", n)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startSized(t, 2560)
+		circuits := []api.ListedCircuit{{Name: "z-hall", Nodes: "n[001-2560]", LimitW: 9e6}}
+		for n := 1; n <= 2500; n++ {
+			circuits = append(circuits, api.ListedCircuit{Name: fmt.Sprint("c", n), Nodes: fmt.Sprintf("n%03d", n), LimitW: 3000})
+		}
+		must(r.Admin.ImportCircuits(t.Context(), api.ImportCircuits{Circuits: circuits}))
+		metrics := r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, `wattlease_circuit_limit_watts{circuit="z-hall"}`)
+		if n := strings.Count(metrics, "wattlease_circuit_draw_watts{"); n != 2000 || !strings.Contains(metrics, "wattlease_circuits 2501\n") {
+			t.Errorf("%d circuits have series", n)
+		}
+	})
 }
 
 // Each scrape leaves a capture behind that is recent enough for the next, but for the change between them.
 func TestAScrapeShowsEveryAcknowledgedLimit(t *testing.T) {
-	r := start(t)
-	must(r.Admin.AddCircuit(t.Context(), api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack", Nodes: "n[001-064]", LimitW: 150_000}}))
-	for limit := int64(140_000); limit > 100_000; limit -= 10_000 {
-		must(r.Admin.SetLimit(t.Context(), api.SetLimit{Name: "rack", LimitW: limit}))
-		r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, fmt.Sprintf("wattlease_circuit_limit_watts{circuit=\"rack\"} %d\n", limit))
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		must(r.Admin.AddCircuit(t.Context(), api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack", Nodes: "n[001-064]", LimitW: 150_000}}))
+		for limit := int64(140_000); limit > 100_000; limit -= 10_000 {
+			must(r.Admin.SetLimit(t.Context(), api.SetLimit{Name: "rack", LimitW: limit}))
+			r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, fmt.Sprintf("wattlease_circuit_limit_watts{circuit=\"rack\"} %d\n", limit))
+		}
+	})
 }

@@ -30,16 +30,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func start(t *testing.T) rig {
-	t.Parallel()
-	return startAlone(t, clustertest.Nodes)
-}
+// start is for a test that runs under clustertest.Virtual.
+func start(t *testing.T) rig { return startSized(t, clustertest.Nodes) }
 
-// startAlone is for a test that measures the process, or loads it enough to stall other tests' roots.
-func startAlone(t *testing.T, nodes int) rig {
+func startSized(t *testing.T, nodes int) rig {
 	c := clustertest.StartSized(t, nodes)
 	transport := client.NewTransport(must(c.Config.CA()))
-	transport.HTTP2.PingTimeout = poll.Patience // since the rig does not try again
+	transport.DialContext = c.Host.Dial
 	web := &http.Client{Transport: transport}
 	t.Cleanup(web.CloseIdleConnections)
 	return rig{c, t, web}

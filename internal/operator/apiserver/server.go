@@ -4,6 +4,7 @@ package apiserver
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"net/http"
 	"reflect"
@@ -70,7 +71,7 @@ func Handler(root *rootd.Server) http.Handler { return start(root).handler() }
 func start(root *rootd.Server) *server {
 	ca, _ := root.Cluster().CA() // the root has just read it
 	s := &server{
-		root: root, log: root.Log(), peers: client.NewTransport(ca), capPeers: client.NewTransport(ca),
+		root: root, log: root.Log(), peers: transportToPeers(root, ca), capPeers: transportToPeers(root, ca),
 		admission: newAdmission(), turns: limit.NewTurns(heavyAtOnce), denials: rate.NewLimiter(rate.Every(time.Second), 100),
 		raises:    limit.NewBudget(limit.Rate{PerSecond: 200, Burst: 1000, Together: 1.5}),
 		lowerings: semaphore.NewWeighted(queueWork),
@@ -139,4 +140,12 @@ func withSchema[T any](s *server, op huma.Operation) huma.Operation {
 		"default": {Description: "Error", Content: map[string]*huma.MediaType{"application/json": {Schema: problem}}},
 	}
 	return op
+}
+
+func transportToPeers(root *rootd.Server, ca *x509.CertPool) *http.Transport {
+	transport := client.NewTransport(ca)
+	if network := root.Network(); network != nil {
+		transport.DialContext = network.Dial
+	}
+	return transport
 }

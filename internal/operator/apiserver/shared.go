@@ -11,10 +11,9 @@ type shared[T any] struct {
 	fetch func() (T, error) // must end by itself
 	gap   time.Duration     // least time from one fetch's end to the next one's start; fetch may change it
 
-	turn sync.Mutex // held by the round that runs or waits out the gap
-
 	mu         sync.Mutex
-	last, next *round[T] // the last to succeed; one that has not started
+	last, next *round[T]     // the last to succeed; one that has not started
+	rested     chan struct{} // is closed once the newest round has waited out its gap; nil before the first
 }
 
 type round[T any] struct {
@@ -46,7 +45,9 @@ func (s *shared[T]) fresh(ctx context.Context) (value T, err error) {
 	s.mu.Lock()
 	if s.next == nil {
 		s.next = &round[T]{done: make(chan struct{})}
-		go s.run(s.next)
+		earlier := s.rested
+		s.rested = make(chan struct{})
+		go s.run(s.next, earlier, s.rested)
 	}
 	r := s.next
 	s.mu.Unlock()
@@ -58,9 +59,11 @@ func (s *shared[T]) fresh(ctx context.Context) (value T, err error) {
 	}
 }
 
-func (s *shared[T]) run(r *round[T]) {
-	s.turn.Lock()
-	defer s.turn.Unlock()
+func (s *shared[T]) run(r *round[T], earlier <-chan struct{}, rested chan<- struct{}) {
+	defer close(rested)
+	if earlier != nil {
+		<-earlier
+	}
 	s.mu.Lock()
 	s.next = nil
 	s.mu.Unlock()

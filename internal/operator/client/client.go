@@ -28,6 +28,7 @@ type Config struct {
 	Token      string
 	UserAgent  string        // Go's if empty
 	Timeout    time.Duration // for one call with its retries; DefaultTimeout if zero
+	Dial       dial.Func     // nil for the machine's own network
 }
 
 // Client is safe for concurrent use, and keeps its connections open.
@@ -50,6 +51,9 @@ func New(config Config) (*Client, error) {
 		config.Timeout = DefaultTimeout
 	}
 	transport := NewTransport(config.CA)
+	if config.Dial != nil {
+		transport.DialContext = config.Dial
+	}
 	transport.TLSClientConfig.ServerName = config.ServerName
 	transport.TLSClientConfig.NextProtos = []string{cluster.Pass(sha256.Sum256([]byte(config.Token)))} // the transport adds HTTP's
 	return &Client{config: config, http: &http.Client{Transport: transport}, reached: make([]atomic.Bool, len(config.Roots))}, nil

@@ -374,7 +374,7 @@ func TestSmallBuffersAddUpAndKeepThePortTaken(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	if err := l.widen(widest); err != nil {
+	if err := l.medium.(*udp).widen(widest); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := Listen(Config{Addr: l.Addr()}); err == nil {

@@ -85,7 +85,7 @@ func (p *poller) arm(wait time.Duration) {
 }
 
 // sleep keeps the thread, so no other goroutine runs meanwhile. A signal ends it early.
-func sleep(length time.Duration) {
+func (*poller) sleep(length time.Duration) {
 	spec := unix.NsecToTimespec(int64(length))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0)
 }

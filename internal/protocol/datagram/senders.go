@@ -29,34 +29,32 @@ func (s senders) rotate() {
 	s[len(s)-1] = full
 }
 
-// send sends some of the slots from up to end, and returns how many. An error is
-// about the first slot alone.
-func (l *Loop) send(from, end int) (int, error) {
-	n, err := l.out.send(l.senders[0], from, end)
+func (u *udp) send(out *batch, from, end int) (int, error) {
+	n, err := out.send(u.senders[0], from, end)
 	if !errors.Is(err, unix.EAGAIN) {
 		return n, err
 	}
-	l.senders.rotate()
-	n, err = l.out.send(l.senders[0], from, end)
+	u.senders.rotate()
+	n, err = out.send(u.senders[0], from, end)
 	if !errors.Is(err, unix.EAGAIN) {
 		return n, err
 	}
 	// Even the socket that has rested longest is full.
-	if len(l.senders) == maxSenders {
+	if len(u.senders) == maxSenders {
 		return 0, errAllFull
 	}
-	if err := l.widen(1); err != nil {
+	if err := u.widen(1); err != nil {
 		return 0, err
 	}
-	return l.out.send(l.senders[0], from, end)
+	return out.send(u.senders[0], from, end)
 }
 
 // widen adds sockets to the address, for their buffers. The first was bound
 // unshared, so a second process still finds the address taken.
-func (l *Loop) widen(more int) error {
-	err := l.sockets[0].share()
+func (u *udp) widen(more int) error {
+	err := u.sockets[0].share()
 	for ; more > 0 && err == nil; more-- {
-		err = l.add(l.addr, true)
+		err = u.add(u.addr, true)
 	}
 	return err
 }

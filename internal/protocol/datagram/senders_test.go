@@ -25,7 +25,7 @@ func callTheDead(t *testing.T, e *echo, rounds int, living *peer, seq uint64) {
 
 func socketsOf(t *testing.T, e *echo) int {
 	count := make(chan int, 1)
-	_ = e.Post(t.Context(), func() { count <- len(e.sockets) })
+	_ = e.Post(t.Context(), func() { count <- len(e.medium.(*udp).sockets) })
 	return await(t, count)
 }
 

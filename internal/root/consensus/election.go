@@ -95,8 +95,6 @@ func (r *Replica) resetElection() {
 
 func (r *Replica) tripTicks() int { return int(r.quorumTrip() / shortestTick) }
 
-func (r *Replica) graceTicks() int { return int(r.config.Grace / shortestTick) }
-
 // standAside leaves an election to a rival with a longer log or else a lower id. Replicas that are
 // further apart than their timeouts differ all campaign at once, and would split every vote. It does
 // so once in a term, as the rival may be unable to win.
@@ -156,10 +154,10 @@ func (r *Replica) accepts(p *peer, m *raftpb.Message) bool {
 		}
 		return true
 	case raftpb.MsgAppResp:
-		p.unanswered, p.mayHaveGap, p.flowing = -r.graceTicks(), p.mayHaveGap || m.GetReject(), true
+		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || m.GetReject(), true
 		return true
 	case raftpb.MsgHeartbeatResp:
-		p.unanswered, p.mayHaveGap, p.flowing = -r.graceTicks(), p.mayHaveGap || !p.flowing, false
+		p.unanswered, p.mayHaveGap, p.flowing = 0, p.mayHaveGap || !p.flowing, false
 		return true
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		hasLeader := r.leadTerm != 0 || r.silence < recentTicks

@@ -57,7 +57,7 @@ func (r *Replica) yieldToFavourite(late time.Duration) bool {
 	}
 	r.favouriteTicks++
 	// A follower's count is older than this replica's own. When a manager dies, the follower seems ahead until its next arrives.
-	if r.favouriteTicks < yieldTicks<<r.backoff+r.tripTicks()+r.graceTicks() {
+	if r.favouriteTicks < yieldTicks<<r.backoff+r.tripTicks() {
 		return false
 	}
 	r.yieldedUntil = r.ticks + shownSlowTicks

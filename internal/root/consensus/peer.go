@@ -27,7 +27,7 @@ type peer struct {
 	acceptanceUsed    bool // any Acceptance that its run has was acted on, or was not needed
 
 	clock   clock.Time       // the highest reading that it has sent
-	quiet   int              // ticks since that reading, less Config.Grace
+	quiet   int              // ticks since that reading
 	heardAt clock.Time       // when that came, on this replica's clock
 	trips   [5]time.Duration // to it and back, by its last hellos, each less up to two ticks
 	wall    wallReading
@@ -37,7 +37,7 @@ type peer struct {
 	absent bool
 
 	// The rest matters only while this replica leads.
-	unanswered    int    // ticks since it answered, less Config.Grace
+	unanswered    int    // ticks since it answered
 	mayHaveGap    bool   // it may have missed an append
 	flowing       bool   // it has answered an append since its last answer to a heartbeat
 	snapshotTicks int    // left until it is asked whether it has the snapshot sent to it
@@ -50,7 +50,7 @@ type peer struct {
 // heard notes a message. Only a clock that has moved is a sign of life.
 func (r *Replica) heard(p *peer, reading clock.Time) {
 	if reading > p.clock {
-		p.clock, p.heardAt, p.quiet, p.absent = reading, r.now, -r.graceTicks(), false
+		p.clock, p.heardAt, p.quiet, p.absent = reading, r.now, 0, false
 	}
 }
 

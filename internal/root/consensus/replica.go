@@ -87,11 +87,6 @@ type Config struct {
 	// SnapshotAfter is the least growth of the log, in bytes, between two
 	// snapshots. Zero gives 4 MiB.
 	SnapshotAfter int
-
-	// Grace is added to every timeout on a peer that has been heard, until it hangs up. It keeps the leader on a machine that can
-	// leave a thread without a core for longer than the timeouts. A leader that is cut off is replaced as much later, and
-	// more than a second of that costs leases, so `wattlease root` has none.
-	Grace time.Duration
 }
 
 // Network carries messages to other replicas. It may lose, repeat, delay and

@@ -131,30 +131,6 @@ func TestLeaderThatYieldsIsReplacedThoughItsCallIsLost(t *testing.T) {
 	})
 }
 
-func TestGraceKeepsASilentLeaderUntilItEndsOrTheLeaderHangsUp(t *testing.T) {
-	for _, hangsUp := range []bool{false, true} {
-		w := newWorld(t, 1, 3)
-		for _, h := range w.hosts {
-			h.config.Grace = 2 * time.Second
-		}
-		w.startAll()
-		w.settle()
-		old, others := w.roles()
-		w.route = only(func(m consensus.Message) bool { return m.From != old.config.ID })
-		replaced := func() bool { return others[0].run.Status().Leading || others[1].run.Status().Leading }
-		if w.run(time.Second); replaced() {
-			w.failf("the leader was replaced within its grace")
-		}
-		within := 3 * time.Second
-		if hangsUp {
-			within = time.Second
-			others[0].run.HungUp(old.config.ID)
-			others[1].run.HungUp(old.config.ID)
-		}
-		w.await("successor", within, replaced)
-	}
-}
-
 func (w *world) expectOneLeadership(d time.Duration) {
 	w.t.Helper()
 	leaderships := len(w.leaderships)

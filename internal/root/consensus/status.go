@@ -74,13 +74,10 @@ func (s Status) CanCommit() bool {
 // Trusted, its Machine's state must not be used to answer anyone.
 func (s Status) Phase() Phase { return s.Replicas[s.ID-1].Phase }
 
-// HungUp says that a connection from a replica has ended. It changes only Status, and ends any Config.Grace.
+// HungUp says that a connection from a replica has ended. It changes only Status.
 func (r *Replica) HungUp(id int) {
 	if p := r.peer(id); p != nil {
-		p.absent, p.quiet = true, max(p.quiet, 0)
-	}
-	if r.silence < 0 {
-		r.silence, r.waited = 0, 0
+		p.absent = true
 	}
 }
 

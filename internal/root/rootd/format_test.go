@@ -15,6 +15,7 @@ import (
 	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/consensus/store"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/clustertest"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "add the present format's data file to testdata")
@@ -31,35 +32,37 @@ var fixtureRequests = []state.Request{
 }
 
 func TestOpensEveryFormat(t *testing.T) {
-	if *writeFixture {
-		makeFixture(t)
-	}
-	paths, err := filepath.Glob("testdata/format-*.db.gz")
-	check(t, err)
-	if len(paths) < int(state.Newest)-1 { // the present format gets its file when it is released
-		t.Fatalf("only %v are kept, and the format is %d", paths, state.Newest)
-	}
-	for _, path := range paths {
-		packed, err := os.ReadFile(path)
+	clustertest.Virtual(t, func(t *testing.T) {
+		if *writeFixture {
+			makeFixture(t)
+		}
+		paths, err := filepath.Glob("testdata/format-*.db.gz")
 		check(t, err)
-		zip, err := gzip.NewReader(bytes.NewReader(packed))
-		check(t, err)
-		data, err := io.ReadAll(zip)
-		check(t, err)
+		if len(paths) < int(state.Newest)-1 { // the present format gets its file when it is released
+			t.Fatalf("only %v are kept, and the format is %d", paths, state.Newest)
+		}
+		for _, path := range paths {
+			packed, err := os.ReadFile(path)
+			check(t, err)
+			zip, err := gzip.NewReader(bytes.NewReader(packed))
+			check(t, err)
+			data, err := io.ReadAll(zip)
+			check(t, err)
 
-		r := newRoots(t, 3, nil)
-		check(t, errors.Join(os.WriteFile(r.file(1), data, 0o600), os.WriteFile(r.file(2), data, 0o600)))
-		r.start(1, 2, 3)
-		r.expectCap(234_567)
-		r.do(3, func(r *root.Root) {
-			s := r.State()
-			got := fmt.Sprint(s.Node("n004").Floor, s.Node("n005").Floor, " ", s.Node("n010").Job.Name, " ", s.Node("n011").Job.Name,
-				" ", len(s.Enclaves), " ", s.Accounts[0].Name, " ", s.History[0].Request.Reason, ", ", s.History[len(s.History)-1].Request.Reason)
-			if want := "1.5kW 1.2kW early late 2 ada cooling, the utility asked"; got != want {
-				t.Errorf("%s gave %q, want %q", path, got, want)
-			}
-		})
-	}
+			r := newRoots(t, 3, nil)
+			check(t, errors.Join(os.WriteFile(r.file(1), data, 0o600), os.WriteFile(r.file(2), data, 0o600)))
+			r.start(1, 2, 3)
+			r.expectCap(234_567)
+			r.do(3, func(r *root.Root) {
+				s := r.State()
+				got := fmt.Sprint(s.Node("n004").Floor, s.Node("n005").Floor, " ", s.Node("n010").Job.Name, " ", s.Node("n011").Job.Name,
+					" ", len(s.Enclaves), " ", s.Accounts[0].Name, " ", s.History[0].Request.Reason, ", ", s.History[len(s.History)-1].Request.Reason)
+				if want := "1.5kW 1.2kW early late 2 ada cooling, the utility asked"; got != want {
+					t.Errorf("%s gave %q, want %q", path, got, want)
+				}
+			})
+		}
+	})
 }
 
 func fixturePath(format state.Format) string {

@@ -64,14 +64,14 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	}
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
-		Clock: c.Clock, Log: c.Log, Filter: c.Filter, WatchNeighbours: true,
+		Clock: c.Clock, Log: c.Log, Filter: c.Filter, Network: c.Network, WatchNeighbours: true,
 		OtherVersion: func(node string, serial uint64) { s.root.HeardOtherVersion(node, serial) },
 	})
 	if err != nil {
 		return fmt.Errorf("%w; is this root %d's machine, and is its port free?", err, c.ID)
 	}
 	s.links = peers.New(peers.Config{
-		ID: c.ID, Addrs: c.Cluster.Roots, Certificate: certificate, Log: c.Log,
+		ID: c.ID, Addrs: c.Cluster.Roots, Certificate: certificate, Dial: c.dial(), Log: c.Log,
 		CA: ca, ServerName: cluster.ServerName, Time: cluster.CertificateTime,
 	})
 	return nil
@@ -113,7 +113,7 @@ func (s *Server) load() (err error) {
 		return err
 	}
 	s.replica, err = consensus.New(consensus.Config{
-		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without, Grace: c.Grace,
+		ID: c.ID, Replicas: len(c.Cluster.Roots), Create: create, Mark: mark, Without: c.Without,
 		Acceptance: consensus.Acceptance{Given: c.AcceptLoss, Terms: uint64(c.Cap)}, LossEntry: s.lossEntry, Wall: s.ownWall,
 		Format: uint8(state.Newest), FormatOf: state.FormatOf, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, stored, network{s}, disk{s})

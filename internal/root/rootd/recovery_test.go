@@ -14,6 +14,7 @@ import (
 	"wattlease/internal/root"
 	"wattlease/internal/root/rootd"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/clustertest"
 )
 
 // backUp saves a cap of 200 kW first.
@@ -24,7 +25,7 @@ func (r *roots) backUp() (backup []byte) {
 
 func TestARestoreOrACreationFailsInAClusterThatIsInPlace(t *testing.T) {
 	for name, restores := range map[string]bool{"restore": true, "creation": false} {
-		t.Run(name, func(t *testing.T) {
+		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
 			r := startRoots(t, 3, func(c *rootd.Config) { c.Disposable = true })
 			backup := r.backUp()
 			r.expectCap(200_000)
@@ -46,90 +47,100 @@ func TestARestoreOrACreationFailsInAClusterThatIsInPlace(t *testing.T) {
 
 // One surviving root is no majority, so it admits nobody.
 func TestARestoreBesideASurvivorFailsAndTakesInNoRecords(t *testing.T) {
-	r := startRoots(t, 3, nil)
-	backup := r.backUp()
-	r.expectCap(200_000)
-	r.stop(1, 2)
-	config := *r.configs[1]
-	config.DataDir, config.Backup, config.Records = t.TempDir(), backup, iotest.ErrReader(errors.New("the records were read"))
-	server, err := rootd.Start(config)
-	check(t, err)
-	r.await("it to stop", func() bool { return server.Context().Err() != nil })
-	if err := server.Close(); err == nil || !strings.Contains(err.Error(), "nothing was restored or created") {
-		t.Fatalf("the restore gave %v", err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, nil)
+		backup := r.backUp()
+		r.expectCap(200_000)
+		r.stop(1, 2)
+		config := *r.configs[1]
+		config.DataDir, config.Backup, config.Records = t.TempDir(), backup, iotest.ErrReader(errors.New("the records were read"))
+		server, err := rootd.Start(config)
+		check(t, err)
+		r.await("it to stop", func() bool { return server.Context().Err() != nil })
+		if err := server.Close(); err == nil || !strings.Contains(err.Error(), "nothing was restored or created") {
+			t.Fatalf("the restore gave %v", err)
+		}
+	})
 }
 
 func TestARestoreIsRefusedIfTheNamedAdminHasExpired(t *testing.T) {
-	r := newRoots(t, 3, nil)
-	config := *r.configs[1]
-	admin := state.Account{Name: "ana", Role: state.AdminRole, Hash: config.Cluster.AdminHash, Expires: 1000}
-	first, err := (&state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 300_000, Nodes: "n[01-64]", Accounts: []state.Account{admin}}).First()
-	check(t, err)
-	config.Backup = first.Snapshot()
-	if _, err := rootd.Start(config); err == nil || !strings.Contains(err.Error(), "has expired") {
-		t.Fatalf("the restore gave %v", err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := newRoots(t, 3, nil)
+		config := *r.configs[1]
+		admin := state.Account{Name: "ana", Role: state.AdminRole, Hash: config.Cluster.AdminHash, Expires: 1000}
+		first, err := (&state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100}, Cap: 300_000, Nodes: "n[01-64]", Accounts: []state.Account{admin}}).First()
+		check(t, err)
+		config.Backup = first.Snapshot()
+		if _, err := rootd.Start(config); err == nil || !strings.Contains(err.Error(), "has expired") {
+			t.Fatalf("the restore gave %v", err)
+		}
+	})
 }
 
 func TestARestoreDoesNotBringBackTheFirstAdminsToken(t *testing.T) {
-	r := startRoots(t, 3, nil)
-	backup := r.backUp()
-	r.save(state.Request{Kind: state.AddToken, Account: &state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}})
-	r.save(state.Request{Kind: state.RevokeToken, Name: "admin"})
-	r.await("the revocation to be noted", r.configs[1].Cluster.AdminRevoked)
-	r.stop(1, 2, 3)
-	config := *r.configs[1]
-	config.DataDir, config.Backup = t.TempDir(), backup
-	if _, err := rootd.Start(config); err == nil || !strings.Contains(err.Error(), "was revoked") {
-		t.Fatalf("the restore gave %v", err)
-	}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, nil)
+		backup := r.backUp()
+		r.save(state.Request{Kind: state.AddToken, Account: &state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}})
+		r.save(state.Request{Kind: state.RevokeToken, Name: "admin"})
+		r.await("the revocation to be noted", r.configs[1].Cluster.AdminRevoked)
+		r.stop(1, 2, 3)
+		config := *r.configs[1]
+		config.DataDir, config.Backup = t.TempDir(), backup
+		if _, err := rootd.Start(config); err == nil || !strings.Contains(err.Error(), "was revoked") {
+			t.Fatalf("the restore gave %v", err)
+		}
+	})
 }
 
 func TestACreationWhereAClusterWasIsARecovery(t *testing.T) {
-	r := startRoots(t, 3, nil)
-	r.setCap(200_000)
-	r.expectCap(200_000)
-	r.stop(1, 2, 3)
-	r.dropMarks()
-	for _, c := range r.configs {
-		c.DataDir, c.AcceptLoss, c.Cap = t.TempDir(), true, 180_000
-	}
-	r.start(1, 2, 3)
-	r.expectCap(180_000)
-	r.do(1, func(r *root.Root) {
-		if !r.State().Recovering {
-			t.Error("it does not wait for the agents")
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, nil)
+		r.setCap(200_000)
+		r.expectCap(200_000)
+		r.stop(1, 2, 3)
+		r.dropMarks()
+		for _, c := range r.configs {
+			c.DataDir, c.AcceptLoss, c.Cap = t.TempDir(), true, 180_000
 		}
+		r.start(1, 2, 3)
+		r.expectCap(180_000)
+		r.do(1, func(r *root.Root) {
+			if !r.State().Recovering {
+				t.Error("it does not wait for the agents")
+			}
+		})
 	})
 }
 
 func TestARootThatKeepsRunningTrustsTheAdminThatItsFileNowNames(t *testing.T) {
-	r := startRoots(t, 3, nil)
-	next := state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}
-	r.save(state.Request{Kind: state.AddToken, Account: &next})
-	r.setCap(200_000)
-	r.expectCap(200_000)
-	r.nameAdmin(r.configs[1].Cluster.AdminHash, next.Hash)
-	r.stop(2, 3)
-	for _, c := range []*rootd.Config{r.configs[2], r.configs[3]} {
-		c.DataDir, c.Create, c.AcceptLoss, c.Cap = t.TempDir(), false, true, 180_000
-	}
-	r.start(2, 3)
-	r.expectCap(180_000)
-	r.do(1, func(r *root.Root) {
-		for _, a := range r.Accounts() {
-			if a.InDoubt == (a.Name == next.Name) {
-				t.Errorf("%s is in doubt: %t", a.Name, a.InDoubt)
-			}
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, nil)
+		next := state.Account{Name: "next", Role: state.AdminRole, Hash: [32]byte{1}}
+		r.save(state.Request{Kind: state.AddToken, Account: &next})
+		r.setCap(200_000)
+		r.expectCap(200_000)
+		r.nameAdmin(r.configs[1].Cluster.AdminHash, next.Hash)
+		r.stop(2, 3)
+		for _, c := range []*rootd.Config{r.configs[2], r.configs[3]} {
+			c.DataDir, c.Create, c.AcceptLoss, c.Cap = t.TempDir(), false, true, 180_000
 		}
-	})
-	r.nameAdmin(next.Hash, r.configs[1].Cluster.AdminHash)
-	r.await("a file that is changed after the recovery to count", func() (counts bool) {
+		r.start(2, 3)
+		r.expectCap(180_000)
 		r.do(1, func(r *root.Root) {
-			counts = !slices.ContainsFunc(r.Accounts(), func(a state.Account) bool { return a.InDoubt != (a.Name == next.Name) })
+			for _, a := range r.Accounts() {
+				if a.InDoubt == (a.Name == next.Name) {
+					t.Errorf("%s is in doubt: %t", a.Name, a.InDoubt)
+				}
+			}
 		})
-		return counts
+		r.nameAdmin(next.Hash, r.configs[1].Cluster.AdminHash)
+		r.await("a file that is changed after the recovery to count", func() (counts bool) {
+			r.do(1, func(r *root.Root) {
+				counts = !slices.ContainsFunc(r.Accounts(), func(a state.Account) bool { return a.InDoubt != (a.Name == next.Name) })
+			})
+			return counts
+		})
 	})
 }
 
@@ -142,24 +153,26 @@ func (r *roots) nameAdmin(before, after [32]byte) {
 
 // Root 2's clock is the median, and the only one that counts as right.
 func TestAnEpochGoesByTheMajoritysClocks(t *testing.T) {
-	r := startRoots(t, 3, func(c *rootd.Config) { c.ClockError = time.Duration(c.ID) * time.Hour })
-	expectEpoch := func(of string) {
-		r.expectCap(200_000)
-		r.do(1, func(running *root.Root) {
-			if off := time.Until(time.Unix(int64(running.State().Epoch), 0)) - r.configs[2].ClockError; off.Abs() > 10*time.Minute {
-				t.Errorf("the epoch of %s is %v from the majority's time", of, off)
-			}
-		})
-	}
-	r.setCap(200_000)
-	expectEpoch("a creation")
-	r.stop(1, 2, 3)
-	for id, c := range r.configs {
-		c.Create, c.AcceptLoss, c.Cap, c.ClockError = false, true, 200_000, c.ClockError+24*time.Hour
-		if id != 1 {
-			c.DataDir = t.TempDir()
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := startRoots(t, 3, func(c *rootd.Config) { c.ClockError = time.Duration(c.ID) * time.Hour })
+		expectEpoch := func(of string) {
+			r.expectCap(200_000)
+			r.do(1, func(running *root.Root) {
+				if off := time.Until(time.Unix(int64(running.State().Epoch), 0)) - r.configs[2].ClockError; off.Abs() > 10*time.Minute {
+					t.Errorf("the epoch of %s is %v from the majority's time", of, off)
+				}
+			})
 		}
-	}
-	r.start(1, 2, 3)
-	expectEpoch("an accepted loss")
+		r.setCap(200_000)
+		expectEpoch("a creation")
+		r.stop(1, 2, 3)
+		for id, c := range r.configs {
+			c.Create, c.AcceptLoss, c.Cap, c.ClockError = false, true, 200_000, c.ClockError+24*time.Hour
+			if id != 1 {
+				c.DataDir = t.TempDir()
+			}
+		}
+		r.start(1, 2, 3)
+		expectEpoch("an accepted loss")
+	})
 }

@@ -20,7 +20,7 @@ import (
 	"wattlease/internal/testutil/poll"
 )
 
-// roots is a cluster of roots in this process, on real sockets and disks.
+// roots is a cluster of roots in this process, on real disks.
 type roots struct {
 	t       testing.TB
 	configs map[int]*rootd.Config
@@ -59,7 +59,7 @@ func newRoots(t testing.TB, count int, adjust func(*rootd.Config)) *roots {
 	}
 	file := createCluster(t, addresses)
 	for id := 1; id <= count; id++ {
-		r.configs[id] = &rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true, Log: r.log.Root(id)}
+		r.configs[id] = clustertest.HostOf(t).Root(rootd.Config{Cluster: file, ID: id, DataDir: t.TempDir(), Create: true, Log: r.log.Root(id)})
 		if adjust != nil {
 			adjust(r.configs[id])
 		}

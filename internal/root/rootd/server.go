@@ -82,8 +82,10 @@ type Config struct {
 	Applied func(*state.State)         // as in root.Config
 	Log     *slog.Logger               // nil for none
 
-	ClockError time.Duration // tests add this to the wall clock that limits go by
-	Grace      time.Duration // see consensus.Config
+	// Only tests set these.
+	ClockError time.Duration // is added to the wall clock that limits go by
+	Network    Network       // nil for the machine's own
+	Uptime     clock.Clock   // nil for clock.Uptime
 
 	// The lab makes faults with these. Clock and PeerFilter are also called from beside the loop.
 	Clock      clock.Clock // nil for clock.Steady
@@ -144,6 +146,9 @@ func Start(config Config) (*Server, error) {
 	if config.Clock == nil {
 		config.Clock = clock.Steady{}
 	}
+	if config.Uptime == nil {
+		config.Uptime = clock.Uptime{}
+	}
 	s := &Server{config: config, created: make(chan struct{})}
 	s.close = sync.OnceValue(s.release)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
@@ -165,7 +170,7 @@ func (s *Server) start() error {
 	if err := s.load(); err != nil {
 		return err
 	}
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+	listener, err := s.config.listen(addr)
 	if err != nil {
 		return err
 	}

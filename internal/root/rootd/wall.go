@@ -127,7 +127,7 @@ func (s *Server) checkWall() {
 	}
 	s.wall.compare(func() (clocks, bool) {
 		majority, known := s.replica.Time()
-		return clocks{s.ownWall(), majority, clock.Uptime{}.Now()}, known
+		return clocks{s.ownWall(), majority, s.config.Uptime.Now()}, known
 	})
 }
 

@@ -1,19 +1,16 @@
 // Package clustertest runs a small real cluster inside a test's process: three
-// roots with their API, a manager and the nodes, on real sockets and disks. However
-// busy the machine is, the leader changes only when the test stops a root.
+// roots with their API, a manager and the nodes, on real disks, and on real sockets unless the test
+// runs under Virtual. However busy the machine is, the leader changes only when the test stops a root.
 package clustertest
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -39,13 +36,11 @@ const (
 	Max   = 3100
 
 	rackSize = 64
-
-	// grace is longer than a crowded machine leaves one of a process's many roots without a core.
-	grace = 5 * time.Second
 )
 
 // Cluster ends with its test.
 type Cluster struct {
+	Host       Host
 	Config     *cluster.Config
 	AdminToken string
 	Admin      *client.Client
@@ -55,6 +50,7 @@ type Cluster struct {
 
 	tb      testing.TB
 	servers map[int]*rootd.Server
+	convoy  convoy
 	racks   []*rack
 }
 
@@ -64,6 +60,7 @@ func Start(tb testing.TB) *Cluster { return StartSized(tb, Nodes) }
 // StartSized starts only the roots of a cluster with more nodes, and a cap in proportion.
 func StartSized(tb testing.TB, nodes int) *Cluster {
 	c := &Cluster{tb: tb, Log: NewLog(tb), Devices: tb.TempDir(), Roots: map[int]*rootd.Config{}, servers: map[int]*rootd.Server{}}
+	c.Host, c.convoy.readings = HostOf(tb), map[int]clock.Time{}
 	var err error
 	c.Config, c.AdminToken, err = cluster.Create(cluster.Config{
 		Dir: tb.TempDir(), Roots: []string{FreeAddress(tb), FreeAddress(tb), FreeAddress(tb)},
@@ -71,7 +68,7 @@ func StartSized(tb testing.TB, nodes int) *Cluster {
 	})
 	c.check(err)
 	for id := 1; id <= len(c.Config.Roots); id++ {
-		c.Roots[id] = &rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Grace: grace, Handler: apiserver.Handler, Log: c.Log.Root(id)}
+		c.Roots[id] = c.Host.Root(rootd.Config{Cluster: c.Config, ID: id, DataDir: tb.TempDir(), Create: true, Handler: apiserver.Handler, Log: c.Log.Root(id)})
 		c.StartRoot(id)
 	}
 	c.Admin = c.Client(c.AdminToken)
@@ -86,60 +83,24 @@ func (c *Cluster) check(err error) {
 	}
 }
 
-// FreeAddress holds a port on 127.0.0.1 and returns it on 127.0.0.2, so that it
-// stays free while its root is stopped.
-func FreeAddress(tb testing.TB) string {
-	for {
-		port := 10_000 + rand.IntN(6000) // below those of labs and of the kernel
-		if claim(tb, port) {
-			return fmt.Sprint("127.0.0.2:", port)
-		}
-	}
-}
-
-// claim holds a port on 127.0.0.1, and reports whether it is free on 127.0.0.2 as well.
-// A process that outlived its test may still have it there.
-func claim(tb testing.TB, port int) bool {
-	release, err := bind(fmt.Sprint("127.0.0.1:", port))
-	if err != nil {
-		return false
-	}
-	tb.Cleanup(release)
-	// A child that another test forked just now would keep these sockets open until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	release, err = bind(fmt.Sprint("127.0.0.2:", port))
-	if err == nil {
-		release()
-	}
-	return err == nil
-}
-
-// bind takes an address for both TCP and UDP, as a root does.
-func bind(addr string) (release func(), _ error) {
-	stream, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	packets, err := net.ListenPacket("udp", addr)
-	if err != nil {
-		stream.Close()
-		return nil, err
-	}
-	return func() { stream.Close(); packets.Close() }, nil
-}
-
 // StartRoot starts a root that is stopped.
 func (c *Cluster) StartRoot(id int) {
+	config := *c.Roots[id]
+	if config.Clock == nil {
+		config.Clock = c.convoy.join(id)
+	}
 	var server *rootd.Server
 	var err error
 	poll.Until(func() bool { // a child that another test is starting may still have the last run's sockets
-		server, err = rootd.Start(*c.Roots[id])
+		server, err = rootd.Start(config)
 		return !errors.Is(err, syscall.EADDRINUSE)
 	})
 	c.check(err)
 	c.servers[id] = server
-	c.tb.Cleanup(func() { c.check(server.Close()) })
+	c.tb.Cleanup(func() {
+		c.check(server.Close())
+		c.convoy.leave(id)
+	})
 }
 
 // Server returns a root as it was last started.
@@ -159,13 +120,16 @@ func HoldLoop(server *rootd.Server) (release func()) {
 }
 
 // StopRoot stops a root, and keeps its disk.
-func (c *Cluster) StopRoot(id int) { c.check(c.servers[id].Close()) }
+func (c *Cluster) StopRoot(id int) {
+	c.check(c.servers[id].Close())
+	c.convoy.leave(id)
+}
 
 // Client returns a client that has a token.
 func (c *Cluster) Client(token string) *client.Client {
 	ca, err := c.Config.CA()
 	c.check(err)
-	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token, Timeout: poll.Patience})
+	made, err := client.New(client.Config{Roots: c.Config.Roots, CA: ca, Token: token, Timeout: poll.Patience, Dial: c.Host.Dial})
 	c.check(err)
 	c.tb.Cleanup(made.Close)
 	return made
@@ -200,10 +164,10 @@ func (c *Cluster) StartNodes() {
 	names, err := c.Config.NodeNames()
 	c.check(err)
 	c.run(func(ctx context.Context) error {
-		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: c.Config.Roots})
+		return managerd.Run(ctx, managerd.Config{ID: 1, Addr: anyPort, Secret: secret, Roots: c.Config.Roots, Network: c.Host.Network, Clock: c.Host.Clock})
 	})
 	for first := 0; first < Nodes; first += rackSize {
-		devices, agents := hardware.Config{Dir: c.Devices}, agentd.Config{Addr: anyPort, Roots: c.Config.Roots}
+		devices, agents := hardware.Config{Dir: c.Devices, Clock: c.Host.Clock}, agentd.Config{Addr: anyPort, Roots: c.Config.Roots, Network: c.Host.Network}
 		demand := model.Steady([...]power.Watts{Max, Min}[2*first/Nodes])
 		for _, name := range names[first : first+rackSize] {
 			devices.Nodes = append(devices.Nodes, hardware.Node{Name: name, Sheet: c.Config.Sheet(name), Demand: demand})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -35,7 +34,7 @@ const (
 // link is one connection to another root, which it dials again when it breaks.
 type link struct {
 	*address
-	dialer  *dial.Dialer
+	dialer  dial.Func
 	preface string
 	tls     *tls.Config
 	log     *slog.Logger
@@ -80,7 +79,7 @@ func (l *link) writeDirect() (done bool) {
 		return false
 	}
 	defer l.writer.Unlock()
-	if l.conn == nil || len(l.stream.backlog) > 0 {
+	if l.conn == nil || l.stream.raw == nil || len(l.stream.backlog) > 0 {
 		return false
 	}
 	l.stream.rawWrites = true
@@ -165,13 +164,13 @@ func (l *link) dial(ctx context.Context, addr string) (*tls.Conn, *stream, error
 }
 
 func (l *link) connect(ctx context.Context, addr string) (*stream, error) {
-	conn, err := l.dialer.DialContext(ctx, "tcp", addr)
+	conn, err := l.dialer(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	stream, err := newStream(conn.(*net.TCPConn))
-	if err != nil {
-		return nil, err
+	stream, err := newStream(conn)
+	if err != nil || stream.raw == nil {
+		return stream, err
 	}
 	var failure error
 	err = stream.raw.Control(func(fd uintptr) { failure = limitRetransmission(int(fd)) })

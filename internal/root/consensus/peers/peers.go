@@ -48,7 +48,8 @@ type Config struct {
 	ServerName  string
 	Time        func() time.Time // at which certificates are verified
 
-	Log *slog.Logger
+	Dial dial.Func // nil for the machine's own network
+	Log  *slog.Logger
 }
 
 // route is the way to one other root. For a while after a large message, all but
@@ -78,12 +79,14 @@ func New(config Config) *Links {
 		Certificates: []tls.Certificate{config.Certificate}, RootCAs: config.CA, ServerName: config.ServerName, Time: config.Time,
 		NextProtos: []string{protocol}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
-	dialer := dial.New(connectFor)
+	if config.Dial == nil {
+		config.Dial = dial.New(connectFor).DialContext
+	}
 	preface := fmt.Sprintf(prefaceFormat, config.ID, config.Addrs[config.ID-1])
 	for i, addr := range config.Addrs {
 		r := &route{address: address{listed: addr}}
 		start := func() *link {
-			link := &link{address: &r.address, dialer: dialer, preface: preface, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
+			link := &link{address: &r.address, dialer: config.Dial, preface: preface, tls: client, log: config.Log.With("root", i+1), wake: make(chan struct{}, 1)}
 			l.writers.Go(func() { link.run(ctx) })
 			return link
 		}
@@ -130,7 +133,7 @@ type Receiver interface {
 
 // Serve runs server under TLS until it is closed, for both HTTP clients and other
 // roots. Only roots are asked for a certificate.
-func (l *Links) Serve(server *http.Server, listener *net.TCPListener, receiver Receiver, passes limit.Passes) error {
+func (l *Links) Serve(server *http.Server, listener net.Listener, receiver Receiver, passes limit.Passes) error {
 	certificates := []tls.Certificate{l.config.Certificate}
 	mutual := &tls.Config{
 		Certificates: certificates, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.config.CA, Time: l.config.Time,

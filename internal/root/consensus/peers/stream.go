@@ -13,15 +13,19 @@ import (
 // messages costs more than the call does.
 type stream struct {
 	net.Conn
-	raw syscall.RawConn
+	raw syscall.RawConn // nil on a test's network, which has only ordinary reads and writes
 
 	rawReads  bool
 	rawWrites bool   // these never wait, but keep what the socket cannot take
 	backlog   []byte // what they kept
 }
 
-func newStream(conn *net.TCPConn) (*stream, error) {
-	raw, err := conn.SyscallConn()
+func newStream(conn net.Conn) (*stream, error) {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return &stream{Conn: conn}, nil
+	}
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
@@ -34,7 +38,7 @@ func transfer(call, fd uintptr, b []byte) (int, syscall.Errno) {
 }
 
 func (s *stream) Read(b []byte) (n int, err error) {
-	if !s.rawReads || len(b) == 0 {
+	if !s.rawReads || s.raw == nil || len(b) == 0 {
 		return s.Conn.Read(b)
 	}
 	var errno syscall.Errno
@@ -75,10 +79,10 @@ func (s *stream) catchUp() (err error) {
 }
 
 // streamListener accepts streams.
-type streamListener struct{ *net.TCPListener }
+type streamListener struct{ net.Listener }
 
 func (l streamListener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
+	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,23 @@
+# The daemons' tests on virtual time
+
+**Problem.** The tests of `rootd` and `apiserver` ran real roots on real time. A crowded machine could depose their leader, so the election code had a switch
+for them, `Config.Grace`. Two tests tried three clusters each, and two more measured the host's stalls to excuse them. None could say how soon anything happens.
+
+**Decision.** They run under `testing/synctest`, on a network in memory (`testutil/memnet`). Time passes only while every goroutine waits. TLS, HTTP/2, the seals, the event loop's
+turns and the disks are the real ones. Each daemon's configuration takes a network and a clock, and `Config.Grace` is gone.
+
+| One run each, on a host at a load of 90 to 190 | Real time | Virtual time |
+|---|---|---|
+| `rootd` | 31 s | 1.7 s |
+| `apiserver` | 70 s | 32 s, of which 11 s are the two clusters of 250,000 nodes |
+
+| Option | Outcome |
+|---|---|
+| One network and clock for the whole process, swapped in by the tests | Lost. A prototype did this, and could run only one test at a time |
+| `net.Pipe` for connections | Not tried. Its writer waits, TLS holds a mutex meanwhile, and virtual time stands still while any goroutine waits for a mutex |
+| A network for each test, with pipes that never fill | Chosen. So TCP's back pressure is not tested here, though HTTP/2's is |
+
+The API's shared captures slept with a mutex held, and now wait on a channel. A first version of the harness closed a root from two goroutines, and hung in the same way.
+
+**What stays on real time.** The CLI's scripts start processes, which need real sockets. Their three roots share a clock that waits for whichever has not run for 80 ms. A root's clock
+is allowed to stop, so that needs nothing in the product. Those tests, the lab and `faults/` are now what covers the raw system calls of `peers`.
