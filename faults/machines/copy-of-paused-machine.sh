@@ -6,7 +6,7 @@
 CAP=140kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[09-64]'
 bg originals "$WL" node --name 'n[01-08]' --listen "$NET.22:7401" --demand 2.5kW; sleep 3; cp -a "$D/dev" "$D/copies"; sleep 3
 [ -n "$CONTROL" ] || kill -STOP "$PID_originals"
-WATTLEASE_DEVICES=$D/copies bg copies "$WL" node --name 'n[01-08]' --listen "$NET.21:7401" --demand 2.5kW
+WATTLEASE_DEVICES=$D/copies bg copies "$WL" node --name 'n[01-08]' --listen "$NET.${COPIES:-21:7401}" --demand 2.5kW
 sleep 3; kill -STOP "$PID_originals"; sleep 14
 copies=$(WATTLEASE_DEVICES=$D/copies wl device show 'n[01-08]' --json | python3 -c 'import json, sys; print(sum(d["setting_w"] for d in json.load(sys.stdin)))')
 s=$(($(sum) + copies)); wl status | grep -E '^(cap|floors|warning)' | cut -c 1-160

@@ -44,10 +44,28 @@ func (s *Summary) unseenDraw(node string, reading wire.Reading) power.Watts {
 // boundedTotals sums some nodes' readings. What the ledger allows bounds their settings, but not the draw of those that ignore it.
 func (d *Detail) boundedTotals(g group, allowed power.Watts) wire.Totals {
 	totals := d.totals(g).AtMost(allowed)
+	var most power.Watts
 	for _, m := range g {
-		totals.Unmeasured += d.unseenDraw(m.name, m.Reading)
+		unseen := d.unseenDraw(m.name, m.Reading)
+		totals.Unmeasured += unseen
+		most += max(m.Setting, m.reserved+unseen, m.Draw)
 	}
+	return drawingAtMost(totals, most)
+}
+
+// drawingAtMost bounds what is assumed of silent nodes. An overdrawn one would otherwise count with its whole range and its last lease.
+func drawingAtMost(totals wire.Totals, most power.Watts) wire.Totals {
+	totals.Unmeasured = min(totals.Unmeasured, max(most-totals.Draw, 0))
 	return totals
+}
+
+// mostDrawn returns the most that a node's machine can draw.
+func (s *Summary) mostDrawn(n *state.Node) power.Watts {
+	most := max(n.Reserved, n.Published) + s.asides[n.Name]
+	if n.Hardware != nil { // or it has had no lease
+		most = max(most, n.Hardware.Max)
+	}
+	return most
 }
 
 // overdrawnUnder returns the nodes that were last seen above their grants in the circuits of those limits, or anywhere if there are none.
@@ -81,13 +99,17 @@ func (s *Summary) addStraysDepartures() {
 // agents say so now, so it also raises them to cover those that the roots have on record.
 func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals *wire.Totals) {
 	var departing uint32
-	var excess power.Watts
+	var excess, most power.Watts
+	// Readings that are older than the totals may show nodes as answering that no longer do, and which those are is unknown.
+	outdated := answeringIn(readings) > totals.Answering
 	for i, n := range e.Members {
 		// Without its own reading, it may be silent if any node of the enclave is.
 		reading := wire.Reading{Setting: n.Published, Answering: int(totals.Answering) >= len(e.Members)}
 		if i < len(readings.Names) && readings.Names[i] == n.Name {
 			reading = readings.Nodes[i]
+			reading.Answering = reading.Answering && !outdated
 		}
+		most += s.mostDrawn(n)
 		if !reading.Departing && n.Overdraw == 0 {
 			continue
 		}
@@ -99,6 +121,16 @@ func (s *Summary) addDepartures(e *state.Enclave, readings root.Readings, totals
 		excess = max(excess, totals.Excess)
 	}
 	totals.Departing, totals.Excess = max(totals.Departing, departing), excess
+	*totals = drawingAtMost(*totals, most)
+}
+
+func answeringIn(readings root.Readings) (nodes uint32) {
+	for _, r := range readings.Nodes {
+		if r.Answering {
+			nodes++
+		}
+	}
+	return nodes
 }
 
 // sightings has what the readings say of the departing nodes in each circuit.

@@ -3,6 +3,7 @@ package overview
 import (
 	"testing"
 
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root"
@@ -30,5 +31,22 @@ func TestASilentNodeThatIgnoredItsGrantsCountsAtItsHighestSetting(t *testing.T) 
 	d.addDepartures(&state.Enclave{Members: []*state.Node{{Name: silent, Published: 1200, Overdraw: 2500}}}, root.Readings{}, &totals)
 	if totals.Unmeasured != 3100 {
 		t.Errorf("an enclave whose manager sends only totals: %+v", totals)
+	}
+}
+
+func TestAnOverdrawnNodeThatFallsSilentCountsAtItsHighestSettingOnce(t *testing.T) {
+	hardware := &datasheet.Hardware{Sheet: datasheet.Sheet{Range: datasheet.Range{Min: 1200, Max: 3100}}}
+	e := &state.Enclave{Members: []*state.Node{{Name: "n1", Published: 1200, Reserved: 1200, Overdraw: 2500, Hardware: hardware}}}
+	for name, c := range map[string]struct {
+		unmeasured power.Watts
+		readings   root.Readings
+	}{
+		"its last lease is still held":          {unmeasured: 2500},
+		"its reading is older than its silence": {1200, root.Readings{Names: []string{"n1"}, Nodes: []wire.Reading{{Setting: 1200, Draw: 2500, Answering: true}}}},
+	} {
+		s, totals := &Summary{asides: map[string]power.Watts{"n1": 1900}}, wire.Totals{Unmeasured: c.unmeasured}
+		if s.addDepartures(e, c.readings, &totals); totals.Unmeasured != 3100 {
+			t.Errorf("%s: it counts for %v", name, totals.Unmeasured)
+		}
 	}
 }
