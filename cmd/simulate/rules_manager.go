@@ -10,7 +10,7 @@ var managerRules = []rule{
 	{"a takeover fits only by cuts that have landed", "manager/grants/takeover.go", "r.Obeying &&", ""},
 	{"a grant ends T_node after the newest report", "manager/grants/lease.go", "n.anchors.Newest().Add(lease.NodeTerm)", "clock.Never"},
 	{"a grant ends T_root after the newest confirmed report", "manager/grants/lease.go", "confirmed.Add(lease.RootTerm)", "max(confirmed, clock.Never)"},
-	{"a new run gets no grant until the root has confirmed it", "manager/grants/reports.go", "n.run, n.anchors = r.Run, lease.Anchors[clock.Time]{}", "n.run = r.Run"},
+	{"a new run gets no grant until the root has confirmed it", "manager/grants/reports.go", "n.run, n.anchors = r.Run, lease.Anchors[clock.Time]{}", "n.run, _ = r.Run, lease.NodeTerm"},
 	{"a manager ignores a report under another fence", "manager/grants/reports.go", "r.Fence == n.fence", "true"},
 	{"a manager hears only the machine that the roster names", "manager/grants/reports.go", "r.Hardware == n.terms.Hardware", "true"},
 	{"a node's lapse frees nothing until it has settled", "manager/grants/holds.go", "n.terms.Timing.Settle", "0*n.terms.Timing.Settle"},
