@@ -51,6 +51,10 @@ One run by hand upgraded 9,600 nodes, 4 managers and 24 agents in 42 s, at a loa
 My first version demanded that no node is ever set to its floor, and failed at once. A node whose job has just ended is rightly cut to its floor, with a live lease.
 The test now demands a live lease of every node, and watts above the floor for those of a job that runs throughout.
 
+That failed once in about 40 stalled runs, at a cap of 270 kW, under a manager and a leader of f1db4f7. Pausing an agent or a manager during a lowering did not repeat it.
+Pausing one agent during a cut, and the roots 30 ms later, did so in 6 of 6 tries on f1db4f7 alone. That agent's 32 nodes hold 99 kW of their enclave's 135, so the manager
+cuts the other 32 to their floors until the leader divides again. At 310 kW they keep 1.75 kW, so the test's cap now stays above that.
+
 ## Where the old formats' rules live
 
 Thirteen live rules had a branch for format 1, and about 85 have one for format 2.
