@@ -54,3 +54,15 @@ there were two. That is the price for a site with no `slurmdbd`: up to 30 s befo
 
 A random test plays 600 s of starts, suspensions and requeues, loses a third of the notices and a third of the readings, and compares each second with the truth. Its seed 9 found that a suspension of no length,
 at the end of a period, kept the time before it undated. With that mended, 3,000 seeds pass.
+
+## What the scripts then found
+
+| script | finding | change |
+|---|---|---|
+| `gang-of-four-unbilled` | undated time was put at the end of its period. An end that Slurm dated at the last suspension then cut a whole turn off: 15 s for 20 | it goes at the period's start |
+| `held-on-real-slurm` | a total within 1.5 s of its whole period was taken as dated, a rule that would seldom apply | the rule went |
+| `id-reused` | it wanted a charge for a job whose end nothing dates, with no list before | the script now lists the job once, as the timer would |
+
+A missed start used to be a second run, with no energy. It now moves the start of the job's one run.
+
+On the roots' loop, 500 suspensions take 8 ms, and a list that ends 10,000 jobs 63 to 74 ms, about a third of it for dating (`BenchmarkDating`, at a load of 80).
